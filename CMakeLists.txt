@@ -1,0 +1,46 @@
+cmake_minimum_required(VERSION 3.25)
+project(kestrel VERSION 0.1.0 LANGUAGES CXX)
+
+set(CMAKE_CXX_STANDARD 23)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
+if(NOT CMAKE_BUILD_TYPE)
+  set(CMAKE_BUILD_TYPE Release CACHE STRING "" FORCE)
+endif()
+# Assertions guard the invariants behind the promises, so a release keeps them.
+set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
+add_compile_options(-Wall -Wextra -Wshadow -Wno-missing-field-initializers)
+
+option(KESTREL_TESTS "Build the tests and benchmarks" ON)
+
+find_package(Boost 1.81 REQUIRED)
+find_package(fmt REQUIRED)
+find_package(Threads REQUIRED)
+
+# Every .cpp file in the calling folder, but main.cpp, becomes the library kestrel_NAME.
+function(kestrel_library name)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
+  list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
+  add_library(kestrel_${name} STATIC ${sources})
+  target_include_directories(kestrel_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
+  target_link_libraries(kestrel_${name} PUBLIC ${ARGN})
+endfunction()
+
+# Each subfolder with a CMakeLists.txt is one part of the build.
+function(add_subdirectories_of folder)
+  file(GLOB lists CONFIGURE_DEPENDS ${folder}/*/CMakeLists.txt)
+  foreach(list IN LISTS lists)
+    cmake_path(GET list PARENT_PATH part)
+    add_subdirectory(${part})
+  endforeach()
+endfunction()
+
+add_subdirectories_of(src)
+if(KESTREL_TESTS)
+  enable_testing()
+  find_package(GTest REQUIRED)
+  add_subdirectories_of(tests)
+  add_subdirectories_of(bench)
+endif()

@@ -1,0 +1,1 @@
+kestrel_library(base Boost::headers fmt::fmt)

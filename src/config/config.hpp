@@ -1,0 +1,84 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/address.hpp"
+#include "base/attributes.hpp"
+#include "base/time.hpp"
+#include "policy/filter.hpp"
+
+// A router's effective settings: groups resolved, defaults filled in, named files read.
+
+namespace kestrel {
+
+inline constexpr std::uint16_t bgp_port = 179;
+inline constexpr std::size_t max_neighbors = 4096;
+
+// What a session was opened with. A change to any of it resets the session.
+struct SessionConfig {
+  Address address;
+  std::uint16_t port = bgp_port;
+  std::optional<Address> local_address;
+  std::string interface;  // needed for a link-local address
+  Asn asn{};
+  // The neighbor's BGP identifier. Checked if given; tells apart neighbors that share an address.
+  std::optional<RouterId> id;
+  Relationship relationship = Relationship::internal;
+  Seconds hold_time{9};
+  PerFamily<bool> families{true, true};
+  std::string password;       // TCP MD5; never shown or logged
+  bool ttl_security = false;  // RFC 5082
+
+  bool operator==(const SessionConfig&) const = default;
+};
+
+struct NeighborConfig {
+  // Unique; used in logs and by kestrelctl. The `name` key, or else the address, or else
+  // address:port where several neighbors share an address.
+  std::string name;
+  SessionConfig session;
+  bool passive = false;
+  bool bfd = false;
+  std::uint16_t bfd_port = 0;  // the neighbor's, if not the standard one
+  std::optional<std::uint32_t> max_prefixes;
+  bool reflector_client = false;
+  bool default_route = false;  // send this customer a default route
+  bool remove_private_as = false;
+  std::shared_ptr<const Filter> import_filter;  // null accepts everything
+  std::shared_ptr<const Filter> export_filter;
+};
+
+// Our own prefixes that carry the same communities. No prefix is in two groups.
+struct OriginatedGroup {
+  std::vector<Community> communities;
+  std::vector<LargeCommunity> large_communities;  // sorted, without duplicates
+  std::vector<Prefix> prefixes;                   // sorted
+
+  bool operator==(const OriginatedGroup&) const = default;
+};
+
+struct FibConfig {
+  std::uint32_t table = 254;
+  std::uint8_t protocol = 186;
+  std::uint32_t metric = 32;
+
+  bool operator==(const FibConfig&) const = default;
+};
+
+struct Config {
+  Asn asn{};
+  RouterId id{};
+  std::optional<RouterId> cluster_id;  // for reflection; the identifier if absent
+  std::vector<Endpoint> listen;
+  std::filesystem::path control = "/run/kestrel/kestrel.sock";
+  std::uint16_t bfd_port = 0;               // ours, if not the standard one
+  std::vector<OriginatedGroup> originated;  // sorted by communities, then large communities
+  std::vector<NeighborConfig> neighbors;
+  std::optional<FibConfig> fib;
+};
+
+}  // namespace kestrel

@@ -1,0 +1,1 @@
+kestrel_library(io kestrel_base Threads::Threads)

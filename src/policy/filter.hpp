@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "base/attributes.hpp"
+
+namespace kestrel {
+
+class RoaTable;
+
+// All that a filter needs to know about a prefix. Routes with the same attributes and the same
+// class get the same verdict, so the rules run once for each class and not once for each prefix.
+enum class PrefixClass : std::uint64_t {};
+
+struct Verdict {
+  bool accepted = true;
+  std::string_view
+      reason;  // the deciding rule, with its file and line; lives as long as the filter
+};
+
+// The operator's rules for one direction of a session. Immutable. The business rules are applied
+// around it, so no filter can break them.
+class Filter {
+ public:
+  Filter() = default;
+  Filter(const Filter&) = delete;
+  Filter& operator=(const Filter&) = delete;
+  Filter(Filter&&) = delete;
+  Filter& operator=(Filter&&) = delete;
+  virtual ~Filter() = default;
+
+  // False when every prefix has class 0.
+  [[nodiscard]] virtual bool depends_on_prefix() const = 0;
+  [[nodiscard]] virtual bool uses_rpki() const = 0;
+  // `roas` is null while there is no RPKI data.
+  [[nodiscard]] virtual PrefixClass classify(const Prefix& prefix, const Attributes& attributes,
+                                             const RoaTable* roas) const = 0;
+  // On import, local_pref arrives set to the relationship's default. On export, our own AS is
+  // prepended afterwards.
+  virtual Verdict apply(Attributes& attributes, PrefixClass prefix_class) const = 0;
+  // Equal for filters that decide alike, so that a reload can tell what changed, and neighbors can
+  // share an encoding. Files and lines do not count.
+  [[nodiscard]] virtual std::uint64_t fingerprint() const = 0;
+};
+
+}  // namespace kestrel

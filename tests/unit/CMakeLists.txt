@@ -1,0 +1,12 @@
+# tests/unit/PART/ holds the tests of src/PART/, and becomes the program PART_tests.
+file(GLOB sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} */*.cpp)
+list(TRANSFORM sources REPLACE "/.*" "" OUTPUT_VARIABLE parts)
+list(REMOVE_DUPLICATES parts)
+foreach(part IN LISTS parts)
+  file(GLOB part_sources CONFIGURE_DEPENDS ${part}/*.cpp)
+  add_executable(${part}_tests ${part_sources})
+  set_target_properties(${part}_tests PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
+  target_include_directories(${part}_tests PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(${part}_tests kestrel_${part} GTest::gmock_main rapidcheck)
+  add_test(NAME ${part} COMMAND ${part}_tests)
+endforeach()
