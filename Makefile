@@ -1,0 +1,59 @@
+# The front door; CMake does the building. Each target first installs the packages that it lacks.
+#
+#   make                 kestreld, kestrelctl and kestrel-lab, in build/bin/
+#   make demo            start a small exchange, cut a member, and watch it heal
+#   make test            all the tests
+#   make test-sanitized  the same under AddressSanitizer and UndefinedBehaviorSanitizer
+#   make lint            formatting, clang-tidy, flake8, mypy and shellcheck
+#   make format          rewrite the C++ files in the project's format
+
+BUILD ?= build
+# One job a core, but no more than memory allows: a compiler takes up to 1.5 GiB.
+JOBS ?= $(shell awk -v cores=$$(nproc) '/MemAvailable/ { jobs = int($$2 / 1572864); \
+          print (jobs < 1 ? 1 : jobs < cores ? jobs : cores) }' /proc/meminfo)
+
+NEED := packaging/dependencies/install
+# Debian's interpreter, which is the one that sees Debian's modules.
+PYTHON := /usr/bin/python3
+CONFIGURE := cmake -B $(BUILD) -G Ninja --log-level=WARNING $(CMAKE_OPTIONS)
+sources = $(wildcard $(shell git ls-files --cached --others --exclude-standard -- $(1) ':!journal'))
+
+.PHONY: all demo test test-programs test-sanitized lint format clean
+.NOTPARALLEL:
+
+all:
+	@$(NEED) build
+	@test -f $(BUILD)/build.ninja || $(CONFIGURE) -DKESTREL_TESTS=OFF
+	cmake --build $(BUILD) --parallel $(JOBS) --target kestreld kestrelctl kestrel-lab
+
+demo: all
+	$(BUILD)/bin/kestrel-lab run scenarios/demo
+
+test-programs:
+	@$(NEED) build test
+	@$(CONFIGURE) -DKESTREL_TESTS=ON
+	cmake --build $(BUILD) --parallel $(JOBS)
+
+test: test-programs
+	ctest --test-dir $(BUILD) --parallel $(JOBS) --output-on-failure --no-tests=error
+	KESTREL_BUILD=$(abspath $(BUILD)) $(PYTHON) -m pytest --numprocesses $(JOBS) tests/system
+
+test-sanitized:
+	$(MAKE) test BUILD=$(BUILD)-sanitized CMAKE_OPTIONS='$(CMAKE_OPTIONS) -DKESTREL_SANITIZE=ON'
+
+lint:
+	@$(NEED) build test lint
+	@$(CONFIGURE) -DKESTREL_TESTS=ON
+	@clang-format-19 --dry-run --Werror $(call sources,'*.cpp' '*.hpp')
+	@$(PYTHON) -m flake8 $(call sources,'*.py')
+	@$(PYTHON) -m mypy $(call sources,'*.py')
+	shellcheck .ci/run $(NEED)
+	@printf '%s\n' $(call sources,'*.cpp') | \
+	  xargs --max-procs=$(JOBS) --max-args=1 clang-tidy-19 --quiet -p $(BUILD)
+
+format:
+	@$(NEED) lint
+	@clang-format-19 -i $(call sources,'*.cpp' '*.hpp')
+
+clean:
+	rm -rf $(BUILD) $(BUILD)-sanitized
