@@ -17,6 +17,7 @@ namespace kestrel {
 
 inline constexpr std::uint16_t bgp_port = 179;
 inline constexpr std::size_t max_neighbors = 4096;
+inline constexpr std::size_t max_list_entries = 16'000'000;  // originated, or in one prefix list
 
 // What a session was opened with. A change to any of it resets the session.
 struct SessionConfig {

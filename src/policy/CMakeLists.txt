@@ -1,0 +1,1 @@
+kestrel_library(policy kestrel_base)
