@@ -1,0 +1,44 @@
+"""Fixtures of the system tests, which drive real programs over real sockets."""
+
+import resource
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from harness.network import Network, enter_user_namespace
+from harness.paths import REPOSITORY
+
+
+def pytest_addoption(parser: pytest.Parser) -> None:
+    parser.addoption("--full-size", action="store_true",
+                     help="run the load tests at full size, which takes many cores and minutes")
+    parser.addoption("--routing-data", type=Path, default=REPOSITORY.parent / "shared" / "data",
+                     help="the folder with mrt/ and pcap/; tests that need it skip without it")
+
+
+def pytest_configure(config: pytest.Config) -> None:
+    # Only a process without threads may do this. Parallel workers inherit it from their parent.
+    if not hasattr(config, "workerinput"):
+        enter_user_namespace()
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+
+
+@pytest.fixture
+def network() -> Iterator[Network]:
+    with Network() as fresh:
+        yield fresh
+
+
+@pytest.fixture
+def full_size(request: pytest.FixtureRequest) -> bool:
+    return bool(request.config.getoption("--full-size"))
+
+
+@pytest.fixture
+def routing_data(request: pytest.FixtureRequest) -> Path:
+    folder = Path(request.config.getoption("--routing-data"))
+    if not folder.is_dir():
+        pytest.skip(f"no real routing data in {folder} (see --routing-data)")
+    return folder

@@ -1,0 +1,47 @@
+import json
+
+from ..router import AsPath, ip_version
+from ..waiting import wait_for
+from .peer import Peer, parse_path
+
+# bgpd insists on changing user and root folder. A user namespace has one user only, so
+# uid_wrapper plays the change, and a private /run holds the folder.
+PRIVATE_RUN = 'mount -t tmpfs run /run && mkdir /run/openbgpd && exec "$@"'
+UID_WRAPPER = ["env", "LD_PRELOAD=libuid_wrapper.so", "UID_WRAPPER=1", "UID_WRAPPER_ROOT=1"]
+
+
+class OpenBgpd(Peer):
+    def _launch(self) -> None:
+        config = self.host.write("bgpd.conf", f"""
+            AS {self.asn}
+            router-id {self.id}
+            socket "{self.host.folder}/control"
+            fib-update no
+            connect-retry 1
+            neighbor {self.neighbor_address} {{
+                remote-as {self.neighbor.asn}
+                local-address {self.host.ipv4}
+                local-address {self.host.ipv6}
+                announce IPv4 unicast
+                announce IPv6 unicast
+                {self.options}
+            }}
+            allow from any
+            allow to any
+            """)
+        self.host.start(["unshare", "--mount", "sh", "-c", PRIVATE_RUN, "sh", *UID_WRAPPER,
+                         "bgpd", "-d", "-v", "-f", config])
+        wait_for(lambda: self.host.log.read_text().count("reconfigured") >= 2, "OpenBGPD to start")
+
+    def command(self, *words: str) -> str:
+        return self.host.run("bgpctl", "-s", self.host.folder / "control", *words)
+
+    def announce(self, prefix: str) -> None:
+        self.command("network", "add", prefix, "nexthop", self.host.address(ip_version(prefix)))
+
+    def withdraw(self, prefix: str) -> None:
+        self.command("network", "delete", prefix)
+
+    def routes(self) -> dict[str, AsPath]:
+        answer = json.loads(self.command("-j", "show", "rib", "neighbor", self.neighbor_address))
+        return {route["prefix"]: parse_path(route["aspath"]) for route in answer.get("rib", [])}
