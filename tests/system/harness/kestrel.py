@@ -11,7 +11,7 @@ from typing import Any
 from .network import Command, Network
 from .paths import KESTRELCTL, KESTRELD
 from .router import AsPath, Router
-from .waiting import PATIENCE, wait_for
+from .waiting import PATIENCE, wait_equal, wait_for
 
 Record = dict[str, Any]
 
@@ -103,11 +103,10 @@ class Kestrel(Router):
 
     def wait_established(self, *others: Router) -> None:
         for other in others:
-            wait_for(lambda: self.neighbor(other)["state"] == "established",
-                     f"the session with {other.address}")
+            wait_equal(lambda: self.neighbor(other)["state"], "established")
 
     def wait_settled(self) -> None:
-        wait_for(lambda: self.summary()["settled"], "kestreld to settle")
+        wait_equal(lambda: self.summary()["settled"], True)
 
     def assert_never_reset(self, *others: Router) -> None:
         for other in others:

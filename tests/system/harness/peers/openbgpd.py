@@ -1,6 +1,6 @@
 import json
 
-from ..router import AsPath, ip_version
+from ..router import AsPath
 from ..waiting import wait_for
 from .peer import Peer, parse_path
 
@@ -20,14 +20,13 @@ class OpenBgpd(Peer):
             connect-retry 1
             neighbor {self.neighbor_address} {{
                 remote-as {self.neighbor.asn}
-                local-address {self.host.ipv4}
-                local-address {self.host.ipv6}
                 announce IPv4 unicast
                 announce IPv6 unicast
                 {self.options}
             }}
             allow from any
-            allow to any
+            allow to any inet set nexthop {self.host.ipv4}
+            allow to any inet6 set nexthop {self.host.ipv6}
             """)
         self.host.start(["unshare", "--mount", "sh", "-c", PRIVATE_RUN, "sh", *UID_WRAPPER,
                          "bgpd", "-d", "-v", "-f", config])
@@ -37,7 +36,7 @@ class OpenBgpd(Peer):
         return self.host.run("bgpctl", "-s", self.host.folder / "control", *words)
 
     def announce(self, prefix: str) -> None:
-        self.command("network", "add", prefix, "nexthop", self.host.address(ip_version(prefix)))
+        self.command("network", "add", prefix)
 
     def withdraw(self, prefix: str) -> None:
         self.command("network", "delete", prefix)
