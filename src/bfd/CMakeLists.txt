@@ -1,0 +1,1 @@
+kestrel_library(bfd kestrel_io)

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <functional>
+#include <random>
+#include <string>
+#include <vector>
+
+#include "base/address.hpp"
+#include "bfd/session.hpp"
+
+namespace kestrel::bfd {
+
+inline constexpr std::uint16_t single_hop_port = 3784;  // RFC 5881
+inline constexpr std::uint16_t multihop_port = 4784;    // RFC 5883
+inline constexpr int full_ttl = 255;
+
+struct Peer {
+  std::string name;
+  Address address;
+  Address local;           // of the same family; unspecified lets the kernel choose
+  unsigned interface = 0;  // for a link-local address
+  std::uint16_t port = 0;  // theirs, if not a standard one; they then send from it too
+  bool adjacent = false;   // a first guess: we follow the kind of session that the neighbor runs
+  bool ttl_security = false;
+  Timing timing;
+};
+
+// The outside of a received packet.
+struct Envelope {
+  Endpoint source;
+  unsigned interface = 0;  // for a link-local source
+  bool single_hop = false;
+  int ttl = 0;
+};
+
+struct Change {
+  std::string name;
+  State state = State::down;
+  std::string failure;  // why the path counts as lost; empty if it does not
+};
+
+// All of a router's sessions: matches packets to them and says what to send. No sockets, no clock.
+class Speaker {
+ public:
+  using Send = std::function<void(const Peer&, std::uint16_t port, const Packet&)>;
+  using Report = std::function<void(Change)>;
+
+  Speaker(std::uint32_t seed, Send send, Report report)
+      : random_{seed}, send_{std::move(send)}, report_{std::move(report)} {}
+
+  // Sessions whose settings are unchanged carry on undisturbed.
+  void configure(const std::vector<Peer>& peers, Instant now);
+  void receive(const Envelope& envelope, Bytes bytes, Instant now);
+  // Judges silences, sends what is due, and returns when to call again. Every session whose
+  // sending window is open goes along, so one wake-up serves them all.
+  Instant advance(Instant now);
+
+ private:
+  struct Entry {
+    Peer peer;
+    Session session;
+    bool single_hop = false;
+    Instant forget_at = never;  // set once it is no longer configured
+  };
+
+  Entry* find(const Envelope& envelope, const Packet& packet);
+  std::uint32_t unused_discriminator();
+  void transmit(Entry& entry, Instant now);
+  void report_change(const Entry& entry, State before);
+
+  std::minstd_rand random_;
+  Send send_;
+  Report report_;
+  std::vector<Entry> entries_;
+  double jitter_ = 0;
+};
+
+}  // namespace kestrel::bfd

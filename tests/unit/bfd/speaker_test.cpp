@@ -1,0 +1,230 @@
+#include "bfd/speaker.hpp"
+
+#include <gmock/gmock.h>
+
+#include <deque>
+
+namespace kestrel::bfd {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::AllOf;
+using testing::Each;
+using testing::ElementsAre;
+using testing::Ge;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Le;
+
+Address address(const char* text) { return Address::parse(text).value_or(Address{}); }
+
+struct Sent {
+  Instant when;
+  std::uint16_t port = 0;
+  Packet packet;
+};
+
+struct Side {
+  Side(std::uint32_t seed, const char* own, const Instant& now)
+      : source{address(own), 50000},
+        speaker{seed,
+                [this, &now](const Peer&, std::uint16_t port, const Packet& packet) {
+                  sent.push_back({now, port, packet});
+                  if (audible) outbox.push_back(sent.back());
+                },
+                [this, &now](const Change& change) {
+                  state = change.state;
+                  if (change.failure.empty()) return;
+                  failures.push_back(change.failure);
+                  failed_at = now;
+                }} {}
+
+  Endpoint source;
+  Speaker speaker;
+  bool audible = true;
+  int ttl = full_ttl;
+  State state = State::down;
+  std::vector<Sent> sent;
+  std::deque<Sent> outbox;
+  std::vector<std::string> failures;
+  Instant failed_at;
+};
+
+class TwoSpeakers : public testing::Test {
+ public:
+  void start() {
+    east.speaker.configure({to_west}, now);
+    west.speaker.configure({to_east}, now);
+    run(2s);
+  }
+
+  void run(Duration time) {
+    const Instant end = now + time;
+    while (now < end) {
+      deliver(east, west);
+      deliver(west, east);
+      const Instant next = std::min({east.speaker.advance(now), west.speaker.advance(now), end});
+      if (east.outbox.empty() && west.outbox.empty()) now = next;
+    }
+  }
+
+  void deliver(Side& from, Side& to) const {
+    for (const Sent& sent : std::exchange(from.outbox, {})) {
+      const Envelope envelope{from.source, 0, sent.port == single_hop_port, from.ttl};
+      to.speaker.receive(envelope, sent.packet.encode(), now);
+    }
+  }
+
+  Instant now = Instant{} + 1h;
+  Side east{1, "10.0.0.1", now};
+  Side west{2, "10.0.0.2", now};
+  Peer to_west{.name = "west", .address = address("10.0.0.2"), .adjacent = true};
+  Peer to_east{.name = "east", .address = address("10.0.0.1"), .adjacent = true};
+};
+
+TEST_F(TwoSpeakers, ComeUpAndSendWithinTheJitterWindow) {
+  start();
+  east.sent.clear();
+  run(60s);
+  EXPECT_EQ(east.state, State::up);
+  EXPECT_EQ(west.state, State::up);
+  std::vector<Duration> gaps;
+  for (std::size_t i = 1; i < east.sent.size(); ++i) {
+    gaps.push_back(east.sent[i].when - east.sent[i - 1].when);
+    EXPECT_FALSE(east.sent[i].packet.poll);
+  }
+  EXPECT_THAT(gaps, AllOf(testing::SizeIs(Ge(200)), Each(AllOf(Ge(225ms), Le(300ms)))));
+  EXPECT_NE(gaps[0], gaps[1]);
+}
+
+TEST_F(TwoSpeakers, SilenceIsNoticedAfterThreeIntervalsAndHeals) {
+  start();
+  const Instant last_heard = west.sent.back().when;
+  west.audible = false;
+  run(5s);
+  EXPECT_THAT(east.failures, ElementsAre(HasSubstr("silent")));
+  EXPECT_EQ(east.failed_at - last_heard, 900ms);
+  EXPECT_THAT(west.failures, ElementsAre(HasSubstr("declared")));
+  west.audible = true;
+  run(1s);
+  EXPECT_EQ(east.state, State::up);
+}
+
+TEST_F(TwoSpeakers, DetectionUsesTheNeighborsMultiplierAndTheSlowerInterval) {
+  to_east.timing = {.interval = 500ms, .multiplier = 5};
+  start();
+  const Instant last_heard = west.sent.back().when;
+  west.audible = false;
+  run(5s);
+  EXPECT_EQ(east.failed_at - last_heard, 2500ms);
+}
+
+TEST_F(TwoSpeakers, TurningBfdOffIsNoFailure) {
+  start();
+  west.speaker.configure({}, now);
+  run(10s);
+  EXPECT_EQ(east.state, State::down);
+  EXPECT_THAT(east.failures, IsEmpty());
+  EXPECT_LT(west.sent.back().when, now - 5s);
+}
+
+TEST_F(TwoSpeakers, NewTimingIsNoFailure) {
+  start();
+  to_east.timing.interval = 100ms;
+  west.speaker.configure({to_east}, now);
+  run(3s);
+  EXPECT_EQ(east.state, State::up);
+  EXPECT_EQ(west.sent.back().packet.desired_transmit, 100ms);
+  EXPECT_THAT(east.failures, IsEmpty());
+}
+
+TEST_F(TwoSpeakers, AnUnchangedReloadSendsNothing) {
+  start();
+  west.sent.clear();
+  west.speaker.configure({to_east}, now);
+  EXPECT_THAT(west.sent, IsEmpty());
+  EXPECT_EQ(west.state, State::up);
+}
+
+TEST_F(TwoSpeakers, AStallOfTheWholeHostIsNoFailure) {
+  start();
+  now += 5s;
+  run(2s);
+  EXPECT_THAT(east.failures, IsEmpty());
+  EXPECT_THAT(west.failures, IsEmpty());
+}
+
+TEST_F(TwoSpeakers, RepeatedStallsDoNotHideADeadNeighbor) {
+  start();
+  for (int stalls = 0; stalls < 2; ++stalls) east.speaker.advance(now += 5s);
+  EXPECT_THAT(east.failures, ElementsAre(HasSubstr("silent")));
+}
+
+TEST_F(TwoSpeakers, ASingleHopPacketThatCrossedARouterIsIgnored) {
+  west.ttl = 254;
+  start();
+  EXPECT_EQ(east.state, State::down);
+}
+
+TEST_F(TwoSpeakers, WeFollowANeighborThatRunsMultihop) {
+  to_east.adjacent = false;
+  west.ttl = 60;
+  east.audible = false;
+  start();
+  east.audible = true;
+  run(2s);
+  EXPECT_EQ(east.state, State::up);
+  EXPECT_EQ(east.sent.back().port, multihop_port);
+}
+
+TEST_F(TwoSpeakers, AStrangerFromAfarCannotEndASingleHopSession) {
+  start();
+  const Packet down{.multiplier = 3, .my_discriminator = 9};
+  east.speaker.receive({west.source, 0, false, 60}, down.encode(), now);
+  EXPECT_EQ(east.state, State::up);
+}
+
+TEST_F(TwoSpeakers, NeighborsBehindOneAddressDifferByPort) {
+  Peer other = to_west;
+  other.name = "other";
+  other.port = 50001;
+  to_west.port = 50000;
+  east.speaker.configure({other, to_west}, now);
+  const Packet down{.multiplier = 3, .my_discriminator = 9, .required_receive = 1s};
+  east.speaker.receive({west.source, 0, false, 60}, down.encode(), now);
+  east.speaker.advance(now);
+  ASSERT_EQ(east.sent.size(), 2);
+  for (const Sent& sent : east.sent) {
+    EXPECT_EQ(sent.packet.state, sent.port == 50000 ? State::init : State::down);
+  }
+}
+
+TEST(Packet, HasTheLayoutOfTheRfc) {
+  const Packet packet{.diagnostic = Diagnostic::detection_time_expired,
+                      .state = State::up,
+                      .poll = true,
+                      .multiplier = 3,
+                      .my_discriminator = 1,
+                      .your_discriminator = 2,
+                      .desired_transmit = 300ms,
+                      .required_receive = 1s};
+  EXPECT_THAT(packet.encode(), ElementsAre(0x21, 0xe0, 3, 24, 0, 0, 0, 1, 0, 0, 0, 2, 0, 4, 0x93,
+                                           0xe0, 0, 0x0f, 0x42, 0x40, 0, 0, 0, 0));
+  EXPECT_EQ(Packet::decode(packet.encode()), packet);
+}
+
+TEST(Packet, MalformedOnesAreDiscarded) {
+  const auto good = Packet{.multiplier = 3, .my_discriminator = 1}.encode();
+  ASSERT_TRUE(Packet::decode(good));
+  EXPECT_FALSE(Packet::decode(Bytes{good}.first(23)));
+  const std::vector<std::pair<std::size_t, std::uint8_t>> faults{
+      {0, 0x40}, {1, 0x44}, {1, 0x41}, {1, 0xc0}, {2, 0}, {3, 23}, {3, 25}, {7, 0}};
+  for (const auto& [offset, value] : faults) {
+    auto bad = good;
+    bad.at(offset) = value;
+    EXPECT_FALSE(Packet::decode(bad)) << offset;
+  }
+}
+
+}  // namespace
+}  // namespace kestrel::bfd
