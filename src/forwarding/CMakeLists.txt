@@ -1,0 +1,1 @@
+kestrel_library(forwarding kestrel_base)

@@ -1,0 +1,1 @@
+kestrel_library(kernel kestrel_forwarding kestrel_io mnl)
