@@ -45,6 +45,8 @@ struct NeighborConfig {
   bool passive = false;
   bool bfd = false;
   std::uint16_t bfd_port = 0;  // the neighbor's, if not the standard one
+  Milliseconds bfd_interval{300};
+  std::uint8_t bfd_multiplier = 3;
   std::optional<std::uint32_t> max_prefixes;
   bool reflector_client = false;
   bool default_route = false;  // send this customer a default route

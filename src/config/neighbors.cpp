@@ -29,6 +29,8 @@ constexpr auto neighbor_keys = std::to_array<std::string_view>({
     "ttl_security",
     "bfd",
     "bfd_port",
+    "bfd_interval_ms",
+    "bfd_multiplier",
     "max_prefixes",
     "reflector_client",
     "default_route",
@@ -144,6 +146,12 @@ NeighborConfig read_neighbor(const Section& section, Asn own_asn, Seconds hold_t
   neighbor.passive = section.flag("passive");
   neighbor.bfd = section.flag("bfd");
   if (const auto value = section.find("bfd_port")) neighbor.bfd_port = value->port();
+  if (const auto value = section.find("bfd_interval_ms")) {
+    neighbor.bfd_interval = Milliseconds{value->number<std::uint16_t>(10)};
+  }
+  if (const auto value = section.find("bfd_multiplier")) {
+    neighbor.bfd_multiplier = value->number<std::uint8_t>(2);
+  }
   if (const auto value = section.find("max_prefixes")) {
     neighbor.max_prefixes = value->number<std::uint32_t>(1);
   }

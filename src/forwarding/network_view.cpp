@@ -23,7 +23,7 @@ bool can_be_a_router(const Address& address) {
 }  // namespace
 
 // The kernel drops nexthops with the carrier, and IPv4 routes with the link, without a word.
-void NetworkView::set_link(const Link& link) {
+void NetworkView::set_link(const Interface& link) {
   links_[link.index] = link;
   if (link.carrier) return;
   std::vector<NexthopId> dropped;

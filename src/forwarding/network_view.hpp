@@ -10,7 +10,7 @@
 
 namespace kestrel {
 
-struct Link {
+struct Interface {
   unsigned index = 0;
   std::string name;
   bool up = false;       // by the operator's wish
@@ -45,7 +45,7 @@ struct OtherNexthop {
 // The host's links, addresses and other routes, kept so that no question waits for the kernel.
 class NetworkView {
  public:
-  void set_link(const Link& link);
+  void set_link(const Interface& link);
   void remove_link(unsigned index);
   void add_address(const LinkAddress& address) { addresses_.insert(address); }
   void remove_address(const LinkAddress& address) { addresses_.erase(address); }
@@ -72,7 +72,7 @@ class NetworkView {
   [[nodiscard]] std::optional<Gateway> live_gateway(const OtherRoute& route) const;
   [[nodiscard]] std::optional<Gateway> live_gateway(NexthopId id) const;
 
-  std::map<unsigned, Link> links_;
+  std::map<unsigned, Interface> links_;
   std::set<LinkAddress> addresses_;
   std::set<OtherRoute> routes_;
   std::map<NexthopId, OtherNexthop> nexthops_;

@@ -71,16 +71,16 @@ Gateway gateway_in(const Fields<Header>& fields, unsigned interface, unsigned fl
 
 }  // namespace
 
-std::optional<Link> read_link(const nlmsghdr& message) {
+std::optional<Interface> read_link(const nlmsghdr& message) {
   const Fields<ifinfomsg> fields{payload_of(message)};
   // A bridge reports on its ports under another family.
   if (fields->ifi_family != AF_UNSPEC || (fields->ifi_flags & IFF_LOOPBACK) != 0) return {};
   const Bytes name = fields[IFLA_IFNAME];
   constexpr unsigned working = IFF_UP | IFF_RUNNING | IFF_LOWER_UP;
-  return Link{.index = static_cast<unsigned>(fields->ifi_index),
-              .name = {name.begin(), std::ranges::find(name, 0)},
-              .up = (fields->ifi_flags & IFF_UP) != 0,
-              .carrier = (fields->ifi_flags & working) == working};
+  return Interface{.index = static_cast<unsigned>(fields->ifi_index),
+                   .name = {name.begin(), std::ranges::find(name, 0)},
+                   .up = (fields->ifi_flags & IFF_UP) != 0,
+                   .carrier = (fields->ifi_flags & working) == working};
 }
 
 std::optional<LinkAddress> read_address(const nlmsghdr& message) {

@@ -23,7 +23,7 @@ struct NexthopMessage {
   OtherNexthop nexthop;
 };
 
-std::optional<Link> read_link(const nlmsghdr& message);
+std::optional<Interface> read_link(const nlmsghdr& message);
 std::optional<LinkAddress> read_address(const nlmsghdr& message);
 std::optional<RouteMessage> read_route(const nlmsghdr& message);
 // The paths of a route that names no nexthop object.

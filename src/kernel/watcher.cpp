@@ -45,7 +45,7 @@ void record_route(NetworkView& view, const nlmsghdr& message, const FibConfig& f
 void record(NetworkView& view, const nlmsghdr& message, const std::optional<FibConfig>& fib) {
   const unsigned type = message.nlmsg_type;
   if (type == RTM_NEWLINK || type == RTM_DELLINK) {
-    const std::optional<Link> link = read_link(message);
+    const std::optional<Interface> link = read_link(message);
     if (link) type == RTM_NEWLINK ? view.set_link(*link) : view.remove_link(link->index);
   } else if (type == RTM_NEWADDR || type == RTM_DELADDR) {
     const std::optional<LinkAddress> address = read_address(message);
@@ -133,7 +133,7 @@ void Watcher::read() {
 void Watcher::notice(const nlmsghdr& message) {
   const unsigned type = message.nlmsg_type;
   if (type == RTM_NEWLINK || type == RTM_DELLINK) {
-    const std::optional<Link> link = read_link(message);
+    const std::optional<Interface> link = read_link(message);
     const bool works = link && link->carrier && type == RTM_NEWLINK;
     if (link && !works && view_.has_carrier(link->index)) events_.carrier_lost(link->index);
     // A link that comes up revives the paths of multipath routes without a word.
