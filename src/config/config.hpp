@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -72,6 +73,14 @@ struct FibConfig {
   bool operator==(const FibConfig&) const = default;
 };
 
+// The entries in each prefix list and list file, under a name that survives a reload.
+using PrefixListSizes = std::map<std::string, std::size_t>;
+
+// Describes a list that has entries now and would have none. That is usually a failed download, so
+// such a reload is refused unless forced.
+std::optional<std::string> emptied_prefix_list(const PrefixListSizes& running,
+                                               const PrefixListSizes& candidate);
+
 struct Config {
   Asn asn{};
   RouterId id{};
@@ -82,6 +91,8 @@ struct Config {
   std::vector<OriginatedGroup> originated;  // sorted by communities, then large communities
   std::vector<NeighborConfig> neighbors;
   std::optional<FibConfig> fib;
+  std::vector<Endpoint> rpki_caches;
+  PrefixListSizes prefix_list_sizes;
 };
 
 }  // namespace kestrel

@@ -18,6 +18,9 @@ constexpr auto file_keys = std::to_array<std::string_view>({
     "router",
     "neighbor",
     "group",
+    "policy",
+    "prefix_list",
+    "rpki",
     "fib",
 });
 constexpr auto router_keys = std::to_array<std::string_view>({
@@ -30,20 +33,35 @@ constexpr auto router_keys = std::to_array<std::string_view>({
     "bfd_port",
     "originate",
     "originate_file",
+    "internet_baseline",
 });
+constexpr auto rpki_keys = std::to_array<std::string_view>({"caches"});
 constexpr auto fib_keys = std::to_array<std::string_view>({"table", "protocol", "metric"});
 
-std::vector<Endpoint> read_listen(const Section& router) {
-  const auto value = router.find("listen");
-  if (!value) return {{Address{Family::ipv4, {}}, bgp_port}, {Address{Family::ipv6, {}}, bgp_port}};
+std::vector<Endpoint> read_endpoints(const Value& value) {
   std::vector<Endpoint> endpoints;
-  for (const Value& item : value->items()) {
+  for (const Value& item : value.items()) {
     if (std::ranges::find(endpoints, item.endpoint()) != endpoints.end()) {
       item.fail(excerpt(item.text()) + " is listed twice");
     }
     endpoints.push_back(item.endpoint());
   }
   return endpoints;
+}
+
+std::vector<Endpoint> read_listen(const Section& router) {
+  if (const auto value = router.find("listen")) return read_endpoints(*value);
+  return {{Address{Family::ipv4, {}}, bgp_port}, {Address{Family::ipv6, {}}, bgp_port}};
+}
+
+std::vector<Endpoint> read_rpki_caches(const Section& rpki) {
+  constexpr std::size_t most_caches = 8;
+  const Value value = rpki.require("caches");
+  std::vector<Endpoint> caches = read_endpoints(value);
+  if (caches.empty() || caches.size() > most_caches) {
+    value.fail(fmt::format("must list 1 to {} caches", most_caches));
+  }
+  return caches;
 }
 
 std::filesystem::path read_socket_path(const Value& value) {
@@ -75,6 +93,8 @@ Config read_config(const Section& file) {
   if (const auto value = router.find("control")) config.control = read_socket_path(*value);
   if (const auto value = router.find("bfd_port")) config.bfd_port = value->port();
   if (const auto value = file.find("fib")) config.fib = read_fib(value->section(fib_keys));
+  if (const auto value = file.find("rpki"))
+    config.rpki_caches = read_rpki_caches(value->section(rpki_keys));
   config.originated = read_originated(router);
   config.neighbors = read_neighbors(file, router, config);
   return config;

@@ -36,6 +36,9 @@ constexpr auto neighbor_keys = std::to_array<std::string_view>({
     "default_route",
     "remove_private_as",
     "allow_prefixes_file",
+    "internet_baseline",
+    "import",
+    "export",
 });
 
 constexpr std::size_t longest_password = 80;  // Linux's TCP_MD5SIG_MAXKEYLEN
@@ -209,25 +212,26 @@ void name_and_tell_apart(std::vector<NeighborConfig>& neighbors,
 }  // namespace
 
 std::vector<NeighborConfig> read_neighbors(const Section& file, const Section& router,
-                                           const Config& config) {
+                                           Config& config) {
   const Seconds hold_time = default_hold_time(router);
   const Named<Section> groups{file, "group", [](const Value& value) {
                                 return value.section(Keys{neighbor_keys}.subspan(own_key_count));
                               }};
-  FilterReader filters{file, router, config};
   const std::vector<Value> sources = file.items("neighbor");
   if (sources.size() > max_neighbors) {
     sources[max_neighbors].fail(fmt::format("more than {} neighbors", max_neighbors));
   }
   std::vector<NeighborConfig> neighbors;
   neighbors.reserve(sources.size());
+  std::vector<Section> sections;
   for (const Value& source : sources) {
-    Section section = source.section(neighbor_keys);
+    Section& section = sections.emplace_back(source.section(neighbor_keys));
     if (const auto group = section.find("group")) section.inherit(groups.at(*group));
     neighbors.push_back(read_neighbor(section, config.asn, hold_time));
-    filters.read(section, neighbors.back());
   }
   name_and_tell_apart(neighbors, sources);
+  FilterReader filters{file, router, config};
+  for (std::size_t i = 0; i < neighbors.size(); ++i) filters.read(sections[i], neighbors[i]);
   return neighbors;
 }
 

@@ -5,8 +5,9 @@
 
 namespace kestrel::config {
 
-// Reads [[neighbor]] and [group.NAME]. `config` holds what [router] says.
+// Reads [[neighbor]] and [group.NAME]. `config` holds what [router] and [rpki] say, and gains
+// the prefix lists' sizes.
 std::vector<NeighborConfig> read_neighbors(const Section& file, const Section& router,
-                                           const Config& config);
+                                           Config& config);
 
 }  // namespace kestrel::config

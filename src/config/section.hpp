@@ -29,6 +29,7 @@ class Value {
 
   [[noreturn]] void fail(std::string_view problem) const;
   [[nodiscard]] std::string location() const;  // FILE:LINE
+  [[nodiscard]] const std::string& key() const { return key_; }
   [[nodiscard]] const toml::node& node() const { return *node_; }
 
   [[nodiscard]] bool boolean() const;

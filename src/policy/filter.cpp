@@ -1,1 +1,0 @@
-#include "policy/filter.hpp"

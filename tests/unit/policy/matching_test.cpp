@@ -1,0 +1,122 @@
+#include <gtest/gtest.h>
+
+#include <random>
+#include <regex>
+
+#include "policy/patterns.hpp"
+#include "policy/prefix_list.hpp"
+#include "policy/roa_table.hpp"
+
+// The indexed look-ups against their plain definitions, on random input.
+
+namespace kestrel {
+namespace {
+
+class Matching : public testing::TestWithParam<unsigned> {
+ protected:
+  unsigned between(unsigned low, unsigned high) {
+    return std::uniform_int_distribution{low, high}(random_);
+  }
+
+  // Few distinct bytes, so that prefixes often nest, and touch both ends of the address space.
+  Prefix prefix() {
+    constexpr std::array<std::uint8_t, 5> choices{0, 0, 1, 0x80, 0xff};
+    std::array<std::uint8_t, 16> bytes{};
+    for (auto& byte : bytes) byte = choices.at(between(0, choices.size() - 1));
+    const Family family = all_families.at(between(0, 1));
+    const unsigned shortest = between(0, 20) == 0 ? 0 : 8;
+    return {Address{family, bytes}, between(shortest, address_bits(family))};
+  }
+
+  unsigned longer_than(const Prefix& base, unsigned length) {
+    return std::min(length + between(0, 9), address_bits(base.family()));
+  }
+
+  // Half of the questions are about a prefix near a listed one.
+  template <typename Entries>
+  Prefix question(const Entries& entries) {
+    if (entries.empty() || between(0, 1) == 0) return prefix();
+    const Prefix& base = entries[between(0, entries.size() - 1)].prefix;
+    return {base.address(), longer_than(base, base.length() - std::min(base.length(), 2U))};
+  }
+
+  std::mt19937 random_{GetParam()};
+};
+
+INSTANTIATE_TEST_SUITE_P(Sizes, Matching, testing::Values(0, 1, 2, 3, 5, 17, 64, 300, 5000));
+
+TEST_P(Matching, APrefixListContainsWhatOneOfItsRangesContains) {
+  std::vector<PrefixRange> ranges(GetParam());
+  PrefixList::Builder builder;
+  for (PrefixRange& range : ranges) {
+    range.prefix = prefix();
+    range.shortest = longer_than(range.prefix, range.prefix.length());
+    range.longest = longer_than(range.prefix, range.shortest);
+    builder.add(range);
+  }
+  const PrefixList list{std::move(builder)};
+  for (int i = 0; i < 5000; ++i) {
+    const Prefix asked = question(ranges);
+    const bool expected = std::ranges::any_of(ranges, [&](const PrefixRange& range) {
+      return range.shortest <= asked.length() && asked.length() <= range.longest &&
+             range.prefix.contains(asked);
+    });
+    ASSERT_EQ(list.contains(asked), expected) << to_string(asked);
+  }
+}
+
+TEST_P(Matching, OriginValidationFollowsRfc6811) {
+  std::vector<Roa> roas(GetParam());
+  for (Roa& roa : roas) {
+    roa.prefix = prefix();
+    roa.max_length = longer_than(roa.prefix, roa.prefix.length());
+    roa.asn = Asn{between(0, 3)};
+  }
+  const RoaTable table{roas};
+  for (int i = 0; i < 3000; ++i) {
+    const Prefix asked = question(roas);
+    const Asn origin{between(0, 3)};
+    Validity expected = Validity::not_found;
+    for (const Roa& roa : roas) {
+      if (expected == Validity::valid || !roa.prefix.contains(asked)) continue;
+      const bool matches =
+          roa.asn == origin && origin != Asn{0} && asked.length() <= roa.max_length;
+      expected = matches ? Validity::valid : Validity::invalid;
+    }
+    ASSERT_EQ(table.validate(asked, origin), expected) << to_string(asked);
+  }
+}
+
+TEST_P(Matching, APathPatternMatchesLikeItsRegularExpression) {
+  const std::array<std::pair<NumberRange, const char*>, 5> steps{
+      {{{1, 1}, "1"}, {{2, 2}, "2"}, {{2, 3}, "[23]"}, {{}, "."}, {PathPattern::any_run, ".*"}}};
+  for (int i = 0; i < 1000; ++i) {
+    PathPattern pattern;
+    std::string expression;
+    for (unsigned count = between(0, 5); count > 0; --count) {
+      const auto& [step, text] = steps.at(std::min(between(0, 5), 4U));
+      pattern.steps.push_back(step);
+      expression += text;
+    }
+    std::vector<Asn> path;
+    std::string digits;
+    for (unsigned count = between(0, 6); count > 0; --count) {
+      const unsigned number = between(1, 3);
+      path.push_back(Asn{number});
+      digits += std::to_string(number);
+    }
+    ASSERT_EQ(pattern.matches(path), std::regex_match(digits, std::regex{expression}))
+        << expression << " on " << digits;
+  }
+}
+
+TEST(AsnSet, MergesOverlappingRanges) {
+  const AsnSet set{{{10, 20}, {12, 13}, {21, 22}, {4294967295, 4294967295}, {5, 5}}};
+  EXPECT_EQ(set.ranges().size(), 3);
+  for (const std::uint32_t in : {5U, 10U, 14U, 22U, 4294967295U})
+    EXPECT_TRUE(set.contains(Asn{in}));
+  for (const std::uint32_t out : {4U, 6U, 9U, 23U}) EXPECT_FALSE(set.contains(Asn{out}));
+}
+
+}  // namespace
+}  // namespace kestrel
