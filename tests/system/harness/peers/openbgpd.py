@@ -12,6 +12,9 @@ UID_WRAPPER = ["env", "LD_PRELOAD=libuid_wrapper.so", "UID_WRAPPER=1", "UID_WRAP
 
 class OpenBgpd(Peer):
     def _launch(self) -> None:
+        # Version 7.7 takes its next hop for the session's other family from the first interface.
+        self.host.ip("address flush dev lo", f"address add {self.host.ipv4} dev lo",
+                     f"address add {self.host.ipv6} dev lo")
         config = self.host.write("bgpd.conf", f"""
             AS {self.asn}
             router-id {self.id}
@@ -25,8 +28,7 @@ class OpenBgpd(Peer):
                 {self.options}
             }}
             allow from any
-            allow to any inet set nexthop {self.host.ipv4}
-            allow to any inet6 set nexthop {self.host.ipv6}
+            allow to any
             """)
         self.host.start(["unshare", "--mount", "sh", "-c", PRIVATE_RUN, "sh", *UID_WRAPPER,
                          "bgpd", "-d", "-v", "-f", config])
