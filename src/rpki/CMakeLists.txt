@@ -1,0 +1,1 @@
+kestrel_library(rpki kestrel_policy kestrel_io)

@@ -1,0 +1,34 @@
+#include "rpki/roa_batch.hpp"
+
+#include <algorithm>
+
+namespace kestrel::rpki {
+
+BatchResult apply_batch(RoaBatch batch, std::vector<Roa>& records) {
+  std::ranges::stable_sort(batch.changes, {}, &RoaChange::roa);
+  std::span<const Roa> old = records;
+  if (batch.replaces_all) old = {};
+  std::vector<Roa> merged;
+  merged.reserve(old.size() + batch.changes.size());
+  bool consistent = true;
+  auto next_old = old.begin();
+  for (const RoaChange& change : batch.changes) {
+    while (next_old != old.end() && *next_old <= change.roa) merged.push_back(*next_old++);
+    const bool held = !merged.empty() && merged.back() == change.roa;
+    if (held == change.announced) {
+      // Asking again for everything would only bring the same duplicate.
+      consistent = consistent && batch.replaces_all;
+    } else if (held) {
+      merged.pop_back();
+    } else {
+      merged.push_back(change.roa);
+    }
+  }
+  merged.insert(merged.end(), next_old, old.end());
+  if (merged.size() > max_records) return {.changed = false, .consistent = false};
+  const bool changed = merged != records;
+  records = std::move(merged);
+  return {.changed = changed, .consistent = consistent};
+}
+
+}  // namespace kestrel::rpki

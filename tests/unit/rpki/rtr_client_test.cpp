@@ -1,0 +1,164 @@
+#include "rpki/rtr_client.hpp"
+
+#include <gmock/gmock.h>
+
+namespace kestrel::rpki {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using Octets = std::vector<std::uint8_t>;
+
+Roa roa(std::uint8_t first) { return {Prefix{Address::ipv4(first << 24U), 8}, 24, Asn{7}}; }
+
+const Octets reset_query{1, 2, 0, 0, 0, 0, 0, 8};
+const Octets response{1, 3, 0, 9, 0, 0, 0, 8};  // session 9
+const Octets cache_reset{1, 8, 0, 0, 0, 0, 0, 8};
+Octets serial_query(std::uint8_t serial) { return {1, 1, 0, 9, 0, 0, 0, 12, 0, 0, 0, serial}; }
+Octets notify(std::uint8_t serial) { return {1, 0, 0, 9, 0, 0, 0, 12, 0, 0, 0, serial}; }
+Octets record(std::uint8_t first, std::uint8_t announce = 1) {
+  return {1, 4, 0, 0, 0, 0, 0, 20, announce, 8, 24, 0, first, 0, 0, 0, 0, 0, 0, 7};
+}
+// Refresh after 100 s, retry after 50 s, expire after 1,024 s.
+Octets end_of_data(std::uint8_t serial) {
+  return {1, 7, 0, 9, 0, 0, 0, 24, 0, 0, 0, serial, 0, 0, 0, 100, 0, 0, 0, 50, 0, 0, 4, 0};
+}
+Octets with(Octets pdu, std::size_t index, std::uint8_t value) {
+  pdu.at(index) = value;
+  return pdu;
+}
+
+class Rtr : public testing::Test {
+ protected:
+  Rtr() { reconnect(); }
+
+  void reconnect() {
+    while (client_.state() == RtrClient::State::idle) wait(1s);
+    client_.connected(now_, actions_);
+    perform();
+  }
+  // A byte at a time, as TCP may deliver it.
+  void hear(std::initializer_list<Octets> pdus) {
+    for (const Octets& pdu : pdus) {
+      for (const std::uint8_t& byte : pdu) client_.received({&byte, 1}, now_, actions_);
+    }
+    perform();
+  }
+  void wait(Seconds time) {
+    const Instant end = now_ + time;
+    while (client_.next_deadline() <= end) {
+      now_ = std::max(now_, client_.next_deadline());
+      client_.time_passed(now_, actions_);
+    }
+    now_ = end;
+    perform();
+  }
+  void perform() {
+    for (RtrAction& action : std::exchange(actions_, {})) {
+      if (const auto* send = std::get_if<Send>(&action)) sent_.push_back(send->bytes);
+      if (const auto* close = std::get_if<Close>(&action)) closed_ = close->reason;
+      if (auto* batch = std::get_if<RoaBatch>(&action)) {
+        EXPECT_TRUE(apply_batch(std::move(*batch), records_).consistent);
+      }
+    }
+  }
+
+  RtrClient client_;
+  Instant now_{1h};
+  RtrActions actions_;
+  std::vector<Octets> sent_;
+  std::string closed_;
+  std::vector<Roa> records_;
+};
+
+TEST_F(Rtr, RecordsTakeEffectOnlyAtEndOfData) {
+  hear({response, record(2), record(1)});
+  EXPECT_THAT(records_, IsEmpty());
+  hear({end_of_data(5)});
+  EXPECT_THAT(records_, ElementsAre(roa(1), roa(2)));
+  EXPECT_THAT(sent_, ElementsAre(reset_query));
+}
+
+TEST_F(Rtr, ANotificationOrTheRefreshTimerFetchesTheDifferences) {
+  hear({response, record(1), record(2), end_of_data(5), notify(6)});
+  hear({response, record(1, 0), record(3), end_of_data(6)});
+  EXPECT_THAT(records_, ElementsAre(roa(2), roa(3)));
+  wait(100s);
+  EXPECT_THAT(sent_, ElementsAre(reset_query, serial_query(5), serial_query(6)));
+}
+
+TEST_F(Rtr, ANotificationDuringAnAnswerIsNotLost) {
+  hear({response, notify(6), end_of_data(5)});
+  EXPECT_THAT(sent_, ElementsAre(reset_query, serial_query(5)));
+}
+
+TEST_F(Rtr, ACacheResetReplacesTheRecordsWithoutAGap) {
+  hear({response, record(1), end_of_data(5), notify(6), cache_reset, response, record(2)});
+  EXPECT_EQ(sent_.back(), reset_query);
+  EXPECT_THAT(records_, ElementsAre(roa(1)));
+  hear({end_of_data(6)});
+  EXPECT_THAT(records_, ElementsAre(roa(2)));
+}
+
+TEST_F(Rtr, RecordsOutliveASilentCacheUntilTheyExpire) {
+  hear({response, record(1), end_of_data(5)});
+  wait(1023s);
+  EXPECT_THAT(closed_, HasSubstr("did not answer"));
+  EXPECT_THAT(records_, ElementsAre(roa(1)));
+  wait(1s);
+  EXPECT_THAT(records_, IsEmpty());
+}
+
+TEST_F(Rtr, ACacheThatRestartedMayHaveANewSession) {
+  hear({response, record(1), end_of_data(5), notify(6), response, record(1, 0)});
+  client_.fail("gone", now_, actions_);
+  reconnect();
+  EXPECT_THAT(records_, ElementsAre(roa(1)));
+  hear({with(response, 3, 10), record(2), with(end_of_data(0), 3, 10)});
+  EXPECT_THAT(records_, ElementsAre(roa(2)));
+}
+
+TEST_F(Rtr, AnUnexpectedSessionFlushesEverything) {
+  hear({response, record(1), end_of_data(5), with(notify(6), 3, 10)});
+  EXPECT_THAT(records_, IsEmpty());
+  EXPECT_EQ(closed_, "unexpected session ID");
+}
+
+TEST_F(Rtr, AnOlderCacheIsSpokenToInItsVersion) {
+  hear({{0, 10, 0, 4, 0, 0, 0, 16, 0, 0, 0, 0, 0, 0, 0, 0}});
+  reconnect();
+  EXPECT_THAT(sent_, ElementsAre(reset_query, with(reset_query, 0, 0)));
+  hear({with(response, 0, 0), with(record(1), 0, 0), {0, 7, 0, 9, 0, 0, 0, 12, 0, 0, 0, 5}});
+  EXPECT_THAT(records_, ElementsAre(roa(1)));
+}
+
+TEST_F(Rtr, AMalformedAnswerIsReportedAndChangesNothing) {
+  hear({response, record(1), end_of_data(5)});
+  for (const Octets& bad : {with(record(2), 9, 25), with(record(2), 10, 33), with(record(2), 7, 19),
+                            with(record(2), 7, 3), with(record(2), 4, 1), with(record(2), 1, 77),
+                            with(record(2), 0, 2), response, cache_reset}) {
+    client_.fail("again", now_, actions_);
+    reconnect();
+    hear({response, record(3), bad, end_of_data(6)});
+    EXPECT_EQ(sent_.back().at(1), 10);
+    EXPECT_EQ(client_.state(), RtrClient::State::idle);
+    EXPECT_THAT(records_, ElementsAre(roa(1)));
+  }
+}
+
+TEST(RoaBatch, ChangesApplyInOrderAndMisfitsAreNoticed) {
+  std::vector records{roa(1), roa(3)};
+  const RoaBatch there_and_back{
+      .changes = {{roa(3), false}, {roa(2), true}, {roa(3), true}, {roa(2), false}}};
+  const BatchResult result = apply_batch(there_and_back, records);
+  EXPECT_TRUE(result.consistent);
+  EXPECT_FALSE(result.changed);
+  EXPECT_FALSE(apply_batch({.changes = {{roa(2), false}}}, records).consistent);
+  EXPECT_FALSE(apply_batch({.changes = {{roa(1), true}}}, records).consistent);
+  EXPECT_THAT(records, ElementsAre(roa(1), roa(3)));
+}
+
+}  // namespace
+}  // namespace kestrel::rpki
