@@ -1,0 +1,9 @@
+find_package(CLI11 REQUIRED)
+find_package(ZLIB REQUIRED)
+
+kestrel_library(bench kestrel_io ZLIB::ZLIB)
+target_include_directories(kestrel_bench PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
+
+add_executable(kestrel-bench main.cpp)
+target_link_libraries(kestrel-bench kestrel_bench CLI11::CLI11)
+add_test(NAME bench_ceiling COMMAND kestrel-bench --ceiling --scale 0.01 transfer border)

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <optional>
+
+#include "host/process.hpp"
+#include "workload/key.hpp"
+#include "workload/plan.hpp"
+
+namespace kestrel::bench {
+
+// The job, the same for every make: take all that the feeds offer, send the best routes to the
+// receivers and nothing to the feeds, wait to be dialled, and leave the kernel's table alone.
+struct Setup {
+  std::vector<Peer> peers;
+  PerFamily<bool> families{};
+  std::vector<Key> originated;
+  // If not empty, feeds are filtered: by this IPv4 prefix list, by the Internet baseline, and by
+  // the RPKI cache's records.
+  std::vector<Key> allowed;
+  unsigned cores = 1;
+
+  [[nodiscard]] bool filtered() const { return !allowed.empty(); }
+  [[nodiscard]] Family transport() const { return bench::transport(families); }
+};
+
+// How to drive one make of router. All paths are in the folder that it runs in.
+class Router {
+ public:
+  explicit Router(std::filesystem::path program) : program_{std::move(program)} {}
+  Router(const Router&) = delete;
+  Router& operator=(const Router&) = delete;
+  virtual ~Router() = default;
+
+  virtual void write_config(const Setup& setup) const = 0;
+  [[nodiscard]] virtual Command start(const Setup& setup) const = 0;
+  // The command that applies the new files, where SIGHUP does not.
+  [[nodiscard]] virtual std::optional<Command> reload(const Setup& /*before*/,
+                                                      const Setup& /*after*/) const {
+    return std::nullopt;
+  }
+  // Lists every best route with its path, or else the offers for one prefix.
+  [[nodiscard]] virtual Command show(std::optional<Key> key) const = 0;
+
+ protected:
+  [[nodiscard]] const std::filesystem::path& program() const { return program_; }
+  [[nodiscard]] std::string beside(const char* name) const { return program_.parent_path() / name; }
+
+ private:
+  std::filesystem::path program_;
+};
+
+std::unique_ptr<Router> make_kestrel(const std::filesystem::path& program);
+std::unique_ptr<Router> make_bird(const std::filesystem::path& program, bool threaded);
+std::unique_ptr<Router> make_frr(const std::filesystem::path& program);
+std::unique_ptr<Router> make_openbgpd(const std::filesystem::path& program);
+
+// The Internet baseline, for the makes that have none built in.
+inline constexpr std::array bogon_prefixes{"0.0.0.0/8",       "10.0.0.0/8",     "100.64.0.0/10",
+                                           "127.0.0.0/8",     "169.254.0.0/16", "172.16.0.0/12",
+                                           "192.0.2.0/24",    "192.168.0.0/16", "198.18.0.0/15",
+                                           "198.51.100.0/24", "203.0.113.0/24", "224.0.0.0/3"};
+inline constexpr unsigned longest_baseline_prefix = 24;
+inline constexpr unsigned longest_baseline_path = 100;
+
+}  // namespace kestrel::bench

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <filesystem>
+#include <vector>
+
+#include "workload/codec.hpp"
+
+namespace kestrel::bench {
+
+using PrefixId = std::uint32_t;  // an index into Workload::keys
+
+struct Offer {
+  static constexpr std::uint32_t absent = ~0U;
+
+  Fingerprint fingerprint = no_route;
+  std::uint32_t rank = absent;  // the lowest wins: path length, then ORIGIN
+
+  static Offer of(const Route& route) {
+    return {bench::fingerprint(route),
+            static_cast<std::uint32_t>((route.path.size() * 4) + route.origin)};
+  }
+};
+
+// One neighbor's table, encoded before the clock starts.
+struct Feed {
+  Peer peer;
+  Stream stream;
+  std::vector<Offer> offers;  // by prefix
+  std::size_t attribute_sets = 0;
+};
+
+struct Workload {
+  std::vector<Key> keys;
+  std::vector<std::uint32_t> origin_asns;  // by prefix; only where the feeds agree on them
+  std::vector<Feed> feeds;
+  PerFamily<bool> families{};
+
+  // The route that RFC 4271 picks among the feeds, from `first_feed` on.
+  [[nodiscard]] Fingerprint best(PrefixId id, std::size_t first_feed = 0) const {
+    Offer winner;
+    for (const Feed& feed : std::span{feeds}.subspan(first_feed)) {
+      if (feed.offers[id].rank < winner.rank) winner = feed.offers[id];
+    }
+    return winner.fingerprint;
+  }
+};
+
+struct Shape {
+  std::uint32_t feeds = 1;
+  PerFamily<std::uint32_t> prefixes{};
+  // Each feed groups prefixes with no regard to their origin AS, or to any other feed.
+  bool independent = false;
+  bool one_prefix_an_update = false;
+  bool heavy_attributes = false;  // paths of 20 to 40 ASes, and 100 communities
+
+  bool operator==(const Shape&) const = default;
+};
+
+// An Internet-shaped table. Each feed ends with a prefix that only it has, so that a router
+// cannot look finished with input still unread. Those are the last keys.
+Workload synthesize(const Shape& shape, std::uint64_t seed);
+
+// The UPDATEs of a gzipped MRT file, as one internal neighbor's feed. Routes with an AS_SET are
+// left out, since routers disagree on them, and next hops are moved onto the link.
+Workload replay(const std::filesystem::path& mrt_file);
+
+}  // namespace kestrel::bench
