@@ -67,9 +67,14 @@ class Collector {
     std::ranges::sort(ipv6_);
     merge_equal_groups();
     std::vector<std::uint32_t> sizes(groups_.size());
-    for_each([&](const Prefix&, std::uint32_t group) { ++sizes[group]; });
+    for (const std::uint64_t word : ipv4_) ++sizes[group_of_spelling_[word & group_mask]];
+    for (const auto& entry : ipv6_) ++sizes[group_of_spelling_[entry.second]];
     for (std::size_t i = 0; i < sizes.size(); ++i) groups_[i].prefixes.reserve(sizes[i]);
-    for_each([&](const Prefix& prefix, std::uint32_t group) { place(prefix, group); });
+    for (const std::uint64_t word : ipv4_) {
+      const unsigned length = static_cast<std::uint32_t>(word) >> group_bits;
+      place(Prefix{Address::ipv4(word >> 32U), length}, word & group_mask);
+    }
+    for (const auto& [prefix, spelling] : ipv6_) place(prefix, spelling);
     return std::move(groups_);
   }
 
@@ -97,16 +102,8 @@ class Collector {
     groups_ = std::move(merged);
   }
 
-  template <typename Visit>
-  void for_each(const Visit& visit) const {
-    for (const std::uint64_t word : ipv4_) {
-      visit(Prefix{Address::ipv4(word >> 32U), static_cast<std::uint32_t>(word) >> group_bits},
-            group_of_spelling_[word & group_mask]);
-    }
-    for (const auto& [prefix, spelling] : ipv6_) visit(prefix, group_of_spelling_[spelling]);
-  }
-
-  void place(const Prefix& prefix, std::uint32_t group) {
+  void place(const Prefix& prefix, std::uint32_t spelling) {
+    const std::uint32_t group = group_of_spelling_[spelling];
     if (last_placed_ && last_placed_->first == prefix) {
       if (last_placed_->second == group) return;
       throw Error{to_string(prefix) + " is listed twice, with different communities"};

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <boost/sort/pdqsort/pdqsort.hpp>
+#include <numeric>
 #include <tuple>
 #include <vector>
 
@@ -13,8 +14,9 @@
 //
 // Entries lie in one array in address order, each linked to the nearest earlier one that contains
 // it. Whatever contains a prefix is then its predecessor in that order, or one of the predecessor's
-// ancestors. A directory on the leading bits finds the predecessor, so that a look-up touches two
-// or three cache lines where a trie would touch one for each level.
+// ancestors. The predecessor is found through the first address of each block of entries, and a
+// directory on those addresses' leading bits. Both are small enough to stay in the cache, so that a
+// look-up waits for memory about once, where a trie would wait at each level.
 
 namespace kestrel {
 
@@ -55,6 +57,7 @@ class FamilyIndex {
 
  private:
   static constexpr std::uint32_t none = ~0U;
+  static constexpr std::uint32_t block_size = 8;
   static constexpr unsigned key_bits = 8 * sizeof(Key);
 
   struct Node {
@@ -92,34 +95,46 @@ class FamilyIndex {
     }
   }
 
-  // About one slot for each entry, spread over the span of addresses in use.
+  // About one slot for each block, spread over the span of addresses in use.
   void build_directory() {
-    lowest_ = nodes_.front().key;
-    highest_ = nodes_.back().key;
-    while ((highest_ - lowest_) >> shift_ >= nodes_.size()) ++shift_;
+    for (std::size_t i = 0; i < nodes_.size(); i += block_size) fences_.push_back(nodes_[i].key);
+    lowest_ = fences_.front();
+    highest_ = fences_.back();
+    while ((highest_ - lowest_) >> shift_ >= fences_.size()) ++shift_;
     starts_.assign(slot_of(highest_) + 2, 0);
-    for (const Node& node : nodes_) ++starts_[slot_of(node.key) + 1];
-    for (std::size_t slot = 1; slot < starts_.size(); ++slot) starts_[slot] += starts_[slot - 1];
+    for (const Key fence : fences_) ++starts_[slot_of(fence) + 1];
+    std::partial_sum(starts_.begin(), starts_.end(), starts_.begin());
   }
 
   [[nodiscard]] std::size_t slot_of(Key key) const {
     return static_cast<std::size_t>((key - lowest_) >> shift_);
   }
 
-  // Of several entries at one address this is the longest, whose ancestors the others are.
-  [[nodiscard]] std::uint32_t last_at_or_before(Key key) const {
+  // The first entry of the last block that starts at or before `key`.
+  [[nodiscard]] std::uint32_t block_of(Key key) const {
     if (nodes_.empty() || key < lowest_) return none;
     const std::size_t slot = slot_of(std::min(key, highest_));
-    // The slot's entries and the one before them, halved without a branch to mispredict.
+    // The slot's fences and the one before them, halved without a branch to mispredict.
     std::uint32_t first = starts_[slot] - 1;
     for (std::uint32_t count = starts_[slot + 1] - first; count > 1; count -= count / 2) {
-      first += nodes_[first + (count / 2)].key <= key ? count / 2 : 0;
+      first += fences_[first + (count / 2)] <= key ? count / 2 : 0;
     }
-    return first;
+    return first * block_size;
+  }
+
+  // Of several entries at one address this is the longest, whose ancestors the others are.
+  [[nodiscard]] std::uint32_t last_at_or_before(Key key) const {
+    const std::uint32_t first = block_of(key);
+    if (first == none) return none;
+    const std::size_t end = std::min<std::size_t>(first + block_size, nodes_.size());
+    std::uint32_t last = first;
+    for (std::size_t i = first + 1; i < end; ++i) last += nodes_[i].key <= key ? 1 : 0;
+    return last;
   }
 
   std::vector<Node> nodes_;
-  std::vector<std::uint32_t> starts_;  // for each slot, the number of entries before it
+  std::vector<Key> fences_;            // each block's first address
+  std::vector<std::uint32_t> starts_;  // for each slot, the number of fences before it
   Key lowest_{};
   Key highest_{};
   unsigned shift_ = 0;

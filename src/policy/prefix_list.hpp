@@ -42,6 +42,11 @@ class PrefixList {
   explicit PrefixList(Builder builder);
 
   [[nodiscard]] bool contains(const Prefix& prefix) const {
+    if (!bitmap_.empty() && prefix.family() == Family::ipv4 && prefix.length() <= bitmap_depth) {
+      const std::uint32_t bit =
+          bit_of(load_big_u32(prefix.address().bytes().data()), prefix.length());
+      return (bitmap_[bit / 64] >> (bit % 64) & 1U) != 0;
+    }
     return index_.any_covering(prefix, [length = prefix.length()](Lengths lengths) {
       return lengths.shortest <= length && length <= lengths.longest;
     });
@@ -51,7 +56,18 @@ class PrefixList {
   [[nodiscard]] std::uint64_t fingerprint() const { return fingerprint_; }
 
  private:
+  // A large list also has a bit for every IPv4 prefix up to /24, 4 MiB in all. That answers with
+  // one load and no branch, so the processor overlaps it with other look-ups.
+  static constexpr unsigned bitmap_depth = 24;
+  static constexpr std::size_t entries_worth_a_bitmap = 50'000;
+
+  static std::uint32_t bit_of(std::uint32_t address, unsigned length) {
+    return static_cast<std::uint32_t>((std::uint64_t{1} << 32U | address) >> (32 - length));
+  }
+  void fill_bitmap();
+
   CoveringIndex<Lengths> index_;
+  std::vector<std::uint64_t> bitmap_;
   std::uint64_t fingerprint_;
 };
 

@@ -32,6 +32,12 @@ class Matching : public testing::TestWithParam<unsigned> {
     return std::min(length + between(0, 9), address_bits(base.family()));
   }
 
+  PrefixRange range() {
+    const Prefix base = prefix();
+    const unsigned shortest = longer_than(base, base.length());
+    return {base, shortest, longer_than(base, shortest)};
+  }
+
   // Half of the questions are about a prefix near a listed one.
   template <typename Entries>
   Prefix question(const Entries& entries) {
@@ -48,12 +54,7 @@ INSTANTIATE_TEST_SUITE_P(Sizes, Matching, testing::Values(0, 1, 2, 3, 5, 17, 64,
 TEST_P(Matching, APrefixListContainsWhatOneOfItsRangesContains) {
   std::vector<PrefixRange> ranges(GetParam());
   PrefixList::Builder builder;
-  for (PrefixRange& range : ranges) {
-    range.prefix = prefix();
-    range.shortest = longer_than(range.prefix, range.prefix.length());
-    range.longest = longer_than(range.prefix, range.shortest);
-    builder.add(range);
-  }
+  for (PrefixRange& range : ranges) builder.add(range = this->range());
   const PrefixList list{std::move(builder)};
   for (int i = 0; i < 5000; ++i) {
     const Prefix asked = question(ranges);
@@ -62,6 +63,23 @@ TEST_P(Matching, APrefixListContainsWhatOneOfItsRangesContains) {
              range.prefix.contains(asked);
     });
     ASSERT_EQ(list.contains(asked), expected) << to_string(asked);
+  }
+}
+
+TEST_P(Matching, ALargeListAnswersLikeASmallOne) {
+  std::vector<PrefixRange> ranges(GetParam());
+  PrefixList::Builder builder;
+  for (PrefixRange& range : ranges) builder.add(range = this->range());
+  const PrefixList small{builder};
+  // Enough for a bitmap, in a block that no question is about.
+  for (std::uint32_t i = 0; i < 65536; ++i) {
+    builder.add(PrefixRange::exactly({Address::ipv4(77U << 24U | i << 8U), 24}));
+  }
+  const PrefixList large{std::move(builder)};
+  EXPECT_TRUE(large.contains(*Prefix::parse("77.255.255.0/24")));
+  for (int i = 0; i < 20'000; ++i) {
+    const Prefix asked = question(ranges);
+    ASSERT_EQ(large.contains(asked), small.contains(asked)) << to_string(asked);
   }
 }
 
