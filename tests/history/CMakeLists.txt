@@ -1,0 +1,14 @@
+# The history check links nothing from src/, and does not have it on its include path.
+file(GLOB sources CONFIGURE_DEPENDS model/*.cpp run/*.cpp check/*.cpp)
+add_library(history STATIC ${sources})
+target_include_directories(history PUBLIC .)
+target_link_libraries(history PUBLIC Boost::headers fmt::fmt Threads::Threads mnl)
+
+add_executable(kestrel-history main.cpp)
+target_link_libraries(kestrel-history history)
+
+add_executable(history_test planted/history_test.cpp planted/forgery.cpp)
+target_link_libraries(history_test history GTest::gtest)
+target_compile_definitions(history_test PRIVATE
+  PROGRAMS="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}"
+  FORGETFUL_DAEMON="${CMAKE_CURRENT_SOURCE_DIR}/planted/forgetful_daemon.sh")

@@ -1,0 +1,100 @@
+#include "check/findings.hpp"
+
+#include <ranges>
+
+namespace history {
+namespace {
+
+constexpr std::size_t examples_shown = 12;
+
+constexpr std::array rule_names{
+    "promise 1: no route has the router's own network in its path",
+    "promise 2: a lost route is withdrawn within hold time + 5 s",
+    "promise 2: a lost route leaves the table within hold time + 5 s",
+    "promise 3: UPDATEs end within 60 s of the last change",
+    "promise 3: each table then holds the best of what is offered",
+    "promise 3: each neighbor then holds exactly what it is owed",
+    "promise 3: each kernel then forwards by that table",
+    "promise 3: each session that can be up then is",
+    "promise 4: only installed routes are advertised",
+    "promise 4: no export against the rules",
+    "promise 5: no route from before a crash",
+    "a better offer is not passed over for long",
+    "no healthy session is reset",
+    "a lost session is redialled",
+    "no daemon ends by itself",
+    "every message and table is well formed",
+};
+constexpr std::array figure_names{
+    "session lost to route withdrawn", "offer withdrawn or replaced to the same",
+    "last change to last UPDATE",      "cold start",
+    "silence of a running sender",     "session possible but not up",
+    "lateness of the relay itself",
+};
+constexpr std::array tally_names{
+    "messages",
+    "routes advertised",
+    "withdrawals timed after a lost session",
+    "looped routes offered",
+    "tables sampled during faults",
+    "final tables",
+    "kernel tables",
+    "routes in all those tables",
+    "restarts",
+    "sessions established",
+    "sessions ended by a fault",
+    "times a session outlived a fault",
+    "changes of originated prefixes",
+    "checkpoints",
+};
+
+}  // namespace
+
+void Findings::merge(const Findings& other) {
+  for (const auto& [rule, breach] : other.breaches_) {
+    breaches_[rule].count += breach.count;
+    breaches_[rule].examples.insert(breach.examples.begin(), breach.examples.end());
+  }
+  for (std::size_t i = 0; i < worst_.size(); ++i) {
+    if (other.worst_.at(i).value > worst_.at(i).value) worst_.at(i) = other.worst_.at(i);
+  }
+  for (std::size_t i = 0; i < tallies_.size(); ++i) tallies_.at(i) += other.tallies_.at(i);
+  for (const auto& [kind, count] : other.faults_) faults_[kind] += count;
+}
+
+std::string Findings::report() const {
+  std::size_t fault_count = 0;
+  for (const auto& [kind, count] : faults_) fault_count += count;
+  std::string text = fmt::format("Faults: {}\n", fault_count);
+  for (const auto& [kind, count] : faults_) text += fmt::format("{:>14}  {}\n", count, kind);
+  text += "Judged:\n";
+  for (std::size_t i = 0; i < tallies_.size(); ++i) {
+    text += fmt::format("{:>14}  {}\n", tallies_.at(i), tally_names.at(i));
+  }
+  text += "Longest:\n";
+  for (std::size_t i = 0; i < worst_.size(); ++i) {
+    const Worst& worst = worst_.at(i);
+    if (worst.value < 0) continue;
+    text += fmt::format("{:>12.2f} s  {} (at {:.3f} s{}{})\n", to_seconds(worst.value),
+                        figure_names.at(i), to_seconds(worst.time), worst.where.empty() ? "" : ", ",
+                        worst.where);
+  }
+  text += "Verdict:\n";
+  for (std::size_t i = 0; i < rule_names.size(); ++i) {
+    const auto breach = breaches_.find(static_cast<Rule>(i));
+    if (breach == breaches_.end()) {
+      const bool unseen =
+          static_cast<Rule>(i) == Rule::wrong_kernel_table && tally(Tally::kernel_tables) == 0;
+      text += fmt::format("{:>14}  {}\n", unseen ? "not checked" : "held", rule_names.at(i));
+      continue;
+    }
+    text +=
+        fmt::format("{:>14}  {} ({} times)\n", "BROKEN", rule_names.at(i), breach->second.count);
+    for (const auto& [time, example] : breach->second.examples | std::views::take(examples_shown)) {
+      text += fmt::format("{:18}{:.3f} s: {}\n", "", to_seconds(time), example);
+    }
+  }
+  return text;
+}
+
+}  // namespace history

@@ -1,0 +1,98 @@
+#pragma once
+
+#include <fmt/format.h>
+
+#include <map>
+
+#include "model/record.hpp"
+
+namespace history {
+
+enum class Rule : std::uint8_t {
+  own_network_in_path,
+  late_withdrawal,
+  route_outlives_offer,
+  late_convergence,
+  wrong_final_table,
+  wrong_final_advertisement,
+  wrong_kernel_table,
+  session_missing,
+  not_installed,
+  forbidden_export,
+  route_from_before_crash,
+  worse_route_installed,
+  healthy_session_reset,
+  slow_redial,
+  daemon_died,
+  malformed,
+};
+
+// The worst case of each is reported.
+enum class Figure : std::uint8_t {
+  withdrawal_after_loss,
+  withdrawal_after_change,
+  convergence,
+  cold_start,
+  silence,
+  redial,
+  relay_lateness,
+};
+
+// How much there was to judge: a rule that nothing exercised has not been shown to hold.
+enum class Tally : std::uint8_t {
+  messages,
+  advertisements,
+  withdrawals_after_loss,
+  looped_offers,
+  sampled_tables,
+  final_tables,
+  kernel_tables,
+  table_routes,
+  restarts,
+  sessions_established,
+  sessions_lost,
+  short_faults_survived,
+  origination_changes,
+  checkpoints,
+};
+
+class Findings {
+ public:
+  // `describe` is called only for what is kept.
+  void broke(Rule rule, Millis time, const auto& describe) {
+    Breach& breach = breaches_[rule];
+    if (++breach.count <= examples_kept) breach.examples.emplace(time, describe());
+  }
+  void measure(Figure figure, Millis value, Millis time, const auto& describe) {
+    Worst& worst = worst_.at(std::to_underlying(figure));
+    if (value > worst.value) worst = {value, time, describe()};
+  }
+  void count(Tally tally, std::size_t more = 1) { tallies_.at(std::to_underlying(tally)) += more; }
+  void count_fault(const std::string& kind) { ++faults_[kind]; }
+  void merge(const Findings& other);
+
+  [[nodiscard]] bool all_held() const { return breaches_.empty(); }
+  [[nodiscard]] bool was_broken(Rule rule) const { return breaches_.contains(rule); }
+  [[nodiscard]] std::size_t tally(Tally tally) const {
+    return tallies_.at(std::to_underlying(tally));
+  }
+  [[nodiscard]] std::string report() const;
+
+ private:
+  static constexpr std::size_t examples_kept = 3;  // of each rule, for each router or session
+  struct Breach {
+    std::size_t count = 0;
+    std::multimap<Millis, std::string> examples;
+  };
+  struct Worst {
+    Millis value = -1;
+    Millis time = 0;
+    std::string where;
+  };
+  std::map<Rule, Breach> breaches_;
+  std::array<Worst, std::to_underlying(Figure::relay_lateness) + 1> worst_;
+  std::array<std::size_t, std::to_underlying(Tally::checkpoints) + 1> tallies_{};
+  std::map<std::string, std::size_t> faults_;
+};
+
+}  // namespace history

@@ -1,0 +1,216 @@
+#include "check/replay.hpp"
+
+#include <algorithm>
+
+namespace history {
+namespace {
+
+Nanos end_of(Millis time) { return (Nanos{time} * 1'000'000) + 999'999; }
+
+}  // namespace
+
+RouterReplay::RouterReplay(const Record& record, const Timeline& timeline, RouterId router)
+    : record_{record},
+      scenario_{record.scenario},
+      timeline_{timeline},
+      id_{router},
+      self_{scenario_.routers[router]},
+      feed_of_link_(self_.links.size()),
+      withdrawn_originations_(scenario_.members[self_.member].originations.size()),
+      offers_(scenario_.prefixes.size()),
+      advertisements_(scenario_.prefixes.size() * self_.links.size()) {}
+
+Findings RouterReplay::run() {
+  for (const Step& step : gather_steps()) {
+    now_ = to_millis(step.time);
+    if (now_ - horizon_moved_ > 1'000) move_horizon();
+    try {
+      take(step);
+    } catch (const std::runtime_error& error) {
+      findings_.broke(Rule::malformed, now_,
+                      [&] { return fmt::format("at {}: {}", self_.name, error.what()); });
+    }
+  }
+  now_ = record_.end;
+  for (std::size_t link = 0; link < self_.links.size(); ++link) retire_all(link);
+  return findings_;
+}
+
+std::vector<RouterReplay::Step> RouterReplay::gather_steps() {
+  std::vector<Step> steps;
+  for (const Events* events :
+       {&record_.by_router[id_], &record_.by_member[self_.member], &record_.general}) {
+    for (const Event* event : *events) steps.push_back({event->time, event});
+  }
+  for (std::size_t index = 0; index < self_.links.size(); ++index) {
+    const Link& link = self_.links[index];
+    boost::unordered_flat_map<std::uint32_t, std::uint32_t> feed_of_connection;
+    for (const auto& [number, connection] : timeline_.sessions[link.session].connections) {
+      const ConnectionEnd& end = connection.ends.at(link.side);
+      if (connection.ends[0].first_update == forever &&
+          connection.ends[1].first_update == forever) {
+        continue;
+      }
+      const auto feed = feed_of_connection[number] = static_cast<std::uint32_t>(feeds_.size());
+      // The router may have given the connection up a while before that could be seen.
+      const Millis doubtful =
+          end.gone() == forever ? forever : end.stalls.rewind(end.gone(), grace);
+      feeds_.push_back({index, &connection, &end, std::min(end.lost, doubtful)});
+      if (end.lost != forever) steps.push_back({end_of(end.lost), nullptr, feed, true});
+      if (connection.ended() != forever)
+        steps.push_back({end_of(connection.ended()), nullptr, feed});
+    }
+    for (const Event* event : record_.by_session[link.session]) {
+      const auto feed = feed_of_connection.find(event->connection);
+      if (feed == feed_of_connection.end()) continue;
+      if (event->kind == Kind::sent || event->side != link.side) {
+        steps.push_back({event->time, event, feed->second});
+      }
+    }
+  }
+  std::ranges::stable_sort(steps, {}, &Step::time);
+  return steps;
+}
+
+void RouterReplay::take(const Step& step) {
+  Feed& feed = feeds_[step.feed];
+  if (step.feed == 0) {
+    take(*step.event);
+  } else if (step.is_loss) {
+    for (PrefixId prefix = 0; prefix < offers_.size(); ++prefix) end_offer(prefix, step.feed, true);
+  } else if (step.event == nullptr) {
+    if (feed_of_link_[feed.link] == step.feed) retire_all(feed.link);
+  } else if (step.event->side == self_.links[feed.link].side) {
+    send(step.feed, *step.event);
+  } else if (now_ > feed.end->lost || feed.end->opened < started_) {
+    return;
+  } else if (step.event->kind == Kind::delivered) {
+    deliver(step.feed, step.event->value);
+  } else if (step.event->size != 0 && step.event->value != never_delivered) {
+    feed.in_transit.emplace_back(step.event->value, step.event->payload());
+  }
+}
+
+void RouterReplay::take(const Event& event) {
+  if (event.kind == Kind::started) start();
+  if (event.kind == Kind::checkpoint) judge_convergence(event);
+  if (event.kind == Kind::died) {
+    findings_.broke(Rule::daemon_died, now_, [&] {
+      return fmt::format("{} ended with wait status {}; see daemons/{}.log", self_.name,
+                         event.value, id_);
+    });
+  }
+  if (event.kind == Kind::originated || event.kind == Kind::withdrawn) {
+    for (const std::uint32_t index : event.indexes())
+      originate(index, event.kind == Kind::originated);
+  }
+  if (event.kind != Kind::table) return;
+  const auto table = decode_table(event.payload(), scenario_.prefixes);
+  for (const TableGroup& group : table) findings_.count(Tally::table_routes, group.prefixes.size());
+  const TableKind kind{event.side};
+  if (kind != TableKind::kernel) judge_sample(table, static_cast<Millis>(event.value));
+  if (kind == TableKind::sample) findings_.count(Tally::sampled_tables);
+  if (kind != TableKind::sample) judge_final(table, kind);
+}
+
+// Nothing that the router was offered before now can explain what it says from here on.
+void RouterReplay::start() {
+  if (started_ >= 0) findings_.count(Tally::restarts);
+  for (std::size_t link = 0; link < self_.links.size(); ++link) retire_all(link);
+  started_ = now_;
+  offers_before_crash_ = std::exchange(offers_, std::vector<OfferList>(offers_.size()));
+  for (std::uint32_t index = 0; index < withdrawn_originations_.size(); ++index) {
+    originate(index, !withdrawn_originations_[index]);
+  }
+}
+
+void RouterReplay::originate(std::uint32_t index, bool wanted) {
+  const Origination& origination = scenario_.members[self_.member].originations.at(index);
+  withdrawn_originations_[index] = !wanted;
+  end_offer(origination.prefix, 0, false);
+  if (!wanted) return;
+  std::vector<Community> communities;
+  std::ranges::transform(origination.communities, std::back_inserter(communities), parse_community);
+  begin_offer(origination.prefix,
+              {route_of({}, std::move(communities)), 0, {Source::own_member, 0, 0}, now_});
+}
+
+void RouterReplay::deliver(std::uint32_t feed, std::int64_t offset) {
+  for (auto& in_transit = feeds_[feed].in_transit; !in_transit.empty();) {
+    auto& [start, stream] = in_transit.front();
+    ByteView rest = stream;
+    const ByteView message = take_message(rest);
+    if (start + std::ssize(message) > offset) return;
+    start += std::ssize(message);
+    stream = rest;
+    if (rest.empty() || message.empty()) in_transit.pop_front();
+    if (!message.empty() && type_of(message) == MessageType::update) {
+      receive(feed, decode_update(message, scenario_.prefixes));
+    }
+  }
+}
+
+void RouterReplay::receive(std::uint32_t feed, const Update& update) {
+  last_update_ = now_;
+  for (const PrefixId prefix : update.withdrawn) end_offer(prefix, feed, false);
+  if (update.announced.empty()) return;
+  const bool looped = std::ranges::count(update.path, self_.asn) > 0;
+  if (looped) findings_.count(Tally::looped_offers, update.announced.size());
+  const Offer offer{route_of(update.path, update.communities), feed,
+                    rank_of(scenario_, self_, feeds_[feed].link, update.path), now_};
+  for (const PrefixId prefix : update.announced) {
+    end_offer(prefix, feed, false);
+    if (!looped) begin_offer(prefix, offer);
+  }
+}
+
+void RouterReplay::begin_offer(PrefixId prefix, const Offer& offer) {
+  std::erase_if(offers_[prefix], [&](const Offer& old) { return old.until < horizon_; });
+  offers_[prefix].push_back(offer);
+  adopt_advertisements(prefix, offer);
+}
+
+void RouterReplay::end_offer(PrefixId prefix, std::uint32_t feed, bool by_loss) {
+  for (Offer& offer : offers_[prefix]) {
+    if (offer.feed != feed || !offer.stands()) continue;
+    offer.until = now_;
+    orphan_advertisements(prefix, offer.route, by_loss);
+    return;
+  }
+}
+
+void RouterReplay::move_horizon() {
+  const Millis deadline = record_.settings.deadline();
+  horizon_moved_ = now_;
+  horizon_ = timeline_.routers[id_].paused.rewind(now_ - longest_dump, deadline);
+  for (const Feed& feed : std::span{feeds_}.subspan(1)) {
+    if (feed.end->last_sent == forever || feed.end->last_sent < now_) continue;
+    horizon_ = std::min(horizon_, feed.end->stalls.rewind(now_, deadline));
+  }
+}
+
+// The tag on customers' routes stays inside a member, and is no part of the route.
+RouteId RouterReplay::route_of(const Path& path, std::vector<Community> communities) {
+  std::erase(communities, Community{self_.asn, 1, 1});
+  return routes_.route_id(path, std::move(communities));
+}
+
+bool RouterReplay::predates_crash(PrefixId prefix, PathId path) const {
+  const auto has_path = [&](const Offer& offer) { return routes_.path_id_of(offer.route) == path; };
+  return std::ranges::any_of(offers_before_crash_.at(prefix), has_path) &&
+         std::ranges::none_of(offers_[prefix], has_path);
+}
+
+std::string RouterReplay::describe(const Offer* offer) const {
+  if (offer == nullptr) return "nothing";
+  return fmt::format("{} from {}, offered at {:.3f} s", routes_.describe(offer->route),
+                     offer->rank.link == 0 ? "itself" : neighbor_name(offer->rank.link - 1),
+                     to_seconds(offer->from));
+}
+
+std::string RouterReplay::neighbor_name(std::size_t link) const {
+  return fmt::format("{} {}", name_of(self_.links[link].relation),
+                     scenario_.routers[self_.links[link].neighbor].name);
+}
+
+}  // namespace history

@@ -1,0 +1,131 @@
+#pragma once
+
+#include <deque>
+
+#include "check/findings.hpp"
+#include "check/offers.hpp"
+#include "check/timeline.hpp"
+
+namespace history {
+
+// Replays all that one router heard and said, and judges each thing it said or showed against
+// what it had been offered by then. replay.cpp follows the input, advertisements.cpp judges the
+// output, and tables.cpp the tables.
+class RouterReplay {
+ public:
+  RouterReplay(const Record& record, const Timeline& timeline, RouterId router);
+  Findings run();
+
+ private:
+  // One connection, in both directions.
+  struct Feed {
+    std::size_t link = 0;
+    const Connection* connection = nullptr;
+    const ConnectionEnd* end = nullptr;  // this router's
+    Millis surely_up_until = forever;
+    std::deque<std::pair<std::int64_t, ByteView>> in_transit;
+  };
+  struct Step {
+    Nanos time;
+    const Event* event;  // none: the feed is lost, or its connection ends
+    std::uint32_t feed = 0;
+    bool is_loss = false;
+  };
+  // What a neighbor holds from this router.
+  struct Advertisement {
+    RouteId route = 0;
+    Millis orphaned = forever;  // when the last offer behind it ended
+    bool by_loss = false;
+  };
+  // The offers that could explain a route that the router sent or showed.
+  struct Backing {
+    bool offered = false;
+    const Offer* best = nullptr;
+    const Offer* latest = nullptr;
+    const Offer* better = nullptr;  // one that the router has long had to prefer
+  };
+
+  // replay.cpp
+  std::vector<Step> gather_steps();
+  void take(const Step& step);
+  void take(const Event& event);
+  void start();
+  void originate(std::uint32_t index, bool wanted);
+  void deliver(std::uint32_t feed, std::int64_t offset);
+  void receive(std::uint32_t feed, const Update& update);
+  void begin_offer(PrefixId prefix, const Offer& offer);
+  void end_offer(PrefixId prefix, std::uint32_t feed, bool by_loss);
+  void move_horizon();
+  RouteId route_of(const Path& path, std::vector<Community> communities);
+  [[nodiscard]] Backing find_backing(PrefixId prefix, Millis since, Millis until,
+                                     const auto& matches, const auto& allowed) const;
+  [[nodiscard]] bool predates_crash(PrefixId prefix, PathId path) const;
+  [[nodiscard]] std::string describe(const Offer* offer) const;
+  [[nodiscard]] std::string neighbor_name(std::size_t link) const;
+
+  // advertisements.cpp
+  void send(std::uint32_t feed, const Event& event);
+  void announce(std::uint32_t feed, Update update);
+  void judge_announcement(std::uint32_t feed, PrefixId prefix, RouteId route, Millis since);
+  void orphan_advertisements(PrefixId prefix, RouteId route, bool by_loss);
+  void adopt_advertisements(PrefixId prefix, const Offer& offer);
+  void stop_clock(PrefixId prefix, std::size_t link);
+  void retire(PrefixId prefix, std::size_t link);
+  void retire_all(std::size_t link);
+  Advertisement& advertisement(PrefixId prefix, std::size_t link) {
+    return advertisements_[(prefix * self_.links.size()) + link];
+  }
+
+  // tables.cpp
+  void judge_sample(const std::vector<TableGroup>& table, Millis began);
+  void judge_final(const std::vector<TableGroup>& table, TableKind kind);
+  void judge_final_advertisements(std::size_t link);
+  void judge_convergence(const Event& checkpoint);
+  [[nodiscard]] std::uint32_t identifier_of(Rank rank) const;
+
+  const Record& record_;
+  const Scenario& scenario_;
+  const Timeline& timeline_;
+  RouterId id_;
+  const Router& self_;
+  Findings findings_;
+
+  Millis now_ = 0;
+  Millis started_ = -1;
+  Millis last_update_ = 0;
+  Millis last_final_table_ = -1;
+  Millis horizon_ = 0;  // an offer that ended earlier can explain nothing any more
+  Millis horizon_moved_ = 0;
+  Routes routes_;
+  std::vector<Feed> feeds_{1};
+  std::vector<std::uint32_t> feed_of_link_;  // the one that its advertisements went out on
+  std::vector<bool> withdrawn_originations_;
+  std::vector<OfferList> offers_;
+  std::vector<OfferList> offers_before_crash_;
+  std::vector<Advertisement> advertisements_;
+};
+
+// The router made up its mind at some moment from `since` to `until`.
+RouterReplay::Backing RouterReplay::find_backing(PrefixId prefix, Millis since, Millis until,
+                                                 const auto& matches, const auto& allowed) const {
+  Backing backing;
+  const Offer* best_throughout = nullptr;
+  for (const Offer& offer : offers_[prefix]) {
+    if (offer.from < since && offer.until > until && feeds_[offer.feed].surely_up_until > until &&
+        (best_throughout == nullptr || offer.rank < best_throughout->rank)) {
+      best_throughout = &offer;
+    }
+    if (offer.until < since || !matches(offer)) continue;
+    backing.offered = true;
+    if (!allowed(offer)) continue;
+    if (backing.best == nullptr || offer.rank < backing.best->rank) backing.best = &offer;
+    if (backing.latest == nullptr || offer.until > backing.latest->until) backing.latest = &offer;
+  }
+  if (backing.best != nullptr && best_throughout != nullptr &&
+      best_throughout->rank < backing.best->rank) {
+    backing.better = best_throughout;
+  }
+  return backing;
+}
+
+}  // namespace history

@@ -1,0 +1,97 @@
+#include "check/sessions.hpp"
+
+#include <algorithm>
+
+namespace history {
+namespace {
+
+// A keepalive may be a third of the hold time old when a fault strikes, and a little late.
+Millis shortest_fatal_fault(const Settings& settings) {
+  return settings.bfd ? 0 : (settings.hold() * 2 / 3) - 500;
+}
+
+bool had_cause_to_end(const Settings& settings, const SessionLife& life,
+                      const Connection& connection) {
+  const Millis ended = connection.ended();
+  const auto struck_down = [&](const ConnectionEnd& end) {
+    return end.killed == ended || (end.closed == ended && end.closer == Closer::fault);
+  };
+  const auto explains_it = [&](const Periods::Period& fault) {
+    const Millis over = std::min(fault.until, ended);
+    return over - fault.from >= shortest_fatal_fault(settings) &&
+           over >= std::min(connection.ends[0].opened, connection.ends[1].opened) &&
+           std::ranges::any_of(connection.ends, [&](const ConnectionEnd& end) {
+             return end.stalls.time_outside(over, ended) <= grace;
+           });
+  };
+  return std::ranges::any_of(connection.ends, struck_down) ||
+         std::ranges::any_of(life.disturbed.all(), explains_it);
+}
+
+std::string describe_reset(const Scenario& scenario, SessionId session,
+                           const Connection& connection) {
+  std::string text = fmt::format("up since {:.3f} s", to_seconds(connection.established()));
+  for (const Side side : both_sides) {
+    const ConnectionEnd& end = connection.ends.at(side);
+    text += fmt::format(
+        "; {} {}sent {}, longest silence {} ms, last message at {:.3f} s",
+        scenario.routers[scenario.sessions[session].routers.at(side)].name,
+        end.closed == connection.ended() && end.closer == Closer::router ? "closed it, " : "",
+        end.notification.empty() ? "no NOTIFICATION" : end.notification, end.longest_silence,
+        to_seconds(end.last_sent));
+  }
+  return text;
+}
+
+void check_redials(const Record& record, const SessionLife& life, SessionId session,
+                   Findings& findings) {
+  Periods accounted_for = life.impossible;
+  for (const auto& [number, connection] : life.connections) {
+    if (connection.established() > connection.ended()) continue;
+    Periods up;
+    up.begin(connection.established());
+    up.end(connection.ended());
+    accounted_for = Periods::join({&accounted_for, &up});
+  }
+  const auto name = [&] { return record.scenario.session_name(session); };
+  for (const Periods::Period& period : accounted_for.all()) {
+    if (period.until == forever) continue;
+    const Millis wait =
+        std::min(accounted_for.next_start(period.until + 1), record.end) - period.until;
+    findings.measure(Figure::redial, wait, period.until, name);
+    if (wait <= record.settings.deadline()) continue;
+    findings.broke(Rule::slow_redial, period.until,
+                   [&] { return fmt::format("{} stays down for {} ms", name(), wait); });
+  }
+}
+
+}  // namespace
+
+Findings check_session(const Record& record, const SessionLife& life, SessionId session) {
+  Findings findings;
+  for (const auto& entry : life.connections) {
+    const Connection& connection = entry.second;
+    if (connection.established() >= connection.ended()) continue;
+    findings.count(Tally::sessions_established);
+    findings.count(Tally::short_faults_survived,
+                   std::ranges::count_if(life.disturbed.all(), [&](const Periods::Period& fault) {
+                     return fault.from > connection.established() &&
+                            fault.until < connection.ended() - grace;
+                   }));
+    for (const ConnectionEnd& end : connection.ends) {
+      findings.measure(Figure::silence, end.longest_silence, end.established,
+                       [&] { return "or later, on " + record.scenario.session_name(session); });
+    }
+    if (connection.ended() == forever) continue;
+    if (had_cause_to_end(record.settings, life, connection)) {
+      findings.count(Tally::sessions_lost);
+    } else {
+      findings.broke(Rule::healthy_session_reset, connection.ended(),
+                     [&] { return describe_reset(record.scenario, session, connection); });
+    }
+  }
+  check_redials(record, life, session, findings);
+  return findings;
+}
+
+}  // namespace history

@@ -1,0 +1,114 @@
+// Judges a router's tables: loosely while routes change, and exactly at a checkpoint.
+#include <algorithm>
+
+#include "check/replay.hpp"
+
+namespace history {
+
+std::uint32_t RouterReplay::identifier_of(Rank rank) const {
+  return rank.link == 0 ? 0 : bgp_identifier(self_.links[rank.link - 1].neighbor);
+}
+
+void RouterReplay::judge_sample(const std::vector<TableGroup>& table, Millis began) {
+  if (began <= started_) return;  // either process may have answered
+  const Millis since = timeline_.routers[id_].paused.rewind(began, record_.settings.deadline());
+  for (const TableGroup& group : table) {
+    const PathId path = routes_.path_id(group.path);
+    const bool looped = std::ranges::count(group.path, self_.asn) > 0;
+    const auto matches = [&](const Offer& offer) {
+      return routes_.path_id_of(offer.route) == path &&
+             identifier_of(offer.rank) == group.learned_from;
+    };
+    for (const PrefixId prefix : group.prefixes) {
+      const Backing backing =
+          find_backing(prefix, since, now_, matches, [](const Offer&) { return true; });
+      if (backing.offered && backing.better == nullptr) continue;
+      Rule rule = backing.offered ? Rule::worse_route_installed : Rule::route_outlives_offer;
+      if (predates_crash(prefix, path)) rule = Rule::route_from_before_crash;
+      findings_.broke(looped ? Rule::own_network_in_path : rule, now_, [&] {
+        return fmt::format("{} has {} [{}] from {} installed; its best is {}", self_.name,
+                           scenario_.prefixes.text(prefix), fmt::join(group.path, " "),
+                           dotted(group.learned_from), describe(best_standing(offers_[prefix])));
+      });
+    }
+  }
+}
+
+void RouterReplay::judge_final(const std::vector<TableGroup>& table, TableKind kind) {
+  const bool kernel = kind == TableKind::kernel;
+  findings_.count(kernel ? Tally::kernel_tables : Tally::final_tables);
+  std::vector<const TableGroup*> shown(offers_.size());
+  for (const TableGroup& group : table) {
+    for (const PrefixId prefix : group.prefixes) {
+      if (std::exchange(shown[prefix], &group) == nullptr) continue;
+      throw std::runtime_error("a table has two routes to " + scenario_.prefixes.text(prefix));
+    }
+  }
+  const auto is_right = [&](const TableGroup* group, const Offer* best) {
+    if (best == nullptr) return group == nullptr;
+    if (kernel && best->rank.link == 0) return group == nullptr || group->learned_from == nowhere;
+    return group != nullptr && group->learned_from == identifier_of(best->rank) &&
+           (kernel || group->path == routes_.path_of(best->route));
+  };
+  for (PrefixId prefix = 0; prefix < offers_.size(); ++prefix) {
+    const TableGroup* group = shown[prefix];
+    const Offer* best = best_standing(offers_[prefix]);
+    if (is_right(group, best)) continue;
+    findings_.broke(kernel ? Rule::wrong_kernel_table : Rule::wrong_final_table, now_, [&] {
+      return fmt::format("{} has for {} {}, not {}", self_.name, scenario_.prefixes.text(prefix),
+                         group == nullptr ? "nothing"
+                                          : fmt::format("[{}] from {}", fmt::join(group->path, " "),
+                                                        dotted(group->learned_from)),
+                         describe(best));
+    });
+  }
+  if (kernel) return;
+  last_final_table_ = now_;
+  for (std::size_t link = 0; link < self_.links.size(); ++link) judge_final_advertisements(link);
+}
+
+void RouterReplay::judge_final_advertisements(std::size_t link) {
+  const Link& to = self_.links[link];
+  const SessionLife& session = timeline_.sessions[to.session];
+  if (session.impossible.contains(now_)) return;
+  if (std::ranges::none_of(session.connections, [&](const auto& entry) {
+        return entry.second.established() <= now_ && now_ < entry.second.ended();
+      })) {
+    findings_.broke(Rule::session_missing, now_,
+                    [&] { return scenario_.session_name(to.session); });
+    return;
+  }
+  const Asn neighbor = scenario_.routers[to.neighbor].asn;
+  for (PrefixId prefix = 0; prefix < offers_.size(); ++prefix) {
+    const Offer* best = best_standing(offers_[prefix]);
+    const bool owed = best != nullptr && may_export(self_, best->rank, to) &&
+                      std::ranges::count(routes_.path_of(best->route), neighbor) == 0;
+    const RouteId held = advertisement(prefix, link).route;
+    if (held == (owed ? best->route : 0)) continue;
+    findings_.broke(Rule::wrong_final_advertisement, now_, [&] {
+      return fmt::format("{} has left {} with {} for {}; its best is {}", self_.name,
+                         neighbor_name(link), routes_.describe(held),
+                         scenario_.prefixes.text(prefix), describe(best));
+    });
+  }
+}
+
+void RouterReplay::judge_convergence(const Event& checkpoint) {
+  const auto stopped = static_cast<Millis>(checkpoint.value);
+  const RouterLife& life = timeline_.routers[id_];
+  if (life.down.contains(now_) || life.paused.contains(now_)) return;
+  if (last_final_table_ < stopped) {
+    findings_.broke(Rule::wrong_final_table, now_, [&] { return self_.name + " shows no table"; });
+  }
+  const bool is_first =
+      &checkpoint == *std::ranges::find(record_.general, Kind::checkpoint, &Event::kind);
+  const Millis took = last_update_ - stopped;
+  findings_.measure(is_first ? Figure::cold_start : Figure::convergence, took, stopped,
+                    [&] { return self_.name; });
+  if (took <= convergence_deadline) return;
+  findings_.broke(Rule::late_convergence, stopped, [&] {
+    return fmt::format("{} still receives UPDATEs {} ms later", self_.name, took);
+  });
+}
+
+}  // namespace history

@@ -1,0 +1,102 @@
+#include <CLI/CLI.hpp>
+#include <thread>
+
+#include "check/check.hpp"
+#include "run/campaign.hpp"
+
+namespace history {
+namespace {
+
+constexpr int promise_broken = 1;
+constexpr int could_not_run = 2;
+
+struct TraceRequest {
+  std::string router;
+  std::string prefix;
+  int from_seconds = 0;
+  int until_seconds = 1'000'000;
+};
+
+void add_campaign_options(CLI::App& command, Campaign& campaign) {
+  campaign.daemon = std::filesystem::read_symlink("/proc/self/exe").replace_filename("kestreld");
+  command.add_option("scenario", campaign.scenario, "a scenario folder")->required();
+  command.add_option("record", campaign.folder, "a new folder for the record")->required();
+  command.add_option("--seed", campaign.settings.seed);
+  command.add_option("--faults", campaign.faults)->check(CLI::NonNegativeNumber);
+  command.add_option("--faults-per-round", campaign.faults_per_round)->check(CLI::Range(1, 10'000));
+  command.add_option("--round", campaign.round_seconds, "seconds of faults between checkpoints")
+      ->check(CLI::Range(1, 3'600));
+  command.add_option("--churn", campaign.changes_per_second, "reloads with changes, a second")
+      ->check(CLI::Range(0, 1'000));
+  command.add_option("--hold", campaign.settings.hold_seconds, "seconds")->check(CLI::Range(3, 45));
+  command.add_flag("--bfd", campaign.settings.bfd);
+  command.add_flag("--fib", campaign.settings.fib,
+                   "a namespace and a kernel table for each router");
+  command.add_option("--daemon", campaign.daemon, "the program under test");
+}
+
+int check(const std::filesystem::path& folder, unsigned threads) {
+  const Record record{folder};
+  const Settings& settings = record.settings;
+  fmt::print("{} routers, {} sessions, {} prefixes; seed {}, hold time {} s{}{}; {:.0f} s\n",
+             record.scenario.routers.size(), record.scenario.sessions.size(),
+             record.scenario.prefixes.size() - 1, settings.seed, settings.hold_seconds,
+             settings.bfd ? ", BFD" : "", settings.fib ? ", kernel tables" : "",
+             to_seconds(record.end));
+  const Findings findings = check_record(record, threads);
+  fmt::print("{}", findings.report());
+  return findings.all_held() ? 0 : promise_broken;
+}
+
+void trace(const std::filesystem::path& folder, const TraceRequest& request) {
+  Record record{folder};
+  print_trace(record, record.scenario.router_named(request.router),
+              record.scenario.prefixes.add(request.prefix), request.from_seconds * 1000,
+              request.until_seconds * 1000);
+}
+
+int run(int argc, char** argv) {
+  CLI::App app{"Records real routers under faults, and checks the record against the promises."};
+  app.option_defaults()->always_capture_default();
+  app.require_subcommand(1)->fallthrough();
+  unsigned threads = std::thread::hardware_concurrency();
+  app.add_option("--threads", threads, "for checking")->check(CLI::Range(1, 1'024));
+
+  Campaign campaign;
+  auto* campaign_command = app.add_subcommand("campaign", "play seeded faults, record and check");
+  add_campaign_options(*campaign_command, campaign);
+  app.add_subcommand("check", "check a record again")
+      ->add_option("record", campaign.folder)
+      ->required();
+  TraceRequest request;
+  auto* trace_command = app.add_subcommand("trace", "print one router's history of one prefix");
+  trace_command->add_option("record", campaign.folder)->required();
+  trace_command->add_option("router", request.router)->required();
+  trace_command->add_option("prefix", request.prefix)->required();
+  trace_command->add_option("--from", request.from_seconds)->check(CLI::Range(0, 1'000'000));
+  trace_command->add_option("--until", request.until_seconds)->check(CLI::Range(0, 1'000'000));
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : could_not_run;
+  }
+
+  if (trace_command->parsed()) {
+    trace(campaign.folder, request);
+    return 0;
+  }
+  if (campaign_command->parsed()) record_campaign(campaign);
+  return check(campaign.folder, threads);
+}
+
+}  // namespace
+}  // namespace history
+
+int main(int argc, char** argv) {
+  try {
+    return history::run(argc, argv);
+  } catch (const std::exception& error) {
+    std::cerr << "kestrel-history: " << error.what() << '\n';
+    return history::could_not_run;
+  }
+}

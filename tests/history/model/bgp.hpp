@@ -1,0 +1,40 @@
+// As much of RFC 4271 and 4760 as it takes to read what a router said, and the binary form of
+// `dump table`. Everything that reads throws on malformed bytes.
+#pragma once
+
+#include "model/scenario.hpp"
+
+namespace history {
+
+enum class MessageType : std::uint8_t { open = 1, update, notification, keepalive };
+constexpr std::size_t header_size = 19;
+
+using Path = std::vector<Asn>;
+// Three numbers for a large community; two and a marker for a classic one.
+using Community = std::array<std::uint64_t, 3>;
+Community parse_community(const std::string& text);
+
+struct Update {
+  std::vector<PrefixId> withdrawn;
+  std::vector<PrefixId> announced;
+  Path path;
+  std::vector<Community> communities;
+};
+
+// Takes the first message off `stream`; empty if that message is not all there yet.
+ByteView take_message(ByteView& stream);
+inline MessageType type_of(ByteView message) { return MessageType{message[header_size - 1]}; }
+Update decode_update(ByteView message, const Prefixes& prefixes);
+// Writes IPv4 prefixes and the path only.
+Bytes encode_update(const Update& update, const Prefixes& prefixes, std::uint32_t next_hop);
+
+constexpr std::uint32_t nowhere = 0xffffffff;  // in a kernel table: leads to no neighbor
+struct TableGroup {
+  std::uint32_t learned_from;  // a BGP identifier; 0 for the router's own
+  Path path;
+  std::vector<PrefixId> prefixes;
+};
+std::vector<TableGroup> decode_table(ByteView dump, const Prefixes& prefixes);
+Bytes encode_table(const std::vector<TableGroup>& groups, const Prefixes& prefixes);
+
+}  // namespace history

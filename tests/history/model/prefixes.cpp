@@ -1,0 +1,66 @@
+#include "model/prefixes.hpp"
+
+#include <arpa/inet.h>
+#include <fmt/format.h>
+
+#include <array>
+
+namespace history {
+namespace {
+
+std::size_t encoded_size(unsigned bits) { return 1 + ((bits + 7) / 8); }
+bool is_short(Nlri one) { return one.bytes.size() <= sizeof(std::uint64_t); }
+
+std::uint64_t pack(Nlri one) {
+  std::uint64_t key = one.bytes[0] | (one.family == Family::ipv6 ? 0x80U : 0U);
+  for (std::size_t i = 1; i < one.bytes.size(); ++i) key |= std::uint64_t{one.bytes[i]} << (8 * i);
+  return key;
+}
+
+}  // namespace
+
+PrefixId Prefixes::add(const std::string& text) {
+  const auto slash = text.find('/');
+  const bool ipv6 = text.contains(':');
+  std::array<std::uint8_t, 17> encoded{};
+  if (slash == std::string::npos ||
+      inet_pton(ipv6 ? AF_INET6 : AF_INET, text.substr(0, slash).c_str(), &encoded[1]) != 1) {
+    throw std::runtime_error("not a prefix: " + text);
+  }
+  const auto bits = std::stoul(text.substr(slash + 1));
+  if (bits > (ipv6 ? 128U : 32U)) throw std::runtime_error("prefix too long: " + text);
+  encoded[0] = static_cast<std::uint8_t>(bits);
+
+  const Nlri one{ipv6 ? Family::ipv6 : Family::ipv4,
+                 std::span{encoded}.first(encoded_size(encoded[0]))};
+  if (const auto known = find(one)) return *known;
+  const auto id = static_cast<PrefixId>(entries_.size());
+  entries_.push_back({text, one.family, {one.bytes.begin(), one.bytes.end()}});
+  (is_short(one) ? short_ids_[pack(one)] : long_ids_[entries_.back().bytes]) = id;
+  return id;
+}
+
+std::optional<PrefixId> Prefixes::find(Nlri one) const {
+  const auto look_up = [](const auto& ids, const auto& key) {
+    const auto found = ids.find(key);
+    return found == ids.end() ? std::nullopt : std::optional{found->second};
+  };
+  return is_short(one) ? look_up(short_ids_, pack(one))
+                       : look_up(long_ids_, Bytes{one.bytes.begin(), one.bytes.end()});
+}
+
+void Prefixes::decode(Nlri run, std::vector<PrefixId>& ids) const {
+  for (ByteView rest = run.bytes; !rest.empty();) {
+    const std::size_t size = encoded_size(rest[0]);
+    if (size > rest.size()) throw std::runtime_error("a prefix is cut short");
+    const auto id = find({run.family, rest.first(size)});
+    if (!id) {
+      throw std::runtime_error(
+          fmt::format("nobody has the prefix {:02x}", fmt::join(rest.first(size), " ")));
+    }
+    ids.push_back(*id);
+    rest = rest.subspan(size);
+  }
+}
+
+}  // namespace history

@@ -1,0 +1,115 @@
+// The record of a campaign: a folder with the scenario, the settings and files of events. The
+// recorder writes it without judging, and the checker needs nothing else.
+#pragma once
+
+#include <boost/interprocess/mapped_region.hpp>
+#include <limits>
+#include <mutex>
+
+#include "model/scenario.hpp"
+
+namespace history {
+
+using Nanos = std::int64_t;   // since the campaign began
+using Millis = std::int32_t;  // the same, and durations
+constexpr Millis forever = std::numeric_limits<Millis>::max();
+Nanos clock_now();
+constexpr Millis to_millis(Nanos time) { return static_cast<Millis>(time / 1'000'000); }
+inline Millis millis_now() { return to_millis(clock_now()); }
+constexpr double to_seconds(Millis time) { return time / 1000.0; }
+
+constexpr Millis grace = 5'000;  // promise 2's "plus 5 seconds"
+constexpr Millis convergence_deadline = 60'000;
+constexpr Millis longest_dump = 5'000;  // a table that takes longer is not recorded
+
+// A cause is stamped before it happens and an effect after it was seen, so that a cause always
+// comes first in the record.
+enum class Kind : std::uint8_t {
+  // The subject is a session, and `side` the router that acts or whose output is meant.
+  opened,
+  sent,       // whole messages; value: where they start in the stream to the other side
+  injected,   // the same, but made up by the relay
+  delivered,  // value: how much of that stream the other side has been handed
+  closed,     // value: a Closer
+  lagging,    // the relay's buffer is full, so it sees messages later than they were encoded
+  caught_up,
+  cut,
+  restored,
+  // The subject is a router.
+  started,
+  killed,
+  died,
+  paused,
+  resumed,
+  table,  // side: a TableKind; value: when it was asked for, in milliseconds
+  // The subject is a member; the payload holds indexes into its originations.
+  originated,
+  withdrawn,
+  // No subject.
+  fault,       // the payload describes it, starting with its kind and a colon
+  checkpoint,  // final tables were taken; value: when changes had stopped, in milliseconds
+  relay_late,  // value: by how many milliseconds
+  finished,
+};
+enum class Closer : std::uint8_t { router, relay, fault };
+enum class TableKind : std::uint8_t { sample, final, kernel };
+constexpr std::int64_t never_delivered = -1;
+
+// Its payload follows it in the file.
+struct Event {
+  Nanos time = clock_now();
+  Kind kind{};
+  Side side = 0;
+  std::uint16_t unused = 0;
+  std::uint32_t subject = 0;
+  std::uint32_t connection = 0;  // counted from 1 in each session
+  std::uint32_t size = 0;
+  std::int64_t value = 0;
+
+  [[nodiscard]] Millis millis() const { return to_millis(time); }
+  [[nodiscard]] ByteView payload() const;
+  [[nodiscard]] std::string text() const { return {payload().begin(), payload().end()}; }
+  [[nodiscard]] std::span<const std::uint32_t> indexes() const;
+};
+using Events = std::vector<const Event*>;
+void sort_by_time(Events& events);
+
+class RecordWriter {
+ public:
+  RecordWriter(const std::filesystem::path& folder, const std::string& name);
+  void write(Event event, ByteView payload = {});
+  void write(Event event, std::span<const std::byte> payload);
+
+ private:
+  std::mutex mutex_;
+  std::vector<char> buffer_;
+  std::ofstream file_;
+};
+
+struct Settings {
+  std::uint64_t seed = 1;
+  int hold_seconds = 3;
+  bool bfd = false;
+  bool fib = false;
+
+  [[nodiscard]] Millis hold() const { return hold_seconds * 1000; }
+  [[nodiscard]] Millis deadline() const { return hold() + grace; }
+};
+
+// Creates the folder, which must not exist or be empty.
+void begin_record(const std::filesystem::path& folder, const std::filesystem::path& scenario,
+                  const Settings& settings);
+
+struct Record {
+  explicit Record(const std::filesystem::path& folder);
+
+  Scenario scenario;
+  Settings settings;
+  // Each in order of time, and without what followed `finished`.
+  std::vector<Events> by_session, by_router, by_member;
+  Events general;
+  Millis end = 0;
+  std::vector<boost::interprocess::mapped_region> files;
+};
+
+}  // namespace history

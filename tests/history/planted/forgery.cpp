@@ -1,0 +1,80 @@
+#include "planted/forgery.hpp"
+
+#include "check/check.hpp"
+
+namespace history {
+namespace {
+
+Event on(const Forgery::Spot& spot, Kind kind, Side side, std::int64_t value) {
+  return {.kind = kind,
+          .side = side,
+          .subject = spot.link.session,
+          .connection = spot.connection,
+          .value = value};
+}
+
+}  // namespace
+
+Forgery::Forgery(const std::filesystem::path& original) : original_{original}, record_{original} {
+  const auto copy = [&](const Events& events) {
+    for (const Event* event : events) {
+      events_.emplace_back(*event, Bytes{event->payload().begin(), event->payload().end()});
+    }
+  };
+  for (const auto* lists : {&record_.by_session, &record_.by_router, &record_.by_member}) {
+    std::ranges::for_each(*lists, copy);
+  }
+  copy(record_.general);
+  std::ranges::transform(record_.by_router, std::back_inserter(timeline_.routers),
+                         trace_router_life);
+  for (SessionId session = 0; session < record_.by_session.size(); ++session) {
+    timeline_.sessions.push_back(trace_session_life(record_, timeline_.routers, session));
+  }
+}
+
+std::vector<Forgery::Spot> Forgery::spots(RouterId router, Millis time) const {
+  std::vector<Spot> found;
+  for (const Link& link : record_.scenario.routers[router].links) {
+    for (const auto& [number, connection] : timeline_.sessions[link.session].connections) {
+      if (connection.established() < time &&
+          time < std::min(connection.ended(), connection.ends.at(link.side).lost)) {
+        found.push_back({router, link, number, time});
+      }
+    }
+  }
+  return found;
+}
+
+void Forgery::say(const Spot& spot, const Update& update) {
+  add(on(spot, Kind::sent, spot.link.side, never_delivered), spot.time,
+      encode_update(update, record_.scenario.prefixes, 0));
+}
+
+void Forgery::hear(const Spot& spot, const Update& update) {
+  const Side sender = other(spot.link.side);
+  add(on(spot, Kind::injected, sender, 0), spot.time,
+      encode_update(update, record_.scenario.prefixes, 0));
+  add(on(spot, Kind::delivered, sender, std::numeric_limits<std::int64_t>::max()), spot.time);
+}
+
+void Forgery::add(Event event, Millis time, Bytes payload) {
+  event.time = Nanos{time} * 1'000'000;
+  events_.emplace_back(event, std::move(payload));
+}
+
+void Forgery::remove(const std::function<bool(const Event&)>& unwanted) {
+  std::erase_if(events_, [&](const auto& entry) { return unwanted(entry.first); });
+}
+
+Findings Forgery::check() const {
+  const auto folder = original_ / "forged";
+  std::filesystem::remove_all(folder);
+  begin_record(folder, original_, record_.settings);
+  {
+    RecordWriter writer{folder, "all"};
+    for (const auto& [event, payload] : events_) writer.write(event, payload);
+  }
+  return check_record(Record{folder}, 2);
+}
+
+}  // namespace history

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <functional>
+
+#include "check/findings.hpp"
+#include "check/timeline.hpp"
+#include "model/bgp.hpp"
+
+namespace history {
+
+// A copy of a real record, to be altered into what a faulty router would have left.
+class Forgery {
+ public:
+  explicit Forgery(const std::filesystem::path& original);
+
+  // A router and one of its connections, established at `time`.
+  struct Spot {
+    RouterId router;
+    Link link;
+    std::uint32_t connection;
+    Millis time;
+  };
+  [[nodiscard]] std::vector<Spot> spots(RouterId router, Millis time) const;
+  [[nodiscard]] const Record& record() const { return record_; }
+  [[nodiscard]] const Timeline& timeline() const { return timeline_; }
+
+  void say(const Spot& spot, const Update& update);
+  void hear(const Spot& spot, const Update& update);
+  void add(Event event, Millis time, Bytes payload = {});
+  void remove(const std::function<bool(const Event&)>& unwanted);
+  [[nodiscard]] Findings check() const;
+
+ private:
+  std::filesystem::path original_;
+  Record record_;
+  Timeline timeline_;
+  std::vector<std::pair<Event, Bytes>> events_;
+};
+
+}  // namespace history

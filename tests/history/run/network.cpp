@@ -1,0 +1,116 @@
+#include "run/network.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <net/if.h>
+#include <sched.h>
+#include <sys/ioctl.h>
+#include <sys/resource.h>
+#include <sys/wait.h>
+
+namespace history {
+namespace {
+
+sockaddr_in endpoint(std::uint32_t address, std::uint16_t port) {
+  return {.sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(address)}};
+}
+
+// Runs in the calling thread's namespace.
+void run_ip(const std::filesystem::path& folder, const std::string& commands) {
+  const auto script = folder / "ip-commands";
+  write_file(script, commands);
+  const pid_t child = must(fork(), "fork");
+  if (child == 0) {
+    execlp("ip", "ip", "-batch", script.c_str(), nullptr);
+    _exit(127);
+  }
+  int status = 0;
+  must(waitpid(child, &status, 0), "waitpid");
+  if (status != 0) throw std::runtime_error("ip failed on " + script.string());
+}
+
+}  // namespace
+
+void enter_private_network() {
+  const auto user = getuid();
+  const auto group = getgid();
+  must(unshare(CLONE_NEWUSER | CLONE_NEWNET), "cannot make a user and network namespace");
+  write_file("/proc/self/setgroups", "deny");
+  write_file("/proc/self/uid_map", fmt::format("0 {} 1", user));
+  write_file("/proc/self/gid_map", fmt::format("0 {} 1", group));
+  rlimit files{};
+  must(getrlimit(RLIMIT_NOFILE, &files), "getrlimit");
+  files.rlim_cur = files.rlim_max;
+  must(setrlimit(RLIMIT_NOFILE, &files), "setrlimit");
+}
+
+Network::Network(const Scenario& scenario, const std::filesystem::path& folder, bool separate)
+    : scenario_{scenario} {
+  if (!separate) {
+    run_ip(folder, "link set lo up\nroute add local 10.0.0.0/8 dev lo\n");
+    return;
+  }
+  while (namespaces_.size() < scenario.routers.size()) {
+    must(unshare(CLONE_NEWNET), "cannot make a network namespace");
+    namespaces_.emplace_back(must(open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC), "open"));
+  }
+  wire_up(folder);
+}
+
+void Network::wire_up(const std::filesystem::path& folder) const {
+  std::string pairs;
+  for (SessionId id = 0; id < scenario_.sessions.size(); ++id) {
+    const auto [first, second] = scenario_.sessions[id].routers;
+    pairs += fmt::format(
+        "link add {0} netns /proc/{1}/fd/{2} type veth peer name {0} netns /proc/{1}/fd/{3}\n",
+        interface_name(id), getpid(), namespaces_[first].get(), namespaces_[second].get());
+  }
+  run_ip(folder, pairs);
+  for (RouterId id = 0; id < scenario_.routers.size(); ++id) {
+    std::string commands = "link set lo up\n";
+    for (const Link& link : scenario_.routers[id].links) {
+      commands += fmt::format(
+          "address add {1}/30 dev {0}\naddress add fd00:{2:x}::{3}/64 dev {0} nodad\n"
+          "link set {0} up\n",
+          interface_name(link.session), dotted(address_of(link.session, link.side)), link.session,
+          link.side + 1);
+    }
+    enter(id);
+    write_file("/proc/sys/net/ipv6/conf/all/keep_addr_on_down", "1");
+    run_ip(folder, commands);
+  }
+}
+
+void Network::enter(RouterId router) const {
+  if (!namespaces_.empty()) must(setns(namespaces_[router].get(), CLONE_NEWNET), "setns");
+}
+
+Descriptor Network::bound_socket(SessionId session, Side side, int type, std::uint16_t port) const {
+  enter(scenario_.sessions[session].routers.at(side));
+  Descriptor socket{must(::socket(AF_INET, type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket")};
+  const sockaddr_in local = endpoint(address_of(session, side), port);
+  must(bind(socket.get(), reinterpret_cast<const sockaddr*>(&local), sizeof local), "bind");
+  return socket;
+}
+
+void Network::set_carrier(SessionId session, bool up) const {
+  const Descriptor socket = bound_socket(session, 0, SOCK_DGRAM, 0);
+  ifreq request{};
+  interface_name(session).copy(std::data(request.ifr_name), IFNAMSIZ - 1);
+  request.ifr_flags = IFF_MULTICAST | (up ? IFF_UP : 0);
+  must(ioctl(socket.get(), SIOCSIFFLAGS, &request), "cannot change a link");
+}
+
+std::string interface_name(SessionId session) { return fmt::format("s{}", session); }
+
+void set_option(const Descriptor& socket, int level, int name, int value) {
+  must(setsockopt(socket.get(), level, name, &value, sizeof value), "setsockopt");
+}
+
+bool connect_to(const Descriptor& socket, std::uint32_t address, std::uint16_t port) {
+  const sockaddr_in remote = endpoint(address, port);
+  return connect(socket.get(), reinterpret_cast<const sockaddr*>(&remote), sizeof remote) == 0 ||
+         errno == EINPROGRESS;
+}
+
+}  // namespace history

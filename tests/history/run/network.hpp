@@ -1,0 +1,43 @@
+#pragma once
+
+#include <netinet/in.h>
+
+#include "model/record.hpp"
+
+namespace history {
+
+constexpr std::uint16_t bgp_port = 179;
+constexpr std::uint16_t bfd_port = 3784;
+// A router reaches its neighbor at the neighbor's own address, but at these ports, where the
+// relays listen. They go on from the router's address, so neither router can tell.
+constexpr std::uint16_t bgp_relay_port = 1179;
+constexpr std::uint16_t bfd_relay_port = 3785;
+
+// Moves the process, which must have one thread, into a user and a network namespace of its own.
+void enter_private_network();
+
+// Without kernel tables all routers share one loopback. With them each has a namespace, and each
+// session a veth pair.
+class Network {
+ public:
+  Network(const Scenario& scenario, const std::filesystem::path& folder, bool separate);
+
+  // Moves the calling thread to where the router runs.
+  void enter(RouterId router) const;
+  [[nodiscard]] Descriptor bound_socket(SessionId session, Side side, int type,
+                                        std::uint16_t port) const;
+  void set_carrier(SessionId session, bool up) const;
+
+ private:
+  void wire_up(const std::filesystem::path& folder) const;
+
+  const Scenario& scenario_;
+  std::vector<Descriptor> namespaces_;
+};
+
+std::string interface_name(SessionId session);
+void set_option(const Descriptor& socket, int level, int name, int value);
+// Returns false if the connection was refused at once.
+bool connect_to(const Descriptor& socket, std::uint32_t address, std::uint16_t port);
+
+}  // namespace history

@@ -1,0 +1,120 @@
+#include "run/relay.hpp"
+
+#include <fmt/format.h>
+#include <sys/epoll.h>
+
+#include <algorithm>
+
+namespace history {
+namespace {
+
+constexpr Millis tick_length = 10;
+constexpr Millis notable_lateness = 50;
+constexpr std::size_t sessions_per_thread = 200;
+
+Descriptor make_epoll() { return Descriptor{must(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")}; }
+
+void for_each_ready(const Descriptor& epoll, const std::function<void(std::uint64_t)>& handle) {
+  std::array<epoll_event, 256> ready{};
+  const int count = epoll_wait(epoll.get(), ready.data(), ready.size(), tick_length);
+  for (int i = 0; i < count; ++i) handle(ready.at(i).data.u64);
+}
+
+}  // namespace
+
+Relay::Relay(const Scenario& scenario, const Network& network, const std::filesystem::path& folder,
+             bool bfd)
+    : cuts_(scenario.sessions.size()) {
+  while (shards_.size() * sessions_per_thread < scenario.sessions.size()) {
+    shards_.emplace_back(network, folder, shards_.size());
+  }
+  for (SessionId session = 0; session < scenario.sessions.size(); ++session) {
+    Shard& shard = shards_[session % shards_.size()];
+    shard.wires.try_emplace(session, shard.context, session);
+  }
+  for (Shard& shard : shards_) {
+    threads_.emplace_back([&shard](const std::stop_token& stop) { shard.run(stop); });
+  }
+  if (bfd) {
+    threads_.emplace_back([&](const std::stop_token& stop) { relay_bfd(stop, network); });
+  }
+}
+
+void Relay::cut(SessionId session, Side from) {
+  if (cuts_[session].at(from)++ == 0) post(session, [=](Wire& wire) { wire.set_cut(from, true); });
+}
+
+void Relay::restore(SessionId session, Side from) {
+  if (--cuts_[session].at(from) == 0) post(session, [=](Wire& wire) { wire.set_cut(from, false); });
+}
+
+bool Relay::is_cut(SessionId session) const { return cuts_[session][0] + cuts_[session][1] > 0; }
+
+void Relay::post(SessionId session, std::function<void(Wire&)> action) {
+  Shard& shard = shards_[session % shards_.size()];
+  const std::scoped_lock lock{shard.mutex};
+  shard.actions.emplace_back(session, std::move(action));
+}
+
+Millis Relay::last_update() const {
+  Millis latest = 0;
+  for (const Shard& shard : shards_) latest = std::max(latest, shard.context.last_update.load());
+  return latest;
+}
+
+Relay::Shard::Shard(const Network& network, const std::filesystem::path& folder, std::size_t number)
+    : context{network, {folder, fmt::format("relay{}", number)}, make_epoll()} {}
+
+void Relay::Shard::run(const std::stop_token& stop) {
+  for (Millis last_tick = millis_now(); !stop.stop_requested();) {
+    for_each_ready(context.epoll, [&](std::uint64_t tag) {
+      wires.at(static_cast<SessionId>(tag >> 32U)).service(static_cast<int>(tag & 0xffffffffU));
+    });
+    if (const Millis now = millis_now(); now - last_tick >= tick_length) {
+      tick(now - std::exchange(last_tick, now));
+    }
+  }
+}
+
+void Relay::Shard::tick(Millis elapsed) {
+  if (elapsed > notable_lateness)
+    context.record.write({.kind = Kind::relay_late, .value = elapsed});
+  std::unique_lock lock{mutex};
+  const auto due = std::exchange(actions, {});
+  lock.unlock();
+  for (const auto& [session, action] : due) action(wires.at(session));
+  for (auto& [session, wire] : wires) wire.refill(elapsed);
+}
+
+void Relay::relay_bfd(const std::stop_token& stop, const Network& network) {
+  constexpr std::uint16_t source_port = 65'000;  // RFC 5881 §4
+  struct Hop {
+    SessionId session;
+    Side from;
+    Descriptor in, out;
+  };
+  std::vector<Hop> hops;
+  const Descriptor epoll = make_epoll();
+  for (SessionId session = 0; session < cuts_.size(); ++session) {
+    for (const Side from : both_sides) {
+      epoll_event wanted{EPOLLIN, {.u64 = hops.size()}};
+      const Hop& hop = hops.emplace_back(
+          Hop{session, from, network.bound_socket(session, other(from), SOCK_DGRAM, bfd_relay_port),
+              network.bound_socket(session, from, SOCK_DGRAM, source_port)});
+      set_option(hop.out, IPPROTO_IP, IP_TTL, 255);
+      connect_to(hop.out, address_of(session, other(from)), bfd_port);
+      must(epoll_ctl(epoll.get(), EPOLL_CTL_ADD, hop.in.get(), &wanted), "epoll_ctl");
+    }
+  }
+  while (!stop.stop_requested()) {
+    for_each_ready(epoll, [&](std::uint64_t index) {
+      const Hop& hop = hops[index];
+      std::array<std::uint8_t, 128> packet{};
+      const auto size = recv(hop.in.get(), packet.data(), packet.size(), 0);
+      if (size <= 0 || cuts_[hop.session].at(hop.from) > 0) return;
+      send(hop.out.get(), packet.data(), static_cast<std::size_t>(size), 0);
+    });
+  }
+}
+
+}  // namespace history

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <thread>
+
+#include "run/wire.hpp"
+
+namespace history {
+
+// Stands in the middle of every session. Several threads share the sessions and write a file
+// each, and BFD has a thread to itself, so that table transfers do not delay it.
+class Relay {
+ public:
+  Relay(const Scenario& scenario, const Network& network, const std::filesystem::path& folder,
+        bool bfd);
+
+  // Cuts add up: a direction carries again when each of its cuts has been restored.
+  void cut(SessionId session, Side from);
+  void restore(SessionId session, Side from);
+  [[nodiscard]] bool is_cut(SessionId session) const;
+  // Has the session's thread do something to its wire, within a few milliseconds.
+  void post(SessionId session, std::function<void(Wire&)> action);
+  [[nodiscard]] Millis last_update() const;
+
+ private:
+  struct Shard {
+    Shard(const Network& network, const std::filesystem::path& folder, std::size_t number);
+    void run(const std::stop_token& stop);
+    void tick(Millis elapsed);
+
+    WireContext context;
+    std::map<SessionId, Wire> wires;
+    std::mutex mutex;
+    std::vector<std::pair<SessionId, std::function<void(Wire&)>>> actions;
+  };
+  void relay_bfd(const std::stop_token& stop, const Network& network);
+
+  std::deque<Shard> shards_;
+  std::vector<std::array<std::atomic<int>, 2>> cuts_;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace history

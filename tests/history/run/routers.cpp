@@ -1,0 +1,213 @@
+#include "run/routers.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/prctl.h>
+#include <sys/un.h>
+#include <sys/wait.h>
+
+#include <csignal>
+
+namespace history {
+namespace {
+
+// Until a new process has claimed SIGHUP, the signal would end it.
+bool handles_hangup(pid_t process) {
+  std::ifstream status{fmt::format("/proc/{}/status", process)};
+  for (std::string line; std::getline(status, line);) {
+    if ((line.starts_with("SigBlk:") || line.starts_with("SigCgt:")) &&
+        (std::stoull(line.substr(7), nullptr, 16) & (1U << (SIGHUP - 1U))) != 0) {
+      return true;
+    }
+  }
+  return false;
+}
+
+bool receive_exactly(const Descriptor& socket, std::span<std::uint8_t> into) {
+  return into.empty() ||
+         recv(socket.get(), into.data(), into.size(), MSG_WAITALL) == std::ssize(into);
+}
+
+std::optional<Bytes> read_frames(const Descriptor& socket) {
+  Bytes answer;
+  std::array<std::uint8_t, 5> header{};
+  while (receive_exactly(socket, header) && header[0] == 'D') {
+    std::size_t size = 0;
+    for (std::size_t i = 4; i > 0; --i) size = (size << 8U) | header.at(i);
+    answer.resize(answer.size() + size);
+    if (!receive_exactly(socket, std::span{answer}.last(size))) return std::nullopt;
+  }
+  return header[0] == 'K' ? std::optional{std::move(answer)} : std::nullopt;
+}
+
+}  // namespace
+
+Routers::Routers(const Scenario& scenario, const Settings& settings, const Network& network,
+                 RecordWriter& record, const std::filesystem::path& folder,
+                 std::filesystem::path daemon)
+    : scenario_{scenario},
+      settings_{settings},
+      network_{network},
+      record_{record},
+      folder_{std::filesystem::absolute(folder) / "daemons"},
+      daemon_{std::move(daemon)},
+      processes_(scenario.routers.size()) {
+  must(access(daemon_.c_str(), X_OK), "cannot run " + daemon_.string());
+  if (file_of(static_cast<RouterId>(processes_.size()), "sock").string().size() >=
+      sizeof sockaddr_un::sun_path) {
+    throw std::runtime_error(folder_.string() + " is too long a path for control sockets");
+  }
+  std::filesystem::create_directory(folder_);
+  for (MemberId member = 0; member < scenario.members.size(); ++member) {
+    withdrawn_.emplace_back(scenario.members[member].originations.size());
+    write_originations(member);
+  }
+  for (RouterId router = 0; router < processes_.size(); ++router) write_config(router);
+}
+
+Routers::~Routers() {
+  for (RouterId router = 0; router < processes_.size(); ++router) signal(router, SIGKILL);
+  for (const Process& process : processes_) {
+    if (process.id != 0) waitpid(process.id, nullptr, 0);
+  }
+}
+
+void Routers::start(RouterId router) {
+  const auto config = file_of(router, "toml");
+  const Descriptor log{
+      must(open(file_of(router, "log").c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644),
+           "log")};
+  network_.enter(router);
+  record_.write({.kind = Kind::started, .subject = router});
+  const pid_t child = must(fork(), "fork");
+  if (child == 0) {
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    dup2(log.get(), STDOUT_FILENO);
+    dup2(log.get(), STDERR_FILENO);
+    execl(daemon_.c_str(), daemon_.c_str(), "--config", config.c_str(), nullptr);
+    _exit(127);
+  }
+  processes_[router].id = child;
+  processes_[router].running = true;
+}
+
+void Routers::kill(RouterId router) {
+  Process& process = processes_[router];
+  if (process.id == 0) return;
+  process.running = false;
+  record_.write({.kind = Kind::killed, .subject = router});
+  signal(router, SIGKILL);
+  must(waitpid(std::exchange(process.id, 0), nullptr, 0), "waitpid");
+}
+
+void Routers::pause(RouterId router) {
+  processes_[router].running = false;
+  record_.write({.kind = Kind::paused, .subject = router});
+  signal(router, SIGSTOP);
+}
+
+void Routers::resume(RouterId router) {
+  signal(router, SIGCONT);
+  record_.write({.kind = Kind::resumed, .subject = router});
+  processes_[router].running = processes_[router].id != 0;
+}
+
+void Routers::flip(MemberId member, std::uint32_t first, std::uint32_t count) {
+  std::vector<bool>& withdrawn = withdrawn_[member];
+  const bool withdraw = !withdrawn[first];
+  std::vector<std::uint32_t> changed;
+  for (std::uint32_t index = first; index < first + count && index < withdrawn.size(); ++index) {
+    if (withdrawn[index] != withdraw) changed.push_back(index);
+    withdrawn[index] = withdraw;
+  }
+  record_.write({.kind = withdraw ? Kind::withdrawn : Kind::originated, .subject = member},
+                std::as_bytes(std::span{changed}));
+  write_originations(member);
+  const auto& routers = scenario_.members[member].routers;
+  owed_reloads_.insert(routers.begin(), routers.end());
+  tend();
+}
+
+void Routers::tend() {
+  int status = 0;
+  for (pid_t ended = 0; (ended = waitpid(-1, &status, WNOHANG)) > 0;) {
+    const auto process = std::ranges::find(processes_, ended, &Process::id);
+    if (process == processes_.end()) continue;
+    process->id = 0;
+    process->running = false;
+    record_.write({.kind = Kind::died,
+                   .subject = static_cast<RouterId>(process - processes_.begin()),
+                   .value = status});
+  }
+  std::erase_if(owed_reloads_, [&](RouterId router) {
+    if (processes_[router].id != 0 && !handles_hangup(processes_[router].id)) return false;
+    signal(router, SIGHUP);
+    return true;
+  });
+}
+
+std::optional<Bytes> Routers::ask(RouterId router, const std::string& verb,
+                                  const std::string& object) const {
+  const Descriptor socket{must(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0), "socket")};
+  const timeval patience{.tv_sec = longest_dump / 1000};
+  for (const int option : {SO_RCVTIMEO, SO_SNDTIMEO}) {
+    must(setsockopt(socket.get(), SOL_SOCKET, option, &patience, sizeof patience), "setsockopt");
+  }
+  sockaddr_un address{.sun_family = AF_UNIX};
+  file_of(router, "sock").string().copy(std::data(address.sun_path), sizeof address.sun_path - 1);
+  const auto request = fmt::format("{{\"words\":[\"{}\",\"{}\"],\"json\":true}}\n", verb, object);
+  if (connect(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0 ||
+      send(socket.get(), request.data(), request.size(), MSG_NOSIGNAL) != std::ssize(request)) {
+    return std::nullopt;
+  }
+  return read_frames(socket);
+}
+
+void Routers::write_config(RouterId router) const {
+  const Router& self = scenario_.routers[router];
+  std::string listen;
+  std::string neighbors;
+  for (const Link& link : self.links) {
+    const auto local = dotted(address_of(link.session, link.side));
+    listen += fmt::format("\"{}:{}\", ", local, bgp_port);
+    neighbors += fmt::format(
+        "\n[[neighbor]]\nname = \"{}\"\naddress = \"{}\"\nport = {}\nlocal_address = \"{}\"\n"
+        "asn = {}\n",
+        scenario_.routers[link.neighbor].name, dotted(address_of(link.session, other(link.side))),
+        bgp_relay_port, local, scenario_.routers[link.neighbor].asn);
+    if (link.relation != Relation::colleague) {
+      neighbors += fmt::format("relationship = \"{}\"\n", name_of(link.relation));
+    }
+    if (settings_.bfd) neighbors += fmt::format("bfd = true\nbfd_port = {}\n", bfd_relay_port);
+  }
+  write_file(file_of(router, "toml"),
+             fmt::format("# {}\n[router]\nasn = {}\nid = \"{}\"\nlisten = [{}]\ncontrol = \"{}\"\n"
+                         "hold_time = {}\noriginate_file = \"as{}.txt\"\n{}{}",
+                         self.name, self.asn, dotted(bgp_identifier(router)), listen,
+                         file_of(router, "sock").string(), settings_.hold_seconds, self.asn,
+                         settings_.fib ? "\n[fib]\n" : "", neighbors));
+}
+
+void Routers::write_originations(MemberId member) const {
+  const auto& originations = scenario_.members[member].originations;
+  std::string text;
+  for (std::size_t index = 0; index < originations.size(); ++index) {
+    if (withdrawn_[member][index]) continue;
+    fmt::format_to(std::back_inserter(text), "{} {}\n",
+                   scenario_.prefixes.text(originations[index].prefix),
+                   fmt::join(originations[index].communities, " "));
+  }
+  write_file(folder_ / "next.txt", text);
+  std::filesystem::rename(folder_ / "next.txt",
+                          folder_ / fmt::format("as{}.txt", scenario_.members[member].asn));
+}
+
+void Routers::signal(RouterId router, int number) const {
+  if (processes_[router].id != 0) ::kill(processes_[router].id, number);
+}
+
+std::filesystem::path Routers::file_of(RouterId router, const char* extension) const {
+  return folder_ / fmt::format("{}.{}", router, extension);
+}
+
+}  // namespace history

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <atomic>
+#include <optional>
+#include <set>
+
+#include "run/network.hpp"
+
+namespace history {
+
+// The daemons: their files, their processes and their control sockets.
+class Routers {
+ public:
+  Routers(const Scenario& scenario, const Settings& settings, const Network& network,
+          RecordWriter& record, const std::filesystem::path& folder, std::filesystem::path daemon);
+  Routers(const Routers&) = delete;
+  Routers(Routers&&) = delete;
+  Routers& operator=(const Routers&) = delete;
+  Routers& operator=(Routers&&) = delete;
+  ~Routers();
+
+  void start(RouterId router);
+  void kill(RouterId router);
+  void pause(RouterId router);
+  void resume(RouterId router);
+  // Withdraws a range of the member's prefixes, or announces it if its first one is withdrawn.
+  void flip(MemberId member, std::uint32_t first, std::uint32_t count);
+  // Sends the reloads that are owed, and records daemons that ended by themselves.
+  void tend();
+
+  // These two may be called from any thread.
+  [[nodiscard]] bool is_running(RouterId router) const { return processes_[router].running; }
+  // Gives nothing if the router is away, refuses, or takes too long.
+  [[nodiscard]] std::optional<Bytes> ask(RouterId router, const std::string& verb,
+                                         const std::string& object) const;
+
+ private:
+  struct Process {
+    pid_t id = 0;
+    std::atomic<bool> running{false};
+  };
+  void write_config(RouterId router) const;
+  void write_originations(MemberId member) const;
+  void signal(RouterId router, int number) const;
+  [[nodiscard]] std::filesystem::path file_of(RouterId router, const char* extension) const;
+
+  const Scenario& scenario_;
+  Settings settings_;
+  const Network& network_;
+  RecordWriter& record_;
+  std::filesystem::path folder_;
+  std::filesystem::path daemon_;
+  std::vector<Process> processes_;
+  std::vector<std::vector<bool>> withdrawn_;
+  std::set<RouterId> owed_reloads_;
+};
+
+}  // namespace history

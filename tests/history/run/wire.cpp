@@ -1,0 +1,240 @@
+#include "run/wire.hpp"
+
+#include <netinet/tcp.h>
+#include <sys/epoll.h>
+
+#include <algorithm>
+
+#include "model/bgp.hpp"
+
+namespace history {
+namespace {
+
+// Small buffers, so that a slow or paused reader is soon felt by the sender.
+constexpr std::size_t buffer_limit = 65'536;
+constexpr int socket_buffer = 65'536;
+
+// Accepted sockets inherit these from their listener.
+void tune(const Descriptor& socket) {
+  set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  set_option(socket, IPPROTO_IP, IP_TTL, 255);
+  set_option(socket, SOL_SOCKET, SO_RCVBUF, socket_buffer);
+  set_option(socket, SOL_SOCKET, SO_SNDBUF, socket_buffer);
+}
+
+}  // namespace
+
+Wire::Wire(WireContext& context, SessionId session) : context_{context}, session_{session} {
+  for (const Side side : both_sides) {
+    Descriptor& listener = directions_.at(side).listener;
+    listener = context.network.bound_socket(session, other(side), SOCK_STREAM, bgp_relay_port);
+    tune(listener);
+    must(listen(listener.get(), SOMAXCONN), "listen");
+    watch(listener, 0, EPOLLIN);
+  }
+}
+
+void Wire::service(int ready) {
+  for (const Side side : both_sides) {
+    if (directions_.at(side).listener.get() == ready) accept_from(side);
+  }
+  connections_.remove_if([&](Connection& connection) {
+    for (const Side side : both_sides) {
+      const End& end = connection.ends.at(side);
+      if (!end.opened && !directions_[0].cut && !directions_[1].cut) dial(connection, side);
+      if (end.socket.is_open() && (end.socket.get() == ready || end.lagging)) {
+        read_from(connection, side);
+      }
+    }
+    for (const Side side : both_sides) forward(connection, side);
+    if (pass_on_close(connection)) return true;
+    for (const Side side : both_sides) update_interest(connection, side);
+    return false;
+  });
+}
+
+void Wire::refill(Millis elapsed) {
+  bool attention = false;
+  for (Direction& direction : directions_) {
+    direction.budget = direction.rate * elapsed / 1000;
+    attention |= direction.rate != 0;
+  }
+  // A socket that is drained to its last byte wakes nobody, yet has caught up.
+  for (const Connection& connection : connections_) {
+    attention |= connection.ends[0].lagging || connection.ends[1].lagging;
+  }
+  if (attention) service();
+}
+
+void Wire::set_cut(Side from, bool cut) {
+  directions_.at(from).cut = cut;
+  context_.record.write(
+      {.kind = cut ? Kind::cut : Kind::restored, .side = from, .subject = session_});
+  service();
+}
+
+void Wire::set_rate(Side from, std::int64_t bytes_per_second) {
+  directions_.at(from).rate = bytes_per_second;
+  service();
+}
+
+void Wire::reset() {
+  for (Connection& connection : connections_) {
+    for (const Side side : both_sides) close(connection, side, Closer::fault);
+  }
+  connections_.clear();
+}
+
+void Wire::inject(Side from, ByteView message) {
+  for (Connection& connection : connections_) {
+    const End& end = connection.ends.at(from);
+    if (end.end_of_updates != 0 && !end.closed) queue(connection, from, Kind::injected, message);
+  }
+  service();
+}
+
+void Wire::accept_from(Side side) {
+  Descriptor socket{
+      accept4(directions_.at(side).listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC)};
+  if (!socket.is_open() && (errno == EAGAIN || errno == ECONNABORTED)) return;
+  must(socket.get(), "accept");
+  Connection& connection = connections_.emplace_back(Connection{++connections_made_});
+  connection.ends.at(side) = {.socket = std::move(socket), .opened = true};
+  context_.record.write(event(Kind::opened, connection, side));
+}
+
+void Wire::dial(Connection& connection, Side side) {
+  End& end = connection.ends.at(side);
+  end.socket = context_.network.bound_socket(session_, other(side), SOCK_STREAM, 0);
+  end.opened = true;
+  tune(end.socket);
+  if (!connect_to(end.socket, address_of(session_, side), bgp_port)) {
+    close(connection, side, Closer::router);
+  }
+  context_.record.write(event(Kind::opened, connection, side));
+}
+
+void Wire::read_from(Connection& connection, Side side) {
+  End& end = connection.ends.at(side);
+  if (end.waiting.size() >= buffer_limit) return;
+  thread_local Bytes block(buffer_limit);
+  const auto size = recv(end.socket.get(), block.data(), block.size(), 0);
+  if (size == 0 || (size < 0 && errno != EAGAIN)) {
+    close(connection, side, Closer::router);
+    return;
+  }
+  if (size > 0) {
+    end.partial.insert(end.partial.end(), block.begin(), block.begin() + size);
+    take_messages(connection, side);
+  }
+  const bool lagging = end.waiting.size() >= buffer_limit || (end.lagging && size > 0);
+  if (std::exchange(end.lagging, lagging) != lagging) {
+    context_.record.write(event(lagging ? Kind::lagging : Kind::caught_up, connection, side));
+  }
+}
+
+void Wire::take_messages(Connection& connection, Side side) {
+  End& end = connection.ends.at(side);
+  ByteView rest = end.partial;
+  bool has_update = false;
+  for (ByteView message; !(message = take_message(rest)).empty();) {
+    has_update |= type_of(message) == MessageType::update;
+  }
+  const auto whole = std::ssize(end.partial) - std::ssize(rest);
+  if (whole == 0) return;
+  queue(connection, side, Kind::sent, {end.partial.begin(), end.partial.begin() + whole});
+  end.partial.erase(end.partial.begin(), end.partial.begin() + whole);
+  if (!has_update) return;
+  end.end_of_updates = end.delivered + std::ssize(end.waiting);
+  context_.last_update = millis_now();
+}
+
+void Wire::queue(Connection& connection, Side side, Kind kind, ByteView messages) {
+  End& end = connection.ends.at(side);
+  Event queued = event(kind, connection, side);
+  queued.value = end.delivered + std::ssize(end.waiting);
+  context_.record.write(queued, messages);
+  end.waiting.insert(end.waiting.end(), messages.begin(), messages.end());
+}
+
+std::size_t Wire::forwardable(const Connection& connection, Side from) const {
+  const Direction& direction = directions_.at(from);
+  const End& receiver = connection.ends.at(other(from));
+  if (direction.cut || !receiver.socket.is_open() || receiver.deaf) return 0;
+  const std::size_t waiting = connection.ends.at(from).waiting.size();
+  if (direction.rate == 0) return waiting;
+  return std::min(waiting, static_cast<std::size_t>(std::max<std::int64_t>(direction.budget, 0)));
+}
+
+void Wire::forward(Connection& connection, Side from) {
+  const std::size_t allowed = forwardable(connection, from);
+  if (allowed == 0) return;
+  End& sender = connection.ends.at(from);
+  End& receiver = connection.ends.at(other(from));
+  Event delivery = event(Kind::delivered, connection, from);
+  const auto size = send(receiver.socket.get(), sender.waiting.data(), allowed, MSG_NOSIGNAL);
+  if (size < 0) {
+    receiver.deaf = errno != EAGAIN;  // its last words may still be unread
+    return;
+  }
+  if (sender.delivered < sender.end_of_updates) context_.last_update = delivery.millis();
+  sender.waiting.erase(sender.waiting.begin(), sender.waiting.begin() + size);
+  directions_.at(from).budget -= size;
+  delivery.value = sender.delivered += size;
+  context_.record.write(delivery);
+}
+
+// Returns true when nothing is left of the connection.
+bool Wire::pass_on_close(Connection& connection) {
+  for (const Side side : both_sides) {
+    const End& end = connection.ends.at(side);
+    const End& far = connection.ends.at(other(side));
+    const bool all_said = end.waiting.empty() || far.deaf;
+    if (end.closed && (!far.socket.is_open() || (all_said && !directions_.at(side).cut))) {
+      close(connection, other(side), Closer::relay);
+      return true;
+    }
+  }
+  if (!connection.ends[0].deaf || !connection.ends[1].deaf) return false;
+  for (const Side side : both_sides) close(connection, side, Closer::router);
+  return true;
+}
+
+void Wire::close(Connection& connection, Side side, Closer closer) {
+  End& end = connection.ends.at(side);
+  if (!end.socket.is_open()) return;
+  Event closing = event(Kind::closed, connection, side);
+  closing.value = std::to_underlying(closer);
+  context_.record.write(closing);
+  if (closer == Closer::fault) {
+    const linger abort{.l_onoff = 1, .l_linger = 0};
+    must(setsockopt(end.socket.get(), SOL_SOCKET, SO_LINGER, &abort, sizeof abort), "SO_LINGER");
+  }
+  watch(end.socket, std::exchange(end.interest, 0), 0);
+  end.socket = {};
+  end.closed = true;
+  end.lagging = false;
+}
+
+void Wire::update_interest(Connection& connection, Side side) {
+  End& end = connection.ends.at(side);
+  if (!end.socket.is_open()) return;
+  const std::uint32_t interest = (end.waiting.size() < buffer_limit ? EPOLLIN : 0U) |
+                                 (forwardable(connection, other(side)) > 0 ? EPOLLOUT : 0U);
+  watch(end.socket, std::exchange(end.interest, interest), interest);
+}
+
+// A socket of no interest leaves the set, since epoll would report its hang-up for ever.
+void Wire::watch(const Descriptor& socket, std::uint32_t before, std::uint32_t after) {
+  if (before == after) return;
+  epoll_event wanted{after, {.u64 = (std::uint64_t{session_} << 32U) | unsigned(socket.get())}};
+  const int change = after == 0 ? EPOLL_CTL_DEL : EPOLL_CTL_MOD;
+  must(epoll_ctl(context_.epoll.get(), before == 0 ? EPOLL_CTL_ADD : change, socket.get(), &wanted),
+       "epoll_ctl");
+}
+
+Event Wire::event(Kind kind, const Connection& connection, Side side) const {
+  return {.kind = kind, .side = side, .subject = session_, .connection = connection.number};
+}
+
+}  // namespace history

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <atomic>
+#include <list>
+
+#include "run/network.hpp"
+
+namespace history {
+
+// What the wires of one relay thread share.
+struct WireContext {
+  const Network& network;
+  RecordWriter record;
+  Descriptor epoll;
+  std::atomic<Millis> last_update{0};  // when an UPDATE last moved
+};
+
+// One session's stretch of the relay: takes both routers' connections, records what they say,
+// and passes it on unless a fault is in the way. A silent cut holds bytes back rather than losing
+// them, as TCP would retransmit them.
+class Wire {
+ public:
+  Wire(WireContext& context, SessionId session);
+
+  void service(int ready = -1);  // `ready` is the socket that epoll reported
+  void refill(Millis elapsed);
+
+  void set_cut(Side from, bool cut);
+  void set_rate(Side from, std::int64_t bytes_per_second);  // 0 lifts the limit
+  void reset();
+  void inject(Side from, ByteView message);
+
+ private:
+  // One router's end of a connection, and what that router has sent.
+  struct End {
+    Descriptor socket;
+    std::uint32_t interest = 0;
+    bool opened = false;
+    bool closed = false;
+    bool deaf = false;
+    bool lagging = false;
+    Bytes partial;  // the start of a message
+    Bytes waiting;  // whole messages, but for the front
+    std::int64_t delivered = 0;
+    std::int64_t end_of_updates = 0;
+  };
+  struct Connection {
+    std::uint32_t number;
+    std::array<End, 2> ends;
+  };
+  struct Direction {
+    Descriptor listener;
+    bool cut = false;
+    std::int64_t rate = 0;
+    std::int64_t budget = 0;
+  };
+
+  void accept_from(Side side);
+  void dial(Connection& connection, Side side);
+  void read_from(Connection& connection, Side side);
+  void take_messages(Connection& connection, Side side);
+  void queue(Connection& connection, Side side, Kind kind, ByteView messages);
+  void forward(Connection& connection, Side from);
+  bool pass_on_close(Connection& connection);
+  void close(Connection& connection, Side side, Closer closer);
+  void update_interest(Connection& connection, Side side);
+  void watch(const Descriptor& socket, std::uint32_t before, std::uint32_t after);
+  [[nodiscard]] std::size_t forwardable(const Connection& connection, Side from) const;
+  [[nodiscard]] Event event(Kind kind, const Connection& connection, Side side) const;
+
+  WireContext& context_;
+  SessionId session_;
+  std::array<Direction, 2> directions_;
+  std::list<Connection> connections_;
+  std::uint32_t connections_made_ = 0;
+};
+
+}  // namespace history
