@@ -42,34 +42,33 @@ std::vector<RouterReplay::Step> RouterReplay::gather_steps() {
        {&record_.by_router[id_], &record_.by_member[self_.member], &record_.general}) {
     for (const Event* event : *events) steps.push_back({event->time, event});
   }
-  for (std::size_t index = 0; index < self_.links.size(); ++index) {
-    const Link& link = self_.links[index];
-    boost::unordered_flat_map<std::uint32_t, std::uint32_t> feed_of_connection;
-    for (const auto& [number, connection] : timeline_.sessions[link.session].connections) {
-      const ConnectionEnd& end = connection.ends.at(link.side);
-      if (connection.ends[0].first_update == forever &&
-          connection.ends[1].first_update == forever) {
-        continue;
-      }
-      const auto feed = feed_of_connection[number] = static_cast<std::uint32_t>(feeds_.size());
-      // The router may have given the connection up a while before that could be seen.
-      const Millis doubtful =
-          end.gone() == forever ? forever : end.stalls.rewind(end.gone(), grace);
-      feeds_.push_back({index, &connection, &end, std::min(end.lost, doubtful)});
-      if (end.lost != forever) steps.push_back({end_of(end.lost), nullptr, feed, true});
-      if (connection.ended() != forever)
-        steps.push_back({end_of(connection.ended()), nullptr, feed});
+  for (std::size_t index = 0; index < self_.links.size(); ++index) gather_link(index, steps);
+  std::ranges::sort(steps, {}, [](const Step& step) { return std::pair{step.time, step.event}; });
+  return steps;
+}
+
+void RouterReplay::gather_link(std::size_t index, std::vector<Step>& steps) {
+  const Link& link = self_.links[index];
+  boost::unordered_flat_map<std::uint32_t, std::uint32_t> feed_of_connection;
+  for (const auto& [number, connection] : timeline_.sessions[link.session].connections) {
+    const ConnectionEnd& end = connection.ends.at(link.side);
+    if (connection.ends[0].first_update == forever && connection.ends[1].first_update == forever) {
+      continue;
     }
-    for (const Event* event : record_.by_session[link.session]) {
-      const auto feed = feed_of_connection.find(event->connection);
-      if (feed == feed_of_connection.end()) continue;
-      if (event->kind == Kind::sent || event->side != link.side) {
-        steps.push_back({event->time, event, feed->second});
-      }
+    const auto feed = feed_of_connection[number] = static_cast<std::uint32_t>(feeds_.size());
+    // The router may have given the connection up a while before that could be seen.
+    const Millis doubtful = end.gone() == forever ? forever : end.stalls.rewind(end.gone(), grace);
+    feeds_.push_back({index, &connection, &end, std::min(end.lost, doubtful)});
+    if (end.lost != forever) steps.push_back({end_of(end.lost), nullptr, feed, true});
+    if (connection.ended() != forever) steps.push_back({end_of(connection.ended()), nullptr, feed});
+  }
+  for (const Event* event : record_.by_session[link.session]) {
+    const auto feed = feed_of_connection.find(event->connection);
+    if (feed == feed_of_connection.end()) continue;
+    if (event->kind == Kind::sent || event->side != link.side) {
+      steps.push_back({event->time, event, feed->second});
     }
   }
-  std::ranges::stable_sort(steps, {}, &Step::time);
-  return steps;
 }
 
 void RouterReplay::take(const Step& step) {

@@ -47,6 +47,7 @@ class RouterReplay {
 
   // replay.cpp
   std::vector<Step> gather_steps();
+  void gather_link(std::size_t index, std::vector<Step>& steps);
   void take(const Step& step);
   void take(const Event& event);
   void start();

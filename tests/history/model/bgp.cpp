@@ -144,7 +144,7 @@ Bytes encode_update(const Update& update, const Prefixes& prefixes, std::uint32_
 std::vector<TableGroup> decode_table(ByteView dump, const Prefixes& prefixes) {
   std::vector<TableGroup> groups;
   for (Reader reader{dump}; !reader.done();) {
-    const Family family{static_cast<std::uint8_t>(reader.little(2))};
+    const Family family = reader.little(2) == 4 ? Family::ipv4 : Family::ipv6;
     const auto length = reader.little(2);
     TableGroup& group = groups.emplace_back(TableGroup{.learned_from = reader.little(4)});
     const auto size = reader.little(4);

@@ -45,7 +45,10 @@ std::span<const std::uint32_t> Event::indexes() const {
   return {reinterpret_cast<const std::uint32_t*>(this + 1), size / sizeof(std::uint32_t)};
 }
 
-void sort_by_time(Events& events) { std::ranges::stable_sort(events, {}, &Event::time); }
+void sort_by_time(Events& events) {
+  // Within one file, equal times keep their order.
+  std::ranges::sort(events, {}, [](const Event* event) { return std::pair{event->time, event}; });
+}
 
 RecordWriter::RecordWriter(const std::filesystem::path& folder, const std::string& name)
     : buffer_(std::size_t{1} << 20U) {

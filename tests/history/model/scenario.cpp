@@ -69,8 +69,9 @@ Scenario::Scenario(const std::filesystem::path& folder) {
   }
   bait = prefixes.add("198.18.255.248/29");
   for (Router& router : routers) {
-    std::ranges::stable_sort(router.links, {}, [](const Link& link) {
-      return std::pair{link.relation == Relation::colleague, bgp_identifier(link.neighbor)};
+    std::ranges::sort(router.links, {}, [](const Link& link) {
+      return std::tuple{link.relation == Relation::colleague, bgp_identifier(link.neighbor),
+                        link.session};
     });
   }
 }

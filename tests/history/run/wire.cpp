@@ -117,7 +117,8 @@ void Wire::dial(Connection& connection, Side side) {
 void Wire::read_from(Connection& connection, Side side) {
   End& end = connection.ends.at(side);
   if (end.waiting.size() >= buffer_limit) return;
-  thread_local Bytes block(buffer_limit);
+  Bytes& block = context_.block;
+  block.resize(buffer_limit);
   const auto size = recv(end.socket.get(), block.data(), block.size(), 0);
   if (size == 0 || (size < 0 && errno != EAGAIN)) {
     close(connection, side, Closer::router);
@@ -225,7 +226,7 @@ void Wire::update_interest(Connection& connection, Side side) {
 }
 
 // A socket of no interest leaves the set, since epoll would report its hang-up for ever.
-void Wire::watch(const Descriptor& socket, std::uint32_t before, std::uint32_t after) {
+void Wire::watch(const Descriptor& socket, std::uint32_t before, std::uint32_t after) const {
   if (before == after) return;
   epoll_event wanted{after, {.u64 = (std::uint64_t{session_} << 32U) | unsigned(socket.get())}};
   const int change = after == 0 ? EPOLL_CTL_DEL : EPOLL_CTL_MOD;

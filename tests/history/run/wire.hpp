@@ -12,6 +12,7 @@ struct WireContext {
   const Network& network;
   RecordWriter record;
   Descriptor epoll;
+  Bytes block;
   std::atomic<Millis> last_update{0};  // when an UPDATE last moved
 };
 
@@ -64,7 +65,7 @@ class Wire {
   bool pass_on_close(Connection& connection);
   void close(Connection& connection, Side side, Closer closer);
   void update_interest(Connection& connection, Side side);
-  void watch(const Descriptor& socket, std::uint32_t before, std::uint32_t after);
+  void watch(const Descriptor& socket, std::uint32_t before, std::uint32_t after) const;
   [[nodiscard]] std::size_t forwardable(const Connection& connection, Side from) const;
   [[nodiscard]] Event event(Kind kind, const Connection& connection, Side side) const;
 
