@@ -13,9 +13,24 @@ namespace fs = std::filesystem;
 
 constexpr const char* subject = "Kestrel";
 
+struct Make {
+  const char* name;
+  const char* flag;
+  const char* help;
+  std::unique_ptr<Router> (*create)(const fs::path& program);
+};
+
+constexpr std::array makes{
+    Make{subject, "--kestrel", "kestreld", make_kestrel},
+    Make{"BIRD 2", "--bird2", "bird, version 2", make_bird2},
+    Make{"BIRD 3", "--bird3", "bird, version 3", make_bird3},
+    Make{"FRR", "--frr", "FRR's bgpd; vtysh must be on the PATH", make_frr},
+    Make{"OpenBGPD", "--openbgpd", "OpenBGPD's bgpd, which needs root", make_openbgpd},
+};
+
 struct Options {
   std::vector<std::string> scenarios;
-  std::vector<std::pair<std::string, std::unique_ptr<Router>>> routers;
+  std::map<std::string, fs::path> programs;  // by make
   fs::path real_table;
   std::uint64_t seed = std::random_device{}();
   unsigned runs = 1;
@@ -27,6 +42,10 @@ struct Options {
 class Benchmark {
  public:
   explicit Benchmark(const Options& options) : options_{options} {
+    for (const Make& make : makes) {
+      const fs::path& program = options.programs.at(make.name);
+      if (!program.empty()) routers_.emplace_back(make.name, make.create(program));
+    }
     // This /run is the benchmark's own, so the routers' files vanish with it.
     fs::create_directory("/run/bench");
     fs::current_path("/run/bench");
@@ -59,8 +78,9 @@ class Benchmark {
     if (options_.ceiling && workload.families.ipv4 && !workload.feeds.empty()) {
       record_ceiling(scenario, workload);
     }
-    for (const auto& [name, router] : options_.routers)
+    for (const auto& [name, router] : routers_) {
       run(scenario, workload, seed, name, *router);
+    }
   }
 
   void run(const Scenario& scenario, const Workload& workload, std::uint64_t seed,
@@ -102,6 +122,7 @@ class Benchmark {
   }
 
   const Options& options_;
+  std::vector<std::pair<std::string, std::unique_ptr<Router>>> routers_;
   Link link_;
   Report report_;
   bool passed_ = true;
@@ -109,17 +130,9 @@ class Benchmark {
 
 void add_routers(CLI::App& app, Options& options) {
   auto* group = app.add_option_group("Routers", "Each one's client is looked for beside it");
-  const auto add = [&](const char* flag, const char* name, const char* program, auto make) {
-    const auto take = [&options, name, make](const fs::path& path) {
-      options.routers.emplace_back(name, make(fs::absolute(path)));
-    };
-    group->add_option_function<fs::path>(flag, take, program)->check(CLI::ExistingFile);
-  };
-  add("--kestrel", subject, "kestreld", make_kestrel);
-  add("--bird2", "BIRD 2", "BIRD 2.x", [](auto path) { return make_bird(path, false); });
-  add("--bird3", "BIRD 3", "BIRD 3.x", [](auto path) { return make_bird(path, true); });
-  add("--frr", "FRR", "FRR's bgpd; vtysh must be on the PATH", make_frr);
-  add("--openbgpd", "OpenBGPD", "OpenBGPD's bgpd, which needs root", make_openbgpd);
+  for (const Make& make : makes) {
+    group->add_option(make.flag, options.programs[make.name], make.help)->check(CLI::ExistingFile);
+  }
   group->add_flag("--ceiling", options.ceiling, "Time the benchmark itself, with no router");
   group->require_option(1, 0);
 }

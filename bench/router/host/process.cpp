@@ -31,6 +31,7 @@ Process::Process(const Command& command, const std::filesystem::path& output,
     prctl(PR_SET_PDEATHSIG, SIGKILL);
     if (*self.prepare) (*self.prepare)();
     const int file = open(self.output, O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644);
+    if (file < 0) return 126;
     dup2(file, STDOUT_FILENO);
     dup2(file, STDERR_FILENO);
     execvp(self.words[0], self.words);

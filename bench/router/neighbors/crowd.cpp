@@ -40,6 +40,7 @@ void Crowd::expect(const std::function<Fingerprint(PrefixId)>& route) {
     if (wanted != expectation_[id]) changed.emplace_back(id, wanted);
   }
   std::vector<std::unique_lock<std::mutex>> locks;
+  locks.reserve(workers_.size());
   for (Worker& worker : workers_) locks.emplace_back(worker.mutex);
   for (const auto& [id, wanted] : changed) expectation_.set(id, wanted);
   for (Speaker& speaker : speakers_) {

@@ -85,8 +85,12 @@ class Bird : public Router {
 
 }  // namespace
 
-std::unique_ptr<Router> make_bird(const std::filesystem::path& program, bool threaded) {
-  return std::make_unique<Bird>(program, threaded);
+std::unique_ptr<Router> make_bird2(const std::filesystem::path& program) {
+  return std::make_unique<Bird>(program, false);
+}
+
+std::unique_ptr<Router> make_bird3(const std::filesystem::path& program) {
+  return std::make_unique<Bird>(program, true);
 }
 
 }  // namespace kestrel::bench

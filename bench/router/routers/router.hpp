@@ -28,7 +28,7 @@ struct Setup {
 // How to drive one make of router. All paths are in the folder that it runs in.
 class Router {
  public:
-  explicit Router(std::filesystem::path program) : program_{std::move(program)} {}
+  explicit Router(const std::filesystem::path& program) : program_{absolute(program)} {}
   Router(const Router&) = delete;
   Router& operator=(const Router&) = delete;
   virtual ~Router() = default;
@@ -52,7 +52,8 @@ class Router {
 };
 
 std::unique_ptr<Router> make_kestrel(const std::filesystem::path& program);
-std::unique_ptr<Router> make_bird(const std::filesystem::path& program, bool threaded);
+std::unique_ptr<Router> make_bird2(const std::filesystem::path& program);
+std::unique_ptr<Router> make_bird3(const std::filesystem::path& program);
 std::unique_ptr<Router> make_frr(const std::filesystem::path& program);
 std::unique_ptr<Router> make_openbgpd(const std::filesystem::path& program);
 

@@ -53,11 +53,9 @@ Time wait_for(Crowd& crowd, std::size_t index, std::size_t bytes, bool checked) 
 
 double measure_ceiling(const Link& link, const Workload& workload, std::uint32_t receivers,
                        bool checked) {
-  std::vector<Peer> peers;
-  for (const Feed& feed : workload.feeds) peers.push_back(feed.peer);
-  for (const Peer& peer : customers(receivers)) {
-    peers.push_back({.host = peer.host, .asn = router_asn});  // so that paths pass unchanged
-  }
+  std::vector<Peer> internal = customers(receivers);
+  for (Peer& peer : internal) peer.asn = router_asn;  // so that paths pass unchanged
+  const std::vector<Peer> peers = workload.feeds_then(internal);
   Crowd crowd{workload, peers, link.neighbor_cores()};
   crowd.expect([&](PrefixId id) { return workload.feeds.front().offers[id].fingerprint; });
 
@@ -73,6 +71,7 @@ double measure_ceiling(const Link& link, const Workload& workload, std::uint32_t
   }
   const Time start = Clock::now();
   std::vector<std::jthread> senders;
+  senders.reserve(workload.feeds.size());
   for (std::size_t index = 0; index < workload.feeds.size(); ++index) {
     senders.emplace_back([&, index] { crowd.send(index, workload.feeds[index].stream); });
   }

@@ -33,7 +33,8 @@ bool sustains(Trial& trial, std::size_t receivers, double rate, std::mt19937_64&
 double find_highest_rate(Trial& trial, std::size_t receivers) {
   std::mt19937_64 random{trial.context().seed};
   const auto holds = [&](double rate) {
-    return sustains(trial, receivers, rate, random) || sustains(trial, receivers, rate, random);
+    if (sustains(trial, receivers, rate, random)) return true;
+    return sustains(trial, receivers, rate, random);  // one hiccup of the machine is forgiven
   };
   double good = 0;
   for (double rate = lowest_rate; rate <= highest_rate && holds(rate); rate *= 4) good = rate;

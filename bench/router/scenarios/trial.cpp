@@ -14,9 +14,7 @@ using namespace std::chrono_literals;
 constexpr const char* log_file = "router.log";
 
 Setup completed(Setup setup, const Context& context) {
-  std::vector<Peer> feeds;
-  for (const Feed& feed : context.workload.feeds) feeds.push_back(feed.peer);
-  setup.peers.insert(setup.peers.begin(), feeds.begin(), feeds.end());
+  setup.peers = context.workload.feeds_then(std::move(setup.peers));
   setup.families = context.workload.families;
   setup.cores = context.link.router_cores();
   return setup;

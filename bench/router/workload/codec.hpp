@@ -56,6 +56,7 @@ struct Additions {
 void decode_update(Bytes message, Additions additions, std::vector<Change>& changes);
 
 enum class AttributeType : std::uint8_t {
+  reserved = 0,
   origin = 1,
   path = 2,
   next_hop = 3,

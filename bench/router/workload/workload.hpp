@@ -35,6 +35,11 @@ struct Workload {
   std::vector<Feed> feeds;
   PerFamily<bool> families{};
 
+  [[nodiscard]] std::vector<Peer> feeds_then(std::vector<Peer> receivers) const {
+    std::ranges::transform(feeds, std::inserter(receivers, receivers.begin()), &Feed::peer);
+    return receivers;
+  }
+
   // The route that RFC 4271 picks among the feeds, from `first_feed` on.
   [[nodiscard]] Fingerprint best(PrefixId id, std::size_t first_feed = 0) const {
     Offer winner;
