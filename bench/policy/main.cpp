@@ -17,6 +17,7 @@ namespace {
 constexpr std::size_t originated_count = 900'000;
 constexpr std::size_t listed_count = 500'000;
 constexpr std::size_t roa_count = 700'000;
+constexpr std::size_t batch_size = 6;  // the prefixes in an average UPDATE
 constexpr Asn right_origin{1000};
 
 template <typename Work>
@@ -74,6 +75,11 @@ void time_filter(std::string_view label, const Config& config, std::span<const P
   std::vector<PrefixClass> classes(prefixes.size());
   const double time = milliseconds([&] {
     for (std::size_t i = 0; i < prefixes.size(); ++i) {
+      if (i % batch_size == 0) {
+        for (const Prefix& next : prefixes.subspan(i, std::min(batch_size, prefixes.size() - i))) {
+          filter.prefetch(next, &roas);
+        }
+      }
       classes[i] = filter.classify(prefixes[i], route, &roas);
     }
   });

@@ -135,8 +135,11 @@ Section Value::section(Keys known) const {
 }
 
 std::optional<Value> Section::find(std::string_view key) const {
-  if (const toml::node* node = value_.table().get(key)) return value_.child(*node, key);
-  return defaults_ != nullptr ? defaults_->find(key) : std::nullopt;
+  for (const Section* section = this; section != nullptr; section = section->defaults_) {
+    const Value& table = section->value_;
+    if (const toml::node* node = table.table().get(key)) return table.child(*node, key);
+  }
+  return std::nullopt;
 }
 
 Value Section::require(std::string_view key) const {

@@ -49,6 +49,16 @@ class FamilyIndex {
     return false;
   }
 
+  // Inlined by force: g++ drops calls to a function that only prefetches.
+  [[gnu::always_inline]] void prefetch(const Prefix& prefix) const {
+    const std::uint32_t first = block_of(key_of(prefix));
+    if (first == none) return;
+    constexpr std::size_t nodes_per_line = 64 / sizeof(Node);
+    for (std::size_t i = 0; i <= block_size; i += nodes_per_line) {
+      __builtin_prefetch(&nodes_[std::min(first + i, nodes_.size() - 1)]);
+    }
+  }
+
   template <typename Visit>
   void for_each(const Visit& visit) const {
     for (const Node& node : nodes_) visit(node.key, node.length, node.payload);
@@ -158,6 +168,9 @@ struct CoveringIndex {
   bool any_covering(const Prefix& prefix, const Test& test) const {
     return prefix.family() == Family::ipv4 ? ipv4.any_covering(prefix, test)
                                            : ipv6.any_covering(prefix, test);
+  }
+  [[gnu::always_inline]] void prefetch(const Prefix& prefix) const {
+    prefix.family() == Family::ipv4 ? ipv4.prefetch(prefix) : ipv6.prefetch(prefix);
   }
   [[nodiscard]] std::size_t size() const { return ipv4.size() + ipv6.size(); }
 };

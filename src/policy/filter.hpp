@@ -36,6 +36,9 @@ class Filter {
   // `roas` is null while there is no RPKI data.
   [[nodiscard]] virtual PrefixClass classify(const Prefix& prefix, const Attributes& attributes,
                                              const RoaTable* roas) const = 0;
+  // Starts loading what classify() will read. Calling it on a batch of prefixes first lets their
+  // cache misses overlap.
+  virtual void prefetch(const Prefix& /*prefix*/, const RoaTable* /*roas*/) const {}
   // On import, local_pref arrives set to the relationship's default. On export, our own AS is
   // prepended afterwards.
   virtual Verdict apply(Attributes& attributes, PrefixClass prefix_class) const = 0;

@@ -42,14 +42,18 @@ class PrefixList {
   explicit PrefixList(Builder builder);
 
   [[nodiscard]] bool contains(const Prefix& prefix) const {
-    if (!bitmap_.empty() && prefix.family() == Family::ipv4 && prefix.length() <= bitmap_depth) {
-      const std::uint32_t bit =
-          bit_of(load_big_u32(prefix.address().bytes().data()), prefix.length());
+    if (is_in_bitmap(prefix)) {
+      const std::uint32_t bit = bit_of(prefix);
       return (bitmap_[bit / 64] >> (bit % 64) & 1U) != 0;
     }
     return index_.any_covering(prefix, [length = prefix.length()](Lengths lengths) {
       return lengths.shortest <= length && length <= lengths.longest;
     });
+  }
+  [[nodiscard]] bool is_large() const { return size() >= entries_worth_a_bitmap; }
+  [[gnu::always_inline]] void prefetch(const Prefix& prefix) const {
+    is_in_bitmap(prefix) ? __builtin_prefetch(&bitmap_[bit_of(prefix) / 64])
+                         : index_.prefetch(prefix);
   }
   [[nodiscard]] std::size_t size() const { return index_.size(); }
   // The entries' order and repeats do not count.
@@ -63,6 +67,12 @@ class PrefixList {
 
   static std::uint32_t bit_of(std::uint32_t address, unsigned length) {
     return static_cast<std::uint32_t>((std::uint64_t{1} << 32U | address) >> (32 - length));
+  }
+  static std::uint32_t bit_of(const Prefix& prefix) {
+    return bit_of(load_big_u32(prefix.address().bytes().data()), prefix.length());
+  }
+  [[nodiscard]] bool is_in_bitmap(const Prefix& prefix) const {
+    return !bitmap_.empty() && prefix.family() == Family::ipv4 && prefix.length() <= bitmap_depth;
   }
   void fill_bitmap();
 

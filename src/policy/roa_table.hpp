@@ -23,6 +23,7 @@ class RoaTable {
   explicit RoaTable(std::span<const Roa> records);
 
   [[nodiscard]] Validity validate(const Prefix& prefix, Asn origin) const;
+  [[gnu::always_inline]] void prefetch(const Prefix& prefix) const { index_.prefetch(prefix); }
   [[nodiscard]] std::size_t size() const { return index_.size(); }
 
  private:

@@ -125,6 +125,13 @@ class RuleFilter final : public Filter {
     return PrefixClass{bits | bits_of_validity_[std::to_underlying(validity)]};
   }
 
+  void prefetch(const Prefix& prefix, const RoaTable* roas) const override {
+    for (const auto& [list, bit] : lists_) {
+      if (list->is_large()) list->prefetch(prefix);
+    }
+    if (uses_rpki_ && roas != nullptr) roas->prefetch(prefix);
+  }
+
   Verdict apply(Attributes& attributes, PrefixClass prefix_class) const override {
     const std::uint64_t bits = std::to_underlying(prefix_class);
     const auto holds = [&](const Condition* condition) {

@@ -1,11 +1,12 @@
 #include "rpki/roa_batch.hpp"
 
-#include <algorithm>
+#include <boost/sort/spinsort/spinsort.hpp>
 
 namespace kestrel::rpki {
 
 BatchResult apply_batch(RoaBatch batch, std::vector<Roa>& records) {
-  std::ranges::stable_sort(batch.changes, {}, &RoaChange::roa);
+  boost::sort::spinsort(batch.changes.begin(), batch.changes.end(),
+                        [](auto& left, auto& right) { return left.roa < right.roa; });
   std::span<const Roa> old = records;
   if (batch.replaces_all) old = {};
   std::vector<Roa> merged;

@@ -142,24 +142,24 @@ RtrClient::Outcome RtrClient::handle(const Pdu& pdu, Instant now, RtrActions& ou
   if (!std::exchange(version_agreed_, true)) version_ = std::min(version_, pdu.version);
   if (pdu.version != version_) return Fault{ErrorCode::unexpected_version, "wrong version"};
 
-  const Fault out_of_turn{ErrorCode::corrupt_data, "PDU out of turn"};
+  const auto out_of_turn = [] { return Fault{ErrorCode::corrupt_data, "PDU out of turn"}; };
   const bool receiving = state_ == State::receiving;
   switch (pdu.type) {
     case PduType::serial_notify:
       return handle_notify(pdu, now, out);
     case PduType::cache_response:
-      if (state_ != State::querying) return out_of_turn;
+      if (state_ != State::querying) return out_of_turn();
       state_ = State::receiving;
       if (!session_) session_ = pdu.session;
       return check_session(pdu, out);
     case PduType::ipv4_prefix:
-      return receiving ? handle_prefix(pdu, Family::ipv4) : out_of_turn;
+      return receiving ? handle_prefix(pdu, Family::ipv4) : out_of_turn();
     case PduType::ipv6_prefix:
-      return receiving ? handle_prefix(pdu, Family::ipv6) : out_of_turn;
+      return receiving ? handle_prefix(pdu, Family::ipv6) : out_of_turn();
     case PduType::end_of_data:
-      return receiving ? handle_end_of_data(pdu, now, out) : out_of_turn;
+      return receiving ? handle_end_of_data(pdu, now, out) : out_of_turn();
     case PduType::cache_reset:
-      if (state_ != State::querying || batch_.replaces_all) return out_of_turn;
+      if (state_ != State::querying || batch_.replaces_all) return out_of_turn();
       query(true, now, out);
       return {};
     case PduType::router_key:  // for BGPsec

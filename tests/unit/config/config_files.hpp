@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <bit>
 #include <cstdlib>
 #include <fstream>
 
@@ -15,6 +16,10 @@ inline const std::string customer =
     "[[neighbor]]\naddress = '10.0.0.2'\nasn = 64501\nrelationship = 'customer'\n";
 
 inline Prefix prefix(std::string_view text) { return Prefix::parse(text).value(); }
+
+constexpr Community community(std::uint32_t high, std::uint32_t low) {
+  return std::bit_cast<Community>(high << 16U | low);
+}
 
 // A scratch folder with kestrel.toml and the files that it names.
 class ConfigFiles : public testing::Test {

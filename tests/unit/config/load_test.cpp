@@ -96,10 +96,10 @@ TEST_F(Load, ErrorsNameFileLineKeyAndCause) {
 }
 
 TEST_F(Load, NoErrorShowsAPassword) {
+  const std::string base = router + customer;
   for (const std::string& line :
        {"password = 'secret" + std::string(80, 'x') + "'", std::string{"password = \"secret"}}) {
-    EXPECT_THAT(error(router + customer + line), HasSubstr(":8: "));
-    EXPECT_THAT(error(router + customer + line), Not(HasSubstr("secret")));
+    EXPECT_THAT(error(base + line), testing::AllOf(HasSubstr(":8: "), Not(HasSubstr("secret"))));
   }
 }
 
@@ -110,7 +110,7 @@ TEST_F(Load, OriginatedPrefixesAreGroupedByTheirCommunities) {
   const Config config = load(router + "originate = ['192.0.2.0/24']\noriginate_file = 'own.txt'");
   EXPECT_THAT(config.originated,
               ElementsAre(OriginatedGroup{{}, {}, {prefix("10.1.0.0/16"), prefix("192.0.2.0/24")}},
-                          OriginatedGroup{{Community{100U << 16U | 7U}},
+                          OriginatedGroup{{community(100, 7)},
                                           {{1, 2, 3}},
                                           {prefix("10.2.0.0/16"), prefix("2001:db8::/32")}}));
 }

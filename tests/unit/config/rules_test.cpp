@@ -8,10 +8,6 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::Optional;
 
-constexpr Community community(std::uint32_t high, std::uint32_t low) {
-  return Community{high << 16U | low};
-}
-
 Attributes via(std::initializer_list<std::uint32_t> path) {
   Attributes route;
   for (const std::uint32_t asn : path) route.path.push_back(Asn{asn});

@@ -160,5 +160,16 @@ TEST(RoaBatch, ChangesApplyInOrderAndMisfitsAreNoticed) {
   EXPECT_THAT(records, ElementsAre(roa(1), roa(3)));
 }
 
+TEST(RoaBatch, ALongBatchKeepsEachRecordsChangesInOrder) {
+  RoaBatch batch;
+  for (unsigned round = 0; round < 41; ++round) {
+    for (unsigned i = 0; i < 256; ++i) batch.changes.push_back({roa(i * 77), round % 2 == 0});
+  }
+  std::vector<Roa> records;
+  EXPECT_TRUE(apply_batch(batch, records).consistent);
+  EXPECT_EQ(records.size(), 256);
+  EXPECT_TRUE(std::ranges::is_sorted(records));
+}
+
 }  // namespace
 }  // namespace kestrel::rpki
