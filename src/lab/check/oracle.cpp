@@ -1,0 +1,154 @@
+#include "lab/check/oracle.hpp"
+
+#include <algorithm>
+#include <map>
+#include <queue>
+
+#include "lab/support/parallel.hpp"
+
+// Passing a route on always makes it worse: its standing never rises, and it either grows longer
+// or turns internal. So, as in Dijkstra's algorithm, the best offer not yet taken is final, and an
+// exchange has exactly one stable state.
+
+namespace kestrel::lab {
+namespace {
+
+enum class Standing : std::uint8_t { own, customer, peer, provider };
+
+// The fields are in the order of the decision, and the least offer wins.
+struct Offer {
+  Standing standing = Standing::own;
+  std::uint32_t length = 0;
+  bool internal = false;
+  RouterIndex from = 0;
+  RouterIndex to = 0;
+
+  auto operator<=>(const Offer&) const = default;
+};
+
+// The standing of a route at a neighbor that is our `relationship`.
+Standing standing_at(Relationship relationship) {
+  if (relationship == Relationship::provider) return Standing::customer;
+  return relationship == Relationship::peer ? Standing::peer : Standing::provider;
+}
+
+class Solver {
+ public:
+  Solver(const Conditions& conditions, const std::vector<bool>& usable, Oracle::Solution& solution)
+      : conditions_{conditions},
+        scenario_{conditions.scenario()},
+        usable_{usable},
+        solution_{solution} {}
+
+  void solve() {
+    solution_.next_hop.assign(scenario_.routers.size(), Oracle::no_route);
+    for (const auto& source : solution_.sources) {
+      for (const RouterIndex router : scenario_.members[source.member].routers) {
+        if (!conditions_.is_present(router)) continue;
+        solution_.next_hop[router] = router;
+        if (source.exported) pass_on({.from = router, .to = router});
+      }
+    }
+    while (!offers_.empty()) {
+      const Offer offer = offers_.top();
+      offers_.pop();
+      if (solution_.next_hop[offer.to] != Oracle::no_route) continue;
+      solution_.next_hop[offer.to] = offer.from;
+      pass_on(offer);
+    }
+  }
+
+ private:
+  void pass_on(const Offer& best) {
+    for (const Link& link : scenario_.routers[best.to].links) {
+      if (!usable_[link.session] || !may_send(best, link)) continue;
+      ++solution_.advertisements;
+      if (solution_.next_hop[link.neighbor] != Oracle::no_route) continue;
+      if (link.relationship == Relationship::internal) {
+        offers_.push({best.standing, best.length, true, best.to, link.neighbor});
+      } else {
+        offers_.push(
+            {standing_at(link.relationship), best.length + 1, false, best.to, link.neighbor});
+      }
+    }
+  }
+
+  [[nodiscard]] bool may_send(const Offer& best, const Link& link) const {
+    if (link.relationship == Relationship::internal) return !best.internal;
+    if (link.relationship != Relationship::customer && best.standing > Standing::customer) {
+      return false;
+    }
+    return !crosses(best.to, scenario_.routers[link.neighbor].member);
+  }
+
+  [[nodiscard]] bool crosses(RouterIndex router, MemberIndex member) const {
+    while (scenario_.routers[router].member != member) {
+      if (solution_.next_hop[router] == router) return false;
+      router = solution_.next_hop[router];
+    }
+    return true;
+  }
+
+  const Conditions& conditions_;
+  const Scenario& scenario_;
+  const std::vector<bool>& usable_;
+  Oracle::Solution& solution_;
+  std::priority_queue<Offer, std::vector<Offer>, std::greater<>> offers_;
+};
+
+}  // namespace
+
+Oracle::Oracle(const Conditions& conditions) : conditions_{conditions} {
+  const Scenario& scenario = conditions.scenario();
+  classify();
+  std::vector<bool> usable(scenario.sessions.size());
+  for (SessionIndex session = 0; session < usable.size(); ++session) {
+    usable[session] = conditions.is_usable(session);
+  }
+  parallel_for(classes_.size(), [&](std::size_t origins) {
+    if (classes_[origins].prefixes > 0) Solver{conditions_, usable, classes_[origins]}.solve();
+  });
+  route_counts_.resize(scenario.routers.size());
+  for (const Solution& solution : classes_) {
+    for (RouterIndex router = 0; router < solution.next_hop.size(); ++router) {
+      if (solution.next_hop[router] != no_route) route_counts_[router] += solution.prefixes;
+    }
+  }
+}
+
+// Each prefix starts in the class without sources, and each origination moves it on to the class
+// with one more.
+void Oracle::classify() {
+  const Scenario& scenario = conditions_.scenario();
+  class_of_.assign(scenario.prefixes.size(), 0);
+  classes_.resize(1);
+  for (MemberIndex member = 0; member < scenario.members.size(); ++member) {
+    std::map<std::pair<OriginClass, bool>, OriginClass> successors;
+    for (const OriginationIndex index : scenario.members[member].originations) {
+      if (conditions_.is_withdrawn(index)) continue;
+      const Origination& origination = scenario.originations[index];
+      OriginClass& origins = class_of_[origination.prefix];
+      const auto [next, is_new] =
+          successors.try_emplace({origins, origination.exported}, classes_.size());
+      if (is_new) {
+        classes_.push_back({.sources = classes_[origins].sources});
+        classes_.back().sources.push_back({member, origination.exported});
+      }
+      origins = next->second;
+    }
+  }
+  for (const OriginClass origins : class_of_) ++classes_[origins].prefixes;
+}
+
+std::vector<Asn> Oracle::path(OriginClass origins, RouterIndex router) const {
+  const auto& routers = conditions_.scenario().routers;
+  std::vector<Asn> path;
+  for (RouterIndex next = next_hop(origins, router); next != router && next != no_route;
+       next = next_hop(origins, router)) {
+    if (routers[next].asn != routers[router].asn) path.push_back(routers[next].asn);
+    router = next;
+  }
+  return path;
+}
+
+}  // namespace kestrel::lab

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <limits>
+#include <span>
+#include <vector>
+
+#include "lab/scenario/conditions.hpp"
+
+namespace kestrel::lab {
+
+// Prefixes that the same members originate take the same routes, so they are solved together.
+using OriginClass = std::uint32_t;
+
+// The route that every router must end up with, worked out from the scenario alone.
+class Oracle {
+ public:
+  static constexpr RouterIndex no_route = std::numeric_limits<RouterIndex>::max();
+
+  explicit Oracle(const Conditions& conditions);
+
+  [[nodiscard]] const Conditions& conditions() const { return conditions_; }
+  [[nodiscard]] OriginClass class_of(PrefixIndex prefix) const { return class_of_[prefix]; }
+  // The neighbor that the route comes from, `router` itself for its own, or no_route.
+  [[nodiscard]] RouterIndex next_hop(OriginClass origins, RouterIndex router) const {
+    return classes_[origins].next_hop[router];
+  }
+  [[nodiscard]] std::vector<Asn> path(OriginClass origins, RouterIndex router) const;
+  [[nodiscard]] std::size_t route_count(RouterIndex router) const { return route_counts_[router]; }
+  // How many sessions carry the route, each direction counted apart. Withdrawing it takes at
+  // least that many UPDATEs.
+  [[nodiscard]] std::size_t advertisements(OriginClass origins) const {
+    return classes_[origins].advertisements;
+  }
+
+  struct Source {
+    MemberIndex member = 0;
+    bool exported = true;
+
+    auto operator<=>(const Source&) const = default;
+  };
+  struct Solution {
+    std::vector<Source> sources;
+    std::size_t prefixes = 0;
+    std::vector<RouterIndex> next_hop;
+    std::size_t advertisements = 0;
+  };
+
+ private:
+  void classify();
+
+  Conditions conditions_;
+  std::vector<OriginClass> class_of_;
+  std::vector<Solution> classes_;
+  std::vector<std::size_t> route_counts_;
+};
+
+}  // namespace kestrel::lab

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <functional>
+#include <span>
+
+#include "base/address.hpp"
+
+namespace kestrel::lab {
+
+// Installed routes that differ only in their prefixes, as a router reports them.
+struct RouteGroup {
+  Family family = Family::ipv4;
+  RouterId neighbor{};  // 0 for the router's own
+  std::span<const Asn> path;
+  Bytes prefixes;  // in BGP's NLRI form
+};
+
+using RouteSink = std::function<void(const RouteGroup&)>;
+
+}  // namespace kestrel::lab

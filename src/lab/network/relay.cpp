@@ -1,0 +1,192 @@
+#include "lab/network/relay.hpp"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
+#include <deque>
+#include <list>
+
+#include "io/event_loop.hpp"
+#include "io/socket_address.hpp"
+#include "io/system_error.hpp"
+#include "lab/support/parallel.hpp"
+#include "lab/support/wall_clock.hpp"
+
+namespace kestrel::lab {
+namespace {
+
+// Small buffers make a sender feel a slow link at once. They need segments to match.
+constexpr int socket_buffer = 32 * 1024;
+constexpr int segment_size = 8 * 1024;
+constexpr std::size_t max_read = 64 * 1024;
+constexpr std::size_t max_in_flight = 1024 * 1024;
+constexpr std::uint64_t reads_per_second = 50;  // when limited
+
+FileDescriptor tcp_socket() {
+  FileDescriptor socket{::socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)};
+  set_option(socket.get(), SOL_SOCKET, SO_RCVBUF, socket_buffer);
+  set_option(socket.get(), SOL_SOCKET, SO_SNDBUF, socket_buffer);
+  set_option(socket.get(), IPPROTO_TCP, TCP_MAXSEG, segment_size);
+  set_option(socket.get(), IPPROTO_TCP, TCP_NODELAY, 1);
+  return socket;
+}
+
+// One direction of a connection.
+class Flow {
+ public:
+  Flow(int from, int to, Duration delay, const std::atomic<std::uint64_t>& rate)
+      : from_{from}, to_{to}, delay_{delay}, rate_{rate} {}
+
+  // Moves what it can, and returns when to call it again if no socket gets ready before.
+  Instant pump() {
+    const Instant now = Clock::now();
+    bool progress = true;
+    while (progress && !finished_) {
+      progress = receive(now);
+      progress |= deliver(now);
+    }
+    const Instant next_delivery = queue_.empty() ? never : queue_.front().due;
+    return std::min(next_delivery > now ? next_delivery : never,
+                    next_read_ > now ? next_read_ : never);
+  }
+
+  [[nodiscard]] bool finished() const { return finished_; }
+
+ private:
+  struct Chunk {
+    Instant due;
+    std::string bytes;  // none: the sender has closed
+  };
+
+  bool receive(Instant now) {
+    const std::uint64_t rate = rate_;
+    if (closed_ || now < next_read_ || in_flight_ >= (rate == 0 ? max_in_flight : max_read)) {
+      return false;
+    }
+    const std::size_t wanted =
+        rate == 0 ? max_read : std::clamp<std::size_t>(rate / reads_per_second, 1, max_read);
+    thread_local std::array<char, max_read> block;
+    const auto count = recv(from_, block.data(), wanted, 0);
+    if (count < 0 && errno == EAGAIN) return false;
+    closed_ = count <= 0;
+    queue_.push_back({now + delay_, std::string(block.data(), closed_ ? 0 : count)});
+    in_flight_ += queue_.back().bytes.size();
+    if (rate > 0 && !closed_) {
+      next_read_ = now + as_duration(static_cast<double>(count) / static_cast<double>(rate));
+    }
+    return true;
+  }
+
+  bool deliver(Instant now) {
+    if (queue_.empty() || queue_.front().due > now) return false;
+    std::string& bytes = queue_.front().bytes;
+    const auto count = bytes.empty() ? 0 : send(to_, bytes.data(), bytes.size(), MSG_NOSIGNAL);
+    if (count <= 0) {
+      finished_ = count == 0 || errno != EAGAIN;
+      return false;
+    }
+    in_flight_ -= count;
+    if (bytes.erase(0, count).empty()) queue_.pop_front();
+    return true;
+  }
+
+  int from_;
+  int to_;
+  Duration delay_;
+  const std::atomic<std::uint64_t>& rate_;
+  std::deque<Chunk> queue_;
+  std::size_t in_flight_ = 0;
+  Instant next_read_;
+  bool closed_ = false;
+  bool finished_ = false;
+};
+
+struct Connection {
+  FileDescriptor caller;
+  FileDescriptor callee;
+  std::vector<Flow> flows;
+  std::list<EventLoop::Watch> watches;
+  std::optional<EventLoop::Timer> timer;
+};
+
+class Worker {
+ public:
+  Worker(const Relay::Settings& settings, FileDescriptor listener)
+      : settings_{settings},
+        listener_{std::move(listener)},
+        watch_{loop_, listener_.get(), EPOLLIN, [this](std::uint32_t) { accept_one(); }} {}
+
+  void run(const std::stop_token& stop) {
+    const std::stop_callback wake{stop, [this] { loop_.post([] {}); }};
+    while (!stop.stop_requested()) loop_.run_once(never);
+  }
+
+ private:
+  void accept_one() {
+    SocketAddress from;
+    SocketAddress to;
+    FileDescriptor caller{
+        accept4(listener_.get(), from.get(), &from.size, SOCK_NONBLOCK | SOCK_CLOEXEC)};
+    if (!caller || getsockname(caller.get(), to.get(), &to.size) != 0) return;
+    const Address source = from.endpoint().address;
+    const Address target = to.endpoint().address;
+    const auto& rates = settings_.bytes_per_second;
+    if (!rates.contains({source, target})) return;
+
+    FileDescriptor callee = tcp_socket();
+    const SocketAddress local{{source, 0}};
+    const SocketAddress onward{{target, settings_.onward_port}};
+    if (bind(callee.get(), local.get(), local.size) != 0) return;
+    if (connect(callee.get(), onward.get(), onward.size) != 0 && errno != EINPROGRESS) return;
+
+    const auto connection = connections_.emplace(connections_.end());
+    connection->flows.emplace_back(caller.get(), callee.get(), settings_.delay,
+                                   rates.at({source, target}));
+    connection->flows.emplace_back(callee.get(), caller.get(), settings_.delay,
+                                   rates.at({target, source}));
+    for (const int socket : {caller.get(), callee.get()}) {
+      connection->watches.emplace_back(loop_, socket, EPOLLIN | EPOLLOUT | EPOLLET,
+                                       [this, connection](std::uint32_t) { pump(connection); });
+    }
+    connection->timer.emplace(loop_, [this, connection] { pump(connection); });
+    connection->caller = std::move(caller);
+    connection->callee = std::move(callee);
+  }
+
+  void pump(std::list<Connection>::iterator connection) {
+    Instant next = never;
+    for (Flow& flow : connection->flows) next = std::min(next, flow.pump());
+    connection->timer->set(next);
+    if (std::ranges::any_of(connection->flows, &Flow::finished)) connections_.erase(connection);
+  }
+
+  const Relay::Settings& settings_;
+  EventLoop loop_;
+  FileDescriptor listener_;
+  EventLoop::Watch watch_;
+  std::list<Connection> connections_;
+};
+
+}  // namespace
+
+Relay::Relay(std::uint16_t port, std::uint16_t onward_port, Duration delay,
+             const std::vector<Direction>& directions)
+    : settings_{.port = port, .onward_port = onward_port, .delay = delay} {
+  for (const Direction& direction : directions) settings_.bytes_per_second[direction] = 0;
+  constexpr std::size_t directions_per_thread = 200;
+  const auto threads =
+      std::min<std::size_t>(usable_cores(), 1 + directions.size() / directions_per_thread);
+  while (threads_.size() < threads) {
+    FileDescriptor listener = tcp_socket();
+    set_option(listener.get(), SOL_SOCKET, SO_REUSEPORT, 1);
+    const SocketAddress any{{Address{}, port}};
+    checked(bind(listener.get(), any.get(), any.size), "binding the relay");
+    checked(listen(listener.get(), SOMAXCONN), "listen");
+    threads_.emplace_back(
+        [this, listener = std::move(listener)](const std::stop_token& stop) mutable {
+          Worker{settings_, std::move(listener)}.run(stop);
+        });
+  }
+}
+
+}  // namespace kestrel::lab

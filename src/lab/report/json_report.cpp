@@ -1,0 +1,77 @@
+#include <cmath>
+#include <nlohmann/json.hpp>
+
+#include "lab/report/report.hpp"
+
+namespace kestrel::lab {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+Json seconds(std::optional<double> value) {
+  return value ? Json(std::round(*value * 1e4) / 1e4) : Json();
+}
+
+Json episodes(const Record& record) {
+  Json list = Json::array();
+  for (const Episode& episode : record.episodes) {
+    list.push_back(
+        {{"event", episode.label},
+         {"at_s", seconds(episode.started - record.began)},
+         {"checked", episode.checked},
+         {"clean_s", seconds(episode.clean())},
+         {"detection_s", seconds(detection_of(episode))},
+         {"repair_s", seconds(repair_of(episode))},
+         {"routers_changed", episode.finishes.size()},
+         {"updates", episode.updates},
+         {"updates_floor", episode.fewest_updates > 0 ? Json(episode.fewest_updates) : Json()},
+         {"prefixes_sent", episode.prefixes_sent},
+         {"cpu_s", seconds(episode.cpu_seconds)}});
+  }
+  return list;
+}
+
+}  // namespace
+
+std::string json_report(const Record& record) {
+  Json report{
+      {"scenario", record.scenario},
+      {"passed", record.passed()},
+      {"routers", record.routers},
+      {"members", record.members},
+      {"sessions", record.sessions},
+      {"prefixes", record.prefixes},
+      {"hosts", record.hosts},
+      {"hold_s", record.hold_seconds},
+      {"bfd", record.bfd},
+      {"cold_start_s", record.episodes.empty() ? Json() : seconds(record.episodes[0].clean())},
+      {"healthy_resets", record.findings.count(Flaw::healthy_reset)},
+      {"updates", record.updates},
+      {"cpu_s", seconds(record.cpu_seconds)},
+      {"peak_memory_bytes", record.peak_memory()},
+      {"latest_keepalive_ms", record.latest_keepalive_ms},
+      {"bytes_between_hosts", record.bytes_between_hosts},
+      {"events", episodes(record)},
+      {"findings", Json::array()}};
+  for (const auto& [make, used] : record.usage) {
+    report["makes"][make] = {{"daemons", used.settled_memory.size()},
+                             {"peak_memory_bytes", used.peak_memory},
+                             {"median_memory_bytes", median_memory(used)}};
+  }
+  for (const Check& check : record.checks) {
+    report["checks"].push_back({{"routers", check.routers},
+                                {"routes", check.routes},
+                                {"convergence_s", seconds(check.convergence)},
+                                {"reading_s", seconds(check.duration)}});
+  }
+  for (const Verdict& verdict : verdicts(record)) {
+    report["promises"][std::to_string(verdict.promise)] = verdict.outcome;
+  }
+  for (const auto& [flaw, entry] : record.findings.entries) {
+    report["findings"].push_back(
+        {{"kind", meaning_of(flaw).name}, {"count", entry.count}, {"examples", entry.examples}});
+  }
+  return report.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n';
+}
+
+}  // namespace kestrel::lab

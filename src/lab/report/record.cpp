@@ -1,0 +1,48 @@
+#include "lab/report/record.hpp"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "lab/support/refusal.hpp"
+#include "lab/support/text.hpp"
+
+namespace kestrel::lab {
+
+// NOLINTBEGIN(misc-use-internal-linkage): the library finds these by argument-dependent look-up.
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Findings::Entry, count, examples)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Findings, entries)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Episode, step, label, started, checked, finishes, detection,
+                                   updates, prefixes_sent, fewest_updates, cpu_seconds)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Check, step, routers_expected, routers, routes, convergence,
+                                   duration)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Sample, at, updates, changes, memory)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Usage, peak_memory, settled_memory)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Record, scenario, digest, routers, members, sessions, prefixes,
+                                   checks_planned, hold_seconds, bfd, hosts, host, began, launched,
+                                   episodes, checks, findings, sessions_lost, restarts, updates,
+                                   cpu_seconds, latest_keepalive_ms, bytes_between_hosts, usage,
+                                   timelines)
+// NOLINTEND(misc-use-internal-linkage)
+
+double Episode::clean() const { return finishes.empty() ? 0 : std::ranges::max(finishes); }
+
+std::uint64_t Record::peak_memory() const {
+  std::uint64_t total = 0;
+  for (const auto& [make, used] : usage) total += used.peak_memory;
+  return total;
+}
+
+void save_record(const Record& record, const std::filesystem::path& file) {
+  replace_file(
+      file, nlohmann::json(record).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+}
+
+Record load_record(const std::filesystem::path& file) {
+  try {
+    return nlohmann::json::parse(read_file(file)).get<Record>();
+  } catch (const nlohmann::json::exception& error) {
+    refuse("{} is not a record of a run: {}", file.string(), error.what());
+  }
+}
+
+}  // namespace kestrel::lab

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <vector>
+
+#include "lab/check/findings.hpp"
+#include "lab/support/wall_clock.hpp"
+
+// What a run saw. With several hosts each keeps a record of its own routers, and they are merged.
+
+namespace kestrel::lab {
+
+// The cold start, or an event and what followed it up to the next check or fault.
+struct Episode {
+  std::size_t step = 0;  // the same on every host; 0 for the cold start
+  std::string label;
+  UnixTime started = 0;
+  bool checked = false;  // false if another fault came first
+  // For each router that changed a route, the seconds until its last change.
+  std::vector<float> finishes;
+  double detection = -1;  // seconds until the last lost session was dropped; negative if none was
+  std::uint64_t updates = 0;
+  std::uint64_t prefixes_sent = 0;
+  std::uint64_t fewest_updates = 0;  // for the withdrawal of one prefix, the floor; else 0
+  double cpu_seconds = 0;
+
+  [[nodiscard]] double clean() const;
+};
+
+struct Check {
+  std::size_t step = 0;
+  std::size_t routers_expected = 0;  // on all hosts
+  std::size_t routers = 0;
+  std::uint64_t routes = 0;
+  double convergence = 0;  // seconds from the last event to the last change of any route
+  double duration = 0;     // seconds spent reading tables
+};
+
+struct Sample {
+  UnixTime at = 0;
+  std::uint64_t updates = 0;  // so far
+  std::uint64_t changes = 0;  // so far
+  std::uint64_t memory = 0;
+};
+
+// The daemons of one make. Memory is PSS, in bytes.
+struct Usage {
+  std::uint64_t peak_memory = 0;
+  std::vector<std::uint64_t> settled_memory;  // of each daemon, after the cold start
+};
+
+struct Record {
+  std::string scenario;
+  std::uint64_t digest = 0;
+  std::size_t routers = 0;
+  std::size_t members = 0;
+  std::size_t sessions = 0;
+  std::size_t prefixes = 0;
+  std::size_t checks_planned = 0;
+  unsigned hold_seconds = 0;
+  bool bfd = false;
+  std::size_t hosts = 1;
+  std::size_t host = 0;
+  UnixTime began = 0;     // the exchange
+  UnixTime launched = 0;  // this host's lab, which may have joined late
+
+  std::vector<Episode> episodes;
+  std::vector<Check> checks;
+  Findings findings;
+  std::uint64_t sessions_lost = 0;  // on purpose
+  std::uint64_t restarts = 0;
+
+  std::uint64_t updates = 0;
+  double cpu_seconds = 0;  // without what reading the tables took
+  double latest_keepalive_ms = 0;
+  std::uint64_t bytes_between_hosts = 0;
+  std::map<std::string, Usage> usage;          // by make
+  std::vector<std::vector<Sample>> timelines;  // one for each record merged
+
+  [[nodiscard]] bool passed() const { return findings.empty(); }
+  [[nodiscard]] std::uint64_t peak_memory() const;
+};
+
+void save_record(const Record& record, const std::filesystem::path& file);
+Record load_record(const std::filesystem::path& file);
+
+// The record of the whole exchange. A router that no record covers at a check is a finding.
+Record merge_records(std::vector<Record> records);
+
+}  // namespace kestrel::lab

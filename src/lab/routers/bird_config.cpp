@@ -1,0 +1,128 @@
+#include "lab/routers/bird_config.hpp"
+
+#include <fmt/format.h>
+
+namespace kestrel::lab {
+namespace {
+
+constexpr std::string_view rules = R"(
+# Next hops resolve in these empty tables, so that all are equally far away.
+ipv4 table igp4;
+ipv6 table igp6;
+protocol device { scan time 86400; }
+
+function from_outside(int value; bool is_customer) {
+  bgp_local_pref = value;
+  if defined(bgp_large_community) then bgp_large_community.delete((OWN, 1, 1));
+  if is_customer then bgp_large_community.add((OWN, 1, 1));
+  return true;
+}
+function to_outside(int receiver; bool is_customer) {
+  if source = RTS_STATIC then return true;
+  if receiver ~ bgp_path then return false;
+  if (OWN, 1, 1) ~ bgp_large_community then {
+    bgp_large_community.delete((OWN, 1, 1));
+    return true;
+  }
+  return is_customer || bgp_path.len = 0;
+}
+filter to_inside {
+  if source = RTS_STATIC then bgp_local_pref = 400;
+  accept;
+}
+)";
+
+// A kernel protocol that exports nothing still counts the changes of best route that it is offered.
+std::string counter(std::string_view name, int version, std::string_view table, int kernel_table) {
+  return fmt::format(
+      "protocol kernel count_{0}{1} {{ kernel table {3}; scan time 86400; "
+      "ipv{1} {{ table {2}{1}; import none; export none; }}; }}\n",
+      name, version, table, kernel_table);
+}
+
+// The churning prefixes are copied to a second table, and its changes are subtracted.
+std::string counters(const Setup& setup, Family family) {
+  const int version = family == Family::ipv4 ? 4 : 6;
+  std::vector<std::string> churning;
+  for (const Prefix& prefix : setup.churning) {
+    if (prefix.family() == family) churning.push_back(to_string(prefix));
+  }
+  std::string text = counter("all", version, "master", 100);
+  if (churning.empty()) return text;
+  return text +
+         fmt::format(
+             "ipv{0} table churn{0};\nprotocol pipe {{ table master{0}; peer table churn{0}; "
+             "import none; export where net ~ [{1}]; }}\n",
+             version, fmt::join(churning, ",")) +
+         counter("churn", version, "churn", 101);
+}
+
+std::string filters(Relationship relationship, std::uint32_t neighbor_asn) {
+  if (relationship == Relationship::internal) return "import all; export filter to_inside;";
+  const bool is_customer = relationship == Relationship::customer;
+  const int other_preference = relationship == Relationship::peer ? 200 : 100;
+  return fmt::format("import where from_outside({0}, {2}); export where to_outside({1}, {2});",
+                     is_customer ? 300 : other_preference, neighbor_asn, is_customer);
+}
+
+std::string_view role(Relationship neighbor) {
+  switch (neighbor) {
+    case Relationship::customer:
+      return "local role provider;";
+    case Relationship::peer:
+      return "local role peer;";
+    case Relationship::provider:
+      return "local role customer;";
+    case Relationship::internal:
+      break;
+  }
+  return "";
+}
+
+std::string session(const Setup& setup, RouterIndex router, const Link& link) {
+  const Wire wire = setup.network.wire(router, link);
+  const auto asn = std::to_underlying(setup.scenario.routers[link.neighbor].asn);
+  return fmt::format(R"(
+protocol bgp n{0} from session {{
+  local {1} port {2} as OWN;
+  neighbor {3} port {4} as {5};
+  {6}
+  ipv4 {{ next hop self; igp table igp4; {7} }};
+  ipv6 {{ next hop self; extended next hop on; igp table igp4; igp table igp6; {7} }};
+}}
+)",
+                     link.neighbor, to_string(wire.listen.address), wire.listen.port,
+                     to_string(wire.dial.address), wire.dial.port, asn, role(link.relationship),
+                     filters(link.relationship, asn));
+}
+
+}  // namespace
+
+std::string bird_config(const Setup& setup, RouterIndex router, const std::string& originations,
+                        bool has_send_hold_timer) {
+  std::string text = fmt::format(
+      "timeformat log \"%s.%6f\";\nlog \"{}\" all;\nrouter id {};\ndefine OWN = {};\n{}\n"
+      "include \"{}\";\n",
+      setup.file(router, ".events").string(), to_string(router_id(router)),
+      std::to_underlying(setup.scenario.routers[router].asn), rules, originations);
+  for (const Family family : all_families) text += counters(setup, family);
+  if (setup.bfd) {
+    text +=
+        "protocol bfd { strict bind yes; accept ipv4 multihop; multihop { interval 300 ms; "
+        "multiplier 3; }; }\n";
+  }
+  text += fmt::format(R"(
+template bgp session {{
+  multihop; strict bind on; graceful restart off; enable extended messages on; debug {{ events }};
+  connect delay time 1; connect retry time 2; error wait time 1, 2;
+  hold time {}; bfd {}; {}
+}}
+)",
+                      setup.hold_seconds, setup.bfd ? "on" : "off",
+                      has_send_hold_timer ? "send hold time 0;" : "");
+  for (const Link& link : setup.scenario.routers[router].links)
+    text += session(setup, router, link);
+  return text;
+}
+
+}  // namespace kestrel::lab

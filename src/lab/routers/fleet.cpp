@@ -1,0 +1,132 @@
+#include "lab/routers/fleet.hpp"
+
+#include <sys/un.h>
+
+#include <cmath>
+#include <csignal>
+#include <ranges>
+
+#include "lab/support/refusal.hpp"
+#include "lab/support/text.hpp"
+
+namespace kestrel::lab {
+namespace {
+
+// Spreads BIRD evenly through the list, so that members mix the makes.
+bool runs_bird(RouterIndex router, double share) {
+  return std::floor((router + 1) * share) > std::floor(router * share);
+}
+
+}  // namespace
+
+std::uint64_t available_memory() {
+  return number_after(read_file("/proc/meminfo"), "MemAvailable:") * 1024;
+}
+
+Fleet::Fleet(const Setup& setup, const Conditions& conditions, const FleetChoice& choice)
+    : setup_{setup},
+      conditions_{conditions},
+      kestrel_{make_kestrel(setup, choice.kestreld)},
+      bird_{choice.bird_share > 0 ? make_bird(setup, choice.bird) : nullptr},
+      makes_(setup.scenario.routers.size()),
+      processes_(makes_.size()) {
+  for (RouterIndex router = 0; router < makes_.size(); ++router) {
+    if (conditions.host_of(router) != choice.host) continue;
+    routers_.push_back(router);
+    makes_[router] = runs_bird(router, choice.bird_share) ? bird_.get() : kestrel_.get();
+  }
+  require_memory();
+  for (const RouterIndex router : routers_) {
+    if (setup.file(router, ".sock").native().size() >= sizeof(sockaddr_un::sun_path)) {
+      refuse("{} is too long for a socket; choose a shorter --work-dir",
+             setup.file(router, ".sock").string());
+    }
+    const MemberIndex member = setup.scenario.routers[router].member;
+    write_file(setup.file(router, ".conf"),
+               make(router).config(router, originations_name(member, make(router))));
+    auto& lines = origination_lines_[{member, makes_[router]}];
+    if (!lines.empty()) continue;
+    for (const OriginationIndex index : setup.scenario.members[member].originations) {
+      lines.push_back(make(router).origination_line(setup.scenario.originations[index]));
+    }
+  }
+}
+
+// Killing all before waiting for any lets them free their memory side by side.
+Fleet::~Fleet() {
+  for (const int signal : {SIGSTOP, SIGKILL}) {
+    for (const auto& process : processes_) {
+      if (process) process->signal(signal);
+    }
+  }
+}
+
+std::vector<RouterIndex> Fleet::present() const {
+  std::vector<RouterIndex> present = routers_;
+  std::erase_if(present, [&](RouterIndex router) { return !conditions_.is_present(router); });
+  return present;
+}
+
+double Fleet::cpu_seconds() const {
+  double total = cpu_of_killed_;
+  for (const auto& process : processes_) total += process ? process->cpu_seconds() : 0;
+  return total;
+}
+
+void Fleet::start(RouterIndex router) {
+  processes_[router].emplace(make(router).command(router), setup_.file(router, ".log"),
+                             setup_.network.namespace_of(router));
+}
+
+void Fleet::kill(RouterIndex router) {
+  cpu_of_killed_ += processes_[router]->cpu_seconds();
+  processes_[router].reset();
+}
+
+void Fleet::write_originations(MemberIndex member) {
+  const Scenario& scenario = setup_.scenario;
+  const auto& originations = scenario.members[member].originations;
+  for (const Make* make : {kestrel_.get(), bird_.get()}) {
+    const auto lines = origination_lines_.find({member, make});
+    if (lines == origination_lines_.end()) continue;
+    PerFamily<std::string> text;
+    for (std::size_t i = 0; i < originations.size(); ++i) {
+      if (conditions_.is_withdrawn(originations[i])) continue;
+      const Prefix& prefix = scenario.prefixes[scenario.originations[originations[i]].prefix];
+      text[prefix.family()] += lines->second[i];
+    }
+    replace_file(setup_.folder / originations_name(member, *make),
+                 make->originations_file(std::move(text)));
+  }
+}
+
+void Fleet::require_all_alive() {
+  for (const RouterIndex router : routers_) {
+    const auto ending = processes_[router] ? processes_[router]->ending() : std::nullopt;
+    if (!ending) continue;
+    const std::string log = read_file(setup_.file(router, ".log"));
+    const Words lines = split(log, "\n");
+    const auto last = std::span{lines}.last(std::min<std::size_t>(lines.size(), 5));
+    refuse("{} ({}) {}. Its log ends:\n{}", setup_.scenario.routers[router].name,
+           make(router).name(), *ending, fmt::join(last, "\n"));
+  }
+}
+
+void Fleet::require_memory() const {
+  std::uint64_t needed = 0;
+  for (const RouterIndex router : routers_) needed += make(router).least_memory();
+  const std::uint64_t available = available_memory();
+  if (needed > available) {
+    refuse(
+        "too big for this machine: {} daemons with {} prefixes need at least {} MiB, and {} MiB "
+        "are available",
+        routers_.size(), setup_.scenario.prefixes.size(), needed >> 20U, available >> 20U);
+  }
+}
+
+std::string Fleet::originations_name(MemberIndex member, const Make& make) const {
+  return fmt::format("as{}.{}", std::to_underlying(setup_.scenario.members[member].asn),
+                     make.name());
+}
+
+}  // namespace kestrel::lab

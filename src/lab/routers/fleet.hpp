@@ -1,0 +1,65 @@
+#pragma once
+
+#include <deque>
+
+#include "lab/routers/make.hpp"
+#include "lab/routers/process.hpp"
+#include "lab/scenario/conditions.hpp"
+
+namespace kestrel::lab {
+
+struct FleetChoice {
+  HostIndex host = 0;
+  std::filesystem::path kestreld;
+  std::filesystem::path bird;
+  double bird_share = 0;
+};
+
+// The daemons of this host, and their files.
+class Fleet {
+ public:
+  Fleet(const Setup& setup, const Conditions& conditions, const FleetChoice& choice);
+  Fleet(const Fleet&) = delete;
+  Fleet& operator=(const Fleet&) = delete;
+  Fleet(Fleet&&) = delete;
+  Fleet& operator=(Fleet&&) = delete;
+  ~Fleet();
+
+  [[nodiscard]] const Setup& setup() const { return setup_; }
+  [[nodiscard]] const std::vector<RouterIndex>& routers() const { return routers_; }
+  // Those of them that should answer.
+  [[nodiscard]] std::vector<RouterIndex> present() const;
+  [[nodiscard]] bool has(RouterIndex router) const { return makes_[router] != nullptr; }
+  [[nodiscard]] const Make& make(RouterIndex router) const { return *makes_[router]; }
+  [[nodiscard]] const std::optional<Process>& process(RouterIndex router) const {
+    return processes_[router];
+  }
+  // Of all daemons so far, killed ones included.
+  [[nodiscard]] double cpu_seconds() const;
+
+  void start(RouterIndex router);
+  void kill(RouterIndex router);
+  // Brings the member's file of prefixes up to date with the conditions.
+  void write_originations(MemberIndex member);
+  // Refuses to go on if a daemon has ended by itself.
+  void require_all_alive();
+
+ private:
+  void require_memory() const;
+  [[nodiscard]] std::string originations_name(MemberIndex member, const Make& make) const;
+
+  const Setup& setup_;
+  const Conditions& conditions_;
+  std::unique_ptr<Make> kestrel_;
+  std::unique_ptr<Make> bird_;
+  std::vector<RouterIndex> routers_;
+  std::vector<const Make*> makes_;
+  // Kept formatted, since churn rewrites a large member's file several times a second.
+  std::map<std::pair<MemberIndex, const Make*>, std::vector<std::string>> origination_lines_;
+  std::deque<std::optional<Process>> processes_;
+  double cpu_of_killed_ = 0;
+};
+
+std::uint64_t available_memory();
+
+}  // namespace kestrel::lab

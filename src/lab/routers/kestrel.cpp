@@ -1,0 +1,208 @@
+#include <nlohmann/json.hpp>
+#include <set>
+
+#include "lab/routers/make.hpp"
+#include "lab/support/refusal.hpp"
+#include "lab/support/text.hpp"
+
+namespace kestrel::lab {
+namespace {
+
+using boost::endian::load_little_u16;
+using boost::endian::load_little_u32;
+using nlohmann::json;
+
+Bytes as_bytes(std::string_view text) {
+  return {reinterpret_cast<const std::uint8_t*>(text.data()), text.size()};
+}
+
+// Takes the output so far, and returns how much of it is used up.
+using OutputReader = std::function<std::size_t(std::string_view)>;
+
+// An answer is a series of frames: a kind, a length and a payload.
+class FrameReader {
+ public:
+  explicit FrameReader(OutputReader read) : read_{std::move(read)} {}
+
+  bool operator()(std::string_view piece) {
+    constexpr std::size_t header_size = 5;
+    frames_ += piece;
+    std::string_view rest = frames_;
+    while (rest.size() >= header_size) {
+      const std::size_t size = load_little_u32(&as_bytes(rest)[1]);
+      if (rest.size() < header_size + size) break;
+      const std::string_view payload = rest.substr(header_size, size);
+      if (rest[0] == 'K' && output_.empty()) return true;
+      if (rest[0] != 'D') refuse("kestreld's answer ended in {:?}", payload);
+      output_ += payload;
+      output_.erase(0, read_(output_));
+      rest.remove_prefix(header_size + size);
+    }
+    frames_.erase(0, frames_.size() - rest.size());
+    return false;
+  }
+
+ private:
+  OutputReader read_;
+  std::string frames_;
+  std::string output_;
+};
+
+Query query(const std::vector<std::string>& words, OutputReader read) {
+  return {json{{"words", words}, {"json", true}}.dump() + '\n', FrameReader{std::move(read)}};
+}
+
+OutputReader json_lines(std::function<void(const json&)> visit) {
+  return [visit = std::move(visit)](std::string_view output) {
+    const std::size_t whole = output.rfind('\n') + 1;
+    for (const auto line : split(output.substr(0, whole), "\n")) visit(json::parse(line));
+    return whole;
+  };
+}
+
+UnixTime time_of(const json& nanoseconds) {
+  return nanoseconds.is_number() ? nanoseconds.get<double>() / 1e9 : 0;
+}
+
+std::size_t read_dump(Bytes dump, std::vector<Asn>& path, const RouteSink& sink) {
+  constexpr std::size_t header_size = 12;
+  Bytes rest = dump;
+  while (rest.size() >= header_size) {
+    path.resize(load_little_u16(&rest[2]));
+    const std::size_t prefixes_at = header_size + 4 * path.size();
+    const std::size_t prefixes_size = load_little_u32(&rest[8]);
+    if (rest.size() < prefixes_at + prefixes_size) break;
+    for (std::size_t i = 0; i < path.size(); ++i) {
+      path[i] = Asn{load_little_u32(&rest[header_size + 4 * i])};
+    }
+    sink({.family = rest[0] == 4 ? Family::ipv4 : Family::ipv6,
+          .neighbor = RouterId{load_little_u32(&rest[4])},
+          .path = path,
+          .prefixes = rest.subspan(prefixes_at, prefixes_size)});
+    rest = rest.subspan(prefixes_at + prefixes_size);
+  }
+  return dump.size() - rest.size();
+}
+
+class Kestrel : public Make {
+ public:
+  Kestrel(const Setup& setup, std::filesystem::path program)
+      : setup_{setup}, routers_{setup.scenario.routers}, program_{std::move(program)} {
+    if (setup.churning.empty()) return;
+    std::vector<std::string> words{"track", "changes", "--except"};
+    for (const Prefix& prefix : setup.churning) words.push_back(to_string(prefix));
+    tracking_ = query(words, [](std::string_view output) { return output.size(); });
+  }
+
+  [[nodiscard]] std::string name() const override { return "kestrel"; }
+  [[nodiscard]] std::uint64_t least_memory() const override {
+    return 500'000 + 8 * setup_.scenario.prefixes.size();
+  }
+
+  [[nodiscard]] std::string config(RouterIndex router,
+                                   const std::string& originations) const override {
+    std::set<std::string> listen;
+    std::string neighbors;
+    for (const Link& link : routers_[router].links) {
+      const Wire wire = setup_.network.wire(router, link);
+      listen.insert(to_string(wire.listen));
+      neighbors += neighbor_config(link, wire);
+    }
+    std::string text = fmt::format(
+        "[router]\nasn = {}\nid = \"{}\"\nlisten = {}\ncontrol = \"{}.sock\"\nhold_time = {}\n"
+        "originate_file = \"{}\"\n",
+        std::to_underlying(routers_[router].asn), to_string(router_id(router)), json(listen).dump(),
+        routers_[router].name, setup_.hold_seconds, originations);
+    if (const auto port = setup_.network.bfd_port(router); setup_.bfd && port != 0) {
+      text += fmt::format("bfd_port = {}\n", port);
+    }
+    return text + neighbors;
+  }
+
+  [[nodiscard]] std::string origination_line(const Origination& origination) const override {
+    return fmt::format("{} {}\n", to_string(setup_.scenario.prefixes[origination.prefix]),
+                       origination.communities);
+  }
+  [[nodiscard]] std::string originations_file(PerFamily<std::string> lines) const override {
+    return std::move(lines.ipv4) + lines.ipv6;
+  }
+
+  [[nodiscard]] std::vector<std::string> command(RouterIndex router) const override {
+    return {program_, "--config", setup_.file(router, ".conf")};
+  }
+
+  [[nodiscard]] std::optional<Query> tracking_query() const override { return tracking_; }
+
+  [[nodiscard]] Query status_query(Status& status) const override {
+    return query({"show", "summary"}, json_lines([&status](const json& summary) {
+                   status = {.routes = summary.at("routes").get<std::uint64_t>(),
+                             .changes = summary.at("changes"),
+                             .updates_sent = summary.at("updates_sent"),
+                             .prefixes_sent = summary.at("prefixes_sent"),
+                             .established = summary.at("established"),
+                             .settled = summary.at("settled"),
+                             .latest_keepalive_ms = summary.at("latest_keepalive_ms"),
+                             .last_change = time_of(summary.at("last_change_ns")),
+                             .last_tracked_change = time_of(summary.at("last_tracked_change_ns"))};
+                 }));
+  }
+
+  [[nodiscard]] std::vector<SessionStatus> read_sessions(RouterIndex router) const override {
+    std::map<std::string, SessionStatus> by_name;
+    ask(router, query({"show", "neighbors"}, json_lines([&](const json& neighbor) {
+                        const json& error = neighbor.at("last_error");
+                        by_name[neighbor.at("name")] = {
+                            .established = neighbor.at("state") == "established",
+                            .established_count = neighbor.at("established_count"),
+                            .last_down = time_of(neighbor.at("last_down_ns")),
+                            .last_error = error.is_string() ? error.get<std::string>() : ""};
+                      })));
+    std::vector<SessionStatus> sessions;
+    for (const Link& link : routers_[router].links) {
+      sessions.push_back(by_name[routers_[link.neighbor].name]);
+    }
+    return sessions;
+  }
+
+  void read_table(RouterIndex router, const RouteSink& sink) const override {
+    std::vector<Asn> path;
+    ask(router, query({"dump", "table"}, [&](std::string_view dump) {
+          return read_dump(as_bytes(dump), path, sink);
+        }));
+  }
+
+ private:
+  void ask(RouterIndex router, Query question) const {
+    Call{setup_.file(router, ".sock"), std::move(question)}.finish();
+  }
+
+  [[nodiscard]] std::string neighbor_config(const Link& link, const Wire& wire) const {
+    const Router& neighbor = routers_[link.neighbor];
+    std::string text = fmt::format(
+        "\n[[neighbor]]\nname = \"{}\"\naddress = \"{}\"\nport = {}\nlocal_address = \"{}\"\n"
+        "asn = {}\nid = \"{}\"\n",
+        neighbor.name, to_string(wire.dial.address), wire.dial.port, to_string(wire.listen.address),
+        std::to_underlying(neighbor.asn), to_string(router_id(link.neighbor)));
+    if (link.relationship != Relationship::internal) {
+      text += fmt::format("relationship = \"{}\"\n", to_string(link.relationship));
+    }
+    if (setup_.bfd) text += "bfd = true\n";
+    if (setup_.bfd && wire.neighbor_bfd_port != 0) {
+      text += fmt::format("bfd_port = {}\n", wire.neighbor_bfd_port);
+    }
+    return text;
+  }
+
+  const Setup& setup_;
+  const std::vector<Router>& routers_;
+  std::filesystem::path program_;
+  std::optional<Query> tracking_;
+};
+
+}  // namespace
+
+std::unique_ptr<Make> make_kestrel(const Setup& setup, std::filesystem::path program) {
+  return std::make_unique<Kestrel>(setup, std::move(program));
+}
+
+}  // namespace kestrel::lab

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "lab/check/route_group.hpp"
+#include "lab/network/network.hpp"
+#include "lab/routers/query.hpp"
+
+namespace kestrel::lab {
+
+// What the configurations of all routers are made from.
+struct Setup {
+  const Scenario& scenario;
+  const Network& network;
+  std::filesystem::path folder;
+  unsigned hold_seconds = 9;
+  bool bfd = false;
+  std::vector<Prefix> churning;  // left out of the tracked changes
+
+  [[nodiscard]] std::filesystem::path file(RouterIndex router, std::string_view ending) const {
+    return folder / (scenario.routers[router].name + std::string{ending});
+  }
+};
+
+struct Status {
+  std::optional<std::uint64_t> routes;
+  std::uint64_t changes = 0;
+  std::uint64_t updates_sent = 0;
+  std::uint64_t prefixes_sent = 0;
+  std::size_t established = 0;
+  bool settled = true;
+  double latest_keepalive_ms = 0;
+  UnixTime last_change = 0;
+  UnixTime last_tracked_change = 0;
+  // Given in place of those two times by a make that does not keep them.
+  std::optional<std::uint64_t> tracked_changes;
+};
+
+struct SessionStatus {
+  bool established = false;
+  std::uint64_t established_count = 0;
+  UnixTime last_down = 0;
+  std::string last_error;
+};
+
+// How to configure, start and question one make of daemon.
+class Make {
+ public:
+  Make() = default;
+  Make(const Make&) = delete;
+  Make& operator=(const Make&) = delete;
+  Make(Make&&) = delete;
+  Make& operator=(Make&&) = delete;
+  virtual ~Make() = default;
+
+  [[nodiscard]] virtual std::string name() const = 0;
+  // The least memory that one daemon can be expected to need.
+  [[nodiscard]] virtual std::uint64_t least_memory() const = 0;
+
+  // `originations` is the name of a file in the same folder, which the member's routers share.
+  [[nodiscard]] virtual std::string config(RouterIndex router,
+                                           const std::string& originations) const = 0;
+  [[nodiscard]] virtual std::string origination_line(const Origination& origination) const = 0;
+  [[nodiscard]] virtual std::string originations_file(PerFamily<std::string> lines) const = 0;
+  [[nodiscard]] virtual std::vector<std::string> command(RouterIndex router) const = 0;
+
+  // What a started daemon must be told, to leave the churning prefixes untracked.
+  [[nodiscard]] virtual std::optional<Query> tracking_query() const = 0;
+  [[nodiscard]] virtual Query status_query(Status& status) const = 0;
+
+  // These two wait for the answer, and may run on any thread.
+  // One status for each of the router's links, in order.
+  [[nodiscard]] virtual std::vector<SessionStatus> read_sessions(RouterIndex router) const = 0;
+  virtual void read_table(RouterIndex router, const RouteSink& sink) const = 0;
+};
+
+std::unique_ptr<Make> make_kestrel(const Setup& setup, std::filesystem::path program);
+std::unique_ptr<Make> make_bird(const Setup& setup, std::filesystem::path program);
+
+}  // namespace kestrel::lab

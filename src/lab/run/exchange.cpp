@@ -1,0 +1,170 @@
+#include "lab/run/exchange.hpp"
+
+#include <csignal>
+#include <future>
+
+#include "lab/network/host_network.hpp"
+#include "lab/network/isolation.hpp"
+#include "lab/support/interruption.hpp"
+#include "lab/support/parallel.hpp"
+
+namespace kestrel::lab {
+namespace {
+
+std::unique_ptr<Network> make_network(const Conditions& conditions, const RunOptions& options) {
+  if (options.hosts.empty()) {
+    enter_own_network();
+    return std::make_unique<LoopbackNetwork>(conditions.scenario(), "kestrel_lab",
+                                             as_duration(options.link_delay_ms / 1000));
+  }
+  std::vector<Address> hosts;
+  std::ranges::transform(options.hosts, std::back_inserter(hosts), resolve_host);
+  return std::make_unique<HostNetwork>(conditions, std::move(hosts), options.fleet.host);
+}
+
+Sessions external_sessions(const Scenario& scenario, MemberIndex member) {
+  Sessions sessions;
+  for (const RouterIndex router : scenario.members[member].routers) {
+    for (const Link& link : scenario.routers[router].links) {
+      if (link.relationship != Relationship::internal) sessions.push_back(link.session);
+    }
+  }
+  return sessions;
+}
+
+}  // namespace
+
+Exchange::Exchange(const Scenario& scenario, const RunOptions& options,
+                   const std::filesystem::path& folder, std::vector<Prefix> churning)
+    : conditions_{scenario, std::max<std::size_t>(1, options.hosts.size())},
+      network_{make_network(conditions_, options)},
+      setup_{scenario, *network_, folder, options.hold_seconds, options.bfd, std::move(churning)},
+      fleet_{setup_, conditions_, options.fleet},
+      monitor_{loop_, fleet_},
+      meter_{loop_, fleet_, monitor_},
+      silenced_(scenario.sessions.size()),
+      usable_(scenario.sessions.size(), true) {
+  for (MemberIndex member = 0; member < scenario.members.size(); ++member) {
+    fleet_.write_originations(member);
+  }
+}
+
+void Exchange::start() {
+  started_ = true;
+  Effect unused;
+  for (const RouterIndex router : fleet_.routers()) {
+    throw_if_interrupted();
+    update_process(router, unused);
+  }
+}
+
+Effect Exchange::play(const Step& step) {
+  Effect effect{.at = unix_now()};
+  std::set<MemberIndex> members;
+  for (const Event& event : step.events) {
+    conditions_.apply(event);
+    if (event.changes_originations()) {
+      members.insert(event.member);
+    } else {
+      apply(event, effect);
+    }
+  }
+  update_originations(members);
+  return effect;
+}
+
+void Exchange::apply(const Event& event, Effect& effect) {
+  update_sessions(effect);
+  if (event.verb == Verb::reset_member) {
+    effect.at = network_->reset(external_sessions(scenario(), event.member));
+  } else if (event.verb == Verb::slow) {
+    network_->limit_rate(event.session, event.router, event.bytes_per_second);
+  } else if (event.verb >= Verb::kill && event.verb <= Verb::resume && fleet_.has(event.router)) {
+    update_process(event.router, effect);
+  }
+}
+
+void Exchange::update_sessions(Effect& effect) {
+  Sessions to_silence;
+  Sessions to_restore;
+  for (SessionIndex session = 0; session < usable_.size(); ++session) {
+    if (conditions_.is_silenced(session) != silenced_[session]) {
+      silenced_[session].flip();
+      (silenced_[session] ? to_silence : to_restore).push_back(session);
+    }
+    if (conditions_.is_usable(session) != usable_[session]) {
+      usable_[session].flip();
+      (usable_[session] ? effect.regained : effect.lost).push_back(session);
+    }
+  }
+  network_->silence(to_silence, true);
+  network_->silence(to_restore, false);
+}
+
+void Exchange::update_process(RouterIndex router, Effect& effect) {
+  const auto& process = fleet_.process(router);
+  if (conditions_.is_killed(router) && process) {
+    monitor_.forget(router);
+    fleet_.kill(router);
+  } else if (!conditions_.is_killed(router) && !process && started_) {
+    fleet_.start(router);
+    monitor_.watch(router);
+    effect.restarted.push_back(router);
+  }
+  if (process) process->signal(conditions_.is_paused(router) ? SIGSTOP : SIGCONT);
+}
+
+void Exchange::update_originations(const std::set<MemberIndex>& members) {
+  for (const MemberIndex member : members) {
+    fleet_.write_originations(member);
+    for (const RouterIndex router : scenario().members[member].routers) {
+      if (fleet_.process(router)) monitor_.reload(router);
+    }
+  }
+}
+
+bool Exchange::wait(const std::function<bool()>& done, UnixTime deadline) {
+  constexpr double look_interval = 0.01;
+  while (!done()) {
+    throw_if_interrupted();
+    const double left = deadline - unix_now();
+    if (left <= 0) return false;
+    const Instant next_look = Clock::now() + as_duration(std::min(left, look_interval));
+    while (Clock::now() < next_look) loop_.run_once(next_look);
+  }
+  return true;
+}
+
+void Exchange::refresh(double patience_seconds) {
+  const UnixTime since = unix_now();
+  const auto routers = fleet_.present();
+  monitor_.hurry();
+  wait(
+      [&] {
+        return std::ranges::all_of(
+            routers, [&](auto router) { return monitor_.view(router).asked >= since; });
+      },
+      since + patience_seconds);
+}
+
+void Exchange::inspect(const std::vector<RouterIndex>& routers,
+                       const std::function<void(RouterIndex)>& inspect) {
+  const double before = fleet_.cpu_seconds();
+  meanwhile([&] { parallel_for(routers.size(), [&](std::size_t i) { inspect(routers[i]); }); });
+  inspection_cpu_ += fleet_.cpu_seconds() - before;
+}
+
+void Exchange::meanwhile(const std::function<void()>& task) {
+  auto result = std::async(std::launch::async, task);
+  wait([&] { return result.wait_for(Seconds{0}) == std::future_status::ready; },
+       std::numeric_limits<UnixTime>::infinity());
+  result.get();
+}
+
+Oracle Exchange::solve() {
+  std::optional<Oracle> oracle;
+  meanwhile([&] { oracle.emplace(conditions_); });
+  return std::move(*oracle);
+}
+
+}  // namespace kestrel::lab

@@ -1,0 +1,120 @@
+#include "lab/run/monitor.hpp"
+
+#include <csignal>
+
+#include "lab/support/refusal.hpp"
+
+namespace kestrel::lab {
+namespace {
+
+// Where a daemon keeps its own times, the pace only decides how soon the lab notices the end.
+// Elsewhere it is the resolution of the clock.
+Duration polling_interval(std::size_t daemons, bool keeps_times) {
+  const auto count = static_cast<double>(daemons);
+  return as_duration(keeps_times ? std::max(0.05, count * 250e-6) : std::max(0.02, count * 100e-6));
+}
+
+}  // namespace
+
+Monitor::Monitor(EventLoop& loop, const Fleet& fleet)
+    : loop_{loop}, fleet_{fleet}, daemons_(fleet.setup().scenario.routers.size()) {}
+
+void Monitor::watch(RouterIndex router) {
+  Daemon& daemon = daemons_[router];
+  daemon.timer.emplace(loop_, [this, router] { ask(router); });
+  daemon.timer->set(Clock::now());
+}
+
+void Monitor::forget(RouterIndex router) {
+  Daemon& daemon = daemons_[router];
+  daemon.watch.reset();
+  daemon.call.reset();
+  daemon.timer.reset();
+  daemon.view = {};
+  daemon.is_tracking = false;
+  daemon.owes_reload = false;
+}
+
+void Monitor::reload(RouterIndex router) {
+  Daemon& daemon = daemons_[router];
+  daemon.owes_reload = daemon.view.asked == 0;
+  if (!daemon.owes_reload) fleet_.process(router)->signal(SIGHUP);
+}
+
+void Monitor::start_tracking() { tracking_ = true; }
+
+void Monitor::hurry() {
+  hurried_ = unix_now();
+  for (Daemon& daemon : daemons_) {
+    if (daemon.timer && !daemon.call) daemon.timer->set(Clock::now());
+  }
+}
+
+void Monitor::ask(RouterIndex router) {
+  Daemon& daemon = daemons_[router];
+  const Make& make = fleet_.make(router);
+  auto query = tracking_ && !daemon.is_tracking ? make.tracking_query() : std::nullopt;
+  daemon.call_is_status = !query;
+  daemon.call_began = unix_now();
+  try {
+    daemon.call.emplace(fleet_.setup().file(router, ".sock"),
+                        query ? std::move(*query) : make.status_query(daemon.incoming));
+  } catch (const Refusal&) {  // it is still starting
+    end_call(daemon, polling_interval(fleet_.routers().size(), true));
+    return;
+  }
+  daemon.watch.emplace(loop_, daemon.call->descriptor(), EPOLLIN | EPOLLOUT | EPOLLET,
+                       [this, router](std::uint32_t) { advance(router); });
+}
+
+void Monitor::advance(RouterIndex router) {
+  Daemon& daemon = daemons_[router];
+  const Duration interval =
+      polling_interval(fleet_.routers().size(), !daemon.incoming.tracked_changes);
+  try {
+    if (!daemon.call->advance()) return;
+  } catch (const Refusal&) {  // a daemon that never answers fails the next check
+    end_call(daemon, interval);
+    return;
+  }
+  if (daemon.call_is_status) {
+    accept_status(daemon);
+    if (daemon.owes_reload) reload(router);
+  } else {
+    daemon.is_tracking = true;
+  }
+  end_call(daemon, daemon.view.asked < hurried_ ? Duration{} : interval);
+}
+
+void Monitor::end_call(Daemon& daemon, Duration pause) {
+  daemon.watch.reset();
+  daemon.call.reset();
+  daemon.timer->set(Clock::now() + pause);
+}
+
+void Monitor::accept_status(Daemon& daemon) {
+  View& view = daemon.view;
+  const Status& before = view.status;
+  Status now = daemon.incoming;
+  if (now.tracked_changes) {
+    // The change came after the previous question. Taking that time errs in the daemon's favor.
+    const UnixTime earliest = view.asked == 0 ? daemon.call_began : view.asked;
+    now.last_change = now.changes == before.changes ? before.last_change : earliest;
+    now.last_tracked_change =
+        now.tracked_changes == before.tracked_changes ? before.last_tracked_change : earliest;
+  }
+  if (view.asked == 0 || now.changes != before.changes || now.updates_sent != before.updates_sent) {
+    view.active = unix_now();
+    view.has_settled = false;
+  }
+  const auto growth = [](std::uint64_t from, std::uint64_t to) { return to - std::min(from, to); };
+  totals_.changes += growth(before.changes, now.changes);
+  totals_.updates_sent += growth(before.updates_sent, now.updates_sent);
+  totals_.prefixes_sent += growth(before.prefixes_sent, now.prefixes_sent);
+  totals_.latest_keepalive_ms = std::max(totals_.latest_keepalive_ms, now.latest_keepalive_ms);
+  view.has_settled |= now.settled;
+  view.asked = daemon.call_began;
+  view.status = now;
+}
+
+}  // namespace kestrel::lab

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <deque>
+
+#include "io/event_loop.hpp"
+#include "lab/routers/fleet.hpp"
+
+namespace kestrel::lab {
+
+// Keeps asking every daemon for its status. Each has at most one question open and its own timer,
+// so that a busy one delays no other.
+class Monitor {
+ public:
+  struct View {
+    Status status;
+    UnixTime asked = 0;        // when the question behind `status` was put; 0 before the first
+    UnixTime active = 0;       // when it was last seen to have changed or sent something
+    bool has_settled = false;  // since then
+  };
+  struct Totals {
+    std::uint64_t changes = 0;
+    std::uint64_t updates_sent = 0;
+    std::uint64_t prefixes_sent = 0;
+    double latest_keepalive_ms = 0;
+  };
+
+  Monitor(EventLoop& loop, const Fleet& fleet);
+
+  // Begins with a daemon that has just been started.
+  void watch(RouterIndex router);
+  void forget(RouterIndex router);
+  // Sends SIGHUP, but not before the daemon has shown that it can take it.
+  void reload(RouterIndex router);
+  // From now on, every daemon is told which prefixes churn.
+  void start_tracking();
+  // Asks every daemon again now.
+  void hurry();
+
+  [[nodiscard]] const View& view(RouterIndex router) const { return daemons_[router].view; }
+  [[nodiscard]] const Totals& totals() const { return totals_; }
+
+ private:
+  struct Daemon {
+    View view;
+    Status incoming;
+    UnixTime call_began = 0;
+    bool is_tracking = false;
+    bool call_is_status = false;
+    bool owes_reload = false;
+    std::optional<Call> call;
+    std::optional<EventLoop::Watch> watch;
+    std::optional<EventLoop::Timer> timer;
+  };
+
+  void ask(RouterIndex router);
+  void advance(RouterIndex router);
+  void end_call(Daemon& daemon, Duration pause);
+  void accept_status(Daemon& daemon);
+
+  EventLoop& loop_;
+  const Fleet& fleet_;
+  std::deque<Daemon> daemons_;
+  Totals totals_;
+  bool tracking_ = false;
+  UnixTime hurried_ = 0;
+};
+
+}  // namespace kestrel::lab

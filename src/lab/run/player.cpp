@@ -1,0 +1,230 @@
+#include "lab/run/player.hpp"
+
+#include "lab/report/report.hpp"
+#include "lab/support/refusal.hpp"
+
+namespace kestrel::lab {
+namespace {
+
+// By the clock, tables are read in the last part of a check's window.
+constexpr double settling_share = 0.6;
+// A lab that starts this long after the agreed time takes the exchange to be under way.
+constexpr double late_seconds = 10;
+
+Record blank_record(const Scenario& scenario, const RunOptions& options) {
+  return {.scenario = options.scenario,
+          .digest = scenario.digest,
+          .routers = scenario.routers.size(),
+          .members = scenario.members.size(),
+          .sessions = scenario.sessions.size(),
+          .prefixes = scenario.prefixes.size(),
+          .checks_planned = 1 + static_cast<std::size_t>(
+                                    std::ranges::count(scenario.events, Verb::check, &Event::verb)),
+          .hold_seconds = options.hold_seconds,
+          .bfd = options.bfd,
+          .hosts = std::max<std::size_t>(1, options.hosts.size()),
+          .host = options.fleet.host,
+          .launched = unix_now()};
+}
+
+}  // namespace
+
+Player::Player(Exchange& exchange, const RunOptions& options, const std::vector<Step>& steps)
+    : exchange_{exchange},
+      options_{options},
+      steps_{steps},
+      directory_{exchange.scenario().prefixes},
+      stopwatch_{exchange},
+      audit_{exchange, options.hold_seconds},
+      withdrawals_{exchange, options.hold_seconds},
+      record_{blank_record(exchange.scenario(), options)} {}
+
+Record Player::play() {
+  record_.began = last_event_ = options_.by_the_clock() ? options_.start_at : unix_now();
+  zero_ = record_.began + options_.start_window;
+  for (const Step& step : unix_now() > record_.began + late_seconds ? join_late() : start()) {
+    wait_until(zero_ + step.at());
+    if (step.kind != Step::Kind::check) {
+      play(step);
+      continue;
+    }
+    check(step.number, zero_ + step.at(), options_.check_window);
+    zero_ = options_.by_the_clock() ? zero_ + options_.check_window : unix_now() - step.at();
+  }
+  update_record();
+  return record_;
+}
+
+std::span<const Step> Player::start() {
+  wait_until(record_.began);
+  say(fmt::format("starting {} daemons: {}", exchange_.fleet().routers().size(),
+                  describe_exchange(record_)));
+  stopwatch_.open(0, "cold start", false);
+  stopwatch_.started(record_.began, {});
+  exchange_.start();
+  check(0, record_.began, options_.start_window);
+  exchange_.meanwhile([&] { exchange_.meter().measure_settled(); });
+  exchange_.monitor().start_tracking();
+  exchange_.refresh(late_seconds);
+  if (!options_.by_the_clock()) zero_ = unix_now();
+  return steps_;
+}
+
+std::span<const Step> Player::join_late() {
+  std::span rest{steps_};
+  for (; !rest.empty(); rest = rest.subspan(1)) {
+    const bool is_check = rest[0].kind == Step::Kind::check;
+    const double window = is_check ? options_.check_window : 0;
+    if (zero_ + rest[0].at() + window * settling_share > unix_now()) break;
+    if (!is_check) exchange_.play(rest[0]);
+    zero_ += window;
+  }
+  if (rest.empty()) refuse("by --start-at, this run is already over");
+  say("joining the running exchange");
+  exchange_.monitor().start_tracking();
+  exchange_.start();
+  audit_.excuse_all();
+  restarted_ = {exchange_.fleet().routers().begin(), exchange_.fleet().routers().end()};
+  record_.restarts += restarted_.size();
+  last_event_ = unix_now();
+  return rest;
+}
+
+void Player::play(const Step& step) {
+  if (step.kind == Step::Kind::fault && stopwatch_.is_open()) {
+    record_.episodes.push_back(stopwatch_.close_early());
+  }
+  const bool opens = step.kind != Step::Kind::background && !stopwatch_.is_open();
+  if (opens) stopwatch_.open(step);
+  const Effect effect = exchange_.play(step);
+  last_event_ = options_.by_the_clock() ? zero_ + step.at() : effect.at;
+  if (opens) {
+    stopwatch_.started(last_event_, effect.lost);
+    say(step.label());
+  } else if (step.kind == Step::Kind::change) {
+    stopwatch_.extend(last_event_);
+  }
+  audit_.note(step, effect);
+  withdrawals_.note(step, effect);
+  restarted_.insert(effect.restarted.begin(), effect.restarted.end());
+  record_.restarts += effect.restarted.size();
+  record_.sessions_lost += effect.lost.size();
+}
+
+void Player::check(std::size_t step, UnixTime begins, double window) {
+  Verification verification{exchange_, directory_, last_event_};
+  verification_ = &verification;
+  if (options_.by_the_clock()) {
+    converge_by_the_clock(verification, begins, begins + window);
+  } else {
+    converge(verification);
+  }
+  verification_ = nullptr;
+  conclude(verification, step);
+}
+
+// Past the deadline the promise is broken already, but a mesh still at work may finish, so that
+// the report can say how long it took.
+void Player::converge(Verification& verification) {
+  const UnixTime gives_up = unix_now() + options_.timeout;
+  const auto is_overdue = [&] {
+    const UnixTime now = unix_now();
+    return now > gives_up || (now > last_event_ + options_.deadline &&
+                              now > verification.last_activity() + options_.deadline / 6);
+  };
+  for (double pause = 0.25;; pause = std::min(2 * pause, 5.0)) {
+    wait([&] { return verification.looks_final() || is_overdue(); }, gives_up);
+    const bool is_last = is_overdue();
+    if (verification.round() || is_last) return;
+    wait_until(unix_now() + pause);
+  }
+}
+
+// Other hosts may still be at work when ours is quiet, so no table is read early.
+void Player::converge_by_the_clock(Verification& verification, UnixTime begins, UnixTime ends) {
+  const double window = ends - begins;
+  const UnixTime last_round = ends - window * (1 - settling_share) / 2;
+  wait_until(begins + window * settling_share);
+  while (true) {
+    wait([&] { return verification.looks_final(); }, last_round);
+    if (verification.round() || unix_now() >= last_round) break;
+    wait_until(std::min(unix_now() + 1, last_round));
+  }
+  if (unix_now() > ends && !exchange_.fleet().present().empty()) {
+    record_.findings.note(Flaw::unchecked,
+                          fmt::format("host {} overran a check's window by {:.1f} s",
+                                      options_.fleet.host, unix_now() - ends));
+  }
+}
+
+void Player::conclude(const Verification& verification, std::size_t step) {
+  Check& check = record_.checks.emplace_back(verification.summary());
+  check.step = step;
+  Findings findings = verification.findings(std::exchange(restarted_, {}));
+  if (findings.empty()) withdrawals_.all_is_right();
+  // A slow link moves the deadline, since the changes may not fit through it in the time.
+  if (check.convergence > options_.deadline && exchange_.conditions().rate_limits().empty()) {
+    findings.note(Flaw::slow_convergence, fmt::format("check {} took {:.1f} s to converge",
+                                                      record_.checks.size(), check.convergence));
+  }
+  findings.merge(audit_.review(verification.sessions()));
+  record_.findings.merge(findings);
+
+  std::string text = findings.empty() ? "all right" : "WRONG";
+  if (stopwatch_.is_open()) {
+    record_.episodes.push_back(stopwatch_.close_at_check(verification.sessions()));
+    text += fmt::format(", clean {:.3f} s after {}", record_.episodes.back().clean(),
+                        record_.episodes.back().label);
+  }
+  say(fmt::format("checked {} routes on {} routers: {}", format_count(check.routes), check.routers,
+                  text));
+  for (const auto& [flaw, entry] : findings.entries) {
+    say(fmt::format("  {}: {}", meaning_of(flaw).name, entry.examples.front()));
+  }
+  if (!options_.record_folder.empty()) update_record();
+}
+
+bool Player::wait(const std::function<bool()>& done, UnixTime deadline) {
+  const auto done_or_talk = [&] {
+    show_progress();
+    return done();
+  };
+  while (!exchange_.wait(done_or_talk, std::min(deadline, withdrawals_.next_deadline()))) {
+    if (unix_now() < withdrawals_.next_deadline()) return false;
+    record_.findings.merge(withdrawals_.search());
+  }
+  return true;
+}
+
+void Player::wait_until(UnixTime time) {
+  wait([] { return false; }, time);
+}
+
+void Player::update_record() {
+  record_.updates = exchange_.monitor().totals().updates_sent;
+  record_.latest_keepalive_ms = exchange_.monitor().totals().latest_keepalive_ms;
+  record_.cpu_seconds = exchange_.cpu_seconds();
+  record_.bytes_between_hosts = exchange_.network().bytes_from_other_hosts();
+  exchange_.meter().write_to(record_);
+  if (options_.record_folder.empty()) return;
+  std::filesystem::create_directories(options_.record_folder);
+  save_record(record_, options_.record_folder /
+                           fmt::format("host{}-{:.0f}.json", record_.host, record_.launched));
+}
+
+void Player::say(std::string_view text) {
+  last_said_ = unix_now();
+  fmt::print(stderr, "{:7.1f} s  {}\n", last_said_ - record_.began, text);
+}
+
+void Player::show_progress() {
+  constexpr double interval = 2;
+  if (unix_now() < std::max(last_said_, record_.began) + interval) return;
+  const std::uint64_t changes = exchange_.monitor().totals().changes;
+  say(fmt::format("  {} more route changes{}{}",
+                  format_count(changes - std::exchange(changes_said_, changes)),
+                  verification_ == nullptr ? "" : "; ",
+                  verification_ == nullptr ? "" : verification_->progress()));
+}
+
+}  // namespace kestrel::lab

@@ -1,0 +1,78 @@
+#include "lab/run/session_audit.hpp"
+
+#include "lab/support/refusal.hpp"
+
+namespace kestrel::lab {
+
+SessionStatuses read_sessions(Exchange& exchange, const std::vector<RouterIndex>& routers) {
+  SessionStatuses statuses(exchange.scenario().routers.size());
+  exchange.inspect(routers, [&](RouterIndex router) {
+    try {
+      statuses[router] = exchange.fleet().make(router).read_sessions(router);
+    } catch (const Refusal&) {
+      statuses[router].clear();  // a check counts that against the router
+    }
+  });
+  return statuses;
+}
+
+SessionAudit::SessionAudit(const Exchange& exchange, unsigned hold_seconds)
+    : conditions_{exchange.conditions()},
+      scenario_{exchange.scenario()},
+      hold_seconds_{hold_seconds},
+      entries_(scenario_.sessions.size()) {}
+
+void SessionAudit::note(const Step& step, const Effect& effect) {
+  const UnixTime until = unix_now() + hold_seconds_ + 1;
+  for (const SessionIndex session : effect.lost) entries_[session].excused_until = until;
+  for (const SessionIndex session : effect.regained) entries_[session].excused_until = until;
+  for (const Event& event : step.events) {
+    if (event.verb != Verb::slow) continue;
+    Entry& entry = entries_[event.session];
+    if (is_disturbed(event.session) || entry.excused_until >= last_review_)
+      entry.excused_until = until;
+  }
+}
+
+void SessionAudit::excuse_all() {
+  for (Entry& entry : entries_) entry.excused_until = unix_now() + hold_seconds_;
+}
+
+// A link too slow to carry the longest message within a hold time may lose its session.
+bool SessionAudit::is_disturbed(SessionIndex session) const {
+  constexpr std::uint64_t longest_message = 65535;
+  return !conditions_.is_usable(session) ||
+         std::ranges::any_of(conditions_.rate_limits(), [&](const auto& limit) {
+           return limit.first.first == session && limit.second * hold_seconds_ < longest_message;
+         });
+}
+
+Findings SessionAudit::review(const SessionStatuses& statuses) {
+  Findings findings;
+  std::set<SessionIndex> restarted;
+  for (RouterIndex router = 0; router < statuses.size(); ++router) {
+    for (std::size_t i = 0; i < statuses[router].size(); ++i) {
+      const SessionStatus& status = statuses[router][i];
+      const SessionIndex session = scenario_.routers[router].links[i].session;
+      Entry& entry = entries_[session];
+      auto& starts = entry.starts.at(router == scenario_.sessions[session].a ? 0 : 1);
+      if (std::exchange(starts, status.established_count) >= status.established_count) continue;
+      if (restarted.insert(session).second && entry.excused_until < last_review_) {
+        findings.note(Flaw::healthy_reset,
+                      fmt::format("{}, where {} says {:?}", scenario_.session_name(session),
+                                  scenario_.routers[router].name, status.last_error));
+      }
+    }
+  }
+  last_review_ = unix_now();
+  for (SessionIndex session = 0; session < entries_.size(); ++session) {
+    if (is_disturbed(session)) {
+      entries_[session].excused_until = last_review_;
+    } else if (restarted.contains(session)) {
+      entries_[session].excused_until = 0;  // the new session has not been touched
+    }
+  }
+  return findings;
+}
+
+}  // namespace kestrel::lab

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "lab/run/exchange.hpp"
+
+namespace kestrel::lab {
+
+// For each router of the scenario that could be asked, the status of each of its links.
+using SessionStatuses = std::vector<std::vector<SessionStatus>>;
+SessionStatuses read_sessions(Exchange& exchange, const std::vector<RouterIndex>& routers);
+
+// Finds the sessions that restarted although no event touched them.
+class SessionAudit {
+ public:
+  SessionAudit(const Exchange& exchange, unsigned hold_seconds);
+
+  void note(const Step& step, const Effect& effect);
+  // For a host that joins a running exchange, whose neighbors may still hold its old sessions.
+  void excuse_all();
+  // Call at each check.
+  Findings review(const SessionStatuses& statuses);
+
+ private:
+  struct Entry {
+    std::array<std::uint64_t, 2> starts{1, 1};  // as each end last counted them
+    // A disturbance can still make the hold timer expire shortly after it has ended.
+    UnixTime excused_until = 0;
+  };
+
+  [[nodiscard]] bool is_disturbed(SessionIndex session) const;
+
+  const Conditions& conditions_;
+  const Scenario& scenario_;
+  unsigned hold_seconds_;
+  std::vector<Entry> entries_;
+  UnixTime last_review_ = 1;
+};
+
+}  // namespace kestrel::lab

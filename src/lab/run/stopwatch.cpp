@@ -1,0 +1,72 @@
+#include "lab/run/stopwatch.hpp"
+
+namespace kestrel::lab {
+
+void Stopwatch::open(std::size_t step, std::string label, bool ignores_churn) {
+  episode_ = {.step = step, .label = std::move(label)};
+  ignores_churn_ = ignores_churn;
+  totals_before_ = exchange_.monitor().totals();
+  cpu_before_ = exchange_.cpu_seconds();
+}
+
+void Stopwatch::open(const Step& step) {
+  std::size_t floor = 0;
+  const Event& event = step.events.front();
+  if (step.events.size() == 1 && event.verb == Verb::withdraw && event.count == 1) {
+    const Scenario& scenario = exchange_.scenario();
+    const PrefixIndex prefix = scenario.originations[scenario.originations_of(event)[0]].prefix;
+    const Oracle oracle = exchange_.solve();
+    floor = oracle.advertisements(oracle.class_of(prefix));
+  }
+  open(step.number, step.label(), step.kind == Step::Kind::fault);
+  episode_->fewest_updates = floor;
+}
+
+void Stopwatch::started(UnixTime at, const Sessions& lost) {
+  episode_->started = at;
+  lost_ = {lost.begin(), lost.end()};
+}
+
+void Stopwatch::extend(UnixTime at) {
+  episode_->started = at;
+  episode_->label = "the last of several changes";
+  episode_->fewest_updates = 0;
+}
+
+Episode Stopwatch::close_at_check(const SessionStatuses& sessions) {
+  Episode episode = *std::exchange(episode_, std::nullopt);
+  episode.checked = true;
+  const Monitor& monitor = exchange_.monitor();
+  for (const RouterIndex router : exchange_.fleet().present()) {
+    const Monitor::View& view = monitor.view(router);
+    const UnixTime last =
+        ignores_churn_ ? view.status.last_tracked_change : view.status.last_change;
+    if (last >= episode.started)
+      episode.finishes.push_back(static_cast<float>(last - episode.started));
+    for (std::size_t i = 0; i < sessions[router].size(); ++i) {
+      if (!lost_.contains(exchange_.scenario().routers[router].links[i].session)) continue;
+      episode.detection =
+          std::max(episode.detection, sessions[router][i].last_down - episode.started);
+    }
+  }
+  episode.updates = monitor.totals().updates_sent - totals_before_.updates_sent;
+  episode.prefixes_sent = monitor.totals().prefixes_sent - totals_before_.prefixes_sent;
+  episode.cpu_seconds = exchange_.cpu_seconds() - cpu_before_;
+  return episode;
+}
+
+// The next fault is waiting, so a slow daemon's last known status must do.
+Episode Stopwatch::close_early() {
+  constexpr double patience_seconds = 0.1;
+  exchange_.refresh(patience_seconds);
+  std::vector<RouterIndex> ends = exchange_.fleet().present();
+  std::erase_if(ends, [&](RouterIndex router) {
+    return std::ranges::none_of(exchange_.scenario().routers[router].links,
+                                [&](const Link& link) { return lost_.contains(link.session); });
+  });
+  Episode episode = close_at_check(read_sessions(exchange_, ends));
+  episode.checked = false;
+  return episode;
+}
+
+}  // namespace kestrel::lab

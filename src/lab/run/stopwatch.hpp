@@ -1,0 +1,32 @@
+#pragma once
+
+#include "lab/run/session_audit.hpp"
+
+namespace kestrel::lab {
+
+// Times one episode after another, from the times that the daemons themselves report.
+class Stopwatch {
+ public:
+  explicit Stopwatch(Exchange& exchange) : exchange_{exchange} {}
+
+  // Call before the step is played, and started() after.
+  void open(std::size_t step, std::string label, bool ignores_churn);
+  void open(const Step& step);
+  void started(UnixTime at, const Sessions& lost);
+  // For a further change in the same episode, which restarts the clock.
+  void extend(UnixTime at);
+  [[nodiscard]] bool is_open() const { return episode_.has_value(); }
+
+  Episode close_at_check(const SessionStatuses& sessions);
+  Episode close_early();
+
+ private:
+  Exchange& exchange_;
+  std::optional<Episode> episode_;
+  bool ignores_churn_ = false;
+  std::set<SessionIndex> lost_;
+  Monitor::Totals totals_before_;
+  double cpu_before_ = 0;
+};
+
+}  // namespace kestrel::lab

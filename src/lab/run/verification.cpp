@@ -1,0 +1,154 @@
+#include "lab/run/verification.hpp"
+
+#include "lab/support/refusal.hpp"
+
+namespace kestrel::lab {
+
+Verification::Verification(Exchange& exchange, const PrefixDirectory& directory, UnixTime since)
+    : exchange_{exchange},
+      monitor_{exchange.monitor()},
+      scenario_{exchange.scenario()},
+      directory_{directory},
+      since_{since},
+      oracle_{exchange.solve()},
+      rules_{exchange.conditions()},
+      routers_{exchange.fleet().present()},
+      results_(scenario_.routers.size()) {
+  for (const Router& router : scenario_.routers) {
+    usable_sessions_.push_back(std::ranges::count_if(router.links, [&](const Link& link) {
+      return exchange.conditions().is_usable(link.session);
+    }));
+  }
+}
+
+bool Verification::looks_final(RouterIndex router) const {
+  const Monitor::View& view = monitor_.view(router);
+  // Without a count of routes, only a longer silence suggests the end.
+  const double silence = view.status.routes ? 0 : 1;
+  const std::size_t routes = oracle_.route_count(router);
+  return view.has_settled && view.asked > std::max(since_, view.active) + silence &&
+         view.status.established == usable_sessions_[router] &&
+         view.status.routes.value_or(routes) == routes;
+}
+
+bool Verification::looks_final() const {
+  return std::ranges::all_of(routers_, [&](RouterIndex router) { return looks_final(router); });
+}
+
+std::string Verification::progress() const {
+  std::size_t done = 0;
+  std::size_t up = 0;
+  std::size_t usable = 0;
+  for (const RouterIndex router : routers_) {
+    done += looks_final(router) ? 1 : 0;
+    up += monitor_.view(router).status.established;
+    usable += usable_sessions_[router];
+  }
+  return fmt::format("{} of {} routers look final; {} session ends are up, and {} should be", done,
+                     routers_.size(), up, usable);
+}
+
+UnixTime Verification::last_activity() const {
+  UnixTime last = since_;
+  for (const RouterIndex router : routers_) last = std::max(last, monitor_.view(router).active);
+  return last;
+}
+
+UnixTime Verification::last_change() const {
+  UnixTime last = since_;
+  for (const RouterIndex router : routers_) {
+    last = std::max(last, monitor_.view(router).status.last_change);
+  }
+  return last;
+}
+
+bool Verification::is_right(RouterIndex router) const {
+  const Result& result = results_[router];
+  return result.findings.empty() && result.changes == monitor_.view(router).status.changes;
+}
+
+bool Verification::round() {
+  const UnixTime began = unix_now();
+  std::vector<RouterIndex> doubtful = routers_;
+  std::erase_if(doubtful, [&](RouterIndex router) { return is_right(router); });
+  for (const RouterIndex router : doubtful) {
+    results_[router] = {.changes = monitor_.view(router).status.changes};
+  }
+  exchange_.inspect(doubtful, [&](RouterIndex router) { read_table(router); });
+  for (const RouterIndex router : doubtful) {
+    for (const auto& [flaw, entry] : results_[router].findings.entries) {
+      if (flaw == Flaw::loop || flaw == Flaw::leak) forbidden_.entries.insert({flaw, entry});
+    }
+  }
+  sessions_ = read_sessions(exchange_, routers_);
+  constexpr double patience_seconds = 30;
+  exchange_.refresh(patience_seconds);
+  reading_seconds_ += unix_now() - began;
+  return session_findings().empty() &&
+         std::ranges::all_of(routers_, [&](RouterIndex router) { return is_right(router); });
+}
+
+void Verification::read_table(RouterIndex router) {
+  Result& result = results_[router];
+  TableCheck check{oracle_, rules_, directory_, router};
+  try {
+    exchange_.fleet().make(router).read_table(router,
+                                              [&](const RouteGroup& routes) { check.add(routes); });
+    result.findings = check.finish();
+    result.routes = check.routes_seen();
+  } catch (const Refusal& failure) {
+    result.findings.note(Flaw::unchecked,
+                         fmt::format("{}: {}", scenario_.routers[router].name, failure.what()));
+  }
+}
+
+Findings Verification::session_findings() const {
+  Findings findings;
+  for (const RouterIndex index : routers_) {
+    const Router& router = scenario_.routers[index];
+    if (sessions_[index].size() != router.links.size()) {
+      findings.note(Flaw::unchecked, router.name + " did not list its sessions");
+      continue;
+    }
+    for (std::size_t i = 0; i < router.links.size(); ++i) {
+      const SessionStatus& status = sessions_[index][i];
+      if (status.established == exchange_.conditions().is_usable(router.links[i].session)) continue;
+      findings.note(
+          Flaw::wrong_session,
+          fmt::format("{} is {} at {}, which says {:?}",
+                      scenario_.session_name(router.links[i].session),
+                      status.established ? "still up" : "down", router.name, status.last_error));
+    }
+  }
+  return findings;
+}
+
+Findings Verification::findings(const std::set<RouterIndex>& restarted) const {
+  Findings findings = session_findings();
+  for (const RouterIndex router : routers_) {
+    const Findings& own = results_[router].findings;
+    const std::string& name = scenario_.routers[router].name;
+    findings.merge(own);
+    if (own.empty() && !is_right(router)) {
+      findings.note(Flaw::slow_convergence, name + " was still changing its routes");
+    }
+    if (!own.empty() && own.count(Flaw::unchecked) == 0 && restarted.contains(router)) {
+      findings.note(Flaw::wrong_after_restart, own.entries.begin()->second.examples.front());
+    }
+  }
+  findings.entries.insert(forbidden_.entries.begin(), forbidden_.entries.end());
+  return findings;
+}
+
+Check Verification::summary() const {
+  Check check{.routers = routers_.size(),
+              .convergence = last_change() - since_,
+              .duration = reading_seconds_};
+  for (const RouterIndex router : routers_) check.routes += results_[router].routes;
+  for (RouterIndex router = 0; router < scenario_.routers.size(); ++router) {
+    check.routers_expected += exchange_.conditions().is_present(router) ? 1 : 0;
+  }
+  return check;
+}
+
+}  // namespace kestrel::lab

@@ -1,0 +1,56 @@
+#pragma once
+
+#include "lab/check/table_check.hpp"
+#include "lab/run/session_audit.hpp"
+
+namespace kestrel::lab {
+
+// One check of this host's routers. Nothing tells from outside that the last message has arrived,
+// so it goes in rounds: a router is right once its table matched and has not changed since.
+class Verification {
+ public:
+  // `since` is the time of the last event.
+  Verification(Exchange& exchange, const PrefixDirectory& directory, UnixTime since);
+
+  // Whether the statuses give any hope that a round would pass.
+  [[nodiscard]] bool looks_final() const;
+  [[nodiscard]] std::string progress() const;
+  [[nodiscard]] UnixTime last_activity() const;
+  [[nodiscard]] UnixTime last_change() const;
+
+  // Reads the tables not known to be right, and returns whether all now are.
+  bool round();
+
+  // Of the latest round. Loops and leaks are never allowed, so those of every round count.
+  [[nodiscard]] Findings findings(const std::set<RouterIndex>& restarted) const;
+  [[nodiscard]] const SessionStatuses& sessions() const { return sessions_; }
+  [[nodiscard]] Check summary() const;
+
+ private:
+  struct Result {
+    std::optional<std::uint64_t> changes;  // the router's count when it was read
+    std::uint64_t routes = 0;
+    Findings findings;
+  };
+
+  [[nodiscard]] bool looks_final(RouterIndex router) const;
+  [[nodiscard]] bool is_right(RouterIndex router) const;
+  void read_table(RouterIndex router);
+  [[nodiscard]] Findings session_findings() const;
+
+  Exchange& exchange_;
+  const Monitor& monitor_;
+  const Scenario& scenario_;
+  const PrefixDirectory& directory_;
+  UnixTime since_;
+  Oracle oracle_;
+  PathRules rules_;
+  std::vector<RouterIndex> routers_;
+  std::vector<std::size_t> usable_sessions_;  // of each router
+  std::vector<Result> results_;
+  Findings forbidden_;
+  SessionStatuses sessions_;
+  double reading_seconds_ = 0;
+};
+
+}  // namespace kestrel::lab

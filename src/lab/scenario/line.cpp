@@ -1,0 +1,42 @@
+#include "lab/scenario/line.hpp"
+
+#include <algorithm>
+
+namespace kestrel::lab {
+
+Asn Line::asn(std::string_view word) const {
+  constexpr std::uint32_t as_trans = 23456;  // RFC 6793
+  if (boost::istarts_with(word, "as")) word.remove_prefix(2);
+  const auto value = number<std::uint32_t>(word, "an AS number");
+  if (value == 0 || value == as_trans) fail("AS {} is reserved", value);
+  return Asn{value};
+}
+
+void for_each_line(std::string_view file, std::string_view text,
+                   const std::function<void(const Line&)>& visit) {
+  constexpr std::string_view byte_order_mark = "\xef\xbb\xbf";
+  if (text.starts_with(byte_order_mark)) text.remove_prefix(byte_order_mark.size());
+  Line line{.file = file};
+  while (!text.empty()) {
+    const std::string_view whole = text.substr(0, text.find_first_of("\r\n"));
+    text.remove_prefix(whole.size());
+    text.remove_prefix(text.starts_with("\r\n") ? 2 : std::min<std::size_t>(1, text.size()));
+    ++line.position;
+    line.words = split(whole.substr(0, whole.find('#')));
+    if (!line.words.empty()) visit(line);
+  }
+}
+
+RouterIndex Names::router(const Line& line, std::string_view word) const {
+  const auto found = routers.find(word);
+  if (found == routers.end()) line.fail("no router is named {:?}", word);
+  return found->second;
+}
+
+MemberIndex Names::member(const Line& line, std::string_view word) const {
+  const auto found = members.find(line.asn(word));
+  if (found == members.end()) line.fail("no router belongs to AS {}", word);
+  return found->second;
+}
+
+}  // namespace kestrel::lab

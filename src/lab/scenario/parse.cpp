@@ -1,0 +1,123 @@
+#include <algorithm>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
+
+#include "base/attributes.hpp"
+#include "lab/scenario/line.hpp"
+#include "lab/scenario/prefix_hash.hpp"
+
+namespace kestrel::lab {
+namespace {
+
+// A name becomes part of a socket's path, which the kernel keeps short.
+constexpr std::size_t max_name_length = 48;
+
+bool is_name_letter(char letter) {
+  return std::isalnum(static_cast<unsigned char>(letter)) != 0 ||
+         std::string_view{"-_.:@+"}.contains(letter);
+}
+
+void add_router(const Line& line, Scenario& scenario, Names& names) {
+  line.expect("NAME ASN");
+  const std::string name{line.words[0]};
+  if (name.size() > max_name_length || !std::ranges::all_of(name, is_name_letter)) {
+    line.fail("{:?}: a name is up to {} letters, digits and - _ . : @ +", name, max_name_length);
+  }
+  if (scenario.routers.size() == max_routers) line.fail("more than {} routers", max_routers);
+  const Asn asn = line.asn(line.words[1]);
+  const auto index = static_cast<RouterIndex>(scenario.routers.size());
+  if (!names.routers.emplace(name, index).second) line.fail("router {} is listed twice", name);
+  const auto [member, is_new] = names.members.emplace(asn, scenario.members.size());
+  if (is_new) scenario.members.push_back({.asn = asn});
+  scenario.members[member->second].routers.push_back(index);
+  scenario.routers.push_back({.name = name, .asn = asn, .member = member->second});
+}
+
+// What B is to A, and what A is to B.
+std::pair<Relationship, Relationship> relationships(const Line& line, std::string_view kind) {
+  using enum Relationship;
+  if (boost::iequals(kind, "provider-of")) return {customer, provider};
+  if (boost::iequals(kind, "peer")) return {peer, peer};
+  if (boost::iequals(kind, "internal")) return {internal, internal};
+  line.fail("{:?} is not provider-of, peer or internal", kind);
+}
+
+void add_session(const Line& line, Scenario& scenario, const Names& names) {
+  line.expect("A B KIND");
+  const RouterIndex a = names.router(line, line.words[0]);
+  const RouterIndex b = names.router(line, line.words[1]);
+  const auto [b_to_a, a_to_b] = relationships(line, line.words[2]);
+  if (a == b) line.fail("a session needs two different routers");
+  if (scenario.link_between(a, b) != nullptr) line.fail("these routers already have a session");
+  const bool same_member = scenario.routers[a].member == scenario.routers[b].member;
+  if (same_member != (b_to_a == Relationship::internal)) {
+    line.fail("{} and {} belong to {}", line.words[0], line.words[1],
+              same_member ? "one member, so their session must be internal"
+                          : "different members, so their session cannot be internal");
+  }
+  const auto session = static_cast<SessionIndex>(scenario.sessions.size());
+  scenario.sessions.push_back({a, b});
+  scenario.routers[a].links.push_back({session, b, b_to_a});
+  scenario.routers[b].links.push_back({session, a, a_to_b});
+}
+
+void add_community(const Line& line, std::string_view word, Origination& origination) {
+  const Words parts = split(word, ":");
+  const auto colons = static_cast<std::size_t>(std::ranges::count(word, ':'));
+  if (parts.size() != colons + 1 || colons < 1 || colons > 2) {
+    line.fail("{:?} is not a community such as 100:7 or 1:2:3", word);
+  }
+  if (!origination.communities.empty()) origination.communities += ' ';
+  origination.communities += word;
+  if (parts.size() == 3) {
+    for (const auto part : parts) (void)line.number<std::uint32_t>(part, "a 32-bit number");
+    return;
+  }
+  const std::uint32_t high = line.number<std::uint16_t>(parts[0], "a 16-bit number");
+  const Community community{high << 16U | line.number<std::uint16_t>(parts[1], "a 16-bit number")};
+  if (community == Community::graceful_shutdown) {
+    line.fail("with GRACEFUL_SHUTDOWN a mesh has no single right state to check against");
+  }
+  if (community >= Community::no_export && community <= Community::no_export_subconfed) {
+    origination.exported = false;
+  }
+}
+
+void add_prefixes(std::string_view text, Scenario& scenario, const Names& names) {
+  boost::unordered_flat_map<Prefix, PrefixIndex, PrefixHash> known;
+  boost::unordered_flat_set<std::pair<PrefixIndex, MemberIndex>> originated;
+  for_each_line("prefixes", text, [&](const Line& line) {
+    if (line.words.size() < 2) line.fail("expected PREFIX ASN [COMMUNITY ...]");
+    const auto prefix = Prefix::parse(line.words[0]);
+    if (!prefix) line.fail("{}", prefix.error());
+    const auto [entry, is_new] = known.emplace(*prefix, scenario.prefixes.size());
+    if (is_new) scenario.prefixes.push_back(*prefix);
+    Origination origination{.prefix = entry->second, .member = names.member(line, line.words[1])};
+    if (!originated.emplace(origination.prefix, origination.member).second) {
+      line.fail("AS {} already originates {}", line.words[1], line.words[0]);
+    }
+    for (const auto word : std::span{line.words}.subspan(2)) add_community(line, word, origination);
+    scenario.members[origination.member].originations.push_back(scenario.originations.size());
+    scenario.originations.push_back(std::move(origination));
+  });
+}
+
+}  // namespace
+
+Scenario parse_scenario(const ScenarioText& text) {
+  Scenario scenario;
+  Names names;
+  for_each_line("routers", text.routers,
+                [&](const Line& line) { add_router(line, scenario, names); });
+  if (scenario.routers.empty()) refuse("routers: the file lists no router");
+  for_each_line("sessions", text.sessions,
+                [&](const Line& line) { add_session(line, scenario, names); });
+  add_prefixes(text.prefixes, scenario, names);
+  scenario.events = parse_events(text.events, scenario, names);
+  for (const auto* file : {&text.routers, &text.sessions, &text.prefixes, &text.events}) {
+    boost::hash_combine(scenario.digest, *file);
+  }
+  return scenario;
+}
+
+}  // namespace kestrel::lab

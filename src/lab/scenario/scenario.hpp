@@ -1,0 +1,134 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/address.hpp"
+#include "base/identity.hpp"
+
+// A scenario folder, read and cross-referenced. Everything is named by its position in a vector.
+
+namespace kestrel::lab {
+
+using RouterIndex = std::uint32_t;
+using MemberIndex = std::uint32_t;
+using SessionIndex = std::uint32_t;
+using PrefixIndex = std::uint32_t;
+using OriginationIndex = std::uint32_t;
+using HostIndex = std::uint32_t;
+
+inline constexpr std::size_t max_routers = 20'000;
+
+// A session as one of its routers sees it.
+struct Link {
+  SessionIndex session = 0;
+  RouterIndex neighbor = 0;
+  Relationship relationship = Relationship::internal;  // what the neighbor is to this router
+};
+
+struct Router {
+  std::string name;
+  Asn asn{};
+  MemberIndex member = 0;
+  std::vector<Link> links;
+};
+
+struct Member {
+  Asn asn{};
+  std::vector<RouterIndex> routers;
+  std::vector<OriginationIndex> originations;  // in file order
+};
+
+struct Session {
+  RouterIndex a = 0;
+  RouterIndex b = 0;
+};
+
+// One line of `prefixes`.
+struct Origination {
+  PrefixIndex prefix = 0;
+  MemberIndex member = 0;
+  std::string communities;  // "100:7 1:2:3"
+  bool exported = true;     // false with NO_EXPORT and its relatives
+};
+
+enum class Verb : std::uint8_t {
+  cut_member,
+  restore_member,
+  reset_member,
+  cut_link,
+  restore_link,
+  partition,
+  heal,
+  kill,
+  start,
+  pause,
+  resume,
+  slow,
+  withdraw,
+  announce,
+  check,
+  // Faults that something else inflicts on whole hosts. The lab only expects their effects.
+  lose_hosts,
+  regain_hosts,
+  split_hosts,
+  join_hosts,
+};
+
+struct Event {
+  double at = 0;
+  Verb verb = Verb::check;
+  std::string text;  // as written, without the time
+  MemberIndex member = 0;
+  RouterIndex router = 0;  // for `slow`, the sender
+  SessionIndex session = 0;
+  std::vector<std::uint32_t> group;  // members of a partition, or hosts
+  std::uint32_t first = 0;
+  std::uint32_t count = 0;
+  std::uint64_t bytes_per_second = 0;
+
+  [[nodiscard]] bool changes_originations() const {
+    return verb == Verb::withdraw || verb == Verb::announce;
+  }
+  [[nodiscard]] bool concerns_hosts() const { return verb >= Verb::lose_hosts; }
+};
+
+struct Scenario {
+  std::vector<Router> routers;
+  std::vector<Member> members;
+  std::vector<Session> sessions;
+  std::vector<Prefix> prefixes;  // distinct
+  std::vector<Origination> originations;
+  std::vector<Event> events;  // in order of time; the last, if any, is a check
+  std::uint64_t digest = 0;   // of the files, to tell whether two hosts ran the same scenario
+
+  [[nodiscard]] const Link* link_between(RouterIndex router, RouterIndex neighbor) const;
+  [[nodiscard]] std::string session_name(SessionIndex session) const;
+  [[nodiscard]] std::span<const OriginationIndex> originations_of(const Event& event) const {
+    return std::span{members[event.member].originations}.subspan(event.first, event.count);
+  }
+};
+
+// Identifiers rise with the router's line in `routers`, so the earlier router wins a tie.
+inline constexpr std::uint32_t first_router_id = 0x0a000001;
+constexpr RouterId router_id(RouterIndex router) { return RouterId{first_router_id + router}; }
+
+// The contents of a scenario folder.
+struct ScenarioText {
+  std::string routers;
+  std::string sessions;
+  std::string prefixes;
+  std::string events;
+
+  static ScenarioText read(const std::filesystem::path& folder);
+  void write(const std::filesystem::path& folder) const;
+};
+
+// Throws a Refusal that names the file and line of the first fault.
+Scenario parse_scenario(const ScenarioText& text);
+
+}  // namespace kestrel::lab

@@ -1,0 +1,35 @@
+#include "lab/support/parallel.hpp"
+
+#include <sched.h>
+
+#include <algorithm>
+#include <atomic>
+#include <future>
+#include <vector>
+
+#include "io/system_error.hpp"
+#include "lab/support/interruption.hpp"
+
+namespace kestrel::lab {
+
+unsigned usable_cores() {
+  cpu_set_t cores;
+  checked(sched_getaffinity(0, sizeof(cores), &cores), "sched_getaffinity");
+  return static_cast<unsigned>(CPU_COUNT(&cores));
+}
+
+void parallel_for(std::size_t count, const std::function<void(std::size_t)>& task,
+                  unsigned threads) {
+  std::atomic<std::size_t> next{0};
+  const auto work = [&] {
+    for (std::size_t index = next++; index < count; index = next++) {
+      throw_if_interrupted();
+      task(index);
+    }
+  };
+  std::vector<std::future<void>> workers(std::min<std::size_t>(count, threads));
+  for (auto& worker : workers) worker = std::async(std::launch::async, work);
+  for (auto& worker : workers) worker.get();
+}
+
+}  // namespace kestrel::lab

@@ -1,0 +1,164 @@
+#include "lab/check/table_check.hpp"
+#include "unit/lab/fixtures.hpp"
+
+namespace kestrel::lab {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Key;
+
+constexpr PrefixIndex shops_prefix = 0;
+constexpr PrefixIndex farms_prefix = 1;
+
+struct Route {
+  const char* prefix;
+  std::optional<RouterIndex> from;
+  std::vector<std::uint32_t> path;
+};
+
+Findings check(const ScenarioText& text, RouterIndex router, const std::vector<Route>& table) {
+  const Scenario scenario = parse_scenario(text);
+  const Conditions conditions = after_all_events(scenario);
+  const Oracle oracle{conditions};
+  const PathRules rules{conditions};
+  const PrefixDirectory directory{scenario.prefixes};
+  TableCheck checker{oracle, rules, directory, router};
+  for (const Route& route : table) {
+    const Prefix prefix = *Prefix::parse(route.prefix);
+    std::vector<std::uint8_t> nlri{static_cast<std::uint8_t>(prefix.length())};
+    std::ranges::copy(prefix.address().bytes().first((prefix.length() + 7) / 8),
+                      std::back_inserter(nlri));
+    std::vector<Asn> path;
+    for (const auto asn : route.path) path.push_back(Asn{asn});
+    checker.add({prefix.family(), route.from ? router_id(*route.from) : RouterId{}, path, nlri});
+  }
+  return checker.finish();
+}
+
+// South's right table, with one route replaced.
+Findings check_south(const Route& replacement, const std::string& events = "") {
+  std::vector<Route> table{{"10.3.0.0/16", shop, {3}},
+                           {"10.4.0.0/16", north1, {1, 4}},
+                           {"2001:db8::1/128", std::nullopt, {}}};
+  std::erase_if(table, [&](const Route& route) {
+    return std::string_view{route.prefix} == replacement.prefix;
+  });
+  table.push_back(replacement);
+  return check(small_exchange(events), south, table);
+}
+
+TEST(Checker, AcceptsTheRightTable) {
+  EXPECT_THAT(check_south({"10.3.0.0/16", shop, {3}}).entries, IsEmpty());
+}
+
+TEST(Checker, FailsOnALeak) {
+  const Findings findings = check_south({"10.4.0.0/16", shop, {3, 1, 4}});
+  ASSERT_THAT(findings.entries, ElementsAre(Key(Flaw::leak)));
+  EXPECT_THAT(
+      findings.entries.at(Flaw::leak).examples,
+      ElementsAre("south has path 3 1 4 from shop for 10.4.0.0/16; expected path 1 4 from north1"));
+}
+
+TEST(Checker, FailsOnALoop) {
+  EXPECT_THAT(check_south({"10.3.0.0/16", north1, {1, 2, 3}}).entries,
+              ElementsAre(Key(Flaw::loop)));
+}
+
+TEST(Checker, FailsOnARouteOverACutLink) {
+  EXPECT_THAT(check_south({"10.3.0.0/16", shop, {3}}, "0 cut-link south shop").entries,
+              ElementsAre(Key(Flaw::stale_route)));
+}
+
+TEST(Checker, FailsOnARouteToACutMember) {
+  EXPECT_THAT(check_south({"10.4.0.0/16", north1, {1, 4}}, "0 cut-member 4").entries,
+              ElementsAre(Key(Flaw::stale_route)));
+}
+
+TEST(Checker, FailsOnAWithdrawnOrUnknownPrefix) {
+  EXPECT_THAT(check_south({"10.4.0.0/16", north1, {1, 4}}, "0 withdraw 4 0 1").entries,
+              ElementsAre(Key(Flaw::stale_route)));
+  EXPECT_THAT(check_south({"10.4.0.0/17", north1, {1, 4}}).entries,
+              ElementsAre(Key(Flaw::stale_route)));
+}
+
+TEST(Checker, FailsOnAWrongBestPath) {
+  EXPECT_THAT(check_south({"10.3.0.0/16", north1, {1, 3}}).entries,
+              ElementsAre(Key(Flaw::wrong_best_path)));
+}
+
+TEST(Checker, FailsOnAMissingRouteEvenIfAnotherComesTwice) {
+  const Findings findings = check(small_exchange(), south,
+                                  {{"10.3.0.0/16", shop, {3}},
+                                   {"10.3.0.0/16", shop, {3}},
+                                   {"2001:db8::1/128", std::nullopt, {}}});
+  EXPECT_THAT(findings.entries, ElementsAre(Key(Flaw::missing_route), Key(Flaw::wrong_best_path)));
+}
+
+struct Solved {
+  explicit Solved(const ScenarioText& text)
+      : scenario{parse_scenario(text)}, oracle{after_all_events(scenario)} {}
+
+  RouterIndex next_hop(RouterIndex router, PrefixIndex prefix) const {
+    return oracle.next_hop(oracle.class_of(prefix), router);
+  }
+
+  Scenario scenario;
+  Oracle oracle;
+};
+
+TEST(Oracle, PrefersAColleaguesCustomerToItsOwnPeer) {
+  const Solved solved{small_exchange()};
+  EXPECT_EQ(solved.next_hop(north1, shops_prefix), north2);
+  EXPECT_THAT(solved.oracle.path(solved.oracle.class_of(shops_prefix), farm),
+              ElementsAre(Asn{1}, Asn{3}));
+}
+
+TEST(Oracle, ACustomerCarriesNothingBetweenItsProviders) {
+  const Solved solved{small_exchange("0 cut-link north1 south")};
+  EXPECT_EQ(solved.next_hop(shop, farms_prefix), north2);
+  EXPECT_EQ(solved.next_hop(south, farms_prefix), Oracle::no_route);
+}
+
+TEST(Oracle, ASplitMemberRejectsPathsThroughItself) {
+  ScenarioText text = small_exchange("0 cut-link north1 north2");
+  text.sessions += "south north2 provider-of\n";
+  EXPECT_EQ(Solved{text}.next_hop(north2, farms_prefix), Oracle::no_route);
+}
+
+TEST(Oracle, APausedRouterIsAbsent) {
+  const Solved solved{small_exchange("0 pause north2")};
+  EXPECT_EQ(solved.next_hop(north1, shops_prefix), south);
+  EXPECT_EQ(solved.oracle.route_count(north2), 0);
+}
+
+TEST(Oracle, EachRouterTakesTheNearestOfSeveralOrigins) {
+  ScenarioText text = small_exchange();
+  text.prefixes += "10.3.0.0/16 4\n";
+  const Solved solved{text};
+  EXPECT_EQ(solved.next_hop(north1, shops_prefix), farm);
+  EXPECT_EQ(solved.next_hop(north2, shops_prefix), shop);
+}
+
+TEST(Oracle, ATieGoesToTheEarlierRouter) {
+  ScenarioText text = small_exchange();
+  text.sessions += "south farm provider-of\n";
+  EXPECT_EQ(Solved{text}.next_hop(shop, farms_prefix), north2);
+}
+
+TEST(Oracle, NoExportKeepsARouteAtHome) {
+  ScenarioText text = small_exchange();
+  text.prefixes = "10.3.0.0/16 3 65535:65281\n";
+  const Solved solved{text};
+  EXPECT_EQ(solved.next_hop(shop, shops_prefix), shop);
+  EXPECT_EQ(solved.next_hop(south, shops_prefix), Oracle::no_route);
+}
+
+TEST(Oracle, CountsTheSessionsThatCarryARoute) {
+  const Solved solved{small_exchange()};
+  // farm to north1, on to north2 and south, and from both of those to shop.
+  EXPECT_EQ(solved.oracle.advertisements(solved.oracle.class_of(farms_prefix)), 5);
+}
+
+}  // namespace
+}  // namespace kestrel::lab
