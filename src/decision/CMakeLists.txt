@@ -1,0 +1,1 @@
+kestrel_library(decision kestrel_table)

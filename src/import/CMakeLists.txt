@@ -1,0 +1,1 @@
+kestrel_library(import kestrel_decision)

@@ -1,0 +1,162 @@
+#include "import/offer_batch.hpp"
+
+namespace kestrel {
+namespace {
+
+// Enough to overlap the waits, and little enough that what was prefetched stays in the cache.
+constexpr std::size_t blocks_in_a_batch = 48;
+constexpr std::size_t nlri_bytes_in_a_batch = 3072;
+// After a run of this many bytes, the next prefix probably starts another.
+constexpr std::size_t promising_run = 24;
+
+}  // namespace
+
+void OfferBatch::announce(Nlri nlri, Offer::Words offer) {
+  if (nlri.bytes.empty()) return;
+  const std::size_t start = nlri_.size();
+  nlri_.append(nlri.bytes);
+  std::fill_n(nlri_.prepare(PrefixIndex::overread), PrefixIndex::overread, 0);
+  offer_words_.insert(offer_words_.end(), offer.begin(), offer.end());
+  Block& block = blocks_.emplace_back();
+  block.family = nlri.family;
+  block.nlri_end = static_cast<std::uint32_t>(nlri_.size());
+  block.offer_end = static_cast<std::uint32_t>(offer_words_.size());
+  block.first_hash = table_.prefixes.hash(nlri.family, nlri_.data() + start);
+  table_.prefixes.prefetch(block.first_hash);
+  if (offer.empty()) return;
+  block.offer_hash = table_.offers.hash(offer);
+  table_.offers.prefetch_index(block.offer_hash);
+}
+
+bool OfferBatch::is_full() const {
+  return blocks_.size() >= blocks_in_a_batch || nlri_.size() >= nlri_bytes_in_a_batch;
+}
+
+bool OfferBatch::apply(Slot source) {
+  if (blocks_.empty()) return true;
+  had_room_ = true;
+  for (Block& block : blocks_) block.first_id = table_.prefixes.guess(block.first_hash);
+  intern_offers();
+  find_runs();
+  find_the_rest();
+  install(source);
+  for (const Block& block : blocks_) {
+    if (block.offer != OfferId::none) table_.offers.release(block.offer);
+  }
+  nlri_.clear();
+  offer_words_.clear();
+  blocks_.clear();
+  lookups_.clear();
+  assignments_.clear();
+  return had_room_;
+}
+
+// An offer that finds no room stays `none`, so it still removes the route that it replaces.
+void OfferBatch::intern_offers() {
+  std::size_t start = 0;
+  for (Block& block : blocks_) {
+    const Offer::Words words = Offer::Words{offer_words_}.subspan(start, block.offer_end - start);
+    start = block.offer_end;
+    if (words.empty()) continue;
+    block.offer = table_.offers.intern(words, block.offer_hash);
+    if (block.offer == OfferId::none) had_room_ = false;
+  }
+}
+
+void OfferBatch::find_runs() {
+  const PrefixIndex& index = table_.prefixes;
+  std::size_t start = 0;
+  for (Block& block : blocks_) {
+    Nlri rest{block.family, nlri_.bytes().subspan(start, block.nlri_end - start)};
+    start = block.nlri_end;
+    std::size_t run_start = rest.bytes.size();
+    for (PrefixId id = block.first_id; !rest.bytes.empty();) {
+      const PrefixMask run = index.take_run(id, rest);
+      if (run != 0) {
+        lookups_.push_back({.run = {page_of(id), run}});
+        table_.prefetch_page(id);
+        id += count_bits(run);
+        if (place_of(id) == 0) continue;
+      }
+      if (rest.bytes.empty() || run_start - rest.bytes.size() < promising_run) break;
+      run_start = rest.bytes.size();
+      id = index.guess(index.hash(block.family, rest.bytes.data()));
+    }
+    for (std::size_t at = block.nlri_end - rest.bytes.size(); at < block.nlri_end;
+         at += encoded_size(nlri_.data()[at])) {
+      const std::uint32_t hash = index.hash(block.family, nlri_.data() + at);
+      index.prefetch(hash);
+      lookups_.push_back({.nlri_offset = static_cast<std::uint32_t>(at), .hash = hash});
+    }
+    block.lookups_end = static_cast<std::uint32_t>(lookups_.size());
+  }
+}
+
+void OfferBatch::find_the_rest() {
+  constexpr std::size_t lead = 12;
+  PrefixIndex& index = table_.prefixes;
+  bool was_known = true;  // new prefixes come in long series, and have no keys to load
+  std::size_t next = 0;
+  for (const Block& block : blocks_) {
+    for (; next < block.lookups_end; ++next) {
+      if (was_known && next + lead < lookups_.size() && lookups_[next + lead].run.prefixes == 0) {
+        [[maybe_unused]] const PrefixId soon = index.guess(lookups_[next + lead].hash);
+      }
+      const Lookup& lookup = lookups_[next];
+      if (lookup.run.prefixes != 0) {
+        assign(lookup.run, block.offer);
+        continue;
+      }
+      const std::uint8_t* encoded = nlri_.data() + lookup.nlri_offset;
+      PrefixId id = index.find(block.family, encoded, lookup.hash);
+      was_known = id != PrefixIndex::absent;
+      if (was_known) {
+        table_.prefetch_page(id);
+      } else if (block.offer != OfferId::none) {
+        id = index.insert(block.family, encoded, lookup.hash);
+        if (id == PrefixIndex::absent) had_room_ = false;
+      }
+      if (id != PrefixIndex::absent) assign({page_of(id), bit(place_of(id))}, block.offer);
+    }
+  }
+  table_.add_pages();
+}
+
+void OfferBatch::assign(PrefixGroup group, OfferId offer) {
+  // A group that arrives shuffled goes back and forth between its few pages.
+  constexpr std::size_t look_back = 3;
+  for (std::size_t back = 1; back <= std::min(look_back, assignments_.size()); ++back) {
+    Assignment& earlier = assignments_[assignments_.size() - back];
+    if (earlier.offer != offer) break;
+    if (earlier.group.page != group.page) continue;
+    earlier.group.prefixes |= group.prefixes;
+    return;
+  }
+  assignments_.push_back({group, offer});
+}
+
+void OfferBatch::install(Slot source) {
+  constexpr std::size_t lead = 6;
+  const std::size_t count = assignments_.size();
+  for (std::size_t step = 0; step < count + 2 * lead; ++step) {
+    if (step < count) {
+      const PrefixGroup group = assignments_[step].group;
+      table_.page(group.page).prefetch_columns();
+      table_.page(group.page).prefetch_row(lowest_bit(group.prefixes));
+    }
+    if (step >= lead && step - lead < count) {
+      const PrefixGroup group = assignments_[step - lead].group;
+      const RoutePage& page = table_.page(group.page);
+      if (const RowIndex row = page.row_at(lowest_bit(group.prefixes)); row != no_row) {
+        table_.offers.prefetch(page.installed(row));
+        table_.offers.prefetch(page.offer(row, page.column_of(source)));
+      }
+    }
+    if (step >= 2 * lead) {
+      const Assignment& assignment = assignments_[step - 2 * lead];
+      installer_.set_offer(source, assignment.group, assignment.offer);
+    }
+  }
+}
+
+}  // namespace kestrel

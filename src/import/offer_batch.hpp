@@ -1,0 +1,63 @@
+#pragma once
+
+#include <vector>
+
+#include "decision/installer.hpp"
+
+namespace kestrel {
+
+// Collects one source's announcements and withdrawals, and enters them into the table in order.
+//
+// Nearly all of the cost is waiting for memory. So a batch is taken through each step before the
+// next, and each step starts the loads that the next one needs. Prefixes that arrive in the order
+// in which they were first seen are not hashed at all.
+class OfferBatch {
+ public:
+  OfferBatch(Table& table, Installer& installer) : table_{table}, installer_{installer} {}
+
+  void announce(Nlri nlri, Offer::Words offer);
+  void withdraw(Nlri nlri) { announce(nlri, {}); }
+  [[nodiscard]] bool is_full() const;
+  // False if the table had no room for something.
+  bool apply(Slot source);
+
+ private:
+  // The prefixes that get one offer.
+  struct Block {
+    Family family = Family::ipv4;
+    std::uint32_t nlri_end = 0;
+    std::uint32_t offer_end = 0;
+    std::uint32_t offer_hash = 0;
+    std::uint32_t first_hash = 0;
+    PrefixId first_id = 0;
+    std::uint32_t lookups_end = 0;
+    OfferId offer = OfferId::none;
+  };
+  // A run that has been found, or one prefix that has yet to be.
+  struct Lookup {
+    PrefixGroup run;
+    std::uint32_t nlri_offset = 0;
+    std::uint32_t hash = 0;
+  };
+  struct Assignment {
+    PrefixGroup group;
+    OfferId offer = OfferId::none;
+  };
+
+  void intern_offers();
+  void find_runs();
+  void find_the_rest();
+  void assign(PrefixGroup group, OfferId offer);
+  void install(Slot source);
+
+  Table& table_;
+  Installer& installer_;
+  Buffer nlri_;
+  std::vector<std::uint32_t> offer_words_;
+  std::vector<Block> blocks_;
+  std::vector<Lookup> lookups_;
+  std::vector<Assignment> assignments_;
+  bool had_room_ = true;
+};
+
+}  // namespace kestrel

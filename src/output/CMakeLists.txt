@@ -1,0 +1,1 @@
+kestrel_library(output kestrel_decision)

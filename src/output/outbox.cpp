@@ -1,0 +1,241 @@
+#include "output/outbox.hpp"
+
+#include <boost/sort/spreadsort/integer_sort.hpp>
+
+namespace kestrel {
+namespace {
+
+constexpr std::size_t rows_in_a_round = 8192;
+constexpr unsigned rounds_per_share_of_additions = 4;
+// Plans pack well when they are large. These bound the time to make one, and the memory of all.
+constexpr std::size_t smallest_plan_limit = 1U << 14;
+constexpr std::size_t largest_plan_limit = 1U << 21;
+constexpr std::size_t planned_rows_limit = 1U << 22;
+
+}  // namespace
+
+void Outbox::set_recipient(unsigned position, Recipient recipient) {
+  recipients_.set(position, std::move(recipient));
+}
+
+void Outbox::remove_recipient(unsigned position) {
+  recipients_.remove(position);
+  writer_.forget(position);
+  for (Lane* lane : {&replacements_, &additions_}) {
+    lane->planned &= ~bit(position);
+    lane->progress[position] = {};
+  }
+  for (SlotMask* mask : {&joining_, &in_first_transfer_, &owed_end_of_rib_}) *mask &= ~bit(position);
+}
+
+void Outbox::forget(PageId id, SlotMask gone) {
+  RoutePage& page = table_.page(id);
+  for (RowIndex row = 0; row < page.row_count(); ++row) {
+    const Delivery delivery = page.delivery(row, recipients_.bank());
+    if (((delivery.advertised | delivery.dirty) & gone) == 0) continue;
+    page.set_delivery(row, recipients_.bank(), {delivery.advertised & ~gone, delivery.dirty & ~gone});
+  }
+}
+
+void Outbox::invalidate(PageId id, RowIndex row, SlotMask stale, SlotMask audience) {
+  RoutePage& page = table_.page(id);
+  Delivery delivery = page.delivery(row, recipients_.bank());
+  const SlotMask dirty = (delivery.dirty | stale) & (delivery.advertised | audience);
+  if ((dirty | delivery.dirty) == 0) return;
+  delivery.dirty = dirty;
+  page.set_delivery(row, recipients_.bank(), delivery);
+  withdrawals_.mark(id, dirty & delivery.advertised & ~may_keep(page, row, audience));
+  if ((dirty & audience) != 0) schedule(id, row);
+}
+
+void Outbox::schedule(PageId id, RowIndex row) {
+  const RoutePage& page = table_.page(id);
+  if (page.hold(row) != 0) return;
+  const Delivery delivery = page.delivery(row, recipients_.bank());
+  replacements_.pending.mark(id, delivery.dirty & delivery.advertised);
+  additions_.pending.mark(id, delivery.dirty & ~delivery.advertised);
+}
+
+void Outbox::end_joining(SlotMask recipients) {
+  in_first_transfer_ |= joining_ & recipients;
+  joining_ &= ~recipients;
+}
+
+void Outbox::fill(SlotMask ready, bool withdrawals_only) {
+  rows_this_round_ = 0;
+  if ((ready & withdrawals_.any()) != 0) {
+    send_withdrawals(ready);
+    ready &= ~withdrawals_.any();
+    writer_.finish();
+    rows_this_round_ = 0;  // one neighbor's withdrawals must not use up the others' round
+  }
+  if (withdrawals_only) return;
+  const bool additions_first = ++round_ % rounds_per_share_of_additions == 0;
+  if (additions_first) send_announcements(additions_, ready & ~joining_);
+  send_announcements(replacements_, ready);
+  if (!additions_first) send_announcements(additions_, ready & ~joining_);
+  writer_.finish();
+  send_end_of_rib(ready);
+}
+
+SlotMask Outbox::pending() const {
+  const SlotMask additions = additions_.pending.any() & ~joining_;
+  return recipients_.all() & (withdrawals_.any() | replacements_.pending.any() | additions |
+                              in_first_transfer_ | owed_end_of_rib_);
+}
+
+// No cursor is needed for fairness: nothing is announced to a neighbor, and so nothing can be
+// withdrawn from it twice, until this has run out.
+void Outbox::send_withdrawals(SlotMask ready) {
+  const auto withdraw_page = [&](PageId id) {
+    const RoutePage& page = table_.page(id);
+    rows_this_round_ += page.row_count();
+    for (RowIndex row = 0; row < page.row_count(); ++row) {
+      const Delivery delivery = page.delivery(row, recipients_.bank());
+      const SlotMask stale = delivery.advertised & delivery.dirty & ready;
+      if (stale == 0) continue;
+      const SlotMask audience =
+          recipients_.audience(table_, page.installed(row), table_.prefixes.family(id));
+      const SlotMask targets = stale & ~may_keep(page, row, audience);
+      if (targets != 0) writer_.withdraw(id, row, targets, audience);
+    }
+    return SlotMask{0};
+  };
+  PageId from_the_start = 0;
+  withdrawals_.scan(ready, from_the_start, withdraw_page, [&] { return !is_round_over(); });
+}
+
+// During a hold a colleague must not keep a route that may now lead back to it.
+SlotMask Outbox::may_keep(const RoutePage& page, RowIndex row, SlotMask audience) const {
+  return page.hold(row) == 0 ? audience : audience & ~recipients_.internal();
+}
+
+void Outbox::send_announcements(Lane& lane, SlotMask ready) {
+  while (!is_round_over()) {
+    const SlotMask unplanned = ready & lane.pending.any() & ~lane.planned;
+    if (unplanned != 0) make_plan(lane, unplanned);
+    if ((ready & lane.planned) == 0) return;
+    follow_plan(lane, ready & lane.planned);
+  }
+}
+
+// A page stays marked until a plan finds nothing in it, so a row that splits meanwhile is not lost.
+void Outbox::make_plan(Lane& lane, SlotMask recipients) {
+  std::vector<std::uint64_t> found;  // the route, then the prefix
+  SlotMask in_plan = 0;
+  const auto gather = [&](PageId id) {
+    const RoutePage& page = table_.page(id);
+    SlotMask in_page = 0;
+    for (RowIndex row = 0; row < page.row_count(); ++row) {
+      const Delivery delivery = page.delivery(row, recipients_.bank());
+      const SlotMask owed =
+          recipients & delivery.dirty & (lane.replaces ? delivery.advertised : ~delivery.advertised);
+      if (owed == 0 || page.hold(row) != 0) continue;
+      in_page |= owed;
+      found.push_back(std::uint64_t{std::to_underlying(page.installed(row))} << 32 |
+                      prefix_id(id, lowest_bit(page.members(row))));
+    }
+    in_plan |= in_page;
+    return in_page;
+  };
+  PageId cursor = lane.progress[lowest_bit(recipients)].scan_from;
+  std::size_t limit = 0;
+  const bool covers_all = lane.pending.scan(recipients, cursor, gather, [&] {
+    if (found.size() < smallest_plan_limit) return true;
+    if (limit == 0) limit = plan_limit();
+    return found.size() < limit;
+  });
+  if (found.empty()) return;
+
+  boost::sort::spreadsort::integer_sort(found.begin(), found.end());
+  const auto plan = std::make_shared<const Plan>(
+      Plan{std::vector<PrefixId>(found.begin(), found.end()), covers_all});
+  for (const unsigned position : SetBits{in_plan}) lane.progress[position] = {plan, 0, cursor};
+  lane.planned |= in_plan;
+}
+
+std::size_t Outbox::plan_limit() const {
+  std::size_t planned = 0;
+  for (const Lane* lane : {&replacements_, &additions_}) {
+    for (const unsigned position : SetBits{lane->planned}) {
+      const std::shared_ptr<const Plan>& plan = lane->progress[position].plan;
+      planned += plan->rows.size() / plan.use_count();
+    }
+  }
+  return std::min(largest_plan_limit, planned_rows_limit - std::min(planned, planned_rows_limit));
+}
+
+// Recipients lead in turn. Within the leader's plan those furthest behind go first, so that they
+// catch up and share encodings again.
+void Outbox::follow_plan(Lane& lane, SlotMask candidates) {
+  if ((candidates & lane.yet_to_lead) == 0) lane.yet_to_lead = ~SlotMask{0};
+  const std::shared_ptr<const Plan> plan =
+      lane.progress[lowest_bit(candidates & lane.yet_to_lead)].plan;
+  std::size_t start = plan->rows.size();
+  std::size_t end = start;
+  SlotMask group = 0;
+  for (const unsigned position : SetBits{candidates}) {
+    const Progress& progress = lane.progress[position];
+    if (progress.plan != plan) continue;
+    lane.yet_to_lead &= ~bit(position);
+    if (progress.position < start) {
+      end = std::exchange(start, progress.position);
+      group = 0;
+    }
+    if (progress.position == start) {
+      group |= bit(position);
+    } else {
+      end = std::min(end, progress.position);
+    }
+  }
+
+  const std::size_t reached = start + send_rows(std::span{plan->rows}.subspan(start, end - start), group);
+  for (const unsigned position : SetBits{group}) lane.progress[position].position = reached;
+  if (reached < plan->rows.size()) return;
+  for (const unsigned position : SetBits{group}) lane.progress[position].plan.reset();
+  lane.planned &= ~group;
+  // Under churn there may never be a moment with nothing to send.
+  if (!lane.replaces && plan->covers_all) owed_end_of_rib_ |= group & in_first_transfer_;
+}
+
+// Returns how many rows were dealt with.
+std::size_t Outbox::send_rows(std::span<const PrefixId> rows, SlotMask group) {
+  constexpr std::size_t lead = 4;
+  for (std::size_t at = 0; at < rows.size(); ++at) {
+    if (at + 3 * lead < rows.size()) table_.prefetch_page(rows[at + 3 * lead]);
+    if (at + 2 * lead < rows.size()) {
+      const PrefixId soon = rows[at + 2 * lead];
+      table_.page(page_of(soon)).prefetch_row(place_of(soon));
+      table_.prefixes.prefetch_key(soon);
+    }
+    if (at + lead < rows.size()) table_.offers.prefetch(table_.installed(rows[at + lead]));
+
+    const PageId id = page_of(rows[at]);
+    const RoutePage& page = table_.page(id);
+    const RowIndex row = page.row_at(place_of(rows[at]));
+    if (row == no_row) continue;
+    if (is_round_over() && !writer_.continues_message(page.installed(row))) return at;
+    ++rows_this_round_;
+    const SlotMask targets = page.delivery(row, recipients_.bank()).dirty & group;
+    if (targets != 0 && page.hold(row) == 0) writer_.announce(id, row, targets);
+  }
+  return rows.size();
+}
+
+void Outbox::send_end_of_rib(SlotMask ready) {
+  const SlotMask due = ready & (owed_end_of_rib_ | (in_first_transfer_ & ~additions_.pending.any()));
+  for (const unsigned position : SetBits{due}) {
+    const Recipient& recipient = recipients_[position];
+    for (const Family family : all_families) {
+      if (recipient.profile.families[family]) encode_end_of_rib(family, *recipient.out);
+    }
+  }
+  in_first_transfer_ &= ~due;
+  owed_end_of_rib_ &= ~due;
+}
+
+bool Outbox::is_round_over() const {
+  return rows_this_round_ >= rows_in_a_round || writer_.has_written_enough();
+}
+
+}  // namespace kestrel

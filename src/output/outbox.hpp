@@ -1,0 +1,87 @@
+#pragma once
+
+#include <array>
+#include <memory>
+#include <vector>
+
+#include "output/pending_pages.hpp"
+#include "output/update_writer.hpp"
+
+namespace kestrel {
+
+// What one bank of recipients is owed, and in which order they get it.
+//
+// Nothing is queued. A change only sets dirty bits, and messages are built when a socket has room,
+// so a slow neighbor skips to the latest state and costs no memory. Withdrawals go first, then
+// replacements of routes that the neighbor holds, then new routes, which keep a share.
+class Outbox {
+ public:
+  Outbox(Table& table, Bank bank) : table_{table}, recipients_{bank}, writer_{table, recipients_} {}
+
+  [[nodiscard]] const Recipients& recipients() const { return recipients_; }
+  void set_recipient(unsigned position, Recipient recipient);
+  // Its delivery bits must be cleared with forget() before the position is used again.
+  void remove_recipient(unsigned position);
+  void forget(PageId id, SlotMask gone);
+
+  // Marks `stale` as out of date on a row that should now be held by exactly `audience`.
+  void invalidate(PageId id, RowIndex row, SlotMask stale, SlotMask audience);
+  // Notes the row's pending announcements, unless it is held.
+  void schedule(PageId id, RowIndex row);
+
+  // A joining recipient gets nothing new until the whole table is marked for it, so that its routes
+  // can be packed by attribute set; and then an End-of-RIB.
+  void begin_joining(SlotMask recipients) { joining_ |= recipients; }
+  void end_joining(SlotMask recipients);
+
+  // Appends one round of messages for those in `ready`.
+  void fill(SlotMask ready, bool withdrawals_only);
+  // Those for whom fill() may have something.
+  [[nodiscard]] SlotMask pending() const;
+
+  [[nodiscard]] std::size_t advertised(unsigned position) const { return writer_.advertised(position); }
+
+ private:
+  // Dirty rows, each named by one of its prefixes, sorted by route. It is only a hint: each row is
+  // looked at again when its turn comes.
+  struct Plan {
+    std::vector<PrefixId> rows;
+    bool covers_all = true;
+  };
+  struct Progress {
+    std::shared_ptr<const Plan> plan;
+    std::size_t position = 0;
+    PageId scan_from = 0;
+  };
+  struct Lane {
+    bool replaces = false;
+    PendingPages pending;
+    SlotMask planned = 0;
+    SlotMask yet_to_lead = 0;
+    std::array<Progress, bank_size> progress;
+  };
+
+  void send_withdrawals(SlotMask ready);
+  [[nodiscard]] SlotMask may_keep(const RoutePage& page, RowIndex row, SlotMask audience) const;
+  void send_announcements(Lane& lane, SlotMask ready);
+  void make_plan(Lane& lane, SlotMask recipients);
+  [[nodiscard]] std::size_t plan_limit() const;
+  void follow_plan(Lane& lane, SlotMask candidates);
+  std::size_t send_rows(std::span<const PrefixId> rows, SlotMask group);
+  void send_end_of_rib(SlotMask ready);
+  [[nodiscard]] bool is_round_over() const;
+
+  Table& table_;
+  Recipients recipients_;
+  UpdateWriter writer_;
+  PendingPages withdrawals_;
+  Lane replacements_{.replaces = true};
+  Lane additions_;
+  SlotMask joining_ = 0;
+  SlotMask in_first_transfer_ = 0;
+  SlotMask owed_end_of_rib_ = 0;
+  std::size_t rows_this_round_ = 0;
+  unsigned round_ = 0;
+};
+
+}  // namespace kestrel

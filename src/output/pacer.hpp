@@ -1,0 +1,54 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "base/time.hpp"
+#include "table/table.hpp"
+
+namespace kestrel {
+
+// Hold on loss. Withdrawals alone clear a dead route from the mesh; only announcements of backups
+// that are dead too set it exploring. So when a router loses its installed route, it announces
+// nothing for that prefix until the withdrawals have had time to arrive.
+class Pacer {
+ public:
+  void note_round_trip(Duration round_trip) { worst_round_trip_ = round_trip; }
+  // How late the router got to run.
+  void note_lag(Duration lag, Instant now);
+  [[nodiscard]] Duration hold_time(Instant now) const;
+
+  // A hold that is running is neither extended nor cut short.
+  void hold(Table& table, PageId id, RowIndex row, Instant now);
+
+  // Calls `released(page, row)` for each row whose hold has ended.
+  template <typename Released>
+  void release_due(Table& table, Instant now, const Released& released) {
+    for (; !holds_.empty() && holds_.front().until <= now; holds_.pop_front()) {
+      for (const PageId id : holds_.front().pages) {
+        RoutePage& page = table.page(id);
+        for (RowIndex row = 0; row < page.row_count(); ++row) {
+          if (page.hold(row) != holds_.front().number) continue;
+          page.set_hold(row, 0);
+          released(id, row);
+        }
+      }
+    }
+  }
+  [[nodiscard]] Instant next_release() const { return holds_.empty() ? never : holds_.front().until; }
+
+ private:
+  struct Hold {
+    Instant until;
+    std::uint16_t number = 0;
+    std::vector<PageId> pages;
+  };
+
+  std::deque<Hold> holds_;
+  std::uint16_t last_number_ = 0;
+  Duration worst_round_trip_{};
+  Duration worst_lag_{};
+  Instant worst_lag_until_;
+};
+
+}  // namespace kestrel

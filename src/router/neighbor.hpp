@@ -1,0 +1,92 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "base/rate_limit.hpp"
+#include "router/profiles.hpp"
+#include "router/rib.hpp"
+#include "session/session.hpp"
+
+namespace kestrel {
+
+// Far above any real table, and half of what the table can hold.
+inline constexpr std::uint32_t default_max_prefixes = 16'000'000;
+
+class Neighbor;
+
+// Hears when sessions come and go. The connection can be read during both calls.
+class NeighborObserver {
+ public:
+  NeighborObserver() = default;
+  NeighborObserver(const NeighborObserver&) = delete;
+  NeighborObserver& operator=(const NeighborObserver&) = delete;
+  NeighborObserver(NeighborObserver&&) = delete;
+  NeighborObserver& operator=(NeighborObserver&&) = delete;
+  virtual ~NeighborObserver() = default;
+
+  virtual void neighbor_up(const Neighbor& neighbor) = 0;
+  virtual void neighbor_down(const Neighbor& neighbor) = 0;
+};
+
+// What all neighbors of a router share.
+struct RouterParts {
+  Host& host;
+  Rib rib;
+  RouterSettings settings;
+  std::vector<NeighborObserver*> observers;
+};
+
+struct NeighborHistory {
+  std::uint64_t established_count = 0;
+  std::optional<Instant> last_up;
+  std::optional<Instant> last_down;
+  std::uint64_t updates_received = 0;
+  OutputCounters sent;
+};
+
+// Joins one configured neighbor's session to the table.
+class Neighbor : private SessionListener {
+ public:
+  Neighbor(RouterParts& parts, Slot slot, NeighborConfig config, std::uint64_t seed, Instant now);
+
+  // Resets the session only if it has to be negotiated again.
+  void reconfigure(NeighborConfig config, Instant now);
+  // Takes up a change in the router's settings.
+  void update_profiles();
+  // RFC 8326, in both directions. It ends with the session.
+  void set_draining(bool draining);
+  void receive(ConnectionId id, Bytes bytes, Instant now);
+
+  [[nodiscard]] Slot slot() const { return slot_; }
+  [[nodiscard]] const NeighborConfig& config() const { return config_; }
+  [[nodiscard]] Session& session() { return session_; }
+  [[nodiscard]] const Session& session() const { return session_; }
+  [[nodiscard]] const NeighborHistory& history() const { return history_; }
+  [[nodiscard]] bool is_established() const { return session_.established() != nullptr; }
+  [[nodiscard]] bool is_draining() const { return draining_; }
+  [[nodiscard]] std::size_t received() const;
+  [[nodiscard]] std::size_t accepted() const;
+  [[nodiscard]] std::size_t advertised() const { return parts_.rib.exporter.advertised(slot_); }
+
+ private:
+  void session_established(Instant now) override;
+  void session_lost(Instant now) override;
+  void attempt_failed(Instant now) override;
+  std::expected<void, Notification> update_received(Bytes body, Instant now) override;
+  void refresh_requested(Family family) override;
+
+  std::expected<void, Notification> flush_input();
+  void log_malformed(const Update& update, Bytes body);
+  void log(std::string_view text);
+
+  RouterParts& parts_;
+  Slot slot_;
+  NeighborConfig config_;
+  Session session_;
+  NeighborHistory history_;
+  bool draining_ = false;
+  RateLimit complaints_{10, Seconds{10}};
+};
+
+}  // namespace kestrel

@@ -1,0 +1,68 @@
+#include "router/profiles.hpp"
+
+#include <tuple>
+
+namespace kestrel {
+namespace {
+
+std::shared_ptr<const RoaTable> roas_for(const RouterSettings& router, const Filter* filter) {
+  return filter != nullptr && filter->uses_rpki() ? router.roas : nullptr;
+}
+
+PerFamily<std::optional<NextHop>> own_next_hops(const Connection& connection) {
+  const Link& link = connection.link;
+  const Agreement& agreement = connection.agreement;
+  // RFC 2545 §3: the link-local address goes second, and only to a neighbor on that link.
+  const NextHop ipv6{link.ipv6.value_or(link.local.address.mapped_to_ipv6()), link.link_local};
+  if (link.ipv4) return {NextHop{*link.ipv4}, ipv6};
+  const bool extended = agreement.ours.extended_next_hop && agreement.theirs.extended_next_hop;
+  return {extended ? std::optional{ipv6} : std::nullopt, ipv6};  // RFC 8950
+}
+
+}  // namespace
+
+ImportProfile make_import_profile(const RouterSettings& router, const NeighborConfig& neighbor,
+                                  Slot slot, const Connection& connection, bool draining) {
+  return {.source = slot,
+          .own_asn = router.config->asn,
+          .own_id = router.config->id,
+          .cluster_id = router.config->cluster_id.value_or(router.config->id),
+          .neighbor_asn = neighbor.session.asn,
+          .neighbor_address = neighbor.session.address,
+          .local_address = connection.link.local.address,
+          .relationship = neighbor.session.relationship,
+          .draining = draining,
+          .filter = neighbor.import_filter,
+          .roas = roas_for(router, neighbor.import_filter.get()),
+          .resolves_next_hop = router.resolves_next_hop};
+}
+
+ExportProfile make_export_profile(const RouterSettings& router, const NeighborConfig& neighbor,
+                                  const Connection& connection, bool draining) {
+  const Agreement& agreement = connection.agreement;
+  return {.own_asn = router.config->asn,
+          .cluster_id = router.config->cluster_id.value_or(router.config->id),
+          .neighbor_asn = neighbor.session.asn,
+          .relationship = neighbor.session.relationship,
+          .reflector_client = neighbor.reflector_client,
+          .takes_default_route = neighbor.default_route,
+          .remove_private_as = neighbor.remove_private_as,
+          .draining = draining,
+          .four_byte_as = agreement.dialect.four_byte_as,
+          .message_limit =
+              agreement.theirs.extended_messages ? extended_message_limit : classic_message_limit,
+          .families = agreement.families,
+          .next_hop = own_next_hops(connection),
+          .filter = neighbor.export_filter,
+          .roas = roas_for(router, neighbor.export_filter.get())};
+}
+
+bool judge_alike(const ImportProfile& one, const ImportProfile& other) {
+  const auto key = [](const ImportProfile& of) {
+    return std::tuple{of.cluster_id, of.draining, of.roas.get(), bool{of.resolves_next_hop},
+                      of.filter ? std::optional{of.filter->fingerprint()} : std::nullopt};
+  };
+  return key(one) == key(other);
+}
+
+}  // namespace kestrel

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "config/config.hpp"
+#include "import/import_policy.hpp"
+#include "output/export_policy.hpp"
+#include "session/connection.hpp"
+
+// From the configuration and an established connection to what import and export need to know.
+
+namespace kestrel {
+
+// What all neighbors' profiles depend on.
+struct RouterSettings {
+  std::shared_ptr<const Config> config;
+  std::shared_ptr<const RoaTable> roas;
+  std::function<bool(Slot, const Attributes&)> resolves_next_hop;
+
+  [[nodiscard]] Speaker self() const { return {config->asn, config->id}; }
+};
+
+ImportProfile make_import_profile(const RouterSettings& router, const NeighborConfig& neighbor,
+                                  Slot slot, const Connection& connection, bool draining);
+ExportProfile make_export_profile(const RouterSettings& router, const NeighborConfig& neighbor,
+                                  const Connection& connection, bool draining);
+// Whether every route gets the same assessment under both.
+bool judge_alike(const ImportProfile& one, const ImportProfile& other);
+
+}  // namespace kestrel

@@ -1,0 +1,73 @@
+#include "router/rib.hpp"
+
+#include <algorithm>
+
+namespace kestrel {
+
+void Rib::add_neighbor(const Source& source, ImportProfile import_profile, Recipient recipient) {
+  // Rare, since a redial takes longer than a purge; but old and new offers must never mix.
+  while (is_purging()) purge_slice();
+  const Slot slot = import_profile.source;
+  table.sources.resize(std::max<std::size_t>(table.sources.size(), slot + 1));
+  import_profiles_.resize(table.sources.size());
+  table.sources[slot] = source;
+  import_profiles_[slot] = std::move(import_profile);
+  exporter.add_recipient(slot, std::move(recipient));
+}
+
+void Rib::remove_neighbor(Slot slot) {
+  importer.flush(slot);
+  exporter.remove_recipient(slot);
+  import_profiles_[slot] = {};
+  std::erase(reassessing_, slot);
+  std::erase(to_reassess_, slot);
+  if (reassessing_.empty()) reassessment_ = {};
+  is_gone_.resize(table.sources.size());
+  is_gone_[slot] = true;
+  purge_ = {};
+}
+
+void Rib::change_import_profile(ImportProfile profile, bool reassess) {
+  const Slot slot = profile.source;
+  import_profiles_[slot] = std::move(profile);
+  if (reassess && std::ranges::count(to_reassess_, slot) == 0) to_reassess_.push_back(slot);
+}
+
+Instant Rib::run(Instant now) {
+  if (is_purging()) {
+    purge_slice();
+    if (is_purging()) return now;
+  }
+  if (originator.is_busy()) originator.run_slice();
+  reassess_slice();
+  const Instant exporter_due = exporter.run(now);
+  const Instant tidy_due = table.tidy(now, [this](PageId id) { return installer.ids_in_use(id); });
+  const bool is_busy = originator.is_busy() || !reassessing_.empty() || !to_reassess_.empty();
+  return is_busy ? now : std::min(exporter_due, tidy_due);
+}
+
+bool Rib::is_settled() const {
+  return !is_purging() && !originator.is_busy() && reassessing_.empty() && to_reassess_.empty() &&
+         exporter.is_settled();
+}
+
+void Rib::purge_slice() {
+  const auto purge_page = [&](PageId id) {
+    exporter.forget_removed(id);
+    installer.remove_offers(id, is_gone_);
+  };
+  if (!purge_.advance(table, purge_page, 32768)) return;
+  is_gone_.clear();
+  exporter.end_forgetting();
+}
+
+void Rib::reassess_slice() {
+  if (reassessing_.empty()) reassessing_.swap(to_reassess_);
+  if (reassessing_.empty()) return;
+  const auto reassess_page = [&](PageId id) {
+    for (const Slot slot : reassessing_) importer.reassess(import_profiles_[slot], id);
+  };
+  if (reassessment_.advance(table, reassess_page, 1 + 4096 / reassessing_.size())) reassessing_.clear();
+}
+
+}  // namespace kestrel

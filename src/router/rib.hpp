@@ -1,0 +1,48 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "import/importer.hpp"
+#include "import/originator.hpp"
+#include "output/exporter.hpp"
+
+namespace kestrel {
+
+// The three stages around their table, and the work on it that takes more than one slice.
+class Rib {
+ public:
+  explicit Rib(std::uint64_t seed) : table{seed} { installer.add_observer(exporter); }
+
+  void add_neighbor(const Source& source, ImportProfile import_profile, Recipient recipient);
+  void remove_neighbor(Slot slot);
+  // Runs the neighbor's stored offers through the profile, which may be the same as before.
+  void change_import_profile(ImportProfile profile, bool reassess);
+  [[nodiscard]] const ImportProfile& import_profile(Slot slot) const { return import_profiles_[slot]; }
+
+  // Does one slice of work, and says when to call again.
+  Instant run(Instant now);
+  // While this holds, dead routes are still installed, so nothing may be sent.
+  [[nodiscard]] bool is_purging() const { return !is_gone_.empty(); }
+  [[nodiscard]] bool is_settled() const;
+
+  Table table;
+  Installer installer{table};
+  UpdateDecoder decoder;
+  Importer importer{table, installer};
+  Originator originator{table, installer};
+  Exporter exporter{table};
+
+ private:
+  void purge_slice();
+  void reassess_slice();
+
+  std::vector<ImportProfile> import_profiles_;  // by slot
+  std::vector<bool> is_gone_;                   // by slot; empty when nobody is
+  PageWalk purge_;
+  std::vector<Slot> reassessing_;
+  std::vector<Slot> to_reassess_;  // in the next walk
+  PageWalk reassessment_;
+};
+
+}  // namespace kestrel

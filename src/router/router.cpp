@@ -1,0 +1,252 @@
+#include "router/router.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace kestrel {
+namespace {
+
+constexpr Duration caller_wait = Seconds{10};
+constexpr std::size_t most_unidentified_callers = 256;
+// While input is waiting, announcements wait for it, since it often supersedes them. These bound
+// the wait; withdrawals never wait.
+constexpr Duration longest_reading = Milliseconds{500};
+constexpr std::size_t most_bytes_before_announcing = 4 << 20;
+
+// Takes the first neighbor out of `old` that `matches`.
+template <typename Matches>
+std::unique_ptr<Neighbor> take(std::vector<std::unique_ptr<Neighbor>>& old, const Matches& matches) {
+  const auto found =
+      std::ranges::find_if(old, [&](const auto& neighbor) { return neighbor && matches(neighbor->config()); });
+  return found == old.end() ? nullptr : std::move(*found);
+}
+
+}  // namespace
+
+Router::Router(std::shared_ptr<const Config> config, Host& host, std::uint64_t seed, Instant now)
+    : parts_{host, Rib{seed}}, seed_{seed} {
+  reconfigure(std::move(config), now);
+}
+
+void Router::reconfigure(std::shared_ptr<const Config> config, Instant now) {
+  set_time(now);
+  parts_.settings.config = config;
+  parts_.rib.table.sources[local_slot].asn = config->asn;
+  const std::vector<NeighborConfig>& wanted = config->neighbors;
+  auto old = std::exchange(neighbors_, std::vector<std::unique_ptr<Neighbor>>(wanted.size()));
+  for (std::size_t i = 0; i < wanted.size(); ++i) {
+    neighbors_[i] = take(old, [&](const auto& had) { return had.session == wanted[i].session; });
+  }
+  for (std::size_t i = 0; i < wanted.size(); ++i) {
+    if (neighbors_[i]) continue;
+    neighbors_[i] = take(old, [&](const auto& had) { return had.name == wanted[i].name; });
+  }
+  for (const std::unique_ptr<Neighbor>& removed : old) {
+    if (!removed) continue;
+    removed->session().disable({ErrorCode::neighbor_removed}, now);
+    by_slot_[removed->slot()] = nullptr;
+  }
+  for (std::size_t i = 0; i < wanted.size(); ++i) {
+    if (neighbors_[i]) continue;
+    const Slot slot = free_slot();
+    seed_ = seed_ * 6364136223846793005 + 1442695040888963407;  // Knuth's MMIX generator
+    neighbors_[i] = std::make_unique<Neighbor>(parts_, slot, wanted[i], seed_ >> 32, now);
+    by_slot_[slot] = neighbors_[i].get();
+  }
+  for (std::size_t i = 0; i < wanted.size(); ++i) neighbors_[i]->reconfigure(wanted[i], now);
+  parts_.rib.originator.set_target(std::move(config));
+}
+
+void Router::set_roas(std::shared_ptr<const RoaTable> roas) {
+  parts_.settings.roas = std::move(roas);
+  for (const auto& neighbor : neighbors_) neighbor->update_profiles();
+}
+
+void Router::shut_down(std::string_view message, Instant now) {
+  set_time(now);
+  const auto reason = Notification::with_message(ErrorCode::administrative_shutdown, message);
+  for (const auto& neighbor : neighbors_) neighbor->session().disable(reason, now);
+}
+
+void Router::accepted(ConnectionId id, const Link& link, Instant now) {
+  set_time(now);
+  const std::vector<Neighbor*> candidates = neighbors_behind(link);
+  if (candidates.empty()) {
+    refuse(id, link, "no neighbor is configured at that address");
+  } else if (candidates.size() == 1) {
+    if (!candidates[0]->session().accept(id, link, now)) parts_.host.close(id);
+  } else {
+    if (callers_.size() >= most_unidentified_callers + neighbors_.size()) {
+      refuse(callers_.front().id, callers_.front().link, "too many connections have sent no OPEN");
+      callers_.pop_front();
+    }
+    callers_.push_back({id, link, now + caller_wait});
+  }
+}
+
+void Router::connected(ConnectionId id, const Link& link, Instant now) {
+  set_time(now);
+  if (Neighbor* neighbor = owner_of(id)) neighbor->session().connected(id, link, now);
+}
+
+void Router::received(ConnectionId id, Bytes bytes, bool more_waiting, Instant now) {
+  set_time(now);
+  is_input_waiting_ = is_input_waiting_ || more_waiting;
+  reading_.bytes += bytes.size();
+  if (Neighbor* neighbor = owner_of(id)) {
+    neighbor->receive(id, bytes, now);
+  } else {
+    identify_caller(id, bytes, now);
+  }
+}
+
+void Router::writable(ConnectionId id, Instant now) {
+  set_time(now);
+  if (Neighbor* neighbor = owner_of(id)) neighbor->session().writable(id, now);
+}
+
+void Router::closed(ConnectionId id, std::string_view reason, Instant now) {
+  set_time(now);
+  if (Neighbor* neighbor = owner_of(id)) {
+    neighbor->session().closed(id, reason, now);
+  } else if (std::erase_if(callers_, [&](const Caller& caller) { return caller.id == id; }) > 0) {
+    parts_.host.close(id);
+  }
+}
+
+Instant Router::run(Instant now) {
+  set_time(now);
+  Rib& rib = parts_.rib;
+  if (now >= due_) rib.exporter.pacer().note_lag(now - due_, now);
+  due_ = run_timers(now);
+  due_ = std::min(due_, rib.run(now));
+  if (!rib.is_purging()) {
+    rib.exporter.fill(should_finish_reading(now));
+    for (const auto& neighbor : neighbors_) {
+      if (Connection* connection = neighbor->session().established()) connection->flush(now);
+    }
+    if (rib.exporter.can_fill()) {
+      due_ = now;
+    } else {
+      reading_ = {};
+    }
+  }
+  due_ = std::max(due_, now);
+  return due_;
+}
+
+bool Router::is_settled() const {
+  return parts_.rib.is_settled() && std::ranges::all_of(neighbors_, [&](const auto& neighbor) {
+           const Connection* connection = neighbor->session().established();
+           if (connection == nullptr) return true;
+           const ConnectionHealth health = parts_.host.health(connection->id);
+           return connection->has_room() && !connection->is_mid_message() && !health.has_unread &&
+                  !health.has_unsent;
+         });
+}
+
+Neighbor* Router::find_neighbor(std::string_view name) const {
+  const auto found = std::ranges::find_if(
+      neighbors_, [&](const auto& neighbor) { return neighbor->config().name == name; });
+  return found == neighbors_.end() ? nullptr : found->get();
+}
+
+Neighbor* Router::neighbor_at(Slot slot) const { return slot < by_slot_.size() ? by_slot_[slot] : nullptr; }
+
+void Router::set_time(Instant now) {
+  now_ = now;
+  parts_.rib.exporter.set_time(now);
+}
+
+// Sessions own their connections. The map only remembers where to look first.
+Neighbor* Router::owner_of(ConnectionId id) {
+  if (const auto known = last_owners_.find(id); known != last_owners_.end()) {
+    Neighbor* neighbor = by_slot_[known->second];
+    return neighbor != nullptr && neighbor->session().owns(id) ? neighbor : nullptr;
+  }
+  const auto found = std::ranges::find_if(
+      neighbors_, [&](const auto& neighbor) { return neighbor->session().owns(id); });
+  if (found == neighbors_.end()) return nullptr;
+  if (last_owners_.size() > 4 * neighbors_.size()) last_owners_.clear();
+  last_owners_.emplace(id, (*found)->slot());
+  return found->get();
+}
+
+std::vector<Neighbor*> Router::neighbors_behind(const Link& link) const {
+  std::vector<Neighbor*> found;
+  for (const auto& neighbor : neighbors_) {
+    const SessionConfig& session = neighbor->config().session;
+    if (session.address == link.remote.address &&
+        session.local_address.value_or(link.local.address) == link.local.address &&
+        (!session.address.is_link_local() || session.interface == link.interface)) {
+      found.push_back(neighbor.get());
+    }
+  }
+  return found;
+}
+
+void Router::identify_caller(ConnectionId id, Bytes bytes, Instant now) {
+  const auto waiting = std::ranges::find(callers_, id, &Caller::id);
+  if (waiting == callers_.end()) return;
+  waiting->input.append(bytes);
+  const auto framed = frame_message(waiting->input.bytes());
+  const std::optional<Message> message = framed.value_or(std::nullopt);
+  if (framed && !message) return;
+
+  const Caller caller = std::move(*waiting);
+  callers_.erase(waiting);
+  const bool is_open = message && message->type == MessageType::open;
+  const Open open = is_open ? decode_open(message->body).value_or(Open{}) : Open{};
+  std::vector<Neighbor*> candidates = neighbors_behind(caller.link);
+  std::erase_if(candidates, [&](const Neighbor* neighbor) {
+    const SessionConfig& session = neighbor->config().session;
+    return session.asn != open.asn || session.id.value_or(open.id) != open.id;
+  });
+  if (candidates.size() != 1) {
+    refuse(id, caller.link, "its OPEN does not single out one of the neighbors at that address");
+  } else if (candidates[0]->session().accept(id, caller.link, now)) {
+    candidates[0]->receive(id, caller.input.bytes(), now);
+  } else {
+    parts_.host.close(id);
+  }
+}
+
+void Router::refuse(ConnectionId id, const Link& link, std::string_view reason) {
+  if (refusals_.allow(now_)) {
+    parts_.host.log(fmt::format("refused a connection from {}: {}", to_string(link.remote), reason));
+  }
+  parts_.host.close(id);
+}
+
+Slot Router::free_slot() {
+  const auto slot = std::find(by_slot_.begin() + 1, by_slot_.end(), nullptr) - by_slot_.begin();
+  by_slot_.resize(std::max<std::size_t>(by_slot_.size(), slot + 1));
+  return static_cast<Slot>(slot);
+}
+
+Instant Router::run_timers(Instant now) {
+  for (; !callers_.empty() && callers_.front().deadline <= now; callers_.pop_front()) {
+    refuse(callers_.front().id, callers_.front().link, "it sent no OPEN");
+  }
+  Instant next = callers_.empty() ? never : callers_.front().deadline;
+  Duration worst_round_trip{};
+  for (const auto& neighbor : neighbors_) {
+    next = std::min(next, neighbor->session().run_timers(now));
+    if (const Connection* connection = neighbor->session().established()) {
+      worst_round_trip = std::max(worst_round_trip, connection->round_trip());
+    }
+  }
+  parts_.rib.exporter.pacer().note_round_trip(worst_round_trip);
+  return next;
+}
+
+bool Router::should_finish_reading(Instant now) {
+  // Once the wait is over, announcements go on beside the input until they have caught up.
+  if (!std::exchange(is_input_waiting_, false)) return false;
+  reading_.since = std::min(reading_.since, now);
+  return now - reading_.since < longest_reading &&
+         reading_.bytes < most_bytes_before_announcing;
+}
+
+}  // namespace kestrel

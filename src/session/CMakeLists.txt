@@ -1,0 +1,1 @@
+kestrel_library(session kestrel_wire)

@@ -1,0 +1,1 @@
+kestrel_library(table kestrel_wire)

@@ -1,0 +1,77 @@
+#include "table/offer_store.hpp"
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include <algorithm>
+#include <bit>
+
+namespace kestrel {
+namespace {
+
+// The index keeps whole hashes, so it never asks for one.
+constexpr auto unneeded = nullptr;
+
+struct SizeClass {
+  std::size_t number;
+  std::size_t words;
+};
+
+// Exact up to 32 words; above that, 16 classes to each doubling.
+SizeClass size_class(std::size_t words) {
+  const unsigned shift = std::max<unsigned>(std::bit_width(words - 1), 5) - 5;
+  const std::size_t steps = ((words - 1) >> shift) + 1;
+  return {std::size_t{shift} * 16 + steps, steps << shift};
+}
+
+}  // namespace
+
+std::uint32_t OfferStore::hash(Offer::Words words) const {
+  return static_cast<std::uint32_t>(XXH3_64bits_withSeed(words.data(), words.size_bytes(), seed_));
+}
+
+OfferId OfferStore::intern(Offer::Words words, std::uint32_t hash) {
+  const std::uint32_t found = ids_.find(
+      hash, [&](std::uint32_t id) { return std::ranges::equal(words_of(OfferId{id}), words); });
+  if (found != decltype(ids_)::absent) {
+    retain(OfferId{found});
+    return OfferId{found};
+  }
+  const OfferId id = allocate(header_words + words.size());
+  if (id == OfferId::none) return id;
+  std::uint32_t* stored = record(id);
+  stored[references] = 1;
+  stored[length] = static_cast<std::uint32_t>(words.size());
+  std::ranges::copy(words, stored + header_words);
+  ids_.insert(hash, std::to_underlying(id), unneeded);
+  ++size_;
+  return id;
+}
+
+OfferId OfferStore::allocate(std::size_t words) {
+  const SizeClass size = size_class(words);
+  if (size.words >= chunk_words) return OfferId::none;
+  if (size.number >= free_by_size_class_.size()) free_by_size_class_.resize(size.number + 1);
+  if (OfferId& first_free = free_by_size_class_[size.number]; first_free != OfferId::none) {
+    return std::exchange(first_free, OfferId{record(first_free)[references]});
+  }
+  if (used_in_last_chunk_ + size.words > chunk_words) {
+    if (chunks_.size() + 1 == 1U << (32 - chunk_bits)) return OfferId::none;
+    used_in_last_chunk_ = chunks_.empty() ? 1 : 0;  // position 0 is OfferId::none
+    chunks_.push_back(std::make_unique_for_overwrite<std::uint32_t[]>(chunk_words));
+  }
+  const auto chunk = static_cast<std::uint32_t>(chunks_.size() - 1);
+  const OfferId id{chunk << chunk_bits | used_in_last_chunk_};
+  used_in_last_chunk_ += size.words;
+  return id;
+}
+
+void OfferStore::erase(OfferId id) {
+  const Offer::Words words = words_of(id);
+  ids_.erase(hash(words), std::to_underlying(id), unneeded);
+  OfferId& first_free = free_by_size_class_[size_class(header_words + words.size()).number];
+  record(id)[references] = std::to_underlying(std::exchange(first_free, id));
+  --size_;
+}
+
+}  // namespace kestrel

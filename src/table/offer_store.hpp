@@ -1,0 +1,62 @@
+#pragma once
+
+#include <memory>
+#include <utility>
+#include <vector>
+
+#include "table/id_index.hpp"
+#include "table/offer.hpp"
+
+namespace kestrel {
+
+// Keeps one copy of each offer for as long as something refers to it. An id is the offer's position
+// in an arena, and offers never move.
+class OfferStore {
+ public:
+  explicit OfferStore(std::uint64_t seed) : seed_{seed} {}
+
+  [[nodiscard]] std::uint32_t hash(Offer::Words words) const;
+  void prefetch_index(std::uint32_t hash) const { ids_.prefetch(hash); }
+  // The caller owns one reference. `none` if the store is full.
+  OfferId intern(Offer::Words words, std::uint32_t hash);
+  OfferId intern(Offer::Words words) { return intern(words, hash(words)); }
+
+  void retain(OfferId id, std::uint32_t count = 1) { record(id)[references] += count; }
+  void release(OfferId id, std::uint32_t count = 1) {
+    if ((record(id)[references] -= count) == 0) erase(id);
+  }
+
+  Offer operator[](OfferId id) const { return Offer{words_of(id)}; }
+  void prefetch(OfferId id) const {
+    if (id != OfferId::none) __builtin_prefetch(record(id));
+  }
+  [[nodiscard]] std::size_t size() const { return size_; }
+
+ private:
+  static constexpr unsigned chunk_bits = 17;  // room for the largest offer
+  static constexpr std::uint32_t chunk_words = 1U << chunk_bits;
+  // A record is two words and then the offer. In a free one, the first links to the next.
+  static constexpr std::size_t references = 0;
+  static constexpr std::size_t length = 1;
+  static constexpr std::size_t header_words = 2;
+
+  [[nodiscard]] std::uint32_t* record(OfferId id) const {
+    const std::uint32_t position = std::to_underlying(id);
+    return &chunks_[position >> chunk_bits][position % chunk_words];
+  }
+  [[nodiscard]] Offer::Words words_of(OfferId id) const {
+    const std::uint32_t* words = record(id);
+    return {words + header_words, words[length]};
+  }
+  OfferId allocate(std::size_t words);
+  void erase(OfferId id);
+
+  std::uint64_t seed_;
+  IdIndex<std::uint64_t, 32> ids_;
+  std::vector<std::unique_ptr<std::uint32_t[]>> chunks_;
+  std::uint32_t used_in_last_chunk_ = chunk_words;
+  std::vector<OfferId> free_by_size_class_;
+  std::size_t size_ = 0;
+};
+
+}  // namespace kestrel

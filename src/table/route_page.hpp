@@ -1,0 +1,145 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+#include <memory>
+#include <span>
+
+#ifdef __SSE2__
+#include <emmintrin.h>
+#endif
+
+#include "table/ids.hpp"
+
+namespace kestrel {
+
+using RowIndex = std::uint8_t;
+using Column = std::uint16_t;
+inline constexpr RowIndex no_row = 0xff;
+inline constexpr Column no_column = 0xffff;
+
+// Where a bank's recipients stand on a row's prefixes.
+struct Delivery {
+  SlotMask advertised = 0;  // they hold a route from us
+  SlotMask dirty = 0;       // what they hold, or lack, is out of date
+};
+
+// All that the router knows about 64 prefixes. Prefixes whose state is the same in every way share
+// a row, which holds each neighbor's offer, the installed one, and who has been told. So a group of
+// prefixes that travels together is stored, decided and sent once. A row splits when part of it
+// changes, and tidy() merges rows that have become equal. A prefix without state has no row.
+//
+// Only neighbors that offer something in this page have a column in it.
+class RoutePage {
+ public:
+  [[nodiscard]] RowIndex row_count() const { return rows_; }
+  [[nodiscard]] RowIndex row_at(unsigned place) const { return row_at_[place]; }
+  // With no_row, the places that have none.
+  [[nodiscard]] PrefixMask members(RowIndex row) const;
+  // Gives `part`, which lies within one row or has no row, a row of its own with the same state.
+  RowIndex split(PrefixMask part);
+
+  [[nodiscard]] Column column_count() const { return columns_; }
+  [[nodiscard]] Slot source_of(Column column) const { return static_cast<Slot>(cells_[column]); }
+  [[nodiscard]] Column column_of(Slot source) const {
+    const std::span sources{cells_.get(), columns_};
+    const auto found = std::ranges::find(sources, source);
+    return found == sources.end() ? no_column : static_cast<Column>(found - sources.begin());
+  }
+  Column add_column(Slot source);
+
+  [[nodiscard]] OfferId offer(RowIndex row, Column column) const {
+    return column == no_column ? OfferId::none : OfferId{cells(row)[first_offer() + column]};
+  }
+  void set_offer(RowIndex row, Column column, OfferId offer) {
+    cells(row)[first_offer() + column] = static_cast<std::uint32_t>(offer);
+  }
+
+  [[nodiscard]] Column best_column(RowIndex row) const { return head(row).best; }
+  void set_best_column(RowIndex row, Column best) { set_head(row, {best, hold(row)}); }
+  [[nodiscard]] OfferId installed(RowIndex row) const { return offer(row, best_column(row)); }
+
+  // Nonzero while pacing holds back the row's announcements.
+  [[nodiscard]] std::uint16_t hold(RowIndex row) const { return head(row).hold; }
+  void set_hold(RowIndex row, std::uint16_t hold) { set_head(row, {best_column(row), hold}); }
+
+  [[nodiscard]] Delivery delivery(RowIndex row, Bank bank) const {
+    Delivery delivery;
+    if (bank < banks_) {
+      std::memcpy(static_cast<void*>(&delivery), delivery_cells(row, bank), sizeof(delivery));
+    }
+    return delivery;
+  }
+  void set_delivery(RowIndex row, Bank bank, Delivery delivery) {
+    if (bank >= banks_) reshape(row_capacity_, column_capacity_, bank + 1);
+    std::memcpy(delivery_cells(row, bank), &delivery, sizeof(delivery));
+  }
+
+  // Merges equal rows, and drops rows and columns without state. It renumbers both. Returns whether
+  // output is still pending, so that another call may find more to do.
+  bool tidy();
+
+  void prefetch_row(unsigned place) const {
+    if (row_at_[place] != no_row) __builtin_prefetch(cells(row_at_[place]));
+  }
+  void prefetch_columns() const { __builtin_prefetch(cells_.get()); }
+
+ private:
+  struct Head {
+    Column best = no_column;
+    std::uint16_t hold = 0;
+  };
+  static constexpr std::size_t cells_per_bank = sizeof(Delivery) / sizeof(std::uint32_t);
+
+  // The cells are each column's source, and then the rows: a head, deliveries, and offers.
+  [[nodiscard]] std::size_t first_offer() const { return 1 + cells_per_bank * banks_; }
+  [[nodiscard]] std::size_t stride() const { return first_offer() + column_capacity_; }
+  [[nodiscard]] std::uint32_t* cells(RowIndex row) const {
+    return &cells_[column_capacity_ + row * stride()];
+  }
+  [[nodiscard]] std::uint32_t* delivery_cells(RowIndex row, Bank bank) const {
+    return cells(row) + 1 + cells_per_bank * bank;
+  }
+  [[nodiscard]] Head head(RowIndex row) const { return std::bit_cast<Head>(*cells(row)); }
+  void set_head(RowIndex row, Head head) { *cells(row) = std::bit_cast<std::uint32_t>(head); }
+
+  void reshape(unsigned row_capacity, unsigned column_capacity, unsigned banks);
+  void merge_equal_rows();
+  void drop_empty_columns();
+  [[nodiscard]] bool is_blank(RowIndex row) const;
+  [[nodiscard]] bool has_pending_output(RowIndex row) const;
+
+  std::unique_ptr<std::uint32_t[]> cells_;
+  Column columns_ = 0;
+  Column column_capacity_ = 0;
+  RowIndex rows_ = 0;
+  RowIndex row_capacity_ = 0;
+  std::uint8_t banks_ = 1;
+  std::array<RowIndex, page_size> row_at_ = [] {
+    std::array<RowIndex, page_size> none{};
+    none.fill(no_row);
+    return none;
+  }();
+};
+
+inline PrefixMask RoutePage::members(RowIndex row) const {
+  PrefixMask mask = 0;
+#ifdef __SSE2__
+  // NOLINTBEGIN(portability-simd-intrinsics): the portable form follows
+  const __m128i wanted = _mm_set1_epi8(static_cast<char>(row));
+#pragma GCC unroll 4
+  for (unsigned place = 0; place < page_size; place += sizeof(__m128i)) {
+    const __m128i rows = _mm_loadu_si128(reinterpret_cast<const __m128i*>(&row_at_[place]));
+    mask |= static_cast<PrefixMask>(_mm_movemask_epi8(_mm_cmpeq_epi8(rows, wanted))) << place;
+  }
+  // NOLINTEND(portability-simd-intrinsics)
+#else
+  for (unsigned place = 0; place < page_size; ++place) {
+    mask |= PrefixMask{row_at_[place] == row} << place;
+  }
+#endif
+  return mask;
+}
+
+}  // namespace kestrel

@@ -1,0 +1,1 @@
+kestrel_library(wire kestrel_base)
