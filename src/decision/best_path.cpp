@@ -65,10 +65,9 @@ bool loses_on_med(const Table& table, const RoutePage& page, RowIndex row, const
 }  // namespace
 
 const char* to_string(DecisionStep step) {
-  constexpr std::array names{"preference",          "AS path length",
-                             "origin",              "MED",
-                             "external over internal", "BGP identifier",
-                             "cluster list length", "neighbor address"};
+  constexpr std::array names{
+      "preference",     "AS path length",      "origin",          "MED", "external over internal",
+      "BGP identifier", "cluster list length", "neighbor address"};
   return names.at(std::to_underlying(step));
 }
 
@@ -78,8 +77,9 @@ Column choose_best(const Table& table, const RoutePage& page, RowIndex row) {
   Column best = no_column;
   for (const Column column : tied) {
     const Offer offer = table.offers[page.offer(row, column)];
-    const bool is_ahead = best == no_column || tie_break(table, offer) <
-                                                   tie_break(table, table.offers[page.offer(row, best)]);
+    const bool is_ahead =
+        best == no_column ||
+        tie_break(table, offer) < tie_break(table, table.offers[page.offer(row, best)]);
     if (is_ahead && !loses_on_med(table, page, row, tied, offer)) best = column;
   }
   return best;
@@ -101,8 +101,8 @@ Column revise_best(const Table& table, const RoutePage& page, RowIndex row, Colu
 
   const Offer challenger = table.offers[newcomer];
   const Offer holder = table.offers[installed];
-  const bool loses = !beats_on_med(challenger, holder) &&
-                     tie_break(table, holder) < tie_break(table, challenger);
+  const bool loses =
+      !beats_on_med(challenger, holder) && tie_break(table, holder) < tie_break(table, challenger);
   return loses ? best : choose_best(table, page, row);
 }
 

@@ -65,8 +65,9 @@ void Installer::remove_offers(PageId id, const std::vector<bool>& is_gone) {
 
     const PrefixGroup group{id, page.members(row)};
     const unsigned prefix_count = count_bits(group.prefixes);
-    const Column best = removed.size() == 1 ? revise_best(table_, page, row, last_changed, removed[0])
-                                            : choose_best(table_, page, row);
+    const Column best = removed.size() == 1
+                            ? revise_best(table_, page, row, last_changed, removed[0])
+                            : choose_best(table_, page, row);
     install({.group = group, .row = row, .before = before, .lost = page.installed(row) != before},
             best, prefix_count);
     for (const OfferId offer : removed) {

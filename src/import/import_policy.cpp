@@ -89,7 +89,8 @@ PathFault path_fault_of(Offer offer) {
 // RFC 1997.
 Reach limit_by_communities(Reach reach, const Attributes& attributes) {
   for (const Community community : attributes.communities) {
-    if (community < Community::no_export) [[likely]] continue;
+    if (community < Community::no_export) [[likely]]
+      continue;
     if (community == Community::no_advertise) return Reach::nobody;
     if (community <= Community::no_export_subconfed) reach = Reach::internal;
   }
@@ -109,7 +110,8 @@ Offer::Words ImportPolicy::judge(const ImportProfile& profile, const Attributes&
     filtered_ = received;
     filtered_.local_pref = assessment.preference;
     if (profile.relationship != internal) set_customer_tag(filtered_, profile.own_asn, false);
-    const Verdict verdict = profile.filter ? profile.filter->apply(filtered_, prefix_class) : Verdict{};
+    const Verdict verdict =
+        profile.filter ? profile.filter->apply(filtered_, prefix_class) : Verdict{};
     deciding_rule_ = verdict.reason;
     if (!verdict.accepted) assessment.rejection = Rejection::filter;
     if (profile.draining && !filtered_.has(Community::graceful_shutdown)) {

@@ -35,7 +35,8 @@ void Importer::announce_by_class(const ImportProfile& profile, const Update& upd
     const PrefixClass prefix_class = next->prefix_class;
     one_class_.clear();
     for (; next != classified_.end() && next->prefix_class == prefix_class; ++next) {
-      one_class_.append(nlri.bytes.subspan(next->position, encoded_size(nlri.bytes[next->position])));
+      one_class_.append(
+          nlri.bytes.subspan(next->position, encoded_size(nlri.bytes[next->position])));
     }
     batch_.announce({nlri.family, one_class_.bytes()},
                     policy_.judge(profile, update.attributes, update.path_fault, prefix_class));

@@ -83,7 +83,8 @@ Verdict ExportedRoute::rewrite_for_outside(const ExportProfile& profile, PrefixC
   if (!attributes_.path.empty()) attributes_.med.reset();
   const Verdict verdict = apply_filter(profile, prefix_class);
   if (profile.remove_private_as) {
-    std::erase_if(attributes_.path, [&](Asn asn) { return is_private(asn) && asn != profile.own_asn; });
+    std::erase_if(attributes_.path,
+                  [&](Asn asn) { return is_private(asn) && asn != profile.own_asn; });
   }
   attributes_.path.insert(attributes_.path.begin(), profile.own_asn);
   attributes_.local_pref.reset();
@@ -117,7 +118,8 @@ Verdict ExportedRoute::rewrite_for_colleague(Offer offer, const Source& source,
 }
 
 Verdict ExportedRoute::apply_filter(const ExportProfile& profile, PrefixClass prefix_class) {
-  const Verdict verdict = profile.filter ? profile.filter->apply(attributes_, prefix_class) : Verdict{};
+  const Verdict verdict =
+      profile.filter ? profile.filter->apply(attributes_, prefix_class) : Verdict{};
   if (profile.draining && !attributes_.has(Community::graceful_shutdown)) {
     attributes_.communities.push_back(Community::graceful_shutdown);  // RFC 8326 §4
   }

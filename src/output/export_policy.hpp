@@ -30,7 +30,7 @@ struct ExportProfile {
   bool draining = false;
   bool four_byte_as = true;
   std::size_t message_limit = classic_message_limit;
-  PerFamily<bool> families;                   // as negotiated
+  PerFamily<bool> families;                    // as negotiated
   PerFamily<std::optional<NextHop>> next_hop;  // a family without one is not sent
   std::shared_ptr<const Filter> filter;
   std::shared_ptr<const RoaTable> roas;  // null unless the filter uses them

@@ -2,7 +2,8 @@
 
 namespace kestrel {
 
-bool ExportRevision::try_include(Slot slot, const ExportProfile& before, const ExportProfile& after) {
+bool ExportRevision::try_include(Slot slot, const ExportProfile& before,
+                                 const ExportProfile& after) {
   const bool is_alike = bank_of(slot) == bank_ && !walk_.has_started() &&
                         before.encodes_like(before_) && after.encodes_like(after_);
   if (is_alike) recipients_ |= mask_of(slot);
@@ -22,7 +23,8 @@ bool ExportRevision::advance(Table& table, Outbox& outbox) {
     for (RowIndex row = 0; row < rows; ++row) table.offers.prefetch(page.installed(row));
     for (RowIndex row = 0; row < rows; ++row) {
       const OfferId offer = page.installed(row);
-      const SlotMask audience = outbox.recipients().audience(table, offer, table.prefixes.family(id));
+      const SlotMask audience =
+          outbox.recipients().audience(table, offer, table.prefixes.family(id));
       if ((recipients_ & audience & ~page.delivery(row, bank_).dirty) == 0) continue;
       const PrefixMask changed = changed_prefixes(table, {id, page.members(row)}, offer);
       if (changed != 0) outbox.invalidate(id, table.isolate({id, changed}), recipients_, audience);
@@ -42,7 +44,8 @@ PrefixMask ExportRevision::changed_prefixes(const Table& table, PrefixGroup grou
   bool last_differed = false;
   for (const unsigned place : SetBits{group.prefixes}) {
     const Prefix prefix = table.prefixes.prefix(prefix_id(group.page, place));
-    const std::pair classes{before_.classify(prefix, unfiltered_), after_.classify(prefix, unfiltered_)};
+    const std::pair classes{before_.classify(prefix, unfiltered_),
+                            after_.classify(prefix, unfiltered_)};
     if (classes != last_classes) {
       last_differed = differs(table, offer, family, classes.first, classes.second);
     }

@@ -10,7 +10,8 @@ constexpr unsigned position_of(Slot slot) { return slot % bank_size; }
 }  // namespace
 
 void Exporter::add_recipient(Slot slot, Recipient recipient) {
-  while (banks_.size() <= bank_of(slot)) banks_.emplace_back(table_, static_cast<Bank>(banks_.size()));
+  while (banks_.size() <= bank_of(slot))
+    banks_.emplace_back(table_, static_cast<Bank>(banks_.size()));
   Outbox& outbox = banks_[bank_of(slot)].outbox;
   outbox.set_recipient(position_of(slot), std::move(recipient));
   outbox.begin_joining(mask_of(slot));
@@ -73,7 +74,8 @@ void Exporter::route_changed(const RouteChange& change) {
     const SlotMask audience = recipients.audience(table_, change.after, family);
     // RFC 4271 §9.2: no repeats. The same path often moves from one of our routers to another.
     const Delivery delivery = table_.page(id).delivery(change.row, recipients.bank());
-    SlotMask unaffected = audience & recipients.plain_external() & delivery.advertised & ~delivery.dirty;
+    SlotMask unaffected =
+        audience & recipients.plain_external() & delivery.advertised & ~delivery.dirty;
     if (unaffected != 0 && !look_alike_outside(change)) unaffected = 0;
     bank.outbox.invalidate(id, change.row, ~unaffected, audience);
   }
@@ -122,15 +124,16 @@ void Exporter::mark_page(Outbox& outbox, const Marking& marking, PageId id) {
   for (RowIndex row = 0; row < page.row_count(); ++row) {
     const SlotMask audience = recipients.audience(table_, page.installed(row), family);
     SlotMask stale = marking.resend[family];
-    if (marking.recheck_audience) stale |= audience ^ page.delivery(row, recipients.bank()).advertised;
+    if (marking.recheck_audience)
+      stale |= audience ^ page.delivery(row, recipients.bank()).advertised;
     outbox.invalidate(id, row, stale, audience);
   }
 }
 
 bool Exporter::is_marking() const {
   return !revisions_.empty() || std::ranges::any_of(banks_, [](const BankState& bank) {
-           return bank.marking != Marking{} || bank.requested != Marking{};
-         });
+    return bank.marking != Marking{} || bank.requested != Marking{};
+  });
 }
 
 SlotMask Exporter::ready(const Outbox& outbox) {
@@ -143,7 +146,8 @@ SlotMask Exporter::ready(const Outbox& outbox) {
 
 void Exporter::fill(bool withdrawals_only) {
   for (BankState& bank : banks_) {
-    if (const SlotMask mask = ready(bank.outbox); mask != 0) bank.outbox.fill(mask, withdrawals_only);
+    if (const SlotMask mask = ready(bank.outbox); mask != 0)
+      bank.outbox.fill(mask, withdrawals_only);
   }
 }
 
@@ -153,7 +157,8 @@ bool Exporter::can_fill() const {
 
 bool Exporter::is_settled() const {
   return !is_marking() && pacer_.next_release() == never &&
-         std::ranges::all_of(banks_, [](const BankState& bank) { return bank.outbox.pending() == 0; });
+         std::ranges::all_of(banks_,
+                             [](const BankState& bank) { return bank.outbox.pending() == 0; });
 }
 
 std::size_t Exporter::advertised(Slot slot) const {

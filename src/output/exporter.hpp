@@ -43,12 +43,15 @@ class Exporter : public TableObserver {
   [[nodiscard]] std::size_t advertised(Slot slot) const;
   // By slot, the prefixes on which each recipient is out of date.
   [[nodiscard]] std::vector<std::size_t> backlogs() const;
-  // The installed route as this recipient gets it, or why it does not. Valid until `scratch` changes.
+  // The installed route as this recipient gets it, or why it does not. Valid until `scratch`
+  // changes.
   std::expected<const Attributes*, std::string_view> preview(Slot slot, PrefixId id,
                                                              ExportedRoute& scratch) const;
   // Null unless the neighbor is a recipient.
   [[nodiscard]] const ExportProfile* profile(Slot slot) const;
-  [[nodiscard]] const Recipients& recipients(Bank bank) const { return banks_[bank].outbox.recipients(); }
+  [[nodiscard]] const Recipients& recipients(Bank bank) const {
+    return banks_[bank].outbox.recipients();
+  }
 
  private:
   // What a walk over the table does for a bank.

@@ -25,7 +25,8 @@ void Outbox::remove_recipient(unsigned position) {
     lane->planned &= ~bit(position);
     lane->progress[position] = {};
   }
-  for (SlotMask* mask : {&joining_, &in_first_transfer_, &owed_end_of_rib_}) *mask &= ~bit(position);
+  for (SlotMask* mask : {&joining_, &in_first_transfer_, &owed_end_of_rib_})
+    *mask &= ~bit(position);
 }
 
 void Outbox::forget(PageId id, SlotMask gone) {
@@ -33,7 +34,8 @@ void Outbox::forget(PageId id, SlotMask gone) {
   for (RowIndex row = 0; row < page.row_count(); ++row) {
     const Delivery delivery = page.delivery(row, recipients_.bank());
     if (((delivery.advertised | delivery.dirty) & gone) == 0) continue;
-    page.set_delivery(row, recipients_.bank(), {delivery.advertised & ~gone, delivery.dirty & ~gone});
+    page.set_delivery(row, recipients_.bank(),
+                      {delivery.advertised & ~gone, delivery.dirty & ~gone});
   }
 }
 
@@ -128,8 +130,8 @@ void Outbox::make_plan(Lane& lane, SlotMask recipients) {
     SlotMask in_page = 0;
     for (RowIndex row = 0; row < page.row_count(); ++row) {
       const Delivery delivery = page.delivery(row, recipients_.bank());
-      const SlotMask owed =
-          recipients & delivery.dirty & (lane.replaces ? delivery.advertised : ~delivery.advertised);
+      const SlotMask owed = recipients & delivery.dirty &
+                            (lane.replaces ? delivery.advertised : ~delivery.advertised);
       if (owed == 0 || page.hold(row) != 0) continue;
       in_page |= owed;
       found.push_back(std::uint64_t{std::to_underlying(page.installed(row))} << 32 |
@@ -189,7 +191,8 @@ void Outbox::follow_plan(Lane& lane, SlotMask candidates) {
     }
   }
 
-  const std::size_t reached = start + send_rows(std::span{plan->rows}.subspan(start, end - start), group);
+  const std::size_t reached =
+      start + send_rows(std::span{plan->rows}.subspan(start, end - start), group);
   for (const unsigned position : SetBits{group}) lane.progress[position].position = reached;
   if (reached < plan->rows.size()) return;
   for (const unsigned position : SetBits{group}) lane.progress[position].plan.reset();
@@ -223,7 +226,8 @@ std::size_t Outbox::send_rows(std::span<const PrefixId> rows, SlotMask group) {
 }
 
 void Outbox::send_end_of_rib(SlotMask ready) {
-  const SlotMask due = ready & (owed_end_of_rib_ | (in_first_transfer_ & ~additions_.pending.any()));
+  const SlotMask due =
+      ready & (owed_end_of_rib_ | (in_first_transfer_ & ~additions_.pending.any()));
   for (const unsigned position : SetBits{due}) {
     const Recipient& recipient = recipients_[position];
     for (const Family family : all_families) {

@@ -39,7 +39,9 @@ class Outbox {
   // Those for whom fill() may have something.
   [[nodiscard]] SlotMask pending() const;
 
-  [[nodiscard]] std::size_t advertised(unsigned position) const { return writer_.advertised(position); }
+  [[nodiscard]] std::size_t advertised(unsigned position) const {
+    return writer_.advertised(position);
+  }
 
  private:
   // Dirty rows, each named by one of its prefixes, sorted by route. It is only a hint: each row is

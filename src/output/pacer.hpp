@@ -35,7 +35,9 @@ class Pacer {
       }
     }
   }
-  [[nodiscard]] Instant next_release() const { return holds_.empty() ? never : holds_.front().until; }
+  [[nodiscard]] Instant next_release() const {
+    return holds_.empty() ? never : holds_.front().until;
+  }
 
  private:
   struct Hold {

@@ -27,7 +27,8 @@ class PendingPages {
   [[nodiscard]] SlotMask any() const { return any_; }
 
   // Goes once round the pages marked for any of `recipients`, from about `cursor`, for as long as
-  // `may_go_on()`. `visit(page)` returns those that still have work there. False if it stopped early.
+  // `may_go_on()`. `visit(page)` returns those that still have work there. False if it stopped
+  // early.
   template <typename Visit, typename MayGoOn>
   bool scan(SlotMask recipients, PageId& cursor, const Visit& visit, const MayGoOn& may_go_on) {
     const std::size_t count = groups_.size();

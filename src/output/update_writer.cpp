@@ -154,7 +154,8 @@ void UpdateWriter::flush_announcements() {
     const ExportedRoute& route = encodings_[kind].route;
     messages_.clear();
     const std::size_t limit = recipients_[lowest_bit(members)].profile.message_limit;
-    copy_messages(route, members, route.message().write(announcing_.nlri.bytes(), limit, messages_));
+    copy_messages(route, members,
+                  route.message().write(announcing_.nlri.bytes(), limit, messages_));
   }
   announcing_.nlri.clear();
   announcing_.prefix_count = 0;
@@ -167,7 +168,8 @@ void UpdateWriter::copy_messages(const ExportedRoute& route, SlotMask recipients
     const std::span copy{recipient.out->extend(messages_.size()), messages_.size()};
     std::memcpy(copy.data(), messages_.data(), copy.size());
     const std::optional<NextHop>& hop = recipient.profile.next_hop[announcing_.family];
-    if (hop && route.has_our_next_hop()) set_next_hops(copy, route.message().next_hop_offset(), *hop);
+    if (hop && route.has_our_next_hop())
+      set_next_hops(copy, route.message().next_hop_offset(), *hop);
     recipient.counters->updates += message_count;
     recipient.counters->prefixes += announcing_.prefix_count;
     fullest_ = std::max(fullest_, recipient.out->size());
@@ -176,7 +178,8 @@ void UpdateWriter::copy_messages(const ExportedRoute& route, SlotMask recipients
 
 void UpdateWriter::flush_withdrawals() {
   if (withdrawing_.nlri.empty()) return;
-  withdrawn_.resize(std::max<std::size_t>(withdrawn_.size(), std::bit_width(withdrawing_.recipients)));
+  withdrawn_.resize(
+      std::max<std::size_t>(withdrawn_.size(), std::bit_width(withdrawing_.recipients)));
   for (const unsigned position : SetBits{withdrawing_.recipients}) {
     withdrawn_[position][withdrawing_.family].append(withdrawing_.nlri.bytes());
     recipients_[position].counters->prefixes += withdrawing_.prefix_count;

@@ -9,7 +9,8 @@ Neighbor::Neighbor(RouterParts& parts, Slot slot, NeighborConfig config, std::ui
     : parts_{parts},
       slot_{slot},
       config_{std::move(config)},
-      session_{parts.settings.self(), config_.session, config_.passive, parts.host, *this, seed, now} {}
+      session_{
+          parts.settings.self(), config_.session, config_.passive, parts.host, *this, seed, now} {}
 
 void Neighbor::reconfigure(NeighborConfig config, Instant now) {
   session_.reconfigure(parts_.settings.self(), config.session, config.passive, now);
@@ -17,7 +18,8 @@ void Neighbor::reconfigure(NeighborConfig config, Instant now) {
   config_ = std::move(config);
   if (!is_established()) return;
   update_profiles();
-  if (const auto within_limit = flush_input(); !within_limit) session_.reset(within_limit.error(), now);
+  if (const auto within_limit = flush_input(); !within_limit)
+    session_.reset(within_limit.error(), now);
 }
 
 void Neighbor::update_profiles() {
@@ -25,10 +27,12 @@ void Neighbor::update_profiles() {
   if (connection == nullptr) return;
   Rib& rib = parts_.rib;
   rib.table.sources[slot_].reflector_client = config_.reflector_client;
-  ImportProfile profile = make_import_profile(parts_.settings, config_, slot_, *connection, draining_);
+  ImportProfile profile =
+      make_import_profile(parts_.settings, config_, slot_, *connection, draining_);
   const bool has_changed = !judge_alike(profile, rib.import_profile(slot_));
   rib.change_import_profile(std::move(profile), has_changed);
-  rib.exporter.change_profile(slot_, make_export_profile(parts_.settings, config_, *connection, draining_));
+  rib.exporter.change_profile(
+      slot_, make_export_profile(parts_.settings, config_, *connection, draining_));
 }
 
 void Neighbor::set_draining(bool draining) {
@@ -119,7 +123,8 @@ void Neighbor::log_malformed(const Update& update, Bytes body) {
   }
   log(fmt::format("malformed UPDATE: {}; {} for {}; message {:02x}", update.fault,
                   update.treat_as_withdraw ? "treated as a withdrawal" : "attribute discarded",
-                  fmt::join(prefixes, " "), fmt::join(body.first(std::min(body.size(), most_bytes)), "")));
+                  fmt::join(prefixes, " "),
+                  fmt::join(body.first(std::min(body.size(), most_bytes)), "")));
 }
 
 void Neighbor::log(std::string_view text) {

@@ -67,7 +67,8 @@ void Rib::reassess_slice() {
   const auto reassess_page = [&](PageId id) {
     for (const Slot slot : reassessing_) importer.reassess(import_profiles_[slot], id);
   };
-  if (reassessment_.advance(table, reassess_page, 1 + 4096 / reassessing_.size())) reassessing_.clear();
+  if (reassessment_.advance(table, reassess_page, 1 + 4096 / reassessing_.size()))
+    reassessing_.clear();
 }
 
 }  // namespace kestrel

@@ -18,7 +18,9 @@ class Rib {
   void remove_neighbor(Slot slot);
   // Runs the neighbor's stored offers through the profile, which may be the same as before.
   void change_import_profile(ImportProfile profile, bool reassess);
-  [[nodiscard]] const ImportProfile& import_profile(Slot slot) const { return import_profiles_[slot]; }
+  [[nodiscard]] const ImportProfile& import_profile(Slot slot) const {
+    return import_profiles_[slot];
+  }
 
   // Does one slice of work, and says when to call again.
   Instant run(Instant now);

@@ -16,9 +16,10 @@ constexpr std::size_t most_bytes_before_announcing = 4 << 20;
 
 // Takes the first neighbor out of `old` that `matches`.
 template <typename Matches>
-std::unique_ptr<Neighbor> take(std::vector<std::unique_ptr<Neighbor>>& old, const Matches& matches) {
-  const auto found =
-      std::ranges::find_if(old, [&](const auto& neighbor) { return neighbor && matches(neighbor->config()); });
+std::unique_ptr<Neighbor> take(std::vector<std::unique_ptr<Neighbor>>& old,
+                               const Matches& matches) {
+  const auto found = std::ranges::find_if(
+      old, [&](const auto& neighbor) { return neighbor && matches(neighbor->config()); });
   return found == old.end() ? nullptr : std::move(*found);
 }
 
@@ -152,7 +153,9 @@ Neighbor* Router::find_neighbor(std::string_view name) const {
   return found == neighbors_.end() ? nullptr : found->get();
 }
 
-Neighbor* Router::neighbor_at(Slot slot) const { return slot < by_slot_.size() ? by_slot_[slot] : nullptr; }
+Neighbor* Router::neighbor_at(Slot slot) const {
+  return slot < by_slot_.size() ? by_slot_[slot] : nullptr;
+}
 
 void Router::set_time(Instant now) {
   now_ = now;
@@ -214,7 +217,8 @@ void Router::identify_caller(ConnectionId id, Bytes bytes, Instant now) {
 
 void Router::refuse(ConnectionId id, const Link& link, std::string_view reason) {
   if (refusals_.allow(now_)) {
-    parts_.host.log(fmt::format("refused a connection from {}: {}", to_string(link.remote), reason));
+    parts_.host.log(
+        fmt::format("refused a connection from {}: {}", to_string(link.remote), reason));
   }
   parts_.host.close(id);
 }
@@ -245,8 +249,7 @@ bool Router::should_finish_reading(Instant now) {
   // Once the wait is over, announcements go on beside the input until they have caught up.
   if (!std::exchange(is_input_waiting_, false)) return false;
   reading_.since = std::min(reading_.since, now);
-  return now - reading_.since < longest_reading &&
-         reading_.bytes < most_bytes_before_announcing;
+  return now - reading_.since < longest_reading && reading_.bytes < most_bytes_before_announcing;
 }
 
 }  // namespace kestrel

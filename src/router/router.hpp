@@ -40,7 +40,9 @@ class Router {
   [[nodiscard]] Rib& rib() { return parts_.rib; }
   [[nodiscard]] const Rib& rib() const { return parts_.rib; }
   // In the order of the configuration. A reload may destroy any of them.
-  [[nodiscard]] const std::vector<std::unique_ptr<Neighbor>>& neighbors() const { return neighbors_; }
+  [[nodiscard]] const std::vector<std::unique_ptr<Neighbor>>& neighbors() const {
+    return neighbors_;
+  }
   [[nodiscard]] Neighbor* find_neighbor(std::string_view name) const;
   [[nodiscard]] Neighbor* neighbor_at(Slot slot) const;
 

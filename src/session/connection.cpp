@@ -6,8 +6,7 @@
 namespace kestrel {
 
 const char* to_string(SessionState state) {
-  constexpr std::array names{"idle",     "active",      "connect",
-                             "opensent", "openconfirm", "established"};
+  constexpr std::array names{"idle", "active", "connect", "opensent", "openconfirm", "established"};
   return names.at(std::to_underlying(state));
 }
 

@@ -10,7 +10,14 @@
 namespace kestrel {
 
 // RFC 4271 §8.2.2, in order of progress.
-enum class SessionState : std::uint8_t { idle, active, connect, open_sent, open_confirm, established };
+enum class SessionState : std::uint8_t {
+  idle,
+  active,
+  connect,
+  open_sent,
+  open_confirm,
+  established
+};
 
 const char* to_string(SessionState state);
 

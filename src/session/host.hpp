@@ -19,7 +19,7 @@ struct Link {
   std::string interface;
   std::optional<Address> ipv4;
   std::optional<Address> ipv6;
-  std::optional<Address> link_local;  // only if the neighbor is on the same link
+  std::optional<Address> link_local;        // only if the neighbor is on the same link
   PerFamily<bool> can_forward{true, true};  // a family that cannot is not offered
 };
 

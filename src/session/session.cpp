@@ -313,7 +313,8 @@ void Session::drop(Connection& connection, std::string reason, Instant now) {
 
 // RFC 4271 §10.
 Duration Session::jittered(Duration interval) {
-  return Duration{std::uniform_int_distribution{interval.count() / 4 * 3, interval.count()}(random_)};
+  return Duration{
+      std::uniform_int_distribution{interval.count() / 4 * 3, interval.count()}(random_)};
 }
 
 }  // namespace kestrel

@@ -7,6 +7,8 @@
 #include <limits>
 #include <vector>
 
+#include "base/prefetch.hpp"
+
 namespace kestrel {
 
 // A hash table of ids whose keys live elsewhere, so that an entry costs one word: the id, and as
@@ -19,7 +21,7 @@ class IdIndex {
 
   void prefetch(std::uint32_t hash) const {
     const Shard& shard = shard_for(hash);
-    __builtin_prefetch(shard.words.data() + shard.home(hash));
+    prefetch_line(shard.words.data() + shard.home(hash));
   }
 
   // The first id with this hash for which `matches(id)` holds, or `absent`.
@@ -50,7 +52,8 @@ class IdIndex {
   void erase(std::uint32_t hash, std::uint32_t id, const HashOf& hash_of) {
     Shard& shard = shards_[hash >> shard_shift];
     std::size_t gap = shard.home(hash);
-    for (; id_in(shard.words[gap]) != id; gap = shard.after(gap)) assert(shard.words[gap] != vacant);
+    for (; id_in(shard.words[gap]) != id; gap = shard.after(gap))
+      assert(shard.words[gap] != vacant);
     // Later entries move back into the gap, so that churn leaves no tombstones.
     for (std::size_t at = shard.after(gap); shard.words[at] != vacant; at = shard.after(at)) {
       const std::size_t home = shard.home(hash_in(shard.words[at], hash_of));

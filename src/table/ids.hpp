@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "base/bits.hpp"
+#include "base/prefetch.hpp"
 
 namespace kestrel {
 

@@ -28,7 +28,7 @@ class OfferStore {
 
   Offer operator[](OfferId id) const { return Offer{words_of(id)}; }
   void prefetch(OfferId id) const {
-    if (id != OfferId::none) __builtin_prefetch(record(id));
+    if (id != OfferId::none) prefetch_line(record(id));
   }
   [[nodiscard]] std::size_t size() const { return size_; }
 

@@ -16,7 +16,9 @@ constexpr unsigned longest_in_a_word = 56;
 using WideKey = std::array<std::uint8_t, PrefixIndex::overread>;
 
 constexpr std::size_t narrow_cell(Family family) { return family == Family::ipv4 ? 4 : 8; }
-constexpr std::size_t wide_cell(Family family) { return family == Family::ipv4 ? 8 : sizeof(WideKey); }
+constexpr std::size_t wide_cell(Family family) {
+  return family == Family::ipv4 ? 8 : sizeof(WideKey);
+}
 
 std::uint64_t word_key(const std::uint8_t* encoded) {
   return load_big_u64(encoded) & ~std::uint64_t{0} << (longest_in_a_word - *encoded);
@@ -119,7 +121,8 @@ void PrefixIndex::release(PrefixGroup group) {
     const PrefixId id = prefix_id(group.page, place);
     ids_.erase(hash_of(id), id, [this](PrefixId other) { return hash_of(other); });
   }
-  if (page.used == ~PrefixMask{0}) pages_with_room(page.family, page.cell_size).push_back(group.page);
+  if (page.used == ~PrefixMask{0})
+    pages_with_room(page.family, page.cell_size).push_back(group.page);
   page.used &= ~released;
   size_ -= count_bits(released);
 }

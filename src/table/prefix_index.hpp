@@ -40,11 +40,13 @@ class PrefixIndex {
   // `first + 1` and so on within one page, and returns their mask.
   PrefixMask take_run(PrefixId first, Nlri& nlri) const;
 
-  [[nodiscard]] Prefix prefix(PrefixId id) const { return decode_prefix(family(page_of(id)), key(id)); }
+  [[nodiscard]] Prefix prefix(PrefixId id) const {
+    return decode_prefix(family(page_of(id)), key(id));
+  }
   [[nodiscard]] std::size_t encoded_size_of(PrefixId id) const { return encoded_size(*key(id)); }
   [[nodiscard]] Family family(PageId page) const { return pages_[page].family; }
   void append_nlri(PrefixGroup group, Buffer& out) const;
-  void prefetch_key(PrefixId id) const { __builtin_prefetch(key(id)); }
+  void prefetch_key(PrefixId id) const { prefetch_line(key(id)); }
 
   [[nodiscard]] std::size_t size() const { return size_; }
   [[nodiscard]] PageId page_count() const { return static_cast<PageId>(pages_.size()); }

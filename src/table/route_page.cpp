@@ -22,7 +22,8 @@ constexpr unsigned grown(unsigned capacity, unsigned first) {
 RowIndex RoutePage::split(PrefixMask part) {
   assert(rows_ < page_size);
   if (rows_ == row_capacity_) {
-    reshape(std::min(page_size, grown(row_capacity_, first_row_capacity)), column_capacity_, banks_);
+    reshape(std::min(page_size, grown(row_capacity_, first_row_capacity)), column_capacity_,
+            banks_);
   }
   const RowIndex origin = row_at_[lowest_bit(part)];
   const RowIndex row = rows_++;

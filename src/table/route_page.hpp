@@ -81,9 +81,9 @@ class RoutePage {
   bool tidy();
 
   void prefetch_row(unsigned place) const {
-    if (row_at_[place] != no_row) __builtin_prefetch(cells(row_at_[place]));
+    if (row_at_[place] != no_row) prefetch_line(cells(row_at_[place]));
   }
-  void prefetch_columns() const { __builtin_prefetch(cells_.get()); }
+  void prefetch_columns() const { prefetch_line(cells_.get()); }
 
  private:
   struct Head {

@@ -39,8 +39,8 @@ class Table {
   void prefetch_page(PrefixId id) const {
     if (page_of(id) >= page_count()) return;
     const auto* start = reinterpret_cast<const char*>(&pages_[page_of(id)]);
-    __builtin_prefetch(start);
-    __builtin_prefetch(start + sizeof(RoutePage) - 1);
+    prefetch_line(start);
+    prefetch_line(start + sizeof(RoutePage) - 1);
   }
   // Call after inserting prefixes.
   void add_pages();

@@ -27,7 +27,10 @@ void write_header(std::uint8_t flags, AttributeType type, std::size_t length, Bu
 class AttributeEncoder {
  public:
   AttributeEncoder(const Attributes& attributes, bool four_byte_as, Buffer& out)
-      : attributes_{attributes}, four_byte_as_{four_byte_as}, opaque_{attributes.opaque}, out_{out} {}
+      : attributes_{attributes},
+        four_byte_as_{four_byte_as},
+        opaque_{attributes.opaque},
+        out_{out} {}
 
   std::size_t write_all(bool with_next_hop) {
     begin(origin, 1);

@@ -73,7 +73,9 @@ std::optional<Family> family_of(std::uint16_t afi, std::uint16_t safi) {
   return std::nullopt;
 }
 
-void encode_keepalive(Buffer& out) { finish_message(begin_message(MessageType::keepalive, out), out); }
+void encode_keepalive(Buffer& out) {
+  finish_message(begin_message(MessageType::keepalive, out), out);
+}
 
 void encode_route_refresh(Family family, Buffer& out) {
   const std::size_t start = begin_message(MessageType::route_refresh, out);

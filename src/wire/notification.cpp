@@ -59,8 +59,8 @@ Notification Notification::with_message(ErrorCode code, std::string_view message
   std::size_t length = std::min(message.size(), longest_message_sent);
   const auto continues_a_character = [&] { return (message[length] & 0xc0) == 0x80; };
   while (length > 0 && length < message.size() && continues_a_character()) --length;
-  notification.data.push_back(static_cast<std::uint8_t>(length));
-  notification.data.insert(notification.data.end(), message.begin(), message.begin() + length);
+  notification.data.assign(1 + length, static_cast<std::uint8_t>(length));
+  std::ranges::copy(message.substr(0, length), notification.data.begin() + 1);
   return notification;
 }
 
@@ -92,7 +92,8 @@ std::string to_string(const Notification& notification) {
   if (carries_message(notification.code)) {
     Reader reader{notification.data};
     const Bytes message = reader.take(reader.u8());
-    if (!message.empty()) text += fmt::format(": {:?}", std::string{message.begin(), message.end()});
+    if (!message.empty())
+      text += fmt::format(": {:?}", std::string{message.begin(), message.end()});
   }
   return text;
 }

@@ -138,7 +138,8 @@ UpdateDecoder::Outcome UpdateDecoder::read_checked(const RawAttribute& attribute
     if ((attribute.flags & partial) != 0) update_.attributes.partial |= rule.partial_bit;
     return {};
   }
-  std::string fault = fmt::format("{} {}", rule.name, flags_match ? "is malformed" : "has bad flags");
+  std::string fault =
+      fmt::format("{} {}", rule.name, flags_match ? "is malformed" : "has bad flags");
   if (rule.remedy == Remedy::reset_session) {
     return reset(ErrorCode::optional_attribute_error, std::move(fault), whole);
   }

@@ -58,7 +58,8 @@ void UpdateTemplate::set(const Attributes& attributes, Family family, bool four_
   mp_reach_lead_.u8(attributes.link_local_next_hop ? 32 : 16);
   next_hop_offset_ = empty_update_size + mp_header_size + mp_reach_lead_.size();
   mp_reach_lead_.append(attributes.next_hop.mapped_to_ipv6().bytes());
-  if (attributes.link_local_next_hop) mp_reach_lead_.append(attributes.link_local_next_hop->bytes());
+  if (attributes.link_local_next_hop)
+    mp_reach_lead_.append(attributes.link_local_next_hop->bytes());
   mp_reach_lead_.u8(0);  // reserved
   size_ += mp_header_size + mp_reach_lead_.size();
 }
