@@ -1,0 +1,89 @@
+#include "daemon/daemon.hpp"
+
+#include <fmt/format.h>
+#include <sys/random.h>
+#include <sys/signalfd.h>
+
+#include <csignal>
+
+#include "io/log.hpp"
+#include "io/system_error.hpp"
+
+namespace kestrel {
+namespace {
+
+std::uint64_t secret_seed() {
+  std::uint64_t seed = 0;
+  checked(getrandom(&seed, sizeof(seed), 0), "getrandom");
+  return seed;
+}
+
+}  // namespace
+
+FileDescriptor capture_signals() {
+  sigset_t signals{};
+  sigemptyset(&signals);
+  for (const int number : {SIGHUP, SIGINT, SIGTERM, SIGPIPE}) sigaddset(&signals, number);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  sigdelset(&signals, SIGPIPE);
+  return FileDescriptor{checked(signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC), "signalfd")};
+}
+
+Daemon::Daemon(const std::filesystem::path& config_path, std::shared_ptr<const Config> config,
+               FileDescriptor signals)
+    : router_{std::move(config), host_, secret_seed(), Clock::now()},
+      listeners_{loop_, [this](FileDescriptor socket) { host_.accepted(std::move(socket)); }},
+      reloader_{loop_, config_path,
+                [this](Config loaded, bool force) { return apply(std::move(loaded), force); }},
+      signals_{std::move(signals)},
+      signal_watch_{loop_, signals_.get(), EPOLLIN, [this](std::uint32_t) { read_signal(); }} {
+  host_.serve(router_);
+  listeners_.configure(router_.config());
+}
+
+void Daemon::run() {
+  const Config& config = router_.config();
+  log_line(fmt::format("started as AS {}, identifier {}, with {} neighbors",
+                       std::to_underlying(config.asn), to_string(config.id),
+                       config.neighbors.size()));
+  while (!is_stopping_) loop_.run_once(router_.run(Clock::now()));
+  shut_down();
+}
+
+void Daemon::read_signal() {
+  signalfd_siginfo signal{};
+  if (read(signals_.get(), &signal, sizeof(signal)) != sizeof(signal)) return;
+  if (signal.ssi_signo == SIGHUP) {
+    reload(false, {});
+  } else {
+    is_stopping_ = true;
+  }
+}
+
+// Whatever can fail comes first, so that a reload is all or nothing.
+Reloader::Outcome Daemon::apply(Config config, bool force) {
+  if (is_stopping_) return std::unexpected("the daemon is stopping");
+  const Config& running = router_.config();
+  if (config.control != running.control)
+    return std::unexpected("a new router.control needs a restart");
+  if (const auto emptied = emptied_prefix_list(running.prefix_list_sizes, config.prefix_list_sizes);
+      emptied && !force) {
+    return std::unexpected(*emptied);
+  }
+  try {
+    listeners_.configure(config);
+  } catch (const std::system_error& error) {
+    return std::unexpected(error.what());
+  }
+  router_.reconfigure(std::make_shared<const Config>(std::move(config)), Clock::now());
+  return {};
+}
+
+void Daemon::shut_down() {
+  listeners_.close();
+  router_.shut_down("", Clock::now());
+  while (host_.has_sockets()) loop_.run_once(never);
+  log_line("stopped");
+}
+
+}  // namespace kestrel

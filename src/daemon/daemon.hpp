@@ -1,0 +1,43 @@
+#pragma once
+
+#include <filesystem>
+
+#include "daemon/listeners.hpp"
+#include "daemon/reloader.hpp"
+#include "daemon/tcp_host.hpp"
+#include "io/event_loop.hpp"
+#include "router/router.hpp"
+
+namespace kestrel {
+
+// Blocks the signals that a Daemon handles, and returns where it reads them. Call it first of all,
+// so that none is lost during start-up.
+FileDescriptor capture_signals();
+
+// The shell around a Router: sockets, signals and the clock.
+class Daemon {
+ public:
+  // Throws if something that the configuration asks for cannot be had.
+  Daemon(const std::filesystem::path& config_path, std::shared_ptr<const Config> config,
+         FileDescriptor signals);
+
+  // Until SIGTERM or SIGINT.
+  void run();
+  void reload(bool force, Reloader::Done done) { reloader_.request(force, std::move(done)); }
+
+ private:
+  void read_signal();
+  Reloader::Outcome apply(Config config, bool force);
+  void shut_down();
+
+  EventLoop loop_;
+  TcpHost host_{loop_};
+  Router router_;
+  Listeners listeners_;
+  Reloader reloader_;
+  FileDescriptor signals_;
+  EventLoop::Watch signal_watch_;
+  bool is_stopping_ = false;
+};
+
+}  // namespace kestrel

@@ -1,0 +1,80 @@
+#include "daemon/listeners.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "daemon/tcp_options.hpp"
+#include "io/socket_address.hpp"
+#include "io/system_error.hpp"
+
+namespace kestrel {
+namespace {
+
+using Passwords = std::map<Address, std::string>;
+
+void set_keys(int socket, Family family, const Passwords& before, const Passwords& after) {
+  for (const auto& [address, password] : before) {
+    if (address.family() == family && !after.contains(address)) set_password(socket, address, {});
+  }
+  for (const auto& [address, password] : after) {
+    if (address.family() == family) set_password(socket, address, password);
+  }
+}
+
+FileDescriptor open_listener(const Endpoint& endpoint, const Passwords& passwords) {
+  FileDescriptor socket = open_bgp_socket(endpoint.address.family());
+  set_option(socket.get(), SOL_SOCKET, SO_REUSEADDR, 1);
+  // Before listening, so that no unsigned connection can slip in.
+  set_keys(socket.get(), endpoint.address.family(), {}, passwords);
+  const SocketAddress address{endpoint};
+  if (bind(socket.get(), address.get(), address.size) != 0 ||
+      listen(socket.get(), SOMAXCONN) != 0) {
+    const int error = errno;
+    const char* hint = error == EACCES ? " (a port below 1024 needs CAP_NET_BIND_SERVICE)" : "";
+    throw std::system_error{error, std::generic_category(),
+                            fmt::format("cannot listen on {}{}", to_string(endpoint), hint)};
+  }
+  return socket;
+}
+
+}  // namespace
+
+void Listeners::configure(const Config& config) {
+  Passwords passwords;
+  for (const NeighborConfig& neighbor : config.neighbors) {
+    const SessionConfig& session = neighbor.session;
+    if (!session.password.empty()) passwords[session.address] = session.password;
+  }
+  try {
+    listen_on(config.listen);
+  } catch (const std::system_error&) {
+    listen_on(endpoints_);
+    throw;
+  }
+  endpoints_ = config.listen;
+  for (const auto& [endpoint, listener] : listeners_) {
+    set_keys(listener->descriptor(), endpoint.address.family(), passwords_, passwords);
+  }
+  passwords_ = std::move(passwords);
+}
+
+// Old ones close first, since a wildcard and a single address cannot share a port.
+void Listeners::listen_on(const std::vector<Endpoint>& endpoints) {
+  std::erase_if(listeners_,
+                [&](const auto& entry) { return std::ranges::count(endpoints, entry.first) == 0; });
+  for (const Endpoint& endpoint : endpoints) {
+    if (listeners_.contains(endpoint)) continue;
+    try {
+      listeners_.emplace(endpoint, std::make_unique<Acceptor>(
+                                       loop_, open_listener(endpoint, passwords_), on_accepted_));
+    } catch (const std::system_error& error) {
+      // "Every address" is just IPv4 on a kernel without IPv6.
+      if (error.code() != std::errc::address_family_not_supported ||
+          !endpoint.address.is_unspecified())
+        throw;
+    }
+  }
+}
+
+}  // namespace kestrel

@@ -1,0 +1,39 @@
+#include "daemon/reloader.hpp"
+
+#include "config/load.hpp"
+#include "io/log.hpp"
+
+namespace kestrel {
+
+void Reloader::request(bool force, Done done) {
+  next_.is_wanted = true;
+  next_.force = next_.force || force;
+  if (done) next_.waiting.push_back(std::move(done));
+  if (!is_busy()) start();
+}
+
+void Reloader::start() {
+  running_ = std::exchange(next_, {});
+  try {
+    reader_ = std::jthread{[this] {
+      loaded_ = load_config(path_);
+      loop_.post([this] { finish(); });
+    }};
+  } catch (const std::system_error& error) {
+    loaded_ = std::unexpected(std::string{"cannot start a thread: "} + error.what());
+    finish();
+  }
+}
+
+void Reloader::finish() {
+  if (reader_.joinable()) reader_.join();
+  const Requests requests = std::move(running_);
+  const Outcome outcome =
+      loaded_ ? apply_(std::move(*loaded_), requests.force) : std::unexpected(loaded_.error());
+  log_line(outcome ? "reloaded " + path_.string()
+                   : "reload refused, nothing changed: " + outcome.error());
+  if (next_.is_wanted) start();
+  for (const Done& done : requests.waiting) done(outcome);
+}
+
+}  // namespace kestrel

@@ -1,0 +1,89 @@
+#include "daemon/tcp_options.hpp"
+
+#include <linux/sockios.h>
+#include <linux/tcp.h>
+#include <netinet/in.h>
+#include <sys/ioctl.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "io/socket_address.hpp"
+#include "io/system_error.hpp"
+#include "session/connection.hpp"
+
+namespace kestrel {
+namespace {
+
+// The kernel's buffers are queues too: what sits in them can no longer collapse, and delays a
+// withdrawal or a keepalive behind it.
+constexpr int most_unsent_bytes = 64 << 10;
+constexpr int receive_buffer_bytes = 192 << 10;
+constexpr int highest_ttl = 255;
+constexpr int network_control_class = 0xc0;  // DSCP CS6
+
+template <typename Value>
+void require_option(int socket, int level, int name, const Value& value, const char* what) {
+  checked(setsockopt(socket, level, name, &value, sizeof(value)), what);
+}
+
+bool has_bytes(int socket, unsigned long queue) {
+  int count = 0;
+  return ioctl(socket, queue, &count) == 0 && count > 0;
+}
+
+}  // namespace
+
+FileDescriptor open_bgp_socket(Family family) {
+  FileDescriptor socket{checked(
+      ::socket(socket_domain(family), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket")};
+  const int raw = socket.get();
+  require_option(raw, IPPROTO_TCP, TCP_NODELAY, 1, "TCP_NODELAY");
+  require_option(raw, IPPROTO_TCP, TCP_NOTSENT_LOWAT, most_unsent_bytes, "TCP_NOTSENT_LOWAT");
+  require_option(raw, SOL_SOCKET, SO_RCVBUF, receive_buffer_bytes, "SO_RCVBUF");
+  // Always the highest TTL, so that a neighbor may turn on TTL security by itself (RFC 5082).
+  if (family == Family::ipv4) {
+    require_option(raw, IPPROTO_IP, IP_TTL, highest_ttl, "IP_TTL");
+    require_option(raw, IPPROTO_IP, IP_TOS, network_control_class, "IP_TOS");
+  } else {
+    require_option(raw, IPPROTO_IPV6, IPV6_UNICAST_HOPS, highest_ttl, "IPV6_UNICAST_HOPS");
+    require_option(raw, IPPROTO_IPV6, IPV6_TCLASS, network_control_class, "IPV6_TCLASS");
+    require_option(raw, IPPROTO_IPV6, IPV6_V6ONLY, 1, "IPV6_V6ONLY");
+  }
+  return socket;
+}
+
+void set_neighbor_options(int socket, const SessionConfig& neighbor) {
+  if (neighbor.ttl_security && neighbor.address.family() == Family::ipv4) {
+    require_option(socket, IPPROTO_IP, IP_MINTTL, highest_ttl, "IP_MINTTL");
+  } else if (neighbor.ttl_security) {
+    require_option(socket, IPPROTO_IPV6, IPV6_MINHOPCOUNT, highest_ttl, "IPV6_MINHOPCOUNT");
+  }
+  // The send hold timer, for bytes that the kernel has taken but the neighbor never does.
+  if (neighbor.hold_time == Seconds{0}) return;
+  const auto timeout = static_cast<unsigned>(send_hold_time(neighbor.hold_time) / Milliseconds{1});
+  require_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, timeout, "TCP_USER_TIMEOUT");
+}
+
+void set_password(int socket, const Address& neighbor, std::string_view password) {
+  tcp_md5sig key{};
+  const SocketAddress address{Endpoint{neighbor}};
+  std::memcpy(&key.tcpm_addr, address.get(), address.size);
+  password = password.substr(0, sizeof(key.tcpm_key));
+  key.tcpm_keylen = static_cast<std::uint16_t>(password.size());
+  std::ranges::copy(password, key.tcpm_key);
+  require_option(socket, IPPROTO_TCP, TCP_MD5SIG, key, "TCP_MD5SIG");
+}
+
+ConnectionHealth health_of(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  // The least round trip, since on a quiet session the average is mostly delayed acknowledgements.
+  return {.silence = Milliseconds{info.tcpi_last_data_recv},
+          .round_trip = std::chrono::microseconds{std::min(info.tcpi_min_rtt, info.tcpi_rtt)},
+          .has_unread = has_bytes(socket, SIOCINQ),
+          .has_unsent = info.tcpi_notsent_bytes > 0};
+}
+
+}  // namespace kestrel
