@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "config/syntax.hpp"
+#include "policy/business_rules.hpp"
 
 namespace kestrel::config {
 namespace {
@@ -120,11 +121,10 @@ Changes read_changes(const Section& rule, Asn own_asn) {
   if (const auto value = rule.find("remove_communities")) {
     changes.remove_communities = read_community_set(*value);
   }
-  const LargeCommunity customer_tag{std::to_underlying(own_asn), 1, 1};
   auto& large = changes.add_large_communities;
   for (const Value& item : rule.items("add_communities")) {
     item.parsed([&](auto text) { parse_community(text, changes.add_communities, large); });
-    if (!large.empty() && large.back() == customer_tag) {
+    if (!large.empty() && large.back() == customer_tag(own_asn)) {
       item.fail(excerpt(item.text()) + " marks customers' routes, and no rule may add it");
     }
   }

@@ -39,6 +39,7 @@ Daemon::Daemon(const std::filesystem::path& config_path, std::shared_ptr<const C
       signal_watch_{loop_, signals_.get(), EPOLLIN, [this](std::uint32_t) { read_signal(); }} {
   host_.serve(router_);
   listeners_.configure(router_.config());
+  roa_feed_.configure(router_.config().rpki_caches);
 }
 
 void Daemon::run() {
@@ -68,7 +69,7 @@ Reloader::Outcome Daemon::apply(Config config, bool force) {
     return std::unexpected("a new router.control needs a restart");
   if (const auto emptied = emptied_prefix_list(running.prefix_list_sizes, config.prefix_list_sizes);
       emptied && !force) {
-    return std::unexpected(*emptied);
+    return std::unexpected(*emptied + "; `kestrelctl reload --force` allows that");
   }
   try {
     listeners_.configure(config);
@@ -76,6 +77,7 @@ Reloader::Outcome Daemon::apply(Config config, bool force) {
     return std::unexpected(error.what());
   }
   router_.reconfigure(std::make_shared<const Config>(std::move(config)), Clock::now());
+  roa_feed_.configure(router_.config().rpki_caches);
   return {};
 }
 

@@ -7,6 +7,7 @@
 #include "daemon/tcp_host.hpp"
 #include "io/event_loop.hpp"
 #include "router/router.hpp"
+#include "rpki/roa_feed.hpp"
 
 namespace kestrel {
 
@@ -33,6 +34,7 @@ class Daemon {
   EventLoop loop_;
   TcpHost host_{loop_};
   Router router_;
+  rpki::RoaFeed roa_feed_{loop_, [this](auto roas) { router_.set_roas(std::move(roas)); }};
   Listeners listeners_;
   Reloader reloader_;
   FileDescriptor signals_;

@@ -1,0 +1,58 @@
+"""The documented configurations are valid, and the reference is complete."""
+
+import re
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from harness.paths import KESTRELD, REPOSITORY
+
+ROUTER = '\n[router]\nasn = 64500\nid = "10.0.0.1"\n'
+
+
+def blocks(page: Path, language: str) -> list[str]:
+    return re.findall(rf"^```{language}\n(.*?)^```", page.read_text(), re.MULTILINE | re.DOTALL)
+
+
+def check(config: Path) -> subprocess.CompletedProcess[str]:
+    return subprocess.run([KESTRELD, "--config", config, "--check"], text=True, capture_output=True)
+
+
+@pytest.mark.parametrize("name", ["configuration.md", "migrating.md"])
+def test_every_example_in_the_docs_is_valid(name: str, tmp_path: Path) -> None:
+    page = REPOSITORY / "docs" / name
+    for text in blocks(page, "text"):
+        if named := re.match(r"# (\S+\.txt)\n", text):
+            (tmp_path / named[1]).write_text(text)
+    assert blocks(page, "toml")
+    for example in blocks(page, "toml"):
+        config = tmp_path / "kestrel.toml"
+        config.write_text(example if "[router]" in example else example + ROUTER)
+        result = check(config)
+        assert result.returncode == 0, f"{result.stderr}\n{example}"
+
+
+def test_every_example_file_is_valid() -> None:
+    examples = list((REPOSITORY / "examples").glob("*.toml"))
+    assert examples
+    for example in examples:
+        result = check(example)
+        assert result.returncode == 0, result.stderr
+
+
+def test_every_key_is_in_the_reference() -> None:
+    source = "".join(path.read_text() for path in (REPOSITORY / "src" / "config").glob("*.cpp"))
+    lists = re.findall(r"_keys =\s*std::to_array<std::string_view>\(\s*\{(.*?)\}\)", source, re.S)
+    keys = set(re.findall(r'"(\w+)"', "".join(lists)))
+    assert {"router", "asn", "set_med"} <= keys
+    reference = (REPOSITORY / "docs" / "configuration.md").read_text()
+    assert not [key for key in keys if not re.search(rf"`\[*{key}[`.\]]", reference)]
+
+
+def test_check_names_a_typo_and_fails(tmp_path: Path) -> None:
+    config = tmp_path / "kestrel.toml"
+    config.write_text(ROUTER + "holdtime = 3\n")
+    result = check(config)
+    assert result.returncode != 0
+    assert f'{config}:5: router: unknown key "holdtime"; did you mean "hold_time"?' in result.stderr
