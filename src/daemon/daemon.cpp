@@ -7,6 +7,7 @@
 #include <csignal>
 
 #include "io/log.hpp"
+#include "io/service_manager.hpp"
 #include "io/system_error.hpp"
 
 namespace kestrel {
@@ -47,6 +48,7 @@ void Daemon::run() {
   log_line(fmt::format("started as AS {}, identifier {}, with {} neighbors",
                        std::to_underlying(config.asn), to_string(config.id),
                        config.neighbors.size()));
+  notify_service_manager("READY=1");
   while (!is_stopping_) loop_.run_once(router_.run(Clock::now()));
   shut_down();
 }
@@ -82,6 +84,7 @@ Reloader::Outcome Daemon::apply(Config config, bool force) {
 }
 
 void Daemon::shut_down() {
+  notify_service_manager("STOPPING=1");
   listeners_.close();
   router_.shut_down("", Clock::now());
   while (host_.has_sockets()) loop_.run_once(never);
