@@ -39,7 +39,7 @@ class Speaker {
   void tick(Time now);
 
   // A slow reader also gets a small socket buffer at its next `open`.
-  void limit_reading(std::size_t bytes_a_tick) { allowance_ = bytes_a_tick_ = bytes_a_tick; }
+  void limit_reading(std::size_t bytes_a_tick) { bytes_a_tick_ = bytes_a_tick; }
   void count_bytes_only() { checks_ = false; }
 
   [[nodiscard]] bool is_open() const { return static_cast<bool>(socket_); }

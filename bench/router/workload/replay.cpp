@@ -36,7 +36,7 @@ Bytes take_message(Reader& file) {
   return record.rest();
 }
 
-// False if the route is one to leave out: it has an AS_SET, our AS or a well-known community.
+// False if the route is one to leave out: it has an AS_SET, AS 0, our AS or a well-known community.
 bool localize(Stream& message, Host next_hop) {
   Reader body{Bytes{message}.subspan(header_size)};
   body.take(body.u16());
@@ -53,7 +53,7 @@ bool localize(Stream& message, Host next_hop) {
     while (attribute.type == AttributeType::path && !value.empty()) {
       if (value.u8() != 2) return false;
       for (unsigned count = value.u8(); count > 0; --count) {
-        if (value.u32() == router_asn) return false;
+        if (const std::uint32_t asn = value.u32(); asn == 0 || asn == router_asn) return false;
       }
     }
   }

@@ -65,8 +65,8 @@ struct Shape {
 // cannot look finished with input still unread. Those are the last keys.
 Workload synthesize(const Shape& shape, std::uint64_t seed);
 
-// The UPDATEs of a gzipped MRT file, as one internal neighbor's feed. Routes with an AS_SET are
-// left out, since routers disagree on them, and next hops are moved onto the link.
+// The UPDATEs of a gzipped MRT file, as one internal neighbor's feed. Routes with an AS_SET or AS 0
+// are left out, since routers disagree on them, and next hops are moved onto the link.
 Workload replay(const std::filesystem::path& mrt_file);
 
 }  // namespace kestrel::bench
