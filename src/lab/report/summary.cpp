@@ -38,7 +38,7 @@ Table episode_table(const Record& record) {
       {"event", "at, s", "clean, s", "detection", "repair", "routers", "updates", "CPU, s", ""}};
   for (const Episode& episode : record.episodes) {
     std::string remark = episode.checked ? "" : "until the next fault";
-    if (episode.fewest_updates > 0) {
+    if (episode.fewest_updates > 0 && !record.usage.contains("bird")) {
       remark = fmt::format(
           "{:.2f} x the floor of {} updates",
           static_cast<double>(episode.updates) / static_cast<double>(episode.fewest_updates),

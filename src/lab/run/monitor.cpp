@@ -5,16 +5,6 @@
 #include "lab/support/refusal.hpp"
 
 namespace kestrel::lab {
-namespace {
-
-// Where a daemon keeps its own times, the pace only decides how soon the lab notices the end.
-// Elsewhere it is the resolution of the clock.
-Duration polling_interval(std::size_t daemons, bool keeps_times) {
-  const auto count = static_cast<double>(daemons);
-  return as_duration(keeps_times ? std::max(0.05, count * 250e-6) : std::max(0.02, count * 100e-6));
-}
-
-}  // namespace
 
 Monitor::Monitor(EventLoop& loop, const Fleet& fleet)
     : loop_{loop}, fleet_{fleet}, daemons_(fleet.setup().scenario.routers.size()) {}
@@ -60,7 +50,7 @@ void Monitor::ask(RouterIndex router) {
     daemon.call.emplace(fleet_.setup().file(router, ".sock"),
                         query ? std::move(*query) : make.status_query(daemon.incoming));
   } catch (const Refusal&) {  // it is still starting
-    end_call(daemon, polling_interval(fleet_.routers().size(), true));
+    end_call(daemon, interval(daemon));
     return;
   }
   daemon.watch.emplace(loop_, daemon.call->descriptor(), EPOLLIN | EPOLLOUT | EPOLLET,
@@ -69,12 +59,10 @@ void Monitor::ask(RouterIndex router) {
 
 void Monitor::advance(RouterIndex router) {
   Daemon& daemon = daemons_[router];
-  const Duration interval =
-      polling_interval(fleet_.routers().size(), !daemon.incoming.tracked_changes);
   try {
     if (!daemon.call->advance()) return;
   } catch (const Refusal&) {  // a daemon that never answers fails the next check
-    end_call(daemon, interval);
+    end_call(daemon, interval(daemon));
     return;
   }
   if (daemon.call_is_status) {
@@ -83,7 +71,15 @@ void Monitor::advance(RouterIndex router) {
   } else {
     daemon.is_tracking = true;
   }
-  end_call(daemon, daemon.view.asked < hurried_ ? Duration{} : interval);
+  end_call(daemon, daemon.view.asked < hurried_ ? Duration{} : interval(daemon));
+}
+
+// Where a daemon keeps its own times, the pace only decides how soon the lab notices the end.
+// Elsewhere it is the clock's resolution, which must be finer for events than for the cold start.
+Duration Monitor::interval(const Daemon& daemon) const {
+  const auto count = static_cast<double>(fleet_.routers().size());
+  const bool is_clock = tracking_ && daemon.incoming.tracked_changes;
+  return as_duration(is_clock ? std::max(0.02, count * 100e-6) : std::max(0.1, count * 300e-6));
 }
 
 void Monitor::end_call(Daemon& daemon, Duration pause) {
@@ -98,7 +94,7 @@ void Monitor::accept_status(Daemon& daemon) {
   Status now = daemon.incoming;
   if (now.tracked_changes) {
     // The change came after the previous question. Taking that time errs in the daemon's favor.
-    const UnixTime earliest = view.asked == 0 ? daemon.call_began : view.asked;
+    const UnixTime earliest = std::max(view.asked, last_event_);
     now.last_change = now.changes == before.changes ? before.last_change : earliest;
     now.last_tracked_change =
         now.tracked_changes == before.tracked_changes ? before.last_tracked_change : earliest;

@@ -33,6 +33,8 @@ class Monitor {
   void reload(RouterIndex router);
   // From now on, every daemon is told which prefixes churn.
   void start_tracking();
+  // Changes first seen from now on are dated no earlier than this.
+  void note_event(UnixTime at) { last_event_ = at; }
   // Asks every daemon again now.
   void hurry();
 
@@ -54,6 +56,7 @@ class Monitor {
 
   void ask(RouterIndex router);
   void advance(RouterIndex router);
+  [[nodiscard]] Duration interval(const Daemon& daemon) const;
   void end_call(Daemon& daemon, Duration pause);
   void accept_status(Daemon& daemon);
 
@@ -63,6 +66,7 @@ class Monitor {
   Totals totals_;
   bool tracking_ = false;
   UnixTime hurried_ = 0;
+  UnixTime last_event_ = 0;
 };
 
 }  // namespace kestrel::lab

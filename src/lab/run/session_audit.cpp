@@ -17,7 +17,8 @@ SessionStatuses read_sessions(Exchange& exchange, const std::vector<RouterIndex>
 }
 
 SessionAudit::SessionAudit(const Exchange& exchange, unsigned hold_seconds)
-    : conditions_{exchange.conditions()},
+    : fleet_{exchange.fleet()},
+      conditions_{exchange.conditions()},
       scenario_{exchange.scenario()},
       hold_seconds_{hold_seconds},
       entries_(scenario_.sessions.size()) {}
@@ -47,6 +48,15 @@ bool SessionAudit::is_disturbed(SessionIndex session) const {
          });
 }
 
+// When both ends dial at once, BIRD may establish the connection that then loses.
+bool SessionAudit::is_birds_collision(SessionIndex session, const SessionStatus& status) const {
+  const auto runs_bird = [&](RouterIndex router) {
+    return fleet_.has(router) && fleet_.make(router).name() == "bird";
+  };
+  return status.established_count == 2 && status.last_error.contains("ollision") &&
+         (runs_bird(scenario_.sessions[session].a) || runs_bird(scenario_.sessions[session].b));
+}
+
 Findings SessionAudit::review(const SessionStatuses& statuses) {
   Findings findings;
   std::set<SessionIndex> restarted;
@@ -57,7 +67,8 @@ Findings SessionAudit::review(const SessionStatuses& statuses) {
       Entry& entry = entries_[session];
       auto& starts = entry.starts.at(router == scenario_.sessions[session].a ? 0 : 1);
       if (std::exchange(starts, status.established_count) >= status.established_count) continue;
-      if (restarted.insert(session).second && entry.excused_until < last_review_) {
+      if (restarted.insert(session).second && entry.excused_until < last_review_ &&
+          !is_birds_collision(session, status)) {
         findings.note(Flaw::healthy_reset,
                       fmt::format("{}, where {} says {:?}", scenario_.session_name(session),
                                   scenario_.routers[router].name, status.last_error));

@@ -27,7 +27,9 @@ class SessionAudit {
   };
 
   [[nodiscard]] bool is_disturbed(SessionIndex session) const;
+  [[nodiscard]] bool is_birds_collision(SessionIndex session, const SessionStatus& status) const;
 
+  const Fleet& fleet_;
   const Conditions& conditions_;
   const Scenario& scenario_;
   unsigned hold_seconds_;

@@ -24,11 +24,12 @@ void Stopwatch::open(const Step& step) {
 
 void Stopwatch::started(UnixTime at, const Sessions& lost) {
   episode_->started = at;
+  exchange_.monitor().note_event(at);
   lost_ = {lost.begin(), lost.end()};
 }
 
 void Stopwatch::extend(UnixTime at) {
-  episode_->started = at;
+  started(at, {});
   episode_->label = "the last of several changes";
   episode_->fewest_updates = 0;
 }
