@@ -22,7 +22,8 @@ std::uint16_t next_port(std::uint16_t& used) {
   return first_port + used++;
 }
 
-const Scenario& without_slow_links(const Scenario& scenario) {
+const Scenario& without_slow_links(const Conditions& conditions) {
+  const Scenario& scenario = conditions.scenario();
   if (std::ranges::count(scenario.events, Verb::slow, &Event::verb) > 0) {
     refuse("events: slow works on one host only");
   }
@@ -37,7 +38,7 @@ std::string element(const Endpoint& endpoint) {
 
 HostNetwork::HostNetwork(const Conditions& conditions, std::vector<Address> hosts, HostIndex own)
     : conditions_{conditions},
-      scenario_{without_slow_links(conditions.scenario())},
+      scenario_{without_slow_links(conditions)},
       hosts_{std::move(hosts)},
       own_{own},
       table_{fmt::format("kestrel_lab_{}", own)},

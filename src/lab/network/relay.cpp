@@ -65,7 +65,7 @@ class Flow {
     }
     const std::size_t wanted =
         rate == 0 ? max_read : std::clamp<std::size_t>(rate / reads_per_second, 1, max_read);
-    thread_local std::array<char, max_read> block;
+    static thread_local std::array<char, max_read> block;
     const auto count = recv(from_, block.data(), wanted, 0);
     if (count < 0 && errno == EAGAIN) return false;
     closed_ = count <= 0;
@@ -136,7 +136,7 @@ class Worker {
     FileDescriptor callee = tcp_socket();
     const SocketAddress local{{source, 0}};
     const SocketAddress onward{{target, settings_.onward_port}};
-    if (bind(callee.get(), local.get(), local.size) != 0) return;
+    if (!callee || bind(callee.get(), local.get(), local.size) != 0) return;
     if (connect(callee.get(), onward.get(), onward.size) != 0 && errno != EINPROGRESS) return;
 
     const auto connection = connections_.emplace(connections_.end());

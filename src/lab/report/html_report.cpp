@@ -81,6 +81,7 @@ std::string timeline_plots(const Record& record) {
     memory.points.push_back({now.at, static_cast<double>(now.memory) / (1 << 20)});
   }
   std::vector<double> marks;
+  marks.reserve(record.episodes.size());
   for (const Episode& episode : record.episodes) marks.push_back(episode.started - record.began);
   const auto plot = [&](const char* title, const Series& series) {
     return to_svg(

@@ -29,7 +29,7 @@ bool Call::advance() {
     if (count < 0) break;  // a failure shows when reading
     sent_ += count;
   }
-  thread_local std::array<char, 128 * 1024> block;
+  static thread_local std::array<char, 128 * 1024> block;
   while (true) {
     const auto count = recv(socket_.get(), block.data(), block.size(), 0);
     if (count < 0 && errno == EAGAIN) return false;

@@ -57,7 +57,7 @@ class Monitor {
   void ask(RouterIndex router);
   void advance(RouterIndex router);
   [[nodiscard]] Duration interval(const Daemon& daemon) const;
-  void end_call(Daemon& daemon, Duration pause);
+  static void end_call(Daemon& daemon, Duration pause);
   void accept_status(Daemon& daemon);
 
   EventLoop& loop_;
