@@ -76,9 +76,7 @@ void time_filter(std::string_view label, const Config& config, std::span<const P
   const double time = milliseconds([&] {
     for (std::size_t i = 0; i < prefixes.size(); ++i) {
       if (i % batch_size == 0) {
-        for (const Prefix& next : prefixes.subspan(i, std::min(batch_size, prefixes.size() - i))) {
-          filter.prefetch(next, &roas);
-        }
+        filter.prefetch(prefixes.subspan(i, std::min(batch_size, prefixes.size() - i)), &roas);
       }
       classes[i] = filter.classify(prefixes[i], route, &roas);
     }

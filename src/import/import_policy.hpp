@@ -28,6 +28,7 @@ struct ImportProfile {
   std::function<bool(Slot, const Attributes&)> resolves_next_hop;
 
   [[nodiscard]] bool depends_on_prefix() const { return filter && filter->depends_on_prefix(); }
+  void prefetch(std::span<const Prefix> prefixes) const { filter->prefetch(prefixes, roas.get()); }
   [[nodiscard]] PrefixClass classify(const Prefix& prefix, const Attributes& attributes) const {
     return depends_on_prefix() ? filter->classify(prefix, attributes, roas.get()) : PrefixClass{};
   }

@@ -25,10 +25,14 @@ void Importer::add(const ImportProfile& profile, Update& update, PerFamily<bool>
 }
 
 void Importer::announce_by_class(const ImportProfile& profile, const Update& update, Nlri nlri) {
+  prefixes_.clear();
+  for_each_prefix(nlri, [&](const Prefix& prefix) { prefixes_.push_back(prefix); });
+  profile.prefetch(prefixes_);
   classified_.clear();
-  for (std::uint32_t at = 0; at < nlri.bytes.size(); at += encoded_size(nlri.bytes[at])) {
-    const Prefix prefix = decode_prefix(nlri.family, &nlri.bytes[at]);
+  std::uint32_t at = 0;
+  for (const Prefix& prefix : prefixes_) {
     classified_.push_back({profile.classify(prefix, update.attributes), at});
+    at += encoded_size(prefix.length());
   }
   if (!std::ranges::is_sorted(classified_)) std::ranges::sort(classified_);
   for (auto next = classified_.begin(); next != classified_.end();) {
@@ -43,37 +47,68 @@ void Importer::announce_by_class(const ImportProfile& profile, const Update& upd
   }
 }
 
-void Importer::reassess(const ImportProfile& profile, PageId id) {
+void Importer::reassess(const ImportProfile& profile, PageId id, const AffectedPrefixes& affected) {
   const RoutePage& page = table_.page(id);
   const Column column = page.column_of(profile.source);
   if (column == no_column) return;
-  const RowIndex rows = page.row_count();  // rows split off below are already done
-  for (RowIndex row = 0; row < rows; ++row) table_.offers.prefetch(page.offer(row, column));
+  for (PrefixMask rest = pick_out(profile, id, affected); rest != 0;) {
+    const RowIndex row = page.row_at(lowest_bit(rest));
+    const PrefixMask members = page.members(row) & rest;
+    rest &= ~members;
+    reassess_offer(profile, {id, members}, page.offer(row, column));
+  }
+}
 
-  std::array<PrefixClass, page_size> classes{};
-  for (RowIndex row = 0; row < rows; ++row) {
-    const OfferId old = page.offer(row, column);
-    if (old == OfferId::none) continue;
-    table_.unpack_received(old, received_);
-    const PathFault fault = path_fault_of(table_.offers[old]);
-    PrefixMask rest = page.members(row);
-    if (profile.depends_on_prefix()) {
-      for (const unsigned place : SetBits{rest}) {
-        classes[place] = profile.classify(table_.prefixes.prefix(prefix_id(id, place)), received_);
-      }
+// The page's affected prefixes that the neighbor offers. Starts loading what judging them will
+// read.
+PrefixMask Importer::pick_out(const ImportProfile& profile, PageId id,
+                              const AffectedPrefixes& affected) {
+  const RoutePage& page = table_.page(id);
+  const Column column = page.column_of(profile.source);
+  const auto offer_at = [&](unsigned place) { return page.offer(page.row_at(place), column); };
+  PrefixMask offered = 0;
+  for (const unsigned place : SetBits{~page.members(no_row)}) {
+    offered |= offer_at(place) == OfferId::none ? 0 : bit(place);
+  }
+  prefixes_.clear();
+  if (affected || profile.depends_on_prefix()) {
+    for (const unsigned place : SetBits{offered}) {
+      page_prefixes_[place] = table_.prefixes.prefix(prefix_id(id, place));
     }
-    while (rest != 0) {
-      const PrefixClass prefix_class = classes[lowest_bit(rest)];
-      PrefixMask alike = 0;
-      for (const unsigned place : SetBits{rest}) {
-        if (classes[place] == prefix_class) alike |= bit(place);
-      }
-      rest &= ~alike;
-      const OfferId offer =
-          table_.offers.intern(policy_.judge(profile, received_, fault, prefix_class));
-      installer_.set_offer(profile.source, {id, alike}, offer);
-      if (offer != OfferId::none) table_.offers.release(offer);
+  }
+  PrefixMask picked = affected ? 0 : offered;
+  if (affected) {
+    for (const unsigned place : SetBits{offered})
+      picked |= PrefixMask{affected(page_prefixes_[place])} << place;
+  }
+  for (const unsigned place : SetBits{picked}) {
+    table_.offers.prefetch(offer_at(place));
+    prefixes_.push_back(page_prefixes_[place]);
+  }
+  if (profile.depends_on_prefix()) profile.prefetch(prefixes_);
+  return picked;
+}
+
+void Importer::reassess_offer(const ImportProfile& profile, PrefixGroup group, OfferId old) {
+  table_.unpack_received(old, received_);
+  const PathFault fault = path_fault_of(table_.offers[old]);
+  std::array<PrefixClass, page_size> classes;
+  for (const unsigned place : SetBits{group.prefixes}) {
+    classes[place] = profile.classify(page_prefixes_[place], received_);
+  }
+  for (PrefixMask rest = group.prefixes; rest != 0;) {
+    const PrefixClass prefix_class = classes[lowest_bit(rest)];
+    PrefixMask alike = 0;
+    for (const unsigned place : SetBits{rest}) {
+      if (classes[place] == prefix_class) alike |= bit(place);
     }
+    rest &= ~alike;
+    const Offer::Words words = policy_.judge(profile, received_, fault, prefix_class);
+    // `old` lives on for as long as some of these prefixes still have it.
+    if (std::ranges::equal(words, table_.offers[old].words())) continue;
+    const OfferId offer = table_.offers.intern(words);
+    installer_.set_offer(profile.source, {group.page, alike}, offer);
+    if (offer != OfferId::none) table_.offers.release(offer);
   }
 }
 

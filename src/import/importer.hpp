@@ -19,7 +19,7 @@ class Importer {
   bool flush(Slot source) { return batch_.apply(source); }
 
   // Runs the neighbor's offers in one page through its policy again.
-  void reassess(const ImportProfile& profile, PageId id);
+  void reassess(const ImportProfile& profile, PageId id, const AffectedPrefixes& affected);
 
  private:
   struct ClassifiedPrefix {
@@ -30,12 +30,16 @@ class Importer {
   };
 
   void announce_by_class(const ImportProfile& profile, const Update& update, Nlri nlri);
+  PrefixMask pick_out(const ImportProfile& profile, PageId id, const AffectedPrefixes& affected);
+  void reassess_offer(const ImportProfile& profile, PrefixGroup group, OfferId old);
 
   Table& table_;
   Installer& installer_;
   OfferBatch batch_;
   ImportPolicy policy_;
   std::vector<ClassifiedPrefix> classified_;
+  std::vector<Prefix> prefixes_;  // those about to be classified
+  std::array<Prefix, page_size> page_prefixes_;
   Buffer one_class_;
   Attributes received_;
 };

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/address.hpp"
+#include "base/prefetch.hpp"
 
 // Finds the entries whose prefix contains a given one, which is what prefix lists and origin
 // validation both ask.
@@ -19,6 +20,8 @@
 // look-up waits for memory about once, where a trie would wait at each level.
 
 namespace kestrel {
+
+enum class IndexLevel : std::uint8_t { directory, fences, entries };
 
 template <typename Key, typename Payload>
 class FamilyIndex {
@@ -49,13 +52,21 @@ class FamilyIndex {
     return false;
   }
 
-  // Inlined by force: g++ drops calls to a function that only prefetches.
-  [[gnu::always_inline]] void prefetch(const Prefix& prefix) const {
-    const std::uint32_t first = block_of(key_of(prefix));
-    if (first == none) return;
-    constexpr std::size_t nodes_per_line = 64 / sizeof(Node);
-    for (std::size_t i = 0; i <= block_size; i += nodes_per_line) {
-      __builtin_prefetch(&nodes_[std::min(first + i, nodes_.size() - 1)]);
+  // Starts loading one level. It reads the levels above, which should have been prefetched.
+  void prefetch(const Prefix& prefix, IndexLevel level) const {
+    const Key key = key_of(prefix);
+    if (nodes_.empty() || key < lowest_) return;
+    const std::uint32_t* start = &starts_[slot_of(std::min(key, highest_))];
+    if (level == IndexLevel::directory) {
+      prefetch_line(start);
+    } else if (level == IndexLevel::fences) {
+      prefetch_line(&fences_[std::max(start[0], 1U) - 1]);
+      prefetch_line(&fences_[start[1] - 1]);
+    } else {
+      const std::size_t first = block_of(key);
+      for (std::size_t i = 0; i <= block_size; i += 64 / sizeof(Node)) {
+        prefetch_line(&nodes_[std::min(first + i, nodes_.size() - 1)]);
+      }
     }
   }
 
@@ -169,8 +180,8 @@ struct CoveringIndex {
     return prefix.family() == Family::ipv4 ? ipv4.any_covering(prefix, test)
                                            : ipv6.any_covering(prefix, test);
   }
-  [[gnu::always_inline]] void prefetch(const Prefix& prefix) const {
-    prefix.family() == Family::ipv4 ? ipv4.prefetch(prefix) : ipv6.prefetch(prefix);
+  void prefetch(const Prefix& prefix, IndexLevel level) const {
+    prefix.family() == Family::ipv4 ? ipv4.prefetch(prefix, level) : ipv6.prefetch(prefix, level);
   }
   [[nodiscard]] std::size_t size() const { return ipv4.size() + ipv6.size(); }
 };

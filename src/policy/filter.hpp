@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
+#include <span>
 #include <string_view>
 
 #include "base/attributes.hpp"
@@ -12,6 +14,9 @@ class RoaTable;
 // All that a filter needs to know about a prefix. Routes with the same attributes and the same
 // class get the same verdict, so the rules run once for each class and not once for each prefix.
 enum class PrefixClass : std::uint64_t {};
+
+// Picks out the prefixes that a change of policy may affect. An empty one stands for all of them.
+using AffectedPrefixes = std::function<bool(const Prefix&)>;
 
 struct Verdict {
   bool accepted = true;
@@ -36,15 +41,19 @@ class Filter {
   // `roas` is null while there is no RPKI data.
   [[nodiscard]] virtual PrefixClass classify(const Prefix& prefix, const Attributes& attributes,
                                              const RoaTable* roas) const = 0;
-  // Starts loading what classify() will read. Calling it on a batch of prefixes first lets their
-  // cache misses overlap.
-  virtual void prefetch(const Prefix& /*prefix*/, const RoaTable* /*roas*/) const {}
+  // Starts loading what classify() will read. For a batch of prefixes the cache misses overlap.
+  virtual void prefetch(std::span<const Prefix> /*prefixes*/, const RoaTable* /*roas*/) const {}
   // On import, local_pref arrives set to the relationship's default. On export, our own AS is
   // prepended afterwards.
   virtual Verdict apply(Attributes& attributes, PrefixClass prefix_class) const = 0;
   // Equal for filters that decide alike, so that a reload can tell what changed, and neighbors can
   // share an encoding. Files and lines do not count.
   [[nodiscard]] virtual std::uint64_t fingerprint() const = 0;
+  // Where this filter may decide otherwise than `before`. Usually a prefix list has been refreshed,
+  // and few routes need judging again.
+  [[nodiscard]] virtual AffectedPrefixes differences_from(const Filter& /*before*/) const {
+    return {};
+  }
 };
 
 }  // namespace kestrel

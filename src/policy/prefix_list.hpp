@@ -51,9 +51,12 @@ class PrefixList {
     });
   }
   [[nodiscard]] bool is_large() const { return size() >= entries_worth_a_bitmap; }
-  [[gnu::always_inline]] void prefetch(const Prefix& prefix) const {
-    is_in_bitmap(prefix) ? __builtin_prefetch(&bitmap_[bit_of(prefix) / 64])
-                         : index_.prefetch(prefix);
+  void prefetch(const Prefix& prefix, IndexLevel level) const {
+    if (!is_in_bitmap(prefix)) {
+      index_.prefetch(prefix, level);
+    } else if (level == IndexLevel::directory) {
+      prefetch_line(&bitmap_[bit_of(prefix) / 64]);
+    }
   }
   [[nodiscard]] std::size_t size() const { return index_.size(); }
   // The entries' order and repeats do not count.

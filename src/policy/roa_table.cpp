@@ -11,6 +11,15 @@ RoaTable::RoaTable(std::span<const Roa> records) {
   index_.seal();
 }
 
+RoaTable::RoaTable(std::span<const Roa> records, const std::shared_ptr<const RoaTable>& previous,
+                   std::span<const Roa> changed)
+    : RoaTable{records} {
+  PrefixList::Builder builder;
+  for (const Roa& roa : changed) builder.add(PrefixRange::or_longer(roa.prefix));
+  changes_ = std::make_shared<const PrefixList>(std::move(builder));
+  previous_ = previous;
+}
+
 // RFC 6811 §2.
 Validity RoaTable::validate(const Prefix& prefix, Asn origin) const {
   bool covered = false;

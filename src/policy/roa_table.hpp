@@ -1,8 +1,9 @@
 #pragma once
 
+#include <memory>
 #include <span>
 
-#include "policy/covering_index.hpp"
+#include "policy/prefix_list.hpp"
 
 namespace kestrel {
 
@@ -21,9 +22,17 @@ enum class Validity : std::uint8_t { valid, invalid, not_found };
 class RoaTable {
  public:
   explicit RoaTable(std::span<const Roa> records);
+  // A successor to `previous`, which differs from it in no records but `changed`.
+  RoaTable(std::span<const Roa> records, const std::shared_ptr<const RoaTable>& previous,
+           std::span<const Roa> changed);
+
+  // The prefixes whose validity may have changed, or null if this is no successor to `earlier`.
+  [[nodiscard]] std::shared_ptr<const PrefixList> changes_since(const RoaTable& earlier) const {
+    return previous_.lock().get() == &earlier ? changes_ : nullptr;
+  }
 
   [[nodiscard]] Validity validate(const Prefix& prefix, Asn origin) const;
-  [[gnu::always_inline]] void prefetch(const Prefix& prefix) const { index_.prefetch(prefix); }
+  void prefetch(const Prefix& prefix, IndexLevel level) const { index_.prefetch(prefix, level); }
   [[nodiscard]] std::size_t size() const { return index_.size(); }
 
  private:
@@ -36,6 +45,8 @@ class RoaTable {
   };
 
   CoveringIndex<Grant> index_;
+  std::weak_ptr<const RoaTable> previous_;
+  std::shared_ptr<const PrefixList> changes_;
 };
 
 }  // namespace kestrel

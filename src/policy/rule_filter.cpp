@@ -30,10 +30,12 @@ std::uint64_t fingerprint_of(const Condition::Test& test) {
   return hash.value();
 }
 
-void add_to(Fingerprint& hash, const Rule& rule, Asn prepended_asn) {
+// All of the rule but what its prefix lists contain.
+void add_shape(Fingerprint& hash, const Rule& rule, Asn prepended_asn) {
   hash.add(rule.outcome, rule.conditions.size());
   for (const Condition& condition : rule.conditions) {
-    hash.add(fingerprint_of(condition.test), condition.expected);
+    const bool is_list = std::holds_alternative<match::PrefixIn>(condition.test);
+    hash.add(is_list ? 0 : fingerprint_of(condition.test), condition.expected);
   }
   const Changes& changes = rule.changes;
   for (const auto& value : {changes.preference, changes.med}) {
@@ -103,9 +105,11 @@ class RuleFilter final : public Filter {
     Fingerprint hash;
     hash.add(context.own_asn);
     for (const auto& rule : rules) {
-      add_to(hash, *rule, context.prepended_asn);
+      add_shape(hash, *rule, context.prepended_asn);
       steps_.push_back(compile(rule));
     }
+    shape_ = hash.value();
+    for (const SharedList& list : list_uses_) hash.add(list->fingerprint());
     fingerprint_ = hash.value();
   }
 
@@ -115,21 +119,45 @@ class RuleFilter final : public Filter {
   [[nodiscard]] bool uses_rpki() const override { return uses_rpki_; }
   [[nodiscard]] std::uint64_t fingerprint() const override { return fingerprint_; }
 
+  [[nodiscard]] AffectedPrefixes differences_from(const Filter& before) const override {
+    const auto* old = dynamic_cast<const RuleFilter*>(&before);
+    if (old == nullptr || old->shape_ != shape_) return {};
+    std::vector<std::pair<SharedList, SharedList>> changed;
+    for (std::size_t i = 0; i < list_uses_.size(); ++i) {
+      const std::pair lists{old->list_uses_[i], list_uses_[i]};
+      if (lists.first->fingerprint() == lists.second->fingerprint()) continue;
+      if (std::ranges::find(changed, lists) == changed.end()) changed.push_back(lists);
+    }
+    return [changed = std::move(changed)](const Prefix& prefix) {
+      bool differs = false;
+      for (const auto& [was, is] : changed)
+        differs |= was->contains(prefix) != is->contains(prefix);
+      return differs;
+    };
+  }
+
   [[nodiscard]] PrefixClass classify(const Prefix& prefix, const Attributes& attributes,
                                      const RoaTable* roas) const override {
     std::uint64_t bits = 0;
     for (const auto& [list, bit] : lists_) bits |= list->contains(prefix) ? bit : 0;
+    for (const Gate& gate : gates_) {
+      if (gate.test.passes(bits)) return PrefixClass{bits & gate.bits_so_far};
+    }
     const Validity validity = uses_rpki_ && roas != nullptr
                                   ? roas->validate(prefix, origin_of(attributes, context_.own_asn))
                                   : Validity::not_found;
     return PrefixClass{bits | bits_of_validity_[std::to_underlying(validity)]};
   }
 
-  void prefetch(const Prefix& prefix, const RoaTable* roas) const override {
-    for (const auto& [list, bit] : lists_) {
-      if (list->is_large()) list->prefetch(prefix);
+  void prefetch(std::span<const Prefix> prefixes, const RoaTable* roas) const override {
+    for (const auto level : {IndexLevel::directory, IndexLevel::fences, IndexLevel::entries}) {
+      for (const auto& [list, bit] : lists_) {
+        if (!list->is_large()) continue;
+        for (const Prefix& prefix : prefixes) list->prefetch(prefix, level);
+      }
+      if (!uses_rpki_ || roas == nullptr) continue;
+      for (const Prefix& prefix : prefixes) roas->prefetch(prefix, level);
     }
-    if (uses_rpki_ && roas != nullptr) roas->prefetch(prefix);
   }
 
   Verdict apply(Attributes& attributes, PrefixClass prefix_class) const override {
@@ -139,10 +167,10 @@ class RuleFilter final : public Filter {
              condition->expected;
     };
     for (const Step& step : steps_) {
-      if ((~bits & step.required_bits) != 0 || (bits & step.forbidden_bits) != 0) continue;
+      if (!step.test.passes(bits)) continue;
       if (!std::ranges::all_of(step.attribute_conditions, holds)) continue;
       const Rule& rule = *step.rule;
-      change(attributes, rule.changes, context_.prepended_asn);
+      if (!rule.changes.empty()) change(attributes, rule.changes, context_.prepended_asn);
       if (rule.outcome != Outcome::next_rule) {
         return {rule.outcome == Outcome::accept, rule.description};
       }
@@ -151,23 +179,42 @@ class RuleFilter final : public Filter {
   }
 
  private:
+  using SharedList = std::shared_ptr<const PrefixList>;
+
+  struct BitTest {
+    std::uint64_t required = 0;
+    std::uint64_t forbidden = 0;
+
+    [[nodiscard]] bool passes(std::uint64_t bits) const {
+      return ((~bits & required) | (bits & forbidden)) == 0;
+    }
+  };
+  // A rule, ahead of any RPKI test, that decides by prefix lists alone. Where it does, the bits of
+  // later rules cannot matter, so origin validation is spared and fewer classes arise.
+  struct Gate {
+    BitTest test;
+    std::uint64_t bits_so_far = 0;
+  };
   // A rule, with its conditions on the prefix turned into bits of the class.
   struct Step {
     std::shared_ptr<const Rule> rule;
-    std::uint64_t required_bits = 0;
-    std::uint64_t forbidden_bits = 0;
+    BitTest test;
     std::vector<const Condition*> attribute_conditions;
   };
 
   Step compile(const std::shared_ptr<const Rule>& rule) {
     Step step{.rule = rule};
     for (const Condition& condition : rule->conditions) {
-      if (std::holds_alternative<match::PrefixIn>(condition.test) ||
-          std::holds_alternative<match::RpkiState>(condition.test)) {
-        (condition.expected ? step.required_bits : step.forbidden_bits) |= bit_for(condition.test);
+      const auto* in = std::get_if<match::PrefixIn>(&condition.test);
+      if (in != nullptr) list_uses_.push_back(in->list);
+      if (in != nullptr || std::holds_alternative<match::RpkiState>(condition.test)) {
+        (condition.expected ? step.test.required : step.test.forbidden) |= bit_for(condition.test);
       } else {
         step.attribute_conditions.push_back(&condition);
       }
+    }
+    if (!uses_rpki_ && step.attribute_conditions.empty() && rule->outcome != Outcome::next_rule) {
+      gates_.push_back({step.test, lists_.empty() ? 0 : (lists_.back().second << 1U) - 1});
     }
     return step;
   }
@@ -194,8 +241,11 @@ class RuleFilter final : public Filter {
   std::vector<Step> steps_;
   std::vector<std::uint64_t> prefix_tests_;  // their fingerprints, in the order of their bits
   std::vector<std::pair<const PrefixList*, std::uint64_t>> lists_;
+  std::vector<SharedList> list_uses_;  // one for each condition on a list
+  std::vector<Gate> gates_;
   std::array<std::uint64_t, 3> bits_of_validity_{};
   bool uses_rpki_ = false;
+  std::uint64_t shape_ = 0;  // the fingerprint without the lists' contents
   std::uint64_t fingerprint_ = 0;
 };
 

@@ -29,8 +29,10 @@ void Neighbor::update_profiles() {
   rib.table.sources[slot_].reflector_client = config_.reflector_client;
   ImportProfile profile =
       make_import_profile(parts_.settings, config_, slot_, *connection, draining_);
-  const bool has_changed = !judge_alike(profile, rib.import_profile(slot_));
-  rib.change_import_profile(std::move(profile), has_changed);
+  if (const ImportProfile& before = rib.import_profile(slot_); !judge_alike(profile, before)) {
+    rib.reassess(slot_, differences(before, profile));
+  }
+  rib.change_import_profile(std::move(profile));
   rib.exporter.change_profile(
       slot_, make_export_profile(parts_.settings, config_, *connection, draining_));
 }

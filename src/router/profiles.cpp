@@ -2,6 +2,8 @@
 
 #include <tuple>
 
+#include "policy/roa_table.hpp"
+
 namespace kestrel {
 namespace {
 
@@ -63,6 +65,20 @@ bool judge_alike(const ImportProfile& one, const ImportProfile& other) {
                       of.filter ? std::optional{of.filter->fingerprint()} : std::nullopt};
   };
   return key(one) == key(other);
+}
+
+AffectedPrefixes differences(const ImportProfile& before, const ImportProfile& after) {
+  ImportProfile new_filter = before;
+  new_filter.filter = after.filter;
+  if (before.filter && after.filter && judge_alike(new_filter, after)) {
+    return after.filter->differences_from(*before.filter);
+  }
+  ImportProfile new_roas = before;
+  new_roas.roas = after.roas;
+  if (!before.roas || !after.roas || !judge_alike(new_roas, after)) return {};
+  const auto changes = after.roas->changes_since(*before.roas);
+  if (!changes) return {};
+  return [changes](const Prefix& prefix) { return changes->contains(prefix); };
 }
 
 }  // namespace kestrel

@@ -19,18 +19,22 @@ void Rib::remove_neighbor(Slot slot) {
   importer.flush(slot);
   exporter.remove_recipient(slot);
   import_profiles_[slot] = {};
-  std::erase(reassessing_, slot);
-  std::erase(to_reassess_, slot);
+  reassessing_.erase(slot);
+  to_reassess_.erase(slot);
   if (reassessing_.empty()) reassessment_ = {};
   is_gone_.resize(table.sources.size());
   is_gone_[slot] = true;
   purge_ = {};
 }
 
-void Rib::change_import_profile(ImportProfile profile, bool reassess) {
+void Rib::change_import_profile(ImportProfile profile) {
   const Slot slot = profile.source;
   import_profiles_[slot] = std::move(profile);
-  if (reassess && std::ranges::count(to_reassess_, slot) == 0) to_reassess_.push_back(slot);
+}
+
+void Rib::reassess(Slot slot, AffectedPrefixes affected) {
+  const auto [entry, is_new] = to_reassess_.try_emplace(slot, std::move(affected));
+  if (!is_new) entry->second = {};  // two changes have piled up
 }
 
 Instant Rib::run(Instant now) {
@@ -65,7 +69,9 @@ void Rib::reassess_slice() {
   if (reassessing_.empty()) reassessing_.swap(to_reassess_);
   if (reassessing_.empty()) return;
   const auto reassess_page = [&](PageId id) {
-    for (const Slot slot : reassessing_) importer.reassess(import_profiles_[slot], id);
+    for (const auto& [slot, affected] : reassessing_) {
+      importer.reassess(import_profiles_[slot], id, affected);
+    }
   };
   if (reassessment_.advance(table, reassess_page, 1 + 4096 / reassessing_.size()))
     reassessing_.clear();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <vector>
 
 #include "import/importer.hpp"
@@ -16,8 +17,9 @@ class Rib {
 
   void add_neighbor(const Source& source, ImportProfile import_profile, Recipient recipient);
   void remove_neighbor(Slot slot);
-  // Runs the neighbor's stored offers through the profile, which may be the same as before.
-  void change_import_profile(ImportProfile profile, bool reassess);
+  void change_import_profile(ImportProfile profile);
+  // Soon runs the neighbor's stored offers through its profile again.
+  void reassess(Slot slot, AffectedPrefixes affected = {});
   [[nodiscard]] const ImportProfile& import_profile(Slot slot) const {
     return import_profiles_[slot];
   }
@@ -42,8 +44,8 @@ class Rib {
   std::vector<ImportProfile> import_profiles_;  // by slot
   std::vector<bool> is_gone_;                   // by slot; empty when nobody is
   PageWalk purge_;
-  std::vector<Slot> reassessing_;
-  std::vector<Slot> to_reassess_;  // in the next walk
+  std::map<Slot, AffectedPrefixes> reassessing_;
+  std::map<Slot, AffectedPrefixes> to_reassess_;  // in the next walk
   PageWalk reassessment_;
 };
 

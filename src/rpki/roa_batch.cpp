@@ -1,5 +1,6 @@
 #include "rpki/roa_batch.hpp"
 
+#include <algorithm>
 #include <boost/sort/spinsort/spinsort.hpp>
 
 namespace kestrel::rpki {
@@ -26,10 +27,11 @@ BatchResult apply_batch(RoaBatch batch, std::vector<Roa>& records) {
     }
   }
   merged.insert(merged.end(), next_old, old.end());
-  if (merged.size() > max_records) return {.changed = false, .consistent = false};
-  const bool changed = merged != records;
+  if (merged.size() > max_records) return {.consistent = false};
+  std::vector<Roa> changed;
+  std::ranges::set_symmetric_difference(records, merged, std::back_inserter(changed));
   records = std::move(merged);
-  return {.changed = changed, .consistent = consistent};
+  return {.changed = std::move(changed), .consistent = consistent};
 }
 
 }  // namespace kestrel::rpki

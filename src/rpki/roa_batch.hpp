@@ -25,7 +25,7 @@ struct RoaBatch {
 };
 
 struct BatchResult {
-  bool changed = false;
+  std::vector<Roa> changed;  // the records that came or went
   // False if the batch withdrew a record that we lack or announced one that we hold, or would pass
   // the limit. We are then out of step with the cache.
   bool consistent = true;

@@ -13,23 +13,30 @@ struct RoaFeed::Build {
   };
 
   std::vector<Source> sources;
-  bool changed = false;
-  std::shared_ptr<const RoaTable> table;
+  bool lost_a_cache = false;
+  std::shared_ptr<const RoaTable> table;  // the one in force, until run() replaces it
 
   void run() {
+    std::vector<Roa> changed;
     for (Source& source : sources) {
       for (RoaBatch& batch : source.batches) {
         const BatchResult result = apply_batch(std::move(batch), *source.records);
-        changed = changed || result.changed;
+        changed.insert(changed.end(), result.changed.begin(), result.changed.end());
         source.consistent = source.consistent && result.consistent;
       }
     }
-    if (!changed) return;
+    if (changed.empty() && !lost_a_cache) return;
     std::vector<Roa> all;
     for (const Source& source : sources) {
       all.insert(all.end(), source.records->begin(), source.records->end());
     }
-    if (!all.empty()) table = std::make_shared<const RoaTable>(all);
+    if (all.empty()) {
+      table = nullptr;
+    } else if (table && !lost_a_cache) {
+      table = std::make_shared<const RoaTable>(all, table, changed);
+    } else {
+      table = std::make_shared<const RoaTable>(all);
+    }
   }
 };
 
@@ -54,7 +61,8 @@ void RoaFeed::start_build() {
   const auto has_news = [](const auto& entry) { return !entry.second.pending.empty(); };
   if (is_building() || !(lost_a_cache_ || std::ranges::any_of(caches_, has_news))) return;
   build_ = std::make_shared<Build>();
-  build_->changed = std::exchange(lost_a_cache_, false);
+  build_->lost_a_cache = std::exchange(lost_a_cache_, false);
+  build_->table = table_;
   for (auto& [endpoint, cache] : caches_) {
     build_->sources.push_back({endpoint, cache.records, std::exchange(cache.pending, {})});
   }
@@ -75,7 +83,7 @@ void RoaFeed::finish_build(const Build& build) {
     entry->second.record_count = source.records->size();
     if (!source.consistent) entry->second.connection->restart("its changes do not fit our records");
   }
-  if (build.changed) publish_(build.table);
+  if (std::exchange(table_, build.table) != build.table) publish_(table_);
   start_build();
 }
 

@@ -47,6 +47,7 @@ class RoaFeed {
   Publish publish_;
   std::map<Endpoint, Cache> caches_;
   bool lost_a_cache_ = false;
+  std::shared_ptr<const RoaTable> table_;
   std::shared_ptr<Build> build_;
   std::jthread builder_;
 };

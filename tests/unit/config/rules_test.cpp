@@ -225,6 +225,35 @@ TEST_F(Policy, FingerprintsFollowMeaningAndNotNamesOrLines) {
   }
 }
 
+TEST_F(Policy, ARefreshedListAffectsOnlyThePrefixesThatCameOrWent) {
+  const auto filter = [&](const std::string& first, const std::string& second, const char* med) {
+    import("import = [{if.prefix = '" + first + "', set_med = " + med + "}, {if.prefix = '" +
+           second + "', then = 'reject'}]");
+    return filter_;
+  };
+  const auto before = filter("1.0.0.0/8 le 9", "1.0.0.0/8 le 9", "1");
+  const auto affected = filter("1.0.0.0/8 le 9", "1.0.0.0/9 le 10", "1")->differences_from(*before);
+  ASSERT_TRUE(affected);
+  for (const auto* text : {"1.0.0.0/8", "1.128.0.0/9", "1.64.0.0/10"}) {
+    EXPECT_TRUE(affected(prefix(text))) << text;
+  }
+  for (const auto* text : {"1.0.0.0/9", "2.0.0.0/8"}) EXPECT_FALSE(affected(prefix(text))) << text;
+  EXPECT_FALSE(filter("1.0.0.0/8 le 9", "1.0.0.0/8 le 9", "2")->differences_from(*before));
+}
+
+TEST_F(Policy, RulesBeforeADecidingListStillApplyAndNameThemselves) {
+  import(R"(import = [
+    {if.prefix = "1.0.0.0/8 le 24", if.origin_as = 7, name = "seven", then = "reject"},
+    {if.prefix = "1.1.0.0/16 le 24", set_med = 3},
+    {if.prefix = "1.0.0.0/8 le 24", then = "accept"},
+    {if.prefix = "0.0.0.0/0 le 32", then = "reject"}])");
+  EXPECT_THAT(rejection("1.1.0.0/16", via({7})), HasSubstr("seven"));
+  Attributes route = via({8});
+  EXPECT_TRUE(run("1.1.0.0/16", route).accepted);
+  EXPECT_EQ(route.med, 3);
+  EXPECT_TRUE(rejects("2.0.0.0/8"));
+}
+
 TEST_F(Policy, MistakesInRulesAreNamed) {
   const std::string base = router + customer;
   for (const auto& [keys, expected] : std::vector<std::pair<std::string, std::string>>{

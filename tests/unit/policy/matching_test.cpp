@@ -105,6 +105,24 @@ TEST_P(Matching, OriginValidationFollowsRfc6811) {
   }
 }
 
+TEST_P(Matching, ValidityChangesOnlyWhereASuccessorSaysItMay) {
+  std::vector<Roa> roas(GetParam());
+  for (Roa& roa : roas) {
+    const PrefixRange range = this->range();
+    roa = {range.prefix, static_cast<std::uint8_t>(range.longest), Asn{between(1, 2)}};
+  }
+  const std::size_t kept = roas.size() / 2;
+  const auto before = std::make_shared<const RoaTable>(roas);
+  const RoaTable after{std::span{roas}.first(kept), before, std::span{roas}.subspan(kept)};
+  EXPECT_FALSE(after.changes_since(RoaTable{roas}));
+  const auto changes = after.changes_since(*before);
+  for (int i = 0; i < 3000; ++i) {
+    const Prefix asked = question(roas);
+    ASSERT_TRUE(changes->contains(asked) ||
+                before->validate(asked, Asn{1}) == after.validate(asked, Asn{1}));
+  }
+}
+
 TEST_P(Matching, APathPatternMatchesLikeItsRegularExpression) {
   const std::array<std::pair<NumberRange, const char*>, 5> steps{
       {{{1, 1}, "1"}, {{2, 2}, "2"}, {{2, 3}, "[23]"}, {{}, "."}, {PathPattern::any_run, ".*"}}};

@@ -154,7 +154,7 @@ TEST(RoaBatch, ChangesApplyInOrderAndMisfitsAreNoticed) {
       .changes = {{roa(3), false}, {roa(2), true}, {roa(3), true}, {roa(2), false}}};
   const BatchResult result = apply_batch(there_and_back, records);
   EXPECT_TRUE(result.consistent);
-  EXPECT_FALSE(result.changed);
+  EXPECT_THAT(result.changed, IsEmpty());
   EXPECT_FALSE(apply_batch({.changes = {{roa(2), false}}}, records).consistent);
   EXPECT_FALSE(apply_batch({.changes = {{roa(1), true}}}, records).consistent);
   EXPECT_THAT(records, ElementsAre(roa(1), roa(3)));
