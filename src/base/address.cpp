@@ -38,6 +38,11 @@ bool Address::is_link_local() const {
   return family_ == Family::ipv6 && bytes_[0] == 0xfe && (bytes_[1] & 0xc0) == 0x80;
 }
 
+bool Address::is_loopback() const {
+  constexpr decltype(bytes_) ipv6_loopback{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1};
+  return family_ == Family::ipv4 ? bytes_[0] == 127 : bytes_ == ipv6_loopback;
+}
+
 bool Address::is_multicast() const {
   return family_ == Family::ipv4 ? (bytes_[0] & 0xf0) == 0xe0 : bytes_[0] == 0xff;
 }

@@ -45,6 +45,7 @@ class Address {
   [[nodiscard]] bool is_unspecified() const { return bytes_ == decltype(bytes_){}; }
   [[nodiscard]] bool is_link_local() const;
   [[nodiscard]] bool is_multicast() const;
+  [[nodiscard]] bool is_loopback() const;
   [[nodiscard]] Address mapped_to_ipv6() const;  // a.b.c.d becomes ::ffff:a.b.c.d
   [[nodiscard]] Address unmapped() const;        // the reverse; other addresses stay as they are
 

@@ -55,6 +55,10 @@ void Service::configure(std::vector<Peer> peers, std::uint16_t own_port) {
   });
 }
 
+void Service::hail(std::string name) {
+  loop_.post([this, name = std::move(name)] { speaker_.hail(name); });
+}
+
 void Service::use(Sockets sockets) {
   watches_.clear();
   sockets_ = std::move(sockets);

@@ -23,6 +23,8 @@ class Session {
   void receive(const Packet& packet, Instant now);
   // Judges the neighbor's silence. Hand over every packet that has arrived first.
   void check_silence(Instant now);
+  // Sends at once if the session is not up, for when the path is known to work again.
+  void hail() { has_news_ |= state_ != State::up; }
   // Tells the neighbor that we stop on purpose, so that it keeps its BGP session.
   void shut_down();
 

@@ -4,6 +4,7 @@
 #include <netinet/ip.h>
 
 #include <cstring>
+#include <utility>
 
 #include "io/socket_address.hpp"
 #include "io/system_error.hpp"
@@ -99,13 +100,24 @@ void Sockets::open(const Key& key, const Sockets& earlier) {
   }
   const auto& [local, scope] = key;
   FileDescriptor socket = udp_socket(local.address.family());
-  // One peer may need the wildcard and another a single address. Unlike SO_REUSEADDR, this lets
-  // only our own user share the port.
-  if (local.port != 0) set_option(socket.get(), SOL_SOCKET, SO_REUSEPORT, 1);
+  // One peer may need the wildcard and another a single address, so our own sockets share a port.
+  // They allow that only for this moment: another daemon would take half of our packets.
+  const auto allow_sharing = [&](int allowed) {
+    set_option(socket.get(), SOL_SOCKET, SO_REUSEPORT, allowed);
+    for (const auto* group : {&std::as_const(sockets_), &earlier.sockets_}) {
+      for (const auto& own : *group) {
+        if (own.first.first.port == key.first.port)
+          set_option(own.second->get(), SOL_SOCKET, SO_REUSEPORT, allowed);
+      }
+    }
+  };
+  allow_sharing(local.port == 0 ? 0 : 1);
   const bool bound = local.port == 0 ? bind_to_source_port(socket.get(), local.address, scope)
                                      : bind_to(socket.get(), local, scope);
+  const int error = errno;
+  allow_sharing(0);
   if (!bound) {
-    throw std::system_error{errno, std::generic_category(), "BFD cannot use " + to_string(local)};
+    throw std::system_error{error, std::generic_category(), "BFD cannot use " + to_string(local)};
   }
   sockets_.emplace(key, std::make_shared<FileDescriptor>(std::move(socket)));
 }

@@ -49,6 +49,12 @@ void Speaker::configure(const std::vector<Peer>& peers, Instant now) {
   }
 }
 
+void Speaker::hail(const std::string& name) {
+  for (Entry& entry : entries_) {
+    if (entry.peer.name == name) entry.session.hail();
+  }
+}
+
 void Speaker::receive(const Envelope& envelope, Bytes bytes, Instant now) {
   const std::optional<Packet> packet = Packet::decode(bytes);
   Entry* entry = packet ? find(envelope, *packet) : nullptr;

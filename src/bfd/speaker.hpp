@@ -50,6 +50,7 @@ class Speaker {
 
   // Sessions whose settings are unchanged carry on undisturbed.
   void configure(const std::vector<Peer>& peers, Instant now);
+  void hail(const std::string& name);
   void receive(const Envelope& envelope, Bytes bytes, Instant now);
   // Judges silences, sends what is due, and returns when to call again. Every session whose
   // sending window is open goes along, so one wake-up serves them all.

@@ -49,7 +49,10 @@ void Daemon::run() {
                        std::to_underlying(config.asn), to_string(config.id),
                        config.neighbors.size()));
   notify_service_manager("READY=1");
-  while (!is_stopping_) loop_.run_once(router_.run(Clock::now()));
+  while (!is_stopping_) {
+    kernel_.write();  // first, so that a failover waits for no table work
+    loop_.run_once(router_.run(Clock::now()));
+  }
   shut_down();
 }
 
@@ -69,13 +72,17 @@ Reloader::Outcome Daemon::apply(Config config, bool force) {
   const Config& running = router_.config();
   if (config.control != running.control)
     return std::unexpected("a new router.control needs a restart");
+  if (config.fib != running.fib) return std::unexpected("a change to [fib] needs a restart");
   if (const auto emptied = emptied_prefix_list(running.prefix_list_sizes, config.prefix_list_sizes);
       emptied && !force) {
     return std::unexpected(*emptied + "; `kestrelctl reload --force` allows that");
   }
   try {
+    kernel_.configure(config);
+    bfd_.configure(config);
     listeners_.configure(config);
   } catch (const std::system_error& error) {
+    bfd_.configure(running);
     return std::unexpected(error.what());
   }
   router_.reconfigure(std::make_shared<const Config>(std::move(config)), Clock::now());
@@ -88,6 +95,7 @@ void Daemon::shut_down() {
   listeners_.close();
   router_.shut_down("", Clock::now());
   while (host_.has_sockets()) loop_.run_once(never);
+  kernel_.stop();
   log_line("stopped");
 }
 

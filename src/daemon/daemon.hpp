@@ -2,6 +2,8 @@
 
 #include <filesystem>
 
+#include "daemon/bfd_link.hpp"
+#include "daemon/kernel_link.hpp"
 #include "daemon/listeners.hpp"
 #include "daemon/reloader.hpp"
 #include "daemon/tcp_host.hpp"
@@ -32,8 +34,11 @@ class Daemon {
   void shut_down();
 
   EventLoop loop_;
-  TcpHost host_{loop_};
+  NetworkView view_;
+  TcpHost host_{loop_, view_};
   Router router_;
+  KernelLink kernel_{loop_, router_, view_};
+  BfdLink bfd_{loop_, router_, view_};
   rpki::RoaFeed roa_feed_{loop_, [this](auto roas) { router_.set_roas(std::move(roas)); }};
   Listeners listeners_;
   Reloader reloader_;

@@ -13,6 +13,7 @@ namespace {
 struct Options {
   std::filesystem::path config;
   bool check = false;
+  bool clean_kernel = false;
 };
 
 // Returns the exit status instead, if there is nothing left to do.
@@ -23,7 +24,10 @@ std::expected<Options, int> parse_options(int argc, char** argv) {
   app.add_option("-c,--config", options.config, "The configuration file")
       ->required()
       ->type_name("FILE");
-  app.add_flag("--check", options.check, "Check the configuration, and exit");
+  auto* check = app.add_flag("--check", options.check, "Check the configuration, and exit");
+  app.add_flag("--clean-kernel", options.clean_kernel,
+               "Remove the kernel routes that a crashed daemon left, and exit")
+      ->excludes(check);
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
@@ -54,6 +58,10 @@ int run(int argc, char** argv) {
   }
   if (options->check) {
     fmt::print("{} is valid\n", options->config.string());
+    return EXIT_SUCCESS;
+  }
+  if (options->clean_kernel) {
+    if (config->fib) clean_kernel(kernel::Ownership{*config->fib});
     return EXIT_SUCCESS;
   }
   Daemon{options->config, std::make_shared<const Config>(std::move(*config)), std::move(signals)}

@@ -38,8 +38,9 @@ FileDescriptor start_connecting(const SessionConfig& neighbor) {
 
 }  // namespace
 
-TcpHost::TcpHost(EventLoop& loop)
+TcpHost::TcpHost(EventLoop& loop, const NetworkView& view)
     : loop_{loop},
+      view_{view},
       input_{std::make_unique_for_overwrite<std::uint8_t[]>(bytes_in_a_read)},
       closing_timer_{loop, [this] { abort_oldest_closing(); }} {}
 
@@ -47,7 +48,7 @@ void TcpHost::accepted(FileDescriptor descriptor) {
   const ConnectionId id{++last_id_};
   Link link;
   try {
-    link = link_of(descriptor.get());
+    link = link_of(descriptor.get(), view_, router_->config().fib.has_value());
     add(id, std::move(descriptor), Phase::open);
   } catch (const std::system_error& error) {
     if (error.code() != std::errc::not_connected) log(fmt::format("accept: {}", error.what()));
@@ -151,7 +152,7 @@ void TcpHost::finish_connecting(ConnectionId id, Socket& socket) {
     socklen_t size = sizeof(error);
     getsockopt(socket.descriptor.get(), SOL_SOCKET, SO_ERROR, &error, &size);
     if (error != 0) throw std::system_error{error, std::generic_category(), "connect"};
-    link = link_of(socket.descriptor.get());
+    link = link_of(socket.descriptor.get(), view_, router_->config().fib.has_value());
   } catch (const std::system_error& error) {
     router_->closed(id, error.what(), Clock::now());
     return;

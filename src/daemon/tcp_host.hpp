@@ -15,7 +15,7 @@ namespace kestrel {
 // The router's connections, as real sockets.
 class TcpHost : public Host {
  public:
-  explicit TcpHost(EventLoop& loop);
+  TcpHost(EventLoop& loop, const NetworkView& view);
 
   void serve(Router& router) { router_ = &router; }
   void accepted(FileDescriptor descriptor);
@@ -46,6 +46,7 @@ class TcpHost : public Host {
   void abort_oldest_closing();
 
   EventLoop& loop_;
+  const NetworkView& view_;
   Router* router_ = nullptr;
   boost::unordered_flat_map<ConnectionId, std::unique_ptr<Socket>> sockets_;
   std::uint64_t last_id_ = 0;

@@ -43,12 +43,13 @@ auto tie_break(const Table& table, Offer offer) {
 
 using Columns = boost::container::small_vector<Column, 16>;
 
-Columns best_ranked(const Table& table, const RoutePage& page, RowIndex row) {
+Columns best_ranked(const Table& table, const RoutePage& page, RowIndex row,
+                    Column without = no_column) {
   Columns tied;
   std::uint64_t best = 1;
   for (Column column = 0; column < page.column_count(); ++column) {
     const std::uint64_t candidate = rank(table, page.offer(row, column));
-    if (candidate < best) continue;
+    if (candidate < best || column == without) continue;
     if (std::exchange(best, candidate) < candidate) tied.clear();
     tied.push_back(column);
   }
@@ -71,8 +72,8 @@ const char* to_string(DecisionStep step) {
   return names.at(std::to_underlying(step));
 }
 
-Column choose_best(const Table& table, const RoutePage& page, RowIndex row) {
-  const Columns tied = best_ranked(table, page, row);
+Column choose_best(const Table& table, const RoutePage& page, RowIndex row, Column without) {
+  const Columns tied = best_ranked(table, page, row, without);
   if (tied.size() == 1) return tied.front();
   Column best = no_column;
   for (const Column column : tied) {

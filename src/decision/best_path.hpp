@@ -20,8 +20,9 @@ enum class DecisionStep : std::uint8_t {
 
 const char* to_string(DecisionStep step);
 
-// The row's best eligible offer, or no_column.
-Column choose_best(const Table& table, const RoutePage& page, RowIndex row);
+// The row's best eligible offer, or no_column. Without the best, it is the backup.
+Column choose_best(const Table& table, const RoutePage& page, RowIndex row,
+                   Column without = no_column);
 
 // The same, after the offer in `changed` has replaced `replaced` and nothing else has changed. It
 // usually reads only those two and the installed one.

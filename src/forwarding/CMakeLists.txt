@@ -1,1 +1,1 @@
-kestrel_library(forwarding kestrel_base)
+kestrel_library(forwarding kestrel_decision)

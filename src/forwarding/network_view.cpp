@@ -15,8 +15,7 @@ OtherRoute lowest_at(const Prefix& prefix, std::uint32_t table, std::uint32_t me
 }
 
 bool can_be_a_router(const Address& address) {
-  const bool loopback = address.family() == Family::ipv4 && address.bytes()[0] == 127;
-  return !address.is_unspecified() && !address.is_multicast() && !loopback &&
+  return !address.is_unspecified() && !address.is_multicast() && !address.is_loopback() &&
          address.unmapped() == address;
 }
 
@@ -55,6 +54,11 @@ void NetworkView::remove_nexthop(NexthopId id) {
   }
   for (const NexthopId each : gone) nexthops_.erase(each);
   std::erase_if(routes_, [&](const OtherRoute& route) { return gone.contains(route.nexthop); });
+}
+
+std::string NetworkView::name_of(unsigned interface) const {
+  const auto link = links_.find(interface);
+  return link == links_.end() ? "" : link->second.name;
 }
 
 bool NetworkView::is_up(unsigned interface) const {

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "forwarding/changes.hpp"
+#include "forwarding/requests.hpp"
 
 namespace kestrel {
 
@@ -55,6 +55,8 @@ class NetworkView {
   void set_nexthop(NexthopId id, OtherNexthop nexthop) { nexthops_[id] = std::move(nexthop); }
   void remove_nexthop(NexthopId id);
 
+  [[nodiscard]] const std::set<LinkAddress>& addresses() const { return addresses_; }
+  [[nodiscard]] std::string name_of(unsigned interface) const;
   [[nodiscard]] bool is_up(unsigned interface) const;
   [[nodiscard]] bool has_carrier(unsigned interface) const;
   [[nodiscard]] std::vector<unsigned> links_with_carrier() const;

@@ -74,7 +74,7 @@ Gateway gateway_in(const Fields<Header>& fields, unsigned interface, unsigned fl
 std::optional<Interface> read_link(const nlmsghdr& message) {
   const Fields<ifinfomsg> fields{payload_of(message)};
   // A bridge reports on its ports under another family.
-  if (fields->ifi_family != AF_UNSPEC || (fields->ifi_flags & IFF_LOOPBACK) != 0) return {};
+  if (fields->ifi_family != AF_UNSPEC) return {};
   const Bytes name = fields[IFLA_IFNAME];
   constexpr unsigned working = IFF_UP | IFF_RUNNING | IFF_LOWER_UP;
   return Interface{.index = static_cast<unsigned>(fields->ifi_index),

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/buffer.hpp"
-#include "forwarding/changes.hpp"
+#include "forwarding/requests.hpp"
 
 namespace kestrel::kernel {
 

@@ -93,9 +93,10 @@ void ignore_echoes(int socket, std::uint32_t writer_port, std::uint8_t protocol)
 
 }  // namespace
 
-Watcher::Watcher(EventLoop& loop, const std::optional<FibConfig>& fib, std::uint32_t writer_port,
-                 Events events)
+Watcher::Watcher(EventLoop& loop, NetworkView& view, const std::optional<FibConfig>& fib,
+                 std::uint32_t writer_port, Events events)
     : loop_{loop},
+      view_{view},
       fib_{fib},
       events_{std::move(events)},
       watch_{loop, netlink_.descriptor(), EPOLLIN, [this](std::uint32_t) { read(); }} {
@@ -119,7 +120,7 @@ void Watcher::read() {
   for (int reads = 0; reads < reads_per_turn && result == Netlink::Read::messages; ++reads) {
     result = netlink_.read(handler);
   }
-  events_.changed();
+  if (fib_) events_.changed();
   if (result == Netlink::Read::overrun) {
     while (netlink_.read(handler) != Netlink::Read::nothing) {
       // What is still queued is older than the gap, so it must not be applied to the new view.
@@ -168,7 +169,7 @@ void Watcher::adopt(NetworkView view, bool missed_some) {
   }
   view_ = std::move(view);
   watch_.set_events(EPOLLIN);
-  events_.changed();
+  if (fib_) events_.changed();
   if (fib_ && missed_some) events_.missed_some();
 }
 

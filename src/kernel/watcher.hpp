@@ -16,8 +16,8 @@ class Watcher {
  public:
   struct Events {
     std::function<void(unsigned interface)> carrier_lost;  // the view still shows the link working
-    std::function<void()> changed;
     // The rest happen only with a kernel table.
+    std::function<void()> changed;
     std::function<void(const Prefix&)> route_disturbed;  // ours was removed, or has a rival
     std::function<void(NexthopId)> nexthop_removed;
     std::function<void()> missed_some;  // anything of ours may be gone
@@ -25,10 +25,8 @@ class Watcher {
 
   // Without `fib`, only links and addresses are followed. `writer_port` marks our own changes.
   // `loop` must not run again once this is destroyed.
-  Watcher(EventLoop& loop, const std::optional<FibConfig>& fib, std::uint32_t writer_port,
-          Events events);
-
-  [[nodiscard]] const NetworkView& view() const { return view_; }
+  Watcher(EventLoop& loop, NetworkView& view, const std::optional<FibConfig>& fib,
+          std::uint32_t writer_port, Events events);
 
  private:
   void read();
@@ -37,10 +35,10 @@ class Watcher {
   void adopt(NetworkView view, bool missed_some);
 
   EventLoop& loop_;
+  NetworkView& view_;
   std::optional<FibConfig> fib_;
   Events events_;
   Netlink netlink_;
-  NetworkView view_;
   EventLoop::Watch watch_;
   bool view_is_doubtful_ = false;
   std::jthread rereader_;

@@ -50,64 +50,64 @@ KernelOutcome Writer::apply(const KernelBatch& batch) {
     if (const int error = apply(batch.nexthops[index])) outcome.nexthops.push_back({index, error});
   }
   for (std::size_t index = 0; index < batch.routes.size(); ++index) {
-    const RouteChange& change = batch.routes[index];
-    if (change.action != RouteChange::Action::remove && change.via != NexthopId::none &&
-        !created_.contains(change.via)) {
+    const RouteRequest& wanted = batch.routes[index];
+    if (wanted.action != RouteRequest::Action::remove && wanted.via != NexthopId::none &&
+        !created_.contains(wanted.via)) {
       outcome.routes.push_back({index, ENETUNREACH});
       continue;
     }
-    put_route(change);
+    put_route(wanted);
     netlink_.finish(index);
   }
   for (const Refusal& refusal : netlink_.commit()) {
-    const bool removal = batch.routes.at(refusal.index).action == RouteChange::Action::remove;
+    const bool removal = batch.routes.at(refusal.index).action == RouteRequest::Action::remove;
     if (!removal || refusal.error != ESRCH) outcome.routes.push_back(refusal);
   }
   return outcome;
 }
 
-int Writer::apply(const NexthopChange& change) {
-  const std::uint16_t flags = created_.contains(change.id) ? create_or_replace : only_create;
-  switch (change.action) {
-    case NexthopChange::Action::set_gateway:
-      put_gateway(change, flags);
+int Writer::apply(const NexthopRequest& wanted) {
+  const std::uint16_t flags = created_.contains(wanted.id) ? create_or_replace : only_create;
+  switch (wanted.action) {
+    case NexthopRequest::Action::set_gateway:
+      put_gateway(wanted, flags);
       break;
-    case NexthopChange::Action::set_group:
-      if (!created_.contains(change.primary) || !created_.contains(change.backup))
+    case NexthopRequest::Action::set_group:
+      if (!created_.contains(wanted.primary) || !created_.contains(wanted.backup))
         return ENETUNREACH;
-      put_group(change, flags);
+      put_group(wanted, flags);
       break;
-    case NexthopChange::Action::remove:
-      if (created_.erase(change.id) == 0) return 0;
-      put_nexthop_removal(netlink_, change.id);
+    case NexthopRequest::Action::remove:
+      if (created_.erase(wanted.id) == 0) return 0;
+      put_nexthop_removal(netlink_, wanted.id);
       break;
   }
   netlink_.finish(0);
   const std::vector<Refusal> refusals = netlink_.commit();
   const int error = refusals.empty() ? 0 : refusals.front().error;
-  if (change.action == NexthopChange::Action::remove) return error == ENOENT ? 0 : error;
-  if (error == 0) created_.insert(change.id);
+  if (wanted.action == NexthopRequest::Action::remove) return error == ENOENT ? 0 : error;
+  if (error == 0) created_.insert(wanted.id);
   return error;
 }
 
-void Writer::put_gateway(const NexthopChange& change, std::uint16_t flags) {
+void Writer::put_gateway(const NexthopRequest& wanted, std::uint16_t flags) {
   auto& nexthop = netlink_.start<nhmsg>(RTM_NEWNEXTHOP, flags);
-  nexthop.nh_family = socket_domain(change.gateway.address.family());
+  nexthop.nh_family = socket_domain(wanted.gateway.address.family());
   nexthop.nh_protocol = config_.protocol;
-  nexthop.nh_flags = change.gateway.onlink ? RTNH_F_ONLINK : 0;
-  mnl_attr_put_u32(netlink_.request(), NHA_ID, std::to_underlying(change.id));
-  mnl_attr_put_u32(netlink_.request(), NHA_OIF, change.gateway.interface);
-  put_address(netlink_.request(), NHA_GATEWAY, change.gateway.address);
+  nexthop.nh_flags = wanted.gateway.onlink ? RTNH_F_ONLINK : 0;
+  mnl_attr_put_u32(netlink_.request(), NHA_ID, std::to_underlying(wanted.id));
+  mnl_attr_put_u32(netlink_.request(), NHA_OIF, wanted.gateway.interface);
+  put_address(netlink_.request(), NHA_GATEWAY, wanted.gateway.address);
 }
 
 // A resilient group with one bucket gives all traffic to its heavier member. When that member
 // goes, by our request or with its link's carrier, the kernel moves the bucket to the other.
-void Writer::put_group(const NexthopChange& change, std::uint16_t flags) {
+void Writer::put_group(const NexthopRequest& wanted, std::uint16_t flags) {
   netlink_.start<nhmsg>(RTM_NEWNEXTHOP, flags).nh_protocol = config_.protocol;
   nlmsghdr* request = netlink_.request();
-  const std::array members{nexthop_grp{.id = std::to_underlying(change.primary), .weight = 254},
-                           nexthop_grp{.id = std::to_underlying(change.backup), .weight = 0}};
-  mnl_attr_put_u32(request, NHA_ID, std::to_underlying(change.id));
+  const std::array members{nexthop_grp{.id = std::to_underlying(wanted.primary), .weight = 254},
+                           nexthop_grp{.id = std::to_underlying(wanted.backup), .weight = 0}};
+  mnl_attr_put_u32(request, NHA_ID, std::to_underlying(wanted.id));
   mnl_attr_put(request, NHA_GROUP, sizeof(members), members.data());
   mnl_attr_put_u16(request, NHA_GROUP_TYPE, NEXTHOP_GRP_TYPE_RES);
   nlattr* settings = mnl_attr_nest_start(request, NHA_RES_GROUP);
@@ -115,19 +115,19 @@ void Writer::put_group(const NexthopChange& change, std::uint16_t flags) {
   mnl_attr_nest_end(request, settings);
 }
 
-void Writer::put_route(const RouteChange& change) {
-  const bool unreachable = change.via == NexthopId::none;
+void Writer::put_route(const RouteRequest& wanted) {
+  const bool unreachable = wanted.via == NexthopId::none;
   FibConfig place = config_;
   if (unreachable) place.metric = unreachable_metric;
-  if (change.action == RouteChange::Action::remove) {
-    put_route_removal(netlink_, place, change.prefix);
+  if (wanted.action == RouteRequest::Action::remove) {
+    put_route_removal(netlink_, place, wanted.prefix);
     return;
   }
   const std::uint16_t flags =
-      change.action == RouteChange::Action::add ? only_create : create_or_replace;
-  start_route(netlink_, RTM_NEWROUTE, flags, place, change.prefix).rtm_type =
+      wanted.action == RouteRequest::Action::add ? only_create : create_or_replace;
+  start_route(netlink_, RTM_NEWROUTE, flags, place, wanted.prefix).rtm_type =
       unreachable ? RTN_UNREACHABLE : RTN_UNICAST;
-  if (!unreachable) mnl_attr_put_u32(netlink_.request(), RTA_NH_ID, std::to_underlying(change.via));
+  if (!unreachable) mnl_attr_put_u32(netlink_.request(), RTA_NH_ID, std::to_underlying(wanted.via));
 }
 
 }  // namespace kestrel::kernel

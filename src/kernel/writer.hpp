@@ -3,7 +3,7 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "config/config.hpp"
-#include "forwarding/changes.hpp"
+#include "forwarding/requests.hpp"
 #include "kernel/netlink.hpp"
 
 namespace kestrel::kernel {
@@ -21,10 +21,10 @@ class Writer {
   [[nodiscard]] std::uint32_t port() const { return netlink_.port(); }
 
  private:
-  int apply(const NexthopChange& change);
-  void put_gateway(const NexthopChange& change, std::uint16_t flags);
-  void put_group(const NexthopChange& change, std::uint16_t flags);
-  void put_route(const RouteChange& change);
+  int apply(const NexthopRequest& wanted);
+  void put_gateway(const NexthopRequest& wanted, std::uint16_t flags);
+  void put_group(const NexthopRequest& wanted, std::uint16_t flags);
+  void put_route(const RouteRequest& wanted);
 
   FibConfig config_;
   Netlink netlink_;

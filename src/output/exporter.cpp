@@ -81,6 +81,22 @@ void Exporter::route_changed(const RouteChange& change) {
   }
 }
 
+void Exporter::set_standing(PrefixGroup group, Standing standing) {
+  RoutePage& page = table_.page(group.page);
+  for_each_row(table_, group, [&](PrefixGroup part, RowIndex row) {
+    if (row == no_row || page.standing(row) == standing) return;
+    row = table_.isolate(part);
+    page.set_standing(row, standing);
+    for (BankState& bank : banks_) {
+      if (standing == Standing::taken) bank.outbox.schedule(group.page, row);
+      if (standing != Standing::failing) continue;
+      const SlotMask audience = bank.outbox.recipients().audience(
+          table_, page.installed(row), table_.prefixes.family(group.page));
+      bank.outbox.invalidate(group.page, row, ~SlotMask{0}, audience);
+    }
+  });
+}
+
 bool Exporter::look_alike_outside(const RouteChange& change) {
   if (change.before == OfferId::none ||
       !std::ranges::equal(table_.offers[change.before].attributes().path(),

@@ -52,7 +52,7 @@ void Outbox::invalidate(PageId id, RowIndex row, SlotMask stale, SlotMask audien
 
 void Outbox::schedule(PageId id, RowIndex row) {
   const RoutePage& page = table_.page(id);
-  if (page.hold(row) != 0) return;
+  if (page.is_held(row)) return;
   const Delivery delivery = page.delivery(row, recipients_.bank());
   replacements_.pending.mark(id, delivery.dirty & delivery.advertised);
   additions_.pending.mark(id, delivery.dirty & ~delivery.advertised);
@@ -109,6 +109,7 @@ void Outbox::send_withdrawals(SlotMask ready) {
 
 // During a hold a colleague must not keep a route that may now lead back to it.
 SlotMask Outbox::may_keep(const RoutePage& page, RowIndex row, SlotMask audience) const {
+  if (page.standing(row) == Standing::failing) return 0;
   return page.hold(row) == 0 ? audience : audience & ~recipients_.internal();
 }
 
@@ -132,7 +133,7 @@ void Outbox::make_plan(Lane& lane, SlotMask recipients) {
       const Delivery delivery = page.delivery(row, recipients_.bank());
       const SlotMask owed = recipients & delivery.dirty &
                             (lane.replaces ? delivery.advertised : ~delivery.advertised);
-      if (owed == 0 || page.hold(row) != 0) continue;
+      if (owed == 0 || page.is_held(row)) continue;
       in_page |= owed;
       found.push_back(std::uint64_t{std::to_underlying(page.installed(row))} << 32 |
                       prefix_id(id, lowest_bit(page.members(row))));
@@ -220,7 +221,7 @@ std::size_t Outbox::send_rows(std::span<const PrefixId> rows, SlotMask group) {
     if (is_round_over() && !writer_.continues_message(page.installed(row))) return at;
     ++rows_this_round_;
     const SlotMask targets = page.delivery(row, recipients_.bank()).dirty & group;
-    if (targets != 0 && page.hold(row) == 0) writer_.announce(id, row, targets);
+    if (targets != 0 && !page.is_held(row)) writer_.announce(id, row, targets);
   }
   return rows.size();
 }

@@ -27,7 +27,7 @@ void Pacer::hold(Table& table, PageId id, RowIndex row, Instant now) {
   RoutePage& page = table.page(id);
   if (page.hold(row) != 0) return;
   if (const Instant until = now + hold_time(now); holds_.empty() || holds_.back().until < until) {
-    last_number_ = last_number_ % 0xffff + 1;
+    last_number_ = last_number_ % last_hold + 1;
     holds_.push_back({until + tick, last_number_});
   }
   Hold& current = holds_.back();

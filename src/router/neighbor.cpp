@@ -68,6 +68,7 @@ void Neighbor::session_established(Instant now) {
                           make_import_profile(parts_.settings, config_, slot_, connection, false),
                           {make_export_profile(parts_.settings, config_, connection, false),
                            &connection.output(), &history_.sent});
+  if (parts_.rib.kernel) parts_.rib.kernel->source_up(slot_, config_.session);
   ++history_.established_count;
   history_.last_up = now;
   log(fmt::format("established, hold time {} s", connection.agreement.hold_time.count()));

@@ -57,6 +57,7 @@ class Neighbor : private SessionListener {
   // RFC 8326, in both directions. It ends with the session.
   void set_draining(bool draining);
   void receive(ConnectionId id, Bytes bytes, Instant now);
+  void set_bfd_state(const char* state) { bfd_state_ = state; }
 
   [[nodiscard]] Slot slot() const { return slot_; }
   [[nodiscard]] const NeighborConfig& config() const { return config_; }
@@ -65,6 +66,8 @@ class Neighbor : private SessionListener {
   [[nodiscard]] const NeighborHistory& history() const { return history_; }
   [[nodiscard]] bool is_established() const { return session_.established() != nullptr; }
   [[nodiscard]] bool is_draining() const { return draining_; }
+  // Null without BFD.
+  [[nodiscard]] const char* bfd_state() const { return config_.bfd ? bfd_state_ : nullptr; }
   [[nodiscard]] std::size_t received() const;
   [[nodiscard]] std::size_t accepted() const;
   [[nodiscard]] std::size_t advertised() const { return parts_.rib.exporter.advertised(slot_); }
@@ -86,6 +89,7 @@ class Neighbor : private SessionListener {
   Session session_;
   NeighborHistory history_;
   bool draining_ = false;
+  const char* bfd_state_ = "down";
   RateLimit complaints_{10, Seconds{10}};
 };
 

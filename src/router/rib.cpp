@@ -18,6 +18,7 @@ void Rib::add_neighbor(const Source& source, ImportProfile import_profile, Recip
 void Rib::remove_neighbor(Slot slot) {
   importer.flush(slot);
   exporter.remove_recipient(slot);
+  if (kernel) kernel->source_lost(slot);
   import_profiles_[slot] = {};
   reassessing_.erase(slot);
   to_reassess_.erase(slot);
@@ -44,15 +45,16 @@ Instant Rib::run(Instant now) {
   }
   if (originator.is_busy()) originator.run_slice();
   reassess_slice();
+  const Instant kernel_due = kernel ? kernel->advance(now) : never;
   const Instant exporter_due = exporter.run(now);
   const Instant tidy_due = table.tidy(now, [this](PageId id) { return installer.ids_in_use(id); });
   const bool is_busy = originator.is_busy() || !reassessing_.empty() || !to_reassess_.empty();
-  return is_busy ? now : std::min(exporter_due, tidy_due);
+  return is_busy ? now : std::min({kernel_due, exporter_due, tidy_due});
 }
 
 bool Rib::is_settled() const {
   return !is_purging() && !originator.is_busy() && reassessing_.empty() && to_reassess_.empty() &&
-         exporter.is_settled();
+         exporter.is_settled() && (!kernel || kernel->is_settled());
 }
 
 void Rib::purge_slice() {

@@ -4,6 +4,7 @@
 #include <map>
 #include <vector>
 
+#include "forwarding/kernel_table.hpp"
 #include "import/importer.hpp"
 #include "import/originator.hpp"
 #include "output/exporter.hpp"
@@ -36,6 +37,7 @@ class Rib {
   Importer importer{table, installer};
   Originator originator{table, installer};
   Exporter exporter{table};
+  std::unique_ptr<KernelTable> kernel;  // null without [fib]
 
  private:
   void purge_slice();

@@ -64,6 +64,20 @@ void Router::set_roas(std::shared_ptr<const RoaTable> roas) {
   for (const auto& neighbor : neighbors_) neighbor->update_profiles();
 }
 
+KernelTable& Router::use_kernel_table(const NetworkView& view, const FibConfig& fib) {
+  Rib& rib = parts_.rib;
+  KernelTable::Events events{
+      .standing = [&rib](PrefixGroup group,
+                         Standing standing) { rib.exporter.set_standing(group, standing); },
+      .resolution_changed =
+          [&rib](Slot slot) { rib.change_import_profile(rib.import_profile(slot), true); },
+      .log = [this](const std::string& line) { parts_.host.log(line); }};
+  rib.kernel = std::make_unique<KernelTable>(rib.table, view, fib, std::move(events));
+  rib.installer.add_observer(*rib.kernel);
+  parts_.settings.resolves_next_hop = std::bind_front(&KernelTable::resolves, rib.kernel.get());
+  return *rib.kernel;
+}
+
 void Router::shut_down(std::string_view message, Instant now) {
   set_time(now);
   const auto reason = Notification::with_message(ErrorCode::administrative_shutdown, message);

@@ -19,6 +19,8 @@ class Router {
   // Resets only the sessions that must renegotiate, and sends only differences.
   void reconfigure(std::shared_ptr<const Config> config, Instant now);
   void set_roas(std::shared_ptr<const RoaTable> roas);
+  // Call before anything else. The driver moves the table's batches to the kernel and back.
+  KernelTable& use_kernel_table(const NetworkView& view, const FibConfig& fib);
   // Tells every neighbor, and closes every session for good.
   void shut_down(std::string_view message, Instant now);
 

@@ -104,6 +104,11 @@ void Session::reset(const Notification& reason, Instant now) {
   if (inbound_) fail(*inbound_, reason, now);
 }
 
+void Session::path_failed(const std::string& reason, Instant now) {
+  if (outbound_) drop(*outbound_, reason, now);
+  if (inbound_) drop(*inbound_, reason, now);
+}
+
 void Session::disable(const Notification& reason, Instant now) {
   enabled_ = false;
   reset(reason, now);

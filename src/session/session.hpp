@@ -45,6 +45,8 @@ class Session {
 
   // Closes every connection, and starts again unless disabled.
   void reset(const Notification& reason, Instant now);
+  // The same without a NOTIFICATION, for when none could arrive.
+  void path_failed(const std::string& reason, Instant now);
   void disable(const Notification& reason, Instant now);
   void enable(Instant now);
   void end_back_off(Instant now);

@@ -119,14 +119,14 @@ void RoutePage::drop_empty_columns() {
 }
 
 bool RoutePage::is_blank(RowIndex row) const {
-  return best_column(row) == no_column && hold(row) == 0 &&
+  return best_column(row) == no_column && !is_held(row) &&
          std::all_of(cells(row) + 1, cells(row) + stride(), std::logical_not{});
 }
 
 bool RoutePage::has_pending_output(RowIndex row) const {
   SlotMask dirty = 0;
   for (Bank bank = 0; bank < banks_; ++bank) dirty |= delivery(row, bank).dirty;
-  return dirty != 0 || hold(row) != 0;
+  return dirty != 0 || is_held(row);
 }
 
 }  // namespace kestrel

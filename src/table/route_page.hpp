@@ -19,6 +19,16 @@ using Column = std::uint16_t;
 inline constexpr RowIndex no_row = 0xff;
 inline constexpr Column no_column = 0xffff;
 
+inline constexpr unsigned hold_bits = 14;
+inline constexpr std::uint16_t last_hold = (1U << hold_bits) - 1;
+
+// Whether the kernel forwards as a row's installed route says.
+enum class Standing : std::uint8_t {
+  taken,    // or there is no kernel table
+  behind,   // it soon will: announcements wait
+  failing,  // it has refused, or is too slow: the route is withdrawn
+};
+
 // Where a bank's recipients stand on a row's prefixes.
 struct Delivery {
   SlotMask advertised = 0;  // they hold a route from us
@@ -57,12 +67,18 @@ class RoutePage {
   }
 
   [[nodiscard]] Column best_column(RowIndex row) const { return head(row).best; }
-  void set_best_column(RowIndex row, Column best) { set_head(row, {best, hold(row)}); }
+  void set_best_column(RowIndex row, Column best) { set_head(row, {best, head(row).waits}); }
   [[nodiscard]] OfferId installed(RowIndex row) const { return offer(row, best_column(row)); }
 
-  // Nonzero while pacing holds back the row's announcements.
-  [[nodiscard]] std::uint16_t hold(RowIndex row) const { return head(row).hold; }
-  void set_hold(RowIndex row, std::uint16_t hold) { set_head(row, {best_column(row), hold}); }
+  // Whether pacing or the kernel holds back the row's announcements.
+  [[nodiscard]] bool is_held(RowIndex row) const { return head(row).waits != 0; }
+  // Nonzero while pacing does.
+  [[nodiscard]] std::uint16_t hold(RowIndex row) const { return head(row).waits & last_hold; }
+  [[nodiscard]] Standing standing(RowIndex row) const {
+    return static_cast<Standing>(head(row).waits >> hold_bits);
+  }
+  void set_hold(RowIndex row, std::uint16_t hold) { set_waits(row, hold, standing(row)); }
+  void set_standing(RowIndex row, Standing standing) { set_waits(row, hold(row), standing); }
 
   [[nodiscard]] Delivery delivery(RowIndex row, Bank bank) const {
     Delivery delivery;
@@ -88,7 +104,7 @@ class RoutePage {
  private:
   struct Head {
     Column best = no_column;
-    std::uint16_t hold = 0;
+    std::uint16_t waits = 0;  // the standing, and then the hold
   };
   static constexpr std::size_t cells_per_bank = sizeof(Delivery) / sizeof(std::uint32_t);
 
@@ -103,6 +119,10 @@ class RoutePage {
   }
   [[nodiscard]] Head head(RowIndex row) const { return std::bit_cast<Head>(*cells(row)); }
   void set_head(RowIndex row, Head head) { *cells(row) = std::bit_cast<std::uint32_t>(head); }
+  void set_waits(RowIndex row, unsigned hold, Standing standing) {
+    const unsigned waits = static_cast<unsigned>(standing) << hold_bits | hold;
+    set_head(row, {best_column(row), static_cast<std::uint16_t>(waits)});
+  }
 
   void reshape(unsigned row_capacity, unsigned column_capacity, unsigned banks);
   void merge_equal_rows();

@@ -73,6 +73,18 @@ class Table {
   PageId pages_to_collect_ = 0;
 };
 
+// Calls `visit(part, row)` for each row that has some of the group, and for those without a row.
+template <typename Visit>
+void for_each_row(const Table& table, PrefixGroup group, const Visit& visit) {
+  while (group.prefixes != 0) {
+    const RoutePage& page = table.page(group.page);
+    const RowIndex row = page.row_at(lowest_bit(group.prefixes));
+    const PrefixMask part = page.members(row) & group.prefixes;
+    group.prefixes &= ~part;
+    visit(PrefixGroup{group.page, part}, row);
+  }
+}
+
 // A pass over the whole table, in slices short enough to keep timers on time.
 class PageWalk {
  public:

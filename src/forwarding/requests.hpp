@@ -21,7 +21,7 @@ struct Gateway {
 // Names a kernel nexthop object: a gateway, or a group of a primary and a backup.
 enum class NexthopId : std::uint32_t { none = 0 };
 
-struct NexthopChange {
+struct NexthopRequest {
   enum class Action : std::uint8_t { set_gateway, set_group, remove };
 
   Action action = Action::remove;
@@ -31,7 +31,7 @@ struct NexthopChange {
   NexthopId backup{};
 };
 
-struct RouteChange {
+struct RouteRequest {
   // Only `replace` may overwrite a route, so that `add` can never take someone else's.
   enum class Action : std::uint8_t { add, replace, remove };
 
@@ -42,8 +42,8 @@ struct RouteChange {
 
 // Applied in order, nexthops first.
 struct KernelBatch {
-  std::vector<NexthopChange> nexthops;
-  std::vector<RouteChange> routes;
+  std::vector<NexthopRequest> nexthops;
+  std::vector<RouteRequest> routes;
 
   [[nodiscard]] bool empty() const { return nexthops.empty() && routes.empty(); }
 };

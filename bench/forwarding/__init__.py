@@ -1,0 +1,1 @@
+"""Benchmarks of forwarding through the kernel, with real packets."""

@@ -1,0 +1,84 @@
+"""Forwarding benchmarks: PYTHONPATH=tests/system:bench python3 -m forwarding --help"""
+
+import argparse
+import contextlib
+import io
+import itertools
+import sys
+from collections.abc import Iterator
+
+from harness.network import Network, enter_user_namespace
+
+from . import failover, install
+from .subjects import BirdSubject, FrrSubject, KestrelSubject, Subject
+from .testbed import Table, Testbed, set_sysctl
+
+
+@contextlib.contextmanager
+def logs_only_on_failure() -> Iterator[None]:
+    logs = io.StringIO()
+    try:
+        with contextlib.redirect_stdout(logs):
+            yield
+    except BaseException:
+        print(logs.getvalue(), file=sys.stderr)
+        raise
+
+
+def make_subject(name: str, network: Network) -> Subject:
+    if name == "kestrel":
+        return KestrelSubject(network)
+    return FrrSubject(network) if name == "frr" else BirdSubject(network, name)
+
+
+def run_failover(options: argparse.Namespace) -> None:
+    print("| routes | fault | compat mode | router | with a backup, ms | without, ms |")
+    print("| --- | --- | --- | --- | --- | --- |")
+    for size, fault, mode, name in itertools.product(options.routes, options.faults,
+                                                     options.compat_modes, options.routers):
+        table = Table.of_size(size)
+        losses = []
+        for _ in range(options.runs):
+            with logs_only_on_failure(), Network() as network:
+                subject = make_subject(name, network)
+                set_sysctl(subject.host, "net.ipv4.nexthop_compat_mode", mode)
+                testbed = Testbed(network, subject.host, table)
+                failover.load(subject, testbed, table)
+                losses.append(failover.measure(testbed, table, fault))
+        backed = ", ".join(f"{loss.backed_ms:.0f}" for loss in losses)
+        unbacked = ", ".join(f"{loss.unbacked_ms:.0f}" for loss in losses)
+        print(f"| {size} | {fault} | {mode} | {name} | {backed} | {unbacked} |", flush=True)
+
+
+def run_install(options: argparse.Namespace) -> None:
+    table = Table.of_size(options.routes)
+    for _ in range(options.runs):
+        with logs_only_on_failure():
+            bare, kestrel = install.bare_seconds(table), install.kestrel_seconds(table)
+        print(f"bare {bare:.2f} s, kestrel {kestrel:.2f} s, ratio {kestrel / bare:.2f}", flush=True)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(prog="forwarding")
+    parser.add_argument("--runs", type=int, default=3)
+    commands = parser.add_subparsers(required=True)
+
+    command = commands.add_parser("failover", help=failover.__doc__)
+    command.set_defaults(run=run_failover)
+    command.add_argument("--routes", type=int, nargs="+", default=[90_000, 900_000])
+    command.add_argument("--faults", nargs="+", choices=["silence", "carrier"],
+                         default=["silence", "carrier"])
+    command.add_argument("--compat-modes", type=int, nargs="+", choices=[0, 1], default=[1, 0])
+    command.add_argument("--routers", nargs="+", default=["kestrel", "bird", "frr"],
+                         help="kestrel, frr, or the name or path of a BIRD")
+
+    command = commands.add_parser("install", help=install.__doc__)
+    command.set_defaults(run=run_install)
+    command.add_argument("--routes", type=int, default=900_000)
+
+    options = parser.parse_args()
+    enter_user_namespace()
+    options.run(options)
+
+
+main()

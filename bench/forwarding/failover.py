@@ -1,0 +1,108 @@
+"""How long real packets are lost when one of two providers fails, counted from detection."""
+
+import socket
+import struct
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+from harness.network import Host
+from harness.waiting import wait_for
+
+from .subjects import Subject
+from .testbed import Table, Testbed, kernel_route_count
+
+BFD_DETECTION_NS = 900_000_000
+SO_TIMESTAMPNS = 35
+BACKED_PROBES = 400
+UNBACKED_PROBES = 100
+QUIET_SECONDS = 6  # longer than Kestrel's clean-up, which must lose nothing either
+
+
+@dataclass(frozen=True)
+class Loss:
+    backed_ms: float
+    unbacked_ms: float
+
+
+class BfdListener:
+    """Sees the datagrams that reach a host, whichever daemon they are for."""
+
+    def __init__(self, host: Host) -> None:
+        with host.entered():
+            self.raw = host.cleanup.enter_context(
+                socket.socket(type=socket.SOCK_RAW, proto=socket.IPPROTO_UDP))
+        self.raw.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
+        self.raw.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 << 20)
+        self.raw.setblocking(False)
+
+    def last_up_ns(self, sender: str) -> int:
+        """When the last packet in state Up came from `sender`, of those since the last call."""
+        last = 0
+        try:
+            while True:
+                packet, control, _, (source, _) = self.raw.recvmsg(100, 100)
+                if source == sender and packet[29] >> 6 == 3:
+                    seconds, nanoseconds = struct.unpack("qq", control[0][2])
+                    last = seconds * 10**9 + nanoseconds
+        except BlockingIOError:
+            return last
+
+
+def spread(addresses: list[str], count: int) -> list[str]:
+    return [addresses[index * (len(addresses) - 1) // (count - 1)] for index in range(count)]
+
+
+def wait_until_idle(host: Host) -> None:
+    """Until the host's processes use under 5% of a core."""
+    with host.entered():
+        namespace = Path("/proc/thread-self/ns/net").readlink()
+
+    def ticks() -> int:
+        total = 0
+        for process in Path("/proc").glob("[0-9]*"):
+            try:
+                if (process / "ns" / "net").readlink() == namespace:
+                    total += sum(map(int, (process / "stat").read_text().split()[13:15]))
+            except OSError:
+                continue  # it has ended, or is someone else's
+        return total
+
+    def is_idle() -> bool:
+        before = ticks()
+        time.sleep(1)
+        return ticks() - before < 5
+    wait_for(is_idle, "the router to finish its work", patience=600)
+
+
+def load(subject: Subject, testbed: Testbed, table: Table) -> None:
+    for provider in testbed.providers:
+        provider.daemon.start()
+    subject.start(testbed.providers)
+    for provider in testbed.providers:
+        wait_for(lambda: provider.daemon.query("show", "neighbors")[0]["bfd"] == "up", "BFD")
+    wait_for(lambda: kernel_route_count(subject.host) > len(table.all()), "a full kernel", 600)
+    wait_until_idle(subject.host)
+
+
+def measure(testbed: Testbed, table: Table, fault: str) -> Loss:
+    """`fault` is "silence" or "carrier"."""
+    addresses = spread(table.backed, BACKED_PROBES) + spread(table.unbacked, UNBACKED_PROBES)
+    listener = BfdListener(testbed.router)
+    probe = testbed.probe(addresses, testbed.backup, QUIET_SECONDS, patience=600)
+    time.sleep(1)
+    detected_ns = time.time_ns()
+    if fault == "carrier":
+        testbed.primary.cable.far.set_up(False)
+    else:
+        testbed.primary.cable.far.set_silent(True)
+        # The earliest moment that BFD allows, so a late timer counts as repair.
+        last_heard_ns = listener.last_up_ns(testbed.primary.address)
+        assert last_heard_ns, "BFD was not up"
+        detected_ns = last_heard_ns + BFD_DETECTION_NS
+    lines = [line.split() for line in probe.communicate()[0].splitlines()]
+    assert probe.returncode == 0, "traffic never recovered"
+    assert all(int(before) > 0 for _, before in lines), "the primary was not in use"
+    repaired_ms = [max(0, int(repaired) - detected_ns) / 1e6 for repaired, _ in lines]
+    testbed.check_all_reach(table.all(), testbed.backup)
+    return Loss(max(repaired_ms[:BACKED_PROBES]), max(repaired_ms[BACKED_PROBES:]))

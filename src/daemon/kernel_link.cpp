@@ -1,0 +1,63 @@
+#include "daemon/kernel_link.hpp"
+
+#include <fmt/format.h>
+
+#include "io/log.hpp"
+
+namespace kestrel {
+
+void clean_kernel(const kernel::Ownership& ownership) {
+  if (const std::size_t routes = ownership.sweep(); routes > 0) {
+    log_line(fmt::format("kernel: removed {} routes", routes));
+  }
+}
+
+KernelLink::KernelLink(EventLoop& loop, Router& router, NetworkView& view)
+    : loop_{loop}, router_{router}, view_{view} {
+  if (const std::optional<FibConfig>& fib = router.config().fib) {
+    clean_kernel(ownership_.emplace(*fib));
+    table_ = &router.use_kernel_table(view, *fib);
+    writer_ = std::make_unique<kernel::WriterThread>(
+        loop, *fib, [this](const KernelOutcome& outcome) { table_->finish_batch(outcome); });
+  }
+  configure(router.config());
+}
+
+void KernelLink::configure(const Config& config) {
+  const auto is_on_this_host = [](const NeighborConfig& neighbor) {
+    return neighbor.session.address.is_loopback();
+  };
+  if (watcher_ || (!config.fib && std::ranges::all_of(config.neighbors, is_on_this_host))) return;
+  watcher_ = std::make_unique<kernel::Watcher>(
+      loop_, view_, config.fib, writer_ ? writer_->port() : 0,
+      kernel::Watcher::Events{
+          .carrier_lost = [this](unsigned interface) { carrier_lost(interface); },
+          .changed = [this] { table_->network_changed(); },
+          .route_disturbed = [this](const Prefix& prefix) { table_->route_disturbed(prefix); },
+          .nexthop_removed = [this](NexthopId id) { table_->nexthop_removed(id); },
+          .missed_some = [this] { table_->doubt_everything(); }});
+}
+
+void KernelLink::carrier_lost(unsigned interface) {
+  if (table_ != nullptr) table_->carrier_lost(interface);
+  router_.set_time(Clock::now());
+  for (const auto& neighbor : router_.neighbors()) {
+    const SessionConfig& session = neighbor->config().session;
+    if (view_.link_of(session.address, session.interface) != interface) continue;
+    neighbor->session().path_failed(view_.name_of(interface) + " lost its carrier", router_.time());
+  }
+}
+
+void KernelLink::write() {
+  if (table_ == nullptr) return;
+  for (KernelBatch batch; !(batch = table_->take_batch()).empty();)
+    writer_->submit(std::move(batch));
+}
+
+void KernelLink::stop() {
+  watcher_.reset();
+  writer_.reset();
+  if (ownership_) clean_kernel(*ownership_);
+}
+
+}  // namespace kestrel

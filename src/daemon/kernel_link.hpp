@@ -1,0 +1,40 @@
+#pragma once
+
+#include <optional>
+
+#include "kernel/ownership.hpp"
+#include "kernel/watcher.hpp"
+#include "kernel/writer_thread.hpp"
+#include "router/router.hpp"
+
+namespace kestrel {
+
+// Joins a Router to Linux: lost carriers end sessions, and with [fib] its routes are installed.
+class KernelLink {
+ public:
+  // With [fib], first removes whatever an earlier run left. Keeps `view` current.
+  KernelLink(EventLoop& loop, Router& router, NetworkView& view);
+
+  // Starts watching if `config` needs it.
+  void configure(const Config& config);
+  // Hands the kernel whatever it has room for.
+  void write();
+  // Removes our routes. The loop must not run again.
+  void stop();
+
+ private:
+  void carrier_lost(unsigned interface);
+
+  EventLoop& loop_;
+  Router& router_;
+  NetworkView& view_;
+  KernelTable* table_ = nullptr;
+  std::optional<kernel::Ownership> ownership_;
+  std::unique_ptr<kernel::WriterThread> writer_;
+  std::unique_ptr<kernel::Watcher> watcher_;
+};
+
+// Removes the routes and nexthops that are ours, and logs how many there were.
+void clean_kernel(const kernel::Ownership& ownership);
+
+}  // namespace kestrel

@@ -1,0 +1,150 @@
+"""BFD and link watching end a session long before its hold time, and only when they should."""
+
+import signal
+import time
+from collections.abc import Callable
+
+import pytest
+
+from harness.cable import Cable
+from harness.kestrel import Kestrel
+from harness.network import Host, Network
+from harness.paths import KESTRELD
+from harness.peers.frr_suite import start_frr_suite
+from harness.waiting import wait_equal, wait_for
+
+NEVER = 3600  # a hold time that cannot be what ends the session
+
+
+def only_neighbor(kestrel: Kestrel, field: str) -> object:
+    return kestrel.query("show", "neighbors")[0][field]
+
+
+def wait_protected(kestrel: Kestrel) -> None:
+    wait_equal(lambda: [only_neighbor(kestrel, field) for field in ("state", "bfd")],
+               ["established", "up"])
+
+
+def wait_lost(kestrel: Kestrel, cause: str) -> None:
+    wait_for(lambda: only_neighbor(kestrel, "state") != "established", "the session to end")
+    assert cause in kestrel.log()
+
+
+def cabled_pair(network: Network, address: str = "ipv4",
+                **keys: object) -> tuple[Kestrel, Kestrel, Cable]:
+    near, far = Kestrel(network, 64500, hold_time=NEVER), Kestrel(network, 64501, hold_time=NEVER)
+    cable = Cable(1, near.host, far.host)
+    if address == "link_local":
+        keys["interface"] = cable.near.name
+    near.add_neighbor(far, "peer", address=getattr(cable.far, address), **keys)
+    far.add_neighbor(near, "peer", address=getattr(cable.near, address), **keys)
+    return near, far, cable
+
+
+@pytest.mark.parametrize("address", ["ipv4", "ipv6", "link_local"])
+def test_a_silent_cut_ends_the_session_and_it_returns(network: Network, address: str) -> None:
+    near, far, cable = cabled_pair(network, address, bfd=True)
+    near.start()
+    far.start()
+    wait_protected(near)
+    cable.far.set_silent(True)
+    wait_lost(near, "BFD: the neighbor went silent")
+    cable.far.set_silent(False)
+    wait_protected(near)
+
+
+@pytest.mark.parametrize("address", ["ipv4", "ipv6", "link_local"])
+def test_a_lost_carrier_ends_the_session_without_bfd(network: Network, address: str) -> None:
+    near, far, cable = cabled_pair(network, address)
+    bystander = Kestrel(network, 64502)
+    near.add_neighbor(bystander, "peer")
+    bystander.add_neighbor(near, "peer")
+    for router in (near, far, bystander):
+        router.start()
+    wait_equal(lambda: near.summary()["established"], 2)
+    cable.far.set_silent(True)  # so that nothing but the carrier can tell
+    cable.far.set_up(False)
+    wait_lost(near, "lost its carrier")
+    near.assert_never_reset(bystander)
+
+
+def test_turning_bfd_on_and_off_leaves_the_session_alone(network: Network) -> None:
+    near, far, _ = cabled_pair(network, bfd=True)
+    far.neighbors[0]["bfd"] = False
+    near.start()
+    far.start()
+    wait_equal(lambda: only_neighbor(near, "state"), "established")
+    far.neighbors[0]["bfd"] = True
+    far.reload()
+    wait_protected(near)
+    far.neighbors[0]["bfd"] = False
+    far.reload()
+    wait_equal(lambda: only_neighbor(near, "bfd"), "down")
+    time.sleep(1.5)  # longer than the detection time
+    assert only_neighbor(far, "bfd") is None
+    assert [only_neighbor(near, key) for key in ("state", "established_count")] == [
+        "established", 1]
+
+
+def test_neighbors_behind_one_address_are_watched_separately(network: Network) -> None:
+    hub = Kestrel(network, 64500, hold_time=NEVER, bfd_port=5000)
+    spokes = [Kestrel(network, 64501 + index, hold_time=NEVER, bfd_port=5001 + index)
+              for index in range(2)]
+    shared = spokes[0].host
+    processes = []
+    for index, spoke in enumerate(spokes):
+        spoke.settings["listen"] = [f"{shared.ipv4}:{1179 + index}"]
+        spoke.add_neighbor(hub, "provider", bfd=True, bfd_port=5000, passive=True)
+        hub.add_neighbor(spoke, "customer", address=shared.ipv4, port=1179 + index, bfd=True,
+                         bfd_port=5001 + index)
+        processes.append(shared.start([KESTRELD, "--config", spoke.write_config()]))
+    hub.start()
+
+    def states() -> list[tuple[bool, str]]:
+        return [(neighbor["state"] == "established", neighbor["bfd"])
+                for neighbor in sorted(hub.query("show", "neighbors"), key=lambda n: n["asn"])]
+    wait_equal(states, [(True, "up"), (True, "up")])
+    processes[1].send_signal(signal.SIGSTOP)
+    wait_equal(states, [(True, "up"), (False, "down")])
+
+
+def start_bird(host: Host, local: str, neighbor: str, multihop: bool) -> None:
+    config = host.write("bird.conf", f"""
+        log stderr all; router id {host.ipv4};
+        protocol device {{}}
+        protocol bfd {{ interface "*" {{ interval 300 ms; }}; multihop {{ interval 300 ms; }}; }}
+        protocol bgp {{
+            local {local} as 64501; neighbor {neighbor} as 64500; hold time {NEVER}; bfd on;
+            {"multihop" if multihop else "direct"}; ipv4 {{}}; ipv6 {{}};
+        }}""")
+    host.start(["bird", "-f", "-c", config, "-s", "control"])
+
+
+def start_frr(host: Host, local: str, neighbor: str, multihop: bool) -> None:
+    start_frr_suite(host, f"""
+        router bgp 64501
+          bgp router-id {host.ipv4}
+          neighbor {neighbor} remote-as 64500
+          neighbor {neighbor} update-source {local}
+          neighbor {neighbor} timers 1200 {NEVER}
+          neighbor {neighbor} ebgp-multihop {255 if multihop else 1}
+          neighbor {neighbor} bfd
+        """)
+
+
+@pytest.mark.parametrize("address", ["ipv4", "ipv6"])
+@pytest.mark.parametrize("multihop", [False, True], ids=["single-hop", "multihop"])
+@pytest.mark.parametrize("start", [start_bird, start_frr])
+def test_other_makes(network: Network, start: Callable[[Host, str, str, bool], None],
+                     multihop: bool, address: str) -> None:
+    kestrel, other = Kestrel(network, 64500, hold_time=NEVER), network.host()
+    cable = Cable(1, kestrel.host, other)
+    near, far = getattr(cable.near, address), getattr(cable.far, address)
+    kestrel.neighbors.append({"address": far, "asn": 64501, "relationship": "peer", "bfd": True})
+    start(other, far, near, multihop)
+    kestrel.start()
+    wait_protected(kestrel)
+    time.sleep(2)  # so that both ends have lived through a detection time at full speed
+    assert "BFD:" not in kestrel.log()
+    cable.far.set_silent(True)
+    wait_lost(kestrel, "BFD: the neighbor went silent")
