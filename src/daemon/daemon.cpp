@@ -56,6 +56,8 @@ void Daemon::run() {
   shut_down();
 }
 
+bool Daemon::is_settled() const { return !reloader_.is_busy() && router_.is_settled(); }
+
 void Daemon::read_signal() {
   signalfd_siginfo signal{};
   if (read(signals_.get(), &signal, sizeof(signal)) != sizeof(signal)) return;

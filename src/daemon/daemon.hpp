@@ -2,6 +2,8 @@
 
 #include <filesystem>
 
+#include "control/commands.hpp"
+#include "control/server.hpp"
 #include "daemon/bfd_link.hpp"
 #include "daemon/kernel_link.hpp"
 #include "daemon/listeners.hpp"
@@ -29,6 +31,7 @@ class Daemon {
   void reload(bool force, Reloader::Done done) { reloader_.request(force, std::move(done)); }
 
  private:
+  [[nodiscard]] bool is_settled() const;
   void read_signal();
   Reloader::Outcome apply(Config config, bool force);
   void shut_down();
@@ -42,6 +45,11 @@ class Daemon {
   rpki::RoaFeed roa_feed_{loop_, [this](auto roas) { router_.set_roas(std::move(roas)); }};
   Listeners listeners_;
   Reloader reloader_;
+  control::Commands commands_{router_,
+                              {.reload = std::bind_front(&Daemon::reload, this),
+                               .is_settled = std::bind_front(&Daemon::is_settled, this)}};
+  control::Server control_server_{loop_, router_.config().control,
+                                  std::bind_front(&control::Commands::answer, &commands_)};
   FileDescriptor signals_;
   EventLoop::Watch signal_watch_;
   bool is_stopping_ = false;

@@ -47,6 +47,11 @@ struct CommunitySet {
 
   [[nodiscard]] bool contains(Community community) const;
   [[nodiscard]] bool contains(const LargeCommunity& community) const;
+  [[nodiscard]] bool is_on(const Attributes& route) const {
+    const auto is_listed = [this](const auto& community) { return contains(community); };
+    return std::ranges::any_of(route.communities, is_listed) ||
+           std::ranges::any_of(route.large_communities, is_listed);
+  }
   [[nodiscard]] bool empty() const { return standard.empty() && large.empty(); }
 };
 

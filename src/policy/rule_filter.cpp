@@ -75,11 +75,7 @@ struct AttributeTests {
   bool operator()(const match::PathLongerThan& test) const {
     return route.path.size() > test.length;
   }
-  bool operator()(const match::HasCommunity& test) const {
-    const auto listed = [&](const auto& community) { return test.any_of.contains(community); };
-    return std::ranges::any_of(route.communities, listed) ||
-           std::ranges::any_of(route.large_communities, listed);
-  }
+  bool operator()(const match::HasCommunity& test) const { return test.any_of.is_on(route); }
 };
 
 void change(Attributes& route, const Changes& changes, Asn prepended_asn) {

@@ -1,0 +1,100 @@
+#include "control/request.hpp"
+
+#include <nlohmann/json.hpp>
+#include <ranges>
+
+namespace kestrel::control {
+
+// The words go straight into one block, since there may be a few hundred thousand.
+Request::Request(std::string_view line) {
+  using Parsed = nlohmann::json;
+  const auto malformed = [] {
+    return CommandError{R"(a request is one line such as {{"words":["show","summary"]}})"};
+  };
+  text_.reserve(line.size());
+  bool is_in_words = false;
+  const auto keep = [&](int depth, Parsed::parse_event_t event, Parsed& value) {
+    if (event == Parsed::parse_event_t::key && depth == 1) is_in_words = value == "words";
+    if (depth < 2) return true;
+    if (!is_in_words || event != Parsed::parse_event_t::value || !value.is_string()) {
+      throw malformed();
+    }
+    const auto& word = value.get_ref<const std::string&>();
+    words_.emplace_back(text_.data() + text_.size(), word.size());
+    text_.insert(text_.end(), word.begin(), word.end());
+    return false;
+  };
+  const Parsed parsed = Parsed::parse(line, keep, false);
+  if (!parsed.is_object() || words_.empty()) throw malformed();
+  json = parsed.value("json", Parsed{}) == true;
+}
+
+bool Request::take_command(std::string_view name) {
+  std::size_t at = next_;
+  for (const auto part : std::views::split(name, ' ')) {
+    if (at == words_.size() || !std::ranges::equal(words_[at++], part)) return false;
+  }
+  next_ = at;
+  return true;
+}
+
+bool Request::take_flag(std::string_view name) {
+  const auto found = std::find(words_.begin() + next_, words_.end(), name);
+  if (found == words_.end()) return false;
+  words_.erase(found);
+  return true;
+}
+
+std::optional<std::string_view> Request::take_option(std::string_view name) {
+  const auto found = std::find(words_.begin() + next_, words_.end(), name);
+  if (found == words_.end()) return std::nullopt;
+  if (found + 1 == words_.end()) throw CommandError{"{} needs a value", name};
+  const std::string_view value = found[1];
+  words_.erase(found, found + 2);
+  return value;
+}
+
+std::string_view Request::take(std::string_view what) {
+  if (at_end()) throw CommandError{"{} is missing", what};
+  return words_[next_++];
+}
+
+void Request::expect_end() const {
+  if (!at_end()) throw CommandError{"unexpected {}; see kestrelctl --help", quote(rest())};
+}
+
+std::string Request::rest() const {
+  return fmt::to_string(fmt::join(words_.begin() + next_, words_.end(), " "));
+}
+
+Prefix prefix_in(std::string_view word) {
+  const auto prefix = Prefix::parse(word);
+  if (!prefix) throw CommandError{"{} is not a prefix: {}", quote(word), prefix.error()};
+  return *prefix;
+}
+
+Neighbor& neighbor_in(const Router& router, std::string_view word) {
+  if (Neighbor* named = router.find_neighbor(word)) return *named;
+  const auto address = Address::parse(word);
+  const auto endpoint = Endpoint::parse(word);
+  std::vector<std::string_view> names;
+  for (const auto& neighbor : router.neighbors()) {
+    const SessionConfig& session = neighbor->config().session;
+    if (address == session.address || endpoint == Endpoint{session.address, session.port}) {
+      names.push_back(neighbor->config().name);
+    }
+  }
+  if (names.empty()) throw CommandError{"no neighbor is configured as {}", quote(word)};
+  if (names.size() > 1) {
+    throw CommandError{"several neighbors are at {}; choose one of {}", word,
+                       fmt::join(names, ", ")};
+  }
+  return *router.find_neighbor(names[0]);
+}
+
+std::string quote(std::string_view word) {
+  constexpr std::size_t longest = 80;
+  return fmt::format("{:?}{}", word.substr(0, longest), word.size() > longest ? "..." : "");
+}
+
+}  // namespace kestrel::control
