@@ -69,8 +69,7 @@ KernelTable& Router::use_kernel_table(const NetworkView& view, const FibConfig& 
   KernelTable::Events events{
       .standing = [&rib](PrefixGroup group,
                          Standing standing) { rib.exporter.set_standing(group, standing); },
-      .resolution_changed =
-          [&rib](Slot slot) { rib.change_import_profile(rib.import_profile(slot), true); },
+      .resolution_changed = [&rib](Slot slot) { rib.reassess(slot); },
       .log = [this](const std::string& line) { parts_.host.log(line); }};
   rib.kernel = std::make_unique<KernelTable>(rib.table, view, fib, std::move(events));
   rib.installer.add_observer(*rib.kernel);
