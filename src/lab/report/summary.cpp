@@ -47,8 +47,8 @@ Table episode_table(const Record& record) {
     table.push_back({episode.label, fmt::format("{:.1f}", episode.started - record.began),
                      format_seconds(episode.clean()), format_seconds(detection_of(episode)),
                      format_seconds(repair_of(episode)), format_count(episode.finishes.size()),
-                     format_count(episode.updates), fmt::format("{:.1f}", episode.cpu_seconds),
-                     remark});
+                     record.usage.contains("kestrel") ? format_count(episode.updates) : "-",
+                     fmt::format("{:.1f}", episode.cpu_seconds), remark});
   }
   return table;
 }
