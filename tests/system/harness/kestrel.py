@@ -125,3 +125,6 @@ class Kestrel(Router):
     def cpu_seconds(self) -> float:
         nanoseconds = Path(f"/proc/{self.process.pid}/schedstat").read_text().split()[0]
         return int(nanoseconds) / 1e9
+
+    def descriptors(self) -> list[Path]:
+        return list(Path(f"/proc/{self.process.pid}/fd").iterdir())

@@ -2,6 +2,7 @@
 
 import bz2
 import gzip
+import re
 import struct
 import subprocess
 from collections import defaultdict
@@ -91,7 +92,8 @@ class DumpedRoute(NamedTuple):
 
     @property
     def path(self) -> AsPath:
-        return tuple(map(int, self.path_text.split()))
+        """With the members of a set in line."""
+        return tuple(map(int, re.findall(r"\d+", self.path_text)))
 
 
 def bgpdump(path: Path) -> dict[str, dict[str, DumpedRoute]]:
@@ -126,12 +128,18 @@ def _frames(capture: bytes) -> Iterator[tuple[int, bytes]]:
 
 
 def read_capture(path: Path) -> dict[str, list[bytes]]:
-    """The BGP messages that each IPv4 address sent."""
+    """The BGP messages that each address sent."""
     streams: dict[str, bytes] = defaultdict(bytes)
     for link_type, frame in _frames(path.read_bytes()):
         start = 14 if link_type == 1 else 16  # Ethernet, or Linux's "any"
         packet = frame[start:]
         if frame[start - 2:start] == b"\x08\x00" and packet[9] == 6:
             segment = packet[(packet[0] & 15) * 4:wire.number(packet[2:4])]
-            streams[wire.unpacked(packet[12:16])] += segment[(segment[12] >> 4) * 4:]
+            source = packet[12:16]
+        elif frame[start - 2:start] == b"\x86\xdd" and packet[6] == 6:
+            segment = packet[40:40 + wire.number(packet[4:6])]
+            source = packet[8:24]
+        else:
+            continue
+        streams[wire.unpacked(source)] += segment[(segment[12] >> 4) * 4:]
     return {source: list(wire.split_messages(data)) for source, data in streams.items() if data}

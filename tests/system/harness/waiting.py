@@ -1,11 +1,12 @@
 """Waiting for a condition. The patience is generous: it bounds a failure, and times nothing."""
 
+import os
 import time
 from collections.abc import Callable, Iterator
 from typing import TypeVar
 
 T = TypeVar("T")
-PATIENCE = 60.0
+PATIENCE = float(os.environ.get("KESTREL_PATIENCE", 60))
 
 
 def _attempts(patience: float) -> Iterator[None]:

@@ -4,12 +4,10 @@ from typing import Any
 
 from ..router import AsPath, ip_version
 from ..waiting import wait_for
-from .peer import Peer, parse_path
+from .peer import AS_A_SERVICE, Peer, parse_path
 
 
 class Frr(Peer):
-    """bgpd alone, without zebra."""
-
     def _launch(self) -> None:
         neighbor = f"neighbor {self.neighbor_address}"
         families = "".join(f"""
@@ -32,11 +30,16 @@ class Frr(Peer):
               {families}
             """)
         self.host.write("vtysh.conf", "")
-        self.host.start(["/usr/lib/frr/bgpd", "--no_zebra", "--skip_runas", "--log", "stdout",
-                         "--config_file", config, "--pid_file", self.host.folder / "pid",
-                         "--vty_socket", self.host.folder, "--vty_port", "0"])
+        self._start("zebra", "--config_file", "/dev/null")
+        wait_for((self.host.folder / "zebra.vty").exists, "zebra to start")
+        self._start("bgpd", "--config_file", str(config))
         wait_for(lambda: self.neighbor_address in self._vtysh("show bgp summary").stdout,
                  "FRR to start")
+
+    def _start(self, daemon: str, *options: str) -> None:
+        self.host.start([*AS_A_SERVICE, f"/usr/lib/frr/{daemon}", *options, "--log", "stdout",
+                         "--socket", self.host.folder / "zserv", "--vty_socket", self.host.folder,
+                         "--vty_port", "0"])
 
     def _vtysh(self, *lines: str) -> subprocess.CompletedProcess[str]:
         return self.host.attempt("vtysh", "--vty_socket", self.host.folder, "--config_dir",

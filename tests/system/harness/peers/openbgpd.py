@@ -2,12 +2,7 @@ import json
 
 from ..router import AsPath
 from ..waiting import wait_for
-from .peer import Peer, parse_path
-
-# bgpd insists on changing user and root folder. A user namespace has one user only, so
-# uid_wrapper plays the change, and a private /run holds the folder.
-PRIVATE_RUN = 'mount -t tmpfs run /run && mkdir /run/openbgpd && exec "$@"'
-UID_WRAPPER = ["env", "LD_PRELOAD=libuid_wrapper.so", "UID_WRAPPER=1", "UID_WRAPPER_ROOT=1"]
+from .peer import AS_A_SERVICE, Peer, parse_path
 
 
 class OpenBgpd(Peer):
@@ -30,8 +25,7 @@ class OpenBgpd(Peer):
             allow from any
             allow to any
             """)
-        self.host.start(["unshare", "--mount", "sh", "-c", PRIVATE_RUN, "sh", *UID_WRAPPER,
-                         "bgpd", "-d", "-v", "-f", config])
+        self.host.start([*AS_A_SERVICE, "bgpd", "-d", "-v", "-f", config])
         wait_for(lambda: self.host.log.read_text().count("reconfigured") >= 2, "OpenBGPD to start")
 
     def command(self, *words: str) -> str:

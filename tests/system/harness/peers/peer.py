@@ -3,6 +3,13 @@ from abc import ABC, abstractmethod
 from ..network import Network
 from ..router import AsPath, Router
 
+# For daemons that insist on their own user and system folders. A user namespace has one user
+# only, so uid_wrapper plays the change of user; the folders are private copies.
+AS_A_SERVICE = [
+    "unshare", "--mount", "sh", "-c",
+    'mount -t tmpfs run /run && mount -t tmpfs tmp /var/tmp && mkdir /run/frr /run/openbgpd && '
+    'LD_PRELOAD=libuid_wrapper.so UID_WRAPPER=1 UID_WRAPPER_ROOT=1 exec "$@"', "sh"]
+
 
 class Peer(Router, ABC):
     """A daemon with one session, which carries both families and filters nothing."""
