@@ -106,11 +106,8 @@ Config read_config(const Section& file) {
 std::expected<Config, std::string> parse_config(std::string_view text,
                                                 const std::filesystem::path& path) {
   try {
-    const toml::table root = toml::parse(text, path.empty() ? "-" : path.string());
+    const toml::table root = config::parse_toml(text, path);
     return config::read_config(config::Value{root, ""}.section(config::file_keys));
-  } catch (const toml::parse_error& error) {
-    return std::unexpected{
-        fmt::format("{}:{}: {}", path.string(), error.source().begin.line, error.description())};
   } catch (const config::Error& error) {
     return std::unexpected{error.what()};
   }

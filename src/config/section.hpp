@@ -1,7 +1,5 @@
 #pragma once
 
-#include <toml++/toml.h>
-
 #include <filesystem>
 #include <limits>
 #include <optional>
@@ -11,6 +9,7 @@
 
 #include "base/address.hpp"
 #include "config/error.hpp"
+#include "config/toml.hpp"
 
 // Typed access to TOML, in which every complaint names the file, the line and the key.
 

@@ -95,11 +95,23 @@ TEST_F(Load, ErrorsNameFileLineKeyAndCause) {
   }
 }
 
+TEST_F(Load, BrokenTomlIsAnErrorAndNeverACrash) {
+  std::string deep = "a";
+  for (int i = 0; i < 200'000; ++i) deep += ".a";
+  for (const std::string& text : std::vector<std::string>{"[\n", "[[ \n", "[[[a]]]", "[#", "a = [}",
+                                                          "a = {=", "a = é", deep + " = 1"}) {
+    EXPECT_THAT(error(text), HasSubstr("kestrel.toml:1: "));
+  }
+  EXPECT_THAT(error("[router]\nid = 10.0.0.1"), HasSubstr("addresses go in quotes"));
+}
+
 TEST_F(Load, NoErrorShowsAPassword) {
   const std::string base = router + customer;
   for (const std::string& line :
-       {"password = 'secret" + std::string(80, 'x') + "'", std::string{"password = \"secret"}}) {
-    EXPECT_THAT(error(base + line), testing::AllOf(HasSubstr(":8: "), Not(HasSubstr("secret"))));
+       {"password = 'secret" + std::string(80, 'x') + "'", std::string{"password = \"secret"},
+        std::string{"password = 99999999999999999999"}}) {
+    EXPECT_THAT(error(base + line),
+                testing::AllOf(HasSubstr(":8: "), Not(testing::ContainsRegex("secret|99999"))));
   }
 }
 
