@@ -25,7 +25,7 @@ class Campaigns : public testing::Environment {
     ASSERT_NE(mkdtemp(name.data()), nullptr);
     folder = name;
     ASSERT_EQ(run(fmt::format("'{}/kestrel-lab' generate {} '{}/scenario'", PROGRAMS,
-                              "--routers 24 --prefixes 5000 --seed 1", name)),
+                              "--routers 24 --members 12 --prefixes 5000 --ipv6 0.1 --multi-origin 0.05", name)),
               0);
     const std::map<std::string, std::string> options{
         {"plain", "--seed 1 --faults 20"},

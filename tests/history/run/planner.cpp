@@ -102,9 +102,10 @@ Action Planner::draw_change() {
 // Kestrel sends no route to a network that is in its path, but other makes do. Without these,
 // promise 1 would never be put to the test.
 Action Planner::draw_looped_route() {
-  const SessionId session = any_session();
+  if (std::ranges::all_of(scenario_.sessions, &Session::internal)) return [] {};
+  SessionId session = any_session();
+  while (scenario_.sessions[session].internal) session = any_session();
   const auto from = static_cast<Side>(below(2));
-  if (scenario_.sessions[session].internal) return [] {};
   const auto& ends = scenario_.sessions[session].routers;
   constexpr Asn stranger = 4'199'999'999;
   Path path{scenario_.routers[ends.at(from)].asn, stranger};
