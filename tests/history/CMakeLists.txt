@@ -12,3 +12,5 @@ target_link_libraries(history_test history GTest::gtest)
 target_compile_definitions(history_test PRIVATE
   PROGRAMS="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}"
   FORGETFUL_DAEMON="${CMAKE_CURRENT_SOURCE_DIR}/planted/forgetful_daemon.sh")
+add_dependencies(history_test kestreld kestrel-lab kestrel-history)
+add_test(NAME history COMMAND history_test)

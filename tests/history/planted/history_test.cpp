@@ -24,9 +24,11 @@ class Campaigns : public testing::Environment {
     std::string name = std::filesystem::temp_directory_path() / "history-XXXXXX";
     ASSERT_NE(mkdtemp(name.data()), nullptr);
     folder = name;
-    ASSERT_EQ(run(fmt::format("'{}/kestrel-lab' generate {} '{}/scenario'", PROGRAMS,
-                              "--routers 24 --members 12 --prefixes 5000 --ipv6 0.1 --multi-origin 0.05", name)),
-              0);
+    ASSERT_EQ(
+        run(fmt::format("'{}/kestrel-lab' generate {} '{}/scenario'", PROGRAMS,
+                        "--routers 24 --members 12 --prefixes 5000 --ipv6 0.1 --multi-origin 0.05",
+                        name)),
+        0);
     const std::map<std::string, std::string> options{
         {"plain", "--seed 1 --faults 20"},
         {"kernel", "--seed 2 --faults 20 --fib"},
@@ -212,15 +214,16 @@ TEST_F(PlantedBug, Promise4InventedRoute) {
 }
 
 TEST_F(PlantedBug, Promise4BetterOfferIgnored) {
-  for (auto spot : settled_spots(Relation::customer)) {
-    spot.time -= record.settings.deadline() + 300;
-    forgery.hear(spot, {.announced = {scenario.bait}, .path = {asn_of(spot.link.neighbor)}});
-  }
-  for (const auto& spot : settled_spots(Relation::provider)) {
-    forgery.hear(spot, {.announced = {scenario.bait}, .path = {stranger}});
-    for (const auto& out : forgery.spots(spot.router, spot.time)) {
-      if (out.link.relation != Relation::customer) continue;
-      forgery.say(out, {.announced = {scenario.bait}, .path = {asn_of(out.router), stranger}});
+  const Path worse{stranger, stranger};
+  for (const auto& spot : settled_spots(Relation::customer)) {
+    auto earlier = spot;
+    earlier.time -= record.settings.deadline() + 300;
+    forgery.hear(earlier, {.announced = {scenario.bait}, .path = {asn_of(spot.link.neighbor)}});
+    for (const auto& second : forgery.spots(spot.router, spot.time)) {
+      if (second.link.relation == Relation::customer) continue;
+      forgery.hear(second, {.announced = {scenario.bait}, .path = worse});
+      forgery.say(
+          spot, {.announced = {scenario.bait}, .path = {asn_of(spot.router), worse[0], worse[1]}});
     }
   }
   expect_caught({Rule::not_installed});
