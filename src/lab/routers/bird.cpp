@@ -160,7 +160,8 @@ class Bird : public Make {
       } else if (message.ends_with("BGP session closed")) {
         session.established = false;
         session.last_down = parse_number<double>(line.substr(0, line.find(' '))).value_or(0);
-      } else if (message.contains("Error: ") || message.contains("Received: ")) {
+      } else if (message.contains("Error: ") || message.contains("Received: ") ||
+                 message.contains("giving up")) {
         session.last_error = message;
       }
     }

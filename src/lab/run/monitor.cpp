@@ -78,8 +78,8 @@ void Monitor::advance(RouterIndex router) {
 // Elsewhere it is the clock's resolution, which must be finer for events than for the cold start.
 Duration Monitor::interval(const Daemon& daemon) const {
   const auto count = static_cast<double>(fleet_.routers().size());
-  const bool is_clock = tracking_ && daemon.incoming.tracked_changes;
-  return as_duration(is_clock ? std::max(0.02, count * 100e-6) : std::max(0.1, count * 300e-6));
+  if (!daemon.incoming.tracked_changes) return as_duration(std::max(0.2, count * 400e-6));
+  return as_duration(tracking_ ? std::max(0.02, count * 100e-6) : std::max(0.1, count * 300e-6));
 }
 
 void Monitor::end_call(Daemon& daemon, Duration pause) {

@@ -49,12 +49,17 @@ bool SessionAudit::is_disturbed(SessionIndex session) const {
 }
 
 // When both ends dial at once, BIRD may establish the connection that then loses.
-bool SessionAudit::is_birds_collision(SessionIndex session, const SessionStatus& status) const {
-  const auto runs_bird = [&](RouterIndex router) {
-    return fleet_.has(router) && fleet_.make(router).name() == "bird";
-  };
-  return status.established_count == 2 && status.last_error.contains("ollision") &&
-         (runs_bird(scenario_.sessions[session].a) || runs_bird(scenario_.sessions[session].b));
+bool SessionAudit::is_birds_collision(SessionIndex session, const SessionStatuses& statuses) const {
+  bool has_bird = false;
+  bool collided = false;
+  for (const RouterIndex end : {scenario_.sessions[session].a, scenario_.sessions[session].b}) {
+    has_bird |= fleet_.has(end) && fleet_.make(end).name() == "bird";
+    for (std::size_t i = 0; i < statuses[end].size(); ++i) {
+      collided |= scenario_.routers[end].links[i].session == session &&
+                  statuses[end][i].last_error.contains("ollision");
+    }
+  }
+  return has_bird && collided;
 }
 
 Findings SessionAudit::review(const SessionStatuses& statuses) {
@@ -68,7 +73,7 @@ Findings SessionAudit::review(const SessionStatuses& statuses) {
       auto& starts = entry.starts.at(router == scenario_.sessions[session].a ? 0 : 1);
       if (std::exchange(starts, status.established_count) >= status.established_count) continue;
       if (restarted.insert(session).second && entry.excused_until < last_review_ &&
-          !is_birds_collision(session, status)) {
+          !is_birds_collision(session, statuses)) {
         findings.note(Flaw::healthy_reset,
                       fmt::format("{}, where {} says {:?}", scenario_.session_name(session),
                                   scenario_.routers[router].name, status.last_error));

@@ -27,7 +27,8 @@ class SessionAudit {
   };
 
   [[nodiscard]] bool is_disturbed(SessionIndex session) const;
-  [[nodiscard]] bool is_birds_collision(SessionIndex session, const SessionStatus& status) const;
+  [[nodiscard]] bool is_birds_collision(SessionIndex session,
+                                        const SessionStatuses& statuses) const;
 
   const Fleet& fleet_;
   const Conditions& conditions_;

@@ -1,0 +1,196 @@
+"""kestrel-lab as a user runs it, with real daemons."""
+
+import json
+import os
+import shlex
+import shutil
+import signal
+import subprocess
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+ROOT = Path(__file__).resolve().parents[2]
+BIN = Path(os.environ.get("KESTREL_BUILD", ROOT / "build")) / "bin"
+LAB = BIN / "kestrel-lab"
+
+Report = dict[str, Any]
+
+
+def lab(*arguments: object) -> subprocess.CompletedProcess[str]:
+    return subprocess.run([LAB, *map(str, arguments)], capture_output=True, text=True, timeout=300)
+
+
+def run(scenario: Path, *options: object, passes: bool = True) -> Report:
+    done = lab("run", scenario, "--json", "--work-dir", scenario / "work", *options)
+    assert done.returncode == (0 if passes else 1), done.stderr + done.stdout
+    report: Report = json.loads(done.stdout)
+    return report
+
+
+def demo_with(folder: Path, events: str) -> Path:
+    shutil.copytree(ROOT / "scenarios/demo", folder, dirs_exist_ok=True)
+    (folder / "events").write_text(events)
+    return folder
+
+
+def generated(folder: Path, options: str) -> Path:
+    assert lab("generate", folder, *options.split()).returncode == 0
+    return folder
+
+
+def wait_for(condition: Callable[[], object]) -> None:
+    deadline = time.monotonic() + 60
+    while not condition():
+        assert time.monotonic() < deadline
+        time.sleep(0.05)
+
+
+def test_the_demo_heals(tmp_path: Path) -> None:
+    events = (ROOT / "scenarios/demo/events").read_text()
+    report = run(demo_with(tmp_path, events), "--hold", 6, "--html", tmp_path / "report.html")
+    cut = report["events"][1]
+    assert cut["event"] == "cut-member 64500"
+    assert cut["detection_s"] > 3, "the cut must be silent"
+    assert [check["routes"] for check in report["checks"]] == [132, 94, 132]
+    assert "cut-member 64500" in (tmp_path / "report.html").read_text()
+
+
+def test_every_verb(tmp_path: Path) -> None:
+    report = run(demo_with(tmp_path, """
+        0 kill shop
+        0 withdraw 64522 0 1
+        0 pause south2
+        0 cut-link north1 north2
+        0 partition 64521
+        0 reset-member 64520
+        0 slow north1 hills 50000
+        0 check
+        1 start shop
+        1 resume south2
+        1 restore-link north1 north2
+        1 heal
+        1 restore-member 64520
+        1 check
+        2 slow north1 hills 0
+        2 announce 64522 0 1
+    """), "--hold", 5)
+    assert set(report["promises"].values()) == {"held"}
+    assert [(check["routers"], check["routes"]) for check in report["checks"][2:]] == [
+        (11, 121), (11, 132)]
+    assert report["checks"][1]["routers"] == 9
+
+
+def test_a_mesh_that_is_half_bird_under_churn(tmp_path: Path) -> None:
+    scenario = generated(tmp_path, "--routers 16 --prefixes 3000 --ipv6 0.2 --multi-origin 0.01 "
+                                   "--cut carrier --reset --churn 10 --churn-seconds 2")
+    report = run(scenario, "--bird", 0.5)
+    assert {make: used["daemons"] for make, used in report["makes"].items()} == {
+        "bird": 8, "kestrel": 8}
+    assert (scenario / "work/as1000.bird").exists() and (scenario / "work/as1000.kestrel").exists()
+
+
+def test_bfd_notices_a_cut_that_the_hold_timer_would_not(tmp_path: Path) -> None:
+    scenario = demo_with(tmp_path, "3 cut-member 64500")
+    assert run(scenario, "--bfd", "--hold", 600, "--bird", 0.25)["promises"]["2"] == "held"
+
+
+def test_a_slow_and_long_link_takes_its_time(tmp_path: Path) -> None:
+    (tmp_path / "routers").write_text("a 1\nb 2\n")
+    (tmp_path / "sessions").write_text("a b peer\n")
+    (tmp_path / "prefixes").write_text(
+        "".join(f"10.{n // 256}.{n % 256}.0/24 1\n" for n in range(10_000)))
+    (tmp_path / "events").write_text(
+        "0 withdraw 1 0 1\n0 check\n1 slow a b 20000\n1 withdraw 1 0 10000\n")
+    events = run(tmp_path, "--link-delay", 200)["events"]
+    assert events[1]["clean_s"] >= 0.2
+    assert (events[1]["updates"], events[1]["updates_floor"]) == (1, 1)
+    assert events[2]["clean_s"] >= 2  # 40,000 bytes of prefixes
+
+
+@pytest.mark.parametrize("edit, events, promise, finding", [
+    # The shop and the coast swap roles, so the shop carries its other provider's routes.
+    ('/control = "coast/,$ { /name = "shop"/,/^$/ s/"customer"/"provider"/ }; '
+     '/control = "shop/,$ { /name = "coast"/,/^$/ s/"provider"/"customer"/ }',
+     "0 cut-link north2 coast\n0 cut-link east2 coast", "4", "leak"),
+    # The daemon starts with the prefixes that it had before the crash.
+    ('s/originate_file = "as64521.*/originate = ["198.51.100.0\\/24", "2001:db8:2100::\\/48"]/',
+     "0 kill campus\n0 withdraw 64521 0 1\n0 start campus", "5", "stale route"),
+    ("s/hold_time = .*/hold_time = 600/", "0 cut-member 64522\n9 check", "2", "late withdrawal"),
+], ids=["leak", "stale", "late"])
+def test_a_daemon_that_breaks_a_promise_fails_the_run(
+        tmp_path: Path, edit: str, events: str, promise: str, finding: str) -> None:
+    daemon = tmp_path / "misconfigured"
+    daemon.write_text(f'#!/bin/sh\nsed -i {shlex.quote(edit)} "$2"\nexec {BIN}/kestreld "$@"\n')
+    daemon.chmod(0o755)
+    report = run(demo_with(tmp_path, events), "--kestreld", daemon, "--hold", 3, "--deadline", 5,
+                 passes=False)
+    assert report["promises"][promise] == "broken"
+    assert finding in [entry["kind"] for entry in report["findings"]]
+
+
+def is_running(process: str) -> bool:
+    try:
+        return "State:\tZ" not in Path(f"/proc/{process}/status").read_text()
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+
+
+@pytest.mark.parametrize("ending", [signal.SIGINT, signal.SIGKILL])
+def test_a_kept_exchange_answers_and_leaves_no_process(tmp_path: Path, ending: int) -> None:
+    scenario = demo_with(tmp_path, "")
+    with subprocess.Popen([LAB, "run", scenario, "--keep", "--json", "--work-dir", tmp_path / "w"],
+                          stdout=subprocess.PIPE) as running:
+        try:
+            assert running.stdout and json.loads(running.stdout.readline())["passed"]
+            routes = subprocess.check_output(
+                [BIN / "kestrelctl", "--socket", tmp_path / "w/shop.sock", "--json", "show",
+                 "routes"])
+            listings = [Path(f"/proc/{name}/stat") for name in os.listdir("/proc") if name.isdigit()]
+            daemons = [path.parent.name for path in listings if parent_of(path) == running.pid]
+        finally:
+            running.send_signal(ending)
+    assert (len(routes.splitlines()), len(daemons)) == (12, 11)
+    wait_for(lambda: not any(map(is_running, daemons)))
+
+
+def parent_of(stat: Path) -> int:
+    try:
+        return int(stat.read_text().rpartition(")")[2].split()[1])
+    except (FileNotFoundError, ProcessLookupError):
+        return 0
+
+
+def test_refusals_name_the_cause(tmp_path: Path) -> None:
+    malformed = lab("run", demo_with(tmp_path, "1 kill nobody"))
+    assert (malformed.returncode, malformed.stderr) == (
+        2, 'kestrel-lab: events:1: no router is named "nobody"\n')
+    crashing = lab("run", demo_with(tmp_path, ""), "--kestreld", "/bin/false",
+                   "--work-dir", tmp_path / "work")
+    assert crashing.returncode == 2 and "exited with status 1" in crashing.stderr
+    huge = lab("run", generated(tmp_path, "--routers 20000 --prefixes 300000"), "--bird", 1)
+    assert huge.returncode == 2 and "too big for this machine" in huge.stderr
+
+
+def test_three_hosts_and_their_merged_record(tmp_path: Path) -> None:
+    scenario = demo_with(tmp_path, "0 reset-member 64500\n0 kill shop\n")
+    script = f"""
+        ip link set lo up
+        for host in 0 1 2; do
+          {LAB} run {scenario} --hosts 127.0.0.2,127.0.0.3,127.0.0.4 --host-index $host \\
+            --start-at {time.time() + 3} --start-window 20 --check-window 10 \\
+            --record {tmp_path}/records &
+        done
+        wait"""
+    subprocess.run(["unshare", "-Urn", "sh", "-c", script], check=True, timeout=300)
+    merged = lab("merge", tmp_path / "records", "--json")
+    assert merged.returncode == 0, merged.stdout
+    report = json.loads(merged.stdout)
+    assert [check["routers"] for check in report["checks"]] == [11, 10]
+    assert report["bytes_between_hosts"] > 0
+
+    next((tmp_path / "records").iterdir()).unlink()
+    assert lab("merge", tmp_path / "records").returncode == 1
