@@ -1,0 +1,152 @@
+#include "sim/campaign/layout.hpp"
+
+namespace kestrel::sim {
+namespace {
+
+using enum Relationship;
+using Routers = std::vector<RouterIndex>;
+
+constexpr unsigned ranges = 4;
+
+Prefix range(unsigned number, Family family) {
+  const std::array<std::uint8_t, 1> first{static_cast<std::uint8_t>(32 + number)};
+  return {Address{family, first}, 8};
+}
+
+class Architect {
+ public:
+  explicit Architect(SimulatedExchange& net) : net_{net}, dice_{net.world().dice} {}
+
+  Layout build() {
+    const bool is_huge = dice_.one_in(100);  // enough rows that table work comes in slices
+    const bool has_hub = !is_huge && dice_.one_in(25);
+    choose_settings(is_huge, has_hub);
+    const unsigned members = is_huge ? dice_.between(2, 3) : dice_.between(2, 8);
+    for (unsigned member = 0; member < members; ++member) add_member(is_huge ? 2 : 4);
+    for (unsigned member = 1; member < members; ++member) add_contracts(member);
+    for (unsigned spoke = has_hub ? dice_.between(60, 135) : 0; spoke > 0; --spoke) {
+      add_member(1);
+      connect(0, routers_.back().front(), dice_.pick(std::array{customer, peer, provider}));
+    }
+    return layout_;
+  }
+
+ private:
+  void choose_settings(bool is_huge, bool has_hub) {
+    Defaults& defaults = net_.defaults;
+    defaults.hold_time = Seconds{dice_.pick(std::array{3, 3, 9, 9, 30})};
+    defaults.temper = {.lag = Milliseconds{dice_.pick(std::array{0, 0, 1, 20})},
+                       .splits_bytes = dice_.one_in(2)};
+    longest_delay_ = std::chrono::microseconds{dice_.pick(std::array{0, 200, 5000, 60'000})};
+    layout_.has_policy = !dice_.one_in(3);
+    layout_.has_reflectors = dice_.one_in(4);
+    if (!layout_.has_reflectors && dice_.one_in(6)) defaults.routers_at_an_address = 3;
+    layout_.prefixes = has_hub ? 12 : dice_.pick(std::array{3, 3, 20, 20, 70, 300});
+    layout_.group_size = dice_.pick(std::array{1, 5, 50});
+    if (is_huge) {
+      layout_.prefixes = dice_.between(5000, 40'000);
+      smallest_buffer_ = 65536;
+    }
+  }
+
+  void add_member(unsigned most_routers) {
+    const auto number = static_cast<std::uint32_t>(layout_.members.size());
+    const Asn asn{(dice_.one_in(3) ? 400'000 : 100) + number};
+    layout_.members.push_back(asn);
+    Routers& routers = routers_.emplace_back(dice_.between(1, most_routers));
+    for (RouterIndex& router : routers) router = net_.add_router(asn);
+    const std::size_t reflectors = layout_.has_reflectors ? dice_.between(1, 2) : routers.size();
+    for (std::size_t one = 0; one < std::min(reflectors, routers.size()); ++one) {
+      for (std::size_t other = one + 1; other < routers.size(); ++other) {
+        connect(routers[one], routers[other], internal);
+        net_.edit(routers[one], routers[other]).reflector_client = other >= reflectors;
+      }
+    }
+  }
+
+  // Providers come earlier, so nobody is its own provider.
+  void add_contracts(unsigned member) {
+    const unsigned surely = dice_.below(member);
+    for (unsigned earlier = 0; earlier < member; ++earlier) {
+      if (earlier != surely && !dice_.one_in(3)) continue;
+      const Relationship relationship = dice_.one_in(3) ? peer : provider;
+      for (unsigned sessions = dice_.between(1, 3); sessions > 0; --sessions) {
+        const RouterIndex ours = dice_.pick(routers_[member]);
+        connect(ours, dice_.pick(routers_[earlier]), relationship);
+      }
+    }
+  }
+
+  void connect(RouterIndex router, RouterIndex neighbor, Relationship neighbor_is) {
+    if (net_.node(router).blueprint().neighbors.contains(neighbor)) return;
+    const auto is_small = [&](RouterIndex of) {
+      return !needs_four_bytes(net_.node(of).blueprint().self.asn);
+    };
+    CableTraits& cable = net_.defaults.cable;
+    cable.delay = dice_.up_to(longest_delay_);
+    // However small, it must carry a whole message well within a hold time.
+    const std::size_t least = 32 * (1 + (cable.delay + net_.defaults.temper.lag) / Milliseconds{1});
+    cable.buffer = std::max(smallest_buffer_, dice_.one_in(2) ? least : 65536);
+    cable.is_antique = is_small(router) && is_small(neighbor) && dice_.one_in(4);
+    net_.connect(router, neighbor, neighbor_is);
+    layout_.links.emplace_back(router, neighbor);
+
+    const std::array sides{&net_.edit(router, neighbor), &net_.edit(neighbor, router)};
+    if (dice_.one_in(8)) dice_.pick(sides)->passive = true;
+    if (neighbor_is == internal) return;
+    const bool is_ipv4_only = dice_.one_in(12);
+    for (NeighborPlan* side : sides) {
+      side->families.ipv6 = !is_ipv4_only;
+      if (!layout_.has_policy) continue;
+      if (dice_.one_in(3)) side->imports = random_policy(dice_, layout_, side->relationship, true);
+      if (dice_.one_in(2)) side->exports = random_policy(dice_, layout_, side->relationship, false);
+    }
+  }
+
+  SimulatedExchange& net_;
+  Dice& dice_;
+  Layout layout_;
+  std::vector<Routers> routers_;  // by member
+  Duration longest_delay_{};
+  std::size_t smallest_buffer_ = 0;
+};
+
+}  // namespace
+
+Layout lay_out(SimulatedExchange& net) { return Architect{net}.build(); }
+
+Prefix numbered_prefix(std::uint32_t number) {
+  const Family family = number % 5 == 0 ? Family::ipv6 : Family::ipv4;
+  const bool is_long = number % 7 == 0;
+  std::array<std::uint8_t, 4> bytes{};
+  store_big_u32(bytes.data(), number / ranges << 8);
+  bytes[0] = range(number % ranges, family).address().bytes()[0];
+  const unsigned usual = family == Family::ipv4 ? 24 : 48;
+  return {Address{family, bytes}, is_long ? address_bits(family) - 3 : usual};
+}
+
+Policy random_policy(Dice& dice, const Layout& layout, Relationship neighbor_is, bool is_import) {
+  Policy policy(dice.below(3));
+  for (Rule& rule : policy) {
+    const unsigned action = dice.below(6);
+    rule.reject = action == 0;
+    if (dice.one_in(4)) {
+      rule.path_contains = dice.pick(layout.members);
+    } else if (rule.reject || dice.one_in(2)) {
+      const Family family = dice.pick(all_families);
+      rule.within = range(dice.below(ranges), family);
+    }
+    if (action == 1) {
+      rule.prepend = dice.between(1, 2);
+    } else if (action == 2 && is_import) {
+      rule.preference = (neighbor_is == customer ? 290 : 190) + 10 * dice.below(3);
+    } else if (action >= 4 && !layout.has_reflectors) {
+      rule.med = 10 * dice.below(4);
+    } else {
+      rule.add_community = Community{0x00010000 + dice.below(3)};
+    }
+  }
+  return policy;
+}
+
+}  // namespace kestrel::sim

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "sim/exchange.hpp"
+
+namespace kestrel::sim {
+
+// A random exchange, and the limits that keep its faults and policies fair.
+struct Layout {
+  std::vector<std::pair<RouterIndex, RouterIndex>> links;
+  std::vector<Asn> members;
+  std::uint32_t prefixes = 0;    // in use at one time
+  std::uint32_t group_size = 0;  // prefixes that share their attributes
+  bool has_policy = false;
+  bool has_reflectors = false;  // then MED could oscillate (RFC 3345)
+};
+
+Layout lay_out(SimulatedExchange& net);
+
+// Both families and every size of key, interleaved so that a range splits any group.
+Prefix numbered_prefix(std::uint32_t number);
+
+// Policies that keep customers above the rest, so that a stable state exists.
+Policy random_policy(Dice& dice, const Layout& layout, Relationship neighbor_is, bool is_import);
+
+}  // namespace kestrel::sim

@@ -1,0 +1,234 @@
+#include "sim/exchange.hpp"
+
+#include "sim/world/narration.hpp"
+
+namespace kestrel::sim {
+namespace {
+
+using enum Relationship;
+
+Relationship reverse(Relationship relationship) {
+  if (relationship == customer) return provider;
+  return relationship == provider ? customer : relationship;
+}
+
+Prefix parsed(std::string_view prefix) { return Prefix::parse(prefix).value(); }
+
+}  // namespace
+
+SimulatedExchange::SimulatedExchange(Seed seed, Defaults settings)
+    : defaults{settings}, world_{seed} {
+  patrol();
+}
+
+RouterIndex SimulatedExchange::add_router(Asn asn) {
+  constexpr std::uint32_t first = 0x0a000001;
+  const RouterIndex index = size();
+  const Address address = Address::ipv4(first + index / defaults.routers_at_an_address);
+  nodes_.emplace_back(witness_, Identity{index, asn, RouterId{first + index}, address}).temper =
+      defaults.temper;
+  paused_until_.emplace_back();
+  return index;
+}
+
+void SimulatedExchange::connect(RouterIndex router, RouterIndex neighbor,
+                                Relationship neighbor_is) {
+  const auto introduce = [&](RouterIndex to, RouterIndex other, Relationship relationship) {
+    const Identity& who = node(other).blueprint().self;
+    Blueprint& blueprint = node(to).edit();
+    blueprint.neighbors[other] = {who, relationship, defaults.hold_time};
+    witness_.relationships[{blueprint.self.asn, who.asn}] = relationship;
+  };
+  narrate(world_, "r{} has r{} as {}", router, neighbor, to_string(neighbor_is));
+  introduce(router, neighbor, neighbor_is);
+  introduce(neighbor, router, reverse(neighbor_is));
+  network_.lay_cable(router, neighbor, defaults.cable);
+}
+
+void SimulatedExchange::originate(RouterIndex router, std::string_view prefix,
+                                  std::optional<Community> community) {
+  node(router).edit().originated[parsed(prefix)] = community;
+}
+
+void SimulatedExchange::withdraw(RouterIndex router, std::string_view prefix) {
+  node(router).edit().originated.erase(parsed(prefix));
+}
+
+void SimulatedExchange::set_configured(RouterIndex router, RouterIndex neighbor,
+                                       bool is_configured) {
+  narrate(world_, "r{} {} r{}", router, is_configured ? "adds" : "removes", neighbor);
+  if (!is_configured) {
+    excuse(router, neighbor, std::max(paused_until_[router], world_.now()) - world_.now());
+  }
+  edit(router, neighbor).is_configured = is_configured;
+}
+
+void SimulatedExchange::reset_session(RouterIndex router, RouterIndex neighbor) {
+  narrate(world_, "r{} resets r{}", router, neighbor);
+  excuse(router, neighbor);
+  node(router).operate(neighbor, [&](Neighbor& it) {
+    it.session().reset({ErrorCode::administrative_reset}, world_.now());
+  });
+}
+
+void SimulatedExchange::request_refresh(RouterIndex router, RouterIndex neighbor) {
+  narrate(world_, "r{} asks r{} for a refresh", router, neighbor);
+  node(router).operate(neighbor, [&](Neighbor& it) { it.session().request_refresh(world_.now()); });
+}
+
+void SimulatedExchange::set_draining(RouterIndex router, RouterIndex neighbor, bool is_draining) {
+  narrate(world_, "r{} {} r{}", router, is_draining ? "drains" : "stops draining", neighbor);
+  node(router).operate(neighbor, [&](Neighbor& it) { it.set_draining(is_draining); });
+}
+
+void SimulatedExchange::cut_link(RouterIndex one, RouterIndex other) {
+  cut_one_way(one, other);
+  cut_one_way(other, one);
+}
+
+void SimulatedExchange::cut_one_way(RouterIndex from, RouterIndex to) {
+  narrate(world_, "cut from r{} to r{}", from, to);
+  network_.cable(from, to).is_cut = true;
+  excuse(from, to);
+}
+
+void SimulatedExchange::restore_link(RouterIndex one, RouterIndex other) {
+  for (Cable* cable : {&network_.cable(one, other), &network_.cable(other, one)}) {
+    if (!cable->is_cut) continue;
+    narrate(world_, "mended from r{} to r{}", cable->from, cable->to);
+    excuse(one, other);
+    network_.mend(*cable);
+  }
+}
+
+void SimulatedExchange::reset_link(RouterIndex one, RouterIndex other) {
+  narrate(world_, "TCP reset between r{} and r{}", one, other);
+  excuse(one, other);
+  network_.reset(network_.cable(one, other));
+  network_.reset(network_.cable(other, one));
+}
+
+void SimulatedExchange::set_read_rate(RouterIndex reader, RouterIndex writer,
+                                      std::size_t bytes_a_second) {
+  narrate(world_, "r{} reads r{} at {} bytes a second", reader, writer, bytes_a_second);
+  const std::size_t was = std::exchange(network_.cable(writer, reader).read_rate, bytes_a_second);
+  if (was == 0 || bytes_a_second == 0) excuse(reader, writer);
+  node(reader).poke();
+}
+
+void SimulatedExchange::crash(RouterIndex router, bool with_fin) {
+  if (!node(router).is_alive()) return;
+  narrate(world_, "r{} {}", router, with_fin ? "is killed" : "loses power");
+  for (const auto& [neighbor, plan] : node(router).blueprint().neighbors) excuse(router, neighbor);
+  node(router).crash(with_fin);
+}
+
+void SimulatedExchange::restart(RouterIndex router) {
+  if (node(router).is_alive()) return;
+  narrate(world_, "r{} starts", router);
+  node(router).start();
+}
+
+void SimulatedExchange::pause(RouterIndex router, Duration span) {
+  if (!node(router).has_run_for(Seconds{1})) return;
+  narrate(world_, "r{} pauses for {} ms", router, span / Milliseconds{1});
+  for (const auto& [neighbor, plan] : node(router).blueprint().neighbors) {
+    // Two short pauses in a row, one at each end, can add up to a long one.
+    const bool is_alone = paused_until_[neighbor] + plan.hold_time < world_.now();
+    if (span >= plan.hold_time / 2 || !is_alone) excuse(router, neighbor, span);
+  }
+  paused_until_[router] = world_.now() + span;
+  node(router).pause();
+  world_.after(span, [this, router] {
+    if (paused_until_[router] == world_.now()) node(router).resume();
+  });
+}
+
+void SimulatedExchange::excuse(RouterIndex one, RouterIndex other, Duration span) {
+  const Duration hold_time = node(one).blueprint().neighbors.at(other).hold_time;
+  Cable& cable = network_.cable(one, other);
+  cable.excused_until = cable.back->excused_until =
+      std::max(cable.excused_until, world_.now() + span + hold_time + Seconds{2});
+}
+
+void SimulatedExchange::patrol() {
+  for (Node& each : nodes_) {
+    if (each.has_run_for(Seconds{1})) each.monitor().check_silence();
+  }
+  for (const auto& [ends, cable] : network_.cables()) {
+    if (cable.is_cut || cable.read_rate == 0) excuse(cable.from, cable.to);
+  }
+  world_.after(Seconds{1}, [this] { patrol(); });
+}
+
+void SimulatedExchange::advance(Duration span) {
+  for (; started_ < size(); ++started_) restart(started_);
+  world_.advance(span);
+}
+
+void SimulatedExchange::settle() {
+  advance(Seconds{60});
+  check_converged();
+}
+
+void SimulatedExchange::check_converged() {
+  for (RouterIndex router = 0; router < size(); ++router) {
+    if (!node(router).is_alive()) continue;
+    check_sessions(router);
+    Monitor& monitor = node(router).monitor();
+    monitor.check_converged();
+    for (const Prefix& prefix : monitor.known_prefixes()) check_forwarding(router, prefix);
+  }
+  advance({});
+}
+
+void SimulatedExchange::check_sessions(RouterIndex router) {
+  bool are_all_up = true;
+  for (const auto& [neighbor, plan] : node(router).blueprint().neighbors) {
+    const Cable& cable = network_.cable(router, neighbor);
+    const bool can_be_up = !cable.is_cut && !cable.back->is_cut && node(neighbor).is_alive() &&
+                           plan.is_configured &&
+                           node(neighbor).blueprint().neighbors.at(router).is_configured;
+    are_all_up = are_all_up && can_be_up;
+    if (is_established(router, neighbor) != can_be_up) {
+      world_.fail(fmt::format("promise 3: r{}'s session with r{} is {}", router, neighbor,
+                              can_be_up ? "still down" : "up"));
+    }
+  }
+  if (are_all_up && node(router).socket_count() != node(router).blueprint().neighbors.size()) {
+    world_.fail(fmt::format("r{} has more connections than neighbors", router));
+  }
+}
+
+void SimulatedExchange::check_forwarding(RouterIndex router, const Prefix& prefix) {
+  RouterIndex at = router;
+  for (RouterIndex hops = 0; hops <= size(); ++hops) {
+    const auto route = node(at).is_alive() ? node(at).monitor().installed(prefix) : std::nullopt;
+    if (!route && hops > 0) break;
+    if (!route || route->from == nullptr) return;
+    at = route->from->who.index;
+  }
+  world_.fail(fmt::format("promise 3: r{}'s route to {} loops or ends at r{}", router,
+                          to_string(prefix), at));
+}
+
+void SimulatedExchange::check_nothing_leaked() {
+  for (const Node& each : nodes_) {
+    if (each.is_alive()) each.monitor().check_empty();
+  }
+  advance({});
+}
+
+std::optional<Route> SimulatedExchange::route(RouterIndex router, std::string_view prefix) const {
+  return nodes_[router].monitor().installed(parsed(prefix));
+}
+
+std::vector<Asn> SimulatedExchange::path(RouterIndex router, std::string_view prefix) const {
+  return route(router, prefix).value_or(Route{}).attributes.path;
+}
+
+bool SimulatedExchange::is_established(RouterIndex router, RouterIndex neighbor) const {
+  return nodes_[router].monitor().session_with(neighbor) != nullptr;
+}
+
+}  // namespace kestrel::sim

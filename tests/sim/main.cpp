@@ -1,0 +1,64 @@
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+
+#include "sim/campaign/campaign.hpp"
+
+namespace {
+
+using namespace kestrel::sim;
+
+struct CampaignOptions {
+  std::uint64_t first = 1;
+  std::uint64_t seeds = 1;
+  bool is_narrated = false;
+};
+
+std::string replay_hint;
+
+// A failed assertion or a sanitizer ends the process, and must name the seed too.
+void report_crash(int signal) {
+  [[maybe_unused]] const auto written =
+      write(STDOUT_FILENO, replay_hint.data(), replay_hint.size());
+  std::signal(signal, SIG_DFL);
+  std::raise(signal);
+}
+
+int run_campaigns(const CampaignOptions& options) {
+  for (const int signal : {SIGABRT, SIGSEGV, SIGFPE}) std::signal(signal, report_crash);
+  std::uint64_t failures = 0;
+  for (std::uint64_t seed = options.first; seed < options.first + options.seeds; ++seed) {
+    replay_hint = fmt::format("  replay: kestrel-sim campaign --first {} --narrate\n", seed);
+    try {
+      run_campaign(Seed{seed}, options.is_narrated);
+    } catch (const BrokenPromise& broken) {
+      fmt::print("seed {}: {}\n{}", seed, broken.what(), replay_hint);
+      std::fflush(stdout);
+      ++failures;
+    }
+  }
+  fmt::print("{} of {} seeds failed\n", failures, options.seeds);
+  return failures == 0 ? 0 : 1;
+}
+
+}  // namespace
+
+extern "C" const char* __asan_default_options() { return "abort_on_error=1"; }   // NOLINT
+extern "C" const char* __ubsan_default_options() { return "abort_on_error=1"; }  // NOLINT
+
+int main(int argc, char** argv) try {
+  CLI::App app{"Runs Kestrel's routers on a simulated network, in virtual time."};
+  app.require_subcommand(1);
+  CampaignOptions options;
+  CLI::App* campaign = app.add_subcommand("campaign", "check the promises under random faults");
+  campaign->add_option("--first", options.first, "the first seed");
+  campaign->add_option("--seeds", options.seeds, "how many seeds");
+  campaign->add_flag("--narrate", options.is_narrated, "print the faults and the routers' logs");
+  CLI11_PARSE(app, argc, argv);
+  return run_campaigns(options);
+} catch (const std::exception& error) {
+  std::fprintf(stderr, "kestrel-sim: %s\n", error.what());
+  return 2;
+}

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "config/config.hpp"
+
+// What an operator wants of one router. The router gets it as a Config; the reference reads it
+// directly.
+
+namespace kestrel::sim {
+
+using RouterIndex = std::uint32_t;
+
+struct Rule {
+  std::optional<Prefix> within;
+  std::optional<Asn> path_contains;
+
+  bool reject = false;
+  std::optional<std::uint32_t> preference;
+  std::optional<std::uint32_t> med;
+  unsigned prepend = 0;
+  std::optional<Community> add_community;
+};
+using Policy = std::vector<Rule>;
+
+struct Identity {
+  RouterIndex index = 0;
+  Asn asn{};
+  RouterId id{};
+  Address address;  // several routers may share one
+
+  static constexpr std::uint16_t first_port = 1024;
+  [[nodiscard]] std::uint16_t port() const { return first_port + index; }
+  [[nodiscard]] Address next_hop(Family family) const {
+    return family == Family::ipv4 ? address : address.mapped_to_ipv6();
+  }
+};
+
+struct NeighborPlan {
+  Identity who;
+  Relationship relationship = Relationship::internal;
+  Seconds hold_time{9};
+  PerFamily<bool> families{true, true};
+  bool is_configured = true;
+  bool passive = false;
+  bool reflector_client = false;
+  Policy imports;
+  Policy exports;
+};
+
+struct Blueprint {
+  Identity self;
+  std::map<RouterIndex, NeighborPlan> neighbors;
+  std::map<Prefix, std::optional<Community>> originated;
+};
+
+std::shared_ptr<const Config> make_config(const Blueprint& blueprint);
+
+}  // namespace kestrel::sim

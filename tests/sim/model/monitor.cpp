@@ -1,0 +1,205 @@
+#include "sim/model/monitor.hpp"
+
+#include "sim/world/narration.hpp"
+
+namespace kestrel::sim {
+namespace {
+
+// Longer than any pacing.
+constexpr Duration announcement_deadline = Seconds{2};
+
+RouterIndex index_of(std::uint16_t port) { return port - Identity::first_port; }
+
+}  // namespace
+
+Monitor::Monitor(Witness& witness, const Blueprint& blueprint, Router& router, Tally& tally)
+    : witness_{witness}, blueprint_{blueprint}, router_{router}, tally_{tally} {
+  router.add_observer(*this);
+  router.rib().installer.add_observer(*this);
+}
+
+void Monitor::neighbor_up(const Neighbor& neighbor) {
+  const RouterIndex index = index_of(neighbor.config().session.port);
+  Socket& socket = witness_.network.socket(neighbor.session().established()->id);
+  if (socket.cable->to != index) fail(fmt::format("took r{} for r{}", socket.cable->to, index));
+  sessions_[index] = {&socket, &neighbor, &blueprint_.neighbors.at(index)};
+}
+
+void Monitor::neighbor_down(const Neighbor& neighbor) {
+  const RouterIndex index = index_of(neighbor.config().session.port);
+  const Socket& socket = *sessions_.at(index).socket;
+  sessions_.erase(index);
+  ++tally_.sessions_lost;
+  const Instant now = witness_.world.now();
+  const bool is_first = !socket.peer->is_gone() && !socket.is_reset;
+  if (is_first ? now > socket.cable->excused_until : socket.ended_without_excuse) {
+    fail(fmt::format("lost its healthy session with r{}: {}", index,
+                     neighbor.session().last_error()));
+  }
+  for (const auto& [prefix, attributes] : socket.in().transcript.heard) touched_[prefix] = true;
+  audit_at_ = std::min(audit_at_, now + announcement_deadline);
+}
+
+void Monitor::route_changed(const RouteChange& change) {
+  const Table& table = router_.rib().table;
+  const bool has_route = change.after != OfferId::none;
+  if (has_route) {
+    Attributes attributes;
+    table.unpack(change.after, attributes);
+    if (attributes.path_contains(blueprint_.self.asn)) {
+      fail("promise 1: installed " + describe(&attributes));
+    }
+  }
+  for (const unsigned place : SetBits{change.group.prefixes}) {
+    const Prefix prefix = table.prefixes.prefix(prefix_id(change.group.page, place));
+    touched_[prefix] = true;
+    changed_at_[prefix] = witness_.world.now();
+    if (witness_.on_route_change)
+      witness_.on_route_change(blueprint_.self.index, prefix, has_route);
+  }
+}
+
+std::optional<Route> Monitor::installed(const Prefix& prefix) const {
+  const Table& table = router_.rib().table;
+  const PrefixId id = table.prefixes.find(prefix);
+  const OfferId offer = id == PrefixIndex::absent ? OfferId::none : table.installed(id);
+  if (offer == OfferId::none) return std::nullopt;
+  const Assessment assessment = table.offers[offer].assessment();
+  Route route{.preference = assessment.preference};
+  if (assessment.source != local_slot) {
+    route.from = &blueprint_.neighbors.at(index_of(table.sources[assessment.source].port));
+  }
+  table.unpack(offer, route.attributes);
+  if (route.from == nullptr) route.attributes.next_hop = {};
+  return route;
+}
+
+std::optional<Route> Monitor::expected(const Prefix& prefix) const {
+  if (const auto own = blueprint_.originated.find(prefix); own != blueprint_.originated.end()) {
+    return own_route(own->second);
+  }
+  std::vector<Route> routes;
+  for (const auto& [index, session] : sessions_) {
+    const auto& heard = session.socket->in().transcript.heard;
+    const auto offer = heard.find(prefix);
+    if (offer == heard.end()) continue;
+    if (auto route = imported(side_of(session), prefix, *offer->second)) {
+      routes.push_back(std::move(*route));
+    }
+  }
+  return best_of(std::move(routes));
+}
+
+void Monitor::when_idle() {
+  const Instant now = witness_.world.now();
+  const bool is_audit = now >= audit_at_;
+  if (std::exchange(has_all_changed_, false) || is_audit) {
+    for (const auto& [prefix, community] : blueprint_.originated) changed_at_.try_emplace(prefix);
+    for (const auto& [prefix, changed] : changed_at_) {
+      check_prefix(prefix, is_audit && changed + announcement_deadline <= now);
+    }
+  } else {
+    for (const auto& [prefix, is_touched] : touched_) check_prefix(prefix, false);
+  }
+  if (!touched_.empty()) touched_ = {};
+  if (is_audit) audit_at_ = never;
+}
+
+// A neighbor without room in its socket is left out: it is told as fast as it reads.
+void Monitor::check_prefix(const Prefix& prefix, bool with_announcements) {
+  const std::optional<Route> route = expected(prefix);
+  if (const std::optional<Route> actual = installed(prefix); actual != route) {
+    fail(fmt::format("promise 3: for {} installed {} instead of {}", to_string(prefix),
+                     describe(actual), describe(route)));
+  }
+  for (const auto& [index, session] : sessions_) {
+    const Stream& stream = session.socket->out;
+    const auto told = stream.transcript.told.find(prefix);
+    const Attributes* held =
+        told == stream.transcript.told.end() ? nullptr : told->second.attributes.get();
+    if (stream.is_blocked || (held == nullptr && !with_announcements)) continue;
+    const auto due = route ? exported(side_of(session), prefix, *route) : std::nullopt;
+    const bool is_current = held != nullptr && due == *held && !told->second.is_owed_again;
+    if (due ? with_announcements && !is_current : held != nullptr) {
+      fail(fmt::format("promise 2 or 3: for {} left r{} with {} instead of sending {}",
+                       to_string(prefix), index, describe(held), describe(due ? &*due : nullptr)));
+    }
+  }
+}
+
+void Monitor::check_silence() const {
+  for (const auto& [index, session] : sessions_) {
+    const Duration silence = witness_.world.now() - session.socket->in().last_arrival;
+    if (silence > session.plan->hold_time + Seconds{1}) {
+      fail(fmt::format("promise 2: still believes in r{} after a hold time of silence", index));
+    }
+  }
+}
+
+void Monitor::check_converged() {
+  std::size_t routes = 0;
+  for (const auto& [prefix, changed] : changed_at_) {
+    check_prefix(prefix, true);
+    if (expected(prefix)) ++routes;
+    if (changed + announcement_deadline > witness_.world.now()) {
+      fail(fmt::format("promise 3: still changes its mind about {}", to_string(prefix)));
+    }
+  }
+  if (routes != router_.rib().installer.installed_count()) fail("miscounts its routes");
+  if (!router_.rib().is_settled()) fail("promise 3: still has work to do");
+  for (const auto& [index, session] : sessions_) check_counters(session);
+}
+
+void Monitor::check_counters(const LiveSession& session) const {
+  const Transcript& in = session.socket->in().transcript;
+  const Transcript& out = session.socket->out.transcript;
+  const auto compare = [&](const char* what, std::size_t counted, std::size_t right) {
+    if (counted == right) return;
+    fail(fmt::format("has {} {} for r{} instead of {}", counted, what, session.plan->who.index,
+                     right));
+  };
+  compare("messages under way", out.under_way.size(), 0);
+  compare("received", session.neighbor->received(), in.heard.size());
+  compare("accepted", session.neighbor->accepted(),
+          std::ranges::count_if(in.heard, [&](const auto& offer) {
+            return imported(side_of(session), offer.first, *offer.second).has_value();
+          }));
+  compare("advertised", session.neighbor->advertised(), out.told.size());
+  for (const Family family : all_families) {
+    compare("End-of-RIBs", out.ends_of_rib[family], session.plan->families[family] ? 1 : 0);
+  }
+}
+
+void Monitor::check_empty() const {
+  constexpr std::size_t ids_kept_for_their_return = 4096;
+  const Table& table = router_.rib().table;
+  if (table.offers.size() > 0) fail(fmt::format("leaks {} offers", table.offers.size()));
+  if (table.prefixes.size() > ids_kept_for_their_return) {
+    fail(fmt::format("leaks {} prefixes", table.prefixes.size()));
+  }
+  for (PageId id = 0; id < table.page_count(); ++id) {
+    if (table.page(id).row_count() > 0) fail(fmt::format("leaks rows in page {}", id));
+  }
+}
+
+const Socket* Monitor::session_with(RouterIndex neighbor) const {
+  const auto found = sessions_.find(neighbor);
+  return found == sessions_.end() ? nullptr : found->second.socket;
+}
+
+std::vector<Prefix> Monitor::known_prefixes() const {
+  std::vector<Prefix> prefixes;
+  prefixes.reserve(changed_at_.size());
+  for (const auto& [prefix, changed] : changed_at_) prefixes.push_back(prefix);
+  return prefixes;
+}
+
+Side Monitor::side_of(const LiveSession& session) const {
+  return {blueprint_.self, *session.plan, session.neighbor->is_draining()};
+}
+
+void Monitor::fail(const std::string& what) const {
+  witness_.world.fail(fmt::format("r{} {}", blueprint_.self.index, what));
+}
+
+}  // namespace kestrel::sim

@@ -1,0 +1,85 @@
+#pragma once
+
+#include "router/router.hpp"
+#include "sim/model/reference.hpp"
+#include "sim/world/network.hpp"
+
+namespace kestrel::sim {
+
+struct Tally {
+  std::uint64_t messages = 0;  // UPDATEs with prefixes
+  std::uint64_t announced = 0;
+  std::uint64_t withdrawn = 0;
+  std::uint64_t repeated = 0;
+  std::uint64_t sessions_lost = 0;
+};
+
+// What the monitors of an exchange share.
+struct Witness {
+  World& world;
+  Network& network;
+  // What the second AS is to the first.
+  std::map<std::pair<Asn, Asn>, Relationship> relationships;
+  // From then on, a route that has not changed must not be sent again.
+  Instant repeats_forbidden_since = never;
+  std::function<void(RouterIndex, const Prefix&, bool has_route)> on_route_change;
+};
+
+// Holds one run of one router against the reference. All that it takes from the router is the
+// installed route and the counters; the offers come from the bytes that the router has read.
+class Monitor : private NeighborObserver, private TableObserver {
+ public:
+  Monitor(Witness& witness, const Blueprint& blueprint, Router& router, Tally& tally);
+
+  // Promise 4, on each new message in the socket's stream.
+  void after_encoding(Socket& socket);
+  void before_reading(Socket& socket, std::size_t count);
+  void after_reconfiguring() { has_all_changed_ = true; }
+  // The router has no work left: its choices are right, and it owes no withdrawal.
+  void when_idle();
+  // Promise 2's first half.
+  void check_silence() const;
+  // Promise 3 for this router, and its counters.
+  void check_converged();
+  void check_empty() const;
+
+  [[nodiscard]] std::optional<Route> installed(const Prefix& prefix) const;
+  // Null unless the session is established.
+  [[nodiscard]] const Socket* session_with(RouterIndex neighbor) const;
+  [[nodiscard]] std::vector<Prefix> known_prefixes() const;
+
+ private:
+  struct LiveSession {
+    Socket* socket = nullptr;
+    const Neighbor* neighbor = nullptr;
+    const NeighborPlan* plan = nullptr;
+  };
+
+  void neighbor_up(const Neighbor& neighbor) override;
+  void neighbor_down(const Neighbor& neighbor) override;
+  void route_changed(const RouteChange& change) override;
+
+  void note_update(Socket& socket, Bytes body);
+  void note_withdrawal(const LiveSession& session, const Prefix& prefix);
+  void note_announcement(const LiveSession& session, const Prefix& prefix,
+                         const Transcript::SharedAttributes& attributes);
+  void check_valley_free(const LiveSession& session, const Attributes& attributes) const;
+  void check_prefix(const Prefix& prefix, bool with_announcements);
+  void check_counters(const LiveSession& session) const;
+  [[nodiscard]] std::optional<Route> expected(const Prefix& prefix) const;
+  [[nodiscard]] Side side_of(const LiveSession& session) const;
+  void fail(const std::string& what) const;
+
+  Witness& witness_;
+  const Blueprint& blueprint_;
+  Router& router_;
+  Tally& tally_;
+  UpdateDecoder decoder_;
+  std::map<RouterIndex, LiveSession> sessions_;
+  ByPrefix<Instant> changed_at_;  // of every prefix that the router has met
+  ByPrefix<bool> touched_;
+  bool has_all_changed_ = true;
+  Instant audit_at_ = never;
+};
+
+}  // namespace kestrel::sim

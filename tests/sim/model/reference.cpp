@@ -1,0 +1,178 @@
+#include "sim/model/reference.hpp"
+
+#include <fmt/format.h>
+
+#include <limits>
+
+namespace kestrel::sim {
+namespace {
+
+using enum Relationship;
+
+LargeCommunity tag_of(Asn asn) { return {std::to_underlying(asn), 1, 1}; }
+
+void add(Attributes& route, Community community) {
+  if (!route.has(community)) route.communities.push_back(community);
+}
+
+bool passes(const Policy& policy, const Prefix& prefix, Asn prepended, Attributes& route) {
+  for (const Rule& rule : policy) {
+    if (rule.within && !rule.within->contains(prefix)) continue;
+    if (rule.path_contains && !route.path_contains(*rule.path_contains)) continue;
+    if (rule.reject) return false;
+    if (rule.preference) route.local_pref = rule.preference;
+    if (rule.med) route.med = rule.med;
+    route.path.insert(route.path.begin(), rule.prepend, prepended);
+    if (rule.add_community) add(route, *rule.add_community);
+  }
+  return true;
+}
+
+bool is_internal(const Route& route) {
+  return route.from != nullptr && route.from->relationship == internal;
+}
+
+bool is_customers(const Route& route, Asn own) {
+  if (is_internal(route)) {
+    return std::ranges::count(route.attributes.large_communities, tag_of(own)) > 0;
+  }
+  return route.from != nullptr && route.from->relationship == customer;
+}
+
+template <typename Key>
+void keep_lowest(std::vector<Route>& routes, const Key& key) {
+  const auto lowest = key(*std::ranges::min_element(routes, {}, key));
+  std::erase_if(routes, [&](const Route& route) { return key(route) != lowest; });
+}
+
+void drop_those_beaten_on_med(std::vector<Route>& routes) {
+  const auto first_as = [](const Route& route) {
+    return route.attributes.path.empty() ? Asn{} : route.attributes.path.front();
+  };
+  std::map<Asn, std::uint32_t> lowest;
+  for (const Route& route : routes) {
+    const std::uint32_t med = route.attributes.med.value_or(0);
+    std::uint32_t& known = lowest.try_emplace(first_as(route), med).first->second;
+    known = std::min(known, med);
+  }
+  std::erase_if(routes, [&](const Route& route) {
+    return route.attributes.med.value_or(0) > lowest[first_as(route)];
+  });
+}
+
+bool may_go(Side side, const Prefix& prefix, const Route& route) {
+  const NeighborPlan& to = side.neighbor;
+  const Attributes& attributes = route.attributes;
+  if (route.from == &to || !to.families[prefix.family()]) return false;
+  if (attributes.has(Community::no_advertise)) return false;
+  if (to.relationship == internal) {
+    return !is_internal(route) || route.from->reflector_client || to.reflector_client;
+  }
+  if (attributes.has(Community::no_export) || attributes.path_contains(to.who.asn)) return false;
+  return to.relationship == customer || attributes.path.empty() ||
+         is_customers(route, side.self.asn);
+}
+
+void rewrite_for_colleague(Side side, const Route& route, Attributes& sent) {
+  if (is_internal(route)) {
+    sent.next_hop = route.attributes.next_hop;
+    sent.originator = sent.originator.value_or(route.from->who.id);
+    sent.cluster_list.insert(sent.cluster_list.begin(), side.self.id);
+  }
+  sent.local_pref = sent.path.empty() ? sent.local_pref.value_or(400) : route.preference;
+  if (is_customers(route, side.self.asn)) sent.large_communities = {tag_of(side.self.asn)};
+}
+
+template <typename Enums>
+std::string numbers(const Enums& values) {
+  std::string text;
+  for (const auto value : values) text += fmt::format(" {}", std::to_underlying(value));
+  return text;
+}
+
+}  // namespace
+
+Route own_route(std::optional<Community> community) {
+  Route route{.preference = std::numeric_limits<std::uint32_t>::max()};
+  if (community) route.attributes.communities = {*community};
+  return route;
+}
+
+std::optional<Route> imported(Side side, const Prefix& prefix, const Attributes& received) {
+  if (received.path_contains(side.self.asn) || received.originator == side.self.id ||
+      std::ranges::count(received.cluster_list, side.self.id) > 0) {
+    return std::nullopt;
+  }
+  constexpr std::array<std::uint32_t, 4> usual_preference{100, 300, 200, 100};
+  Route route{.from = &side.neighbor, .attributes = received};
+  Attributes& attributes = route.attributes;
+  if (!passes(side.neighbor.imports, prefix, side.neighbor.who.asn, attributes)) return {};
+  if (side.is_draining) add(attributes, Community::graceful_shutdown);
+  route.preference = attributes.local_pref.value_or(
+      usual_preference.at(std::to_underlying(side.neighbor.relationship)));
+  if (received.path.empty()) route.preference += 400;
+  if (attributes.has(Community::graceful_shutdown)) route.preference = 0;
+  attributes.local_pref = received.local_pref;
+  return route;
+}
+
+std::optional<Route> best_of(std::vector<Route> routes) {
+  if (routes.empty()) return std::nullopt;
+  keep_lowest(routes, [](const Route& route) {
+    return std::tuple{~route.preference, route.attributes.path.size(), route.attributes.origin};
+  });
+  if (routes.size() > 1) {
+    drop_those_beaten_on_med(routes);
+    keep_lowest(routes, [](const Route& route) {
+      const Identity& who = route.from->who;
+      return std::tuple{is_internal(route), route.attributes.originator.value_or(who.id),
+                        route.attributes.cluster_list.size(), who.address, who.port()};
+    });
+  }
+  return std::move(routes.front());
+}
+
+std::optional<Attributes> exported(Side side, const Prefix& prefix, const Route& route) {
+  if (!may_go(side, prefix, route)) return std::nullopt;
+  const Relationship to = side.neighbor.relationship;
+  Attributes sent = route.attributes;
+  sent.next_hop = side.self.next_hop(prefix.family());
+  if (route.from != nullptr && !is_internal(route) && route.from->relationship != customer) {
+    sent.only_to_customer = sent.only_to_customer.value_or(route.from->who.asn);
+  }
+  if (to == internal) {
+    rewrite_for_colleague(side, route, sent);
+  } else {
+    sent = {.origin = sent.origin,
+            .path = std::move(sent.path),
+            .next_hop = sent.next_hop,
+            .only_to_customer = sent.only_to_customer,
+            .communities = std::move(sent.communities)};
+    if (to != provider) sent.only_to_customer = sent.only_to_customer.value_or(side.self.asn);
+  }
+  if (!passes(side.neighbor.exports, prefix, side.self.asn, sent)) return std::nullopt;
+  if (to != internal) sent.path.insert(sent.path.begin(), side.self.asn);
+  if (side.is_draining) add(sent, Community::graceful_shutdown);
+  if (side.is_draining && to == internal) sent.local_pref = 0;
+  return sent;
+}
+
+std::string describe(const Attributes* attributes) {
+  if (attributes == nullptr) return "nothing";
+  return fmt::format(
+      "[path{}; via {}; med {}; local_pref {}; otc {}; communities{}; {} large; clusters{}]",
+      numbers(attributes->path), to_string(attributes->next_hop), attributes->med.value_or(0),
+      attributes->local_pref.value_or(0),
+      std::to_underlying(attributes->only_to_customer.value_or(Asn{})),
+      numbers(attributes->communities), attributes->large_communities.size(),
+      numbers(attributes->cluster_list));
+}
+
+std::string describe(const std::optional<Route>& route) {
+  if (!route) return "nothing";
+  if (route->from == nullptr) return "its own " + describe(&route->attributes);
+  return fmt::format("{} from r{} at preference {}", describe(&route->attributes),
+                     route->from->who.index, route->preference);
+}
+
+}  // namespace kestrel::sim

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <boost/container_hash/hash.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <list>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/attributes.hpp"
+
+namespace kestrel::sim {
+
+struct PrefixHash {
+  std::size_t operator()(const Prefix& prefix) const {
+    const Bytes bytes = prefix.address().bytes();
+    return std::hash<std::string_view>{}(
+               {reinterpret_cast<const char*>(bytes.data()), bytes.size()}) +
+           prefix.length();
+  }
+};
+
+template <typename Value>
+using ByPrefix = boost::unordered_flat_map<Prefix, Value, PrefixHash>;
+
+// What one direction of a connection has said, as read off its bytes.
+struct Transcript {
+  using SharedAttributes = std::shared_ptr<const Attributes>;
+
+  struct Statement {
+    std::size_t end = 0;  // in the stream
+    std::vector<Prefix> prefixes;
+    SharedAttributes attributes;  // null withdraws them
+    std::optional<Family> refresh;
+  };
+  struct Told {
+    SharedAttributes attributes;
+    bool is_owed_again = false;  // after a refresh request
+  };
+
+  std::size_t parsed = 0;
+  ByPrefix<Told> told;  // as of the last message encoded
+  std::list<Statement> under_way;
+  ByPrefix<SharedAttributes> heard;  // as of the last message read
+  PerFamily<unsigned> ends_of_rib;
+};
+
+}  // namespace kestrel::sim

@@ -1,0 +1,116 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <limits>
+#include <map>
+
+#include "session/host.hpp"
+#include "sim/model/blueprint.hpp"
+#include "sim/model/transcript.hpp"
+#include "sim/world/world.hpp"
+
+// TCP, as far as a router can tell: delay, bounded buffers, FIN and RST.
+
+namespace kestrel::sim {
+
+inline constexpr std::size_t unlimited = std::numeric_limits<std::size_t>::max();
+
+struct CableTraits {
+  Duration delay = std::chrono::microseconds{100};
+  std::size_t buffer = 65536;  // at each end
+  // The two ends see each other's OPEN without four-byte ASes and extended messages.
+  bool is_antique = false;
+};
+
+// One direction of the path between two routers.
+struct Cable {
+  RouterIndex from = 0;
+  RouterIndex to = 0;
+  CableTraits traits;
+  bool is_cut = false;
+  std::size_t read_rate = unlimited;  // bytes a second
+  Instant excused_until;              // until when a fault may end the session
+  Cable* back = nullptr;
+};
+
+// One direction of a connection. The counters are positions, each at most the one before it.
+struct Stream {
+  std::vector<std::uint8_t> bytes;  // from `discarded` to all that the writer has encoded
+  std::size_t written = 0;
+  std::size_t travelled = 0;
+  std::size_t arrived = 0;
+  std::size_t read = 0;
+  std::size_t discarded = 0;
+  Instant last_arrival;
+  bool is_blocked = false;
+  bool has_ended = false;  // the FIN has travelled
+  Transcript transcript;
+
+  [[nodiscard]] std::size_t encoded() const { return discarded + bytes.size(); }
+  [[nodiscard]] Bytes from(std::size_t position) const {
+    return Bytes{bytes}.subspan(position - discarded);
+  }
+};
+
+struct Socket {
+  enum class State : std::uint8_t { unborn, dialling, connected, incoming, open, closed, vanished };
+
+  ConnectionId id{};
+  Cable* cable = nullptr;  // outwards
+  Socket* peer = nullptr;
+  State state = State::unborn;
+  bool is_writable = false;
+  bool is_reset = false;
+  bool ended_without_excuse = false;
+  Instant next_read;
+  Stream out;
+
+  [[nodiscard]] Stream& in() const { return peer->out; }
+  [[nodiscard]] bool is_gone() const { return state >= State::closed; }
+};
+
+struct Machine {
+  bool has_power = true;
+  bool is_listening = false;
+  std::vector<Socket*> sockets;
+  std::function<void()> wake;
+};
+
+class Network {
+ public:
+  explicit Network(World& world) : world_{world} {}
+
+  Machine& add_machine() { return machines_.emplace_back(); }
+  void lay_cable(RouterIndex one, RouterIndex other, CableTraits traits);
+  Cable& cable(RouterIndex from, RouterIndex to) { return cables_.at({from, to}); }
+  Socket& socket(ConnectionId id) { return sockets_[std::to_underlying(id)]; }
+  [[nodiscard]] const auto& cables() const { return cables_; }
+
+  Socket& dial(RouterIndex from, RouterIndex to);
+  // Sends up to `wanted` of the bytes already in the stream, and says how many.
+  std::size_t write(Socket& socket, std::size_t wanted);
+  void note_read(Socket& socket, std::size_t count);
+  void close(Socket& socket);
+
+  void mend(Cable& cable);
+  // As a middlebox would.
+  void reset(const Cable& cable);
+  void cut_power(RouterIndex router);
+
+ private:
+  void answer(Socket& caller);
+  void transmit(Socket& sender);
+  void deliver(Socket& sender, std::size_t position, bool with_fin);
+  void fill_window(Socket& sender);
+  void send_reset(Socket& victim);
+  void report_room(Socket& writer, Duration delay);
+  Machine& machine_of(const Socket& socket) { return machines_[socket.cable->from]; }
+
+  World& world_;
+  std::deque<Machine> machines_;
+  std::map<std::pair<RouterIndex, RouterIndex>, Cable> cables_;
+  std::deque<Socket> sockets_;
+};
+
+}  // namespace kestrel::sim

@@ -1,0 +1,187 @@
+#include "sim/world/node.hpp"
+
+#include "sim/world/narration.hpp"
+
+namespace kestrel::sim {
+namespace {
+
+using enum Socket::State;
+
+constexpr Duration shortest_turn = std::chrono::microseconds{20};
+constexpr std::size_t bytes_in_a_read = 65536;
+constexpr unsigned slow_reads_a_second = 20;
+constexpr unsigned most_turns_without_rest = 2000;
+
+}  // namespace
+
+Node::Node(Witness& witness, const Identity& identity)
+    : witness_{witness},
+      world_{witness.world},
+      machine_{witness.network.add_machine()},
+      edited_{.self = identity} {
+  machine_.wake = [this] { wake(world_.now()); };
+}
+
+Blueprint& Node::edit() {
+  is_edited_ = true;
+  wake(world_.now());
+  return edited_;
+}
+
+void Node::start() {
+  loaded_ = edited_;
+  is_edited_ = false;
+  machine_.has_power = machine_.is_listening = true;
+  Host& host = *this;
+  router_ = std::make_unique<Router>(make_config(loaded_), host, world_.dice.bits(), world_.now());
+  monitor_ = std::make_unique<Monitor>(witness_, loaded_, *router_, tally_);
+  resume();
+}
+
+void Node::crash(bool with_fin) {
+  pause();
+  router_.reset();
+  monitor_.reset();
+  machine_.is_listening = false;
+  if (!with_fin) witness_.network.cut_power(edited_.self.index);
+  while (!machine_.sockets.empty()) witness_.network.close(*machine_.sockets.back());
+}
+
+void Node::resume() {
+  if (!is_alive()) return;
+  running_since_ = std::min(running_since_, world_.now());
+  wake(world_.now());
+}
+
+void Node::operate(RouterIndex neighbor, const std::function<void(Neighbor&)>& action) {
+  if (!has_run_for({}) || monitor_->session_with(neighbor) == nullptr) return;
+  router_->set_time(world_.now());
+  action(*router_->find_neighbor(fmt::format("r{}", neighbor)));
+  monitor_->after_reconfiguring();
+  wake(world_.now());
+}
+
+// A turn that is already on its way is not hastened by more input.
+void Node::wake(Instant due) {
+  if (due == never || turn_at_ <= due + shortest_turn + temper.lag) return;
+  turn_at_ = due + shortest_turn + world_.dice.up_to(temper.lag);
+  world_.at(turn_at_, [this] {
+    if (turn_at_ != world_.now()) return;
+    turn_at_ = never;
+    if (has_run_for({})) take_turn();
+  });
+}
+
+void Node::take_turn() {
+  const Instant now = world_.now();
+  if (std::exchange(is_edited_, false)) reload();
+  std::vector<Socket*> sockets = machine_.sockets;
+  if (!sockets.empty()) {
+    std::ranges::rotate(sockets, sockets.begin() + world_.dice.below(sockets.size()));
+  }
+  bool had_input = false;
+  for (Socket* socket : sockets) had_input = serve(*socket) || had_input;
+
+  Instant due = router_->run(now);
+  turns_without_rest_ = had_input || due > now ? 0 : turns_without_rest_ + 1;
+  if (turns_without_rest_ > most_turns_without_rest) {
+    world_.fail(fmt::format("r{} spins", loaded_.self.index));
+  }
+  if (due > now) monitor_->when_idle();
+  for (const Socket* socket : machine_.sockets) {
+    if (socket->in().read < socket->in().arrived && socket->cable->back->read_rate > 0) {
+      due = std::min(due, std::max(now, socket->next_read));
+    }
+  }
+  wake(due);
+}
+
+// The monitor points at the neighbors' plans, so they are replaced in place.
+void Node::reload() {
+  loaded_.originated = edited_.originated;
+  for (const auto& [index, plan] : edited_.neighbors) loaded_.neighbors[index] = plan;
+  router_->reconfigure(make_config(loaded_), world_.now());
+  monitor_->after_reconfiguring();
+}
+
+bool Node::serve(Socket& socket) {
+  const Instant now = world_.now();
+  if (socket.is_gone() || socket.state == dialling) {
+    if (socket.state == dialling && socket.is_reset) router_->closed(socket.id, "refused", now);
+    return false;
+  }
+  const Socket::State was = std::exchange(socket.state, open);
+  if (was == connected) router_->connected(socket.id, link_of(socket), now);
+  if (was == incoming) router_->accepted(socket.id, link_of(socket), now);
+  const bool has_room = std::exchange(socket.is_writable, false) && !socket.is_gone();
+  if (has_room) router_->writable(socket.id, now);
+  const bool has_read = !socket.is_reset && read(socket);
+  const Stream& in = socket.in();
+  if (!socket.is_gone() && (socket.is_reset || (in.has_ended && in.read == in.written))) {
+    router_->closed(socket.id, "closed by the neighbor", now);
+    if (!socket.is_gone()) world_.fail(fmt::format("r{} leaks a socket", loaded_.self.index));
+  }
+  return has_room || has_read;
+}
+
+bool Node::read(Socket& socket) {
+  const Stream& in = socket.in();
+  std::size_t left = std::min(in.arrived - in.read, bytes_in_a_read);
+  if (left == 0 || world_.now() < socket.next_read) return false;
+  if (const std::size_t rate = socket.cable->back->read_rate; rate != unlimited) {
+    left = std::min(left, rate / slow_reads_a_second);
+    socket.next_read = world_.now() + Duration{Seconds{1}} / slow_reads_a_second;
+  }
+  while (left > 0 && !socket.is_gone()) {
+    const std::size_t count = temper.splits_bytes ? world_.dice.between(1, left) : left;
+    left -= count;
+    // A copy of the exact size, so that the sanitizers see any read past its end.
+    const Bytes bytes = in.from(in.read).first(count);
+    const std::vector copy(bytes.begin(), bytes.end());
+    monitor_->before_reading(socket, count);
+    witness_.network.note_read(socket, count);
+    router_->received(socket.id, copy, left == 0 && in.read < in.arrived, world_.now());
+  }
+  return true;
+}
+
+Link Node::link_of(const Socket& socket) const {
+  const Identity& remote = edited_.neighbors.at(socket.cable->to).who;
+  return {.local = {loaded_.self.address, loaded_.self.port()},
+          .remote = {remote.address, remote.port()},
+          .ipv4 = loaded_.self.address};
+}
+
+Socket& Node::own_socket(ConnectionId id) {
+  Socket& socket = witness_.network.socket(id);
+  if (socket.is_gone()) world_.fail(fmt::format("r{} uses a closed socket", loaded_.self.index));
+  return socket;
+}
+
+ConnectionId Node::dial(const SessionConfig& neighbor) {
+  return witness_.network.dial(loaded_.self.index, neighbor.port - Identity::first_port).id;
+}
+
+// What the socket does not take is offered again, so only the tail of `bytes` may be new.
+std::size_t Node::write(ConnectionId id, Bytes bytes) {
+  Socket& socket = own_socket(id);
+  const Bytes fresh = bytes.subspan(socket.out.encoded() - socket.out.written);
+  socket.out.bytes.insert(socket.out.bytes.end(), fresh.begin(), fresh.end());
+  monitor_->after_encoding(socket);
+  const bool is_short = temper.splits_bytes && world_.dice.one_in(4);
+  return witness_.network.write(socket, is_short ? world_.dice.below(bytes.size()) : bytes.size());
+}
+
+void Node::close(ConnectionId id) { witness_.network.close(own_socket(id)); }
+
+ConnectionHealth Node::health(ConnectionId id) {
+  const Socket& socket = own_socket(id);
+  return {.silence = world_.now() - socket.in().last_arrival,
+          .round_trip = 2 * socket.cable->traits.delay,
+          .has_unread = socket.in().read < socket.in().arrived,
+          .has_unsent = socket.out.arrived < socket.out.written};
+}
+
+void Node::log(std::string_view line) { narrate(world_, "r{} {}", loaded_.self.index, line); }
+
+}  // namespace kestrel::sim

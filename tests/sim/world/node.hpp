@@ -1,0 +1,71 @@
+#pragma once
+
+#include "sim/model/monitor.hpp"
+
+namespace kestrel::sim {
+
+// How a machine treats its router.
+struct Temper {
+  Duration lag{};  // at most this passes before each turn of the event loop
+  bool splits_bytes = false;
+};
+
+// One machine with its router: the daemon's event loop, on simulated sockets.
+class Node : private Host {
+ public:
+  Node(Witness& witness, const Identity& identity);
+
+  // The configuration as edited. The router takes it up in its next turn.
+  Blueprint& edit();
+  [[nodiscard]] const Blueprint& blueprint() const { return edited_; }
+
+  void start();
+  // With a FIN the process dies; without, the whole machine.
+  void crash(bool with_fin);
+  void pause() { running_since_ = never; }
+  void resume();
+  void poke() { wake(world_.now()); }
+  // Acts as kestrelctl would, if the session is established.
+  void operate(RouterIndex neighbor, const std::function<void(Neighbor&)>& action);
+
+  [[nodiscard]] bool is_alive() const { return router_ != nullptr; }
+  [[nodiscard]] bool has_run_for(Duration span) const {
+    return running_since_ <= world_.now() - span;
+  }
+  [[nodiscard]] Monitor& monitor() const { return *monitor_; }
+  [[nodiscard]] const Tally& tally() const { return tally_; }
+  [[nodiscard]] std::size_t socket_count() const { return machine_.sockets.size(); }
+
+  Temper temper;
+
+ private:
+  ConnectionId dial(const SessionConfig& neighbor) override;
+  bool adopt(ConnectionId /*id*/, const SessionConfig& /*neighbor*/) override { return true; }
+  std::size_t write(ConnectionId id, Bytes bytes) override;
+  void close(ConnectionId id) override;
+  ConnectionHealth health(ConnectionId id) override;
+  void log(std::string_view line) override;
+
+  void wake(Instant due);
+  void take_turn();
+  void reload();
+  bool serve(Socket& socket);
+  bool read(Socket& socket);
+  Socket& own_socket(ConnectionId id);
+  [[nodiscard]] Link link_of(const Socket& socket) const;
+
+  Witness& witness_;
+  World& world_;
+  Machine& machine_;
+  Blueprint edited_;
+  Blueprint loaded_;
+  bool is_edited_ = false;
+  std::unique_ptr<Router> router_;
+  std::unique_ptr<Monitor> monitor_;
+  Tally tally_;
+  Instant running_since_ = never;
+  Instant turn_at_ = never;
+  unsigned turns_without_rest_ = 0;
+};
+
+}  // namespace kestrel::sim

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <algorithm>
+#include <functional>
+#include <random>
+#include <stdexcept>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "base/time.hpp"
+
+namespace kestrel::sim {
+
+enum class Seed : std::uint64_t {};
+
+// The standard distributions differ between libraries, and a seed must replay everywhere.
+class Dice {
+ public:
+  explicit Dice(Seed seed) : engine_{static_cast<std::uint64_t>(seed)} {}
+
+  std::uint64_t bits() { return engine_(); }
+  std::uint32_t below(std::size_t limit) { return static_cast<std::uint32_t>(bits() % limit); }
+  std::uint32_t between(std::size_t low, std::size_t high) { return low + below(high - low + 1); }
+  bool one_in(unsigned odds) { return below(odds) == 0; }
+  Duration up_to(Duration limit) { return Duration{bits() % (limit.count() + 1)}; }
+  template <typename List>
+  const auto& pick(const List& list) {
+    return list[below(list.size())];
+  }
+
+ private:
+  std::mt19937_64 engine_;
+};
+
+class BrokenPromise : public std::runtime_error {
+  using runtime_error::runtime_error;
+};
+
+// Virtual time, and the one source of chance.
+class World {
+ public:
+  explicit World(Seed seed) : dice{seed} {}
+
+  [[nodiscard]] Instant now() const { return now_; }
+  [[nodiscard]] double seconds() const {
+    return std::chrono::duration<double>{now_ - beginning}.count();
+  }
+  void at(Instant when, std::function<void()> action) {
+    agenda_.push_back({std::max(when, now_), ++sequence_, std::move(action)});
+    std::ranges::push_heap(agenda_, is_later);
+  }
+  void after(Duration delay, std::function<void()> action) { at(now_ + delay, std::move(action)); }
+
+  // Throws BrokenPromise after the step in which fail() was called.
+  void advance(Duration span) {
+    const Instant end = now_ + span;
+    while (failure_.empty() && !agenda_.empty() && agenda_.front().when <= end) {
+      std::ranges::pop_heap(agenda_, is_later);
+      const Event event = std::move(agenda_.back());
+      agenda_.pop_back();
+      now_ = event.when;
+      event.action();
+    }
+    if (!failure_.empty()) throw BrokenPromise{failure_};
+    now_ = end;
+  }
+  // It does not throw, since its callers run inside the router.
+  void fail(const std::string& what) {
+    if (failure_.empty()) failure_ = "at " + std::to_string(seconds()) + " s, " + what;
+  }
+
+  Dice dice;
+  bool is_narrated = false;
+
+ private:
+  struct Event {
+    Instant when;
+    std::uint64_t sequence = 0;
+    std::function<void()> action;
+  };
+
+  static constexpr Instant beginning{std::chrono::hours{1}};
+  static constexpr auto is_later = [](const Event& one, const Event& other) {
+    return std::tie(one.when, one.sequence) > std::tie(other.when, other.sequence);
+  };
+
+  Instant now_ = beginning;
+  std::uint64_t sequence_ = 0;
+  std::vector<Event> agenda_;
+  std::string failure_;
+};
+
+}  // namespace kestrel::sim
