@@ -25,7 +25,8 @@ bool ExportRevision::advance(Table& table, Outbox& outbox) {
       const OfferId offer = page.installed(row);
       const SlotMask audience =
           outbox.recipients().audience(table, offer, table.prefixes.family(id));
-      if ((recipients_ & audience & ~page.delivery(row, bank_).dirty) == 0) continue;
+      const SlotMask due_soon = page.hold(row) == 0 ? page.delivery(row, bank_).dirty : 0;
+      if ((recipients_ & audience & ~due_soon) == 0) continue;
       const PrefixMask changed = changed_prefixes(table, {id, page.members(row)}, offer);
       if (changed != 0) outbox.invalidate(id, table.isolate({id, changed}), recipients_, audience);
     }

@@ -46,7 +46,8 @@ void Outbox::invalidate(PageId id, RowIndex row, SlotMask stale, SlotMask audien
   if ((dirty | delivery.dirty) == 0) return;
   delivery.dirty = dirty;
   page.set_delivery(row, recipients_.bank(), delivery);
-  withdrawals_.mark(id, dirty & delivery.advertised & ~may_keep(page, row, audience));
+  const SlotMask surely_keep = may_keep(page, row, audience) & ~filtered_while_held(page, row);
+  withdrawals_.mark(id, dirty & delivery.advertised & ~surely_keep);
   if ((dirty & audience) != 0) schedule(id, row);
 }
 
@@ -100,6 +101,8 @@ void Outbox::send_withdrawals(SlotMask ready) {
           recipients_.audience(table_, page.installed(row), table_.prefixes.family(id));
       const SlotMask targets = stale & ~may_keep(page, row, audience);
       if (targets != 0) writer_.withdraw(id, row, targets, audience);
+      const SlotMask doubtful = stale & ~targets & filtered_while_held(page, row);
+      if (doubtful != 0) writer_.withdraw_if_refused(id, row, doubtful);
     }
     return SlotMask{0};
   };
@@ -111,6 +114,11 @@ void Outbox::send_withdrawals(SlotMask ready) {
 SlotMask Outbox::may_keep(const RoutePage& page, RowIndex row, SlotMask audience) const {
   if (page.standing(row) == Standing::failing) return 0;
   return page.hold(row) == 0 ? audience : audience & ~recipients_.internal();
+}
+
+// Their filters may refuse the new route, and that withdrawal must not wait for the hold to end.
+SlotMask Outbox::filtered_while_held(const RoutePage& page, RowIndex row) const {
+  return page.hold(row) == 0 ? 0 : ~recipients_.plain_external();
 }
 
 void Outbox::send_announcements(Lane& lane, SlotMask ready) {

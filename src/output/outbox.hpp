@@ -65,6 +65,7 @@ class Outbox {
 
   void send_withdrawals(SlotMask ready);
   [[nodiscard]] SlotMask may_keep(const RoutePage& page, RowIndex row, SlotMask audience) const;
+  [[nodiscard]] SlotMask filtered_while_held(const RoutePage& page, RowIndex row) const;
   void send_announcements(Lane& lane, SlotMask ready);
   void make_plan(Lane& lane, SlotMask recipients);
   [[nodiscard]] std::size_t plan_limit() const;

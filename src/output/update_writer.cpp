@@ -66,6 +66,17 @@ void UpdateWriter::withdraw(PageId id, RowIndex row, SlotMask targets, SlotMask 
   table_.prefixes.append_nlri(group, withdrawing_.nlri);
 }
 
+void UpdateWriter::withdraw_if_refused(PageId id, RowIndex row, SlotMask targets) {
+  const RoutePage& page = table_.page(id);
+  start_route(page.installed(row), table_.prefixes.family(id));
+  for (PrefixMask rest = page.members(row); rest != 0;) {
+    PrefixGroup group{id, rest};
+    const SlotMask refused = targets & ~encode_for(targets, group);
+    rest &= ~group.prefixes;
+    if (refused != 0) withdraw(id, table_.isolate(group), refused, 0);
+  }
+}
+
 void UpdateWriter::finish() {
   start_route(OfferId::none, Family::ipv4);
   count_newcomers();

@@ -19,6 +19,8 @@ class UpdateWriter {
   void announce(PageId id, RowIndex row, SlotMask targets);
   // Withdraws the row from `targets`, who hold it. Those in `still_owed` stay dirty.
   void withdraw(PageId id, RowIndex row, SlotMask targets, SlotMask still_owed);
+  // Withdraws from those targets that would not take the installed route, and announces nothing.
+  void withdraw_if_refused(PageId id, RowIndex row, SlotMask targets);
   void finish();
 
   // Whether some recipient has been given about as much as a socket should queue.

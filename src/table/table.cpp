@@ -53,7 +53,7 @@ Instant Table::tidy(Instant now, const std::function<PrefixMask(PageId)>& in_use
 
   // Ids are freed late and in bulk: a prefix that returns then finds its old place among its group.
   const std::size_t dead = prefixes.size() - prefixes_in_rows_;
-  if (was_tidying && pages_to_collect_ == 0 && dead > 4096 + prefixes_in_rows_ / 4) {
+  if (was_tidying && tidying_.empty() && dead > 4096 + prefixes_in_rows_ / 4) {
     pages_to_collect_ = page_count();
   }
   for (PageId done = 0; done < pages_collected_in_a_slice && pages_to_collect_ > 0; ++done) {

@@ -1,0 +1,23 @@
+#include <gtest/gtest.h>
+
+#include "sim/campaign/campaign.hpp"
+
+namespace kestrel::sim {
+namespace {
+
+// Seeds that once failed. A change to the campaign's dice gives them another meaning, so each bug
+// also has a story of its own.
+void replay(std::initializer_list<std::uint64_t> seeds) {
+  for (const std::uint64_t seed : seeds) EXPECT_NO_THROW(run_campaign(Seed{seed})) << seed;
+}
+
+TEST(PastFailures, AFilteredBackupDelayedTheWithdrawal) {
+  replay({44,   119,  165,  167,  242,  1007, 1114, 1119, 1228, 2004, 2010, 2020, 2075, 2111, 2148,
+          2234, 2243, 3011, 3087, 4017, 4025, 4069, 4140, 4158, 4171, 4187, 4197, 4216, 4219, 4223,
+          5016, 5024, 5214, 5262, 5299, 6089, 6092, 6256, 7041, 7161, 7251, 7285, 7291});
+}
+
+TEST(PastFailures, IdsWereCollectedBeforeTheirPagesWereTidied) { replay({1206, 2237, 4260, 6281}); }
+
+}  // namespace
+}  // namespace kestrel::sim
