@@ -36,6 +36,13 @@ FileDescriptor start_connecting(const SessionConfig& neighbor) {
   return socket;
 }
 
+std::string cause_of_end(int error) {
+  if (error == 0 || error == EPIPE) return "the neighbor closed the connection";
+  // TCP_USER_TIMEOUT is the kernel's half of that timer.
+  if (error == ETIMEDOUT) return "send hold timer expired";
+  return error_text(error);
+}
+
 }  // namespace
 
 TcpHost::TcpHost(EventLoop& loop, const NetworkView& view)
@@ -79,11 +86,12 @@ bool TcpHost::adopt(ConnectionId connection, const SessionConfig& neighbor) {
   }
 }
 
-// An error counts as a short write; the next round reads it from the socket.
+// An error counts as a short write; the next round's read reports it.
 std::size_t TcpHost::write(ConnectionId connection, Bytes bytes) {
   Socket& socket = *find(connection);
   socket.has_written = true;
   const ssize_t sent = send(socket.descriptor.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+  if (sent < 0 && errno != EAGAIN && socket.write_error == 0) socket.write_error = errno;
   const std::size_t written = sent < 0 ? 0 : sent;
   if (written < bytes.size()) socket.watch->set_events(EPOLLIN | EPOLLOUT);
   return written;
@@ -172,8 +180,7 @@ void TcpHost::read(ConnectionId id, Socket& socket) {
     return;
   }
   if (is_open)
-    router_->closed(id, count == 0 ? "the neighbor closed the connection" : error_text(),
-                    Clock::now());
+    router_->closed(id, cause_of_end(count < 0 ? errno : socket.write_error), Clock::now());
   sockets_.erase(id);
 }
 

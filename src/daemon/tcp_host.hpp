@@ -36,6 +36,7 @@ class TcpHost : public Host {
     std::optional<EventLoop::Watch> watch;
     Phase phase = Phase::open;
     bool has_written = false;
+    int write_error = 0;  // the kernel reports an error once, so a later read sees only the end
   };
 
   [[nodiscard]] Socket* find(ConnectionId id) const;

@@ -4,7 +4,8 @@ from typing import Any
 
 from ..router import AsPath, ip_version
 from ..waiting import wait_for
-from .peer import AS_A_SERVICE, Peer, parse_path
+from .frr_suite import start_frr_suite
+from .peer import Peer, parse_path
 
 
 class Frr(Peer):
@@ -15,7 +16,7 @@ class Frr(Peer):
               {neighbor} activate
               {neighbor} route-map own-next-hop-{version} out
             exit-address-family""" for version in (4, 6))
-        config = self.host.write("bgpd.conf", f"""
+        start_frr_suite(self.host, f"""
             route-map own-next-hop-4 permit 1
               set ip next-hop {self.host.ipv4}
             route-map own-next-hop-6 permit 1
@@ -29,17 +30,8 @@ class Frr(Peer):
               {f"{neighbor} {self.options}" if self.options else ""}
               {families}
             """)
-        self.host.write("vtysh.conf", "")
-        self._start("zebra", "--config_file", "/dev/null")
-        wait_for((self.host.folder / "zebra.vty").exists, "zebra to start")
-        self._start("bgpd", "--config_file", str(config))
         wait_for(lambda: self.neighbor_address in self._vtysh("show bgp summary").stdout,
                  "FRR to start")
-
-    def _start(self, daemon: str, *options: str) -> None:
-        self.host.start([*AS_A_SERVICE, f"/usr/lib/frr/{daemon}", *options, "--log", "stdout",
-                         "--socket", self.host.folder / "zserv", "--vty_socket", self.host.folder,
-                         "--vty_port", "0"])
 
     def _vtysh(self, *lines: str) -> subprocess.CompletedProcess[str]:
         return self.host.attempt("vtysh", "--vty_socket", self.host.folder, "--config_dir",

@@ -1,8 +1,8 @@
-"""FRR with zebra and bfdd, which kernel routes and BFD need."""
+"""FRR's daemons: bgpd needs zebra for link-local next hops and kernel routes, and bfdd for BFD."""
 
 from ..network import Host
 from ..waiting import wait_for
-from .openbgpd import UID_WRAPPER
+from .peer import AS_A_SERVICE
 
 
 def start_frr_suite(host: Host, bgpd_config: str) -> None:
@@ -13,7 +13,7 @@ def start_frr_suite(host: Host, bgpd_config: str) -> None:
 
 
 def _start(host: Host, daemon: str, config: str, *options: str) -> None:
-    host.start([*UID_WRAPPER, f"/usr/lib/frr/{daemon}", "--log", "stdout", "--log-level", "warn",
+    host.start([*AS_A_SERVICE, f"/usr/lib/frr/{daemon}", "--log", "stdout", "--log-level", "warn",
                 "--config_file", host.write(f"{daemon}.conf", config),
                 "--pid_file", host.folder / f"{daemon}.pid", "--socket", host.folder / "zserv",
                 "--vty_socket", host.folder, "--vty_port", "0", *options])
