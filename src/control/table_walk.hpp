@@ -13,7 +13,7 @@ Answer walk_table(const Rib& rib, std::string heading, Visit visit) {
              std::string& out, Instant now) mutable -> Resume {
     constexpr std::size_t rows_in_a_slice = 4096;
     out += std::exchange(heading, {});
-    if (rib.is_purging()) return now;
+    if (rib.has_dead_routes()) return now;
     for (std::size_t rows = 0; next < rib.table.page_count(); ++next) {
       if (rows >= rows_in_a_slice || out.size() >= bytes_in_a_slice) return now;
       rows += 4 + rib.table.page(next).row_count();
@@ -27,7 +27,7 @@ Answer walk_table(const Rib& rib, std::string heading, Visit visit) {
 template <typename Look>
 Answer inspect_table(const Rib& rib, Look look) {
   return [&rib, look = std::move(look)](std::string& out, Instant now) -> Resume {
-    if (rib.is_purging()) return now;
+    if (rib.has_dead_routes()) return now;
     out += look();
     return finished;
   };

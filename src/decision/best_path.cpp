@@ -45,6 +45,9 @@ using Columns = boost::container::small_vector<Column, 16>;
 
 Columns best_ranked(const Table& table, const RoutePage& page, RowIndex row,
                     Column without = no_column) {
+  for (Column column = 0; column < page.column_count(); ++column) {
+    table.offers.prefetch(page.offer(row, column));
+  }
   Columns tied;
   std::uint64_t best = 1;
   for (Column column = 0; column < page.column_count(); ++column) {
@@ -102,9 +105,12 @@ Column revise_best(const Table& table, const RoutePage& page, RowIndex row, Colu
 
   const Offer challenger = table.offers[newcomer];
   const Offer holder = table.offers[installed];
-  const bool loses =
-      !beats_on_med(challenger, holder) && tie_break(table, holder) < tie_break(table, challenger);
-  return loses ? best : choose_best(table, page, row);
+  if (tie_break(table, holder) < tie_break(table, challenger)) {
+    if (!beats_on_med(challenger, holder)) return best;
+  } else if (challenger.attributes().med() == 0) {
+    return changed;  // nothing can eliminate it, and the holder was ahead of all that survive
+  }
+  return choose_best(table, page, row);
 }
 
 DecisionStep step_lost_at(const Table& table, const RoutePage& page, RowIndex row, Column loser) {

@@ -135,17 +135,29 @@ void OfferBatch::assign(PrefixGroup group, OfferId offer) {
   assignments_.push_back({group, offer});
 }
 
+// With many feeds, a group lies in nearly as many rows as it has prefixes, each with its own waits.
+void OfferBatch::divide_by_row() {
+  for (const auto& [group, offer] : assignments_) {
+    const RoutePage& page = table_.page(group.page);
+    page.prefetch_columns();
+    for (PrefixMask rest = group.prefixes; rest != 0; rest &= ~parts_.back().group.prefixes) {
+      parts_.push_back({{group.page, rest & page.members(page.row_at(lowest_bit(rest)))}, offer});
+    }
+  }
+}
+
 void OfferBatch::install(Slot source) {
-  constexpr std::size_t lead = 6;
-  const std::size_t count = assignments_.size();
+  constexpr std::size_t lead = 10;
+  divide_by_row();
+  const std::size_t count = parts_.size();
   for (std::size_t step = 0; step < count + 2 * lead; ++step) {
     if (step < count) {
-      const PrefixGroup group = assignments_[step].group;
-      table_.page(group.page).prefetch_columns();
-      table_.page(group.page).prefetch_row(lowest_bit(group.prefixes));
+      const PrefixGroup group = parts_[step].group;
+      const RoutePage& page = table_.page(group.page);
+      page.prefetch_row(page.row_at(lowest_bit(group.prefixes)));
     }
     if (step >= lead && step - lead < count) {
-      const PrefixGroup group = assignments_[step - lead].group;
+      const PrefixGroup group = parts_[step - lead].group;
       const RoutePage& page = table_.page(group.page);
       if (const RowIndex row = page.row_at(lowest_bit(group.prefixes)); row != no_row) {
         table_.offers.prefetch(page.installed(row));
@@ -153,10 +165,11 @@ void OfferBatch::install(Slot source) {
       }
     }
     if (step >= 2 * lead) {
-      const Assignment& assignment = assignments_[step - 2 * lead];
-      installer_.set_offer(source, assignment.group, assignment.offer);
+      const Assignment& part = parts_[step - 2 * lead];
+      installer_.set_offer(source, part.group, part.offer);
     }
   }
+  parts_.clear();
 }
 
 }  // namespace kestrel

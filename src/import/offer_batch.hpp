@@ -48,6 +48,7 @@ class OfferBatch {
   void find_runs();
   void find_the_rest();
   void assign(PrefixGroup group, OfferId offer);
+  void divide_by_row();
   void install(Slot source);
 
   Table& table_;
@@ -57,6 +58,7 @@ class OfferBatch {
   std::vector<Block> blocks_;
   std::vector<Lookup> lookups_;
   std::vector<Assignment> assignments_;
+  std::vector<Assignment> parts_;  // the same, each within one row
   bool had_room_ = true;
 };
 

@@ -111,11 +111,11 @@ bool Exporter::look_alike_outside(const RouteChange& change) {
   return before_.attributes() == after_.attributes();
 }
 
-Instant Exporter::run(Instant now) {
+Instant Exporter::run(Instant now, std::size_t rows_in_a_slice) {
   pacer_.release_due(table_, now, [&](PageId id, RowIndex row) {
     for (BankState& bank : banks_) bank.outbox.schedule(id, row);
   });
-  for (BankState& bank : banks_) advance_marking(bank);
+  for (BankState& bank : banks_) advance_marking(bank, rows_in_a_slice);
   if (!revisions_.empty()) {
     ExportRevision& revision = revisions_.front();
     if (revision.advance(table_, banks_[revision.bank()].outbox)) revisions_.pop_front();
@@ -123,11 +123,11 @@ Instant Exporter::run(Instant now) {
   return is_marking() ? now : pacer_.next_release();
 }
 
-void Exporter::advance_marking(BankState& bank) {
+void Exporter::advance_marking(BankState& bank, std::size_t rows_in_a_slice) {
   if (bank.marking == Marking{}) bank.marking = std::exchange(bank.requested, {});
   if (bank.marking == Marking{}) return;
   const auto mark = [&](PageId id) { mark_page(bank.outbox, bank.marking, id); };
-  if (!bank.walk.advance(table_, mark, 65536)) return;
+  if (!bank.walk.advance(table_, mark, rows_in_a_slice)) return;
   bank.outbox.end_joining(bank.marking.resend.ipv4 & bank.marking.resend.ipv6);
   bank.marking = {};
 }
@@ -136,6 +136,15 @@ void Exporter::mark_page(Outbox& outbox, const Marking& marking, PageId id) {
   const RoutePage& page = table_.page(id);
   const Family family = table_.prefixes.family(id);
   const Recipients& recipients = outbox.recipients();
+  // Customers get nearly everything, so it is cheaper to leave the exceptions to the writer, which
+  // must read each route anyway.
+  const SlotMask asking = marking.resend[family];
+  if (!marking.recheck_audience && (asking & ~recipients.customers(family)) == 0) {
+    for (RowIndex row = 0; row < page.row_count(); ++row) {
+      if (page.installed(row) != OfferId::none) outbox.add_dirty(id, row, asking);
+    }
+    return;
+  }
   for (RowIndex row = 0; row < page.row_count(); ++row) table_.offers.prefetch(page.installed(row));
   for (RowIndex row = 0; row < page.row_count(); ++row) {
     const SlotMask audience = recipients.audience(table_, page.installed(row), family);
@@ -160,10 +169,10 @@ SlotMask Exporter::ready(const Outbox& outbox) {
   return mask;
 }
 
-void Exporter::fill(bool withdrawals_only) {
+void Exporter::fill(bool withdrawals_only, std::size_t rows_in_a_slice) {
   for (BankState& bank : banks_) {
     if (const SlotMask mask = ready(bank.outbox); mask != 0)
-      bank.outbox.fill(mask, withdrawals_only);
+      bank.outbox.fill(mask, withdrawals_only, rows_in_a_slice);
   }
 }
 

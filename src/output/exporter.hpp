@@ -34,9 +34,9 @@ class Exporter : public TableObserver {
   void set_standing(PrefixGroup group, Standing standing);
 
   // Does one slice of marking and ends the holds that are due. Says when to call again.
-  Instant run(Instant now);
+  Instant run(Instant now, std::size_t rows_in_a_slice);
   // Appends one round of messages for each recipient whose buffer is empty.
-  void fill(bool withdrawals_only);
+  void fill(bool withdrawals_only, std::size_t rows_in_a_slice);
   [[nodiscard]] bool can_fill() const;
   // Nothing is pending, for anyone.
   [[nodiscard]] bool is_settled() const;
@@ -75,7 +75,7 @@ class Exporter : public TableObserver {
 
   [[nodiscard]] bool look_alike_outside(const RouteChange& change);
   [[nodiscard]] static SlotMask ready(const Outbox& outbox);
-  void advance_marking(BankState& bank);
+  void advance_marking(BankState& bank, std::size_t rows_in_a_slice);
   void mark_page(Outbox& outbox, const Marking& marking, PageId id);
   [[nodiscard]] bool is_marking() const;
 

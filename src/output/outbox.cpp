@@ -1,13 +1,12 @@
 #include "output/outbox.hpp"
 
-#include <boost/sort/spreadsort/integer_sort.hpp>
-
 namespace kestrel {
 namespace {
 
-constexpr std::size_t rows_in_a_round = 8192;
+// Sending a row is several times the work of finding or sorting it.
+constexpr std::size_t effort_of_sending = 2;
 constexpr unsigned rounds_per_share_of_additions = 4;
-// Plans pack well when they are large. These bound the time to make one, and the memory of all.
+// Plans pack well when they are large. These bound the memory of one, and of all.
 constexpr std::size_t smallest_plan_limit = 1U << 14;
 constexpr std::size_t largest_plan_limit = 1U << 21;
 constexpr std::size_t planned_rows_limit = 1U << 22;
@@ -51,6 +50,13 @@ void Outbox::invalidate(PageId id, RowIndex row, SlotMask stale, SlotMask audien
   if ((dirty & audience) != 0) schedule(id, row);
 }
 
+void Outbox::add_dirty(PageId id, RowIndex row, SlotMask stale) {
+  RoutePage& page = table_.page(id);
+  const Delivery delivery = page.delivery(row, recipients_.bank());
+  page.set_delivery(row, recipients_.bank(), {delivery.advertised, delivery.dirty | stale});
+  schedule(id, row);
+}
+
 void Outbox::schedule(PageId id, RowIndex row) {
   const RoutePage& page = table_.page(id);
   if (page.is_held(row)) return;
@@ -64,7 +70,8 @@ void Outbox::end_joining(SlotMask recipients) {
   joining_ &= ~recipients;
 }
 
-void Outbox::fill(SlotMask ready, bool withdrawals_only) {
+void Outbox::fill(SlotMask ready, bool withdrawals_only, std::size_t rows_in_a_slice) {
+  rows_in_a_round_ = rows_in_a_slice;
   rows_this_round_ = 0;
   if ((ready & withdrawals_.any()) != 0) {
     send_withdrawals(ready);
@@ -82,9 +89,10 @@ void Outbox::fill(SlotMask ready, bool withdrawals_only) {
 }
 
 SlotMask Outbox::pending() const {
-  const SlotMask additions = additions_.pending.any() & ~joining_;
-  return recipients_.all() & (withdrawals_.any() | replacements_.pending.any() | additions |
-                              in_first_transfer_ | owed_end_of_rib_);
+  const SlotMask replacements = replacements_.pending.any() | replacements_.planned;
+  const SlotMask additions = (additions_.pending.any() | additions_.planned) & ~joining_;
+  return recipients_.all() &
+         (withdrawals_.any() | replacements | additions | in_first_transfer_ | owed_end_of_rib_);
 }
 
 // No cursor is needed for fairness: nothing is announced to a neighbor, and so nothing can be
@@ -106,8 +114,8 @@ void Outbox::send_withdrawals(SlotMask ready) {
     }
     return SlotMask{0};
   };
-  PageId from_the_start = 0;
-  withdrawals_.scan(ready, from_the_start, withdraw_page, [&] { return !is_round_over(); });
+  PendingPages::Lap from_the_start;
+  withdrawals_.scan(table_, ready, from_the_start, withdraw_page, [&] { return !is_round_over(); });
 }
 
 // During a hold a colleague must not keep a route that may now lead back to it.
@@ -124,71 +132,81 @@ SlotMask Outbox::filtered_while_held(const RoutePage& page, RowIndex row) const 
 void Outbox::send_announcements(Lane& lane, SlotMask ready) {
   while (!is_round_over()) {
     const SlotMask unplanned = ready & lane.pending.any() & ~lane.planned;
-    if (unplanned != 0) make_plan(lane, unplanned);
+    if (unplanned != 0) start_plan(lane, unplanned);
     if ((ready & lane.planned) == 0) return;
-    follow_plan(lane, ready & lane.planned);
+    advance_plan(lane, ready & lane.planned);
   }
 }
 
+void Outbox::start_plan(Lane& lane, SlotMask recipients) {
+  const auto plan =
+      std::make_shared<Plan>(recipients, lane.progress[lowest_bit(recipients)].next_lap);
+  for (const unsigned position : SetBits{recipients}) lane.progress[position] = {.plan = plan};
+  lane.planned |= recipients;
+}
+
 // A page stays marked until a plan finds nothing in it, so a row that splits meanwhile is not lost.
-void Outbox::make_plan(Lane& lane, SlotMask recipients) {
-  std::vector<std::uint64_t> found;  // the route, then the prefix
-  SlotMask in_plan = 0;
-  const auto gather = [&](PageId id) {
+void Outbox::gather(Lane& lane, Plan& plan) {
+  const auto gather_page = [&](PageId id) {
     const RoutePage& page = table_.page(id);
+    rows_this_round_ += 1 + page.row_count();
     SlotMask in_page = 0;
     for (RowIndex row = 0; row < page.row_count(); ++row) {
       const Delivery delivery = page.delivery(row, recipients_.bank());
-      const SlotMask owed = recipients & delivery.dirty &
+      const SlotMask owed = plan.recipients & delivery.dirty &
                             (lane.replaces ? delivery.advertised : ~delivery.advertised);
       if (owed == 0 || page.is_held(row)) continue;
       in_page |= owed;
-      found.push_back(std::uint64_t{std::to_underlying(page.installed(row))} << 32 |
-                      prefix_id(id, lowest_bit(page.members(row))));
+      plan.add(page.installed(row), prefix_id(id, lowest_bit(page.members(row))), owed);
     }
-    in_plan |= in_page;
     return in_page;
   };
-  PageId cursor = lane.progress[lowest_bit(recipients)].scan_from;
-  std::size_t limit = 0;
-  const bool covers_all = lane.pending.scan(recipients, cursor, gather, [&] {
-    if (found.size() < smallest_plan_limit) return true;
-    if (limit == 0) limit = plan_limit();
-    return found.size() < limit;
-  });
-  if (found.empty()) return;
-
-  boost::sort::spreadsort::integer_sort(found.begin(), found.end());
-  const auto plan = std::make_shared<const Plan>(
-      Plan{std::vector<PrefixId>(found.begin(), found.end()), covers_all});
-  for (const unsigned position : SetBits{in_plan}) lane.progress[position] = {plan, 0, cursor};
-  lane.planned |= in_plan;
+  const auto is_full = [&] {
+    return plan.size() >= smallest_plan_limit && plan.size() >= plan_limit();
+  };
+  plan.covers_all = lane.pending.scan(table_, plan.recipients, plan.lap, gather_page,
+                                      [&] { return !is_round_over(); });
+  plan.end_gathering_slice(plan.covers_all || is_full());
 }
 
 std::size_t Outbox::plan_limit() const {
   std::size_t planned = 0;
   for (const Lane* lane : {&replacements_, &additions_}) {
     for (const unsigned position : SetBits{lane->planned}) {
-      const std::shared_ptr<const Plan>& plan = lane->progress[position].plan;
-      planned += plan->rows.size() / plan.use_count();
+      const std::shared_ptr<Plan>& plan = lane->progress[position].plan;
+      planned += plan->size() / plan.use_count();
     }
   }
   return std::min(largest_plan_limit, planned_rows_limit - std::min(planned, planned_rows_limit));
 }
 
-// Recipients lead in turn. Within the leader's plan those furthest behind go first, so that they
-// catch up and share encodings again.
-void Outbox::follow_plan(Lane& lane, SlotMask candidates) {
+// Recipients lead in turn, and the leader's plan is the one that moves on.
+void Outbox::advance_plan(Lane& lane, SlotMask candidates) {
   if ((candidates & lane.yet_to_lead) == 0) lane.yet_to_lead = ~SlotMask{0};
-  const std::shared_ptr<const Plan> plan =
-      lane.progress[lowest_bit(candidates & lane.yet_to_lead)].plan;
-  std::size_t start = plan->rows.size();
+  const std::shared_ptr<Plan> plan = lane.progress[lowest_bit(candidates & lane.yet_to_lead)].plan;
+  SlotMask followers = 0;
+  for (const unsigned position : SetBits{plan->recipients}) {
+    if (lane.progress[position].plan == plan) followers |= bit(position);
+  }
+  lane.yet_to_lead &= ~(followers & candidates);
+
+  if (plan->stage() == Plan::Stage::gathering) {
+    gather(lane, *plan);
+    if (plan->stage() == Plan::Stage::gathering) return;
+    leave_plan(lane, followers & ~plan->owed_to());
+    followers &= plan->owed_to();
+  }
+  if (plan->stage() == Plan::Stage::sorting) rows_this_round_ += plan->sort_slice(rows_in_a_round_);
+  if (plan->stage() == Plan::Stage::ready) follow_plan(lane, *plan, followers & candidates);
+}
+
+// Those furthest behind go first, so that they catch up and share encodings again.
+void Outbox::follow_plan(Lane& lane, const Plan& plan, SlotMask followers) {
+  std::size_t start = plan.size();
   std::size_t end = start;
   SlotMask group = 0;
-  for (const unsigned position : SetBits{candidates}) {
+  for (const unsigned position : SetBits{followers}) {
     const Progress& progress = lane.progress[position];
-    if (progress.plan != plan) continue;
-    lane.yet_to_lead &= ~bit(position);
     if (progress.position < start) {
       end = std::exchange(start, progress.position);
       group = 0;
@@ -200,34 +218,44 @@ void Outbox::follow_plan(Lane& lane, SlotMask candidates) {
     }
   }
 
-  const std::size_t reached =
-      start + send_rows(std::span{plan->rows}.subspan(start, end - start), group);
+  const std::size_t reached = start + send_rows(plan.rows().subspan(start, end - start), group);
   for (const unsigned position : SetBits{group}) lane.progress[position].position = reached;
-  if (reached < plan->rows.size()) return;
-  for (const unsigned position : SetBits{group}) lane.progress[position].plan.reset();
-  lane.planned &= ~group;
+  if (reached < plan.size()) return;
   // Under churn there may never be a moment with nothing to send.
-  if (!lane.replaces && plan->covers_all) owed_end_of_rib_ |= group & in_first_transfer_;
+  if (!lane.replaces && plan.covers_all) owed_end_of_rib_ |= group & in_first_transfer_;
+  leave_plan(lane, group);
+}
+
+void Outbox::leave_plan(Lane& lane, SlotMask recipients) {
+  for (const unsigned position : SetBits{recipients}) {
+    Progress& progress = lane.progress[position];
+    progress = {.next_lap = lane.pending.after(progress.plan->lap)};
+  }
+  lane.planned &= ~recipients;
 }
 
 // Returns how many rows were dealt with.
 std::size_t Outbox::send_rows(std::span<const PrefixId> rows, SlotMask group) {
-  constexpr std::size_t lead = 4;
+  constexpr std::size_t lead = 8;
   for (std::size_t at = 0; at < rows.size(); ++at) {
-    if (at + 3 * lead < rows.size()) table_.prefetch_page(rows[at + 3 * lead]);
+    if (at + 3 * lead < rows.size()) {
+      table_.prefetch_page(rows[at + 3 * lead]);
+      table_.prefixes.prefetch_page(page_of(rows[at + 3 * lead]));
+    }
     if (at + 2 * lead < rows.size()) {
       const PrefixId soon = rows[at + 2 * lead];
-      table_.page(page_of(soon)).prefetch_row(place_of(soon));
+      const RoutePage& page = table_.page(page_of(soon));
+      page.prefetch_row(page.row_at(place_of(soon)));
       table_.prefixes.prefetch_key(soon);
     }
-    if (at + lead < rows.size()) table_.offers.prefetch(table_.installed(rows[at + lead]));
+    if (at + lead < rows.size()) table_.offers.prefetch_whole(table_.installed(rows[at + lead]));
 
     const PageId id = page_of(rows[at]);
     const RoutePage& page = table_.page(id);
     const RowIndex row = page.row_at(place_of(rows[at]));
     if (row == no_row) continue;
     if (is_round_over() && !writer_.continues_message(page.installed(row))) return at;
-    ++rows_this_round_;
+    rows_this_round_ += effort_of_sending;
     const SlotMask targets = page.delivery(row, recipients_.bank()).dirty & group;
     if (targets != 0 && !page.is_held(row)) writer_.announce(id, row, targets);
   }
@@ -248,7 +276,7 @@ void Outbox::send_end_of_rib(SlotMask ready) {
 }
 
 bool Outbox::is_round_over() const {
-  return rows_this_round_ >= rows_in_a_round || writer_.has_written_enough();
+  return rows_this_round_ >= rows_in_a_round_ || writer_.has_written_enough();
 }
 
 }  // namespace kestrel

@@ -4,7 +4,7 @@
 #include <memory>
 #include <vector>
 
-#include "output/pending_pages.hpp"
+#include "output/plan.hpp"
 #include "output/update_writer.hpp"
 
 namespace kestrel {
@@ -26,6 +26,8 @@ class Outbox {
 
   // Marks `stale` as out of date on a row that should now be held by exactly `audience`.
   void invalidate(PageId id, RowIndex row, SlotMask stale, SlotMask audience);
+  // Marks a row as out of date for recipients that may turn out not to be in its audience.
+  void add_dirty(PageId id, RowIndex row, SlotMask stale);
   // Notes the row's pending announcements, unless it is held.
   void schedule(PageId id, RowIndex row);
 
@@ -35,7 +37,7 @@ class Outbox {
   void end_joining(SlotMask recipients);
 
   // Appends one round of messages for those in `ready`.
-  void fill(SlotMask ready, bool withdrawals_only);
+  void fill(SlotMask ready, bool withdrawals_only, std::size_t rows_in_a_slice);
   // Those for whom fill() may have something.
   [[nodiscard]] SlotMask pending() const;
 
@@ -44,16 +46,10 @@ class Outbox {
   }
 
  private:
-  // Dirty rows, each named by one of its prefixes, sorted by route. It is only a hint: each row is
-  // looked at again when its turn comes.
-  struct Plan {
-    std::vector<PrefixId> rows;
-    bool covers_all = true;
-  };
   struct Progress {
-    std::shared_ptr<const Plan> plan;
+    std::shared_ptr<Plan> plan;
     std::size_t position = 0;
-    PageId scan_from = 0;
+    PendingPages::Lap next_lap;
   };
   struct Lane {
     bool replaces = false;
@@ -67,9 +63,12 @@ class Outbox {
   [[nodiscard]] SlotMask may_keep(const RoutePage& page, RowIndex row, SlotMask audience) const;
   [[nodiscard]] SlotMask filtered_while_held(const RoutePage& page, RowIndex row) const;
   void send_announcements(Lane& lane, SlotMask ready);
-  void make_plan(Lane& lane, SlotMask recipients);
+  static void start_plan(Lane& lane, SlotMask recipients);
+  void gather(Lane& lane, Plan& plan);
   [[nodiscard]] std::size_t plan_limit() const;
-  void follow_plan(Lane& lane, SlotMask candidates);
+  void advance_plan(Lane& lane, SlotMask candidates);
+  void follow_plan(Lane& lane, const Plan& plan, SlotMask followers);
+  static void leave_plan(Lane& lane, SlotMask recipients);
   std::size_t send_rows(std::span<const PrefixId> rows, SlotMask group);
   void send_end_of_rib(SlotMask ready);
   [[nodiscard]] bool is_round_over() const;
@@ -83,6 +82,7 @@ class Outbox {
   SlotMask joining_ = 0;
   SlotMask in_first_transfer_ = 0;
   SlotMask owed_end_of_rib_ = 0;
+  std::size_t rows_in_a_round_ = 0;
   std::size_t rows_this_round_ = 0;
   unsigned round_ = 0;
 };

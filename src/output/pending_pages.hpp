@@ -5,7 +5,7 @@
 #include <numeric>
 #include <vector>
 
-#include "table/ids.hpp"
+#include "table/table.hpp"
 
 namespace kestrel {
 
@@ -26,36 +26,55 @@ class PendingPages {
 
   [[nodiscard]] SlotMask any() const { return any_; }
 
-  // Goes once round the pages marked for any of `recipients`, from about `cursor`, for as long as
-  // `may_go_on()`. `visit(page)` returns those that still have work there. False if it stopped
-  // early.
+  // Where a pass over the pages began, and how far it has come.
+  struct Lap {
+    std::uint32_t start = 0;
+    std::uint32_t done = 0;
+  };
+  // A lap that begins where this one has come to.
+  [[nodiscard]] Lap after(Lap lap) const { return {.start = group_at(lap)}; }
+
+  // Goes on round the pages marked for any of `recipients`, for as long as `may_go_on()`.
+  // `visit(page)` returns those that still have work there. True once the lap is complete.
   template <typename Visit, typename MayGoOn>
-  bool scan(SlotMask recipients, PageId& cursor, const Visit& visit, const MayGoOn& may_go_on) {
-    const std::size_t count = groups_.size();
-    std::size_t left = count;
-    for (std::size_t group = cursor; left > 0; --left, ++group) {
-      if (group >= count) group = 0;
+  bool scan(const Table& table, SlotMask recipients, Lap& lap, const Visit& visit,
+            const MayGoOn& may_go_on) {
+    for (; lap.done < groups_.size(); ++lap.done) {
+      const std::size_t group = group_at(lap);
       if ((groups_[group] & recipients) == 0) continue;
-      if (!may_go_on()) {
-        cursor = static_cast<PageId>(group);
-        break;
-      }
-      SlotMask remaining = 0;
-      for (auto page = static_cast<PageId>(group * group_size); page < (group + 1) * group_size;
-           ++page) {
-        if ((pages_[page] & recipients) != 0) {
-          pages_[page] = (pages_[page] & ~recipients) | visit(page);
-        }
-        remaining |= pages_[page];
-      }
-      groups_[group] = remaining;
+      if (!may_go_on()) break;
+      scan_group(table, recipients, group, visit);
     }
     any_ = std::reduce(groups_.begin(), groups_.end(), SlotMask{0}, std::bit_or{});
-    return left == 0;
+    return lap.done == groups_.size();
   }
 
  private:
   static constexpr std::size_t group_size = 64;
+
+  template <typename Visit>
+  void scan_group(const Table& table, SlotMask recipients, std::size_t group, const Visit& visit) {
+    constexpr std::size_t lead = 3;
+    const std::span marks = std::span{pages_}.subspan(group * group_size, group_size);
+    std::array<PageId, group_size> marked{};
+    std::size_t count = 0;
+    for (std::size_t at = 0; at < group_size; ++at) {
+      marked[count] = static_cast<PageId>(group * group_size + at);
+      count += (marks[at] & recipients) != 0 ? 1 : 0;
+    }
+    for (std::size_t step = 0; step < count + lead; ++step) {
+      if (step < count) table.page(marked[step]).prefetch_rows();
+      if (step < lead) continue;
+      const PageId page = marked[step - lead];
+      pages_[page] = (pages_[page] & ~recipients) | visit(page);
+    }
+    groups_[group] = std::reduce(marks.begin(), marks.end(), SlotMask{0}, std::bit_or{});
+  }
+
+  [[nodiscard]] std::uint32_t group_at(Lap lap) const {
+    const std::size_t group = lap.start + lap.done;
+    return static_cast<std::uint32_t>(group < groups_.size() ? group : group - groups_.size());
+  }
 
   std::vector<SlotMask> pages_;
   std::vector<SlotMask> groups_;

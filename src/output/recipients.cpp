@@ -1,6 +1,11 @@
 #include "output/recipients.hpp"
 
 namespace kestrel {
+namespace {
+
+std::size_t short_hash(std::uint32_t asn) { return asn * 0x9e3779b1U >> 21; }
+
+}  // namespace
 
 void Recipients::set(unsigned position, Recipient recipient) {
   if (position >= recipients_.size()) recipients_.resize(position + 1);
@@ -30,7 +35,10 @@ void Recipients::index() {
     for (const Family family : all_families) {
       include_if(profile.families[family] && profile.next_hop[family], masks_.families[family]);
     }
-    if (!is_internal) external_by_asn_[std::to_underlying(profile.neighbor_asn)] |= bit(position);
+    if (!is_internal) {
+      external_by_asn_[std::to_underlying(profile.neighbor_asn)] |= bit(position);
+      masks_.asn_hashes.set(short_hash(std::to_underlying(profile.neighbor_asn)));
+    }
     const auto kind = std::ranges::find_if(kinds_, [&](SlotMask members) {
       return recipients_[lowest_bit(members)].profile.encodes_like(profile);
     });
@@ -96,6 +104,7 @@ SlotMask Recipients::kept_from_colleagues(const Table& table, Slot source) const
 SlotMask Recipients::on_path(Offer offer) const {
   SlotMask mask = 0;
   for (const std::uint32_t asn : offer.attributes().path()) {
+    if (!masks_.asn_hashes[short_hash(asn)]) continue;
     const auto found = external_by_asn_.find(asn);
     if (found != external_by_asn_.end()) mask |= found->second;
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <bitset>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <memory>
 #include <vector>
@@ -39,6 +40,9 @@ class Recipients {
   [[nodiscard]] Bank bank() const { return bank_; }
   [[nodiscard]] SlotMask all() const { return masks_.all; }
   [[nodiscard]] SlotMask internal() const { return masks_.internal; }
+  [[nodiscard]] SlotMask customers(Family family) const {
+    return masks_.customers & masks_.families[family];
+  }
   // External, and without an export filter.
   [[nodiscard]] SlotMask plain_external() const { return masks_.plain_external; }
   // The recipients that can share an encoding.
@@ -53,6 +57,8 @@ class Recipients {
     SlotMask default_route_takers = 0;
     SlotMask plain_external = 0;
     PerFamily<SlotMask> families;
+    // Few ASes on a path are neighbors, and this rules out most of the others at a glance.
+    std::bitset<2048> asn_hashes;
   };
 
   void index();

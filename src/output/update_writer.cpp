@@ -7,15 +7,16 @@ namespace {
 
 constexpr std::size_t bytes_in_a_round = 60'000;
 
-void set_next_hops(std::span<std::uint8_t> messages, std::size_t offset, const NextHop& hop) {
-  for (std::size_t at = 0; at < messages.size(); at += load_big_u16(&messages[at + marker_size])) {
-    std::uint8_t* value = &messages[at + offset];
-    if (hop.address.family() == Family::ipv4) {
-      std::memcpy(value, hop.address.bytes().data(), 4);
-      continue;
-    }
-    std::memcpy(value, hop.address.bytes().data(), 16);
-    if (hop.link_local) std::memcpy(value + 16, hop.link_local->bytes().data(), 16);
+void set_next_hops(std::uint8_t* messages, std::span<const std::uint32_t> offsets,
+                   const NextHop& hop) {
+  const std::uint8_t* address = hop.address.bytes().data();
+  if (hop.address.family() == Family::ipv4) {
+    for (const std::uint32_t offset : offsets) std::memcpy(messages + offset, address, 4);
+    return;
+  }
+  for (const std::uint32_t offset : offsets) {
+    std::memcpy(messages + offset, address, 16);
+    if (hop.link_local) std::memcpy(messages + offset + 16, hop.link_local->bytes().data(), 16);
   }
 }
 
@@ -79,6 +80,7 @@ void UpdateWriter::withdraw_if_refused(PageId id, RowIndex row, SlotMask targets
 
 void UpdateWriter::finish() {
   start_route(OfferId::none, Family::ipv4);
+  for (Encoding& encoding : encodings_) share(encoding.block);
   count_newcomers();
   flush_withdrawals();
   for (const unsigned position : SetBits{std::exchange(has_withdrawn_, 0)}) {
@@ -108,7 +110,7 @@ void UpdateWriter::start_route(OfferId offer, Family family) {
   announcing_.family = family;
   audience_ = recipients_.audience(table_, offer, family);
   encoded_ = 0;
-  encodings_.resize(std::max(encodings_.size(), recipients_.kinds().size()));
+  if (encodings_.size() < recipients_.kinds().size()) encodings_.resize(recipients_.kinds().size());
 }
 
 // Returns the targets that take the route, having narrowed `group` to prefixes that each of them
@@ -162,29 +164,57 @@ void UpdateWriter::flush_announcements() {
     const SlotMask members = recipients_.kinds()[kind] & left;
     if (members == 0) continue;
     left &= ~members;
-    const ExportedRoute& route = encodings_[kind].route;
-    messages_.clear();
-    const std::size_t limit = recipients_[lowest_bit(members)].profile.message_limit;
-    copy_messages(route, members,
-                  route.message().write(announcing_.nlri.bytes(), limit, messages_));
+    write_messages(encodings_[kind], members);
   }
   announcing_.nlri.clear();
   announcing_.prefix_count = 0;
 }
 
-void UpdateWriter::copy_messages(const ExportedRoute& route, SlotMask recipients,
-                                 std::size_t message_count) {
-  for (const unsigned position : SetBits{recipients}) {
-    const Recipient& recipient = recipients_[position];
-    const std::span copy{recipient.out->extend(messages_.size()), messages_.size()};
-    std::memcpy(copy.data(), messages_.data(), copy.size());
-    const std::optional<NextHop>& hop = recipient.profile.next_hop[announcing_.family];
-    if (hop && route.has_our_next_hop())
-      set_next_hops(copy, route.message().next_hop_offset(), *hop);
-    recipient.counters->updates += message_count;
-    recipient.counters->prefixes += announcing_.prefix_count;
-    fullest_ = std::max(fullest_, recipient.out->size());
+void UpdateWriter::write_messages(Encoding& encoding, SlotMask recipients) {
+  const Recipient& first = recipients_[lowest_bit(recipients)];
+  Buffer& out = *first.out;
+  Block& block = encoding.block;
+  if (block.recipients != recipients || block.family != announcing_.family) {
+    share(block);
+    block.recipients = recipients;
+    block.family = announcing_.family;
+    block.start = out.size();
+    block.fullest_before = 0;
+    for (const unsigned position : SetBits{recipients}) {
+      block.fullest_before = std::max(block.fullest_before, recipients_[position].out->size());
+    }
   }
+  const UpdateTemplate& message = encoding.route.message();
+  std::size_t at = out.size();
+  block.counters.updates +=
+      message.write(announcing_.nlri.bytes(), first.profile.message_limit, out);
+  block.counters.prefixes += announcing_.prefix_count;
+  fullest_ = std::max(fullest_, block.fullest_before + out.size() - block.start);
+  if (!encoding.route.has_our_next_hop()) return;
+  for (; at < out.size(); at += load_big_u16(out.data() + at + marker_size)) {
+    block.next_hops.push_back(
+        static_cast<std::uint32_t>(at - block.start + message.next_hop_offset()));
+  }
+}
+
+void UpdateWriter::share(Block& block) {
+  if (block.recipients == 0) return;
+  const Recipient& first = recipients_[lowest_bit(block.recipients)];
+  const Bytes messages = first.out->bytes().subspan(block.start);
+  for (const unsigned position : SetBits{std::exchange(block.recipients, 0)}) {
+    const Recipient& recipient = recipients_[position];
+    const bool is_copy = &recipient != &first;
+    if (is_copy) recipient.out->append(messages);
+    const std::optional<NextHop>& hop = recipient.profile.next_hop[block.family];
+    if (hop && (!is_copy || hop != first.profile.next_hop[block.family])) {
+      std::uint8_t* copy = recipient.out->data() + recipient.out->size() - messages.size();
+      set_next_hops(copy, block.next_hops, *hop);
+    }
+    recipient.counters->updates += block.counters.updates;
+    recipient.counters->prefixes += block.counters.prefixes;
+  }
+  block.next_hops.clear();
+  block.counters = {};
 }
 
 void UpdateWriter::flush_withdrawals() {

@@ -32,10 +32,21 @@ class UpdateWriter {
   void forget(unsigned position) { advertised_[position] = 0; }
 
  private:
+  // Consecutive messages for the same recipients. They are written to the first one's buffer, and
+  // copied to the others' as one block.
+  struct Block {
+    SlotMask recipients = 0;
+    Family family = Family::ipv4;
+    std::size_t start = 0;
+    std::size_t fullest_before = 0;
+    std::vector<std::uint32_t> next_hops;  // where they are, from the start
+    OutputCounters counters;
+  };
   // The route being announced, as one kind of recipient gets it.
   struct Encoding {
     ExportedRoute route;
     PrefixClass prefix_class{};
+    Block block;
   };
   // Prefixes that wait to be put into messages.
   struct Run {
@@ -51,7 +62,8 @@ class UpdateWriter {
   void narrow_to_one_class(const ExportProfile& profile, PrefixGroup& group,
                            PrefixClass& prefix_class);
   void flush_announcements();
-  void copy_messages(const ExportedRoute& route, SlotMask recipients, std::size_t message_count);
+  void write_messages(Encoding& encoding, SlotMask recipients);
+  void share(Block& block);
   void flush_withdrawals();
   void count_newcomers();
 
@@ -65,7 +77,6 @@ class UpdateWriter {
   Attributes unfiltered_;
   Run announcing_;
   std::size_t newcomer_prefixes_ = 0;
-  Buffer messages_;
 
   Run withdrawing_;
   std::vector<PerFamily<Buffer>> withdrawn_;  // by position

@@ -3,10 +3,16 @@
 #include <algorithm>
 
 namespace kestrel {
+namespace {
+
+// Nothing is sent meanwhile, so small slices would gain nothing.
+constexpr std::size_t rows_in_an_urgent_slice = 32768;
+
+}  // namespace
 
 void Rib::add_neighbor(const Source& source, ImportProfile import_profile, Recipient recipient) {
   // Rare, since a redial takes longer than a purge; but old and new offers must never mix.
-  while (is_purging()) purge_slice();
+  while (is_purging()) purge_slice(rows_in_an_urgent_slice);
   const Slot slot = import_profile.source;
   table.sources.resize(std::max<std::size_t>(table.sources.size(), slot + 1));
   import_profiles_.resize(table.sources.size());
@@ -38,17 +44,19 @@ void Rib::reassess(Slot slot, AffectedPrefixes affected) {
   if (!is_new) entry->second = {};  // two changes have piled up
 }
 
-Instant Rib::run(Instant now) {
+Instant Rib::run(Instant now, std::size_t rows_in_a_slice) {
   if (is_purging()) {
-    purge_slice();
-    if (is_purging()) return now;
+    purge_slice(has_dead_routes() ? rows_in_an_urgent_slice : rows_in_a_slice);
+    if (has_dead_routes()) return now;
   }
   if (originator.is_busy()) originator.run_slice();
   reassess_slice();
   const Instant kernel_due = kernel ? kernel->advance(now) : never;
-  const Instant exporter_due = exporter.run(now);
-  const Instant tidy_due = table.tidy(now, [this](PageId id) { return installer.ids_in_use(id); });
-  const bool is_busy = originator.is_busy() || !reassessing_.empty() || !to_reassess_.empty();
+  const Instant exporter_due = exporter.run(now, rows_in_a_slice);
+  const Instant tidy_due =
+      table.tidy(now, rows_in_a_slice / 2, [this](PageId id) { return installer.ids_in_use(id); });
+  const bool is_busy =
+      is_purging() || originator.is_busy() || !reassessing_.empty() || !to_reassess_.empty();
   return is_busy ? now : std::min({kernel_due, exporter_due, tidy_due});
 }
 
@@ -57,12 +65,19 @@ bool Rib::is_settled() const {
          exporter.is_settled() && (!kernel || kernel->is_settled());
 }
 
-void Rib::purge_slice() {
+bool Rib::has_dead_routes() const {
+  for (std::size_t slot = 0; slot < is_gone_.size(); ++slot) {
+    if (is_gone_[slot] && table.sources[slot].received > 0) return true;
+  }
+  return false;
+}
+
+void Rib::purge_slice(std::size_t rows) {
   const auto purge_page = [&](PageId id) {
     exporter.forget_removed(id);
     installer.remove_offers(id, is_gone_);
   };
-  if (!purge_.advance(table, purge_page, 32768)) return;
+  if (!purge_.advance(table, purge_page, rows)) return;
   is_gone_.clear();
   exporter.end_forgetting();
 }

@@ -26,9 +26,9 @@ class Rib {
   }
 
   // Does one slice of work, and says when to call again.
-  Instant run(Instant now);
-  // While this holds, dead routes are still installed, so nothing may be sent.
-  [[nodiscard]] bool is_purging() const { return !is_gone_.empty(); }
+  Instant run(Instant now, std::size_t rows_in_a_slice);
+  // While this holds, nothing may be sent.
+  [[nodiscard]] bool has_dead_routes() const;
   [[nodiscard]] bool is_settled() const;
 
   Table table;
@@ -40,7 +40,8 @@ class Rib {
   std::unique_ptr<KernelTable> kernel;  // null without [fib]
 
  private:
-  void purge_slice();
+  [[nodiscard]] bool is_purging() const { return !is_gone_.empty(); }
+  void purge_slice(std::size_t rows);
   void reassess_slice();
 
   std::vector<ImportProfile> import_profiles_;  // by slot

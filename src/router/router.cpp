@@ -13,6 +13,10 @@ constexpr std::size_t most_unidentified_callers = 256;
 // the wait; withdrawals never wait.
 constexpr Duration longest_reading = Milliseconds{500};
 constexpr std::size_t most_bytes_before_announcing = 4 << 20;
+// In rows. Long jobs go in small slices, so that a lone change hardly waits for one; and in larger
+// ones, by a row for each byte just read, so that heavy input cannot starve them.
+constexpr std::size_t smallest_slice = 2048;
+constexpr std::size_t largest_slice = 65536;
 
 // Takes the first neighbor out of `old` that `matches`.
 template <typename Matches>
@@ -108,6 +112,7 @@ void Router::received(ConnectionId id, Bytes bytes, bool more_waiting, Instant n
   set_time(now);
   is_input_waiting_ = is_input_waiting_ || more_waiting;
   reading_.bytes += bytes.size();
+  bytes_read_ += bytes.size();
   if (Neighbor* neighbor = owner_of(id)) {
     neighbor->receive(id, bytes, now);
   } else {
@@ -134,9 +139,10 @@ Instant Router::run(Instant now) {
   Rib& rib = parts_.rib;
   if (now >= due_) rib.exporter.pacer().note_lag(now - due_, now);
   due_ = run_timers(now);
-  due_ = std::min(due_, rib.run(now));
-  if (!rib.is_purging()) {
-    rib.exporter.fill(should_finish_reading(now));
+  const std::size_t slice = std::min(largest_slice, smallest_slice + std::exchange(bytes_read_, 0));
+  due_ = std::min(due_, rib.run(now, slice));
+  if (!rib.has_dead_routes()) {
+    rib.exporter.fill(should_finish_reading(now), slice);
     for (const auto& neighbor : neighbors_) {
       if (Connection* connection = neighbor->session().established()) connection->flush(now);
     }

@@ -88,6 +88,7 @@ class Router {
   Instant due_ = never;
   bool is_input_waiting_ = false;
   Reading reading_;
+  std::size_t bytes_read_ = 0;  // since the last run()
 };
 
 }  // namespace kestrel

@@ -27,8 +27,13 @@ class OfferStore {
   }
 
   Offer operator[](OfferId id) const { return Offer{words_of(id)}; }
+  // Enough for the decision.
   void prefetch(OfferId id) const {
-    if (id != OfferId::none) prefetch_line(record(id));
+    if (id != OfferId::none) prefetch_bytes(record(id), 28);
+  }
+  // All of a typical one.
+  void prefetch_whole(OfferId id) const {
+    if (id != OfferId::none) prefetch_bytes(record(id), 96);
   }
   [[nodiscard]] std::size_t size() const { return size_; }
 

@@ -46,6 +46,7 @@ class PrefixIndex {
   [[nodiscard]] std::size_t encoded_size_of(PrefixId id) const { return encoded_size(*key(id)); }
   [[nodiscard]] Family family(PageId page) const { return pages_[page].family; }
   void append_nlri(PrefixGroup group, Buffer& out) const;
+  void prefetch_page(PageId page) const { prefetch_line(&pages_[page]); }
   void prefetch_key(PrefixId id) const { prefetch_line(key(id)); }
 
   [[nodiscard]] std::size_t size() const { return size_; }

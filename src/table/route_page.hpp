@@ -96,10 +96,15 @@ class RoutePage {
   // output is still pending, so that another call may find more to do.
   bool tidy();
 
-  void prefetch_row(unsigned place) const {
-    if (row_at_[place] != no_row) prefetch_line(cells(row_at_[place]));
+  void prefetch_row(RowIndex row) const {
+    if (row != no_row) prefetch_cells(cells(row), stride(), 64);
   }
-  void prefetch_columns() const { prefetch_line(cells_.get()); }
+  void prefetch_rows() const {
+    if (rows_ > 0) prefetch_cells(cells(0), rows_ * stride(), 512);
+  }
+  void prefetch_columns() const {
+    if (columns_ > 0) prefetch_cells(cells_.get(), columns_, 64);
+  }
 
  private:
   struct Head {
@@ -124,6 +129,9 @@ class RoutePage {
     set_head(row, {best_column(row), static_cast<std::uint16_t>(waits)});
   }
 
+  static void prefetch_cells(const std::uint32_t* first, std::size_t count, std::size_t most) {
+    prefetch_bytes(first, std::min(count, most) * sizeof(*first));
+  }
   void reshape(unsigned row_capacity, unsigned column_capacity, unsigned banks);
   void merge_equal_rows();
   void drop_empty_columns();

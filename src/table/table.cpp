@@ -4,7 +4,6 @@ namespace kestrel {
 namespace {
 
 constexpr Duration tidy_interval = Seconds{2};
-constexpr std::size_t rows_tidied_in_a_slice = 8192;
 constexpr PageId pages_collected_in_a_slice = 128;
 
 }  // namespace
@@ -34,13 +33,14 @@ void Table::unpack_received(OfferId offer, Attributes& attributes) const {
   offers[offer].received().unpack(sources[offers[offer].source()].address, attributes);
 }
 
-Instant Table::tidy(Instant now, const std::function<PrefixMask(PageId)>& in_use) {
+Instant Table::tidy(Instant now, std::size_t rows_in_a_slice,
+                    const std::function<PrefixMask(PageId)>& in_use) {
   if (now >= tidy_at_ && tidying_.empty()) {
     tidying_.swap(untidy_);
     tidy_at_ = never;
   }
   const bool was_tidying = !tidying_.empty();
-  for (std::size_t rows = 0; rows < rows_tidied_in_a_slice && !tidying_.empty();) {
+  for (std::size_t rows = 0; rows < rows_in_a_slice && !tidying_.empty();) {
     const PageId id = tidying_.back();
     tidying_.pop_back();
     is_untidy_[id] = false;

@@ -57,7 +57,8 @@ class Table {
   }
   // Does one slice of tidying if it is due, and says when to call again. `in_use(page)` gives the
   // prefixes without a row whose ids must not be reused yet.
-  Instant tidy(Instant now, const std::function<PrefixMask(PageId)>& in_use);
+  Instant tidy(Instant now, std::size_t rows_in_a_slice,
+               const std::function<PrefixMask(PageId)>& in_use);
 
   PrefixIndex prefixes;
   OfferStore offers;
@@ -93,6 +94,7 @@ class PageWalk {
   bool advance(const Table& table, const Visit& visit, std::size_t rows_in_a_slice = 8192) {
     for (std::size_t rows = 0; next_ < table.page_count(); ++next_) {
       if (rows >= rows_in_a_slice) return false;
+      if (next_ + 2 < table.page_count()) table.page(next_ + 2).prefetch_rows();
       rows += 1 + table.page(next_).row_count();
       visit(next_);
     }
