@@ -138,7 +138,7 @@ std::string read_name(const Value& value) {
   std::string name = read_text(value, longest_name);
   if (name.starts_with('-') ||
       std::ranges::any_of(name, [](unsigned char byte) { return byte <= ' ' || byte == 0x7f; })) {
-    value.fail("must be one word that does not start with \"-\"");
+    value.fail("must have no spaces, and not start with \"-\"");
   }
   return name;
 }

@@ -20,6 +20,7 @@ inline constexpr auto usages = std::to_array<Usage>({
     {"show route", "PREFIX", "Every offer for a prefix, and why it won or lost"},
     {"show received", "NEIGHBOR [FILTER...]", "A neighbor's routes, before policy"},
     {"show advertised", "NEIGHBOR [FILTER...]", "The routes that a neighbor holds from us"},
+    {"show rpki", "", "Each RPKI cache's state and records"},
     {"reload", "[--force]", "Read the configuration again"},
     {"dump table", "", "The installed routes, in kestrel-lab's binary form"},
     {"track changes", "[--except PREFIX...]", "Choose what last_tracked_change_ns ignores"},

@@ -6,6 +6,8 @@
 
 #include <csignal>
 
+#include "control/record.hpp"
+#include "daemon/show_rpki.hpp"
 #include "io/log.hpp"
 #include "io/service_manager.hpp"
 #include "io/system_error.hpp"
@@ -41,6 +43,10 @@ Daemon::Daemon(const std::filesystem::path& config_path, std::shared_ptr<const C
   host_.serve(router_);
   listeners_.configure(router_.config());
   roa_feed_.configure(router_.config().rpki_caches);
+  commands_.add("show rpki", [this](control::Request& request) {
+    request.expect_end();
+    return control::answer_with(show_rpki(roa_feed_, request.json));
+  });
 }
 
 void Daemon::run() {
@@ -56,7 +62,9 @@ void Daemon::run() {
   shut_down();
 }
 
-bool Daemon::is_settled() const { return !reloader_.is_busy() && router_.is_settled(); }
+bool Daemon::is_settled() const {
+  return !reloader_.is_busy() && !roa_feed_.is_building() && router_.is_settled();
+}
 
 void Daemon::read_signal() {
   signalfd_siginfo signal{};

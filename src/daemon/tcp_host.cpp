@@ -78,7 +78,13 @@ ConnectionId TcpHost::dial(const SessionConfig& neighbor) {
 
 bool TcpHost::adopt(ConnectionId connection, const SessionConfig& neighbor) {
   try {
-    set_neighbor_options(find(connection)->descriptor.get(), neighbor);
+    const int socket = find(connection)->descriptor.get();
+    if (neighbor.ttl_security && !came_from_next_door(socket, neighbor.address.family())) {
+      log(fmt::format("refused a connection from {}: ttl_security is on, and its TTL is not 255",
+                      to_string(neighbor.address)));
+      return false;
+    }
+    set_neighbor_options(socket, neighbor);
     return true;
   } catch (const std::system_error& error) {
     log(fmt::format("accept: {}", error.what()));

@@ -65,6 +65,21 @@ void set_neighbor_options(int socket, const SessionConfig& neighbor) {
   require_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, timeout, "TCP_USER_TIMEOUT");
 }
 
+// Linux remembers the TTL of the handshake, and hands it out in the form of ancillary data.
+bool came_from_next_door(int socket, Family family) {
+  const bool is_ipv4 = family == Family::ipv4;
+  const int level = is_ipv4 ? IPPROTO_IP : IPPROTO_IPV6;
+  require_option(socket, level, is_ipv4 ? IP_RECVTTL : IPV6_RECVHOPLIMIT, 1, "asking for the TTL");
+  alignas(cmsghdr) std::array<std::uint8_t, CMSG_SPACE(sizeof(int))> message{};
+  socklen_t size = message.size();
+  checked(getsockopt(socket, level, is_ipv4 ? IP_PKTOPTIONS : IPV6_2292PKTOPTIONS, message.data(),
+                     &size),
+          "reading the TTL");
+  int ttl = 0;
+  std::memcpy(&ttl, &message[CMSG_LEN(0)], sizeof(ttl));
+  return ttl == highest_ttl;
+}
+
 void set_password(int socket, const Address& neighbor, std::string_view password) {
   tcp_md5sig key{};
   const SocketAddress address{Endpoint{neighbor}};
