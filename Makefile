@@ -4,10 +4,12 @@
 #   make demo            start a small exchange, cut a member, and watch it heal
 #   make test            all the tests
 #   make test-sanitized  the same under AddressSanitizer and UndefinedBehaviorSanitizer
+#   make fuzz            each parser under libFuzzer, for FUZZ_SECONDS (10)
 #   make lint            formatting, clang-tidy, flake8, mypy and shellcheck
 #   make format          rewrite the C++ files in the project's format
 
 BUILD ?= build
+FUZZ_SECONDS ?= 10
 # One job a core, but no more than memory allows: a compiler takes up to 1.5 GiB.
 JOBS ?= $(shell awk -v cores=$$(nproc) '/MemAvailable/ { jobs = int($$2 / 1572864); \
           print (jobs < 1 ? 1 : jobs < cores ? jobs : cores) }' /proc/meminfo)
@@ -18,7 +20,7 @@ PYTHON := /usr/bin/python3
 CONFIGURE := cmake -B $(BUILD) -G Ninja --log-level=WARNING $(CMAKE_OPTIONS)
 sources = $(wildcard $(shell git ls-files --cached --others --exclude-standard -- $(1) ':!journal'))
 
-.PHONY: all demo test test-programs test-sanitized lint format clean
+.PHONY: all demo test test-programs test-sanitized fuzz lint format clean
 .NOTPARALLEL:
 
 all:
@@ -41,6 +43,14 @@ test: test-programs
 test-sanitized:
 	$(MAKE) test BUILD=$(BUILD)-sanitized CMAKE_OPTIONS='$(CMAKE_OPTIONS) -DKESTREL_SANITIZE=ON'
 
+fuzz:
+	@$(NEED) build test lint
+	@cmake -B $(BUILD)-fuzz -G Ninja --log-level=WARNING $(CMAKE_OPTIONS) -DKESTREL_SANITIZE=ON \
+	  -DCMAKE_CXX_COMPILER=clang++-19 -DCMAKE_CXX_FLAGS=-fsanitize=fuzzer-no-link \
+	  -DKESTREL_FUZZ=ON -DKESTREL_FUZZ_SECONDS=$(FUZZ_SECONDS)
+	cmake --build $(BUILD)-fuzz --parallel $(JOBS) --target fuzzers
+	ctest --test-dir $(BUILD)-fuzz/tests/fuzz --parallel $(JOBS) --output-on-failure
+
 lint:
 	@$(NEED) build test lint
 	@$(CONFIGURE) -DKESTREL_TESTS=ON
@@ -56,4 +66,4 @@ format:
 	@clang-format-19 -i $(call sources,'*.cpp' '*.hpp')
 
 clean:
-	rm -rf $(BUILD) $(BUILD)-sanitized
+	rm -rf $(BUILD) $(BUILD)-sanitized $(BUILD)-fuzz

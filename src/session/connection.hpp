@@ -41,6 +41,9 @@ class Connection {
 
   // Starts the hold and send hold timers. Zero stops them.
   void start_hold_timers(Duration hold_time, Instant now);
+  void check_hold_timer_soon(Instant now) {
+    if (hold_check_ != never) hold_check_ = now;
+  }
   // The timer that has expired, if any.
   std::optional<ErrorCode> check_hold_timers(Instant now);
   [[nodiscard]] Instant next_hold_check() const;

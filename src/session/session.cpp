@@ -261,6 +261,8 @@ void Session::establish(Connection& connection, Instant now) {
   if (Connection* rival = rival_of(connection)) fail(*rival, collision(), now);
   connection.state = SessionState::established;
   established_ = &connection;
+  // After a pause, the whole handshake may have been waiting for longer than the hold time.
+  connection.check_hold_timer_soon(now);
   // Attempts that failed before the neighbor first came up are no longer of interest.
   if (std::exchange(established_at_, now) == never) last_error_.clear();
   listener_.session_established(now);

@@ -1,13 +1,14 @@
 find_package(CLI11 REQUIRED)
 
-file(GLOB sources CONFIGURE_DEPENDS exchange.cpp world/*.cpp model/*.cpp campaign/*.cpp study/*.cpp)
+file(GLOB sources CONFIGURE_DEPENDS exchange.cpp world/*.cpp model/*.cpp campaign/*.cpp )
 add_library(kestrel_sim STATIC ${sources})
 target_include_directories(kestrel_sim PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(kestrel_sim PUBLIC kestrel_router kestrel_config)
 
-add_executable(kestrel-sim main.cpp)
-target_link_libraries(kestrel-sim kestrel_sim CLI11::CLI11)
+add_executable(kestrel-sim main.cpp study/study.cpp)
+target_link_libraries(kestrel-sim kestrel_sim kestrel_lab CLI11::CLI11)
 add_test(NAME sim_seeds COMMAND kestrel-sim campaign --seeds 200)
+add_test(NAME sim_study COMMAND kestrel-sim study --routers 100 --trials 3)
 
 file(GLOB stories CONFIGURE_DEPENDS stories/*.cpp)
 add_executable(sim_tests ${stories})

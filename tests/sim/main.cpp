@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "sim/campaign/campaign.hpp"
+#include "sim/study/study.hpp"
 
 namespace {
 
@@ -43,6 +44,23 @@ int run_campaigns(const CampaignOptions& options) {
   return failures == 0 ? 0 : 1;
 }
 
+void add_study_command(CLI::App& app, StudyOptions& options) {
+  using kestrel::lab::Shape;
+  const std::map<std::string, Shape> shapes{
+      {"tiered", Shape::tiered}, {"dense", Shape::dense}, {"chain", Shape::chain}};
+  CLI::App* study = app.add_subcommand("study", "measure updates, repair and lost reachability");
+
+  study->add_option("--routers", options.recipe.routers, "the size of the exchange");
+  study->add_option("--seed", options.recipe.seed, "of the topology and the events");
+  study->add_option("--trials", options.trials, "how many events of each kind")
+      ->check(CLI::PositiveNumber);
+  study->add_option("--delay", options.delay_ms, "the longest link's delay, in ms");
+  study->add_option("--lag", options.lag_ms, "the longest wait for a processor, in ms");
+  study->add_flag("--sudden", options.is_lag_sudden, "that lag begins with each event");
+  study->add_option("--shape", options.recipe.shape, "as in kestrel-lab generate")
+      ->transform(CLI::CheckedTransformer(shapes));
+}
+
 }  // namespace
 
 extern "C" const char* __asan_default_options() { return "abort_on_error=1"; }   // NOLINT
@@ -56,8 +74,12 @@ int main(int argc, char** argv) try {
   campaign->add_option("--first", options.first, "the first seed");
   campaign->add_option("--seeds", options.seeds, "how many seeds");
   campaign->add_flag("--narrate", options.is_narrated, "print the faults and the routers' logs");
+  StudyOptions study;
+  add_study_command(app, study);
   CLI11_PARSE(app, argc, argv);
-  return run_campaigns(options);
+  if (*campaign) return run_campaigns(options);
+  run_study(study);
+  return 0;
 } catch (const std::exception& error) {
   std::fprintf(stderr, "kestrel-sim: %s\n", error.what());
   return 2;

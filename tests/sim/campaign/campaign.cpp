@@ -84,6 +84,8 @@ class Campaign {
     } else if (kind <= 2) {
       net_.cut_one_way(one, other);
       if (kind == 1) net_.cut_one_way(other, one);
+      // The end that still hears is not cut off until the other gives up, a hold time later.
+      if (kind == 2) last_undo_ = std::max(last_undo_, now() + net_.defaults.hold_time);
       undo_later_or_leave([=, this] { net_.restore_link(one, other); });
     } else {
       net_.set_read_rate(one, other, kind == 3 ? 0 : dice_.between(4000, 20'000));

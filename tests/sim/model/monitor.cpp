@@ -30,6 +30,7 @@ void Monitor::neighbor_down(const Neighbor& neighbor) {
   const Socket& socket = *sessions_.at(index).socket;
   sessions_.erase(index);
   ++tally_.sessions_lost;
+  tally_.held -= socket.out.transcript.told.size();
   const Instant now = witness_.world.now();
   const bool is_first = !socket.peer->is_gone() && !socket.is_reset;
   if (is_first ? now > socket.cable->excused_until : socket.ended_without_excuse) {
@@ -42,8 +43,7 @@ void Monitor::neighbor_down(const Neighbor& neighbor) {
 
 void Monitor::route_changed(const RouteChange& change) {
   const Table& table = router_.rib().table;
-  const bool has_route = change.after != OfferId::none;
-  if (has_route) {
+  if (change.after != OfferId::none) {
     Attributes attributes;
     table.unpack(change.after, attributes);
     if (attributes.path_contains(blueprint_.self.asn)) {
@@ -54,9 +54,8 @@ void Monitor::route_changed(const RouteChange& change) {
     const Prefix prefix = table.prefixes.prefix(prefix_id(change.group.page, place));
     touched_[prefix] = true;
     changed_at_[prefix] = witness_.world.now();
-    if (witness_.on_route_change)
-      witness_.on_route_change(blueprint_.self.index, prefix, has_route);
   }
+  if (witness_.on_route_change) witness_.on_route_change(blueprint_.self.index);
 }
 
 std::optional<Route> Monitor::installed(const Prefix& prefix) const {

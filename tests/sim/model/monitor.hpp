@@ -12,6 +12,7 @@ struct Tally {
   std::uint64_t withdrawn = 0;
   std::uint64_t repeated = 0;
   std::uint64_t sessions_lost = 0;
+  std::uint64_t held = 0;  // routes that neighbors now have from this router
 };
 
 // What the monitors of an exchange share.
@@ -22,7 +23,7 @@ struct Witness {
   std::map<std::pair<Asn, Asn>, Relationship> relationships;
   // From then on, a route that has not changed must not be sent again.
   Instant repeats_forbidden_since = never;
-  std::function<void(RouterIndex, const Prefix&, bool has_route)> on_route_change;
+  std::function<void(RouterIndex)> on_route_change;
 };
 
 // Holds one run of one router against the reference. All that it takes from the router is the

@@ -85,6 +85,7 @@ void Monitor::note_update(Socket& socket, Bytes body) {
 
 void Monitor::note_withdrawal(const LiveSession& session, const Prefix& prefix) {
   ++tally_.withdrawn;
+  --tally_.held;
   if (session.socket->out.transcript.told.erase(prefix) == 0) {
     fail(fmt::format("withdrew {} from r{}, which did not have it", to_string(prefix),
                      session.plan->who.index));
@@ -109,6 +110,7 @@ void Monitor::note_announcement(const LiveSession& session, const Prefix& prefix
       fail(fmt::format("repeated {} to r{}", to_string(prefix), session.plan->who.index));
     }
   }
+  if (!told.attributes) ++tally_.held;
   told = {attributes};
 }
 

@@ -42,6 +42,7 @@ void Node::crash(bool with_fin) {
   pause();
   router_.reset();
   monitor_.reset();
+  tally_.held = 0;
   machine_.is_listening = false;
   if (!with_fin) witness_.network.cut_power(edited_.self.index);
   while (!machine_.sockets.empty()) witness_.network.close(*machine_.sockets.back());

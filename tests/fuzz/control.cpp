@@ -1,0 +1,47 @@
+// A control request to a router with sessions and routes. It is refused with a message, or
+// answered; and with --json, answered in JSON Lines.
+
+#include <nlohmann/json.hpp>
+#include <ranges>
+
+#include "control/commands.hpp"
+#include "fuzz/busy_config.hpp"
+#include "fuzz/fuzzing.hpp"
+#include "sim/scripted_router.hpp"
+
+namespace kestrel::fuzz {
+namespace {
+
+std::string answer(control::Request& request) {
+  sim::ScriptedRouter stage{busy_config()};
+  for (const std::size_t neighbor : {0, 1, 3}) {
+    stage.announce(stage.establish(neighbor), Prefix{Address::ipv4(0xc6336400), 24},
+                   {.path = {Asn{1}, Asn{5}},
+                    .next_hop = stage.settings(neighbor).address,
+                    .communities = {Community{0x00010002}}});
+  }
+  control::Commands commands{
+      stage.router,
+      {.reload = [](bool, const auto& done) { done({}); }, .is_settled = [] { return true; }}};
+  request.wake = [] {};
+  control::Answer more = commands.answer(request);
+  std::string out;
+  for (int slice = 0; slice < 4 && more(out, Clock::now()) != control::finished;) ++slice;
+  return out;
+}
+
+}  // namespace
+
+void try_input(Bytes input) try {
+  control::Request request{as_text(input)};
+  const bool is_binary = request.rest().starts_with("dump");
+  const std::string out = answer(request);
+  if (!request.json || is_binary) return;
+  for (const auto line : std::views::split(out, '\n')) {
+    require(line.empty() || nlohmann::json::accept(line.begin(), line.end()), "each line is JSON");
+  }
+} catch (const std::runtime_error& error) {
+  require(*error.what() != '\0', "the error says why");
+}
+
+}  // namespace kestrel::fuzz

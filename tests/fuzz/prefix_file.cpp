@@ -1,0 +1,31 @@
+// The input is read as an originate_file and as a prefix list.
+
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include "base/file_descriptor.hpp"
+#include "config/load.hpp"
+#include "fuzz/fuzzing.hpp"
+
+namespace kestrel::fuzz {
+
+void try_input(Bytes input) {
+  const FileDescriptor file{memfd_create("prefixes", 0)};
+  require(write(file.get(), input.data(), input.size()) == std::ssize(input), "it was written");
+  const std::string path = fmt::format("/proc/self/fd/{}", file.get());
+  for (const std::string_view key : {"originate_file", "[prefix_list.fuzzed]\nfile"}) {
+    const auto config = parse_config(
+        fmt::format("[router]\nasn = 1\nid = '10.0.0.1'\n{} = '{}'\n", key, path), "fuzzed.toml");
+    if (!config) {
+      require(config.error().contains(path), "the error names the file");
+      continue;
+    }
+    for (const OriginatedGroup& group : config->originated) {
+      for (const Prefix& prefix : group.prefixes) {
+        require(Prefix::parse(to_string(prefix)) == prefix, "a prefix reads back as itself");
+      }
+    }
+  }
+}
+
+}  // namespace kestrel::fuzz

@@ -1,0 +1,132 @@
+#pragma once
+
+#include <deque>
+#include <limits>
+#include <stdexcept>
+
+#include "router/router.hpp"
+
+namespace kestrel::sim {
+
+// One router whose neighbors are played by the test, byte by byte.
+class ScriptedRouter : private Host {
+ public:
+  struct Line {
+    Address remote;
+    Instant last_arrival;
+    Buffer sent;                                                 // by the router
+    std::size_t room = std::numeric_limits<std::size_t>::max();  // for more of it
+    bool is_closed = false;
+  };
+
+  explicit ScriptedRouter(Config config)
+      : router{std::make_shared<const Config>(std::move(config)), *this, 1, now} {
+    run();
+  }
+
+  [[nodiscard]] const SessionConfig& settings(std::size_t neighbor) const {
+    return router.config().neighbors[neighbor].session;
+  }
+  Line& line(ConnectionId id) { return lines_[std::to_underlying(id)]; }
+  [[nodiscard]] std::size_t line_count() const { return lines_.size(); }
+
+  ConnectionId call(std::size_t neighbor) {
+    const ConnectionId id = dial(settings(neighbor));
+    router.accepted(id, link_of(id), now);
+    run();
+    return id;
+  }
+  void pick_up(ConnectionId dialled) {
+    router.connected(dialled, link_of(dialled), now);
+    run();
+  }
+  void hang_up(ConnectionId id) {
+    if (!line(id).is_closed) router.closed(id, "hung up", now);
+    run();
+  }
+
+  [[nodiscard]] Open usual_open(std::size_t neighbor) const {
+    return {.asn = settings(neighbor).asn,
+            .hold_time = static_cast<std::uint16_t>(settings(neighbor).hold_time.count()),
+            .id = RouterId{static_cast<std::uint32_t>(neighbor + 1)},
+            .families = {true, true},
+            .four_byte_as = true,
+            .route_refresh = true};
+  }
+  ConnectionId establish(std::size_t neighbor, const Open& open) {
+    const ConnectionId id = call(neighbor);
+    Buffer greeting;
+    encode(open, greeting);
+    encode_keepalive(greeting);
+    send(id, greeting.bytes());
+    return id;
+  }
+  ConnectionId establish(std::size_t neighbor) { return establish(neighbor, usual_open(neighbor)); }
+
+  void send(ConnectionId id, Bytes bytes) {
+    if (line(id).is_closed) return;
+    line(id).last_arrival = now;
+    // A copy of the exact size, so that the sanitizers see any read past its end.
+    router.received(id, std::vector(bytes.begin(), bytes.end()), false, now);
+    run();
+  }
+  // The attributes include the next hop.
+  void announce(ConnectionId id, const Prefix& prefix, const Attributes& attributes) {
+    Buffer nlri;
+    encode(prefix, nlri);
+    UpdateTemplate update;
+    update.set(attributes, prefix.family(), true);
+    Buffer message;
+    update.write(nlri.bytes(), extended_message_limit, message);
+    send(id, message.bytes());
+  }
+  void make_room(ConnectionId id, std::size_t room) {
+    line(id).room = room;
+    if (!line(id).is_closed) router.writable(id, now);
+    run();
+  }
+
+  void run() {
+    for (unsigned turns = 0; (due_ = router.run(now)) <= now; ++turns) {
+      if (turns > 10'000) throw std::logic_error{"the router spins"};
+    }
+  }
+  void advance(Duration span) {
+    const Instant end = now + span;
+    while (due_ <= end) {
+      now = due_;
+      run();
+    }
+    now = end;
+  }
+
+ private:
+  Link link_of(ConnectionId id) {
+    const Address local = Address::ipv4(std::to_underlying(router.config().id));
+    return {.local = {local, bgp_port}, .remote = {line(id).remote, bgp_port}, .ipv4 = local};
+  }
+
+  ConnectionId dial(const SessionConfig& neighbor) override {
+    lines_.push_back({neighbor.address, now});
+    return ConnectionId{lines_.size() - 1};
+  }
+  bool adopt(ConnectionId /*id*/, const SessionConfig& /*neighbor*/) override { return true; }
+  std::size_t write(ConnectionId id, Bytes bytes) override {
+    const Bytes taken = bytes.first(std::min(bytes.size(), line(id).room));
+    line(id).sent.append(taken);
+    line(id).room -= taken.size();
+    return taken.size();
+  }
+  void close(ConnectionId id) override { line(id).is_closed = true; }
+  ConnectionHealth health(ConnectionId id) override { return {now - line(id).last_arrival}; }
+  void log(std::string_view /*line*/) override {}
+
+  std::deque<Line> lines_;
+  Instant due_ = never;
+
+ public:
+  Instant now = Instant{} + std::chrono::hours{1};
+  Router router;
+};
+
+}  // namespace kestrel::sim
