@@ -9,7 +9,7 @@ from collections.abc import Iterator
 
 from harness.network import Network, enter_user_namespace
 
-from . import failover, install
+from . import bfd_load, failover, install
 from .subjects import BirdSubject, FrrSubject, KestrelSubject, Subject
 from .testbed import Table, Testbed, set_sysctl
 
@@ -58,6 +58,14 @@ def run_install(options: argparse.Namespace) -> None:
         print(f"bare {bare:.2f} s, kestrel {kestrel:.2f} s, ratio {kestrel / bare:.2f}", flush=True)
 
 
+def run_bfd(options: argparse.Namespace) -> None:
+    table = Table.of_size(options.routes)
+    for _ in range(options.runs):
+        with logs_only_on_failure():
+            result = bfd_load.measure(table, options.neighbors)
+        print(result, flush=True)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(prog="forwarding")
     parser.add_argument("--runs", type=int, default=3)
@@ -75,6 +83,11 @@ def main() -> None:
     command = commands.add_parser("install", help=install.__doc__)
     command.set_defaults(run=run_install)
     command.add_argument("--routes", type=int, default=900_000)
+
+    command = commands.add_parser("bfd", help=bfd_load.__doc__)
+    command.set_defaults(run=run_bfd)
+    command.add_argument("--routes", type=int, default=900_000)
+    command.add_argument("--neighbors", type=int, default=40)
 
     options = parser.parse_args()
     enter_user_namespace()

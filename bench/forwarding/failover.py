@@ -36,17 +36,17 @@ class BfdListener:
         self.raw.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 << 20)
         self.raw.setblocking(False)
 
-    def last_up_ns(self, sender: str) -> int:
-        """When the last packet in state Up came from `sender`, of those since the last call."""
-        last = 0
+    def arrivals_ns(self, sender: str) -> list[int]:
+        """When packets in state Up came from `sender`, since the last call."""
+        times = []
         try:
             while True:
                 packet, control, _, (source, _) = self.raw.recvmsg(100, 100)
                 if source == sender and packet[29] >> 6 == 3:
                     seconds, nanoseconds = struct.unpack("qq", control[0][2])
-                    last = seconds * 10**9 + nanoseconds
+                    times.append(seconds * 10**9 + nanoseconds)
         except BlockingIOError:
-            return last
+            return times
 
 
 def spread(addresses: list[str], count: int) -> list[str]:
@@ -97,9 +97,7 @@ def measure(testbed: Testbed, table: Table, fault: str) -> Loss:
     else:
         testbed.primary.cable.far.set_silent(True)
         # The earliest moment that BFD allows, so a late timer counts as repair.
-        last_heard_ns = listener.last_up_ns(testbed.primary.address)
-        assert last_heard_ns, "BFD was not up"
-        detected_ns = last_heard_ns + BFD_DETECTION_NS
+        detected_ns = listener.arrivals_ns(testbed.primary.address)[-1] + BFD_DETECTION_NS
     lines = [line.split() for line in probe.communicate()[0].splitlines()]
     assert probe.returncode == 0, "traffic never recovered"
     assert all(int(before) > 0 for _, before in lines), "the primary was not in use"

@@ -21,6 +21,7 @@ Record neighbor_record(const Neighbor& neighbor, const std::vector<std::size_t>&
           {"state", to_string(session.state(Clock::now()))},
           {"enabled", session.is_enabled()},
           {"draining", neighbor.is_draining()},
+          {"bfd", neighbor.bfd_state() == nullptr ? Record{} : Record(neighbor.bfd_state())},
           {"received", neighbor.received()},
           {"accepted", neighbor.accepted()},
           {"advertised", neighbor.advertised()},
@@ -64,20 +65,26 @@ Answer show_summary(const Router& router, const ChangeTracker& tracker, bool is_
     total.sent.prefixes += neighbor->history().sent.prefixes;
     latest_keepalive = std::max(latest_keepalive, neighbor->session().latest_keepalive());
   }
-  return answer_with(describe({{"asn", router.config().asn},
-                               {"id", to_string(router.config().id)},
-                               {"neighbors", router.neighbors().size()},
-                               {"established", established},
-                               {"routes", router.rib().installer.installed_count()},
-                               {"changes", router.rib().installer.change_count()},
-                               {"settled", is_settled},
-                               {"last_change_ns", unix_ns(tracker.last_change())},
-                               {"last_tracked_change_ns", unix_ns(tracker.last_tracked_change())},
-                               {"updates_received", total.updates_received},
-                               {"updates_sent", total.sent.updates},
-                               {"prefixes_sent", total.sent.prefixes},
-                               {"latest_keepalive_ms", in_milliseconds(latest_keepalive)}},
-                              request.json));
+  Record summary{{"asn", router.config().asn},
+                 {"id", to_string(router.config().id)},
+                 {"neighbors", router.neighbors().size()},
+                 {"established", established},
+                 {"routes", router.rib().installer.installed_count()},
+                 {"changes", router.rib().installer.change_count()},
+                 {"settled", is_settled},
+                 {"last_change_ns", unix_ns(tracker.last_change())},
+                 {"last_tracked_change_ns", unix_ns(tracker.last_tracked_change())},
+                 {"updates_received", total.updates_received},
+                 {"updates_sent", total.sent.updates},
+                 {"prefixes_sent", total.sent.prefixes},
+                 {"latest_keepalive_ms", in_milliseconds(latest_keepalive)}};
+  if (const auto& kernel = router.rib().kernel) {
+    const KernelTable::Counts counts = kernel->counts(router.rib().installer.installed_count());
+    summary.update({{"kernel_routes", counts.routes},
+                    {"kernel_behind", counts.behind},
+                    {"kernel_refused", counts.refused}});
+  }
+  return answer_with(describe(summary, request.json));
 }
 
 Answer show_neighbors(const Router& router, Request& request) {

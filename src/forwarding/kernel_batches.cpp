@@ -21,8 +21,13 @@ constexpr std::size_t groups_in_a_slice = 256;
 bool KernelTable::has_room() const { return flights_.size() < batches_in_flight; }
 
 KernelBatch KernelTable::take_batch() {
+  // A batch of their own, so that their outcome does not wait for the removal of routes.
+  KernelBatch batch{.nexthops = pool_.take_failovers()};
+  if (!batch.empty()) {
+    flights_.push_back({.nexthops = batch.nexthops});
+    return batch;
+  }
   pool_.collect();
-  KernelBatch batch;
   Flight flight;
   for (std::size_t groups = 0;
        has_room() && groups < groups_in_a_slice && batch.routes.size() < routes_in_a_batch;
@@ -67,7 +72,7 @@ void KernelTable::write_row(PrefixGroup group, RowIndex row, KernelBatch& batch,
     if (after == before && (!doubtful || after == PathId::none)) continue;
     page.paths.at(place) = after;
     pool_.retain(after);
-    if (after == PathId::none && !holds_route(before)) {
+    if (after == PathId::none && !pool_.holds_routes(before)) {
       pool_.release(before);
       continue;
     }
@@ -79,10 +84,6 @@ void KernelTable::write_row(PrefixGroup group, RowIndex row, KernelBatch& batch,
   page.doubtful &= ~group.prefixes;
 }
 
-bool KernelTable::holds_route(PathId path) const {
-  return path == PathId::unreachable || pool_.active_hop(path) != nullptr;
-}
-
 void KernelTable::request(const Prefix& prefix, PathId before, PathId after, bool doubtful,
                           std::vector<RouteRequest>& requests) const {
   using enum RouteRequest::Action;
@@ -90,11 +91,12 @@ void KernelTable::request(const Prefix& prefix, PathId before, PathId after, boo
   const bool same_kind = (before == PathId::unreachable) == (after == PathId::unreachable);
   const bool has_rival = doubtful && after != PathId::unreachable &&
                          view_.has_route(prefix, config_.table, config_.metric);
-  const bool replaces = holds_route(before) && after != PathId::none && same_kind && !has_rival;
+  const bool replaces =
+      pool_.holds_routes(before) && after != PathId::none && same_kind && !has_rival;
   if (after != PathId::none) {
     requests.push_back({prefix, replaces ? replace : add, pool_.object_of(after)});
   }
-  if (holds_route(before) && !replaces)
+  if (pool_.holds_routes(before) && !replaces)
     requests.push_back({prefix, remove, pool_.object_of(before)});
 }
 

@@ -119,12 +119,16 @@ void KernelTable::assess_row(PrefixGroup group, RowIndex row) {
 
   PrefixMask held = 0;
   PrefixMask right = 0;
-  for (const unsigned place : SetBits{group.prefixes}) {
-    const PathId path = page.paths.at(place);
-    const OfferedHop* hop = pool_.active_hop(path);
-    if (holds_route(path)) held |= bit(place);
-    const bool is_right = is_own ? path == PathId::unreachable : hop != nullptr && *hop == wanted;
-    if (is_right) right |= bit(place);
+  for (PrefixMask rest = group.prefixes; rest != 0;) {
+    const PathId path = page.paths.at(lowest_bit(rest));
+    PrefixMask alike = 0;
+    for (const unsigned place : SetBits{rest})
+      alike |= page.paths.at(place) == path ? bit(place) : 0;
+    rest &= ~alike;
+    if (pool_.holds_routes(path)) held |= alike;
+    if (is_own ? path == PathId::unreachable : pool_.leads_to(path, wanted)) right |= alike;
+    // What is in flight may be the very request that names the backup.
+    if (pool_.fell_back_to(path, wanted)) right |= alike & ~page.in_flight;
   }
   right &= ~page.resting & ~(page.behind & (page.in_flight | page.doubtful));
 

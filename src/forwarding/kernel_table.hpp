@@ -97,7 +97,6 @@ class KernelTable : public TableObserver {
   void tick(Instant now);
 
   [[nodiscard]] bool has_room() const;
-  [[nodiscard]] bool holds_route(PathId path) const;
   std::optional<PathId> wanted_path(PageId page, RowIndex row);
   void write_row(PrefixGroup group, RowIndex row, KernelBatch& batch, Flight& flight);
   void request(const Prefix& prefix, PathId before, PathId after, bool doubtful,

@@ -47,13 +47,21 @@ void NexthopPool::release(PathId id) {
   if (--at(id).users == 0 && id > PathId::unreachable) maybe_unused_.push_back(id);
 }
 
-const OfferedHop* NexthopPool::active_hop(PathId id) const {
-  const Path& path = at(id);
-  if (!path.alive) return nullptr;
-  for (const Hop* hop : {path.hops.first.get(), path.hops.second.get()}) {
-    if (hop != nullptr && hop->alive) return &hop->name;
-  }
-  return nullptr;
+bool NexthopPool::holds_routes(PathId id) const {
+  if (id <= PathId::unreachable) return id == PathId::unreachable;
+  const auto& [primary, backup] = at(id).hops;
+  return at(id).alive && (primary->alive || (backup && backup->alive));
+}
+
+bool NexthopPool::leads_to(PathId id, const OfferedHop& hop) const {
+  const Hop* primary = at(id).hops.first.get();
+  return at(id).alive && primary != nullptr && primary->alive && primary->name == hop;
+}
+
+bool NexthopPool::fell_back_to(PathId id, const OfferedHop& hop) const {
+  const auto& [primary, backup] = at(id).hops;
+  return at(id).alive && backup && backup->alive && !primary->alive &&
+         !leaving_.contains(primary->member) && backup->name == hop;
 }
 
 bool NexthopPool::is_worth_replacing(PathId id) const {
@@ -89,7 +97,8 @@ bool NexthopPool::follow_resolver() {
 }
 
 bool NexthopPool::note_outcome(const NexthopRequest& request, bool refused) {
-  if (request.action == remove || (!refused && refused_.empty())) return false;
+  if (request.action == remove) return leaving_.erase(request.id) > 0;
+  if (!refused && refused_.empty()) return false;
   for (const auto& [name, hop] : hops_) {
     if (!refused && hop->member == request.id) refused_.erase(name);
     if (refused && (hop->alone == request.id || hop->member == request.id)) refused_.insert(name);
@@ -112,8 +121,9 @@ bool NexthopPool::lose_hops(const std::function<bool(const Hop&)>& is_lost) {
            Hop& hop = *entry.second;
            if (!is_lost(hop)) return false;
            hop.alive = false;
-           quick_removals_.push_back(hop.member);
-           slow_removals_.push_back(hop.alone);
+           failovers_.push_back(hop.member);
+           leaving_.insert(hop.member);
+           removals_.push_back(hop.alone);
            return true;
          });
 }
@@ -122,7 +132,7 @@ void NexthopPool::drop_path(PathId id) {
   Path& path = at(id);
   if (!std::exchange(path.alive, false)) return;
   path_ids_.erase(path.hops);
-  if (path.hops.second) slow_removals_.push_back(path.object);
+  if (path.hops.second) removals_.push_back(path.object);
 }
 
 PathId NexthopPool::group_with(NexthopId object) const {
@@ -133,7 +143,7 @@ PathId NexthopPool::group_with(NexthopId object) const {
 }
 
 bool NexthopPool::has_requests() const {
-  return !maybe_unused_.empty() || !quick_removals_.empty() || !slow_removals_.empty() ||
+  return !maybe_unused_.empty() || !failovers_.empty() || !removals_.empty() ||
          !unwritten_hops_.empty() || !unwritten_groups_.empty();
 }
 
@@ -145,17 +155,21 @@ void NexthopPool::collect() {
     free_paths_.push_back(id);
     for (Hop* hop : {hops.first.get(), hops.second.get()}) {
       if (hop == nullptr || --hop->paths > 0 || !std::exchange(hop->alive, false)) continue;
-      slow_removals_.insert(slow_removals_.end(), {hop->member, hop->alone});
+      removals_.insert(removals_.end(), {hop->member, hop->alone});
       hops_.erase(hop->name);
     }
   }
 }
 
+std::vector<NexthopRequest> NexthopPool::take_failovers() {
+  std::vector<NexthopRequest> requests;
+  for (const NexthopId id : std::exchange(failovers_, {})) requests.push_back({remove, id});
+  return requests;
+}
+
 std::vector<NexthopRequest> NexthopPool::take_requests() {
   std::vector<NexthopRequest> requests;
-  for (auto* removals : {&quick_removals_, &slow_removals_}) {
-    for (const NexthopId id : std::exchange(*removals, {})) requests.push_back({remove, id});
-  }
+  for (const NexthopId id : std::exchange(removals_, {})) requests.push_back({remove, id});
   for (const std::shared_ptr<Hop>& hop : std::exchange(unwritten_hops_, {})) {
     if (!hop->alive) continue;
     // With the carrier, the kernel drops a link's objects newest first. So the groups move before

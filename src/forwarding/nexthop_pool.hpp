@@ -30,13 +30,16 @@ class NexthopPool {
   void release(PathId id);
 
   [[nodiscard]] NexthopId object_of(PathId id) const { return at(id).object; }
-  // Where the kernel now sends the path's traffic. Null if it has dropped the path's routes.
-  [[nodiscard]] const OfferedHop* active_hop(PathId id) const;
+  // False once a route on this path is gone from the kernel, or will be by the next batch.
+  [[nodiscard]] bool holds_routes(PathId id) const;
+  [[nodiscard]] bool leads_to(PathId id, const OfferedHop& hop) const;
+  // Whether the kernel is known to have moved the path's traffic to this backup.
+  [[nodiscard]] bool fell_back_to(PathId id, const OfferedHop& hop) const;
   // Whether a route failed only because its path fell apart, so that another path may do.
   [[nodiscard]] bool is_worth_replacing(PathId id) const;
 
   void lose_source(Slot source);
-  // These return whether anything was lost, so that routes must be looked at again.
+  // These return whether routes must be looked at again.
   bool lose_interface(unsigned interface);
   bool lose_object(NexthopId id);
   bool follow_resolver();
@@ -47,6 +50,8 @@ class NexthopPool {
   [[nodiscard]] bool has_requests() const;
   // Drops the paths that no route uses any more.
   void collect();
+  // The requests that move groups to their backups. They go before all the others.
+  std::vector<NexthopRequest> take_failovers();
   std::vector<NexthopRequest> take_requests();
 
  private:
@@ -78,13 +83,14 @@ class NexthopPool {
   NexthopId next_id_;
   std::map<OfferedHop, std::shared_ptr<Hop>> hops_;
   std::set<OfferedHop> refused_;  // no backups, lest their refusal cost the primary too
+  std::set<NexthopId> leaving_;   // members whose removal the kernel has yet to confirm
   std::map<Pairing, PathId> path_ids_;
   std::vector<Path> paths_{2};
   std::vector<PathId> free_paths_;
 
   std::vector<PathId> maybe_unused_;
-  std::vector<NexthopId> quick_removals_;
-  std::vector<NexthopId> slow_removals_;
+  std::vector<NexthopId> failovers_;
+  std::vector<NexthopId> removals_;
   std::vector<std::shared_ptr<Hop>> unwritten_hops_;
   std::vector<PathId> unwritten_groups_;
 };

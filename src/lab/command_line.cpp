@@ -92,6 +92,10 @@ void describe(CLI::App& command, RunOptions& options) {
                     ->allow_extra_args(false)
                     ->default_str("")
                     ->excludes(bird, delay);
+  command
+      .add_flag("--forwarding", options.forwarding,
+                "A network namespace for each router, kernel routes, and real packets")
+      ->excludes(bird, delay, hosts);
   for (auto* needed :
        {group->add_option("--host-index", options.fleet.host,
                           "This host's place in the list, from 0"),

@@ -11,6 +11,7 @@ from harness.kestrel import Kestrel
 from harness.network import Host, Network
 from harness.paths import KESTRELD
 from harness.peers.frr_suite import start_frr_suite
+from harness.threads import frozen_thread
 from harness.waiting import wait_equal, wait_for
 
 NEVER = 3600  # a hold time that cannot be what ends the session
@@ -68,6 +69,25 @@ def test_a_lost_carrier_ends_the_session_without_bfd(network: Network, address: 
     near.assert_never_reset(bystander)
 
 
+def test_a_stalled_main_thread_raises_no_alarm(network: Network) -> None:
+    near, far, _ = cabled_pair(network, bfd=True)
+    near.start()
+    far.start()
+    wait_protected(far)
+    with frozen_thread(near.process.pid, "kestreld"):
+        time.sleep(2)  # twice the detection time
+    assert [only_neighbor(far, key) for key in ("bfd", "established_count")] == ["up", 1]
+    assert "BFD:" not in near.log() + far.log()
+
+
+def test_a_second_daemon_cannot_share_the_bfd_port(network: Network) -> None:
+    near, far, _ = cabled_pair(network, bfd=True)
+    near.start()
+    far.settings["listen"] = ["0.0.0.0:1179"]
+    result = near.host.attempt(KESTRELD, "--config", far.write_config())
+    assert result.returncode != 0 and "BFD cannot use 0.0.0.0:3784" in result.stderr
+
+
 def test_turning_bfd_on_and_off_leaves_the_session_alone(network: Network) -> None:
     near, far, _ = cabled_pair(network, bfd=True)
     far.neighbors[0]["bfd"] = False
@@ -115,7 +135,7 @@ def start_bird(host: Host, local: str, neighbor: str, multihop: bool) -> None:
         protocol bfd {{ interface "*" {{ interval 300 ms; }}; multihop {{ interval 300 ms; }}; }}
         protocol bgp {{
             local {local} as 64501; neighbor {neighbor} as 64500; hold time {NEVER}; bfd on;
-            {"multihop" if multihop else "direct"}; ipv4 {{}}; ipv6 {{}};
+            {"multihop" if multihop else "direct"}; ipv4 {{ import all; export none; }};
         }}""")
     host.start(["bird", "-f", "-c", config, "-s", "control"])
 

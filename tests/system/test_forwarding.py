@@ -11,6 +11,7 @@ from harness.kestrel import Kestrel
 from harness.network import Network
 from harness.paths import KESTRELD
 from harness.speaker import Speaker, start_with
+from harness.threads import frozen_thread
 from harness.waiting import wait_equal, wait_for
 
 PREFIX, INSIDE = "192.0.2.0/24", "192.0.2.1"
@@ -44,7 +45,7 @@ class Border:
         self.first.announce(PREFIX6)
         self.second.announce(*many)
         expected = {PREFIX, PREFIX6, *many, "203.0.113.0/24", "2001:db9::/32"}
-        wait_equal(lambda: kernel_prefixes(self.host), expected)
+        wait_equal(lambda: kernel_prefixes(self.host) - {OTHER}, expected)
         wait_for(lambda: any("group" in each for each in kernel_nexthops(self.host)), "a group")
         return expected
 
@@ -141,7 +142,7 @@ def test_a_distant_next_hop_follows_the_kernels_other_routes(border: Border) -> 
     border.first.announce(PREFIX, more=via("172.16.0.1"))
     wait_equal(lambda: len(border.kestrel.query("show", "route", PREFIX)), 2)
     border.wait_gateway(INSIDE, border.second.address)
-    assert any("resolve" in offer["reason"] for offer in border.kestrel.query("show", "route", PREFIX))
+    assert "does not resolve" in border.kestrel.ctl("show", "route", PREFIX)
 
     border.host.ip("route add 172.16.0.0/24 via 10.0.0.50")
     border.wait_gateway(INSIDE, "10.0.0.50")
@@ -171,6 +172,22 @@ def test_a_family_that_cannot_be_forwarded_is_not_offered(border: Border) -> Non
     wait_equal(border.customer.routes, {PREFIX: (64500,)})
 
 
+def test_a_route_stuck_behind_the_kernel_is_withdrawn_and_not_advertised(border: Border) -> None:
+    border.start()
+    border.first.announce(PREFIX)
+    border.customer.wait_route(PREFIX)
+    with frozen_thread(border.kestrel.process.pid, "kernel"):
+        border.second.announce(OTHER, PREFIX)
+        wait_equal(lambda: len(border.kestrel.routes()), 2)
+        border.first.disconnect()
+        border.customer.wait_withdrawn(PREFIX)
+        assert not border.kestrel.summary()["settled"]
+        assert [route.path for update in border.customer.session.updates
+                for route in update.announced.values()] == [(64500, 64501)]
+    wait_equal(border.customer.routes, {PREFIX: (64500, 64502), OTHER: (64500, 64502)})
+    assert gateway_to(border.host, INSIDE) == border.second.address
+
+
 def test_a_route_that_the_kernel_refuses_is_not_advertised(border: Border) -> None:
     rival = f"{PREFIX} via 10.0.0.99 metric 32 protocol static"
     border.host.ip(f"route add {rival}")
@@ -196,12 +213,12 @@ def test_a_route_that_the_kernel_refuses_is_not_advertised(border: Border) -> No
     assert gateway_to(border.host, INSIDE) == "10.0.0.99"
 
 
-@pytest.mark.parametrize("damage", [f"route delete {PREFIX}", "route flush protocol 186",
-                                    "nexthop flush groups", "nexthop flush"])
+@pytest.mark.parametrize("damage", [f"route delete {PREFIX}", f"route delete {PREFIX6}",
+                                    "route delete 203.0.113.0/24", "nexthop flush groups"])
 def test_what_someone_removes_is_put_back(border: Border, damage: str) -> None:
     expected = border.fill()
     border.kestrel.wait_settled()
-    border.host.attempt("ip", *damage.split())
+    border.host.ip(damage)
     wait_equal(lambda: kernel_prefixes(border.host), expected)
     wait_equal(lambda: set(border.customer.routes()), expected)
     border.wait_gateway("172.16.0.1", border.first.address)
@@ -214,9 +231,10 @@ def test_more_removals_than_the_kernel_can_report_are_put_back(border: Border) -
         border.first.announce(*many[start:start + 512])
     wait_equal(lambda: border.kestrel.summary()["kernel_routes"], len(many))
     border.kestrel.process.send_signal(signal.SIGSTOP)
-    border.host.ip("route flush protocol 186")
+    border.host.ip(*(f"route delete {prefix}" for prefix in many))
     border.kestrel.process.send_signal(signal.SIGCONT)
     wait_equal(lambda: kernel_prefixes(border.host), set(many))
+    assert "too many changes" in border.kestrel.log()
 
 
 def add_other_peoples_routes(border: Border) -> None:

@@ -18,6 +18,12 @@ FlawMeaning meaning_of(Flaw flaw) {
       return {"session in the wrong state", 3};
     case Flaw::slow_convergence:
       return {"slow convergence", 3};
+    case Flaw::wrong_kernel_route:
+      return {"wrong kernel route", 3};
+    case Flaw::misdelivery:
+      return {"packet lost or misdelivered", 3};
+    case Flaw::forwarding_loop:
+      return {"forwarding loop", 3};
     case Flaw::leak:
       return {"leak", 4};
     case Flaw::wrong_after_restart:

@@ -2,6 +2,8 @@
 
 #include <vector>
 
+#include "lab/check/findings.hpp"
+#include "lab/check/oracle.hpp"
 #include "lab/scenario/scenario.hpp"
 #include "lab/support/wall_clock.hpp"
 
@@ -15,6 +17,13 @@ struct Wire {
 };
 
 using Sessions = std::vector<SessionIndex>;
+
+struct ForwardingResult {
+  Findings findings;
+  std::uint64_t probes = 0;
+  std::uint64_t delivered = 0;
+  double longest_outage = 0;  // seconds, since the last check
+};
 
 // What the routers are plugged into. The rest of the lab knows no address and no firewall.
 class Network {
@@ -40,6 +49,11 @@ class Network {
   // 0 lifts the limit.
   virtual void limit_rate(SessionIndex session, RouterIndex sender,
                           std::uint64_t bytes_per_second) = 0;
+
+  // Whether the routers fill their kernels' tables and carry packets.
+  [[nodiscard]] virtual bool forwards() const { return false; }
+  virtual void router_killed(RouterIndex /*router*/) {}
+  virtual ForwardingResult check_forwarding(const Oracle& /*oracle*/) { return {}; }
 };
 
 }  // namespace kestrel::lab

@@ -63,6 +63,10 @@ std::string json_report(const Record& record) {
                                 {"routes", check.routes},
                                 {"convergence_s", seconds(check.convergence)},
                                 {"reading_s", seconds(check.duration)}});
+    if (check.probes == 0) continue;
+    report["checks"].back().update({{"probes", check.probes},
+                                    {"delivered", check.delivered},
+                                    {"longest_outage_s", seconds(check.longest_outage)}});
   }
   for (const Verdict& verdict : verdicts(record)) {
     report["promises"][std::to_string(verdict.promise)] = verdict.outcome;

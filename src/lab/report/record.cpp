@@ -14,7 +14,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Findings, entries)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Episode, step, label, started, checked, finishes, detection,
                                    updates, prefixes_sent, fewest_updates, cpu_seconds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Check, step, routers_expected, routers, routes, convergence,
-                                   duration)
+                                   duration, probes, delivered, longest_outage)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Sample, at, updates, changes, memory)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Usage, peak_memory, settled_memory)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Record, scenario, digest, routers, members, sessions, prefixes,

@@ -35,6 +35,10 @@ struct Check {
   std::uint64_t routes = 0;
   double convergence = 0;  // seconds from the last event to the last change of any route
   double duration = 0;     // seconds spent reading tables
+  // With real forwarding:
+  std::uint64_t probes = 0;
+  std::uint64_t delivered = 0;
+  double longest_outage = 0;  // seconds, since the check before
 };
 
 struct Sample {

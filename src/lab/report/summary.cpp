@@ -53,6 +53,24 @@ Table episode_table(const Record& record) {
   return table;
 }
 
+void add_forwarding_figures(const Record& record, Table& table) {
+  std::uint64_t probes = 0;
+  std::uint64_t delivered = 0;
+  std::vector<std::string> outages;
+  for (const Check& check : record.checks) {
+    probes += check.probes;
+    delivered += check.delivered;
+    if (&check != &record.checks.front())
+      outages.push_back(fmt::format("{:.2f}", check.longest_outage));
+  }
+  if (probes == 0) return;
+  table.push_back({"packets probed", fmt::format("{}, of which {} reached a member",
+                                                 format_count(probes), format_count(delivered))});
+  if (!outages.empty())
+    table.push_back(
+        {"longest outage before each check, s", fmt::format("{}", fmt::join(outages, " "))});
+}
+
 Table figure_table(const Record& record) {
   std::uint64_t routes = 0;
   for (const Check& check : record.checks) routes += check.routes;
@@ -61,6 +79,7 @@ Table figure_table(const Record& record) {
        fmt::format("{} in {} checks", format_count(routes), record.checks.size())},
       {"sessions reset without cause", format_count(record.findings.count(Flaw::healthy_reset))},
       {"CPU", fmt::format("{:.1f} s", record.cpu_seconds)}};
+  add_forwarding_figures(record, table);
   if (record.usage.contains("kestrel")) {
     table.push_back({"updates sent by kestrel", format_count(record.updates)});
     table.push_back({"latest keepalive", fmt::format("{:.0f} ms", record.latest_keepalive_ms)});

@@ -116,7 +116,7 @@ class Kestrel : public Make {
     if (const auto port = setup_.network.bfd_port(router); setup_.bfd && port != 0) {
       text += fmt::format("bfd_port = {}\n", port);
     }
-    return text + neighbors;
+    return text + neighbors + (setup_.network.forwards() ? "\n[fib]\n" : "");
   }
 
   [[nodiscard]] std::string origination_line(const Origination& origination) const override {

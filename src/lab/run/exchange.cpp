@@ -3,6 +3,7 @@
 #include <csignal>
 #include <future>
 
+#include "lab/forwarding/veth_network.hpp"
 #include "lab/network/host_network.hpp"
 #include "lab/network/isolation.hpp"
 #include "lab/support/interruption.hpp"
@@ -11,9 +12,11 @@
 namespace kestrel::lab {
 namespace {
 
-std::unique_ptr<Network> make_network(const Conditions& conditions, const RunOptions& options) {
+std::unique_ptr<Network> make_network(const Conditions& conditions, const RunOptions& options,
+                                      const std::filesystem::path& folder) {
   if (options.hosts.empty()) {
     enter_own_network();
+    if (options.forwarding) return std::make_unique<VethNetwork>(conditions.scenario(), folder);
     return std::make_unique<LoopbackNetwork>(conditions.scenario(), "kestrel_lab",
                                              as_duration(options.link_delay_ms / 1000));
   }
@@ -37,7 +40,7 @@ Sessions external_sessions(const Scenario& scenario, MemberIndex member) {
 Exchange::Exchange(const Scenario& scenario, const RunOptions& options,
                    const std::filesystem::path& folder, std::vector<Prefix> churning)
     : conditions_{scenario, std::max<std::size_t>(1, options.hosts.size())},
-      network_{make_network(conditions_, options)},
+      network_{make_network(conditions_, options, folder)},
       setup_{scenario, *network_, folder, options.hold_seconds, options.bfd, std::move(churning)},
       fleet_{setup_, conditions_, options.fleet},
       monitor_{loop_, fleet_},
@@ -106,6 +109,7 @@ void Exchange::update_process(RouterIndex router, Effect& effect) {
   if (conditions_.is_killed(router) && process) {
     monitor_.forget(router);
     fleet_.kill(router);
+    network_->router_killed(router);
   } else if (!conditions_.is_killed(router) && !process && started_) {
     fleet_.start(router);
     monitor_.watch(router);

@@ -84,8 +84,15 @@ bool Verification::round() {
   constexpr double patience_seconds = 30;
   exchange_.refresh(patience_seconds);
   reading_seconds_ += unix_now() - began;
-  return session_findings().empty() &&
-         std::ranges::all_of(routers_, [&](RouterIndex router) { return is_right(router); });
+  forwarding_ = {};
+  if (!session_findings().empty() ||
+      !std::ranges::all_of(routers_, [&](RouterIndex router) { return is_right(router); })) {
+    return false;
+  }
+  if (exchange_.network().forwards()) {
+    exchange_.meanwhile([&] { forwarding_ = exchange_.network().check_forwarding(oracle_); });
+  }
+  return forwarding_.findings.empty();
 }
 
 void Verification::read_table(RouterIndex router) {
@@ -136,6 +143,7 @@ Findings Verification::findings(const std::set<RouterIndex>& restarted) const {
       findings.note(Flaw::wrong_after_restart, own.entries.begin()->second.examples.front());
     }
   }
+  findings.merge(forwarding_.findings);
   findings.entries.insert(forbidden_.entries.begin(), forbidden_.entries.end());
   return findings;
 }
@@ -143,7 +151,10 @@ Findings Verification::findings(const std::set<RouterIndex>& restarted) const {
 Check Verification::summary() const {
   Check check{.routers = routers_.size(),
               .convergence = last_change() - since_,
-              .duration = reading_seconds_};
+              .duration = reading_seconds_,
+              .probes = forwarding_.probes,
+              .delivered = forwarding_.delivered,
+              .longest_outage = forwarding_.longest_outage};
   for (const RouterIndex router : routers_) check.routes += results_[router].routes;
   for (RouterIndex router = 0; router < scenario_.routers.size(); ++router) {
     check.routers_expected += exchange_.conditions().is_present(router) ? 1 : 0;

@@ -49,6 +49,7 @@ class Verification {
   std::vector<std::size_t> usable_sessions_;  // of each router
   std::vector<Result> results_;
   Findings forbidden_;
+  ForwardingResult forwarding_;
   SessionStatuses sessions_;
   double reading_seconds_ = 0;
 };

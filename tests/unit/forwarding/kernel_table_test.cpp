@@ -123,12 +123,25 @@ TEST(KernelTable, LosingANeighborMovesEveryRouteInTwoRequests) {
   router.settle();
   router.lose(1);
   router.submit();
-  const auto& first_two = router.submitted.front().nexthops;
-  router.kernel.apply({.nexthops = {first_two.at(0), first_two.at(1)}});
+  EXPECT_TRUE(router.behind(0));
+  router.complete();
+  router.submit();
+  router.kernel.apply({.nexthops = {router.submitted.front().nexthops.at(0)}});
+  for (int slices = 0; slices < 10; ++slices) router.fib.advance(router.now);
   for (PrefixId id = 0; id < 5000; ++id) {
     ASSERT_EQ(router.forwarding(id), router.installed(id));
     ASSERT_FALSE(router.behind(id));
   }
+}
+
+TEST(KernelTable, ABackupThatIsStillInFlightDoesNotCount) {
+  Router router{1};
+  router.offer(1, 0, 1);
+  router.settle();
+  router.offer(2, 0, 1);
+  router.submit();
+  router.lose(1);
+  EXPECT_TRUE(router.behind(0));
 }
 
 TEST(KernelTable, ABacklogCollapsesAndRemovalsGoFirst) {

@@ -1,0 +1,26 @@
+"""Stopping one thread of a daemon that the test started, while its others run on."""
+
+import contextlib
+import os
+from collections.abc import Iterator
+from pathlib import Path
+
+from .network import LIBC
+
+PTRACE_DETACH = 17
+PTRACE_SEIZE = 0x4206
+PTRACE_INTERRUPT = 0x4207
+WAIT_FOR_THREADS = 0x40000000  # __WALL
+
+
+@contextlib.contextmanager
+def frozen_thread(process: int, name: str) -> Iterator[None]:
+    thread = min(int(task.name) for task in Path(f"/proc/{process}/task").iterdir()
+                 if (task / "comm").read_text().strip() == name)
+    for request in (PTRACE_SEIZE, PTRACE_INTERRUPT):
+        assert LIBC.ptrace(request, thread, None, None) == 0
+    os.waitpid(thread, WAIT_FOR_THREADS)
+    try:
+        yield
+    finally:
+        LIBC.ptrace(PTRACE_DETACH, thread, None, None)
