@@ -21,14 +21,19 @@ constexpr std::array rule_names{
     "promise 5: no route from before a crash",
     "a better offer is not passed over for long",
     "no healthy session is reset",
+    "BFD notices a cut before the hold timer could",
     "a lost session is redialled",
     "no daemon ends by itself",
     "every message and table is well formed",
 };
 constexpr std::array figure_names{
-    "session lost to route withdrawn", "offer withdrawn or replaced to the same",
-    "last change to last UPDATE",      "cold start",
-    "silence of a running sender",     "session possible but not up",
+    "session lost to route withdrawn",
+    "offer withdrawn or replaced to the same",
+    "cut to session closed",
+    "last change to last UPDATE",
+    "cold start",
+    "silence of a running sender",
+    "session possible but not up",
     "lateness of the relay itself",
 };
 constexpr std::array tally_names{
@@ -44,9 +49,13 @@ constexpr std::array tally_names{
     "sessions established",
     "sessions ended by a fault",
     "times a session outlived a fault",
+    "cuts left to BFD",
     "changes of originated prefixes",
     "checkpoints",
 };
+static_assert(rule_names.size() == std::to_underlying(Rule::malformed) + 1);
+static_assert(figure_names.size() == std::to_underlying(Figure::relay_lateness) + 1);
+static_assert(tally_names.size() == std::to_underlying(Tally::checkpoints) + 1);
 
 }  // namespace
 
@@ -83,8 +92,9 @@ std::string Findings::report() const {
   for (std::size_t i = 0; i < rule_names.size(); ++i) {
     const auto breach = breaches_.find(static_cast<Rule>(i));
     if (breach == breaches_.end()) {
-      const bool unseen =
-          static_cast<Rule>(i) == Rule::wrong_kernel_table && tally(Tally::kernel_tables) == 0;
+      const auto rule = static_cast<Rule>(i);
+      const bool unseen = (rule == Rule::wrong_kernel_table && tally(Tally::kernel_tables) == 0) ||
+                          (rule == Rule::slow_detection && tally(Tally::cuts_with_bfd) == 0);
       text += fmt::format("{:>14}  {}\n", unseen ? "not checked" : "held", rule_names.at(i));
       continue;
     }

@@ -22,6 +22,7 @@ enum class Rule : std::uint8_t {
   route_from_before_crash,
   worse_route_installed,
   healthy_session_reset,
+  slow_detection,
   slow_redial,
   daemon_died,
   malformed,
@@ -31,6 +32,7 @@ enum class Rule : std::uint8_t {
 enum class Figure : std::uint8_t {
   withdrawal_after_loss,
   withdrawal_after_change,
+  detection,
   convergence,
   cold_start,
   silence,
@@ -52,6 +54,7 @@ enum class Tally : std::uint8_t {
   sessions_established,
   sessions_lost,
   short_faults_survived,
+  cuts_with_bfd,
   origination_changes,
   checkpoints,
 };

@@ -43,6 +43,33 @@ std::string describe_reset(const Scenario& scenario, SessionId session,
   return text;
 }
 
+// Times the first fault that a connection meets, if that is a cut and BFD has had time to start.
+void check_detection(const Record& record, const SessionLife& life, SessionId session,
+                     const Connection& connection, Findings& findings) {
+  constexpr Millis bfd_start = 2'500;
+  constexpr Millis earliest_expiry = 1'900;  // of the shortest hold time
+  const Millis struck = life.disturbed.next_start(connection.established());
+  if (struck - bfd_start < connection.established() || struck >= connection.ended() ||
+      life.disturbed.contains(connection.established())) {
+    return;
+  }
+  for (const Side side : both_sides) {
+    const auto& cuts = life.cuts.at(other(side)).all();
+    const auto cut = std::ranges::find(cuts, struck, &Periods::Period::from);
+    if (cut == cuts.end()) continue;
+    const ConnectionEnd& end = connection.ends.at(side);
+    const Millis took =
+        end.stalls.time_outside(struck, std::min({cut->until, end.gone(), record.end}));
+    const auto name = [&] { return record.scenario.session_name(session); };
+    if (end.closed < cut->until) findings.measure(Figure::detection, took, struck, name);
+    if (!record.settings.bfd) continue;
+    findings.count(Tally::cuts_with_bfd);
+    if (took < earliest_expiry) continue;
+    findings.broke(Rule::slow_detection, struck,
+                   [&] { return fmt::format("{} stays up for {} ms", name(), took); });
+  }
+}
+
 void check_redials(const Record& record, const SessionLife& life, SessionId session,
                    Findings& findings) {
   Periods accounted_for = life.impossible;
@@ -82,6 +109,7 @@ Findings check_session(const Record& record, const SessionLife& life, SessionId 
       findings.measure(Figure::silence, end.longest_silence, end.established,
                        [&] { return "or later, on " + record.scenario.session_name(session); });
     }
+    check_detection(record, life, session, connection, findings);
     if (connection.ended() == forever) continue;
     if (had_cause_to_end(record.settings, life, connection)) {
       findings.count(Tally::sessions_lost);

@@ -28,6 +28,7 @@ class Forgery {
   void hear(const Spot& spot, const Update& update);
   void add(Event event, Millis time, Bytes payload = {});
   void remove(const std::function<bool(const Event&)>& unwanted);
+  void claim_bfd() { record_.settings.bfd = true; }
   [[nodiscard]] Findings check() const;
 
  private:

@@ -264,6 +264,11 @@ TEST_F(PlantedBug, SessionNeverDialled) {
   expect_caught({Rule::slow_redial, Rule::session_missing});
 }
 
+TEST_F(PlantedBug, BfdNeverComesUp) {
+  forgery.claim_bfd();
+  expect_caught({Rule::slow_detection});
+}
+
 class PlantedKernelBug : public PlantedBug {
  protected:
   PlantedKernelBug() : PlantedBug{"kernel"} {}

@@ -37,6 +37,7 @@ class Network {
 
 std::string interface_name(SessionId session);
 void set_option(const Descriptor& socket, int level, int name, int value);
+void send_to(const Descriptor& socket, ByteView packet, std::uint32_t address, std::uint16_t port);
 // Returns false if the connection was refused at once.
 bool connect_to(const Descriptor& socket, std::uint32_t address, std::uint16_t port);
 

@@ -86,33 +86,29 @@ void Relay::Shard::tick(Millis elapsed) {
   for (auto& [session, wire] : wires) wire.refill(elapsed);
 }
 
+// A neighbor with a `bfd_port` is expected to send from that port too, so one socket stands in for
+// each router: it takes what is meant for that router, and speaks in its name.
 void Relay::relay_bfd(const std::stop_token& stop, const Network& network) {
-  constexpr std::uint16_t source_port = 65'000;  // RFC 5881 §4
-  struct Hop {
-    SessionId session;
-    Side from;
-    Descriptor in, out;
-  };
-  std::vector<Hop> hops;
+  std::vector<std::array<Descriptor, 2>> stand_ins(cuts_.size());
   const Descriptor epoll = make_epoll();
   for (SessionId session = 0; session < cuts_.size(); ++session) {
-    for (const Side from : both_sides) {
-      epoll_event wanted{EPOLLIN, {.u64 = hops.size()}};
-      const Hop& hop = hops.emplace_back(
-          Hop{session, from, network.bound_socket(session, other(from), SOCK_DGRAM, bfd_relay_port),
-              network.bound_socket(session, from, SOCK_DGRAM, source_port)});
-      set_option(hop.out, IPPROTO_IP, IP_TTL, 255);
-      connect_to(hop.out, address_of(session, other(from)), bfd_port);
-      must(epoll_ctl(epoll.get(), EPOLL_CTL_ADD, hop.in.get(), &wanted), "epoll_ctl");
+    for (const Side side : both_sides) {
+      Descriptor& socket = stand_ins[session].at(side);
+      socket = network.bound_socket(session, side, SOCK_DGRAM, bfd_relay_port);
+      set_option(socket, IPPROTO_IP, IP_TTL, 255);
+      epoll_event wanted{EPOLLIN, {.u64 = (std::uint64_t{session} * 2) + side}};
+      must(epoll_ctl(epoll.get(), EPOLL_CTL_ADD, socket.get(), &wanted), "epoll_ctl");
     }
   }
   while (!stop.stop_requested()) {
-    for_each_ready(epoll, [&](std::uint64_t index) {
-      const Hop& hop = hops[index];
+    for_each_ready(epoll, [&](std::uint64_t tag) {
+      const auto session = static_cast<SessionId>(tag / 2);
+      const auto to = static_cast<Side>(tag % 2);
       std::array<std::uint8_t, 128> packet{};
-      const auto size = recv(hop.in.get(), packet.data(), packet.size(), 0);
-      if (size <= 0 || cuts_[hop.session].at(hop.from) > 0) return;
-      send(hop.out.get(), packet.data(), static_cast<std::size_t>(size), 0);
+      const auto size = recv(stand_ins[session].at(to).get(), packet.data(), packet.size(), 0);
+      if (size <= 0 || cuts_[session].at(other(to)) > 0) return;
+      send_to(stand_ins[session].at(other(to)), std::span{packet}.first(size),
+              address_of(session, to), bfd_port);
     });
   }
 }
