@@ -5,15 +5,25 @@
 #include <cassert>
 #include <cstdint>
 #include <limits>
+#include <utility>
 #include <vector>
 
+#ifdef __SSE2__
+#include <emmintrin.h>
+#endif
+
+#include "base/bits.hpp"
 #include "base/prefetch.hpp"
 
 namespace kestrel {
 
 // A hash table of ids whose keys live elsewhere, so that an entry costs one word: the id, and as
-// many bits of its hash as still fit. It grows one shard at a time, so it never stalls the router.
-// `hash_of(id)` arguments are called only if a word has no room for the whole hash.
+// many bits of its hash as the largest id leaves free, since each false match costs a read of a
+// key. A bucket is one cache line, searched without branches, and a full one spills into the next.
+// It grows one shard at a time, so it never stalls the router.
+//
+// If a word has no room for the whole hash, moving an entry needs `keys.hash_of(id)`, which
+// `keys.prefetch_key(id)` prepares.
 template <typename Word, unsigned id_bits>
 class IdIndex {
  public:
@@ -21,19 +31,24 @@ class IdIndex {
 
   void prefetch(std::uint32_t hash) const {
     const Shard& shard = shard_for(hash);
-    prefetch_line(shard.words.data() + shard.home(hash));
+    prefetch_line(shard.buckets.data() + shard.home(hash));
   }
 
   // The first id with this hash for which `matches(id)` holds, or `absent`.
   template <typename Matches>
   [[nodiscard]] std::uint32_t find(std::uint32_t hash, const Matches& matches) const {
     const Shard& shard = shard_for(hash);
-    if (shard.words.empty()) return absent;
-    for (std::size_t at = shard.home(hash); shard.words[at] != vacant; at = shard.after(at)) {
-      const Word word = shard.words[at];
-      if ((word & ~Word{absent}) == tag(hash) && matches(id_in(word))) return id_in(word);
+    if (shard.buckets.empty()) return absent;
+    for (std::size_t at = shard.home(hash);; at = shard.after(at)) {
+      const Bucket& bucket = shard.buckets[at];
+      const unsigned vacancies = bucket.vacancies();
+      for (const unsigned place :
+           SetBits{bucket.matching(~shard.id_mask, shard.tag(hash)) & ~vacancies}) {
+        const std::uint32_t id = bucket.words[place] & shard.id_mask;
+        if (matches(id)) return id;
+      }
+      if (vacancies != 0) return absent;
     }
-    return absent;
   }
 
   // Probably the id that find() would give, without reading any key. For prefetching.
@@ -41,28 +56,39 @@ class IdIndex {
     return find(hash, [](std::uint32_t) { return true; });
   }
 
-  template <typename HashOf>
-  void insert(std::uint32_t hash, std::uint32_t id, const HashOf& hash_of) {
+  template <typename Keys>
+  void insert(std::uint32_t hash, std::uint32_t id, const Keys& keys) {
     Shard& shard = shards_[hash >> shard_shift];
-    if (++shard.count * 5 > shard.words.size() * 4) grow(shard, hash_of);
-    shard.place(hash, tag(hash) | id);
+    if (std::size_t{++shard.count} * 16 > shard.buckets.size() * bucket_size * 13)
+      grow(shard, keys);
+    while (id >= shard.id_mask) shard.widen_ids();
+    shard.place(hash, shard.tag(hash) | id);
   }
 
-  template <typename HashOf>
-  void erase(std::uint32_t hash, std::uint32_t id, const HashOf& hash_of) {
+  template <typename Keys>
+  void erase(std::uint32_t hash, std::uint32_t id, const Keys& keys) {
     Shard& shard = shards_[hash >> shard_shift];
     std::size_t gap = shard.home(hash);
-    for (; id_in(shard.words[gap]) != id; gap = shard.after(gap))
-      assert(shard.words[gap] != vacant);
-    // Later entries move back into the gap, so that churn leaves no tombstones.
-    for (std::size_t at = shard.after(gap); shard.words[at] != vacant; at = shard.after(at)) {
-      const std::size_t home = shard.home(hash_in(shard.words[at], hash_of));
-      const bool stays = gap < at ? gap < home && home <= at : gap < home || home <= at;
-      if (stays) continue;
-      shard.words[gap] = shard.words[at];
-      gap = at;
+    while (shard.buckets[gap].matching(shard.id_mask, id) == 0) {
+      assert(shard.buckets[gap].vacancies() == 0);
+      gap = shard.after(gap);
     }
-    shard.words[gap] = vacant;
+    Word* hole =
+        &shard.buckets[gap].words[lowest_bit(shard.buckets[gap].matching(shard.id_mask, id))];
+    // An entry that spilled past the hole moves back into it, so that churn leaves no tombstones.
+    for (std::size_t at = gap; shard.buckets[at].vacancies() == 0;) {
+      at = shard.after(at);
+      for (Word& word : shard.buckets[at].words) {
+        if (word == vacant) continue;
+        const std::size_t home = shard.home(shard.hash_in(word, keys));
+        if (gap < at ? gap < home && home <= at : gap < home || home <= at) continue;
+        *hole = word;
+        hole = &word;
+        gap = at;
+        break;
+      }
+    }
+    *hole = vacant;
     --shard.count;
   }
 
@@ -70,51 +96,100 @@ class IdIndex {
   static constexpr unsigned shard_bits = 5;
   static constexpr unsigned shard_shift = 32 - shard_bits;
   static constexpr Word vacant = std::numeric_limits<Word>::max();
+  static constexpr bool keeps_hashes = std::numeric_limits<Word>::digits - id_bits >= 32;
+  static constexpr unsigned fewest_id_bits = keeps_hashes ? id_bits : 20;
+  static constexpr std::size_t cache_line = 64;
+  static constexpr unsigned bucket_size = cache_line / sizeof(Word);
+
+  struct alignas(cache_line) Bucket {
+    Bucket() { words.fill(vacant); }
+
+    // The places whose bits under `mask` are `value`.
+    [[nodiscard]] unsigned matching(Word mask, Word value) const {
+#ifdef __SSE2__
+      // NOLINTBEGIN(portability-simd-intrinsics): the portable form follows
+      if constexpr (sizeof(Word) == 4) {
+        const auto quarter = [&](unsigned first) {
+          const __m128i four = _mm_load_si128(reinterpret_cast<const __m128i*>(&words[first]));
+          return _mm_cmpeq_epi32(_mm_and_si128(four, _mm_set1_epi32(static_cast<int>(mask))),
+                                 _mm_set1_epi32(static_cast<int>(value)));
+        };
+        return _mm_movemask_epi8(_mm_packs_epi16(_mm_packs_epi32(quarter(0), quarter(4)),
+                                                 _mm_packs_epi32(quarter(8), quarter(12))));
+      }
+      // NOLINTEND(portability-simd-intrinsics)
+#endif
+      unsigned places = 0;
+#pragma GCC unroll 16
+      for (unsigned place = 0; place < bucket_size; ++place) {
+        places |= unsigned{(words[place] & mask) == value} << place;
+      }
+      return places;
+    }
+    [[nodiscard]] unsigned vacancies() const { return matching(vacant, vacant); }
+
+    std::array<Word, bucket_size> words;
+  };
 
   struct Shard {
-    std::vector<Word> words;
-    std::size_t count = 0;
+    std::vector<Bucket> buckets;
+    std::uint32_t count = 0;
+    Word id_mask = bit_run(0, fewest_id_bits);
 
+    [[nodiscard]] Word tag(std::uint32_t hash) const {
+      return Word{hash} << fewest_id_bits & ~id_mask;
+    }
+    template <typename Keys>
+    [[nodiscard]] std::uint32_t hash_in(Word word, const Keys& keys) const {
+      if constexpr (keeps_hashes) {
+        return word >> id_bits;
+      } else {
+        return keys.hash_of(word & id_mask);
+      }
+    }
+    void widen_ids() {
+      const Word taken = id_mask + 1;
+      id_mask |= taken;
+      for (Bucket& bucket : buckets) {
+        for (Word& word : bucket.words) word = word == vacant ? vacant : word & ~taken;
+      }
+    }
     [[nodiscard]] std::size_t home(std::uint32_t hash) const {
-      return std::uint64_t{hash << shard_bits} * words.size() >> 32;
+      return std::uint64_t{hash << shard_bits} * buckets.size() >> 32;
     }
     [[nodiscard]] std::size_t after(std::size_t at) const {
-      return at + 1 == words.size() ? 0 : at + 1;
+      return at + 1 == buckets.size() ? 0 : at + 1;
     }
     void place(std::uint32_t hash, Word word) {
       std::size_t at = home(hash);
-      while (words[at] != vacant) at = after(at);
-      words[at] = word;
+      while (buckets[at].vacancies() == 0) at = after(at);
+      buckets[at].words[lowest_bit(buckets[at].vacancies())] = word;
     }
   };
-
-  static Word tag(std::uint32_t hash) { return Word{hash} << id_bits; }
-  static std::uint32_t id_in(Word word) { return word & absent; }
-
-  template <typename HashOf>
-  static std::uint32_t hash_in(Word word, const HashOf& hash_of) {
-    if constexpr (std::numeric_limits<Word>::digits - id_bits >= 32) {
-      return word >> id_bits;
-    } else {
-      return hash_of(id_in(word));
-    }
-  }
 
   [[nodiscard]] const Shard& shard_for(std::uint32_t hash) const {
     return shards_[hash >> shard_shift];
   }
 
-  // Fast while small, and in finer steps once memory counts.
-  template <typename HashOf>
-  [[gnu::noinline]] static void grow(Shard& shard, const HashOf& hash_of) {
-    std::vector<Word> old = std::move(shard.words);
-    const std::size_t size = old.size();
-    shard.words.assign(size < 4096 ? std::max<std::size_t>(20, 4 * size) : 2 * size, vacant);
-    std::erase(old, vacant);
-    // In two passes, so that the reads of keys, which miss the cache, overlap.
-    std::vector<std::uint32_t> hashes(old.size());
-    std::ranges::transform(old, hashes.begin(), [&](Word word) { return hash_in(word, hash_of); });
-    for (std::size_t i = 0; i < old.size(); ++i) shard.place(hashes[i], old[i]);
+  // Reading keys is the costly part, so such an index takes long strides while it is small. They
+  // are laid out to end at a million entries, just above an IPv4 table.
+  template <typename Keys>
+  [[gnu::noinline]] static void grow(Shard& shard, const Keys& keys) {
+    const std::size_t size = shard.buckets.size();
+    const std::size_t factor = keeps_hashes || size >= 2560 ? 2 : 4;
+    const std::vector<Bucket> old =
+        std::exchange(shard.buckets, std::vector<Bucket>(std::max<std::size_t>(10, factor * size)));
+    const auto for_each_word = [&](std::size_t at, const auto& visit) {
+      if (at >= size) return;
+      const unsigned used = ~old[at].vacancies() & bit_run(0, bucket_size);
+      for (const unsigned place : SetBits{used}) visit(old[at].words[place]);
+    };
+    for (std::size_t at = 0; at < size; ++at) {
+      if constexpr (!keeps_hashes) {
+        for_each_word(at + 2, [&](Word word) { keys.prefetch_key(word & shard.id_mask); });
+      }
+      for_each_word(at, [&](Word word) { shard.place(shard.hash_in(word, keys), word); });
+    }
   }
 
   std::array<Shard, 1U << shard_bits> shards_;

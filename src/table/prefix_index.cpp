@@ -108,7 +108,7 @@ PrefixId PrefixIndex::insert(Family family, const std::uint8_t* encoded, std::ui
   }
   page.used |= bit(place);
   if (page.used == ~PrefixMask{0}) open_pages.pop_back();
-  ids_.insert(hash, id, [this](PrefixId other) { return hash_of(other); });
+  ids_.insert(hash, id, *this);
   ++size_;
   return id;
 }
@@ -119,7 +119,7 @@ void PrefixIndex::release(PrefixGroup group) {
   if (released == 0) return;
   for (const unsigned place : SetBits{released}) {
     const PrefixId id = prefix_id(group.page, place);
-    ids_.erase(hash_of(id), id, [this](PrefixId other) { return hash_of(other); });
+    ids_.erase(hash_of(id), id, *this);
   }
   if (page.used == ~PrefixMask{0})
     pages_with_room(page.family, page.cell_size).push_back(group.page);

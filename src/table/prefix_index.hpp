@@ -26,6 +26,7 @@ class PrefixIndex {
   explicit PrefixIndex(std::uint64_t seed) : seed_{seed} {}
 
   [[nodiscard]] std::uint32_t hash(Family family, const std::uint8_t* encoded) const;
+  [[nodiscard]] std::uint32_t hash_of(PrefixId id) const;
   void prefetch(std::uint32_t hash) const { ids_.prefetch(hash); }
   // Probably the id with this hash, or `absent`; starts loading its key.
   [[nodiscard]] PrefixId guess(std::uint32_t hash) const;
@@ -64,7 +65,6 @@ class PrefixIndex {
     const Page& page = pages_[page_of(id)];
     return &page.keys[std::size_t{place_of(id)} * page.cell_size];
   }
-  [[nodiscard]] std::uint32_t hash_of(PrefixId id) const;
   std::vector<PageId>& pages_with_room(Family family, std::size_t cell_size);
 
   std::uint64_t seed_;
