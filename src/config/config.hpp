@@ -73,6 +73,11 @@ struct FibConfig {
   bool operator==(const FibConfig&) const = default;
 };
 
+struct BmpConfig {
+  std::vector<Endpoint> collectors;
+  bool after_policy = false;
+};
+
 // The entries in each prefix list and list file, under a name that survives a reload.
 using PrefixListSizes = std::map<std::string, std::size_t>;
 
@@ -92,6 +97,8 @@ struct Config {
   std::vector<NeighborConfig> neighbors;
   std::optional<FibConfig> fib;
   std::vector<Endpoint> rpki_caches;
+  std::optional<Endpoint> metrics_listen;
+  BmpConfig bmp;
   PrefixListSizes prefix_list_sizes;
 };
 

@@ -22,6 +22,8 @@ constexpr auto file_keys = std::to_array<std::string_view>({
     "prefix_list",
     "rpki",
     "fib",
+    "metrics",
+    "bmp",
 });
 constexpr auto router_keys = std::to_array<std::string_view>({
     "asn",
@@ -36,6 +38,8 @@ constexpr auto router_keys = std::to_array<std::string_view>({
     "internet_baseline",
 });
 constexpr auto rpki_keys = std::to_array<std::string_view>({"caches"});
+constexpr auto metrics_keys = std::to_array<std::string_view>({"listen"});
+constexpr auto bmp_keys = std::to_array<std::string_view>({"collectors", "after_policy"});
 constexpr auto fib_keys = std::to_array<std::string_view>({"table", "protocol", "metric"});
 
 std::vector<Endpoint> read_endpoints(const Value& value) {
@@ -54,14 +58,14 @@ std::vector<Endpoint> read_listen(const Section& router) {
   return {{Address{Family::ipv4, {}}, bgp_port}, {Address{Family::ipv6, {}}, bgp_port}};
 }
 
-std::vector<Endpoint> read_rpki_caches(const Section& rpki) {
-  constexpr std::size_t most_caches = 8;
-  const Value value = rpki.require("caches");
-  std::vector<Endpoint> caches = read_endpoints(value);
-  if (caches.empty() || caches.size() > most_caches) {
-    value.fail(fmt::format("must list 1 to {} caches", most_caches));
+std::vector<Endpoint> read_servers(const Section& section, std::string_view key) {
+  constexpr std::size_t most_servers = 8;
+  const Value value = section.require(key);
+  std::vector<Endpoint> servers = read_endpoints(value);
+  if (servers.empty() || servers.size() > most_servers) {
+    value.fail(fmt::format("must list 1 to {} {}", most_servers, key));
   }
-  return caches;
+  return servers;
 }
 
 std::filesystem::path read_socket_path(const Value& value) {
@@ -94,7 +98,14 @@ Config read_config(const Section& file) {
   if (const auto value = router.find("bfd_port")) config.bfd_port = value->port();
   if (const auto value = file.find("fib")) config.fib = read_fib(value->section(fib_keys));
   if (const auto value = file.find("rpki"))
-    config.rpki_caches = read_rpki_caches(value->section(rpki_keys));
+    config.rpki_caches = read_servers(value->section(rpki_keys), "caches");
+  if (const auto value = file.find("metrics")) {
+    config.metrics_listen = value->section(metrics_keys).require("listen").endpoint();
+  }
+  if (const auto value = file.find("bmp")) {
+    const Section bmp = value->section(bmp_keys);
+    config.bmp = {read_servers(bmp, "collectors"), bmp.flag("after_policy")};
+  }
   config.originated = read_originated(router);
   config.neighbors = read_neighbors(file, router, config);
   return config;

@@ -1,9 +1,14 @@
 #include "control/commands.hpp"
 
+#include "control/dumps.hpp"
 #include "control/explain.hpp"
+#include "control/neighbor_actions.hpp"
+#include "control/plan.hpp"
 #include "control/routes.hpp"
 #include "control/status.hpp"
 #include "control/usage.hpp"
+#include "control/waiting.hpp"
+#include "control/watch.hpp"
 
 namespace kestrel::control {
 
@@ -21,6 +26,17 @@ Commands::Commands(Router& router, DaemonHooks daemon)
   add("show route", on_router(show_route));
   add("show received", on_router(show_received));
   add("show advertised", on_router(show_advertised));
+  add("explain", on_router(explain));
+  add("watch", on_router(watch));
+  add("wait settled", std::bind_front(wait_settled, std::cref(daemon_)));
+  add("wait established", on_router(wait_established));
+  add("plan", [this](Request& request) { return plan(router_, daemon_, candidates_, request); });
+  add("drain", on_router(drain_neighbor));
+  add("disable", on_router(disable_neighbor));
+  add("enable", on_router(enable_neighbor));
+  add("reset", on_router(reset_neighbor));
+  add("refresh", on_router(refresh_neighbor));
+  add("dump mrt", on_router(dump_mrt));
   add("reload", std::bind_front(&Commands::reload, this));
   add("dump table", on_router(dump_table));
   add("track changes", std::bind_front(&Commands::track_changes, this));

@@ -2,19 +2,12 @@
 
 #include <map>
 
+#include "control/candidate.hpp"
 #include "control/change_tracker.hpp"
 #include "control/client.hpp"
+#include "control/daemon_hooks.hpp"
 
 namespace kestrel::control {
-
-// What commands need of the daemon, beyond its router.
-struct DaemonHooks {
-  using Outcome = std::expected<void, std::string>;
-
-  std::function<void(bool force, std::function<void(Outcome)> done)> reload;
-  // Also counts what is pending outside the router, such as a reload.
-  std::function<bool()> is_settled;
-};
 
 // Gives each request to its command.
 class Commands {
@@ -32,6 +25,7 @@ class Commands {
   Router& router_;
   DaemonHooks daemon_;
   ChangeTracker tracker_;
+  CandidateReader candidates_;
   std::map<std::string_view, Handler> handlers_;
 };
 

@@ -73,9 +73,11 @@ std::string reason_for(const Rib& rib, const Entry& entry, Column column) {
 }
 
 // The best first.
-std::string list_offers(const Router& router, const Entry& entry, bool json) {
+std::string list_offers(const Router& router, const Entry& entry, bool json,
+                        std::string_view lead = {}) {
   const Table& table = router.rib().table;
   RoutePrinter printer{json};
+  printer.set_lead(lead);
   Attributes attributes;
   std::string best = printer.heading();
   std::string others;
@@ -97,7 +99,87 @@ std::string list_offers(const Router& router, const Entry& entry, bool json) {
   return best + others;
 }
 
+// The installed route that would carry traffic for all of `prefix`.
+std::optional<Entry> longest_match(const Table& table, const Prefix& prefix,
+                                   bool must_be_installed) {
+  for (unsigned length = prefix.length() + 1; length-- > 0;) {
+    const auto entry = find_entry(table, Prefix{prefix.address(), length});
+    if (entry && (!must_be_installed || entry->best() != no_column)) return entry;
+  }
+  return std::nullopt;
+}
+
+std::string export_reason(const Router& router, const Entry& entry, Slot slot, bool is_sent) {
+  ExportedRoute scratch;
+  const auto route = router.rib().exporter.preview(slot, entry.id, scratch);
+  if (!route) {
+    return fmt::format("{}: {}", is_sent ? "about to be withdrawn" : "not sent", route.error());
+  }
+  if (entry.page.standing(entry.row) != Standing::taken) {
+    return "held back: the kernel has not taken the route";
+  }
+  if (entry.page.hold(entry.row) != 0) return "held back briefly, since its last route was lost";
+  if (!is_sent || (entry.page.delivery(entry.row, bank_of(slot)).dirty & mask_of(slot)) != 0) {
+    return "about to be sent";
+  }
+  std::string reason = "sent with path";
+  for (const Asn asn : (*route)->path) reason += fmt::format(" {}", std::to_underlying(asn));
+  return (*route)->path.empty() ? "sent with an empty path" : reason;
+}
+
+std::string list_exports(const Router& router, const Entry& entry, bool json) {
+  std::vector<Record> records;
+  for (const auto& neighbor : router.neighbors()) {
+    const Slot slot = neighbor->slot();
+    const bool is_sent =
+        neighbor->is_established() &&
+        (entry.page.delivery(entry.row, bank_of(slot)).advertised & mask_of(slot)) != 0;
+    records.push_back({{"kind", "export"},
+                       {"prefix", to_string(router.rib().table.prefixes.prefix(entry.id))},
+                       {"name", neighbor->config().name},
+                       {"neighbor", to_string(neighbor->config().session.address)},
+                       {"sent", is_sent},
+                       {"reason", export_reason(router, entry, slot, is_sent)}});
+  }
+  return (json ? "" : "\n") +
+         tabulate(records, {{"TO NEIGHBOR", "name"}, {"OUTCOME", "reason"}}, json);
+}
+
+std::string explanation(const Router& router, const Prefix& prefix, bool is_address, bool json) {
+  const Table& table = router.rib().table;
+  const auto in_use = longest_match(table, prefix, true);
+  // For an address, a rejected more specific prefix is often the very thing being looked for.
+  const auto offered = is_address ? longest_match(table, prefix, false) : find_entry(table, prefix);
+  std::string out;
+  const auto add = [&](const Entry& entry) {
+    out += list_offers(router, entry, json, json ? R"("kind":"offer",)" : "");
+    if (entry.best() != no_column) out += list_exports(router, entry, json);
+  };
+  if (offered) add(*offered);
+  if (offered && in_use && offered->id == in_use->id) return out;
+  const std::string subject = is_address ? to_string(prefix.address()) : to_string(prefix);
+  if (!json && !offered) out += fmt::format("Nobody offers {}.\n", subject);
+  if (!json && !in_use) out += fmt::format("No installed route covers {}.\n", subject);
+  if (!json && in_use) {
+    out += fmt::format("\nTraffic for {} follows {}:\n", subject,
+                       to_string(table.prefixes.prefix(in_use->id)));
+  }
+  if (in_use && (is_address || !json)) add(*in_use);
+  return out;
+}
+
 }  // namespace
+
+Answer explain(const Router& router, Request& request) {
+  const std::string_view word = request.take("PREFIX or ADDRESS");
+  request.expect_end();
+  const auto address = Address::parse(word);
+  const Prefix prefix =
+      address ? Prefix{*address, address_bits(address->family())} : prefix_in(word);
+  return inspect_table(router.rib(), [&router, prefix, address, json = request.json] {
+    return explanation(router, prefix, address.has_value(), json);
+  });
+}
 
 Answer show_route(const Router& router, Request& request) {
   const Prefix prefix = prefix_in(request.take("PREFIX"));

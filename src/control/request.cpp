@@ -3,6 +3,8 @@
 #include <nlohmann/json.hpp>
 #include <ranges>
 
+#include "base/number.hpp"
+
 namespace kestrel::control {
 
 // The words go straight into one block, since there may be a few hundred thousand.
@@ -54,6 +56,17 @@ std::optional<std::string_view> Request::take_option(std::string_view name) {
   return value;
 }
 
+std::optional<Duration> Request::take_seconds(std::string_view option) {
+  constexpr double day = 86400;
+  const auto word = take_option(option);
+  if (!word) return std::nullopt;
+  const double seconds = parse_number<double>(*word).value_or(-1);
+  if (!(seconds >= 0 && seconds <= day)) {
+    throw CommandError{"{} takes 0 to {} seconds, not {}", option, day, quote(*word)};
+  }
+  return std::chrono::round<Duration>(std::chrono::duration<double>{seconds});
+}
+
 std::string_view Request::take(std::string_view what) {
   if (at_end()) throw CommandError{"{} is missing", what};
   return words_[next_++];
@@ -90,6 +103,14 @@ Neighbor& neighbor_in(const Router& router, std::string_view word) {
                        fmt::join(names, ", ")};
   }
   return *router.find_neighbor(names[0]);
+}
+
+Neighbor& NeighborRef::operator*() const {
+  Neighbor* neighbor = router_.neighbor_at(slot_);
+  if (neighbor == nullptr || neighbor->config().name != name_) {
+    throw CommandError{"a reload has removed or renamed neighbor {}", name_};
+  }
+  return *neighbor;
 }
 
 std::string quote(std::string_view word) {

@@ -19,6 +19,7 @@ class Request {
   bool take_command(std::string_view name);
   bool take_flag(std::string_view name);
   std::optional<std::string_view> take_option(std::string_view name);
+  std::optional<Duration> take_seconds(std::string_view option);
   // `what` names it in the error if it is missing.
   std::string_view take(std::string_view what);
   // Call it before acting, so that a mistyped command does nothing.
@@ -39,6 +40,22 @@ class Request {
 Prefix prefix_in(std::string_view word);
 // By name, address or address:port.
 Neighbor& neighbor_in(const Router& router, std::string_view word);
+
+// A neighbor for a command that lasts. Using it throws once a reload has removed the neighbor.
+class NeighborRef {
+ public:
+  NeighborRef(const Router& router, const Neighbor& neighbor)
+      : router_{router}, slot_{neighbor.slot()}, name_{neighbor.config().name} {}
+
+  Neighbor& operator*() const;
+  Neighbor* operator->() const { return &**this; }
+
+ private:
+  const Router& router_;
+  Slot slot_;
+  std::string name_;
+};
+
 // Shortened and in quotes, for an error message.
 std::string quote(std::string_view word);
 

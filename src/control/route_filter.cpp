@@ -19,6 +19,16 @@ bool covers(const std::optional<NumberRange>& range, Asn asn) {
 
 }  // namespace
 
+PrefixMask prefixes_within(const std::optional<Prefix>& outer, const PrefixIndex& prefixes,
+                           PrefixGroup group) {
+  if (!outer) return group.prefixes;
+  PrefixMask inside = 0;
+  for (const unsigned place : SetBits{group.prefixes}) {
+    if (outer->contains(prefixes.prefix(prefix_id(group.page, place)))) inside |= bit(place);
+  }
+  return inside;
+}
+
 RouteFilter::RouteFilter(const Router& router, Request& request) : own_asn_{router.config().asn} {
   if (const auto word = request.take_option("--within")) within_ = prefix_in(*word);
   if (const auto word = request.take_option("--family")) family_ = family_in(*word);
@@ -37,12 +47,7 @@ RouteFilter::RouteFilter(const Router& router, Request& request) : own_asn_{rout
 PrefixMask RouteFilter::select(const PrefixIndex& prefixes, PrefixGroup group) const {
   const Family family = prefixes.family(group.page);
   if (family_.value_or(family) != family) return 0;
-  if (!within_) return group.prefixes;
-  PrefixMask inside = 0;
-  for (const unsigned place : SetBits{group.prefixes}) {
-    if (within_->contains(prefixes.prefix(prefix_id(group.page, place)))) inside |= bit(place);
-  }
-  return inside;
+  return prefixes_within(within_, prefixes, group);
 }
 
 bool RouteFilter::matches(Slot source, const Attributes& attributes) const {

@@ -5,6 +5,10 @@
 
 namespace kestrel::control {
 
+// All of them, if there is no `outer`.
+PrefixMask prefixes_within(const std::optional<Prefix>& outer, const PrefixIndex& prefixes,
+                           PrefixGroup group);
+
 // Which routes an operator wants to see. Every condition given must hold.
 class RouteFilter {
  public:

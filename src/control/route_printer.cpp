@@ -88,6 +88,15 @@ std::string RoutePrinter::heading() const {
                      address_width, "NEXT HOP", address_width, "PREF");
 }
 
+void RoutePrinter::set_lead(std::string_view lead) {
+  lead_ = json_ ? fmt::format(R"({{{}"prefix":")", lead) : lead;
+}
+
+void RoutePrinter::set_no_route() {
+  tail_.clear();
+  put(tail_, json_ ? "\"" : "-");
+}
+
 void RoutePrinter::set_route(const ShownRoute& route) {
   tail_.clear();
   json_ ? put_json(tail_, route) : put_columns(tail_, route);
@@ -100,7 +109,7 @@ void RoutePrinter::annotate(std::string_view fields, std::string_view note) {
 void RoutePrinter::print(const PrefixIndex& prefixes, PrefixGroup group, std::string& out) const {
   for (const unsigned place : SetBits{group.prefixes}) {
     const std::string prefix = to_string(prefixes.prefix(prefix_id(group.page, place)));
-    if (json_) out += R"({"prefix":")";
+    out += lead_;
     out += prefix;
     if (!json_) out.append(1 + prefix_width - std::min(prefix.size(), prefix_width), ' ');
     out.append(tail_.data(), tail_.size());

@@ -19,16 +19,20 @@ struct ShownRoute {
 // Prints routes as JSON Lines or as a table. All but the prefix is formatted once for a route.
 class RoutePrinter {
  public:
-  explicit RoutePrinter(bool json) : json_{json} {}
+  explicit RoutePrinter(bool json) : json_{json} { set_lead({}); }
 
   [[nodiscard]] std::string heading() const;
+  // What goes before each prefix: JSON members, each before a comma, or text.
+  void set_lead(std::string_view lead);
   void set_route(const ShownRoute& route);
+  void set_no_route();
   // `fields` is JSON members, each after a comma, and `note` is the same for people.
   void annotate(std::string_view fields, std::string_view note);
   void print(const PrefixIndex& prefixes, PrefixGroup group, std::string& out) const;
 
  private:
   bool json_;
+  std::string lead_;
   fmt::memory_buffer tail_;
 };
 

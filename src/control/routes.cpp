@@ -37,17 +37,6 @@ Answer list_rows(const Router& router, Request& request, ListRow list_row) {
   return walk_table(router.rib(), std::move(heading), std::move(visit));
 }
 
-// Fails if a reload has removed the neighbor in the middle of a listing.
-auto slot_of(const Router& router, const Neighbor& neighbor) {
-  return [&router, slot = neighbor.slot(), name = neighbor.config().name] {
-    const Neighbor* current = router.neighbor_at(slot);
-    if (current == nullptr || current->config().name != name) {
-      throw CommandError{"neighbor {} was removed", name};
-    }
-    return slot;
-  };
-}
-
 void list_advertised(Listing& listing, const Exporter& exporter, Slot slot, PrefixGroup group,
                      std::string& out) {
   const PrefixId first = prefix_id(group.page, lowest_bit(group.prefixes));
@@ -89,12 +78,12 @@ Answer show_routes(const Router& router, Request& request) {
 }
 
 Answer show_received(const Router& router, Request& request) {
-  const auto slot = slot_of(router, neighbor_in(router, request.take("NEIGHBOR")));
-  const auto list_row = [slot](Listing& listing, RowIndex row, PrefixGroup group,
-                               std::string& out) {
+  const NeighborRef sender{router, neighbor_in(router, request.take("NEIGHBOR"))};
+  const auto list_row = [sender](Listing& listing, RowIndex row, PrefixGroup group,
+                                 std::string& out) {
     const Table& table = listing.table;
     const RoutePage& page = table.page(group.page);
-    const OfferId offer = page.offer(row, page.column_of(slot()));
+    const OfferId offer = page.offer(row, page.column_of(sender->slot()));
     if (offer == OfferId::none) return;
     table.unpack_received(offer, listing.attributes);
     if (!listing.filter.matches(table.offers[offer].source(), listing.attributes)) return;
@@ -112,10 +101,10 @@ Answer show_received(const Router& router, Request& request) {
 }
 
 Answer show_advertised(const Router& router, Request& request) {
-  const auto recipient = slot_of(router, neighbor_in(router, request.take("NEIGHBOR")));
+  const NeighborRef recipient{router, neighbor_in(router, request.take("NEIGHBOR"))};
   const auto list_row = [recipient, &exporter = router.rib().exporter](
                             Listing& listing, RowIndex row, PrefixGroup group, std::string& out) {
-    const Slot slot = recipient();
+    const Slot slot = recipient->slot();
     const ExportProfile* profile = exporter.profile(slot);
     const Delivery delivery = listing.table.page(group.page).delivery(row, bank_of(slot));
     if (profile == nullptr || (delivery.advertised & mask_of(slot)) == 0) return;
@@ -128,35 +117,6 @@ Answer show_advertised(const Router& router, Request& request) {
     }
   };
   return list_rows(router, request, list_row);
-}
-
-Answer dump_table(const Router& router, Request& request) {
-  request.expect_end();
-  const Table& table = router.rib().table;
-  auto visit = [&table, records = Buffer{}](PageId id, std::string& out) mutable {
-    using boost::endian::store_little_u32;
-    const RoutePage& page = table.page(id);
-    const std::uint32_t version = table.prefixes.family(id) == Family::ipv4 ? 4 : 6;
-    for (RowIndex row = 0; row < page.row_count(); ++row) {
-      table.offers.prefetch(page.installed(row));
-    }
-    records.clear();
-    for (RowIndex row = 0; row < page.row_count(); ++row) {
-      if (page.installed(row) == OfferId::none) continue;
-      const Offer offer = table.offers[page.installed(row)];
-      const auto path = offer.attributes().path();
-      store_little_u32(records.extend(4), version | path.size() << 16);
-      store_little_u32(records.extend(4), std::to_underlying(table.sources[offer.source()].id));
-      const std::size_t size_at = records.size();
-      records.u32(0);
-      for (const std::uint32_t asn : path) store_little_u32(records.extend(4), asn);
-      const std::size_t prefixes_at = records.size();
-      table.prefixes.append_nlri({id, page.members(row)}, records);
-      store_little_u32(records.data() + size_at, records.size() - prefixes_at);
-    }
-    out.append(reinterpret_cast<const char*>(records.data()), records.size());
-  };
-  return walk_table(router.rib(), {}, std::move(visit));
 }
 
 }  // namespace kestrel::control

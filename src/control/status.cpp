@@ -107,6 +107,24 @@ Answer show_neighbors(const Router& router, Request& request) {
                                {"RECEIVED", "received"},
                                {"ACCEPTED", "accepted"},
                                {"ADVERTISED", "advertised"},
+                               {"BACKLOG", "backlog"},
+                               {"LAST ERROR", "last_error"}},
+                              request.json));
+}
+
+Answer show_bmp(const monitor::Monitors& monitors, Request& request) {
+  request.expect_end();
+  std::vector<Record> records;
+  for (const monitor::bmp::Collector& collector : monitors.collectors()) {
+    records.push_back({{"collector", to_string(collector.endpoint())},
+                       {"connected", collector.is_connected()},
+                       {"bytes_sent", collector.bytes_sent()},
+                       {"last_error", collector.last_error()}});
+  }
+  return answer_with(tabulate(records,
+                              {{"COLLECTOR", "collector"},
+                               {"CONNECTED", "connected"},
+                               {"BYTES SENT", "bytes_sent"},
                                {"LAST ERROR", "last_error"}},
                               request.json));
 }

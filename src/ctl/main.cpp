@@ -2,6 +2,7 @@
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
+#include <span>
 
 #include "config/config.hpp"
 #include "control/usage.hpp"
@@ -13,10 +14,24 @@ namespace {
 std::string command_help() {
   std::string help = "Commands:\n";
   for (const control::Usage& usage : control::usages) {
-    help += fmt::format("  {:38}{}\n", fmt::format("{} {}", usage.name, usage.arguments),
-                        usage.summary);
+    constexpr std::size_t width = 38;
+    const std::string form = fmt::format("  {} {}", usage.name, usage.arguments);
+    help += form.size() < width ? fmt::format("{:{}}", form, width)
+                                : fmt::format("{}\n{:{}}", form, "", width);
+    help += fmt::format("{}\n", usage.summary);
   }
   return fmt::format("{}\n{}", help, control::usage_notes);
+}
+
+// What only this end can know.
+void prepare(std::vector<std::string>& words) {
+  if (words[0] == "dump" && isatty(STDOUT_FILENO) != 0) {
+    throw std::runtime_error{"a dump is binary; send it to a file or a pipe"};
+  }
+  if (words[0] != "plan") return;
+  for (std::string& word : std::span{words}.subspan(1)) {
+    if (!word.starts_with('-')) word = std::filesystem::absolute(word);
+  }
 }
 
 int run(int argc, char** argv) {
@@ -41,6 +56,7 @@ int run(int argc, char** argv) {
     fmt::print(command.words.empty() ? stderr : stdout, "{}", app.help());
     return command.words.empty() ? EXIT_FAILURE : EXIT_SUCCESS;
   }
+  prepare(command.words);
   converse(command, STDOUT_FILENO);
   return EXIT_SUCCESS;
 }

@@ -7,10 +7,12 @@
 #include <csignal>
 
 #include "control/record.hpp"
+#include "control/status.hpp"
 #include "daemon/show_rpki.hpp"
 #include "io/log.hpp"
 #include "io/service_manager.hpp"
 #include "io/system_error.hpp"
+#include "monitor/metrics.hpp"
 
 namespace kestrel {
 namespace {
@@ -43,6 +45,13 @@ Daemon::Daemon(const std::filesystem::path& config_path, std::shared_ptr<const C
   host_.serve(router_);
   listeners_.configure(router_.config());
   roa_feed_.configure(router_.config().rpki_caches);
+  monitors_.serve_metrics(router_.config().metrics_listen);
+  monitors_.feed_collectors(router_.config().bmp);
+  commands_.add("show bmp", std::bind_front(control::show_bmp, std::cref(monitors_)));
+  commands_.add("show metrics", [this](control::Request& request) {
+    request.expect_end();
+    return control::answer_with(metrics());
+  });
   commands_.add("show rpki", [this](control::Request& request) {
     request.expect_end();
     return control::answer_with(show_rpki(roa_feed_, request.json));
@@ -66,6 +75,14 @@ bool Daemon::is_settled() const {
   return !reloader_.is_busy() && !roa_feed_.is_building() && router_.is_settled();
 }
 
+std::string Daemon::metrics() const {
+  monitor::DaemonHealth health{is_settled(), reloader_.last_succeeded()};
+  for (const rpki::CacheStatus& cache : roa_feed_.status()) {
+    health.rpki_records.emplace_back(cache.endpoint, cache.records);
+  }
+  return monitor::format_metrics(router_, health);
+}
+
 void Daemon::read_signal() {
   signalfd_siginfo signal{};
   if (read(signals_.get(), &signal, sizeof(signal)) != sizeof(signal)) return;
@@ -76,8 +93,7 @@ void Daemon::read_signal() {
   }
 }
 
-// Whatever can fail comes first, so that a reload is all or nothing.
-Reloader::Outcome Daemon::apply(Config config, bool force) {
+Reloader::Outcome Daemon::check_reload(const Config& config, bool force) const {
   if (is_stopping_) return std::unexpected("the daemon is stopping");
   const Config& running = router_.config();
   if (config.control != running.control)
@@ -87,16 +103,26 @@ Reloader::Outcome Daemon::apply(Config config, bool force) {
       emptied && !force) {
     return std::unexpected(*emptied + "; `kestrelctl reload --force` allows that");
   }
+  return {};
+}
+
+// Whatever can fail comes first, so that a reload is all or nothing.
+Reloader::Outcome Daemon::apply(Config config, bool force) {
+  if (auto checked = check_reload(config, force); !checked) return checked;
+  const Config& running = router_.config();
   try {
+    monitors_.serve_metrics(config.metrics_listen);
     kernel_.configure(config);
     bfd_.configure(config);
     listeners_.configure(config);
   } catch (const std::system_error& error) {
     bfd_.configure(running);
+    monitors_.restore_metrics(running.metrics_listen);
     return std::unexpected(error.what());
   }
   router_.reconfigure(std::make_shared<const Config>(std::move(config)), Clock::now());
   roa_feed_.configure(router_.config().rpki_caches);
+  monitors_.feed_collectors(router_.config().bmp);
   return {};
 }
 

@@ -10,6 +10,7 @@
 #include "daemon/reloader.hpp"
 #include "daemon/tcp_host.hpp"
 #include "io/event_loop.hpp"
+#include "monitor/monitors.hpp"
 #include "router/router.hpp"
 #include "rpki/roa_feed.hpp"
 
@@ -33,6 +34,8 @@ class Daemon {
  private:
   [[nodiscard]] bool is_settled() const;
   void read_signal();
+  [[nodiscard]] std::string metrics() const;
+  [[nodiscard]] Reloader::Outcome check_reload(const Config& config, bool force) const;
   Reloader::Outcome apply(Config config, bool force);
   void shut_down();
 
@@ -45,8 +48,11 @@ class Daemon {
   rpki::RoaFeed roa_feed_{loop_, [this](auto roas) { router_.set_roas(std::move(roas)); }};
   Listeners listeners_;
   Reloader reloader_;
+  monitor::Monitors monitors_{loop_, router_, std::bind_front(&Daemon::metrics, this)};
   control::Commands commands_{router_,
-                              {.reload = std::bind_front(&Daemon::reload, this),
+                              {.config_path = reloader_.path(),
+                               .reload = std::bind_front(&Daemon::reload, this),
+                               .check_reload = std::bind_front(&Daemon::check_reload, this),
                                .is_settled = std::bind_front(&Daemon::is_settled, this)}};
   control::Server control_server_{loop_, router_.config().control,
                                   std::bind_front(&control::Commands::answer, &commands_)};

@@ -30,6 +30,7 @@ void Reloader::finish() {
   const Requests requests = std::move(running_);
   const Outcome outcome =
       loaded_ ? apply_(std::move(*loaded_), requests.force) : std::unexpected(loaded_.error());
+  last_succeeded_ = outcome.has_value();
   log_line(outcome ? "reloaded " + path_.string()
                    : "reload refused, nothing changed: " + outcome.error());
   if (next_.is_wanted) start();

@@ -23,6 +23,8 @@ class Reloader {
 
   // A request during a reload leads to another, since the file may have changed after it was read.
   void request(bool force, Done done);
+  [[nodiscard]] const std::filesystem::path& path() const { return path_; }
+  [[nodiscard]] bool last_succeeded() const { return last_succeeded_; }
   [[nodiscard]] bool is_busy() const { return reader_.joinable(); }
 
  private:
@@ -38,6 +40,7 @@ class Reloader {
   EventLoop& loop_;
   std::filesystem::path path_;
   Apply apply_;
+  bool last_succeeded_ = true;
   Requests running_;
   Requests next_;
   std::expected<Config, std::string> loaded_;

@@ -73,8 +73,8 @@ std::size_t Originator::step() {
 
 // A real route, so that promise 4 holds, but one that loses to any learned default.
 void Originator::offer_default_routes() {
-  const bool is_wanted = std::ranges::any_of(target_->neighbors, &NeighborConfig::default_route);
-  Offer::pack({.reach = Reach::default_route_takers}, Attributes{}, nullptr, {}, offer_words_);
+  const bool is_wanted = wants_default(*target_);
+  pack_default(offer_words_);
   for (const Family family : all_families) {
     const Prefix prefix{Address{family, {}}, 0};
     if (is_wanted && own_offer(prefix) == OfferId::none) enter({&prefix, 1}, offer_words_);
@@ -93,12 +93,24 @@ void Originator::enter(Prefixes prefixes, Offer::Words offer) {
   if (batch_.is_full()) batch_.apply(local_slot);
 }
 
-Offer::Words Originator::offer_for(const OriginatedGroup& group) {
+void Originator::pack_own(const OriginatedGroup& group, std::vector<std::uint32_t>& offer) {
   const Attributes attributes{.communities = group.communities,
                               .large_communities = group.large_communities};
   const Assessment assessment{.preference = std::numeric_limits<std::uint32_t>::max(),
                               .reach = limit_by_communities(Reach::everyone, attributes)};
-  Offer::pack(assessment, attributes, nullptr, {}, offer_words_);
+  Offer::pack(assessment, attributes, nullptr, {}, offer);
+}
+
+void Originator::pack_default(std::vector<std::uint32_t>& offer) {
+  Offer::pack({.reach = Reach::default_route_takers}, Attributes{}, nullptr, {}, offer);
+}
+
+bool Originator::wants_default(const Config& config) {
+  return std::ranges::any_of(config.neighbors, &NeighborConfig::default_route);
+}
+
+Offer::Words Originator::offer_for(const OriginatedGroup& group) {
+  pack_own(group, offer_words_);
   return offer_words_;
 }
 

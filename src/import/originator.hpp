@@ -16,6 +16,10 @@ class Originator {
   [[nodiscard]] bool is_busy() const { return target_ || next_; }
   void run_slice();
 
+  static void pack_own(const OriginatedGroup& group, std::vector<std::uint32_t>& offer);
+  static void pack_default(std::vector<std::uint32_t>& offer);
+  static bool wants_default(const Config& config);
+
  private:
   std::size_t step();
   void offer_default_routes();

@@ -18,15 +18,6 @@ constexpr std::size_t most_bytes_before_announcing = 4 << 20;
 constexpr std::size_t smallest_slice = 2048;
 constexpr std::size_t largest_slice = 65536;
 
-// Takes the first neighbor out of `old` that `matches`.
-template <typename Matches>
-std::unique_ptr<Neighbor> take(std::vector<std::unique_ptr<Neighbor>>& old,
-                               const Matches& matches) {
-  const auto found = std::ranges::find_if(
-      old, [&](const auto& neighbor) { return neighbor && matches(neighbor->config()); });
-  return found == old.end() ? nullptr : std::move(*found);
-}
-
 }  // namespace
 
 Router::Router(std::shared_ptr<const Config> config, Host& host, std::uint64_t seed, Instant now)
@@ -39,13 +30,11 @@ void Router::reconfigure(std::shared_ptr<const Config> config, Instant now) {
   parts_.settings.config = config;
   parts_.rib.table.sources[local_slot].asn = config->asn;
   const std::vector<NeighborConfig>& wanted = config->neighbors;
+  const std::vector<Neighbor*> kept = predecessors(*config);
   auto old = std::exchange(neighbors_, std::vector<std::unique_ptr<Neighbor>>(wanted.size()));
   for (std::size_t i = 0; i < wanted.size(); ++i) {
-    neighbors_[i] = take(old, [&](const auto& had) { return had.session == wanted[i].session; });
-  }
-  for (std::size_t i = 0; i < wanted.size(); ++i) {
-    if (neighbors_[i]) continue;
-    neighbors_[i] = take(old, [&](const auto& had) { return had.name == wanted[i].name; });
+    if (kept[i] == nullptr) continue;
+    neighbors_[i] = std::move(*std::ranges::find(old, kept[i], &std::unique_ptr<Neighbor>::get));
   }
   for (const std::unique_ptr<Neighbor>& removed : old) {
     if (!removed) continue;
@@ -61,6 +50,23 @@ void Router::reconfigure(std::shared_ptr<const Config> config, Instant now) {
   }
   for (std::size_t i = 0; i < wanted.size(); ++i) neighbors_[i]->reconfigure(wanted[i], now);
   parts_.rib.originator.set_target(std::move(config));
+}
+
+std::vector<Neighbor*> Router::predecessors(const Config& config) const {
+  std::vector<Neighbor*> found(config.neighbors.size());
+  std::vector<bool> is_taken(neighbors_.size());
+  const auto match_by = [&](auto key) {
+    for (std::size_t i = 0; i < found.size(); ++i) {
+      for (std::size_t old = 0; old < neighbors_.size() && found[i] == nullptr; ++old) {
+        if (is_taken[old] || neighbors_[old]->config().*key != config.neighbors[i].*key) continue;
+        is_taken[old] = true;
+        found[i] = neighbors_[old].get();
+      }
+    }
+  };
+  match_by(&NeighborConfig::session);
+  match_by(&NeighborConfig::name);
+  return found;
 }
 
 void Router::set_roas(std::shared_ptr<const RoaTable> roas) {

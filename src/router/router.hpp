@@ -18,6 +18,8 @@ class Router {
 
   // Resets only the sessions that must renegotiate, and sends only differences.
   void reconfigure(std::shared_ptr<const Config> config, Instant now);
+  // For each neighbor in `config`, the one of ours that reconfigure() would keep for it, or null.
+  [[nodiscard]] std::vector<Neighbor*> predecessors(const Config& config) const;
   void set_roas(std::shared_ptr<const RoaTable> roas);
   // Call before anything else. The driver moves the table's batches to the kernel and back.
   KernelTable& use_kernel_table(const NetworkView& view, const FibConfig& fib);

@@ -24,6 +24,12 @@ const char* to_string(SessionState state);
 // One TCP connection of a session: its unread and unwritten bytes, and whether it is alive.
 class Connection {
  public:
+  // Who closed it, and with what words.
+  struct Ending {
+    bool is_ours = true;
+    std::unique_ptr<Notification> notification;
+  };
+
   Connection(Host& host, ConnectionId connection_id) : id{connection_id}, host_{host} {}
 
   // Calls `handle` with each whole message until it returns false, and keeps the rest.
@@ -57,6 +63,7 @@ class Connection {
   // While set, we hold back our first KEEPALIVE, as a collision may yet go the other way.
   Instant confirm_at = never;
   bool heard_keepalive = false;
+  Ending ending;
 
  private:
   [[nodiscard]] Instant send_hold_deadline() const;

@@ -77,6 +77,7 @@ void Session::closed(ConnectionId id, std::string_view reason, Instant now) {
   if (connection == nullptr) return;
   const Connection* rival = rival_of(*connection);
   const bool lost_a_collision = rival != nullptr && rival->state >= open_sent;
+  connection->ending.is_ours = false;
   drop(*connection, std::string{lost_a_collision ? "" : reason}, now);
 }
 
@@ -189,6 +190,7 @@ std::expected<void, Notification> Session::handle(Connection& connection, Messag
     const Notification notification = decode_notification(message.body);
     const bool is_routine =
         notification.code == ErrorCode::connection_collision && &connection != established_;
+    connection.ending = {false, std::make_unique<Notification>(notification)};
     drop(connection, is_routine ? "" : "received " + to_string(notification), now);
     back_off_after(notification, now);
     return {};
@@ -282,6 +284,7 @@ void Session::run_timers(Connection& connection, Instant now) {
 
 void Session::fail(Connection& connection, const Notification& reason, Instant now) {
   if (connection.state >= open_sent) {
+    connection.ending = {true, std::make_unique<Notification>(reason)};
     encode(reason, connection.output());
     connection.unblock();
     connection.flush(now);

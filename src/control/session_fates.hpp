@@ -1,0 +1,21 @@
+#pragma once
+
+#include "router/router.hpp"
+
+namespace kestrel::control {
+
+// What a reload would do to one configured neighbor.
+struct SessionFate {
+  enum class Kind : std::uint8_t { kept, reset, closed, added, removed };
+
+  std::string name;
+  Kind kind = Kind::kept;
+  std::string reason;
+  const Neighbor* neighbor = nullptr;  // null if added
+  // Null unless the session would go on, or come back with the same router behind it.
+  const NeighborConfig* successor = nullptr;
+};
+
+std::vector<SessionFate> session_fates(const Router& router, const Config& candidate);
+
+}  // namespace kestrel::control

@@ -1,0 +1,1 @@
+kestrel_library(monitor kestrel_router kestrel_io)

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <string>
+
+#include "router/router.hpp"
+
+namespace kestrel::monitor {
+
+// What the daemon knows beyond its router.
+struct DaemonHealth {
+  bool is_settled = true;
+  bool last_reload_succeeded = true;
+  std::vector<std::pair<Endpoint, std::size_t>> rpki_records;  // by cache
+};
+
+// In Prometheus's text format.
+std::string format_metrics(const Router& router, const DaemonHealth& health);
+
+}  // namespace kestrel::monitor
