@@ -149,17 +149,17 @@ def test_a_kept_exchange_answers_and_leaves_no_process(tmp_path: Path, ending: i
             routes = subprocess.check_output(
                 [BIN / "kestrelctl", "--socket", tmp_path / "w/shop.sock", "--json", "show",
                  "routes"])
-            listings = [Path(f"/proc/{name}/stat") for name in os.listdir("/proc") if name.isdigit()]
-            daemons = [path.parent.name for path in listings if parent_of(path) == running.pid]
+            daemons = [name for name in os.listdir("/proc")
+                       if name.isdigit() and parent_of(name) == running.pid]
         finally:
             running.send_signal(ending)
     assert (len(routes.splitlines()), len(daemons)) == (12, 11)
     wait_for(lambda: not any(map(is_running, daemons)))
 
 
-def parent_of(stat: Path) -> int:
+def parent_of(process: str) -> int:
     try:
-        return int(stat.read_text().rpartition(")")[2].split()[1])
+        return int(Path(f"/proc/{process}/stat").read_text().rpartition(")")[2].split()[1])
     except (FileNotFoundError, ProcessLookupError):
         return 0
 

@@ -106,7 +106,9 @@ Oracle::Oracle(const Conditions& conditions) : conditions_{conditions} {
     usable[session] = conditions.is_usable(session);
   }
   parallel_for(classes_.size(), [&](std::size_t origins) {
-    if (classes_[origins].prefixes > 0) Solver{conditions_, usable, classes_[origins]}.solve();
+    if (origins == without_origin || classes_[origins].prefixes > 0) {
+      Solver{conditions_, usable, classes_[origins]}.solve();
+    }
   });
   route_counts_.resize(scenario.routers.size());
   for (const Solution& solution : classes_) {
@@ -120,7 +122,7 @@ Oracle::Oracle(const Conditions& conditions) : conditions_{conditions} {
 // with one more.
 void Oracle::classify() {
   const Scenario& scenario = conditions_.scenario();
-  class_of_.assign(scenario.prefixes.size(), 0);
+  class_of_.assign(scenario.prefixes.size(), without_origin);
   classes_.resize(1);
   for (MemberIndex member = 0; member < scenario.members.size(); ++member) {
     std::map<std::pair<OriginClass, bool>, OriginClass> successors;
@@ -138,6 +140,12 @@ void Oracle::classify() {
     }
   }
   for (const OriginClass origins : class_of_) ++classes_[origins].prefixes;
+}
+
+std::optional<RouterId> Oracle::neighbor_id(OriginClass origins, RouterIndex router) const {
+  const RouterIndex next = next_hop(origins, router);
+  if (next == no_route) return std::nullopt;
+  return next == router ? RouterId{} : router_id(next);
 }
 
 std::vector<Asn> Oracle::path(OriginClass origins, RouterIndex router) const {

@@ -16,6 +16,8 @@ class Oracle {
  public:
   static constexpr RouterIndex no_route = std::numeric_limits<RouterIndex>::max();
 
+  static constexpr OriginClass without_origin = 0;
+
   explicit Oracle(const Conditions& conditions);
 
   [[nodiscard]] const Conditions& conditions() const { return conditions_; }
@@ -24,6 +26,8 @@ class Oracle {
   [[nodiscard]] RouterIndex next_hop(OriginClass origins, RouterIndex router) const {
     return classes_[origins].next_hop[router];
   }
+  // The same as a router reports it: 0 for its own route, and nothing if it has none.
+  [[nodiscard]] std::optional<RouterId> neighbor_id(OriginClass origins, RouterIndex router) const;
   [[nodiscard]] std::vector<Asn> path(OriginClass origins, RouterIndex router) const;
   [[nodiscard]] std::size_t route_count(RouterIndex router) const { return route_counts_[router]; }
   // How many sessions carry the route, each direction counted apart. Withdrawing it takes at

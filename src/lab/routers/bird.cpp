@@ -2,6 +2,7 @@
 #include <map>
 
 #include "base/number.hpp"
+#include "lab/check/nlri.hpp"
 #include "lab/routers/bird_config.hpp"
 #include "lab/routers/process.hpp"
 #include "lab/support/refusal.hpp"
@@ -76,7 +77,7 @@ class TableReader {
     std::array<std::uint8_t, 17> nlri{static_cast<std::uint8_t>(prefix_->length())};
     std::ranges::copy(prefix_->address().bytes(), nlri.begin() + 1);
     sink_(
-        {prefix_->family(), neighbor_, path_, Bytes{nlri}.first(1 + (prefix_->length() + 7) / 8)});
+        {prefix_->family(), neighbor_, path_, Bytes{nlri}.first(1 + bytes_for(prefix_->length()))});
     prefix_.reset();
     path_.clear();
   }

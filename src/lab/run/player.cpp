@@ -33,7 +33,6 @@ Player::Player(Exchange& exchange, const RunOptions& options, const std::vector<
     : exchange_{exchange},
       options_{options},
       steps_{steps},
-      directory_{exchange.scenario().prefixes},
       stopwatch_{exchange},
       audit_{exchange, options.hold_seconds},
       withdrawals_{exchange, options.hold_seconds},
@@ -112,7 +111,7 @@ void Player::play(const Step& step) {
 }
 
 void Player::check(std::size_t step, UnixTime begins, double window) {
-  Verification verification{exchange_, directory_, last_event_};
+  Verification verification{exchange_, last_event_};
   verification_ = &verification;
   if (options_.by_the_clock()) {
     converge_by_the_clock(verification, begins, begins + window);

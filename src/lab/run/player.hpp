@@ -31,7 +31,6 @@ class Player {
   Exchange& exchange_;
   const RunOptions& options_;
   const std::vector<Step>& steps_;
-  PrefixDirectory directory_;
   Stopwatch stopwatch_;
   SessionAudit audit_;
   WithdrawalWatch withdrawals_;

@@ -4,13 +4,13 @@
 
 namespace kestrel::lab {
 
-Verification::Verification(Exchange& exchange, const PrefixDirectory& directory, UnixTime since)
+Verification::Verification(Exchange& exchange, UnixTime since)
     : exchange_{exchange},
       monitor_{exchange.monitor()},
       scenario_{exchange.scenario()},
-      directory_{directory},
       since_{since},
       oracle_{exchange.solve()},
+      digests_{oracle_},
       rules_{exchange.conditions()},
       routers_{exchange.fleet().present()},
       results_(scenario_.routers.size()) {
@@ -97,10 +97,15 @@ bool Verification::round() {
 
 void Verification::read_table(RouterIndex router) {
   Result& result = results_[router];
-  TableCheck check{oracle_, rules_, directory_, router};
+  const Make& make = exchange_.fleet().make(router);
   try {
-    exchange_.fleet().make(router).read_table(router,
-                                              [&](const RouteGroup& routes) { check.add(routes); });
+    std::uint64_t digest = 0;
+    make.read_table(router, [&](const RouteGroup& routes) { digest += digests_.of(routes); });
+    result.routes = oracle_.route_count(router);
+    if (digest == digests_.expected(router)) return;
+
+    TableCheck check{oracle_, rules_, router};
+    make.read_table(router, [&](const RouteGroup& routes) { check.add(routes); });
     result.findings = check.finish();
     result.routes = check.routes_seen();
   } catch (const Refusal& failure) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "lab/check/table_check.hpp"
+#include "lab/check/table_digest.hpp"
 #include "lab/run/session_audit.hpp"
 
 namespace kestrel::lab {
@@ -10,7 +11,7 @@ namespace kestrel::lab {
 class Verification {
  public:
   // `since` is the time of the last event.
-  Verification(Exchange& exchange, const PrefixDirectory& directory, UnixTime since);
+  Verification(Exchange& exchange, UnixTime since);
 
   // Whether the statuses give any hope that a round would pass.
   [[nodiscard]] bool looks_final() const;
@@ -41,9 +42,9 @@ class Verification {
   Exchange& exchange_;
   const Monitor& monitor_;
   const Scenario& scenario_;
-  const PrefixDirectory& directory_;
   UnixTime since_;
   Oracle oracle_;
+  TableDigests digests_;
   PathRules rules_;
   std::vector<RouterIndex> routers_;
   std::vector<std::size_t> usable_sessions_;  // of each router

@@ -2,8 +2,7 @@
 
 #include <mutex>
 
-#include "lab/check/prefix_directory.hpp"
-#include "lab/support/refusal.hpp"
+#include "lab/check/nlri.hpp"
 
 namespace kestrel::lab {
 
@@ -46,13 +45,15 @@ Findings WithdrawalWatch::search() {
         return routes.neighbor == ban.sender &&
                std::ranges::mismatch(ban.path, routes.path).in1 == ban.path.end();
       });
-      if (!banned || routes.prefixes.empty()) return;
+      if (!banned) return;
       const std::scoped_lock lock{mutex};
-      findings.add(Flaw::late_withdrawal, [&] {
-        return fmt::format(
-            "{} still has {} for {}, {:.1f} s after the loss", scenario.routers[router].name,
-            describe_route(scenario, routes.neighbor, routes.path),
-            to_string(first_prefix(routes.family, routes.prefixes)), unix_now() - loss.at);
+      for_each_prefix(routes.family, routes.prefixes, [&](unsigned length, Bytes address) {
+        findings.add(Flaw::late_withdrawal, [&] {
+          return fmt::format(
+              "{} still has {} for {}, {:.1f} s after the loss", scenario.routers[router].name,
+              describe_route(scenario, routes.neighbor, routes.path),
+              to_string(Prefix{Address{routes.family, address}, length}), unix_now() - loss.at);
+        });
       });
     };
     exchange_.fleet().make(router).read_table(router, look);

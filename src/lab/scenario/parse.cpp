@@ -1,10 +1,8 @@
 #include <algorithm>
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "base/attributes.hpp"
 #include "lab/scenario/line.hpp"
-#include "lab/scenario/prefix_hash.hpp"
 
 namespace kestrel::lab {
 namespace {
@@ -84,13 +82,12 @@ void add_community(const Line& line, std::string_view word, Origination& origina
 }
 
 void add_prefixes(std::string_view text, Scenario& scenario, const Names& names) {
-  boost::unordered_flat_map<Prefix, PrefixIndex, PrefixHash> known;
   boost::unordered_flat_set<std::pair<PrefixIndex, MemberIndex>> originated;
   for_each_line("prefixes", text, [&](const Line& line) {
     if (line.words.size() < 2) line.fail("expected PREFIX ASN [COMMUNITY ...]");
     const auto prefix = Prefix::parse(line.words[0]);
     if (!prefix) line.fail("{}", prefix.error());
-    const auto [entry, is_new] = known.emplace(*prefix, scenario.prefixes.size());
+    const auto [entry, is_new] = scenario.prefix_indexes.emplace(*prefix, scenario.prefixes.size());
     if (is_new) scenario.prefixes.push_back(*prefix);
     Origination origination{.prefix = entry->second, .member = names.member(line, line.words[1])};
     if (!originated.emplace(origination.prefix, origination.member).second) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
 #include <filesystem>
 #include <optional>
@@ -9,6 +10,7 @@
 
 #include "base/address.hpp"
 #include "base/identity.hpp"
+#include "lab/scenario/prefix_hash.hpp"
 
 // A scenario folder, read and cross-referenced. Everything is named by its position in a vector.
 
@@ -102,6 +104,7 @@ struct Scenario {
   std::vector<Member> members;
   std::vector<Session> sessions;
   std::vector<Prefix> prefixes;  // distinct
+  boost::unordered_flat_map<Prefix, PrefixIndex, PrefixHash> prefix_indexes;
   std::vector<Origination> originations;
   std::vector<Event> events;  // in order of time; the last, if any, is a check
   std::uint64_t digest = 0;   // of the files, to tell whether two hosts ran the same scenario

@@ -1,4 +1,6 @@
+#include "lab/check/nlri.hpp"
 #include "lab/check/table_check.hpp"
+#include "lab/check/table_digest.hpp"
 #include "unit/lab/fixtures.hpp"
 
 namespace kestrel::lab {
@@ -22,18 +24,23 @@ Findings check(const ScenarioText& text, RouterIndex router, const std::vector<R
   const Conditions conditions = after_all_events(scenario);
   const Oracle oracle{conditions};
   const PathRules rules{conditions};
-  const PrefixDirectory directory{scenario.prefixes};
-  TableCheck checker{oracle, rules, directory, router};
+  const TableDigests digests{oracle};
+  TableCheck checker{oracle, rules, router};
+  std::uint64_t digest = 0;
   for (const Route& route : table) {
     const Prefix prefix = *Prefix::parse(route.prefix);
     std::vector<std::uint8_t> nlri{static_cast<std::uint8_t>(prefix.length())};
-    std::ranges::copy(prefix.address().bytes().first((prefix.length() + 7) / 8),
-                      std::back_inserter(nlri));
+    std::ranges::copy(significant_bytes(prefix), std::back_inserter(nlri));
     std::vector<Asn> path;
     for (const auto asn : route.path) path.push_back(Asn{asn});
-    checker.add({prefix.family(), route.from ? router_id(*route.from) : RouterId{}, path, nlri});
+    const RouteGroup group{prefix.family(), route.from ? router_id(*route.from) : RouterId{}, path,
+                           nlri};
+    checker.add(group);
+    digest += digests.of(group);
   }
-  return checker.finish();
+  Findings findings = checker.finish();
+  EXPECT_EQ(digest == digests.expected(router), findings.empty()) << "the digest must agree";
+  return findings;
 }
 
 // South's right table, with one route replaced.
@@ -85,6 +92,19 @@ TEST(Checker, FailsOnAWithdrawnOrUnknownPrefix) {
 TEST(Checker, FailsOnAWrongBestPath) {
   EXPECT_THAT(check_south({"10.3.0.0/16", north1, {1, 3}}).entries,
               ElementsAre(Key(Flaw::wrong_best_path)));
+}
+
+TEST(Checker, FailsOnTheRightPathFromTheWrongNeighbor) {
+  EXPECT_THAT(check_south({"10.4.0.0/16", north2, {1, 4}}).entries,
+              ElementsAre(Key(Flaw::stale_route)));
+}
+
+TEST(Checker, FailsWhenTwoPrefixesSwapTheirRoutes) {
+  const Findings findings = check(small_exchange(), south,
+                                  {{"10.4.0.0/16", shop, {3}},
+                                   {"10.3.0.0/16", north1, {1, 4}},
+                                   {"2001:db8::1/128", std::nullopt, {}}});
+  EXPECT_EQ(findings.count(Flaw::wrong_best_path), 2);
 }
 
 TEST(Checker, FailsOnAMissingRouteEvenIfAnotherComesTwice) {

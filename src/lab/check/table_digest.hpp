@@ -1,0 +1,29 @@
+#pragma once
+
+#include "lab/check/oracle.hpp"
+#include "lab/check/route_group.hpp"
+
+namespace kestrel::lab {
+
+// Looking up every prefix of every table is mostly waiting for memory. A table's digest needs no
+// look-up: it is the sum, over its routes, of hash(prefix) x hash(neighbor and path), so order and
+// grouping do not matter. The hashes are seeded afresh for each check, and a wrong table has the
+// right digest with a chance of about 2^-60.
+class TableDigests {
+ public:
+  explicit TableDigests(const Oracle& oracle);
+
+  // What the group adds to its table's digest.
+  [[nodiscard]] std::uint64_t of(const RouteGroup& routes) const;
+  [[nodiscard]] std::uint64_t expected(RouterIndex router) const;
+
+ private:
+  [[nodiscard]] std::uint64_t hash(Family family, unsigned length, Bytes address) const;
+  [[nodiscard]] std::uint64_t hash(RouterId neighbor, std::span<const Asn> path) const;
+
+  const Oracle& oracle_;
+  std::uint64_t seed_;
+  std::map<OriginClass, std::uint64_t> prefix_sums_;
+};
+
+}  // namespace kestrel::lab
