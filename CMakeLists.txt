@@ -44,6 +44,7 @@ function(add_subdirectories_of folder)
 endfunction()
 
 add_subdirectories_of(src)
+add_subdirectory(packaging)
 if(KESTREL_TESTS)
   enable_testing()
   find_package(GTest REQUIRED)

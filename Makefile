@@ -5,6 +5,8 @@
 #   make test            all the tests
 #   make test-sanitized  the same under AddressSanitizer and UndefinedBehaviorSanitizer
 #   make fuzz            each parser under libFuzzer, for FUZZ_SECONDS (10)
+#   make install         the programs, the systemd unit and the manual, in /usr/local
+#   make package         the same as a Debian package, build/kestrel_*.deb
 #   make lint            formatting, clang-tidy, flake8, mypy and shellcheck
 #   make format          rewrite the C++ files in the project's format
 
@@ -20,7 +22,7 @@ PYTHON := /usr/bin/python3
 CONFIGURE := cmake -B $(BUILD) -G Ninja --log-level=WARNING $(CMAKE_OPTIONS)
 sources = $(wildcard $(shell git ls-files --cached --others --exclude-standard -- $(1) ':!journal'))
 
-.PHONY: all demo test test-programs test-sanitized fuzz lint format clean
+.PHONY: all demo install package test test-programs test-sanitized fuzz lint format clean
 .NOTPARALLEL:
 
 all:
@@ -30,6 +32,13 @@ all:
 
 demo: all
 	$(BUILD)/bin/kestrel-lab run scenarios/demo
+
+install: all
+	cmake --install $(BUILD)
+
+package: all
+	@$(NEED) package
+	cpack --config $(BUILD)/CPackConfig.cmake
 
 test-programs:
 	@$(NEED) build test
@@ -57,7 +66,7 @@ lint:
 	@clang-format-19 --dry-run --Werror $(call sources,'*.cpp' '*.hpp')
 	@$(PYTHON) -m flake8 $(call sources,'*.py')
 	@$(PYTHON) -m mypy $(call sources,'*.py')
-	shellcheck .ci/run $(NEED)
+	shellcheck --shell=bash .ci/run $(NEED) packaging/man/render $(call sources,'*sh' packaging/debian)
 	@printf '%s\n' $(call sources,'*.cpp') | \
 	  xargs --max-procs=$(JOBS) --max-args=1 clang-tidy-19 --quiet -p $(BUILD)
 

@@ -1,0 +1,70 @@
+"""What `cmake --install` lays out works away from the checkout."""
+
+import gzip
+import socket
+from pathlib import Path
+
+import pytest
+
+from harness.kestrel import Kestrel
+from harness.network import Network
+from harness.paths import BUILD, KESTRELCTL, KESTRELD, REPOSITORY
+from harness.speaker import Speaker
+from harness.waiting import PATIENCE
+
+
+def test_an_installation_runs_an_exchange_and_has_its_manual(network: Network) -> None:
+    host, prefix = network.host(), network.folder / "prefix"
+    host.run("cmake", "--install", BUILD, "--prefix", prefix)
+
+    host.run("env", "--chdir", prefix, "bin/kestrel-lab", "run", "--hold", "3",
+             "share/kestrel/scenarios/demo")
+
+    for page, word in {"man8/kestreld.8": "--clean-kernel", "man1/kestrelctl.1": "show advertised",
+                       "man1/kestrel-lab.1": "--bfd", "man5/kestrel.toml.5": "hold_time"}.items():
+        text = gzip.decompress((prefix / "share" / "man" / f"{page}.gz").read_bytes()).decode()
+        assert word in text.replace("\\-", "-")
+    for example in (prefix / "share" / "doc" / "kestrel" / "examples").glob("*.toml"):
+        host.run(prefix / "bin" / "kestreld", "--config", example, "--check")
+
+
+@pytest.mark.parametrize("abstract", [False, True], ids=["file", "abstract"])
+def test_the_service_manager_hears_ready_once_the_daemon_answers(network: Network,
+                                                                 abstract: bool) -> None:
+    kestrel = Kestrel(network)
+    name = "@manager" if abstract else str(network.folder / "manager")
+    with kestrel.host.entered():
+        manager = network.enter_context(socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM))
+    manager.bind(name.replace("@", "\0"))
+    manager.settimeout(PATIENCE)
+
+    kestrel.launch(environment={"NOTIFY_SOCKET": name})
+
+    assert manager.recv(100) == b"READY=1"
+    assert kestrel.answers()
+    kestrel.stop()
+    assert manager.recv(100) == b"STOPPING=1"
+
+
+def test_the_daemon_loads_no_shared_cpp_library(network: Network) -> None:
+    libraries = network.host().run("ldd", KESTRELD)
+    if "libasan" in libraries:
+        pytest.skip("the sanitizers need shared libraries")
+    assert "libc.so" in libraries and "libstdc++" not in libraries
+
+
+def test_completion_offers_commands_options_and_neighbors(network: Network) -> None:
+    kestrel = Kestrel(network)
+    Speaker(network, 64501).attach(kestrel, "peer", name="north")
+    kestrel.start()
+
+    def offers(*words: str | Path) -> list[str]:
+        script = ('source "$0"; COMP_WORDS=("$@"); COMP_CWORD=$(($# - 1)); _kestrel "$1" "${!#}"; '
+                  'echo "${COMPREPLY[@]}"')
+        return kestrel.host.run("bash", "-c", script, REPOSITORY / "packaging" / "completion.bash",
+                                *words).split()
+
+    assert offers(KESTRELD, "--che") == ["--check"]
+    assert offers(KESTRELCTL, "sh") == ["show"]
+    assert offers(KESTRELCTL, "--json", "show", "neighbor") == ["neighbors", "neighbor"]
+    assert offers(KESTRELCTL, "--socket", kestrel.socket, "show", "received", "") == ["north"]
