@@ -80,6 +80,10 @@ const char* to_string(Rejection rejection) {
   return reasons.at(std::to_underlying(rejection));
 }
 
+void strip_foreign_tag(const ImportProfile& profile, Attributes& route) {
+  if (profile.relationship != internal) set_customer_tag(route, profile.own_asn, false);
+}
+
 PathFault path_fault_of(Offer offer) {
   const Rejection rejection = offer.assessment().rejection;
   if (rejection == Rejection::as_set) return PathFault::as_set;
@@ -109,7 +113,7 @@ Offer::Words ImportPolicy::judge(const ImportProfile& profile, const Attributes&
   if (assessment.rejection == Rejection::none && (profile.filter || profile.draining)) {
     filtered_ = received;
     filtered_.local_pref = assessment.preference;
-    if (profile.relationship != internal) set_customer_tag(filtered_, profile.own_asn, false);
+    strip_foreign_tag(profile, filtered_);
     const Verdict verdict =
         profile.filter ? profile.filter->apply(filtered_, prefix_class) : Verdict{};
     deciding_rule_ = verdict.reason;

@@ -35,6 +35,8 @@ struct ImportProfile {
 };
 
 const char* to_string(Rejection rejection);
+// No filter sees a customer tag that came from outside.
+void strip_foreign_tag(const ImportProfile& profile, Attributes& route);
 // What a stored offer's path had that its attributes no longer show.
 PathFault path_fault_of(Offer offer);
 

@@ -47,11 +47,22 @@ void Importer::announce_by_class(const ImportProfile& profile, const Update& upd
   }
 }
 
-void Importer::reassess(const ImportProfile& profile, PageId id, const AffectedPrefixes& affected) {
+void Importer::reassess(const ImportProfile& profile, PageId id,
+                        const std::optional<AffectedRoutes>& affected) {
   const RoutePage& page = table_.page(id);
   const Column column = page.column_of(profile.source);
   if (column == no_column) return;
-  for (PrefixMask rest = pick_out(profile, id, affected); rest != 0;) {
+  const PrefixMask picked = pick_out(profile, id, affected);
+  if (profile.depends_on_prefix()) {
+    prefixes_.clear();
+    for (const unsigned place : SetBits{picked}) {
+      table_.offers.prefetch(page.offer(page.row_at(place), column));
+      page_prefixes_[place] = table_.prefixes.prefix(prefix_id(id, place));
+    }
+    for (const unsigned place : SetBits{picked}) prefixes_.push_back(page_prefixes_[place]);
+    profile.prefetch(prefixes_);
+  }
+  for (PrefixMask rest = picked; rest != 0;) {
     const RowIndex row = page.row_at(lowest_bit(rest));
     const PrefixMask members = page.members(row) & rest;
     rest &= ~members;
@@ -59,33 +70,30 @@ void Importer::reassess(const ImportProfile& profile, PageId id, const AffectedP
   }
 }
 
-// The page's affected prefixes that the neighbor offers. Starts loading what judging them will
-// read.
+// The page's affected prefixes that the neighbor offers.
 PrefixMask Importer::pick_out(const ImportProfile& profile, PageId id,
-                              const AffectedPrefixes& affected) {
+                              const std::optional<AffectedRoutes>& affected) {
   const RoutePage& page = table_.page(id);
   const Column column = page.column_of(profile.source);
-  const auto offer_at = [&](unsigned place) { return page.offer(page.row_at(place), column); };
-  PrefixMask offered = 0;
-  for (const unsigned place : SetBits{~page.members(no_row)}) {
-    offered |= offer_at(place) == OfferId::none ? 0 : bit(place);
-  }
-  prefixes_.clear();
-  if (affected || profile.depends_on_prefix()) {
-    for (const unsigned place : SetBits{offered}) {
-      page_prefixes_[place] = table_.prefixes.prefix(prefix_id(id, place));
-    }
+  PrefixMask offered = ~page.members(no_row);
+  for (RowIndex row = 0; row < page.row_count(); ++row) {
+    const OfferId offer = page.offer(row, column);
+    if (offer == OfferId::none) offered &= ~page.members(row);
+    if (!affected || affected->by_attributes) table_.offers.prefetch(offer);
   }
   PrefixMask picked = affected ? 0 : offered;
-  if (affected) {
-    for (const unsigned place : SetBits{offered})
-      picked |= PrefixMask{affected(page_prefixes_[place])} << place;
+  if (affected && affected->by_prefix) {
+    for (const unsigned place : SetBits{offered}) {
+      picked |= PrefixMask{affected->by_prefix(table_.prefixes.prefix(prefix_id(id, place)))}
+                << place;
+    }
   }
-  for (const unsigned place : SetBits{picked}) {
-    table_.offers.prefetch(offer_at(place));
-    prefixes_.push_back(page_prefixes_[place]);
+  for (RowIndex row = 0; affected && affected->by_attributes && row < page.row_count(); ++row) {
+    if (page.offer(row, column) == OfferId::none) continue;
+    table_.unpack_received(page.offer(row, column), received_);
+    strip_foreign_tag(profile, received_);
+    if (affected->by_attributes(received_)) picked |= page.members(row);
   }
-  if (profile.depends_on_prefix()) profile.prefetch(prefixes_);
   return picked;
 }
 

@@ -19,7 +19,8 @@ class Importer {
   bool flush(Slot source) { return batch_.apply(source); }
 
   // Runs the neighbor's offers in one page through its policy again.
-  void reassess(const ImportProfile& profile, PageId id, const AffectedPrefixes& affected);
+  void reassess(const ImportProfile& profile, PageId id,
+                const std::optional<AffectedRoutes>& affected);
 
  private:
   struct ClassifiedPrefix {
@@ -30,7 +31,8 @@ class Importer {
   };
 
   void announce_by_class(const ImportProfile& profile, const Update& update, Nlri nlri);
-  PrefixMask pick_out(const ImportProfile& profile, PageId id, const AffectedPrefixes& affected);
+  PrefixMask pick_out(const ImportProfile& profile, PageId id,
+                      const std::optional<AffectedRoutes>& affected);
   void reassess_offer(const ImportProfile& profile, PrefixGroup group, OfferId old);
 
   Table& table_;

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <span>
 #include <string_view>
 
@@ -15,8 +16,11 @@ class RoaTable;
 // class get the same verdict, so the rules run once for each class and not once for each prefix.
 enum class PrefixClass : std::uint64_t {};
 
-// Picks out the prefixes that a change of policy may affect. An empty one stands for all of them.
-using AffectedPrefixes = std::function<bool(const Prefix&)>;
+// The routes that a change of policy may affect: those that pass either test. Each may be empty.
+struct AffectedRoutes {
+  std::function<bool(const Prefix&)> by_prefix;
+  std::function<bool(const Attributes&)> by_attributes;  // as they reach the filter
+};
 
 struct Verdict {
   bool accepted = true;
@@ -42,18 +46,16 @@ class Filter {
   [[nodiscard]] virtual PrefixClass classify(const Prefix& prefix, const Attributes& attributes,
                                              const RoaTable* roas) const = 0;
   // Starts loading what classify() will read. For a batch of prefixes the cache misses overlap.
-  virtual void prefetch(std::span<const Prefix> /*prefixes*/, const RoaTable* /*roas*/) const {}
+  virtual void prefetch(std::span<const Prefix> prefixes, const RoaTable* roas) const = 0;
   // On import, local_pref arrives set to the relationship's default. On export, our own AS is
   // prepended afterwards.
   virtual Verdict apply(Attributes& attributes, PrefixClass prefix_class) const = 0;
   // Equal for filters that decide alike, so that a reload can tell what changed, and neighbors can
   // share an encoding. Files and lines do not count.
   [[nodiscard]] virtual std::uint64_t fingerprint() const = 0;
-  // Where this filter may decide otherwise than `before`. Usually a prefix list has been refreshed,
-  // and few routes need judging again.
-  [[nodiscard]] virtual AffectedPrefixes differences_from(const Filter& /*before*/) const {
-    return {};
-  }
+  // Where this filter may decide otherwise than `before`; nothing if that may be anywhere.
+  [[nodiscard]] virtual std::optional<AffectedRoutes> differences_from(
+      const Filter& before) const = 0;
 };
 
 }  // namespace kestrel

@@ -46,6 +46,16 @@ struct Condition {
 
   Test test;
   bool expected = true;  // false for `unless`
+
+  [[nodiscard]] const PrefixList* list() const {
+    const auto* in = std::get_if<match::PrefixIn>(&test);
+    return in != nullptr ? in->list.get() : nullptr;
+  }
+  [[nodiscard]] bool depends_on_prefix() const {
+    return list() != nullptr || std::holds_alternative<match::RpkiState>(test);
+  }
+  // Only for a condition that does not depend on the prefix.
+  [[nodiscard]] bool holds_for(const Attributes& route, Asn own_asn) const;
 };
 
 // Applied in this order.
@@ -75,5 +85,22 @@ struct Rule {
 
 // Neighbors share their rules.
 using Rules = std::vector<std::shared_ptr<const Rule>>;
+
+struct FilterContext {
+  Asn own_asn;        // the origin of an empty path
+  Asn prepended_asn;  // ours on export, the neighbor's on import
+
+  bool operator==(const FilterContext&) const = default;
+};
+
+inline Asn origin_of(const Attributes& attributes, Asn own_asn) {
+  return attributes.path.empty() ? own_asn : attributes.path.back();
+}
+
+void change(Attributes& route, const Changes& changes, Asn prepended_asn);
+
+std::uint64_t fingerprint_of(const Condition::Test& test);
+// A fingerprint of all that the rule does, but for what its prefix lists contain.
+std::uint64_t shape_of(const Rule& rule, Asn prepended_asn);
 
 }  // namespace kestrel

@@ -10,11 +10,6 @@ namespace kestrel {
 // Each distinct prefix list or RPKI test of a filter takes one bit of the PrefixClass.
 inline constexpr std::size_t max_prefix_tests = 64;
 
-struct FilterContext {
-  Asn own_asn;        // the origin of an empty path
-  Asn prepended_asn;  // ours on export, the neighbor's on import
-};
-
 // Runs the rules in order until one accepts or rejects, and accepts what none decides.
 std::expected<std::shared_ptr<const Filter>, std::string> make_filter(const Rules& rules,
                                                                       FilterContext context);

@@ -67,7 +67,7 @@ bool judge_alike(const ImportProfile& one, const ImportProfile& other) {
   return key(one) == key(other);
 }
 
-AffectedPrefixes differences(const ImportProfile& before, const ImportProfile& after) {
+std::optional<AffectedRoutes> differences(const ImportProfile& before, const ImportProfile& after) {
   ImportProfile new_filter = before;
   new_filter.filter = after.filter;
   if (before.filter && after.filter && judge_alike(new_filter, after)) {
@@ -78,7 +78,7 @@ AffectedPrefixes differences(const ImportProfile& before, const ImportProfile& a
   if (!before.roas || !after.roas || !judge_alike(new_roas, after)) return {};
   const auto changes = after.roas->changes_since(*before.roas);
   if (!changes) return {};
-  return [changes](const Prefix& prefix) { return changes->contains(prefix); };
+  return AffectedRoutes{[changes](const Prefix& prefix) { return changes->contains(prefix); }};
 }
 
 }  // namespace kestrel

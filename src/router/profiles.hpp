@@ -25,6 +25,6 @@ ExportProfile make_export_profile(const RouterSettings& router, const NeighborCo
 // Whether every route gets the same assessment under both.
 bool judge_alike(const ImportProfile& one, const ImportProfile& other);
 // Where two profiles that do not judge alike may differ.
-AffectedPrefixes differences(const ImportProfile& before, const ImportProfile& after);
+std::optional<AffectedRoutes> differences(const ImportProfile& before, const ImportProfile& after);
 
 }  // namespace kestrel

@@ -39,9 +39,9 @@ void Rib::change_import_profile(ImportProfile profile) {
   import_profiles_[slot] = std::move(profile);
 }
 
-void Rib::reassess(Slot slot, AffectedPrefixes affected) {
+void Rib::reassess(Slot slot, std::optional<AffectedRoutes> affected) {
   const auto [entry, is_new] = to_reassess_.try_emplace(slot, std::move(affected));
-  if (!is_new) entry->second = {};  // two changes have piled up
+  if (!is_new) entry->second.reset();  // two changes have piled up
 }
 
 Instant Rib::run(Instant now, std::size_t rows_in_a_slice) {

@@ -19,8 +19,8 @@ class Rib {
   void add_neighbor(const Source& source, ImportProfile import_profile, Recipient recipient);
   void remove_neighbor(Slot slot);
   void change_import_profile(ImportProfile profile);
-  // Soon runs the neighbor's stored offers through its profile again.
-  void reassess(Slot slot, AffectedPrefixes affected = {});
+  // Soon runs the neighbor's stored offers through its profile again: all, or the affected ones.
+  void reassess(Slot slot, std::optional<AffectedRoutes> affected = {});
   [[nodiscard]] const ImportProfile& import_profile(Slot slot) const {
     return import_profiles_[slot];
   }
@@ -47,8 +47,8 @@ class Rib {
   std::vector<ImportProfile> import_profiles_;  // by slot
   std::vector<bool> is_gone_;                   // by slot; empty when nobody is
   PageWalk purge_;
-  std::map<Slot, AffectedPrefixes> reassessing_;
-  std::map<Slot, AffectedPrefixes> to_reassess_;  // in the next walk
+  std::map<Slot, std::optional<AffectedRoutes>> reassessing_;
+  std::map<Slot, std::optional<AffectedRoutes>> to_reassess_;  // in the next walk
   PageWalk reassessment_;
 };
 

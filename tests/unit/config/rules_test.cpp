@@ -235,10 +235,11 @@ TEST_F(Policy, ARefreshedListAffectsOnlyThePrefixesThatCameOrWent) {
   const auto affected = filter("1.0.0.0/8 le 9", "1.0.0.0/9 le 10", "1")->differences_from(*before);
   ASSERT_TRUE(affected);
   for (const auto* text : {"1.0.0.0/8", "1.128.0.0/9", "1.64.0.0/10"}) {
-    EXPECT_TRUE(affected(prefix(text))) << text;
+    EXPECT_TRUE(affected->by_prefix(prefix(text))) << text;
   }
-  for (const auto* text : {"1.0.0.0/9", "2.0.0.0/8"}) EXPECT_FALSE(affected(prefix(text))) << text;
-  EXPECT_FALSE(filter("1.0.0.0/8 le 9", "1.0.0.0/8 le 9", "2")->differences_from(*before));
+  for (const auto* text : {"1.0.0.0/9", "2.0.0.0/8"})
+    EXPECT_FALSE(affected->by_prefix(prefix(text))) << text;
+  EXPECT_FALSE(affected->by_attributes);
 }
 
 TEST_F(Policy, RulesBeforeADecidingListStillApplyAndNameThemselves) {
