@@ -1,0 +1,194 @@
+"""Metrics, MRT dumps and BMP, each read by the program that operators use."""
+
+import http.client
+import json
+import socket
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from harness import tables, wire
+from harness.control import failure, start_kestrelctl
+from harness.kestrel import Kestrel, Record
+from harness.network import Host, Network
+from harness.recordings import bgpdump
+from harness.speaker import Speaker, start_with
+from harness.waiting import PATIENCE, wait_equal, wait_for
+
+OWN, A, B, LOOPED, V6 = "192.0.2.0/24", "1.0.0.0/16", "2.0.0.0/16", "3.0.0.0/16", "2a00:1::/32"
+BMP_PORT = 1790
+
+
+def two_neighbors(kestrel: Kestrel, network: Network) -> tuple[Speaker, Speaker]:
+    kestrel.settings["originate"] = [OWN, "2001:db8::/32"]
+    shop = Speaker(network, 4200000001).attach(kestrel, "customer", name="shop")
+    carrier = Speaker(network, 64502).attach(kestrel, "provider", name="carrier")
+    start_with(kestrel, shop, carrier)
+    more = {wire.COMMUNITIES: wire.u16(100, 7), wire.LARGE_COMMUNITIES: wire.u32(1, 2, 3)}
+    shop.announce(A, more=more)
+    shop.announce(V6, more=more)
+    carrier.announce(A, B, path=[64502, 7])
+    carrier.announce(LOOPED, path=[64502, 64500])
+    wait_equal(lambda: [n["received"] for n in kestrel.query("show", "neighbors")], [2, 3])
+    return shop, carrier
+
+
+def fetch(host: Host, port: int, path: str = "/metrics") -> tuple[int, str]:
+    connection = http.client.HTTPConnection("127.0.0.1", port, timeout=PATIENCE)
+    with host.entered():
+        connection.request("GET", path)
+    with connection.getresponse() as response:
+        return response.status, response.read().decode()
+
+
+def test_metrics_pass_promtool_and_follow_reloads(network: Network) -> None:
+    kestrel = Kestrel(network)
+    two_neighbors(kestrel, network)
+    with pytest.raises(ConnectionRefusedError):
+        fetch(kestrel.host, 9179)
+    kestrel.more_config = '[metrics]\nlisten = "127.0.0.1:9179"\n'
+    kestrel.reload()
+    with kestrel.host.entered():
+        for _ in range(40):  # connections that never ask
+            network.enter_context(socket.create_connection(("127.0.0.1", 9179)))
+        network.enter_context(socket.create_server(("127.0.0.1", 9180)))
+
+    status, text = fetch(kestrel.host, 9179)
+    assert status == 200 and fetch(kestrel.host, 9179, "/")[0] == 404
+    kestrel.host.run("promtool", "check", "metrics", stdin=text)
+    carrier = '{neighbor="carrier",asn="64502",relationship="provider"}'
+    assert {"kestrel_routes 5", "kestrel_last_reload_successful 1",
+            f"kestrel_neighbor_up{carrier} 1", f"kestrel_neighbor_received_prefixes{carrier} 3",
+            f"kestrel_neighbor_accepted_prefixes{carrier} 2"} <= set(text.splitlines())
+
+    kestrel.more_config = '[metrics]\nlisten = "127.0.0.1:9180"\n'
+    kestrel.write_config()
+    assert "cannot serve metrics on 127.0.0.1:9180" in failure(kestrel, "reload")
+    assert "kestrel_last_reload_successful 0" in fetch(kestrel.host, 9179)[1]
+    kestrel.more_config = ""
+    kestrel.reload()
+    with pytest.raises(ConnectionRefusedError):
+        fetch(kestrel.host, 9179)
+
+
+def test_bgpdump_reads_table_dumps(network: Network) -> None:
+    kestrel = Kestrel(network)
+    shop, carrier = two_neighbors(kestrel, network)
+
+    def dump(*options: str) -> Path:
+        client = start_kestrelctl(kestrel, "dump", "mrt", *options)
+        path = kestrel.host.folder / "table.mrt"
+        path.write_bytes(client.communicate(timeout=PATIENCE)[0])
+        assert client.returncode == 0
+        return path
+
+    def prefixes(*options: str) -> dict[str, set[str]]:
+        return {sender: set(routes) for sender, routes in bgpdump(dump(*options)).items()}
+
+    own = {"0.0.0.0": {OWN, "2001:db8::/32"}}
+    assert prefixes() == {**own, shop.address: {A, V6}, carrier.address: {A, B}}
+    assert prefixes("--best") == {**own, shop.address: {A, V6}, carrier.address: {B}}
+    assert prefixes("--received") == {shop.address: {A, V6}, carrier.address: {A, B, LOOPED}}
+    routes = bgpdump(dump())[shop.address]
+    assert routes[A] == ("4200000001", "IGP", shop.host.ipv4, "100:7", "1:2:3")
+    assert routes[V6] == ("4200000001", "IGP", shop.host.ipv6, "100:7", "1:2:3")
+
+
+class Pmacct:
+    def __init__(self, network: Network) -> None:
+        self.host = network.host()
+        self.log = self.host.folder / "messages.json"
+
+    def start(self) -> None:
+        self.log.write_text("")
+        self.process = self.host.start(["pmbmpd", "-f", self.host.write("pmbmpd.conf", (
+            f"bmp_daemon_ip: {self.host.ipv4}\nbmp_daemon_port: {BMP_PORT}\n"
+            f"bmp_daemon_msglog_file: {self.log}\n"))])
+
+    def messages(self, kind: str) -> list[Record]:
+        whole_lines = self.log.read_text().split("\n")[:-1]
+        return [m for m in map(json.loads, whole_lines) if m.get("bmp_msg_type") == kind]
+
+    def routes(self) -> dict[tuple[str, str], str]:
+        routes = {}
+        for message in self.messages("route_monitor"):
+            key = message["peer_ip"], message["ip_prefix"]
+            routes[key] = message.get("as_path", "")
+            if message["log_type"] != "update":
+                del routes[key]
+        return routes
+
+
+@pytest.mark.parametrize("after_policy", [False, True])
+def test_pmacct_learns_the_table_and_its_changes(network: Network, after_policy: bool) -> None:
+    kestrel, pmacct = Kestrel(network), Pmacct(network)
+    kestrel.more_config = (f'[bmp]\ncollectors = ["{pmacct.host.ipv4}:{BMP_PORT}"]\n'
+                           f"after_policy = {json.dumps(after_policy)}\n")
+    shop, carrier = two_neighbors(kestrel, network)
+    wait_equal(lambda: kestrel.query("show", "bmp")[0]["last_error"], "Connection refused")
+    pmacct.start()
+    expected = {(shop.address, A): "4200000001", (shop.address, V6): "4200000001",
+                (carrier.address, A): "64502 7", (carrier.address, B): "64502 7"}
+    if not after_policy:
+        expected[carrier.address, LOOPED] = "64502 64500"
+    wait_equal(pmacct.routes, expected)
+    assert {(m["peer_ip"], m["peer_asn"], m["local_port"]) for m in pmacct.messages("peer_up")} \
+        == {(shop.address, shop.asn, 179), (carrier.address, carrier.asn, 179)}
+    assert {bool(m.get("is_post")) for m in pmacct.messages("route_monitor")} == {after_policy}
+
+    kestrel.reload()
+    shop.withdraw(V6)
+    carrier.announce(B, path=[64502, 8])
+    del expected[shop.address, V6]
+    wait_equal(pmacct.routes, {**expected, (carrier.address, B): "64502 8"})
+    kestrel.ctl("disable", "shop")
+    carrier.disconnect()
+    wait_equal(lambda: {m["peer_ip"]: m["reason_type"] for m in pmacct.messages("peer_down")},
+               {shop.address: 1, carrier.address: 4})
+    carrier.connect(kestrel)
+    wait_equal(lambda: len(pmacct.messages("peer_up")), 3)
+    kestrel.stop()
+    wait_for(lambda: pmacct.messages("term"), "the termination message")
+    assert len(pmacct.messages("init")) == 1
+
+
+def monitored_updates(connection: socket.socket) -> Iterator[wire.Update]:
+    with connection.makefile("rb") as stream:
+        while header := stream.read(6):
+            body = stream.read(wire.number(header[1:5]) - 6)
+            if header[5] == 0:
+                yield wire.parse_update(body[42 + wire.HEADER_SIZE:])
+
+
+def test_a_stuck_collector_delays_nothing_and_later_gets_the_latest_state(network: Network) -> None:
+    kestrel, host = Kestrel(network), network.host()
+    with host.entered():
+        listener = network.enter_context(socket.create_server((host.ipv4, BMP_PORT)))
+    listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+    listener.settimeout(PATIENCE)
+    kestrel.more_config = f'[bmp]\ncollectors = ["{host.ipv4}:{BMP_PORT}"]\n'
+    feeder = Speaker(network, 64501).attach(kestrel, "provider")
+    start_with(kestrel, feeder)
+    connection = network.enter_context(listener.accept()[0])
+    connection.settimeout(PATIENCE)
+
+    count, rounds = 40_000, 30
+    for version in range(1, rounds + 1):
+        feeder.send(tables.announcements(feeder, range(count), version=version))
+    feeder.send(tables.withdrawals(range(0, count, 2)))
+    wait_equal(lambda: kestrel.summary()["changes"], count * rounds + count // 2)
+    kestrel.ctl("wait", "settled")
+
+    expected = kestrel.routes()
+    routes: dict[str, tuple[int, ...]] = {}
+    told = 0
+    for update in monitored_updates(connection):
+        for prefix in update.withdrawn:
+            routes.pop(prefix, None)
+        routes.update({prefix: route.path for prefix, route in update.announced.items()})
+        told += len(update.announced) + len(update.withdrawn)
+        if len(routes) == len(expected) and routes == expected:
+            break
+    assert routes == expected and told < 3 * count
+    kestrel.assert_never_reset(feeder)
