@@ -22,7 +22,7 @@ def load(kestrel: Kestrel, feed: Speaker, size: int) -> None:
     wait_equal(lambda: kestrel.neighbor(feed)["accepted"], size)
 
 
-def slow_speaker(network: Network, asn: int, bytes_per_second: int) -> Speaker:
+def slow_speaker(network: Network, asn: int, bytes_per_second: int | None = None) -> Speaker:
     speaker = Speaker(network, asn)
     speaker.receive_buffer = 8192
     speaker.bytes_per_second = bytes_per_second
@@ -33,7 +33,7 @@ def test_a_neighbor_that_stops_reading_is_closed_and_a_slow_one_is_not(network: 
     kestrel = Kestrel(network)
     feed = Speaker(network, 64501).attach(kestrel, "provider")
     healthy = Speaker(network, 64502).attach(kestrel, "customer")
-    stuck = slow_speaker(network, 64503, 1).attach(kestrel, "customer")
+    stuck = slow_speaker(network, 64503).attach(kestrel, "customer")
     slow = slow_speaker(network, 64504, 2000).attach(kestrel, "customer")
     stuck.reading.clear()
     start_with(kestrel, feed, healthy, stuck, slow)
@@ -114,7 +114,7 @@ def test_a_neighbor_reading_a_tenth_of_the_churn_costs_no_memory_and_ends_right(
     kestrel = Kestrel(network)
     feed = Speaker(network, 64501).attach(kestrel, "provider")
     fast = Speaker(network, 64502).attach(kestrel, "customer")
-    slow = slow_speaker(network, 64503, 10**9).attach(kestrel, "customer")
+    slow = slow_speaker(network, 64503).attach(kestrel, "customer")
     start_with(kestrel, feed, fast, slow)
     # Two prefixes a set, as in the churn, so that the table itself keeps about its size.
     feed.send(tables.announcements(feed, range(size), per_set=2))

@@ -23,6 +23,7 @@ class Frr(Peer):
               set ipv6 next-hop global {self.host.ipv6}
             router bgp {self.asn}
               bgp router-id {self.id}
+              bgp log-neighbor-changes
               no bgp ebgp-requires-policy
               no bgp network import-check
               {neighbor} remote-as {self.neighbor.asn}

@@ -13,7 +13,7 @@ def start_frr_suite(host: Host, bgpd_config: str) -> None:
 
 
 def _start(host: Host, daemon: str, config: str, *options: str) -> None:
-    host.start([*AS_A_SERVICE, f"/usr/lib/frr/{daemon}", "--log", "stdout", "--log-level", "warn",
+    host.start([*AS_A_SERVICE, f"/usr/lib/frr/{daemon}", "--log", "stdout", "--log-level", "info",
                 "--config_file", host.write(f"{daemon}.conf", config),
                 "--pid_file", host.folder / f"{daemon}.pid", "--socket", host.folder / "zserv",
                 "--vty_socket", host.folder, "--vty_port", "0", *options])
