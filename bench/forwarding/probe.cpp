@@ -1,6 +1,6 @@
 // Sends datagrams to a list of addresses, round after round, until all of them arrive at the
-// expected socket. Prints a line for each address: the Unix time in nanoseconds at which the first
-// datagram after its last gap was sent (0 if it lost none), and how many reached the other socket.
+// expected socket. Prints a line for each address: the Unix time in nanoseconds since which every
+// datagram has arrived there, and how many reached the other socket.
 
 #include <fmt/format.h>
 
@@ -41,7 +41,7 @@ struct Probe {
   void receive(int socket) {
     for (Datagram datagram; recv(socket, &datagram, sizeof(datagram), MSG_DONTWAIT) > 0;) {
       Target& target = targets.at(datagram.target);
-      if (datagram.round > target.next_round) {
+      if (datagram.round > target.next_round || (socket == expected && !target.at_expected)) {
         target.repaired_ns = datagram.sent_ns;
         last_trouble = Clock::now();
       }
