@@ -4,7 +4,8 @@
 
 #include <cmath>
 #include <csignal>
-#include <ranges>
+#include <future>
+#include <latch>
 
 #include "lab/support/refusal.hpp"
 #include "lab/support/text.hpp"
@@ -71,6 +72,31 @@ double Fleet::cpu_seconds() const {
   double total = cpu_of_killed_;
   for (const auto& process : processes_) total += process ? process->cpu_seconds() : 0;
   return total;
+}
+
+// Each launch waits for the child to get a processor, so many go on at once.
+void Fleet::launch_stopped() {
+  constexpr std::size_t most_threads = 64;
+  const std::size_t threads = std::min(most_threads, 1 + routers_.size() / 16);
+  std::vector<std::future<void>> results;
+  for (std::size_t first = 0; first < threads; ++first) {
+    std::packaged_task<void()> launch{[this, first, threads] {
+      for (std::size_t i = first; i < routers_.size(); i += threads) {
+        if (conditions_.is_killed(routers_[i])) continue;
+        start(routers_[i]);
+        processes_[routers_[i]]->signal(SIGSTOP);
+      }
+    }};
+    results.push_back(launch.get_future());
+    launchers_.emplace_back([launch = std::move(launch)](const std::stop_token& stop) mutable {
+      launch();
+      std::latch stopped{1};
+      const std::stop_callback release{stop, [&] { stopped.count_down(); }};
+      stopped.wait();
+    });
+  }
+  for (auto& result : results) result.wait();
+  for (auto& result : results) result.get();
 }
 
 void Fleet::start(RouterIndex router) {

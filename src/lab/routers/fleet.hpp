@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <thread>
 
 #include "lab/routers/make.hpp"
 #include "lab/routers/process.hpp"
@@ -37,6 +38,9 @@ class Fleet {
   // Of all daemons so far, killed ones included.
   [[nodiscard]] double cpu_seconds() const;
 
+  // Starts every daemon that is not killed, and leaves it stopped, so that the first cannot take
+  // the processors from the launch of the rest.
+  void launch_stopped();
   void start(RouterIndex router);
   void kill(RouterIndex router);
   // Brings the member's file of prefixes up to date with the conditions.
@@ -56,6 +60,8 @@ class Fleet {
   std::vector<const Make*> makes_;
   // Kept formatted, since churn rewrites a large member's file several times a second.
   std::map<std::pair<MemberIndex, const Make*>, std::vector<std::string>> origination_lines_;
+  std::vector<std::jthread>
+      launchers_;  // parked, since a daemon ends with the thread that started it
   std::deque<std::optional<Process>> processes_;
   double cpu_of_killed_ = 0;
 };

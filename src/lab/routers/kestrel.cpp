@@ -153,6 +153,7 @@ class Kestrel : public Make {
                         const json& error = neighbor.at("last_error");
                         by_name[neighbor.at("name")] = {
                             .established = neighbor.at("state") == "established",
+                            .lacks_bfd = setup_.bfd && neighbor.value("bfd", json("up")) != "up",
                             .established_count = neighbor.at("established_count"),
                             .last_down = time_of(neighbor.at("last_down_ns")),
                             .last_error = error.is_string() ? error.get<std::string>() : ""};

@@ -39,6 +39,7 @@ struct Status {
 
 struct SessionStatus {
   bool established = false;
+  bool lacks_bfd = false;  // it is configured, but not up
   std::uint64_t established_count = 0;
   UnixTime last_down = 0;
   std::string last_error;

@@ -53,17 +53,13 @@ Exchange::Exchange(const Scenario& scenario, const RunOptions& options,
 }
 
 void Exchange::start() {
-  // The first daemons would take the processors from the launch of the rest, so all wait for it.
-  for (const RouterIndex router : fleet_.routers()) {
-    throw_if_interrupted();
-    if (conditions_.is_killed(router)) continue;
-    fleet_.start(router);
-    fleet_.process(router)->signal(SIGSTOP);
-    monitor_.watch(router);
-  }
+  fleet_.launch_stopped();
   started_ = true;
   Effect unused;
-  for (const RouterIndex router : fleet_.routers()) update_process(router, unused);
+  for (const RouterIndex router : fleet_.routers()) {
+    if (fleet_.process(router)) monitor_.watch(router);
+    update_process(router, unused);
+  }
 }
 
 Effect Exchange::play(const Step& step) {

@@ -124,6 +124,10 @@ Findings Verification::session_findings() const {
     }
     for (std::size_t i = 0; i < router.links.size(); ++i) {
       const SessionStatus& status = sessions_[index][i];
+      if (status.established && status.lacks_bfd) {
+        findings.note(Flaw::wrong_session, scenario_.session_name(router.links[i].session) +
+                                               " has no BFD at " + router.name);
+      }
       if (status.established == exchange_.conditions().is_usable(router.links[i].session)) continue;
       findings.note(
           Flaw::wrong_session,
