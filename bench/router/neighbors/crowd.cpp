@@ -6,8 +6,8 @@
 
 namespace kestrel::bench {
 
-Crowd::Crowd(const Workload& workload, const std::vector<Peer>& peers, std::size_t threads)
-    : expectation_{workload.keys}, workers_(std::min(threads, peers.size())) {
+Crowd::Crowd(const Workload& workload, const std::vector<Peer>& peers, std::size_t cores)
+    : expectation_{workload.keys}, workers_(std::clamp<std::size_t>(cores - 1, 1, peers.size())) {
   for (const Peer& peer : peers) speakers_.emplace_back(peer, workload.families);
   for (Worker& worker : workers_) {
     worker.epoll = FileDescriptor{checked(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")};
@@ -63,7 +63,9 @@ void Crowd::Worker::run(const std::stop_token& stop) {
   std::array<epoll_event, 64> events{};
   Time next_tick;
   while (!stop.stop_requested()) {
-    const int count = epoll_wait(epoll.get(), events.data(), events.size(), tick.count());
+    const int count =
+        epoll_wait(epoll.get(), events.data(), events.size(), sleeps ? tick.count() : 0);
+    if (count == 0) std::this_thread::yield();
     const std::scoped_lock lock{mutex};
     for (const epoll_event& event : std::span{events}.first(std::max(count, 0))) {
       auto* speaker = static_cast<Speaker*>(event.data.ptr);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <functional>
 #include <thread>
@@ -13,7 +14,8 @@ class Crowd {
  public:
   static constexpr std::chrono::milliseconds tick{50};
 
-  Crowd(const Workload& workload, const std::vector<Peer>& peers, std::size_t threads);
+  // One of the cores is left for sending.
+  Crowd(const Workload& workload, const std::vector<Peer>& peers, std::size_t cores);
   Crowd(const Crowd&) = delete;
   Crowd& operator=(const Crowd&) = delete;
 
@@ -23,6 +25,10 @@ class Crowd {
   bool open(std::size_t index);  // false if the router is not ready for it
   void close(std::size_t index);
   void send(std::size_t index, Bytes messages) { speakers_[index].send(messages); }
+  // The threads no longer sleep. Waking one can take longer than a router needs for a change.
+  void stay_awake() {
+    for (Worker& worker : workers_) worker.sleeps = false;
+  }
   // From now on, receivers should hold `route(id)` for each prefix.
   void expect(const std::function<Fingerprint(PrefixId)>& route);
 
@@ -36,6 +42,7 @@ class Crowd {
  private:
   struct Worker {
     std::mutex mutex;
+    std::atomic<bool> sleeps = true;
     FileDescriptor epoll;
     std::vector<Speaker*> open;
     std::jthread thread;

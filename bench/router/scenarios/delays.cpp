@@ -88,6 +88,7 @@ void run_delays(const Context& context, Setup setup) {
   const std::size_t shared = context.workload.keys.size() - context.workload.feeds.size();
   for (PrefixId id = 0; id < shared; id += watch_stride) watched.push_back(id);
   prepare(trial, watched);
+  trial.crowd().stay_awake();
 
   const std::size_t idle_events = watched.size() / 8;
   Script idle = write_script(trial, std::span{watched}.first(idle_events));
