@@ -21,7 +21,7 @@ TEST(PastFailures, IdsWereCollectedBeforeTheirPagesWereTidied) { replay({1206, 2
 
 TEST(PastFailures, AStaleHandshakeCountedAsASignOfLife) { replay({30392}); }
 
-TEST(PastFailures, AOneWayCutTookTwoHoldTimesToReachBothEnds) { replay({31175}); }
+TEST(PastFailures, AOneWayCutTookTwoHoldTimesToReachBothEnds) { replay({31175, 41839}); }
 
 }  // namespace
 }  // namespace kestrel::sim

@@ -1,0 +1,96 @@
+#include "sim/stories/multihomed.hpp"
+
+namespace kestrel::sim {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+
+TEST_F(Multihomed, AfterASilentCutTheProviderFallsBackToItsPeer) {
+  ASSERT_THAT(net.path(north, prefix), ElementsAre(Asn{300}));
+
+  net.cut_link(north, shop);
+  net.advance(9s + 5s);
+
+  EXPECT_THAT(net.path(reader, prefix), ElementsAre(Asn{100}, Asn{200}, Asn{300}));
+}
+
+TEST_F(Multihomed, AOneWayCutEndsTheSessionAtBothEnds) {
+  net.cut_one_way(north, shop);
+  net.advance(9s + 1s);
+
+  EXPECT_FALSE(net.is_established(shop, north));
+  EXPECT_FALSE(net.is_established(north, shop));
+}
+
+TEST_F(Multihomed, ARestartedRouterServesNothingFromBeforeItsCrash) {
+  net.cut_power(north);
+  net.withdraw(shop, prefix);
+  net.advance(1s);
+  net.restart(north);
+  net.advance(5s);
+
+  EXPECT_TRUE(net.is_established(reader, north));
+  EXPECT_FALSE(net.route(reader, prefix));
+}
+
+TEST_F(Multihomed, APauseShorterThanTheHoldTimeGoesUnnoticed) {
+  net.pause(north, 5900ms);  // its last keepalive is up to 3 s old
+  net.settle();
+
+  EXPECT_EQ(net.tally(north).sessions_lost, 0);
+}
+
+TEST_F(Multihomed, PausesAroundTheHoldTimeCostAtMostOneResetEach) {
+  for (auto span = 6000ms; span <= 10s; span += 250ms) {
+    const std::uint64_t before = net.tally(reader).sessions_lost;
+    net.pause(north, span);
+    net.settle();
+
+    EXPECT_LE(net.tally(reader).sessions_lost - before, 1);
+    EXPECT_GE(net.tally(reader).sessions_lost - before, span > 9s ? 1 : 0);
+  }
+}
+
+TEST_F(Multihomed, AfterALongPauseAnOldKeepaliveIsNoSignOfLife) {
+  net.pause(north, 30s);
+  net.advance(4s);
+  net.cut_power(shop);
+  net.advance(26s + 10ms);
+
+  EXPECT_FALSE(net.is_established(north, shop));
+}
+
+TEST(Pause, NorIsAnOldHandshake) {
+  SimulatedExchange net{Seed{1}, {.cable = {.delay = 100ms}}};
+  const auto [provider, shop] = net.add_members(Asn{100}, Asn{300});
+  net.sell_transit(provider, shop);
+  net.edit(provider, shop).passive = true;
+  net.set_read_rate(provider, shop, 0);
+  net.advance(2s);
+  net.cut_power(shop);
+  net.advance(11s);
+
+  net.set_read_rate(provider, shop, unlimited);
+  net.advance(10ms);
+
+  EXPECT_EQ(net.tally(provider).sessions_lost, 1);
+}
+
+TEST_F(Multihomed, ASlowReaderDelaysNobodyElse) {
+  net.set_read_rate(reader, north, 100);
+  for (int third = 0; third < 250; ++third) {
+    net.originate(shop, "10.0." + std::to_string(third) + ".0/24");
+  }
+  net.cut_link(south, shop);
+  net.reset_link(south, shop);
+  net.advance(500ms);
+
+  EXPECT_TRUE(net.route(south, "10.0.249.0/24"));
+  EXPECT_FALSE(net.route(reader, "10.0.249.0/24"));
+  net.settle();
+  EXPECT_TRUE(net.route(reader, "10.0.249.0/24"));
+}
+
+}  // namespace
+}  // namespace kestrel::sim

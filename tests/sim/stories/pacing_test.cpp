@@ -1,0 +1,41 @@
+#include "sim/stories/multihomed.hpp"
+
+namespace kestrel::sim {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+
+TEST_F(Multihomed, ABackupReachesTheCustomerWithin150Milliseconds) {
+  net.reset_link(north, shop);
+  net.advance(149ms);
+
+  EXPECT_THAT(net.path(reader, prefix), ElementsAre(Asn{100}, Asn{200}, Asn{300}));
+  EXPECT_EQ(net.tally(north).withdrawn, 1);  // from its peer; the customer always had a route
+}
+
+TEST(Pacing, ADeadPrefixIsWithdrawnOnceFromEachSessionAndNoPathIsExplored) {
+  SimulatedExchange net{Seed{1}, {.cable = {.delay = 2ms}, .temper = {.lag = 5ms}}};
+  constexpr RouterIndex members = 12;
+  for (RouterIndex member = 0; member < members; ++member) {
+    net.add_router(Asn{100 + member});
+    for (RouterIndex above = 0; above < member; ++above) net.sell_transit(above, member);
+  }
+  const auto total = [&](auto counter) {
+    std::uint64_t sum = 0;
+    for (RouterIndex member = 0; member < members; ++member) sum += net.tally(member).*counter;
+    return sum;
+  };
+  net.originate(members - 1, prefix);
+  net.settle();
+  const std::uint64_t floor = total(&Tally::held);
+  const std::uint64_t before = total(&Tally::messages);
+
+  net.withdraw(members - 1, prefix);
+  net.settle();
+
+  EXPECT_EQ(total(&Tally::messages) - before, floor);
+}
+
+}  // namespace
+}  // namespace kestrel::sim

@@ -1,0 +1,148 @@
+#include "decision/best_path.hpp"
+
+#include <map>
+
+#include "decision/installer.hpp"
+#include "sim/random_routes.hpp"
+
+namespace kestrel::sim {
+namespace {
+
+struct Candidate {
+  std::uint32_t preference = 100;
+  Attributes attributes;
+  bool is_rejected = false;
+};
+
+// A table of one prefix. Slots from 7 on are internal, and identifiers rise with the slot.
+class Contest {
+ public:
+  static constexpr Slot slots = 10;
+  static constexpr Slot first_internal = 7;
+
+  Contest() {
+    for (Slot slot = 1; slot < slots; ++slot) {
+      table_.sources.push_back(
+          {.address = Address::ipv4(slot),
+           .id = RouterId{slot},
+           .relationship = slot < first_internal ? Relationship::peer : Relationship::internal});
+    }
+    const std::array<std::uint8_t, PrefixIndex::overread> everything{};
+    table_.prefixes.insert(Family::ipv4, everything.data(),
+                           table_.prefixes.hash(Family::ipv4, everything.data()));
+    table_.add_pages();
+  }
+
+  void offer(Slot slot, const Candidate& candidate) {
+    std::vector<std::uint32_t> words;
+    Offer::pack(
+        {candidate.preference, slot, candidate.is_rejected ? Rejection::filter : Rejection::none},
+        candidate.attributes, nullptr, {}, words);
+    const OfferId id = table_.offers.intern(words);
+    installer_.set_offer(slot, {0, 1}, id);
+    table_.offers.release(id);
+  }
+  void withdraw(Slot slot) { installer_.set_offer(slot, {0, 1}, OfferId::none); }
+  void lose(const std::vector<bool>& is_gone) { installer_.remove_offers(0, is_gone); }
+
+  // As revised change by change, which must be the same as chosen afresh.
+  [[nodiscard]] std::optional<Slot> winner() const {
+    const RoutePage& page = table_.page(0);
+    const RowIndex row = page.row_at(0);
+    if (row == no_row) return std::nullopt;
+    EXPECT_EQ(page.best_column(row), choose_best(table_, page, row));
+    if (page.best_column(row) == no_column) return std::nullopt;
+    return page.source_of(page.best_column(row));
+  }
+
+ private:
+  Table table_{1};
+  Installer installer_{table_};
+};
+
+// RFC 4271 §9.1.2.2, by elimination.
+std::optional<Slot> survivor(std::map<Slot, Candidate> left) {
+  const auto eliminate = [&](const auto& beats) {
+    const auto all = left;
+    std::erase_if(left, [&](const auto& loser) {
+      return std::ranges::any_of(all, [&](const auto& other) { return beats(other, loser); });
+    });
+  };
+  const auto keep_lowest = [&](const auto& key) {
+    eliminate([&](const auto& one, const auto& other) {
+      return key(one.first, one.second) < key(other.first, other.second);
+    });
+  };
+  std::erase_if(left, [](const auto& entry) { return entry.second.is_rejected; });
+  keep_lowest([](Slot, const Candidate& it) { return ~it.preference; });
+  keep_lowest([](Slot, const Candidate& it) { return it.attributes.path.size(); });
+  keep_lowest([](Slot, const Candidate& it) { return it.attributes.origin; });
+  eliminate([](const auto& one, const auto& other) {
+    return one.second.attributes.path[0] == other.second.attributes.path[0] &&
+           one.second.attributes.med.value_or(0) < other.second.attributes.med.value_or(0);
+  });
+  keep_lowest([](Slot slot, const Candidate&) { return slot >= Contest::first_internal; });
+  keep_lowest([](Slot slot, const Candidate& it) {
+    return it.attributes.originator.value_or(RouterId{slot});
+  });
+  keep_lowest([](Slot, const Candidate& it) { return it.attributes.cluster_list.size(); });
+  if (left.empty()) return std::nullopt;
+  return left.begin()->first;
+}
+
+// Mostly ties, so that the late steps decide.
+Candidate random_candidate(Dice& dice, Slot slot) {
+  Candidate candidate{.preference = dice.one_in(12) ? 0U : 100U, .is_rejected = dice.one_in(12)};
+  Attributes& attributes = candidate.attributes;
+  attributes.path = {Asn{dice.between(1, 3)}};
+  if (dice.one_in(12)) attributes.path.push_back(Asn{9});
+  if (dice.one_in(12)) attributes.origin = Origin::incomplete;
+  if (!dice.one_in(5)) attributes.med = dice.below(4);
+  if (slot >= Contest::first_internal && dice.one_in(2)) {
+    attributes.originator = RouterId{dice.between(7, 8)};
+    attributes.cluster_list.resize(dice.between(1, 2));
+  }
+  return candidate;
+}
+
+TEST(Decision, MedIsNotAnOrderingYetEveryArrivalOrderAgrees) {
+  const std::map<Slot, Candidate> candidates{{1, {100, {.path = {Asn{1}}, .med = 200}}},
+                                             {2, {100, {.path = {Asn{2}}}}},
+                                             {3, {100, {.path = {Asn{1}}, .med = 100}}}};
+  std::array<Slot, 3> order{1, 2, 3};
+  do {
+    Contest contest;
+    for (const Slot slot : order) contest.offer(slot, candidates.at(slot));
+    EXPECT_EQ(contest.winner(), 2);
+    contest.withdraw(3);  // which was never the best
+    EXPECT_EQ(contest.winner(), 1);
+  } while (std::ranges::next_permutation(order).found);
+}
+
+TEST(Decision, FollowsFromTheOffersAloneWhateverTheirHistory) {
+  for_each_seed(300, [](Dice& dice) {
+    Contest contest;
+    std::map<Slot, Candidate> offers;
+    for (int step = 0; step < 100; ++step) {
+      const auto slot = static_cast<Slot>(dice.between(1, Contest::slots - 1));
+      if (dice.one_in(10)) {
+        const std::vector<bool> is_gone = [&] {
+          std::vector<bool> gone;
+          while (gone.size() < Contest::slots) gone.push_back(dice.one_in(4));
+          return gone;
+        }();
+        contest.lose(is_gone);
+        std::erase_if(offers, [&](const auto& entry) { return is_gone[entry.first]; });
+      } else if (dice.one_in(3)) {
+        contest.withdraw(slot);
+        offers.erase(slot);
+      } else {
+        contest.offer(slot, offers[slot] = random_candidate(dice, slot));
+      }
+      ASSERT_EQ(contest.winner(), survivor(offers));
+    }
+  });
+}
+
+}  // namespace
+}  // namespace kestrel::sim

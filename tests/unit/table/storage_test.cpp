@@ -1,0 +1,54 @@
+#include <map>
+
+#include "sim/random_routes.hpp"
+#include "table/offer_store.hpp"
+
+namespace kestrel::sim {
+namespace {
+
+TEST(PackedAttributes, UnpackToWhatWasPacked) {
+  Attributes unpacked;
+  for_each_seed(3000, [&](Dice& dice) {
+    const Address neighbor = random_address(dice, dice.pick(all_families));
+    Attributes route = random_attributes(dice, dice.pick(all_families));
+    if (dice.one_in(2)) route.next_hop = dice.one_in(2) ? neighbor : neighbor.mapped_to_ipv6();
+    std::vector<std::uint32_t> words;
+    PackedAttributes::pack(route, neighbor, words);
+
+    const PackedAttributes packed{words};
+    packed.unpack(neighbor, unpacked);
+    EXPECT_EQ(unpacked, route);
+    EXPECT_EQ(packed.path().size(), route.path.size());
+    EXPECT_EQ(packed.med(), route.med.value_or(0));
+    EXPECT_EQ(packed.originator(), route.originator);
+    EXPECT_EQ(packed.cluster_list_length(), route.cluster_list.size());
+  });
+}
+
+TEST(OfferStore, KeepsOneCopyForAsLongAsItIsReferredTo) {
+  for_each_seed(10, [](Dice& dice) {
+    const auto offers = several(dice.between(1, 2000), [&] {
+      std::vector<std::uint32_t> words;
+      Offer::pack({}, random_attributes(dice, Family::ipv4), nullptr, {}, words);
+      return words;
+    });
+    OfferStore store{dice.bits()};
+    std::map<std::vector<std::uint32_t>, std::vector<OfferId>> references;
+    for (int step = 0; step < 20'000; ++step) {
+      const std::vector<std::uint32_t>& words = dice.pick(offers);
+      std::vector<OfferId>& held = references[words];
+      if (held.empty() || dice.one_in(3)) held.push_back(store.intern(words));
+      ASSERT_EQ(held.back(), held.front());
+      ASSERT_TRUE(std::ranges::equal(store[held.back()].words(), words));
+      if (dice.one_in(2)) {
+        store.release(held.back());
+        held.pop_back();
+      }
+      if (held.empty()) references.erase(words);
+      ASSERT_EQ(store.size(), references.size());
+    }
+  });
+}
+
+}  // namespace
+}  // namespace kestrel::sim
