@@ -34,6 +34,14 @@ function(kestrel_library name)
   target_link_libraries(kestrel_${name} PUBLIC ${ARGN})
 endfunction()
 
+# Each shared C++ library costs every process dirty pages and start-up time (journal/linking.md).
+function(link_for_quick_start program)
+  if(NOT KESTREL_SANITIZE)
+    target_link_options(${program} PRIVATE -static-libstdc++ -static-libgcc
+                        LINKER:--as-needed,--gc-sections,-z,pack-relative-relocs,-z,now)
+  endif()
+endfunction()
+
 # Each subfolder with a CMakeLists.txt is one part of the build.
 function(add_subdirectories_of folder)
   file(GLOB lists CONFIGURE_DEPENDS ${folder}/*/CMakeLists.txt)

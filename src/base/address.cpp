@@ -1,7 +1,6 @@
 #include "base/address.hpp"
 
 #include <arpa/inet.h>
-#include <fmt/compile.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -106,23 +105,10 @@ bool Prefix::contains(const Prefix& other) const {
          Prefix{other.address_, length_} == *this;
 }
 
-std::string to_string(const Address& address) {
-  const Bytes bytes = address.bytes();
-  if (address.family() == Family::ipv4) {
-    return fmt::format(FMT_COMPILE("{}.{}.{}.{}"), bytes[0], bytes[1], bytes[2], bytes[3]);
-  }
-  std::array<char, INET6_ADDRSTRLEN> text{};
-  return inet_ntop(AF_INET6, bytes.data(), text.data(), text.size());
-}
-
 std::string to_string(const Endpoint& endpoint) {
   const std::string host = to_string(endpoint.address);
   return endpoint.address.family() == Family::ipv4 ? fmt::format("{}:{}", host, endpoint.port)
                                                    : fmt::format("[{}]:{}", host, endpoint.port);
-}
-
-std::string to_string(const Prefix& prefix) {
-  return fmt::format(FMT_COMPILE("{}/{}"), to_string(prefix.address()), prefix.length());
 }
 
 std::string to_string(RouterId id) { return to_string(Address::ipv4(std::to_underlying(id))); }

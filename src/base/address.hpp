@@ -89,6 +89,11 @@ class Prefix {
   std::uint8_t length_ = 0;
 };
 
+// These need `room_for_text` bytes at `out`, and return the end of the text.
+inline constexpr std::size_t room_for_text = 48;
+char* write_text(const Address& address, char* out);
+char* write_text(const Prefix& prefix, char* out);
+
 std::string to_string(const Address& address);
 std::string to_string(const Endpoint& endpoint);
 std::string to_string(const Prefix& prefix);

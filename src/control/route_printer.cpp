@@ -1,50 +1,73 @@
 #include "control/route_printer.hpp"
 
-#include <fmt/compile.h>
+#include <fmt/format.h>
+
+#include <charconv>
 
 namespace kestrel::control {
 namespace {
 
-using Text = fmt::memory_buffer;
-
 constexpr std::size_t prefix_width = 20;
 constexpr std::size_t address_width = 16;
+constexpr std::size_t preference_width = 5;
 
-void put(Text& out, std::string_view text) { out.append(text); }
-
-void put(Text& out, std::uint32_t number) {
-  const fmt::format_int digits{number};
-  out.append(digits.data(), digits.data() + digits.size());
+// `write(at)` returns where it stopped.
+template <typename Write>
+void put_written(Buffer& out, const Write& write) {
+  char* start = reinterpret_cast<char*>(out.prepare(room_for_text));
+  out.commit(write(start) - start);
 }
 
-void put(Text& out, Asn asn) { put(out, std::to_underlying(asn)); }
-
-void put(Text& out, Community community) {
-  const std::uint32_t value = std::to_underlying(community);
-  fmt::format_to(fmt::appender{out}, FMT_COMPILE("{}:{}"), value >> 16, value & 0xffff);
+[[gnu::always_inline]] inline void put(Buffer& out, std::string_view text) {
+  std::ranges::copy(text, reinterpret_cast<char*>(out.extend(text.size())));
 }
 
-void put(Text& out, LargeCommunity community) {
-  fmt::format_to(fmt::appender{out}, FMT_COMPILE("{}:{}:{}"), community.global, community.first,
-                 community.second);
+void put(Buffer& out, std::uint32_t number) {
+  put_written(out, [&](char* at) { return std::to_chars(at, at + room_for_text, number).ptr; });
 }
 
-void put(Text& out, const Address& address) { put(out, to_string(address)); }
+void put(Buffer& out, const Address& address) {
+  put_written(out, [&](char* at) { return write_text(address, at); });
+}
+
+void put(Buffer& out, Asn asn) { put(out, std::to_underlying(asn)); }
+
+void put(Buffer& out, Community community) {
+  put(out, std::to_underlying(community) >> 16);
+  out.u8(':');
+  put(out, std::to_underlying(community) & 0xffff);
+}
+
+void put(Buffer& out, LargeCommunity community) {
+  for (const std::uint32_t field : {community.global, community.first}) {
+    put(out, field);
+    out.u8(':');
+  }
+  put(out, community.second);
+}
+
+template <typename Value>
+void put_column(Buffer& out, const Value* value, std::string_view otherwise, std::size_t width) {
+  const std::size_t start = out.size();
+  value != nullptr ? put(out, *value) : put(out, otherwise);
+  const std::size_t padding = 1 + width - std::min(width, out.size() - start);
+  std::fill_n(out.extend(padding), padding, ' ');
+}
 
 template <typename... Parts>
-void put_all(Text& out, const Parts&... parts) {
+void put_all(Buffer& out, const Parts&... parts) {
   (put(out, parts), ...);
 }
 
 // Nothing at all for an empty list.
 template <typename Item>
-void put_list(Text& out, std::string_view open, const std::vector<Item>& items,
+void put_list(Buffer& out, std::string_view open, const std::vector<Item>& items,
               std::string_view separator, std::string_view close) {
   for (const Item& item : items) put_all(out, &item == items.data() ? open : separator, item);
   if (!items.empty()) put(out, close);
 }
 
-void put_json_address(Text& out, std::string_view field, const Address* address) {
+void put_json_address(Buffer& out, std::string_view field, const Address* address) {
   if (address != nullptr) {
     put_all(out, field, "\"", *address, "\"");
   } else {
@@ -52,7 +75,7 @@ void put_json_address(Text& out, std::string_view field, const Address* address)
   }
 }
 
-void put_json(Text& out, const ShownRoute& route) {
+void put_json(Buffer& out, const ShownRoute& route) {
   constexpr std::array origins{"igp", "egp", "incomplete"};
   const Attributes& attributes = route.attributes;
   put(out, R"(","as_path":[)");
@@ -67,12 +90,11 @@ void put_json(Text& out, const ShownRoute& route) {
   put_list(out, R"(,"large_communities":[")", attributes.large_communities, R"(",")", R"("])");
 }
 
-void put_columns(Text& out, const ShownRoute& route) {
+void put_columns(Buffer& out, const ShownRoute& route) {
   const Attributes& attributes = route.attributes;
-  fmt::format_to(fmt::appender{out}, FMT_COMPILE("{:{}} {:{}} {:>5}  "),
-                 route.neighbor != nullptr ? to_string(*route.neighbor) : "(our own)",
-                 address_width, route.has_next_hop ? to_string(attributes.next_hop) : "-",
-                 address_width, route.preference ? fmt::to_string(*route.preference) : "-");
+  put_column(out, route.neighbor, "(our own)", address_width);
+  put_column(out, route.has_next_hop ? &attributes.next_hop : nullptr, "-", address_width);
+  put_column(out, route.preference ? &*route.preference : nullptr, "-", preference_width);
   put_list(out, "", attributes.path, " ", "");
   if (attributes.path.empty()) put(out, "-");
   if (attributes.med) put_all(out, "  med ", *attributes.med);
@@ -84,8 +106,8 @@ void put_columns(Text& out, const ShownRoute& route) {
 
 std::string RoutePrinter::heading() const {
   if (json_) return {};
-  return fmt::format("{:{}} {:{}} {:{}} {:>5}  AS PATH\n", "PREFIX", prefix_width, "LEARNED FROM",
-                     address_width, "NEXT HOP", address_width, "PREF");
+  return fmt::format("{:{}} {:{}} {:{}} {:{}} AS PATH\n", "PREFIX", prefix_width, "LEARNED FROM",
+                     address_width, "NEXT HOP", address_width, "PREF", preference_width);
 }
 
 void RoutePrinter::set_lead(std::string_view lead) {
@@ -107,14 +129,25 @@ void RoutePrinter::annotate(std::string_view fields, std::string_view note) {
 }
 
 void RoutePrinter::print(const PrefixIndex& prefixes, PrefixGroup group, std::string& out) const {
-  for (const unsigned place : SetBits{group.prefixes}) {
-    const std::string prefix = to_string(prefixes.prefix(prefix_id(group.page, place)));
-    out += lead_;
-    out += prefix;
-    if (!json_) out.append(1 + prefix_width - std::min(prefix.size(), prefix_width), ' ');
-    out.append(tail_.data(), tail_.size());
-    out += json_ ? "}\n" : "\n";
-  }
+  const std::string_view ending = json_ ? "}\n" : "\n";
+  const std::size_t longest_line =
+      lead_.size() + room_for_text + prefix_width + tail_.size() + ending.size();
+  const std::size_t start = out.size();
+  const auto write_lines = [&](char* text, std::size_t /*room*/) {
+    char* at = text + start;
+    for (const unsigned place : SetBits{group.prefixes}) {
+      char* column = std::ranges::copy(lead_, at).out;
+      at = write_text(prefixes.prefix(prefix_id(group.page, place)), column);
+      if (!json_) {
+        std::fill_n(at, prefix_width, ' ');
+        at = std::max(at, column + prefix_width) + 1;
+      }
+      std::memcpy(at, tail_.bytes().data(), tail_.size());
+      at = std::ranges::copy(ending, at + tail_.size()).out;
+    }
+    return at - text;
+  };
+  out.resize_and_overwrite(start + count_bits(group.prefixes) * longest_line, write_lines);
 }
 
 }  // namespace kestrel::control

@@ -1,9 +1,8 @@
 #pragma once
 
-#include <fmt/format.h>
-
 #include <string>
 
+#include "base/buffer.hpp"
 #include "table/table.hpp"
 
 namespace kestrel::control {
@@ -33,7 +32,7 @@ class RoutePrinter {
  private:
   bool json_;
   std::string lead_;
-  fmt::memory_buffer tail_;
+  Buffer tail_;
 };
 
 }  // namespace kestrel::control

@@ -1,4 +1,5 @@
-kestrel_library(ctl fmt::fmt)
+kestrel_library(ctl fmt::fmt-header-only)
 add_executable(kestrelctl main.cpp)
 target_compile_definitions(kestrelctl PRIVATE KESTREL_VERSION="${PROJECT_VERSION}")
 target_link_libraries(kestrelctl kestrel_ctl)
+link_for_quick_start(kestrelctl)

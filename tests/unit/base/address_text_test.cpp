@@ -1,0 +1,34 @@
+#include <arpa/inet.h>
+#include <gtest/gtest.h>
+
+#include "base/address.hpp"
+
+namespace kestrel {
+namespace {
+
+TEST(AddressText, EveryPatternOfZeroGroupsReadsAsTheSystemWritesIt) {
+  for (const std::uint16_t filler : {0x1, 0xab, 0xfedc, 0xffff}) {
+    for (unsigned pattern = 0; pattern < 256; ++pattern) {
+      std::array<std::uint8_t, 16> bytes{};
+      for (std::size_t group = 0; group < 8; ++group) {
+        if ((pattern >> group & 1) != 0) store_big_u16(&bytes[2 * group], filler);
+      }
+      const Address address{Family::ipv6, bytes};
+      EXPECT_EQ(Address::parse(to_string(address)), address);
+      // The system has a dotted form for the deprecated IPv4-compatible addresses.
+      if (pattern % 128 == 64) continue;
+      std::array<char, INET6_ADDRSTRLEN> text{};
+      EXPECT_EQ(to_string(address), inet_ntop(AF_INET6, bytes.data(), text.data(), text.size()));
+    }
+  }
+}
+
+TEST(AddressText, PrefixesComeOutAsTheyWentIn) {
+  for (const char* text : {"0.0.0.0/0", "9.10.99.100/32", "255.255.255.0/24", "::/0",
+                           "::ffff:1.2.3.0/120", "ffff:ffff:ffff:ffff:ffff:ffff:ffff:ffff/128"}) {
+    EXPECT_EQ(to_string(*Prefix::parse(text)), text);
+  }
+}
+
+}  // namespace
+}  // namespace kestrel
