@@ -16,7 +16,7 @@ void RouterReplay::send(std::uint32_t feed, const Event& event) {
       retire_all(out.link);
       feed_of_link_[out.link] = feed;
     }
-    Update update = decode_update(message, scenario_.prefixes);
+    Update update = decode(message);
     if (feed_of_link_[out.link] == feed) {
       for (const PrefixId prefix : update.withdrawn) retire(prefix, out.link);
     }

@@ -23,6 +23,7 @@ constexpr std::array rule_names{
     "no healthy session is reset",
     "BFD notices a cut before the hold timer could",
     "a lost session is redialled",
+    "every router says that it has settled",
     "no daemon ends by itself",
     "every message and table is well formed",
 };

@@ -93,6 +93,10 @@ void RouterReplay::take(const Step& step) {
 void RouterReplay::take(const Event& event) {
   if (event.kind == Kind::started) start();
   if (event.kind == Kind::checkpoint) judge_convergence(event);
+  if (event.kind == Kind::unsettled) {
+    findings_.broke(Rule::never_settled, now_,
+                    [&] { return self_.name + " says " + event.text(); });
+  }
   if (event.kind == Kind::died) {
     findings_.broke(Rule::daemon_died, now_, [&] {
       return fmt::format("{} ended with wait status {}; see daemons/{}.log", self_.name,
@@ -144,7 +148,7 @@ void RouterReplay::deliver(std::uint32_t feed, std::int64_t offset) {
     stream = rest;
     if (rest.empty() || message.empty()) in_transit.pop_front();
     if (!message.empty() && type_of(message) == MessageType::update) {
-      receive(feed, decode_update(message, scenario_.prefixes));
+      receive(feed, decode(message));
     }
   }
 }
@@ -176,6 +180,18 @@ void RouterReplay::end_offer(PrefixId prefix, std::uint32_t feed, bool by_loss) 
     orphan_advertisements(prefix, offer.route, by_loss);
     return;
   }
+}
+
+// Most of a replay is cache misses, so those of one message are started together.
+Update RouterReplay::decode(ByteView message) {
+  Update update = decode_update(message, scenario_.prefixes);
+  for (const auto* prefixes : {&update.withdrawn, &update.announced}) {
+    for (const PrefixId prefix : *prefixes) {
+      __builtin_prefetch(offers_[prefix].data());
+      __builtin_prefetch(&advertisement(prefix, 0));
+    }
+  }
+  return update;
 }
 
 void RouterReplay::move_horizon() {

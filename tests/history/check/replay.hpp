@@ -57,6 +57,7 @@ class RouterReplay {
   void begin_offer(PrefixId prefix, const Offer& offer);
   void end_offer(PrefixId prefix, std::uint32_t feed, bool by_loss);
   void move_horizon();
+  Update decode(ByteView message);
   RouteId route_of(const Path& path, std::vector<Community> communities);
   [[nodiscard]] Backing find_backing(PrefixId prefix, Millis since, Millis until,
                                      const auto& matches, const auto& allowed) const;

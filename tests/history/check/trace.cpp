@@ -7,9 +7,9 @@ namespace history {
 namespace {
 
 constexpr std::array kind_names{
-    "connects",  "sends",   "is made to send", "is heard",   "closed",   "lags",
-    "caught up", "is cut",  "is restored",     "started",    "killed",   "died",
-    "paused",    "resumed", "table",           "originates", "withdraws"};
+    "connects",  "sends",   "is made to send", "is heard", "closed",     "lags",
+    "caught up", "is cut",  "is restored",     "started",  "killed",     "died",
+    "paused",    "resumed", "unsettled",       "table",    "originates", "withdraws"};
 
 std::string describe_messages(ByteView stream, const Prefixes& prefixes, PrefixId prefix) {
   std::string text;

@@ -36,6 +36,7 @@ PrefixId Prefixes::add(const std::string& text) {
   if (const auto known = find(one)) return *known;
   const auto id = static_cast<PrefixId>(entries_.size());
   entries_.push_back({text, one.family, {one.bytes.begin(), one.bytes.end()}});
+  packed_.push_back(is_short(one) ? pack(one) : ~std::uint64_t{0});
   (is_short(one) ? short_ids_[pack(one)] : long_ids_[entries_.back().bytes]) = id;
   return id;
 }
@@ -53,7 +54,11 @@ void Prefixes::decode(Nlri run, std::vector<PrefixId>& ids) const {
   for (ByteView rest = run.bytes; !rest.empty();) {
     const std::size_t size = encoded_size(rest[0]);
     if (size > rest.size()) throw std::runtime_error("a prefix is cut short");
-    const auto id = find({run.family, rest.first(size)});
+    const Nlri one{run.family, rest.first(size)};
+    // Prefixes mostly travel in the order of their numbers, which saves a cache miss for each.
+    const PrefixId next = ids.empty() ? 0 : ids.back() + 1;
+    const bool is_next = is_short(one) && next < packed_.size() && packed_[next] == pack(one);
+    const auto id = is_next ? next : find(one);
     if (!id) {
       throw std::runtime_error(
           fmt::format("nobody has the prefix {:02x}", fmt::join(rest.first(size), " ")));

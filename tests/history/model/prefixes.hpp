@@ -35,6 +35,7 @@ class Prefixes {
     Bytes bytes;
   };
   std::vector<Entry> entries_;
+  std::vector<std::uint64_t> packed_;  // by number; all ones for a long prefix
   boost::unordered_flat_map<std::uint64_t, PrefixId> short_ids_;  // up to 56 bits, packed
   boost::unordered_flat_map<Bytes, PrefixId> long_ids_;
 };

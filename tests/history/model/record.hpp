@@ -41,7 +41,8 @@ enum class Kind : std::uint8_t {
   died,
   paused,
   resumed,
-  table,  // side: a TableKind; value: when it was asked for, in milliseconds
+  unsettled,  // at a checkpoint's deadline; the payload is what it said
+  table,      // side: a TableKind; value: when it was asked for, in milliseconds
   // The subject is a member; the payload holds indexes into its originations.
   originated,
   withdrawn,

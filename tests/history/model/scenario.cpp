@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <functional>
 #include <iterator>
+#include <map>
 #include <sstream>
 
 namespace history {
@@ -58,6 +59,14 @@ Scenario::Scenario(const std::filesystem::path& folder) {
     }
     sessions.push_back({ends, relations[0] == Relation::colleague});
   });
+  // Prefixes that share their attributes travel together, so they get adjacent numbers.
+  std::map<Fields, Fields> prefixes_by_attributes;
+  read_lines(folder / "prefixes", 2, [&](const Fields& fields) {
+    prefixes_by_attributes[{fields.begin() + 1, fields.end()}].push_back(fields[0]);
+  });
+  for (const auto& [attributes, texts] : prefixes_by_attributes) {
+    for (const std::string& text : texts) prefixes.add(text);
+  }
   read_lines(folder / "prefixes", 2, [&](const Fields& fields) {
     const auto member = member_ids.find(static_cast<Asn>(std::stoul(fields[1])));
     if (member == member_ids.end()) throw std::runtime_error("no router has AS " + fields[1]);

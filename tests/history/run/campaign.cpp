@@ -19,23 +19,37 @@ void wait_until(Exchange& exchange, Millis time) {
   }
 }
 
-bool looks_settled(const Exchange& exchange, RouterId router) {
-  if (!exchange.routers.is_running(router)) return true;
+// What the router says, unless that is "settled, and every possible session is up".
+std::optional<std::string> objection_of(const Exchange& exchange, RouterId router) {
+  if (!exchange.routers.is_running(router)) return std::nullopt;
   const auto answer = exchange.routers.ask(router, "show", "summary");
-  if (!answer) return false;
+  if (!answer) return "nothing";
   const auto summary = nlohmann::json::parse(*answer);
   const auto possible =
       std::ranges::count_if(exchange.scenario.routers[router].links, [&](const Link& link) {
         return exchange.routers.is_running(link.neighbor) && !exchange.relay.is_cut(link.session);
       });
-  return summary.at("settled") == true && summary.at("established") == possible;
+  if (summary.at("settled") == true && summary.at("established") == possible) return std::nullopt;
+  return fmt::format("{}, with {} sessions possible", summary.dump(), possible);
+}
+
+void record_objections(Exchange& exchange) {
+  for (RouterId router = 0; router < exchange.scenario.routers.size(); ++router) {
+    // It may be busy with a keepalive, so only an objection that is repeated counts.
+    if (!objection_of(exchange, router)) continue;
+    wait_until(exchange, millis_now() + 50);
+    if (const auto objection = objection_of(exchange, router)) {
+      exchange.record.write({.kind = Kind::unsettled, .subject = router},
+                            std::as_bytes(std::span{*objection}));
+    }
+  }
 }
 
 // The routers' own word only says when to look. Whether they are right is for the checker.
 bool looks_converged(const Exchange& exchange) {
   const auto quiet = [&] { return millis_now() - exchange.relay.last_update() > quiet_period; };
   for (RouterId router = 0; router < exchange.scenario.routers.size(); ++router) {
-    if (!quiet() || !looks_settled(exchange, router)) return false;
+    if (!quiet() || objection_of(exchange, router)) return false;
   }
   return quiet();
 }
@@ -43,7 +57,11 @@ bool looks_converged(const Exchange& exchange) {
 void checkpoint(Exchange& exchange, Millis least_wait) {
   const Millis stopped = millis_now();
   wait_until(exchange, stopped + least_wait);
-  while (millis_now() < stopped + convergence_deadline && !looks_converged(exchange)) {
+  while (!looks_converged(exchange)) {
+    if (millis_now() > stopped + convergence_deadline) {
+      record_objections(exchange);
+      break;
+    }
     wait_until(exchange, millis_now() + 200);
   }
   for (RouterId router = 0; router < exchange.scenario.routers.size(); ++router) {
