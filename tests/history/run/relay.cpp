@@ -20,6 +20,10 @@ void for_each_ready(const Descriptor& epoll, const std::function<void(std::uint6
   for (int i = 0; i < count; ++i) handle(ready.at(i).data.u64);
 }
 
+void note_lateness(RecordWriter& record, Millis turn) {
+  if (turn > notable_lateness) record.write({.kind = Kind::relay_late, .value = turn});
+}
+
 }  // namespace
 
 Relay::Relay(const Scenario& scenario, const Network& network, const std::filesystem::path& folder,
@@ -77,8 +81,7 @@ void Relay::Shard::run(const std::stop_token& stop) {
 }
 
 void Relay::Shard::tick(Millis elapsed) {
-  if (elapsed > notable_lateness)
-    context.record.write({.kind = Kind::relay_late, .value = elapsed});
+  note_lateness(context.record, elapsed);
   std::unique_lock lock{mutex};
   const auto due = std::exchange(actions, {});
   lock.unlock();
@@ -100,7 +103,9 @@ void Relay::relay_bfd(const std::stop_token& stop, const Network& network) {
       must(epoll_ctl(epoll.get(), EPOLL_CTL_ADD, socket.get(), &wanted), "epoll_ctl");
     }
   }
-  while (!stop.stop_requested()) {
+  for (Millis last_turn = millis_now(); !stop.stop_requested();) {
+    const Millis now = millis_now();
+    note_lateness(shards_.front().context.record, now - std::exchange(last_turn, now));
     for_each_ready(epoll, [&](std::uint64_t tag) {
       const auto session = static_cast<SessionId>(tag / 2);
       const auto to = static_cast<Side>(tag % 2);
