@@ -66,7 +66,7 @@ lint:
 	@clang-format-19 --dry-run --Werror $(call sources,'*.cpp' '*.hpp')
 	@$(PYTHON) -m flake8 $(call sources,'*.py')
 	@$(PYTHON) -m mypy $(call sources,'*.py')
-	shellcheck --shell=bash .ci/run $(NEED) packaging/man/render $(call sources,'*sh' packaging/debian)
+	shellcheck --shell=bash .ci/run $(NEED) packaging/man/render $(call sources,'*.sh' '*.bash' packaging/debian)
 	@printf '%s\n' $(call sources,'*.cpp') | \
 	  xargs --max-procs=$(JOBS) --max-args=1 clang-tidy-19 --quiet -p $(BUILD)
 
