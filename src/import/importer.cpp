@@ -54,12 +54,12 @@ void Importer::reassess(const ImportProfile& profile, PageId id,
   if (column == no_column) return;
   const PrefixMask picked = pick_out(profile, id, affected);
   if (profile.depends_on_prefix()) {
+    decode_page({id, picked});
     prefixes_.clear();
     for (const unsigned place : SetBits{picked}) {
       table_.offers.prefetch(page.offer(page.row_at(place), column));
-      page_prefixes_[place] = table_.prefixes.prefix(prefix_id(id, place));
+      prefixes_.push_back(page_prefixes_[place]);
     }
-    for (const unsigned place : SetBits{picked}) prefixes_.push_back(page_prefixes_[place]);
     profile.prefetch(prefixes_);
   }
   for (PrefixMask rest = picked; rest != 0;) {
@@ -67,6 +67,13 @@ void Importer::reassess(const ImportProfile& profile, PageId id,
     const PrefixMask members = page.members(row) & rest;
     rest &= ~members;
     reassess_offer(profile, {id, members}, page.offer(row, column));
+  }
+}
+
+// A step of its own, so that the look-ups that follow are close enough together to overlap.
+void Importer::decode_page(PrefixGroup group) {
+  for (const unsigned place : SetBits{group.prefixes}) {
+    page_prefixes_[place] = table_.prefixes.prefix(prefix_id(group.page, place));
   }
 }
 
@@ -83,9 +90,9 @@ PrefixMask Importer::pick_out(const ImportProfile& profile, PageId id,
   }
   PrefixMask picked = affected ? 0 : offered;
   if (affected && affected->by_prefix) {
+    decode_page({id, offered});
     for (const unsigned place : SetBits{offered}) {
-      picked |= PrefixMask{affected->by_prefix(table_.prefixes.prefix(prefix_id(id, place)))}
-                << place;
+      picked |= PrefixMask{affected->by_prefix(page_prefixes_[place])} << place;
     }
   }
   for (RowIndex row = 0; affected && affected->by_attributes && row < page.row_count(); ++row) {

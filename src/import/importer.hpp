@@ -31,6 +31,7 @@ class Importer {
   };
 
   void announce_by_class(const ImportProfile& profile, const Update& update, Nlri nlri);
+  void decode_page(PrefixGroup group);
   PrefixMask pick_out(const ImportProfile& profile, PageId id,
                       const std::optional<AffectedRoutes>& affected);
   void reassess_offer(const ImportProfile& profile, PrefixGroup group, OfferId old);
