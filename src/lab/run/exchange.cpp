@@ -79,6 +79,9 @@ Effect Exchange::play(const Step& step) {
 
 void Exchange::apply(const Event& event, Effect& effect) {
   update_sessions(effect);
+  for (const RouterIndex router : fleet_.routers()) {
+    if (!conditions_.is_present(router)) monitor_.note_absence(router);
+  }
   if (event.verb == Verb::reset_member) {
     effect.at = network_->reset(external_sessions(scenario(), event.member));
   } else if (event.verb == Verb::slow) {

@@ -11,6 +11,7 @@ Monitor::Monitor(EventLoop& loop, const Fleet& fleet)
 
 void Monitor::watch(RouterIndex router) {
   Daemon& daemon = daemons_[router];
+  daemon.was_absent = false;
   daemon.timer.emplace(loop_, [this, router] { ask(router); });
   daemon.timer->set(Clock::now());
 }
@@ -107,7 +108,9 @@ void Monitor::accept_status(Daemon& daemon) {
   totals_.changes += growth(before.changes, now.changes);
   totals_.updates_sent += growth(before.updates_sent, now.updates_sent);
   totals_.prefixes_sent += growth(before.prefixes_sent, now.prefixes_sent);
-  totals_.latest_keepalive_ms = std::max(totals_.latest_keepalive_ms, now.latest_keepalive_ms);
+  if (!daemon.was_absent) {
+    totals_.latest_keepalive_ms = std::max(totals_.latest_keepalive_ms, now.latest_keepalive_ms);
+  }
   view.has_settled |= now.settled;
   view.asked = daemon.call_began;
   view.status = now;

@@ -35,6 +35,8 @@ class Monitor {
   void start_tracking();
   // Changes first seen from now on are dated no earlier than this.
   void note_event(UnixTime at) { last_event_ = at; }
+  // A paused daemon's keepalives are late through no fault of its own.
+  void note_absence(RouterIndex router) { daemons_[router].was_absent = true; }
   // Asks every daemon again now.
   void hurry();
 
@@ -49,6 +51,7 @@ class Monitor {
     bool is_tracking = false;
     bool call_is_status = false;
     bool owes_reload = false;
+    bool was_absent = false;
     std::optional<Call> call;
     std::optional<EventLoop::Watch> watch;
     std::optional<EventLoop::Timer> timer;

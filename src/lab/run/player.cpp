@@ -71,15 +71,22 @@ std::span<const Step> Player::start() {
 
 std::span<const Step> Player::join_late() {
   std::span rest{steps_};
+  const Step* last_fault = nullptr;  // since the last check
   for (; !rest.empty(); rest = rest.subspan(1)) {
     const bool is_check = rest[0].kind == Step::Kind::check;
     const double window = is_check ? options_.check_window : 0;
     if (zero_ + rest[0].at() + window * settling_share > unix_now()) break;
     if (!is_check) exchange_.play(rest[0]);
+    if (rest[0].kind == Step::Kind::fault) last_fault = rest.data();
+    if (is_check) last_fault = nullptr;
     zero_ += window;
   }
   if (rest.empty()) refuse("by --start-at, this run is already over");
   say("joining the running exchange");
+  if (last_fault != nullptr) {
+    stopwatch_.open(*last_fault);
+    stopwatch_.started(zero_ + last_fault->at(), {});
+  }
   exchange_.monitor().start_tracking();
   exchange_.start();
   audit_.excuse_all();
