@@ -4,7 +4,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cassert>
 #include <utility>
 
 #include "base/number.hpp"
@@ -72,14 +71,6 @@ std::optional<Endpoint> Endpoint::parse(std::string_view text) {
   return Endpoint{*address, *port};
 }
 
-Prefix::Prefix(const Address& address, unsigned length)
-    : address_{address}, length_{static_cast<std::uint8_t>(length)} {
-  assert(length <= address_bits(address.family()));
-  auto& bytes = address_.bytes_;
-  if (length % 8 != 0) bytes[length / 8] &= static_cast<std::uint8_t>(0xff00U >> (length % 8));
-  std::fill(bytes.begin() + (length + 7) / 8, bytes.end(), 0);
-}
-
 std::expected<Prefix, std::string> Prefix::parse(std::string_view text) {
   const std::size_t slash = text.find('/');
   if (slash == std::string_view::npos) {
@@ -102,7 +93,7 @@ std::expected<Prefix, std::string> Prefix::parse(std::string_view text) {
 
 bool Prefix::contains(const Prefix& other) const {
   return family() == other.family() && length_ <= other.length_ &&
-         Prefix{other.address_, length_} == *this;
+         Prefix{other.address_, length_}.address_.bytes_ == address_.bytes_;
 }
 
 std::string to_string(const Endpoint& endpoint) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cassert>
 #include <compare>
 #include <expected>
 #include <optional>
@@ -72,7 +73,19 @@ class Prefix {
  public:
   Prefix() = default;
   // Clears the bits past `length`, which must not exceed the family's.
-  Prefix(const Address& address, unsigned length);
+  Prefix(const Address& address, unsigned length)
+      : Prefix{address.family_, load_big_u64(address.bytes_.data()),
+               load_big_u64(&address.bytes_[8]), length} {}
+  // The same from the address's first and last 64 bits. Working in whole words spares the processor
+  // from waiting for a run of single bytes to be stored.
+  Prefix(Family family, std::uint64_t first, std::uint64_t last, unsigned length)
+      : length_{static_cast<std::uint8_t>(length)} {
+    assert(length <= address_bits(family));
+    const auto leading = [](unsigned count) { return count >= 64 ? ~0ULL : ~(~0ULL >> count); };
+    address_.family_ = family;
+    store_big_u64(address_.bytes_.data(), first & leading(length));
+    store_big_u64(&address_.bytes_[8], last & leading(std::max(length, 64U) - 64));
+  }
   // Refuses bits set past the length: in a file, that is usually a typo.
   static std::expected<Prefix, std::string> parse(std::string_view text);
 

@@ -27,11 +27,13 @@ constexpr auto decimals = [] {
 }();
 
 char* write_decimal(std::uint8_t value, char* out) {
-  std::memcpy(out, &decimals[value], sizeof(Decimal));
-  return out + decimals[value].size;
+  const Decimal decimal = decimals[value];
+  std::memcpy(out, &decimal, sizeof(decimal));
+  return out + decimal.size;
 }
 
-char* write_dotted(Bytes bytes, char* out) {
+char* write_dotted(std::span<const std::uint8_t, 4> bytes, char* out) {
+#pragma GCC unroll 4
   for (const std::uint8_t byte : bytes) {
     out = write_decimal(byte, out);
     *out++ = '.';
@@ -72,10 +74,10 @@ std::string text_of(const Value& value) {
 }  // namespace
 
 char* write_text(const Address& address, char* out) {
-  if (address.family() == Family::ipv4) return write_dotted(address.bytes(), out);
+  if (address.family() == Family::ipv4) return write_dotted(address.bytes().first<4>(), out);
   if (address.unmapped() == address) return write_groups(address.bytes(), out);
   out = std::ranges::copy(std::string_view{"::ffff:"}, out).out;  // RFC 5952 §5
-  return write_dotted(address.bytes().last(4), out);
+  return write_dotted(address.bytes().last<4>(), out);
 }
 
 char* write_text(const Prefix& prefix, char* out) {

@@ -11,8 +11,10 @@ using Bytes = std::span<const std::uint8_t>;
 
 using boost::endian::load_big_u16;
 using boost::endian::load_big_u32;
+using boost::endian::load_big_u64;
 using boost::endian::store_big_u16;
 using boost::endian::store_big_u32;
+using boost::endian::store_big_u64;
 
 // The one way to read untrusted bytes. Reading past the end yields zeros or an empty span and
 // clears ok(), so a parser can read a whole structure and check once.

@@ -27,7 +27,7 @@ inline constexpr Resume finished = std::nullopt;
 // last slice, so a slow client costs one slice of memory and no time. It may be called early.
 using Answer = std::move_only_function<Resume(std::string& out, Instant now)>;
 
-inline constexpr std::size_t bytes_in_a_slice = 64 << 10;
+inline constexpr std::size_t bytes_in_a_slice = 32 << 10;
 
 inline Answer answer_with(std::string text) {
   return [text = std::move(text)](std::string& out, Instant) {

@@ -12,6 +12,7 @@ Answer walk_table(const Rib& rib, std::string heading, Visit visit) {
   return [&rib, heading = std::move(heading), visit = std::move(visit), next = PageId{0}](
              std::string& out, Instant now) mutable -> Resume {
     constexpr std::size_t rows_in_a_slice = 4096;
+    out.reserve(bytes_in_a_slice + bytes_in_a_slice / 2);  // growing would leave holes in the heap
     out += std::exchange(heading, {});
     if (rib.has_dead_routes()) return now;
     for (std::size_t rows = 0; next < rib.table.page_count(); ++next) {

@@ -42,7 +42,12 @@ class PrefixIndex {
   PrefixMask take_run(PrefixId first, Nlri& nlri) const;
 
   [[nodiscard]] Prefix prefix(PrefixId id) const {
-    return decode_prefix(family(page_of(id)), key(id));
+    const Page& page = pages_[page_of(id)];
+    const std::uint8_t* cell = key(id);
+    if (page.cell_size == 4)
+      return {page.family, std::uint64_t{load_big_u32(cell)} << 40, 0, *cell};
+    if (page.cell_size == 8) return {page.family, load_big_u64(cell) << 8, 0, *cell};
+    return {page.family, load_big_u64(cell + 1), load_big_u64(cell + 9), *cell};
   }
   [[nodiscard]] std::size_t encoded_size_of(PrefixId id) const { return encoded_size(*key(id)); }
   [[nodiscard]] Family family(PageId page) const { return pages_[page].family; }
