@@ -73,8 +73,8 @@ entries. For the last two rows the benchmark was patched to edit a rule in the s
 | the same, and a rule on path length edited | 3.93, 2.90 | 1.77, 1.59 |
 | the same, and a rule on RPKI state edited, so that all are judged | 3.17, 3.51 | 2.16, 2.12 |
 
-Side by side in a further run, Kestrel took 3.71 and 1.43 s, and BIRD 2.19 took 76.6 and 23.1 s. The
-last row is only just ten times faster than that, and the first row's reload was not.
+Side by side in a further run, Kestrel took 3.71 and 1.43 s, and BIRD 2.19 took 76.6 and 23.1 s. BIRD's
+reload has also taken 18.6 s, and against that the last row misses the aim of ten times faster.
 
 Export policy takes no such shortcut: after a change it compares every installed route.
 
