@@ -67,7 +67,10 @@ bool Client::read_request(Instant now) {
     throw CommandError{"no whole request arrived in {} s", request_wait.count()};
   }
   Request request{std::exchange(input_, {})};
-  request.wake = [this] { watch_.set_events(EPOLLOUT); };
+  request.wake = [this] {
+    resume_at_ = {};  // in case a slice is still on its way out
+    watch_.set_events(EPOLLOUT);
+  };
   answer_ = handler_(request);
   return true;
 }

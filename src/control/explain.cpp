@@ -8,6 +8,23 @@
 namespace kestrel::control {
 namespace {
 
+// The prefix or address that an operator asks about.
+struct Subject {
+  explicit Subject(Request& request) {
+    const std::string_view word = request.take("PREFIX or ADDRESS");
+    request.expect_end();
+    const auto address = Address::parse(word);
+    is_address = address.has_value();
+    prefix = address ? Prefix{*address, address_bits(address->family())} : prefix_in(word);
+  }
+  [[nodiscard]] std::string text() const {
+    return is_address ? to_string(prefix.address()) : to_string(prefix);
+  }
+
+  Prefix prefix;
+  bool is_address = false;
+};
+
 // Where one prefix is in the table.
 struct Entry {
   PrefixId id;
@@ -145,7 +162,8 @@ std::string list_exports(const Router& router, const Entry& entry, bool json) {
          tabulate(records, {{"TO NEIGHBOR", "name"}, {"OUTCOME", "reason"}}, json);
 }
 
-std::string explanation(const Router& router, const Prefix& prefix, bool is_address, bool json) {
+std::string explanation(const Router& router, const Subject& asked, bool json) {
+  const auto& [prefix, is_address] = asked;
   const Table& table = router.rib().table;
   const auto in_use = longest_match(table, prefix, true);
   // For an address, a rejected more specific prefix is often the very thing being looked for.
@@ -157,7 +175,7 @@ std::string explanation(const Router& router, const Prefix& prefix, bool is_addr
   };
   if (offered) add(*offered);
   if (offered && in_use && offered->id == in_use->id) return out;
-  const std::string subject = is_address ? to_string(prefix.address()) : to_string(prefix);
+  const std::string subject = asked.text();
   if (!json && !offered) out += fmt::format("Nobody offers {}.\n", subject);
   if (!json && !in_use) out += fmt::format("No installed route covers {}.\n", subject);
   if (!json && in_use) {
@@ -171,23 +189,19 @@ std::string explanation(const Router& router, const Prefix& prefix, bool is_addr
 }  // namespace
 
 Answer explain(const Router& router, Request& request) {
-  const std::string_view word = request.take("PREFIX or ADDRESS");
-  request.expect_end();
-  const auto address = Address::parse(word);
-  const Prefix prefix =
-      address ? Prefix{*address, address_bits(address->family())} : prefix_in(word);
-  return inspect_table(router.rib(), [&router, prefix, address, json = request.json] {
-    return explanation(router, prefix, address.has_value(), json);
+  return inspect_table(router.rib(), [&router, subject = Subject{request}, json = request.json] {
+    return explanation(router, subject, json);
   });
 }
 
 Answer show_route(const Router& router, Request& request) {
-  const Prefix prefix = prefix_in(request.take("PREFIX"));
-  request.expect_end();
-  return inspect_table(router.rib(), [&router, prefix, json = request.json] {
-    const auto entry = find_entry(router.rib().table, prefix);
+  const Subject subject{request};
+  return inspect_table(router.rib(), [&router, subject, json = request.json] {
+    const Table& table = router.rib().table;
+    const auto entry = subject.is_address ? longest_match(table, subject.prefix, true)
+                                          : find_entry(table, subject.prefix);
     if (entry) return list_offers(router, *entry, json);
-    return json ? "" : fmt::format("Nobody offers {}.\n", to_string(prefix));
+    return json ? "" : fmt::format("There is no route for {}.\n", subject.text());
   });
 }
 

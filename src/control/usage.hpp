@@ -17,7 +17,7 @@ inline constexpr auto usages = std::to_array<Usage>({
     {"show neighbors", "", "Each neighbor's state and counts"},
     {"show neighbor", "NEIGHBOR", "All that is known about one neighbor"},
     {"show routes", "[FILTER...]", "The installed routes"},
-    {"show route", "PREFIX", "Every offer for a prefix, and why it won or lost"},
+    {"show route", "PREFIX|ADDRESS", "Every offer for a prefix, and why it won or lost"},
     {"show received", "NEIGHBOR [FILTER...]", "A neighbor's routes, before policy"},
     {"show advertised", "NEIGHBOR [FILTER...]", "The routes that a neighbor holds from us"},
     {"show rpki", "", "Each RPKI cache's state and records"},

@@ -80,6 +80,9 @@ std::string Daemon::metrics() const {
   for (const rpki::CacheStatus& cache : roa_feed_.status()) {
     health.rpki_records.emplace_back(cache.endpoint, cache.records);
   }
+  for (const monitor::bmp::Collector& collector : monitors_.collectors()) {
+    health.bmp_connected.emplace_back(collector.endpoint(), collector.is_connected());
+  }
   return monitor::format_metrics(router_, health);
 }
 

@@ -42,14 +42,21 @@ class Exposition {
     }
   }
 
-  void describe(std::string_view name, std::string_view help) {
-    text += fmt::format("# HELP kestrel_{0} {1}\n# TYPE kestrel_{0} {2}\n", name, help,
-                        name.ends_with("_total") ? "counter" : "gauge");
+  void add_servers(std::string_view name, std::string_view help, const PerServer& values) {
+    if (!values.empty()) describe(name, help);
+    for (const auto& [server, value] : values) {
+      text += fmt::format("kestrel_{}{{server=\"{}\"}} {}\n", name, to_string(server), value);
+    }
   }
 
   std::string text;
 
  private:
+  void describe(std::string_view name, std::string_view help) {
+    text += fmt::format("# HELP kestrel_{0} {1}\n# TYPE kestrel_{0} {2}\n", name, help,
+                        name.ends_with("_total") ? "counter" : "gauge");
+  }
+
   const Router& router_;
   std::vector<std::string> labels_;
 };
@@ -97,9 +104,13 @@ std::string format_metrics(const Router& router, const DaemonHealth& health) {
   out.add("settled", "1 if no input, decision or output is pending.", health.is_settled ? 1 : 0);
   out.add("last_reload_successful", "0 if the latest reload was refused.",
           health.last_reload_succeeded ? 1 : 0);
-  if (!health.rpki_records.empty()) out.describe("rpki_records", "Records held from each cache.");
-  for (const auto& [cache, records] : health.rpki_records) {
-    out.text += fmt::format("kestrel_rpki_records{{cache=\"{}\"}} {}\n", to_string(cache), records);
+  out.add_servers("rpki_records", "Records held from each cache.", health.rpki_records);
+  out.add_servers("bmp_up", "1 if the collector is connected.", health.bmp_connected);
+  if (rib.kernel) {
+    const KernelTable::Counts counts = rib.kernel->counts(rib.installer.installed_count());
+    out.add("kernel_routes", "Routes that the kernel has taken.", counts.routes);
+    out.add("kernel_behind_routes", "Routes that it has yet to take.", counts.behind);
+    out.add("kernel_refused_routes", "Those of them that it has refused.", counts.refused);
   }
   add_sessions(out);
   add_prefixes(rib.exporter.backlogs(), out);

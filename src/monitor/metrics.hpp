@@ -6,11 +6,14 @@
 
 namespace kestrel::monitor {
 
+using PerServer = std::vector<std::pair<Endpoint, std::size_t>>;
+
 // What the daemon knows beyond its router.
 struct DaemonHealth {
   bool is_settled = true;
   bool last_reload_succeeded = true;
-  std::vector<std::pair<Endpoint, std::size_t>> rpki_records;  // by cache
+  PerServer rpki_records;
+  PerServer bmp_connected;
 };
 
 // In Prometheus's text format.

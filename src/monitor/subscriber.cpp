@@ -1,5 +1,7 @@
 #include "monitor/subscriber.hpp"
 
+#include "io/log.hpp"
+
 namespace kestrel::monitor {
 namespace {
 
@@ -24,7 +26,9 @@ void Subscriber::have_news() {
 }
 
 void Subscriber::fall_behind() const {
-  if (!std::exchange(has_fallen_behind_, true)) on_news_();
+  if (std::exchange(has_fallen_behind_, true)) return;
+  log_line("a reader fell too far behind, and is dropped (kestrelctl watch, or a BMP collector)");
+  on_news_();
 }
 
 // The table asks about each page in turn, from the last to the first.

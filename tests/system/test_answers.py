@@ -96,6 +96,7 @@ def test_explain_gives_the_rule_or_step_for_each_neighbor(network: Network) -> N
     assert f"kestrel.toml:{rule}" in offers[INSIDE_A, "shop"]
     assert f"Traffic for 1.0.5.9 follows {A}" in kestrel.ctl("explain", "1.0.5.9")
     assert "No installed route covers 9.9.9.9" in kestrel.ctl("explain", "9.9.9.9")
+    assert set(kestrel.paths("route", "1.0.5.9")) == {A}
     assert kestrel.query("show", "route", "9.0.0.0/8") == []
 
 
@@ -135,6 +136,17 @@ def test_a_slow_watcher_skips_to_the_latest_state(network: Network) -> None:
         if len(current) == count:
             break
     assert len(current) == count
+
+
+def test_a_stuck_watcher_cannot_keep_dead_prefixes_for_ever(network: Network) -> None:
+    kestrel, _, friend, _ = border(network)
+    stuck = RawClient.asking(kestrel, "watch")
+    next(stuck.records())
+    passing = range(1000, 2_500_000)
+    friend.send(tables.announcements(friend, passing, per_set=900) + tables.withdrawals(passing))
+    wait_equal(lambda: "a reader fell too far behind" in kestrel.log(), True)
+    assert sum(map(len, stuck.output())) < 1 << 20
+    assert stuck.ending == (b"E", "the watch fell too far behind, and missed changes")
 
 
 def test_waiting_ends_with_the_condition_or_says_what_is_missing(network: Network) -> None:

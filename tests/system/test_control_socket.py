@@ -55,7 +55,7 @@ def test_mistakes_are_named_and_do_nothing(network: Network) -> None:
     kestrel, feeder = loaded(network, 1)
     for command, complaint in {
         "show rootes": 'unknown command "show rootes"',
-        "show route": "PREFIX is missing",
+        "show route": "PREFIX or ADDRESS is missing",
         "show route 1.0.0.1/24": "did you mean 1.0.0.0/24",
         "show received 10.9.9.9": "no neighbor",
         "show routes --family ipv5": "ipv4 or ipv6",

@@ -135,6 +135,9 @@ def test_pmacct_learns_the_table_and_its_changes(network: Network, after_policy:
     wait_equal(pmacct.routes, expected)
     assert {(m["peer_ip"], m["peer_asn"], m["local_port"]) for m in pmacct.messages("peer_up")} \
         == {(shop.address, shop.asn, 179), (carrier.address, carrier.asn, 179)}
+    metrics = kestrel.ctl("show", "metrics")
+    assert f'kestrel_bmp_up{{server="{pmacct.host.ipv4}:{BMP_PORT}"}} 1' in metrics
+    kestrel.host.run("promtool", "check", "metrics", stdin=metrics)
     assert {bool(m.get("is_post")) for m in pmacct.messages("route_monitor")} == {after_policy}
 
     kestrel.reload()
