@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from harness import tables
 from harness.kestrel import Kestrel
 from harness.network import Network
-from harness.paths import KESTRELCTL
+from harness.paths import KESTRELCTL, SANITIZED
 from harness.speaker import Speaker, start_with
 from harness.waiting import PATIENCE, wait_equal, wait_for
 
@@ -135,7 +135,7 @@ def test_a_neighbor_reading_a_tenth_of_the_churn_costs_no_memory_and_ends_right(
     print(f"{rate:.0f} B/s of changes; backlog {backlog}; KiB {memory}; median delay to the other "
           f"neighbor {delay_before * 1000:.1f} ms before, {max(delays) * 1000:.1f} ms at worst")
     assert backlog > 0
-    assert memory[-1] < 1.1 * memory[1] + 1024
+    assert SANITIZED or memory[-1] < 1.1 * memory[1] + 1024
     kestrel.wait_settled()
     expected = {prefix: (kestrel.asn, *path) for prefix, path in kestrel.routes().items()}
     wait_equal(slow.routes, expected)
@@ -162,7 +162,7 @@ def test_input_faster_than_processing_is_not_queued(network: Network) -> None:
         return kestrel.memory_kib()
 
     before = flood(4)
-    assert flood(30) < before + 8 * 1024  # after 68 MB of UPDATEs
+    assert flood(30) < before + 8 * 1024 or SANITIZED  # after 68 MB of UPDATEs
     kestrel.assert_never_reset(*feeds)
 
 
@@ -201,7 +201,7 @@ def test_a_listing_is_streamed_and_a_stalled_client_delays_nothing(network: Netw
     feed.announce(PROBE)
     wait_for(lambda: kestrel.query("show", "route", PROBE), "the new route")
 
-    assert kestrel.memory_kib() < before + 4 * 1024  # one listing is 30 MB
+    assert SANITIZED or kestrel.memory_kib() < before + 4 * 1024  # one listing is 30 MB
     assert stalled.communicate()[0].count(b"\n") in (300_000, 300_001) and stalled.returncode == 0
     kestrel.kill()
     cut_short.communicate()
@@ -229,4 +229,4 @@ def test_endlessly_new_prefixes_and_attributes_leave_memory_flat(network: Networ
         memory.append(kestrel.memory_kib())
         time.sleep(max(0, next_round - time.monotonic()))
     print(f"KiB after each tenth of {batch * rounds} prefixes: {memory[::rounds // 10]}")
-    assert memory[-1] < max(memory[:rounds // 3]) + 2048  # a leak of 5 bytes a prefix
+    assert SANITIZED or memory[-1] < max(memory[:rounds // 3]) + 2048  # 5 bytes a prefix

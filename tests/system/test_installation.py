@@ -8,7 +8,7 @@ import pytest
 
 from harness.kestrel import Kestrel
 from harness.network import Network
-from harness.paths import BUILD, KESTRELCTL, KESTRELD, REPOSITORY
+from harness.paths import BUILD, KESTRELCTL, KESTRELD, REPOSITORY, SANITIZED
 from harness.speaker import Speaker
 from harness.waiting import PATIENCE
 
@@ -46,10 +46,9 @@ def test_the_service_manager_hears_ready_once_the_daemon_answers(network: Networ
     assert manager.recv(100) == b"STOPPING=1"
 
 
+@pytest.mark.skipif(SANITIZED, reason="the sanitizers need shared libraries")
 def test_the_daemon_loads_no_shared_cpp_library(network: Network) -> None:
     libraries = network.host().run("ldd", KESTRELD)
-    if "libasan" in libraries:
-        pytest.skip("the sanitizers need shared libraries")
     assert "libc.so" in libraries and "libstdc++" not in libraries
 
 
