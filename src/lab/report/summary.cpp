@@ -21,6 +21,24 @@ std::string_view outcome_of(const Record& record, int promise) {
   return idle ? "not exercised" : "held";
 }
 
+void add_forwarding_figures(const Record& record, Table& table) {
+  std::uint64_t probes = 0;
+  std::uint64_t delivered = 0;
+  std::vector<std::string> outages;
+  for (const Check& check : record.checks) {
+    probes += check.probes;
+    delivered += check.delivered;
+    if (&check != &record.checks.front())
+      outages.push_back(fmt::format("{:.2f}", check.longest_outage));
+  }
+  if (probes == 0) return;
+  table.push_back({"packets probed", fmt::format("{}, of which {} reached a member",
+                                                 format_count(probes), format_count(delivered))});
+  if (!outages.empty())
+    table.push_back(
+        {"longest outage before each check, s", fmt::format("{}", fmt::join(outages, " "))});
+}
+
 }  // namespace
 
 std::array<Verdict, 5> verdicts(const Record& record) {
@@ -51,24 +69,6 @@ Table episode_table(const Record& record) {
                      fmt::format("{:.1f}", episode.cpu_seconds), remark});
   }
   return table;
-}
-
-void add_forwarding_figures(const Record& record, Table& table) {
-  std::uint64_t probes = 0;
-  std::uint64_t delivered = 0;
-  std::vector<std::string> outages;
-  for (const Check& check : record.checks) {
-    probes += check.probes;
-    delivered += check.delivered;
-    if (&check != &record.checks.front())
-      outages.push_back(fmt::format("{:.2f}", check.longest_outage));
-  }
-  if (probes == 0) return;
-  table.push_back({"packets probed", fmt::format("{}, of which {} reached a member",
-                                                 format_count(probes), format_count(delivered))});
-  if (!outages.empty())
-    table.push_back(
-        {"longest outage before each check, s", fmt::format("{}", fmt::join(outages, " "))});
 }
 
 Table figure_table(const Record& record) {

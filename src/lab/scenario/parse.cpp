@@ -18,8 +18,10 @@ bool is_name_letter(char letter) {
 void add_router(const Line& line, Scenario& scenario, Names& names) {
   line.expect("NAME ASN");
   const std::string name{line.words[0]};
-  if (name.size() > max_name_length || !std::ranges::all_of(name, is_name_letter)) {
-    line.fail("{:?}: a name is up to {} letters, digits and - _ . : @ +", name, max_name_length);
+  if (name.size() > max_name_length || name.starts_with('-') ||
+      !std::ranges::all_of(name, is_name_letter)) {
+    line.fail("{:?}: a name is up to {} letters, digits and _ . : @ + and inner -", name,
+              max_name_length);
   }
   if (scenario.routers.size() == max_routers) line.fail("more than {} routers", max_routers);
   const Asn asn = line.asn(line.words[1]);

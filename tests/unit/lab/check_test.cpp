@@ -32,6 +32,7 @@ Findings check(const ScenarioText& text, RouterIndex router, const std::vector<R
     std::vector<std::uint8_t> nlri{static_cast<std::uint8_t>(prefix.length())};
     std::ranges::copy(significant_bytes(prefix), std::back_inserter(nlri));
     std::vector<Asn> path;
+    path.reserve(route.path.size());
     for (const auto asn : route.path) path.push_back(Asn{asn});
     const RouteGroup group{prefix.family(), route.from ? router_id(*route.from) : RouterId{}, path,
                            nlri};

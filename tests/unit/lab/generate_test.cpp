@@ -26,6 +26,7 @@ TEST(Generate, TheWholeExchangeHasThreeToFortySessionsARouter) {
        {std::pair{Shape::tiered, 6}, {Shape::chain, 6}, {Shape::dense, 15}}) {
     const Scenario scenario = parse_scenario(generate({.routers = 2400, .shape = shape}));
     std::vector<std::size_t> counts;
+    counts.reserve(scenario.routers.size());
     for (const Router& router : scenario.routers) counts.push_back(router.links.size());
     EXPECT_EQ(scenario.members.size(), 600);
     EXPECT_GE(std::ranges::min(counts), 3);
@@ -55,6 +56,7 @@ std::vector<std::size_t> set_sizes(const Scenario& scenario) {
   std::map<std::string, std::size_t> sets;
   for (const Origination& origination : scenario.originations) ++sets[origination.communities];
   std::vector<std::size_t> sizes;
+  sizes.reserve(sets.size());
   for (const auto& [communities, size] : sets) sizes.push_back(size);
   return sizes;
 }
