@@ -11,7 +11,7 @@ using enum SessionState;
 constexpr Duration redial_after_loss = Seconds{1};
 constexpr Duration connect_retry = Seconds{2};
 constexpr Duration open_wait = Seconds{15};
-constexpr Duration collision_wait = Seconds{1};
+constexpr Duration shortest_collision_wait = Seconds{1};
 constexpr Duration first_back_off = Seconds{4};
 constexpr Duration longest_back_off = Seconds{60};
 
@@ -232,8 +232,10 @@ std::expected<void, Notification> Session::handle_open(Connection& connection, B
   } else if (rival->state == open_confirm) {
     return std::unexpected(collision());
   } else {
-    // Confirming now could let the neighbor establish on the loser and close the winner.
-    connection.confirm_at = now + collision_wait;
+    // Confirming now could let the neighbor establish on the loser and close the winner. Its hold
+    // timer is running, so the wait for one that is slow to answer on the winner has a limit.
+    const Duration half_the_hold_time = Duration{agreement->hold_time} / 2;
+    connection.confirm_at = now + std::max(shortest_collision_wait, half_the_hold_time);
   }
   return {};
 }

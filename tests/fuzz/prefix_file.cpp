@@ -17,7 +17,8 @@ void try_input(Bytes input) {
     const auto config = parse_config(
         fmt::format("[router]\nasn = 1\nid = '10.0.0.1'\n{} = '{}'\n", key, path), "fuzzed.toml");
     if (!config) {
-      require(config.error().contains(path), "the error names the file");
+      require(config.error().starts_with("fuzzed.toml:") || config.error().starts_with(path),
+              "the error names a file");
       continue;
     }
     for (const OriginatedGroup& group : config->originated) {

@@ -130,12 +130,12 @@ void SimulatedExchange::restart(RouterIndex router) {
 }
 
 void SimulatedExchange::pause(RouterIndex router, Duration span) {
-  if (!node(router).has_run_for(Seconds{1})) return;
+  if (!node(router).is_alive() || world_.now() < paused_until_[router] + Seconds{1}) return;
   narrate(world_, "r{} pauses for {} ms", router, span / Milliseconds{1});
   for (const auto& [neighbor, plan] : node(router).blueprint().neighbors) {
     // Two short pauses in a row, one at each end, can add up to a long one.
     const bool is_alone = paused_until_[neighbor] + plan.hold_time < world_.now();
-    if (span >= plan.hold_time / 2 || !is_alone) excuse(router, neighbor, span);
+    if (2 * span >= plan.hold_time || !is_alone) excuse(router, neighbor, span);
   }
   paused_until_[router] = world_.now() + span;
   node(router).pause();

@@ -57,20 +57,20 @@ std::uint16_t LoopbackNetwork::bfd_port(RouterIndex /*router*/) const { return m
 
 void LoopbackNetwork::silence(const Sessions& sessions, bool silent) {
   if (sessions.empty()) return;
-  if (!firewall_) {
+  if (!std::exchange(has_rules_, true)) {
     // Dropping on input keeps the sender from hearing of it.
-    firewall_.emplace().run(fmt::format(R"(table ip {} {{
+    firewall_.run(fmt::format(R"(table ip {} {{
       flags owner
       set silent {{ type ipv4_addr . ipv4_addr; }}
       chain input {{ type filter hook input priority 0; ip saddr . ip daddr @silent drop; }}
     }})",
-                                        table_));
+                              table_));
   }
   std::string elements;
   for (const auto& [from, to] : directions_of(sessions)) {
     elements += fmt::format("{} . {},", to_string(from), to_string(to));
   }
-  firewall_->run(
+  firewall_.run(
       fmt::format("{} element ip {} silent {{ {} }}", silent ? "add" : "delete", table_, elements));
 }
 

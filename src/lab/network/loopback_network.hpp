@@ -27,7 +27,9 @@ class LoopbackNetwork : public Network {
   const Scenario& scenario_;
   std::string table_;
   std::vector<bool> relayed_;
-  std::optional<Firewall> firewall_;  // made at the first cut
+  // Opened before the relay takes its descriptors, since libnftables waits with select().
+  Firewall firewall_;
+  bool has_rules_ = false;  // they are made at the first cut
   std::optional<Relay> relay_;
 };
 

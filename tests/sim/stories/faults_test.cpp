@@ -77,6 +77,23 @@ TEST(Pause, NorIsAnOldHandshake) {
   EXPECT_EQ(net.tally(provider).sessions_lost, 1);
 }
 
+TEST(Pause, InTheMiddleOfACollisionResetsNoSession) {
+  for (std::uint64_t seed = 0; seed < 3000; ++seed) {
+    SimulatedExchange net{Seed{seed}, {.cable = {.delay = 10ms}, .temper = {.lag = 20ms}}};
+    const auto [low, high] = net.add_members(Asn{100}, Asn{200});
+    net.peer(low, high);
+    net.edit(high, low).passive = true;
+    net.advance(net.world().dice.up_to(60ms));
+    net.edit(high, low).passive = false;
+    net.advance(net.world().dice.up_to(100ms));
+
+    net.pause(seed % 2 == 0 ? low : high, 4s);
+    net.settle();
+
+    ASSERT_EQ(net.tally(low).sessions_lost + net.tally(high).sessions_lost, 0);
+  }
+}
+
 TEST_F(Multihomed, ASlowReaderDelaysNobodyElse) {
   net.set_read_rate(reader, north, 100);
   for (int third = 0; third < 250; ++third) {

@@ -19,9 +19,9 @@ TEST(PastFailures, AFilteredBackupDelayedTheWithdrawal) {
 
 TEST(PastFailures, IdsWereCollectedBeforeTheirPagesWereTidied) { replay({1206, 2237, 4260, 6281}); }
 
-TEST(PastFailures, AStaleHandshakeCountedAsASignOfLife) { replay({30392}); }
+TEST(PastFailures, AStaleHandshakeCountedAsASignOfLife) { replay({30392, 63535}); }
 
-TEST(PastFailures, AOneWayCutTookTwoHoldTimesToReachBothEnds) { replay({31175, 41839}); }
+TEST(PastFailures, AOneWayCutTookTwoHoldTimesToReachBothEnds) { replay({31175, 41839, 63935}); }
 
 }  // namespace
 }  // namespace kestrel::sim
