@@ -1,5 +1,6 @@
 """Fixtures of the system tests, which drive real programs over real sockets."""
 
+import gc
 import resource
 from collections.abc import Iterator
 from pathlib import Path
@@ -27,8 +28,11 @@ def pytest_configure(config: pytest.Config) -> None:
 
 @pytest.fixture
 def network() -> Iterator[Network]:
+    # Collecting among a full table's objects would silence the speakers for a hold time.
+    gc.disable()
     with Network() as fresh:
         yield fresh
+    gc.enable()
 
 
 @pytest.fixture

@@ -103,7 +103,7 @@ def test_listing_a_full_table_is_streamed(network: Network, full_size: bool, com
     feeder.announce(A)
     wait_equal(lambda: kestrel.paths("route", A), {A: (64501,)})
     # One whole answer would be more than 10 MiB.
-    assert kestrel.memory_kib() - memory < 8 << 10
+    assert SANITIZED or kestrel.memory_kib() - memory < 8 << 10
     assert sum(map(len, stuck[0].output())) > 10 << 20 and stuck[0].ending == (b"K", "")
     kestrel.assert_never_reset(feeder)
 

@@ -79,7 +79,11 @@ class Session:
 
     def _keep_alive(self) -> None:
         with contextlib.suppress(OSError):
+            last = time.monotonic()
             while not self.ended.wait(0.5):
+                if (silence := time.monotonic() - last) > 2:
+                    print(f"the test kept {self._speaker.address} silent for {silence:.1f} s")
+                last = time.monotonic()
                 self.connection.send(wire.message(wire.KEEPALIVE))
         self.ended.set()
 
