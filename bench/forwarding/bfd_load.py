@@ -34,7 +34,7 @@ def measure(table: Table, neighbors: int) -> Result:
         wait_equal(lambda: {each["bfd"] for each in router.query("show", "neighbors")}, {"up"})
         listeners = [BfdListener(customer.host) for customer in customers]
 
-        for addresses in (table.all(), [], table.all(), []):
+        for addresses in (table.all(), table.all()[:0]) * 2:
             provider.settings["originate_file"] = str(write_prefixes(provider.host, addresses))
             provider.reload("--force")
             for customer in customers:

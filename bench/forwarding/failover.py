@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from harness.network import Host
-from harness.waiting import wait_for
+from harness.waiting import wait_equal, wait_for
 
 from .subjects import Subject
 from .testbed import Table, Testbed, kernel_route_count
@@ -80,7 +80,7 @@ def load(subject: Subject, testbed: Testbed, table: Table) -> None:
         provider.daemon.start()
     subject.start(testbed.providers)
     for provider in testbed.providers:
-        wait_for(lambda: provider.daemon.query("show", "neighbors")[0]["bfd"] == "up", "BFD")
+        wait_equal(lambda: provider.daemon.query("show", "neighbors")[0]["bfd"], "up")
     wait_for(lambda: kernel_route_count(subject.host) > len(table.all()), "a full kernel", 600)
     wait_until_idle(subject.host)
 

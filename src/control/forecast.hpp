@@ -11,7 +11,8 @@ struct Tally {
 
   void count(bool before, bool after, bool differs, PrefixMask prefixes) {
     if (before == after && !(before && differs)) return;
-    (before == after ? changed : after ? gained : lost) += count_bits(prefixes);
+    std::size_t& if_presence_differs = after ? gained : lost;
+    (before == after ? changed : if_presence_differs) += count_bits(prefixes);
   }
 };
 

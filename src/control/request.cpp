@@ -34,7 +34,8 @@ Request::Request(std::string_view line) {
 bool Request::take_command(std::string_view name) {
   std::size_t at = next_;
   for (const auto part : std::views::split(name, ' ')) {
-    if (at == words_.size() || !std::ranges::equal(words_[at++], part)) return false;
+    if (at == words_.size() || !std::ranges::equal(words_[at], part)) return false;
+    ++at;
   }
   next_ = at;
   return true;

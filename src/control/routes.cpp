@@ -17,7 +17,7 @@ struct Listing {
 
 // Calls `list_row(listing, row, group, out)` with the prefixes of each row that pass the filter.
 template <typename ListRow>
-Answer list_rows(const Router& router, Request& request, ListRow list_row) {
+Answer list_rows(const Router& router, Request& request, const ListRow& list_row) {
   Listing listing{router.rib().table, {router, request}, RoutePrinter{request.json}};
   request.expect_end();
   std::string heading = listing.printer.heading();

@@ -68,7 +68,7 @@ int main(int argc, char** argv) {
   try {
     return kestrel::ctl::run(argc, argv);
   } catch (const std::exception& error) {
-    fmt::print(stderr, "kestrelctl: {}\n", error.what());
+    std::fprintf(stderr, "kestrelctl: %s\n", error.what());
     return EXIT_FAILURE;
   }
 }

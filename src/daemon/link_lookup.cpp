@@ -41,9 +41,8 @@ Link link_of(int socket, const NetworkView& view, bool forwards) {
   for (const LinkAddress& entry : view.addresses()) {
     if (entry.interface != interface) continue;
     is_on_link = is_on_link || covers(entry.subnet, link.remote.address);
-    std::optional<Address>& kind = entry.local.is_link_local()            ? link.link_local
-                                   : entry.local.family() == Family::ipv4 ? link.ipv4
-                                                                          : link.ipv6;
+    std::optional<Address>& global = entry.local.family() == Family::ipv4 ? link.ipv4 : link.ipv6;
+    std::optional<Address>& kind = entry.local.is_link_local() ? link.link_local : global;
     kind = kind.value_or(entry.local);
   }
   // A link-local address alone serves only a neighbor that is itself known by one.

@@ -85,8 +85,9 @@ bool Netlink::dump(std::uint16_t type, std::size_t header_size, const MessageHan
   return consistent;
 }
 
+// NOLINTNEXTLINE(readability-make-member-function-const): it consumes the socket's input
 Netlink::Read Netlink::read(const MessageHandler& handler, int flags) {
-  // NOLINTNEXTLINE(*-member-init): zeroing it would cost more than the read
+  // Zeroing it would cost more than the read.
   alignas(nlmsghdr) std::array<std::uint8_t, largest_datagram> buffer;
   int left = static_cast<int>(recv(descriptor(), buffer.data(), buffer.size(), flags));
   if (left < 0 && (errno == EAGAIN || errno == EINTR)) return Read::nothing;

@@ -39,6 +39,7 @@ void Rib::change_import_profile(ImportProfile profile) {
   import_profiles_[slot] = std::move(profile);
 }
 
+// NOLINTNEXTLINE(performance-unnecessary-value-param): try_emplace does move from it
 void Rib::reassess(Slot slot, std::optional<AffectedRoutes> affected) {
   const auto [entry, is_new] = to_reassess_.try_emplace(slot, std::move(affected));
   if (!is_new) entry->second.reset();  // two changes have piled up

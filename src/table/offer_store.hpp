@@ -23,7 +23,9 @@ class OfferStore {
 
   void retain(OfferId id, std::uint32_t count = 1) { record(id)[references] += count; }
   void release(OfferId id, std::uint32_t count = 1) {
-    if ((record(id)[references] -= count) == 0) erase(id);
+    std::uint32_t& left = record(id)[references];
+    left -= count;
+    if (left == 0) erase(id);
   }
 
   Offer operator[](OfferId id) const { return Offer{words_of(id)}; }

@@ -3,6 +3,7 @@
 import signal
 import time
 from collections.abc import Callable
+from operator import itemgetter
 
 import pytest
 
@@ -122,7 +123,7 @@ def test_neighbors_behind_one_address_are_watched_separately(network: Network) -
 
     def states() -> list[tuple[bool, str]]:
         return [(neighbor["state"] == "established", neighbor["bfd"])
-                for neighbor in sorted(hub.query("show", "neighbors"), key=lambda n: n["asn"])]
+                for neighbor in sorted(hub.query("show", "neighbors"), key=itemgetter("asn"))]
     wait_equal(states, [(True, "up"), (True, "up")])
     processes[1].send_signal(signal.SIGSTOP)
     wait_equal(states, [(True, "up"), (False, "down")])

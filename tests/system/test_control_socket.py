@@ -9,7 +9,7 @@ from harness import tables, wire
 from harness.control import RawClient, failure, start_kestrelctl
 from harness.kestrel import Kestrel
 from harness.network import Network
-from harness.paths import KESTRELCTL, KESTRELD
+from harness.paths import KESTRELCTL, KESTRELD, SANITIZED
 from harness.speaker import Speaker, start_with
 from harness.waiting import PATIENCE, wait_equal
 

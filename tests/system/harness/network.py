@@ -9,6 +9,7 @@ import subprocess
 import tempfile
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
+from typing import Any
 
 from .waiting import PATIENCE
 
@@ -136,6 +137,9 @@ class Network(contextlib.ExitStack):
 
     def __enter__(self) -> "Network":
         return self
+
+    def __exit__(self, *details: Any) -> None:  # type: ignore[override]  # hides no exception
+        super().__exit__(*details)
 
     def host(self) -> Host:
         self._hosts += 1
