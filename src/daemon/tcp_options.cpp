@@ -27,11 +27,6 @@ void require_option(int socket, int level, int name, const Value& value, const c
   checked(setsockopt(socket, level, name, &value, sizeof(value)), what);
 }
 
-bool has_bytes(int socket, unsigned long queue) {
-  int count = 0;
-  return ioctl(socket, queue, &count) == 0 && count > 0;
-}
-
 }  // namespace
 
 FileDescriptor open_bgp_socket(Family family) {
@@ -94,11 +89,14 @@ ConnectionHealth health_of(int socket) {
   tcp_info info{};
   socklen_t size = sizeof(info);
   getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  int unread = 0;
+  ioctl(socket, SIOCINQ, &unread);
   // The least round trip, since on a quiet session the average is mostly delayed acknowledgements.
   return {.silence = Milliseconds{info.tcpi_last_data_recv},
           .round_trip = std::chrono::microseconds{std::min(info.tcpi_min_rtt, info.tcpi_rtt)},
-          .has_unread = has_bytes(socket, SIOCINQ),
-          .has_unsent = info.tcpi_notsent_bytes > 0};
+          .has_unread = unread > 0,
+          .has_unsent = info.tcpi_notsent_bytes > 0,
+          .is_backed_up = unread >= receive_buffer_bytes / 12};
 }
 
 }  // namespace kestrel

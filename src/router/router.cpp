@@ -124,6 +124,8 @@ void Router::received(ConnectionId id, Bytes bytes, bool more_waiting, Instant n
   } else {
     identify_caller(id, bytes, now);
   }
+  // With many busy neighbors and little processor time, a round of reads outlasts a hold time.
+  if (now >= timers_due_) timers_due_ = run_timers(now);
 }
 
 void Router::writable(ConnectionId id, Instant now) {
@@ -144,7 +146,7 @@ Instant Router::run(Instant now) {
   set_time(now);
   Rib& rib = parts_.rib;
   if (now >= due_) rib.exporter.pacer().note_lag(now - due_, now);
-  due_ = run_timers(now);
+  due_ = timers_due_ = run_timers(now);
   const std::size_t slice = std::min(largest_slice, smallest_slice + std::exchange(bytes_read_, 0));
   due_ = std::min(due_, rib.run(now, slice));
   if (!rib.has_dead_routes()) {

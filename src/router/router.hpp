@@ -88,6 +88,7 @@ class Router {
   RateLimit refusals_{10, Seconds{10}};
   Instant now_;
   Instant due_ = never;
+  Instant timers_due_ = never;
   bool is_input_waiting_ = false;
   Reading reading_;
   std::size_t bytes_read_ = 0;  // since the last run()

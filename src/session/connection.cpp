@@ -4,6 +4,11 @@
 #include <array>
 
 namespace kestrel {
+namespace {
+
+constexpr Duration recheck_interval = Milliseconds{500};
+
+}  // namespace
 
 const char* to_string(SessionState state) {
   constexpr std::array names{"idle", "active", "connect", "opensent", "openconfirm", "established"};
@@ -51,7 +56,11 @@ std::optional<ErrorCode> Connection::check_hold_timers(Instant now) {
   Instant heard = now - health.silence;
   if (!health.has_unread) heard = std::min(heard, last_message_);
   hold_check_ = heard + hold_time_;
-  if (now >= hold_check_) return ErrorCode::hold_timer_expired;
+  if (now < hold_check_) return std::nullopt;
+  // A silence that we impose by not reading lasts until we have, and the neighbor has noticed.
+  if (health.is_backed_up) excused_until_ = now + 2 * recheck_interval;
+  if (now >= excused_until_) return ErrorCode::hold_timer_expired;
+  hold_check_ = now + recheck_interval;
   return std::nullopt;
 }
 

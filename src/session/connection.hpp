@@ -76,6 +76,7 @@ class Connection {
   Duration round_trip_{};
   Instant hold_check_ = never;
   Instant last_message_;
+  Instant excused_until_;
   Instant blocked_since_ = never;
 };
 

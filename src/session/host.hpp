@@ -28,6 +28,7 @@ struct ConnectionHealth {
   Duration round_trip{};
   bool has_unread = false;
   bool has_unsent = false;
+  bool is_backed_up = false;  // so much is unread that the neighbor may be unable to send
 };
 
 // All that the core asks of the world. The daemon implements it with sockets, and the simulator

@@ -180,7 +180,8 @@ ConnectionHealth Node::health(ConnectionId id) {
   return {.silence = world_.now() - socket.in().last_arrival,
           .round_trip = 2 * socket.cable->traits.delay,
           .has_unread = socket.in().read < socket.in().arrived,
-          .has_unsent = socket.out.arrived < socket.out.written};
+          .has_unsent = socket.out.arrived < socket.out.written,
+          .is_backed_up = socket.in().arrived - socket.in().read >= 16 << 10};
 }
 
 void Node::log(std::string_view line) { narrate(world_, "r{} {}", loaded_.self.index, line); }

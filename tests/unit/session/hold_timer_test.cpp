@@ -1,0 +1,41 @@
+#include <gtest/gtest.h>
+
+#include "session/connection.hpp"
+
+namespace kestrel {
+namespace {
+
+using namespace std::chrono_literals;
+
+class StatedHealth : public Host {
+ public:
+  ConnectionId dial(const SessionConfig& /*neighbor*/) override { return {}; }
+  bool adopt(ConnectionId /*connection*/, const SessionConfig& /*neighbor*/) override {
+    return true;
+  }
+  std::size_t write(ConnectionId /*connection*/, Bytes bytes) override { return bytes.size(); }
+  void close(ConnectionId /*connection*/) override {}
+  ConnectionHealth health(ConnectionId /*connection*/) override { return stated; }
+  void log(std::string_view /*line*/) override {}
+
+  ConnectionHealth stated;
+};
+
+TEST(HoldTimer, SilenceBehindOurOwnFullBufferIsExcusedUntilWeHaveReadIt) {
+  StatedHealth host;
+  Connection connection{host, ConnectionId{1}};
+  const Instant start{1h};
+  connection.start_hold_timers(9s, start);
+
+  host.stated = {.silence = 20s, .has_unread = true, .is_backed_up = true};
+  EXPECT_EQ(connection.check_hold_timers(start + 20s), std::nullopt);
+  EXPECT_EQ(connection.next_hold_check(), start + 20500ms);
+
+  host.stated = {.silence = 20500ms};
+  EXPECT_EQ(connection.check_hold_timers(start + 20500ms), std::nullopt);
+  host.stated = {.silence = 21s};
+  EXPECT_EQ(connection.check_hold_timers(start + 21s), ErrorCode::hold_timer_expired);
+}
+
+}  // namespace
+}  // namespace kestrel
