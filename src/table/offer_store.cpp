@@ -53,7 +53,9 @@ OfferId OfferStore::allocate(std::size_t words) {
   if (size.words >= chunk_words) return OfferId::none;
   if (size.number >= free_by_size_class_.size()) free_by_size_class_.resize(size.number + 1);
   if (OfferId& first_free = free_by_size_class_[size.number]; first_free != OfferId::none) {
-    return std::exchange(first_free, OfferId{record(first_free)[references]});
+    const OfferId next_free{record(first_free)[references]};
+    prefetch_whole(next_free);
+    return std::exchange(first_free, next_free);
   }
   if (used_in_last_chunk_ + size.words > chunk_words) {
     if (chunks_.size() + 1 == 1U << (32 - chunk_bits)) return OfferId::none;
@@ -68,10 +70,18 @@ OfferId OfferStore::allocate(std::size_t words) {
 
 void OfferStore::erase(OfferId id) {
   const Offer::Words words = words_of(id);
-  ids_.erase(hash(words), std::to_underlying(id), unneeded);
-  OfferId& first_free = free_by_size_class_[size_class(header_words + words.size()).number];
-  record(id)[references] = std::to_underlying(std::exchange(first_free, id));
+  const Erased erased{id, hash(words), size_class(header_words + words.size()).number};
+  ids_.prefetch(erased.hash);
+  record(id)[length] = 0;
   --size_;
+  recycle(std::exchange(erased_[erased_count_++ % erased_.size()], erased));
+}
+
+void OfferStore::recycle(const Erased& erased) {
+  if (erased.id == OfferId::none) return;
+  ids_.erase(erased.hash, std::to_underlying(erased.id), unneeded);
+  OfferId& first_free = free_by_size_class_[erased.size_class];
+  record(erased.id)[references] = std::to_underlying(std::exchange(first_free, erased.id));
 }
 
 }  // namespace kestrel

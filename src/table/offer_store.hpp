@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <memory>
 #include <utility>
 #include <vector>
@@ -47,6 +48,13 @@ class OfferStore {
   static constexpr std::size_t length = 1;
   static constexpr std::size_t header_words = 2;
 
+  // An offer that can no longer be found, and leaves the index once its bucket has been loaded.
+  struct Erased {
+    OfferId id = OfferId::none;
+    std::uint32_t hash = 0;
+    std::size_t size_class = 0;
+  };
+
   [[nodiscard]] std::uint32_t* record(OfferId id) const {
     const std::uint32_t position = std::to_underlying(id);
     return &chunks_[position >> chunk_bits][position % chunk_words];
@@ -57,12 +65,15 @@ class OfferStore {
   }
   OfferId allocate(std::size_t words);
   void erase(OfferId id);
+  void recycle(const Erased& erased);
 
   std::uint64_t seed_;
   IdIndex<std::uint64_t, 32> ids_;
   std::vector<std::unique_ptr<std::uint32_t[]>> chunks_;
   std::uint32_t used_in_last_chunk_ = chunk_words;
   std::vector<OfferId> free_by_size_class_;
+  std::array<Erased, 8> erased_;
+  std::size_t erased_count_ = 0;
   std::size_t size_ = 0;
 };
 
