@@ -1,33 +1,10 @@
 #include "bfd/service.hpp"
 
 #include <pthread.h>
-#include <sys/resource.h>
-#include <sys/syscall.h>
+
+#include "io/scheduling.hpp"
 
 namespace kestrel::bfd {
-namespace {
-
-// The kernel's struct sched_attr, whose header clashes with the C library's.
-struct SchedulingAttributes {
-  std::uint32_t size = sizeof(SchedulingAttributes);
-  std::uint32_t policy = SCHED_OTHER;
-  std::uint64_t flags = 0;
-  std::int32_t nice = 0;
-  std::uint32_t priority = 0;
-  std::uint64_t runtime_ns = 0;
-  std::uint64_t deadline_ns = 0;
-  std::uint64_t period_ns = 0;
-};
-
-// A thread that asks for the shortest time slice runs ahead of busy ones when it wakes. That
-// needs no privilege, and kernels before 6.12 ignore it.
-void ask_for_prompt_wakeups() {
-  const SchedulingAttributes attributes{.nice = getpriority(PRIO_PROCESS, 0),
-                                        .runtime_ns = 100'000};
-  syscall(SYS_sched_setattr, 0, &attributes, 0);
-}
-
-}  // namespace
 
 Service::Service(EventLoop& owner, Speaker::Report report)
     : speaker_{std::random_device{}(),

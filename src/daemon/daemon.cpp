@@ -10,6 +10,7 @@
 #include "control/status.hpp"
 #include "daemon/show_rpki.hpp"
 #include "io/log.hpp"
+#include "io/scheduling.hpp"
 #include "io/service_manager.hpp"
 #include "io/system_error.hpp"
 #include "monitor/metrics.hpp"
@@ -64,6 +65,7 @@ void Daemon::run() {
                        std::to_underlying(config.asn), to_string(config.id),
                        config.neighbors.size()));
   notify_service_manager("READY=1");
+  ask_for_long_turns();
   while (!is_stopping_) {
     kernel_.write();  // first, so that a failover waits for no table work
     loop_.run_once(router_.run(Clock::now()));

@@ -1,0 +1,14 @@
+#pragma once
+
+// Hints for a machine with more busy threads than processors. They concern the calling thread, need
+// no privilege, and leave a real-time policy alone. Kernels before 6.12 ignore the time slices.
+
+namespace kestrel {
+
+// The thread runs ahead of busy ones when it wakes.
+void ask_for_prompt_wakeups();
+// The thread waits its turn when it wakes, and then runs long. It finds more input each time, so
+// fewer routes are sent only to be replaced, and it keeps its cache.
+void ask_for_long_turns();
+
+}  // namespace kestrel
