@@ -96,7 +96,8 @@ void Monitor::note_announcement(const LiveSession& session, const Prefix& prefix
                                 const Transcript::SharedAttributes& attributes) {
   ++tally_.announced;
   const std::optional<Route> route = installed(prefix);
-  const bool is_dead = route && route->from && !sessions_.contains(route->from->who.index);
+  const bool is_dead =
+      route && route->from != nullptr && !sessions_.contains(route->from->who.index);
   if (!route || is_dead || exported(side_of(session), prefix, *route) != *attributes) {
     fail(fmt::format("promise 4: announced {} {} to r{}, having installed {}", to_string(prefix),
                      describe(attributes.get()), session.plan->who.index, describe(route)));

@@ -55,7 +55,8 @@ class Twins {
     for (const auto& [prefix, offers] : model_) {
       const PrefixId id = table_.prefixes.find(prefix);
       ASSERT_EQ(offers_for(id), offers) << to_string(prefix);
-      for (Slot source = 0; source < sources; ++source) counts[source] += offers[source] ? 1 : 0;
+      for (Slot source = 0; source < sources; ++source)
+        counts[source] += offers[source] != 0 ? 1 : 0;
       distinct.insert(offers.begin(), offers.end());
       if (id == PrefixIndex::absent) continue;
       ASSERT_EQ(table_.prefixes.prefix(id), prefix);
