@@ -2,7 +2,7 @@
 file(GLOB sources CONFIGURE_DEPENDS model/*.cpp run/*.cpp check/*.cpp)
 add_library(history STATIC ${sources})
 target_include_directories(history PUBLIC .)
-target_link_libraries(history PUBLIC Boost::headers fmt::fmt Threads::Threads mnl)
+target_link_libraries(history PUBLIC Boost::headers fmt::fmt Threads::Threads mnl nftables)
 
 add_executable(kestrel-history main.cpp)
 target_link_libraries(kestrel-history history)

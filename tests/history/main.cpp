@@ -35,7 +35,7 @@ void add_campaign_options(CLI::App& command, Campaign& campaign) {
   command.add_option("--daemon", campaign.daemon, "the program under test");
 }
 
-int check(const std::filesystem::path& folder, unsigned threads) {
+int check(const std::filesystem::path& folder, unsigned threads, std::size_t examples) {
   const Record record{folder};
   const Settings& settings = record.settings;
   fmt::print("{} routers, {} sessions, {} prefixes; seed {}, hold time {} s{}{}; {:.0f} s\n",
@@ -44,7 +44,7 @@ int check(const std::filesystem::path& folder, unsigned threads) {
              settings.bfd ? ", BFD" : "", settings.fib ? ", kernel tables" : "",
              to_seconds(record.end));
   const Findings findings = check_record(record, threads);
-  fmt::print("{}", findings.report());
+  fmt::print("{}", findings.report(examples));
   return findings.all_held() ? 0 : promise_broken;
 }
 
@@ -61,6 +61,8 @@ int run(int argc, char** argv) {
   app.require_subcommand(1)->fallthrough();
   unsigned threads = std::thread::hardware_concurrency();
   app.add_option("--threads", threads, "for checking")->check(CLI::Range(1, 1'024));
+  std::size_t examples = 12;
+  app.add_option("--examples", examples, "to show of each broken rule");
 
   Campaign campaign;
   auto* campaign_command = app.add_subcommand("campaign", "play seeded faults, record and check");
@@ -86,7 +88,7 @@ int run(int argc, char** argv) {
     return 0;
   }
   if (campaign_command->parsed()) record_campaign(campaign);
-  return check(campaign.folder, threads);
+  return check(campaign.folder, threads, examples);
 }
 
 }  // namespace

@@ -5,8 +5,6 @@
 namespace history {
 namespace {
 
-constexpr std::size_t examples_shown = 12;
-
 constexpr std::array rule_names{
     "promise 1: no route has the router's own network in its path",
     "promise 2: a lost route is withdrawn within hold time + 5 s",
@@ -72,7 +70,7 @@ void Findings::merge(const Findings& other) {
   for (const auto& [kind, count] : other.faults_) faults_[kind] += count;
 }
 
-std::string Findings::report() const {
+std::string Findings::report(std::size_t examples_shown) const {
   std::size_t fault_count = 0;
   for (const auto& [kind, count] : faults_) fault_count += count;
   std::string text = fmt::format("Faults: {}\n", fault_count);

@@ -80,7 +80,7 @@ class Findings {
   [[nodiscard]] std::size_t tally(Tally tally) const {
     return tallies_.at(std::to_underlying(tally));
   }
-  [[nodiscard]] std::string report() const;
+  [[nodiscard]] std::string report(std::size_t examples_shown = 12) const;
 
  private:
   static constexpr std::size_t examples_kept = 3;  // of each rule, for each router or session

@@ -46,7 +46,7 @@ void RouterReplay::judge_final(const std::vector<TableGroup>& table, TableKind k
   }
   const auto is_right = [&](const TableGroup* group, const Offer* best) {
     if (best == nullptr) return group == nullptr;
-    if (kernel && best->rank.link == 0) return group == nullptr || group->learned_from == nowhere;
+    if (kernel && best->rank.link == 0) return group != nullptr && group->learned_from == nowhere;
     return group != nullptr && group->learned_from == identifier_of(best->rank) &&
            (kernel || group->path == routes_.path_of(best->route));
   };

@@ -107,12 +107,6 @@ void set_option(const Descriptor& socket, int level, int name, int value) {
   must(setsockopt(socket.get(), level, name, &value, sizeof value), "setsockopt");
 }
 
-void send_to(const Descriptor& socket, ByteView packet, std::uint32_t address, std::uint16_t port) {
-  const sockaddr_in remote = endpoint(address, port);
-  sendto(socket.get(), packet.data(), packet.size(), 0, reinterpret_cast<const sockaddr*>(&remote),
-         sizeof remote);
-}
-
 bool connect_to(const Descriptor& socket, std::uint32_t address, std::uint16_t port) {
   const sockaddr_in remote = endpoint(address, port);
   return connect(socket.get(), reinterpret_cast<const sockaddr*>(&remote), sizeof remote) == 0 ||

@@ -7,11 +7,9 @@
 namespace history {
 
 constexpr std::uint16_t bgp_port = 179;
-constexpr std::uint16_t bfd_port = 3784;
-// A router reaches its neighbor at the neighbor's own address, but at these ports, where the
-// relays listen. They go on from the router's address, so neither router can tell.
+// A router reaches its neighbor at the neighbor's own address, but at this port, where the relay
+// listens. That goes on from the router's address, so neither router can tell.
 constexpr std::uint16_t bgp_relay_port = 1179;
-constexpr std::uint16_t bfd_relay_port = 3785;
 
 // Moves the process, which must have one thread, into a user and a network namespace of its own.
 void enter_private_network();
@@ -22,6 +20,7 @@ class Network {
  public:
   Network(const Scenario& scenario, const std::filesystem::path& folder, bool separate);
 
+  [[nodiscard]] std::size_t namespace_count() const { return std::max(namespaces_.size(), 1UZ); }
   // Moves the calling thread to where the router runs.
   void enter(RouterId router) const;
   [[nodiscard]] Descriptor bound_socket(SessionId session, Side side, int type,
@@ -37,7 +36,6 @@ class Network {
 
 std::string interface_name(SessionId session);
 void set_option(const Descriptor& socket, int level, int name, int value);
-void send_to(const Descriptor& socket, ByteView packet, std::uint32_t address, std::uint16_t port);
 // Returns false if the connection was refused at once.
 bool connect_to(const Descriptor& socket, std::uint32_t address, std::uint16_t port);
 

@@ -128,7 +128,7 @@ std::optional<Planner::Fault> Planner::power_loss() {
   for (const Link& link : scenario_.routers[router].links) sessions.push_back(link.session);
   Fault fault = kill_router("power loss", router);
   const Fault silence = cut({}, 0, sessions);
-  const auto let_cuts_apply = [] { std::this_thread::sleep_for(std::chrono::milliseconds{20}); };
+  const auto let_cuts_apply = [this] { exchange_.relay.finish_posted(); };
   fault.begin = in_turn(in_turn(silence.begin, let_cuts_apply), fault.begin);
   fault.end = in_turn(fault.end, silence.end);
   return fault;
@@ -200,13 +200,12 @@ std::optional<Planner::Fault> Planner::lose_carrier() {
   Fault fault = cut("lost carrier: " + scenario_.session_name(session),
                     below(2) == 0 ? brief() : lengthy(), {session});
   fault.begin = in_turn(fault.begin, [=, this] {
-    exchange_.relay.post(session, [=, this](Wire& wire) {
-      wire.reset();  // both routers may end the session at once, however short the loss
-      exchange_.network.set_carrier(session, false);
-    });
+    // Both routers may end the session at once, however short the loss.
+    exchange_.relay.post(session, &Wire::reset);
+    exchange_.relay.finish_posted();
+    exchange_.network.set_carrier(session, false);
   });
-  const auto mend = [=, this](Wire&) { exchange_.network.set_carrier(session, true); };
-  fault.end = in_turn([=, this] { exchange_.relay.post(session, mend); }, fault.end);
+  fault.end = in_turn([=, this] { exchange_.network.set_carrier(session, true); }, fault.end);
   fault.reserves = &session_reserved_until_[session];
   return fault;
 }

@@ -3,14 +3,15 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <optional>
 #include <thread>
 
+#include "run/bfd_filter.hpp"
 #include "run/wire.hpp"
 
 namespace history {
 
-// Stands in the middle of every session. Several threads share the sessions and write a file
-// each, and BFD has a thread to itself, so that table transfers do not delay it.
+// Stands in the middle of every session. Several threads share the sessions, and write a file each.
 class Relay {
  public:
   Relay(const Scenario& scenario, const Network& network, const std::filesystem::path& folder,
@@ -22,6 +23,7 @@ class Relay {
   [[nodiscard]] bool is_cut(SessionId session) const;
   // Has the session's thread do something to its wire, within a few milliseconds.
   void post(SessionId session, std::function<void(Wire&)> action);
+  void finish_posted();
   [[nodiscard]] Millis last_update() const;
 
  private:
@@ -35,10 +37,10 @@ class Relay {
     std::mutex mutex;
     std::vector<std::pair<SessionId, std::function<void(Wire&)>>> actions;
   };
-  void relay_bfd(const std::stop_token& stop, const Network& network);
 
   std::deque<Shard> shards_;
-  std::vector<std::array<std::atomic<int>, 2>> cuts_;
+  std::vector<std::array<int, 2>> cuts_;
+  std::optional<BfdFilter> bfd_filter_;
   std::vector<std::jthread> threads_;
 };
 

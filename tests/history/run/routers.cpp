@@ -178,7 +178,7 @@ void Routers::write_config(RouterId router) const {
     if (link.relation != Relation::colleague) {
       neighbors += fmt::format("relationship = \"{}\"\n", name_of(link.relation));
     }
-    if (settings_.bfd) neighbors += fmt::format("bfd = true\nbfd_port = {}\n", bfd_relay_port);
+    if (settings_.bfd) neighbors += "bfd = true\n";
   }
   write_file(file_of(router, "toml"),
              fmt::format("# {}\n[router]\nasn = {}\nid = \"{}\"\nlisten = [{}]\ncontrol = \"{}\"\n"
