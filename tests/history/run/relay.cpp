@@ -18,6 +18,7 @@ constexpr std::size_t sessions_per_thread = 200;
 Relay::Relay(const Scenario& scenario, const Network& network, const std::filesystem::path& folder,
              bool bfd)
     : cuts_(scenario.sessions.size()) {
+  if (bfd) bfd_filter_.emplace(scenario, network);  // first, as it needs low descriptors
   while (shards_.size() * sessions_per_thread < scenario.sessions.size()) {
     shards_.emplace_back(network, folder, shards_.size());
   }
@@ -28,7 +29,6 @@ Relay::Relay(const Scenario& scenario, const Network& network, const std::filesy
   for (Shard& shard : shards_) {
     threads_.emplace_back([&shard](const std::stop_token& stop) { shard.run(stop); });
   }
-  if (bfd) bfd_filter_.emplace(scenario, network);
 }
 
 void Relay::cut(SessionId session, Side from) {
