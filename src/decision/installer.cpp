@@ -8,7 +8,7 @@ namespace kestrel {
 
 void Installer::set_offer(Slot source, PrefixGroup group, OfferId offer) {
   RoutePage& page = table_.page(group.page);
-  Column column = page.column_of(source);
+  Column column = last_column_ = page.column_of(source, last_column_);
   if (column == no_column) {
     if (offer == OfferId::none) return;
     column = page.add_column(source);
@@ -84,7 +84,7 @@ PrefixMask Installer::ids_in_use(PageId page) const {
   return in_use;
 }
 
-void Installer::install(RouteChange change, Column best, unsigned prefix_count) {
+void Installer::install(RouteChange&& change, Column best, unsigned prefix_count) {
   RoutePage& page = table_.page(change.group.page);
   page.set_best_column(change.row, best);
   change.after = page.offer(change.row, best);

@@ -25,12 +25,13 @@ class Installer {
   [[nodiscard]] std::uint64_t change_count() const { return changes_; }
 
  private:
-  void install(RouteChange change, Column best, unsigned prefix_count);
+  void install(RouteChange&& change, Column best, unsigned prefix_count);
   void count_in(OfferId offer, unsigned prefix_count);
   void count_out(OfferId offer, unsigned prefix_count);
 
   Table& table_;
   std::vector<TableObserver*> observers_;
+  Column last_column_ = no_column;  // only a guess at the next one
   std::size_t installed_ = 0;
   std::uint64_t changes_ = 0;
 };

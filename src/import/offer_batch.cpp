@@ -150,6 +150,7 @@ void OfferBatch::install(Slot source) {
   constexpr std::size_t lead = 10;
   divide_by_row();
   const std::size_t count = parts_.size();
+  Column column = no_column;
   for (std::size_t step = 0; step < count + 2 * lead; ++step) {
     if (step < count) {
       const PrefixGroup group = parts_[step].group;
@@ -161,7 +162,8 @@ void OfferBatch::install(Slot source) {
       const RoutePage& page = table_.page(group.page);
       if (const RowIndex row = page.row_at(lowest_bit(group.prefixes)); row != no_row) {
         table_.offers.prefetch(page.installed(row));
-        table_.offers.prefetch(page.offer(row, page.column_of(source)));
+        column = page.column_of(source, column);
+        table_.offers.prefetch(page.offer(row, column));
       }
     }
     if (step >= 2 * lead) {

@@ -57,6 +57,10 @@ class RoutePage {
     const auto found = std::ranges::find(sources, source);
     return found == sources.end() ? no_column : static_cast<Column>(found - sources.begin());
   }
+  // Quicker if the guess is right.
+  [[nodiscard]] Column column_of(Slot source, Column guess) const {
+    return guess < columns_ && source_of(guess) == source ? guess : column_of(source);
+  }
   Column add_column(Slot source);
 
   [[nodiscard]] OfferId offer(RowIndex row, Column column) const {
