@@ -16,6 +16,10 @@ void OfferBatch::announce(Nlri nlri, Offer::Words offer) {
   const std::size_t start = nlri_.size();
   nlri_.append(nlri.bytes);
   std::fill_n(nlri_.prepare(PrefixIndex::overread), PrefixIndex::overread, 0);
+  if (continues_last_block(nlri.family, offer)) {
+    blocks_.back().nlri_end = static_cast<std::uint32_t>(nlri_.size());
+    return;
+  }
   offer_words_.insert(offer_words_.end(), offer.begin(), offer.end());
   Block& block = blocks_.emplace_back();
   block.family = nlri.family;
@@ -26,6 +30,13 @@ void OfferBatch::announce(Nlri nlri, Offer::Words offer) {
   if (offer.empty()) return;
   block.offer_hash = table_.offers.hash(offer);
   table_.offers.prefetch_index(block.offer_hash);
+}
+
+// Some routers send a group of prefixes in one UPDATE each.
+bool OfferBatch::continues_last_block(Family family, Offer::Words offer) const {
+  if (blocks_.empty() || blocks_.back().family != family) return false;
+  const std::size_t start = blocks_.size() == 1 ? 0 : blocks_[blocks_.size() - 2].offer_end;
+  return std::ranges::equal(Offer::Words{offer_words_}.subspan(start), offer);
 }
 
 bool OfferBatch::is_full() const {

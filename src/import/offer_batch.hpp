@@ -44,6 +44,7 @@ class OfferBatch {
     OfferId offer = OfferId::none;
   };
 
+  [[nodiscard]] bool continues_last_block(Family family, Offer::Words offer) const;
   void intern_offers();
   void find_runs();
   void find_the_rest();

@@ -79,7 +79,10 @@ std::expected<Update*, Notification> UpdateDecoder::decode(Bytes body, UpdateDia
 void UpdateDecoder::start(UpdateDialect dialect) {
   dialect_ = dialect;
   update_.withdrawn = {};
-  update_.announced = {};
+  for (Announcement& announcement : update_.announced) {
+    announcement.nlri = {};
+    announcement.link_local_next_hop.reset();
+  }
   update_.attributes.clear();
   update_.path_fault = PathFault::none;
   update_.fault.clear();
@@ -88,7 +91,8 @@ void UpdateDecoder::start(UpdateDialect dialect) {
   seen_.reset();
   opaque_.clear();
   has_aggregator_ = false;
-  as4_path_ = as4_aggregator_ = {};
+  as4_path_ = {};
+  as4_aggregator_ = {};
 }
 
 UpdateDecoder::Outcome UpdateDecoder::read_attributes(Bytes block) {
@@ -164,8 +168,9 @@ bool UpdateDecoder::read_value(const RawAttribute& attribute) {
       return true;
     }
     case next_hop:
-      update_.announced[0].next_hop = Address{Family::ipv4, value};
-      return value.size() == 4;
+      if (value.size() != 4) return false;
+      update_.announced[0].next_hop = Address{Family::ipv4, value.first<4>()};
+      return true;
     case med:
       return read_number(value, attributes.med);
     case local_pref:

@@ -76,7 +76,7 @@ void run_queries(const Context& context, Setup setup) {
   context.record("show route, ms", 1000 * one_seconds);
 
   constexpr auto rest = 9s;
-  trial.wait_until_idle();
+  std::this_thread::sleep_for(rest);  // for clean-up that a router has put off
   const double cpu = trial.process().cpu_seconds();
   std::this_thread::sleep_for(rest);
   context.record("idle CPU, ms a minute",
