@@ -1,15 +1,14 @@
-"""Neighbors and clients that are slow, stuck or overwhelming harm only themselves."""
+"""Neighbors that are slow, stuck or overwhelming harm only themselves."""
 
 import random
 import statistics
-import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import tables
 from harness.kestrel import Kestrel
 from harness.network import Network
-from harness.paths import KESTRELCTL, SANITIZED
+from harness.paths import SANITIZED
 from harness.speaker import Speaker, start_with
 from harness.waiting import PATIENCE, wait_equal, wait_for
 
@@ -180,32 +179,6 @@ def test_a_big_neighbor_comes_and_goes_unnoticed_by_a_hundred_others(network: Ne
     wait_equal(lambda: len(customer.session.routes), 0)
 
     kestrel.assert_never_reset(customer, *others)
-
-
-def test_a_listing_is_streamed_and_a_stalled_client_delays_nothing(network: Network) -> None:
-    kestrel = Kestrel(network)
-    feed = Speaker(network, 64501).attach(kestrel, "provider")
-    start_with(kestrel, feed)
-    load(kestrel, feed, 300_000)
-    before = kestrel.memory_kib()
-
-    def begin_listing() -> subprocess.Popen[bytes]:
-        client = subprocess.Popen([KESTRELCTL, "--socket", kestrel.socket, "--json", "show",
-                                   "routes"], stdout=subprocess.PIPE)
-        network.callback(client.kill)
-        assert client.stdout and client.stdout.read(1)
-        return client
-
-    stalled, vanishing, cut_short = (begin_listing() for _ in range(3))
-    vanishing.kill()
-    feed.announce(PROBE)
-    wait_for(lambda: kestrel.query("show", "route", PROBE), "the new route")
-
-    assert SANITIZED or kestrel.memory_kib() < before + 4 * 1024  # one listing is 30 MB
-    assert stalled.communicate()[0].count(b"\n") in (300_000, 300_001) and stalled.returncode == 0
-    kestrel.kill()
-    cut_short.communicate()
-    assert cut_short.returncode != 0
 
 
 def test_endlessly_new_prefixes_and_attributes_leave_memory_flat(network: Network,

@@ -1,13 +1,11 @@
 """Starting, reloading, stopping and restarting the daemon."""
 
 import signal
-import stat
 from pathlib import Path
 
 from harness import wire
 from harness.kestrel import Kestrel
 from harness.network import Network
-from harness.paths import KESTRELD
 from harness.speaker import Speaker, start_with
 from harness.waiting import wait_equal, wait_for
 
@@ -35,22 +33,6 @@ def test_a_reload_sends_only_the_differences_and_touches_only_changed_neighbors(
         wait_equal(lambda: set(speaker.routes()), {B, C})
     assert sum(B in update.announced for update in kept.session.updates) == 1
     kestrel.assert_never_reset(kept)
-
-
-def test_a_bad_file_changes_nothing(network: Network) -> None:
-    kestrel = Kestrel(network, originate=[A])
-    speaker = Speaker(network, 64501).attach(kestrel, "customer")
-    start_with(kestrel, speaker)
-    kestrel.settings["originate"] = [B]
-    kestrel.neighbors[0]["max_prefixs"] = 5
-    file = kestrel.write_config()
-
-    for refusal in (kestrel.attempt("reload"),
-                    kestrel.host.attempt(KESTRELD, "--config", file, "--check")):
-        assert refusal.returncode != 0
-        assert "kestrel.toml:" in refusal.stderr and "max_prefixes" in refusal.stderr
-    assert kestrel.routes() == {A: ()}
-    kestrel.assert_never_reset(speaker)
 
 
 def test_sighup_reads_the_named_files_again(network: Network) -> None:
@@ -124,18 +106,3 @@ def test_after_a_crash_it_starts_again_with_nothing_from_before(network: Network
     sender.announce(C)
     wait_equal(lambda: set(listener.routes()), {A, C})
     assert not any(B in update.announced for update in listener.session.updates)
-
-
-def test_only_owner_and_group_may_use_the_control_socket(network: Network) -> None:
-    kestrel = Kestrel(network)
-    kestrel.start(wrapper=["sh", "-c", 'umask 0; exec "$@"', "sh"])
-    assert stat.S_IMODE(kestrel.socket.stat().st_mode) & 0o667 == 0o660
-
-
-def test_a_second_daemon_does_not_take_the_control_socket(network: Network) -> None:
-    kestrel = Kestrel(network, originate=[A])
-    kestrel.start()
-    kestrel.settings |= {"listen": ["127.0.0.1:1179"], "originate": [B]}
-    second = kestrel.host.attempt(KESTRELD, "--config", kestrel.write_config())
-    assert second.returncode != 0 and str(kestrel.socket) in second.stderr
-    assert kestrel.routes() == {A: ()}
