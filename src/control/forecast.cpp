@@ -1,6 +1,5 @@
 #include "control/forecast.hpp"
 
-#include "control/session_fates.hpp"
 #include "decision/best_path.hpp"
 
 namespace kestrel::control {
@@ -36,6 +35,36 @@ Forecast::Forecast(const Router& router, std::shared_ptr<const Config> candidate
       on_move_{std::move(on_move)},
       scratch_{0} {
   settings_.config = std::move(candidate);
+  for (const SessionFate& fate : session_fates(router_, *settings_.config)) {
+    if (fate.neighbor == nullptr) add_newcomer(*fate.successor);
+  }
+}
+
+Forecast::NeighborTally Forecast::tally(const SessionFate& fate) const {
+  if (fate.neighbor == nullptr) {
+    return {.advertised = std::ranges::find(newcomers_, fate.name, &Newcomer::name)->advertised};
+  }
+  const Slot slot = fate.neighbor->slot();
+  return slot < tallies_.size() ? tallies_[slot] : NeighborTally{};
+}
+
+void Forecast::add_newcomer(const NeighborConfig& config) {
+  const Link link{.ipv4 = Address{}};
+  const Agreement agreement{.families = config.session.families};
+  newcomers_.push_back({config.name});
+  newcomers_.back().alone.set(
+      0, {make_export_profile(settings_, config, link, agreement, false), &unused_output_});
+}
+
+void Forecast::count_for_newcomers(const Sample& sample, PrefixMask prefixes, OfferId after) {
+  for (Newcomer& newcomer : newcomers_) {
+    for (PrefixMask rest = prefixes; rest != 0;) {
+      PrefixMask alike = rest;
+      const bool is = would_send(scratch_, after, newcomer.alone, 0, sample, alike, sent_after_);
+      newcomer.advertised.count(false, is, false, alike);
+      rest &= ~alike;
+    }
+  }
 }
 
 void Forecast::follow_sessions() {
@@ -66,7 +95,8 @@ void Forecast::add_future(const Neighbor& neighbor, const NeighborConfig& succes
   const bool is_kept = neighbor.config().session == successor.session &&
                        router_.settings().self() == settings_.self();
   const bool draining = is_kept && neighbor.is_draining();
-  ExportProfile exports = make_export_profile(settings_, successor, connection, draining);
+  ExportProfile exports =
+      make_export_profile(settings_, successor, connection.link, connection.agreement, draining);
   for (const Family family : all_families) {
     exports.families[family] = exports.families[family] && successor.session.families[family];
   }
@@ -91,6 +121,7 @@ void Forecast::add(const Sample& sample) {
     const OfferId after = decide();
     count_move(sample, alike, before, after);
     count_exports(sample, alike, before, after);
+    count_for_newcomers(sample, alike, after);
     for (const Intake& intake : intakes_) {
       const bool exists = intake.offer != OfferId::none;
       tallies_[intake.slot].accepted.count(

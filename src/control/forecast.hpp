@@ -1,5 +1,6 @@
 #pragma once
 
+#include "control/session_fates.hpp"
 #include "router/router.hpp"
 
 namespace kestrel::control {
@@ -43,9 +44,7 @@ class Forecast {
   void add(const Sample& sample);
 
   [[nodiscard]] const Tally& routes() const { return routes_; }
-  [[nodiscard]] NeighborTally tally(Slot slot) const {
-    return slot < tallies_.size() ? tallies_[slot] : NeighborTally{};
-  }
+  [[nodiscard]] NeighborTally tally(const SessionFate& fate) const;
 
  private:
   struct Future {
@@ -60,7 +59,15 @@ class Forecast {
     bool was_accepted = false;
     OfferId offer = OfferId::none;  // in the scratch table
   };
+  // An added neighbor. It is taken to agree to all that we offer.
+  struct Newcomer {
+    std::string_view name;
+    Recipients alone{bank_of(max_neighbors) + 1};  // in a bank where no route comes from
+    Tally advertised;
+  };
 
+  void add_newcomer(const NeighborConfig& config);
+  void count_for_newcomers(const Sample& sample, PrefixMask prefixes, OfferId after);
   void add_future(const Neighbor& neighbor, const NeighborConfig& successor);
   void import_offers(const Sample& sample, PrefixMask& alike);
   OfferId import_offer(const Sample& sample, OfferId live, PrefixMask& alike);
@@ -88,6 +95,7 @@ class Forecast {
   ExportedRoute sent_after_;
 
   Tally routes_;
+  std::vector<Newcomer> newcomers_;
   std::vector<NeighborTally> tallies_;  // by slot
 };
 

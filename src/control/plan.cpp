@@ -111,8 +111,7 @@ class Plan {
     constexpr std::array kinds{"kept", "reset", "closed", "added", "removed"};
     std::vector<Record> records;
     for (const SessionFate& fate : session_fates(router_, *candidate_->config)) {
-      const auto [in, out] = fate.neighbor != nullptr ? forecast_->tally(fate.neighbor->slot())
-                                                      : Forecast::NeighborTally{};
+      const auto [in, out] = forecast_->tally(fate);
       const std::size_t changes = in.gained + in.lost + out.gained + out.lost + out.changed;
       if (fate.kind == SessionFate::Kind::kept && changes == 0) continue;
       records.push_back({{"kind", "neighbor"},

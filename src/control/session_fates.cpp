@@ -55,7 +55,7 @@ std::vector<SessionFate> session_fates(const Router& router, const Config& candi
     const NeighborConfig& next = candidate.neighbors[i];
     fates.push_back(predecessors[i] != nullptr
                         ? fate_of(router.config(), candidate, *predecessors[i], next)
-                        : SessionFate{next.name, added});
+                        : SessionFate{.name = next.name, .kind = added, .successor = &next});
   }
   for (const auto& neighbor : router.neighbors()) {
     if (std::ranges::find(predecessors, neighbor.get()) != predecessors.end()) continue;

@@ -12,7 +12,7 @@ struct SessionFate {
   Kind kind = Kind::kept;
   std::string reason;
   const Neighbor* neighbor = nullptr;  // null if added
-  // Null unless the session would go on, or come back with the same router behind it.
+  // Null if it would be gone, or another router would be behind it.
   const NeighborConfig* successor = nullptr;
 };
 

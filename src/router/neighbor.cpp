@@ -33,8 +33,8 @@ void Neighbor::update_profiles() {
     rib.reassess(slot_, differences(before, profile));
   }
   rib.change_import_profile(std::move(profile));
-  rib.exporter.change_profile(
-      slot_, make_export_profile(parts_.settings, config_, *connection, draining_));
+  rib.exporter.change_profile(slot_, make_export_profile(parts_.settings, config_, connection->link,
+                                                         connection->agreement, draining_));
 }
 
 void Neighbor::set_draining(bool draining) {
@@ -64,10 +64,10 @@ void Neighbor::session_established(Instant now) {
                       .id = connection.agreement.theirs.id,
                       .relationship = config_.session.relationship,
                       .reflector_client = config_.reflector_client};
-  parts_.rib.add_neighbor(source,
-                          make_import_profile(parts_.settings, config_, slot_, connection, false),
-                          {make_export_profile(parts_.settings, config_, connection, false),
-                           &connection.output(), &history_.sent});
+  parts_.rib.add_neighbor(
+      source, make_import_profile(parts_.settings, config_, slot_, connection, false),
+      {make_export_profile(parts_.settings, config_, connection.link, connection.agreement, false),
+       &connection.output(), &history_.sent});
   if (parts_.rib.kernel) parts_.rib.kernel->source_up(slot_, config_.session);
   ++history_.established_count;
   history_.last_up = now;

@@ -11,9 +11,7 @@ std::shared_ptr<const RoaTable> roas_for(const RouterSettings& router, const Fil
   return filter != nullptr && filter->uses_rpki() ? router.roas : nullptr;
 }
 
-PerFamily<std::optional<NextHop>> own_next_hops(const Connection& connection) {
-  const Link& link = connection.link;
-  const Agreement& agreement = connection.agreement;
+PerFamily<std::optional<NextHop>> own_next_hops(const Link& link, const Agreement& agreement) {
   // RFC 2545 §3: the link-local address goes second, and only to a neighbor on that link.
   const NextHop ipv6{link.ipv6.value_or(link.local.address.mapped_to_ipv6()), link.link_local};
   if (link.ipv4) return {NextHop{*link.ipv4}, ipv6};
@@ -40,8 +38,7 @@ ImportProfile make_import_profile(const RouterSettings& router, const NeighborCo
 }
 
 ExportProfile make_export_profile(const RouterSettings& router, const NeighborConfig& neighbor,
-                                  const Connection& connection, bool draining) {
-  const Agreement& agreement = connection.agreement;
+                                  const Link& link, const Agreement& agreement, bool draining) {
   return {.own_asn = router.config->asn,
           .cluster_id = router.config->cluster_id.value_or(router.config->id),
           .neighbor_asn = neighbor.session.asn,
@@ -54,7 +51,7 @@ ExportProfile make_export_profile(const RouterSettings& router, const NeighborCo
           .message_limit =
               agreement.theirs.extended_messages ? extended_message_limit : classic_message_limit,
           .families = agreement.families,
-          .next_hop = own_next_hops(connection),
+          .next_hop = own_next_hops(link, agreement),
           .filter = neighbor.export_filter,
           .roas = roas_for(router, neighbor.export_filter.get())};
 }

@@ -21,7 +21,7 @@ struct RouterSettings {
 ImportProfile make_import_profile(const RouterSettings& router, const NeighborConfig& neighbor,
                                   Slot slot, const Connection& connection, bool draining);
 ExportProfile make_export_profile(const RouterSettings& router, const NeighborConfig& neighbor,
-                                  const Connection& connection, bool draining);
+                                  const Link& link, const Agreement& agreement, bool draining);
 // Whether every route gets the same assessment under both.
 bool judge_alike(const ImportProfile& one, const ImportProfile& other);
 // Where two profiles that do not judge alike may differ.

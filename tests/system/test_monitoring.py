@@ -4,12 +4,11 @@ import http.client
 import json
 import socket
 from collections.abc import Iterator
-from pathlib import Path
 
 import pytest
 
 from harness import tables, wire
-from harness.control import failure, start_kestrelctl
+from harness.control import dump_mrt, failure
 from harness.kestrel import Kestrel, Record
 from harness.network import Host, Network
 from harness.recordings import bgpdump
@@ -76,21 +75,15 @@ def test_bgpdump_reads_table_dumps(network: Network) -> None:
     kestrel = Kestrel(network)
     shop, carrier = two_neighbors(kestrel, network)
 
-    def dump(*options: str) -> Path:
-        client = start_kestrelctl(kestrel, "dump", "mrt", *options)
-        path = kestrel.host.folder / "table.mrt"
-        path.write_bytes(client.communicate(timeout=PATIENCE)[0])
-        assert client.returncode == 0
-        return path
-
     def prefixes(*options: str) -> dict[str, set[str]]:
-        return {sender: set(routes) for sender, routes in bgpdump(dump(*options)).items()}
+        dumped = bgpdump(dump_mrt(kestrel, *options))
+        return {sender: set(routes) for sender, routes in dumped.items()}
 
     own = {"0.0.0.0": {OWN, "2001:db8::/32"}}
     assert prefixes() == {**own, shop.address: {A, V6}, carrier.address: {A, B}}
     assert prefixes("--best") == {**own, shop.address: {A, V6}, carrier.address: {B}}
     assert prefixes("--received") == {shop.address: {A, V6}, carrier.address: {A, B, LOOPED}}
-    routes = bgpdump(dump())[shop.address]
+    routes = bgpdump(dump_mrt(kestrel))[shop.address]
     assert routes[A] == ("4200000001", "IGP", shop.host.ipv4, "100:7", "1:2:3")
     assert routes[V6] == ("4200000001", "IGP", shop.host.ipv6, "100:7", "1:2:3")
 

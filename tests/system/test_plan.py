@@ -125,6 +125,23 @@ def test_a_plan_names_the_sessions_that_would_fall(network: Network) -> None:
     kestrel.assert_never_reset(*speakers)
 
 
+def test_a_plan_counts_what_a_new_neighbor_would_be_sent(network: Network) -> None:
+    kestrel = Kestrel(network, originate=["192.0.2.0/24", "198.51.100.0/24", "2001:db8::/32"])
+    carrier = Speaker(network, 64501).attach(kestrel, "provider")
+    start_with(kestrel, carrier)
+    carrier.announce(A, B)
+    wait_equal(lambda: kestrel.summary()["routes"], 5)
+    kestrel.more_config = '[[policy.out]]\nif.prefix = "192.0.2.0/24"\nthen = "reject"\n'
+    newcomers = {Speaker(network, 64502).attach(kestrel, "customer"): 5,
+                 Speaker(network, 64503).attach(kestrel, "peer", export="out"): 2}
+    plan = kestrel.query("plan", str(kestrel.write_config()))
+    assert [line["advertised_gained"] for line in plan[:-1]] == list(newcomers.values())
+    kestrel.reload()
+    for speaker, count in newcomers.items():
+        speaker.connect(kestrel)
+        wait_equal(lambda: len(speaker.routes()), count)
+
+
 def test_a_plan_fails_where_a_reload_would(network: Network) -> None:
     kestrel = Kestrel(network)
     kestrel.host.write("allowed.txt", A)

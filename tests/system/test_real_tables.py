@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from harness import wire
+from harness.control import dump_mrt
 from harness.kestrel import Kestrel
 from harness.network import Network
 from harness.recordings import DumpedRoute, bgpdump, read_mrt
@@ -84,6 +85,7 @@ def test_the_whole_table_of_2015_gives_the_routes_that_bgpdump_reads(
     assert_same({route["prefix"]: (tuple(route["as_path"]), route["next_hop"])
                  for route in installed},
                 {prefix: (route.path, route.next_hop) for prefix, route in expected.items()})
+    assert_same(bgpdump(dump_mrt(kestrel))[colleague.address], expected)
     assert_passed_on(customer, expected, sender.asn)
     assert 577_000 < len(expected) < len(dumped)
     print(f"{len(dumped)} routes in the file, {len(expected)} installed, "

@@ -4,6 +4,7 @@ import json
 import socket
 import subprocess
 from collections.abc import Iterator
+from pathlib import Path
 
 from .kestrel import Kestrel, Record
 from .paths import KESTRELCTL
@@ -54,6 +55,14 @@ def start_kestrelctl(kestrel: Kestrel, *words: str) -> subprocess.Popen[bytes]:
         stderr=subprocess.PIPE))
     kestrel.host.cleanup.callback(process.kill)
     return process
+
+
+def dump_mrt(kestrel: Kestrel, *options: str) -> Path:
+    path = kestrel.host.folder / "table.mrt"
+    with path.open("wb") as file:
+        subprocess.run([KESTRELCTL, "--socket", kestrel.socket, "dump", "mrt", *options],
+                       stdout=file, check=True)
+    return path
 
 
 def failure(kestrel: Kestrel, *words: str) -> str:
