@@ -5,7 +5,8 @@ namespace {
 
 // Sending a row is several times the work of finding or sorting it.
 constexpr std::size_t effort_of_sending = 2;
-constexpr unsigned rounds_per_share_of_additions = 4;
+constexpr unsigned most_rounds_without_additions = 3;
+constexpr std::size_t rows_in_a_hurried_round = 512;
 // Plans pack well when they are large. These bound the memory of one, and of all.
 constexpr std::size_t smallest_plan_limit = 1U << 14;
 constexpr std::size_t largest_plan_limit = 1U << 21;
@@ -73,6 +74,8 @@ void Outbox::end_joining(SlotMask recipients) {
 void Outbox::fill(SlotMask ready, bool withdrawals_only, std::size_t rows_in_a_slice) {
   rows_in_a_round_ = rows_in_a_slice;
   rows_this_round_ = 0;
+  const SlotMask caught_up = ready & ~additions_.pending.any();
+  const bool has_news = (caught_up & (withdrawals_.any() | replacements_.pending.any())) != 0;
   if ((ready & withdrawals_.any()) != 0) {
     send_withdrawals(ready);
     ready &= ~withdrawals_.any();
@@ -80,10 +83,18 @@ void Outbox::fill(SlotMask ready, bool withdrawals_only, std::size_t rows_in_a_s
     rows_this_round_ = 0;  // one neighbor's withdrawals must not use up the others' round
   }
   if (withdrawals_only) return;
-  const bool additions_first = ++round_ % rounds_per_share_of_additions == 0;
-  if (additions_first) send_announcements(additions_, ready & ~joining_);
-  send_announcements(replacements_, ready);
-  if (!additions_first) send_announcements(additions_, ready & ~joining_);
+  const bool additions_first = rounds_without_additions_ >= most_rounds_without_additions;
+  if (!additions_first) send_announcements(replacements_, ready);
+  // A few changes for the others leave at once, and do not wait while one neighbor's table is made.
+  const bool is_hurried = has_news && rows_this_round_ < rows_in_a_hurried_round;
+  const SlotMask adding = ready & ~joining_;
+  if (additions_first || !(is_hurried || is_round_over())) {
+    send_announcements(additions_, adding);
+    rounds_without_additions_ = 0;
+  } else if ((adding & ~caught_up) != 0) {
+    ++rounds_without_additions_;
+  }
+  if (additions_first) send_announcements(replacements_, ready);
   writer_.finish();
   send_end_of_rib(ready);
 }

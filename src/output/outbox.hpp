@@ -84,7 +84,7 @@ class Outbox {
   SlotMask owed_end_of_rib_ = 0;
   std::size_t rows_in_a_round_ = 0;
   std::size_t rows_this_round_ = 0;
-  unsigned round_ = 0;
+  unsigned rounds_without_additions_ = 0;
 };
 
 }  // namespace kestrel
