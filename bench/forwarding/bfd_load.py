@@ -34,13 +34,15 @@ def measure(table: Table, neighbors: int) -> Result:
         wait_equal(lambda: {each["bfd"] for each in router.query("show", "neighbors")}, {"up"})
         listeners = [BfdListener(customer.host) for customer in customers]
 
-        for addresses in (table.all(), table.all()[:0]) * 2:
+        for count in [len(table.all()), 0] * 2:
+            addresses = table.all()[:count]
             provider.settings["originate_file"] = str(write_prefixes(provider.host, addresses))
             provider.reload("--force")
             for customer in customers:
-                wait_equal(lambda: customer.summary()["routes"], len(addresses), patience=300)
+                wait_equal(lambda: customer.summary()["routes"], count, patience=300)
             router.wait_settled()
 
         gaps = [later - earlier for listener in listeners
                 for earlier, later in itertools.pairwise(listener.arrivals_ns(router.address))]
-        return Result(sum(daemon.log().count("BFD:") for daemon in daemons), max(gaps) // 10**6)
+        alarms = sum(daemon.log().count("BFD:") for daemon in daemons)
+    return Result(alarms, max(gaps) // 10**6)

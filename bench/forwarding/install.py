@@ -18,7 +18,7 @@ def bare_seconds(table: Table) -> float:
         seconds = float(host.run(BUILD / "bin" / "bench-bare-writer", "--nexthop=1",
                                  write_prefixes(host, table.all())))
         assert kernel_route_count(host) > len(table.all())
-        return seconds
+    return seconds
 
 
 def kestrel_seconds(table: Table) -> float:
@@ -36,4 +36,4 @@ def kestrel_seconds(table: Table) -> float:
         done_ns = time.time_ns()
         assert kernel_route_count(subject.host) > len(table.all())
         up_ns: int = subject.daemon.query("show", "neighbors")[0]["last_up_ns"]
-        return (done_ns - up_ns) / 1e9
+    return (done_ns - up_ns) / 1e9

@@ -1,4 +1,4 @@
-"""The compared routers. Each runs BGP and BFD with both providers, and fills the kernel."""
+"""The routers compared. Each runs BGP and BFD with both providers, and fills the kernel."""
 
 from abc import ABC, abstractmethod
 from collections.abc import Sequence

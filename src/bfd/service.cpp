@@ -32,6 +32,10 @@ void Service::configure(std::vector<Peer> peers, std::uint16_t own_port) {
   });
 }
 
+void Service::restart(std::string name) {
+  loop_.post([this, name = std::move(name)] { speaker_.restart(name, Clock::now()); });
+}
+
 void Service::hail(std::string name) {
   loop_.post([this, name = std::move(name)] { speaker_.hail(name); });
 }

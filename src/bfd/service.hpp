@@ -23,6 +23,7 @@ class Service {
 
   // Throws std::system_error, and changes nothing, if a socket cannot be had.
   void configure(std::vector<Peer> peers, std::uint16_t own_port);
+  void restart(std::string name);
   void hail(std::string name);
 
  private:

@@ -24,6 +24,14 @@ bool sent_by(const Envelope& envelope, const Peer& peer) {
 
 }  // namespace
 
+// A neighbor that has just restarted says Down, and so does FRR when its BGP session comes up. If
+// it means it, its NOTIFICATION follows by the same path.
+bool Change::ends_session(Instant since) const {
+  constexpr Seconds settling_time{1};
+  return failure != Failure::none &&
+         when >= (failure == Failure::declared_down ? since + settling_time : since);
+}
+
 void Speaker::configure(const std::vector<Peer>& peers, Instant now) {
   for (Entry& entry : entries_) {
     if (entry.forget_at != never) continue;
@@ -49,6 +57,16 @@ void Speaker::configure(const std::vector<Peer>& peers, Instant now) {
   }
 }
 
+void Speaker::restart(const std::string& name, Instant now) {
+  for (Entry& entry : entries_) {
+    if (entry.peer.name != name || entry.session.state() != State::up) continue;
+    entry.session.shut_down();  // so that the neighbor sees no failure
+    transmit(entry, now);
+    entry.session = {unused_discriminator(), entry.peer.timing};
+    report_({name, State::down, {}});
+  }
+}
+
 void Speaker::hail(const std::string& name) {
   for (Entry& entry : entries_) {
     if (entry.peer.name == name) entry.session.hail();
@@ -66,7 +84,7 @@ void Speaker::receive(const Envelope& envelope, Bytes bytes, Instant now) {
   if (before != State::up) entry->single_hop = envelope.single_hop;
   if (entry->single_hop && envelope.ttl != full_ttl && packet->your_discriminator == 0) return;
   entry->session.receive(*packet, now);
-  report_change(*entry, before);
+  report_change(*entry, before, now);
 }
 
 Instant Speaker::advance(Instant now) {
@@ -75,7 +93,7 @@ Instant Speaker::advance(Instant now) {
     const State before = entry.session.state();
     entry.session.check_silence(now);
     transmit(entry, now);
-    report_change(entry, before);
+    report_change(entry, before, now);
   }
   Instant deadline = never;
   for (const Entry& entry : entries_)
@@ -110,15 +128,15 @@ void Speaker::transmit(Entry& entry, Instant now) {
   }
 }
 
-void Speaker::report_change(const Entry& entry, State before) {
+void Speaker::report_change(const Entry& entry, State before, Instant now) {
   const Session& session = entry.session;
   if (session.state() == before) return;
-  Change change{entry.peer.name, session.state(), {}};
+  Change change{entry.peer.name, session.state(), Failure::none, now};
   // RFC 5882 §4.2: a neighbor that turns BFD off has not failed.
   if (before == State::up && !session.neighbor_is_admin_down()) {
     change.failure = session.diagnostic() == Diagnostic::detection_time_expired
-                         ? "BFD: the neighbor went silent"
-                         : "BFD: the neighbor declared the path down";
+                         ? Failure::silence
+                         : Failure::declared_down;
   }
   report_(std::move(change));
 }

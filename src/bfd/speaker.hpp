@@ -33,10 +33,16 @@ struct Envelope {
   int ttl = 0;
 };
 
+enum class Failure : std::uint8_t { none, silence, declared_down };
+
 struct Change {
   std::string name;
   State state = State::down;
-  std::string failure;  // why the path counts as lost; empty if it does not
+  Failure failure = Failure::none;
+  Instant when;
+
+  // Whether it must end a BGP session that began at `since`.
+  [[nodiscard]] bool ends_session(Instant since) const;
 };
 
 // All of a router's sessions: matches packets to them and says what to send. No sockets, no clock.
@@ -50,6 +56,8 @@ class Speaker {
 
   // Sessions whose settings are unchanged carry on undisturbed.
   void configure(const std::vector<Peer>& peers, Instant now);
+  // For when the BGP session has ended: an outage that began before must not end the next one.
+  void restart(const std::string& name, Instant now);
   void hail(const std::string& name);
   void receive(const Envelope& envelope, Bytes bytes, Instant now);
   // Judges silences, sends what is due, and returns when to call again. Every session whose
@@ -67,7 +75,7 @@ class Speaker {
   Entry* find(const Envelope& envelope, const Packet& packet);
   std::uint32_t unused_discriminator();
   void transmit(Entry& entry, Instant now);
-  void report_change(const Entry& entry, State before);
+  void report_change(const Entry& entry, State before, Instant now);
 
   std::minstd_rand random_;
   Send send_;

@@ -59,9 +59,14 @@ void BfdLink::changed(const bfd::Change& change) {
   Neighbor* neighbor = router_.find_neighbor(change.name);
   if (neighbor == nullptr) return;
   neighbor->set_bfd_state(to_string(change.state));
-  if (change.failure.empty() || !neighbor->is_established()) return;
+  if (!neighbor->is_established() ||
+      !change.ends_session(neighbor->history().last_up.value_or(never)))
+    return;
+  const char* reason = change.failure == bfd::Failure::silence
+                           ? "BFD: the neighbor went silent"
+                           : "BFD: the neighbor declared the path down";
   router_.set_time(Clock::now());
-  neighbor->session().reset({ErrorCode::bfd_down, change.failure}, router_.time());
+  neighbor->session().reset({ErrorCode::bfd_down, reason}, router_.time());
 }
 
 // The connection shows by which address the neighbor knows us, and that the path works again.
@@ -78,6 +83,10 @@ void BfdLink::neighbor_up(const Neighbor& neighbor) {
     log_line(error.what());
   }
   service_->hail(peer.name);
+}
+
+void BfdLink::neighbor_down(const Neighbor& neighbor) {
+  if (neighbor.config().bfd) service_->restart(neighbor.config().name);
 }
 
 }  // namespace kestrel

@@ -20,7 +20,7 @@ class BfdLink : private NeighborObserver {
   [[nodiscard]] bfd::Peer peer_for(const Config& config, const NeighborConfig& neighbor) const;
   void changed(const bfd::Change& change);
   void neighbor_up(const Neighbor& neighbor) override;
-  void neighbor_down(const Neighbor& /*neighbor*/) override {}
+  void neighbor_down(const Neighbor& neighbor) override;
 
   EventLoop& loop_;
   Router& router_;

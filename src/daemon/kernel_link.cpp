@@ -5,6 +5,25 @@
 #include "io/log.hpp"
 
 namespace kestrel {
+namespace {
+
+// Whether a session over IPv4 has lost the address that was our IPv6 next hop, or gained one.
+bool has_other_ipv6_next_hop(const Neighbor& neighbor, const NetworkView& view) {
+  const Connection* connection = neighbor.session().established();
+  if (connection == nullptr || connection->link.local.address.family() == Family::ipv6 ||
+      !neighbor.config().session.families.ipv6 || !connection->agreement.theirs.families.ipv6) {
+    return false;
+  }
+  const Link& link = connection->link;
+  const bool has_one = std::ranges::any_of(view.addresses(), [&](const LinkAddress& own) {
+    if (link.ipv6) return own.local == link.ipv6;
+    return own.local.family() == Family::ipv6 && !own.local.is_link_local() &&
+           view.name_of(own.interface) == link.interface;
+  });
+  return has_one != link.ipv6.has_value();
+}
+
+}  // namespace
 
 void clean_kernel(const kernel::Ownership& ownership) {
   if (const std::size_t routes = ownership.sweep(); routes > 0) {
@@ -32,10 +51,21 @@ void KernelLink::configure(const Config& config) {
       loop_, view_, config.fib, writer_ ? writer_->port() : 0,
       kernel::Watcher::Events{
           .carrier_lost = [this](unsigned interface) { carrier_lost(interface); },
-          .changed = [this] { table_->network_changed(); },
+          .changed = [this] { network_changed(); },
           .route_disturbed = [this](const Prefix& prefix) { table_->route_disturbed(prefix); },
           .nexthop_removed = [this](NexthopId id) { table_->nexthop_removed(id); },
           .missed_some = [this] { table_->doubt_everything(); }});
+}
+
+void KernelLink::network_changed() {
+  table_->network_changed();
+  router_.set_time(Clock::now());
+  for (const auto& neighbor : router_.neighbors()) {
+    if (!has_other_ipv6_next_hop(*neighbor, view_)) continue;
+    // Families are settled in the OPEN.
+    neighbor->session().reset({ErrorCode::configuration_changed, "our IPv6 next hop came or went"},
+                              router_.time());
+  }
 }
 
 void KernelLink::carrier_lost(unsigned interface) {

@@ -23,6 +23,7 @@ class KernelLink {
   void stop();
 
  private:
+  void network_changed();
   void carrier_lost(unsigned interface);
 
   EventLoop& loop_;

@@ -130,7 +130,7 @@ std::optional<Gateway> NetworkView::route_to(const Address& address) const {
 }
 
 std::optional<Gateway> NetworkView::live_gateway(const OtherRoute& route) const {
-  if (route.nexthop == NexthopId::none) {
+  if (route.nexthop == no_nexthop) {
     return has_carrier(route.gateway.interface) ? std::optional{route.gateway} : std::nullopt;
   }
   const auto nexthop = nexthops_.find(route.nexthop);

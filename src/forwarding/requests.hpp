@@ -19,7 +19,8 @@ struct Gateway {
 };
 
 // Names a kernel nexthop object: a gateway, or a group of a primary and a backup.
-enum class NexthopId : std::uint32_t { none = 0 };
+enum class NexthopId : std::uint32_t {};
+inline constexpr NexthopId no_nexthop{};
 
 struct NexthopRequest {
   enum class Action : std::uint8_t { set_gateway, set_group, remove };
@@ -37,7 +38,7 @@ struct RouteRequest {
 
   Prefix prefix;
   Action action = Action::add;
-  NexthopId via{};  // none: the unreachable route that backs one of our own prefixes
+  NexthopId via{};  // no_nexthop: the unreachable route that backs one of our own prefixes
 };
 
 // Applied in order, nexthops first.

@@ -39,8 +39,7 @@ Leftovers find_leftovers(Netlink& netlink, const FibConfig& config, bool spare_s
       return;
     }
     ++found.route_count;
-    if (!spare_shared_routes || read->route.nexthop == NexthopId::none)
-      found.routes.push_back(*read);
+    if (!spare_shared_routes || read->route.nexthop == no_nexthop) found.routes.push_back(*read);
   });
   for (const NexthopMessage& each : all_nexthops) {
     if (each.protocol == config.protocol && !used_by_others.contains(each.id)) continue;
@@ -68,7 +67,7 @@ void remove(Netlink& netlink, FibConfig place, const Leftovers& leftovers) {
 
 void require_privilege() {
   Netlink netlink;
-  put_nexthop_removal(netlink, NexthopId::none);  // invalid, but privilege is checked first
+  put_nexthop_removal(netlink, no_nexthop);  // invalid, but privilege is checked first
   netlink.finish(0);
   const int error = netlink.commit().at(0).error;
   if (error == EPERM) throw std::runtime_error{"[fib] needs the CAP_NET_ADMIN capability"};

@@ -30,7 +30,7 @@ void record_route(NetworkView& view, const nlmsghdr& message, const FibConfig& f
     view.remove_routes(route.prefix, route.table, route.metric);
   }
   for (const Gateway& gateway : read_gateways(message)) {
-    if (route.nexthop == NexthopId::none) {
+    if (route.nexthop == no_nexthop) {
       route.gateway = gateway;
       route.gateway.onlink |= route.table != RT_TABLE_MAIN;
     }

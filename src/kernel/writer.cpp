@@ -51,7 +51,7 @@ KernelOutcome Writer::apply(const KernelBatch& batch) {
   }
   for (std::size_t index = 0; index < batch.routes.size(); ++index) {
     const RouteRequest& wanted = batch.routes[index];
-    if (wanted.action != RouteRequest::Action::remove && wanted.via != NexthopId::none &&
+    if (wanted.action != RouteRequest::Action::remove && wanted.via != no_nexthop &&
         !created_.contains(wanted.via)) {
       outcome.routes.push_back({index, ENETUNREACH});
       continue;
@@ -116,7 +116,7 @@ void Writer::put_group(const NexthopRequest& wanted, std::uint16_t flags) {
 }
 
 void Writer::put_route(const RouteRequest& wanted) {
-  const bool unreachable = wanted.via == NexthopId::none;
+  const bool unreachable = wanted.via == no_nexthop;
   FibConfig place = config_;
   if (unreachable) place.metric = unreachable_metric;
   if (wanted.action == RouteRequest::Action::remove) {

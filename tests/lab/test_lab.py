@@ -59,7 +59,8 @@ def test_the_demo_heals(tmp_path: Path) -> None:
     assert "cut-member 64500" in (tmp_path / "report.html").read_text()
 
 
-def test_every_verb(tmp_path: Path) -> None:
+@pytest.mark.parametrize("options", ["", "--forwarding --bfd"])
+def test_every_verb(tmp_path: Path, options: str) -> None:
     report = run(demo_with(tmp_path, """
         0 kill shop
         0 withdraw 64522 0 1
@@ -77,7 +78,7 @@ def test_every_verb(tmp_path: Path) -> None:
         1 check
         2 slow north1 hills 0
         2 announce 64522 0 1
-    """), "--hold", 5)
+    """), "--hold", 5, *options.split())
     assert set(report["promises"].values()) == {"held"}
     assert [(check["routers"], check["routes"]) for check in report["checks"][2:]] == [
         (11, 121), (11, 132)]
@@ -130,6 +131,33 @@ def test_a_daemon_that_breaks_a_promise_fails_the_run(
                  passes=False)
     assert report["promises"][promise] == "broken"
     assert finding in [entry["kind"] for entry in report["findings"]]
+
+
+def test_real_packets_reach_every_member_but_the_cut_one(tmp_path: Path) -> None:
+    report = run(demo_with(tmp_path, "1 cut-member 64522"), "--forwarding", "--bfd")
+    # No prefix covers another, so a packet arrives exactly where its router has a route.
+    assert [check["delivered"] for check in report["checks"]] == [
+        check["routes"] for check in report["checks"]]
+    assert report["checks"][1]["delivered"] < report["checks"][1]["probes"]
+
+
+@pytest.mark.parametrize("sabotage, events, findings", [
+    ("sed -i /fib/d $2", "", {"wrong kernel route", "packet lost or misdelivered"}),
+    # What the crash left survives the restart, in a table that is not swept.
+    ("/sbin/ip -6 route add $(/sbin/ip -6 route | grep dead) table 9",
+     "0 kill shop\n0 start shop", {"wrong kernel route"}),
+    # Default routes, which lead in a circle once the member is gone.
+    ("""/sbin/ip route add default via $(sed -n 's/^address = "\\(.*\\)"/\\1/p' $2 | head -1)""",
+     "0 reset-member 64522", {"forwarding loop"}),
+], ids=["empty", "leftover", "loop"])
+def test_a_wrong_kernel_fails_the_run(tmp_path: Path, sabotage: str, events: str,
+                                      findings: set[str]) -> None:
+    daemon = tmp_path / "sabotaged"
+    daemon.write_text(f'#!/bin/sh\n{sabotage}\nexec {BIN}/kestreld "$@"\n')
+    daemon.chmod(0o755)
+    report = run(demo_with(tmp_path, events), "--forwarding", "--kestreld", daemon, "--deadline", 5,
+                 passes=False)
+    assert findings <= {entry["kind"] for entry in report["findings"]}
 
 
 def is_running(process: str) -> bool:

@@ -70,6 +70,19 @@ def test_a_lost_carrier_ends_the_session_without_bfd(network: Network, address: 
     near.assert_never_reset(bystander)
 
 
+def test_a_quick_restart_does_not_flap_the_new_session(network: Network) -> None:
+    near, far, _ = cabled_pair(network, bfd=True)
+    near.start()
+    far.start()
+    for count in range(2, 5):
+        wait_protected(near)
+        far.kill()
+        far.start()
+        wait_protected(far)
+        time.sleep(1)  # past the detection time of the session before
+        assert only_neighbor(near, "established_count") == count
+
+
 def test_a_stalled_main_thread_raises_no_alarm(network: Network) -> None:
     near, far, _ = cabled_pair(network, bfd=True)
     near.start()

@@ -164,12 +164,19 @@ def test_a_link_local_next_hop_is_on_the_neighbors_link(border: Border) -> None:
     border.wait_gateway(INSIDE6, "fe80::77")
 
 
-def test_a_family_that_cannot_be_forwarded_is_not_offered(border: Border) -> None:
+def test_a_family_is_offered_only_while_it_can_be_forwarded(border: Border) -> None:
     border.host.ip(f"address delete {border.host.ipv6}/64 dev eth0")
     border.kestrel.settings["originate"] = [PREFIX, PREFIX6]
     border.start()
     border.kestrel.wait_settled()
     wait_equal(border.customer.routes, {PREFIX: (64500,)})
+
+    border.host.ip(f"address add {border.host.ipv6}/64 dev eth0")
+    border.customer.wait_notification()
+    border.customer.connect(border.kestrel)
+    border.customer.wait_route(PREFIX6)
+    border.host.ip(f"address delete {border.host.ipv6}/64 dev eth0")
+    border.customer.wait_notification()
 
 
 def test_a_route_stuck_behind_the_kernel_is_withdrawn_and_not_advertised(border: Border) -> None:

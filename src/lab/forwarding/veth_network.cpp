@@ -81,8 +81,8 @@ std::string VethNetwork::address_commands(RouterIndex router) const {
   for (const Link& link : scenario_.routers[router].links) {
     const CableEnd end{scenario_, link.session, router};
     commands += fmt::format(
-        "link set {0} up\naddress add {1}/31 dev {0}\naddress add {2}/127 dev {0}\n", end.name(),
-        to_string(end.address(Family::ipv4)), to_string(end.address(Family::ipv6)));
+        "link set {0} up\naddress add {1}/31 dev {0}\naddress add {2}/127 dev {0} nodad\n",
+        end.name(), to_string(end.address(Family::ipv4)), to_string(end.address(Family::ipv6)));
   }
   for (const OriginationIndex index :
        scenario_.members[scenario_.routers[router].member].originations) {

@@ -12,7 +12,6 @@ using testing::AllOf;
 using testing::Each;
 using testing::ElementsAre;
 using testing::Ge;
-using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::Le;
 
@@ -34,7 +33,7 @@ struct Side {
                 },
                 [this, &now](const Change& change) {
                   state = change.state;
-                  if (change.failure.empty()) return;
+                  if (change.failure == Failure::none) return;
                   failures.push_back(change.failure);
                   failed_at = now;
                 }} {}
@@ -46,7 +45,7 @@ struct Side {
   State state = State::down;
   std::vector<Sent> sent;
   std::deque<Sent> outbox;
-  std::vector<std::string> failures;
+  std::vector<Failure> failures;
   Instant failed_at;
 };
 
@@ -102,9 +101,9 @@ TEST_F(TwoSpeakers, SilenceIsNoticedAfterThreeIntervalsAndHeals) {
   const Instant last_heard = west.sent.back().when;
   west.audible = false;
   run(5s);
-  EXPECT_THAT(east.failures, ElementsAre(HasSubstr("silent")));
+  EXPECT_THAT(east.failures, ElementsAre(Failure::silence));
   EXPECT_EQ(east.failed_at - last_heard, 900ms);
-  EXPECT_THAT(west.failures, ElementsAre(HasSubstr("declared")));
+  EXPECT_THAT(west.failures, ElementsAre(Failure::declared_down));
   west.audible = true;
   run(1s);
   EXPECT_EQ(east.state, State::up);
@@ -138,6 +137,29 @@ TEST_F(TwoSpeakers, NewTimingIsNoFailure) {
   EXPECT_THAT(east.failures, IsEmpty());
 }
 
+TEST_F(TwoSpeakers, AnOutageThatEndedOneBgpSessionDoesNotEndTheNext) {
+  start();
+  east.audible = west.audible = false;
+  east.speaker.restart("west", now);
+  west.speaker.restart("east", now);
+  run(850ms);
+  east.audible = west.audible = true;
+  east.speaker.hail("west");
+  run(1ms);
+  EXPECT_EQ(east.state, State::up);
+  run(2s);
+  EXPECT_THAT(east.failures, IsEmpty());
+  EXPECT_THAT(west.failures, IsEmpty());
+}
+
+TEST_F(TwoSpeakers, ARestartAtOneEndIsNoFailure) {
+  start();
+  east.speaker.restart("west", now);
+  run(2s);
+  EXPECT_EQ(west.state, State::up);
+  EXPECT_THAT(west.failures, IsEmpty());
+}
+
 TEST_F(TwoSpeakers, AnUnchangedReloadSendsNothing) {
   start();
   west.sent.clear();
@@ -157,7 +179,7 @@ TEST_F(TwoSpeakers, AStallOfTheWholeHostIsNoFailure) {
 TEST_F(TwoSpeakers, RepeatedStallsDoNotHideADeadNeighbor) {
   start();
   for (int stalls = 0; stalls < 2; ++stalls) east.speaker.advance(now += 5s);
-  EXPECT_THAT(east.failures, ElementsAre(HasSubstr("silent")));
+  EXPECT_THAT(east.failures, ElementsAre(Failure::silence));
 }
 
 TEST_F(TwoSpeakers, ASingleHopPacketThatCrossedARouterIsIgnored) {
@@ -197,6 +219,18 @@ TEST_F(TwoSpeakers, NeighborsBehindOneAddressDifferByPort) {
   for (const Sent& sent : east.sent) {
     EXPECT_EQ(sent.packet.state, sent.port == 50000 ? State::init : State::down);
   }
+}
+
+TEST(Change, NewsFromBeforeABgpSessionOrFromItsOpeningDoesNotEndIt) {
+  const Instant began = Instant{} + 1h;
+  const auto ends = [&](Failure failure, Duration after) {
+    return Change{.failure = failure, .when = began + after}.ends_session(began);
+  };
+  EXPECT_FALSE(ends(Failure::silence, -1ms));
+  EXPECT_TRUE(ends(Failure::silence, 900ms));
+  EXPECT_FALSE(ends(Failure::declared_down, 1ms));
+  EXPECT_TRUE(ends(Failure::declared_down, 2s));
+  EXPECT_FALSE(ends(Failure::none, 2s));
 }
 
 TEST(Packet, HasTheLayoutOfTheRfc) {

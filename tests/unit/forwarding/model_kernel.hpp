@@ -62,7 +62,7 @@ class ModelKernel {
   }
 
   int apply(const RouteRequest& request) {
-    const bool is_own = request.via == NexthopId::none;
+    const bool is_own = request.via == no_nexthop;
     if (request.action == RouteRequest::Action::remove) {
       is_own ? unreachable.erase(request.prefix) : routes.erase(request.prefix);
       return 0;
