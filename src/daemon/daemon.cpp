@@ -118,10 +118,10 @@ Reloader::Outcome Daemon::apply(Config config, bool force) {
   try {
     monitors_.serve_metrics(config.metrics_listen);
     kernel_.configure(config);
-    bfd_.configure(config);
     listeners_.configure(config);
+    bfd_.configure(config);  // last, since neighbors hear of it at once
   } catch (const std::system_error& error) {
-    bfd_.configure(running);
+    listeners_.restore(running);
     monitors_.restore_metrics(running.metrics_listen);
     return std::unexpected(error.what());
   }

@@ -7,20 +7,22 @@
 namespace kestrel {
 namespace {
 
-// Whether a session over IPv4 has lost the address that was our IPv6 next hop, or gained one.
-bool has_other_ipv6_next_hop(const Neighbor& neighbor, const NetworkView& view) {
-  const Connection* connection = neighbor.session().established();
-  if (connection == nullptr || connection->link.local.address.family() == Family::ipv6 ||
-      !neighbor.config().session.families.ipv6 || !connection->agreement.theirs.families.ipv6) {
-    return false;
-  }
-  const Link& link = connection->link;
-  const bool has_one = std::ranges::any_of(view.addresses(), [&](const LinkAddress& own) {
-    if (link.ipv6) return own.local == link.ipv6;
-    return own.local.family() == Family::ipv6 && !own.local.is_link_local() &&
-           view.name_of(own.interface) == link.interface;
+// A session dies with its own address, but would go on naming the other family's as a next hop.
+bool has_lost_next_hop(const Connection& connection, const NetworkView& view) {
+  const Link& link = connection.link;
+  return std::ranges::any_of(all_families, [&](Family family) {
+    const std::optional<Address>& hop = family == Family::ipv4 ? link.ipv4 : link.ipv6;
+    return connection.agreement.families[family] && hop && hop != link.local.address &&
+           !view.has_address(*hop);
   });
-  return has_one != link.ipv6.has_value();
+}
+
+bool has_gained_ipv6(const Link& link, const NetworkView& view) {
+  return !link.can_forward.ipv6 &&
+         std::ranges::any_of(view.addresses(), [&](const LinkAddress& own) {
+           return own.local.family() == Family::ipv6 && !own.local.is_link_local() &&
+                  view.name_of(own.interface) == link.interface;
+         });
 }
 
 }  // namespace
@@ -51,21 +53,11 @@ void KernelLink::configure(const Config& config) {
       loop_, view_, config.fib, writer_ ? writer_->port() : 0,
       kernel::Watcher::Events{
           .carrier_lost = [this](unsigned interface) { carrier_lost(interface); },
-          .changed = [this] { network_changed(); },
+          .addresses_changed = [this] { renew_next_hops(); },
+          .changed = [this] { table_->network_changed(); },
           .route_disturbed = [this](const Prefix& prefix) { table_->route_disturbed(prefix); },
           .nexthop_removed = [this](NexthopId id) { table_->nexthop_removed(id); },
           .missed_some = [this] { table_->doubt_everything(); }});
-}
-
-void KernelLink::network_changed() {
-  table_->network_changed();
-  router_.set_time(Clock::now());
-  for (const auto& neighbor : router_.neighbors()) {
-    if (!has_other_ipv6_next_hop(*neighbor, view_)) continue;
-    // Families are settled in the OPEN.
-    neighbor->session().reset({ErrorCode::configuration_changed, "our IPv6 next hop came or went"},
-                              router_.time());
-  }
 }
 
 void KernelLink::carrier_lost(unsigned interface) {
@@ -75,6 +67,22 @@ void KernelLink::carrier_lost(unsigned interface) {
     const SessionConfig& session = neighbor->config().session;
     if (view_.link_of(session.address, session.interface) != interface) continue;
     neighbor->session().path_failed(view_.name_of(interface) + " lost its carrier", router_.time());
+  }
+}
+
+// Families are settled in the OPEN, and next hops with them.
+void KernelLink::renew_next_hops() {
+  router_.set_time(Clock::now());
+  for (const auto& neighbor : router_.neighbors()) {
+    const Connection* connection = neighbor->session().established();
+    if (connection == nullptr) continue;
+    const bool wants_ipv6 =
+        neighbor->config().session.families.ipv6 && connection->agreement.theirs.families.ipv6;
+    if (has_lost_next_hop(*connection, view_) ||
+        (wants_ipv6 && has_gained_ipv6(connection->link, view_))) {
+      neighbor->session().reset({ErrorCode::configuration_changed, "our next hop came or went"},
+                                router_.time());
+    }
   }
 }
 

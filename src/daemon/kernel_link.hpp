@@ -23,8 +23,8 @@ class KernelLink {
   void stop();
 
  private:
-  void network_changed();
   void carrier_lost(unsigned interface);
+  void renew_next_hops();
 
   EventLoop& loop_;
   Router& router_;

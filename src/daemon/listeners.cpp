@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "daemon/tcp_options.hpp"
+#include "io/log.hpp"
 #include "io/socket_address.hpp"
 #include "io/system_error.hpp"
 
@@ -48,15 +49,28 @@ void Listeners::configure(const Config& config) {
   }
   try {
     listen_on(config.listen);
+    change_keys(passwords_, passwords);
   } catch (const std::system_error&) {
+    change_keys(passwords, passwords_);
     listen_on(endpoints_);
     throw;
   }
   endpoints_ = config.listen;
-  for (const auto& [endpoint, listener] : listeners_) {
-    set_keys(listener->descriptor(), endpoint.address.family(), passwords_, passwords);
-  }
   passwords_ = std::move(passwords);
+}
+
+void Listeners::restore(const Config& config) {
+  try {
+    configure(config);
+  } catch (const std::system_error& error) {
+    log_line(error.what());
+  }
+}
+
+void Listeners::change_keys(const Passwords& before, const Passwords& after) {
+  for (const auto& [endpoint, listener] : listeners_) {
+    set_keys(listener->descriptor(), endpoint.address.family(), before, after);
+  }
 }
 
 // Old ones close first, since a wildcard and a single address cannot share a port.

@@ -17,12 +17,15 @@ class Listeners {
 
   // If it throws std::system_error, the earlier configuration is still in force.
   void configure(const Config& config);
+  // After a refused reload. It only logs a failure.
+  void restore(const Config& config);
   void close() { listeners_.clear(); }
 
  private:
   using Passwords = std::map<Address, std::string>;
 
   void listen_on(const std::vector<Endpoint>& endpoints);
+  void change_keys(const Passwords& before, const Passwords& after);
 
   EventLoop& loop_;
   Acceptor::Handler on_accepted_;

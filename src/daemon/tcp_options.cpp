@@ -82,7 +82,10 @@ void set_password(int socket, const Address& neighbor, std::string_view password
   password = password.substr(0, sizeof(key.tcpm_key));
   key.tcpm_keylen = static_cast<std::uint16_t>(password.size());
   std::ranges::copy(password, key.tcpm_key);
-  require_option(socket, IPPROTO_TCP, TCP_MD5SIG, key, "TCP_MD5SIG");
+  // Removing a key that is not there is no failure.
+  if (set_option(socket, IPPROTO_TCP, TCP_MD5SIG, key) || password.empty()) return;
+  checked(-1, errno == ENOMEM ? "TCP_MD5SIG: net.core.optmem_max is too small for so many keys"
+                              : "TCP_MD5SIG");
 }
 
 ConnectionHealth health_of(int socket) {

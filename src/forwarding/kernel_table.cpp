@@ -36,6 +36,8 @@ void KernelTable::source_lost(Slot source) {
 }
 
 bool KernelTable::resolves(Slot source, const Attributes& route) {
+  if (resolver_.forget_surplus(source, table_.sources[source].received))
+    events_.resolution_changed(source);
   return resolver_.gateway(OfferedHop::of(source, route)).has_value();
 }
 

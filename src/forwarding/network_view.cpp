@@ -56,6 +56,10 @@ void NetworkView::remove_nexthop(NexthopId id) {
   std::erase_if(routes_, [&](const OtherRoute& route) { return gone.contains(route.nexthop); });
 }
 
+bool NetworkView::has_address(const Address& address) const {
+  return std::ranges::find(addresses_, address, &LinkAddress::local) != addresses_.end();
+}
+
 std::string NetworkView::name_of(unsigned interface) const {
   const auto link = links_.find(interface);
   return link == links_.end() ? "" : link->second.name;
@@ -112,8 +116,7 @@ std::optional<Gateway> NetworkView::resolve(const Address& next_hop,
 }
 
 std::optional<Gateway> NetworkView::route_to(const Address& address) const {
-  const auto is_ours = [&](const LinkAddress& own) { return own.local == address; };
-  if (!can_be_a_router(address) || std::ranges::any_of(addresses_, is_ours)) return {};
+  if (!can_be_a_router(address) || has_address(address)) return {};
   for (unsigned length = address_bits(address.family()) + 1; length-- > 0;) {
     const Prefix prefix{address, length};
     auto route = routes_.lower_bound(lowest_at(prefix, 0, 0));

@@ -56,6 +56,7 @@ class NetworkView {
   void remove_nexthop(NexthopId id);
 
   [[nodiscard]] const std::set<LinkAddress>& addresses() const { return addresses_; }
+  [[nodiscard]] bool has_address(const Address& address) const;
   [[nodiscard]] std::string name_of(unsigned interface) const;
   [[nodiscard]] bool is_up(unsigned interface) const;
   [[nodiscard]] bool has_carrier(unsigned interface) const;

@@ -36,13 +36,18 @@ class Resolver {
   // Call when the view has changed. Returns the sources with a next hop that has begun or ceased
   // to resolve.
   std::vector<Slot> refresh();
+  // Forgets the next hops of a source that has named far more than it has routes. True if it did:
+  // the source's offers must then be resolved again, which brings back those still in use.
+  bool forget_surplus(Slot source, std::size_t routes);
 
  private:
   struct Neighbor {
     Address address;
     std::string interface;
+    std::size_t known_hops = 0;
   };
 
+  void forget_hops(Slot source);
   [[nodiscard]] std::optional<Gateway> resolve(const OfferedHop& hop) const;
 
   const NetworkView& view_;

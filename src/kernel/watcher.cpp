@@ -59,8 +59,7 @@ void record(NetworkView& view, const nlmsghdr& message, const std::optional<FibC
 }
 
 // Blocks, for as long as the kernel takes to list its routes.
-NetworkView read_view(const std::optional<FibConfig>& fib) {
-  Netlink netlink;
+NetworkView read_view(Netlink& netlink, const std::optional<FibConfig>& fib) {
   while (true) {
     NetworkView view;
     const MessageHandler keep = [&](const nlmsghdr& message) { record(view, message, fib); };
@@ -110,7 +109,7 @@ Watcher::Watcher(EventLoop& loop, NetworkView& view, const std::optional<FibConf
       netlink_.subscribe(group);
     }
   }
-  view_ = read_view(fib);
+  view_ = read_view(listing_, fib);
 }
 
 void Watcher::read() {
@@ -141,6 +140,7 @@ void Watcher::notice(const nlmsghdr& message) {
     if (fib_ && works && !view_.is_up(link->index)) view_is_doubtful_ = true;
   }
   record(view_, message, fib_);
+  if (type == RTM_NEWADDR || type == RTM_DELADDR) events_.addresses_changed();
   if (!fib_) return;
   // IPv4 routes that depended on an address go without a word too.
   if (type == RTM_DELADDR) view_is_doubtful_ = true;
@@ -158,7 +158,7 @@ void Watcher::reread(bool missed_some) {
   view_is_doubtful_ = false;
   watch_.set_events(EPOLLONESHOT);
   rereader_ = std::jthread{[this, missed_some] {
-    loop_.post([this, missed_some, view = read_view(fib_)] { adopt(view, missed_some); });
+    loop_.post([this, missed_some, view = read_view(listing_, fib_)] { adopt(view, missed_some); });
   }};
 }
 
@@ -168,6 +168,7 @@ void Watcher::adopt(NetworkView view, bool missed_some) {
     if (!view.has_carrier(link)) events_.carrier_lost(link);
   }
   view_ = std::move(view);
+  events_.addresses_changed();
   watch_.set_events(EPOLLIN);
   if (fib_) events_.changed();
   if (fib_ && missed_some) events_.missed_some();

@@ -16,6 +16,7 @@ class Watcher {
  public:
   struct Events {
     std::function<void(unsigned interface)> carrier_lost;  // the view still shows the link working
+    std::function<void()> addresses_changed;
     // The rest happen only with a kernel table.
     std::function<void()> changed;
     std::function<void(const Prefix&)> route_disturbed;  // ours was removed, or has a rival
@@ -39,6 +40,7 @@ class Watcher {
   std::optional<FibConfig> fib_;
   Events events_;
   Netlink netlink_;
+  Netlink listing_;  // kept open, since descriptors may have run out when it is needed
   EventLoop::Watch watch_;
   bool view_is_doubtful_ = false;
   std::jthread rereader_;

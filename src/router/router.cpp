@@ -91,6 +91,7 @@ void Router::shut_down(std::string_view message, Instant now) {
   set_time(now);
   const auto reason = Notification::with_message(ErrorCode::administrative_shutdown, message);
   for (const auto& neighbor : neighbors_) neighbor->session().disable(reason, now);
+  for (const Caller& caller : std::exchange(callers_, {})) parts_.host.close(caller.id);
 }
 
 void Router::accepted(ConnectionId id, const Link& link, Instant now) {

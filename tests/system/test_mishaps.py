@@ -1,0 +1,139 @@
+"""What the host or a neighbor may do at an unlucky moment."""
+
+import os
+import resource
+import socket
+from pathlib import Path
+
+import pytest
+
+from harness import wire
+from harness.kernel import gateway_to
+from harness.kestrel import Kestrel
+from harness.network import Network
+from harness.paths import SANITIZED
+from harness.speaker import BGP_PORT, Speaker, start_with
+from harness.waiting import wait_equal, wait_for
+
+PREFIX, INSIDE = "192.0.2.0/24", "192.0.2.1"
+PREFIX6 = "2001:db8::/32"
+
+
+def with_kernel_table(network: Network) -> tuple[Kestrel, Speaker]:
+    kestrel = Kestrel(network, 64500)
+    kestrel.more_config = "[fib]\n"
+    provider = Speaker(network, 64501).attach(kestrel, "provider")
+    start_with(kestrel, provider)
+    return kestrel, provider
+
+
+def test_a_silent_caller_does_not_keep_the_daemon_from_stopping(network: Network) -> None:
+    kestrel = Kestrel(network, 64500)
+    caller = Speaker(network, 64501).attach(kestrel, "peer", port=1001)
+    kestrel.add_neighbor(caller, "peer", passive=True, port=1002, asn=64502)
+    kestrel.start()
+    silent = caller.dial(kestrel)
+    # Connections are accepted in order, so the silent one is waiting once this is answered.
+    talker = caller.dial(kestrel)
+    talker.send(caller.open_message())
+    talker.expect(wire.OPEN)
+    kestrel.stop()
+    assert silent.receive() is None
+
+
+def test_a_reload_refused_for_its_listener_leaves_bfd_alone(network: Network) -> None:
+    near, far = Kestrel(network, 64500), Kestrel(network, 64501)
+    keys = near.add_neighbor(far, "peer", bfd=True)
+    far.add_neighbor(near, "peer", bfd=True)
+    near.start()
+    far.start()
+    wait_equal(lambda: near.neighbor(far)["bfd"], "up")
+    sockets = {os.readlink(each) for each in near.descriptors()}
+
+    keys["bfd"] = False
+    near.settings["listen"] = ["0.0.0.0:179", "[::]:179", "10.9.9.9:1179"]
+    near.write_config()
+    for _ in range(20):
+        assert "cannot listen" in near.attempt("reload").stderr
+    assert near.neighbor(far)["bfd"] == "up"
+    assert len(sockets - {os.readlink(each) for each in near.descriptors()}) <= 1  # kestrelctl's
+    near.assert_never_reset(far)
+
+
+def test_a_reload_with_more_keys_than_the_kernel_takes_changes_nothing(network: Network) -> None:
+    kestrel = Kestrel(network, 64500)
+    unsigned = Speaker(network, 64501).attach(kestrel, "peer", password="secret")
+    ordinary = Speaker(network, 64502).attach(kestrel, "peer")
+    with kestrel.host.entered():
+        room = Path("/proc/sys/net/core/optmem_max")
+        if not os.access(room, os.W_OK):
+            pytest.skip("this kernel has no optmem_max for each network namespace")
+        room.write_text("4096")
+    kestrel.start()
+
+    running = kestrel.neighbors
+    kestrel.neighbors = [{**running[0], "address": f"10.0.0.{last}"} for last in range(3, 200)]
+    kestrel.write_config()
+    assert "TCP_MD5SIG" in kestrel.attempt("reload").stderr
+    ordinary.connect(kestrel)
+    with unsigned.host.entered(), pytest.raises(TimeoutError):
+        socket.create_connection((kestrel.address, BGP_PORT), 0.5)
+
+    kestrel.neighbors = running
+    del running[0]["password"]
+    kestrel.reload()
+    unsigned.connect(kestrel)
+
+
+def test_a_next_hop_that_is_no_longer_ours_is_not_left_with_a_neighbor(network: Network) -> None:
+    kestrel = Kestrel(network, 64500, originate=[PREFIX6])
+    customer = Speaker(network, 64501).attach(kestrel, "customer")
+    start_with(kestrel, customer)
+    assert customer.wait_route(PREFIX6).next_hop == kestrel.host.ipv6
+    kestrel.host.ip("address add fd00::98/64 dev eth0", "address add fd00::99/64 dev eth0",
+                    "address delete fd00::98/64 dev eth0")
+    kestrel.wait_settled()
+    kestrel.assert_never_reset(customer)
+
+    kestrel.host.ip(f"address delete {kestrel.host.ipv6}/64 dev eth0")
+    assert customer.wait_notification() == (6, 6)
+    customer.connect(kestrel)
+    assert customer.wait_route(PREFIX6).next_hop == "fd00::99"
+
+
+def test_an_address_may_go_while_descriptors_have_run_out(network: Network) -> None:
+    kestrel, provider = with_kernel_table(network)
+    kestrel.host.ip("address add 10.7.0.1/24 dev eth0",
+                    "route add 10.8.0.0/24 via 10.0.0.77 src 10.7.0.1")
+    provider.announce(PREFIX, more={wire.NEXT_HOP: wire.packed("10.8.0.1")})
+    wait_equal(lambda: gateway_to(kestrel.host, INSIDE), "10.0.0.77")
+
+    soft, hard = resource.prlimit(kestrel.process.pid, resource.RLIMIT_NOFILE)
+    resource.prlimit(kestrel.process.pid, resource.RLIMIT_NOFILE, (3, hard))
+    kestrel.host.ip("address delete 10.7.0.1/24 dev eth0")  # its route goes without a word
+    wait_equal(lambda: gateway_to(kestrel.host, INSIDE), None)
+    resource.prlimit(kestrel.process.pid, resource.RLIMIT_NOFILE, (soft, hard))
+    kestrel.assert_never_reset(provider)
+
+
+def test_ever_new_next_hops_do_not_grow_the_daemon(network: Network) -> None:
+    kestrel, provider = with_kernel_table(network)
+    waiting = "198.51.100.0/24"
+    provider.announce(waiting, more={wire.NEXT_HOP: wire.packed("10.8.0.1")})
+    before, after = provider.announcement(
+        [PREFIX], more={wire.NEXT_HOP: b"hop!"}).split(b"hop!")
+
+    def churn(first: int, count: int) -> int:
+        hops = map(wire.u32, range(first, first + count))
+        provider.send(b"".join(before + hop + after for hop in hops))
+        last = wire.unpacked(wire.u32(first + count - 1))
+        wait_equal(lambda: [each["next_hop"] for each in kestrel.query("show", "route", PREFIX)],
+                   [last])
+        return kestrel.memory_kib()
+
+    warm = churn(11 << 24, 20_000)
+    assert churn(12 << 24, 200_000) - warm < 4096 or SANITIZED
+    # A next hop from before all that is still followed.
+    kestrel.wait_settled()
+    kestrel.host.ip("route add 10.8.0.0/24 via 10.0.0.77")
+    wait_for(lambda: waiting in kestrel.routes(), "the route to resolve")
