@@ -80,7 +80,9 @@ void encode_peer_up(const PeerHeader& peer, const Connection& connection, Buffer
     out.u16(connection.link.local.port);
     out.u16(connection.link.remote.port);
     encode(connection.agreement.ours, out);
-    encode(connection.agreement.theirs, out);
+    const std::size_t start = begin_message(MessageType::open, out);
+    out.append(connection.their_open);
+    finish_message(start, out);
   });
 }
 

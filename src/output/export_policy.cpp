@@ -3,6 +3,7 @@
 #include <tuple>
 
 #include "policy/business_rules.hpp"
+#include "wire/extended_communities.hpp"
 
 namespace kestrel {
 namespace {
@@ -29,6 +30,7 @@ bool ExportProfile::encodes_like(const ExportProfile& other) const {
                       of.remove_private_as,
                       of.draining,
                       of.four_byte_as,
+                      of.extended_next_hop,
                       of.message_limit,
                       encoded_size(of.next_hop.ipv4),
                       encoded_size(of.next_hop.ipv6),
@@ -50,18 +52,21 @@ Verdict ExportedRoute::rewrite(const Table& table, OfferId offer, Family family,
   }
   is_reflected_ = profile.relationship == internal && source.relationship == internal &&
                   route.source() != local_slot;
-  if (const std::optional<NextHop>& hop = profile.next_hop[family]; hop && !is_reflected_) {
+  keeps_next_hop_ = is_reflected_ && !attributes_.next_hop.is_link_local() &&
+                    !attributes_.next_hop.is_unspecified();
+  if (const std::optional<NextHop>& hop = profile.next_hop[family]; hop && !keeps_next_hop_) {
     attributes_.next_hop = hop->address;
     attributes_.link_local_next_hop = hop->link_local;
   } else {
     attributes_.link_local_next_hop.reset();
   }
+  // No filter sees a customer tag that came from outside.
+  if (profile.filter && source.relationship != internal) {
+    set_customer_tag(attributes_, profile.own_asn, false);
+  }
   if (profile.relationship != internal) return rewrite_for_outside(profile, prefix_class);
 
-  const auto sends_ipv6_next_hops = [&] {
-    return profile.next_hop.ipv4 && profile.next_hop.ipv4->address.family() == Family::ipv6;
-  };
-  if (family != attributes_.next_hop.family() && !sends_ipv6_next_hops()) {
+  if (family != attributes_.next_hop.family() && !profile.extended_next_hop) {  // RFC 8950 §5
     return {false, "its next hop is of a family that this neighbor does not take"};
   }
   return rewrite_for_colleague(route, source, profile, prefix_class);
@@ -90,6 +95,7 @@ Verdict ExportedRoute::rewrite_for_outside(const ExportProfile& profile, PrefixC
   attributes_.local_pref.reset();
   attributes_.originator.reset();
   attributes_.cluster_list.clear();
+  if (!attributes_.opaque.empty()) drop_non_transitive_communities(attributes_);
   set_customer_tag(attributes_, profile.own_asn, false);
   if (!attributes_.only_to_customer && profile.relationship != provider) {
     attributes_.only_to_customer = profile.own_asn;  // RFC 9234 §5

@@ -29,6 +29,7 @@ struct ExportProfile {
   bool remove_private_as = false;
   bool draining = false;
   bool four_byte_as = true;
+  bool extended_next_hop = false;  // it takes IPv4 routes with IPv6 next hops
   std::size_t message_limit = classic_message_limit;
   PerFamily<bool> families;                    // as negotiated
   PerFamily<std::optional<NextHop>> next_hop;  // a family without one is not sent
@@ -56,8 +57,8 @@ class ExportedRoute {
 
   [[nodiscard]] const Attributes& attributes() const { return attributes_; }
   [[nodiscard]] const UpdateTemplate& message() const { return message_; }
-  // A reflected route keeps the next hop that it came with.
-  [[nodiscard]] bool has_our_next_hop() const { return !is_reflected_; }
+  // A reflected route keeps the next hop that it came with, unless that is only link-local.
+  [[nodiscard]] bool has_our_next_hop() const { return !keeps_next_hop_; }
   // After encode(): the bytes left for prefixes in a message. Zero if refused.
   [[nodiscard]] std::size_t room() const { return room_; }
 
@@ -70,6 +71,7 @@ class ExportedRoute {
   Attributes attributes_;
   UpdateTemplate message_;
   bool is_reflected_ = false;
+  bool keeps_next_hop_ = false;
   std::size_t room_ = 0;
 };
 

@@ -11,12 +11,16 @@ std::shared_ptr<const RoaTable> roas_for(const RouterSettings& router, const Fil
   return filter != nullptr && filter->uses_rpki() ? router.roas : nullptr;
 }
 
+// RFC 8950.
+bool has_extended_next_hop(const Agreement& agreement) {
+  return agreement.ours.extended_next_hop && agreement.theirs.extended_next_hop;
+}
+
 PerFamily<std::optional<NextHop>> own_next_hops(const Link& link, const Agreement& agreement) {
   // RFC 2545 §3: the link-local address goes second, and only to a neighbor on that link.
   const NextHop ipv6{link.ipv6.value_or(link.local.address.mapped_to_ipv6()), link.link_local};
   if (link.ipv4) return {NextHop{*link.ipv4}, ipv6};
-  const bool extended = agreement.ours.extended_next_hop && agreement.theirs.extended_next_hop;
-  return {extended ? std::optional{ipv6} : std::nullopt, ipv6};  // RFC 8950
+  return {has_extended_next_hop(agreement) ? std::optional{ipv6} : std::nullopt, ipv6};
 }
 
 }  // namespace
@@ -48,6 +52,7 @@ ExportProfile make_export_profile(const RouterSettings& router, const NeighborCo
           .remove_private_as = neighbor.remove_private_as,
           .draining = draining,
           .four_byte_as = agreement.dialect.four_byte_as,
+          .extended_next_hop = has_extended_next_hop(agreement),
           .message_limit =
               agreement.theirs.extended_messages ? extended_message_limit : classic_message_limit,
           .families = agreement.families,

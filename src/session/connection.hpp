@@ -58,7 +58,8 @@ class Connection {
   const ConnectionId id;
   SessionState state = SessionState::connect;
   Link link;
-  Agreement agreement;  // `ours` from OpenSent on, the rest from OpenConfirm
+  Agreement agreement;                   // `ours` from OpenSent on, the rest from OpenConfirm
+  std::vector<std::uint8_t> their_open;  // its body as received, for BMP
   Instant keepalive_due = never;
   // While set, we hold back our first KEEPALIVE, as a collision may yet go the other way.
   Instant confirm_at = never;

@@ -72,7 +72,10 @@ std::expected<Agreement, Notification> negotiate(const Open& ours, const Open& t
   const PerFamily<bool> families{ours.families.ipv4 && theirs.families.ipv4,
                                  ours.families.ipv6 && theirs.families.ipv6};
   if (!families.ipv4 && !families.ipv6) {
-    return refuse(ErrorCode::unsupported_capability, "no address family in common");
+    const Buffer wanted = encode_capabilities({.families = ours.families});  // RFC 5492 §5
+    return std::unexpected(Notification{ErrorCode::unsupported_capability,
+                                        "no address family in common",
+                                        {wanted.bytes().begin(), wanted.bytes().end()}});
   }
   return Agreement{ours, theirs, Seconds{std::min(ours.hold_time, theirs.hold_time)}, families,
                    UpdateDialect{theirs.four_byte_as, internal, ours.extended_next_hop}};

@@ -17,6 +17,11 @@ constexpr Duration longest_back_off = Seconds{60};
 
 Notification collision() { return {ErrorCode::connection_collision}; }
 
+// RFC 6608 §4.
+std::unexpected<Notification> out_of_turn(ErrorCode code, Message message) {
+  return std::unexpected(Notification{code, {}, {std::to_underlying(message.type)}});
+}
+
 bool is_over_limit(const Notification& reason) {
   return reason.code == ErrorCode::prefix_limit_reached ||
          reason.code == ErrorCode::out_of_resources;
@@ -197,7 +202,7 @@ std::expected<void, Notification> Session::handle(Connection& connection, Messag
   }
   if (connection.state == open_sent) {
     if (message.type == MessageType::open) return handle_open(connection, message.body, now);
-    return std::unexpected(Notification{ErrorCode::unexpected_in_open_sent});
+    return out_of_turn(ErrorCode::unexpected_in_open_sent, message);
   }
   if (connection.state == open_confirm) {
     if (message.type == MessageType::keepalive) {
@@ -206,7 +211,7 @@ std::expected<void, Notification> Session::handle(Connection& connection, Messag
       return {};
     }
     if (!connection.heard_keepalive) {
-      return std::unexpected(Notification{ErrorCode::unexpected_in_open_confirm});
+      return out_of_turn(ErrorCode::unexpected_in_open_confirm, message);
     }
     confirm(connection, now);  // the neighbor has settled on this connection
   }
@@ -220,6 +225,7 @@ std::expected<void, Notification> Session::handle_open(Connection& connection, B
   const auto agreement = negotiate(connection.agreement.ours, *open, config_);
   if (!agreement) return std::unexpected(agreement.error());
   connection.agreement = *agreement;
+  connection.their_open.assign(body.begin(), body.end());
   connection.state = open_confirm;
   connection.start_hold_timers(agreement->hold_time, now);
 
@@ -243,7 +249,7 @@ std::expected<void, Notification> Session::handle_open(Connection& connection, B
 std::expected<void, Notification> Session::handle_established(Message message, Instant now) {
   if (message.type == MessageType::update) return listener_.update_received(message.body, now);
   if (message.type == MessageType::open) {
-    return std::unexpected(Notification{ErrorCode::unexpected_in_established});
+    return out_of_turn(ErrorCode::unexpected_in_established, message);
   }
   if (message.type == MessageType::route_refresh) {
     const auto request = decode_route_refresh(message.body);

@@ -111,6 +111,8 @@ class OpenDecoder {
   bool multiprotocol_ = false;
 };
 
+}  // namespace
+
 Buffer encode_capabilities(const Open& open) {
   Buffer out;
   const auto begin = [&](Capability code, std::uint8_t length) {
@@ -141,8 +143,6 @@ Buffer encode_capabilities(const Open& open) {
   }
   return out;
 }
-
-}  // namespace
 
 std::expected<Open, Notification> decode_open(Bytes body) { return OpenDecoder{}.decode(body); }
 

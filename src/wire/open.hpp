@@ -35,5 +35,6 @@ struct Open {
 
 std::expected<Open, Notification> decode_open(Bytes body);
 void encode(const Open& open, Buffer& out);
+Buffer encode_capabilities(const Open& open);
 
 }  // namespace kestrel
