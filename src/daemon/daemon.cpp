@@ -67,6 +67,7 @@ void Daemon::run() {
   notify_service_manager("READY=1");
   ask_for_long_turns();
   while (!is_stopping_) {
+    heap_.follow_growth();
     kernel_.write();  // first, so that a failover waits for no table work
     loop_.run_once(router_.run(Clock::now()));
   }

@@ -6,6 +6,7 @@
 #include "control/server.hpp"
 #include "daemon/bfd_link.hpp"
 #include "daemon/kernel_link.hpp"
+#include "daemon/heap.hpp"
 #include "daemon/listeners.hpp"
 #include "daemon/reloader.hpp"
 #include "daemon/tcp_host.hpp"
@@ -39,6 +40,7 @@ class Daemon {
   Reloader::Outcome apply(Config config, bool force);
   void shut_down();
 
+  Heap heap_;
   EventLoop loop_;
   NetworkView view_;
   TcpHost host_{loop_, view_};

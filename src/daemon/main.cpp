@@ -1,5 +1,4 @@
 #include <fmt/format.h>
-#include <malloc.h>
 #include <sys/resource.h>
 
 #include <CLI/CLI.hpp>
@@ -36,10 +35,7 @@ std::expected<Options, int> parse_options(int argc, char** argv) {
   return options;
 }
 
-void tune_process() {
-  // Large blocks come and go as tables grow, and must return to the system when they do.
-  mallopt(M_MMAP_THRESHOLD, 128 << 10);
-  mallopt(M_ARENA_MAX, 1);
+void allow_most_descriptors() {
   rlimit descriptors{};
   getrlimit(RLIMIT_NOFILE, &descriptors);
   descriptors.rlim_cur = descriptors.rlim_max;
@@ -50,7 +46,7 @@ int run(int argc, char** argv) {
   FileDescriptor signals = capture_signals();
   const auto options = parse_options(argc, argv);
   if (!options) return options.error();
-  tune_process();
+  allow_most_descriptors();
   auto config = load_config(options->config);
   if (!config) {
     fmt::print(stderr, "{}\n", config.error());
