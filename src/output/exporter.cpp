@@ -120,7 +120,7 @@ Instant Exporter::run(Instant now, std::size_t rows_in_a_slice) {
     ExportRevision& revision = revisions_.front();
     if (revision.advance(table_, banks_[revision.bank()].outbox)) revisions_.pop_front();
   }
-  return is_marking() ? now : pacer_.next_release();
+  return is_marking() ? now : pacer_.next_release(now);
 }
 
 void Exporter::advance_marking(BankState& bank, std::size_t rows_in_a_slice) {
@@ -181,7 +181,7 @@ bool Exporter::can_fill() const {
 }
 
 bool Exporter::is_settled() const {
-  return !is_marking() && pacer_.next_release() == never &&
+  return !is_marking() && !pacer_.is_holding() &&
          std::ranges::all_of(banks_,
                              [](const BankState& bank) { return bank.outbox.pending() == 0; });
 }
@@ -194,7 +194,7 @@ std::vector<std::size_t> Exporter::backlogs() const {
   std::vector<std::size_t> backlogs(table_.sources.size());
   for (const BankState& bank : banks_) {
     const Recipients& recipients = bank.outbox.recipients();
-    if (bank.outbox.pending() == 0 && pacer_.next_release() == never) continue;
+    if (bank.outbox.pending() == 0 && !pacer_.is_holding()) continue;
     for (PageId id = 0; id < table_.page_count(); ++id) {
       const RoutePage& page = table_.page(id);
       for (RowIndex row = 0; row < page.row_count(); ++row) {

@@ -6,7 +6,9 @@ namespace kestrel {
 namespace {
 
 constexpr Duration shortest_hold = Milliseconds{100};
-constexpr Duration longest_hold = Milliseconds{600};
+constexpr Duration longest_hold = Milliseconds{900};
+constexpr int busy_hops = 8;  // a withdrawal may have to cross this many routers as late as we are
+constexpr Duration ordinary_lag = Milliseconds{15};  // our own slices, which say nothing of others
 constexpr Duration tick = Milliseconds{10};
 constexpr Duration lag_memory = Seconds{3};
 
@@ -20,15 +22,16 @@ void Pacer::note_lag(Duration lag, Instant now) {
 
 Duration Pacer::hold_time(Instant now) const {
   const Duration lag = now < worst_lag_until_ ? worst_lag_ : Duration{};
-  return std::clamp(3 * worst_round_trip_ + 2 * lag, shortest_hold, longest_hold);
+  return std::clamp(3 * worst_round_trip_ + busy_hops * std::max(lag - ordinary_lag, Duration{}),
+                    shortest_hold, longest_hold);
 }
 
 void Pacer::hold(Table& table, PageId id, RowIndex row, Instant now) {
   RoutePage& page = table.page(id);
   if (page.hold(row) != 0) return;
-  if (const Instant until = now + hold_time(now); holds_.empty() || holds_.back().until < until) {
+  if (holds_.empty() || holds_.back().since < now) {
     last_number_ = last_number_ % last_hold + 1;
-    holds_.push_back({until + tick, last_number_});
+    holds_.push_back({now + tick, last_number_});
   }
   Hold& current = holds_.back();
   page.set_hold(row, current.number);

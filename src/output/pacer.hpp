@@ -11,6 +11,9 @@ namespace kestrel {
 // Hold on loss. Withdrawals alone clear a dead route from the mesh; only announcements of backups
 // that are dead too set it exploring. So when a router loses its installed route, it announces
 // nothing for that prefix until the withdrawals have had time to arrive.
+//
+// How long that takes is judged when the hold would end, not when it begins: it is the loss itself
+// that makes the mesh busy.
 class Pacer {
  public:
   void note_round_trip(Duration round_trip) { worst_round_trip_ = round_trip; }
@@ -18,13 +21,13 @@ class Pacer {
   void note_lag(Duration lag, Instant now);
   [[nodiscard]] Duration hold_time(Instant now) const;
 
-  // A hold that is running is neither extended nor cut short.
+  // A further loss does not restart a hold that is running.
   void hold(Table& table, PageId id, RowIndex row, Instant now);
 
   // Calls `released(page, row)` for each row whose hold has ended.
   template <typename Released>
   void release_due(Table& table, Instant now, const Released& released) {
-    for (; !holds_.empty() && holds_.front().until <= now; holds_.pop_front()) {
+    for (; next_release(now) <= now; holds_.pop_front()) {
       for (const PageId id : holds_.front().pages) {
         RoutePage& page = table.page(id);
         for (RowIndex row = 0; row < page.row_count(); ++row) {
@@ -35,13 +38,14 @@ class Pacer {
       }
     }
   }
-  [[nodiscard]] Instant next_release() const {
-    return holds_.empty() ? never : holds_.front().until;
+  [[nodiscard]] Instant next_release(Instant now) const {
+    return holds_.empty() ? never : holds_.front().since + hold_time(now);
   }
+  [[nodiscard]] bool is_holding() const { return !holds_.empty(); }
 
  private:
   struct Hold {
-    Instant until;
+    Instant since;
     std::uint16_t number = 0;
     std::vector<PageId> pages;
   };
