@@ -70,6 +70,11 @@ struct FibConfig {
   std::uint8_t protocol = 186;
   std::uint32_t metric = 32;
 
+  // Linux gives connected IPv6 subnets 256, and no neighbor's route may displace them.
+  [[nodiscard]] std::uint32_t metric_for(Family family) const {
+    return family == Family::ipv4 ? metric : metric + 256;
+  }
+
   bool operator==(const FibConfig&) const = default;
 };
 

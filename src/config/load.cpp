@@ -83,7 +83,8 @@ FibConfig read_fib(const Section& section) {
   FibConfig fib;
   if (const auto value = section.find("table")) fib.table = value->number<std::uint32_t>(1);
   if (const auto value = section.find("protocol")) fib.protocol = value->number(lowest_protocol);
-  if (const auto value = section.find("metric")) fib.metric = value->number<std::uint32_t>(1);
+  if (const auto value = section.find("metric"))
+    fib.metric = value->number<std::uint32_t>(1, 4'000'000'000);
   return fib;
 }
 

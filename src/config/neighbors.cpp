@@ -171,6 +171,7 @@ NeighborConfig read_neighbor(const Section& section, Asn own_asn, Seconds hold_t
 // Why two neighbors behind one address cannot both be served, if so.
 std::optional<std::string_view> conflict(const SessionConfig& one, const SessionConfig& other) {
   if (one.password != other.password) return "the kernel keeps one password for an address";
+  if (one.interface != other.interface) return std::nullopt;
   if (one.local_address && other.local_address && one.local_address != other.local_address) {
     return std::nullopt;
   }
@@ -184,7 +185,6 @@ void name_and_tell_apart(std::vector<NeighborConfig>& neighbors,
   for (std::size_t i = 0; i < neighbors.size(); ++i) {
     const SessionConfig& session = neighbors[i].session;
     for (const std::size_t earlier : by_address[session.address]) {
-      if (neighbors[earlier].session.interface != session.interface) continue;
       if (const auto why = conflict(neighbors[earlier].session, session)) {
         sources[i].fail(fmt::format("{} is also the neighbor at {}; {}", to_string(session.address),
                                     sources[earlier].location(), *why));

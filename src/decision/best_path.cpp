@@ -32,13 +32,14 @@ auto tie_break(const Table& table, Offer offer) {
   const Source& source = table.sources[offer.source()];
   const bool is_learned_internally =
       offer.source() != local_slot && source.relationship == Relationship::internal;
-  return std::tuple<bool, RouterId, std::uint32_t, const Address&, std::uint16_t, Asn>{
+  return std::tuple<bool, RouterId, std::uint32_t, const Address&, std::uint16_t, Asn, Slot>{
       is_learned_internally,
       offer.attributes().originator().value_or(source.id),
       offer.attributes().cluster_list_length(),
       source.address,
       source.port,
-      source.asn};
+      source.asn,
+      offer.source()};  // parallel sessions to one address
 }
 
 using Columns = boost::container::small_vector<Column, 16>;

@@ -89,8 +89,9 @@ void KernelTable::request(const Prefix& prefix, PathId before, PathId after, boo
   using enum RouteRequest::Action;
   // An unreachable route has a metric of its own, so it neither replaces nor is replaced.
   const bool same_kind = (before == PathId::unreachable) == (after == PathId::unreachable);
-  const bool has_rival = doubtful && after != PathId::unreachable &&
-                         view_.has_route(prefix, config_.table, config_.metric);
+  const bool has_rival =
+      doubtful && after != PathId::unreachable &&
+      view_.has_route(prefix, config_.table, config_.metric_for(prefix.family()));
   const bool replaces =
       pool_.holds_routes(before) && after != PathId::none && same_kind && !has_rival;
   if (after != PathId::none) {

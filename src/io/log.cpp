@@ -2,14 +2,18 @@
 
 #include <fmt/chrono.h>
 #include <fmt/format.h>
+#include <poll.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <chrono>
 #include <string>
 
 namespace kestrel {
 
-void log_line(std::string_view text) {
+namespace {
+
+void write_line(std::string_view text) {
   const auto now = std::chrono::system_clock::now();
   const auto millisecond = now.time_since_epoch() / std::chrono::milliseconds{1} % 1000;
   std::string line = fmt::format("{:%FT%T}.{:03}Z ", fmt::gmtime(now), millisecond);
@@ -23,6 +27,22 @@ void log_line(std::string_view text) {
   }
   line += '\n';
   [[maybe_unused]] const auto written = write(STDERR_FILENO, line.data(), line.size());
+}
+
+}  // namespace
+
+void log_line(std::string_view text) {
+  static std::atomic<std::size_t> lost = 0;
+  // A reader that is merely slow is waited for; one that has stopped must not stop the router.
+  constexpr int patience_ms = 100;
+  pollfd log{.fd = STDERR_FILENO, .events = POLLOUT};
+  if (poll(&log, 1, lost == 0 ? patience_ms : 0) == 0) {
+    ++lost;
+    return;
+  }
+  const std::size_t count = lost.exchange(0);
+  write_line(count == 0 ? std::string{text}
+                        : fmt::format("({} lines were lost to a full log) {}", count, text));
 }
 
 }  // namespace kestrel

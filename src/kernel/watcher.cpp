@@ -148,7 +148,8 @@ void Watcher::notice(const nlmsghdr& message) {
   if (type != RTM_NEWROUTE && type != RTM_DELROUTE) return;
   const std::optional<RouteMessage> read = read_route(message);
   if (!read || read->route.table != fib_->table) return;
-  if (is_ours(*read, *fib_) || (type == RTM_NEWROUTE && read->route.metric == fib_->metric)) {
+  const bool has_our_metric = read->route.metric == fib_->metric_for(read->route.prefix.family());
+  if (is_ours(*read, *fib_) || (type == RTM_NEWROUTE && has_our_metric)) {
     events_.route_disturbed(read->route.prefix);
   }
 }

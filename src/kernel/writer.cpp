@@ -118,7 +118,7 @@ void Writer::put_group(const NexthopRequest& wanted, std::uint16_t flags) {
 void Writer::put_route(const RouteRequest& wanted) {
   const bool unreachable = wanted.via == no_nexthop;
   FibConfig place = config_;
-  if (unreachable) place.metric = unreachable_metric;
+  place.metric = unreachable ? unreachable_metric : config_.metric_for(wanted.prefix.family());
   if (wanted.action == RouteRequest::Action::remove) {
     put_route_removal(netlink_, place, wanted.prefix);
     return;

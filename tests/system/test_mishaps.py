@@ -11,7 +11,7 @@ from harness import wire
 from harness.kernel import gateway_to
 from harness.kestrel import Kestrel
 from harness.network import Network
-from harness.paths import SANITIZED
+from harness.paths import KESTRELD, SANITIZED
 from harness.speaker import BGP_PORT, Speaker, start_with
 from harness.waiting import wait_equal, wait_for
 
@@ -137,3 +137,64 @@ def test_ever_new_next_hops_do_not_grow_the_daemon(network: Network) -> None:
     kestrel.wait_settled()
     kestrel.host.ip("route add 10.8.0.0/24 via 10.0.0.77")
     wait_for(lambda: waiting in kestrel.routes(), "the route to resolve")
+
+
+def test_a_route_for_a_connected_subnet_does_not_displace_it(network: Network) -> None:
+    kestrel = Kestrel(network, 64500)
+    kestrel.more_config = "[fib]\n"
+    first, second = (Speaker(network, asn).attach(kestrel, "provider") for asn in (64501, 64502))
+    start_with(kestrel, first, second)
+    first.announce("10.0.0.0/24")
+    first.announce("fd00::/64")
+    wait_equal(lambda: kestrel.summary()["kernel_routes"], 2)
+    for address in (second.host.ipv4, second.host.ipv6):
+        assert " via " not in kestrel.host.run("ip", "route", "get", address)
+    second.announce(PREFIX6)
+    wait_equal(lambda: gateway_to(kestrel.host, "2001:db8::1"), second.host.ipv6)
+
+
+def test_a_log_that_nobody_reads_costs_lines_and_no_session(network: Network) -> None:
+    kestrel = Kestrel(network, 64500)
+    provider = Speaker(network, 64501).attach(kestrel, "provider")
+    pipe = kestrel.host.folder / "pipe"
+    os.mkfifo(pipe)
+    with open(pipe, "r+b", buffering=0) as log:
+        kestrel.start(["sh", "-c", 'exec "$@" 2>pipe', "sh"])
+        os.set_blocking(log.fileno(), False)
+        while log.write(bytes(4096)):
+            pass
+        provider.connect(kestrel)
+        provider.announce(PREFIX)
+        wait_equal(kestrel.routes, {PREFIX: (64501,)})
+
+        log.read()
+        kestrel.reload()
+        assert b"1 lines were lost" in log.read()
+
+
+@pytest.mark.parametrize("order", [(0, 1), (1, 0)])
+def test_parallel_sessions_to_one_router_do_not_tie_by_age(network: Network,
+                                                           order: tuple[int, int]) -> None:
+    kestrel = Kestrel(network, 64500)
+    kestrel.host.ip("address add 10.0.0.101/24 dev eth0")
+    provider = Speaker(network, 64501)
+    own_addresses = [kestrel.address, "10.0.0.101"]
+    for own in own_addresses:
+        provider.attach(kestrel, "provider", local_address=own, name=own)
+    kestrel.start()
+    for count, index in enumerate(order, 1):
+        kestrel.host.ipv4 = own_addresses[index]
+        provider.connect(kestrel)
+        provider.announce(PREFIX, path=[64501, 7 + index])
+        wait_equal(lambda: len(kestrel.query("show", "route", PREFIX)), count)
+    assert kestrel.routes() == {PREFIX: (64501, 7)}
+
+
+def test_one_link_local_address_cannot_have_two_passwords(network: Network) -> None:
+    kestrel = Kestrel(network, 64500)
+    kestrel.neighbors = [{"address": "fe80::1", "asn": 64500, "interface": link, "name": link,
+                          "password": link} for link in ("eth0", "eth1")]
+    checked = kestrel.host.attempt(KESTRELD, "--check", "--config", kestrel.write_config())
+    assert "one password for an address" in checked.stderr
+    kestrel.neighbors[1]["password"] = "eth0"
+    kestrel.host.run(KESTRELD, "--check", "--config", kestrel.write_config())
