@@ -205,15 +205,17 @@ def test_refusals_name_the_cause(tmp_path: Path) -> None:
 
 def test_three_hosts_and_their_merged_record(tmp_path: Path) -> None:
     scenario = demo_with(tmp_path, "0 reset-member 64500\n0 kill shop\n")
+    start = time.time() + 3
     script = f"""
         ip link set lo up
         for host in 0 1 2; do
           {LAB} run {scenario} --hosts 127.0.0.2,127.0.0.3,127.0.0.4 --host-index $host \\
-            --start-at {time.time() + 3} --start-window 20 --check-window 10 \\
+            --start-at {start} --start-window 20 --check-window 10 \\
             --record {tmp_path}/records &
         done
         wait"""
     subprocess.run(["unshare", "-Urn", "sh", "-c", script], check=True, timeout=300)
+    assert time.time() >= start + 30, "no host may leave while another could still be checking"
     merged = lab("merge", tmp_path / "records", "--json")
     assert merged.returncode == 0, merged.stdout
     report = json.loads(merged.stdout)

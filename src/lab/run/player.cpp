@@ -51,6 +51,8 @@ Record Player::play() {
     zero_ = options_.by_the_clock() ? zero_ + options_.check_window : unix_now() - step.at();
   }
   update_record();
+  // Other hosts may still be checking, and would see our routers vanish.
+  if (options_.by_the_clock()) wait_until(zero_ + (steps_.empty() ? 0 : steps_.back().at()));
   return record_;
 }
 
