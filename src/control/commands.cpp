@@ -1,14 +1,14 @@
 #include "control/commands.hpp"
 
-#include "control/dumps.hpp"
-#include "control/explain.hpp"
-#include "control/neighbor_actions.hpp"
-#include "control/plan.hpp"
-#include "control/routes.hpp"
-#include "control/status.hpp"
+#include "control/commands/dumps.hpp"
+#include "control/commands/explain.hpp"
+#include "control/commands/neighbor_actions.hpp"
+#include "control/commands/routes.hpp"
+#include "control/commands/status.hpp"
+#include "control/commands/waiting.hpp"
+#include "control/commands/watch.hpp"
+#include "control/plan/plan.hpp"
 #include "control/usage.hpp"
-#include "control/waiting.hpp"
-#include "control/watch.hpp"
 
 namespace kestrel::control {
 

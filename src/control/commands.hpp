@@ -2,10 +2,11 @@
 
 #include <map>
 
-#include "control/candidate.hpp"
-#include "control/change_tracker.hpp"
-#include "control/client.hpp"
+#include "control/commands/arguments.hpp"
+#include "control/commands/change_tracker.hpp"
 #include "control/daemon_hooks.hpp"
+#include "control/plan/candidate.hpp"
+#include "control/socket/client.hpp"
 
 namespace kestrel::control {
 

@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "control/answer.hpp"
-#include "router/router.hpp"
 
 namespace kestrel::control {
 
@@ -35,25 +34,6 @@ class Request {
   std::vector<char> text_;
   std::vector<std::string_view> words_;
   std::size_t next_ = 0;
-};
-
-Prefix prefix_in(std::string_view word);
-// By name, address or address:port.
-Neighbor& neighbor_in(const Router& router, std::string_view word);
-
-// A neighbor for a command that lasts. Using it throws once a reload has removed the neighbor.
-class NeighborRef {
- public:
-  NeighborRef(const Router& router, const Neighbor& neighbor)
-      : router_{router}, slot_{neighbor.slot()}, name_{neighbor.config().name} {}
-
-  Neighbor& operator*() const;
-  Neighbor* operator->() const { return &**this; }
-
- private:
-  const Router& router_;
-  Slot slot_;
-  std::string name_;
 };
 
 // Shortened and in quotes, for an error message.

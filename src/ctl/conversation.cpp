@@ -6,7 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/file_descriptor.hpp"
-#include "control/protocol.hpp"
+#include "control/socket/protocol.hpp"
 #include "io/socket_address.hpp"
 #include "io/system_error.hpp"
 

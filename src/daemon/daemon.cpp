@@ -6,9 +6,7 @@
 
 #include <csignal>
 
-#include "control/record.hpp"
-#include "control/status.hpp"
-#include "daemon/show_rpki.hpp"
+#include "control/commands/servers.hpp"
 #include "io/log.hpp"
 #include "io/scheduling.hpp"
 #include "io/service_manager.hpp"
@@ -53,10 +51,7 @@ Daemon::Daemon(const std::filesystem::path& config_path, std::shared_ptr<const C
     request.expect_end();
     return control::answer_with(metrics());
   });
-  commands_.add("show rpki", [this](control::Request& request) {
-    request.expect_end();
-    return control::answer_with(show_rpki(roa_feed_, request.json));
-  });
+  commands_.add("show rpki", std::bind_front(control::show_rpki, std::cref(roa_feed_)));
 }
 
 void Daemon::run() {

@@ -3,10 +3,10 @@
 #include <filesystem>
 
 #include "control/commands.hpp"
-#include "control/server.hpp"
+#include "control/socket/server.hpp"
 #include "daemon/bfd_link.hpp"
-#include "daemon/kernel_link.hpp"
 #include "daemon/heap.hpp"
+#include "daemon/kernel_link.hpp"
 #include "daemon/listeners.hpp"
 #include "daemon/reloader.hpp"
 #include "daemon/tcp_host.hpp"

@@ -1,0 +1,39 @@
+#include "control/commands/change_tracker.hpp"
+
+#include "control/answer.hpp"
+
+namespace kestrel::control {
+
+ChangeTracker::ChangeTracker(Router& router) : router_{router} {
+  router.rib().installer.add_observer(*this);
+}
+
+// An excepted prefix is given an id and keeps it, so an exception is one bit.
+void ChangeTracker::set_exceptions(std::span<const Prefix> prefixes) {
+  Table& table = router_.rib().table;
+  excepted_.clear();
+  Buffer encoded;
+  for (const Prefix& prefix : prefixes) {
+    PrefixId id = table.prefixes.find(prefix);
+    if (id == PrefixIndex::absent) {
+      encoded.clear();
+      encode(prefix, encoded);
+      encoded.prepare(PrefixIndex::overread);
+      const std::uint32_t hash = table.prefixes.hash(prefix.family(), encoded.data());
+      id = table.prefixes.insert(prefix.family(), encoded.data(), hash);
+      if (id == PrefixIndex::absent) throw CommandError{"the table is full"};
+      table.add_pages();
+    }
+    excepted_.resize(table.page_count());
+    excepted_[page_of(id)] |= bit(place_of(id));
+  }
+}
+
+void ChangeTracker::route_changed(const RouteChange& change) {
+  last_change_ = router_.time();
+  if ((change.group.prefixes & ~ids_in_use(change.group.page)) != 0) {
+    last_tracked_change_ = router_.time();
+  }
+}
+
+}  // namespace kestrel::control
