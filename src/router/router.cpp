@@ -1,14 +1,10 @@
 #include "router/router.hpp"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 
 namespace kestrel {
 namespace {
 
-constexpr Duration caller_wait = Seconds{10};
-constexpr std::size_t most_unidentified_callers = 256;
 // While input is waiting, announcements wait for it, since it often supersedes them. These bound
 // the wait; withdrawals never wait.
 constexpr Duration longest_reading = Milliseconds{500};
@@ -21,7 +17,7 @@ constexpr std::size_t largest_slice = 65536;
 }  // namespace
 
 Router::Router(std::shared_ptr<const Config> config, Host& host, std::uint64_t seed, Instant now)
-    : parts_{host, Rib{seed}}, seed_{seed} {
+    : parts_{host, Rib{seed}}, seed_{seed}, reception_{host, neighbors_} {
   reconfigure(std::move(config), now);
 }
 
@@ -91,23 +87,12 @@ void Router::shut_down(std::string_view message, Instant now) {
   set_time(now);
   const auto reason = Notification::with_message(ErrorCode::administrative_shutdown, message);
   for (const auto& neighbor : neighbors_) neighbor->session().disable(reason, now);
-  for (const Caller& caller : std::exchange(callers_, {})) parts_.host.close(caller.id);
+  reception_.close_all();
 }
 
 void Router::accepted(ConnectionId id, const Link& link, Instant now) {
   set_time(now);
-  const std::vector<Neighbor*> candidates = neighbors_behind(link);
-  if (candidates.empty()) {
-    refuse(id, link, "no neighbor is configured at that address");
-  } else if (candidates.size() == 1) {
-    if (!candidates[0]->session().accept(id, link, now)) parts_.host.close(id);
-  } else {
-    if (callers_.size() >= most_unidentified_callers + neighbors_.size()) {
-      refuse(callers_.front().id, callers_.front().link, "too many connections have sent no OPEN");
-      callers_.pop_front();
-    }
-    callers_.push_back({id, link, now + caller_wait});
-  }
+  reception_.accepted(id, link, now);
 }
 
 void Router::connected(ConnectionId id, const Link& link, Instant now) {
@@ -123,7 +108,7 @@ void Router::received(ConnectionId id, Bytes bytes, bool more_waiting, Instant n
   if (Neighbor* neighbor = owner_of(id)) {
     neighbor->receive(id, bytes, now);
   } else {
-    identify_caller(id, bytes, now);
+    reception_.received(id, bytes, now);
   }
   // With many busy neighbors and little processor time, a round of reads outlasts a hold time.
   if (now >= timers_due_) timers_due_ = run_timers(now);
@@ -138,8 +123,8 @@ void Router::closed(ConnectionId id, std::string_view reason, Instant now) {
   set_time(now);
   if (Neighbor* neighbor = owner_of(id)) {
     neighbor->session().closed(id, reason, now);
-  } else if (std::erase_if(callers_, [&](const Caller& caller) { return caller.id == id; }) > 0) {
-    parts_.host.close(id);
+  } else {
+    reception_.closed(id);
   }
 }
 
@@ -204,53 +189,6 @@ Neighbor* Router::owner_of(ConnectionId id) {
   return found->get();
 }
 
-std::vector<Neighbor*> Router::neighbors_behind(const Link& link) const {
-  std::vector<Neighbor*> found;
-  for (const auto& neighbor : neighbors_) {
-    const SessionConfig& session = neighbor->config().session;
-    if (session.address == link.remote.address &&
-        session.local_address.value_or(link.local.address) == link.local.address &&
-        (!session.address.is_link_local() || session.interface == link.interface)) {
-      found.push_back(neighbor.get());
-    }
-  }
-  return found;
-}
-
-void Router::identify_caller(ConnectionId id, Bytes bytes, Instant now) {
-  const auto waiting = std::ranges::find(callers_, id, &Caller::id);
-  if (waiting == callers_.end()) return;
-  waiting->input.append(bytes);
-  const auto framed = frame_message(waiting->input.bytes());
-  const std::optional<Message> message = framed.value_or(std::nullopt);
-  if (framed && !message) return;
-
-  const Caller caller = std::move(*waiting);
-  callers_.erase(waiting);
-  const bool is_open = message && message->type == MessageType::open;
-  const Open open = is_open ? decode_open(message->body).value_or(Open{}) : Open{};
-  std::vector<Neighbor*> candidates = neighbors_behind(caller.link);
-  std::erase_if(candidates, [&](const Neighbor* neighbor) {
-    const SessionConfig& session = neighbor->config().session;
-    return session.asn != open.asn || session.id.value_or(open.id) != open.id;
-  });
-  if (candidates.size() != 1) {
-    refuse(id, caller.link, "its OPEN does not single out one of the neighbors at that address");
-  } else if (candidates[0]->session().accept(id, caller.link, now)) {
-    candidates[0]->receive(id, caller.input.bytes(), now);
-  } else {
-    parts_.host.close(id);
-  }
-}
-
-void Router::refuse(ConnectionId id, const Link& link, std::string_view reason) {
-  if (refusals_.allow(now_)) {
-    parts_.host.log(
-        fmt::format("refused a connection from {}: {}", to_string(link.remote), reason));
-  }
-  parts_.host.close(id);
-}
-
 Slot Router::free_slot() {
   const auto slot = std::find(by_slot_.begin() + 1, by_slot_.end(), nullptr) - by_slot_.begin();
   by_slot_.resize(std::max<std::size_t>(by_slot_.size(), slot + 1));
@@ -258,10 +196,7 @@ Slot Router::free_slot() {
 }
 
 Instant Router::run_timers(Instant now) {
-  for (; !callers_.empty() && callers_.front().deadline <= now; callers_.pop_front()) {
-    refuse(callers_.front().id, callers_.front().link, "it sent no OPEN");
-  }
-  Instant next = callers_.empty() ? never : callers_.front().deadline;
+  Instant next = reception_.run_timers(now);
   Duration worst_round_trip{};
   for (const auto& neighbor : neighbors_) {
     next = std::min(next, neighbor->session().run_timers(now));

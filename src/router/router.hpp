@@ -1,11 +1,11 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <list>
 #include <memory>
 #include <vector>
 
 #include "router/neighbor.hpp"
+#include "router/reception.hpp"
 
 namespace kestrel {
 
@@ -57,14 +57,6 @@ class Router {
   void remove_observer(NeighborObserver& observer) { std::erase(parts_.observers, &observer); }
 
  private:
-  // A caller from an address that several neighbors share, until its OPEN says which it is.
-  struct Caller {
-    ConnectionId id{};
-    Link link;
-    Instant deadline;
-    Buffer input;
-  };
-
   // The input that has gone ahead of waiting announcements.
   struct Reading {
     Instant since = never;
@@ -72,9 +64,6 @@ class Router {
   };
 
   [[nodiscard]] Neighbor* owner_of(ConnectionId id);
-  [[nodiscard]] std::vector<Neighbor*> neighbors_behind(const Link& link) const;
-  void identify_caller(ConnectionId id, Bytes bytes, Instant now);
-  void refuse(ConnectionId id, const Link& link, std::string_view reason);
   Slot free_slot();
   Instant run_timers(Instant now);
   bool should_finish_reading(Instant now);
@@ -84,8 +73,7 @@ class Router {
   std::vector<std::unique_ptr<Neighbor>> neighbors_;
   std::vector<Neighbor*> by_slot_{nullptr};
   boost::unordered_flat_map<ConnectionId, Slot> last_owners_;
-  std::list<Caller> callers_;
-  RateLimit refusals_{10, Seconds{10}};
+  Reception reception_;
   Instant now_;
   Instant due_ = never;
   Instant timers_due_ = never;
