@@ -6,8 +6,8 @@
 
 #include "daemon/tcp_options.hpp"
 #include "io/log.hpp"
-#include "io/socket_address.hpp"
 #include "io/system_error.hpp"
+#include "io/tcp.hpp"
 
 namespace kestrel {
 namespace {
@@ -25,12 +25,9 @@ void set_keys(int socket, Family family, const Passwords& before, const Password
 
 FileDescriptor open_listener(const Endpoint& endpoint, const Passwords& passwords) {
   FileDescriptor socket = open_bgp_socket(endpoint.address.family());
-  set_option(socket.get(), SOL_SOCKET, SO_REUSEADDR, 1);
   // Before listening, so that no unsigned connection can slip in.
   set_keys(socket.get(), endpoint.address.family(), {}, passwords);
-  const SocketAddress address{endpoint};
-  if (bind(socket.get(), address.get(), address.size) != 0 ||
-      listen(socket.get(), SOMAXCONN) != 0) {
+  if (!begin_listen(socket, endpoint)) {
     const int error = errno;
     const char* hint = error == EACCES ? " (a port below 1024 needs CAP_NET_BIND_SERVICE)" : "";
     throw std::system_error{error, std::generic_category(),

@@ -7,8 +7,8 @@
 #include "daemon/link_lookup.hpp"
 #include "daemon/tcp_options.hpp"
 #include "io/log.hpp"
-#include "io/socket_address.hpp"
 #include "io/system_error.hpp"
+#include "io/tcp.hpp"
 
 namespace kestrel {
 namespace {
@@ -30,9 +30,7 @@ FileDescriptor start_connecting(const SessionConfig& neighbor) {
     checked(bind(socket.get(), local.get(), local.size), "cannot use local_address");
   }
   const SocketAddress remote{{neighbor.address, neighbor.port}, interface};
-  if (connect(socket.get(), remote.get(), remote.size) != 0 && errno != EINPROGRESS) {
-    checked(-1, "connect");
-  }
+  if (!begin_connect(socket, remote)) throw_errno("connect");
   return socket;
 }
 

@@ -8,8 +8,8 @@
 #include <algorithm>
 #include <cstring>
 
-#include "io/socket_address.hpp"
 #include "io/system_error.hpp"
+#include "io/tcp.hpp"
 #include "session/connection.hpp"
 
 namespace kestrel {
@@ -30,8 +30,8 @@ void require_option(int socket, int level, int name, const Value& value, const c
 }  // namespace
 
 FileDescriptor open_bgp_socket(Family family) {
-  FileDescriptor socket{checked(
-      ::socket(socket_domain(family), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket")};
+  FileDescriptor socket = open_tcp_socket(family);
+  if (!socket) throw_errno("socket");
   const int raw = socket.get();
   require_option(raw, IPPROTO_TCP, TCP_NODELAY, 1, "TCP_NODELAY");
   require_option(raw, IPPROTO_TCP, TCP_NOTSENT_LOWAT, most_unsent_bytes, "TCP_NOTSENT_LOWAT");
@@ -84,7 +84,7 @@ void set_password(int socket, const Address& neighbor, std::string_view password
   std::ranges::copy(password, key.tcpm_key);
   // Removing a key that is not there is no failure.
   if (set_option(socket, IPPROTO_TCP, TCP_MD5SIG, key) || password.empty()) return;
-  checked(-1, errno == ENOMEM ? "TCP_MD5SIG: net.core.optmem_max is too small for so many keys"
+  throw_errno(errno == ENOMEM ? "TCP_MD5SIG: net.core.optmem_max is too small for so many keys"
                               : "TCP_MD5SIG");
 }
 

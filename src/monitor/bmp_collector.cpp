@@ -5,8 +5,8 @@
 #include <netinet/tcp.h>
 
 #include "io/log.hpp"
-#include "io/socket_address.hpp"
 #include "io/system_error.hpp"
+#include "io/tcp.hpp"
 #include "io/unix_time.hpp"
 
 namespace kestrel::monitor::bmp {
@@ -45,11 +45,8 @@ void Collector::on_timer() {
 }
 
 void Collector::dial() {
-  socket_ = FileDescriptor{socket(socket_domain(endpoint_.address.family()),
-                                  SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)};
-  const SocketAddress address{endpoint_};
-  if (!socket_ ||
-      (connect(socket_.get(), address.get(), address.size) < 0 && errno != EINPROGRESS)) {
+  socket_ = open_tcp_socket(endpoint_.address.family());
+  if (!socket_ || !begin_connect(socket_, SocketAddress{endpoint_})) {
     fail(error_text());
     return;
   }

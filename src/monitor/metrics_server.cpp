@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 
-#include "io/socket_address.hpp"
 #include "io/system_error.hpp"
+#include "io/tcp.hpp"
 
 namespace kestrel::monitor {
 namespace {
@@ -14,13 +14,8 @@ constexpr Seconds longest_scrape{10};
 
 FileDescriptor listen_on(const Endpoint& endpoint) {
   const std::string failure = "cannot serve metrics on " + to_string(endpoint);
-  FileDescriptor socket{checked(::socket(socket_domain(endpoint.address.family()),
-                                         SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
-                                failure.c_str())};
-  set_option(socket.get(), SOL_SOCKET, SO_REUSEADDR, 1);
-  const SocketAddress address{endpoint};
-  checked(bind(socket.get(), address.get(), address.size), failure.c_str());
-  checked(listen(socket.get(), SOMAXCONN), failure.c_str());
+  FileDescriptor socket = open_tcp_socket(endpoint.address.family());
+  if (!socket || !begin_listen(socket, endpoint)) throw_errno(failure.c_str());
   return socket;
 }
 

@@ -5,8 +5,8 @@
 #include <netinet/tcp.h>
 
 #include "io/log.hpp"
-#include "io/socket_address.hpp"
 #include "io/system_error.hpp"
+#include "io/tcp.hpp"
 
 namespace kestrel::rpki {
 
@@ -58,11 +58,8 @@ void CacheConnection::perform_actions() {
 }
 
 void CacheConnection::perform(const Dial&) {
-  const int domain = socket_domain(endpoint_.address.family());
-  socket_ = FileDescriptor{::socket(domain, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)};
-  const SocketAddress address{endpoint_};
-  if (!socket_ ||
-      (::connect(socket_.get(), address.get(), address.size) < 0 && errno != EINPROGRESS)) {
+  socket_ = open_tcp_socket(endpoint_.address.family());
+  if (!socket_ || !begin_connect(socket_, SocketAddress{endpoint_})) {
     client_.fail(error_text(), Clock::now(), actions_);
     return;
   }
