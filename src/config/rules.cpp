@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "config/syntax.hpp"
@@ -20,17 +21,6 @@ constexpr auto rule_keys = std::to_array<std::string_view>({
     "remove_communities",
     "add_communities",
     "then",
-});
-constexpr auto condition_keys = std::to_array<std::string_view>({
-    "prefix",
-    "prefix_list",
-    "rpki",
-    "as_path",
-    "path_contains",
-    "first_as",
-    "origin_as",
-    "path_longer_than",
-    "community",
 });
 // In the order of Validity and of Outcome.
 constexpr auto validity_words = std::to_array<std::string_view>({"valid", "invalid", "not-found"});
@@ -65,31 +55,64 @@ CommunitySet read_community_set(const Value& value) {
   return set;
 }
 
-match::RpkiState read_rpki_state(const Value& value, const Config& config) {
-  if (config.rpki_caches.empty()) value.fail("needs a cache to ask: add an [rpki] table");
+Condition::Test read_rpki_state(const Value& value, const RuleContext& context) {
+  if (context.config.rpki_caches.empty()) value.fail("needs a cache to ask: add an [rpki] table");
   match::RpkiState state;
   for (const Value& item : some_items(value)) state.any_of.at(item.one_of(validity_words)) = true;
   return state;
 }
 
-match::Path read_path_patterns(const Value& value) {
+Condition::Test read_path_patterns(const Value& value, const RuleContext& /*context*/) {
   match::Path path;
   for (const Value& item : some_items(value))
     path.any_of.push_back(item.parsed(parse_path_pattern));
   return path;
 }
 
-Condition::Test read_test(std::string_view key, const Value& value, const RuleContext& context) {
-  if (key == "prefix") return match::PrefixIn{context.lists.read(some_items(value), {})};
-  if (key == "prefix_list") return match::PrefixIn{context.lists.named(value)};
-  if (key == "rpki") return read_rpki_state(value, context.config);
-  if (key == "as_path") return read_path_patterns(value);
-  if (key == "path_contains") return match::PathContains{read_asns(value)};
-  if (key == "first_as") return match::FirstAs{read_asns(value)};
-  if (key == "origin_as") return match::OriginAs{read_asns(value)};
-  if (key == "path_longer_than") return match::PathLongerThan{value.number<std::uint16_t>()};
+Condition::Test read_prefixes(const Value& value, const RuleContext& context) {
+  return match::PrefixIn{context.lists.read(some_items(value), {})};
+}
+
+Condition::Test read_list_name(const Value& value, const RuleContext& context) {
+  return match::PrefixIn{context.lists.named(value)};
+}
+
+template <typename Match>
+Condition::Test read_asn_match(const Value& value, const RuleContext& /*context*/) {
+  return Match{read_asns(value)};
+}
+
+Condition::Test read_path_length(const Value& value, const RuleContext& /*context*/) {
+  return match::PathLongerThan{value.number<std::uint16_t>()};
+}
+
+Condition::Test read_community_match(const Value& value, const RuleContext& /*context*/) {
   return match::HasCommunity{read_community_set(value)};
 }
+
+struct ConditionSyntax {
+  std::string_view key;
+  Condition::Test (*read)(const Value&, const RuleContext&);
+};
+
+// What may follow `if.` and `unless.`.
+constexpr auto condition_syntaxes = std::to_array<ConditionSyntax>({
+    {"prefix", read_prefixes},
+    {"prefix_list", read_list_name},
+    {"rpki", read_rpki_state},
+    {"as_path", read_path_patterns},
+    {"path_contains", read_asn_match<match::PathContains>},
+    {"first_as", read_asn_match<match::FirstAs>},
+    {"origin_as", read_asn_match<match::OriginAs>},
+    {"path_longer_than", read_path_length},
+    {"community", read_community_match},
+});
+
+constexpr auto condition_keys = [] {
+  std::array<std::string_view, condition_syntaxes.size()> keys;
+  std::ranges::transform(condition_syntaxes, keys.begin(), &ConditionSyntax::key);
+  return keys;
+}();
 
 std::vector<Condition> read_conditions(const Section& rule, const RuleContext& context) {
   std::vector<Condition> conditions;
@@ -100,9 +123,9 @@ std::vector<Condition> read_conditions(const Section& rule, const RuleContext& c
       table->fail(R"(needs a condition, as in if.origin_as = 64501)");
     }
     const Section section = table->section(condition_keys);
-    for (const std::string_view key : condition_keys) {
+    for (const auto& [key, read] : condition_syntaxes) {
       if (const auto value = section.find(key)) {
-        conditions.push_back({read_test(key, *value, context), expected});
+        conditions.push_back({read(*value, context), expected});
       }
     }
   }

@@ -10,30 +10,41 @@
 
 namespace kestrel {
 
+// What a match looks at. A reload relies on it to find the routes that an edited rule may affect.
+enum class RoutePart : std::uint8_t { prefix, path, communities };
+
 namespace match {
 
 struct PrefixIn {
+  static constexpr RoutePart reads = RoutePart::prefix;
   std::shared_ptr<const PrefixList> list;
 };
 struct RpkiState {
+  static constexpr RoutePart reads = RoutePart::prefix;
   std::array<bool, 3> any_of{};  // indexed by Validity
 };
 struct Path {
+  static constexpr RoutePart reads = RoutePart::path;
   std::vector<PathPattern> any_of;
 };
 struct PathContains {
+  static constexpr RoutePart reads = RoutePart::path;
   AsnSet asns;
 };
 struct FirstAs {
+  static constexpr RoutePart reads = RoutePart::path;
   AsnSet asns;
 };
 struct OriginAs {
+  static constexpr RoutePart reads = RoutePart::path;
   AsnSet asns;
 };
 struct PathLongerThan {
+  static constexpr RoutePart reads = RoutePart::path;
   std::uint32_t length;
 };
 struct HasCommunity {
+  static constexpr RoutePart reads = RoutePart::communities;
   CommunitySet any_of;
 };
 
@@ -51,9 +62,10 @@ struct Condition {
     const auto* in = std::get_if<match::PrefixIn>(&test);
     return in != nullptr ? in->list.get() : nullptr;
   }
-  [[nodiscard]] bool depends_on_prefix() const {
-    return list() != nullptr || std::holds_alternative<match::RpkiState>(test);
+  [[nodiscard]] RoutePart reads() const {
+    return std::visit([]<typename Match>(const Match&) { return Match::reads; }, test);
   }
+  [[nodiscard]] bool depends_on_prefix() const { return reads() == RoutePart::prefix; }
   // Only for a condition that does not depend on the prefix.
   [[nodiscard]] bool holds_for(const Attributes& route, Asn own_asn) const;
 };

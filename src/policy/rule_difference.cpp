@@ -32,11 +32,8 @@ class Suspects {
   // A rule fires only if all its conditions hold, so any one of them will do. False if none is
   // cheap and reliable.
   bool add_edited(const Rule& rule) {
-    const auto found = std::ranges::find_if(rule.conditions, [&](const Condition& condition) {
-      if (condition.depends_on_prefix()) return condition.list() != nullptr;
-      const bool on_communities = std::holds_alternative<match::HasCommunity>(condition.test);
-      return !(on_communities ? communities_may_differ_ : path_may_differ_);
-    });
+    const auto found = std::ranges::find_if(
+        rule.conditions, [&](const Condition& condition) { return is_telling(condition); });
     if (found == rule.conditions.end()) return false;
     (found->list() != nullptr ? on_prefix_ : on_attributes_).push_back(&*found);
     return true;
@@ -62,6 +59,18 @@ class Suspects {
   }
 
  private:
+  [[nodiscard]] bool is_telling(const Condition& condition) const {
+    switch (condition.reads()) {
+      case RoutePart::prefix:
+        return condition.list() != nullptr;
+      case RoutePart::path:
+        return !path_may_differ_;
+      case RoutePart::communities:
+        return !communities_may_differ_;
+    }
+    return false;
+  }
+
   Rules before_;  // these two own all that the pointers below refer to
   Rules after_;
   Asn own_asn_;
