@@ -86,6 +86,8 @@ class Prefix {
     store_big_u64(address_.bytes_.data(), first & leading(length));
     store_big_u64(&address_.bytes_[8], last & leading(std::max(length, 64U) - 64));
   }
+  static Prefix host(const Address& address) { return {address, address_bits(address.family())}; }
+  static Prefix default_route(Family family) { return {Address{family, {}}, 0}; }
   // Refuses bits set past the length: in a file, that is usually a typo.
   static std::expected<Prefix, std::string> parse(std::string_view text);
 

@@ -50,8 +50,20 @@ struct Attributes {
   [[nodiscard]] bool has(Community community) const {
     return std::ranges::find(communities, community) != communities.end();
   }
+  [[nodiscard]] Asn origin_as(Asn own) const { return path.empty() ? own : path.back(); }
   [[nodiscard]] bool path_contains(Asn asn) const {
     return std::ranges::find(path, asn) != path.end();
+  }
+
+  // These two leave a community that is already there as it is.
+  void add(Community community) {
+    if (!has(community)) communities.push_back(community);
+  }
+  void add(const LargeCommunity& community) {
+    const auto place = std::ranges::lower_bound(large_communities, community);
+    if (place == large_communities.end() || *place != community) {
+      large_communities.insert(place, community);
+    }
   }
 
   // Back to the default value, keeping the vectors' memory.

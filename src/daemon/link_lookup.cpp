@@ -10,10 +10,6 @@
 namespace kestrel {
 namespace {
 
-bool covers(const Prefix& subnet, const Address& address) {
-  return subnet.contains(Prefix{address, address_bits(address.family())});
-}
-
 unsigned interface_of(const SocketAddress& local, const NetworkView& view) {
   const Address address = local.endpoint().address;
   if (address.is_link_local()) {  // several interfaces may have the same one
@@ -40,7 +36,7 @@ Link link_of(int socket, const NetworkView& view, bool forwards) {
   bool is_on_link = false;
   for (const LinkAddress& entry : view.addresses()) {
     if (entry.interface != interface) continue;
-    is_on_link = is_on_link || covers(entry.subnet, link.remote.address);
+    is_on_link = is_on_link || entry.subnet.contains(Prefix::host(link.remote.address));
     std::optional<Address>& global = entry.local.family() == Family::ipv4 ? link.ipv4 : link.ipv6;
     std::optional<Address>& kind = entry.local.is_link_local() ? link.link_local : global;
     kind = kind.value_or(entry.local);

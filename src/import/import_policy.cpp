@@ -118,13 +118,11 @@ Offer::Words ImportPolicy::judge(const ImportProfile& profile, const Attributes&
         profile.filter ? profile.filter->apply(filtered_, prefix_class) : Verdict{};
     deciding_rule_ = verdict.reason;
     if (!verdict.accepted) assessment.rejection = Rejection::filter;
-    if (profile.draining && !filtered_.has(Community::graceful_shutdown)) {
-      filtered_.communities.push_back(Community::graceful_shutdown);
-    }
+    if (profile.draining) filtered_.add(Community::graceful_shutdown);
     assessment.preference = filtered_.local_pref.value_or(assessment.preference);
     filtered_.local_pref = received.local_pref;
     if (verdict.accepted && filtered_ != received) effective = &filtered_;
-    // Promise 1 holds whatever a filter does to the path.
+    // No installed path has our own AS, whatever a filter does to it.
     if (effective->path_contains(profile.own_asn)) assessment.rejection = Rejection::own_as;
   }
 

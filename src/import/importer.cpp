@@ -62,12 +62,9 @@ void Importer::reassess(const ImportProfile& profile, PageId id,
     }
     profile.prefetch(prefixes_);
   }
-  for (PrefixMask rest = picked; rest != 0;) {
-    const RowIndex row = page.row_at(lowest_bit(rest));
-    const PrefixMask members = page.members(row) & rest;
-    rest &= ~members;
-    reassess_offer(profile, {id, members}, page.offer(row, column));
-  }
+  for_each_row(table_, {id, picked}, [&](PrefixGroup part, RowIndex row) {
+    reassess_offer(profile, part, page.offer(row, column));
+  });
 }
 
 // A step of its own, so that the look-ups that follow are close enough together to overlap.

@@ -71,12 +71,12 @@ std::size_t Originator::step() {
   return count;
 }
 
-// A real route, so that promise 4 holds, but one that loses to any learned default.
+// Only installed routes are advertised, so it is a real one; but it loses to any learned default.
 void Originator::offer_default_routes() {
   const bool is_wanted = wants_default(*target_);
   pack_default(offer_words_);
   for (const Family family : all_families) {
-    const Prefix prefix{Address{family, {}}, 0};
+    const Prefix prefix = Prefix::default_route(family);
     if (is_wanted && own_offer(prefix) == OfferId::none) enter({&prefix, 1}, offer_words_);
     if (!is_wanted && is_offered(prefix, offer_words_)) enter({&prefix, 1}, {});
   }

@@ -13,13 +13,12 @@ constexpr std::uint8_t peer_has_four_byte_as = 0x02;
 
 // RFC 6396 §4.3.4: only the next hop is left of MP_REACH_NLRI.
 void encode_short_mp_reach(const Attributes& attributes, Buffer& out) {
-  const std::uint8_t size = attributes.link_local_next_hop ? 32 : 16;
   out.u8(attribute_flag::optional);
   out.u8(std::to_underlying(AttributeType::mp_reach));
-  out.u8(1 + size);
-  out.u8(size);
-  out.append(attributes.next_hop.mapped_to_ipv6().bytes());
-  if (attributes.link_local_next_hop) out.append(attributes.link_local_next_hop->bytes());
+  out.u8(0);
+  const std::size_t start = out.size();
+  encode_mp_next_hop(attributes, out);
+  out.data()[start - 1] = static_cast<std::uint8_t>(out.size() - start);
 }
 
 }  // namespace
@@ -99,7 +98,7 @@ bool MrtWriter::encode_entry(OfferId offer, Family family) {
   entries_.u32(time_);  // routes have no age
   entries_.u16(0);
   const std::size_t start = entries_.size();
-  const bool is_classic = family == Family::ipv4 && attributes_.next_hop.family() == Family::ipv4;
+  const bool is_classic = has_classic_next_hop(attributes_, family);
   encode_attributes(attributes_, true, is_classic, entries_);
   if (!is_classic) encode_short_mp_reach(attributes_, entries_);
   const std::size_t length = entries_.size() - start;

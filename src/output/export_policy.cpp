@@ -126,9 +126,7 @@ Verdict ExportedRoute::rewrite_for_colleague(Offer offer, const Source& source,
 Verdict ExportedRoute::apply_filter(const ExportProfile& profile, PrefixClass prefix_class) {
   const Verdict verdict =
       profile.filter ? profile.filter->apply(attributes_, prefix_class) : Verdict{};
-  if (profile.draining && !attributes_.has(Community::graceful_shutdown)) {
-    attributes_.communities.push_back(Community::graceful_shutdown);  // RFC 8326 §4
-  }
+  if (profile.draining) attributes_.add(Community::graceful_shutdown);  // RFC 8326 §4
   return verdict;
 }
 

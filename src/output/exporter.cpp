@@ -3,11 +3,6 @@
 #include <algorithm>
 
 namespace kestrel {
-namespace {
-
-constexpr unsigned position_of(Slot slot) { return slot % bank_size; }
-
-}  // namespace
 
 void Exporter::add_recipient(Slot slot, Recipient recipient) {
   while (banks_.size() <= bank_of(slot))

@@ -30,7 +30,7 @@ class Exporter : public TableObserver {
   // Holds count from here.
   void set_time(Instant now) { now_ = now; }
   void route_changed(const RouteChange& change) override;
-  // Promise 4 with a kernel table. It may split rows.
+  // Only what the kernel forwards may be advertised. It may split rows.
   void set_standing(PrefixGroup group, Standing standing);
 
   // Does one slice of marking and ends the holds that are due. Says when to call again.

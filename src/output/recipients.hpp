@@ -31,7 +31,7 @@ class Recipients {
   void remove(unsigned position);
   const Recipient& operator[](unsigned position) const { return recipients_[position]; }
 
-  // Promise 4: the business rules, the well-known communities and loop avoidance.
+  // The business rules, the well-known communities and loop avoidance.
   [[nodiscard]] SlotMask audience(const Table& table, OfferId offer, Family family) const;
   // Why the recipient is not in that audience.
   [[nodiscard]] const char* why_excluded(const Table& table, OfferId offer, Family family,

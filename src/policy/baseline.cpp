@@ -50,8 +50,8 @@ std::shared_ptr<const PrefixList> bogon_list() {
 
 std::shared_ptr<const PrefixList> too_long_list() {
   PrefixList::Builder builder;
-  builder.add({Prefix{Address{Family::ipv4, {}}, 0}, 25, 32});
-  builder.add({Prefix{Address{Family::ipv6, {}}, 0}, 49, 128});
+  builder.add({Prefix::default_route(Family::ipv4), 25, 32});
+  builder.add({Prefix::default_route(Family::ipv6), 49, 128});
   return std::make_shared<const PrefixList>(std::move(builder));
 }
 

@@ -27,7 +27,7 @@ struct AttributeTests {
     return !route.path.empty() && test.asns.contains(route.path.front());
   }
   bool operator()(const match::OriginAs& test) const {
-    return test.asns.contains(origin_of(route, own_asn));
+    return test.asns.contains(route.origin_as(own_asn));
   }
   bool operator()(const match::PathLongerThan& test) const {
     return route.path.size() > test.length;
@@ -48,14 +48,8 @@ void change(Attributes& route, const Changes& changes, Asn prepended_asn) {
   const auto removed = [&](const auto& one) { return changes.remove_communities.contains(one); };
   std::erase_if(route.communities, removed);
   std::erase_if(route.large_communities, removed);
-  for (const Community community : changes.add_communities) {
-    if (!route.has(community)) route.communities.push_back(community);
-  }
-  auto& large = route.large_communities;
-  for (const LargeCommunity& community : changes.add_large_communities) {
-    const auto place = std::ranges::lower_bound(large, community);
-    if (place == large.end() || *place != community) large.insert(place, community);
-  }
+  for (const Community community : changes.add_communities) route.add(community);
+  for (const LargeCommunity& community : changes.add_large_communities) route.add(community);
 }
 
 std::uint64_t fingerprint_of(const Condition::Test& test) {

@@ -105,10 +105,6 @@ struct FilterContext {
   bool operator==(const FilterContext&) const = default;
 };
 
-inline Asn origin_of(const Attributes& attributes, Asn own_asn) {
-  return attributes.path.empty() ? own_asn : attributes.path.back();
-}
-
 void change(Attributes& route, const Changes& changes, Asn prepended_asn);
 
 std::uint64_t fingerprint_of(const Condition::Test& test);

@@ -46,7 +46,7 @@ class RuleFilter final : public Filter {
       if (gate.test.passes(bits)) return PrefixClass{bits & gate.bits_so_far};
     }
     const Validity validity = uses_rpki_ && roas != nullptr
-                                  ? roas->validate(prefix, origin_of(attributes, context_.own_asn))
+                                  ? roas->validate(prefix, attributes.origin_as(context_.own_asn))
                                   : Validity::not_found;
     return PrefixClass{bits | bits_of_validity_[std::to_underlying(validity)]};
   }

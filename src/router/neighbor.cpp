@@ -107,7 +107,7 @@ std::expected<void, Notification> Neighbor::flush_input() {
   if (!parts_.rib.importer.flush(slot_)) {
     return std::unexpected(Notification{ErrorCode::out_of_resources, "the table is full"});
   }
-  const std::uint32_t limit = config_.max_prefixes.value_or(default_max_prefixes);
+  const std::uint32_t limit = prefix_limit(config_);
   if (received() <= limit) return {};
   return std::unexpected(
       Notification{ErrorCode::prefix_limit_reached, fmt::format("more than {} prefixes", limit)});

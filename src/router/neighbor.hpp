@@ -13,6 +13,10 @@ namespace kestrel {
 // Far above any real table, and half of what the table can hold.
 inline constexpr std::uint32_t default_max_prefixes = 16'000'000;
 
+inline std::uint32_t prefix_limit(const NeighborConfig& config) {
+  return config.max_prefixes.value_or(default_max_prefixes);
+}
+
 class Neighbor;
 
 // Hears when sessions come and go. The connection can be read during both calls.

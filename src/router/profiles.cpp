@@ -30,7 +30,7 @@ ImportProfile make_import_profile(const RouterSettings& router, const NeighborCo
   return {.source = slot,
           .own_asn = router.config->asn,
           .own_id = router.config->id,
-          .cluster_id = router.config->cluster_id.value_or(router.config->id),
+          .cluster_id = router.cluster_id(),
           .neighbor_asn = neighbor.session.asn,
           .neighbor_address = neighbor.session.address,
           .local_address = connection.link.local.address,
@@ -44,7 +44,7 @@ ImportProfile make_import_profile(const RouterSettings& router, const NeighborCo
 ExportProfile make_export_profile(const RouterSettings& router, const NeighborConfig& neighbor,
                                   const Link& link, const Agreement& agreement, bool draining) {
   return {.own_asn = router.config->asn,
-          .cluster_id = router.config->cluster_id.value_or(router.config->id),
+          .cluster_id = router.cluster_id(),
           .neighbor_asn = neighbor.session.asn,
           .relationship = neighbor.session.relationship,
           .reflector_client = neighbor.reflector_client,

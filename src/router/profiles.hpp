@@ -16,6 +16,7 @@ struct RouterSettings {
   std::function<bool(Slot, const Attributes&)> resolves_next_hop;
 
   [[nodiscard]] Speaker self() const { return {config->asn, config->id}; }
+  [[nodiscard]] RouterId cluster_id() const { return config->cluster_id.value_or(config->id); }
 };
 
 ImportProfile make_import_profile(const RouterSettings& router, const NeighborConfig& neighbor,

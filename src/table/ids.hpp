@@ -25,7 +25,7 @@ struct PrefixGroup {
 };
 
 // Each neighbor has a slot, and 64 slots make a bank, so that one word can speak for all of them.
-// Slot 0 is this router: the source of its own routes, and the kernel table as a recipient.
+// Slot 0 is this router, the source of its own routes.
 using Slot = std::uint16_t;
 using Bank = unsigned;
 using SlotMask = std::uint64_t;
@@ -33,7 +33,8 @@ inline constexpr Slot local_slot = 0;
 inline constexpr unsigned bank_size = 64;
 
 constexpr Bank bank_of(Slot slot) { return slot / bank_size; }
-constexpr SlotMask mask_of(Slot slot) { return bit(slot % bank_size); }
+constexpr unsigned position_of(Slot slot) { return slot % bank_size; }
+constexpr SlotMask mask_of(Slot slot) { return bit(position_of(slot)); }
 constexpr Slot slot_at(Bank bank, unsigned position) {
   return static_cast<Slot>(bank * bank_size + position);
 }

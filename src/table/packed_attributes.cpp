@@ -3,6 +3,8 @@
 #include <cassert>
 #include <cstring>
 
+#include "wire/attribute_types.hpp"
+
 namespace kestrel {
 namespace {
 
@@ -81,6 +83,9 @@ class WordReader {
 };
 
 }  // namespace
+
+static_assert(std::ranges::max(attribute_rules, {}, &AttributeRule::partial_bit).partial_bit < 8,
+              "the summary has room for three partial bits");
 
 void PackedAttributes::pack(const Attributes& attributes, const Address& neighbor,
                             std::vector<std::uint32_t>& out) {

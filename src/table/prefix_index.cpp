@@ -32,6 +32,12 @@ WideKey wide_key(const std::uint8_t* encoded) {
   return key;
 }
 
+WideKey wide_key(const Prefix& prefix) {
+  WideKey key{static_cast<std::uint8_t>(prefix.length())};
+  std::ranges::copy(prefix.address().bytes(), key.begin() + 1);
+  return key;
+}
+
 // Bits past the length do not count (RFC 4271 §4.3).
 bool is_same(const std::uint8_t* stored, const std::uint8_t* encoded) {
   const unsigned length = *stored;
@@ -79,9 +85,14 @@ PrefixId PrefixIndex::find(Family family, const std::uint8_t* encoded, std::uint
 }
 
 PrefixId PrefixIndex::find(const Prefix& prefix) const {
-  WideKey encoded{static_cast<std::uint8_t>(prefix.length())};
-  std::ranges::copy(prefix.address().bytes(), encoded.begin() + 1);
+  const WideKey encoded = wide_key(prefix);
   return find(prefix.family(), encoded.data(), hash(prefix.family(), encoded.data()));
+}
+
+PrefixId PrefixIndex::find_or_insert(const Prefix& prefix) {
+  if (const PrefixId id = find(prefix); id != absent) return id;
+  const WideKey encoded = wide_key(prefix);
+  return insert(prefix.family(), encoded.data(), hash(prefix.family(), encoded.data()));
 }
 
 PrefixId PrefixIndex::insert(Family family, const std::uint8_t* encoded, std::uint32_t hash) {

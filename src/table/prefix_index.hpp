@@ -34,6 +34,7 @@ class PrefixIndex {
   [[nodiscard]] PrefixId find(const Prefix& prefix) const;
   // The prefix must be new. `absent` if the index is full.
   PrefixId insert(Family family, const std::uint8_t* encoded, std::uint32_t hash);
+  PrefixId find_or_insert(const Prefix& prefix);
   // Frees those of the ids that are in use.
   void release(PrefixGroup group);
 

@@ -135,6 +135,12 @@ void encode(const RawAttribute& attribute, Buffer& out) {
   out.append(attribute.value);
 }
 
+void encode_mp_next_hop(const Attributes& attributes, Buffer& out) {
+  out.u8(attributes.link_local_next_hop ? 32 : 16);
+  out.append(attributes.next_hop.mapped_to_ipv6().bytes());
+  if (attributes.link_local_next_hop) out.append(attributes.link_local_next_hop->bytes());
+}
+
 std::size_t encode_attributes(const Attributes& attributes, bool four_byte_as, bool with_next_hop,
                               Buffer& out) {
   return AttributeEncoder{attributes, four_byte_as, out}.write_all(with_next_hop);

@@ -46,7 +46,7 @@ void write_withdrawal(Nlri nlri, Buffer& out) {
 }  // namespace
 
 void UpdateTemplate::set(const Attributes& attributes, Family family, bool four_byte_as) {
-  const bool classic = family == Family::ipv4 && attributes.next_hop.family() == Family::ipv4;
+  const bool classic = has_classic_next_hop(attributes, family);
   attributes_.clear();
   mp_reach_lead_.clear();
   next_hop_offset_ =
@@ -55,11 +55,8 @@ void UpdateTemplate::set(const Attributes& attributes, Family family, bool four_
   if (classic) return;
 
   write_family(family, mp_reach_lead_);
-  mp_reach_lead_.u8(attributes.link_local_next_hop ? 32 : 16);
-  next_hop_offset_ = empty_update_size + mp_header_size + mp_reach_lead_.size();
-  mp_reach_lead_.append(attributes.next_hop.mapped_to_ipv6().bytes());
-  if (attributes.link_local_next_hop)
-    mp_reach_lead_.append(attributes.link_local_next_hop->bytes());
+  next_hop_offset_ = empty_update_size + mp_header_size + mp_family_size + 1;  // past its length
+  encode_mp_next_hop(attributes, mp_reach_lead_);
   mp_reach_lead_.u8(0);  // reserved
   size_ += mp_header_size + mp_reach_lead_.size();
 }

@@ -12,18 +12,10 @@ ChangeTracker::ChangeTracker(Router& router) : router_{router} {
 void ChangeTracker::set_exceptions(std::span<const Prefix> prefixes) {
   Table& table = router_.rib().table;
   excepted_.clear();
-  Buffer encoded;
   for (const Prefix& prefix : prefixes) {
-    PrefixId id = table.prefixes.find(prefix);
-    if (id == PrefixIndex::absent) {
-      encoded.clear();
-      encode(prefix, encoded);
-      encoded.prepare(PrefixIndex::overread);
-      const std::uint32_t hash = table.prefixes.hash(prefix.family(), encoded.data());
-      id = table.prefixes.insert(prefix.family(), encoded.data(), hash);
-      if (id == PrefixIndex::absent) throw CommandError{"the table is full"};
-      table.add_pages();
-    }
+    const PrefixId id = table.prefixes.find_or_insert(prefix);
+    if (id == PrefixIndex::absent) throw CommandError{"the table is full"};
+    table.add_pages();
     excepted_.resize(table.page_count());
     excepted_[page_of(id)] |= bit(place_of(id));
   }

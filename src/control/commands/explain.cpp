@@ -15,7 +15,7 @@ struct Subject {
     request.expect_end();
     const auto address = Address::parse(word);
     is_address = address.has_value();
-    prefix = address ? Prefix{*address, address_bits(address->family())} : prefix_in(word);
+    prefix = address ? Prefix::host(*address) : prefix_in(word);
   }
   [[nodiscard]] std::string text() const {
     return is_address ? to_string(prefix.address()) : to_string(prefix);

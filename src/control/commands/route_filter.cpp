@@ -53,7 +53,7 @@ PrefixMask RouteFilter::select(const PrefixIndex& prefixes, PrefixGroup group) c
 bool RouteFilter::matches(Slot source, const Attributes& attributes) const {
   const std::vector<Asn>& path = attributes.path;
   return source_.value_or(source) == source &&
-         (!origin_as_ || covers(origin_as_, path.empty() ? own_asn_ : path.back())) &&
+         (!origin_as_ || covers(origin_as_, attributes.origin_as(own_asn_))) &&
          (!via_as_ || std::ranges::any_of(path, [&](Asn asn) { return covers(via_as_, asn); })) &&
          (!communities_ || communities_->is_on(attributes));
 }

@@ -116,7 +116,7 @@ Answer show_neighbor(const Router& router, Request& request) {
   const Neighbor& neighbor = neighbor_in(router, request.take("NEIGHBOR"));
   request.expect_end();
   Record record = neighbor_record(neighbor, router.rib().exporter.backlogs());
-  record["max_prefixes"] = neighbor.config().max_prefixes.value_or(default_max_prefixes);
+  record["max_prefixes"] = prefix_limit(neighbor.config());
   if (const Connection* connection = neighbor.session().established()) {
     record.update(connection_record(*connection));
   }

@@ -78,11 +78,8 @@ class Watcher : private monitor::Subscriber {
 
   void tell_routes(PrefixGroup group, Instant now, std::string& out) {
     const Table& table = rib_.table;
-    for (PrefixMask rest = group.prefixes; rest != 0;) {
-      const RoutePage& page = table.page(group.page);
-      const PrefixGroup part{group.page, page.members(page.row_at(lowest_bit(rest))) & rest};
-      const OfferId offer = table.installed(prefix_id(group.page, lowest_bit(rest)));
-      rest &= ~part.prefixes;
+    for_each_row(table, group, [&](PrefixGroup part, RowIndex /*row*/) {
+      const OfferId offer = table.installed(prefix_id(part.page, lowest_bit(part.prefixes)));
       const char* event = offer == OfferId::none ? "withdrawn" : "route";
       printer_.set_lead(json_ ? fmt::format(R"("event":"{}","time_ns":{},)", event, unix_ns(now))
                               : fmt::format("{} {:9} ", time_of_day(now), event));
@@ -93,7 +90,7 @@ class Watcher : private monitor::Subscriber {
         printer_.set_route(shown_offer(table, offer, attributes_));
       }
       printer_.print(table.prefixes, part, out);
-    }
+    });
   }
 
   const Rib& rib_;

@@ -39,7 +39,7 @@ OwnRoutes own_changes(const Config& running, const Config& candidate) {
     }
   }
   for (const Family family : all_families) {
-    const Prefix everything{Address{family, {}}, 0};
+    const Prefix everything = Prefix::default_route(family);
     changes.push_back({everything, group_of(after, everything)});
   }
   std::ranges::sort(changes, {}, &Candidate::OwnRoute::prefix);

@@ -109,7 +109,7 @@ void Forecast::add_future(const Neighbor& neighbor, const NeighborConfig& succes
                          successor.default_route == neighbor.config().default_route;
   scratch_.sources[slot].relationship = successor.session.relationship;
   scratch_.sources[slot].reflector_client = successor.reflector_client;
-  recipients_[bank_of(slot)].set(slot % bank_size, {std::move(exports), &unused_output_});
+  recipients_[bank_of(slot)].set(position_of(slot), {std::move(exports), &unused_output_});
 }
 
 void Forecast::add(const Sample& sample) {
@@ -193,9 +193,9 @@ void Forecast::count_exports(const Sample& sample, PrefixMask prefixes, OfferId 
     for (PrefixMask rest = prefixes; rest != 0;) {
       PrefixMask alike = rest;
       const bool was =
-          would_send(live_, before, now, slot % bank_size, sample, alike, sent_before_);
+          would_send(live_, before, now, position_of(slot), sample, alike, sent_before_);
       const bool is =
-          would_send(scratch_, after, then, slot % bank_size, sample, alike, sent_after_);
+          would_send(scratch_, after, then, position_of(slot), sample, alike, sent_after_);
       tallies_[slot].advertised.count(was, is,
                                       sent_before_.attributes() != sent_after_.attributes(), alike);
       rest &= ~alike;

@@ -38,8 +38,7 @@ SessionFate fate_of(const Config& running, const Config& candidate, const Neighb
     fate.reason = changed_keys(running, candidate, old, next.session);
   }
   if (old.address != next.session.address || old.asn != next.session.asn) fate.successor = nullptr;
-  if (fate.successor != nullptr &&
-      neighbor.received() > next.max_prefixes.value_or(default_max_prefixes)) {
+  if (fate.successor != nullptr && neighbor.received() > prefix_limit(next)) {
     return {next.name, closed,
             fmt::format("its {} prefixes exceed max_prefixes", neighbor.received()), &neighbor};
   }
