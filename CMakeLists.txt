@@ -18,6 +18,8 @@ option(KESTREL_SANITIZE "Build with AddressSanitizer and UndefinedBehaviorSaniti
 if(KESTREL_SANITIZE)
   # The vptr check needs a spare file descriptor, and some tests leave none.
   add_compile_options(-O1 -fsanitize=address,undefined -fno-sanitize=vptr -fno-sanitize-recover=all)
+  # With sanitizers, g++ 12 warns falsely inside <regex>.
+  add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>)
   add_compile_definitions(_GLIBCXX_ASSERTIONS)
   add_link_options(-fsanitize=address,undefined)
 endif()

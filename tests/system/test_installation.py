@@ -15,7 +15,8 @@ from harness.waiting import PATIENCE
 
 def test_an_installation_runs_an_exchange_and_has_its_manual(network: Network) -> None:
     host, prefix = network.host(), network.folder / "prefix"
-    host.run("cmake", "--install", BUILD, "--prefix", prefix)
+    # Naming the one component leaves the manifest of a real installation alone.
+    host.run("cmake", "--install", BUILD, "--prefix", prefix, "--component", "Unspecified")
 
     host.run("env", "--chdir", prefix, "bin/kestrel-lab", "run", "--hold", "3",
              "share/kestrel/scenarios/demo")
