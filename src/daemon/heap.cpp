@@ -21,7 +21,6 @@ Heap::Heap() : small_pages_end_{(heap_end() / huge_page_size + 2) * huge_page_si
   // NOLINTBEGIN(concurrency-mt-unsafe): no other thread exists yet
   mallopt(M_TOP_PAD, growth_step);
   mallopt(M_MMAP_THRESHOLD, 1 << 20);
-  mallopt(M_ARENA_MAX, 1);
   // NOLINTEND(concurrency-mt-unsafe)
 }
 

@@ -70,20 +70,25 @@ void EventLoop::run_timers() {
 }
 
 void EventLoop::post(std::function<void()> task) {
-  const std::scoped_lock lock{posted_mutex_};
-  posted_.push_back(std::move(task));
+  Posted* posted = std::make_unique<Posted>(Posted{std::move(task), posted_.load()}).release();
+  while (!posted_.compare_exchange_weak(posted->earlier, posted)) {
+  }
   eventfd_write(wake_.get(), 1);
 }
 
-void EventLoop::run_posted() {
-  std::vector<std::function<void()>> tasks;
-  {
-    const std::scoped_lock lock{posted_mutex_};
-    eventfd_t count = 0;
-    eventfd_read(wake_.get(), &count);
-    tasks.swap(posted_);
+std::vector<std::unique_ptr<EventLoop::Posted>> EventLoop::take_posted() {
+  std::vector<std::unique_ptr<Posted>> taken;
+  for (Posted* posted = posted_.exchange(nullptr); posted != nullptr; posted = posted->earlier) {
+    taken.emplace_back(posted);
   }
-  for (const auto& task : tasks) task();
+  std::ranges::reverse(taken);
+  return taken;
+}
+
+void EventLoop::run_posted() {
+  eventfd_t count = 0;
+  eventfd_read(wake_.get(), &count);
+  for (const auto& posted : take_posted()) posted->task();
 }
 
 }  // namespace kestrel

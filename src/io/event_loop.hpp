@@ -2,11 +2,11 @@
 
 #include <sys/epoll.h>
 
+#include <atomic>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <functional>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <vector>
 
@@ -63,6 +63,11 @@ class EventLoop {
   };
 
   EventLoop();
+  EventLoop(const EventLoop&) = delete;
+  EventLoop& operator=(const EventLoop&) = delete;
+  EventLoop(EventLoop&&) = delete;
+  EventLoop& operator=(EventLoop&&) = delete;
+  ~EventLoop() { take_posted(); }
 
   // Waits for events until `deadline` at the latest, then runs their handlers and the due timers.
   void run_once(Instant deadline);
@@ -70,7 +75,13 @@ class EventLoop {
   void post(std::function<void()> task);
 
  private:
+  struct Posted {
+    std::function<void()> task;
+    Posted* earlier = nullptr;
+  };
+
   void run_timers();
+  std::vector<std::unique_ptr<Posted>> take_posted();
   void run_posted();
 
   FileDescriptor epoll_;
@@ -78,8 +89,8 @@ class EventLoop {
   std::uint64_t next_token_ = 0;
   std::vector<epoll_event> ready_;
   std::multimap<Instant, Timer*> timers_;
-  std::mutex posted_mutex_;
-  std::vector<std::function<void()>> posted_;
+  // Newest first. A lock here would let a starved thread stall an urgent one, such as BFD's.
+  std::atomic<Posted*> posted_ = nullptr;
   FileDescriptor wake_;
   Watch wake_watch_;
 };
