@@ -128,8 +128,13 @@ void Monitor::check_prefix(const Prefix& prefix, bool with_announcements) {
 
 void Monitor::check_silence() const {
   for (const auto& [index, session] : sessions_) {
-    const Duration silence = witness_.world.now() - session.socket->in().last_arrival;
-    if (silence > session.plan->hold_time + Seconds{1}) {
+    Socket& socket = *session.socket;
+    const Instant now = witness_.world.now();
+    // A router that is kept from reading a full buffer cannot tell whether the neighbor is silent.
+    if (socket.cable->back->read_rate != unlimited && socket.is_backed_up())
+      socket.kept_backed_up_at = now;
+    if (now - socket.in().last_arrival > session.plan->hold_time + Seconds{1} &&
+        now - socket.kept_backed_up_at > Seconds{2}) {
       fail(fmt::format("promise 2: still believes in r{} after a hold time of silence", index));
     }
   }

@@ -29,7 +29,8 @@ void Network::answer(Socket& caller) {
   Socket& callee = *caller.peer;
   const Machine& far = machine_of(callee);
   if (caller.cable->is_cut || callee.cable->is_cut || !far.has_power) return;
-  if (!far.is_listening) {
+  callee.answered_at = world_.now();
+  if (far.listening_since == never) {
     send_reset(caller);
     return;
   }
@@ -64,7 +65,7 @@ void Network::deliver(Socket& sender, std::size_t position, bool with_fin) {
   Socket& receiver = *sender.peer;
   Machine& far = machine_of(receiver);
   if (sender.cable->is_cut || !far.has_power) return;
-  if (receiver.state == unborn && far.is_listening) {
+  if (receiver.state == unborn && far.listening_since <= receiver.answered_at) {
     receiver.state = incoming;
     sender.out.last_arrival = world_.now();
     far.sockets.push_back(&receiver);

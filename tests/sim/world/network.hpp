@@ -63,16 +63,19 @@ struct Socket {
   bool is_writable = false;
   bool is_reset = false;
   bool ended_without_excuse = false;
+  Instant answered_at;  // a handshake does not outlive the process that began it
   Instant next_read;
+  Instant kept_backed_up_at;  // the last time that a limit on reading left it so
   Stream out;
 
   [[nodiscard]] Stream& in() const { return peer->out; }
+  [[nodiscard]] bool is_backed_up() const { return in().arrived - in().read >= 16 << 10; }
   [[nodiscard]] bool is_gone() const { return state >= State::closed; }
 };
 
 struct Machine {
   bool has_power = true;
-  bool is_listening = false;
+  Instant listening_since = never;
   std::vector<Socket*> sockets;
   std::function<void()> wake;
 };

@@ -31,7 +31,8 @@ Blueprint& Node::edit() {
 void Node::start() {
   loaded_ = edited_;
   is_edited_ = false;
-  machine_.has_power = machine_.is_listening = true;
+  machine_.has_power = true;
+  machine_.listening_since = world_.now();
   Host& host = *this;
   router_ = std::make_unique<Router>(make_config(loaded_), host, world_.dice.bits(), world_.now());
   monitor_ = std::make_unique<Monitor>(witness_, loaded_, *router_, tally_);
@@ -43,7 +44,7 @@ void Node::crash(bool with_fin) {
   router_.reset();
   monitor_.reset();
   tally_.held = 0;
-  machine_.is_listening = false;
+  machine_.listening_since = never;
   if (!with_fin) witness_.network.cut_power(edited_.self.index);
   while (!machine_.sockets.empty()) witness_.network.close(*machine_.sockets.back());
 }
@@ -181,7 +182,7 @@ ConnectionHealth Node::health(ConnectionId id) {
           .round_trip = 2 * socket.cable->traits.delay,
           .has_unread = socket.in().read < socket.in().arrived,
           .has_unsent = socket.out.arrived < socket.out.written,
-          .is_backed_up = socket.in().arrived - socket.in().read >= 16 << 10};
+          .is_backed_up = socket.is_backed_up()};
 }
 
 void Node::log(std::string_view line) { narrate(world_, "r{} {}", loaded_.self.index, line); }

@@ -1,0 +1,163 @@
+# Pacing: when to announce a backup
+
+When a prefix dies, each router that loses it falls back on routes that are dead too, and announces
+them. Sent at once, one withdrawal at the edge of 1,000 daemons cost 8.5 to 9.0 times the *floor* of
+one UPDATE on each session that carried the route. The aim was 1.2, with a backup announced within
+150 ms on an idle router.
+
+**Shipped: hold on loss.** A router that loses its installed route installs the backup and sends
+every withdrawal at once, but announces nothing for that prefix during a hold. Colleagues get a
+withdrawal meanwhile. The hold is 3 round trips plus 8 times the event loop's lag beyond 15 ms, kept
+between 100 and 900 ms, and its length is judged when it would end.
+
+It costs 1.00 times the floor on 1,000 daemons, and on five daemons a backup reached the customer 111
+to 117 ms after the loss (five runs). The price is
+reachability: routers go without a route for longer than under any unpaced scheme. And it does not
+reach the floor on deep chains of slow links, on dense meshes of them, or on very large ones.
+
+## The options
+
+[variants.patch](experiments/pacing/variants.patch) adds them all to commit 3dda433, chosen by words
+in `KESTREL_PACING`.
+
+| word | what changes |
+| --- | --- |
+| `at-once` | no pacing; changes only coalesce |
+| `interval` | one batch of announcements to external neighbors every 500 ms |
+| `fixed` | the first design: 3 round trips + 2 x lag, at most 600 ms, fixed when the hold begins. With `steep`, 6 x lag |
+| `exempt` | colleagues are not held |
+| `flush` | external neighbors get a withdrawal during the hold too |
+| `rule4` | no hold for a colleague's withdrawal within half a hold of an announcement |
+| `busy` | the hold goes on, for up to 1 s more, until no UPDATE has been read for 20 ms |
+| `age` | the time that input waited in the socket counts as lag |
+| `renew` | each further loss restarts the hold |
+
+## In the simulator
+
+`kestrel-sim study --routers 300 --trials 10 --shape SHAPE`, one prefix at a time, with the same
+events for every option. Each cell is: LAN / links of up to 40 ms (`--delay 40`) / up to 100 ms of
+wait for a processor (`--lag 100`) / the same wait beginning with the event (`--sudden`).
+
+The origin withdraws. UPDATEs over the floor:
+
+| | tiered | dense | chain |
+| --- | --- | --- | --- |
+| `at-once` | 7.0 / 16 / 4.9 / 4.7 | 14 / 60 / 7.6 / 8.4 | 24 / 225 / 14 / 15 |
+| `interval` | 5.0 / 3.1 / 2.6 / 2.7 | 6.4 / 3.5 / 4.0 / 3.6 | 5.1 / 4.3 / 6.0 / 6.0 |
+| **shipped** | 1.00 / 1.03 / 1.02 / 1.17 | 1.00 / 1.28 / 1.06 / 1.55 | 1.00 / 3.8 / 2.1 / 2.6 |
+| `fixed` | 1.00 / 1.03 / 1.49 / 2.1 | 1.00 / 1.28 / 3.0 / 3.5 | 1.00 / 3.9 / 5.9 / 6.3 |
+| `exempt` | 2.1 / 2.6 / 2.0 / 2.2 | 2.9 / 5.6 / 3.4 / 3.8 | 3.0 / 8.6 / 5.5 / 5.7 |
+| `flush` | 1.00 / 1.00 / 1.01 / 1.26 | 1.00 / 1.00 / 1.01 / 1.10 | 1.00 / 1.00 / 1.09 / 1.19 |
+| `rule4` | 1.00 / 1.03 / 1.05 / 1.33 | 1.00 / 1.46 / 1.08 / 1.49 | 1.00 / 6.3 / 3.0 / 3.2 |
+| `busy` | 1.00 / 1.03 / 1.02 / 1.09 | 1.00 / 1.27 / 1.06 / 1.27 | 1.00 / 3.4 / 1.94 / 2.4 |
+| `age` | 1.00 / 1.03 / 1.02 / 1.09 | 1.00 / 1.28 / 1.04 / 1.26 | 1.00 / 3.8 / 2.0 / 2.2 |
+| `renew` | 1.00 / 1.02 / 1.02 / 1.13 | 1.00 / 1.03 / 1.04 / 1.26 | 1.00 / 2.4 / 1.74 / 1.83 |
+
+A link on the way fails. Milliseconds until the last router is final, the worst of 10:
+
+| | tiered | dense | chain |
+| --- | --- | --- | --- |
+| `at-once` | 2 / 220 / 704 / 649 | 1 / 125 / 290 / 369 | 4 / 442 / 990 / 1153 |
+| `interval` | 502 / 1034 / 1201 / 1375 | 1 / 568 / 242 / 743 | 503 / 2222 / 2375 / 2464 |
+| **shipped** | 112 / 392 / 1189 / 1484 | 111 / 366 / 1080 / 1012 | 553 / 1134 / 2885 / 2879 |
+| `fixed` | 112 / 391 / 779 / 919 | 111 / 366 / 575 / 515 | 553 / 1136 / 1839 / 1521 |
+| `exempt` | 112 / 390 / 1123 / 1115 | 110 / 262 / 821 / 779 | 553 / 1134 / 2924 / 2948 |
+| `flush` | 112 / 391 / 1077 / 1096 | 111 / 343 / 1075 / 1018 | 223 / 805 / 2547 / 3089 |
+| `rule4` | 112 / 391 / 1118 / 1029 | 111 / 366 / 1063 / 1017 | 333 / 845 / 2760 / 2081 |
+| `busy` | 133 / 566 / 1516 / 1173 | 151 / 385 / 1893 / 1193 | 594 / 1149 / 3981 / 3409 |
+| `age` | 112 / 392 / 1602 / 1086 | 111 / 366 / 1052 / 1060 | 553 / 1134 / 4002 / 3560 |
+| `renew` | 112 / 454 / 1213 / 1484 | 111 / 366 / 1034 / 962 | 553 / 1165 / 3689 / 3915 |
+
+The same failure. Router-seconds for which packets were lost although a backup existed, on average:
+
+| | tiered | dense | chain |
+| --- | --- | --- | --- |
+| `at-once` | 0.0 / 0.9 / 1.3 / 1.8 | 0.0 / 0.0 / 0.0 / 0.0 | 0.0 / 2.0 / 2.9 / 1.8 |
+| `interval` | 0.0 / 1.3 / 1.5 / 2.1 | 0.0 / 0.0 / 0.0 / 0.0 | 0.0 / 2.3 / 2.5 / 3.2 |
+| **shipped** | 0.7 / 2.5 / 5.8 / 4.2 | 0.0 / 0.1 / 0.2 / 0.1 | 1.0 / 6.5 / 10.7 / 14.4 |
+| `fixed` | 0.7 / 2.5 / 3.4 / 3.8 | 0.0 / 0.1 / 0.1 / 0.1 | 1.0 / 6.5 / 11.3 / 7.9 |
+| `exempt` | 0.1 / 1.1 / 1.9 / 2.7 | 0.0 / 0.0 / 0.0 / 0.0 | 0.0 / 1.7 / 1.4 / 2.5 |
+| `flush` | 1.2 / 3.4 / 8.0 / 6.5 | 0.0 / 0.1 / 0.1 / 0.1 | 10.0 / 33.6 / 83.9 / 70.6 |
+| `rule4` | 0.7 / 2.5 / 5.6 / 4.5 | 0.0 / 0.1 / 0.1 / 0.1 | 0.5 / 6.3 / 7.6 / 6.4 |
+| `busy` | 0.7 / 2.5 / 5.6 / 4.6 | 0.0 / 0.1 / 0.1 / 0.1 | 0.8 / 7.0 / 12.9 / 14.2 |
+| `age` | 0.7 / 2.5 / 5.5 / 5.3 | 0.0 / 0.1 / 0.2 / 0.1 | 1.0 / 6.5 / 10.9 / 12.1 |
+| `renew` | 0.7 / 2.5 / 6.0 / 5.0 | 0.0 / 0.1 / 0.2 / 0.1 | 1.0 / 6.5 / 15.1 / 14.1 |
+
+## On real daemons
+
+[on_daemons.py](experiments/pacing/on_daemons.py) runs `kestrel-lab` with three withdrawals at the
+edge, and then resets a member's sessions. The 32-core machine was badly overloaded by other work
+(load average 130 to 700), and stalls of over 100 ms were common, so only large differences mean
+anything. The shipped row was taken later, at the lower end of that load, and from a build that also
+has huge pages and batch scheduling. The
+lab's relay hides its delay from TCP, so these runs add the 40 ms to the measured round trip.
+
+300 daemons and 5,000 prefixes, one run a cell. UPDATEs over the floor, in three withdrawals:
+
+| | tiered | tiered, 20 ms | dense | dense, 20 ms | chain | chain, 20 ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| `at-once` | 5.1-6.5 | 9.5-14.3 | 10.3-10.9 | 16.9-21.5 | 19.4-22.3 | 34.7-45.0 |
+| `interval` | 2.5-2.9 | 2.5-3.6 | 3.2-3.3 | 5.3-6.6 | 3.2 | 5.0-13.4 |
+| **shipped** | 1.0 | 1.2-2.6 | 1.0-2.2 | 3.7-6.2 | 1.0 | 9.2-10.6 |
+| `fixed` | 1.0-1.9 | 1.0-3.8 | 1.0-2.6 | 4.2-9.8 | 1.0-2.5 | 10.5-17.2 |
+| `fixed,exempt` | 1.6-2.4 | 2.8-6.6 | 5.1-6.6 | 11.3-13.6 | 5.0-8.2 | 17.8-23.0 |
+| `fixed,flush` | 1.0 | 1.0 | 1.0-4.0 | 4.0-16.2 | 1.0-2.7 | 4.8-10.1 |
+| `fixed,rule4` | 1.0 | 1.0-5.1 | 1.0-5.4 | 8.3-14.8 | 1.0-6.7 | 10.5-23.7 |
+| `fixed,busy` | 1.0 | 1.4-4.7 | 1.1-3.5 | 6.0-9.3 | 1.0-3.5 | 7.7-12.4 |
+| `fixed,age,steep` | 1.0 | 1.0-2.7 | 1.0-4.2 | 4.4-7.2 | 1.0-2.8 | 6.1-8.6 |
+
+The largest carrier goes. Seconds to clean / *absent*: the time for which routes that came back were
+missing, summed over routers, in seconds of a whole table:
+
+| | tiered | tiered, 20 ms | dense | dense, 20 ms | chain | chain, 20 ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| `at-once` | 0.3 / 0.38 | 0.5 / 0.45 | 0.4 / 0.01 | 1.3 / 0.13 | 0.5 / 0.00 | 3.7 / 0.08 |
+| `interval` | 1.0 / 0.13 | 0.8 / 0.71 | 0.4 / 0.00 | 0.9 / 0.04 | 0.6 / 0.00 | 1.4 / 0.02 |
+| **shipped** | 0.3 / 2.82 | 0.5 / 2.19 | 0.2 / 0.05 | 1.4 / 0.36 | 0.2 / 0.02 | 1.1 / 0.09 |
+| `fixed` | 0.3 / 1.52 | 0.6 / 4.15 | 0.7 / 0.24 | 1.6 / 0.39 | 0.3 / 0.02 | 2.2 / 0.24 |
+| `fixed,exempt` | 0.3 / 0.19 | 0.7 / 0.36 | 0.7 / 0.01 | 1.5 / 0.07 | 1.6 / 0.01 | 4.5 / 0.05 |
+| `fixed,flush` | 0.6 / 2.31 | 0.6 / 3.44 | 0.2 / 0.05 | 1.4 / 0.38 | 5.1 / 1.00 | 0.5 / 0.03 |
+| `fixed,rule4` | 0.3 / 2.23 | 0.6 / 3.60 | 0.3 / 0.13 | 3.4 / 0.57 | 1.2 / 0.06 | 1.0 / 0.12 |
+| `fixed,busy` | 0.3 / 1.83 | 0.5 / 3.49 | 0.4 / 0.06 | 1.9 / 0.38 | 0.2 / 0.03 | 0.7 / 0.04 |
+| `fixed,age,steep` | 0.4 / 2.40 | 0.6 / 3.52 | 0.8 / 0.08 | 0.7 / 0.20 | 0.8 / 0.02 | 0.8 / 0.04 |
+
+Overload: 300 daemons and 100,000 prefixes on one core, tiered, three runs a cell.
+
+| | member with 10%: clean, s | UPDATEs, thousands | absent | carrier: clean, s | UPDATEs, thousands | absent |
+| --- | --- | --- | --- | --- | --- | --- |
+| `at-once` | 3.8-6.3 | 820-988 | 4.0-10.8 | 1.4-2.5 | 197-205 | 2.8-5.4 |
+| **shipped** | 0.8-0.9 | 36-71 | 0.7-2.5 | 1.3-1.6 | 196-215 | 11.1-15.6 |
+| `fixed` | 2.8-6.5 | 336-576 | 5.3-14.8 | 1.9-2.1 | 209-212 | 5.5-5.9 |
+| `fixed,busy` | 3.1-5.7 | 281-709 | 7.0-16.3 | 1.7-4.3 | 207-214 | 7.5-12.7 |
+| `fixed,age,steep` | 2.6-5.2 | 285-656 | 5.7-16.9 | 1.5-1.8 | 191-199 | 5.8-11.9 |
+
+The whole exchange (2,400 daemons, 900,000 prefixes, BFD and churn), single runs. Millions of
+UPDATEs / seconds of repair:
+
+| hold | member with 10% | largest carrier |
+| --- | --- | --- |
+| 2 x lag up to 600 ms, fixed at its start (on another machine) | 27.1 / 4.57 | |
+| 2 x lag up to 600 ms, judged at its end | 11.8 / 2.30 | 12.9 / 1.59 |
+| 8 x lag up to 1,000 ms, judged at its end | 5.1 / 1.22 | 9.9 / 2.13 |
+| 16 x lag up to 1,500 ms, judged at its end | 7.7 / 1.32 | 9.9 / 2.99 |
+
+## Why this one
+
+- **The first guess was wrong under overload.** A hold fixed at its start reads the lag before the
+  loss has caused any, and ends before the withdrawals arrive. Judging it at its end mattered more
+  than any other variant. A longer hold helps when prefixes die and hurts when they only move, as
+  after a carrier's cut; 8 x lag up to 900 ms sits between the two.
+- **`at-once`, `interval` and `exempt`** lose far less reachability, but miss the floor by a factor
+  of 1.6 or more even on a LAN. If reachability ever counts for more than UPDATEs, `exempt` is the one
+  to take.
+- **`flush`** alone stays near the floor on slow chains, but withdraws routes that still work: five to ten
+  times the lost reachability there.
+- **`rule4`** shortens repair on a LAN chain, costs UPDATEs on slow chains, and needs a time
+  for each prefix.
+- **`busy`, `age` and `renew`** each gain a little when overload is sudden. Under the Internet's
+  constant churn `busy` would always run to its limit. `renew` lets a flapping route keep a stale one
+  at the neighbors, unless each row counts its renewals, and gained nothing on the whole exchange.
+  `age` is the best next step, but was not tried on the whole exchange.
+
+The simulator found one fault in the first version: if a neighbor's export filter refused the backup,
+that withdrawal waited for the hold as well. Filters now run on held routes, for withdrawals only.
