@@ -8,6 +8,7 @@
 #include "base/file_descriptor.hpp"
 #include "control/socket/protocol.hpp"
 #include "io/socket_address.hpp"
+#include "io/socket_path.hpp"
 #include "io/system_error.hpp"
 
 namespace kestrel::ctl {
@@ -20,7 +21,7 @@ FileDescriptor connect_to(const Command& command) {
   const timeval patience{.tv_sec = command.patience.count()};
   set_option(socket.get(), SOL_SOCKET, SO_RCVTIMEO, patience);
   set_option(socket.get(), SOL_SOCKET, SO_SNDTIMEO, patience);
-  if (control::SocketPath{command.socket}.connect(socket.get())) return socket;
+  if (SocketPath{command.socket}.connect(socket.get())) return socket;
   const int error = errno;
   throw std::runtime_error{fmt::format(
       "cannot reach kestreld at {}: {} ({})", command.socket.native(), error_text(error),

@@ -1,10 +1,10 @@
 #include <fmt/format.h>
-#include <sys/resource.h>
 
 #include <CLI/CLI.hpp>
 
 #include "config/load.hpp"
 #include "daemon/daemon.hpp"
+#include "io/descriptor_limit.hpp"
 
 namespace kestrel {
 namespace {
@@ -33,13 +33,6 @@ std::expected<Options, int> parse_options(int argc, char** argv) {
     return std::unexpected(app.exit(error));
   }
   return options;
-}
-
-void allow_most_descriptors() {
-  rlimit descriptors{};
-  getrlimit(RLIMIT_NOFILE, &descriptors);
-  descriptors.rlim_cur = descriptors.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &descriptors);
 }
 
 int run(int argc, char** argv) {

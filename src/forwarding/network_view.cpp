@@ -6,8 +6,6 @@
 namespace kestrel {
 namespace {
 
-Prefix host_prefix(const Address& address) { return {address, address_bits(address.family())}; }
-
 auto rank_of(const OtherRoute& route) { return std::tie(route.prefix, route.table, route.metric); }
 
 OtherRoute lowest_at(const Prefix& prefix, std::uint32_t table, std::uint32_t metric) {
@@ -96,7 +94,7 @@ unsigned NetworkView::link_of(const Address& neighbor, const std::string& name) 
   std::tuple<bool, unsigned, unsigned> best{};
   for (const LinkAddress& address : addresses_) {
     if (address.local == neighbor) return 0;
-    if (!address.subnet.contains(host_prefix(neighbor))) continue;
+    if (!address.subnet.contains(Prefix::host(neighbor))) continue;
     best = std::max(best,
                     {has_carrier(address.interface), address.subnet.length(), address.interface});
   }

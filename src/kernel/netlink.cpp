@@ -63,7 +63,7 @@ void Netlink::send() {
       refusals_.push_back({message.nlmsg_seq, error_in(message)});
   };
   for (Read result{}; (result = read(note_refusal)) != Read::nothing;) {
-    if (result == Read::overrun) checked(-1, "netlink answers");
+    if (result == Read::overrun) throw_errno("netlink answers");
   }
 }
 

@@ -1,5 +1,7 @@
 #include "control/socket/client.hpp"
 
+#include <sys/socket.h>
+
 #include <boost/endian/conversion.hpp>
 
 namespace kestrel::control {

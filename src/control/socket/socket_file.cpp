@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
-#include "control/socket/protocol.hpp"
+#include "io/socket_path.hpp"
 #include "io/system_error.hpp"
 
 namespace kestrel::control {

@@ -7,8 +7,8 @@
 #include <list>
 
 #include "io/event_loop.hpp"
-#include "io/socket_address.hpp"
 #include "io/system_error.hpp"
+#include "io/tcp.hpp"
 #include "lab/support/parallel.hpp"
 #include "lab/support/wall_clock.hpp"
 
@@ -23,7 +23,7 @@ constexpr std::size_t max_in_flight = 1024 * 1024;
 constexpr std::uint64_t reads_per_second = 50;  // when limited
 
 FileDescriptor tcp_socket() {
-  FileDescriptor socket{::socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)};
+  FileDescriptor socket = open_tcp_socket(Family::ipv4);
   set_option(socket.get(), SOL_SOCKET, SO_RCVBUF, socket_buffer);
   set_option(socket.get(), SOL_SOCKET, SO_SNDBUF, socket_buffer);
   set_option(socket.get(), IPPROTO_TCP, TCP_MAXSEG, segment_size);
@@ -137,7 +137,7 @@ class Worker {
     const SocketAddress local{{source, 0}};
     const SocketAddress onward{{target, settings_.onward_port}};
     if (!callee || bind(callee.get(), local.get(), local.size) != 0) return;
-    if (connect(callee.get(), onward.get(), onward.size) != 0 && errno != EINPROGRESS) return;
+    if (!begin_connect(callee, onward)) return;
 
     const auto connection = connections_.emplace(connections_.end());
     connection->flows.emplace_back(caller.get(), callee.get(), settings_.delay,

@@ -2,10 +2,10 @@
 
 #include <poll.h>
 #include <sys/socket.h>
-#include <sys/un.h>
 
 #include <array>
 
+#include "io/socket_path.hpp"
 #include "io/system_error.hpp"
 #include "lab/support/interruption.hpp"
 #include "lab/support/refusal.hpp"
@@ -15,9 +15,7 @@ namespace kestrel::lab {
 Call::Call(const std::filesystem::path& socket, Query query)
     : socket_{checked(::socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket")},
       query_{std::move(query)} {
-  sockaddr_un address{.sun_family = AF_UNIX};
-  socket.native().copy(address.sun_path, sizeof(address.sun_path) - 1);
-  if (connect(socket_.get(), reinterpret_cast<sockaddr*>(&address), sizeof(address)) != 0) {
+  if (!SocketPath{socket}.connect(socket_.get())) {
     refuse("cannot connect to {}: {}", socket.string(), error_text());
   }
 }

@@ -3,6 +3,7 @@
 #include <sched.h>
 #include <sys/resource.h>
 
+#include "io/descriptor_limit.hpp"
 #include "lab/run/player.hpp"
 #include "lab/run/work_folder.hpp"
 #include "lab/support/interruption.hpp"
@@ -31,10 +32,7 @@ void check_hosts(const Scenario& scenario, const RunOptions& options) {
 // Thousands of busy daemons must not make the events late. Children and other threads keep the
 // usual priority, and without the privilege the lab does without.
 void claim_resources() {
-  rlimit files{};
-  getrlimit(RLIMIT_NOFILE, &files);
-  files.rlim_cur = files.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &files);
+  allow_most_descriptors();
   const sched_param unused{};
   sched_setscheduler(0, SCHED_OTHER | SCHED_RESET_ON_FORK, &unused);
   setpriority(PRIO_PROCESS, 0, -20);
