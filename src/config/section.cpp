@@ -153,9 +153,9 @@ std::vector<Value> Section::items(std::string_view key) const {
   return found ? found->items() : std::vector<Value>{};
 }
 
-bool Section::flag(std::string_view key, bool otherwise) const {
+bool Section::flag(std::string_view key) const {
   const auto found = find(key);
-  return found ? found->boolean() : otherwise;
+  return found && found->boolean();
 }
 
 }  // namespace kestrel::config

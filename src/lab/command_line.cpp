@@ -11,6 +11,32 @@ CLI::Validator one_of(const std::map<std::string, Enum>& choices) {
   return CLI::IsMember{names} & CLI::Transformer{choices}.description("");
 }
 
+// Returns --hosts, which all the others of its group need.
+CLI::Option* describe_hosts(CLI::App& command, RunOptions& options) {
+  auto* group = command.add_option_group("Several hosts");
+  auto* hosts = group->add_option("--hosts", options.hosts, "Every host's name or IPv4 address")
+                    ->delimiter(',')
+                    ->allow_extra_args(false)
+                    ->default_str("");
+  for (auto* needed :
+       {group->add_option("--host-index", options.fleet.host,
+                          "This host's place in the list, from 0"),
+        group->add_option("--start-at", options.start_at, "Unix time of the cold start"),
+        group->add_option("--record", options.record_folder,
+                          "The folder for this host's record")}) {
+    hosts->needs(needed->needs(hosts)->default_str(""));
+  }
+  group
+      ->add_option("--start-window", options.start_window,
+                   "Seconds for the cold start and its check")
+      ->check(CLI::Range(1.0, 1e6))
+      ->needs(hosts);
+  group->add_option("--check-window", options.check_window, "Seconds for each other check")
+      ->check(CLI::Range(1.0, 1e6))
+      ->needs(hosts);
+  return hosts;
+}
+
 }  // namespace
 
 void describe(CLI::App& command, Recipe& recipe) {
@@ -86,32 +112,11 @@ void describe(CLI::App& command, RunOptions& options) {
       .add_option("--timeout", options.timeout, "Seconds to wait for a mesh that is still at work")
       ->check(CLI::Range(60.0, 1e6));
 
-  auto* group = command.add_option_group("Several hosts");
-  auto* hosts = group->add_option("--hosts", options.hosts, "Every host's name or IPv4 address")
-                    ->delimiter(',')
-                    ->allow_extra_args(false)
-                    ->default_str("")
-                    ->excludes(bird, delay);
+  auto* hosts = describe_hosts(command, options)->excludes(bird, delay);
   command
       .add_flag("--forwarding", options.forwarding,
                 "A network namespace for each router, kernel routes, and real packets")
       ->excludes(bird, delay, hosts);
-  for (auto* needed :
-       {group->add_option("--host-index", options.fleet.host,
-                          "This host's place in the list, from 0"),
-        group->add_option("--start-at", options.start_at, "Unix time of the cold start"),
-        group->add_option("--record", options.record_folder,
-                          "The folder for this host's record")}) {
-    hosts->needs(needed->needs(hosts)->default_str(""));
-  }
-  group
-      ->add_option("--start-window", options.start_window,
-                   "Seconds for the cold start and its check")
-      ->check(CLI::Range(1.0, 1e6))
-      ->needs(hosts);
-  group->add_option("--check-window", options.check_window, "Seconds for each other check")
-      ->check(CLI::Range(1.0, 1e6))
-      ->needs(hosts);
 }
 
 }  // namespace kestrel::lab

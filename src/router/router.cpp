@@ -25,26 +25,7 @@ void Router::reconfigure(std::shared_ptr<const Config> config, Instant now) {
   set_time(now);
   parts_.settings.config = config;
   parts_.rib.table.sources[local_slot].asn = config->asn;
-  const std::vector<NeighborConfig>& wanted = config->neighbors;
-  const std::vector<Neighbor*> kept = predecessors(*config);
-  auto old = std::exchange(neighbors_, std::vector<std::unique_ptr<Neighbor>>(wanted.size()));
-  for (std::size_t i = 0; i < wanted.size(); ++i) {
-    if (kept[i] == nullptr) continue;
-    neighbors_[i] = std::move(*std::ranges::find(old, kept[i], &std::unique_ptr<Neighbor>::get));
-  }
-  for (const std::unique_ptr<Neighbor>& removed : old) {
-    if (!removed) continue;
-    removed->session().disable({ErrorCode::neighbor_removed}, now);
-    by_slot_[removed->slot()] = nullptr;
-  }
-  for (std::size_t i = 0; i < wanted.size(); ++i) {
-    if (neighbors_[i]) continue;
-    const Slot slot = free_slot();
-    seed_ = seed_ * 6364136223846793005 + 1442695040888963407;  // Knuth's MMIX generator
-    neighbors_[i] = std::make_unique<Neighbor>(parts_, slot, wanted[i], seed_ >> 32, now);
-    by_slot_[slot] = neighbors_[i].get();
-  }
-  for (std::size_t i = 0; i < wanted.size(); ++i) neighbors_[i]->reconfigure(wanted[i], now);
+  replace_neighbors(*config, now);
   parts_.rib.originator.set_target(std::move(config));
 }
 
@@ -135,17 +116,7 @@ Instant Router::run(Instant now) {
   due_ = timers_due_ = run_timers(now);
   const std::size_t slice = std::min(largest_slice, smallest_slice + std::exchange(bytes_read_, 0));
   due_ = std::min(due_, rib.run(now, slice));
-  if (!rib.has_dead_routes()) {
-    rib.exporter.fill(should_finish_reading(now), slice);
-    for (const auto& neighbor : neighbors_) {
-      if (Connection* connection = neighbor->session().established()) connection->flush(now);
-    }
-    if (rib.exporter.can_fill()) {
-      due_ = now;
-    } else {
-      reading_ = {};
-    }
-  }
+  if (!rib.has_dead_routes()) send_round(slice, now);
   due_ = std::max(due_, now);
   return due_;
 }
@@ -189,6 +160,29 @@ Neighbor* Router::owner_of(ConnectionId id) {
   return found->get();
 }
 
+void Router::replace_neighbors(const Config& config, Instant now) {
+  const std::vector<NeighborConfig>& wanted = config.neighbors;
+  const std::vector<Neighbor*> kept = predecessors(config);
+  auto old = std::exchange(neighbors_, std::vector<std::unique_ptr<Neighbor>>(wanted.size()));
+  for (std::size_t i = 0; i < wanted.size(); ++i) {
+    if (kept[i] == nullptr) continue;
+    neighbors_[i] = std::move(*std::ranges::find(old, kept[i], &std::unique_ptr<Neighbor>::get));
+  }
+  for (const std::unique_ptr<Neighbor>& removed : old) {
+    if (!removed) continue;
+    removed->session().disable({ErrorCode::neighbor_removed}, now);
+    by_slot_[removed->slot()] = nullptr;
+  }
+  for (std::size_t i = 0; i < wanted.size(); ++i) {
+    if (neighbors_[i]) continue;
+    const Slot slot = free_slot();
+    seed_ = seed_ * 6364136223846793005 + 1442695040888963407;  // Knuth's MMIX generator
+    neighbors_[i] = std::make_unique<Neighbor>(parts_, slot, wanted[i], seed_ >> 32, now);
+    by_slot_[slot] = neighbors_[i].get();
+  }
+  for (std::size_t i = 0; i < wanted.size(); ++i) neighbors_[i]->reconfigure(wanted[i], now);
+}
+
 Slot Router::free_slot() {
   const auto slot = std::find(by_slot_.begin() + 1, by_slot_.end(), nullptr) - by_slot_.begin();
   by_slot_.resize(std::max<std::size_t>(by_slot_.size(), slot + 1));
@@ -206,6 +200,19 @@ Instant Router::run_timers(Instant now) {
   }
   parts_.rib.exporter.pacer().note_round_trip(worst_round_trip);
   return next;
+}
+
+void Router::send_round(std::size_t slice, Instant now) {
+  Exporter& exporter = parts_.rib.exporter;
+  exporter.fill(should_finish_reading(now), slice);
+  for (const auto& neighbor : neighbors_) {
+    if (Connection* connection = neighbor->session().established()) connection->flush(now);
+  }
+  if (exporter.can_fill()) {
+    due_ = now;
+  } else {
+    reading_ = {};
+  }
 }
 
 bool Router::should_finish_reading(Instant now) {

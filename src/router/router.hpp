@@ -64,8 +64,10 @@ class Router {
   };
 
   [[nodiscard]] Neighbor* owner_of(ConnectionId id);
+  void replace_neighbors(const Config& config, Instant now);
   Slot free_slot();
   Instant run_timers(Instant now);
+  void send_round(std::size_t slice, Instant now);
   bool should_finish_reading(Instant now);
 
   RouterParts parts_;
