@@ -49,9 +49,6 @@ class Border:
         wait_for(lambda: any("group" in each for each in kernel_nexthops(self.host)), "a group")
         return expected
 
-    def assert_kernel_clean(self) -> None:
-        assert (kernel_routes(self.host), kernel_nexthops(self.host)) == ([], [])
-
 
 @pytest.fixture
 def border(network: Network) -> Border:
