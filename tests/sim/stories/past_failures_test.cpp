@@ -23,9 +23,9 @@ TEST(PastFailures, AStaleHandshakeCountedAsASignOfLife) { replay({30392, 63535})
 
 TEST(PastFailures, AOneWayCutTookTwoHoldTimesToReachBothEnds) { replay({31175, 41839, 63935}); }
 
-TEST(PastFailures, AHandshakeOutlivedALossOfPower) { replay({92904}); }
+TEST(PastFailures, AHandshakeOutlivedALossOfPower) { replay({54584, 92904}); }
 
-TEST(PastFailures, AStuckReaderImposedTheSilenceItself) { replay({74072, 81096, 82678}); }
+TEST(PastFailures, AStuckReaderImposedTheSilenceItself) { replay({60313, 74072, 81096, 82678}); }
 
 }  // namespace
 }  // namespace kestrel::sim
