@@ -60,10 +60,20 @@ That is the price of keeping no queue, and it was left alone.
 
 | idea | result | why not |
 | --- | --- | --- |
-| huge pages for the whole heap (`glibc.malloc.hugetlb=1`) | 40 feeds of 450,000: 8.5 to 6.4 s. Nine million prefixes: 3.6 to 4.4 s. *border*: no change | it loses as often as it wins here: touching fresh huge pages cost 3 ms a MB, against 0.6 |
+| prefetch a prefix's bucket while the next UPDATEs are decoded, and spare the second probe ([patch](experiments/early-prefetch.patch)) | *transfer* 0.182 to 0.194 s, *wide* 1.24 to 1.26 s | no gain |
+| batches of 128 UPDATEs, not 48 | *transfer* 0.253 to 0.242 s, *wide* 1.52 to 1.54 s | too little for the memory in 2,400 daemons |
+| the same, prefetching twice as far ahead | 0.241 s and 1.53 s | the same |
 | link-time optimization | medians of six: *transfer* 0.23 to 0.24 s, *wide* 1.63 to 1.52 s | within the noise |
 | hold announcements for up to 64 MB of input, not 4 | *border* 2.04 to 1.86 s | within the noise, and a change would wait longer behind a full feed |
 | the same, and for 5 s, not 0.5 | *border* 1.90 s, and 5 MiB more | the same |
+
+The first three rows were timed with the rivals sharing one core at the same moment, as means of 18
+to 21 runs. That cancels most of the noise; taking turns had shown the first as a gain of a quarter,
+and then as a loss.
+
+Huge pages are kept for the exchange's sake. For one router they are a draw: with them *wide* took
+1.45 s against 1.53, and *transfer* 0.233 against 0.222, since a fresh huge page cost 3 ms a MB here
+and small ones 0.6.
 
 Threads for fan-out were not built. The sockets take about a tenth of *border*, and the rest is
 look-ups in a table that one thread owns. Parsing was not vectorized: decoding is about a tenth of
