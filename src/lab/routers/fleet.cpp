@@ -2,6 +2,7 @@
 
 #include <sys/un.h>
 
+#include <algorithm>
 #include <cmath>
 #include <csignal>
 #include <future>
@@ -16,6 +17,18 @@ namespace {
 // Spreads BIRD evenly through the list, so that members mix the makes.
 bool runs_bird(RouterIndex router, double share) {
   return std::floor((router + 1) * share) > std::floor(router * share);
+}
+
+// In a crowd, equal shares of the processors starve the hubs, which have ten times the work and
+// which every route crosses. So shares go by sessions, as the size of real routers does.
+constexpr std::size_t crowd = 200;
+
+int niceness_for(std::size_t sessions) {
+  constexpr double hub_sessions = 40;
+  constexpr double share_per_step = 1.25;
+  const double ratio = hub_sessions / std::clamp(static_cast<double>(sessions), 3.0, hub_sessions);
+  constexpr double strength = 0.6;  // any steeper, and small routers starve instead
+  return static_cast<int>(std::lround(strength * std::log(ratio) / std::log(share_per_step)));
 }
 
 }  // namespace
@@ -102,6 +115,8 @@ void Fleet::launch_stopped() {
 void Fleet::start(RouterIndex router) {
   processes_[router].emplace(make(router).command(router), setup_.file(router, ".log"),
                              setup_.network.namespace_of(router));
+  if (routers_.size() < crowd) return;
+  processes_[router]->lower_priority(niceness_for(setup_.scenario.routers[router].links.size()));
 }
 
 void Fleet::kill(RouterIndex router) {

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sched.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -71,6 +72,10 @@ Process::~Process() {
 
 void Process::signal(int number) const {
   if (!status_) kill(id_, number);
+}
+
+void Process::lower_priority(int steps) const {
+  setpriority(PRIO_PROCESS, id_, getpriority(PRIO_PROCESS, 0) + steps);
 }
 
 void Process::wait() {

@@ -21,6 +21,7 @@ class Process {
   ~Process();
 
   void signal(int number) const;
+  void lower_priority(int steps) const;
   void wait();
   // How it ended, once it has.
   [[nodiscard]] std::optional<std::string> ending();
