@@ -27,6 +27,7 @@ class Rib {
 
   // Does one slice of work, and says when to call again.
   Instant run(Instant now, std::size_t rows_in_a_slice);
+  [[nodiscard]] bool is_purging() const { return !is_gone_.empty(); }
   // While this holds, nothing may be sent.
   [[nodiscard]] bool has_dead_routes() const;
   [[nodiscard]] bool is_settled() const;
@@ -40,7 +41,6 @@ class Rib {
   std::unique_ptr<KernelTable> kernel;  // null without [fib]
 
  private:
-  [[nodiscard]] bool is_purging() const { return !is_gone_.empty(); }
   void purge_slice(std::size_t rows);
   void reassess_slice();
 

@@ -13,6 +13,11 @@ constexpr std::size_t most_bytes_before_announcing = 4 << 20;
 // ones, by a row for each byte just read, so that heavy input cannot starve them.
 constexpr std::size_t smallest_slice = 2048;
 constexpr std::size_t largest_slice = 65536;
+// Promise 2. After a session is lost, neighbors hold dead routes until their replacements arrive.
+// So for a while output waits for no input, and outruns it however short of time the router is.
+constexpr Duration repair_time = Seconds{5};
+constexpr std::size_t bytes_for_a_repair_round = 8 << 10;
+constexpr std::size_t most_repair_rounds = 32;
 
 }  // namespace
 
@@ -114,9 +119,24 @@ Instant Router::run(Instant now) {
   Rib& rib = parts_.rib;
   if (now >= due_) rib.exporter.pacer().note_lag(now - due_, now);
   due_ = timers_due_ = run_timers(now);
-  const std::size_t slice = std::min(largest_slice, smallest_slice + std::exchange(bytes_read_, 0));
+  const std::size_t bytes_read = std::exchange(bytes_read_, 0);
+  const std::size_t slice = std::min(largest_slice, smallest_slice + bytes_read);
+  if (rib.is_purging()) repair_until_ = now + repair_time;
   due_ = std::min(due_, rib.run(now, slice));
-  if (!rib.has_dead_routes()) send_round(slice, now);
+  if (!rib.has_dead_routes()) {
+    const bool is_repairing = now < repair_until_;
+    const bool withdrawals_only = should_finish_reading(now) && !is_repairing;
+    std::size_t rounds =
+        1 +
+        (is_repairing ? std::min(bytes_read / bytes_for_a_repair_round, most_repair_rounds) : 0);
+    bool has_more = true;
+    for (; rounds > 0 && has_more; --rounds) has_more = send_round(withdrawals_only, slice, now);
+    if (has_more) {
+      due_ = now;
+    } else {
+      reading_ = {};
+    }
+  }
   due_ = std::max(due_, now);
   return due_;
 }
@@ -202,17 +222,14 @@ Instant Router::run_timers(Instant now) {
   return next;
 }
 
-void Router::send_round(std::size_t slice, Instant now) {
+// Returns whether another round could send more.
+bool Router::send_round(bool withdrawals_only, std::size_t slice, Instant now) {
   Exporter& exporter = parts_.rib.exporter;
-  exporter.fill(should_finish_reading(now), slice);
+  exporter.fill(withdrawals_only, slice);
   for (const auto& neighbor : neighbors_) {
     if (Connection* connection = neighbor->session().established()) connection->flush(now);
   }
-  if (exporter.can_fill()) {
-    due_ = now;
-  } else {
-    reading_ = {};
-  }
+  return exporter.can_fill();
 }
 
 bool Router::should_finish_reading(Instant now) {

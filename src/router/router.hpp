@@ -67,7 +67,7 @@ class Router {
   void replace_neighbors(const Config& config, Instant now);
   Slot free_slot();
   Instant run_timers(Instant now);
-  void send_round(std::size_t slice, Instant now);
+  bool send_round(bool withdrawals_only, std::size_t slice, Instant now);
   bool should_finish_reading(Instant now);
 
   RouterParts parts_;
@@ -79,6 +79,7 @@ class Router {
   Instant now_;
   Instant due_ = never;
   Instant timers_due_ = never;
+  Instant repair_until_;
   bool is_input_waiting_ = false;
   Reading reading_;
   std::size_t bytes_read_ = 0;  // since the last run()
