@@ -12,6 +12,7 @@ constexpr Duration redial_after_loss = Seconds{1};
 constexpr Duration connect_retry = Seconds{2};
 constexpr Duration open_wait = Seconds{15};
 constexpr Duration shortest_collision_wait = Seconds{1};
+constexpr Duration time_to_read = Milliseconds{100};
 constexpr Duration first_back_off = Seconds{4};
 constexpr Duration longest_back_off = Seconds{60};
 
@@ -282,7 +283,12 @@ void Session::run_timers(Connection& connection, Instant now) {
   if (const auto expired = connection.check_hold_timers(now)) {
     fail(connection, Notification{*expired}, now);
   } else if (connection.confirm_at != never) {
-    if (now >= connection.confirm_at || rival_of(connection) == nullptr) confirm(connection, now);
+    const Connection* rival = rival_of(connection);
+    // If it is we who stalled, the answer on the winner is waiting to be read.
+    if (now >= connection.confirm_at && rival != nullptr && host_.health(rival->id).has_unread) {
+      connection.confirm_at = now + time_to_read;
+    }
+    if (now >= connection.confirm_at || rival == nullptr) confirm(connection, now);
   } else if (now >= connection.keepalive_due) {
     latest_keepalive_ = std::max(latest_keepalive_, now - connection.keepalive_due);
     send_keepalive(connection, now);

@@ -27,5 +27,7 @@ TEST(PastFailures, AHandshakeOutlivedALossOfPower) { replay({54584, 92904}); }
 
 TEST(PastFailures, AStuckReaderImposedTheSilenceItself) { replay({60313, 74072, 81096, 82678}); }
 
+TEST(PastFailures, ACollisionWasDecidedWithTheAnswerStillUnread) { replay({26655, 39634}); }
+
 }  // namespace
 }  // namespace kestrel::sim
