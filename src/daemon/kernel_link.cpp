@@ -62,6 +62,7 @@ void KernelLink::configure(const Config& config) {
 
 void KernelLink::carrier_lost(unsigned interface) {
   if (table_ != nullptr) table_->carrier_lost(interface);
+  if (watcher_->has_carrier_now(interface)) return;  // a session may even be newer than the loss
   router_.set_time(Clock::now());
   for (const auto& neighbor : router_.neighbors()) {
     const SessionConfig& session = neighbor->config().session;

@@ -1,6 +1,7 @@
 #include "daemon/reloader.hpp"
 
 #include "config/load.hpp"
+#include "io/background.hpp"
 #include "io/log.hpp"
 
 namespace kestrel {
@@ -14,20 +15,15 @@ void Reloader::request(bool force, Done done) {
 
 void Reloader::start() {
   running_ = std::exchange(next_, {});
-  try {
-    reader_ = std::jthread{[this] {
-      loaded_ = load_config(path_);
-      loop_.post([this] { finish(); });
-    }};
-  } catch (const std::system_error& error) {
-    loaded_ = std::unexpected(std::string{"cannot start a thread: "} + error.what());
-    finish();
-  }
+  reader_ = run_in_background([this] {
+    loaded_ = load_config(path_);
+    loop_.post([this] { finish(); });
+  });
 }
 
 void Reloader::finish() {
-  if (reader_.joinable()) reader_.join();
-  const Requests requests = std::move(running_);
+  reader_ = {};
+  const Requests requests = std::exchange(running_, {});
   const Outcome outcome =
       loaded_ ? apply_(std::move(*loaded_), requests.force) : std::unexpected(loaded_.error());
   last_succeeded_ = outcome.has_value();

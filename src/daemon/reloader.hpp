@@ -25,7 +25,7 @@ class Reloader {
   void request(bool force, Done done);
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }
   [[nodiscard]] bool last_succeeded() const { return last_succeeded_; }
-  [[nodiscard]] bool is_busy() const { return reader_.joinable(); }
+  [[nodiscard]] bool is_busy() const { return running_.is_wanted; }
 
  private:
   struct Requests {

@@ -1,12 +1,17 @@
 #include "kernel/watcher.hpp"
 
 #include <arpa/inet.h>
+#include <linux/ethtool.h>
 #include <linux/filter.h>
 #include <linux/nexthop.h>
 #include <linux/rtnetlink.h>
+#include <linux/sockios.h>
+#include <net/if.h>
+#include <sys/ioctl.h>
 
 #include <array>
 
+#include "io/background.hpp"
 #include "io/socket_address.hpp"
 #include "io/system_error.hpp"
 #include "kernel/messages.hpp"
@@ -112,8 +117,16 @@ Watcher::Watcher(EventLoop& loop, NetworkView& view, const std::optional<FibConf
   view_ = read_view(listing_, fib);
 }
 
+bool Watcher::has_carrier_now(unsigned interface) const {
+  ethtool_value link{.cmd = ETHTOOL_GLINK};
+  ifreq request{};
+  view_.name_of(interface).copy(&request.ifr_name[0], IFNAMSIZ - 1);
+  request.ifr_data = reinterpret_cast<char*>(&link);
+  return ioctl(netlink_.descriptor(), SIOCETHTOOL, &request) == 0 && link.data != 0;
+}
+
 void Watcher::read() {
-  if (rereader_.joinable()) return;
+  if (is_rereading_) return;
   const MessageHandler handler = [this](const nlmsghdr& message) { notice(message); };
   Netlink::Read result = Netlink::Read::messages;
   for (int reads = 0; reads < reads_per_turn && result == Netlink::Read::messages; ++reads) {
@@ -157,14 +170,16 @@ void Watcher::notice(const nlmsghdr& message) {
 // Notifications wait in the socket meanwhile. Applying one that the new view has seen is harmless.
 void Watcher::reread(bool missed_some) {
   view_is_doubtful_ = false;
+  is_rereading_ = true;
   watch_.set_events(EPOLLONESHOT);
-  rereader_ = std::jthread{[this, missed_some] {
+  rereader_ = run_in_background([this, missed_some] {
     loop_.post([this, missed_some, view = read_view(listing_, fib_)] { adopt(view, missed_some); });
-  }};
+  });
 }
 
 void Watcher::adopt(NetworkView view, bool missed_some) {
-  rereader_.join();
+  rereader_ = {};
+  is_rereading_ = false;
   for (const unsigned link : view_.links_with_carrier()) {
     if (!view.has_carrier(link)) events_.carrier_lost(link);
   }

@@ -29,6 +29,9 @@ class Watcher {
   Watcher(EventLoop& loop, NetworkView& view, const std::optional<FibConfig>& fib,
           std::uint32_t writer_port, Events events);
 
+  // Asks the driver, since a report of lost carrier can come when the link is long back.
+  [[nodiscard]] bool has_carrier_now(unsigned interface) const;
+
  private:
   void read();
   void notice(const nlmsghdr& message);
@@ -43,6 +46,7 @@ class Watcher {
   Netlink listing_;  // kept open, since descriptors may have run out when it is needed
   EventLoop::Watch watch_;
   bool view_is_doubtful_ = false;
+  bool is_rereading_ = false;
   std::jthread rereader_;
 };
 

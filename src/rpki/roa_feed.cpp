@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "io/background.hpp"
+
 namespace kestrel::rpki {
 
 struct RoaFeed::Build {
@@ -66,16 +68,16 @@ void RoaFeed::start_build() {
   for (auto& [endpoint, cache] : caches_) {
     build_->sources.push_back({endpoint, cache.records, std::exchange(cache.pending, {})});
   }
-  builder_ = std::jthread{[this, &build = *build_, alive = std::weak_ptr{build_}] {
+  builder_ = run_in_background([this, &build = *build_, alive = std::weak_ptr{build_}] {
     build.run();
     loop_.post([this, alive] {
       if (const auto finished = alive.lock()) finish_build(*finished);
     });
-  }};
+  });
 }
 
 void RoaFeed::finish_build(const Build& build) {
-  builder_.join();
+  builder_ = {};
   build_.reset();
   for (const Build::Source& source : build.sources) {
     const auto entry = caches_.find(source.endpoint);

@@ -182,3 +182,20 @@ def test_other_makes(network: Network, start: Callable[[Host, str, str, bool], N
     assert "BFD:" not in kestrel.log()
     cable.far.set_silent(True)
     wait_lost(kestrel, "BFD: the neighbor went silent")
+
+
+def test_a_late_report_of_lost_carrier_ends_no_session(network: Network) -> None:
+    near, far, cable = cabled_pair(network)
+    near.start()
+    far.start()
+    wait_equal(lambda: near.summary()["established"], 1)
+    for router in (near, far):
+        router.process.send_signal(signal.SIGSTOP)
+    cable.far.set_up(False)
+    time.sleep(1.2)  # Linux may take a second to report it
+    cable.far.set_up(True)
+    near.process.send_signal(signal.SIGCONT)
+    near.wait_settled()
+    assert only_neighbor(near, "last_error") == ""
+    assert only_neighbor(near, "state") == "established"
+    far.process.send_signal(signal.SIGCONT)

@@ -2,6 +2,7 @@
 
 #include "config/load.hpp"
 #include "control/answer.hpp"
+#include "io/background.hpp"
 
 namespace kestrel::control {
 namespace {
@@ -55,7 +56,7 @@ std::shared_ptr<const Candidate> CandidateReader::read(const std::filesystem::pa
   }
   auto candidate = std::make_shared<Candidate>();
   last_ = candidate;
-  thread_ = std::jthread{[candidate, path, running = std::move(running)] {
+  thread_ = run_in_background([candidate, path, running = std::move(running)] {
     if (auto loaded = load_config(path)) {
       candidate->config = std::make_shared<const Config>(std::move(*loaded));
       candidate->own_changes = own_changes(*running, *candidate->config);
@@ -63,7 +64,7 @@ std::shared_ptr<const Candidate> CandidateReader::read(const std::filesystem::pa
       candidate->error = loaded.error();
     }
     candidate->is_read = true;
-  }};
+  });
   return candidate;
 }
 
