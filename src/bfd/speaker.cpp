@@ -53,11 +53,10 @@ void Speaker::configure(const std::vector<Peer>& peers, Instant now) {
       entry = entries_.insert(entry, {peer, {unused_discriminator(), peer.timing}, peer.adjacent});
     }
     entry->peer = peer;
-    report_({peer.name, entry->session.state(), {}});
   }
 }
 
-void Speaker::restart(const std::string& name, Instant now) {
+void Speaker::restart(std::string_view name, Instant now) {
   for (Entry& entry : entries_) {
     if (entry.peer.name != name || entry.session.state() != State::up) continue;
     entry.session.shut_down();  // so that the neighbor sees no failure
@@ -67,7 +66,13 @@ void Speaker::restart(const std::string& name, Instant now) {
   }
 }
 
-void Speaker::hail(const std::string& name) {
+void Speaker::report_all() {
+  for (const Entry& entry : entries_) {
+    if (entry.forget_at == never) report_({entry.peer.name, entry.session.state()});
+  }
+}
+
+void Speaker::hail(std::string_view name) {
   for (Entry& entry : entries_) {
     if (entry.peer.name == name) entry.session.hail();
   }
@@ -138,7 +143,7 @@ void Speaker::report_change(const Entry& entry, State before, Instant now) {
                          ? Failure::silence
                          : Failure::declared_down;
   }
-  report_(std::move(change));
+  report_(change);
 }
 
 }  // namespace kestrel::bfd

@@ -23,6 +23,8 @@ struct Peer {
   bool adjacent = false;   // a first guess: we follow the kind of session that the neighbor runs
   bool ttl_security = false;
   Timing timing;
+
+  bool operator==(const Peer&) const = default;
 };
 
 // The outside of a received packet.
@@ -36,7 +38,7 @@ struct Envelope {
 enum class Failure : std::uint8_t { none, silence, declared_down };
 
 struct Change {
-  std::string name;
+  std::string_view name;  // valid during the report
   State state = State::down;
   Failure failure = Failure::none;
   Instant when;
@@ -49,7 +51,7 @@ struct Change {
 class Speaker {
  public:
   using Send = std::function<void(const Peer&, std::uint16_t port, const Packet&)>;
-  using Report = std::function<void(Change)>;
+  using Report = std::function<void(const Change&)>;
 
   Speaker(std::uint32_t seed, Send send, Report report)
       : random_{seed}, send_{std::move(send)}, report_{std::move(report)} {}
@@ -57,8 +59,9 @@ class Speaker {
   // Sessions whose settings are unchanged carry on undisturbed.
   void configure(const std::vector<Peer>& peers, Instant now);
   // For when the BGP session has ended: an outage that began before must not end the next one.
-  void restart(const std::string& name, Instant now);
-  void hail(const std::string& name);
+  void restart(std::string_view name, Instant now);
+  void hail(std::string_view name);
+  void report_all();
   void receive(const Envelope& envelope, Bytes bytes, Instant now);
   // Judges silences, sends what is due, and returns when to call again. Every session whose
   // sending window is open goes along, so one wake-up serves them all.

@@ -11,4 +11,8 @@ void ask_for_prompt_wakeups();
 // fewer routes are sent only to be replaced, and it keeps its cache.
 void ask_for_long_turns();
 
+// Gives the calling thread a far larger share of a busy processor than the process's main thread:
+// by rising if it has the privilege, and otherwise by lowering that thread.
+void outrank_main_thread();
+
 }  // namespace kestrel
