@@ -1,6 +1,7 @@
 // Judges what a router sends: each announcement when it is made, and how long it is left standing.
 #include <algorithm>
 
+#include "check/attributes.hpp"
 #include "check/replay.hpp"
 
 namespace history {
@@ -34,6 +35,9 @@ void RouterReplay::announce(std::uint32_t feed, Update update) {
                          neighbor_name(link), why);
     });
   };
+  if (const char* fault = fault_in_attributes(scenario_, id_, self_.links[link], update)) {
+    complain(Rule::wrong_attributes, fault);
+  }
   if (self_.links[link].relation != Relation::colleague) {
     if (update.path.empty() || update.path[0] != self_.asn) {
       complain(Rule::malformed, "the path does not start with its AS");

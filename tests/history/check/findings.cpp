@@ -18,6 +18,7 @@ constexpr std::array rule_names{
     "promise 4: no export against the rules",
     "promise 5: no route from before a crash",
     "a better offer is not passed over for long",
+    "next hops, preferences and marks against leaks are right",
     "no healthy session is reset",
     "BFD notices a cut before the hold timer could",
     "a lost session is redialled",

@@ -21,6 +21,7 @@ enum class Rule : std::uint8_t {
   forbidden_export,
   route_from_before_crash,
   worse_route_installed,
+  wrong_attributes,
   healthy_session_reset,
   slow_detection,
   slow_redial,

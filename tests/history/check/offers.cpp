@@ -12,7 +12,8 @@ Source source_of(Relation relation) {
   return relation == Relation::peer ? Source::peer : Source::provider;
 }
 
-// A colleague's route is judged by the scenario, not by the marks that the colleague put on it.
+}  // namespace
+
 Source source_at_colleague(const Scenario& scenario, RouterId colleague, const Path& path) {
   if (path.empty()) return Source::own_member;
   for (const Link& link : scenario.routers[colleague].links) {
@@ -20,8 +21,6 @@ Source source_at_colleague(const Scenario& scenario, RouterId colleague, const P
   }
   return Source::provider;
 }
-
-}  // namespace
 
 PathId Routes::path_id(const Path& path) {
   const auto [entry, is_new] = path_ids_.try_emplace(path, paths_.size());

@@ -47,6 +47,8 @@ struct Offer {
 };
 using OfferList = std::vector<Offer>;
 
+// A colleague's route is judged by the scenario, not by the marks that the colleague put on it.
+Source source_at_colleague(const Scenario& scenario, RouterId colleague, const Path& path);
 Rank rank_of(const Scenario& scenario, const Router& router, std::size_t link, const Path& path);
 const Offer* best_standing(const OfferList& offers);
 // The customer, peer and provider rules, and the full mesh's. The path is judged apart.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "check/sessions.hpp"
+
 namespace history {
 namespace {
 
@@ -56,11 +58,8 @@ void RouterReplay::gather_link(std::size_t index, std::vector<Step>& steps) {
       continue;
     }
     const auto feed = feed_of_connection[number] = static_cast<std::uint32_t>(feeds_.size());
-    // The router may have given the connection up a while before that could be seen.
-    const bool may_be_gone = end.gone() != forever || end.stalls.contains(record_.end);
-    const Millis doubtful =
-        may_be_gone ? end.stalls.rewind(std::min(end.gone(), record_.end), grace) : forever;
-    feeds_.push_back({index, &connection, &end, std::min(end.lost, doubtful)});
+    feeds_.push_back(
+        {index, &connection, &end, surely_up_until(record_, timeline_, id_, link, connection)});
     if (end.lost != forever) steps.push_back({end_of(end.lost), nullptr, feed, true});
     if (connection.ended() != forever) steps.push_back({end_of(connection.ended()), nullptr, feed});
   }

@@ -11,8 +11,7 @@ Millis shortest_fatal_fault(const Settings& settings) {
 }
 
 bool had_cause_to_end(const Settings& settings, const SessionLife& life,
-                      const Connection& connection) {
-  const Millis ended = connection.ended();
+                      const Connection& connection, Millis ended) {
   const auto struck_down = [&](const ConnectionEnd& end) {
     return end.killed == ended || (end.closed == ended && end.closer == Closer::fault);
   };
@@ -94,6 +93,21 @@ void check_redials(const Record& record, const SessionLife& life, SessionId sess
 
 }  // namespace
 
+Millis surely_up_until(const Record& record, const Timeline& timeline, RouterId router,
+                       const Link& link, const Connection& connection) {
+  const ConnectionEnd& end = connection.ends.at(link.side);
+  // A router gives a connection up a while before that can be seen.
+  if (end.gone() != forever) return std::min(end.lost, end.stalls.rewind(end.gone(), grace));
+  // A stall can hide a close until the record ends, but a stall is no reason for one.
+  const Millis last_running = timeline.routers[router].paused.rewind(record.end, 0) - 1;
+  const bool close_may_be_hidden =
+      end.stalls.contains(record.end) &&
+      (connection.ended() <= last_running ||
+       had_cause_to_end(record.settings, timeline.sessions[link.session], connection,
+                        last_running));
+  return close_may_be_hidden ? std::min(end.lost, end.stalls.rewind(record.end, grace)) : end.lost;
+}
+
 Findings check_session(const Record& record, const SessionLife& life, SessionId session) {
   Findings findings;
   for (const auto& entry : life.connections) {
@@ -111,7 +125,7 @@ Findings check_session(const Record& record, const SessionLife& life, SessionId 
     }
     check_detection(record, life, session, connection, findings);
     if (connection.ended() == forever) continue;
-    if (had_cause_to_end(record.settings, life, connection)) {
+    if (had_cause_to_end(record.settings, life, connection, connection.ended())) {
       findings.count(Tally::sessions_lost);
     } else {
       findings.broke(Rule::healthy_session_reset, connection.ended(),

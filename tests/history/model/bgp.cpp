@@ -14,10 +14,12 @@ enum Attribute : std::uint8_t {
   origin = 1,
   as_path = 2,
   next_hop_address = 3,
+  local_pref = 5,
   communities = 8,
   mp_reach = 14,
   mp_unreach = 15,
-  large_communities = 32
+  large_communities = 32,
+  only_to_customer = 35
 };
 
 class Reader {
@@ -67,8 +69,16 @@ void read_path(Reader value, Path& path) {
   }
 }
 
+std::optional<std::uint32_t> mapped_address(Reader address) {
+  if (address.big(4) != 0 || address.big(4) != 0 || address.big(4) != 0xffff) return std::nullopt;
+  return address.big(4);
+}
+
 void read_attribute(std::uint32_t type, Reader value, const Prefixes& prefixes, Update& update) {
   if (type == as_path) read_path(value, update.path);
+  if (type == next_hop_address) update.next_hop = value.big(4);
+  if (type == local_pref) update.preference = value.big(4);
+  if (type == only_to_customer) update.only_to_customer = value.big(4);
   while (type == communities && !value.done()) {
     update.communities.push_back({value.big(2), value.big(2), classic_marker});
   }
@@ -78,7 +88,11 @@ void read_attribute(std::uint32_t type, Reader value, const Prefixes& prefixes, 
   if (type != mp_reach && type != mp_unreach) return;
   const Family family = value.big(2) == 1 ? Family::ipv4 : Family::ipv6;
   value.take(1);
-  if (type == mp_reach) value.take(value.big(1) + 1);  // the next hop and a reserved byte
+  if (type == mp_reach) {
+    const auto mapped = mapped_address(Reader{value.take(value.big(1))});
+    if (mapped) update.next_hop = mapped;
+    value.take(1);  // reserved
+  }
   prefixes.decode({family, value.rest()}, type == mp_reach ? update.announced : update.withdrawn);
 }
 

@@ -2,6 +2,8 @@
 // `dump table`. Everything that reads throws on malformed bytes.
 #pragma once
 
+#include <optional>
+
 #include "model/scenario.hpp"
 
 namespace history {
@@ -19,6 +21,9 @@ struct Update {
   std::vector<PrefixId> announced;
   Path path;
   std::vector<Community> communities;
+  std::optional<std::uint32_t> next_hop;  // if it is an IPv4 address, plain or mapped
+  std::optional<std::uint32_t> preference;
+  std::optional<Asn> only_to_customer;
 };
 
 // Takes the first message off `stream`; empty if that message is not all there yet.

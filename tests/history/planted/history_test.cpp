@@ -5,6 +5,7 @@
 #include <future>
 #include <ranges>
 
+#include "check/attributes.hpp"
 #include "check/check.hpp"
 #include "planted/forgery.hpp"
 
@@ -132,6 +133,28 @@ class PlantedBug : public testing::Test {
     throw std::runtime_error("no router was restarted");
   }
 
+  // Routers advertise a worse route to the bait than their customers have long offered.
+  void pass_over_customers_offers() {
+    const Path worse{stranger, stranger};
+    for (const auto& spot : settled_spots(Relation::customer)) {
+      auto earlier = spot;
+      earlier.time -= record.settings.deadline() + 300;
+      forgery.hear(earlier, {.announced = {scenario.bait}, .path = {asn_of(spot.link.neighbor)}});
+      for (const auto& second : forgery.spots(spot.router, spot.time)) {
+        if (second.link.relation == Relation::customer) continue;
+        forgery.hear(second, {.announced = {scenario.bait}, .path = worse});
+        forgery.say(spot, {.announced = {scenario.bait},
+                           .path = {asn_of(spot.router), worse[0], worse[1]}});
+      }
+    }
+  }
+
+  void pause_providers_until_the_end() {
+    for (const auto& spot : settled_spots(Relation::customer)) {
+      forgery.add({.kind = Kind::paused, .subject = spot.router}, spot.time + 1);
+    }
+  }
+
   Asn asn_of(RouterId router) const { return scenario.routers[router].asn; }
 
   void expect_caught(std::initializer_list<Rule> rules) const {
@@ -214,19 +237,25 @@ TEST_F(PlantedBug, Promise4InventedRoute) {
 }
 
 TEST_F(PlantedBug, Promise4BetterOfferIgnored) {
-  const Path worse{stranger, stranger};
-  for (const auto& spot : settled_spots(Relation::customer)) {
-    auto earlier = spot;
-    earlier.time -= record.settings.deadline() + 300;
-    forgery.hear(earlier, {.announced = {scenario.bait}, .path = {asn_of(spot.link.neighbor)}});
-    for (const auto& second : forgery.spots(spot.router, spot.time)) {
-      if (second.link.relation == Relation::customer) continue;
-      forgery.hear(second, {.announced = {scenario.bait}, .path = worse});
-      forgery.say(
-          spot, {.announced = {scenario.bait}, .path = {asn_of(spot.router), worse[0], worse[1]}});
-    }
-  }
+  pass_over_customers_offers();
   expect_caught({Rule::not_installed});
+}
+
+TEST_F(PlantedBug, Promise4BetterOfferIgnoredJustBeforeALastPause) {
+  pass_over_customers_offers();
+  pause_providers_until_the_end();
+  expect_caught({Rule::not_installed});
+}
+
+TEST_F(PlantedBug, NoneIfALastPauseHidesThatTheBetterOffersSessionTimedOut) {
+  pass_over_customers_offers();
+  pause_providers_until_the_end();
+  for (const auto& spot : settled_spots(Relation::customer)) {
+    forgery.add({.kind = Kind::cut, .side = other(spot.link.side), .subject = spot.link.session},
+                spot.time - record.settings.hold());
+  }
+  const Findings findings = forgery.check();
+  EXPECT_FALSE(findings.was_broken(Rule::not_installed)) << findings.report();
 }
 
 TEST_F(PlantedBug, Promise4ProvidersRouteLeaksToAProvider) {
@@ -248,6 +277,32 @@ TEST_F(PlantedBug, Promise5OldRouteInstalled) {
     table.push_back({bgp_identifier(lives.first.link.neighbor), {stranger}, {scenario.bait}});
   });
   expect_caught({Rule::route_from_before_crash});
+}
+
+TEST_F(PlantedBug, AnnouncementWithoutItsAttributes) {
+  forgery.say(to_customer, {.announced = {scenario.bait}, .path = {asn_of(culprit)}});
+  expect_caught({Rule::wrong_attributes});
+}
+
+TEST_F(PlantedBug, EachAttributeWrongInTurn) {
+  const Asn own = asn_of(culprit);
+  const Path customers{asn_of(to_customer.link.neighbor)};
+  const std::vector<Community> tag{{own, 1, 1}};
+  const auto is_right = [&](Relation to, const Update& update) {
+    return fault_in_attributes(scenario, culprit, {0, 0, 0, to}, update) == nullptr;
+  };
+  using enum Relation;
+  EXPECT_TRUE(is_right(provider, {.next_hop = address_of(0, 0)}));
+  EXPECT_FALSE(is_right(provider, {.next_hop = address_of(0, 1)}));
+  EXPECT_FALSE(is_right(provider, {.preference = 300}));
+  EXPECT_FALSE(is_right(provider, {.only_to_customer = own}));
+  EXPECT_TRUE(is_right(customer, {.only_to_customer = stranger}));
+  EXPECT_FALSE(is_right(customer, {}));
+  EXPECT_FALSE(is_right(peer, {.only_to_customer = stranger}));
+  EXPECT_TRUE(is_right(colleague, {.path = customers, .communities = tag, .preference = 300}));
+  EXPECT_FALSE(is_right(colleague, {.path = customers, .communities = tag, .preference = 200}));
+  EXPECT_FALSE(is_right(colleague, {.path = customers, .preference = 300}));
+  EXPECT_FALSE(is_right(colleague, {.path = {stranger}, .preference = 100}));
 }
 
 TEST_F(PlantedBug, HealthySessionClosed) {
