@@ -72,7 +72,8 @@ Giving daemons processor shares by their sessions speeds the wave through the hu
 The resets were BFD's. The first guess was that its thread had too small a share, and the third row
 disproved that. The main thread woke the BFD thread while holding the event loop's lock, so it could be
 preempted there and not run again for a second. Both also shared one allocator arena. This was found by
-reading, not traced; the resets stopped once both locks were gone.
+reading, not traced; the resets stopped once both locks were gone. With other load on the machine as
+well they came back, and the thread now also outranks table work: see [bfd.md](bfd.md).
 
 The shares are the lab's doing, not the daemon's, and apply to BIRD alike.
 
