@@ -30,11 +30,17 @@ Leftovers find_leftovers(Netlink& netlink, const FibConfig& config, bool spare_s
   found.complete = netlink.dump(RTM_GETNEXTHOP, sizeof(nhmsg), [&](const nlmsghdr& message) {
     all_nexthops.push_back(read_nexthop(message));
   });
+  // FRR's routes bear the default protocol number too, but point at nexthops of zebra's.
+  std::set<NexthopId> ours{no_nexthop};
+  for (const NexthopMessage& each : all_nexthops) {
+    if (each.protocol == config.protocol) ours.insert(each.id);
+  }
   std::set<NexthopId> used_by_others;
   found.complete &= netlink.dump(RTM_GETROUTE, sizeof(rtmsg), [&](const nlmsghdr& message) {
     const std::optional<RouteMessage> read = read_route(message);
     if (!read) return;
-    if (read->protocol != config.protocol || read->route.table != config.table) {
+    if (read->protocol != config.protocol || read->route.table != config.table ||
+        !ours.contains(read->route.nexthop)) {
       used_by_others.insert(read->route.nexthop);
       return;
     }

@@ -254,7 +254,7 @@ def whole_kernel(border: Border) -> tuple[str, str]:
 
 
 @pytest.mark.parametrize("ending", ["stop", "restart", "clean-kernel"])
-def test_case_4_routes_do_not_outlive_the_daemon(border: Border, ending: str) -> None:
+def test_routes_do_not_outlive_the_daemon(border: Border, ending: str) -> None:
     add_other_peoples_routes(border)
     before = whole_kernel(border)
     border.fill()
@@ -281,6 +281,19 @@ def test_a_running_daemons_routes_are_not_swept(border: Border) -> None:
     assert kernel_prefixes(border.host) == expected
 
 
+def test_frrs_routes_stay_although_they_bear_our_protocol(border: Border) -> None:
+    border.host.ip("nexthop add id 7 via 10.0.0.99 dev eth0 protocol zebra",
+                   f"route add {PREFIX} nhid 7 protocol bgp metric 20")
+    before = whole_kernel(border)
+    border.start()
+    border.first.announce(PREFIX)
+    border.customer.wait_route(PREFIX)
+    border.kestrel.stop()
+    assert whole_kernel(border) == before
+    border.host.run(KESTRELD, "--config", border.kestrel.write_config(), "--clean-kernel")
+    assert whole_kernel(border) == before
+
+
 def test_missing_privilege_is_named(border: Border) -> None:
     result = border.host.attempt("setpriv", "--bounding-set=-net_admin", KESTRELD, "--config",
                                  border.kestrel.write_config())
@@ -289,8 +302,7 @@ def test_missing_privilege_is_named(border: Border) -> None:
 
 @pytest.mark.parametrize("end", ["near", "far"])
 @pytest.mark.parametrize("noticed", [True, False])
-def test_case_5_an_interface_bounces_under_a_session(border: Border, end: str,
-                                                     noticed: bool) -> None:
+def test_an_interface_bounces_under_a_session(border: Border, end: str, noticed: bool) -> None:
     cable = Cable(1, border.host, border.first.host)
     border.start()
     border.first.announce(PREFIX, more=via(cable.far.ipv4))
