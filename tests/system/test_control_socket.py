@@ -90,7 +90,6 @@ def test_clients_are_limited_but_stuck_ones_make_way(network: Network) -> None:
 
 @pytest.mark.parametrize("command", ["show routes", "dump mrt"])
 def test_listing_a_full_table_is_streamed(network: Network, full_size: bool, command: str) -> None:
-    """Field case 12."""
     count = 900_000 if full_size else 200_000
     kestrel, feeder = loaded(network, count)
     memory = kestrel.memory_kib()
@@ -148,3 +147,13 @@ def test_a_neighbors_words_stay_text(network: Network) -> None:
     wait_equal(lambda: "[2J" in kestrel.neighbor(feeder)["last_error"], True)
     lines = kestrel.ctl("show", "neighbors").split("\n")
     assert len(lines) == 3 and all(line.isprintable() for line in lines)
+
+
+def test_a_folder_that_may_not_be_written_gets_a_remedy(network: Network) -> None:
+    kestrel = Kestrel(network)
+    locked = kestrel.host.folder / "locked"
+    locked.mkdir(mode=0o500)
+    kestrel.settings["control"] = str(locked / "control")
+    result = kestrel.host.attempt("setpriv", "--bounding-set=-dac_override", KESTRELD, "--config",
+                                  kestrel.write_config())
+    assert result.returncode != 0 and "a path that this user can write" in result.stderr

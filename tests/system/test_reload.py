@@ -62,7 +62,6 @@ def within(first: int, count: int) -> list[str]:
 
 @pytest.mark.parametrize("direction", ["import", "export"])
 def test_changing_policy_sends_exactly_the_differences(transit: Transit, direction: str) -> None:
-    """Field case 3."""
     (transit.provider_keys if direction == "import" else transit.customer_keys)[direction] = "rules"
     reject = '{if.prefix = "1.1.0.0/16 le 24", then = "reject"}'
     transit.set_policy(reject)
@@ -86,7 +85,6 @@ def test_a_change_that_the_neighbor_cannot_see_sends_it_nothing(transit: Transit
 
 
 def test_a_reload_that_means_the_same_is_invisible(transit: Transit) -> None:
-    """Field case 14."""
     transit.kestrel.reload()
     transit.kestrel.settings["hold_time"] = 9
     transit.provider_keys.update(port=179, families=["ipv6", "ipv4"], ttl_security=False)
@@ -185,7 +183,7 @@ def test_policy_that_changes_again_in_mid_delivery_ends_right(network: Network) 
 
 
 def test_a_refresh_during_the_first_transfer_brings_everything_again(network: Network) -> None:
-    """Field case 15. The speaker does not offer graceful restart."""
+    """The speaker does not offer graceful restart."""
     count = 100_000
     kestrel = Kestrel(network)
     provider = Speaker(network, 64501).attach(kestrel, "provider")
