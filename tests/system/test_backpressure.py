@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from harness import tables
 from harness.kestrel import Kestrel
-from harness.network import Network
+from harness.network import Network, small_pages
 from harness.paths import SANITIZED
 from harness.speaker import Speaker, start_with
 from harness.waiting import PATIENCE, wait_equal, wait_for
@@ -114,7 +114,8 @@ def test_a_neighbor_reading_a_tenth_of_the_churn_costs_no_memory_and_ends_right(
     feed = Speaker(network, 64501).attach(kestrel, "provider")
     fast = Speaker(network, 64502).attach(kestrel, "customer")
     slow = slow_speaker(network, 64503).attach(kestrel, "customer")
-    start_with(kestrel, feed, fast, slow)
+    with small_pages():
+        start_with(kestrel, feed, fast, slow)
     # Two prefixes a set, as in the churn, so that the table itself keeps about its size.
     feed.send(tables.announcements(feed, range(size), per_set=2))
     wait_equal(lambda: (len(fast.session.routes), len(slow.session.routes)), (size, size))
@@ -134,7 +135,7 @@ def test_a_neighbor_reading_a_tenth_of_the_churn_costs_no_memory_and_ends_right(
     print(f"{rate:.0f} B/s of changes; backlog {backlog}; KiB {memory}; median delay to the other "
           f"neighbor {delay_before * 1000:.1f} ms before, {max(delays) * 1000:.1f} ms at worst")
     assert backlog > 0
-    assert SANITIZED or memory[-1] < 1.1 * memory[1] + 1024
+    assert SANITIZED or memory[-1] < 1.1 * memory[1] + 512  # a queue would add 1 MiB or more
     kestrel.wait_settled()
     expected = {prefix: (kestrel.asn, *path) for prefix, path in kestrel.routes().items()}
     wait_equal(slow.routes, expected)
@@ -187,11 +188,16 @@ def test_endlessly_new_prefixes_and_attributes_leave_memory_flat(network: Networ
     kestrel = Kestrel(network)
     feed = Speaker(network, 64501).attach(kestrel, "provider")
     customer = Speaker(network, 64502).attach(kestrel, "customer")
-    start_with(kestrel, feed, customer)
-    memory = []
+    with small_pages():
+        start_with(kestrel, feed, customer)
+    memory: list[int] = []
+    warm_up, pace, started = rounds // 3, 0.25, time.monotonic()
     for first in range(0, batch * rounds, batch):
-        # Dead prefixes are swept every few seconds, so the plateau depends on their rate.
-        next_round = time.monotonic() + 0.25
+        # Dead prefixes are swept every few seconds, so the plateau depends on their rate. That
+        # stays below the rate of the warm-up, even if the machine gets faster.
+        if len(memory) == warm_up:
+            pace = 1.25 * (time.monotonic() - started) / warm_up
+        next_round = time.monotonic() + pace
         indexes = range(first, first + batch)
         feed.send(tables.announcements(feed, indexes, per_set=4))
         wait_equal(lambda: len(customer.session.routes), batch)
@@ -202,4 +208,4 @@ def test_endlessly_new_prefixes_and_attributes_leave_memory_flat(network: Networ
         memory.append(kestrel.memory_kib())
         time.sleep(max(0, next_round - time.monotonic()))
     print(f"KiB after each tenth of {batch * rounds} prefixes: {memory[::rounds // 10]}")
-    assert SANITIZED or memory[-1] < max(memory[:rounds // 3]) + 2048  # 5 bytes a prefix
+    assert SANITIZED or memory[-1] < max(memory[:warm_up]) + 1024  # 3 bytes a prefix

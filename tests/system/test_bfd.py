@@ -4,6 +4,7 @@ import signal
 import time
 from collections.abc import Callable
 from operator import itemgetter
+from pathlib import Path
 
 import pytest
 
@@ -68,6 +69,24 @@ def test_a_lost_carrier_ends_the_session_without_bfd(network: Network, address: 
     cable.far.set_up(False)
     wait_lost(near, "lost its carrier")
     near.assert_never_reset(bystander)
+
+
+def test_a_daemon_may_start_while_its_address_is_tentative(network: Network) -> None:
+    """As at boot. Other tests' addresses skip duplicate address detection."""
+    near, far, cable = cabled_pair(network, "ipv6", bfd=True)
+    address = f"{cable.near.ipv6}/64 dev {cable.near.name}"
+    near.neighbors[0]["local_address"] = cable.near.ipv6
+    with near.host.entered():
+        for key, value in (("accept_dad", "1"), ("dad_transmits", "600")):
+            Path("/proc/sys/net/ipv6/conf", cable.near.name, key).write_text(value)
+    near.host.ip(f"address delete {address}", f"address add {address}")
+    near.start()
+    far.start()
+    assert cable.near.ipv6 in near.host.run("ip", "address", "show", "tentative")
+
+    near.host.ip(f"address delete {address}", f"address add {address} nodad")
+
+    wait_protected(near)
 
 
 def test_a_quick_restart_does_not_flap_the_new_session(network: Network) -> None:

@@ -77,8 +77,9 @@ def test_a_route_is_sent_while_it_fits_a_message_and_withdrawn_after(network: Ne
                                                                      prefix: str) -> None:
     kestrel, sender, listener = pass_through(network)
     room = 4096 - len(sender.announcement([prefix], more={99: bytes(300)})) + 300
-    growth = 4 + 7 + (16 if ":" in prefix else 0)  # our AS, OTC, and a link-local next hop
-    fitting = bytes(room - growth - 1)  # MP_REACH may have a two-byte length
+    # Our AS and OTC; for IPv6 also a link-local next hop, and a second byte of MP_REACH's length.
+    growth = 4 + 7 + (16 + 1 if ":" in prefix else 0)
+    fitting = bytes(room - growth)
     sender.announce(prefix, more={99: fitting})
     assert listener.wait_route(prefix).value(99) == fitting
 
@@ -89,6 +90,15 @@ def test_a_route_is_sent_while_it_fits_a_message_and_withdrawn_after(network: Ne
     assert prefix in kestrel.routes()
     kestrel.wait_settled()
     kestrel.assert_never_reset(sender, listener)
+
+
+def test_an_ipv6_next_hop_has_our_link_local_address_second(network: Network) -> None:
+    kestrel, sender, listener = pass_through(network)
+    sender.announce("2001:db8::/32")
+    route = listener.wait_route("2001:db8::/32")
+    assert route.next_hop == kestrel.host.ipv6
+    own = kestrel.host.run("ip", "-6", "address", "show", "dev", "eth0", "scope", "link")
+    assert f"inet6 {route.link_local}/64" in own
 
 
 def test_a_looped_replacement_removes_the_route_that_it_replaces(network: Network) -> None:

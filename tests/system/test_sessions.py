@@ -108,9 +108,10 @@ def test_a_paused_daemon_reads_waiting_keepalives_before_judging(network: Networ
     kestrel.assert_never_reset(speaker)
 
 
-def dial_both_ways(network: Network, identifier: str) -> tuple[Kestrel, Speaker, list[Connection]]:
+def dial_both_ways(network: Network, identifier: str,
+                   hold_time: int) -> tuple[Kestrel, Speaker, list[Connection]]:
     """The connections are the one dialled by Kestrel, then the other. It has sent OPEN on both."""
-    kestrel = Kestrel(network, originate=[PREFIX])
+    kestrel = Kestrel(network, originate=[PREFIX], hold_time=hold_time)
     speaker = Speaker(network, 64501)
     speaker.id = identifier
     kestrel.add_neighbor(speaker, "peer")
@@ -129,10 +130,12 @@ EITHER_IDENTIFIER = pytest.mark.parametrize(
 @EITHER_IDENTIFIER
 def test_when_both_ends_dial_the_higher_identifiers_connection_survives(
         network: Network, identifier: str, winner: int, first: int) -> None:
-    kestrel, speaker, connections = dial_both_ways(network, identifier)
+    kestrel, speaker, connections = dial_both_ways(network, identifier, hold_time=90)
 
     connections[first].send(speaker.open_message())
-    time.sleep(0.05)  # fixes the order in which the daemon sees them
+    wait_equal(lambda: kestrel.neighbor(speaker)["state"], "openconfirm")
+    if first != winner:
+        time.sleep(2)  # a neighbor that stalls, for much less than the hold time
     connections[1 - first].send(speaker.open_message())
 
     assert connections[1 - winner].ending() == (6, 7)
@@ -145,7 +148,7 @@ def test_when_both_ends_dial_the_higher_identifiers_connection_survives(
 @EITHER_IDENTIFIER
 def test_a_connection_that_would_win_but_stays_silent_gives_way(
         network: Network, identifier: str, winner: int) -> None:
-    kestrel, speaker, connections = dial_both_ways(network, identifier)
+    kestrel, speaker, connections = dial_both_ways(network, identifier, hold_time=9)
 
     connections[1 - winner].send(speaker.open_message())
 

@@ -15,6 +15,7 @@ from .waiting import PATIENCE
 
 CLONE_NEWUSER = 0x10000000
 CLONE_NEWNET = 0x40000000
+PR_SET_THP_DISABLE = 41
 LIBC = ctypes.CDLL(None, use_errno=True)
 
 Command = Sequence[str | Path]
@@ -34,6 +35,16 @@ def enter_user_namespace() -> None:
     Path("/proc/self/gid_map").write_text(f"0 {group} 1")
     _checked(LIBC.unshare(CLONE_NEWNET), "creating a network namespace")
     os.environ["PATH"] += ":/usr/sbin:/sbin"
+
+
+@contextlib.contextmanager
+def small_pages() -> Iterator[None]:
+    """Processes started meanwhile get no huge pages, so their memory grows by 4 KiB, not 2 MiB."""
+    _checked(LIBC.prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0), "prctl")
+    try:
+        yield
+    finally:
+        _checked(LIBC.prctl(PR_SET_THP_DISABLE, 0, 0, 0, 0), "prctl")
 
 
 class Namespace:

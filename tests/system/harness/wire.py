@@ -121,6 +121,7 @@ class Route:
     attributes: dict[int, Attribute]
     next_hop: str
     path: AsPath
+    link_local: str | None  # the second next hop
 
     def value(self, kind: int) -> bytes | None:
         return self.attributes[kind].value if kind in self.attributes else None
@@ -191,13 +192,15 @@ def parse_update(body: bytes, four_byte: bool = True) -> Update:
     def add(prefixes: list[str], next_hop: bytes) -> None:
         assert ORIGIN in attributes
         path = parse_path(attributes[AS_PATH].value, four_byte)
-        result.announced |= dict.fromkeys(prefixes, Route(attributes, unpacked(next_hop), path))
+        link_local = unpacked(next_hop[16:]) if next_hop[16:] else None
+        result.announced |= dict.fromkeys(
+            prefixes, Route(attributes, unpacked(next_hop[:16]), path, link_local))
 
     if unreach := attributes.pop(MP_UNREACH, None):
         result.withdrawn += parse_nlri(unreach.value[3:], number(unreach.value[:2]))
     if reach := attributes.pop(MP_REACH, None):
         end = 4 + reach.value[3]
-        add(parse_nlri(reach.value[end + 1:], number(reach.value[:2])), reach.value[4:end][:16])
+        add(parse_nlri(reach.value[end + 1:], number(reach.value[:2])), reach.value[4:end])
     if announced:
         add(parse_nlri(announced, AFI[4]), attributes[NEXT_HOP].value)
     return result
