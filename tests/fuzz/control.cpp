@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 #include <ranges>
 
+#include "config/error.hpp"
 #include "control/commands.hpp"
 #include "fuzz/busy_config.hpp"
 #include "fuzz/fuzzing.hpp"
@@ -40,8 +41,10 @@ void try_input(Bytes input) try {
   for (const auto line : std::views::split(out, '\n')) {
     require(line.empty() || nlohmann::json::accept(line.begin(), line.end()), "each line is JSON");
   }
-} catch (const std::runtime_error& error) {
+} catch (const control::CommandError& error) {
   require(*error.what() != '\0', "the error says why");
+} catch (const config::Error& error) {
+  require(*error.what() != '\0', "the error says which value is malformed");
 }
 
 }  // namespace kestrel::fuzz

@@ -17,8 +17,10 @@ void try_input(Bytes input) {
     const auto config = parse_config(
         fmt::format("[router]\nasn = 1\nid = '10.0.0.1'\n{} = '{}'\n", key, path), "fuzzed.toml");
     if (!config) {
-      require(config.error().starts_with("fuzzed.toml:") || config.error().starts_with(path),
-              "the error names a file");
+      // Such a conflict may span `originate` and the file, so it names the key and the prefix.
+      const bool is_conflict =
+          config.error().contains("originate_file") && config.error().contains("is listed twice");
+      require(config.error().contains(path) || is_conflict, "the error names the prefix file");
       continue;
     }
     for (const OriginatedGroup& group : config->originated) {

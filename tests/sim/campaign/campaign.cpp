@@ -84,8 +84,10 @@ class Campaign {
     } else if (kind <= 2) {
       net_.cut_one_way(one, other);
       if (kind == 1) net_.cut_one_way(other, one);
-      // The end that still hears is not cut off until the other gives up, a hold time later.
-      if (kind == 2) last_undo_ = std::max(last_undo_, now() + net_.defaults.hold_time);
+      // The end that still hears may not be cut off until the other gives up, so two hold times
+      // can pass. That extends promise 3 only where they, and promise 2's 5 s, do not fit in it.
+      const Duration overrun = 2 * net_.defaults.hold_time + Seconds{5} - Seconds{60};
+      if (kind == 2) last_undo_ = std::max(last_undo_, now() + overrun);
       undo_later_or_leave([=, this] { net_.restore_link(one, other); });
     } else {
       net_.set_read_rate(one, other, kind == 3 ? 0 : dice_.between(4000, 20'000));

@@ -94,6 +94,32 @@ TEST(Pause, InTheMiddleOfACollisionResetsNoSession) {
   }
 }
 
+TEST_F(Multihomed, AFullBufferExcusesSilenceOnlyUntilItIsRead) {
+  net.set_read_rate(north, shop, 0);
+  for (std::uint32_t number = 0; number < 1000; ++number) {
+    const Prefix own{Address::ipv4(0x0b000000 + (number << 8U)), 24};
+    net.originate(shop, to_string(own), Community{0x00020000 + number});
+  }
+  net.advance(1s);
+  net.cut_power(shop);
+  net.advance(20s);
+  ASSERT_TRUE(net.is_established(north, shop));
+
+  net.set_read_rate(north, shop, unlimited);
+  net.advance(1500ms);
+
+  EXPECT_FALSE(net.is_established(north, shop));
+}
+
+TEST_F(Multihomed, AFewUnreadBytesExcuseNoSilence) {
+  net.set_read_rate(north, shop, 0);
+  net.advance(4s);
+  net.cut_power(shop);
+  net.advance(9s + 100ms);
+
+  EXPECT_FALSE(net.is_established(north, shop));
+}
+
 TEST_F(Multihomed, ASlowReaderDelaysNobodyElse) {
   net.set_read_rate(reader, north, 100);
   for (int third = 0; third < 250; ++third) {
