@@ -88,3 +88,6 @@ look-ups in a table that one thread owns. Parsing was not vectorized: decoding i
   each key again.
 - A reload reads all of its files again, so changing one of 900,000 originated prefixes costs nearly as
   much as starting. FRR is told only the difference, and is quicker.
+- *Transfer* measured 0.20 to 0.23 s on a quiet machine before the heap moved to huge pages, and
+  0.27 to 0.29 s in the final runs, which also had four other benchmarks beside them. Which of the two
+  is the cause was not separated.
