@@ -10,7 +10,7 @@ using enum SessionState;
 
 constexpr Duration redial_after_loss = Seconds{1};
 constexpr Duration connect_retry = Seconds{2};
-constexpr Duration open_wait = Seconds{15};
+constexpr Duration shortest_open_wait = Seconds{15};
 constexpr Duration shortest_collision_wait = Seconds{1};
 constexpr Duration time_to_read = Milliseconds{100};
 constexpr Duration first_back_off = Seconds{4};
@@ -175,7 +175,7 @@ void Session::send_open(Connection& connection, const Link& link, Instant now) {
   connection.state = open_sent;
   connection.link = link;
   connection.agreement.ours = make_open(self_, config_, link);
-  connection.start_hold_timers(open_wait, now);
+  connection.start_hold_timers(std::max<Duration>(shortest_open_wait, config_.hold_time), now);
   encode(connection.agreement.ours, connection.output());
   connection.flush(now);
 }
@@ -241,8 +241,8 @@ std::expected<void, Notification> Session::handle_open(Connection& connection, B
   } else {
     // Confirming now could let the neighbor establish on the loser and close the winner. Its hold
     // timer is running, so the wait for one that is slow to answer on the winner has a limit.
-    const Duration half_the_hold_time = Duration{agreement->hold_time} / 2;
-    connection.confirm_at = now + std::max(shortest_collision_wait, half_the_hold_time);
+    const Duration most_of_the_hold_time = Duration{agreement->hold_time} * 2 / 3;
+    connection.confirm_at = now + std::max(shortest_collision_wait, most_of_the_hold_time);
   }
   return {};
 }

@@ -27,6 +27,8 @@ TEST(PastFailures, AHandshakeOutlivedALossOfPower) { replay({54584, 92904}); }
 
 TEST(PastFailures, AStuckReaderImposedTheSilenceItself) { replay({60313, 74072, 81096, 82678}); }
 
+TEST(PastFailures, AHandshakeTimedOutJustAsAPausedNeighborWoke) { replay({1530217}); }
+
 TEST(PastFailures, ACollisionWasDecidedWithTheAnswerStillUnread) { replay({26655, 39634}); }
 
 }  // namespace
