@@ -83,5 +83,15 @@ The carrier's cut misses its target. It moves about 11 million UPDATEs whatever 
 1.3 s or more of all 32 cores, after 0.9 s of detection and up to 0.9 s of hold. BFD takes two cores all the
 while, nearly all in the kernel. The profile is flat and made of cache misses: about a dozen for each UPDATE.
 
+Promise 2 is still missed when a quarter of the exchange is partitioned off on small machines
+([the figures](../docs/benchmarks-machines.md#what-fell-short)). Letting output outrun input did not help
+there. The late routes were all at neighbors, so the withdrawals probably wait in socket buffers behind
+announcements, at routers that read slowly. The same partition of 600 daemons on one overloaded machine
+kept the promise. Two things are worth trying first: smaller receive buffers, and withdrawing a lost session's
+routes from external neighbors too, which costs a fraction of replacing them.
+
+With 1,000 daemons x 10,000 prefixes, repair is only about twice as fast as BIRD's. The hold is the likely
+cause, and was not isolated.
+
 Not tried: reading BFD packets only when it is time to send; overlapping the look-ups of the many groups
 inside one withdrawal; and ending a hold early when the backup's path avoids the lost neighbor's AS.
