@@ -28,8 +28,8 @@ that grow one at a time.
 Extra threads are for work that blocks or cannot wait: reading a configuration, netlink, BFD and
 building the RPKI table. None exists unless it is in use.
 
-Two steps are not sliced. Making an output plan sorts up to two million rows at once. And a session
-that comes back before its old routes are purged finishes the purge first.
+One step is not sliced: a session that comes back before its old routes are purged finishes the purge
+first. Output plans were not sliced either at first; [one-router.md](one-router.md) has what that cost.
 
 ## The loop is epoll, not Asio
 
