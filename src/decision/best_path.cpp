@@ -46,9 +46,7 @@ using Columns = boost::container::small_vector<Column, 16>;
 
 Columns best_ranked(const Table& table, const RoutePage& page, RowIndex row,
                     Column without = no_column) {
-  for (Column column = 0; column < page.column_count(); ++column) {
-    table.offers.prefetch(page.offer(row, column));
-  }
+  table.prefetch_offers(page, row);
   Columns tied;
   std::uint64_t best = 1;
   for (Column column = 0; column < page.column_count(); ++column) {

@@ -44,11 +44,7 @@ void Installer::remove_offers(PageId id, const std::vector<bool>& is_gone) {
   }
   if (columns.empty()) return;
   table_.mark_untidy(id);
-  for (RowIndex row = 0; row < page.row_count(); ++row) {
-    for (Column column = 0; column < page.column_count(); ++column) {
-      table_.offers.prefetch(page.offer(row, column));
-    }
-  }
+  for (RowIndex row = 0; row < page.row_count(); ++row) table_.prefetch_offers(page, row);
 
   boost::container::small_vector<OfferId, 8> removed;
   for (RowIndex row = 0; row < page.row_count(); ++row) {

@@ -5,9 +5,7 @@ namespace {
 
 // Enough to overlap the waits, and little enough that what was prefetched stays in the cache.
 constexpr std::size_t blocks_in_a_batch = 48;
-constexpr std::size_t nlri_bytes_in_a_batch = 3072;
-// After a run of this many bytes, the next prefix probably starts another.
-constexpr std::size_t promising_run = 24;
+constexpr std::size_t nlri_bytes_in_a_batch = 8000;
 
 }  // namespace
 
@@ -17,16 +15,16 @@ void OfferBatch::announce(Nlri nlri, Offer::Words offer) {
   nlri_.append(nlri.bytes);
   std::fill_n(nlri_.prepare(PrefixIndex::overread), PrefixIndex::overread, 0);
   if (continues_last_block(nlri.family, offer)) {
-    blocks_.back().nlri_end = static_cast<std::uint32_t>(nlri_.size());
+    finder_.extend({nlri.family, nlri_.bytes()});
+    blocks_.back().stretches_end = static_cast<std::uint32_t>(finder_.stretches().size());
     return;
   }
+  finder_.add({nlri.family, nlri_.bytes()}, start);
   offer_words_.insert(offer_words_.end(), offer.begin(), offer.end());
   Block& block = blocks_.emplace_back();
   block.family = nlri.family;
-  block.nlri_end = static_cast<std::uint32_t>(nlri_.size());
+  block.stretches_end = static_cast<std::uint32_t>(finder_.stretches().size());
   block.offer_end = static_cast<std::uint32_t>(offer_words_.size());
-  block.first_hash = table_.prefixes.hash(nlri.family, nlri_.data() + start);
-  table_.prefixes.prefetch(block.first_hash);
   if (offer.empty()) return;
   block.offer_hash = table_.offers.hash(offer);
   table_.offers.prefetch_index(block.offer_hash);
@@ -46,15 +44,16 @@ bool OfferBatch::is_full() const {
 bool OfferBatch::apply(Slot source) {
   if (blocks_.empty()) return true;
   had_room_ = true;
-  for (Block& block : blocks_) block.first_id = table_.prefixes.guess(block.first_hash);
+  finder_.find(nlri_.bytes());
+  list_lookups();
   intern_offers();
-  find_runs();
   find_the_rest();
   install(source);
   for (const Block& block : blocks_) {
     if (block.offer != OfferId::none) table_.offers.release(block.offer);
   }
   nlri_.clear();
+  finder_.clear();
   offer_words_.clear();
   blocks_.clear();
   lookups_.clear();
@@ -74,30 +73,18 @@ void OfferBatch::intern_offers() {
   }
 }
 
-void OfferBatch::find_runs() {
+void OfferBatch::list_lookups() {
   const PrefixIndex& index = table_.prefixes;
-  std::size_t start = 0;
+  std::size_t next = 0;
   for (Block& block : blocks_) {
-    Nlri rest{block.family, nlri_.bytes().subspan(start, block.nlri_end - start)};
-    start = block.nlri_end;
-    std::size_t run_start = rest.bytes.size();
-    for (PrefixId id = block.first_id; !rest.bytes.empty();) {
-      const PrefixMask run = index.take_run(id, rest);
-      if (run != 0) {
-        lookups_.push_back({.run = {page_of(id), run}});
-        table_.prefetch_page(id);
-        id += count_bits(run);
-        if (place_of(id) == 0) continue;
+    for (; next < block.stretches_end; ++next) {
+      for (const PrefixGroup run : finder_.runs(next)) lookups_.push_back({.run = run});
+      const RunFinder::Stretch& rest = finder_.stretches()[next];
+      for (std::uint32_t at = rest.at; at < rest.end; at += encoded_size(nlri_.data()[at])) {
+        const std::uint32_t hash = index.hash(block.family, nlri_.data() + at);
+        index.prefetch(hash);
+        lookups_.push_back({.nlri_offset = at, .hash = hash});
       }
-      if (rest.bytes.empty() || run_start - rest.bytes.size() < promising_run) break;
-      run_start = rest.bytes.size();
-      id = index.guess(index.hash(block.family, rest.bytes.data()));
-    }
-    for (std::size_t at = block.nlri_end - rest.bytes.size(); at < block.nlri_end;
-         at += encoded_size(nlri_.data()[at])) {
-      const std::uint32_t hash = index.hash(block.family, nlri_.data() + at);
-      index.prefetch(hash);
-      lookups_.push_back({.nlri_offset = static_cast<std::uint32_t>(at), .hash = hash});
     }
     block.lookups_end = static_cast<std::uint32_t>(lookups_.size());
   }
@@ -111,7 +98,7 @@ void OfferBatch::find_the_rest() {
   for (const Block& block : blocks_) {
     for (; next < block.lookups_end; ++next) {
       if (was_known && next + lead < lookups_.size() && lookups_[next + lead].run.prefixes == 0) {
-        [[maybe_unused]] const PrefixId soon = index.guess(lookups_[next + lead].hash);
+        index.prefetch_run(index.guess_id(lookups_[next + lead].hash), 0);
       }
       const Lookup& lookup = lookups_[next];
       if (lookup.run.prefixes != 0) {
@@ -172,9 +159,13 @@ void OfferBatch::install(Slot source) {
       const PrefixGroup group = parts_[step - lead].group;
       const RoutePage& page = table_.page(group.page);
       if (const RowIndex row = page.row_at(lowest_bit(group.prefixes)); row != no_row) {
-        table_.offers.prefetch(page.installed(row));
         column = page.column_of(source, column);
-        table_.offers.prefetch(page.offer(row, column));
+        table_.offers.prefetch_whole(page.offer(row, column));  // freeing it needs its hash
+        if (column == page.best_column(row)) {
+          table_.prefetch_offers(page, row);
+        } else {
+          table_.offers.prefetch(page.installed(row));
+        }
       }
     }
     if (step >= 2 * lead) {

@@ -3,17 +3,18 @@
 #include <vector>
 
 #include "decision/installer.hpp"
+#include "import/run_finder.hpp"
 
 namespace kestrel {
 
 // Collects one source's announcements and withdrawals, and enters them into the table in order.
 //
 // Nearly all of the cost is waiting for memory. So a batch is taken through each step before the
-// next, and each step starts the loads that the next one needs. Prefixes that arrive in the order
-// in which they were first seen are not hashed at all.
+// next, and each step starts the loads that the next one needs.
 class OfferBatch {
  public:
-  OfferBatch(Table& table, Installer& installer) : table_{table}, installer_{installer} {}
+  OfferBatch(Table& table, Installer& installer)
+      : table_{table}, installer_{installer}, finder_{table} {}
 
   void announce(Nlri nlri, Offer::Words offer);
   void withdraw(Nlri nlri) { announce(nlri, {}); }
@@ -25,11 +26,9 @@ class OfferBatch {
   // The prefixes that get one offer.
   struct Block {
     Family family = Family::ipv4;
-    std::uint32_t nlri_end = 0;
+    std::uint32_t stretches_end = 0;
     std::uint32_t offer_end = 0;
     std::uint32_t offer_hash = 0;
-    std::uint32_t first_hash = 0;
-    PrefixId first_id = 0;
     std::uint32_t lookups_end = 0;
     OfferId offer = OfferId::none;
   };
@@ -46,7 +45,7 @@ class OfferBatch {
 
   [[nodiscard]] bool continues_last_block(Family family, Offer::Words offer) const;
   void intern_offers();
-  void find_runs();
+  void list_lookups();
   void find_the_rest();
   void assign(PrefixGroup group, OfferId offer);
   void divide_by_row();
@@ -55,6 +54,7 @@ class OfferBatch {
   Table& table_;
   Installer& installer_;
   Buffer nlri_;
+  RunFinder finder_;
   std::vector<std::uint32_t> offer_words_;
   std::vector<Block> blocks_;
   std::vector<Lookup> lookups_;

@@ -54,7 +54,6 @@ class PendingPages {
 
   template <typename Visit>
   void scan_group(const Table& table, SlotMask recipients, std::size_t group, const Visit& visit) {
-    constexpr std::size_t lead = 3;
     const std::span marks = std::span{pages_}.subspan(group * group_size, group_size);
     std::array<PageId, group_size> marked{};
     std::size_t count = 0;
@@ -62,12 +61,8 @@ class PendingPages {
       marked[count] = static_cast<PageId>(group * group_size + at);
       count += (marks[at] & recipients) != 0 ? 1 : 0;
     }
-    for (std::size_t step = 0; step < count + lead; ++step) {
-      if (step < count) table.page(marked[step]).prefetch_rows();
-      if (step < lead) continue;
-      const PageId page = marked[step - lead];
-      pages_[page] = (pages_[page] & ~recipients) | visit(page);
-    }
+    for_each_page(table, std::span{marked}.first(count),
+                  [&](PageId page) { pages_[page] = (pages_[page] & ~recipients) | visit(page); });
     groups_[group] = std::reduce(marks.begin(), marks.end(), SlotMask{0}, std::bit_or{});
   }
 

@@ -72,7 +72,7 @@ class OfferStore {
   std::vector<std::unique_ptr<std::uint32_t[]>> chunks_;
   std::uint32_t used_in_last_chunk_ = chunk_words;
   std::vector<OfferId> free_by_size_class_;
-  std::array<Erased, 8> erased_;
+  std::array<Erased, 32> erased_;
   std::size_t erased_count_ = 0;
   std::size_t size_ = 0;
 };

@@ -51,11 +51,19 @@ template <std::size_t cell_size>
 void append_cells(const std::uint8_t* keys, PrefixMask prefixes, Buffer& out) {
   std::uint8_t* const start = out.prepare(page_size * cell_size);
   std::uint8_t* at = start;
-  for (const unsigned place : SetBits{prefixes}) {
+  while (prefixes != 0) {
+    const unsigned place = lowest_bit(prefixes);
     const std::uint8_t* key = keys + place * cell_size;
-    const std::size_t size = encoded_size(*key);
-    std::memcpy(at, key, cell_size);
-    at += size;
+    if (cell_size == 4 && (prefixes >> place & 0xf) == 0xf && is_quartet(key)) {
+      std::memcpy(at, key, quartet_size);
+      at += quartet_size;
+      prefixes ^= PrefixMask{0xf} << place;
+    } else {
+      const std::size_t size = encoded_size(*key);
+      std::memcpy(at, key, cell_size);
+      at += size;
+      prefixes &= prefixes - 1;
+    }
   }
   out.commit(at - start);
 }
@@ -70,12 +78,6 @@ std::uint32_t PrefixIndex::hash(Family family, const std::uint8_t* encoded) cons
   }
   const WideKey key = wide_key(encoded);
   return static_cast<std::uint32_t>(XXH3_64bits_withSeed(key.data(), key.size(), seed));
-}
-
-PrefixId PrefixIndex::guess(std::uint32_t hash) const {
-  const PrefixId id = ids_.guess(hash);
-  if (id != absent) prefetch_key(id);
-  return id;
 }
 
 PrefixId PrefixIndex::find(Family family, const std::uint8_t* encoded, std::uint32_t hash) const {
@@ -128,9 +130,13 @@ void PrefixIndex::release(PrefixGroup group) {
   Page& page = pages_[group.page];
   const PrefixMask released = group.prefixes & page.used;
   if (released == 0) return;
+  std::array<std::uint32_t, page_size> hashes{};
   for (const unsigned place : SetBits{released}) {
-    const PrefixId id = prefix_id(group.page, place);
-    ids_.erase(hash_of(id), id, *this);
+    hashes[place] = hash_of(prefix_id(group.page, place));
+    ids_.prefetch(hashes[place]);
+  }
+  for (const unsigned place : SetBits{released}) {
+    ids_.erase(hashes[place], prefix_id(group.page, place), *this);
   }
   if (page.used == ~PrefixMask{0})
     pages_with_room(page.family, page.cell_size).push_back(group.page);
@@ -148,6 +154,12 @@ PrefixMask PrefixIndex::take_run(PrefixId first, Nlri& nlri) const {
   std::size_t offset = 0;
   unsigned run = 0;
   for (; run < longest_run && offset < nlri.bytes.size(); ++run, stored += cell_size) {
+    while (cell_size == 4 && run + 4 < longest_run && offset + quartet_size < nlri.bytes.size() &&
+           std::memcmp(stored, &nlri.bytes[offset], quartet_size) == 0 && is_quartet(stored)) {
+      run += 4;
+      stored += quartet_size;
+      offset += quartet_size;
+    }
     if (!is_same(stored, &nlri.bytes[offset])) break;
     offset += encoded_size(*stored);
   }

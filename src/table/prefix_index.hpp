@@ -28,8 +28,8 @@ class PrefixIndex {
   [[nodiscard]] std::uint32_t hash(Family family, const std::uint8_t* encoded) const;
   [[nodiscard]] std::uint32_t hash_of(PrefixId id) const;
   void prefetch(std::uint32_t hash) const { ids_.prefetch(hash); }
-  // Probably the id with this hash, or `absent`; starts loading its key.
-  [[nodiscard]] PrefixId guess(std::uint32_t hash) const;
+  // Probably the id with this hash, or `absent`.
+  [[nodiscard]] PrefixId guess_id(std::uint32_t hash) const { return ids_.guess(hash); }
   [[nodiscard]] PrefixId find(Family family, const std::uint8_t* encoded, std::uint32_t hash) const;
   [[nodiscard]] PrefixId find(const Prefix& prefix) const;
   // The prefix must be new. `absent` if the index is full.
@@ -55,6 +55,13 @@ class PrefixIndex {
   void append_nlri(PrefixGroup group, Buffer& out) const;
   void prefetch_page(PageId page) const { prefetch_line(&pages_[page]); }
   void prefetch_key(PrefixId id) const { prefetch_line(key(id)); }
+  // About `bytes` of keys from `first` on, within its page. The id need not exist.
+  void prefetch_run(PrefixId first, std::size_t bytes) const {
+    if (page_of(first) >= page_count()) return;
+    const std::size_t cell_size = pages_[page_of(first)].cell_size;
+    prefetch_bytes(key(first),
+                   std::clamp(bytes, cell_size, (page_size - place_of(first)) * cell_size));
+  }
 
   [[nodiscard]] std::size_t size() const { return size_; }
   [[nodiscard]] PageId page_count() const { return static_cast<PageId>(pages_.size()); }

@@ -3,7 +3,13 @@
 namespace kestrel {
 namespace {
 
-constexpr Duration tidy_interval = Seconds{2};
+// Rows that split cost memory until they merge again. Other untidiness can wait until a repair is
+// over, and needs one pass then.
+constexpr Duration tidy_interval = Seconds{10};
+constexpr Duration tidy_interval_after_splits = Seconds{2};
+constexpr std::size_t many_splits = 4096;
+constexpr std::size_t few_ids = 4096;
+constexpr Duration longest_wait_to_collect = Seconds{25};
 constexpr PageId pages_collected_in_a_slice = 128;
 
 }  // namespace
@@ -22,6 +28,7 @@ RowIndex Table::isolate(PrefixGroup group) {
     return row;
   }
   mark_untidy(group.page);
+  ++splits_;
   return routes.split(group.prefixes);
 }
 
@@ -35,9 +42,10 @@ void Table::unpack_received(OfferId offer, Attributes& attributes) const {
 
 Instant Table::tidy(Instant now, std::size_t rows_in_a_slice,
                     const std::function<PrefixMask(PageId)>& in_use) {
-  if (now >= tidy_at_ && tidying_.empty()) {
+  if (now >= next_tidy() && tidying_.empty()) {
     tidying_.swap(untidy_);
-    tidy_at_ = never;
+    untidy_since_ = never;
+    splits_ = 0;
   }
   const bool was_tidying = !tidying_.empty();
   for (std::size_t rows = 0; rows < rows_in_a_slice && !tidying_.empty();) {
@@ -51,19 +59,43 @@ Instant Table::tidy(Instant now, std::size_t rows_in_a_slice,
     prefixes_in_rows_ -= count_bits(routes.members(no_row) & ~without_row);
   }
 
-  // Ids are freed late and in bulk: a prefix that returns then finds its old place among its group.
+  if (was_tidying && tidying_.empty()) plan_collection(now);
+  collect_slice(now, in_use);
+
+  if (!tidying_.empty() || pages_to_collect_ > 0) return now;
+  if (untidy_since_ == never && !untidy_.empty()) untidy_since_ = now;
+  return std::min(next_tidy(), collect_at_);
+}
+
+Instant Table::next_tidy() const {
+  if (untidy_since_ == never) return never;
+  return untidy_since_ + (splits_ >= many_splits ? tidy_interval_after_splits : tidy_interval);
+}
+
+// Freeing an id costs more than withdrawing its prefix did, and only lets another prefix have it.
+// So it waits until others come, or the repair is long over. A prefix that returns meanwhile finds
+// its old place among its group.
+void Table::plan_collection(Instant now) {
   const std::size_t dead = prefixes.size() - prefixes_in_rows_;
-  if (was_tidying && tidying_.empty() && dead > 4096 + prefixes_in_rows_ / 4) {
+  if (dead <= few_ids + prefixes_in_rows_ / 4) {
+    ids_when_few_were_dead_ = prefixes.size();
+    collect_at_ = never;
+    return;
+  }
+  const bool others_came = prefixes.size() > ids_when_few_were_dead_ + few_ids;
+  collect_at_ = std::min(collect_at_, others_came ? now : now + longest_wait_to_collect);
+}
+
+void Table::collect_slice(Instant now, const std::function<PrefixMask(PageId)>& in_use) {
+  if (now >= collect_at_) {
     pages_to_collect_ = page_count();
+    collect_at_ = never;
   }
   for (PageId done = 0; done < pages_collected_in_a_slice && pages_to_collect_ > 0; ++done) {
     const PageId id = --pages_to_collect_;
     prefixes.release({id, pages_[id].members(no_row) & ~in_use(id)});
+    ids_when_few_were_dead_ = prefixes.size();
   }
-
-  if (!tidying_.empty() || pages_to_collect_ > 0) return now;
-  if (tidy_at_ == never && !untidy_.empty()) tidy_at_ = now + tidy_interval;
-  return tidy_at_;
 }
 
 }  // namespace kestrel

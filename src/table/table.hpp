@@ -42,6 +42,11 @@ class Table {
     prefetch_line(start);
     prefetch_line(start + sizeof(RoutePage) - 1);
   }
+  void prefetch_offers(const RoutePage& routes, RowIndex row) const {
+    for (Column column = 0; column < routes.column_count(); ++column) {
+      offers.prefetch(routes.offer(row, column));
+    }
+  }
   // Call after inserting prefixes.
   void add_pages();
 
@@ -65,12 +70,19 @@ class Table {
   std::vector<Source> sources;  // by slot
 
  private:
+  [[nodiscard]] Instant next_tidy() const;
+  void plan_collection(Instant now);
+  void collect_slice(Instant now, const std::function<PrefixMask(PageId)>& in_use);
+
   std::vector<RoutePage> pages_;
   std::size_t prefixes_in_rows_ = 0;
   std::vector<bool> is_untidy_;
   std::vector<PageId> untidy_;
   std::vector<PageId> tidying_;
-  Instant tidy_at_ = never;
+  Instant untidy_since_ = never;
+  std::size_t splits_ = 0;
+  std::size_t ids_when_few_were_dead_ = 0;
+  Instant collect_at_ = never;
   PageId pages_to_collect_ = 0;
 };
 
@@ -83,6 +95,17 @@ void for_each_row(const Table& table, PrefixGroup group, const Visit& visit) {
     const PrefixMask part = page.members(row) & group.prefixes;
     group.prefixes &= ~part;
     visit(PrefixGroup{group.page, part}, row);
+  }
+}
+
+// Calls `visit(page)` for each, with its rows on their way into the cache.
+template <typename Visit>
+void for_each_page(const Table& table, std::span<const PageId> pages, const Visit& visit) {
+  constexpr std::size_t lead = 6;
+  for (std::size_t step = 0; step < pages.size() + 2 * lead; ++step) {
+    if (step < pages.size()) table.prefetch_page(prefix_id(pages[step], 0));
+    if (step >= lead && step - lead < pages.size()) table.page(pages[step - lead]).prefetch_rows();
+    if (step >= 2 * lead) visit(pages[step - 2 * lead]);
   }
 }
 

@@ -15,20 +15,34 @@ struct Nlri {
 constexpr std::size_t encoded_size(unsigned prefix_length) { return (prefix_length + 15) / 8; }
 inline constexpr std::size_t largest_encoded_prefix = encoded_size(128);
 
+// Nearly all IPv4 prefixes take four bytes, so loops step over four of those at once.
+inline constexpr std::size_t quartet_size = 16;
+
+// Whether four prefixes of 17 to 24 bits start here.
+inline bool is_quartet(const std::uint8_t* encoded) {
+  constexpr std::uint64_t both = 0x1'0000'0001;
+  const auto excess = [](const std::uint8_t* pair) {
+    return (boost::endian::load_little_u64(pair) & 0xff * both) - 17 * both;
+  };
+  return ((excess(encoded) | excess(encoded + 8)) & ~(7 * both)) == 0;
+}
+
+// Where the quartets that start at `offset` end, within the first `size` bytes.
+inline std::size_t skip_quartets(Bytes prefixes, std::size_t offset, std::size_t size) {
+  while (offset + quartet_size <= size && is_quartet(&prefixes[offset])) offset += quartet_size;
+  return offset;
+}
+
 inline bool is_well_formed(Nlri nlri) {
   const unsigned longest = address_bits(nlri.family);
+  const std::size_t size = nlri.bytes.size();
   std::size_t offset = 0;
-  while (offset < nlri.bytes.size()) {
+  while ((offset = skip_quartets(nlri.bytes, offset, size)) < size) {
     const unsigned length = nlri.bytes[offset];
-    // Nearly all of IPv4. As a predicted branch, it spares waiting for each length in turn.
-    if (length - 17 < 8) [[likely]] {
-      offset += 4;
-      continue;
-    }
     if (length > longest) return false;
     offset += encoded_size(length);
   }
-  return offset == nlri.bytes.size();
+  return offset == size;
 }
 
 // The functions below take only well-formed input.
@@ -53,8 +67,12 @@ void for_each_prefix(Nlri nlri, const Visit& visit) {
 inline Bytes leading_prefixes(Bytes prefixes, std::size_t room) {
   if (prefixes.size() <= room) return prefixes;
   std::size_t size = 0;
-  while (size + encoded_size(prefixes[size]) <= room) size += encoded_size(prefixes[size]);
-  return prefixes.first(size);
+  while (true) {
+    size = skip_quartets(prefixes, size, room);
+    const std::size_t next = size + encoded_size(prefixes[size]);
+    if (next > room) return prefixes.first(size);
+    size = next;
+  }
 }
 
 }  // namespace kestrel

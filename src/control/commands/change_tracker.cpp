@@ -23,6 +23,7 @@ void ChangeTracker::set_exceptions(std::span<const Prefix> prefixes) {
 
 void ChangeTracker::route_changed(const RouteChange& change) {
   last_change_ = router_.time();
+  if (last_tracked_change_ == last_change_) return;
   if ((change.group.prefixes & ~ids_in_use(change.group.page)) != 0) {
     last_tracked_change_ = router_.time();
   }
