@@ -30,6 +30,7 @@ void Outbox::remove_recipient(unsigned position) {
 }
 
 void Outbox::forget(PageId id, SlotMask gone) {
+  if (id < overdue_.size()) overdue_[id] &= ~gone;
   RoutePage& page = table_.page(id);
   for (RowIndex row = 0; row < page.row_count(); ++row) {
     const Delivery delivery = page.delivery(row, recipients_.bank());
@@ -56,6 +57,14 @@ void Outbox::add_dirty(PageId id, RowIndex row, SlotMask stale) {
   const Delivery delivery = page.delivery(row, recipients_.bank());
   page.set_delivery(row, recipients_.bank(), {delivery.advertised, delivery.dirty | stale});
   schedule(id, row);
+}
+
+void Outbox::mark_overdue(PageId id, SlotMask recipients) {
+  recipients &= ~recipients_.internal();  // they get withdrawals anyway
+  if (recipients == 0) return;
+  if (id >= overdue_.size()) overdue_.resize(table_.page_count());
+  overdue_[id] |= recipients;
+  withdrawals_.mark(id, recipients);
 }
 
 void Outbox::schedule(PageId id, RowIndex row) {
@@ -109,24 +118,31 @@ SlotMask Outbox::pending() const {
 // No cursor is needed for fairness: nothing is announced to a neighbor, and so nothing can be
 // withdrawn from it twice, until this has run out.
 void Outbox::send_withdrawals(SlotMask ready) {
-  const auto withdraw_page = [&](PageId id) {
-    const RoutePage& page = table_.page(id);
-    rows_this_round_ += page.row_count();
-    for (RowIndex row = 0; row < page.row_count(); ++row) {
-      const Delivery delivery = page.delivery(row, recipients_.bank());
-      const SlotMask stale = delivery.advertised & delivery.dirty & ready;
-      if (stale == 0) continue;
-      const SlotMask audience =
-          recipients_.audience(table_, page.installed(row), table_.prefixes.family(id));
-      const SlotMask targets = stale & ~may_keep(page, row, audience);
-      if (targets != 0) writer_.withdraw(id, row, targets, audience);
-      const SlotMask doubtful = stale & ~targets & filtered_while_held(page, row);
-      if (doubtful != 0) writer_.withdraw_if_refused(id, row, doubtful);
-    }
+  const auto visit = [&](PageId id) {
+    withdraw_page(id, ready);
     return SlotMask{0};
   };
   PendingPages::Lap from_the_start;
-  withdrawals_.scan(table_, ready, from_the_start, withdraw_page, [&] { return !is_round_over(); });
+  withdrawals_.scan(table_, ready, from_the_start, visit, [&] { return !is_round_over(); });
+}
+
+void Outbox::withdraw_page(PageId id, SlotMask ready) {
+  const RoutePage& page = table_.page(id);
+  const SlotMask overdue =
+      id < overdue_.size() ? std::exchange(overdue_[id], overdue_[id] & ~ready) : 0;
+  rows_this_round_ += page.row_count();
+  for (RowIndex row = 0; row < page.row_count(); ++row) {
+    const Delivery delivery = page.delivery(row, recipients_.bank());
+    const SlotMask stale = delivery.advertised & delivery.dirty & ready;
+    if (stale == 0) continue;
+    const SlotMask audience =
+        recipients_.audience(table_, page.installed(row), table_.prefixes.family(id));
+    SlotMask targets = stale & ~may_keep(page, row, audience);
+    if (page.hold(row) != 0) targets |= stale & overdue;
+    if (targets != 0) writer_.withdraw(id, row, targets, audience);
+    const SlotMask doubtful = stale & ~targets & filtered_while_held(page, row);
+    if (doubtful != 0) writer_.withdraw_if_refused(id, row, doubtful);
+  }
 }
 
 // During a hold a colleague must not keep a route that may now lead back to it.
@@ -248,6 +264,7 @@ void Outbox::leave_plan(Lane& lane, SlotMask recipients) {
 // Returns how many rows were dealt with.
 std::size_t Outbox::send_rows(std::span<const PrefixId> rows, SlotMask group) {
   constexpr std::size_t lead = 8;
+  constexpr std::size_t typical_row_bytes = 96;
   for (std::size_t at = 0; at < rows.size(); ++at) {
     if (at + 3 * lead < rows.size()) {
       table_.prefetch_page(rows[at + 3 * lead]);
@@ -257,7 +274,7 @@ std::size_t Outbox::send_rows(std::span<const PrefixId> rows, SlotMask group) {
       const PrefixId soon = rows[at + 2 * lead];
       const RoutePage& page = table_.page(page_of(soon));
       page.prefetch_row(page.row_at(place_of(soon)));
-      table_.prefixes.prefetch_key(soon);
+      table_.prefixes.prefetch_run(soon, typical_row_bytes);
     }
     if (at + lead < rows.size()) table_.offers.prefetch_whole(table_.installed(rows[at + lead]));
 

@@ -28,6 +28,9 @@ class Outbox {
   void invalidate(PageId id, RowIndex row, SlotMask stale, SlotMask audience);
   // Marks a row as out of date for recipients that may turn out not to be in its audience.
   void add_dirty(PageId id, RowIndex row, SlotMask stale);
+  // These were out of date before a hold in this page began, and must not wait for its end too:
+  // one hold after another could keep a dead route there for ever. They get withdrawals.
+  void mark_overdue(PageId id, SlotMask recipients);
   // Notes the row's pending announcements, unless it is held.
   void schedule(PageId id, RowIndex row);
 
@@ -60,6 +63,7 @@ class Outbox {
   };
 
   void send_withdrawals(SlotMask ready);
+  void withdraw_page(PageId id, SlotMask ready);
   [[nodiscard]] SlotMask may_keep(const RoutePage& page, RowIndex row, SlotMask audience) const;
   [[nodiscard]] SlotMask filtered_while_held(const RoutePage& page, RowIndex row) const;
   void send_announcements(Lane& lane, SlotMask ready);
@@ -77,6 +81,7 @@ class Outbox {
   Recipients recipients_;
   UpdateWriter writer_;
   PendingPages withdrawals_;
+  std::vector<SlotMask> overdue_;  // by page
   Lane replacements_{.replaces = true};
   Lane additions_;
   SlotMask joining_ = 0;

@@ -10,7 +10,8 @@ constexpr Duration longest_hold = Milliseconds{900};
 constexpr int busy_hops = 8;  // a withdrawal may have to cross this many routers as late as we are
 constexpr Duration ordinary_lag = Milliseconds{15};  // our own slices, which say nothing of others
 constexpr Duration tick = Milliseconds{10};
-constexpr Duration lag_memory = Seconds{3};
+// Short, so that the last holds of a repair end as soon as the mesh is quiet again.
+constexpr Duration lag_memory = Milliseconds{300};
 
 }  // namespace
 
@@ -26,9 +27,15 @@ Duration Pacer::hold_time(Instant now) const {
                     shortest_hold, longest_hold);
 }
 
-void Pacer::hold(Table& table, PageId id, RowIndex row, Instant now) {
+Instant Pacer::next_release(Instant now) const {
+  if (holds_.empty()) return never;
+  const Instant end = holds_.front().since + hold_time(now);
+  return now < worst_lag_until_ ? std::min(end, worst_lag_until_) : end;
+}
+
+bool Pacer::hold(Table& table, PageId id, RowIndex row, Instant now) {
   RoutePage& page = table.page(id);
-  if (page.hold(row) != 0) return;
+  if (page.hold(row) != 0) return false;
   if (holds_.empty() || holds_.back().since < now) {
     last_number_ = last_number_ % last_hold + 1;
     holds_.push_back({now + tick, last_number_});
@@ -36,6 +43,7 @@ void Pacer::hold(Table& table, PageId id, RowIndex row, Instant now) {
   Hold& current = holds_.back();
   page.set_hold(row, current.number);
   if (current.pages.empty() || current.pages.back() != id) current.pages.push_back(id);
+  return true;
 }
 
 }  // namespace kestrel

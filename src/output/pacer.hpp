@@ -21,26 +21,25 @@ class Pacer {
   void note_lag(Duration lag, Instant now);
   [[nodiscard]] Duration hold_time(Instant now) const;
 
-  // A further loss does not restart a hold that is running.
-  void hold(Table& table, PageId id, RowIndex row, Instant now);
+  // Returns whether a hold began: a further loss does not restart one that is running.
+  bool hold(Table& table, PageId id, RowIndex row, Instant now);
 
   // Calls `released(page, row)` for each row whose hold has ended.
   template <typename Released>
   void release_due(Table& table, Instant now, const Released& released) {
-    for (; next_release(now) <= now; holds_.pop_front()) {
-      for (const PageId id : holds_.front().pages) {
+    for (; !holds_.empty() && holds_.front().since + hold_time(now) <= now; holds_.pop_front()) {
+      for_each_page(table, holds_.front().pages, [&](PageId id) {
         RoutePage& page = table.page(id);
         for (RowIndex row = 0; row < page.row_count(); ++row) {
           if (page.hold(row) != holds_.front().number) continue;
           page.set_hold(row, 0);
           released(id, row);
         }
-      }
+      });
     }
   }
-  [[nodiscard]] Instant next_release(Instant now) const {
-    return holds_.empty() ? never : holds_.front().since + hold_time(now);
-  }
+  // When a hold may next end.
+  [[nodiscard]] Instant next_release(Instant now) const;
   [[nodiscard]] bool is_holding() const { return !holds_.empty(); }
 
  private:

@@ -123,20 +123,7 @@ Instant Router::run(Instant now) {
   const std::size_t slice = std::min(largest_slice, smallest_slice + bytes_read);
   if (rib.is_purging()) repair_until_ = now + repair_time;
   due_ = std::min(due_, rib.run(now, slice));
-  if (!rib.has_dead_routes()) {
-    const bool is_repairing = now < repair_until_;
-    const bool withdrawals_only = should_finish_reading(now) && !is_repairing;
-    std::size_t rounds =
-        1 +
-        (is_repairing ? std::min(bytes_read / bytes_for_a_repair_round, most_repair_rounds) : 0);
-    bool has_more = true;
-    for (; rounds > 0 && has_more; --rounds) has_more = send_round(withdrawals_only, slice, now);
-    if (has_more) {
-      due_ = now;
-    } else {
-      reading_ = {};
-    }
-  }
+  if (!rib.has_dead_routes() && send_output(bytes_read, slice, now)) due_ = now;
   due_ = std::max(due_, now);
   return due_;
 }
@@ -220,6 +207,20 @@ Instant Router::run_timers(Instant now) {
   }
   parts_.rib.exporter.pacer().note_round_trip(worst_round_trip);
   return next;
+}
+
+// Returns whether more could be sent.
+bool Router::send_output(std::size_t bytes_read, std::size_t slice, Instant now) {
+  const bool is_repairing = now < repair_until_;
+  const bool withdrawals_only = should_finish_reading(now) && !is_repairing;
+  const std::size_t extra_rounds =
+      is_repairing ? std::min(bytes_read / bytes_for_a_repair_round, most_repair_rounds) : 0;
+  for (std::size_t round = 0; round <= extra_rounds; ++round) {
+    if (send_round(withdrawals_only, slice, now)) continue;
+    reading_ = {};
+    return false;
+  }
+  return true;
 }
 
 // Returns whether another round could send more.

@@ -67,6 +67,7 @@ class Router {
   void replace_neighbors(const Config& config, Instant now);
   Slot free_slot();
   Instant run_timers(Instant now);
+  bool send_output(std::size_t bytes_read, std::size_t slice, Instant now);
   bool send_round(bool withdrawals_only, std::size_t slice, Instant now);
   bool should_finish_reading(Instant now);
 

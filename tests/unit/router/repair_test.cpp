@@ -9,9 +9,9 @@ using namespace std::chrono_literals;
 
 constexpr std::uint32_t route_count = 20'000;
 
-Config three_customers() {
+Config customers(std::uint32_t count) {
   Config config{.asn = Asn{64500}, .id = RouterId{100}};
-  for (const std::uint32_t number : {1, 2, 3}) {
+  for (std::uint32_t number = 1; number <= count; ++number) {
     const SessionConfig session{.address = Address::ipv4(number),
                                 .asn = Asn{number},
                                 .relationship = Relationship::customer};
@@ -22,9 +22,9 @@ Config three_customers() {
 }
 
 // One UPDATE for each route, each with a path of its own.
-Buffer updates_from(std::uint32_t neighbor, std::uint32_t count) {
+Buffer updates_from(std::uint32_t neighbor, std::uint32_t count, std::uint32_t first = 0) {
   Buffer messages;
-  for (std::uint32_t route = 0; route < count; ++route) {
+  for (std::uint32_t route = first; route < first + count; ++route) {
     Buffer nlri;
     encode(Prefix{Address::ipv4(0x0a000000 + (route << 8)), 24}, nlri);
     UpdateTemplate update;
@@ -37,7 +37,7 @@ Buffer updates_from(std::uint32_t neighbor, std::uint32_t count) {
 
 // On a starved router each turn takes a second or so, and promise 2 leaves it five.
 TEST(Repair, ReplacesALostSessionsRoutesInFewTurnsDespiteEndlessInput) {
-  ScriptedRouter stage{three_customers()};
+  ScriptedRouter stage{customers(3)};
   const ConnectionId primary = stage.establish(0);
   const ConnectionId backup = stage.establish(1);
   stage.establish(2);
@@ -56,6 +56,47 @@ TEST(Repair, ReplacesALostSessionsRoutesInFewTurnsDespiteEndlessInput) {
 
   EXPECT_EQ(sink.history().sent.prefixes - sent_before, route_count);
   EXPECT_EQ(sink.advertised(), route_count);
+}
+
+TEST(Repair, WithdrawsADeadRouteThatHasOutlastedOneHoldWhenTheNextBegins) {
+  ScriptedRouter stage{customers(5)};
+  std::vector<ConnectionId> lines;
+  for (std::size_t neighbor = 0; neighbor < 5; ++neighbor)
+    lines.push_back(stage.establish(neighbor));
+  for (const std::uint32_t source : {1, 2, 3}) {
+    stage.send(lines[source - 1], updates_from(source, 1).bytes());
+  }
+  const Neighbor& slow = *stage.router.neighbors()[3];
+  const Neighbor& quick = *stage.router.neighbors()[4];
+  stage.make_room(lines[3], 0);
+  stage.send(lines[2], updates_from(3, 1, 1000).bytes());  // another prefix, which blocks the line
+
+  stage.hang_up(lines[0]);
+  stage.advance(1s);
+  stage.hang_up(lines[1]);
+  stage.make_room(lines[3], 1 << 20);
+  EXPECT_EQ(slow.advertised(), 1);
+  EXPECT_EQ(quick.advertised(), 2);
+
+  stage.advance(1s);
+  EXPECT_EQ(slow.advertised(), 2);
+}
+
+// Freeing ids is slow, and would take its time out of the repair.
+TEST(Repair, KeepsTheIdsOfLostPrefixesUntilOthersNeedThem) {
+  ScriptedRouter stage{customers(2)};
+  const PrefixIndex& prefixes = stage.router.rib().table.prefixes;
+  const ConnectionId first = stage.establish(0);
+  stage.send(first, updates_from(1, route_count).bytes());
+  stage.advance(3s);
+  stage.hang_up(first);
+  stage.advance(20s);
+  EXPECT_EQ(prefixes.size(), route_count);
+
+  stage.send(stage.establish(1), updates_from(2, route_count, route_count).bytes());
+  stage.advance(3s);
+  EXPECT_EQ(prefixes.size(), route_count);
+  EXPECT_EQ(stage.router.rib().installer.installed_count(), route_count);
 }
 
 }  // namespace
