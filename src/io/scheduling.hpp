@@ -8,7 +8,8 @@ namespace kestrel {
 // The thread runs ahead of busy ones when it wakes.
 void ask_for_prompt_wakeups();
 // The thread waits its turn when it wakes, and then runs long. It finds more input each time, so
-// fewer routes are sent only to be replaced, and it keeps its cache.
+// fewer routes are sent only to be replaced, and it keeps its cache. Longer turns
+// would save more, but make timers late by as many turns as there are busy threads.
 void ask_for_long_turns();
 
 // Gives the calling thread a far larger share of a busy processor than the process's main thread:

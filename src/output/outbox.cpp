@@ -130,10 +130,17 @@ void Outbox::withdraw_page(PageId id, SlotMask ready) {
   const RoutePage& page = table_.page(id);
   const SlotMask overdue =
       id < overdue_.size() ? std::exchange(overdue_[id], overdue_[id] & ~ready) : 0;
-  rows_this_round_ += page.row_count();
-  for (RowIndex row = 0; row < page.row_count(); ++row) {
+  const auto stale_on = [&](RowIndex row) {
     const Delivery delivery = page.delivery(row, recipients_.bank());
-    const SlotMask stale = delivery.advertised & delivery.dirty & ready;
+    return delivery.advertised & delivery.dirty & ready;
+  };
+  rows_this_round_ += page.row_count();
+  table_.prefixes.prefetch_run(prefix_id(id, 0), page_size * 4);
+  for (RowIndex row = 0; row < page.row_count(); ++row) {
+    if (stale_on(row) != 0) table_.offers.prefetch_whole(page.installed(row));
+  }
+  for (RowIndex row = 0; row < page.row_count(); ++row) {
+    const SlotMask stale = stale_on(row);
     if (stale == 0) continue;
     const SlotMask audience =
         recipients_.audience(table_, page.installed(row), table_.prefixes.family(id));

@@ -31,7 +31,10 @@ class IdIndex {
 
   void prefetch(std::uint32_t hash) const {
     const Shard& shard = shard_for(hash);
-    prefetch_line(shard.buckets.data() + shard.home(hash));
+    const std::size_t home = shard.home(hash);
+    prefetch_line(shard.buckets.data() + home);
+    // These buckets hold half as many entries, and so are often full.
+    if constexpr (keeps_hashes) prefetch_line(shard.buckets.data() + shard.after(home));
   }
 
   // The first id with this hash for which `matches(id)` holds, or `absent`.
@@ -59,8 +62,7 @@ class IdIndex {
   template <typename Keys>
   void insert(std::uint32_t hash, std::uint32_t id, const Keys& keys) {
     Shard& shard = shards_[hash >> shard_shift];
-    if (std::size_t{++shard.count} * 16 > shard.buckets.size() * bucket_size * 13)
-      grow(shard, keys);
+    if (++shard.count > room_in(hash >> shard_shift)) grow(shard, keys);
     while (id >= shard.id_mask) shard.widen_ids();
     shard.place(hash, shard.tag(hash) | id);
   }
@@ -158,7 +160,7 @@ class IdIndex {
       return std::uint64_t{hash << shard_bits} * buckets.size() >> 32;
     }
     [[nodiscard]] std::size_t after(std::size_t at) const {
-      return at + 1 == buckets.size() ? 0 : at + 1;
+      return at + 1 >= buckets.size() ? 0 : at + 1;
     }
     void place(std::uint32_t hash, Word word) {
       std::size_t at = home(hash);
@@ -173,10 +175,19 @@ class IdIndex {
 
   // Reading keys is the costly part, so such an index takes long strides while it is small. They
   // are laid out to end at a million entries, just above an IPv4 table.
+  static constexpr bool takes_long_stride(std::size_t size) { return !keeps_hashes && size < 2560; }
+
+  // Shards fill evenly, so with equal limits they would all grow within one read.
+  [[nodiscard]] std::size_t room_in(unsigned shard) const {
+    const std::size_t size = shards_[shard].buckets.size();
+    const unsigned stagger = takes_long_stride(size) ? 8 * shard : shard;
+    return size * bucket_size * (416 - stagger) / 512;
+  }
+
   template <typename Keys>
   [[gnu::noinline]] static void grow(Shard& shard, const Keys& keys) {
     const std::size_t size = shard.buckets.size();
-    const std::size_t factor = keeps_hashes || size >= 2560 ? 2 : 4;
+    const std::size_t factor = takes_long_stride(size) ? 4 : 2;
     const std::vector<Bucket> old =
         std::exchange(shard.buckets, std::vector<Bucket>(std::max<std::size_t>(10, factor * size)));
     const auto for_each_word = [&](std::size_t at, const auto& visit) {

@@ -52,10 +52,12 @@ OfferId OfferStore::allocate(std::size_t words) {
   const SizeClass size = size_class(words);
   if (size.words >= chunk_words) return OfferId::none;
   if (size.number >= free_by_size_class_.size()) free_by_size_class_.resize(size.number + 1);
-  if (OfferId& first_free = free_by_size_class_[size.number]; first_free != OfferId::none) {
-    const OfferId next_free{record(first_free)[references]};
-    prefetch_whole(next_free);
-    return std::exchange(first_free, next_free);
+  if (std::vector<OfferId>& free = free_by_size_class_[size.number]; !free.empty()) {
+    constexpr std::size_t lead = 8;
+    if (free.size() > lead) prefetch_whole(free[free.size() - 1 - lead]);
+    const OfferId id = free.back();
+    free.pop_back();
+    return id;
   }
   if (used_in_last_chunk_ + size.words > chunk_words) {
     if (chunks_.size() + 1 == 1U << (32 - chunk_bits)) return OfferId::none;
@@ -80,8 +82,7 @@ void OfferStore::erase(OfferId id) {
 void OfferStore::recycle(const Erased& erased) {
   if (erased.id == OfferId::none) return;
   ids_.erase(erased.hash, std::to_underlying(erased.id), unneeded);
-  OfferId& first_free = free_by_size_class_[erased.size_class];
-  record(erased.id)[references] = std::to_underlying(std::exchange(first_free, erased.id));
+  free_by_size_class_[erased.size_class].push_back(erased.id);
 }
 
 }  // namespace kestrel

@@ -43,7 +43,7 @@ class OfferStore {
  private:
   static constexpr unsigned chunk_bits = 17;  // room for the largest offer
   static constexpr std::uint32_t chunk_words = 1U << chunk_bits;
-  // A record is two words and then the offer. In a free one, the first links to the next.
+  // A record is two words and then the offer.
   static constexpr std::size_t references = 0;
   static constexpr std::size_t length = 1;
   static constexpr std::size_t header_words = 2;
@@ -71,7 +71,7 @@ class OfferStore {
   IdIndex<std::uint64_t, 32> ids_;
   std::vector<std::unique_ptr<std::uint32_t[]>> chunks_;
   std::uint32_t used_in_last_chunk_ = chunk_words;
-  std::vector<OfferId> free_by_size_class_;
+  std::vector<std::vector<OfferId>> free_by_size_class_;
   std::array<Erased, 32> erased_;
   std::size_t erased_count_ = 0;
   std::size_t size_ = 0;
