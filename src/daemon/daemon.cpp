@@ -22,6 +22,19 @@ std::uint64_t secret_seed() {
   return seed;
 }
 
+// Listening on such an address succeeds, so this is the only sign that it may be mistyped.
+void note_absent_addresses(const Config& config, const NetworkView& view) {
+  const auto note = [&](const Endpoint& endpoint) {
+    const Address& address = endpoint.address;
+    if (address.is_unspecified() || address.is_loopback() || view.has_address(address)) return;
+    log_line(fmt::format("listening on {}, which is not yet an address of this host",
+                         to_string(endpoint)));
+  };
+  if (view.addresses().empty()) return;  // nothing watches the network
+  std::ranges::for_each(config.listen, note);
+  if (config.metrics_listen) note(*config.metrics_listen);
+}
+
 }  // namespace
 
 FileDescriptor capture_signals() {
@@ -59,6 +72,7 @@ void Daemon::run() {
   log_line(fmt::format("started as AS {}, identifier {}, with {} neighbors",
                        std::to_underlying(config.asn), to_string(config.id),
                        config.neighbors.size()));
+  note_absent_addresses(config, view_);
   notify_service_manager("READY=1");
   ask_for_long_turns();
   while (!is_stopping_) {
@@ -121,6 +135,7 @@ Reloader::Outcome Daemon::apply(Config config, bool force) {
     monitors_.restore_metrics(running.metrics_listen);
     return std::unexpected(error.what());
   }
+  note_absent_addresses(config, view_);
   router_.reconfigure(std::make_shared<const Config>(std::move(config)), Clock::now());
   roa_feed_.configure(router_.config().rpki_caches);
   monitors_.feed_collectors(router_.config().bmp);

@@ -1,5 +1,7 @@
 #include "io/tcp.hpp"
 
+#include <netinet/in.h>
+
 #include <cerrno>
 
 namespace kestrel {
@@ -15,6 +17,7 @@ bool begin_connect(const FileDescriptor& socket, const SocketAddress& remote) {
 
 bool begin_listen(const FileDescriptor& socket, const Endpoint& local) {
   set_option(socket.get(), SOL_SOCKET, SO_REUSEADDR, 1);
+  set_option(socket.get(), IPPROTO_IP, IP_FREEBIND, 1);
   const SocketAddress address{local};
   return bind(socket.get(), address.get(), address.size) == 0 &&
          listen(socket.get(), SOMAXCONN) == 0;

@@ -92,6 +92,10 @@ std::optional<LinkAddress> read_address(const nlmsghdr& message) {
                      .interface = fields->ifa_index};
 }
 
+bool is_duplicate_address(const nlmsghdr& message) {
+  return (load<ifaddrmsg>(payload_of(message)).ifa_flags & IFA_F_DADFAILED) != 0;
+}
+
 std::optional<RouteMessage> read_route(const nlmsghdr& message) {
   const Fields<rtmsg> fields{payload_of(message)};
   const std::optional<Family> family = family_of(fields->rtm_family);

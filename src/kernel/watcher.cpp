@@ -54,7 +54,8 @@ void record(NetworkView& view, const nlmsghdr& message, const std::optional<FibC
     if (link) type == RTM_NEWLINK ? view.set_link(*link) : view.remove_link(link->index);
   } else if (type == RTM_NEWADDR || type == RTM_DELADDR) {
     const std::optional<LinkAddress> address = read_address(message);
-    if (address) type == RTM_NEWADDR ? view.add_address(*address) : view.remove_address(*address);
+    const bool is_held = type == RTM_NEWADDR && !is_duplicate_address(message);
+    if (address) is_held ? view.add_address(*address) : view.remove_address(*address);
   } else if (type == RTM_NEWNEXTHOP || type == RTM_DELNEXTHOP) {
     const NexthopMessage read = read_nexthop(message);
     type == RTM_NEWNEXTHOP ? view.set_nexthop(read.id, read.nexthop) : view.remove_nexthop(read.id);

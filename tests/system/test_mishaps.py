@@ -8,12 +8,13 @@ from pathlib import Path
 import pytest
 
 from harness import wire
+from harness.cable import Cable
 from harness.kernel import gateway_to
 from harness.kestrel import Kestrel
 from harness.network import Network
 from harness.paths import KESTRELD, SANITIZED
-from harness.speaker import BGP_PORT, Speaker, start_with
-from harness.waiting import wait_equal, wait_for
+from harness.speaker import BGP_PORT, Connection, Speaker, start_with
+from harness.waiting import PATIENCE, wait_equal, wait_for
 
 PREFIX, INSIDE = "192.0.2.0/24", "192.0.2.1"
 PREFIX6 = "2001:db8::/32"
@@ -51,7 +52,9 @@ def test_a_reload_refused_for_its_listener_leaves_bfd_alone(network: Network) ->
     sockets = {os.readlink(each) for each in near.descriptors()}
 
     keys["bfd"] = False
-    near.settings["listen"] = ["0.0.0.0:179", "[::]:179", "10.9.9.9:1179"]
+    with near.host.entered():
+        network.enter_context(socket.create_server((near.host.ipv4, 1179)))
+    near.settings["listen"] = ["0.0.0.0:179", "[::]:179", f"{near.host.ipv4}:1179"]
     near.write_config()
     for _ in range(20):
         assert "cannot listen" in near.attempt("reload").stderr
@@ -198,3 +201,52 @@ def test_one_link_local_address_cannot_have_two_passwords(network: Network) -> N
     assert "one password for an address" in checked.stderr
     kestrel.neighbors[1]["password"] = "eth0"
     kestrel.host.run(KESTRELD, "--check", "--config", kestrel.write_config())
+
+
+def detect_duplicates(kestrel: Kestrel, interface: str, seconds: int) -> None:
+    """The harness's own addresses skip duplicate address detection."""
+    with kestrel.host.entered():
+        for key, value in (("accept_dad", 1), ("dad_transmits", seconds)):
+            Path("/proc/sys/net/ipv6/conf", interface, key).write_text(str(value))
+
+
+def test_a_listening_address_may_be_tentative_or_come_later(network: Network) -> None:
+    """As at boot."""
+    kestrel = Kestrel(network, 64500, listen=["10.0.0.77:179", "[fd00::77]:179"])
+    kestrel.more_config = '[metrics]\nlisten = "[fd00::78]:9179"\n'
+    callers = [Speaker(network, 64501 + index) for index in range(2)]
+    callers[1].address = callers[1].host.ipv6
+    for caller in callers:
+        caller.attach(kestrel, "peer")
+    detect_duplicates(kestrel, "eth0", 600)
+    kestrel.host.ip("address add fd00::77/64 dev eth0")
+    kestrel.start()
+    assert "fd00::77" in kestrel.host.run("ip", "address", "show", "tentative")
+    for absent in ("10.0.0.77:179", "[fd00::78]:9179"):
+        assert f"listening on {absent}, which is not yet an address of this host" in kestrel.log()
+
+    kestrel.host.ip("address add 10.0.0.77/24 dev eth0", "address delete fd00::77/64 dev eth0",
+                    *(f"address add fd00::{last}/64 dev eth0 nodad" for last in (77, 78)))
+
+    for caller, address in zip(callers, ("10.0.0.77", "fd00::77")):
+        with caller.host.entered():
+            tcp = network.enter_context(socket.create_connection((address, BGP_PORT), PATIENCE))
+        Connection(tcp, caller.host).expect(wire.OPEN)
+    with callers[0].host.entered():
+        socket.create_connection(("fd00::78", 9179), PATIENCE).close()
+
+
+def test_an_address_that_another_host_has_is_not_our_next_hop(network: Network) -> None:
+    """The duplicate is the lower address, and so would be the first choice."""
+    near, far = Kestrel(network, 64500), Kestrel(network, 64501, originate=[PREFIX6])
+    cable = Cable(1, near.host, far.host)
+    near.add_neighbor(far, "peer", address=cable.far.ipv4)
+    far.add_neighbor(near, "peer", address=cable.near.ipv4)
+    detect_duplicates(far, cable.far.name, 600)
+    far.host.ip(f"address add {cable.near.ipv6}/64 dev {cable.far.name}")
+    wait_for(lambda: cable.near.ipv6 in far.host.run("ip", "address", "show", "dadfailed"),
+             "the duplicate to be found")
+    near.start()
+    far.start()
+    wait_equal(lambda: [route["next_hop"] for route in near.query("show", "routes")],
+               [cable.far.ipv6])
