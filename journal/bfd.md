@@ -47,4 +47,4 @@ deadlocks with a neighbor that waits for BFD first.
 
 Whether a session is multihop depends on the neighbor's configuration, not only on the network. An
 option would be one more thing to get wrong, so Kestrel listens on both ports and answers in the kind
-that it hears. A packet from afar cannot touch a running single-hop session without its discriminator.
+that it hears. A packet from afar cannot touch a running single-hop session.

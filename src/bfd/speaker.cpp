@@ -84,10 +84,10 @@ void Speaker::receive(const Envelope& envelope, Bytes bytes, Instant now) {
   if (entry == nullptr) return;
   if ((envelope.single_hop || entry->peer.ttl_security) && envelope.ttl != full_ttl) return;
   const State before = entry->session.state();
-  // Makes differ on which sessions are multihop, so do as the neighbor does. But a packet that
-  // could come from anywhere must prove itself before it touches a running single-hop session.
+  // Makes differ on which sessions are multihop, so do as the neighbor does. But no packet from
+  // afar touches a running single-hop session (RFC 5881 §5).
   if (before != State::up) entry->single_hop = envelope.single_hop;
-  if (entry->single_hop && envelope.ttl != full_ttl && packet->your_discriminator == 0) return;
+  if (entry->single_hop && envelope.ttl != full_ttl) return;
   entry->session.receive(*packet, now);
   report_change(*entry, before, now);
 }

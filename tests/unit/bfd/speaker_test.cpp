@@ -201,9 +201,11 @@ TEST_F(TwoSpeakers, WeFollowANeighborThatRunsMultihop) {
 
 TEST_F(TwoSpeakers, AStrangerFromAfarCannotEndASingleHopSession) {
   start();
-  const Packet down{.multiplier = 3, .my_discriminator = 9};
-  east.speaker.receive({west.source, 0, false, 60}, down.encode(), now);
-  EXPECT_EQ(east.state, State::up);
+  for (const std::uint32_t guess : {0U, east.sent.back().packet.my_discriminator}) {
+    const Packet down{.multiplier = 3, .my_discriminator = 9, .your_discriminator = guess};
+    east.speaker.receive({west.source, 0, false, 60}, down.encode(), now);
+    EXPECT_EQ(east.state, State::up);
+  }
 }
 
 TEST_F(TwoSpeakers, NeighborsBehindOneAddressDifferByPort) {
