@@ -31,7 +31,7 @@ struct LargeCommunity {
 // packed. Hot paths reuse one object, so its vectors stop allocating.
 struct Attributes {
   Origin origin = Origin::igp;
-  std::vector<Asn> path;  // nearest first. AS_SETs are refused, so a path is one sequence
+  std::vector<Asn> path;  // nearest first. A set's members are in line; see wire/path_sets.hpp
   Address next_hop;
   std::optional<Address> link_local_next_hop;
   std::optional<std::uint32_t> med;

@@ -17,6 +17,7 @@ constexpr auto rule_keys = std::to_array<std::string_view>({
     "unless",
     "set_preference",
     "set_med",
+    "remove_med",
     "prepend",
     "remove_communities",
     "add_communities",
@@ -138,6 +139,10 @@ Changes read_changes(const Section& rule, Asn own_asn) {
     changes.preference = value->number<std::uint32_t>();
   }
   if (const auto value = rule.find("set_med")) changes.med = value->number<std::uint32_t>();
+  changes.remove_med = rule.flag("remove_med");
+  if (changes.med && changes.remove_med) {
+    rule.require("remove_med").fail("cannot be combined with set_med");
+  }
   if (const auto value = rule.find("prepend")) {
     changes.prepend = value->number<std::uint8_t>(1, most_prepends);
   }

@@ -7,7 +7,6 @@
 #include "io/log.hpp"
 #include "io/system_error.hpp"
 #include "io/tcp.hpp"
-#include "io/unix_time.hpp"
 
 namespace kestrel::monitor::bmp {
 namespace {
@@ -79,7 +78,7 @@ void Collector::start_feed() {
 }
 
 void Collector::write() {
-  if (output_.empty() && has_more_) has_more_ = feed_->fill(unix_time(Clock::now()), output_);
+  if (output_.empty() && has_more_) has_more_ = feed_->fill(Clock::now(), output_);
   if (!output_.empty()) {
     const ssize_t count = send(socket_.get(), output_.data(), output_.size(), MSG_NOSIGNAL);
     if (count < 0 && errno != EAGAIN) {

@@ -7,6 +7,7 @@ namespace {
 
 constexpr std::size_t bytes_in_a_slice = 64 << 10;
 constexpr unsigned pages_in_a_slice = 1024;
+constexpr Duration timestamp_tolerance = Seconds{1};
 
 }  // namespace
 
@@ -23,7 +24,11 @@ void Feed::neighbor_up(const Neighbor& neighbor) {
   const Connection& connection = *neighbor.session().established();
   const Source& source = table_.sources[neighbor.slot()];
   Peer& peer = peers_[neighbor.slot()];
-  peer.header = {source.address, source.asn, source.id, after_policy_,
+  peer.header = {source.address,
+                 source.asn,
+                 source.id,
+                 after_policy_,
+                 connection.agreement.dialect.four_byte_as,
                  unix_time(*neighbor.history().last_up)};
   peer.families = connection.agreement.families;
   encode_peer_up(peer.header, connection, peer.greeting);
@@ -44,7 +49,10 @@ void Feed::offer_changed(Slot source, PrefixGroup group, RowIndex /*row*/) {
   const auto found = peers_.find(source);
   if (found == peers_.end()) return;
   Peer& peer = found->second;
-  if (!peer.next_page || group.page < *peer.next_page) peer.changed.mark(group);
+  if (!peer.next_page || group.page < *peer.next_page) {
+    if (peer.changed.empty()) peer.behind_since = Clock::now();
+    peer.changed.mark(group);
+  }
   have_news();
 }
 
@@ -55,7 +63,7 @@ PrefixMask Feed::unreported(PageId page) const {
 }
 
 // Peers take turns, so that a busy one does not hide the others.
-bool Feed::fill(Duration unix_now, Buffer& out) {
+bool Feed::fill(Instant now, Buffer& out) {
   out.append(farewells_.bytes());
   farewells_.clear();
   unsigned pages = 0;
@@ -64,7 +72,7 @@ bool Feed::fill(Duration unix_now, Buffer& out) {
     auto& [slot, peer] = turn == peers_.end() ? *peers_.begin() : *turn;
     next_turn_ = slot + 1;
     out.append(std::exchange(peer.greeting, {}).bytes());
-    while (advance(slot, peer, unix_now)) {
+    while (advance(slot, peer, now)) {
       encode_route_monitoring(peer.header, updates_.bytes(), out);
       if (++pages == pages_in_a_slice || out.size() >= bytes_in_a_slice) return true;
     }
@@ -74,7 +82,7 @@ bool Feed::fill(Duration unix_now, Buffer& out) {
 }
 
 // Puts one page's UPDATEs in `updates_`, unless the peer has nothing to report.
-bool Feed::advance(Slot slot, Peer& peer, Duration unix_now) {
+bool Feed::advance(Slot slot, Peer& peer, Instant now) {
   updates_.clear();
   if (peer.next_page) {
     peer.header.unix_time = {};  // routes have no age
@@ -82,7 +90,9 @@ bool Feed::advance(Slot slot, Peer& peer, Duration unix_now) {
     return true;
   }
   if (peer.changed.empty()) return false;
-  peer.header.unix_time = unix_now;
+  // RFC 7854 §5: the time of arrival, or zero if that is not known.
+  const bool is_recent = now - peer.behind_since < timestamp_tolerance;
+  peer.header.unix_time = is_recent ? unix_time(now) : Duration{};
   report(slot, peer.changed.take(), true);
   return true;
 }
@@ -101,10 +111,12 @@ void Feed::continue_first_pass(Slot slot, Peer& peer) {
 void Feed::report(Slot slot, PrefixGroup group, bool with_withdrawals) {
   const RoutePage& page = table_.page(group.page);
   const Column column = page.column_of(slot);
+  const bool four_byte_as = peers_.at(slot).header.four_byte_as;
   PrefixMask absent = group.prefixes;
   for (RowIndex row = 0; column != no_column && row < page.row_count(); ++row) {
     const PrefixGroup part{group.page, page.members(row) & group.prefixes};
-    if (part.prefixes != 0 && try_announce(page.offer(row, column), part)) absent &= ~part.prefixes;
+    if (part.prefixes == 0) continue;
+    if (try_announce(page.offer(row, column), part, four_byte_as)) absent &= ~part.prefixes;
   }
   if (!with_withdrawals || absent == 0) return;
   nlri_.clear();
@@ -112,7 +124,7 @@ void Feed::report(Slot slot, PrefixGroup group, bool with_withdrawals) {
   encode_withdrawals({table_.prefixes.family(group.page), nlri_.bytes()}, updates_);
 }
 
-bool Feed::try_announce(OfferId offer, PrefixGroup group) {
+bool Feed::try_announce(OfferId offer, PrefixGroup group, bool four_byte_as) {
   if (offer == OfferId::none) return false;
   if (after_policy_) {
     if (!table_.offers[offer].is_eligible()) return false;
@@ -121,7 +133,7 @@ bool Feed::try_announce(OfferId offer, PrefixGroup group) {
   } else {
     table_.unpack_received(offer, attributes_);
   }
-  template_.set(attributes_, table_.prefixes.family(group.page), true);
+  template_.set(attributes_, table_.prefixes.family(group.page), four_byte_as);
   if (template_.size() + largest_encoded_prefix > extended_message_limit) return false;
   nlri_.clear();
   table_.prefixes.append_nlri(group, nlri_);

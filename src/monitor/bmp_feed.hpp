@@ -9,14 +9,14 @@
 namespace kestrel::monitor::bmp {
 
 // What one connection to a collector is owed. Messages are built from the table when they are
-// pulled, so a slow collector skips to the latest state (RFC 7854 §4.6) and nothing queues.
+// pulled, so a slow collector skips to the latest state (RFC 7854 §5) and nothing queues.
 class Feed : private Subscriber {
  public:
   // `on_news` is called when fill() has something again.
   Feed(Router& router, bool after_policy, std::function<void()> on_news);
 
   // Appends one slice. False if nothing is left to tell.
-  bool fill(Duration unix_now, Buffer& out);
+  bool fill(Instant now, Buffer& out);
   // It has given up on this connection; a new one starts from the whole table.
   using Subscriber::has_fallen_behind;
 
@@ -27,6 +27,7 @@ class Feed : private Subscriber {
     Buffer greeting;                      // its Peer Up, until that is sent
     std::optional<PageId> next_page = 0;  // while its first pass lasts
     ChangedPrefixes changed;
+    Instant behind_since;  // when `changed` last stopped being empty
   };
 
   void neighbor_up(const Neighbor& neighbor) override;
@@ -34,10 +35,10 @@ class Feed : private Subscriber {
   void offer_changed(Slot source, PrefixGroup group, RowIndex row) override;
   [[nodiscard]] PrefixMask unreported(PageId page) const override;
 
-  bool advance(Slot slot, Peer& peer, Duration unix_now);
+  bool advance(Slot slot, Peer& peer, Instant now);
   void continue_first_pass(Slot slot, Peer& peer);
   void report(Slot slot, PrefixGroup group, bool with_withdrawals);
-  bool try_announce(OfferId offer, PrefixGroup group);
+  bool try_announce(OfferId offer, PrefixGroup group, bool four_byte_as);
 
   const Table& table_;
   bool after_policy_;

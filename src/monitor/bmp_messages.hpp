@@ -12,7 +12,8 @@ struct PeerHeader {
   Asn asn{};
   RouterId id{};
   bool after_policy = false;
-  Duration unix_time{};  // zero if unknown
+  bool four_byte_as = true;  // as on the session, since some collectors go by its OPENs
+  Duration unix_time{};      // zero if unknown
 };
 
 void encode_initiation(std::string_view name, Buffer& out);

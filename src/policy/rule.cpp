@@ -44,6 +44,7 @@ bool Condition::holds_for(const Attributes& route, Asn own_asn) const {
 void change(Attributes& route, const Changes& changes, Asn prepended_asn) {
   if (changes.preference) route.local_pref = changes.preference;
   if (changes.med) route.med = changes.med;
+  if (changes.remove_med) route.med.reset();
   route.path.insert(route.path.begin(), changes.prepend, prepended_asn);
   const auto removed = [&](const auto& one) { return changes.remove_communities.contains(one); };
   std::erase_if(route.communities, removed);
@@ -81,7 +82,7 @@ std::uint64_t shape_of(const Rule& rule, Asn prepended_asn) {
   for (const auto& value : {changes.preference, changes.med}) {
     hash.add(value.has_value(), value.value_or(0));
   }
-  hash.add(changes.prepend, changes.prepend == 0 ? Asn{} : prepended_asn);
+  hash.add(changes.remove_med, changes.prepend, changes.prepend == 0 ? Asn{} : prepended_asn);
   hash.add_each(changes.remove_communities.standard);
   hash.add_each(changes.remove_communities.large);
   hash.add_each(changes.add_communities);

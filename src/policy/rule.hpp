@@ -74,13 +74,14 @@ struct Condition {
 struct Changes {
   std::optional<std::uint32_t> preference;
   std::optional<std::uint32_t> med;
+  bool remove_med = false;  // RFC 4271 §5.1.4
   std::uint8_t prepend = 0;
   CommunitySet remove_communities;
   std::vector<Community> add_communities;
   std::vector<LargeCommunity> add_large_communities;
 
   [[nodiscard]] bool empty() const {
-    return !preference && !med && prepend == 0 && remove_communities.empty() &&
+    return !preference && !med && !remove_med && prepend == 0 && remove_communities.empty() &&
            add_communities.empty() && add_large_communities.empty();
   }
 };

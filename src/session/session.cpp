@@ -253,9 +253,8 @@ std::expected<void, Notification> Session::handle_established(Message message, I
     return out_of_turn(ErrorCode::unexpected_in_established, message);
   }
   if (message.type == MessageType::route_refresh) {
-    const auto request = decode_route_refresh(message.body);
-    if (!request) return std::unexpected(request.error());
-    if (const std::optional<Family> family = *request) listener_.refresh_requested(*family);
+    if (const auto family = decode_route_refresh(message.body))
+      listener_.refresh_requested(*family);
   }
   return {};
 }

@@ -4,6 +4,7 @@
 
 #include "wire/as_path.hpp"
 #include "wire/open.hpp"
+#include "wire/path_sets.hpp"
 
 namespace kestrel {
 namespace {
@@ -35,7 +36,7 @@ class AttributeEncoder {
   std::size_t write_all(bool with_next_hop) {
     begin(origin, 1);
     out_.u8(std::to_underlying(attributes_.origin));
-    write_path(as_path, four_byte_as_);
+    write_as_path();
     std::size_t next_hop_offset = 0;
     if (with_next_hop) {
       begin(next_hop, 4);
@@ -55,8 +56,10 @@ class AttributeEncoder {
   }
 
  private:
+  [[nodiscard]] AttributeType next_opaque_type() const { return AttributeType{opaque_.rest()[1]}; }
+
   void write_opaque_before(AttributeType type) {
-    while (!opaque_.empty() && AttributeType{opaque_.rest()[1]} < type) write_next_opaque();
+    while (!opaque_.empty() && next_opaque_type() < type) write_next_opaque();
   }
 
   void write_next_opaque() {
@@ -79,9 +82,24 @@ class AttributeEncoder {
     write_header(rule.flags | (is_partial ? attribute_flag::partial : 0), type, length, out_);
   }
 
+  void write_as_path() {
+    write_opaque_before(as_path);
+    if (!opaque_.empty() && next_opaque_type() == as_path) {
+      path_with_sets_ = read_attribute(opaque_).value;
+    }
+    write_path(as_path, four_byte_as_);
+  }
+
   void write_path(AttributeType type, bool four_bytes) {
-    begin(type, encoded_as_path_size(attributes_.path.size(), four_bytes));
-    encode_as_path(attributes_.path, four_bytes, out_);
+    if (path_with_sets_.empty()) [[likely]] {
+      begin(type, encoded_as_path_size(attributes_.path.size(), four_bytes));
+      encode_as_path(attributes_.path, four_bytes, out_);
+      return;
+    }
+    Buffer value;
+    encode_path_elements(decode_path_elements(path_with_sets_, true), four_bytes, value);
+    begin(type, value.size());
+    out_.append(value.bytes());
   }
 
   template <typename Number>
@@ -124,6 +142,7 @@ class AttributeEncoder {
   const Attributes& attributes_;
   bool four_byte_as_;
   Reader opaque_;
+  Bytes path_with_sets_;  // of a rejected route, for a monitor
   Bytes as4_aggregator_;
   Buffer& out_;
 };

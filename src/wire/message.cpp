@@ -14,19 +14,18 @@ constexpr auto marker = [] {
   return ones;
 }();
 
-// RFC 4271 §6.1, RFC 8654 §4.
+// RFC 4271 §6.1, RFC 2918 §3, RFC 8654 §4.
 bool length_suits(MessageType type, std::size_t length) {
   switch (type) {
     case MessageType::open:
       return length >= header_size + 10 && length <= classic_message_limit;
     case MessageType::update:
+    case MessageType::route_refresh:
       return length >= header_size + 4;
     case MessageType::notification:
       return length >= header_size + 2;
     case MessageType::keepalive:
       return length == header_size;
-    case MessageType::route_refresh:
-      break;
   }
   return length >= header_size;
 }
@@ -85,12 +84,11 @@ void encode_route_refresh(Family family, Buffer& out) {
   finish_message(start, out);
 }
 
-std::expected<std::optional<Family>, Notification> decode_route_refresh(Bytes body) {
+std::optional<Family> decode_route_refresh(Bytes body) {
   Reader reader{body};
   const std::uint16_t afi = reader.u16();
   const std::uint8_t subtype = reader.u8();
   const std::uint8_t safi = reader.u8();
-  if (!reader.ok()) return std::unexpected(Notification{ErrorCode::bad_refresh_length});
   if (subtype != 0) return std::nullopt;  // RFC 7313's markers, which we did not offer
   return family_of(afi, safi);
 }

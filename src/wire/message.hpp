@@ -41,6 +41,6 @@ std::optional<Family> family_of(std::uint16_t afi, std::uint16_t safi);
 void encode_keepalive(Buffer& out);
 void encode_route_refresh(Family family, Buffer& out);
 // The family to send again; nothing if the request is to be ignored.
-std::expected<std::optional<Family>, Notification> decode_route_refresh(Bytes body);
+std::optional<Family> decode_route_refresh(Bytes body);
 
 }  // namespace kestrel

@@ -43,7 +43,6 @@ constexpr auto names = std::to_array<std::pair<ErrorCode, std::string_view>>({
     {ErrorCode::connection_collision, "connection collision"},
     {ErrorCode::out_of_resources, "out of resources"},
     {ErrorCode::bfd_down, "BFD down"},
-    {ErrorCode::bad_refresh_length, "bad ROUTE-REFRESH length"},
     {ErrorCode::send_hold_timer_expired, "send hold timer expired"},
 });
 

@@ -38,7 +38,6 @@ enum class ErrorCode : std::uint16_t {
   connection_collision = 0x0607,
   out_of_resources = 0x0608,
   bfd_down = 0x060a,
-  bad_refresh_length = 0x0701,
   send_hold_timer_expired = 0x0800,
 };
 

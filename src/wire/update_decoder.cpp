@@ -8,6 +8,7 @@
 #include "wire/attribute_encoder.hpp"
 #include "wire/message.hpp"
 #include "wire/open.hpp"
+#include "wire/path_sets.hpp"
 
 namespace kestrel {
 namespace {
@@ -48,6 +49,11 @@ bool read_large_communities(Bytes value, std::vector<LargeCommunity>& found) {
   return true;
 }
 
+template <typename Element>
+void overlay_tail(const std::vector<Element>& tail, std::vector<Element>& path) {
+  if (tail.size() <= path.size()) std::ranges::copy_backward(tail, path.end());
+}
+
 }  // namespace
 
 std::expected<Update*, Notification> UpdateDecoder::decode(Bytes body, UpdateDialect dialect) {
@@ -64,7 +70,7 @@ std::expected<Update*, Notification> UpdateDecoder::decode(Bytes body, UpdateDia
   }
   if (auto read = read_attributes(attributes); !read) return std::unexpected(read.error());
 
-  if (update_.announced[0].nlri.bytes.empty() && !seen(mp_reach)) {
+  if (update_.announced[0].nlri.bytes.empty() && !has_mp_prefixes_) {
     // RFC 7606 §5.2: prefixes may be hidden in what could not be parsed.
     if (update_.treat_as_withdraw) return reset(ErrorCode::malformed_attribute_list, update_.fault);
     if (body.size() == 4) update_.end_of_rib = Family::ipv4;
@@ -72,6 +78,7 @@ std::expected<Update*, Notification> UpdateDecoder::decode(Bytes body, UpdateDia
   }
   check_mandatory_attributes();
   if (!dialect.four_byte_as) merge_as4_attributes();
+  if (update_.path_fault != PathFault::none && !update_.treat_as_withdraw) keep_path_sets();
   if (!opaque_.empty()) pack_opaque_attributes();
   return &update_;
 }
@@ -91,6 +98,7 @@ void UpdateDecoder::start(UpdateDialect dialect) {
   seen_.reset();
   opaque_.clear();
   has_aggregator_ = false;
+  has_mp_prefixes_ = false;
   as4_path_ = {};
   as4_aggregator_ = {};
 }
@@ -165,6 +173,7 @@ bool UpdateDecoder::read_value(const RawAttribute& attribute) {
       if (!oddities || oddities->has_confederation) return false;  // RFC 5065 §5
       if (oddities->has_set) update_.path_fault = PathFault::as_set;
       if (oddities->has_zero) update_.path_fault = PathFault::as_zero;
+      as_path_ = value;
       return true;
     }
     case next_hop:
@@ -227,6 +236,7 @@ bool UpdateDecoder::read_mp_reach(Bytes value) {
   const Bytes hops = reader.take(reader.u8());
   reader.u8();  // reserved
   if (!reader.ok()) return false;
+  has_mp_prefixes_ = !reader.empty();
   if (!family) return true;
 
   Announcement& announcement = update_.announced[1];
@@ -263,21 +273,38 @@ void UpdateDecoder::check_mandatory_attributes() {
   if (!update_.announced[0].nlri.bytes.empty()) require(next_hop);
 }
 
-// RFC 6793 §4.2.3.
+// RFC 6793 §4.2.3. Afterwards `as4_path_` is empty unless it counts.
 void UpdateDecoder::merge_as4_attributes() {
+  const Bytes offered = std::exchange(as4_path_, {});
   if (has_aggregator_ && !as4_aggregator_.empty()) {
     if (Asn{load_big_u32(aggregator_.data())} != as_trans) return;
     std::ranges::copy(as4_aggregator_, aggregator_.begin());
   }
   std::vector<Asn> tail;
-  const auto oddities = decode_as_path(as4_path_, true, tail);
+  const auto oddities = decode_as_path(offered, true, tail);
   if (!oddities || oddities->has_zero) {
     note_fault("AS4_PATH is malformed", false);
     return;
   }
   if (oddities->has_set) update_.path_fault = PathFault::as_set;
-  std::vector<Asn>& path = update_.attributes.path;
-  if (tail.size() <= path.size()) std::ranges::copy_backward(tail, path.end());
+  as4_path_ = offered;
+  overlay_tail(tail, update_.attributes.path);
+}
+
+// The path is read again, since a set counts as one AS when AS4_PATH is merged.
+void UpdateDecoder::keep_path_sets() {
+  std::vector<PathElement> path = decode_path_elements(as_path_, dialect_.four_byte_as);
+  overlay_tail(decode_path_elements(as4_path_, true), path);
+  path_with_sets_.clear();
+  encode_path_elements(path, true, path_with_sets_);
+  update_.attributes.path.clear();
+  decode_as_path(path_with_sets_.bytes(), true, update_.attributes.path);
+  if (std::ranges::none_of(path, &PathElement::is_set)) return;
+  if (path_with_sets_.size() > 0xffff) {
+    note_fault("AS_PATH has a set, and is too long to keep", true);
+  } else {
+    opaque_.push_back({attribute_flag::transitive, as_path, path_with_sets_.bytes()});
+  }
 }
 
 void UpdateDecoder::pack_opaque_attributes() {

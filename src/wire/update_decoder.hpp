@@ -59,6 +59,7 @@ class UpdateDecoder {
   bool read_mp_unreach(Bytes value);
   void check_mandatory_attributes();
   void merge_as4_attributes();
+  void keep_path_sets();
   void pack_opaque_attributes();
   void note_fault(std::string fault, bool withdraw);
   [[nodiscard]] bool seen(AttributeType type) const { return seen_[std::to_underlying(type)]; }
@@ -69,8 +70,11 @@ class UpdateDecoder {
   std::vector<RawAttribute> opaque_;
   std::array<std::uint8_t, 8> aggregator_{};
   bool has_aggregator_ = false;
+  bool has_mp_prefixes_ = false;
+  Bytes as_path_;
   Bytes as4_path_;
   Bytes as4_aggregator_;
+  Buffer path_with_sets_;
   Buffer scratch_;
 };
 

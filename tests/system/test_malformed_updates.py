@@ -122,6 +122,9 @@ RESET = {
     "withdrawn-too-long": (wire.update(withdrawn=b"\x21" + bytes(5)), {10}),
     "withdrawn-cut": (wire.update(withdrawn=NLRI[:-1]), {10}),
     "fault-but-nothing-announced": (wire.update(attribute(wire.ORIGIN, b"\7")), {1, 6}),
+    "fault-and-an-empty-reach": (
+        wire.update(attribute(wire.MP_REACH, wire.mp_reach(6, IPV6_HOP, b"")) + MANDATORY
+                    + attribute(wire.MED, b"x")), {1}),
     "harsher-than-withdraw": (wire.update(attribute(wire.ORIGIN, b"\7"), NLRI[:-1]), {10}),
 }
 

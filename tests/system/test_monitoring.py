@@ -3,6 +3,7 @@
 import http.client
 import json
 import socket
+import time
 from collections.abc import Iterator
 
 import pytest
@@ -138,6 +139,12 @@ def test_pmacct_learns_the_table_and_its_changes(network: Network, after_policy:
     carrier.announce(B, path=[64502, 8])
     del expected[shop.address, V6]
     wait_equal(pmacct.routes, {**expected, (carrier.address, B): "64502 8"})
+
+    def has_timed_change() -> bool:
+        carrier.withdraw(B)  # again and again, since one that is sent late has no timestamp
+        carrier.announce(B)
+        return any(m["timestamp"] > "2000" for m in pmacct.messages("route_monitor"))
+    wait_for(has_timed_change, "a timestamp")
     kestrel.ctl("disable", "shop")
     carrier.disconnect()
     wait_equal(lambda: {m["peer_ip"]: m["reason_type"] for m in pmacct.messages("peer_down")},
@@ -149,12 +156,56 @@ def test_pmacct_learns_the_table_and_its_changes(network: Network, after_policy:
     assert len(pmacct.messages("init")) == 1
 
 
-def monitored_updates(connection: socket.socket) -> Iterator[wire.Update]:
+def test_pmacct_reads_the_paths_of_a_two_byte_neighbor(network: Network) -> None:
+    """It takes the width of AS numbers from the OPENs, and not from the message's A flag."""
+    kestrel, pmacct = Kestrel(network), Pmacct(network)
+    kestrel.more_config = f'[bmp]\ncollectors = ["{pmacct.host.ipv4}:{BMP_PORT}"]\n'
+    old = Speaker(network, 64502, four_byte=False).attach(kestrel, "provider")
+    pmacct.start()
+    start_with(kestrel, old)
+    old.announce(A, path=[64502, 7])
+    old.announce(B, path=[64502, 23456], more={wire.AS4_PATH: wire.segments([70000])})
+    wait_equal(pmacct.routes, {(old.address, A): "64502 7", (old.address, B): "64502 70000"})
+
+
+def test_a_path_with_a_set_is_shown_as_it_arrived(network: Network) -> None:
+    kestrel, pmacct = Kestrel(network), Pmacct(network)
+    kestrel.more_config = f'[bmp]\ncollectors = ["{pmacct.host.ipv4}:{BMP_PORT}"]\n'
+    new = Speaker(network, 64501).attach(kestrel, "provider", name="new")
+    old = Speaker(network, 64502, four_byte=False).attach(kestrel, "provider", name="old")
+    pmacct.start()
+    start_with(kestrel, new, old)
+    new.announce(A, more={
+        wire.AS_PATH: wire.segments([64501, 0]) + wire.segments([7, 8], kind=wire.AS_SET)
+        + wire.segments([9]), wire.AGGREGATOR: wire.u32(9, 1)})
+    # The sets differ in size, yet each counts as one (RFC 6793 §4.2.3).
+    old.announce(B, more={
+        wire.AS_PATH: wire.segments([64502, 23456], False)
+        + wire.segments([23456], False, wire.AS_SET),
+        wire.AS4_PATH: wire.segments([70000]) + wire.segments([70001, 70002], kind=wire.AS_SET)})
+    expected = {(new.address, A): "64501 0 {7,8} 9", (old.address, B): "64502 70000 {70001,70002}"}
+
+    wait_equal(pmacct.routes, expected)
+    kestrel.neighbors[0]["import"] = "mark"
+    kestrel.more_config += "[[policy.mark]]\nset_med = 7\n"
+    kestrel.reload()
+    kestrel.wait_settled()
+    dumped = bgpdump(dump_mrt(kestrel, "--received"))
+    for (sender, prefix), path in expected.items():
+        assert dumped[sender][prefix].path_text == path
+        assert f" {path}  (rejected)" in kestrel.ctl("show", "received", sender)
+        assert f" {path}\n" in kestrel.ctl("explain", prefix)
+    assert kestrel.query("show", "received", "new")[0]["as_path"] == [64501, 0, [7, 8], 9]
+    assert kestrel.routes() == {}
+
+
+def monitored_updates(connection: socket.socket) -> Iterator[tuple[int, wire.Update]]:
+    """Each with the seconds of its timestamp."""
     with connection.makefile("rb") as stream:
         while header := stream.read(6):
             body = stream.read(wire.number(header[1:5]) - 6)
             if header[5] == 0:
-                yield wire.parse_update(body[42 + wire.HEADER_SIZE:])
+                yield wire.number(body[34:38]), wire.parse_update(body[42 + wire.HEADER_SIZE:])
 
 
 def test_a_stuck_collector_delays_nothing_and_later_gets_the_latest_state(network: Network) -> None:
@@ -176,10 +227,11 @@ def test_a_stuck_collector_delays_nothing_and_later_gets_the_latest_state(networ
     wait_equal(lambda: kestrel.summary()["changes"], count * rounds + count // 2)
     kestrel.ctl("wait", "settled")
 
+    time.sleep(1)  # after which it is no longer known when a change arrived
     expected = kestrel.routes()
     routes: dict[str, tuple[int, ...]] = {}
     told = 0
-    for update in monitored_updates(connection):
+    for seconds, update in monitored_updates(connection):
         for prefix in update.withdrawn:
             routes.pop(prefix, None)
         routes.update({prefix: route.path for prefix, route in update.announced.items()})
@@ -187,4 +239,5 @@ def test_a_stuck_collector_delays_nothing_and_later_gets_the_latest_state(networ
         if len(routes) == len(expected) and routes == expected:
             break
     assert routes == expected and told < 3 * count
+    assert seconds == 0
     kestrel.assert_never_reset(feeder)

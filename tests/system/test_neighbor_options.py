@@ -86,6 +86,25 @@ def test_a_default_route_goes_to_that_customer_alone(network: Network) -> None:
     kestrel.assert_never_reset(bird)
 
 
+def test_no_default_is_sent_in_place_of_an_installed_one(network: Network) -> None:
+    """Promise 4. An import rule is the remedy."""
+    kestrel = Kestrel(network)
+    customer = Speaker(network, 64501).attach(kestrel, "customer", default_route=True)
+    provider = Speaker(network, 64503).attach(kestrel, "provider")
+    start_with(kestrel, customer, provider)
+    customer.wait_route("0.0.0.0/0")
+    provider.announce("0.0.0.0/0", more={wire.COMMUNITIES: wire.u16(65535, 65281)})
+    customer.wait_withdrawn("0.0.0.0/0")
+    assert "not sent: the route carries no-export" in kestrel.ctl("explain", "0.0.0.0/0")
+
+    kestrel.neighbors[1]["import"] = "default"
+    for action, path in (('remove_communities = "no-export"', (64500, 64503)),
+                         ('then = "reject"', (64500,))):
+        kestrel.more_config = f'[[policy.default]]\nif.prefix = "0.0.0.0/0"\n{action}'
+        kestrel.reload()
+        wait_equal(lambda: customer.routes().get("0.0.0.0/0"), path)
+
+
 def test_private_as_numbers_are_removed_for_that_neighbor_alone(network: Network) -> None:
     kestrel = Kestrel(network, 100)
     frr = Frr(network, 200)

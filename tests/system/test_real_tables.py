@@ -27,6 +27,11 @@ def acceptable(table: dict[str, DumpedRoute], own_asn: int) -> dict[str, DumpedR
             if "{" not in route.path_text and not {0, own_asn} & set(route.path)}
 
 
+def as_bgpdump_prints(path: list[int | list[int]]) -> str:
+    return " ".join(str(part) if isinstance(part, int) else "{" + ",".join(map(str, part)) + "}"
+                    for part in path)
+
+
 def replay(kestrel: Kestrel, feeds: dict[Speaker, list[bytes]]) -> None:
     for speaker, updates in feeds.items():
         for start in range(0, len(updates), 500):
@@ -86,6 +91,7 @@ def test_the_whole_table_of_2015_gives_the_routes_that_bgpdump_reads(
                  for route in installed},
                 {prefix: (route.path, route.next_hop) for prefix, route in expected.items()})
     assert_same(bgpdump(dump_mrt(kestrel))[colleague.address], expected)
+    assert_same(bgpdump(dump_mrt(kestrel, "--received"))[colleague.address], dumped)
     assert_passed_on(customer, expected, sender.asn)
     assert 577_000 < len(expected) < len(dumped)
     print(f"{len(dumped)} routes in the file, {len(expected)} installed, "
@@ -112,8 +118,9 @@ def test_each_neighbor_of_a_collector_ends_with_the_routes_that_bgpdump_reads(
     offers = {speaker.address: acceptable(dumped[sender.address], COLLECTOR)
               for sender, speaker in speakers.items()}
     for sender, speaker in speakers.items():
-        assert_same(kestrel.paths("received", speaker.address),
-                    {prefix: route.path for prefix, route in dumped[sender.address].items()})
+        assert_same({route["prefix"]: as_bgpdump_prints(route["as_path"])
+                     for route in kestrel.query("show", "received", speaker.address)},
+                    {prefix: route.path_text for prefix, route in dumped[sender.address].items()})
         assert kestrel.neighbor(speaker)["accepted"] == len(offers[speaker.address])
     installed = {route["prefix"]: offers[route["neighbor"]][route["prefix"]]
                  for route in kestrel.query("show", "routes")}

@@ -2,11 +2,13 @@
 
 import socket
 
+import pytest
+
 from harness import wire
 from harness.kestrel import Kestrel
 from harness.network import Network
 from harness.speaker import BGP_PORT, Connection, Speaker, start_with
-from harness.waiting import PATIENCE
+from harness.waiting import PATIENCE, wait_equal
 
 PREFIX, OTHER = "192.0.2.0/24", "198.51.100.0/24"
 PREFIX6 = "2001:db8::/32"
@@ -97,7 +99,7 @@ def test_no_export_rule_sees_a_customer_tag_from_outside(network: Network) -> No
 
 
 def test_notifications_name_what_caused_them(network: Network) -> None:
-    """RFC 6608 §4 and RFC 5492 §5."""
+    """RFC 4271 §6.1, RFC 6608 §4 and RFC 5492 §5."""
     kestrel = Kestrel(network, 64500)
     speaker = Speaker(network, 64501).attach(kestrel, "peer", families="ipv6")
     kestrel.start()
@@ -107,16 +109,19 @@ def test_notifications_name_what_caused_them(network: Network) -> None:
             (keepalive, bytes([5, 1, wire.KEEPALIVE])),
             (greeting + wire.update(), bytes([5, 2, wire.UPDATE])),
             (greeting + keepalive + greeting, bytes([5, 3, wire.OPEN])),
+            (greeting + keepalive + wire.message(wire.ROUTE_REFRESH, bytes(3)),
+             bytes([1, 2, 0, 22])),
             (wire.open_message(64501, 90, speaker.id, b""), bytes([2, 7]) + ipv6_unicast)):
         connection = speaker.dial_until_greeted(kestrel)
         connection.send(said)
         assert list(iter(connection.receive, None))[-1] == (wire.NOTIFICATION, expected)
 
 
-def test_bmp_reports_the_open_as_it_was_received(network: Network) -> None:
+@pytest.mark.parametrize("four_byte", [True, False])
+def test_bmp_reports_the_open_as_it_was_received(network: Network, four_byte: bool) -> None:
     """RFC 7854 §4.10, with a capability that Kestrel does not know."""
     kestrel = Kestrel(network, 64500)
-    speaker = Speaker(network, 64501).attach(kestrel, "peer")
+    speaker = Speaker(network, 64501, four_byte=four_byte).attach(kestrel, "peer")
     speaker.capabilities += wire.capability(73, b"\4edge\0")
     with kestrel.host.entered():
         collector = network.enter_context(socket.create_server(("127.0.0.1", 1790)))
@@ -130,6 +135,7 @@ def test_bmp_reports_the_open_as_it_was_received(network: Network) -> None:
         for _ in ("Initiation", "Peer Up"):
             body = stream.read(wire.number(stream.read(6)[1:5]) - 6)
     assert body.endswith(speaker.open_message())
+    assert body[1] == (0 if four_byte else 0x20)  # the A flag
 
 
 def test_the_longest_path_of_an_old_speaker_costs_no_session(network: Network) -> None:
@@ -148,3 +154,21 @@ def test_the_longest_path_of_an_old_speaker_costs_no_session(network: Network) -
     customer.wait_withdrawn(PREFIX)
     assert kestrel.routes() == {PREFIX: path}
     kestrel.assert_never_reset(provider, customer)
+
+
+def test_a_rule_removes_the_med_before_the_choice(network: Network) -> None:
+    """RFC 4271 §5.1.4."""
+    kestrel = Kestrel(network, 64500)
+    first, second = (Speaker(network, 64501).attach(kestrel, "provider") for _ in range(2))
+    colleague = Speaker(network, 64500).attach(kestrel, None)
+    start_with(kestrel, first, second, colleague)
+    first.announce(PREFIX, more={wire.MED: wire.u32(20)})
+    second.announce(PREFIX, more={wire.MED: wire.u32(10)})
+    wait_equal(lambda: colleague.wait_route(PREFIX).value(wire.MED), wire.u32(10))
+
+    kestrel.neighbors[0]["import"] = "no-med"
+    kestrel.more_config = "[[policy.no-med]]\nremove_med = true\n"
+    kestrel.reload()
+
+    wait_equal(lambda: colleague.wait_route(PREFIX).value(wire.MED), None)
+    assert kestrel.query("show", "routes")[0]["neighbor"] == first.address

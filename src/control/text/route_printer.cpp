@@ -4,6 +4,8 @@
 
 #include <charconv>
 
+#include "wire/path_sets.hpp"
+
 namespace kestrel::control {
 namespace {
 
@@ -67,6 +69,17 @@ void put_list(Buffer& out, std::string_view open, const std::vector<Item>& items
   if (!items.empty()) put(out, close);
 }
 
+void put_path(Buffer& out, const Attributes& route, std::string_view separator,
+              std::string_view open_set, std::string_view close_set) {
+  const std::vector<PathElement> elements = path_with_sets(route);
+  if (elements.empty()) put_list(out, "", route.path, separator, "");
+  for (const PathElement& element : elements) {
+    if (&element != elements.data()) put(out, separator);
+    put_list(out, element.is_set ? open_set : "", element.members, ",",
+             element.is_set ? close_set : "");
+  }
+}
+
 void put_json_address(Buffer& out, std::string_view field, const Address* address) {
   if (address != nullptr) {
     put_all(out, field, "\"", *address, "\"");
@@ -79,7 +92,7 @@ void put_json(Buffer& out, const ShownRoute& route) {
   constexpr std::array origins{"igp", "egp", "incomplete"};
   const Attributes& attributes = route.attributes;
   put(out, R"(","as_path":[)");
-  put_list(out, "", attributes.path, ",", "");
+  put_path(out, attributes, ",", "[", "]");
   put_json_address(out, R"(],"neighbor":)", route.neighbor);
   put_json_address(out, R"(,"next_hop":)", route.has_next_hop ? &attributes.next_hop : nullptr);
   put_all(out, R"(,"origin":")", origins.at(std::to_underlying(attributes.origin)), "\"");
@@ -95,7 +108,7 @@ void put_columns(Buffer& out, const ShownRoute& route) {
   put_column(out, route.neighbor, "(our own)", address_width);
   put_column(out, route.has_next_hop ? &attributes.next_hop : nullptr, "-", address_width);
   put_column(out, route.preference ? &*route.preference : nullptr, "-", preference_width);
-  put_list(out, "", attributes.path, " ", "");
+  put_path(out, attributes, " ", "{", "}");
   if (attributes.path.empty()) put(out, "-");
   if (attributes.med) put_all(out, "  med ", *attributes.med);
   put_list(out, "  [", attributes.communities, " ", "]");

@@ -40,7 +40,7 @@ void Monitor::after_encoding(Socket& socket) {
       hide_modern_capabilities(std::span{stream.bytes}.subspan(start, message->size()));
     } else if (message->type == MessageType::route_refresh) {
       transcript.under_way.push_back(
-          {.end = transcript.parsed, .refresh = decode_route_refresh(message->body).value()});
+          {.end = transcript.parsed, .refresh = decode_route_refresh(message->body)});
     }
   }
 }

@@ -213,7 +213,7 @@ TEST_F(Policy, FingerprintsFollowMeaningAndNotNamesOrLines) {
   for (const std::string rule :
        {"set_med = 1", "set_med = 0", "set_preference = 1", "prepend = 1", "then = 'reject'",
         "add_communities = '1:1'", "add_communities = '1:1:1'", "remove_communities = '1:1'",
-        "remove_communities = '1:1:1'"}) {
+        "remove_communities = '1:1:1'", "remove_med = true"}) {
     for (const std::string condition :
          {"if.origin_as = 1", "if.first_as = 1", "unless.first_as = 1", "if.first_as = 2",
           "if.path_contains = 1", "if.as_path = '1'", "if.path_longer_than = 1",
@@ -268,6 +268,7 @@ TEST_F(Policy, MistakesInRulesAreNamed) {
            {"import = [{if.rpki = 'invalid', then = 'reject'}]", "add an [rpki] table"},
            {"import = [{add_communities = '64500:1:1'}]", "no rule may add it"},
            {"import = [{add_communities = '1:*'}]", "must be one community"},
+           {"import = [{set_med = 1, remove_med = true}]", "cannot be combined"},
            {"export = [{set_preference = 1}]", "never sent to another AS"},
            {"[[neighbor]]\naddress = '::1'\nasn = 64500\nexport = [{prepend = 1}]", "loop"},
        }) {
