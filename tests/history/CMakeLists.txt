@@ -7,10 +7,11 @@ target_link_libraries(history PUBLIC Boost::headers fmt::fmt Threads::Threads mn
 add_executable(kestrel-history main.cpp)
 target_link_libraries(kestrel-history history)
 
-add_executable(history_test planted/history_test.cpp planted/forgery.cpp)
+add_executable(history_test
+  planted/campaigns.cpp planted/forgery.cpp planted/history_test.cpp planted/hosts_test.cpp)
 target_link_libraries(history_test history GTest::gtest)
 target_compile_definitions(history_test PRIVATE
   PROGRAMS="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}"
-  FORGETFUL_DAEMON="${CMAKE_CURRENT_SOURCE_DIR}/planted/forgetful_daemon.sh")
+  SCRIPTS="${CMAKE_CURRENT_SOURCE_DIR}/planted")
 add_dependencies(history_test kestreld kestrel-lab kestrel-history)
 add_test(NAME history COMMAND history_test)

@@ -2,6 +2,7 @@
 #include <thread>
 
 #include "check/check.hpp"
+#include "check/host_life.hpp"
 #include "run/campaign.hpp"
 
 namespace history {
@@ -29,27 +30,38 @@ void add_campaign_options(CLI::App& command, Campaign& campaign) {
   command.add_option("--churn", campaign.changes_per_second, "reloads with changes, a second")
       ->check(CLI::Range(0, 1'000));
   command.add_option("--hold", campaign.settings.hold_seconds, "seconds")->check(CLI::Range(3, 45));
-  command.add_flag("--bfd", campaign.settings.bfd);
-  command.add_flag("--fib", campaign.settings.fib,
-                   "a namespace and a kernel table for each router");
+  auto* bfd = command.add_flag("--bfd", campaign.settings.bfd);
+  auto* fib = command.add_flag("--fib", campaign.settings.fib,
+                               "a namespace and a kernel table for each router");
   command.add_option("--daemon", campaign.daemon, "the program under test");
+  auto* hosts = command.add_option("--hosts", campaign.hosts, "record a share, and do not check")
+                    ->delimiter(',')
+                    ->expected(2, 1'000)
+                    ->excludes(bfd, fib);
+  hosts->needs(command.add_option("--host-index", campaign.host_index, "this one's place, from 0")
+                   ->needs(hosts),
+               command.add_option("--start-at", campaign.settings.start_at, "Unix time")
+                   ->check(CLI::Range(0LL, 4'000'000'000LL))
+                   ->needs(hosts));
+  command.add_option("--window", campaign.window_seconds, "seconds from a round to its tables")
+      ->check(CLI::Range(1, 60))
+      ->needs(hosts);
 }
 
-int check(const std::filesystem::path& folder, unsigned threads, std::size_t examples) {
-  const Record record{folder};
+int check(const Record& record, unsigned threads, std::size_t examples) {
   const Settings& settings = record.settings;
   fmt::print("{} routers, {} sessions, {} prefixes; seed {}, hold time {} s{}{}; {:.0f} s\n",
              record.scenario.routers.size(), record.scenario.sessions.size(),
              record.scenario.prefixes.size() - 1, settings.seed, settings.hold_seconds,
              settings.bfd ? ", BFD" : "", settings.fib ? ", kernel tables" : "",
              to_seconds(record.end));
+  fmt::print("{}", describe_hosts(record));
   const Findings findings = check_record(record, threads);
   fmt::print("{}", findings.report(examples));
   return findings.all_held() ? 0 : promise_broken;
 }
 
-void trace(const std::filesystem::path& folder, const TraceRequest& request) {
-  Record record{folder};
+void trace(Record record, const TraceRequest& request) {
   print_trace(record, record.scenario.router_named(request.router),
               record.scenario.prefixes.add(request.prefix), request.from_seconds * 1000,
               request.until_seconds * 1000);
@@ -63,11 +75,14 @@ int run(int argc, char** argv) {
   app.add_option("--threads", threads, "for checking")->check(CLI::Range(1, 1'024));
   std::size_t examples = 12;
   app.add_option("--examples", examples, "to show of each broken rule");
+  Millis clock_error = usual_clock_error;
+  app.add_option("--clock-error", clock_error, "milliseconds by which two hosts may differ")
+      ->check(CLI::Range(0, 200));
 
   Campaign campaign;
   auto* campaign_command = app.add_subcommand("campaign", "play seeded faults, record and check");
   add_campaign_options(*campaign_command, campaign);
-  app.add_subcommand("check", "check a record again")
+  app.add_subcommand("check", "check a record, or a folder with all hosts' records")
       ->add_option("record", campaign.folder)
       ->required();
   TraceRequest request;
@@ -84,11 +99,14 @@ int run(int argc, char** argv) {
   }
 
   if (trace_command->parsed()) {
-    trace(campaign.folder, request);
+    trace(Record{campaign.folder, clock_error}, request);
     return 0;
   }
+  if (!campaign.hosts.empty())
+    campaign.settings.host_count = static_cast<HostId>(campaign.hosts.size());
   if (campaign_command->parsed()) record_campaign(campaign);
-  return check(campaign.folder, threads, examples);
+  if (!campaign.hosts.empty()) return 0;
+  return check(Record{campaign.folder, clock_error}, threads, examples);
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <functional>
 #include <future>
+#include <set>
 
 #include "check/replay.hpp"
 #include "check/sessions.hpp"
@@ -26,36 +27,38 @@ Findings in_parallel(std::size_t count, unsigned threads,
   return all;
 }
 
-void count_campaign(const Record& record, Findings& findings) {
+void count_campaign(const Record& record, const Timeline& timeline, Findings& findings) {
   for (const Events& changes : record.by_member) {
     findings.count(Tally::origination_changes, changes.size());
   }
+  std::set<std::pair<Kind, std::int64_t>> seen;  // every host writes each fault and checkpoint
   for (const Event* event : record.general) {
-    if (event->kind == Kind::checkpoint) findings.count(Tally::checkpoints);
-    if (event->kind == Kind::fault)
+    const bool is_new = seen.emplace(event->kind, event->value).second;
+    if (is_new && event->kind == Kind::checkpoint) findings.count(Tally::checkpoints);
+    if (is_new && event->kind == Kind::fault) {
       findings.count_fault(event->text().substr(0, event->text().find(':')));
-    if (event->kind == Kind::relay_late) {
-      findings.measure(Figure::relay_lateness, static_cast<Millis>(event->value), event->millis(),
-                       [] { return std::string{}; });
     }
+    if (event->kind != Kind::relay_late) continue;
+    const Millis now = event->millis();
+    const Periods& frozen = timeline.hosts.at(event->subject).frozen;
+    findings.measure(Figure::relay_lateness,
+                     frozen.time_outside(now - static_cast<Millis>(event->value), now), now,
+                     [] { return std::string{}; });
   }
 }
 
 }  // namespace
 
 Findings check_record(const Record& record, unsigned threads) {
-  Timeline timeline;
-  for (const Events& events : record.by_router)
-    timeline.routers.push_back(trace_router_life(events));
-  timeline.sessions.resize(record.by_session.size());
+  Timeline timeline{record};
   Findings findings = in_parallel(timeline.sessions.size(), threads, [&](SessionId session) {
-    timeline.sessions[session] = trace_session_life(record, timeline.routers, session);
+    timeline.sessions[session] = trace_session_life(record, timeline, session);
     return check_session(record, timeline.sessions[session], session);
   });
   findings.merge(in_parallel(timeline.routers.size(), threads, [&](RouterId router) {
     return RouterReplay{record, timeline, router}.run();
   }));
-  count_campaign(record, findings);
+  count_campaign(record, timeline, findings);
   return findings;
 }
 

@@ -42,7 +42,10 @@ std::vector<RouterReplay::Step> RouterReplay::gather_steps() {
   std::vector<Step> steps;
   for (const Events* events :
        {&record_.by_router[id_], &record_.by_member[self_.member], &record_.general}) {
-    for (const Event* event : *events) steps.push_back({event->time, event});
+    for (const Event* event : *events) {
+      if (event->kind >= Kind::fault && event->subject != record_.host_of(id_)) continue;
+      steps.push_back({event->time, event});
+    }
   }
   for (std::size_t index = 0; index < self_.links.size(); ++index) gather_link(index, steps);
   std::ranges::sort(steps, {}, [](const Step& step) { return std::pair{step.time, step.event}; });
@@ -66,9 +69,11 @@ void RouterReplay::gather_link(std::size_t index, std::vector<Step>& steps) {
   for (const Event* event : record_.by_session[link.session]) {
     const auto feed = feed_of_connection.find(event->connection);
     if (feed == feed_of_connection.end()) continue;
-    if (event->kind == Kind::sent || event->side != link.side) {
-      steps.push_back({event->time, event, feed->second});
-    }
+    if (event->kind != Kind::sent && event->side == link.side) continue;
+    // A neighbor's words count from their delivery, and must be at hand by then on any clock.
+    const bool by_neighbor = event->side != link.side && event->kind != Kind::delivered;
+    const Nanos lead = by_neighbor ? Nanos{record_.clock_error} * 1'000'000 : 0;
+    steps.push_back({event->time - lead, event, feed->second});
   }
 }
 

@@ -10,14 +10,15 @@ Millis shortest_fatal_fault(const Settings& settings) {
   return settings.bfd ? 0 : (settings.hold() * 2 / 3) - 500;
 }
 
-bool had_cause_to_end(const Settings& settings, const SessionLife& life,
-                      const Connection& connection, Millis ended) {
+bool had_cause_to_end(const Record& record, const SessionLife& life, const Connection& connection,
+                      Millis ended) {
   const auto struck_down = [&](const ConnectionEnd& end) {
-    return end.killed == ended || (end.closed == ended && end.closer == Closer::fault);
+    const Millis struck = end.closer == Closer::fault ? end.gone() : end.killed;
+    return struck <= ended + record.clock_error;
   };
   const auto explains_it = [&](const Periods::Period& fault) {
     const Millis over = std::min(fault.until, ended);
-    return over - fault.from >= shortest_fatal_fault(settings) &&
+    return over - fault.from >= shortest_fatal_fault(record.settings) &&
            over >= std::min(connection.ends[0].opened, connection.ends[1].opened) &&
            std::ranges::any_of(connection.ends, [&](const ConnectionEnd& end) {
              return end.stalls.time_outside(over, ended) <= grace;
@@ -103,8 +104,7 @@ Millis surely_up_until(const Record& record, const Timeline& timeline, RouterId 
   const bool close_may_be_hidden =
       end.stalls.contains(record.end) &&
       (connection.ended() <= last_running ||
-       had_cause_to_end(record.settings, timeline.sessions[link.session], connection,
-                        last_running));
+       had_cause_to_end(record, timeline.sessions[link.session], connection, last_running));
   return close_may_be_hidden ? std::min(end.lost, end.stalls.rewind(record.end, grace)) : end.lost;
 }
 
@@ -125,7 +125,7 @@ Findings check_session(const Record& record, const SessionLife& life, SessionId 
     }
     check_detection(record, life, session, connection, findings);
     if (connection.ended() == forever) continue;
-    if (had_cause_to_end(record.settings, life, connection, connection.ended())) {
+    if (had_cause_to_end(record, life, connection, connection.ended())) {
       findings.count(Tally::sessions_lost);
     } else {
       findings.broke(Rule::healthy_session_reset, connection.ended(),

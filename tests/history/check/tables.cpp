@@ -101,7 +101,7 @@ void RouterReplay::judge_convergence(const Event& checkpoint) {
     findings_.broke(Rule::wrong_final_table, now_, [&] { return self_.name + " shows no table"; });
   }
   const bool is_first =
-      &checkpoint == *std::ranges::find(record_.general, Kind::checkpoint, &Event::kind);
+      stopped == (*std::ranges::find(record_.general, Kind::checkpoint, &Event::kind))->value;
   const Millis took = last_update_ - stopped;
   findings_.measure(is_first ? Figure::cold_start : Figure::convergence, took, stopped,
                     [&] { return self_.name; });

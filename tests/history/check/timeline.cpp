@@ -42,7 +42,10 @@ void find_loss(const Record& record, const Events& events, Side side, const Peri
     heard = std::max(heard, event->millis());
   }
   if (end.gone() == forever && !too_quiet(horizon)) return;
-  const Millis struck = std::min(silenced.next_start(heard), horizon);
+  // Another host's clock may have stamped the fault, and bytes may have been under way.
+  const Millis earliest =
+      silenced.next_start(heard - (2 * record.clock_error)) - record.clock_error;
+  const Millis struck = std::min(std::max(earliest, heard), horizon);
   end.lost = paused.time_outside(heard, struck) < record.settings.hold() ? struck : heard;
 }
 
@@ -73,9 +76,7 @@ ConnectionEnd trace_end(const Events& events, Side side, const RouterLife& life)
   return end;
 }
 
-}  // namespace
-
-RouterLife trace_router_life(const Events& events) {
+RouterLife trace_router_life(const Events& events, const HostLife& host) {
   RouterLife life;
   life.down.begin(0);
   for (const Event* event : events) {
@@ -84,11 +85,20 @@ RouterLife trace_router_life(const Events& events) {
     if (event->kind == Kind::paused) life.paused.begin(event->millis());
     if (event->kind == Kind::resumed) life.paused.end(event->millis());
   }
+  life.paused = Periods::join({&life.paused, &host.frozen});
   return life;
 }
 
-SessionLife trace_session_life(const Record& record, const std::vector<RouterLife>& routers,
-                               SessionId session) {
+}  // namespace
+
+Timeline::Timeline(const Record& record)
+    : hosts{trace_host_lives(record)}, sessions(record.by_session.size()) {
+  for (RouterId router = 0; router < record.by_router.size(); ++router) {
+    routers.push_back(trace_router_life(record.by_router[router], hosts[record.host_of(router)]));
+  }
+}
+
+SessionLife trace_session_life(const Record& record, const Timeline& timeline, SessionId session) {
   SessionLife life;
   std::map<std::uint32_t, Events> by_connection;
   for (const Event* event : record.by_session[session]) {
@@ -97,7 +107,12 @@ SessionLife trace_session_life(const Record& record, const std::vector<RouterLif
     if (event->connection != 0) by_connection[event->connection].push_back(event);
   }
   const auto [first, second] = record.scenario.sessions[session].routers;
-  const std::array ends{&routers[first], &routers[second]};
+  const std::array ends{&timeline.routers[first], &timeline.routers[second]};
+  const std::array hosts{record.host_of(first), record.host_of(second)};
+  for (const Side side : both_sides) {
+    const Periods& unheard = timeline.hosts[hosts.at(other(side))].deaf_to[hosts.at(side)];
+    life.cuts.at(side) = Periods::join({&life.cuts.at(side), &unheard});
+  }
   const std::array silenced{Periods::join({&life.cuts.front(), &ends[0]->paused}),
                             Periods::join({&life.cuts.back(), &ends[1]->paused})};
   life.disturbed = Periods::join({&silenced.front(), &silenced.back()}, recovery);

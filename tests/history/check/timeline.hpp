@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "check/periods.hpp"
+#include "check/host_life.hpp"
 
 namespace history {
 
@@ -47,13 +47,14 @@ struct SessionLife {
   std::map<std::uint32_t, Connection> connections;
 };
 
-RouterLife trace_router_life(const Events& events);
-SessionLife trace_session_life(const Record& record, const std::vector<RouterLife>& routers,
-                               SessionId session);
-
 struct Timeline {
+  explicit Timeline(const Record& record);  // leaves the sessions to be traced
+
+  std::vector<HostLife> hosts;
   std::vector<RouterLife> routers;
   std::vector<SessionLife> sessions;
 };
+
+SessionLife trace_session_life(const Record& record, const Timeline& timeline, SessionId session);
 
 }  // namespace history

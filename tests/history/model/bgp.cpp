@@ -125,6 +125,7 @@ Update decode_update(ByteView message, const Prefixes& prefixes) {
     const auto size = attributes.big((flags & long_length) != 0 ? 2 : 1);
     read_attribute(type, Reader{attributes.take(size)}, prefixes, update);
   }
+  if (!body.done() && !update.next_hop) throw std::runtime_error("a route has no next hop");
   prefixes.decode({Family::ipv4, body.rest()}, update.announced);
   return update;
 }

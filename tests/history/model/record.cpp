@@ -1,42 +1,30 @@
 #include "model/record.hpp"
 
 #include <algorithm>
-#include <boost/interprocess/file_mapping.hpp>
 #include <chrono>
 #include <nlohmann/json.hpp>
 
 namespace history {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Settings, seed, hold_seconds, bfd, fib)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Settings, seed, hold_seconds, bfd, fib, host_count, start_at)
 
 namespace {
 
-std::size_t padding_after(std::size_t size) { return -size % alignof(Event); }
-
-Events& list_for(Record& record, const Event& event) {
-  if (event.kind < Kind::started) return record.by_session.at(event.subject);
-  if (event.kind < Kind::originated) return record.by_router.at(event.subject);
-  if (event.kind < Kind::fault) return record.by_member.at(event.subject);
-  return record.general;
-}
-
-void index_file(Record& record, std::span<const char> rest) {
-  while (!rest.empty()) {
-    const auto* event = reinterpret_cast<const Event*>(rest.data());
-    if (rest.size() < sizeof(Event) ||
-        rest.size() < sizeof(Event) + event->size + padding_after(event->size)) {
-      throw std::runtime_error("the record is cut short");
-    }
-    list_for(record, *event).push_back(event);
-    rest = rest.subspan(sizeof(Event) + event->size + padding_after(event->size));
-  }
+std::chrono::steady_clock::time_point& clock_zero() {
+  static auto zero = std::chrono::steady_clock::now();
+  return zero;
 }
 
 }  // namespace
 
 Nanos clock_now() {
-  static const auto start = std::chrono::steady_clock::now();
-  return std::chrono::nanoseconds{std::chrono::steady_clock::now() - start}.count();
+  const auto zero = clock_zero();
+  return std::chrono::nanoseconds{std::chrono::steady_clock::now() - zero}.count();
+}
+
+void set_clock(std::int64_t unix_seconds) {
+  const std::chrono::sys_seconds zero{std::chrono::seconds{unix_seconds}};
+  clock_zero() = std::chrono::steady_clock::now() + (zero - std::chrono::system_clock::now());
 }
 
 ByteView Event::payload() const { return {reinterpret_cast<const std::uint8_t*>(this + 1), size}; }
@@ -50,8 +38,9 @@ void sort_by_time(Events& events) {
   std::ranges::sort(events, {}, [](const Event* event) { return std::pair{event->time, event}; });
 }
 
-RecordWriter::RecordWriter(const std::filesystem::path& folder, const std::string& name)
-    : buffer_(std::size_t{1} << 20U) {
+RecordWriter::RecordWriter(const std::filesystem::path& folder, const std::string& name,
+                           bool at_once)
+    : at_once_{at_once}, buffer_(std::size_t{1} << 20U) {
   file_.exceptions(std::ios::failbit | std::ios::badbit);
   file_.rdbuf()->pubsetbuf(buffer_.data(), std::ssize(buffer_));
   file_.open(folder / (name + ".events"), std::ios::binary);
@@ -66,6 +55,7 @@ void RecordWriter::write(Event event, std::span<const std::byte> payload) {
   file_.write(reinterpret_cast<const char*>(&event), sizeof event);
   file_.write(reinterpret_cast<const char*>(payload.data()), std::ssize(payload));
   file_.write(zeros.data(), static_cast<std::streamsize>(padding_after(payload.size())));
+  if (at_once_) file_.flush();
 }
 
 void begin_record(const std::filesystem::path& folder, const std::filesystem::path& scenario,
@@ -78,30 +68,8 @@ void begin_record(const std::filesystem::path& folder, const std::filesystem::pa
   write_file(folder / "settings.json", nlohmann::json(settings).dump());
 }
 
-Record::Record(const std::filesystem::path& folder)
-    : scenario{folder},
-      settings(nlohmann::json::parse(std::ifstream{folder / "settings.json"}).get<Settings>()),
-      by_session(scenario.sessions.size()),
-      by_router(scenario.routers.size()),
-      by_member(scenario.members.size()) {
-  for (const auto& entry : std::filesystem::directory_iterator{folder}) {
-    if (entry.path().extension() != ".events" || entry.file_size() == 0) continue;
-    constexpr auto mode = boost::interprocess::read_only;
-    const auto& file =
-        files.emplace_back(boost::interprocess::file_mapping{entry.path().c_str(), mode}, mode);
-    index_file(*this, {static_cast<const char*>(file.get_address()), file.get_size()});
-  }
-  sort_by_time(general);
-  const auto last = std::ranges::find(general, Kind::finished, &Event::kind);
-  if (last == general.end()) throw std::runtime_error("the campaign did not finish");
-  const Nanos finish = (*last)->time;
-  end = to_millis(finish);
-  for (auto* lists : {&by_session, &by_router, &by_member}) {
-    for (Events& events : *lists) {
-      std::erase_if(events, [&](const Event* event) { return event->time > finish; });
-      sort_by_time(events);
-    }
-  }
+Settings read_settings(const std::filesystem::path& folder) {
+  return nlohmann::json::parse(std::ifstream{folder / "settings.json"}).get<Settings>();
 }
 
 }  // namespace history

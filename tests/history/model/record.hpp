@@ -3,6 +3,7 @@
 #pragma once
 
 #include <boost/interprocess/mapped_region.hpp>
+#include <deque>
 #include <limits>
 #include <mutex>
 
@@ -14,6 +15,8 @@ using Nanos = std::int64_t;   // since the campaign began
 using Millis = std::int32_t;  // the same, and durations
 constexpr Millis forever = std::numeric_limits<Millis>::max();
 Nanos clock_now();
+// Makes that Unix time the clock's zero. The process must have one thread.
+void set_clock(std::int64_t unix_seconds);
 constexpr Millis to_millis(Nanos time) { return static_cast<Millis>(time / 1'000'000); }
 inline Millis millis_now() { return to_millis(clock_now()); }
 constexpr double to_seconds(Millis time) { return time / 1000.0; }
@@ -46,11 +49,18 @@ enum class Kind : std::uint8_t {
   // The subject is a member; the payload holds indexes into its originations.
   originated,
   withdrawn,
-  // No subject.
-  fault,       // the payload describes it, starting with its kind and a colon
+  // The subject is the host that wrote it.
+  fault,       // value: its number; the payload describes it, starting with its kind and a colon
   checkpoint,  // final tables were taken; value: when changes had stopped, in milliseconds
   relay_late,  // value: by how many milliseconds
   finished,
+  joined,  // the host's recorder began, for the first time or again
+  beat,    // value: the most that another host's clock was seen to be ahead, in nanoseconds
+  frozen,  // with everything that runs on it
+  thawed,
+  deaf_to,  // value: another host
+  hears,
+  vanished,  // never written: the recorder's last sign of life, if it did not finish
 };
 enum class Closer : std::uint8_t { router, relay, fault };
 enum class TableKind : std::uint8_t { sample, final, kernel };
@@ -72,27 +82,36 @@ struct Event {
   [[nodiscard]] std::string text() const { return {payload().begin(), payload().end()}; }
   [[nodiscard]] std::span<const std::uint32_t> indexes() const;
 };
+constexpr std::size_t padding_after(std::size_t size) { return -size % alignof(Event); }
 using Events = std::vector<const Event*>;
 void sort_by_time(Events& events);
 
 class RecordWriter {
  public:
-  RecordWriter(const std::filesystem::path& folder, const std::string& name);
+  // With `at_once` nothing is kept back, so that a recorder that is killed loses nothing.
+  RecordWriter(const std::filesystem::path& folder, const std::string& name, bool at_once = false);
   void write(Event event, ByteView payload = {});
   void write(Event event, std::span<const std::byte> payload);
 
  private:
+  bool at_once_;
   std::mutex mutex_;
   std::vector<char> buffer_;
   std::ofstream file_;
 };
+
+using HostId = std::uint32_t;
 
 struct Settings {
   std::uint64_t seed = 1;
   int hold_seconds = 3;
   bool bfd = false;
   bool fib = false;
+  HostId host_count = 1;
+  std::int64_t start_at = 0;  // on several hosts: the Unix time at which all begin
 
+  bool operator==(const Settings&) const = default;
+  [[nodiscard]] HostId host_of(MemberId member) const { return member % host_count; }
   [[nodiscard]] Millis hold() const { return hold_seconds * 1000; }
   [[nodiscard]] Millis deadline() const { return hold() + grace; }
 };
@@ -101,16 +120,26 @@ struct Settings {
 void begin_record(const std::filesystem::path& folder, const std::filesystem::path& scenario,
                   const Settings& settings);
 
+Settings read_settings(const std::filesystem::path& folder);
+
+constexpr Millis usual_clock_error = 50;
+
 struct Record {
-  explicit Record(const std::filesystem::path& folder);
+  // The folder is a record, or holds one for each run of each host's recorder.
+  explicit Record(const std::filesystem::path& folder, Millis between_hosts = usual_clock_error);
+  [[nodiscard]] HostId host_of(RouterId router) const {
+    return settings.host_of(scenario.routers[router].member);
+  }
 
   Scenario scenario;
   Settings settings;
+  Millis clock_error;  // the most by which two hosts' clocks differ; 0 on one host
   // Each in order of time, and without what followed `finished`.
   std::vector<Events> by_session, by_router, by_member;
   Events general;
   Millis end = 0;
   std::vector<boost::interprocess::mapped_region> files;
+  std::deque<Event> inferred;
 };
 
 }  // namespace history

@@ -15,7 +15,8 @@ Event on(const Forgery::Spot& spot, Kind kind, Side side, std::int64_t value) {
 
 }  // namespace
 
-Forgery::Forgery(const std::filesystem::path& original) : original_{original}, record_{original} {
+Forgery::Forgery(const std::filesystem::path& original)
+    : original_{original}, record_{original}, timeline_{record_} {
   const auto copy = [&](const Events& events) {
     for (const Event* event : events) {
       events_.emplace_back(*event, Bytes{event->payload().begin(), event->payload().end()});
@@ -25,10 +26,8 @@ Forgery::Forgery(const std::filesystem::path& original) : original_{original}, r
     std::ranges::for_each(*lists, copy);
   }
   copy(record_.general);
-  std::ranges::transform(record_.by_router, std::back_inserter(timeline_.routers),
-                         trace_router_life);
   for (SessionId session = 0; session < record_.by_session.size(); ++session) {
-    timeline_.sessions.push_back(trace_session_life(record_, timeline_.routers, session));
+    timeline_.sessions[session] = trace_session_life(record_, timeline_, session);
   }
 }
 
@@ -66,10 +65,25 @@ void Forgery::remove(const std::function<bool(const Event&)>& unwanted) {
   std::erase_if(events_, [&](const auto& entry) { return unwanted(entry.first); });
 }
 
+void Forgery::shift_clock(HostId host, Millis by) {
+  const auto writer_of = [&](const Event& event) {
+    if (event.kind >= Kind::fault) return event.subject;
+    if (event.kind >= Kind::originated) return record_.settings.host_of(event.subject);
+    if (event.kind >= Kind::started) return record_.host_of(event.subject);
+    const Side side = event.kind == Kind::delivered ? other(event.side) : event.side;
+    return record_.host_of(record_.scenario.sessions[event.subject].routers.at(side));
+  };
+  for (auto& [event, payload] : events_) {
+    if (writer_of(event) != host) continue;
+    event.time += Nanos{by} * 1'000'000;
+    if (event.kind == Kind::table) event.value += by;
+  }
+}
+
 Findings Forgery::check() const {
-  const auto folder = original_ / "forged";
+  const auto folder = original_.parent_path() / "forged";
   std::filesystem::remove_all(folder);
-  begin_record(folder, original_, record_.settings);
+  begin_record(folder, original_.parent_path() / "scenario", record_.settings);
   {
     RecordWriter writer{folder, "all"};
     for (const auto& [event, payload] : events_) writer.write(event, payload);

@@ -11,7 +11,7 @@ namespace history {
 // A copy of a real record, to be altered into what a faulty router would have left.
 class Forgery {
  public:
-  explicit Forgery(const std::filesystem::path& original);
+  explicit Forgery(const std::filesystem::path& original);  // which has `scenario` beside it
 
   // A router and one of its connections, established at `time`.
   struct Spot {
@@ -28,6 +28,7 @@ class Forgery {
   void hear(const Spot& spot, const Update& update);
   void add(Event event, Millis time, Bytes payload = {});
   void remove(const std::function<bool(const Event&)>& unwanted);
+  void shift_clock(HostId host, Millis by);
   void claim_bfd() { record_.settings.bfd = true; }
   [[nodiscard]] Findings check() const;
 

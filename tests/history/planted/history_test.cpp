@@ -1,59 +1,17 @@
 // Short campaigns on real daemons must pass, and their records must fail once a bug is planted.
 #include <gtest/gtest.h>
-#include <sys/wait.h>
 
-#include <future>
 #include <ranges>
 
 #include "check/attributes.hpp"
 #include "check/check.hpp"
+#include "planted/campaigns.hpp"
 #include "planted/forgery.hpp"
 
 namespace history {
 namespace {
 
 constexpr Asn stranger = 4'199'999'999;
-
-int run(const std::string& command) { return WEXITSTATUS(std::system(command.c_str())); }
-
-class Campaigns : public testing::Environment {
- public:
-  static inline std::filesystem::path folder;
-  static inline std::map<std::string, int> exit_codes;
-
-  void SetUp() override {
-    std::string name = std::filesystem::temp_directory_path() / "history-XXXXXX";
-    ASSERT_NE(mkdtemp(name.data()), nullptr);
-    folder = name;
-    ASSERT_EQ(
-        run(fmt::format("'{}/kestrel-lab' generate {} '{}/scenario'", PROGRAMS,
-                        "--routers 24 --members 12 --prefixes 5000 --ipv6 0.1 --multi-origin 0.05",
-                        name)),
-        0);
-    const std::map<std::string, std::string> options{
-        {"plain", "--seed 1 --faults 20"},
-        {"kernel", "--seed 2 --faults 20 --fib"},
-        {"forgetful", fmt::format("--faults 1 --daemon '{}'", FORGETFUL_DAEMON)}};
-    std::map<std::string, std::future<int>> runs;
-    for (const auto& [campaign, words] : options) {
-      runs[campaign] = std::async(
-          std::launch::async, run,
-          fmt::format("KESTRELD='{0}/kestreld' '{0}/kestrel-history' campaign '{1}/scenario' "
-                      "'{1}/{2}' --round 15 --threads 2 {3} > '{1}/{2}.txt' 2>&1",
-                      PROGRAMS, name, campaign, words));
-    }
-    for (auto& [campaign, result] : runs) exit_codes[campaign] = result.get();
-  }
-
-  void TearDown() override {
-    if (testing::UnitTest::GetInstance()->Passed()) std::filesystem::remove_all(folder);
-  }
-
-  static std::string output(const std::string& campaign) {
-    std::ifstream file{folder / (campaign + ".txt")};
-    return (folder / campaign).string() + "\n" + std::string{std::istreambuf_iterator{file}, {}};
-  }
-};
 
 TEST(Campaign, KeepsEveryPromise) {
   ASSERT_EQ(Campaigns::exit_codes["plain"], 0) << Campaigns::output("plain");
@@ -284,6 +242,15 @@ TEST_F(PlantedBug, AnnouncementWithoutItsAttributes) {
   expect_caught({Rule::wrong_attributes});
 }
 
+TEST_F(PlantedBug, AnnouncementWithoutANextHop) {
+  Bytes message =
+      encode_update({.announced = {scenario.bait}, .path = {stranger}}, scenario.prefixes, 0);
+  EXPECT_NO_THROW(decode_update(message, scenario.prefixes));
+  const Bytes next_hop{0x40, 3, 4};
+  std::ranges::search(message, next_hop)[1] = 99;  // an attribute that nobody knows
+  EXPECT_THROW(decode_update(message, scenario.prefixes), std::runtime_error);
+}
+
 TEST_F(PlantedBug, EachAttributeWrongInTurn) {
   const Asn own = asn_of(culprit);
   const Path customers{asn_of(to_customer.link.neighbor)};
@@ -337,9 +304,3 @@ TEST_F(PlantedKernelBug, RouteLeadsNowhere) {
 
 }  // namespace
 }  // namespace history
-
-int main(int argc, char** argv) {
-  testing::InitGoogleTest(&argc, argv);
-  testing::AddGlobalTestEnvironment(new history::Campaigns);
-  return RUN_ALL_TESTS();
-}

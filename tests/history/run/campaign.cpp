@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "run/heartbeat.hpp"
 #include "run/kernel_table.hpp"
 #include "run/planner.hpp"
 
@@ -29,8 +30,11 @@ std::optional<std::string> objection_of(const Exchange& exchange, RouterId route
       std::ranges::count_if(exchange.scenario.routers[router].links, [&](const Link& link) {
         return exchange.routers.is_running(link.neighbor) && !exchange.relay.is_cut(link.session);
       });
-  if (summary.at("settled") == true && summary.at("established") == possible) return std::nullopt;
-  return fmt::format("{}, with {} sessions possible", summary.dump(), possible);
+  // A host does not know what the others suffer, so there the sessions are left to the checker.
+  const bool all_up = exchange.hosts.are_several() || summary.at("established") == possible;
+  if (summary.at("settled") == true && all_up) return std::nullopt;
+  return all_up ? summary.dump()
+                : fmt::format("{}, with {} sessions possible", summary.dump(), possible);
 }
 
 void record_objections(Exchange& exchange) {
@@ -54,16 +58,17 @@ bool looks_converged(const Exchange& exchange) {
   return quiet();
 }
 
-void checkpoint(Exchange& exchange, Millis least_wait) {
-  const Millis stopped = millis_now();
-  wait_until(exchange, stopped + least_wait);
+void wait_for_convergence(Exchange& exchange, Millis stopped) {
   while (!looks_converged(exchange)) {
     if (millis_now() > stopped + convergence_deadline) {
       record_objections(exchange);
-      break;
+      return;
     }
     wait_until(exchange, millis_now() + 200);
   }
+}
+
+void record_final_tables(Exchange& exchange) {
   for (RouterId router = 0; router < exchange.scenario.routers.size(); ++router) {
     exchange.inspector.record_table(router, TableKind::final);
     if (!exchange.settings.fib || !exchange.routers.is_running(router)) continue;
@@ -72,40 +77,89 @@ void checkpoint(Exchange& exchange, Millis least_wait) {
         {.kind = Kind::table, .side = std::to_underlying(TableKind::kernel), .subject = router},
         table);
   }
-  exchange.record.write({.kind = Kind::checkpoint, .value = stopped});
 }
 
-void play(Exchange& exchange, const Plan& plan) {
-  const Millis start = millis_now();
-  for (const auto& [offset, action] : plan) {
-    wait_until(exchange, start + offset);
-    action();
+// These two return the time at which the next round begins.
+Millis checkpoint_when_quiet(Exchange& exchange, Millis least_wait) {
+  const Millis stopped = millis_now();
+  wait_until(exchange, stopped + least_wait);
+  wait_for_convergence(exchange, stopped);
+  record_final_tables(exchange);
+  exchange.record.write({.kind = Kind::checkpoint, .value = stopped});
+  return millis_now();
+}
+
+Millis checkpoint_by_the_clock(Exchange& exchange, Millis stopped, Millis window) {
+  const Millis next_round = stopped + window + (window / 4);
+  wait_until(exchange, stopped + window);
+  if (millis_now() < next_round) {  // a host that was away may be rounds behind
+    record_objections(exchange);
+    record_final_tables(exchange);
   }
+  exchange.record.write(
+      {.kind = Kind::checkpoint, .subject = exchange.hosts.own, .value = stopped});
+  wait_until(exchange, next_round);
+  return next_round;
+}
+
+void play_rounds(Exchange& exchange, const Campaign& campaign) {
+  const auto checkpoint = [&](Millis stopped, Millis least_wait) {
+    return exchange.hosts.are_several()
+               ? checkpoint_by_the_clock(exchange, stopped, campaign.window_seconds * 1000)
+               : checkpoint_when_quiet(exchange, least_wait);
+  };
+  for (RouterId router = 0; router < exchange.scenario.routers.size(); ++router) {
+    exchange.routers.start(router);
+  }
+  Millis start = checkpoint(0, 0);
+  const Millis length = campaign.round_seconds * 1000;
+  Planner planner{exchange};
+  for (int done = 0; done < campaign.faults; done += campaign.faults_per_round) {
+    fmt::print(stderr, "{:7.1f} s: {} of {} faults played\n", to_seconds(millis_now()), done,
+               campaign.faults);
+    const int faults = std::min(campaign.faults_per_round, campaign.faults - done);
+    for (const auto& [offset, action] :
+         planner.next_round(length, faults, campaign.changes_per_second)) {
+      wait_until(exchange, start + offset);
+      action();
+    }
+    // Until the deadline has passed, a silent session may rightly count as either up or down.
+    start = checkpoint(start + length, campaign.settings.deadline() + 1'000);
+  }
+  exchange.record.write({.kind = Kind::finished, .subject = exchange.hosts.own});
+}
+
+void record_share(const Campaign& campaign, const Scenario& scenario, Hosts& hosts) {
+  if (campaign.window_seconds * 1000 <= campaign.settings.deadline()) {
+    throw std::runtime_error("--window must be longer than the hold time + 5 s");
+  }
+  const auto folder = [&] {
+    return campaign.folder / fmt::format("host{}-run{}", hosts.own, hosts.earlier_runs + 1);
+  };
+  while (std::filesystem::exists(folder())) ++hosts.earlier_runs;
+  set_clock(campaign.settings.start_at);
+  enter_private_network(hosts);
+  begin_record(folder(), campaign.scenario, campaign.settings);
+  Exchange exchange{scenario, campaign.settings, hosts, folder(), campaign.daemon};
+  wait_until(exchange, 0);
+  const Heartbeat heartbeat{hosts, exchange.record};
+  play_rounds(exchange, campaign);
+  wait_until(exchange, millis_now() + 2'000);  // no host may leave before the first has finished
 }
 
 }  // namespace
 
 void record_campaign(const Campaign& campaign) {
+  const Scenario scenario{campaign.scenario};
+  Hosts hosts{scenario, campaign.settings, campaign.hosts, campaign.host_index};
+  if (hosts.are_several()) {
+    record_share(campaign, scenario, hosts);
+    return;
+  }
   begin_record(campaign.folder, campaign.scenario, campaign.settings);
-  enter_private_network();
-  Exchange exchange{campaign.folder, campaign.settings, campaign.daemon};
-  for (RouterId router = 0; router < exchange.scenario.routers.size(); ++router) {
-    exchange.routers.start(router);
-  }
-  checkpoint(exchange, 0);
-
-  Planner planner{exchange};
-  for (int done = 0; done < campaign.faults;) {
-    fmt::print(stderr, "{:7.1f} s: {} of {} faults played\n", to_seconds(millis_now()), done,
-               campaign.faults);
-    const int faults = std::min(campaign.faults_per_round, campaign.faults - done);
-    play(exchange,
-         planner.next_round(campaign.round_seconds * 1000, faults, campaign.changes_per_second));
-    // Until the deadline has passed, a silent session may rightly count as either up or down.
-    checkpoint(exchange, campaign.settings.deadline() + 1'000);
-    done += faults;
-  }
-  exchange.record.write({.kind = Kind::finished});
+  enter_private_network(hosts);
+  Exchange exchange{scenario, campaign.settings, hosts, campaign.folder, campaign.daemon};
+  play_rounds(exchange, campaign);
 }
 
 }  // namespace history

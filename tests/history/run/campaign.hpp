@@ -13,6 +13,10 @@ struct Campaign {
   int faults_per_round = 100;
   int round_seconds = 30;
   int changes_per_second = 10;
+  // On several hosts.
+  std::vector<std::string> hosts;
+  HostId host_index = 0;
+  int window_seconds = convergence_deadline / 1000;
 };
 
 // Plays rounds of faults and churn, each followed by a checkpoint, and writes the record.

@@ -5,20 +5,22 @@
 
 namespace history {
 
-// A running exchange, with all that it takes to disturb and to watch it.
+// This host's part of a running exchange, with all that it takes to disturb and to watch it.
 struct Exchange {
-  Exchange(const std::filesystem::path& folder, const Settings& chosen,
-           const std::filesystem::path& daemon)
-      : scenario{folder},
+  Exchange(const Scenario& whole, const Settings& chosen, const Hosts& all_hosts,
+           const std::filesystem::path& folder, const std::filesystem::path& daemon)
+      : scenario{whole},
         settings{chosen},
-        record{folder, "campaign"},
+        hosts{all_hosts},
+        record{folder, "campaign", hosts.are_several()},
         network{scenario, folder, settings.fib},
-        relay{scenario, network, folder, settings.bfd},
-        routers{scenario, settings, network, record, folder, daemon},
+        relay{scenario, network, hosts, folder, settings.bfd},
+        routers{scenario, settings, network, hosts, record, folder, daemon},
         inspector{scenario, routers, record} {}
 
-  Scenario scenario;
+  const Scenario& scenario;
   Settings settings;
+  const Hosts& hosts;
   RecordWriter record;
   Network network;
   Relay relay;

@@ -1,6 +1,5 @@
 #include "run/network.hpp"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <net/if.h>
 #include <sched.h>
@@ -10,10 +9,6 @@
 
 namespace history {
 namespace {
-
-sockaddr_in endpoint(std::uint32_t address, std::uint16_t port) {
-  return {.sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(address)}};
-}
 
 // Runs in the calling thread's namespace.
 void run_ip(const std::filesystem::path& folder, const std::string& commands) {
@@ -29,15 +24,24 @@ void run_ip(const std::filesystem::path& folder, const std::string& commands) {
   if (status != 0) throw std::runtime_error("ip failed on " + script.string());
 }
 
-}  // namespace
-
-void enter_private_network() {
+void enter_as_new_user() {
   const auto user = getuid();
   const auto group = getgid();
   must(unshare(CLONE_NEWUSER | CLONE_NEWNET), "cannot make a user and network namespace");
   write_file("/proc/self/setgroups", "deny");
   write_file("/proc/self/uid_map", fmt::format("0 {} 1", user));
   write_file("/proc/self/gid_map", fmt::format("0 {} 1", group));
+}
+
+}  // namespace
+
+void enter_private_network(Hosts& hosts) {
+  if (hosts.are_several()) {
+    hosts.real_network = present_network();
+    must(unshare(CLONE_NEWNET), "on several hosts, a network namespace must be made as root");
+  } else {
+    enter_as_new_user();
+  }
   rlimit files{};
   must(getrlimit(RLIMIT_NOFILE, &files), "getrlimit");
   files.rlim_cur = files.rlim_max;
@@ -52,7 +56,7 @@ Network::Network(const Scenario& scenario, const std::filesystem::path& folder, 
   }
   while (namespaces_.size() < scenario.routers.size()) {
     must(unshare(CLONE_NEWNET), "cannot make a network namespace");
-    namespaces_.emplace_back(must(open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC), "open"));
+    namespaces_.push_back(present_network());
   }
   wire_up(folder);
 }
@@ -87,9 +91,8 @@ void Network::enter(RouterId router) const {
 
 Descriptor Network::bound_socket(SessionId session, Side side, int type, std::uint16_t port) const {
   enter(scenario_.sessions[session].routers.at(side));
-  Descriptor socket{must(::socket(AF_INET, type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket")};
-  const sockaddr_in local = endpoint(address_of(session, side), port);
-  must(bind(socket.get(), reinterpret_cast<const sockaddr*>(&local), sizeof local), "bind");
+  Descriptor socket = open_socket(type);
+  bind_to(socket, address_of(session, side), port);
   return socket;
 }
 
@@ -102,15 +105,5 @@ void Network::set_carrier(SessionId session, bool up) const {
 }
 
 std::string interface_name(SessionId session) { return fmt::format("s{}", session); }
-
-void set_option(const Descriptor& socket, int level, int name, int value) {
-  must(setsockopt(socket.get(), level, name, &value, sizeof value), "setsockopt");
-}
-
-bool connect_to(const Descriptor& socket, std::uint32_t address, std::uint16_t port) {
-  const sockaddr_in remote = endpoint(address, port);
-  return connect(socket.get(), reinterpret_cast<const sockaddr*>(&remote), sizeof remote) == 0 ||
-         errno == EINPROGRESS;
-}
 
 }  // namespace history

@@ -1,8 +1,6 @@
 #pragma once
 
-#include <netinet/in.h>
-
-#include "model/record.hpp"
+#include "run/hosts.hpp"
 
 namespace history {
 
@@ -11,8 +9,9 @@ constexpr std::uint16_t bgp_port = 179;
 // listens. That goes on from the router's address, so neither router can tell.
 constexpr std::uint16_t bgp_relay_port = 1179;
 
-// Moves the process, which must have one thread, into a user and a network namespace of its own.
-void enter_private_network();
+// Moves the process, which must have one thread, into a network namespace of its own. That takes
+// privilege only if other hosts are to be reached from there.
+void enter_private_network(Hosts& hosts);
 
 // Without kernel tables all routers share one loopback. With them each has a namespace, and each
 // session a veth pair.
@@ -35,8 +34,5 @@ class Network {
 };
 
 std::string interface_name(SessionId session);
-void set_option(const Descriptor& socket, int level, int name, int value);
-// Returns false if the connection was refused at once.
-bool connect_to(const Descriptor& socket, std::uint32_t address, std::uint16_t port);
 
 }  // namespace history

@@ -72,8 +72,9 @@ void Planner::schedule(const Fault& fault, Millis round_length, Plan& plan) {
   while (witnesses.size() < std::min(most_witnesses, fault.witnesses.size())) {
     witnesses.push_back(fault.witnesses[below(fault.witnesses.size())]);
   }
-  plan.emplace(now_, [&exchange = exchange_, fault, witnesses] {
-    exchange.record.write({.kind = Kind::fault}, std::as_bytes(std::span{fault.description}));
+  plan.emplace(now_, [&exchange = exchange_, fault, witnesses, number = ++faults_drawn_] {
+    exchange.record.write({.kind = Kind::fault, .subject = exchange.hosts.own, .value = number},
+                          std::as_bytes(std::span{fault.description}));
     fault.begin();
     for (const RouterId router : witnesses) {
       exchange.inspector.sample_after(exchange.settings.deadline() + 100, router);

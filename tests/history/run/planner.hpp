@@ -65,6 +65,7 @@ class Planner {
   Plan carried_over_;
   std::vector<Draw> deck_;
   Millis now_ = 0;
+  int faults_drawn_ = 0;
   std::vector<Millis> router_reserved_until_;
   std::vector<Millis> session_reserved_until_;
 };

@@ -15,15 +15,16 @@ constexpr std::size_t sessions_per_thread = 200;
 
 }  // namespace
 
-Relay::Relay(const Scenario& scenario, const Network& network, const std::filesystem::path& folder,
-             bool bfd)
+Relay::Relay(const Scenario& scenario, const Network& network, const Hosts& hosts,
+             const std::filesystem::path& folder, bool bfd)
     : cuts_(scenario.sessions.size()) {
   if (bfd) bfd_filter_.emplace(scenario, network);  // first, as it needs low descriptors
-  while (shards_.size() * sessions_per_thread < scenario.sessions.size()) {
-    shards_.emplace_back(network, folder, shards_.size());
+  while (shards_.size() * sessions_per_thread * hosts.count() < scenario.sessions.size()) {
+    shards_.emplace_back(network, hosts, folder, shards_.size());
   }
   for (SessionId session = 0; session < scenario.sessions.size(); ++session) {
     Shard& shard = shards_[session % shards_.size()];
+    if (!hosts.has(session, 0) && !hosts.has(session, 1)) continue;
     shard.wires.try_emplace(session, shard.context, session);
   }
   for (Shard& shard : shards_) {
@@ -47,16 +48,17 @@ bool Relay::is_cut(SessionId session) const { return cuts_[session][0] + cuts_[s
 
 void Relay::post(SessionId session, std::function<void(Wire&)> action) {
   Shard& shard = shards_[session % shards_.size()];
-  const std::scoped_lock lock{shard.mutex};
-  shard.actions.emplace_back(session, std::move(action));
+  const auto found = shard.wires.find(session);
+  if (found == shard.wires.end()) return;
+  shard.post([&wire = found->second, action = std::move(action)] { action(wire); });
 }
 
 void Relay::finish_posted() {
   std::vector<std::future<void>> done;
-  for (SessionId session = 0; session < shards_.size(); ++session) {  // one of each thread's
+  for (Shard& shard : shards_) {
     const auto promise = std::make_shared<std::promise<void>>();
     done.push_back(promise->get_future());
-    post(session, [promise](Wire&) { promise->set_value(); });
+    shard.post([promise] { promise->set_value(); });
   }
   std::ranges::for_each(done, &std::future<void>::wait);
 }
@@ -67,9 +69,11 @@ Millis Relay::last_update() const {
   return latest;
 }
 
-Relay::Shard::Shard(const Network& network, const std::filesystem::path& folder, std::size_t number)
+Relay::Shard::Shard(const Network& network, const Hosts& hosts, const std::filesystem::path& folder,
+                    std::size_t number)
     : context{network,
-              {folder, fmt::format("relay{}", number)},
+              hosts,
+              {folder, fmt::format("relay{}", number), hosts.are_several()},
               Descriptor{must(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")}} {}
 
 void Relay::Shard::run(const std::stop_token& stop) {
@@ -86,13 +90,20 @@ void Relay::Shard::run(const std::stop_token& stop) {
   }
 }
 
+void Relay::Shard::post(std::function<void()> action) {
+  const std::scoped_lock lock{mutex};
+  actions.push_back(std::move(action));
+}
+
 void Relay::Shard::tick(Millis elapsed) {
-  if (elapsed > notable_lateness)
-    context.record.write({.kind = Kind::relay_late, .value = elapsed});
+  if (elapsed > notable_lateness) {
+    context.record.write(
+        {.kind = Kind::relay_late, .subject = context.hosts.own, .value = elapsed});
+  }
   std::unique_lock lock{mutex};
   const auto due = std::exchange(actions, {});
   lock.unlock();
-  for (const auto& [session, action] : due) action(wires.at(session));
+  for (const auto& action : due) action();
   for (auto& [session, wire] : wires) wire.refill(elapsed);
 }
 

@@ -14,28 +14,31 @@ namespace history {
 // Stands in the middle of every session. Several threads share the sessions, and write a file each.
 class Relay {
  public:
-  Relay(const Scenario& scenario, const Network& network, const std::filesystem::path& folder,
-        bool bfd);
+  Relay(const Scenario& scenario, const Network& network, const Hosts& hosts,
+        const std::filesystem::path& folder, bool bfd);
 
   // Cuts add up: a direction carries again when each of its cuts has been restored.
   void cut(SessionId session, Side from);
   void restore(SessionId session, Side from);
   [[nodiscard]] bool is_cut(SessionId session) const;
-  // Has the session's thread do something to its wire, within a few milliseconds.
+  // Has the session's thread do something to its wire, within a few milliseconds, if this
+  // host has one.
   void post(SessionId session, std::function<void(Wire&)> action);
   void finish_posted();
   [[nodiscard]] Millis last_update() const;
 
  private:
   struct Shard {
-    Shard(const Network& network, const std::filesystem::path& folder, std::size_t number);
+    Shard(const Network& network, const Hosts& hosts, const std::filesystem::path& folder,
+          std::size_t number);
     void run(const std::stop_token& stop);
     void tick(Millis elapsed);
+    void post(std::function<void()> action);
 
     WireContext context;
     std::map<SessionId, Wire> wires;
     std::mutex mutex;
-    std::vector<std::pair<SessionId, std::function<void(Wire&)>>> actions;
+    std::vector<std::function<void()>> actions;
   };
 
   std::deque<Shard> shards_;

@@ -7,6 +7,7 @@
 #include <sys/wait.h>
 
 #include <csignal>
+#include <numeric>
 
 namespace history {
 namespace {
@@ -43,11 +44,12 @@ std::optional<Bytes> read_frames(const Descriptor& socket) {
 }  // namespace
 
 Routers::Routers(const Scenario& scenario, const Settings& settings, const Network& network,
-                 RecordWriter& record, const std::filesystem::path& folder,
+                 const Hosts& hosts, RecordWriter& record, const std::filesystem::path& folder,
                  std::filesystem::path daemon)
     : scenario_{scenario},
       settings_{settings},
       network_{network},
+      hosts_{hosts},
       record_{record},
       folder_{std::filesystem::absolute(folder) / "daemons"},
       daemon_{std::move(daemon)},
@@ -60,9 +62,18 @@ Routers::Routers(const Scenario& scenario, const Settings& settings, const Netwo
   std::filesystem::create_directory(folder_);
   for (MemberId member = 0; member < scenario.members.size(); ++member) {
     withdrawn_.emplace_back(scenario.members[member].originations.size());
-    write_originations(member);
+    if (hosts.has_member(member)) begin_originating(member);
   }
-  for (RouterId router = 0; router < processes_.size(); ++router) write_config(router);
+}
+
+void Routers::begin_originating(MemberId member) {
+  write_originations(member);
+  for (const RouterId router : scenario_.members[member].routers) write_config(router);
+  if (hosts_.earlier_runs == 0) return;
+  // What an earlier run withdrew is back, until this one has caught up with the plan.
+  std::vector<std::uint32_t> all(withdrawn_[member].size());
+  std::iota(all.begin(), all.end(), 0);
+  record_.write({.kind = Kind::originated, .subject = member}, std::as_bytes(std::span{all}));
 }
 
 Routers::~Routers() {
@@ -73,6 +84,7 @@ Routers::~Routers() {
 }
 
 void Routers::start(RouterId router) {
+  if (!hosts_.has(router)) return;
   const auto config = file_of(router, "toml");
   const Descriptor log{
       must(open(file_of(router, "log").c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644),
@@ -101,18 +113,21 @@ void Routers::kill(RouterId router) {
 }
 
 void Routers::pause(RouterId router) {
+  if (!hosts_.has(router)) return;
   processes_[router].running = false;
   record_.write({.kind = Kind::paused, .subject = router});
   signal(router, SIGSTOP);
 }
 
 void Routers::resume(RouterId router) {
+  if (!hosts_.has(router)) return;
   signal(router, SIGCONT);
   record_.write({.kind = Kind::resumed, .subject = router});
   processes_[router].running = processes_[router].id != 0;
 }
 
 void Routers::flip(MemberId member, std::uint32_t first, std::uint32_t count) {
+  if (!hosts_.has_member(member)) return;
   std::vector<bool>& withdrawn = withdrawn_[member];
   const bool withdraw = !withdrawn[first];
   std::vector<std::uint32_t> changed;

@@ -8,11 +8,13 @@
 
 namespace history {
 
-// The daemons: their files, their processes and their control sockets.
+// The daemons: their files, their processes and their control sockets. What is asked of
+// another host's routers is left to that host.
 class Routers {
  public:
   Routers(const Scenario& scenario, const Settings& settings, const Network& network,
-          RecordWriter& record, const std::filesystem::path& folder, std::filesystem::path daemon);
+          const Hosts& hosts, RecordWriter& record, const std::filesystem::path& folder,
+          std::filesystem::path daemon);
   Routers(const Routers&) = delete;
   Routers(Routers&&) = delete;
   Routers& operator=(const Routers&) = delete;
@@ -39,6 +41,7 @@ class Routers {
     pid_t id = 0;
     std::atomic<bool> running{false};
   };
+  void begin_originating(MemberId member);
   void write_config(RouterId router) const;
   void write_originations(MemberId member) const;
   void signal(RouterId router, int number) const;
@@ -47,6 +50,7 @@ class Routers {
   const Scenario& scenario_;
   Settings settings_;
   const Network& network_;
+  const Hosts& hosts_;
   RecordWriter& record_;
   std::filesystem::path folder_;
   std::filesystem::path daemon_;

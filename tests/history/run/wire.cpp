@@ -4,6 +4,7 @@
 #include <sys/epoll.h>
 
 #include <algorithm>
+#include <bit>
 
 #include "model/bgp.hpp"
 
@@ -13,6 +14,8 @@ namespace {
 // Small buffers, so that a slow or paused reader is soon felt by the sender.
 constexpr std::size_t buffer_limit = 65'536;
 constexpr int socket_buffer = 65'536;
+
+using Greeting = std::array<std::uint8_t, 4>;  // to the far wire: the connection's number
 
 // Accepted sockets inherit these from their listener.
 void tune(const Descriptor& socket) {
@@ -27,7 +30,9 @@ void tune(const Descriptor& socket) {
 Wire::Wire(WireContext& context, SessionId session) : context_{context}, session_{session} {
   for (const Side side : both_sides) {
     Descriptor& listener = directions_.at(side).listener;
-    listener = context.network.bound_socket(session, other(side), SOCK_STREAM, bgp_relay_port);
+    listener = is_far(side) ? context.hosts.bound_socket(SOCK_STREAM, session_port(session))
+                            : context.network.bound_socket(session, other(side), SOCK_STREAM,
+                                                           bgp_relay_port);
     tune(listener);
     must(listen(listener.get(), SOMAXCONN), "listen");
     watch(listener, 0, EPOLLIN);
@@ -41,10 +46,13 @@ void Wire::service(int ready) {
   connections_.remove_if([&](Connection& connection) {
     for (const Side side : both_sides) {
       const End& end = connection.ends.at(side);
-      if (!end.opened && !directions_[0].cut && !directions_[1].cut) dial(connection, side);
       if (end.socket.is_open() && (end.socket.get() == ready || end.lagging)) {
         read_from(connection, side);
       }
+    }
+    const bool may_dial = connection.number != 0 && !directions_[0].cut && !directions_[1].cut;
+    for (const Side side : both_sides) {
+      if (may_dial && !connection.ends.at(side).opened) dial(connection, side);
     }
     for (const Side side : both_sides) forward(connection, side);
     if (pass_on_close(connection)) return true;
@@ -67,18 +75,20 @@ void Wire::refill(Millis elapsed) {
 }
 
 void Wire::set_cut(Side from, bool cut) {
+  if (is_far(from)) return;
   directions_.at(from).cut = cut;
-  context_.record.write(
-      {.kind = cut ? Kind::cut : Kind::restored, .side = from, .subject = session_});
+  note({.kind = cut ? Kind::cut : Kind::restored, .side = from, .subject = session_});
   service();
 }
 
 void Wire::set_rate(Side from, std::int64_t bytes_per_second) {
+  if (is_far(from)) return;
   directions_.at(from).rate = bytes_per_second;
   service();
 }
 
 void Wire::reset() {
+  if (is_far(0)) return;
   for (Connection& connection : connections_) {
     for (const Side side : both_sides) close(connection, side, Closer::fault);
   }
@@ -86,6 +96,7 @@ void Wire::reset() {
 }
 
 void Wire::inject(Side from, ByteView message) {
+  if (is_far(from)) return;
   for (Connection& connection : connections_) {
     const End& end = connection.ends.at(from);
     if (end.end_of_updates != 0 && !end.closed) queue(connection, from, Kind::injected, message);
@@ -98,20 +109,44 @@ void Wire::accept_from(Side side) {
       accept4(directions_.at(side).listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC)};
   if (!socket.is_open() && (errno == EAGAIN || errno == ECONNABORTED)) return;
   must(socket.get(), "accept");
-  Connection& connection = connections_.emplace_back(Connection{++connections_made_});
-  connection.ends.at(side) = {.socket = std::move(socket), .opened = true};
-  context_.record.write(event(Kind::opened, connection, side));
+  Connection& connection = connections_.emplace_back(Connection{});
+  End& end = connection.ends.at(side) = {.socket = std::move(socket), .opened = true};
+  if (is_far(side)) return;
+  // No other run of this recorder, and not the far wire, gives the same number.
+  connection.number = (context_.hosts.earlier_runs * 1'000'000) + ++connections_made_;
+  if (is_far(other(side))) {
+    connection.number = (2 * connection.number) + side;
+    const auto greeting = std::bit_cast<Greeting>(htonl(connection.number));
+    end.waiting.assign(greeting.begin(), greeting.end());
+    end.delivered = -std::ssize(greeting);
+  }
+  note(event(Kind::opened, connection, side));
+}
+
+void Wire::take_number(Connection& connection, Side side) {
+  Bytes& received = connection.ends.at(side).partial;
+  Greeting greeting{};
+  if (received.size() < greeting.size()) return;
+  std::copy_n(received.begin(), greeting.size(), greeting.begin());
+  received.erase(received.begin(), received.begin() + greeting.size());
+  connection.number = ntohl(std::bit_cast<std::uint32_t>(greeting));
 }
 
 void Wire::dial(Connection& connection, Side side) {
   End& end = connection.ends.at(side);
-  end.socket = context_.network.bound_socket(session_, other(side), SOCK_STREAM, 0);
+  const Hosts& hosts = context_.hosts;
+  end.socket = is_far(side) ? hosts.socket(SOCK_STREAM)
+                            : context_.network.bound_socket(session_, other(side), SOCK_STREAM, 0);
   end.opened = true;
   tune(end.socket);
-  if (!connect_to(end.socket, address_of(session_, side), bgp_port)) {
-    close(connection, side, Closer::router);
-  }
-  context_.record.write(event(Kind::opened, connection, side));
+  // The router believes that it is connected, so the kernel's back-off must not add to its wait.
+  if (is_far(side)) set_option(end.socket, IPPROTO_TCP, TCP_SYNCNT, 1);
+  const bool under_way =
+      is_far(side)
+          ? connect_to(end.socket, hosts.address_of(session_, side), session_port(session_))
+          : connect_to(end.socket, address_of(session_, side), bgp_port);
+  if (!under_way) close(connection, side, Closer::router);
+  note(event(Kind::opened, connection, side));
 }
 
 void Wire::read_from(Connection& connection, Side side) {
@@ -126,11 +161,12 @@ void Wire::read_from(Connection& connection, Side side) {
   }
   if (size > 0) {
     end.partial.insert(end.partial.end(), block.begin(), block.begin() + size);
+    if (connection.number == 0) take_number(connection, side);
     take_messages(connection, side);
   }
   const bool lagging = end.waiting.size() >= buffer_limit || (end.lagging && size > 0);
   if (std::exchange(end.lagging, lagging) != lagging) {
-    context_.record.write(event(lagging ? Kind::lagging : Kind::caught_up, connection, side));
+    note(event(lagging ? Kind::lagging : Kind::caught_up, connection, side));
   }
 }
 
@@ -154,7 +190,7 @@ void Wire::queue(Connection& connection, Side side, Kind kind, ByteView messages
   End& end = connection.ends.at(side);
   Event queued = event(kind, connection, side);
   queued.value = end.delivered + std::ssize(end.waiting);
-  context_.record.write(queued, messages);
+  note(queued, messages);
   end.waiting.insert(end.waiting.end(), messages.begin(), messages.end());
 }
 
@@ -182,7 +218,7 @@ void Wire::forward(Connection& connection, Side from) {
   sender.waiting.erase(sender.waiting.begin(), sender.waiting.begin() + size);
   directions_.at(from).budget -= size;
   delivery.value = sender.delivered += size;
-  context_.record.write(delivery);
+  note(delivery);
 }
 
 // Returns true when nothing is left of the connection.
@@ -206,7 +242,7 @@ void Wire::close(Connection& connection, Side side, Closer closer) {
   if (!end.socket.is_open()) return;
   Event closing = event(Kind::closed, connection, side);
   closing.value = std::to_underlying(closer);
-  context_.record.write(closing);
+  note(closing);
   if (closer == Closer::fault) {
     const linger abort{.l_onoff = 1, .l_linger = 0};
     must(setsockopt(end.socket.get(), SOL_SOCKET, SO_LINGER, &abort, sizeof abort), "SO_LINGER");
@@ -232,6 +268,11 @@ void Wire::watch(const Descriptor& socket, std::uint32_t before, std::uint32_t a
   const int change = after == 0 ? EPOLL_CTL_DEL : EPOLL_CTL_MOD;
   must(epoll_ctl(context_.epoll.get(), before == 0 ? EPOLL_CTL_ADD : change, socket.get(), &wanted),
        "epoll_ctl");
+}
+
+void Wire::note(const Event& event, ByteView payload) const {
+  if (is_far(event.kind == Kind::delivered ? other(event.side) : event.side)) return;
+  context_.record.write(event, payload);
 }
 
 Event Wire::event(Kind kind, const Connection& connection, Side side) const {

@@ -10,6 +10,7 @@ namespace history {
 // What the wires of one relay thread share.
 struct WireContext {
   const Network& network;
+  const Hosts& hosts;
   RecordWriter record;
   Descriptor epoll;
   Bytes block;
@@ -19,6 +20,9 @@ struct WireContext {
 // One session's stretch of the relay: takes both routers' connections, records what they say,
 // and passes it on unless a fault is in the way. A silent cut holds bytes back rather than losing
 // them, as TCP would retransmit them.
+//
+// A session between two hosts has a wire on each, and each stands in for the far router with a
+// connection to the other wire. A wire records only what its own router says and is handed.
 class Wire {
  public:
   Wire(WireContext& context, SessionId session);
@@ -46,7 +50,7 @@ class Wire {
     std::int64_t end_of_updates = 0;
   };
   struct Connection {
-    std::uint32_t number;
+    std::uint32_t number;  // 0 until the far wire has told it
     std::array<End, 2> ends;
   };
   struct Direction {
@@ -57,6 +61,7 @@ class Wire {
   };
 
   void accept_from(Side side);
+  static void take_number(Connection& connection, Side side);
   void dial(Connection& connection, Side side);
   void read_from(Connection& connection, Side side);
   void take_messages(Connection& connection, Side side);
@@ -67,6 +72,8 @@ class Wire {
   void update_interest(Connection& connection, Side side);
   void watch(const Descriptor& socket, std::uint32_t before, std::uint32_t after) const;
   [[nodiscard]] std::size_t forwardable(const Connection& connection, Side from) const;
+  void note(const Event& event, ByteView payload = {}) const;
+  [[nodiscard]] bool is_far(Side side) const { return !context_.hosts.has(session_, side); }
   [[nodiscard]] Event event(Kind kind, const Connection& connection, Side side) const;
 
   WireContext& context_;
