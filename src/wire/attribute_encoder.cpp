@@ -62,7 +62,7 @@ class AttributeEncoder {
     while (!opaque_.empty() && next_opaque_type() < type) write_next_opaque();
   }
 
-  void write_next_opaque() {
+  [[gnu::noinline]] void write_next_opaque() {
     const RawAttribute attribute = read_attribute(opaque_);
     if (attribute.type != aggregator || four_byte_as_) {
       encode(attribute, out_);
@@ -91,11 +91,15 @@ class AttributeEncoder {
   }
 
   void write_path(AttributeType type, bool four_bytes) {
-    if (path_with_sets_.empty()) [[likely]] {
-      begin(type, encoded_as_path_size(attributes_.path.size(), four_bytes));
-      encode_as_path(attributes_.path, four_bytes, out_);
+    if (!path_with_sets_.empty()) {
+      write_path_with_sets(type, four_bytes);
       return;
     }
+    begin(type, encoded_as_path_size(attributes_.path.size(), four_bytes));
+    encode_as_path(attributes_.path, four_bytes, out_);
+  }
+
+  [[gnu::noinline]] void write_path_with_sets(AttributeType type, bool four_bytes) {
     Buffer value;
     encode_path_elements(decode_path_elements(path_with_sets_, true), four_bytes, value);
     begin(type, value.size());
@@ -160,8 +164,9 @@ void encode_mp_next_hop(const Attributes& attributes, Buffer& out) {
   if (attributes.link_local_next_hop) out.append(attributes.link_local_next_hop->bytes());
 }
 
-std::size_t encode_attributes(const Attributes& attributes, bool four_byte_as, bool with_next_hop,
-                              Buffer& out) {
+// Flattened, so that each header's flags and type are constants.
+[[gnu::flatten]] std::size_t encode_attributes(const Attributes& attributes, bool four_byte_as,
+                                               bool with_next_hop, Buffer& out) {
   return AttributeEncoder{attributes, four_byte_as, out}.write_all(with_next_hop);
 }
 
