@@ -42,6 +42,6 @@ void outrank_main_thread() {
   setpriority(PRIO_PROCESS, getpid(), getpriority(PRIO_PROCESS, gettid()) + step_down);
 }
 
-void ask_for_long_turns() { ask_for(SCHED_BATCH, std::chrono::milliseconds{4}); }
+void ask_for_long_turns() { ask_for(SCHED_BATCH, std::chrono::milliseconds{8}); }
 
 }  // namespace kestrel
