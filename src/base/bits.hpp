@@ -34,4 +34,14 @@ class SetBits {
   std::uint64_t rest_;
 };
 
+// Leaves in `mask` the bits whose `key(position)` is that of its lowest, and returns that key.
+template <typename Key>
+auto keep_alike(std::uint64_t& mask, const Key& key) {
+  const auto first = key(lowest_bit(mask));
+  for (const unsigned position : SetBits{mask & (mask - 1)}) {
+    if (key(position) != first) mask &= ~bit(position);
+  }
+  return first;
+}
+
 }  // namespace kestrel

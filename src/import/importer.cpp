@@ -109,11 +109,9 @@ void Importer::reassess_offer(const ImportProfile& profile, PrefixGroup group, O
     classes[place] = profile.classify(page_prefixes_[place], received_);
   }
   for (PrefixMask rest = group.prefixes; rest != 0;) {
-    const PrefixClass prefix_class = classes[lowest_bit(rest)];
-    PrefixMask alike = 0;
-    for (const unsigned place : SetBits{rest}) {
-      if (classes[place] == prefix_class) alike |= bit(place);
-    }
+    PrefixMask alike = rest;
+    const PrefixClass prefix_class =
+        keep_alike(alike, [&](unsigned place) { return classes[place]; });
     rest &= ~alike;
     const Offer::Words words = policy_.judge(profile, received_, fault, prefix_class);
     // `old` lives on for as long as some of these prefixes still have it.

@@ -124,8 +124,7 @@ SlotMask UpdateWriter::encode_for(SlotMask targets, PrefixGroup& group) {
     targets &= ~members;
     const ExportProfile& profile = recipients_[lowest_bit(members)].profile;
     Encoding& encoding = encodings_[kind];
-    PrefixClass prefix_class{};
-    if (profile.depends_on_prefix()) narrow_to_one_class(profile, group, prefix_class);
+    const PrefixClass prefix_class = narrow_to_one_class(profile, group);
     const bool is_encoded = (encoded_ & members) != 0;
     if (!is_encoded || encoding.prefix_class != prefix_class) {
       if (is_encoded) flush_announcements();
@@ -145,16 +144,12 @@ SlotMask UpdateWriter::encode_for(SlotMask targets, PrefixGroup& group) {
   return accepted;
 }
 
-void UpdateWriter::narrow_to_one_class(const ExportProfile& profile, PrefixGroup& group,
-                                       PrefixClass& prefix_class) {
+PrefixClass UpdateWriter::narrow_to_one_class(const ExportProfile& profile, PrefixGroup& group) {
+  if (!profile.depends_on_prefix()) return {};
   table_.unpack(offer_, unfiltered_);
-  const unsigned first = lowest_bit(group.prefixes);
-  for (const unsigned place : SetBits{group.prefixes}) {
-    const PrefixClass found =
-        profile.classify(table_.prefixes.prefix(prefix_id(group.page, place)), unfiltered_);
-    if (place == first) prefix_class = found;
-    if (found != prefix_class) group.prefixes &= ~bit(place);
-  }
+  return keep_alike(group.prefixes, [&](unsigned place) {
+    return profile.classify(table_.prefixes.prefix(prefix_id(group.page, place)), unfiltered_);
+  });
 }
 
 void UpdateWriter::flush_announcements() {

@@ -59,8 +59,7 @@ class UpdateWriter {
 
   void start_route(OfferId offer, Family family);
   SlotMask encode_for(SlotMask targets, PrefixGroup& group);
-  void narrow_to_one_class(const ExportProfile& profile, PrefixGroup& group,
-                           PrefixClass& prefix_class);
+  PrefixClass narrow_to_one_class(const ExportProfile& profile, PrefixGroup& group);
   void flush_announcements();
   void write_messages(Encoding& encoding, SlotMask recipients);
   void share(Block& block);

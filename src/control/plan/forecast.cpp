@@ -10,11 +10,8 @@ template <typename Profile>
 PrefixClass narrow(const Profile& profile, const Attributes& attributes,
                    std::span<const Prefix> prefixes, PrefixMask& alike) {
   if (!profile.depends_on_prefix()) return {};
-  const PrefixClass first = profile.classify(prefixes[lowest_bit(alike)], attributes);
-  for (const unsigned place : SetBits{alike & (alike - 1)}) {
-    if (profile.classify(prefixes[place], attributes) != first) alike &= ~bit(place);
-  }
-  return first;
+  return keep_alike(alike,
+                    [&](unsigned place) { return profile.classify(prefixes[place], attributes); });
 }
 
 std::optional<Slot> source_of(const Table& table, OfferId offer) {
