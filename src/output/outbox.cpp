@@ -135,7 +135,7 @@ void Outbox::withdraw_page(PageId id, SlotMask ready) {
     return delivery.advertised & delivery.dirty & ready;
   };
   rows_this_round_ += page.row_count();
-  table_.prefixes.prefetch_run(prefix_id(id, 0), page_size * 4);
+  table_.prefixes.prefetch_run(prefix_id(id, 0), std::size_t{page_size} * 4);
   for (RowIndex row = 0; row < page.row_count(); ++row) {
     if (stale_on(row) != 0) table_.offers.prefetch_whole(page.installed(row));
   }

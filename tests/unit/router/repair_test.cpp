@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "sim/scripted_router.hpp"
+#include "unit/router/customers.hpp"
 
 namespace kestrel::sim {
 namespace {
@@ -8,18 +9,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::uint32_t route_count = 20'000;
-
-Config customers(std::uint32_t count) {
-  Config config{.asn = Asn{64500}, .id = RouterId{100}};
-  for (std::uint32_t number = 1; number <= count; ++number) {
-    const SessionConfig session{.address = Address::ipv4(number),
-                                .asn = Asn{number},
-                                .relationship = Relationship::customer};
-    config.neighbors.push_back(
-        {.name = std::to_string(number), .session = session, .passive = true});
-  }
-  return config;
-}
 
 // One UPDATE for each route, each with a path of its own.
 Buffer updates_from(std::uint32_t neighbor, std::uint32_t count, std::uint32_t first = 0) {
@@ -60,9 +49,9 @@ TEST(Repair, ReplacesALostSessionsRoutesInFewTurnsDespiteEndlessInput) {
 
 TEST(Repair, WithdrawsADeadRouteThatHasOutlastedOneHoldWhenTheNextBegins) {
   ScriptedRouter stage{customers(5)};
-  std::vector<ConnectionId> lines;
-  for (std::size_t neighbor = 0; neighbor < 5; ++neighbor)
-    lines.push_back(stage.establish(neighbor));
+  std::array<ConnectionId, 5> lines{};
+  for (std::size_t neighbor = 0; neighbor < lines.size(); ++neighbor)
+    lines[neighbor] = stage.establish(neighbor);
   for (const std::uint32_t source : {1, 2, 3}) {
     stage.send(lines[source - 1], updates_from(source, 1).bytes());
   }
@@ -97,6 +86,21 @@ TEST(Repair, KeepsTheIdsOfLostPrefixesUntilOthersNeedThem) {
   stage.advance(3s);
   EXPECT_EQ(prefixes.size(), route_count);
   EXPECT_EQ(stage.router.rib().installer.installed_count(), route_count);
+}
+
+TEST(Repair, EndlessNewPrefixesThatComeAndGoReuseIds) {
+  for (const auto& [count, pause] : {std::pair{1000U, 200ms}, {300U, 1000ms}, {5000U, 30'000ms}}) {
+    ScriptedRouter stage{customers(1)};
+    std::uint32_t first = 0;
+    for (; first < 100'000; first += count) {
+      const ConnectionId line = stage.establish(0);
+      stage.send(line, updates_from(1, count, first).bytes());
+      ASSERT_EQ(stage.router.rib().installer.installed_count(), count);
+      stage.hang_up(line);
+      stage.advance(pause);
+    }
+    EXPECT_LT(stage.router.rib().table.page_count() * page_size, first / 4) << count;
+  }
 }
 
 }  // namespace
