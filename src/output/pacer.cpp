@@ -10,12 +10,20 @@ constexpr Duration longest_hold = Milliseconds{900};
 constexpr int busy_hops = 8;  // a withdrawal may have to cross this many routers as late as we are
 constexpr Duration ordinary_lag = Milliseconds{15};  // our own slices, which say nothing of others
 constexpr Duration tick = Milliseconds{10};
-// Short, so that the last holds of a repair end as soon as the mesh is quiet again.
-constexpr Duration lag_memory = Milliseconds{300};
+constexpr Duration lag_memory = Seconds{3};
+// The last holds of a repair should end once the mesh is quiet again. So a router that is holding
+// wakes this often, and forgets its lag when it has been on time for a few turns in a row.
+constexpr Duration probe_interval = Milliseconds{25};
+constexpr unsigned prompt_probes_to_forget = 3;
 
 }  // namespace
 
 void Pacer::note_lag(Duration lag, Instant now) {
+  if (lag > ordinary_lag) prompt_probes_ = 0;
+  if (now >= next_probe_) {
+    next_probe_ = now + probe_interval;
+    if (lag <= ordinary_lag && ++prompt_probes_ >= prompt_probes_to_forget) worst_lag_ = {};
+  }
   if (lag < worst_lag_ && now < worst_lag_until_) return;
   worst_lag_ = lag;
   worst_lag_until_ = now + lag_memory;
@@ -30,7 +38,7 @@ Duration Pacer::hold_time(Instant now) const {
 Instant Pacer::next_release(Instant now) const {
   if (holds_.empty()) return never;
   const Instant end = holds_.front().since + hold_time(now);
-  return now < worst_lag_until_ ? std::min(end, worst_lag_until_) : end;
+  return worst_lag_ > ordinary_lag ? std::min(end, next_probe_) : end;
 }
 
 bool Pacer::hold(Table& table, PageId id, RowIndex row, Instant now) {

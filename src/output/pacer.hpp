@@ -54,6 +54,8 @@ class Pacer {
   Duration worst_round_trip_{};
   Duration worst_lag_{};
   Instant worst_lag_until_;
+  Instant next_probe_;
+  unsigned prompt_probes_ = 0;
 };
 
 }  // namespace kestrel

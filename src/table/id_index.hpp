@@ -174,7 +174,7 @@ class IdIndex {
   }
 
   // Reading keys is the costly part, so such an index takes long strides while it is small. They
-  // are laid out to end at a million entries, just above an IPv4 table.
+  // are laid out to end at about a million entries, the size of an IPv4 table.
   static constexpr bool takes_long_stride(std::size_t size) { return !keeps_hashes && size < 2560; }
 
   // Shards fill evenly, so with equal limits they would all grow within one read.

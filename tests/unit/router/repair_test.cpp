@@ -71,6 +71,31 @@ TEST(Repair, WithdrawsADeadRouteThatHasOutlastedOneHoldWhenTheNextBegins) {
   EXPECT_EQ(slow.advertised(), 2);
 }
 
+// Every turn comes this late after the loss. Returns when the backup was announced.
+Duration wait_for_backup(Duration lateness) {
+  ScriptedRouter stage{customers(3)};
+  const ConnectionId primary = stage.establish(0);
+  stage.send(primary, updates_from(1, 1).bytes());
+  stage.send(stage.establish(1), updates_from(2, 1).bytes());
+  stage.establish(2);
+  const OutputCounters& sent = stage.router.neighbors()[2]->history().sent;
+  const std::uint64_t sent_before = sent.prefixes;
+  stage.router.rib().exporter.pacer().note_lag(500ms, stage.now);
+
+  const Instant lost = stage.now;
+  stage.router.closed(primary, "cut", stage.now);
+  for (Instant due = stage.router.run(stage.now); sent.prefixes == sent_before;) {
+    stage.now = due + lateness;
+    due = stage.router.run(stage.now);
+  }
+  return stage.now - lost;
+}
+
+TEST(Repair, HoldsLongOnlyWhileTheRouterStillRunsLate) {
+  EXPECT_LE(wait_for_backup(1ms), 150ms);
+  EXPECT_GE(wait_for_backup(20ms), 900ms);
+}
+
 // Freeing ids is slow, and would take its time out of the repair.
 TEST(Repair, KeepsTheIdsOfLostPrefixesUntilOthersNeedThem) {
   ScriptedRouter stage{customers(2)};
