@@ -13,7 +13,10 @@ void RouterReplay::send(std::uint32_t feed, const Event& event) {
   for (ByteView message; !(message = take_message(stream)).empty();) {
     findings_.count(Tally::messages);
     if (type_of(message) != MessageType::update) continue;
-    if (now_ <= out.connection->ended() && feed_of_link_[out.link] != feed) {
+    // A full buffer can hold a connection's last words back until its successor is in use.
+    const std::uint32_t in_use = feed_of_link_[out.link];
+    const bool replaced = in_use != 0 && feeds_[in_use].end->first_update > out.end->first_update;
+    if (now_ <= out.connection->ended() && in_use != feed && !replaced) {
       retire_all(out.link);
       feed_of_link_[out.link] = feed;
     }

@@ -121,12 +121,14 @@ Nanos first_finish(const Record& record) {
 }
 
 void require_clocks_to_agree(const Record& record) {
-  for (const Event* event : record.general) {
-    if (event->kind != Kind::beat || to_millis(event->value) < record.clock_error) continue;
-    throw std::runtime_error(fmt::format(
-        "host {}'s clock was {} ms behind another, which --clock-error does not allow for",
-        event->subject, to_millis(event->value)));
-  }
+  const auto lead = [](const Event* event) {
+    return event->kind == Kind::beat ? to_millis(event->value) : -1;
+  };
+  const Event* worst = std::ranges::max(record.general, {}, lead);
+  if (lead(worst) < record.clock_error) return;
+  throw std::runtime_error(fmt::format(
+      "host {}'s clock was at least {} ms behind another, which --clock-error does not allow for",
+      worst->subject, lead(worst)));
 }
 
 // Promise 3 counts from the last change, and a fault from outside may have come after the round.

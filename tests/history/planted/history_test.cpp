@@ -113,6 +113,14 @@ class PlantedBug : public testing::Test {
     }
   }
 
+  // A connection that the router gave up for this one, and whose close the relay has yet to read.
+  Forgery::Spot predecessor_of(const Forgery::Spot& spot) {
+    const auto& connections = forgery.timeline().sessions[spot.link.session].connections;
+    const Millis replaced = connections.at(spot.connection).ends.at(spot.link.side).first_update;
+    forgery.say({spot.router, spot.link, 999, replaced - 1}, {});
+    return {spot.router, spot.link, 999, spot.time};
+  }
+
   Asn asn_of(RouterId router) const { return scenario.routers[router].asn; }
 
   void expect_caught(std::initializer_list<Rule> rules) const {
@@ -187,6 +195,20 @@ TEST_F(PlantedBug, Promise3RouteKeptFromACustomer) {
     if (group.path.size() == 1) forgery.say(to_customer, {.withdrawn = group.prefixes});
   }
   expect_caught({Rule::wrong_final_advertisement});
+}
+
+TEST_F(PlantedBug, Promise3RouteWithdrawnOnlyOnAReplacedConnection) {
+  auto earlier = to_customer;
+  --earlier.time;
+  forgery.say(earlier, {.announced = {scenario.bait}, .path = {asn_of(culprit)}});
+  forgery.say(predecessor_of(to_customer), {.withdrawn = {scenario.bait}});
+  expect_caught({Rule::wrong_final_advertisement});
+}
+
+TEST_F(PlantedBug, NoneIfAReplacedConnectionsLastWordsAreReadLate) {
+  forgery.say(predecessor_of(to_customer), {.withdrawn = {scenario.bait}});
+  const Findings findings = forgery.check();
+  EXPECT_FALSE(findings.was_broken(Rule::wrong_final_advertisement)) << findings.report();
 }
 
 TEST_F(PlantedBug, Promise4InventedRoute) {
