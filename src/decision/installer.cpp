@@ -24,12 +24,13 @@ void Installer::set_offer(Slot source, PrefixGroup group, OfferId offer) {
     table_.mark_untidy(group.page);
     const unsigned prefix_count = count_bits(part.prefixes);
     const OfferId before = page.installed(row);
-    const bool lost = page.best_column(row) == column &&
-                      (offer == OfferId::none || !table_.offers[offer].is_eligible());
+    const bool was_best = page.best_column(row) == column;
+    const bool lost = was_best && (offer == OfferId::none || !table_.offers[offer].is_eligible());
     page.set_offer(row, column, offer);
     count_in(offer, prefix_count);
-    install({.group = part, .row = row, .before = before, .lost = lost},
-            revise_best(table_, page, row, column, replaced), prefix_count);
+    install(
+        {.group = part, .row = row, .before = before, .lost = lost, .replaced = was_best && !lost},
+        revise_best(table_, page, row, column, replaced), prefix_count);
     for (TableObserver* observer : observers_) observer->offer_changed(source, part, row);
     count_out(replaced, prefix_count);
   }

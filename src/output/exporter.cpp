@@ -62,14 +62,16 @@ void Exporter::end_forgetting() {
 
 void Exporter::route_changed(const RouteChange& change) {
   const PageId id = change.group.page;
-  const bool begins_hold = change.lost && pacer_.hold(table_, id, change.row, now_);
+  using enum Pacer::Outcome;
+  const Pacer::Outcome hold = pacer_.pace(table_, change, now_);
   const Family family = table_.prefixes.family(id);
   for (BankState& bank : banks_) {
     const Recipients& recipients = bank.outbox.recipients();
     const SlotMask audience = recipients.audience(table_, change.after, family);
     // RFC 4271 §9.2: no repeats. The same path often moves from one of our routers to another.
     const Delivery delivery = table_.page(id).delivery(change.row, recipients.bank());
-    if (begins_hold) bank.outbox.mark_overdue(id, delivery.advertised & delivery.dirty);
+    if (hold == held) bank.outbox.mark_overdue(id, delivery.advertised & delivery.dirty);
+    if (hold == flushed) bank.outbox.mark_overdue(id, delivery.advertised);
     SlotMask unaffected =
         audience & recipients.plain_external() & delivery.advertised & ~delivery.dirty;
     if (unaffected != 0 && !look_alike_outside(change)) unaffected = 0;

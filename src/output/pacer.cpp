@@ -16,6 +16,12 @@ constexpr Duration lag_memory = Seconds{3};
 constexpr Duration probe_interval = Milliseconds{25};
 constexpr unsigned prompt_probes_to_forget = 3;
 
+// A storm is a run of heavy losses. One that a router cannot get through in this time swamps it.
+constexpr unsigned rows_in_a_heavy_loss = 256;
+constexpr Duration storm_time = Milliseconds{1500};
+constexpr Duration hold_time_of_a_late_router = Milliseconds{400};
+constexpr Duration longest_hold_when_swamped = Seconds{5};
+
 }  // namespace
 
 void Pacer::note_lag(Duration lag, Instant now) {
@@ -35,23 +41,45 @@ Duration Pacer::hold_time(Instant now) const {
                     shortest_hold, longest_hold);
 }
 
-Instant Pacer::next_release(Instant now) const {
-  if (holds_.empty()) return never;
-  const Instant end = holds_.front().since + hold_time(now);
-  return worst_lag_ > ordinary_lag ? std::min(end, next_probe_) : end;
+bool Pacer::is_swamped(Instant now) const {
+  return last_heavy_loss_ - storm_began_ >= storm_time && now - last_heavy_loss_ < storm_time &&
+         hold_time(now) >= hold_time_of_a_late_router;
 }
 
-bool Pacer::hold(Table& table, PageId id, RowIndex row, Instant now) {
+Instant Pacer::end_of(const Hold& hold, Instant now) const {
+  return hold.since +
+         (hold.flushes && is_swamped(now) ? longest_hold_when_swamped : hold_time(now));
+}
+
+Instant Pacer::next_release(Instant now) const {
+  if (holds_.empty()) return never;
+  const Instant end = end_of(holds_.front(), now);
+  const bool may_end_sooner = worst_lag_ > ordinary_lag || holds_.front().flushes;
+  return may_end_sooner ? std::min(end, next_probe_) : end;
+}
+
+Pacer::Outcome Pacer::pace(Table& table, const RouteChange& change, Instant now) {
+  if (change.lost) note_loss(now);
+  const bool was_beaten = !change.replaced && change.before != OfferId::none;
+  if (!change.lost && (was_beaten || !is_swamped(now))) return Outcome::unchanged;
+  const PageId id = change.group.page;
+  const RowIndex row = change.row;
   RoutePage& page = table.page(id);
-  if (page.hold(row) != 0) return false;
+  if (page.hold(row) != 0) return Outcome::unchanged;
   if (holds_.empty() || holds_.back().since < now) {
     last_number_ = last_number_ % last_hold + 1;
-    holds_.push_back({now + tick, last_number_});
+    holds_.push_back({now + tick, last_number_, is_swamped(now)});
   }
   Hold& current = holds_.back();
   page.set_hold(row, current.number);
   if (current.pages.empty() || current.pages.back() != id) current.pages.push_back(id);
-  return true;
+  return current.flushes ? Outcome::flushed : Outcome::held;
+}
+
+void Pacer::note_loss(Instant now) {
+  if (++losses_ % rows_in_a_heavy_loss != 0) return;
+  if (now - last_heavy_loss_ >= storm_time) storm_began_ = now;
+  last_heavy_loss_ = now;
 }
 
 }  // namespace kestrel

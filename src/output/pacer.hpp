@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/time.hpp"
+#include "decision/table_observer.hpp"
 #include "table/table.hpp"
 
 namespace kestrel {
@@ -14,20 +15,27 @@ namespace kestrel {
 //
 // How long that takes is judged when the hold would end, not when it begins: it is the loss itself
 // that makes the mesh busy.
+//
+// A router that is swamped, by heavy losses that go on while it runs late, has no time for both
+// withdrawals and announcements. Promise 2 says which come first. It then holds replaced and new
+// routes too, until the storm is over. No dead route may wait that long, so they begin with a
+// withdrawal.
 class Pacer {
  public:
+  enum class Outcome : std::uint8_t { unchanged, held, flushed };
+
   void note_round_trip(Duration round_trip) { worst_round_trip_ = round_trip; }
   // How late the router got to run.
   void note_lag(Duration lag, Instant now);
   [[nodiscard]] Duration hold_time(Instant now) const;
 
-  // Returns whether a hold began: a further loss does not restart one that is running.
-  bool hold(Table& table, PageId id, RowIndex row, Instant now);
+  // Begins a hold if the change calls for one. One that is running is not restarted.
+  Outcome pace(Table& table, const RouteChange& change, Instant now);
 
   // Calls `released(page, row)` for each row whose hold has ended.
   template <typename Released>
   void release_due(Table& table, Instant now, const Released& released) {
-    for (; !holds_.empty() && holds_.front().since + hold_time(now) <= now; holds_.pop_front()) {
+    for (; !holds_.empty() && end_of(holds_.front(), now) <= now; holds_.pop_front()) {
       for_each_page(table, holds_.front().pages, [&](PageId id) {
         RoutePage& page = table.page(id);
         for (RowIndex row = 0; row < page.row_count(); ++row) {
@@ -46,8 +54,13 @@ class Pacer {
   struct Hold {
     Instant since;
     std::uint16_t number = 0;
+    bool flushes = false;
     std::vector<PageId> pages;
   };
+
+  [[nodiscard]] bool is_swamped(Instant now) const;
+  [[nodiscard]] Instant end_of(const Hold& hold, Instant now) const;
+  void note_loss(Instant now);
 
   std::deque<Hold> holds_;
   std::uint16_t last_number_ = 0;
@@ -56,6 +69,9 @@ class Pacer {
   Instant worst_lag_until_;
   Instant next_probe_;
   unsigned prompt_probes_ = 0;
+  unsigned losses_ = 0;
+  Instant storm_began_;
+  Instant last_heavy_loss_;
 };
 
 }  // namespace kestrel

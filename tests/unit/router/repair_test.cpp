@@ -96,6 +96,39 @@ TEST(Repair, HoldsLongOnlyWhileTheRouterStillRunsLate) {
   EXPECT_GE(wait_for_backup(20ms), 900ms);
 }
 
+// Loses 300 more routes with a backup each half second. Returns how many a bystander then holds.
+std::size_t held_after_a_storm(Duration lag, Duration calm) {
+  constexpr std::uint32_t waves = 6;
+  constexpr std::uint32_t wave_size = 300;
+  ScriptedRouter stage{customers(3)};
+  const ConnectionId primary = stage.establish(0);
+  stage.send(primary, updates_from(1, waves * wave_size).bytes());
+  stage.send(stage.establish(1), updates_from(2, waves * wave_size).bytes());
+  stage.establish(2);
+  const auto pass = [&](Duration span) {
+    for (const Instant end = stage.now + span; stage.now < end; stage.now += 20ms) {
+      stage.router.rib().exporter.pacer().note_lag(lag, stage.now);
+      stage.router.run(stage.now);
+    }
+  };
+  for (std::uint32_t route = 0; route < waves * wave_size; ++route) {
+    Buffer nlri;
+    encode(Prefix{Address::ipv4(0x0a000000 + (route << 8)), 24}, nlri);
+    Buffer message;
+    encode_withdrawals({Family::ipv4, nlri.bytes()}, message);
+    stage.router.received(primary, message.bytes(), false, stage.now);
+    if (route % wave_size == wave_size - 1) pass(500ms);
+  }
+  pass(calm);
+  return stage.router.neighbors()[2]->advertised();
+}
+
+TEST(Repair, OnlyASwampedRouterWithdrawsRoutesThatHaveABackupAndOnlyForTheStorm) {
+  EXPECT_EQ(held_after_a_storm(1ms, 0s), 1800);
+  EXPECT_LE(held_after_a_storm(200ms, 0s), 1200);
+  EXPECT_EQ(held_after_a_storm(200ms, 1500ms), 1800);
+}
+
 // Freeing ids is slow, and would take its time out of the repair.
 TEST(Repair, KeepsTheIdsOfLostPrefixesUntilOthersNeedThem) {
   ScriptedRouter stage{customers(2)};
