@@ -62,6 +62,20 @@ bool SessionAudit::is_birds_collision(SessionIndex session, const SessionStatuse
   return has_bird && collided;
 }
 
+// Often only one end knows the cause.
+std::string SessionAudit::describe_reset(SessionIndex session,
+                                         const SessionStatuses& statuses) const {
+  std::string text = scenario_.session_name(session);
+  for (const RouterIndex end : {scenario_.sessions[session].a, scenario_.sessions[session].b}) {
+    for (std::size_t i = 0; i < statuses[end].size(); ++i) {
+      if (scenario_.routers[end].links[i].session != session) continue;
+      text += fmt::format(", where {} says {:?}", scenario_.routers[end].name,
+                          statuses[end][i].last_error);
+    }
+  }
+  return text;
+}
+
 Findings SessionAudit::review(const SessionStatuses& statuses) {
   Findings findings;
   std::set<SessionIndex> restarted;
@@ -74,9 +88,7 @@ Findings SessionAudit::review(const SessionStatuses& statuses) {
       if (std::exchange(starts, status.established_count) >= status.established_count) continue;
       if (restarted.insert(session).second && entry.excused_until < last_review_ &&
           !is_birds_collision(session, statuses)) {
-        findings.note(Flaw::healthy_reset,
-                      fmt::format("{}, where {} says {:?}", scenario_.session_name(session),
-                                  scenario_.routers[router].name, status.last_error));
+        findings.note(Flaw::healthy_reset, describe_reset(session, statuses));
       }
     }
   }
