@@ -77,21 +77,72 @@ well they came back, and the thread now also outranks table work: see [bfd.md](b
 
 The shares are the lab's doing, not the daemon's, and apply to BIRD alike.
 
+## Freeing ids broke promise 2
+
+Partitioning a site of small machines left millions of dead routes at neighbors for 20 s. The guesses
+were socket buffers and the order of output. Both were wrong. The same partition at full size on one
+machine (3 members in 13) failed too, and counters from all daemons, by tenths of a second, showed the
+rows handled each second falling by half while every core stayed busy.
+
+Half of all routes had died, so every daemon began to free their prefixes' ids, a cache miss or two for
+each of a billion prefixes, in the middle of the repair. Freeing gives no memory back; it only lets other
+prefixes have the ids. It now waits until others come, or for 25 s. Merging rows waits too, unless many
+have split. With the look-ups of [the runs in a withdrawal](table.md#finding-runs) overlapped as well:
+
+| one machine of family 26, single runs | last dead route leaves a neighbor, s | clean, s |
+| --- | --- | --- |
+| before | 19.0 | 19.9 |
+| holds of up to 3 s | 19.5 | 20.3 |
+| and withdrawals to external neighbors during holds | 19.6 | 22.0 |
+| and 4 MB of unsent output a socket | 22.2 | 24.3 |
+| **late freeing and overlapped look-ups** | 13.2 | 13.7 |
+
+The middle rows came later in one run, by when freeing and renumbering had also fragmented the rows.
+
+That was enough for 32 cores, but not for the small machines, which still had late routes at 17.9 s.
+Fifteen cores reproduce them. There the repair is as long as its work, and with equal shares of the
+processors a neighbor hears its last withdrawal only when everything else is done too. More than half of
+that work is announcements, many of routes that are about to die. So a router that is
+[swamped](pacing.md#when-a-storm-swamps-the-router) now sends withdrawals only.
+
+## The carrier's tail
+
+The same counters showed the carrier's repair in two parts: 1.6 s with every core busy, and then 1.3 s
+with almost none. The lag was remembered for 3 s, so the last few holds lasted 900 ms each on an idle
+machine. [A hold now ends when the router runs on time again](pacing.md#forgetting-the-lag).
+
+Before that was seen, the plan was to infer which AS had failed from the paths being withdrawn, and to
+hold only backups that cross it. Telling every daemon the answer bounds what that could gain:
+
+| hold; family 26, single runs | carrier: s, million UPDATEs | 10% member |
+| --- | --- | --- |
+| on every loss | 3.62, 11.0 | 2.33, 6.6 |
+| on a loss, if the backup crosses the failed AS | 3.45, 12.3 | 2.98, 7.8 |
+| on any change to a route that crosses it | 3.56, 9.4 | 2.71, 8.9 |
+| the same, ended by a route that does not | 2.73, 9.4 | 2.65, 3.3 |
+
+Perfect knowledge saves a seventh of the carrier's UPDATEs, so it was not built. Most of them are not
+exploration: a colleague's backup is hidden until it is installed, so a route is first withdrawn down the
+customers' tree and then announced down it again.
+
+Old and new, alternately on one machine of family 25, three runs each: the carrier took 3.16 to 3.92 s
+before and 2.39 to 2.51 s after; the 10% member 2.24 to 2.81 s and 1.97 to 2.35 s.
+
+## Late keepalives
+
+A cold start delayed keepalives by up to 6 s, which is all that a 9 s hold time has to spare. Timing each
+step found single reads of 25 ms, in daemons that got a 240th of a core. The prefix index grows one shard
+at a time, but its shards fill evenly, so all 32 grew within one read. Their limits are now staggered.
+
+Turns of 4 ms cut the lateness further, to 1 s, but cost a fifth more UPDATEs: the cold start went from
+20.3-20.8 s to 24.2-25.5 s on a warm machine. Holding new routes under load did not win that back (211 to
+223 million UPDATEs against 221). Turns are 8 ms, and the lateness 1.4 to 2.9 s.
+
 ## What is left
 
-The carrier's cut misses its target. It moves about 11 million UPDATEs whatever the pacing, which is
-1.3 s or more of all 32 cores, after 0.9 s of detection and up to 0.9 s of hold. BFD takes two cores all the
-while, nearly all in the kernel. The profile is flat and made of cache misses: about a dozen for each UPDATE.
+A repair is now as long as its work: about 3 µs of CPU an UPDATE, in a flat profile of cache misses that
+cost 200 to 500 ns each on these virtual machines. So a carrier whose cut moves 25 million UPDATEs, not
+11, still misses its target. BFD takes 7% of the processors meanwhile.
 
-Promise 2 is still missed when a quarter of the exchange is partitioned off on small machines
-([the figures](../docs/benchmarks-machines.md#what-fell-short)). Letting output outrun input did not help
-there. The late routes were all at neighbors, so the withdrawals probably wait in socket buffers behind
-announcements, at routers that read slowly. The same partition of 600 daemons on one overloaded machine
-kept the promise. Two things are worth trying first: smaller receive buffers, and withdrawing a lost session's
-routes from external neighbors too, which costs a fraction of replacing them.
-
-With 1,000 daemons x 10,000 prefixes, repair is only about twice as fast as BIRD's. The hold is the likely
-cause, and was not isolated.
-
-Not tried: reading BFD packets only when it is time to send; overlapping the look-ups of the many groups
-inside one withdrawal; and ending a hold early when the backup's path avoids the lost neighbor's AS.
+Not tried: reading BFD packets only when it is time to send; and letting a swamped router read first the
+neighbors that are sending withdrawals.

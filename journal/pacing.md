@@ -8,7 +8,8 @@ one UPDATE on each session that carried the route. The aim was 1.2, with a backu
 **Shipped: hold on loss.** A router that loses its installed route installs the backup and sends
 every withdrawal at once, but announces nothing for that prefix during a hold. Colleagues get a
 withdrawal meanwhile. The hold is 3 round trips plus 8 times the event loop's lag beyond 15 ms, kept
-between 100 and 900 ms, and its length is judged when it would end.
+between 100 and 900 ms, and its length is judged when it would end. The last three sections refine it,
+and the rows marked *shipped* are from before them.
 
 It costs 1.00 times the floor on 1,000 daemons, and on five daemons a backup reached the customer 111
 to 117 ms after the loss (five runs). The price is
@@ -161,3 +162,58 @@ UPDATEs / seconds of repair:
 
 The simulator found one fault in the first version: if a neighbor's export filter refused the backup,
 that withdrawal waited for the hold as well. Filters now run on held routes, for withdrawals only.
+
+## Forgetting the lag
+
+The worst lag was remembered for 3 s, which made [the last holds of a repair](exchange.md#the-carriers-tail)
+900 ms long on a mesh that was idle again. The carrier's cut on the whole exchange is from one to three
+runs, and the rest is the simulator's UPDATEs over the floor with `--lag 100`:
+
+| the lag is forgotten | carrier, s | tiered | dense | chain |
+| --- | --- | --- | --- | --- |
+| after 3 s | 2.77 | 1.02 | 1.06 | 2.1 |
+| after 300 ms | 1.75 to 1.85 | 1.18 | 1.76 | 3.5 |
+| after three prompt turns, 50 ms apart | 1.89, 2.39 | 1.01 | 1.03 | 2.05 |
+| **the same, 25 ms apart** | 1.67, 1.73 | 1.01 | 1.02 | 1.62 |
+
+The short memory was committed first, on the exchange's figures alone. It holds so few samples that one
+lucky turn ends a hold. Looking often, and only while holding, is better on both counts.
+
+[under-load.patch](experiments/pacing/under-load.patch) adds to 079c7a3 the variants that were tried
+with it. Three cuts each, on a machine with some other work:
+
+| | carrier, s | 10% member, s | its UPDATEs, millions |
+| --- | --- | --- | --- |
+| **8 x lag, up to 900 ms** | 1.75 to 1.85 | 1.48 to 1.58 | 4.5 to 9.5 |
+| 24 x lag | 1.80 to 2.07 | 1.23 to 1.60 | 2.3 to 9.7 |
+| 24 x lag, up to 1.5 s | 1.78 to 2.07 | 1.33 to 1.76 | 2.6 to 11.7 |
+| 24 x lag, and a worse route starts a hold too | 1.76 to 2.06 | 1.36 to 1.39 | 3.0 to 4.9 |
+
+None is better on both cuts, and all make a slightly late router wait longer.
+
+## One hold after another
+
+No hold is extended, but a new one could begin before a slow neighbor had heard the end of the last, so
+a dead route could stay there for as long as its backups kept failing. A neighbor that is already out of
+date when a hold begins now gets a withdrawal. With flapping sources, the oldest dead route fell from
+3.6 s to 1.1 s. The mark is kept for a page, not a row, so that neighbor may briefly lose a few more routes.
+
+## When a storm swamps the router
+
+`flush` was rejected for withdrawing routes that still work. But a router that has had heavy losses for
+1.5 s, and runs late, cannot do everything, and promise 2 says what comes first. It then withdraws every
+lost or replaced route at once, and holds announcements until the losses stop, it runs on time, or 5 s
+have passed. Most cuts are over before that begins, and a busy router without heavy losses never enters it.
+
+The partition of 2,400 daemons, each pair side by side on one machine, the first beside other work too:
+
+| | cores | last dead route leaves a neighbor, s | million UPDATEs |
+| --- | --- | --- | --- |
+| ordinary holds | 14 | 17.9 | 58 |
+| long holds with a withdrawal, for lost routes only | 14 | 16.0 | 45 |
+| ordinary holds | 15 | 15.7 | 59 |
+| **for replaced and new routes too** | 15 | 14.3 | 42 |
+
+Longer holds alone (40 x lag up to 4 s, on 22 cores) gave 12.4 s against 13.4, but could keep a dead route
+past the deadline by themselves. Entering the state after 0.7 s added UPDATEs to a large carrier's cut (31
+million against 24).

@@ -82,5 +82,20 @@ each match is two cache misses that no prefetch had covered.
 One trap: g++ 12 deletes a call to a function whose only effect is `__builtin_prefetch`. Hence
 `prefetch_line`.
 
-Dead prefixes keep their ids until they are a fifth of the table. A member that returns finds its
-groups where they were, and a cut pays for no hash deletions.
+Dead prefixes keep their ids until they are a fifth of the table, and then until others need them or
+25 s have passed. A member that returns finds its groups where they were, and a cut pays for no hash
+deletions. Without the second condition [a partition broke promise 2](exchange.md#freeing-ids-broke-promise-2).
+
+## Finding runs
+
+Prefixes mostly arrive in runs of consecutive ids, so only a run's first is hashed. But a withdrawal holds
+dozens of runs, and only the end of one says where the next begins. Each cost three misses in a row, and
+after one short run the rest of the message was hashed prefix by prefix. That was a quarter to a third of
+a repair's profile. The input is now cut into stretches of 384 bytes, which take each step together; the
+same functions then came to 22% of a partition's, much of it plain comparing, which now takes four
+prefixes at a time. Shuffled feeds, which have no runs, gained nothing.
+
+| also tried | result |
+| --- | --- |
+| keep each offer's hash, so that freeing it reads one line | 0.5% of the profile, for 4 bytes an offer |
+| prefetch only the two lines of a wide row that a losing offer needs | *wide* took 0.90 to 1.02 s against 0.75 to 0.83 |
