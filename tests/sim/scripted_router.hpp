@@ -118,7 +118,9 @@ class ScriptedRouter : private Host {
     return taken.size();
   }
   void close(ConnectionId id) override { line(id).is_closed = true; }
-  ConnectionHealth health(ConnectionId id) override { return {now - line(id).last_arrival}; }
+  ConnectionHealth health(ConnectionId id) override {
+    return {.silence = now - line(id).last_arrival, .round_trip = round_trip};
+  }
   void log(std::string_view /*line*/) override {}
 
   std::deque<Line> lines_;
@@ -126,6 +128,7 @@ class ScriptedRouter : private Host {
 
  public:
   Instant now = Instant{} + std::chrono::hours{1};
+  Duration round_trip{};
   Router router;
 };
 
