@@ -50,9 +50,9 @@ class Storm : public testing::Test {
   }
 
   // Each announcement or withdrawal counts. The flapping routes never last until a turn.
-  std::uint64_t told() { return bystander().history().sent.prefixes; }
-  const Neighbor& bystander() { return *stage.router.neighbors()[3]; }
-  bool bystander_has_the_dead_route(std::uint64_t told_before) {
+  [[nodiscard]] std::uint64_t told() const { return bystander().history().sent.prefixes; }
+  [[nodiscard]] const Neighbor& bystander() const { return *stage.router.neighbors()[3]; }
+  [[nodiscard]] bool bystander_has_the_dead_route(std::uint64_t told_before) const {
     return bystander().advertised() == 1 && told() == told_before;
   }
 
