@@ -217,3 +217,8 @@ The partition of 2,400 daemons, each pair side by side on one machine, the first
 Longer holds alone (40 x lag up to 4 s, on 22 cores) gave 12.4 s against 13.4, but could keep a dead route
 past the deadline by themselves. Entering the state after 0.7 s added UPDATEs to a large carrier's cut (31
 million against 24).
+
+The first version had three faults, all found by reading. An ordinary hold could queue behind a long one.
+A change that neighbors cannot see began a long hold without the withdrawal. And lateness was read from
+the hold's length, so one distant neighbor made an idle router count as late. The simulator's campaigns
+never reach this state, so it has a story of its own.

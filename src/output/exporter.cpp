@@ -74,7 +74,7 @@ void Exporter::route_changed(const RouteChange& change) {
     if (hold == flushed) bank.outbox.mark_overdue(id, delivery.advertised);
     SlotMask unaffected =
         audience & recipients.plain_external() & delivery.advertised & ~delivery.dirty;
-    if (unaffected != 0 && !look_alike_outside(change)) unaffected = 0;
+    if (unaffected != 0 && (hold == flushed || !look_alike_outside(change))) unaffected = 0;
     bank.outbox.invalidate(id, change.row, ~unaffected, audience);
   }
 }

@@ -19,7 +19,7 @@ constexpr unsigned prompt_probes_to_forget = 3;
 // A storm is a run of heavy losses. One that a router cannot get through in this time swamps it.
 constexpr unsigned rows_in_a_heavy_loss = 256;
 constexpr Duration storm_time = Milliseconds{1500};
-constexpr Duration hold_time_of_a_late_router = Milliseconds{400};
+constexpr Duration lag_of_a_late_router = Milliseconds{50};
 constexpr Duration longest_hold_when_swamped = Seconds{5};
 
 }  // namespace
@@ -43,12 +43,13 @@ Duration Pacer::hold_time(Instant now) const {
 
 bool Pacer::is_swamped(Instant now) const {
   return last_heavy_loss_ - storm_began_ >= storm_time && now - last_heavy_loss_ < storm_time &&
-         hold_time(now) >= hold_time_of_a_late_router;
+         now < worst_lag_until_ && worst_lag_ >= lag_of_a_late_router;
 }
 
 Instant Pacer::end_of(const Hold& hold, Instant now) const {
-  return hold.since +
-         (hold.flushes && is_swamped(now) ? longest_hold_when_swamped : hold_time(now));
+  // Holds end in order, and one that began without a withdrawal must not wait behind a long one.
+  const bool is_long = is_swamped(now) && std::ranges::all_of(holds_, &Hold::flushes);
+  return hold.since + (is_long ? longest_hold_when_swamped : hold_time(now));
 }
 
 Instant Pacer::next_release(Instant now) const {

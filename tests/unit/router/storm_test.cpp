@@ -83,5 +83,40 @@ TEST_F(Storm, ALostRouteIsWithdrawnAtOnceAndItsBackupWaitsFiveSecondsAtMost) {
   EXPECT_EQ(bystander().advertised(), 1);
 }
 
+TEST_F(Storm, ARouteLostInALullDoesNotWaitBehindLongerHolds) {
+  rage(2s, 200ms);
+  announce(flapper, watched + 1);  // begins a long hold
+  withdraw(flapper, watched + 1);
+  rage(20ms, 200ms);
+  for (int probe = 0; probe < 3; ++probe) {
+    stage.router.rib().exporter.pacer().note_lag(0ms, stage.now += 25ms);
+  }
+  const std::uint64_t before = told();
+  withdraw(primary, watched);
+  rage(1500ms, 200ms);
+  EXPECT_FALSE(bystander_has_the_dead_route(before));
+}
+
+TEST_F(Storm, ARouteLostAfterAChangeThatNeighborsCannotSeeDoesNotStay) {
+  rage(2s, 200ms);
+  announce(primary, watched, {.med = 7});
+  rage(100ms, 200ms);
+  const std::uint64_t before = told();
+  withdraw(primary, watched);
+  rage(1500ms, 200ms);
+  EXPECT_FALSE(bystander_has_the_dead_route(before));
+}
+
+struct DistantStorm : Storm {
+  DistantStorm() { stage.round_trip = 150ms; }
+};
+
+TEST_F(DistantStorm, AFarNeighborDoesNotMakeAPromptRouterWithdrawWhatHasABackup) {
+  rage(4s, 0ms);
+  withdraw(primary, watched);
+  rage(1s, 0ms);
+  EXPECT_EQ(bystander().advertised(), 1);
+}
+
 }  // namespace
 }  // namespace kestrel::sim
