@@ -48,16 +48,23 @@ bool SessionAudit::is_disturbed(SessionIndex session) const {
          });
 }
 
+// Null if that end did not list its sessions.
+const SessionStatus* SessionAudit::status_at(RouterIndex end, SessionIndex session,
+                                             const SessionStatuses& statuses) const {
+  for (std::size_t i = 0; i < statuses[end].size(); ++i) {
+    if (scenario_.routers[end].links[i].session == session) return &statuses[end][i];
+  }
+  return nullptr;
+}
+
 // When both ends dial at once, BIRD may establish the connection that then loses.
 bool SessionAudit::is_birds_collision(SessionIndex session, const SessionStatuses& statuses) const {
   bool has_bird = false;
   bool collided = false;
   for (const RouterIndex end : {scenario_.sessions[session].a, scenario_.sessions[session].b}) {
     has_bird |= fleet_.has(end) && fleet_.make(end).name() == "bird";
-    for (std::size_t i = 0; i < statuses[end].size(); ++i) {
-      collided |= scenario_.routers[end].links[i].session == session &&
-                  statuses[end][i].last_error.contains("ollision");
-    }
+    const SessionStatus* status = status_at(end, session, statuses);
+    collided |= status != nullptr && status->last_error.contains("ollision");
   }
   return has_bird && collided;
 }
@@ -67,10 +74,8 @@ std::string SessionAudit::describe_reset(SessionIndex session,
                                          const SessionStatuses& statuses) const {
   std::string text = scenario_.session_name(session);
   for (const RouterIndex end : {scenario_.sessions[session].a, scenario_.sessions[session].b}) {
-    for (std::size_t i = 0; i < statuses[end].size(); ++i) {
-      if (scenario_.routers[end].links[i].session != session) continue;
-      text += fmt::format(", where {} says {:?}", scenario_.routers[end].name,
-                          statuses[end][i].last_error);
+    if (const SessionStatus* status = status_at(end, session, statuses)) {
+      text += fmt::format(", where {} says {:?}", scenario_.routers[end].name, status->last_error);
     }
   }
   return text;

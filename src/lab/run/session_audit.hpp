@@ -27,6 +27,8 @@ class SessionAudit {
   };
 
   [[nodiscard]] bool is_disturbed(SessionIndex session) const;
+  [[nodiscard]] const SessionStatus* status_at(RouterIndex end, SessionIndex session,
+                                               const SessionStatuses& statuses) const;
   [[nodiscard]] std::string describe_reset(SessionIndex session,
                                            const SessionStatuses& statuses) const;
   [[nodiscard]] bool is_birds_collision(SessionIndex session,
