@@ -28,8 +28,8 @@ class Outbox {
   void invalidate(PageId id, RowIndex row, SlotMask stale, SlotMask audience);
   // Marks a row as out of date for recipients that may turn out not to be in its audience.
   void add_dirty(PageId id, RowIndex row, SlotMask stale);
-  // These were out of date before a hold in this page began, and must not wait for its end too:
-  // one hold after another could keep a dead route there for ever. They get withdrawals.
+  // These get withdrawals for the page's held rows, and do not wait for the holds to end: because a
+  // hold is a long one, or because one after another could keep a dead route there for ever.
   void mark_overdue(PageId id, SlotMask recipients);
   // Notes the row's pending announcements, unless it is held.
   void schedule(PageId id, RowIndex row);

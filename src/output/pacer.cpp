@@ -35,26 +35,30 @@ void Pacer::note_lag(Duration lag, Instant now) {
   worst_lag_until_ = now + lag_memory;
 }
 
+Duration Pacer::recent_lag(Instant now) const {
+  return now < worst_lag_until_ ? worst_lag_ : Duration{};
+}
+
 Duration Pacer::hold_time(Instant now) const {
-  const Duration lag = now < worst_lag_until_ ? worst_lag_ : Duration{};
+  const Duration lag = recent_lag(now);
   return std::clamp(3 * worst_round_trip_ + busy_hops * std::max(lag - ordinary_lag, Duration{}),
                     shortest_hold, longest_hold);
 }
 
 bool Pacer::is_swamped(Instant now) const {
   return last_heavy_loss_ - storm_began_ >= storm_time && now - last_heavy_loss_ < storm_time &&
-         now < worst_lag_until_ && worst_lag_ >= lag_of_a_late_router;
+         recent_lag(now) >= lag_of_a_late_router;
 }
 
-Instant Pacer::end_of(const Hold& hold, Instant now) const {
+Instant Pacer::end_of_first_hold(Instant now) const {
   // Holds end in order, and one that began without a withdrawal must not wait behind a long one.
   const bool is_long = is_swamped(now) && std::ranges::all_of(holds_, &Hold::flushes);
-  return hold.since + (is_long ? longest_hold_when_swamped : hold_time(now));
+  return holds_.front().since + (is_long ? longest_hold_when_swamped : hold_time(now));
 }
 
 Instant Pacer::next_release(Instant now) const {
   if (holds_.empty()) return never;
-  const Instant end = end_of(holds_.front(), now);
+  const Instant end = end_of_first_hold(now);
   const bool may_end_sooner = worst_lag_ > ordinary_lag || holds_.front().flushes;
   return may_end_sooner ? std::min(end, next_probe_) : end;
 }

@@ -27,7 +27,6 @@ class Pacer {
   void note_round_trip(Duration round_trip) { worst_round_trip_ = round_trip; }
   // How late the router got to run.
   void note_lag(Duration lag, Instant now);
-  [[nodiscard]] Duration hold_time(Instant now) const;
 
   // Begins a hold if the change calls for one. One that is running is not restarted.
   Outcome pace(Table& table, const RouteChange& change, Instant now);
@@ -35,7 +34,7 @@ class Pacer {
   // Calls `released(page, row)` for each row whose hold has ended.
   template <typename Released>
   void release_due(Table& table, Instant now, const Released& released) {
-    for (; !holds_.empty() && end_of(holds_.front(), now) <= now; holds_.pop_front()) {
+    for (; !holds_.empty() && end_of_first_hold(now) <= now; holds_.pop_front()) {
       for_each_page(table, holds_.front().pages, [&](PageId id) {
         RoutePage& page = table.page(id);
         for (RowIndex row = 0; row < page.row_count(); ++row) {
@@ -58,8 +57,10 @@ class Pacer {
     std::vector<PageId> pages;
   };
 
+  [[nodiscard]] Duration recent_lag(Instant now) const;
+  [[nodiscard]] Duration hold_time(Instant now) const;
   [[nodiscard]] bool is_swamped(Instant now) const;
-  [[nodiscard]] Instant end_of(const Hold& hold, Instant now) const;
+  [[nodiscard]] Instant end_of_first_hold(Instant now) const;
   void note_loss(Instant now);
 
   std::deque<Hold> holds_;
