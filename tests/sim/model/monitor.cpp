@@ -22,6 +22,8 @@ void Monitor::neighbor_up(const Neighbor& neighbor) {
   const RouterIndex index = index_of(neighbor.config().session.port);
   Socket& socket = witness_.network.socket(neighbor.session().established()->id);
   if (socket.cable->to != index) fail(fmt::format("took r{} for r{}", socket.cable->to, index));
+  // The other end closed before there was a session, and a cut hid that. So the cut is to blame.
+  if (socket.missed_the_close) socket.ended_without_excuse = false;
   sessions_[index] = {&socket, &neighbor, &blueprint_.neighbors.at(index)};
 }
 

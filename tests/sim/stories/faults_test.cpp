@@ -94,6 +94,40 @@ TEST(Pause, InTheMiddleOfACollisionResetsNoSession) {
   }
 }
 
+// One end closes the loser, and the cut hides both that and its answer on the winner. The other end
+// falls back on the loser, which only its hold timer can end.
+TEST(OneWayCut, InTheMiddleOfACollisionMayLeaveASessionOnTheClosedLoser) {
+  unsigned on_the_loser = 0;
+  for (std::uint64_t seed = 0; seed < 1000; ++seed) {
+    SimulatedExchange net{Seed{seed}, {.cable = {.delay = 10ms}, .temper = {.lag = 20ms}}};
+    const auto [low, high] = net.add_members(Asn{100}, Asn{200});
+    net.peer(low, high);
+    net.edit(high, low).passive = true;
+    net.advance(net.world().dice.up_to(60ms));
+    net.edit(high, low).passive = false;
+    net.advance(net.world().dice.up_to(100ms));
+
+    net.cut_one_way(low, high);
+    net.advance(7s);
+    const Socket* socket = net.node(high).monitor().session_with(low);
+    if (socket != nullptr && socket->missed_the_close) ++on_the_loser;
+    net.advance(3s);
+
+    ASSERT_FALSE(net.is_established(high, low));
+  }
+  EXPECT_GT(on_the_loser, 0);
+}
+
+TEST_F(Multihomed, ACutThatHidesTheCloseOfAHealthySessionDoesNotExcuseIt) {
+  Network& network = net.witness().network;
+  network.close(network.socket(net.node(north).monitor().session_with(shop)->id));
+  net.kill(north);  // so that only the shop is left to notice
+  net.cut_one_way(north, shop);
+
+  EXPECT_THAT([&] { net.advance(10s); },
+              testing::ThrowsMessage<BrokenPromise>(testing::HasSubstr("healthy session")));
+}
+
 TEST_F(Multihomed, AFullBufferExcusesSilenceOnlyUntilItIsRead) {
   net.set_read_rate(north, shop, 0);
   for (std::uint32_t number = 0; number < 1000; ++number) {

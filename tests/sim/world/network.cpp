@@ -64,6 +64,7 @@ void Network::transmit(Socket& sender) {
 void Network::deliver(Socket& sender, std::size_t position, bool with_fin) {
   Socket& receiver = *sender.peer;
   Machine& far = machine_of(receiver);
+  if (sender.cable->is_cut && with_fin) receiver.missed_the_close = true;
   if (sender.cable->is_cut || !far.has_power) return;
   if (receiver.state == unborn && far.listening_since <= receiver.answered_at) {
     receiver.state = incoming;
