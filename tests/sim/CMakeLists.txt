@@ -8,6 +8,7 @@ target_link_libraries(kestrel_sim PUBLIC kestrel_router kestrel_config)
 add_executable(kestrel-sim main.cpp study/study.cpp)
 target_link_libraries(kestrel-sim kestrel_sim kestrel_lab CLI11::CLI11)
 add_test(NAME sim_seeds COMMAND kestrel-sim campaign --seeds 200)
+add_test(NAME sim_storms COMMAND kestrel-sim campaign --storms --seeds 8)
 add_test(NAME sim_study COMMAND kestrel-sim study --routers 100 --trials 3)
 
 file(GLOB stories CONFIGURE_DEPENDS stories/*.cpp)

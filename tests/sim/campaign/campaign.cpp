@@ -1,6 +1,7 @@
 #include "sim/campaign/campaign.hpp"
 
 #include "sim/campaign/layout.hpp"
+#include "sim/campaign/storm.hpp"
 #include "sim/world/narration.hpp"
 
 namespace kestrel::sim {
@@ -8,18 +9,17 @@ namespace {
 
 class Campaign {
  public:
-  Campaign(Seed seed, bool is_narrated) : net_{seed}, dice_{net_.world().dice} {
+  Campaign(Seed seed, Weather weather, bool is_narrated)
+      : net_{seed}, dice_{net_.world().dice}, weather_{weather} {
     net_.world().is_narrated = is_narrated;
-    layout_ = lay_out(net_);
+    layout_ = lay_out(net_, weather);
+    net_.witness().allows_swamping = weather == Weather::stormy;
   }
 
   void run() {
     for (unsigned origins = dice_.between(1, 4); origins > 0; --origins) announce(any_router());
     net_.advance({});
-    for (unsigned events = dice_.between(1, 25); events > 0; --events) {
-      net_.advance(short_or_long());
-      strike();
-    }
+    weather_ == Weather::stormy ? strike_in_storms() : strike_in_turn();
     net_.advance(std::max(last_undo_, now()) - now());
     net_.settle();
 
@@ -34,7 +34,29 @@ class Campaign {
     net_.check_nothing_leaked();
   }
 
+  [[nodiscard]] bool saw_swamping() { return net_.witness().saw_swamping; }
+
  private:
+  void strike_in_turn() {
+    for (unsigned events = dice_.between(1, 25); events > 0; --events) {
+      net_.advance(short_or_long());
+      strike();
+    }
+  }
+
+  void strike_in_storms() {
+    populate_site(net_, layout_);
+    for (unsigned storms = dice_.between(1, 2); storms > 0; --storms) {
+      net_.advance(dice_.up_to(Seconds{8}));
+      const Instant end = schedule_storm(net_, layout_);
+      const Duration longest_gap = Seconds{dice_.pick(std::array{2, 6, 20})};
+      while (now() < end) {
+        net_.advance(dice_.up_to(longest_gap));
+        dice_.one_in(3) ? churn(any_router()) : strike();
+      }
+    }
+  }
+
   Instant now() { return net_.world().now(); }
   RouterIndex any_router() { return dice_.one_in(8) ? 0 : dice_.below(net_.size()); }
   std::pair<RouterIndex, RouterIndex> any_link() {
@@ -177,6 +199,7 @@ class Campaign {
 
   SimulatedExchange net_;
   Dice& dice_;
+  Weather weather_;
   Layout layout_;
   Instant last_undo_;
   std::vector<std::function<void()>> lasting_;
@@ -185,6 +208,10 @@ class Campaign {
 
 }  // namespace
 
-void run_campaign(Seed seed, bool is_narrated) { Campaign{seed, is_narrated}.run(); }
+bool run_campaign(Seed seed, Weather weather, bool is_narrated) {
+  Campaign campaign{seed, weather, is_narrated};
+  campaign.run();
+  return campaign.saw_swamping();
+}
 
 }  // namespace kestrel::sim

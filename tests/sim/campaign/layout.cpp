@@ -21,13 +21,21 @@ class Architect {
     const bool is_huge = dice_.one_in(100);  // enough rows that table work comes in slices
     const bool has_hub = !is_huge && dice_.one_in(25);
     choose_settings(is_huge, has_hub);
-    const unsigned members = is_huge ? dice_.between(2, 3) : dice_.between(2, 8);
-    for (unsigned member = 0; member < members; ++member) add_member(is_huge ? 2 : 4);
-    for (unsigned member = 1; member < members; ++member) add_contracts(member);
+    add_members(is_huge ? dice_.between(2, 3) : dice_.between(2, 8), is_huge ? 2 : 4);
     for (unsigned spoke = has_hub ? dice_.between(60, 135) : 0; spoke > 0; --spoke) {
       add_member(1);
       connect(0, routers_.back().front(), dice_.pick(std::array{customer, peer, provider}));
     }
+    return layout_;
+  }
+
+  Layout build_for_storms() {
+    choose_settings(false, false);
+    // With a keepalive's age and a pause of half the hold time, no session may yet expire.
+    layout_.worst_lag = std::min<Duration>(Milliseconds{dice_.between(150, 400)},
+                                           Duration{net_.defaults.hold_time} / 15);
+    add_members(dice_.between(2, 5), 3);
+    add_site();
     return layout_;
   }
 
@@ -37,6 +45,7 @@ class Architect {
     defaults.hold_time = Seconds{dice_.pick(std::array{3, 3, 9, 9, 30})};
     defaults.temper = {.lag = Milliseconds{dice_.pick(std::array{0, 0, 1, 20})},
                        .splits_bytes = dice_.one_in(2)};
+    layout_.worst_lag = defaults.temper.lag;
     longest_delay_ = std::chrono::microseconds{dice_.pick(std::array{0, 200, 5000, 60'000})};
     layout_.has_policy = !dice_.one_in(3);
     layout_.has_reflectors = dice_.one_in(4);
@@ -46,6 +55,28 @@ class Architect {
     if (is_huge) {
       layout_.prefixes = dice_.between(5000, 40'000);
       smallest_buffer_ = 65536;
+    }
+  }
+
+  void add_members(unsigned members, unsigned most_routers) {
+    for (unsigned member = 0; member < members; ++member) add_member(most_routers);
+    for (unsigned member = 1; member < members; ++member) add_contracts(member);
+  }
+
+  void add_site() {
+    Site& site = layout_.site;
+    site.prefixes_of_each = dice_.between(250, 450);
+    site.stride = site.prefixes_of_each * dice_.pick(std::array{2, 3, 4, 4}) / 4;
+    const RouterIndex near = net_.size();
+    for (unsigned routers = dice_.between(8, 14); routers > 0; --routers) {
+      add_member(1);
+      const RouterIndex router = site.routers.emplace_back(routers_.back().front());
+      for (unsigned uplinks = dice_.between(1, 2); uplinks > 0; --uplinks) {
+        const RouterIndex uplink = dice_.below(near);
+        connect(router, uplink, provider);
+        // A whole table at each of them would take most of the time, and show little more.
+        if (!dice_.one_in(5)) net_.edit(uplink, router).exports = {{.reject = true}};
+      }
     }
   }
 
@@ -85,7 +116,7 @@ class Architect {
     CableTraits& cable = net_.defaults.cable;
     cable.delay = dice_.up_to(longest_delay_);
     // However small, it must carry a whole message well within a hold time.
-    const std::size_t least = 32 * (1 + (cable.delay + net_.defaults.temper.lag) / Milliseconds{1});
+    const std::size_t least = 32 * (1 + (cable.delay + layout_.worst_lag) / Milliseconds{1});
     cable.buffer = std::max(smallest_buffer_, dice_.one_in(2) ? least : 65536);
     cable.is_antique = is_small(router) && is_small(neighbor) && dice_.one_in(4);
     net_.connect(router, neighbor, neighbor_is);
@@ -113,7 +144,10 @@ class Architect {
 
 }  // namespace
 
-Layout lay_out(SimulatedExchange& net) { return Architect{net}.build(); }
+Layout lay_out(SimulatedExchange& net, Weather weather) {
+  Architect architect{net};
+  return weather == Weather::stormy ? architect.build_for_storms() : architect.build();
+}
 
 Prefix numbered_prefix(std::uint32_t number) {
   const Family family = number % 5 == 0 ? Family::ipv6 : Family::ipv4;

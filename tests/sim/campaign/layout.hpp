@@ -1,8 +1,16 @@
 #pragma once
 
+#include "sim/campaign/campaign.hpp"
 #include "sim/exchange.hpp"
 
 namespace kestrel::sim {
+
+// Small members whose prefixes a storm takes away.
+struct Site {
+  std::vector<RouterIndex> routers;  // consecutive
+  std::uint32_t prefixes_of_each = 0;
+  std::uint32_t stride = 0;  // between their first prefixes; if it is less, some have two origins
+};
 
 // A random exchange, and the limits that keep its faults and policies fair.
 struct Layout {
@@ -12,9 +20,11 @@ struct Layout {
   std::uint32_t group_size = 0;  // prefixes that share their attributes
   bool has_policy = false;
   bool has_reflectors = false;  // then MED could oscillate (RFC 3345)
+  Duration worst_lag{};
+  Site site;
 };
 
-Layout lay_out(SimulatedExchange& net);
+Layout lay_out(SimulatedExchange& net, Weather weather);
 
 // Both families and every size of key, interleaved so that a range splits any group.
 Prefix numbered_prefix(std::uint32_t number);

@@ -5,8 +5,11 @@
 namespace kestrel::sim {
 namespace {
 
-// Longer than any pacing.
+// Longer than any pacing, but for a swamped router's. It may leave a neighbor without a route for
+// 5 s, though never with a stale one.
 constexpr Duration announcement_deadline = Seconds{2};
+constexpr Duration deadline_when_swamped = Milliseconds{5500};
+constexpr Duration review_interval = Milliseconds{500};
 
 RouterIndex index_of(std::uint16_t port) { return port - Identity::first_port; }
 
@@ -55,6 +58,7 @@ void Monitor::route_changed(const RouteChange& change) {
   for (const unsigned place : SetBits{change.group.prefixes}) {
     const Prefix prefix = table.prefixes.prefix(prefix_id(change.group.page, place));
     touched_[prefix] = true;
+    unreviewed_[prefix] = true;
     changed_at_[prefix] = witness_.world.now();
   }
   if (witness_.on_route_change) witness_.on_route_change(blueprint_.self.index);
@@ -97,35 +101,65 @@ void Monitor::when_idle() {
   if (std::exchange(has_all_changed_, false) || is_audit) {
     for (const auto& [prefix, community] : blueprint_.originated) changed_at_.try_emplace(prefix);
     for (const auto& [prefix, changed] : changed_at_) {
-      check_prefix(prefix, is_audit && changed + announcement_deadline <= now);
+      check_prefix(prefix, is_audit ? now - changed : Duration{});
     }
   } else {
-    for (const auto& [prefix, is_touched] : touched_) check_prefix(prefix, false);
+    for (const auto& [prefix, is_touched] : touched_) check_prefix(prefix, {});
   }
   if (!touched_.empty()) touched_ = {};
   if (is_audit) audit_at_ = never;
+  if (now >= review_at_) review_changes();
 }
 
-// A neighbor without room in its socket is left out: it is told as fast as it reads.
-void Monitor::check_prefix(const Prefix& prefix, bool with_announcements) {
+void Monitor::review_changes() {
+  const Instant now = witness_.world.now();
+  review_at_ = now + review_interval;
+  boost::unordered::erase_if(unreviewed_, [&](const auto& entry) {
+    const Duration age = now - changed_at_.at(entry.first);
+    return age >= announcement_deadline && check_prefix(entry.first, age);
+  });
+}
+
+// `age` is the time since the route changed, or less. Returns false if a neighbor is still waiting.
+bool Monitor::check_prefix(const Prefix& prefix, Duration age) {
   const std::optional<Route> route = expected(prefix);
   if (const std::optional<Route> actual = installed(prefix); actual != route) {
     fail(fmt::format("promise 3: for {} installed {} instead of {}", to_string(prefix),
                      describe(actual), describe(route)));
   }
+  bool is_done = true;
   for (const auto& [index, session] : sessions_) {
-    const Stream& stream = session.socket->out;
-    const auto told = stream.transcript.told.find(prefix);
-    const Attributes* held =
-        told == stream.transcript.told.end() ? nullptr : told->second.attributes.get();
-    if (stream.is_blocked || (held == nullptr && !with_announcements)) continue;
-    const auto due = route ? exported(side_of(session), prefix, *route) : std::nullopt;
-    const bool is_current = held != nullptr && due == *held && !told->second.is_owed_again;
-    if (due ? with_announcements && !is_current : held != nullptr) {
-      fail(fmt::format("promise 2 or 3: for {} left r{} with {} instead of sending {}",
-                       to_string(prefix), index, describe(held), describe(due ? &*due : nullptr)));
-    }
+    is_done = check_neighbor(session, prefix, route, age) && is_done;
   }
+  return is_done;
+}
+
+// A neighbor without room in its socket is left out: it is told as fast as it reads.
+bool Monitor::check_neighbor(const LiveSession& session, const Prefix& prefix,
+                             const std::optional<Route>& route, Duration age) {
+  Stream& stream = session.socket->out;
+  const auto found = stream.transcript.told.find(prefix);
+  Transcript::Told nothing;
+  Transcript::Told& told = found == stream.transcript.told.end() ? nothing : found->second;
+  const Attributes* held = told.attributes.get();
+  const Instant now = witness_.world.now();
+  const Instant stale_since = std::min(std::exchange(told.stale_since, never), now);
+  if (stream.is_blocked || (held == nullptr && age < announcement_deadline)) return false;
+
+  const auto due = route ? exported(side_of(session), prefix, *route) : std::nullopt;
+  const bool is_stale = held != nullptr && due != *held;
+  if (!is_stale && (!due || (held != nullptr && !told.is_owed_again))) return true;
+  if (is_stale) told.stale_since = stale_since;
+  // A route that keeps changing must not keep a stale one at the neighbor.
+  const Duration wait = std::max(age, is_stale ? now - stale_since : Duration{});
+  const bool may_be_swamped = witness_.allows_swamping && !is_stale;
+  if (!due || wait >= (may_be_swamped ? deadline_when_swamped : announcement_deadline)) {
+    fail(fmt::format("promise 2 or 3: for {} left r{} with {} instead of sending {}",
+                     to_string(prefix), session.plan->who.index, describe(held),
+                     describe(due ? &*due : nullptr)));
+  }
+  if (wait >= announcement_deadline) witness_.saw_swamping = true;
+  return false;
 }
 
 void Monitor::check_silence() const {
@@ -145,7 +179,7 @@ void Monitor::check_silence() const {
 void Monitor::check_converged() {
   std::size_t routes = 0;
   for (const auto& [prefix, changed] : changed_at_) {
-    check_prefix(prefix, true);
+    check_prefix(prefix, Duration::max());
     if (expected(prefix)) ++routes;
     if (changed + announcement_deadline > witness_.world.now()) {
       fail(fmt::format("promise 3: still changes its mind about {}", to_string(prefix)));

@@ -24,6 +24,9 @@ struct Witness {
   // From then on, a route that has not changed must not be sent again.
   Instant repeats_forbidden_since = never;
   std::function<void(RouterIndex)> on_route_change;
+  // A swamped router withdraws a route and announces it only seconds later. Nothing else does.
+  bool allows_swamping = false;
+  bool saw_swamping = false;
 };
 
 // Holds one run of one router against the reference. All that it takes from the router is the
@@ -65,7 +68,10 @@ class Monitor : private NeighborObserver, private TableObserver {
   void note_announcement(const LiveSession& session, const Prefix& prefix,
                          const Transcript::SharedAttributes& attributes);
   void check_valley_free(const LiveSession& session, const Attributes& attributes) const;
-  void check_prefix(const Prefix& prefix, bool with_announcements);
+  void review_changes();
+  bool check_prefix(const Prefix& prefix, Duration age);
+  bool check_neighbor(const LiveSession& session, const Prefix& prefix,
+                      const std::optional<Route>& route, Duration age);
   void check_counters(const LiveSession& session) const;
   [[nodiscard]] std::optional<Route> expected(const Prefix& prefix) const;
   [[nodiscard]] Side side_of(const LiveSession& session) const;
@@ -79,6 +85,8 @@ class Monitor : private NeighborObserver, private TableObserver {
   std::map<RouterIndex, LiveSession> sessions_;
   ByPrefix<Instant> changed_at_;  // of every prefix that the router has met
   ByPrefix<bool> touched_;
+  ByPrefix<bool> unreviewed_;  // changed, and not yet seen to have reached every neighbor
+  Instant review_at_;
   bool has_all_changed_ = true;
   Instant audit_at_ = never;
 };

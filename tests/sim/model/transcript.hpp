@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/attributes.hpp"
+#include "base/time.hpp"
 
 namespace kestrel::sim {
 
@@ -35,7 +36,8 @@ struct Transcript {
   };
   struct Told {
     SharedAttributes attributes;
-    bool is_owed_again = false;  // after a refresh request
+    bool is_owed_again = false;   // after a refresh request
+    Instant stale_since = never;  // when it was first seen not to be the installed route
   };
 
   std::size_t parsed = 0;

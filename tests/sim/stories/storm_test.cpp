@@ -64,6 +64,7 @@ struct PartitionedSite : testing::Test {
 
 // Only a swamped router holds back a new route. It lets go after five seconds, storm or no storm.
 TEST_F(PartitionedSite, SwampsLateRoutersWhichHoldANewRouteForFiveSeconds) {
+  net.witness().allows_swamping = true;
   const Duration wait = partition(200ms);
   EXPECT_GE(wait, 5s);
   EXPECT_LT(wait, 5500ms);
