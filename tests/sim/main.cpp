@@ -44,7 +44,7 @@ int run_campaigns(const CampaignOptions& options) {
       ++failures;
     }
   }
-  if (options.has_storms) fmt::print("{} seeds passed with a router swamped\n", swamped);
+  if (options.has_storms) fmt::print("{} seeds passed with a router seen swamped\n", swamped);
   fmt::print("{} of {} seeds failed\n", failures, options.seeds);
   return failures == 0 ? 0 : 1;
 }

@@ -67,12 +67,15 @@ class Architect {
     Site& site = layout_.site;
     site.prefixes_of_each = dice_.between(250, 450);
     site.stride = site.prefixes_of_each * dice_.pick(std::array{2, 3, 4, 4}) / 4;
-    const RouterIndex near = net_.size();
+    const std::size_t near = routers_.size();
     for (unsigned routers = dice_.between(8, 14); routers > 0; --routers) {
       add_member(1);
       const RouterIndex router = site.routers.emplace_back(routers_.back().front());
-      for (unsigned uplinks = dice_.between(1, 2); uplinks > 0; --uplinks) {
-        const RouterIndex uplink = dice_.below(near);
+      // A move between two routers of one member is a change that its neighbors cannot see.
+      const Routers& favorite = routers_[dice_.below(near)];
+      for (unsigned uplinks = dice_.between(1, 4); uplinks > 0; --uplinks) {
+        const RouterIndex uplink =
+            dice_.pick(dice_.one_in(2) ? favorite : routers_[dice_.below(near)]);
         connect(router, uplink, provider);
         // A whole table at each of them would take most of the time, and show little more.
         if (!dice_.one_in(5)) net_.edit(uplink, router).exports = {{.reject = true}};

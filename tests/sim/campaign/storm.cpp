@@ -69,6 +69,18 @@ void slow_some_readers(SimulatedExchange& net, const Layout& layout, Duration sp
   }
 }
 
+// A few links keep being reset, so that a route changes again while it is held, and between holds.
+void flap_some_links(SimulatedExchange& net, const Layout& layout, Duration span) {
+  World& world = net.world();
+  for (unsigned links = world.dice.below(4); links > 0; --links) {
+    const auto ends = world.dice.pick(layout.links);
+    for (Duration at = world.dice.up_to(span); at < span;
+         at += Seconds{1} + world.dice.up_to(Seconds{4})) {
+      world.after(at, [ends, &net] { net.reset_link(ends.first, ends.second); });
+    }
+  }
+}
+
 }  // namespace
 
 void populate_site(SimulatedExchange& net, const Layout& layout) {
@@ -96,6 +108,7 @@ Instant schedule_storm(SimulatedExchange& net, const Layout& layout) {
   }
   make_late(net, layout, span);
   slow_some_readers(net, layout, span);
+  flap_some_links(net, layout, span);
   return world.now() + span;
 }
 

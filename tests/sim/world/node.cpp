@@ -11,6 +11,8 @@ constexpr Duration shortest_turn = std::chrono::microseconds{20};
 constexpr std::size_t bytes_in_a_read = 65536;
 constexpr unsigned slow_reads_a_second = 20;
 constexpr unsigned most_turns_without_rest = 2000;
+// Most checks wait for an idle router. With their 2 s, this makes up promise 2's 5 s.
+constexpr Duration longest_work = Seconds{3};
 
 }  // namespace
 
@@ -88,6 +90,10 @@ void Node::take_turn() {
   turns_without_rest_ = had_input || due > now ? 0 : turns_without_rest_ + 1;
   if (turns_without_rest_ > most_turns_without_rest) {
     world_.fail(fmt::format("r{} spins", loaded_.self.index));
+  }
+  busy_since_ = due > now ? never : std::min(busy_since_, now);
+  if (busy_since_ < now - longest_work) {
+    world_.fail(fmt::format("promise 2: r{} does not catch up", loaded_.self.index));
   }
   if (due > now) monitor_->when_idle();
   for (const Socket* socket : machine_.sockets) {

@@ -22,7 +22,7 @@ class Node : private Host {
   void start();
   // With a FIN the process dies; without, the whole machine.
   void crash(bool with_fin);
-  void pause() { running_since_ = never; }
+  void pause() { running_since_ = busy_since_ = never; }
   void resume();
   void poke() { wake(world_.now()); }
   // Acts as kestrelctl would, if the session is established.
@@ -64,6 +64,7 @@ class Node : private Host {
   std::unique_ptr<Monitor> monitor_;
   Tally tally_;
   Instant running_since_ = never;
+  Instant busy_since_ = never;
   Instant turn_at_ = never;
   unsigned turns_without_rest_ = 0;
 };
