@@ -77,15 +77,22 @@ TEST(Pause, NorIsAnOldHandshake) {
   EXPECT_EQ(net.tally(provider).sessions_lost, 1);
 }
 
+// Two routers dial each other at nearly the same time. Stops at a random point of that.
+std::array<RouterIndex, 2> begin_a_collision(SimulatedExchange& net) {
+  net.defaults = {.cable = {.delay = 10ms}, .temper = {.lag = 20ms}};
+  const auto [low, high] = net.add_members(Asn{100}, Asn{200});
+  net.peer(low, high);
+  net.edit(high, low).passive = true;
+  net.advance(net.world().dice.up_to(60ms));
+  net.edit(high, low).passive = false;
+  net.advance(net.world().dice.up_to(100ms));
+  return {low, high};
+}
+
 TEST(Pause, InTheMiddleOfACollisionResetsNoSession) {
   for (std::uint64_t seed = 0; seed < 3000; ++seed) {
-    SimulatedExchange net{Seed{seed}, {.cable = {.delay = 10ms}, .temper = {.lag = 20ms}}};
-    const auto [low, high] = net.add_members(Asn{100}, Asn{200});
-    net.peer(low, high);
-    net.edit(high, low).passive = true;
-    net.advance(net.world().dice.up_to(60ms));
-    net.edit(high, low).passive = false;
-    net.advance(net.world().dice.up_to(100ms));
+    SimulatedExchange net{Seed{seed}};
+    const auto [low, high] = begin_a_collision(net);
 
     net.pause(seed % 2 == 0 ? low : high, 4s);
     net.settle();
@@ -99,13 +106,8 @@ TEST(Pause, InTheMiddleOfACollisionResetsNoSession) {
 TEST(OneWayCut, InTheMiddleOfACollisionMayLeaveASessionOnTheClosedLoser) {
   unsigned on_the_loser = 0;
   for (std::uint64_t seed = 0; seed < 1000; ++seed) {
-    SimulatedExchange net{Seed{seed}, {.cable = {.delay = 10ms}, .temper = {.lag = 20ms}}};
-    const auto [low, high] = net.add_members(Asn{100}, Asn{200});
-    net.peer(low, high);
-    net.edit(high, low).passive = true;
-    net.advance(net.world().dice.up_to(60ms));
-    net.edit(high, low).passive = false;
-    net.advance(net.world().dice.up_to(100ms));
+    SimulatedExchange net{Seed{seed}};
+    const auto [low, high] = begin_a_collision(net);
 
     net.cut_one_way(low, high);
     net.advance(7s);
