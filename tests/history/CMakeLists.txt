@@ -7,8 +7,8 @@ target_link_libraries(history PUBLIC Boost::headers fmt::fmt Threads::Threads mn
 add_executable(kestrel-history main.cpp)
 target_link_libraries(kestrel-history history)
 
-add_executable(history_test
-  planted/campaigns.cpp planted/forgery.cpp planted/history_test.cpp planted/hosts_test.cpp)
+file(GLOB planted CONFIGURE_DEPENDS planted/*.cpp)
+add_executable(history_test ${planted})
 target_link_libraries(history_test history GTest::gtest)
 target_compile_definitions(history_test PRIVATE
   PROGRAMS="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}"

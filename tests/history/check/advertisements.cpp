@@ -22,7 +22,7 @@ void RouterReplay::send(std::uint32_t feed, const Event& event) {
     }
     Update update = decode(message);
     if (feed_of_link_[out.link] == feed) {
-      for (const PrefixId prefix : update.withdrawn) retire(prefix, out.link);
+      for (const PrefixId prefix : update.withdrawn) withdraw(prefix, out.link);
     }
     if (!update.announced.empty()) announce(feed, std::move(update));
   }
@@ -87,6 +87,7 @@ void RouterReplay::judge_announcement(std::uint32_t feed, PrefixId prefix, Route
     complain(Rule::not_installed, "it must have installed", backing.better);
   }
   if (feed_of_link_[link] != feed) return;
+  judge_gap(prefix, link);
   retire(prefix, link);
   advertisement(prefix, link) = {route};
   if (backing.latest == nullptr || backing.latest->stands()) return;
@@ -134,6 +135,12 @@ void RouterReplay::stop_clock(PrefixId prefix, std::size_t link) {
     return fmt::format("{} for {} ms after its {}", where(), waited,
                        held.by_loss ? "session was lost" : "offer ended");
   });
+}
+
+void RouterReplay::withdraw(PrefixId prefix, std::size_t link) {
+  if (advertisement(prefix, link).route == 0) return;
+  retire(prefix, link);
+  advertisement(prefix, link).withdrawn = now_;
 }
 
 void RouterReplay::retire(PrefixId prefix, std::size_t link) {

@@ -10,7 +10,7 @@ namespace history {
 
 // Replays all that one router heard and said, and judges each thing it said or showed against
 // what it had been offered by then. replay.cpp follows the input, advertisements.cpp judges the
-// output, and tables.cpp the tables.
+// output, gaps.cpp what is missing from it, and tables.cpp the tables.
 class RouterReplay {
  public:
   RouterReplay(const Record& record, const Timeline& timeline, RouterId router);
@@ -36,6 +36,7 @@ class RouterReplay {
     RouteId route = 0;
     Millis orphaned = forever;  // when the last offer behind it ended
     bool by_loss = false;
+    Millis withdrawn = forever;  // if it holds nothing, since when
   };
   // The offers that could explain a route that the router sent or showed.
   struct Backing {
@@ -72,10 +73,19 @@ class RouterReplay {
   void orphan_advertisements(PrefixId prefix, RouteId route, bool by_loss);
   void adopt_advertisements(PrefixId prefix, const Offer& offer);
   void stop_clock(PrefixId prefix, std::size_t link);
+  void withdraw(PrefixId prefix, std::size_t link);
   void retire(PrefixId prefix, std::size_t link);
   void retire_all(std::size_t link);
   Advertisement& advertisement(PrefixId prefix, std::size_t link) {
     return advertisements_[(prefix * self_.links.size()) + link];
+  }
+
+  // gaps.cpp
+  void judge_gap(PrefixId prefix, std::size_t link);
+  [[nodiscard]] bool was_owed_throughout(PrefixId prefix, std::size_t link, Millis since) const;
+  [[nodiscard]] bool is_for(const Offer& offer, const Link& to) const;
+  [[nodiscard]] bool stood_throughout(const Offer& offer, Millis since, Millis until) const {
+    return offer.from < since && offer.until > until && feeds_[offer.feed].surely_up_until > until;
   }
 
   // tables.cpp
@@ -113,7 +123,7 @@ RouterReplay::Backing RouterReplay::find_backing(PrefixId prefix, Millis since, 
   Backing backing;
   const Offer* best_throughout = nullptr;
   for (const Offer& offer : offers_[prefix]) {
-    if (offer.from < since && offer.until > until && feeds_[offer.feed].surely_up_until > until &&
+    if (stood_throughout(offer, since, until) &&
         (best_throughout == nullptr || offer.rank < best_throughout->rank)) {
       best_throughout = &offer;
     }

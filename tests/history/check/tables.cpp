@@ -78,11 +78,9 @@ void RouterReplay::judge_final_advertisements(std::size_t link) {
                     [&] { return scenario_.session_name(to.session); });
     return;
   }
-  const Asn neighbor = scenario_.routers[to.neighbor].asn;
   for (PrefixId prefix = 0; prefix < offers_.size(); ++prefix) {
     const Offer* best = best_standing(offers_[prefix]);
-    const bool owed = best != nullptr && may_export(self_, best->rank, to) &&
-                      std::ranges::count(routes_.path_of(best->route), neighbor) == 0;
+    const bool owed = best != nullptr && is_for(*best, to);
     const RouteId held = advertisement(prefix, link).route;
     if (held == (owed ? best->route : 0)) continue;
     findings_.broke(Rule::wrong_final_advertisement, now_, [&] {
