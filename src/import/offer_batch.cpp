@@ -160,10 +160,10 @@ void OfferBatch::install(Slot source) {
       const RoutePage& page = table_.page(group.page);
       if (const RowIndex row = page.row_at(lowest_bit(group.prefixes)); row != no_row) {
         column = page.column_of(source, column);
-        table_.offers.prefetch_whole(page.offer(row, column));  // freeing it needs its hash
         if (column != no_column && column == page.best_column(row)) {
           table_.prefetch_offers(page, row);
         } else {
+          table_.offers.prefetch(page.offer(row, column));
           table_.offers.prefetch(page.installed(row));
         }
       }

@@ -62,19 +62,19 @@ void Exporter::end_forgetting() {
 
 void Exporter::route_changed(const RouteChange& change) {
   const PageId id = change.group.page;
-  using enum Pacer::Outcome;
-  const Pacer::Outcome hold = pacer_.pace(table_, change, now_);
+  const bool hold_begins = pacer_.pace(table_, change, now_);
+  const bool flushes = pacer_.is_flushing() && table_.page(id).hold(change.row) != 0;
   const Family family = table_.prefixes.family(id);
   for (BankState& bank : banks_) {
     const Recipients& recipients = bank.outbox.recipients();
     const SlotMask audience = recipients.audience(table_, change.after, family);
     // RFC 4271 §9.2: no repeats. The same path often moves from one of our routers to another.
     const Delivery delivery = table_.page(id).delivery(change.row, recipients.bank());
-    if (hold == held) bank.outbox.mark_overdue(id, delivery.advertised & delivery.dirty);
-    if (hold == flushed) bank.outbox.mark_overdue(id, delivery.advertised);
+    if (hold_begins) bank.outbox.mark_overdue(id, delivery.advertised & delivery.dirty);
+    if (flushes) bank.outbox.mark_overdue(id, delivery.advertised);
     SlotMask unaffected =
         audience & recipients.plain_external() & delivery.advertised & ~delivery.dirty;
-    if (unaffected != 0 && (hold == flushed || !look_alike_outside(change))) unaffected = 0;
+    if (unaffected != 0 && !look_alike_outside(change)) unaffected = 0;
     bank.outbox.invalidate(id, change.row, ~unaffected, audience);
   }
 }
@@ -110,15 +110,23 @@ bool Exporter::look_alike_outside(const RouteChange& change) {
 }
 
 Instant Exporter::run(Instant now, std::size_t rows_in_a_slice) {
-  pacer_.release_due(table_, now, [&](PageId id, RowIndex row) {
+  const auto release = [&](PageId id, RowIndex row) {
     for (BankState& bank : banks_) bank.outbox.schedule(id, row);
-  });
+  };
+  if (pacer_.run(table_, now, release)) flush_held_routes();
   for (BankState& bank : banks_) advance_marking(bank, rows_in_a_slice);
   if (!revisions_.empty()) {
     ExportRevision& revision = revisions_.front();
     if (revision.advance(table_, banks_[revision.bank()].outbox)) revisions_.pop_front();
   }
   return is_marking() ? now : pacer_.next_release(now);
+}
+
+void Exporter::flush_held_routes() {
+  for (BankState& bank : banks_) {
+    const SlotMask recipients = bank.outbox.take_those_keeping_stale();
+    for (const PageId id : pacer_.held_pages()) bank.outbox.mark_overdue(id, recipients);
+  }
 }
 
 void Exporter::advance_marking(BankState& bank, std::size_t rows_in_a_slice) {

@@ -47,8 +47,10 @@ void Outbox::invalidate(PageId id, RowIndex row, SlotMask stale, SlotMask audien
   if ((dirty | delivery.dirty) == 0) return;
   delivery.dirty = dirty;
   page.set_delivery(row, recipients_.bank(), delivery);
-  const SlotMask surely_keep = may_keep(page, row, audience) & ~filtered_while_held(page, row);
-  withdrawals_.mark(id, dirty & delivery.advertised & ~surely_keep);
+  const SlotMask out_of_date = dirty & delivery.advertised;
+  const SlotMask keeping = out_of_date & may_keep(page, row, audience);
+  withdrawals_.mark(id, out_of_date & (~keeping | filtered_while_held(page, row)));
+  if (page.hold(row) != 0) keeping_stale_ |= keeping;
   if ((dirty & audience) != 0) schedule(id, row);
 }
 
@@ -60,7 +62,7 @@ void Outbox::add_dirty(PageId id, RowIndex row, SlotMask stale) {
 }
 
 void Outbox::mark_overdue(PageId id, SlotMask recipients) {
-  recipients &= ~recipients_.internal();  // they get withdrawals anyway
+  recipients &= recipients_.all();
   if (recipients == 0) return;
   if (id >= overdue_.size()) overdue_.resize(table_.page_count());
   overdue_[id] |= recipients;
@@ -152,10 +154,10 @@ void Outbox::withdraw_page(PageId id, SlotMask ready) {
   }
 }
 
-// During a hold a colleague must not keep a route that may now lead back to it.
+// After a loss a colleague must not keep a route that may now lead back to it.
 SlotMask Outbox::may_keep(const RoutePage& page, RowIndex row, SlotMask audience) const {
   if (page.standing(row) == Standing::failing) return 0;
-  return page.hold(row) == 0 ? audience : audience & ~recipients_.internal();
+  return page.has_loss_in_hold(row) ? audience & ~recipients_.internal() : audience;
 }
 
 // Their filters may refuse the new route, and that withdrawal must not wait for the hold to end.

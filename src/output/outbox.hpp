@@ -28,9 +28,11 @@ class Outbox {
   void invalidate(PageId id, RowIndex row, SlotMask stale, SlotMask audience);
   // Marks a row as out of date for recipients that may turn out not to be in its audience.
   void add_dirty(PageId id, RowIndex row, SlotMask stale);
-  // These get withdrawals for the page's held rows, and do not wait for the holds to end: because a
-  // hold is a long one, or because one after another could keep a dead route there for ever.
+  // These get withdrawals for the page's held rows, and do not wait for the holds to end: because
+  // the pacer is flushing, or because one after another could keep a dead route there for ever.
   void mark_overdue(PageId id, SlotMask recipients);
+  // Those that have been left with an out-of-date route during a hold, since this was last asked.
+  SlotMask take_those_keeping_stale() { return std::exchange(keeping_stale_, 0); }
   // Notes the row's pending announcements, unless it is held.
   void schedule(PageId id, RowIndex row);
 
@@ -82,6 +84,7 @@ class Outbox {
   UpdateWriter writer_;
   PendingPages withdrawals_;
   std::vector<SlotMask> overdue_;  // by page
+  SlotMask keeping_stale_ = 0;
   Lane replacements_{.replaces = true};
   Lane additions_;
   SlotMask joining_ = 0;

@@ -16,10 +16,7 @@ constexpr Duration lag_memory = Seconds{3};
 constexpr Duration probe_interval = Milliseconds{25};
 constexpr unsigned prompt_probes_to_forget = 3;
 
-// A storm is a run of heavy losses. One that a router cannot get through in this time swamps it.
-constexpr unsigned rows_in_a_heavy_loss = 256;
-constexpr Duration storm_time = Milliseconds{1500};
-constexpr Duration lag_of_a_late_router = Milliseconds{50};
+constexpr Duration longest_hold_without_flushing = Milliseconds{1500};
 constexpr Duration longest_hold_when_swamped = Seconds{5};
 
 }  // namespace
@@ -45,46 +42,43 @@ Duration Pacer::hold_time(Instant now) const {
                     shortest_hold, longest_hold);
 }
 
-bool Pacer::is_swamped(Instant now) const {
-  return last_heavy_loss_ - storm_began_ >= storm_time && now - last_heavy_loss_ < storm_time &&
-         recent_lag(now) >= lag_of_a_late_router;
+bool Pacer::should_flush(Instant now) const {
+  if (!storm_.is_swamping() || holds_.empty()) return false;
+  return is_flushing_ || now - holds_.front().since >= longest_hold_without_flushing;
 }
 
 Instant Pacer::end_of_first_hold(Instant now) const {
-  // Holds end in order, and one that began without a withdrawal must not wait behind a long one.
-  const bool is_long = is_swamped(now) && std::ranges::all_of(holds_, &Hold::flushes);
-  return holds_.front().since + (is_long ? longest_hold_when_swamped : hold_time(now));
+  const Hold& first = holds_.front();
+  if (storm_.is_swamping()) return first.since + longest_hold_when_swamped;
+  return first.ends_with_storm ? now : first.since + hold_time(now);
 }
 
 Instant Pacer::next_release(Instant now) const {
-  if (holds_.empty()) return never;
+  if (holds_.empty()) return storm_.is_swamping() ? next_probe_ : never;
   const Instant end = end_of_first_hold(now);
-  const bool may_end_sooner = worst_lag_ > ordinary_lag || holds_.front().flushes;
+  const bool may_end_sooner = worst_lag_ > ordinary_lag || storm_.is_swamping();
   return may_end_sooner ? std::min(end, next_probe_) : end;
 }
 
-Pacer::Outcome Pacer::pace(Table& table, const RouteChange& change, Instant now) {
-  if (change.lost) note_loss(now);
+bool Pacer::pace(Table& table, const RouteChange& change, Instant now) {
+  if (change.lost) storm_.note_loss(now);
   const bool was_beaten = !change.replaced && change.before != OfferId::none;
-  if (!change.lost && (was_beaten || !is_swamped(now))) return Outcome::unchanged;
+  if (!change.lost && (was_beaten || !storm_.is_swamping())) return false;
   const PageId id = change.group.page;
   const RowIndex row = change.row;
   RoutePage& page = table.page(id);
-  if (page.hold(row) != 0) return Outcome::unchanged;
-  if (holds_.empty() || holds_.back().since < now) {
-    last_number_ = last_number_ % last_hold + 1;
-    holds_.push_back({now + tick, last_number_, is_swamped(now)});
+  const bool begins = page.hold(row) == 0;
+  if (begins) {
+    if (holds_.empty() || holds_.back().since < now) {
+      last_number_ = last_number_ % last_hold + 1;
+      holds_.push_back({now + tick, last_number_, storm_.is_swamping()});
+    }
+    Hold& current = holds_.back();
+    page.set_hold(row, current.number);
+    if (current.pages.empty() || current.pages.back() != id) current.pages.push_back(id);
   }
-  Hold& current = holds_.back();
-  page.set_hold(row, current.number);
-  if (current.pages.empty() || current.pages.back() != id) current.pages.push_back(id);
-  return current.flushes ? Outcome::flushed : Outcome::held;
-}
-
-void Pacer::note_loss(Instant now) {
-  if (++losses_ % rows_in_a_heavy_loss != 0) return;
-  if (now - last_heavy_loss_ >= storm_time) storm_began_ = now;
-  last_heavy_loss_ = now;
+  if (change.lost) page.note_loss_in_hold(row);
+  return begins;
 }
 
 }  // namespace kestrel

@@ -1,10 +1,12 @@
 #pragma once
 
 #include <deque>
+#include <ranges>
 #include <vector>
 
 #include "base/time.hpp"
 #include "decision/table_observer.hpp"
+#include "output/storm.hpp"
 #include "table/table.hpp"
 
 namespace kestrel {
@@ -16,24 +18,26 @@ namespace kestrel {
 // How long that takes is judged when the hold would end, not when it begins: it is the loss itself
 // that makes the mesh busy.
 //
-// A router that is swamped, by heavy losses that go on while it runs late, has no time for both
-// withdrawals and announcements. Promise 2 says which come first. It then holds replaced and new
-// routes too, until the storm is over. No dead route may wait that long, so they begin with a
-// withdrawal.
+// A router that a storm swamps has no time for both withdrawals and announcements, and promise 2
+// says which come first. It holds replaced and new routes too, and its holds last until the storm
+// is over. No dead route may wait that long, so it soon begins to flush: to withdraw what it holds.
 class Pacer {
  public:
-  enum class Outcome : std::uint8_t { unchanged, held, flushed };
-
   void note_round_trip(Duration round_trip) { worst_round_trip_ = round_trip; }
+  void note_table_size(std::size_t routes, Instant now) { storm_.note_table_size(routes, now); }
   // How late the router got to run.
   void note_lag(Duration lag, Instant now);
 
-  // Begins a hold if the change calls for one. One that is running is not restarted.
-  Outcome pace(Table& table, const RouteChange& change, Instant now);
+  // Begins a hold if the change calls for one, and says whether it did. One that is running is not
+  // restarted.
+  bool pace(Table& table, const RouteChange& change, Instant now);
+  [[nodiscard]] bool is_swamped() const { return storm_.is_swamping(); }
+  [[nodiscard]] bool is_flushing() const { return is_flushing_; }
 
-  // Calls `released(page, row)` for each row whose hold has ended.
+  // Calls `released(page, row)` for each row whose hold has ended. Says whether flushing begins.
   template <typename Released>
-  void release_due(Table& table, Instant now, const Released& released) {
+  bool run(Table& table, Instant now, const Released& released) {
+    storm_.update(now, recent_lag(now), hold_time(now));
     for (; !holds_.empty() && end_of_first_hold(now) <= now; holds_.pop_front()) {
       for_each_page(table, holds_.front().pages, [&](PageId id) {
         RoutePage& page = table.page(id);
@@ -44,6 +48,10 @@ class Pacer {
         }
       });
     }
+    return !std::exchange(is_flushing_, should_flush(now)) && is_flushing_;
+  }
+  [[nodiscard]] auto held_pages() const {
+    return holds_ | std::views::transform(&Hold::pages) | std::views::join;
   }
   // When a hold may next end.
   [[nodiscard]] Instant next_release(Instant now) const;
@@ -53,15 +61,14 @@ class Pacer {
   struct Hold {
     Instant since;
     std::uint16_t number = 0;
-    bool flushes = false;
+    bool ends_with_storm = false;
     std::vector<PageId> pages;
   };
 
   [[nodiscard]] Duration recent_lag(Instant now) const;
   [[nodiscard]] Duration hold_time(Instant now) const;
-  [[nodiscard]] bool is_swamped(Instant now) const;
+  [[nodiscard]] bool should_flush(Instant now) const;
   [[nodiscard]] Instant end_of_first_hold(Instant now) const;
-  void note_loss(Instant now);
 
   std::deque<Hold> holds_;
   std::uint16_t last_number_ = 0;
@@ -70,9 +77,8 @@ class Pacer {
   Instant worst_lag_until_;
   Instant next_probe_;
   unsigned prompt_probes_ = 0;
-  unsigned losses_ = 0;
-  Instant storm_began_;
-  Instant last_heavy_loss_;
+  Storm storm_;
+  bool is_flushing_ = false;
 };
 
 }  // namespace kestrel

@@ -53,9 +53,11 @@ Instant Rib::run(Instant now, std::size_t rows_in_a_slice) {
   if (originator.is_busy()) originator.run_slice();
   reassess_slice();
   const Instant kernel_due = kernel ? kernel->advance(now) : never;
+  exporter.pacer().note_table_size(installer.installed_count(), now);
   const Instant exporter_due = exporter.run(now, rows_in_a_slice);
+  const auto ids_in_use = [this](PageId id) { return installer.ids_in_use(id); };
   const Instant tidy_due =
-      table.tidy(now, rows_in_a_slice / 2, [this](PageId id) { return installer.ids_in_use(id); });
+      exporter.pacer().is_swamped() ? never : table.tidy(now, rows_in_a_slice / 2, ids_in_use);
   const bool is_busy =
       is_purging() || originator.is_busy() || !reassessing_.empty() || !to_reassess_.empty();
   return is_busy ? now : std::min({kernel_due, exporter_due, tidy_due});

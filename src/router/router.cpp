@@ -117,12 +117,17 @@ void Router::closed(ConnectionId id, std::string_view reason, Instant now) {
 Instant Router::run(Instant now) {
   set_time(now);
   Rib& rib = parts_.rib;
-  if (now >= due_) rib.exporter.pacer().note_lag(now - due_, now);
+  Pacer& pacer = rib.exporter.pacer();
+  if (now >= due_) pacer.note_lag(now - due_, now);
   due_ = timers_due_ = run_timers(now);
   const std::size_t bytes_read = std::exchange(bytes_read_, 0);
   const std::size_t slice = std::min(largest_slice, smallest_slice + bytes_read);
   if (rib.is_purging()) repair_until_ = now + repair_time;
+  const bool was_flushing = pacer.is_flushing();
   due_ = std::min(due_, rib.run(now, slice));
+  if (pacer.is_flushing() && !was_flushing) {
+    parts_.host.log("swamped: withdrawing changed routes until the losses stop, for lack of time");
+  }
   if (!rib.has_dead_routes() && send_output(bytes_read, slice, now)) due_ = now;
   due_ = std::max(due_, now);
   return due_;

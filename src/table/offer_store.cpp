@@ -31,12 +31,17 @@ std::uint32_t OfferStore::hash(Offer::Words words) const {
 }
 
 OfferId OfferStore::intern(Offer::Words words, std::uint32_t hash) {
-  const std::uint32_t found = ids_.find(
-      hash, [&](std::uint32_t id) { return std::ranges::equal(words_of(OfferId{id}), words); });
+  const std::uint32_t found = ids_.find(hash, [&](std::uint32_t id) {
+    return record(OfferId{id})[length] == words.size() &&
+           std::ranges::equal(words_of(OfferId{id}), words);
+  });
   if (found != decltype(ids_)::absent) {
     retain(OfferId{found});
     return OfferId{found};
   }
+  // Two for one, since the room of the first may be of another size.
+  erase_one_unused();
+  erase_one_unused();
   const OfferId id = allocate(header_words + words.size());
   if (id == OfferId::none) return id;
   std::uint32_t* stored = record(id);
@@ -70,12 +75,15 @@ OfferId OfferStore::allocate(std::size_t words) {
   return id;
 }
 
-void OfferStore::erase(OfferId id) {
+void OfferStore::erase_one_unused() {
+  if (unused_ == OfferId::none) return;
+  const OfferId id = std::exchange(unused_, OfferId{record(unused_)[next_unused]});
+  prefetch_whole(unused_);
+  record(id)[length] &= ~unused_flag;
   const Offer::Words words = words_of(id);
   const Erased erased{id, hash(words), size_class(header_words + words.size()).number};
   ids_.prefetch(erased.hash);
   record(id)[length] = 0;
-  --size_;
   recycle(std::exchange(erased_[erased_count_++ % erased_.size()], erased));
 }
 

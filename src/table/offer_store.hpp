@@ -12,6 +12,9 @@ namespace kestrel {
 
 // Keeps one copy of each offer for as long as something refers to it. An id is the offer's position
 // in an arena, and offers never move.
+//
+// An unused offer is erased only when others come, so that a withdrawal neither waits for the index
+// nor takes new memory.
 class OfferStore {
  public:
   explicit OfferStore(std::uint64_t seed) : seed_{seed} {}
@@ -24,9 +27,12 @@ class OfferStore {
 
   void retain(OfferId id, std::uint32_t count = 1) { record(id)[references] += count; }
   void release(OfferId id, std::uint32_t count = 1) {
-    std::uint32_t& left = record(id)[references];
-    left -= count;
-    if (left == 0) erase(id);
+    std::uint32_t* stored = record(id);
+    stored[references] -= count;
+    if (stored[references] != 0) return;
+    stored[next_unused] = std::to_underlying(std::exchange(unused_, id));
+    stored[length] |= unused_flag;
+    --size_;
   }
 
   Offer operator[](OfferId id) const { return Offer{words_of(id)}; }
@@ -47,8 +53,10 @@ class OfferStore {
   static constexpr std::size_t references = 0;
   static constexpr std::size_t length = 1;
   static constexpr std::size_t header_words = 2;
+  static constexpr std::size_t next_unused = references;
+  static constexpr std::uint32_t unused_flag = 1U << 31;  // in the length, so that nothing matches
 
-  // An offer that can no longer be found, and leaves the index once its bucket has been loaded.
+  // An unused offer that leaves the index once its bucket has been loaded.
   struct Erased {
     OfferId id = OfferId::none;
     std::uint32_t hash = 0;
@@ -64,7 +72,7 @@ class OfferStore {
     return {words + header_words, words[length]};
   }
   OfferId allocate(std::size_t words);
-  void erase(OfferId id);
+  void erase_one_unused();
   void recycle(const Erased& erased);
 
   std::uint64_t seed_;
@@ -72,6 +80,7 @@ class OfferStore {
   std::vector<std::unique_ptr<std::uint32_t[]>> chunks_;
   std::uint32_t used_in_last_chunk_ = chunk_words;
   std::vector<std::vector<OfferId>> free_by_size_class_;
+  OfferId unused_ = OfferId::none;  // the latest
   std::array<Erased, 32> erased_;
   std::size_t erased_count_ = 0;
   std::size_t size_ = 0;

@@ -19,7 +19,7 @@ using Column = std::uint16_t;
 inline constexpr RowIndex no_row = 0xff;
 inline constexpr Column no_column = 0xffff;
 
-inline constexpr unsigned hold_bits = 14;
+inline constexpr unsigned hold_bits = 13;
 inline constexpr std::uint16_t last_hold = (1U << hold_bits) - 1;
 
 // Whether the kernel forwards as a row's installed route says.
@@ -79,10 +79,17 @@ class RoutePage {
   // Nonzero while pacing does.
   [[nodiscard]] std::uint16_t hold(RowIndex row) const { return head(row).waits & last_hold; }
   [[nodiscard]] Standing standing(RowIndex row) const {
-    return static_cast<Standing>(head(row).waits >> hold_bits);
+    return static_cast<Standing>(head(row).waits >> standing_shift);
   }
-  void set_hold(RowIndex row, std::uint16_t hold) { set_waits(row, hold, standing(row)); }
-  void set_standing(RowIndex row, Standing standing) { set_waits(row, hold(row), standing); }
+  // Whether the row lost its route when the hold began, or has since.
+  [[nodiscard]] bool has_loss_in_hold(RowIndex row) const {
+    return (head(row).waits & loss_bit) != 0;
+  }
+  void set_hold(RowIndex row, std::uint16_t hold) { set_waits(row, last_hold | loss_bit, hold); }
+  void note_loss_in_hold(RowIndex row) { set_waits(row, loss_bit, loss_bit); }
+  void set_standing(RowIndex row, Standing standing) {
+    set_waits(row, ~0U << standing_shift, static_cast<unsigned>(standing) << standing_shift);
+  }
 
   [[nodiscard]] Delivery delivery(RowIndex row, Bank bank) const {
     Delivery delivery;
@@ -113,8 +120,10 @@ class RoutePage {
  private:
   struct Head {
     Column best = no_column;
-    std::uint16_t waits = 0;  // the standing, and then the hold
+    std::uint16_t waits = 0;  // the standing, the loss bit, and then the hold
   };
+  static constexpr unsigned loss_bit = 1U << hold_bits;
+  static constexpr unsigned standing_shift = hold_bits + 1;
   static constexpr std::size_t cells_per_bank = sizeof(Delivery) / sizeof(std::uint32_t);
 
   // The cells are each column's source, and then the rows: a head, deliveries, and offers.
@@ -128,8 +137,8 @@ class RoutePage {
   }
   [[nodiscard]] Head head(RowIndex row) const { return std::bit_cast<Head>(*cells(row)); }
   void set_head(RowIndex row, Head head) { *cells(row) = std::bit_cast<std::uint32_t>(head); }
-  void set_waits(RowIndex row, unsigned hold, Standing standing) {
-    const unsigned waits = static_cast<unsigned>(standing) << hold_bits | hold;
+  void set_waits(RowIndex row, unsigned field, unsigned value) {
+    const unsigned waits = (head(row).waits & ~field) | value;
     set_head(row, {best_column(row), static_cast<std::uint16_t>(waits)});
   }
 

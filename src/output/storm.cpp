@@ -1,0 +1,43 @@
+#include "output/storm.hpp"
+
+#include <algorithm>
+
+namespace kestrel {
+namespace {
+
+constexpr unsigned rows_in_a_heavy_loss = 256;
+constexpr Duration span_of_a_heavy_loss = Milliseconds{500};
+constexpr Duration lag_of_a_late_router = Milliseconds{50};
+// One cut's sessions expire over 3 s, and their withdrawals have 5 s more.
+constexpr Duration longest_swamping = Seconds{8};
+// When this share of the table is gone, every router is busy with the same withdrawals, and those
+// that finish first must not bury the others in announcements.
+constexpr std::size_t depleting_share = 8;
+constexpr Duration wait_when_depleted = Seconds{2};
+
+}  // namespace
+
+void Storm::note_loss(Instant now) {
+  if (now - counting_since_ >= span_of_a_heavy_loss) {
+    counting_since_ = now;
+    losses_ = 0;
+  }
+  if (++losses_ % rows_in_a_heavy_loss == 0) last_heavy_loss_ = now;
+}
+
+void Storm::note_table_size(std::size_t routes, Instant now) {
+  const bool is_calm = now - last_heavy_loss_ >= wait_when_depleted;
+  full_table_size_ = is_calm ? routes : std::max(full_table_size_, routes);
+  is_depleted_ = full_table_size_ - routes > full_table_size_ / depleting_share;
+}
+
+void Storm::update(Instant now, Duration lag, Duration hold_time) {
+  if (now - last_heavy_loss_ >= (is_depleted_ ? wait_when_depleted : hold_time)) {
+    began_ = never;
+  } else if (lag >= lag_of_a_late_router) {
+    began_ = std::min(began_, now);
+  }
+  is_swamping_ = began_ != never && now - began_ < longest_swamping;
+}
+
+}  // namespace kestrel
