@@ -22,7 +22,10 @@ constexpr Duration longest_hold_when_swamped = Seconds{5};
 }  // namespace
 
 void Pacer::note_lag(Duration lag, Instant now) {
-  if (lag > ordinary_lag) prompt_probes_ = 0;
+  if (lag > ordinary_lag) {
+    prompt_probes_ = 0;
+    storm_.note_late_turn();
+  }
   if (now >= next_probe_) {
     next_probe_ = now + probe_interval;
     if (lag <= ordinary_lag && ++prompt_probes_ >= prompt_probes_to_forget) worst_lag_ = {};

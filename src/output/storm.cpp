@@ -14,6 +14,7 @@ constexpr Duration longest_swamping = Seconds{8};
 // that finish first must not bury the others in announcements.
 constexpr std::size_t depleting_share = 8;
 constexpr Duration wait_when_depleted = Seconds{2};
+constexpr unsigned late_turns_on_a_busy_host = 3;  // one is only a pause
 
 }  // namespace
 
@@ -26,13 +27,14 @@ void Storm::note_loss(Instant now) {
 }
 
 void Storm::note_table_size(std::size_t routes, Instant now) {
-  const bool is_calm = now - last_heavy_loss_ >= wait_when_depleted;
-  full_table_size_ = is_calm ? routes : std::max(full_table_size_, routes);
+  if (now - last_heavy_loss_ >= wait_when_depleted) full_table_size_ = late_turns_ = 0;
+  full_table_size_ = std::max(full_table_size_, routes);
   is_depleted_ = full_table_size_ - routes > full_table_size_ / depleting_share;
 }
 
 void Storm::update(Instant now, Duration lag, Duration hold_time) {
-  if (now - last_heavy_loss_ >= (is_depleted_ ? wait_when_depleted : hold_time)) {
+  const bool waits_long = is_depleted_ && late_turns_ >= late_turns_on_a_busy_host;
+  if (now - last_heavy_loss_ >= (waits_long ? wait_when_depleted : hold_time)) {
     began_ = never;
   } else if (lag >= lag_of_a_late_router) {
     began_ = std::min(began_, now);

@@ -13,6 +13,7 @@ namespace kestrel {
 class Storm {
  public:
   void note_loss(Instant now);
+  void note_late_turn() { ++late_turns_; }
   void note_table_size(std::size_t routes, Instant now);
   // `hold_time` is how long a withdrawal that is on its way may take to arrive.
   void update(Instant now, Duration lag, Duration hold_time);
@@ -24,6 +25,7 @@ class Storm {
   Instant counting_since_;
   Instant last_heavy_loss_;
   std::size_t full_table_size_ = 0;
+  unsigned late_turns_ = 0;
   bool is_depleted_ = false;
   Instant began_ = never;
   bool is_swamping_ = false;

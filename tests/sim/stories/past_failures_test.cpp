@@ -33,5 +33,7 @@ TEST(PastFailures, ACollisionWasDecidedWithTheAnswerStillUnread) { replay({26655
 
 TEST(PastFailures, ACutHidTheCloseOfACollisionsLoser) { replay({6301127}); }
 
+TEST(PastFailures, OnePauseDuringHeavyLossesWasTakenForABusyHost) { replay({920005}); }
+
 }  // namespace
 }  // namespace kestrel::sim

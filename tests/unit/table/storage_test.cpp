@@ -50,5 +50,23 @@ TEST(OfferStore, KeepsOneCopyForAsLongAsItIsReferredTo) {
   });
 }
 
+TEST(OfferStore, GivesTheRoomOfUnusedOffersToOthersOfAnySize) {
+  OfferStore store{1};
+  std::uint32_t serial = 0;
+  OfferId highest_at_first = OfferId::none;
+  for (int round = 0; round < 50; ++round) {
+    std::vector<OfferId> ids;
+    for (std::size_t offer = 0; offer < 3000; ++offer) {
+      // Each size leaves in a block, and comes back among the others.
+      const std::size_t words = 4 + (round % 2 == 0 ? offer / 1000 : offer % 3);
+      ids.push_back(store.intern(std::vector<std::uint32_t>(words, ++serial)));
+    }
+    if (round == 0) highest_at_first = std::ranges::max(ids);
+    EXPECT_LT(std::to_underlying(std::ranges::max(ids)), 2 * std::to_underlying(highest_at_first));
+    for (const OfferId id : ids) store.release(id);
+    EXPECT_EQ(store.size(), 0);
+  }
+}
+
 }  // namespace
 }  // namespace kestrel::sim
