@@ -106,8 +106,9 @@ that work is announcements, many of routes that are about to die. So a router th
 [swamped](pacing.md#when-a-storm-swamps-the-router) now holds its announcements back.
 
 On the small machines, the late routes in one partition fell from 2.5 million to 1.2 million (the mean of
-three) and then to 0.2 to 0.6 million. The promise is still broken there, mostly by hubs. In the 8 s that
-matter, a hub among that many daemons gets about 0.2 s of CPU, and no one function takes over 6% of it.
+three) and then to 0.2 to 0.6 million. The rest came from routers that
+[left that state too early](pacing.md#when-a-storm-ends). Tidying now waits for a storm's end as well, and
+unused offers are erased only when others need the room.
 
 ## The carrier's tail
 
@@ -148,10 +149,10 @@ A repair is now as long as its work: about 3 µs of CPU an UPDATE, in a flat pro
 cost 200 to 500 ns each on these virtual machines. So a carrier whose cut moves 25 million UPDATEs, not
 11, still misses its target. BFD takes 7% of the processors meanwhile.
 
-Not tried: reading BFD packets only when it is time to send. And, for promise 2:
+Not tried: reading BFD packets only when it is time to send. And, for promise 2 on a machine that is too slow
+even for the withdrawals alone:
 
 - letting a swamped router read first the neighbors that are sending withdrawals;
-- letting one that has lost no session of its own delay its withdrawals, which would move about a sixth of
-  the work past the deadline, but breaks the rule that a withdrawal never waits;
-- a cheaper purge, which is a tenth of a hub's time, since each lost session costs a pass over its table;
-- counting a router as swamped at once when one session expires and others have long been silent.
+- announcing nothing that was learned from a session that has missed two keepalives. The 2.5 s before the
+  busy sessions expire are spent on moving routes to them;
+- sharing the encoding of withdrawals among neighbors, which is a tenth of a hub's time.

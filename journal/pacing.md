@@ -8,7 +8,7 @@ one UPDATE on each session that carried the route. The aim was 1.2, with a backu
 **Shipped: hold on loss.** A router that loses its installed route installs the backup and sends
 every withdrawal at once, but announces nothing for that prefix during a hold. Colleagues get a
 withdrawal meanwhile. The hold is 3 round trips plus 8 times the event loop's lag beyond 15 ms, kept
-between 100 and 900 ms, and its length is judged when it would end. The last three sections refine it,
+between 100 and 900 ms, and its length is judged when it would end. The last four sections refine it,
 and the rows marked *shipped* are from before them.
 
 It costs 1.00 times the floor on 1,000 daemons, and on five daemons a backup reached the customer 111
@@ -200,10 +200,10 @@ date when a hold begins now gets a withdrawal. With flapping sources, the oldest
 
 ## When a storm swamps the router
 
-`flush` was rejected for withdrawing routes that still work. But a router that has had heavy losses for
-1.5 s, and runs late, cannot do everything, and promise 2 says what comes first. It then withdraws every
-lost or replaced route at once, and holds announcements until the losses stop, it runs on time, or 5 s
-have passed. Most cuts are over before that begins, and a busy router without heavy losses never enters it.
+`flush` was rejected for withdrawing routes that still work. But a router that has heavy losses and runs
+late cannot do everything, and promise 2 says what comes first. In the first design, after 1.5 s of that, it
+withdrew every lost or replaced route at once, and held announcements until the losses stopped, it ran on
+time, or 5 s had passed.
 
 The partition of 2,400 daemons, each pair side by side on one machine, the first beside other work too:
 
@@ -220,5 +220,62 @@ million against 24).
 
 The first version had three faults, all found by reading. An ordinary hold could queue behind a long one.
 A change that neighbors cannot see began a long hold without the withdrawal. And lateness was read from
-the hold's length, so one distant neighbor made an idle router count as late. The simulator's campaigns
-never reach this state, so it has a story of its own.
+the hold's length, so one distant neighbor made an idle router count as late.
+
+## When a storm ends
+
+That design still broke promise 2 on small machines. Counters in every daemon showed why: announcements
+went on at nearly their full rate through the storm. A router that holds its announcements sleeps, the
+scheduler wakes a sleeper promptly even on a saturated host, and so the router concluded that the storm was
+over. **Lag can tell that a storm has begun, but not that it has ended.** The same reading had hidden the
+failure: the lab's search is slow on a starved machine, so these figures come from counting, in the daemons,
+each dead route as it leaves a neighbor.
+
+[one-gate.patch](experiments/pacing/one-gate.patch) adds to 179b588 the counters and the variants below, as
+one gate on all of a router's output. The partition on 14 cores, without churn, single runs:
+
+| announcements wait | 99% of dead routes gone, s | million UPDATEs | clean, s |
+| --- | --- | --- | --- |
+| as in the first design | 17.5 | 45 | 18.7 |
+| while the router runs late | 16.8 | 36 | 18.1 |
+| and so do withdrawals that are not for its own lost sessions | 16.7 | 62 | 21.5 |
+| those too, late or not | 9.1 | 93 | 83 |
+| **from when it runs late until 2 s after the last heavy loss** | 13.0 | 30 | 19.2 |
+| or until 300 ms without lag or loss | 14.0 | 32 | 16.1 |
+
+The fourth row shows what strict priority could give, and why it cannot be had: each router in a chain adds
+its own wait. The fifth worked, but a fixed 2 s would nearly double the repair after a carrier's cut, where
+backups are alive. So the question became how a router can tell the two apart. On 26 small machines, with
+churn, one partition a figure:
+
+| the wait after the last heavy loss | last dead route leaves a neighbor, s | cost to a carrier's cut with BFD |
+| --- | --- | --- |
+| the first design | 16.4 | |
+| a hold, and a quarter of the storm's length | 14.3, 16.4 | 0.2 s |
+| a hold, and half of it | 14.0, 15.3 | 0.6 s |
+| 2 s for all | 12.7 | not run |
+| 2 s at routers whose sessions to two networks fell silent | 16.6 | not run |
+| the same, and a quarter of the length at the others | 13.3 | not run |
+| **2 s while an eighth of the table is gone; otherwise a hold** | 13.1, 13.4, 13.9, 17.5 | none seen |
+
+When prefixes vanish, waiting is nearly free, and every router can see them vanish. When they only move, the
+table fills again as the backups come, and the wait ends by itself. The 17.5 s was on one slow machine, whose
+withdrawals alone took until after 14 s. Entering the state at once, and not after 1.5 s, also about halves the
+UPDATEs after the cut of a member with 10% of the table.
+
+The shipped form keeps holds by row and has no gate. A gate cannot tell a stale route from one that is only
+being sent again, and would withdraw a whole table from a neighbor that had asked for a refresh.
+
+What else failed:
+
+- **Raising the daemon's priority** while it owed withdrawals, in five runs: 16.1 to 19.1 s. It starved the
+  routers that had yet to notice their own losses.
+- **Turns of 2 ms** while swamped: no gain on 14 cores or on the machines.
+- **Withdrawing only what the router's own lost sessions had carried** saved about a tenth of the withdrawals, but left
+  dead routes that had come through a colleague for as long as the storm lasted.
+- **The first version of the rule** took one pause for a busy host, and an idle router withheld routes for 2 s.
+  The simulator found it, in one seed of 2,000. The long wait now needs three late turns.
+
+A wrong guess cost the most time: that most of the work was path exploration. It is not. The partition needs
+some 110 million withdrawals of a row and 45 million announcements at the least, so pacing can reorder the work but
+hardly shrink it. Another was that sessions expire over 3 s. Under churn the busy ones all expire in the same half second.

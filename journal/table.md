@@ -86,6 +86,11 @@ Dead prefixes keep their ids until they are a fifth of the table, and then until
 25 s have passed. A member that returns finds its groups where they were, and a cut pays for no hash
 deletions. Without the second condition [a partition broke promise 2](exchange.md#freeing-ids-broke-promise-2).
 
+Unused offers wait too. Erasing one from its index was about 5% of a partition's profile, so they are chained
+through their own first word, and each new offer erases two. A list beside them, which let a returning route
+find its offer again, was tried first: its growth touched fresh huge pages in mid-repair, and clearing those
+went from 3% of the profile to 5 or 6%.
+
 ## Finding runs
 
 Prefixes mostly arrive in runs of consecutive ids, so only a run's first is hashed. But a withdrawal holds
@@ -98,4 +103,5 @@ prefixes at a time. Shuffled feeds, which have no runs, gained nothing.
 | also tried | result |
 | --- | --- |
 | keep each offer's hash, so that freeing it reads one line | 0.5% of the profile, for 4 bytes an offer |
+| leave a quartet at its first odd prefix, with no branch for each | 1% of the profile |
 | prefetch only the two lines of a wide row that a losing offer needs | *wide* took 0.90 to 1.02 s against 0.75 to 0.83 |
