@@ -113,7 +113,9 @@ Instant Exporter::run(Instant now, std::size_t rows_in_a_slice) {
   const auto release = [&](PageId id, RowIndex row) {
     for (BankState& bank : banks_) bank.outbox.schedule(id, row);
   };
-  if (pacer_.run(table_, now, release)) flush_held_routes();
+  const bool was_flushing = pacer_.is_flushing();
+  pacer_.run(table_, now, release);
+  if (pacer_.is_flushing() && !was_flushing) flush_held_routes();
   for (BankState& bank : banks_) advance_marking(bank, rows_in_a_slice);
   if (!revisions_.empty()) {
     ExportRevision& revision = revisions_.front();

@@ -34,9 +34,9 @@ class Pacer {
   [[nodiscard]] bool is_swamped() const { return storm_.is_swamping(); }
   [[nodiscard]] bool is_flushing() const { return is_flushing_; }
 
-  // Calls `released(page, row)` for each row whose hold has ended. Says whether flushing begins.
+  // Calls `released(page, row)` for each row whose hold has ended.
   template <typename Released>
-  bool run(Table& table, Instant now, const Released& released) {
+  void run(Table& table, Instant now, const Released& released) {
     storm_.update(now, recent_lag(now), hold_time(now));
     for (; !holds_.empty() && end_of_first_hold(now) <= now; holds_.pop_front()) {
       for_each_page(table, holds_.front().pages, [&](PageId id) {
@@ -48,7 +48,7 @@ class Pacer {
         }
       });
     }
-    return !std::exchange(is_flushing_, should_flush(now)) && is_flushing_;
+    is_flushing_ = should_flush(now);
   }
   [[nodiscard]] auto held_pages() const {
     return holds_ | std::views::transform(&Hold::pages) | std::views::join;

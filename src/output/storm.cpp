@@ -27,7 +27,10 @@ void Storm::note_loss(Instant now) {
 }
 
 void Storm::note_table_size(std::size_t routes, Instant now) {
-  if (now - last_heavy_loss_ >= wait_when_depleted) full_table_size_ = late_turns_ = 0;
+  if (now - last_heavy_loss_ >= wait_when_depleted) {  // the next storm starts afresh
+    full_table_size_ = 0;
+    late_turns_ = 0;
+  }
   full_table_size_ = std::max(full_table_size_, routes);
   is_depleted_ = full_table_size_ - routes > full_table_size_ / depleting_share;
 }

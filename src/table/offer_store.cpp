@@ -32,12 +32,18 @@ std::uint32_t OfferStore::hash(Offer::Words words) const {
 
 OfferId OfferStore::intern(Offer::Words words, std::uint32_t hash) {
   const std::uint32_t found = ids_.find(hash, [&](std::uint32_t id) {
-    return record(OfferId{id})[length] == words.size() &&
-           std::ranges::equal(words_of(OfferId{id}), words);
+    const std::uint32_t* stored = record(OfferId{id});
+    return std::ranges::equal(Offer::Words{stored + header_words, stored[length] & ~unused_flag},
+                              words);
   });
   if (found != decltype(ids_)::absent) {
-    retain(OfferId{found});
-    return OfferId{found};
+    if ((record(OfferId{found})[length] & unused_flag) == 0) {
+      retain(OfferId{found});
+      return OfferId{found};
+    }
+    // An unused twin leaves the index now, or a flapping route would pile them up under one hash.
+    ids_.erase(hash, found, unneeded);
+    record(OfferId{found})[length] |= unindexed_flag;
   }
   // Two for one, since the room of the first may be of another size.
   erase_one_unused();
@@ -79,9 +85,15 @@ void OfferStore::erase_one_unused() {
   if (unused_ == OfferId::none) return;
   const OfferId id = std::exchange(unused_, OfferId{record(unused_)[next_unused]});
   prefetch_whole(unused_);
-  record(id)[length] &= ~unused_flag;
+  const bool is_indexed = (record(id)[length] & unindexed_flag) == 0;
+  record(id)[length] &= ~(unused_flag | unindexed_flag);
   const Offer::Words words = words_of(id);
-  const Erased erased{id, hash(words), size_class(header_words + words.size()).number};
+  const std::size_t size = size_class(header_words + words.size()).number;
+  if (!is_indexed) {
+    free_by_size_class_[size].push_back(id);
+    return;
+  }
+  const Erased erased{id, hash(words), size};
   ids_.prefetch(erased.hash);
   record(id)[length] = 0;
   recycle(std::exchange(erased_[erased_count_++ % erased_.size()], erased));

@@ -54,7 +54,8 @@ class OfferStore {
   static constexpr std::size_t length = 1;
   static constexpr std::size_t header_words = 2;
   static constexpr std::size_t next_unused = references;
-  static constexpr std::uint32_t unused_flag = 1U << 31;  // in the length, so that nothing matches
+  static constexpr std::uint32_t unused_flag = 1U << 31;  // both are in the length
+  static constexpr std::uint32_t unindexed_flag = 1U << 30;
 
   // An unused offer that leaves the index once its bucket has been loaded.
   struct Erased {
