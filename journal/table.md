@@ -89,7 +89,8 @@ deletions. Without the second condition [a partition broke promise 2](exchange.m
 Unused offers wait too. Erasing one from its index was about 5% of a partition's profile, so they are chained
 through their own first word, and each new offer erases two. A list beside them, which let a returning route
 find its offer again, was tried first: its growth touched fresh huge pages in mid-repair, and clearing those
-went from 3% of the profile to 5 or 6%.
+went from 3% of the profile to 5 or 6%. The chain's first version left a flapping route's unused twins under one
+hash, which took quadratic time (6 s for 100,000 routes); a twin now leaves the index when it is met.
 
 ## Finding runs
 
