@@ -8,8 +8,15 @@ namespace {
 
 using namespace std::chrono_literals;
 
+Config four_customers_and_a_colleague() {
+  Config config = customers(5);
+  config.neighbors.back().session.asn = config.asn;
+  config.neighbors.back().session.relationship = Relationship::internal;
+  return config;
+}
+
 // One neighbor flaps 300 routes ten times a second. Two others offer one more prefix, which a
-// bystander is told of.
+// bystander and a colleague are told of.
 class Storm : public testing::Test {
  protected:
   static constexpr std::uint32_t flapping_routes = 300;
@@ -37,21 +44,40 @@ class Storm : public testing::Test {
     stage.router.received(lines.at(neighbor), message.bytes(), false, stage.now);
   }
 
+  void flap(std::uint32_t routes) {
+    for (std::uint32_t route = 0; route < routes; ++route) announce(flapper, route);
+    for (std::uint32_t route = 0; route < routes; ++route) withdraw(flapper, route);
+  }
+
+  // The route is not lost, but the backup is now better.
+  void worsen_the_primary() { announce(primary, watched, {.origin = Origin::incomplete}); }
+
+  Pacer& pacer() { return stage.router.rib().exporter.pacer(); }
+
+  void take_turn(Duration lag) {
+    pacer().note_lag(lag, stage.now);
+    while (stage.router.run(stage.now) <= stage.now) continue;
+    stage.now += 10ms;
+  }
+
   void rage(Duration span, Duration lag) {
-    Pacer& pacer = stage.router.rib().exporter.pacer();
-    for (const Instant end = stage.now + span; stage.now < end; stage.now += 10ms) {
-      if (turns_++ % 10 == 0) {
-        for (std::uint32_t route = 0; route < flapping_routes; ++route) announce(flapper, route);
-        for (std::uint32_t route = 0; route < flapping_routes; ++route) withdraw(flapper, route);
-      }
-      pacer.note_lag(lag, stage.now);
-      while (stage.router.run(stage.now) <= stage.now) continue;
+    for (const Instant end = stage.now + span; stage.now < end;) {
+      if (turns_++ % 10 == 0) flap(flapping_routes);
+      take_turn(lag);
     }
+  }
+
+  [[nodiscard]] std::size_t rows() {
+    const Table& table = stage.router.rib().table;
+    std::size_t rows = 0;
+    for (PageId id = 0; id < table.page_count(); ++id) rows += table.page(id).row_count();
+    return rows;
   }
 
   // Each announcement or withdrawal counts. The flapping routes never last until a turn.
   [[nodiscard]] std::uint64_t told() const { return bystander().history().sent.prefixes; }
   [[nodiscard]] const Neighbor& bystander() const { return *stage.router.neighbors()[3]; }
+  [[nodiscard]] const Neighbor& colleague() const { return *stage.router.neighbors()[4]; }
   [[nodiscard]] bool bystander_has_the_dead_route(std::uint64_t told_before) const {
     return bystander().advertised() == 1 && told() == told_before;
   }
@@ -59,8 +85,8 @@ class Storm : public testing::Test {
   static constexpr std::uint32_t primary = 0;
   static constexpr std::uint32_t backup = 1;
   static constexpr std::uint32_t flapper = 2;
-  ScriptedRouter stage{customers(4)};
-  std::array<ConnectionId, 4> lines{};
+  ScriptedRouter stage{four_customers_and_a_colleague()};
+  std::array<ConnectionId, 5> lines{};
 
   void SetUp() override {
     for (std::size_t at = 0; at < lines.size(); ++at) lines.at(at) = stage.establish(at);
@@ -105,6 +131,94 @@ TEST_F(Storm, ARouteLostAfterAChangeThatNeighborsCannotSeeDoesNotStay) {
   withdraw(primary, watched);
   rage(1500ms, 200ms);
   EXPECT_FALSE(bystander_has_the_dead_route(before));
+}
+
+TEST_F(Storm, AVisibleChangeAfterAnInvisibleOneIsFlushedWithTheRest) {
+  rage(300ms, 200ms);
+  announce(primary, watched, {.med = 7});
+  rage(300ms, 200ms);
+  worsen_the_primary();
+  rage(800ms, 200ms);
+  EXPECT_EQ(bystander().advertised(), 1);
+  rage(200ms, 200ms);
+  EXPECT_EQ(bystander().advertised(), 0);
+}
+
+TEST_F(Storm, WhileFlushingOnlyAVisibleChangeIsWithdrawn) {
+  rage(2s, 200ms);
+  announce(primary, watched, {.med = 7});
+  rage(300ms, 200ms);
+  EXPECT_EQ(bystander().advertised(), 1);
+  worsen_the_primary();
+  take_turn(200ms);
+  EXPECT_EQ(bystander().advertised(), 0);
+}
+
+TEST_F(Storm, AColleagueKeepsAReplacedRouteUntilFlushingBegins) {
+  rage(300ms, 200ms);
+  worsen_the_primary();
+  rage(1100ms, 200ms);
+  EXPECT_EQ(colleague().advertised(), 1);
+  rage(200ms, 200ms);
+  EXPECT_EQ(colleague().advertised(), 0);
+}
+
+TEST_F(Storm, AColleagueLosesALostRouteAtOnceEvenInAHoldThatBeganWithoutALoss) {
+  rage(300ms, 200ms);
+  worsen_the_primary();
+  rage(300ms, 200ms);
+  withdraw(backup, watched);
+  take_turn(200ms);
+  EXPECT_EQ(colleague().advertised(), 0);
+  EXPECT_EQ(bystander().advertised(), 1);
+}
+
+TEST_F(Storm, ATrickleOfLossesNeverSwampsALateRouter) {
+  for (int turn = 0; turn < 300; ++turn) {
+    flap(5);
+    take_turn(200ms);
+    ASSERT_FALSE(pacer().is_swamped()) << turn;
+  }
+}
+
+TEST_F(Storm, EndlessLossesSwampARouterAndDelayItsTidyingForEightSeconds) {
+  constexpr std::uint32_t dead_rows = 5000;
+  flap(dead_rows);
+  rage(7900ms, 200ms);
+  EXPECT_TRUE(pacer().is_swamped());
+  EXPECT_GT(rows(), dead_rows);
+  rage(200ms, 200ms);
+  EXPECT_FALSE(pacer().is_swamped());
+  EXPECT_LE(rows(), flapping_routes + 1);
+}
+
+struct OneHeavyLoss : Storm {
+  // The loss finds the router late. Returns how long a new route then waits.
+  Duration wait_to_announce(std::uint32_t routes_left, Duration later_lag) {
+    const std::uint32_t routes = flapping_routes + routes_left;
+    for (std::uint32_t route = 0; route < routes; ++route) announce(flapper, route);
+    stage.run();
+    const Instant lost_at = stage.now;
+    for (std::uint32_t route = 0; route < flapping_routes; ++route) withdraw(flapper, route);
+    take_turn(200ms);
+
+    const std::uint64_t before = told();
+    announce(primary, watched + 1);
+    while (told() == before && stage.now < lost_at + 10s) take_turn(later_lag);
+    return std::chrono::floor<std::chrono::duration<int, std::deci>>(stage.now - lost_at);
+  }
+};
+
+TEST_F(OneHeavyLoss, OfOverAnEighthOfTheTableDelaysALateRoutersAnnouncementsByTwoSeconds) {
+  EXPECT_EQ(wait_to_announce(2000, 200ms), 2s);
+}
+
+TEST_F(OneHeavyLoss, OfUnderAnEighthDelaysThemByOneHold) {
+  EXPECT_EQ(wait_to_announce(2200, 200ms), 900ms);
+}
+
+TEST_F(OneHeavyLoss, HardlyDelaysThemIfTheRouterWasLateOnlyOnce) {
+  EXPECT_EQ(wait_to_announce(2000, 0ms), 100ms);
 }
 
 struct DistantStorm : Storm {
