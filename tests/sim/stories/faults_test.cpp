@@ -78,8 +78,8 @@ TEST(Pause, NorIsAnOldHandshake) {
 }
 
 // Two routers dial each other at nearly the same time. Stops at a random point of that.
-std::array<RouterIndex, 2> begin_a_collision(SimulatedExchange& net) {
-  net.defaults = {.cable = {.delay = 10ms}, .temper = {.lag = 20ms}};
+std::array<RouterIndex, 2> begin_a_collision(SimulatedExchange& net, std::size_t buffer = 65536) {
+  net.defaults = {.cable = {.delay = 10ms, .buffer = buffer}, .temper = {.lag = 20ms}};
   const auto [low, high] = net.add_members(Asn{100}, Asn{200});
   net.peer(low, high);
   net.edit(high, low).passive = true;
@@ -103,21 +103,30 @@ TEST(Pause, InTheMiddleOfACollisionResetsNoSession) {
 
 // One end closes the loser, and the cut hides both that and its answer on the winner. The other end
 // falls back on the loser, which only its hold timer can end.
-TEST(OneWayCut, InTheMiddleOfACollisionMayLeaveASessionOnTheClosedLoser) {
+unsigned sessions_on_the_closed_loser(std::size_t buffer, bool both_ways) {
   unsigned on_the_loser = 0;
   for (std::uint64_t seed = 0; seed < 1000; ++seed) {
     SimulatedExchange net{Seed{seed}};
-    const auto [low, high] = begin_a_collision(net);
+    const auto [low, high] = begin_a_collision(net, buffer);
 
     net.cut_one_way(low, high);
+    if (both_ways) net.cut_one_way(high, low);
     net.advance(7s);
     const Socket* socket = net.node(high).monitor().session_with(low);
     if (socket != nullptr && socket->missed_the_close) ++on_the_loser;
     net.advance(3s);
 
-    ASSERT_FALSE(net.is_established(high, low));
+    EXPECT_FALSE(net.is_established(high, low));
   }
-  EXPECT_GT(on_the_loser, 0);
+  return on_the_loser;
+}
+
+TEST(OneWayCut, InTheMiddleOfACollisionMayLeaveASessionOnTheClosedLoser) {
+  EXPECT_GT(sessions_on_the_closed_loser(65536, false), 0);
+}
+
+TEST(FiberCut, MayAlsoStrandTheLosersCloseBehindASmallWindow) {
+  EXPECT_GT(sessions_on_the_closed_loser(32, true), 0);
 }
 
 TEST_F(Multihomed, ACutThatHidesTheCloseOfAHealthySessionDoesNotExcuseIt) {

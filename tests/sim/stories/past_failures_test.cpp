@@ -31,7 +31,7 @@ TEST(PastFailures, AHandshakeTimedOutJustAsAPausedNeighborWoke) { replay({153021
 
 TEST(PastFailures, ACollisionWasDecidedWithTheAnswerStillUnread) { replay({26655, 39634}); }
 
-TEST(PastFailures, ACutHidTheCloseOfACollisionsLoser) { replay({6301127}); }
+TEST(PastFailures, ACutHidTheCloseOfACollisionsLoser) { replay({6301127, 1070561}); }
 
 TEST(PastFailures, OnePauseDuringHeavyLossesWasTakenForABusyHost) { replay({920005}); }
 

@@ -96,7 +96,10 @@ void Network::note_read(Socket& socket, std::size_t count) {
     stream.bytes.clear();
     stream.discarded = stream.read;
   }
-  if (sender.cable->is_cut || socket.cable->is_cut || sender.state == vanished) return;
+  const bool is_cut = sender.cable->is_cut || socket.cable->is_cut;
+  // A FIN waits behind the bytes that the window has not let in, and now it will not open.
+  if (is_cut && stream.has_ended && stream.arrived < stream.written) socket.missed_the_close = true;
+  if (is_cut || sender.state == vanished) return;
   fill_window(sender);
   if (stream.is_blocked) report_room(sender, socket.cable->traits.delay);
 }

@@ -63,7 +63,7 @@ struct Socket {
   bool is_writable = false;
   bool is_reset = false;
   bool ended_without_excuse = false;
-  bool missed_the_close = false;  // a cut swallowed the other end's FIN
+  bool missed_the_close = false;  // a cut kept the other end's FIN from arriving
   Instant answered_at;            // a handshake does not outlive the process that began it
   Instant next_read;
   Instant kept_backed_up_at;  // the last time that a limit on reading left it so
