@@ -68,5 +68,19 @@ TEST(OfferStore, GivesTheRoomOfUnusedOffersToOthersOfAnySize) {
   }
 }
 
+// Twins that stayed would pile up under one hash, and make a flapping route quadratic. It shows
+// from outside because room is given away at once only if its offer is no longer in the index.
+TEST(OfferStore, AnUnusedOfferLeavesTheIndexWhenItsTwinComesHoweverDeepItLies) {
+  OfferStore store{1};
+  const auto intern = [&](std::uint32_t word) { return store.intern(std::vector(4, word)); };
+  const std::array unused{intern(1), intern(2), intern(3)};
+  for (const OfferId id : unused) store.release(id);
+
+  const OfferId twin = intern(1);  // erases the two that lie above the first
+
+  EXPECT_EQ(intern(4), unused[0]);
+  EXPECT_EQ(intern(1), twin);
+}
+
 }  // namespace
 }  // namespace kestrel::sim
