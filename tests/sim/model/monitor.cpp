@@ -27,6 +27,12 @@ void Monitor::neighbor_up(const Neighbor& neighbor) {
   if (socket.cable->to != index) fail(fmt::format("took r{} for r{}", socket.cable->to, index));
   // The other end closed before there was a session, and a cut hid that. So the cut is to blame.
   if (socket.missed_the_close) socket.ended_without_excuse = false;
+  // Or it kept a collision's winner, and has since lost that to a fault.
+  const Socket* winner = socket.peer->closed_in_favor_of;
+  if (winner != nullptr && winner->is_gone() &&
+      witness_.world.now() <= socket.cable->excused_until) {
+    socket.ended_without_excuse = false;
+  }
   sessions_[index] = {&socket, &neighbor, &blueprint_.neighbors.at(index)};
 }
 

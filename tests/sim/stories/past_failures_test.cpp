@@ -33,6 +33,8 @@ TEST(PastFailures, ACollisionWasDecidedWithTheAnswerStillUnread) { replay({26655
 
 TEST(PastFailures, ACutHidTheCloseOfACollisionsLoser) { replay({6301127, 1070561}); }
 
+TEST(PastFailures, AKillTookACollisionsWinnerAway) { replay({41050663}); }
+
 TEST(PastFailures, OnePauseDuringHeavyLossesWasTakenForABusyHost) { replay({920005}); }
 
 }  // namespace

@@ -118,6 +118,9 @@ void Network::close(Socket& socket) {
         world_.now() > socket.cable->excused_until;
   }
   std::erase(machine_of(socket).sockets, &socket);
+  for (const Socket* rival : machine_of(socket).sockets) {
+    if (rival->cable == socket.cable && rival->state == open) socket.closed_in_favor_of = rival;
+  }
   if (std::exchange(socket.state, closed) != dialling) transmit(socket);
 }
 

@@ -59,6 +59,7 @@ struct Socket {
   ConnectionId id{};
   Cable* cable = nullptr;  // outwards
   Socket* peer = nullptr;
+  const Socket* closed_in_favor_of = nullptr;
   State state = State::unborn;
   bool is_writable = false;
   bool is_reset = false;
