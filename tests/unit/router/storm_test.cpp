@@ -81,6 +81,13 @@ class Storm : public testing::Test {
   [[nodiscard]] bool bystander_has_the_dead_route(std::uint64_t told_before) const {
     return bystander().advertised() == 1 && told() == told_before;
   }
+  // The primary withdraws the watched route, and the storm goes on.
+  bool dead_route_outlasts_more_raging() {
+    const std::uint64_t before = told();
+    withdraw(primary, watched);
+    rage(1500ms, 200ms);
+    return bystander_has_the_dead_route(before);
+  }
 
   static constexpr std::uint32_t primary = 0;
   static constexpr std::uint32_t backup = 1;
@@ -117,20 +124,14 @@ TEST_F(Storm, ARouteLostInALullDoesNotWaitBehindLongerHolds) {
   for (int probe = 0; probe < 3; ++probe) {
     stage.router.rib().exporter.pacer().note_lag(0ms, stage.now += 25ms);
   }
-  const std::uint64_t before = told();
-  withdraw(primary, watched);
-  rage(1500ms, 200ms);
-  EXPECT_FALSE(bystander_has_the_dead_route(before));
+  EXPECT_FALSE(dead_route_outlasts_more_raging());
 }
 
 TEST_F(Storm, ARouteLostAfterAChangeThatNeighborsCannotSeeDoesNotStay) {
   rage(2s, 200ms);
   announce(primary, watched, {.med = 7});
   rage(100ms, 200ms);
-  const std::uint64_t before = told();
-  withdraw(primary, watched);
-  rage(1500ms, 200ms);
-  EXPECT_FALSE(bystander_has_the_dead_route(before));
+  EXPECT_FALSE(dead_route_outlasts_more_raging());
 }
 
 TEST_F(Storm, AVisibleChangeAfterAnInvisibleOneIsFlushedWithTheRest) {
