@@ -263,6 +263,10 @@ table fills again as the backups come, and the wait ends by itself. The 17.5 s w
 withdrawals alone took until after 14 s. Entering the state at once, and not after 1.5 s, also about halves the
 UPDATEs after the cut of a member with 10% of the table.
 
+On 14 cores with churn the rule still misses: the last dead route went after 17.8 s, and after 14.4 s when one
+change could wait 8 s and not 5. Few routers on the small machines are swamped early enough for that limit to
+matter, so it stayed at 5 s.
+
 The shipped form keeps holds by row and has no gate. A gate cannot tell a stale route from one that is only
 being sent again, and would withdraw a whole table from a neighbor that had asked for a refresh.
 
