@@ -49,6 +49,7 @@ std::string json_report(const Record& record) {
       {"updates", record.updates},
       {"cpu_s", seconds(record.cpu_seconds)},
       {"peak_memory_bytes", record.peak_memory()},
+      {"longest_search_s", seconds(record.longest_search)},
       {"latest_keepalive_ms", record.latest_keepalive_ms},
       {"bytes_between_hosts", record.bytes_between_hosts},
       {"events", episodes(record)},

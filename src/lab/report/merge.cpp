@@ -54,6 +54,7 @@ void combine(Record& whole, const Record& part) {
   whole.restarts += part.restarts;
   whole.updates += part.updates;
   whole.cpu_seconds += part.cpu_seconds;
+  whole.longest_search = std::max(whole.longest_search, part.longest_search);
   whole.latest_keepalive_ms = std::max(whole.latest_keepalive_ms, part.latest_keepalive_ms);
   whole.bytes_between_hosts += part.bytes_between_hosts;
   append(whole.timelines, part.timelines);

@@ -20,8 +20,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Usage, peak_memory, settled_memory)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Record, scenario, digest, routers, members, sessions, prefixes,
                                    checks_planned, hold_seconds, bfd, hosts, host, began, launched,
                                    episodes, checks, findings, sessions_lost, restarts, updates,
-                                   cpu_seconds, latest_keepalive_ms, bytes_between_hosts, usage,
-                                   timelines)
+                                   cpu_seconds, latest_keepalive_ms, longest_search,
+                                   bytes_between_hosts, usage, timelines)
 // NOLINTEND(misc-use-internal-linkage)
 
 double Episode::clean() const { return finishes.empty() ? 0 : std::ranges::max(finishes); }

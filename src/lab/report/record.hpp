@@ -74,6 +74,7 @@ struct Record {
   Findings findings;
   std::uint64_t sessions_lost = 0;  // on purpose
   std::uint64_t restarts = 0;
+  double longest_search = 0;  // for late routes, in seconds past promise 2's deadline
 
   std::uint64_t updates = 0;
   double cpu_seconds = 0;  // without what reading the tables took

@@ -79,6 +79,11 @@ Table figure_table(const Record& record) {
        fmt::format("{} in {} checks", format_count(routes), record.checks.size())},
       {"sessions reset without cause", format_count(record.findings.count(Flaw::healthy_reset))},
       {"CPU", fmt::format("{:.1f} s", record.cpu_seconds)}};
+  if (record.longest_search > 0) {
+    table.push_back(
+        {"search for late routes",
+         fmt::format("may miss one that was under {:.1f} s late", record.longest_search)});
+  }
   add_forwarding_figures(record, table);
   if (record.usage.contains("kestrel")) {
     table.push_back({"updates sent by kestrel", format_count(record.updates)});

@@ -7,7 +7,6 @@
 #include "lab/network/host_network.hpp"
 #include "lab/network/isolation.hpp"
 #include "lab/support/interruption.hpp"
-#include "lab/support/parallel.hpp"
 
 namespace kestrel::lab {
 namespace {
@@ -156,9 +155,10 @@ void Exchange::refresh(double patience_seconds) {
 }
 
 void Exchange::inspect(const std::vector<RouterIndex>& routers,
-                       const std::function<void(RouterIndex)>& inspect) {
+                       const std::function<void(RouterIndex)>& inspect, unsigned at_once) {
   const double before = fleet_.cpu_seconds();
-  meanwhile([&] { parallel_for(routers.size(), [&](std::size_t i) { inspect(routers[i]); }); });
+  meanwhile(
+      [&] { parallel_for(routers.size(), [&](std::size_t i) { inspect(routers[i]); }, at_once); });
   inspection_cpu_ += fleet_.cpu_seconds() - before;
 }
 

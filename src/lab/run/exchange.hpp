@@ -6,6 +6,7 @@
 #include "lab/run/meter.hpp"
 #include "lab/run/options.hpp"
 #include "lab/run/steps.hpp"
+#include "lab/support/parallel.hpp"
 
 namespace kestrel::lab {
 
@@ -34,7 +35,7 @@ class Exchange {
   // Runs `inspect` for each router on other threads, and keeps observing meanwhile. The CPU time
   // that the daemons use in answering is not counted.
   void inspect(const std::vector<RouterIndex>& routers,
-               const std::function<void(RouterIndex)>& inspect);
+               const std::function<void(RouterIndex)>& inspect, unsigned at_once = usable_cores());
   void meanwhile(const std::function<void()>& task);
   // The routes that the present conditions call for.
   Oracle solve();

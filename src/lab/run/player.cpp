@@ -211,6 +211,7 @@ void Player::wait_until(UnixTime time) {
 void Player::update_record() {
   record_.updates = exchange_.monitor().totals().updates_sent;
   record_.latest_keepalive_ms = exchange_.monitor().totals().latest_keepalive_ms;
+  record_.longest_search = withdrawals_.longest_search();
   record_.cpu_seconds = exchange_.cpu_seconds();
   record_.bytes_between_hosts = exchange_.network().bytes_from_other_hosts();
   exchange_.meter().write_to(record_);

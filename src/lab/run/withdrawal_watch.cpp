@@ -39,7 +39,7 @@ Findings WithdrawalWatch::search() {
   const Scenario& scenario = exchange_.scenario();
   Findings findings;
   std::mutex mutex;
-  exchange_.inspect(routers, [&](RouterIndex router) {
+  const auto search_table = [&](RouterIndex router) {
     const auto look = [&](const RouteGroup& routes) {
       const bool banned = std::ranges::any_of(bans.at(router), [&](const Ban& ban) {
         return routes.neighbor == ban.sender &&
@@ -57,7 +57,11 @@ Findings WithdrawalWatch::search() {
       });
     };
     exchange_.fleet().make(router).read_table(router, look);
-  });
+  };
+  // All at once: a starved router answers slowly, and the others' late routes would go meanwhile.
+  exchange_.inspect(routers, search_table, routers.size());
+  if (!routers.empty())
+    longest_search_ = std::max(longest_search_, unix_now() - loss.at - allowance_);
   return findings;
 }
 

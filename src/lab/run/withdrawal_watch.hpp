@@ -18,6 +18,8 @@ class WithdrawalWatch {
   [[nodiscard]] UnixTime next_deadline() const;
   // Call once the next deadline has passed.
   Findings search();
+  // In seconds past the deadline. A route that was late by less may have been missed.
+  [[nodiscard]] double longest_search() const { return longest_search_; }
 
  private:
   struct Loss {
@@ -38,6 +40,7 @@ class WithdrawalWatch {
 
   Exchange& exchange_;
   double allowance_;
+  double longest_search_ = 0;
   std::deque<Loss> losses_;
   std::map<RouterIndex, UnixTime> resumed_;
 };
