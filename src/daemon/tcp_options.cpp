@@ -99,7 +99,8 @@ ConnectionHealth health_of(int socket) {
           .round_trip = std::chrono::microseconds{std::min(info.tcpi_min_rtt, info.tcpi_rtt)},
           .has_unread = unread > 0,
           .has_unsent = info.tcpi_notsent_bytes > 0,
-          .is_backed_up = unread >= receive_buffer_bytes / 12};
+          .is_backed_up = unread >= receive_buffer_bytes / 12,
+          .is_unanswered = info.tcpi_retransmits >= 2};
 }
 
 }  // namespace kestrel

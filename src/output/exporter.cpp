@@ -20,7 +20,7 @@ void Exporter::change_profile(Slot slot, const ExportProfile& profile) {
   outbox.set_recipient(position_of(slot), std::move(recipient));
   if (before.reflector_client != profile.reflector_client ||
       before.takes_default_route != profile.takes_default_route) {
-    for (BankState& bank : banks_) bank.requested.recheck_audience = true;
+    recheck_audiences();
   }
   if (before.encodes_like(profile)) return;
 
@@ -31,6 +31,10 @@ void Exporter::change_profile(Slot slot, const ExportProfile& profile) {
   }
   const auto includes = [&](auto& revision) { return revision.try_include(slot, before, profile); };
   if (std::ranges::none_of(revisions_, includes)) revisions_.emplace_back(slot, before, profile);
+}
+
+void Exporter::recheck_audiences() {
+  for (BankState& bank : banks_) bank.requested.recheck_audience = true;
 }
 
 // A request during a walk waits for the next one, so it always leads to a complete re-send.

@@ -20,6 +20,8 @@ class Exporter : public TableObserver {
   void add_recipient(Slot slot, Recipient recipient);
   // Sends the neighbor only what the change makes different.
   void change_profile(Slot slot, const ExportProfile& profile);
+  // Call when routes that have not changed may go to other neighbors than before.
+  void recheck_audiences();
   void resend(Slot slot, Family family);
   // Then forget_removed() must visit every page, and end_forgetting() be called, before the slot
   // is used again.

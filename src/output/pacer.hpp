@@ -31,6 +31,10 @@ class Pacer {
   // Begins a hold if the change calls for one, and says whether it did. One that is running is not
   // restarted.
   bool pace(Table& table, const RouteChange& change, Instant now);
+  // Whether routes that will be lost at `loss` are to be withdrawn now.
+  bool grant_head_start(Instant now, Instant loss) {
+    return storm_.grant_head_start(now, recent_lag(now), loss);
+  }
   [[nodiscard]] bool is_swamped() const { return storm_.is_swamping(); }
   [[nodiscard]] bool is_flushing() const { return is_flushing_; }
 

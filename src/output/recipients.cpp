@@ -50,6 +50,7 @@ SlotMask Recipients::audience(const Table& table, OfferId offer, Family family) 
   if (offer == OfferId::none) return 0;
   const Offer route = table.offers[offer];
   const Assessment assessment = route.assessment();
+  if (table.sources[assessment.source].is_given_up) return 0;
   SlotMask audience = masks_.families[family] & within_reach(assessment.reach) &
                       ~kept_from_colleagues(table, assessment.source);
   if (bank_of(assessment.source) == bank_) audience &= ~mask_of(assessment.source);
@@ -62,6 +63,7 @@ const char* Recipients::why_excluded(const Table& table, OfferId offer, Family f
   if (offer == OfferId::none) return "no route is installed";
   const Assessment assessment = table.offers[offer].assessment();
   if (assessment.source == slot_at(bank_, position)) return "the route came from this neighbor";
+  if (table.sources[assessment.source].is_given_up) return "the link that it came by seems cut";
   if ((masks_.families[family] & bit(position)) == 0) {
     return "the session does not carry this family, or we have no next hop for it";
   }

@@ -9,7 +9,9 @@ constexpr unsigned rows_in_a_heavy_loss = 256;
 constexpr Duration span_of_a_heavy_loss = Milliseconds{500};
 constexpr Duration lag_of_a_late_router = Milliseconds{50};
 // One cut's sessions expire over 3 s, and their withdrawals have 5 s more.
-constexpr Duration longest_swamping = Seconds{8};
+constexpr Duration longest_withholding = Seconds{8};
+// Time for an ordinary hold and for announcing what was withheld, before a route may wait again.
+constexpr Duration rest_after_withholding = Seconds{2};
 // When this share of the table is gone, every router is busy with the same withdrawals, and those
 // that finish first must not bury the others in announcements.
 constexpr std::size_t depleting_share = 8;
@@ -38,11 +40,25 @@ void Storm::note_table_size(std::size_t routes, Instant now) {
 void Storm::update(Instant now, Duration lag, Duration hold_time) {
   const bool waits_long = is_depleted_ && late_turns_ >= late_turns_on_a_busy_host;
   if (now - last_heavy_loss_ >= (waits_long ? wait_when_depleted : hold_time)) {
-    began_ = never;
+    is_raging_ = false;
   } else if (lag >= lag_of_a_late_router) {
-    began_ = std::min(began_, now);
+    if (!is_raging_) begin_withholding(now);
+    is_raging_ = true;
   }
-  is_swamping_ = began_ != never && now - began_ < longest_swamping;
+  is_swamping_ = is_raging_ && now - withholding_since_ < longest_withholding;
+  if (is_swamping_) withheld_until_ = std::max(withheld_until_, now);
+}
+
+bool Storm::grant_head_start(Instant now, Duration lag, Instant loss) {
+  if (!is_swamping_ && lag < lag_of_a_late_router) return false;
+  begin_withholding(now);
+  if (loss - withholding_since_ > longest_withholding) return false;
+  withheld_until_ = std::max(withheld_until_, loss);
+  return true;
+}
+
+void Storm::begin_withholding(Instant now) {
+  if (now - withheld_until_ >= rest_after_withholding) withholding_since_ = now;
 }
 
 }  // namespace kestrel

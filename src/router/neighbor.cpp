@@ -48,6 +48,18 @@ void Neighbor::receive(ConnectionId id, Bytes bytes, Instant now) {
   if (const auto flushed = flush_input(); !flushed) session_.reset(flushed.error(), now);
 }
 
+void Neighbor::anticipate_loss(Instant now) {
+  const Instant end = session_.established()->expected_end();
+  Exporter& exporter = parts_.rib.exporter;
+  bool& is_given_up = parts_.rib.table.sources[slot_].is_given_up;
+  if (is_given_up == (end != never)) return;
+  if (!is_given_up && !exporter.pacer().grant_head_start(now, end)) return;
+  is_given_up = !is_given_up;
+  exporter.recheck_audiences();
+  log(is_given_up ? "the link seems cut: withdrawing its routes now, for lack of time"
+                  : "the link works again");
+}
+
 std::size_t Neighbor::received() const {
   return is_established() ? parts_.rib.table.sources[slot_].received : 0;
 }

@@ -61,6 +61,10 @@ class Neighbor : private SessionListener {
   // RFC 8326, in both directions. It ends with the session.
   void set_draining(bool draining);
   void receive(ConnectionId id, Bytes bytes, Instant now);
+  // Promise 2. A router that runs late may need more than the 5 s after the hold time, so it
+  // withdraws the routes of a session that is about to expire, and offers them again if it does
+  // not.
+  void anticipate_loss(Instant now);
   void set_bfd_state(const char* state) { bfd_state_ = state; }
 
   [[nodiscard]] Slot slot() const { return slot_; }

@@ -208,6 +208,7 @@ Instant Router::run_timers(Instant now) {
     next = std::min(next, neighbor->session().run_timers(now));
     if (const Connection* connection = neighbor->session().established()) {
       worst_round_trip = std::max(worst_round_trip, connection->round_trip());
+      neighbor->anticipate_loss(now);
     }
   }
   parts_.rib.exporter.pacer().note_round_trip(worst_round_trip);

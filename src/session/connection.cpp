@@ -8,6 +8,9 @@ namespace {
 
 constexpr Duration recheck_interval = Milliseconds{500};
 
+// The end of a hold time, by when a neighbor has missed two keepalives.
+Duration last_stretch(Duration hold_time) { return std::min<Duration>(hold_time / 4, Seconds{3}); }
+
 }  // namespace
 
 const char* to_string(SessionState state) {
@@ -36,7 +39,7 @@ void Connection::release_buffer() {
 
 void Connection::start_hold_timers(Duration hold_time, Instant now) {
   hold_time_ = hold_time;
-  hold_check_ = hold_time == Duration::zero() ? never : now + hold_time;
+  hold_check_ = hold_time == Duration::zero() ? never : now + hold_time - last_stretch(hold_time);
   last_message_ = now;
   blocked_since_ = never;
   round_trip_ = host_.health(id).round_trip;
@@ -55,8 +58,11 @@ std::optional<ErrorCode> Connection::check_hold_timers(Instant now) {
   round_trip_ = health.round_trip;
   Instant heard = now - health.silence;
   if (!health.has_unread) heard = std::min(heard, last_message_);
-  hold_check_ = heard + hold_time_;
-  if (now < hold_check_) return std::nullopt;
+  const Instant expiry = heard + hold_time_;
+  hold_check_ = expiry - last_stretch(hold_time_);
+  expected_end_ = now >= hold_check_ && health.is_unanswered ? expiry : never;
+  if (now >= hold_check_) hold_check_ = std::min(expiry, now + recheck_interval);
+  if (now < expiry) return std::nullopt;
   // A silence that we impose by not reading lasts until we have, and the neighbor has noticed.
   if (health.is_backed_up) excused_until_ = now + 2 * recheck_interval;
   if (now >= excused_until_) return ErrorCode::hold_timer_expired;

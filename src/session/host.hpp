@@ -28,7 +28,8 @@ struct ConnectionHealth {
   Duration round_trip{};
   bool has_unread = false;
   bool has_unsent = false;
-  bool is_backed_up = false;  // so much is unread that the neighbor may be unable to send
+  bool is_backed_up = false;   // so much is unread that the neighbor may be unable to send
+  bool is_unanswered = false;  // not even the neighbor's TCP acknowledges what we resend
 };
 
 // All that the core asks of the world. The daemon implements it with sockets, and the simulator

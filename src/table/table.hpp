@@ -18,6 +18,7 @@ struct Source {
   RouterId id{};
   Relationship relationship = Relationship::internal;
   bool reflector_client = false;
+  bool is_given_up = false;  // its session is about to end, and its routes go to nobody
   std::size_t received = 0;  // prefixes, before policy
   std::size_t accepted = 0;
 };

@@ -150,6 +150,10 @@ bool Monitor::check_neighbor(const LiveSession& session, const Prefix& prefix,
   const Attributes* held = told.attributes.get();
   const Instant now = witness_.world.now();
   const Instant stale_since = std::min(std::exchange(told.stale_since, never), now);
+  // A late router may withdraw the routes of a link that seems cut, and then owes them afresh.
+  if (held == nullptr && route && route->from != nullptr) {
+    age = std::min(age, now - sessions_.at(route->from->who.index).socket->seemed_cut_at);
+  }
   if (stream.is_blocked || (held == nullptr && age < announcement_deadline)) return false;
 
   const auto due = route ? exported(side_of(session), prefix, *route) : std::nullopt;

@@ -68,6 +68,7 @@ struct Socket {
   Instant answered_at;            // a handshake does not outlive the process that began it
   Instant next_read;
   Instant kept_backed_up_at;  // the last time that a limit on reading left it so
+  Instant seemed_cut_at;      // the last time that it was found silent and unanswered for long
   Stream out;
 
   [[nodiscard]] Stream& in() const { return peer->out; }

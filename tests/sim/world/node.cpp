@@ -183,12 +183,19 @@ std::size_t Node::write(ConnectionId id, Bytes bytes) {
 void Node::close(ConnectionId id) { witness_.network.close(own_socket(id)); }
 
 ConnectionHealth Node::health(ConnectionId id) {
-  const Socket& socket = own_socket(id);
-  return {.silence = world_.now() - socket.in().last_arrival,
+  Socket& socket = own_socket(id);
+  const bool is_unanswered =
+      socket.cable->is_cut || socket.cable->back->is_cut || socket.peer->state == vanished;
+  const Duration silence = world_.now() - socket.in().last_arrival;
+  if (is_unanswered && silence >= loaded_.neighbors.at(socket.cable->to).hold_time * 3 / 4) {
+    socket.seemed_cut_at = world_.now();
+  }
+  return {.silence = silence,
           .round_trip = 2 * socket.cable->traits.delay,
           .has_unread = socket.in().read < socket.in().arrived,
           .has_unsent = socket.out.arrived < socket.out.written,
-          .is_backed_up = socket.is_backed_up()};
+          .is_backed_up = socket.is_backed_up(),
+          .is_unanswered = is_unanswered};
 }
 
 void Node::log(std::string_view line) { narrate(world_, "r{} {}", loaded_.self.index, line); }

@@ -67,6 +67,18 @@ class Storm : public testing::Test {
     }
   }
 
+  // Repeats `step`, and lets no hold timer expire but the silent neighbor's.
+  void keep_alive_for(Duration span, const std::function<void()>& step) {
+    for (const Instant end = stage.now + span; stage.now < end; step()) {
+      for (std::uint32_t at = 0; at < lines.size(); ++at) {
+        if (at == silent) continue;
+        Buffer keepalive;
+        encode_keepalive(keepalive);
+        stage.send(lines.at(at), keepalive.bytes());
+      }
+    }
+  }
+
   [[nodiscard]] std::size_t rows() {
     const Table& table = stage.router.rib().table;
     std::size_t rows = 0;
@@ -94,6 +106,7 @@ class Storm : public testing::Test {
   static constexpr std::uint32_t flapper = 2;
   ScriptedRouter stage{four_customers_and_a_colleague()};
   std::array<ConnectionId, 5> lines{};
+  std::optional<std::uint32_t> silent;
 
   void SetUp() override {
     for (std::size_t at = 0; at < lines.size(); ++at) lines.at(at) = stage.establish(at);
@@ -191,6 +204,75 @@ TEST_F(Storm, EndlessLossesSwampARouterAndDelayItsTidyingForEightSeconds) {
   rage(200ms, 200ms);
   EXPECT_FALSE(pacer().is_swamped());
   EXPECT_LE(rows(), flapping_routes + 1);
+}
+
+// Each storm is shorter than that, and the lull is too short to announce what has been withheld.
+TEST_F(Storm, StormsInQuickSuccessionShareTheEightSeconds) {
+  keep_alive_for(5s, [&] { rage(1s, 200ms); });
+  keep_alive_for(1s, [&] { take_turn(200ms); });
+  ASSERT_FALSE(pacer().is_swamped());
+  keep_alive_for(1s, [&] { rage(1s, 200ms); });
+  EXPECT_TRUE(pacer().is_swamped());
+  keep_alive_for(2s, [&] { rage(1s, 200ms); });
+  EXPECT_FALSE(pacer().is_swamped());
+
+  keep_alive_for(2s, [&] { take_turn(200ms); });
+  keep_alive_for(7s, [&] { rage(1s, 200ms); });
+  EXPECT_TRUE(pacer().is_swamped());
+}
+
+// The primary says nothing more. Its hold time is 9 s.
+struct SilentPrimary : Storm {
+  SilentPrimary() { silent = primary; }
+
+  void cut() { stage.line(lines[primary]).is_cut = true; }
+  void pass(Duration span, Duration lag) {
+    keep_alive_for(span, [&] { take_turn(lag); });
+  }
+  [[nodiscard]] bool is_up() const { return stage.router.neighbors()[primary]->is_established(); }
+};
+
+TEST_F(SilentPrimary, BehindACutLosesItsRoutesAtALateRouterAfterThreeQuartersOfTheHoldTime) {
+  cut();
+  pass(6700ms, 200ms);
+  EXPECT_EQ(bystander().advertised(), 1);
+  pass(100ms, 200ms);
+  EXPECT_EQ(bystander().advertised(), 0);
+  EXPECT_EQ(colleague().advertised(), 0);
+  pass(2100ms, 200ms);
+  EXPECT_TRUE(is_up());
+  pass(1100ms, 200ms);
+  EXPECT_FALSE(is_up());
+  EXPECT_EQ(bystander().advertised(), 1);
+  EXPECT_EQ(colleague().advertised(), 1);
+}
+
+TEST_F(SilentPrimary, GetsThemBackIfTheLinkWorksAgain) {
+  cut();
+  pass(7s, 200ms);
+  ASSERT_EQ(bystander().advertised(), 0);
+  silent.reset();
+  pass(600ms, 200ms);
+  EXPECT_EQ(bystander().advertised(), 1);
+  EXPECT_EQ(colleague().advertised(), 1);
+  EXPECT_TRUE(is_up());
+}
+
+TEST_F(SilentPrimary, KeepsThemAtAPromptRouter) {
+  cut();
+  pass(8900ms, 0ms);
+  EXPECT_EQ(told(), 1);
+}
+
+TEST_F(SilentPrimary, KeepsThemWhileItsTcpAnswers) {
+  pass(8900ms, 200ms);
+  EXPECT_EQ(told(), 1);
+}
+
+TEST_F(SilentPrimary, KeepsThemAtARouterThatHasWithheldRoutesForNearlyEightSeconds) {
+  cut();
+  keep_alive_for(7s, [&] { rage(1s, 200ms); });
+  EXPECT_EQ(bystander().advertised(), 1);
 }
 
 struct OneHeavyLoss : Storm {
