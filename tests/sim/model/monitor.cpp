@@ -10,6 +10,9 @@ namespace {
 constexpr Duration announcement_deadline = Seconds{2};
 constexpr Duration deadline_when_swamped = Milliseconds{5500};
 constexpr Duration review_interval = Milliseconds{500};
+constexpr Duration lag_of_a_late_router = Milliseconds{50};
+// A router remembers its lag for 3 s, and a head start ends within 8 s of the storm's beginning.
+constexpr Duration longest_effect_of_lag = Seconds{3 + 8};
 
 RouterIndex index_of(std::uint16_t port) { return port - Identity::first_port; }
 
@@ -150,11 +153,8 @@ bool Monitor::check_neighbor(const LiveSession& session, const Prefix& prefix,
   const Attributes* held = told.attributes.get();
   const Instant now = witness_.world.now();
   const Instant stale_since = std::min(std::exchange(told.stale_since, never), now);
-  // A late router may withdraw the routes of a link that seems cut, and then owes them afresh.
-  if (held == nullptr && route && route->from != nullptr) {
-    age = std::min(age, now - sessions_.at(route->from->who.index).socket->seemed_cut_at);
-  }
   if (stream.is_blocked || (held == nullptr && age < announcement_deadline)) return false;
+  if (held == nullptr && route && may_be_given_up(*route)) return false;
 
   const auto due = route ? exported(side_of(session), prefix, *route) : std::nullopt;
   const bool is_stale = held != nullptr && due != *held;
@@ -170,6 +170,18 @@ bool Monitor::check_neighbor(const LiveSession& session, const Prefix& prefix,
   }
   if (wait >= announcement_deadline) witness_.saw_swamping = true;
   return false;
+}
+
+// A late router may withdraw the routes of a link that seems cut, and then owes them afresh.
+bool Monitor::may_be_given_up(const Route& route) const {
+  if (route.from == nullptr || !ran_late_at_) return false;
+  const Instant seemed_cut_at = sessions_.at(route.from->who.index).socket->seemed_cut_at;
+  return witness_.world.now() - seemed_cut_at < announcement_deadline &&
+         seemed_cut_at - *ran_late_at_ <= longest_effect_of_lag;
+}
+
+void Monitor::before_turn(Duration lag) {
+  if (lag >= lag_of_a_late_router) ran_late_at_ = witness_.world.now();
 }
 
 void Monitor::check_silence() const {

@@ -38,6 +38,8 @@ class Monitor : private NeighborObserver, private TableObserver {
   // Promise 4, on each new message in the socket's stream.
   void after_encoding(Socket& socket);
   void before_reading(Socket& socket, std::size_t count);
+  // `lag` is how long after the time that the router asked for.
+  void before_turn(Duration lag);
   void after_reconfiguring() { has_all_changed_ = true; }
   // The router has no work left: its choices are right, and it owes no withdrawal.
   void when_idle();
@@ -72,6 +74,7 @@ class Monitor : private NeighborObserver, private TableObserver {
   bool check_prefix(const Prefix& prefix, Duration age);
   bool check_neighbor(const LiveSession& session, const Prefix& prefix,
                       const std::optional<Route>& route, Duration age);
+  [[nodiscard]] bool may_be_given_up(const Route& route) const;
   void check_counters(const LiveSession& session) const;
   [[nodiscard]] std::optional<Route> expected(const Prefix& prefix) const;
   [[nodiscard]] Side side_of(const LiveSession& session) const;
@@ -85,10 +88,11 @@ class Monitor : private NeighborObserver, private TableObserver {
   std::map<RouterIndex, LiveSession> sessions_;
   ByPrefix<Instant> changed_at_;  // of every prefix that the router has met
   ByPrefix<bool> touched_;
-  ByPrefix<bool> unreviewed_;  // changed, and not yet seen to have reached every neighbor
+  ByPrefix<bool> unreviewed_;  // changed or withdrawn, and not yet seen right at every neighbor
   Instant review_at_;
   bool has_all_changed_ = true;
   Instant audit_at_ = never;
+  std::optional<Instant> ran_late_at_;
 };
 
 }  // namespace kestrel::sim

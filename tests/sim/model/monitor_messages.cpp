@@ -34,6 +34,7 @@ void Monitor::after_encoding(Socket& socket) {
     }
     const std::size_t start = transcript.parsed - stream.discarded;
     transcript.parsed += message->size();
+    transcript.unread_ends.push_back(transcript.parsed);
     if (message->type == MessageType::update) {
       note_update(socket, message->body);
     } else if (message->type == MessageType::open && is_antique) {
@@ -86,6 +87,7 @@ void Monitor::note_update(Socket& socket, Bytes body) {
 void Monitor::note_withdrawal(const LiveSession& session, const Prefix& prefix) {
   ++tally_.withdrawn;
   --tally_.held;
+  unreviewed_[prefix] = true;
   if (session.socket->out.transcript.told.erase(prefix) == 0) {
     fail(fmt::format("withdrew {} from r{}, which did not have it", to_string(prefix),
                      session.plan->who.index));
@@ -136,6 +138,10 @@ void Monitor::check_valley_free(const LiveSession& session, const Attributes& at
 
 void Monitor::before_reading(Socket& socket, std::size_t count) {
   Transcript& transcript = socket.in().transcript;
+  for (auto& ends = transcript.unread_ends;
+       !ends.empty() && ends.front() <= socket.in().read + count; ends.pop_front()) {
+    transcript.last_message_read = witness_.world.now();
+  }
   for (auto& pending = transcript.under_way;
        !pending.empty() && pending.front().end <= socket.in().read + count; pending.pop_front()) {
     const Transcript::Statement& statement = pending.front();

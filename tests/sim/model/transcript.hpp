@@ -43,6 +43,8 @@ struct Transcript {
   std::size_t parsed = 0;
   ByPrefix<Told> told;  // as of the last message encoded
   std::list<Statement> under_way;
+  std::deque<std::size_t> unread_ends;  // of messages of every type
+  Instant last_message_read;
   ByPrefix<SharedAttributes> heard;  // as of the last message read
   PerFamily<unsigned> ends_of_rib;
 };

@@ -7,8 +7,8 @@ namespace {
 
 // Seeds that once failed. A change to the campaign's dice gives them another meaning, so each bug
 // also has a story of its own.
-void replay(std::initializer_list<std::uint64_t> seeds) {
-  for (const std::uint64_t seed : seeds) EXPECT_NO_THROW(run_campaign(Seed{seed})) << seed;
+void replay(std::initializer_list<std::uint64_t> seeds, Weather weather = Weather::ordinary) {
+  for (const std::uint64_t seed : seeds) EXPECT_NO_THROW(run_campaign(Seed{seed}, weather)) << seed;
 }
 
 TEST(PastFailures, AFilteredBackupDelayedTheWithdrawal) {
@@ -36,6 +36,10 @@ TEST(PastFailures, ACutHidTheCloseOfACollisionsLoser) { replay({6301127, 1070561
 TEST(PastFailures, AKillTookACollisionsWinnerAway) { replay({41050663}); }
 
 TEST(PastFailures, OnePauseDuringHeavyLossesWasTakenForABusyHost) { replay({920005}); }
+
+TEST(PastFailures, ACutAfterHalfAMessageBroughtAHeadStartForward) {
+  replay({9200022, 9200029}, Weather::stormy);
+}
 
 }  // namespace
 }  // namespace kestrel::sim

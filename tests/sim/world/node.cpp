@@ -13,6 +13,7 @@ constexpr unsigned slow_reads_a_second = 20;
 constexpr unsigned most_turns_without_rest = 2000;
 // Most checks wait for an idle router. With their 2 s, this makes up promise 2's 5 s.
 constexpr Duration longest_work = Seconds{3};
+constexpr Duration longest_head_start = Seconds{3};
 
 }  // namespace
 
@@ -33,6 +34,7 @@ Blueprint& Node::edit() {
 void Node::start() {
   loaded_ = edited_;
   is_edited_ = false;
+  asked_for_ = never;
   machine_.has_power = true;
   machine_.listening_since = world_.now();
   Host& host = *this;
@@ -78,6 +80,7 @@ void Node::wake(Instant due) {
 
 void Node::take_turn() {
   const Instant now = world_.now();
+  if (now >= asked_for_) monitor_->before_turn(now - asked_for_);
   if (std::exchange(is_edited_, false)) reload();
   std::vector<Socket*> sockets = machine_.sockets;
   if (!sockets.empty()) {
@@ -87,6 +90,7 @@ void Node::take_turn() {
   for (Socket* socket : sockets) had_input = serve(*socket) || had_input;
 
   Instant due = router_->run(now);
+  asked_for_ = due;
   turns_without_rest_ = had_input || due > now ? 0 : turns_without_rest_ + 1;
   if (turns_without_rest_ > most_turns_without_rest) {
     world_.fail(fmt::format("r{} spins", loaded_.self.index));
@@ -186,13 +190,19 @@ ConnectionHealth Node::health(ConnectionId id) {
   Socket& socket = own_socket(id);
   const bool is_unanswered =
       socket.cable->is_cut || socket.cable->back->is_cut || socket.peer->state == vanished;
-  const Duration silence = world_.now() - socket.in().last_arrival;
-  if (is_unanswered && silence >= loaded_.neighbors.at(socket.cable->to).hold_time * 3 / 4) {
+  const Stream& in = socket.in();
+  const bool has_unread = in.read < in.arrived;
+  // The beginning of a message does not restart the hold timer.
+  const Instant heard =
+      has_unread ? in.last_arrival : std::min(in.last_arrival, in.transcript.last_message_read);
+  const Duration hold_time = loaded_.neighbors.at(socket.cable->to).hold_time;
+  const Duration left = heard + hold_time - world_.now();
+  if (is_unanswered && left <= std::min(hold_time / 4, longest_head_start)) {
     socket.seemed_cut_at = world_.now();
   }
-  return {.silence = silence,
+  return {.silence = world_.now() - in.last_arrival,
           .round_trip = 2 * socket.cable->traits.delay,
-          .has_unread = socket.in().read < socket.in().arrived,
+          .has_unread = has_unread,
           .has_unsent = socket.out.arrived < socket.out.written,
           .is_backed_up = socket.is_backed_up(),
           .is_unanswered = is_unanswered};

@@ -65,6 +65,7 @@ class Node : private Host {
   Tally tally_;
   Instant running_since_ = never;
   Instant busy_since_ = never;
+  Instant asked_for_ = never;  // by the router, as the time of its next turn
   Instant turn_at_ = never;
   unsigned turns_without_rest_ = 0;
 };

@@ -275,6 +275,23 @@ TEST_F(SilentPrimary, KeepsThemAtARouterThatHasWithheldRoutesForNearlyEightSecon
   EXPECT_EQ(bystander().advertised(), 1);
 }
 
+TEST_F(SilentPrimary, KeepsThemAtARouterThatIsNoLongerLate) {
+  cut();
+  pass(3s, 200ms);
+  pass(5900ms, 0ms);
+  EXPECT_EQ(told(), 1);
+}
+
+// The head start lasts from 6.75 s to 9 s, and the storm begins only a second later.
+TEST_F(SilentPrimary, SharesTheEightSecondsWithAStormThatFollows) {
+  cut();
+  pass(10s, 200ms);
+  keep_alive_for(4s, [&] { rage(1s, 200ms); });
+  EXPECT_TRUE(pacer().is_swamped());
+  keep_alive_for(1s, [&] { rage(1s, 200ms); });
+  EXPECT_FALSE(pacer().is_swamped());
+}
+
 struct OneHeavyLoss : Storm {
   // The loss finds the router late. Returns how long a new route then waits.
   Duration wait_to_announce(std::uint32_t routes_left, Duration later_lag) {
