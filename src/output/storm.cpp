@@ -8,7 +8,7 @@ namespace {
 constexpr unsigned rows_in_a_heavy_loss = 256;
 constexpr Duration span_of_a_heavy_loss = Milliseconds{500};
 constexpr Duration lag_of_a_late_router = Milliseconds{50};
-// One cut's sessions expire over 3 s, and their withdrawals have 5 s more.
+// Promise 2's 5 s, and the 3 s before them in which one cut's sessions are given up or expire.
 constexpr Duration longest_withholding = Seconds{8};
 // Time for an ordinary hold and for announcing what was withheld, before a route may wait again.
 constexpr Duration rest_after_withholding = Seconds{2};
@@ -38,27 +38,25 @@ void Storm::note_table_size(std::size_t routes, Instant now) {
 }
 
 void Storm::update(Instant now, Duration lag, Duration hold_time) {
+  if (is_swamping_) withheld_until_ = std::max(withheld_until_, now);  // a stall is no rest
   const bool waits_long = is_depleted_ && late_turns_ >= late_turns_on_a_busy_host;
   if (now - last_heavy_loss_ >= (waits_long ? wait_when_depleted : hold_time)) {
-    is_raging_ = false;
+    began_ = never;
   } else if (lag >= lag_of_a_late_router) {
-    if (!is_raging_) begin_withholding(now);
-    is_raging_ = true;
+    began_ = std::min(began_, now);
   }
-  is_swamping_ = is_raging_ && now - withholding_since_ < longest_withholding;
-  if (is_swamping_) withheld_until_ = std::max(withheld_until_, now);
+  is_swamping_ = began_ != never && now - began_ < longest_withholding && try_withhold(now, now);
 }
 
 bool Storm::grant_head_start(Instant now, Duration lag, Instant loss) {
-  if (!is_swamping_ && lag < lag_of_a_late_router) return false;
-  begin_withholding(now);
-  if (loss - withholding_since_ > longest_withholding) return false;
-  withheld_until_ = std::max(withheld_until_, loss);
-  return true;
+  return (is_swamping_ || lag >= lag_of_a_late_router) && try_withhold(now, loss);
 }
 
-void Storm::begin_withholding(Instant now) {
-  if (now - withheld_until_ >= rest_after_withholding) withholding_since_ = now;
+bool Storm::try_withhold(Instant now, Instant until) {
+  if (!is_swamping_ && now - withheld_until_ >= rest_after_withholding) withholding_since_ = now;
+  if (until - withholding_since_ >= longest_withholding) return false;
+  withheld_until_ = std::max(withheld_until_, until);
+  return true;
 }
 
 }  // namespace kestrel

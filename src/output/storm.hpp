@@ -24,7 +24,7 @@ class Storm {
   [[nodiscard]] bool is_swamping() const { return is_swamping_; }
 
  private:
-  void begin_withholding(Instant now);
+  bool try_withhold(Instant now, Instant until);
 
   unsigned losses_ = 0;
   Instant counting_since_;
@@ -32,7 +32,7 @@ class Storm {
   std::size_t full_table_size_ = 0;
   unsigned late_turns_ = 0;
   bool is_depleted_ = false;
-  bool is_raging_ = false;
+  Instant began_ = never;
   Instant withholding_since_;
   Instant withheld_until_;
   bool is_swamping_ = false;

@@ -10,9 +10,11 @@ namespace {
 constexpr Duration longest_reading = Milliseconds{500};
 constexpr std::size_t most_bytes_before_announcing = 4 << 20;
 // In rows. Long jobs go in small slices, so that a lone change hardly waits for one; and in larger
-// ones, by a row for each byte just read, so that heavy input cannot starve them.
+// ones, by a row for each byte just read, so that heavy input cannot starve them. Nor can late
+// turns.
 constexpr std::size_t smallest_slice = 2048;
 constexpr std::size_t largest_slice = 65536;
+constexpr Duration lag_for_a_row = std::chrono::microseconds{16};
 // Promise 2. After a session is lost, neighbors hold dead routes until their replacements arrive.
 // So for a while output waits for no input, and outruns it however short of time the router is.
 constexpr Duration repair_time = Seconds{5};
@@ -118,10 +120,12 @@ Instant Router::run(Instant now) {
   set_time(now);
   Rib& rib = parts_.rib;
   Pacer& pacer = rib.exporter.pacer();
-  if (now >= due_) pacer.note_lag(now - due_, now);
+  const Duration lag = now - std::min(due_, now);
+  if (now >= due_) pacer.note_lag(lag, now);
   due_ = timers_due_ = run_timers(now);
   const std::size_t bytes_read = std::exchange(bytes_read_, 0);
-  const std::size_t slice = std::min(largest_slice, smallest_slice + bytes_read);
+  const std::size_t slice =
+      std::min(largest_slice, smallest_slice + bytes_read + lag / lag_for_a_row);
   if (rib.is_purging()) repair_until_ = now + repair_time;
   const bool was_flushing = pacer.is_flushing();
   due_ = std::min(due_, rib.run(now, slice));

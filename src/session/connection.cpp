@@ -40,6 +40,7 @@ void Connection::release_buffer() {
 void Connection::start_hold_timers(Duration hold_time, Instant now) {
   hold_time_ = hold_time;
   hold_check_ = hold_time == Duration::zero() ? never : now + hold_time - last_stretch(hold_time);
+  expected_end_ = never;
   last_message_ = now;
   blocked_since_ = never;
   round_trip_ = host_.health(id).round_trip;

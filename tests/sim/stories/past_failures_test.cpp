@@ -41,5 +41,7 @@ TEST(PastFailures, ACutAfterHalfAMessageBroughtAHeadStartForward) {
   replay({9200022, 9200029}, Weather::stormy);
 }
 
+TEST(PastFailures, ALateRouterTookOnlySmallSlices) { replay({9200116, 9200271}, Weather::stormy); }
+
 }  // namespace
 }  // namespace kestrel::sim

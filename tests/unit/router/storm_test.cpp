@@ -221,6 +221,39 @@ TEST_F(Storm, StormsInQuickSuccessionShareTheEightSeconds) {
   EXPECT_TRUE(pacer().is_swamped());
 }
 
+TEST_F(Storm, AStallIsNoRestBetweenStorms) {
+  keep_alive_for(5s, [&] { rage(1s, 200ms); });
+  stage.now += 2100ms;
+  take_turn(2100ms);
+  keep_alive_for(2s, [&] { rage(1s, 200ms); });
+  EXPECT_FALSE(pacer().is_swamped());
+}
+
+TEST_F(Storm, OneThatBeginsDuringTheRestSwampsTheRouterAfterIt) {
+  keep_alive_for(7s, [&] { rage(1s, 200ms); });
+  keep_alive_for(1500ms, [&] { take_turn(200ms); });
+  keep_alive_for(1s, [&] { rage(1s, 200ms); });
+  EXPECT_FALSE(pacer().is_swamped());
+  keep_alive_for(1s, [&] { rage(1s, 200ms); });
+  EXPECT_TRUE(pacer().is_swamped());
+}
+
+TEST(HeadStart, IsNotTakenForACutThatEndedBeforeTheSessionBegan) {
+  Config config = customers(1);
+  config.neighbors[0].session.hold_time = 0s;
+  ScriptedRouter stage{config};
+  const ConnectionId id = stage.call(0);
+  stage.line(id).is_cut = true;
+  stage.advance(13s);
+  Buffer greeting;
+  encode(stage.usual_open(0), greeting);
+  encode_keepalive(greeting);
+  stage.send(id, greeting.bytes());
+  const Connection* connection = stage.router.neighbors()[0]->session().established();
+  ASSERT_NE(connection, nullptr);
+  EXPECT_EQ(connection->expected_end(), never);
+}
+
 // The primary says nothing more. Its hold time is 9 s.
 struct SilentPrimary : Storm {
   SilentPrimary() { silent = primary; }
