@@ -33,11 +33,15 @@ void add_campaign_options(CLI::App& command, Campaign& campaign) {
   auto* bfd = command.add_flag("--bfd", campaign.settings.bfd);
   auto* fib = command.add_flag("--fib", campaign.settings.fib,
                                "a namespace and a kernel table for each router");
+  auto* drop = command
+                   .add_flag("--drop-packets", campaign.settings.drop_packets,
+                             "long cuts leave the routers' TCP without acknowledgements")
+                   ->excludes(bfd, fib);
   command.add_option("--daemon", campaign.daemon, "the program under test");
   auto* hosts = command.add_option("--hosts", campaign.hosts, "record a share, and do not check")
                     ->delimiter(',')
                     ->expected(2, 1'000)
-                    ->excludes(bfd, fib);
+                    ->excludes(bfd, fib, drop);
   hosts->needs(command.add_option("--host-index", campaign.host_index, "this one's place, from 0")
                    ->needs(hosts),
                command.add_option("--start-at", campaign.settings.start_at, "Unix time")
@@ -50,11 +54,11 @@ void add_campaign_options(CLI::App& command, Campaign& campaign) {
 
 int check(const Record& record, unsigned threads, std::size_t examples) {
   const Settings& settings = record.settings;
-  fmt::print("{} routers, {} sessions, {} prefixes; seed {}, hold time {} s{}{}; {:.0f} s\n",
+  fmt::print("{} routers, {} sessions, {} prefixes; seed {}, hold time {} s{}{}{}; {:.0f} s\n",
              record.scenario.routers.size(), record.scenario.sessions.size(),
              record.scenario.prefixes.size() - 1, settings.seed, settings.hold_seconds,
              settings.bfd ? ", BFD" : "", settings.fib ? ", kernel tables" : "",
-             to_seconds(record.end));
+             settings.drop_packets ? ", dropped packets" : "", to_seconds(record.end));
   fmt::print("{}", describe_hosts(record));
   const Findings findings = check_record(record, threads);
   fmt::print("{}", findings.report(examples));

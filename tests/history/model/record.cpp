@@ -6,7 +6,8 @@
 
 namespace history {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Settings, seed, hold_seconds, bfd, fib, host_count, start_at)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Settings, seed, hold_seconds, bfd, fib, drop_packets, host_count,
+                                   start_at)
 
 namespace {
 

@@ -34,7 +34,7 @@ enum class Kind : std::uint8_t {
   injected,   // the same, but made up by the relay
   delivered,  // value: how much of that stream the other side has been handed
   closed,     // value: a Closer
-  lagging,    // the relay's buffer is full, so it sees messages later than they were encoded
+  lagging,    // the relay is full or drops packets, so it sees messages later than encoded
   caught_up,
   cut,
   restored,
@@ -107,6 +107,7 @@ struct Settings {
   int hold_seconds = 3;
   bool bfd = false;
   bool fib = false;
+  bool drop_packets = false;
   HostId host_count = 1;
   std::int64_t start_at = 0;  // on several hosts: the Unix time at which all begin
 

@@ -13,5 +13,10 @@ sockaddr_in endpoint(std::uint32_t address, std::uint16_t port);
 void bind_to(const Descriptor& socket, std::uint32_t address, std::uint16_t port);
 // Returns false if the connection was refused at once.
 bool connect_to(const Descriptor& socket, std::uint32_t address, std::uint16_t port);
+// Drops the TCP segments that bring data, so that their sender gets no acknowledgement.
+void drop_incoming_data(const Descriptor& socket);
+void admit_incoming_data(const Descriptor& socket);
+// Has TCP in this namespace resend at least once a second, if the kernel can (Linux 6.15).
+void limit_tcp_back_off();
 
 }  // namespace history

@@ -87,6 +87,29 @@ void Wire::set_rate(Side from, std::int64_t bytes_per_second) {
   service();
 }
 
+void Wire::drop_packets() {
+  ++drops_;
+  for (Connection& connection : connections_) {
+    for (const Side side : both_sides) {
+      End& end = connection.ends.at(side);
+      if (!end.socket.is_open()) continue;
+      if (!std::exchange(end.lagging, true)) note(event(Kind::lagging, connection, side));
+      end.dropping = end.awaits_resend = true;
+      drop_incoming_data(end.socket);
+    }
+  }
+}
+
+void Wire::admit_packets() {
+  if (--drops_ != 0) return;
+  for (Connection& connection : connections_) {
+    for (End& end : connection.ends) {
+      if (std::exchange(end.dropping, false) && end.socket.is_open())
+        admit_incoming_data(end.socket);
+    }
+  }
+}
+
 void Wire::reset() {
   if (is_far(0)) return;
   for (Connection& connection : connections_) {
@@ -160,11 +183,13 @@ void Wire::read_from(Connection& connection, Side side) {
     return;
   }
   if (size > 0) {
+    end.awaits_resend = end.dropping;
     end.partial.insert(end.partial.end(), block.begin(), block.begin() + size);
     if (connection.number == 0) take_number(connection, side);
     take_messages(connection, side);
   }
-  const bool lagging = end.waiting.size() >= buffer_limit || (end.lagging && size > 0);
+  const bool lagging =
+      end.awaits_resend || end.waiting.size() >= buffer_limit || (end.lagging && size > 0);
   if (std::exchange(end.lagging, lagging) != lagging) {
     note(event(lagging ? Kind::lagging : Kind::caught_up, connection, side));
   }

@@ -32,6 +32,9 @@ class Wire {
 
   void set_cut(Side from, bool cut);
   void set_rate(Side from, std::int64_t bytes_per_second);  // 0 lifts the limit
+  // For the length of a cut, the present connections also lose their packets. These calls add up.
+  void drop_packets();
+  void admit_packets();
   void reset();
   void inject(Side from, ByteView message);
 
@@ -44,8 +47,10 @@ class Wire {
     bool closed = false;
     bool deaf = false;
     bool lagging = false;
-    Bytes partial;  // the start of a message
-    Bytes waiting;  // whole messages, but for the front
+    bool dropping = false;
+    bool awaits_resend = false;  // from the first dropping until bytes arrive after it
+    Bytes partial;               // the start of a message
+    Bytes waiting;               // whole messages, but for the front
     std::int64_t delivered = 0;
     std::int64_t end_of_updates = 0;
   };
@@ -81,6 +86,7 @@ class Wire {
   std::array<Direction, 2> directions_;
   std::list<Connection> connections_;
   std::uint32_t connections_made_ = 0;
+  int drops_ = 0;
 };
 
 }  // namespace history
