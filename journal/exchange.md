@@ -149,10 +149,5 @@ A repair is now as long as its work: about 3 µs of CPU an UPDATE, in a flat pro
 cost 200 to 500 ns each on these virtual machines. So a carrier whose cut moves 25 million UPDATEs, not
 11, still misses its target. BFD takes 7% of the processors meanwhile.
 
-Not tried: reading BFD packets only when it is time to send. And, for promise 2 on a machine that is too slow
-even for the withdrawals alone:
-
-- letting a swamped router read first the neighbors that are sending withdrawals;
-- announcing nothing that was learned from a session that has missed two keepalives. The 2.5 s before the
-  busy sessions expire are spent on moving routes to them;
-- sharing the encoding of withdrawals among neighbors, which is a tenth of a hub's time.
+Not tried: reading BFD packets only when it is time to send, and sharing the encoding of withdrawals among
+neighbors, which is a tenth of a hub's time. [head-start.md](head-start.md) continues the story of promise 2.
