@@ -15,4 +15,9 @@ file(GLOB stories CONFIGURE_DEPENDS stories/*.cpp)
 add_executable(sim_tests ${stories})
 set_target_properties(sim_tests PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
 target_link_libraries(sim_tests kestrel_sim GTest::gmock_main)
-add_test(NAME sim_stories COMMAND sim_tests)
+# In shards, since under the sanitizers a few stories take minutes.
+foreach(shard RANGE 7)
+  add_test(NAME sim_stories_${shard} COMMAND sim_tests)
+  set_tests_properties(sim_stories_${shard} PROPERTIES
+                       ENVIRONMENT "GTEST_TOTAL_SHARDS=8;GTEST_SHARD_INDEX=${shard}")
+endforeach()
