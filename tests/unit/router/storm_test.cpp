@@ -79,6 +79,13 @@ class Storm : public testing::Test {
     }
   }
 
+  void pass(Duration span, Duration lag) {
+    keep_alive_for(span, [&] { take_turn(lag); });
+  }
+  void rage_with_keepalives(Seconds span) {
+    keep_alive_for(span, [&] { rage(1s, 200ms); });
+  }
+
   [[nodiscard]] std::size_t rows() {
     const Table& table = stage.router.rib().table;
     std::size_t rows = 0;
@@ -208,33 +215,33 @@ TEST_F(Storm, EndlessLossesSwampARouterAndDelayItsTidyingForEightSeconds) {
 
 // Each storm is shorter than that, and the lull is too short to announce what has been withheld.
 TEST_F(Storm, StormsInQuickSuccessionShareTheEightSeconds) {
-  keep_alive_for(5s, [&] { rage(1s, 200ms); });
-  keep_alive_for(1s, [&] { take_turn(200ms); });
+  rage_with_keepalives(5s);
+  pass(1s, 200ms);
   ASSERT_FALSE(pacer().is_swamped());
-  keep_alive_for(1s, [&] { rage(1s, 200ms); });
+  rage_with_keepalives(1s);
   EXPECT_TRUE(pacer().is_swamped());
-  keep_alive_for(2s, [&] { rage(1s, 200ms); });
+  rage_with_keepalives(2s);
   EXPECT_FALSE(pacer().is_swamped());
 
-  keep_alive_for(2s, [&] { take_turn(200ms); });
-  keep_alive_for(7s, [&] { rage(1s, 200ms); });
+  pass(2s, 200ms);
+  rage_with_keepalives(7s);
   EXPECT_TRUE(pacer().is_swamped());
 }
 
 TEST_F(Storm, AStallIsNoRestBetweenStorms) {
-  keep_alive_for(5s, [&] { rage(1s, 200ms); });
+  rage_with_keepalives(5s);
   stage.now += 2100ms;
   take_turn(2100ms);
-  keep_alive_for(2s, [&] { rage(1s, 200ms); });
+  rage_with_keepalives(2s);
   EXPECT_FALSE(pacer().is_swamped());
 }
 
 TEST_F(Storm, OneThatBeginsDuringTheRestSwampsTheRouterAfterIt) {
-  keep_alive_for(7s, [&] { rage(1s, 200ms); });
-  keep_alive_for(1500ms, [&] { take_turn(200ms); });
-  keep_alive_for(1s, [&] { rage(1s, 200ms); });
+  rage_with_keepalives(7s);
+  pass(1500ms, 200ms);
+  rage_with_keepalives(1s);
   EXPECT_FALSE(pacer().is_swamped());
-  keep_alive_for(1s, [&] { rage(1s, 200ms); });
+  rage_with_keepalives(1s);
   EXPECT_TRUE(pacer().is_swamped());
 }
 
@@ -259,9 +266,6 @@ struct SilentPrimary : Storm {
   SilentPrimary() { silent = primary; }
 
   void cut() { stage.line(lines[primary]).is_cut = true; }
-  void pass(Duration span, Duration lag) {
-    keep_alive_for(span, [&] { take_turn(lag); });
-  }
   [[nodiscard]] bool is_up() const { return stage.router.neighbors()[primary]->is_established(); }
 };
 
@@ -304,7 +308,7 @@ TEST_F(SilentPrimary, KeepsThemWhileItsTcpAnswers) {
 
 TEST_F(SilentPrimary, KeepsThemAtARouterThatHasWithheldRoutesForNearlyEightSeconds) {
   cut();
-  keep_alive_for(7s, [&] { rage(1s, 200ms); });
+  rage_with_keepalives(7s);
   EXPECT_EQ(bystander().advertised(), 1);
 }
 
@@ -319,9 +323,9 @@ TEST_F(SilentPrimary, KeepsThemAtARouterThatIsNoLongerLate) {
 TEST_F(SilentPrimary, SharesTheEightSecondsWithAStormThatFollows) {
   cut();
   pass(10s, 200ms);
-  keep_alive_for(4s, [&] { rage(1s, 200ms); });
+  rage_with_keepalives(4s);
   EXPECT_TRUE(pacer().is_swamped());
-  keep_alive_for(1s, [&] { rage(1s, 200ms); });
+  rage_with_keepalives(1s);
   EXPECT_FALSE(pacer().is_swamped());
 }
 
