@@ -71,6 +71,9 @@ third wait. They now share the 8 s unless 2 s lie between them, which is time fo
 announcements. A mark on each row would be exact, but a router cannot tell a row that has waited from one that
 a slow neighbor has yet to read.
 
+The first version used one clock for a storm and for the shared limit, and was wrong twice. A stall of 2 s counted as
+rest although nothing had been sent, and a storm that began during the rest could never swamp the router.
+
 ## The lab's search
 
 The lab looks for late routes by reading tables from the deadline on. With one table a core at a time, it
