@@ -8,10 +8,10 @@
 #include <CLI/CLI.hpp>
 #include <fstream>
 
-#include "base/address.hpp"
-#include "base/buffer.hpp"
-#include "base/time.hpp"
-#include "io/system_error.hpp"
+#include "core/base/address.hpp"
+#include "core/base/buffer.hpp"
+#include "core/base/time.hpp"
+#include "shell/io/system_error.hpp"
 
 namespace kestrel {
 namespace {

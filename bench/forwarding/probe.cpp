@@ -7,9 +7,9 @@
 #include <CLI/CLI.hpp>
 #include <fstream>
 
-#include "base/time.hpp"
-#include "io/socket_address.hpp"
-#include "io/system_error.hpp"
+#include "core/base/time.hpp"
+#include "shell/io/socket_address.hpp"
+#include "shell/io/system_error.hpp"
 
 namespace kestrel {
 namespace {

@@ -8,8 +8,8 @@
 #include <fstream>
 #include <random>
 
-#include "config/load.hpp"
-#include "policy/roa_table.hpp"
+#include "core/policy/roa_table.hpp"
+#include "shell/config_file/load.hpp"
 
 namespace kestrel {
 namespace {

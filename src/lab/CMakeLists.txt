@@ -1,5 +1,5 @@
 find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED)
-kestrel_library(lab kestrel_kernel CLI11::CLI11 nlohmann_json::nlohmann_json nftables mnl)
+kestrel_library(lab kestrel_netlink CLI11::CLI11 nlohmann_json::nlohmann_json nftables mnl)
 add_executable(kestrel-lab main.cpp)
 target_link_libraries(kestrel-lab kestrel_lab)

@@ -1,7 +1,7 @@
 // What a BFD neighbor sends. The input is packets, each after a byte of delay and a byte of length.
 
-#include "bfd/speaker.hpp"
 #include "fuzz/fuzzing.hpp"
+#include "shell/bfd/speaker.hpp"
 
 namespace kestrel::fuzz {
 

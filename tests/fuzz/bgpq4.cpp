@@ -1,7 +1,7 @@
-#include "config/bgpq4.hpp"
+#include "shell/config_file/bgpq4.hpp"
 
-#include "config/error.hpp"
 #include "fuzz/fuzzing.hpp"
+#include "shell/config_file/error.hpp"
 
 namespace kestrel::fuzz {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "config/load.hpp"
+#include "shell/config_file/load.hpp"
 
 namespace kestrel::fuzz {
 

@@ -1,7 +1,7 @@
 // A configuration is refused with the file's name, or a router can start from it.
 
-#include "config/load.hpp"
 #include "fuzz/fuzzing.hpp"
+#include "shell/config_file/load.hpp"
 #include "sim/scripted_router.hpp"
 
 namespace kestrel::fuzz {

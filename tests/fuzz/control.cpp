@@ -4,10 +4,10 @@
 #include <nlohmann/json.hpp>
 #include <ranges>
 
-#include "config/error.hpp"
-#include "control/commands.hpp"
 #include "fuzz/busy_config.hpp"
 #include "fuzz/fuzzing.hpp"
+#include "shell/config_file/error.hpp"
+#include "shell/control/commands.hpp"
 #include "sim/scripted_router.hpp"
 
 namespace kestrel::fuzz {

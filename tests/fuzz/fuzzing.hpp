@@ -5,7 +5,7 @@
 #include <cstdlib>
 #include <string_view>
 
-#include "base/bytes.hpp"
+#include "core/base/bytes.hpp"
 
 namespace kestrel::fuzz {
 

@@ -3,9 +3,9 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
-#include "base/file_descriptor.hpp"
-#include "config/load.hpp"
+#include "core/base/file_descriptor.hpp"
 #include "fuzz/fuzzing.hpp"
+#include "shell/config_file/load.hpp"
 
 namespace kestrel::fuzz {
 

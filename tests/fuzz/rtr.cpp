@@ -2,7 +2,7 @@
 // lets time pass.
 
 #include "fuzz/fuzzing.hpp"
-#include "rpki/rtr_client.hpp"
+#include "shell/rpki/rtr_client.hpp"
 
 namespace kestrel::fuzz {
 

@@ -3,7 +3,7 @@ find_package(CLI11 REQUIRED)
 file(GLOB sources CONFIGURE_DEPENDS exchange.cpp world/*.cpp model/*.cpp campaign/*.cpp )
 add_library(kestrel_sim STATIC ${sources})
 target_include_directories(kestrel_sim PUBLIC ${PROJECT_SOURCE_DIR}/tests)
-target_link_libraries(kestrel_sim PUBLIC kestrel_router kestrel_config)
+target_link_libraries(kestrel_sim PUBLIC kestrel_router kestrel_config_file)
 
 add_executable(kestrel-sim main.cpp study/study.cpp)
 target_link_libraries(kestrel-sim kestrel_sim kestrel_lab CLI11::CLI11)

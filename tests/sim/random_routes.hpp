@@ -2,10 +2,10 @@
 
 #include <gtest/gtest.h>
 
-#include "base/attributes.hpp"
+#include "core/base/attributes.hpp"
+#include "core/wire/attribute_encoder.hpp"
+#include "core/wire/nlri.hpp"
 #include "sim/world/dice.hpp"
-#include "wire/attribute_encoder.hpp"
-#include "wire/nlri.hpp"
 
 // Material for the property tests.
 

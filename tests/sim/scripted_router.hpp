@@ -4,7 +4,7 @@
 #include <limits>
 #include <stdexcept>
 
-#include "router/router.hpp"
+#include "core/router/router.hpp"
 
 namespace kestrel::sim {
 

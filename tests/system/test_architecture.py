@@ -6,23 +6,27 @@ from harness.paths import REPOSITORY
 
 SOURCES = REPOSITORY / "src"
 GUIDE = (REPOSITORY / "docs" / "architecture.md").read_text(encoding="utf-8")
-LAYERS = re.findall(r"^\| `(\w+)` \|", GUIDE, re.MULTILINE)
+LAYERS = re.findall(r"^\| `((?:core|shell)/\w+|lab)` \|", GUIDE, re.MULTILINE)
 
 
 def folders_included_by(folder: str) -> set[str]:
     return {included
             for source in (SOURCES / folder).rglob("*.[ch]pp")
-            for included in re.findall(r'#include "(\w+)/', source.read_text(encoding="utf-8"))}
+            for included in re.findall(r'#include "((?:core/|shell/)?\w+)/',
+                                       source.read_text(encoding="utf-8"))}
 
 
 def test_a_folder_includes_only_those_above_it() -> None:
-    assert sorted(LAYERS) == sorted(path.name for path in SOURCES.iterdir() if path.is_dir())
+    folders = [*SOURCES.glob("core/*/"), *SOURCES.glob("shell/*/"), SOURCES / "lab"]
+    assert {path.name for path in SOURCES.iterdir()} == {"core", "shell", "lab"}
+    assert sorted(LAYERS) == sorted(str(path.relative_to(SOURCES)) for path in folders)
     for position, folder in enumerate(LAYERS):
         assert not folders_included_by(folder) - set(LAYERS[:position + 1]), folder
 
 
 def test_the_lab_shares_no_routing_code_with_the_daemon() -> None:
-    assert folders_included_by("lab") <= {"base", "config", "io", "kernel", "lab"}
+    assert folders_included_by("lab") <= {
+        "core/base", "core/config", "shell/io", "shell/netlink", "lab"}
 
 
 def test_every_file_that_the_guide_names_exists() -> None:

@@ -1,4 +1,4 @@
-# tests/unit/PART/ holds the tests of src/PART/, and becomes the program PART_tests.
+# tests/unit/PART/ holds the tests of the source folder PART, and becomes the program PART_tests.
 file(GLOB sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} */*.cpp)
 list(TRANSFORM sources REPLACE "/.*" "" OUTPUT_VARIABLE parts)
 list(REMOVE_DUPLICATES parts)

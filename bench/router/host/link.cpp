@@ -9,8 +9,8 @@
 #include <fstream>
 
 #include "host/process.hpp"
-#include "io/socket_address.hpp"
-#include "io/system_error.hpp"
+#include "shell/io/socket_address.hpp"
+#include "shell/io/system_error.hpp"
 
 namespace kestrel::bench {
 namespace {

@@ -3,7 +3,7 @@
 #include <sched.h>
 #include <sys/socket.h>
 
-#include "base/file_descriptor.hpp"
+#include "core/base/file_descriptor.hpp"
 #include "workload/plan.hpp"
 
 namespace kestrel::bench {

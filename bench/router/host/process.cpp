@@ -9,7 +9,7 @@
 #include <csignal>
 #include <fstream>
 
-#include "io/system_error.hpp"
+#include "shell/io/system_error.hpp"
 
 namespace kestrel::bench {
 

@@ -2,7 +2,7 @@
 
 #include <sys/epoll.h>
 
-#include "io/system_error.hpp"
+#include "shell/io/system_error.hpp"
 
 namespace kestrel::bench {
 

@@ -3,7 +3,7 @@
 #include <atomic>
 #include <thread>
 
-#include "base/file_descriptor.hpp"
+#include "core/base/file_descriptor.hpp"
 #include "workload/codec.hpp"
 
 namespace kestrel::bench {

@@ -5,8 +5,8 @@
 #include <netinet/tcp.h>
 #include <poll.h>
 
-#include "io/socket_address.hpp"
-#include "io/system_error.hpp"
+#include "shell/io/socket_address.hpp"
+#include "shell/io/system_error.hpp"
 
 namespace kestrel::bench {
 namespace {

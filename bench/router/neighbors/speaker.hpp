@@ -4,7 +4,7 @@
 #include <mutex>
 #include <string>
 
-#include "base/file_descriptor.hpp"
+#include "core/base/file_descriptor.hpp"
 #include "neighbors/ledger.hpp"
 
 namespace kestrel::bench {

@@ -1,7 +1,7 @@
 #include <future>
 
-#include "io/system_error.hpp"
 #include "scenarios/scenarios.hpp"
+#include "shell/io/system_error.hpp"
 
 namespace kestrel::bench {
 namespace {

@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <string>
 
-#include "base/address.hpp"
+#include "core/base/address.hpp"
 
 namespace kestrel::bench {
 

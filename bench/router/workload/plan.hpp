@@ -3,7 +3,7 @@
 #include <chrono>
 #include <cstdint>
 
-#include "base/address.hpp"
+#include "core/base/address.hpp"
 
 // Who is who on the benchmark's link.
 

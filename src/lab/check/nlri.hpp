@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/address.hpp"
+#include "core/base/address.hpp"
 #include "lab/support/refusal.hpp"
 
 // BGP's form of a list of prefixes: each is a length in bits, and only the bytes that it covers.

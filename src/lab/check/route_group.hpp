@@ -3,7 +3,7 @@
 #include <functional>
 #include <span>
 
-#include "base/address.hpp"
+#include "core/base/address.hpp"
 
 namespace kestrel::lab {
 

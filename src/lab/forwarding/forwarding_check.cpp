@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "base/number.hpp"
+#include "core/base/number.hpp"
 #include "lab/forwarding/kernel_check.hpp"
 #include "lab/support/text.hpp"
 

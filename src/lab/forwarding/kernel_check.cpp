@@ -4,10 +4,10 @@
 #include <linux/nexthop.h>
 #include <linux/rtnetlink.h>
 
-#include "config/config.hpp"
-#include "kernel/messages.hpp"
-#include "kernel/netlink.hpp"
+#include "core/config/config.hpp"
 #include "lab/forwarding/cabling.hpp"
+#include "shell/netlink/messages.hpp"
+#include "shell/netlink/netlink.hpp"
 
 namespace kestrel::lab {
 namespace {

@@ -3,10 +3,10 @@
 #include <fcntl.h>
 #include <sched.h>
 
-#include "io/system_error.hpp"
 #include "lab/routers/process.hpp"
 #include "lab/support/refusal.hpp"
 #include "lab/support/text.hpp"
+#include "shell/io/system_error.hpp"
 
 namespace kestrel::lab {
 namespace {

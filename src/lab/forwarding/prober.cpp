@@ -2,8 +2,8 @@
 
 #include <netinet/in.h>
 
-#include "io/socket_address.hpp"
-#include "io/system_error.hpp"
+#include "shell/io/socket_address.hpp"
+#include "shell/io/system_error.hpp"
 
 namespace kestrel::lab {
 

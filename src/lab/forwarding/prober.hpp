@@ -3,9 +3,9 @@
 #include <list>
 #include <vector>
 
-#include "io/event_loop.hpp"
 #include "lab/forwarding/namespace.hpp"
 #include "lab/scenario/scenario.hpp"
+#include "shell/io/event_loop.hpp"
 
 namespace kestrel::lab {
 

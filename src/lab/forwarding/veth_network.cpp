@@ -7,14 +7,14 @@
 #include <numeric>
 #include <set>
 
-#include "config/config.hpp"
-#include "io/socket_address.hpp"
-#include "io/system_error.hpp"
+#include "core/config/config.hpp"
 #include "lab/forwarding/cabling.hpp"
 #include "lab/network/connection_reset.hpp"
 #include "lab/support/interruption.hpp"
 #include "lab/support/refusal.hpp"
 #include "lab/support/text.hpp"
+#include "shell/io/socket_address.hpp"
+#include "shell/io/system_error.hpp"
 
 namespace kestrel::lab {
 namespace {

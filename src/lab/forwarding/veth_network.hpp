@@ -2,9 +2,9 @@
 
 #include <optional>
 
-#include "kernel/netlink.hpp"
 #include "lab/forwarding/forwarding_check.hpp"
 #include "lab/network/network.hpp"
+#include "shell/netlink/netlink.hpp"
 
 namespace kestrel::lab {
 

@@ -9,8 +9,8 @@
 #include <memory>
 #include <vector>
 
-#include "io/system_error.hpp"
 #include "lab/support/refusal.hpp"
+#include "shell/io/system_error.hpp"
 
 namespace kestrel::lab {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "base/address.hpp"
+#include "core/base/address.hpp"
 #include "lab/support/wall_clock.hpp"
 
 namespace kestrel::lab {

@@ -4,10 +4,10 @@
 
 #include <set>
 
-#include "io/socket_address.hpp"
 #include "lab/network/connection_reset.hpp"
 #include "lab/support/refusal.hpp"
 #include "lab/support/text.hpp"
+#include "shell/io/socket_address.hpp"
 
 namespace kestrel::lab {
 namespace {

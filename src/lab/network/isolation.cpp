@@ -5,10 +5,10 @@
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
-#include "base/file_descriptor.hpp"
-#include "io/system_error.hpp"
+#include "core/base/file_descriptor.hpp"
 #include "lab/support/refusal.hpp"
 #include "lab/support/text.hpp"
+#include "shell/io/system_error.hpp"
 
 namespace kestrel::lab {
 namespace {

@@ -6,11 +6,11 @@
 #include <deque>
 #include <list>
 
-#include "io/event_loop.hpp"
-#include "io/system_error.hpp"
-#include "io/tcp.hpp"
 #include "lab/support/parallel.hpp"
 #include "lab/support/wall_clock.hpp"
+#include "shell/io/event_loop.hpp"
+#include "shell/io/system_error.hpp"
+#include "shell/io/tcp.hpp"
 
 namespace kestrel::lab {
 namespace {

@@ -5,8 +5,8 @@
 #include <thread>
 #include <vector>
 
-#include "base/address.hpp"
-#include "base/time.hpp"
+#include "core/base/address.hpp"
+#include "core/base/time.hpp"
 
 namespace kestrel::lab {
 

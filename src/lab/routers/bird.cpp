@@ -1,7 +1,7 @@
 #include <algorithm>
 #include <map>
 
-#include "base/number.hpp"
+#include "core/base/number.hpp"
 #include "lab/check/nlri.hpp"
 #include "lab/routers/bird_config.hpp"
 #include "lab/routers/process.hpp"

@@ -9,11 +9,11 @@
 #include <csignal>
 #include <cstring>
 
-#include "base/file_descriptor.hpp"
-#include "base/number.hpp"
-#include "io/system_error.hpp"
+#include "core/base/file_descriptor.hpp"
+#include "core/base/number.hpp"
 #include "lab/support/refusal.hpp"
 #include "lab/support/text.hpp"
+#include "shell/io/system_error.hpp"
 
 namespace kestrel::lab {
 namespace {

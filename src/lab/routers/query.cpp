@@ -5,10 +5,10 @@
 
 #include <array>
 
-#include "io/socket_path.hpp"
-#include "io/system_error.hpp"
 #include "lab/support/interruption.hpp"
 #include "lab/support/refusal.hpp"
+#include "shell/io/socket_path.hpp"
+#include "shell/io/system_error.hpp"
 
 namespace kestrel::lab {
 

@@ -4,7 +4,7 @@
 #include <functional>
 #include <string>
 
-#include "base/file_descriptor.hpp"
+#include "core/base/file_descriptor.hpp"
 
 namespace kestrel::lab {
 

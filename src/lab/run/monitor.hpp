@@ -2,8 +2,8 @@
 
 #include <deque>
 
-#include "io/event_loop.hpp"
 #include "lab/routers/fleet.hpp"
+#include "shell/io/event_loop.hpp"
 
 namespace kestrel::lab {
 

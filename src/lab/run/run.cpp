@@ -3,11 +3,11 @@
 #include <sched.h>
 #include <sys/resource.h>
 
-#include "io/descriptor_limit.hpp"
 #include "lab/run/player.hpp"
 #include "lab/run/work_folder.hpp"
 #include "lab/support/interruption.hpp"
 #include "lab/support/refusal.hpp"
+#include "shell/io/descriptor_limit.hpp"
 
 namespace kestrel::lab {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <cstdlib>
 
-#include "io/system_error.hpp"
 #include "lab/support/refusal.hpp"
+#include "shell/io/system_error.hpp"
 
 namespace kestrel::lab {
 

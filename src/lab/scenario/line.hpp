@@ -5,7 +5,7 @@
 #include <functional>
 #include <map>
 
-#include "base/number.hpp"
+#include "core/base/number.hpp"
 #include "lab/scenario/scenario.hpp"
 #include "lab/support/refusal.hpp"
 #include "lab/support/text.hpp"

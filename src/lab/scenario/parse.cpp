@@ -1,7 +1,7 @@
 #include <algorithm>
 #include <boost/unordered/unordered_flat_set.hpp>
 
-#include "base/attributes.hpp"
+#include "core/base/attributes.hpp"
 #include "lab/scenario/line.hpp"
 
 namespace kestrel::lab {

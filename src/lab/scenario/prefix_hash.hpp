@@ -2,7 +2,7 @@
 
 #include <boost/container_hash/hash.hpp>
 
-#include "base/address.hpp"
+#include "core/base/address.hpp"
 
 namespace kestrel::lab {
 

@@ -8,8 +8,8 @@
 #include <string>
 #include <vector>
 
-#include "base/address.hpp"
-#include "base/identity.hpp"
+#include "core/base/address.hpp"
+#include "core/base/identity.hpp"
 #include "lab/scenario/prefix_hash.hpp"
 
 // A scenario folder, read and cross-referenced. Everything is named by its position in a vector.

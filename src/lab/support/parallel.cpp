@@ -7,8 +7,8 @@
 #include <future>
 #include <vector>
 
-#include "io/system_error.hpp"
 #include "lab/support/interruption.hpp"
+#include "shell/io/system_error.hpp"
 
 namespace kestrel::lab {
 

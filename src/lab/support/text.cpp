@@ -7,9 +7,9 @@
 #include <charconv>
 #include <fstream>
 
-#include "base/file_descriptor.hpp"
-#include "io/system_error.hpp"
+#include "core/base/file_descriptor.hpp"
 #include "lab/support/refusal.hpp"
+#include "shell/io/system_error.hpp"
 
 namespace kestrel::lab {
 

@@ -2,7 +2,7 @@
 
 #include <chrono>
 
-#include "base/time.hpp"
+#include "core/base/time.hpp"
 
 namespace kestrel::lab {
 

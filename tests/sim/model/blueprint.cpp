@@ -4,7 +4,7 @@
 
 #include <stdexcept>
 
-#include "config/load.hpp"
+#include "shell/config_file/load.hpp"
 
 namespace kestrel::sim {
 namespace {

@@ -6,7 +6,7 @@
 #include <utility>
 #include <vector>
 
-#include "config/config.hpp"
+#include "core/config/config.hpp"
 
 // What an operator wants of one router. The router gets it as a Config; the reference reads it
 // directly.

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "router/router.hpp"
+#include "core/router/router.hpp"
 #include "sim/model/reference.hpp"
 #include "sim/world/network.hpp"
 

@@ -7,8 +7,8 @@
 #include <optional>
 #include <vector>
 
-#include "base/attributes.hpp"
-#include "base/time.hpp"
+#include "core/base/attributes.hpp"
+#include "core/base/time.hpp"
 
 namespace kestrel::sim {
 

@@ -2,7 +2,7 @@
 
 #include <random>
 
-#include "base/time.hpp"
+#include "core/base/time.hpp"
 
 namespace kestrel::sim {
 

@@ -5,7 +5,7 @@
 #include <limits>
 #include <map>
 
-#include "session/host.hpp"
+#include "core/session/host.hpp"
 #include "sim/model/blueprint.hpp"
 #include "sim/model/transcript.hpp"
 #include "sim/world/world.hpp"

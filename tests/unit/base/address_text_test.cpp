@@ -1,7 +1,7 @@
 #include <arpa/inet.h>
 #include <gtest/gtest.h>
 
-#include "base/address.hpp"
+#include "core/base/address.hpp"
 
 namespace kestrel {
 namespace {

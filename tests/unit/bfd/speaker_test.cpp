@@ -1,4 +1,4 @@
-#include "bfd/speaker.hpp"
+#include "shell/bfd/speaker.hpp"
 
 #include <gmock/gmock.h>
 

@@ -1,8 +1,8 @@
-#include "decision/best_path.hpp"
+#include "core/decision/best_path.hpp"
 
 #include <map>
 
-#include "decision/installer.hpp"
+#include "core/decision/installer.hpp"
 #include "sim/random_routes.hpp"
 
 namespace kestrel::sim {

@@ -1,4 +1,4 @@
-#include "import/run_finder.hpp"
+#include "core/import/run_finder.hpp"
 
 #include "sim/random_routes.hpp"
 

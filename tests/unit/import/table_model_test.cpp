@@ -1,7 +1,7 @@
 #include <map>
 #include <set>
 
-#include "import/offer_batch.hpp"
+#include "core/import/offer_batch.hpp"
 #include "sim/random_routes.hpp"
 
 namespace kestrel::sim {

@@ -3,9 +3,9 @@
 #include <random>
 #include <regex>
 
-#include "policy/patterns.hpp"
-#include "policy/prefix_list.hpp"
-#include "policy/roa_table.hpp"
+#include "core/policy/patterns.hpp"
+#include "core/policy/prefix_list.hpp"
+#include "core/policy/roa_table.hpp"
 
 // The indexed look-ups against their plain definitions, on random input.
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "router/router.hpp"
+#include "core/router/router.hpp"
 
 namespace kestrel::sim {
 

@@ -1,10 +1,10 @@
 #include <map>
 
+#include "core/wire/update_decoder.hpp"
+#include "core/wire/update_encoder.hpp"
 #include "sim/random_routes.hpp"
 #include "sim/scripted_router.hpp"
 #include "unit/router/customers.hpp"
-#include "wire/update_decoder.hpp"
-#include "wire/update_encoder.hpp"
 
 namespace kestrel::sim {
 namespace {

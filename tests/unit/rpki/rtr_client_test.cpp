@@ -1,4 +1,4 @@
-#include "rpki/rtr_client.hpp"
+#include "shell/rpki/rtr_client.hpp"
 
 #include <gmock/gmock.h>
 

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "session/connection.hpp"
+#include "core/session/connection.hpp"
 
 namespace kestrel {
 namespace {

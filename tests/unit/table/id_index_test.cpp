@@ -1,4 +1,4 @@
-#include "table/id_index.hpp"
+#include "core/table/id_index.hpp"
 
 #include "sim/random_routes.hpp"
 

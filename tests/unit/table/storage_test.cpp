@@ -1,7 +1,7 @@
 #include <map>
 
+#include "core/table/offer_store.hpp"
 #include "sim/random_routes.hpp"
-#include "table/offer_store.hpp"
 
 namespace kestrel::sim {
 namespace {

@@ -1,9 +1,9 @@
-#include "wire/path_sets.hpp"
+#include "core/wire/path_sets.hpp"
 
 #include <gtest/gtest.h>
 
-#include "wire/attribute_encoder.hpp"
-#include "wire/update_decoder.hpp"
+#include "core/wire/attribute_encoder.hpp"
+#include "core/wire/update_decoder.hpp"
 
 namespace kestrel {
 namespace {

@@ -1,8 +1,8 @@
+#include "core/wire/message.hpp"
+#include "core/wire/open.hpp"
+#include "core/wire/update_decoder.hpp"
+#include "core/wire/update_encoder.hpp"
 #include "sim/random_routes.hpp"
-#include "wire/message.hpp"
-#include "wire/open.hpp"
-#include "wire/update_decoder.hpp"
-#include "wire/update_encoder.hpp"
 
 namespace kestrel::sim {
 namespace {

@@ -1,4 +1,0 @@
-find_package(nlohmann_json REQUIRED)
-kestrel_library(config kestrel_policy)
-# toml++ is compiled in toml.cpp: its shared library would load the shared libstdc++ into kestreld.
-target_link_libraries(kestrel_config PRIVATE nlohmann_json::nlohmann_json)

@@ -1,1 +1,0 @@
-kestrel_library(control kestrel_router kestrel_config kestrel_monitor kestrel_rpki)

@@ -1,0 +1,110 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/base/address.hpp"
+#include "core/base/attributes.hpp"
+#include "core/base/time.hpp"
+#include "core/policy/filter.hpp"
+
+// A router's effective settings: groups resolved, defaults filled in, named files read.
+
+namespace kestrel {
+
+inline constexpr std::uint16_t bgp_port = 179;
+inline constexpr std::size_t max_neighbors = 4096;
+inline constexpr std::size_t max_list_entries = 16'000'000;  // originated, or in one prefix list
+
+// What a session was opened with. A change to any of it resets the session.
+struct SessionConfig {
+  Address address;
+  std::uint16_t port = bgp_port;
+  std::optional<Address> local_address;
+  std::string interface;  // needed for a link-local address
+  Asn asn{};
+  // The neighbor's BGP identifier. Checked if given; tells apart neighbors that share an address.
+  std::optional<RouterId> id;
+  Relationship relationship = Relationship::internal;
+  Seconds hold_time{9};
+  PerFamily<bool> families{true, true};
+  std::string password;       // TCP MD5; never shown or logged
+  bool ttl_security = false;  // RFC 5082
+
+  bool operator==(const SessionConfig&) const = default;
+};
+
+struct NeighborConfig {
+  // Unique; used in logs and by kestrelctl. The `name` key, or else the address, or else
+  // address:port where several neighbors share an address.
+  std::string name;
+  SessionConfig session;
+  bool passive = false;
+  bool bfd = false;
+  std::uint16_t bfd_port = 0;  // the neighbor's, if not the standard one
+  Milliseconds bfd_interval{300};
+  std::uint8_t bfd_multiplier = 3;
+  std::optional<std::uint32_t> max_prefixes;
+  bool reflector_client = false;
+  bool default_route = false;  // send this customer a default route
+  bool remove_private_as = false;
+  std::shared_ptr<const Filter> import_filter;  // null accepts everything
+  std::shared_ptr<const Filter> export_filter;
+};
+
+// Our own prefixes that carry the same communities. No prefix is in two groups.
+struct OriginatedGroup {
+  std::vector<Community> communities;
+  std::vector<LargeCommunity> large_communities;  // sorted, without duplicates
+  std::vector<Prefix> prefixes;                   // sorted
+
+  bool operator==(const OriginatedGroup&) const = default;
+};
+
+struct FibConfig {
+  std::uint32_t table = 254;
+  std::uint8_t protocol = 186;
+  std::uint32_t metric = 32;
+
+  // Linux gives connected IPv6 subnets 256, and no neighbor's route may displace them.
+  [[nodiscard]] std::uint32_t metric_for(Family family) const {
+    return family == Family::ipv4 ? metric : metric + 256;
+  }
+
+  bool operator==(const FibConfig&) const = default;
+};
+
+struct BmpConfig {
+  std::vector<Endpoint> collectors;
+  bool after_policy = false;
+};
+
+// The entries in each prefix list and list file, under a name that survives a reload.
+using PrefixListSizes = std::map<std::string, std::size_t>;
+
+// Describes a list that has entries now and would have none. That is usually a failed download, so
+// such a reload is refused unless forced.
+std::optional<std::string> emptied_prefix_list(const PrefixListSizes& running,
+                                               const PrefixListSizes& candidate);
+
+struct Config {
+  Asn asn{};
+  RouterId id{};
+  std::optional<RouterId> cluster_id;  // for reflection; the identifier if absent
+  std::vector<Endpoint> listen;
+  std::filesystem::path control = "/run/kestrel/kestrel.sock";
+  std::uint16_t bfd_port = 0;               // ours, if not the standard one
+  std::vector<OriginatedGroup> originated;  // sorted by communities, then large communities
+  std::vector<NeighborConfig> neighbors;
+  std::optional<FibConfig> fib;
+  std::vector<Endpoint> rpki_caches;
+  std::optional<Endpoint> metrics_listen;
+  BmpConfig bmp;
+  PrefixListSizes prefix_list_sizes;
+};
+
+}  // namespace kestrel

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "core/table/route_page.hpp"
+
+namespace kestrel {
+
+// A row's installed route has changed. Both offers can still be read.
+struct RouteChange {
+  PrefixGroup group;
+  RowIndex row = no_row;
+  OfferId before = OfferId::none;
+  OfferId after = OfferId::none;
+  bool lost = false;      // `before` disappeared, and was not replaced or beaten
+  bool replaced = false;  // its source now offers another
+};
+
+// Hears of each change to the table as it is made. It must not split rows or change offers.
+class TableObserver {
+ public:
+  TableObserver() = default;
+  TableObserver(const TableObserver&) = delete;
+  TableObserver& operator=(const TableObserver&) = delete;
+  TableObserver(TableObserver&&) = delete;
+  TableObserver& operator=(TableObserver&&) = delete;
+  virtual ~TableObserver() = default;
+
+  virtual void route_changed(const RouteChange& /*change*/) {}
+  // After route_changed(), if that is called too.
+  virtual void offer_changed(Slot /*source*/, PrefixGroup /*group*/, RowIndex /*row*/) {}
+  // The prefixes whose ids this observer still holds, so that they are not given to others.
+  [[nodiscard]] virtual PrefixMask ids_in_use(PageId /*page*/) const { return 0; }
+};
+
+}  // namespace kestrel

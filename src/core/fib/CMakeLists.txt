@@ -1,0 +1,1 @@
+kestrel_library(fib kestrel_decision)

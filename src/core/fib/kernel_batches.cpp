@@ -1,0 +1,154 @@
+// The half of KernelTable that builds batches and takes in their outcomes.
+
+#include <fmt/format.h>
+
+#include <system_error>
+
+#include "core/decision/best_path.hpp"
+#include "core/fib/kernel_table.hpp"
+
+namespace kestrel {
+namespace {
+
+// Enough in flight to keep the kernel busy through a slice of other work, and little enough that
+// a failover waits only milliseconds behind it.
+constexpr std::size_t routes_in_a_batch = 512;
+constexpr std::size_t batches_in_flight = 4;
+constexpr std::size_t groups_in_a_slice = 256;
+
+}  // namespace
+
+bool KernelTable::has_room() const { return flights_.size() < batches_in_flight; }
+
+KernelBatch KernelTable::take_batch() {
+  // A batch of their own, so that their outcome does not wait for the removal of routes.
+  KernelBatch batch{.nexthops = pool_.take_failovers()};
+  if (!batch.empty()) {
+    flights_.push_back({.nexthops = batch.nexthops});
+    return batch;
+  }
+  pool_.collect();
+  Flight flight;
+  for (std::size_t groups = 0;
+       has_room() && groups < groups_in_a_slice && batch.routes.size() < routes_in_a_batch;
+       ++groups) {
+    std::optional<PrefixGroup> group = backlog_.take();
+    if (!group) break;
+    Page& page = pages_[group->page];
+    group->prefixes &= page.stale & ~page.in_flight;
+    page.stale &= ~group->prefixes;
+    for_each_row(table_, *group,
+                 [&](PrefixGroup part, RowIndex row) { write_row(part, row, batch, flight); });
+  }
+  flight.nexthops = batch.nexthops = pool_.take_requests();
+  if (!batch.empty()) flights_.push_back(std::move(flight));
+  return batch;
+}
+
+// Nothing if the installed route is about to be replaced, since its next hop is gone. What the
+// kernel holds, perhaps a working backup, is then best left alone.
+std::optional<PathId> KernelTable::wanted_path(PageId page, RowIndex row) {
+  const RoutePage& routes = table_.page(page);
+  const OfferId best = row == no_row ? OfferId::none : routes.installed(row);
+  if (best == OfferId::none) return PathId::none;
+  if (table_.offers[best].source() == local_slot) return PathId::unreachable;
+  const OfferId second =
+      routes.offer(row, choose_best(table_, routes, row, routes.best_column(row)));
+  const std::optional<OfferedHop> backup =
+      second == OfferId::none ? std::nullopt : std::optional{next_hop_of(second)};
+  const PathId path = pool_.path_for(next_hop_of(best), backup);
+  return path == PathId::none ? std::nullopt : std::optional{path};
+}
+
+void KernelTable::write_row(PrefixGroup group, RowIndex row, KernelBatch& batch, Flight& flight) {
+  Page& page = pages_[group.page];
+  const bool all_rest = (group.prefixes & ~page.resting) == 0;
+  const std::optional<PathId> wanted = all_rest ? PathId::none : wanted_path(group.page, row);
+  if (!wanted) return;
+  for (const unsigned place : SetBits{group.prefixes}) {
+    const PathId after = (page.resting & bit(place)) != 0 ? PathId::none : *wanted;
+    const PathId before = page.paths.at(place);
+    const bool doubtful = (page.doubtful & bit(place)) != 0;
+    if (after == before && (!doubtful || after == PathId::none)) continue;
+    page.paths.at(place) = after;
+    pool_.retain(after);
+    if (after == PathId::none && !pool_.holds_routes(before)) {
+      pool_.release(before);
+      continue;
+    }
+    const PrefixId id = prefix_id(group.page, place);
+    page.in_flight |= bit(place);
+    flight.writes.push_back({id, before, batch.routes.size()});
+    request(table_.prefixes.prefix(id), before, after, doubtful, batch.routes);
+  }
+  page.doubtful &= ~group.prefixes;
+}
+
+void KernelTable::request(const Prefix& prefix, PathId before, PathId after, bool doubtful,
+                          std::vector<RouteRequest>& requests) const {
+  using enum RouteRequest::Action;
+  // An unreachable route has a metric of its own, so it neither replaces nor is replaced.
+  const bool same_kind = (before == PathId::unreachable) == (after == PathId::unreachable);
+  const bool has_rival =
+      doubtful && after != PathId::unreachable &&
+      view_.has_route(prefix, config_.table, config_.metric_for(prefix.family()));
+  const bool replaces =
+      pool_.holds_routes(before) && after != PathId::none && same_kind && !has_rival;
+  if (after != PathId::none) {
+    requests.push_back({prefix, replaces ? replace : add, pool_.object_of(after)});
+  }
+  if (pool_.holds_routes(before) && !replaces)
+    requests.push_back({prefix, remove, pool_.object_of(before)});
+}
+
+void KernelTable::finish_batch(const KernelOutcome& outcome) {
+  Flight flight = std::move(flights_.front());
+  flights_.pop_front();
+  for (std::size_t index = 0; index < flight.nexthops.size(); ++index) {
+    const NexthopRequest& asked = flight.nexthops[index];
+    const auto refusal = std::ranges::find(outcome.nexthops, index, &Refusal::index);
+    const bool refused = refusal != outcome.nexthops.end();
+    if (refused) log_refusal("the gateway " + to_string(asked.gateway.address), refusal->error);
+    if (pool_.note_outcome(asked, refused)) reassess_all();
+  }
+  for (const Refusal& refusal : outcome.routes) {
+    const auto write = std::ranges::lower_bound(flight.writes, refusal.index, {}, &Write::request);
+    if (write != flight.writes.end() && write->request == refusal.index)
+      undo(*write, refusal.error);
+  }
+  // A route or its next hop may have changed in flight, so compare afresh.
+  PrefixGroup group;
+  for (const Write& write : flight.writes) {
+    if (page_of(write.id) != group.page) assess(std::exchange(group, {page_of(write.id), 0}));
+    pages_[group.page].in_flight &= ~bit(place_of(write.id));
+    if (!write.awaits_retry) group.prefixes |= bit(place_of(write.id));
+    pool_.release(write.before);
+  }
+  assess(group);
+}
+
+void KernelTable::undo(Write& write, int error) {
+  Page& page = pages_[page_of(write.id)];
+  const PathId asked = std::exchange(page.paths.at(place_of(write.id)), write.before);
+  const bool is_paths_fault = pool_.is_worth_replacing(asked);
+  pool_.retain(write.before);
+  pool_.release(asked);
+  const PrefixMask prefix = bit(place_of(write.id));
+  page.doubtful |= prefix;
+  if (is_paths_fault) return;
+  write.awaits_retry = asked == PathId::none;  // a refused removal must not be repeated at once
+  wants_ticks_ = true;
+  log_refusal("the route for " + to_string(table_.prefixes.prefix(write.id)), error);
+  for (PrefixMask* mask : {&page.behind, &page.failing, &page.refused, &page.resting})
+    *mask |= prefix;
+  note_news(page_of(write.id));
+}
+
+void KernelTable::log_refusal(const std::string& what, int error) {
+  if (!std::exchange(may_log_, false)) return;
+  const std::string why = error == EEXIST ? "another route has the same metric"
+                                          : std::generic_category().message(error);
+  events_.log(fmt::format("kernel: refused {}: {}", what, why));
+}
+
+}  // namespace kestrel

@@ -1,0 +1,98 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <set>
+#include <utility>
+#include <vector>
+
+#include "core/fib/resolver.hpp"
+
+namespace kestrel {
+
+// A primary next hop with its backup, if any: all that a kernel route has to say.
+enum class PathId : std::uint32_t { none, unreachable };
+
+// The kernel nexthop objects that routes share, so that losing a neighbor is a few requests.
+//
+// Each next hop has two objects. One is a member of a group for every pairing that routes use;
+// removing it moves all those groups to their backups at once, without a walk of the table. The
+// other serves the routes without a backup; removing it takes them along, which does take a walk,
+// and so comes second. A next hop that was lost stays lost: if it returns, it gets new objects.
+class NexthopPool {
+ public:
+  NexthopPool(Resolver& resolver, NexthopId first_id) : resolver_{resolver}, next_id_{first_id} {}
+
+  // `none` if the primary does not resolve. Retain the path before the next collect().
+  PathId path_for(const OfferedHop& primary, const std::optional<OfferedHop>& backup);
+  void retain(PathId id) { ++at(id).users; }
+  void release(PathId id);
+
+  [[nodiscard]] NexthopId object_of(PathId id) const { return at(id).object; }
+  // False once a route on this path is gone from the kernel, or will be by the next batch.
+  [[nodiscard]] bool holds_routes(PathId id) const;
+  [[nodiscard]] bool leads_to(PathId id, const OfferedHop& hop) const;
+  // Whether the kernel is known to have moved the path's traffic to this backup.
+  [[nodiscard]] bool fell_back_to(PathId id, const OfferedHop& hop) const;
+  // Whether a route failed only because its path fell apart, so that another path may do.
+  [[nodiscard]] bool is_worth_replacing(PathId id) const;
+
+  void lose_source(Slot source);
+  // These return whether routes must be looked at again.
+  bool lose_interface(unsigned interface);
+  bool lose_object(NexthopId id);
+  bool follow_resolver();
+  bool note_outcome(const NexthopRequest& request, bool refused);
+  // Writes every object again, in case the kernel has dropped some.
+  void doubt_all();
+
+  [[nodiscard]] bool has_requests() const;
+  // Drops the paths that no route uses any more.
+  void collect();
+  // The requests that move groups to their backups. They go before all the others.
+  std::vector<NexthopRequest> take_failovers();
+  std::vector<NexthopRequest> take_requests();
+
+ private:
+  struct Hop {
+    OfferedHop name;
+    Gateway gateway;
+    NexthopId alone{};
+    NexthopId member{};
+    std::size_t paths = 0;
+    bool alive = true;
+  };
+  using Pairing = std::pair<std::shared_ptr<Hop>, std::shared_ptr<Hop>>;
+  struct Path {
+    Pairing hops;
+    NexthopId object{};
+    std::size_t users = 0;
+    bool alive = true;
+  };
+
+  [[nodiscard]] Path& at(PathId id) { return paths_[std::to_underlying(id)]; }
+  [[nodiscard]] const Path& at(PathId id) const { return paths_[std::to_underlying(id)]; }
+  std::shared_ptr<Hop> hop_for(const OfferedHop& name);
+  NexthopId fresh_id();
+  bool lose_hops(const std::function<bool(const Hop&)>& is_lost);
+  void drop_path(PathId id);
+  [[nodiscard]] PathId group_with(NexthopId object) const;
+
+  Resolver& resolver_;
+  NexthopId next_id_;
+  std::map<OfferedHop, std::shared_ptr<Hop>> hops_;
+  std::set<OfferedHop> refused_;  // no backups, lest their refusal cost the primary too
+  std::set<NexthopId> leaving_;   // members whose removal the kernel has yet to confirm
+  std::map<Pairing, PathId> path_ids_;
+  std::vector<Path> paths_{2};
+  std::vector<PathId> free_paths_;
+
+  std::vector<PathId> maybe_unused_;
+  std::vector<NexthopId> failovers_;
+  std::vector<NexthopId> removals_;
+  std::vector<std::shared_ptr<Hop>> unwritten_hops_;
+  std::vector<PathId> unwritten_groups_;
+};
+
+}  // namespace kestrel

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "core/base/attributes.hpp"
+#include "core/fib/network_view.hpp"
+#include "core/table/ids.hpp"
+
+namespace kestrel {
+
+// A BGP next hop as one neighbor gave it. It is lost with that neighbor, whoever else names it.
+struct OfferedHop {
+  Slot source = local_slot;
+  Address address;
+  std::optional<Address> link_local;
+
+  static OfferedHop of(Slot source, const Attributes& route) {
+    return {source, route.next_hop, route.link_local_next_hop};
+  }
+  auto operator<=>(const OfferedHop&) const = default;
+};
+
+// Remembers what each next hop resolved to, so that it can tell whose routes a change affects.
+class Resolver {
+ public:
+  explicit Resolver(const NetworkView& view) : view_{view} {}
+
+  void add_source(Slot source, const Address& address, const std::string& interface);
+  void remove_source(Slot source);
+  [[nodiscard]] bool has_source(Slot source) const { return sources_.contains(source); }
+
+  // Nothing if it does not resolve, or if its source is gone.
+  std::optional<Gateway> gateway(const OfferedHop& hop);
+  // Call when the view has changed. Returns the sources with a next hop that has begun or ceased
+  // to resolve.
+  std::vector<Slot> refresh();
+  // Forgets the next hops of a source that has named far more than it has routes. True if it did:
+  // the source's offers must then be resolved again, which brings back those still in use.
+  bool forget_surplus(Slot source, std::size_t routes);
+
+ private:
+  struct Neighbor {
+    Address address;
+    std::string interface;
+    std::size_t known_hops = 0;
+  };
+
+  void forget_hops(Slot source);
+  [[nodiscard]] std::optional<Gateway> resolve(const OfferedHop& hop) const;
+
+  const NetworkView& view_;
+  std::map<Slot, Neighbor> sources_;
+  std::map<OfferedHop, std::optional<Gateway>> known_;
+};
+
+}  // namespace kestrel

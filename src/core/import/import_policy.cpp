@@ -1,0 +1,137 @@
+#include "core/import/import_policy.hpp"
+
+#include <array>
+#include <limits>
+
+#include "core/policy/business_rules.hpp"
+
+namespace kestrel {
+namespace {
+
+using enum Relationship;
+
+// RFC 4271 §6.3. Our own address is fine where the neighbor shares it.
+bool has_usable_next_hop(const ImportProfile& profile, const Attributes& route) {
+  if (route.next_hop == profile.neighbor_address) return true;
+  const Address hop = route.next_hop.unmapped();
+  if (hop.is_unspecified()) return route.link_local_next_hop.has_value();
+  return !hop.is_multicast() && (hop != profile.local_address || hop == profile.neighbor_address);
+}
+
+// RFC 9234 §5.
+bool is_leak(const ImportProfile& profile, const Attributes& route) {
+  return route.only_to_customer &&
+         (profile.relationship == customer ||
+          (profile.relationship == peer && route.only_to_customer != profile.neighbor_asn));
+}
+
+// RFC 4456 §8.
+bool has_looped_through_reflectors(const ImportProfile& profile, const Attributes& route) {
+  return route.originator == profile.own_id ||
+         std::ranges::find(route.cluster_list, profile.cluster_id) != route.cluster_list.end();
+}
+
+// The rules that no filter can override.
+Rejection fixed_rejection(const ImportProfile& profile, const Attributes& route, PathFault fault) {
+  if (fault == PathFault::as_set) return Rejection::as_set;
+  if (fault == PathFault::as_zero) return Rejection::as_zero;
+  if (route.path_contains(profile.own_asn)) return Rejection::own_as;
+  // Our colleagues would take it for one of the member's own.
+  if (route.path.empty() && profile.relationship != internal) return Rejection::empty_path;
+  if (is_leak(profile, route)) return Rejection::route_leak;
+  if (has_looped_through_reflectors(profile, route)) return Rejection::reflection_loop;
+  if (!has_usable_next_hop(profile, route)) return Rejection::bad_next_hop;
+  if (profile.resolves_next_hop && !profile.resolves_next_hop(profile.source, route)) {
+    return Rejection::unresolved_next_hop;
+  }
+  return Rejection::none;
+}
+
+// Judged on the route as received, so that no filter can widen it.
+Reach business_reach(const ImportProfile& profile, const Attributes& route) {
+  const bool is_ours_or_a_customers =
+      profile.relationship == customer ||
+      (profile.relationship == internal && !route.only_to_customer &&
+       (route.path.empty() || has_customer_tag(route, profile.own_asn)));
+  return is_ours_or_a_customers ? Reach::everyone : Reach::customers;
+}
+
+// A colleague of another make may send the member's own routes at its default LOCAL_PREF.
+std::uint32_t lift_own_route(std::uint32_t local_pref) {
+  constexpr std::uint32_t highest = std::numeric_limits<std::uint32_t>::max() - 1;
+  return std::min(local_pref, highest - own_route_preference) + own_route_preference;
+}
+
+}  // namespace
+
+const char* to_string(Rejection rejection) {
+  constexpr std::array reasons{
+      "accepted",
+      "our own AS is in the path",
+      "the path has an AS_SET",
+      "the path has AS 0",
+      "an external neighbor sent an empty path",
+      "the next hop is unspecified, multicast or our own address",
+      "the next hop does not resolve",
+      "a route leak: its only-to-customer attribute forbids this direction",
+      "it has been reflected back to us",
+      "import policy",
+  };
+  return reasons.at(std::to_underlying(rejection));
+}
+
+void strip_foreign_tag(const ImportProfile& profile, Attributes& route) {
+  if (profile.relationship != internal) set_customer_tag(route, profile.own_asn, false);
+}
+
+PathFault path_fault_of(Offer offer) {
+  const Rejection rejection = offer.assessment().rejection;
+  if (rejection == Rejection::as_set) return PathFault::as_set;
+  return rejection == Rejection::as_zero ? PathFault::as_zero : PathFault::none;
+}
+
+// RFC 1997.
+Reach limit_by_communities(Reach reach, const Attributes& attributes) {
+  for (const Community community : attributes.communities) {
+    if (community < Community::no_export) [[likely]]
+      continue;
+    if (community == Community::no_advertise) return Reach::nobody;
+    if (community <= Community::no_export_subconfed) reach = Reach::internal;
+  }
+  return reach;
+}
+
+Offer::Words ImportPolicy::judge(const ImportProfile& profile, const Attributes& received,
+                                 PathFault fault, PrefixClass prefix_class) {
+  Assessment assessment{
+      .preference = received.local_pref.value_or(default_preference(profile.relationship)),
+      .source = profile.source,
+      .rejection = fixed_rejection(profile, received, fault)};
+  const Attributes* effective = &received;
+  deciding_rule_ = {};
+
+  if (assessment.rejection == Rejection::none && (profile.filter || profile.draining)) {
+    filtered_ = received;
+    filtered_.local_pref = assessment.preference;
+    strip_foreign_tag(profile, filtered_);
+    const Verdict verdict =
+        profile.filter ? profile.filter->apply(filtered_, prefix_class) : Verdict{};
+    deciding_rule_ = verdict.reason;
+    if (!verdict.accepted) assessment.rejection = Rejection::filter;
+    if (profile.draining) filtered_.add(Community::graceful_shutdown);
+    assessment.preference = filtered_.local_pref.value_or(assessment.preference);
+    filtered_.local_pref = received.local_pref;
+    if (verdict.accepted && filtered_ != received) effective = &filtered_;
+    // No installed path has our own AS, whatever a filter does to it.
+    if (effective->path_contains(profile.own_asn)) assessment.rejection = Rejection::own_as;
+  }
+
+  if (received.path.empty()) assessment.preference = lift_own_route(assessment.preference);
+  if (effective->has(Community::graceful_shutdown)) assessment.preference = 0;  // RFC 8326 §4
+  assessment.reach = limit_by_communities(business_reach(profile, received), *effective);
+  Offer::pack(assessment, received, effective == &received ? nullptr : effective,
+              profile.neighbor_address, words_);
+  return words_;
+}
+
+}  // namespace kestrel

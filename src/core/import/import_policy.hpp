@@ -1,0 +1,60 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string_view>
+#include <vector>
+
+#include "core/policy/filter.hpp"
+#include "core/table/offer.hpp"
+#include "core/wire/update_decoder.hpp"
+
+namespace kestrel {
+
+// Everything that decides what becomes of one neighbor's routes.
+struct ImportProfile {
+  Slot source = local_slot;
+  Asn own_asn{};
+  RouterId own_id{};
+  RouterId cluster_id{};
+  Asn neighbor_asn{};
+  Address neighbor_address;
+  Address local_address;
+  Relationship relationship = Relationship::internal;
+  bool draining = false;
+  std::shared_ptr<const Filter> filter;
+  std::shared_ptr<const RoaTable> roas;  // null unless the filter uses them
+  // Empty without a kernel table. Says whether the route's next hop can be forwarded to.
+  std::function<bool(Slot, const Attributes&)> resolves_next_hop;
+
+  [[nodiscard]] bool depends_on_prefix() const { return filter && filter->depends_on_prefix(); }
+  void prefetch(std::span<const Prefix> prefixes) const { filter->prefetch(prefixes, roas.get()); }
+  [[nodiscard]] PrefixClass classify(const Prefix& prefix, const Attributes& attributes) const {
+    return depends_on_prefix() ? filter->classify(prefix, attributes, roas.get()) : PrefixClass{};
+  }
+};
+
+const char* to_string(Rejection rejection);
+// No filter sees a customer tag that came from outside.
+void strip_foreign_tag(const ImportProfile& profile, Attributes& route);
+// What a stored offer's path had that its attributes no longer show.
+PathFault path_fault_of(Offer offer);
+
+// Turns a route as received into an offer. It reuses its memory from one route to the next.
+class ImportPolicy {
+ public:
+  // The words are valid until the next call.
+  Offer::Words judge(const ImportProfile& profile, const Attributes& received, PathFault fault,
+                     PrefixClass prefix_class);
+  // The filter's rule that decided the last route, if any did.
+  [[nodiscard]] std::string_view deciding_rule() const { return deciding_rule_; }
+
+ private:
+  Attributes filtered_;
+  std::vector<std::uint32_t> words_;
+  std::string_view deciding_rule_;
+};
+
+Reach limit_by_communities(Reach reach, const Attributes& attributes);
+
+}  // namespace kestrel

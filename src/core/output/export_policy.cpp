@@ -1,0 +1,133 @@
+#include "core/output/export_policy.hpp"
+
+#include <tuple>
+
+#include "core/policy/business_rules.hpp"
+#include "core/wire/extended_communities.hpp"
+
+namespace kestrel {
+namespace {
+
+using enum Relationship;
+
+// RFC 6996.
+bool is_private(Asn asn) {
+  return (asn >= Asn{64512} && asn <= Asn{65534}) ||
+         (asn >= Asn{4200000000} && asn <= Asn{4294967294});
+}
+
+std::size_t encoded_size(const std::optional<NextHop>& hop) {
+  return hop ? hop->address.bytes().size() + (hop->link_local ? address_size(Family::ipv6) : 0) : 0;
+}
+
+}  // namespace
+
+bool ExportProfile::encodes_like(const ExportProfile& other) const {
+  const auto key = [](const ExportProfile& of) {
+    return std::tuple{of.own_asn,
+                      of.cluster_id,
+                      of.relationship,
+                      of.remove_private_as,
+                      of.draining,
+                      of.four_byte_as,
+                      of.extended_next_hop,
+                      of.message_limit,
+                      encoded_size(of.next_hop.ipv4),
+                      encoded_size(of.next_hop.ipv6),
+                      of.filter ? std::optional{of.filter->fingerprint()} : std::nullopt,
+                      of.roas.get()};
+  };
+  return key(*this) == key(other);
+}
+
+Verdict ExportedRoute::rewrite(const Table& table, OfferId offer, Family family,
+                               const ExportProfile& profile, PrefixClass prefix_class) {
+  const Offer route = table.offers[offer];
+  const Source& source = table.sources[route.source()];
+  table.unpack(offer, attributes_);
+  // RFC 9234 §5 adds this on arrival. Adding it here spares storing it.
+  if (!attributes_.only_to_customer &&
+      (source.relationship == peer || source.relationship == provider)) {
+    attributes_.only_to_customer = source.asn;
+  }
+  is_reflected_ = profile.relationship == internal && source.relationship == internal &&
+                  route.source() != local_slot;
+  keeps_next_hop_ = is_reflected_ && !attributes_.next_hop.is_link_local() &&
+                    !attributes_.next_hop.is_unspecified();
+  if (const std::optional<NextHop>& hop = profile.next_hop[family]; hop && !keeps_next_hop_) {
+    attributes_.next_hop = hop->address;
+    attributes_.link_local_next_hop = hop->link_local;
+  } else {
+    attributes_.link_local_next_hop.reset();
+  }
+  // No filter sees a customer tag that came from outside.
+  if (profile.filter && source.relationship != internal) {
+    set_customer_tag(attributes_, profile.own_asn, false);
+  }
+  if (profile.relationship != internal) return rewrite_for_outside(profile, prefix_class);
+
+  if (family != attributes_.next_hop.family() && !profile.extended_next_hop) {  // RFC 8950 §5
+    return {false, "its next hop is of a family that this neighbor does not take"};
+  }
+  return rewrite_for_colleague(route, source, profile, prefix_class);
+}
+
+Verdict ExportedRoute::encode(const Table& table, OfferId offer, Family family,
+                              const ExportProfile& profile, PrefixClass prefix_class) {
+  const Verdict verdict = rewrite(table, offer, family, profile, prefix_class);
+  room_ = 0;
+  if (verdict.accepted) {
+    message_.set(attributes_, family, profile.four_byte_as);
+    room_ = profile.message_limit - std::min(profile.message_limit, message_.size());
+  }
+  return verdict;
+}
+
+// RFC 4271 §5.1.
+Verdict ExportedRoute::rewrite_for_outside(const ExportProfile& profile, PrefixClass prefix_class) {
+  if (!attributes_.path.empty()) attributes_.med.reset();
+  const Verdict verdict = apply_filter(profile, prefix_class);
+  if (profile.remove_private_as) {
+    std::erase_if(attributes_.path,
+                  [&](Asn asn) { return is_private(asn) && asn != profile.own_asn; });
+  }
+  attributes_.path.insert(attributes_.path.begin(), profile.own_asn);
+  attributes_.local_pref.reset();
+  attributes_.originator.reset();
+  attributes_.cluster_list.clear();
+  if (!attributes_.opaque.empty()) drop_non_transitive_communities(attributes_);
+  set_customer_tag(attributes_, profile.own_asn, false);
+  if (!attributes_.only_to_customer && profile.relationship != provider) {
+    attributes_.only_to_customer = profile.own_asn;  // RFC 9234 §5
+  }
+  return verdict;
+}
+
+Verdict ExportedRoute::rewrite_for_colleague(Offer offer, const Source& source,
+                                             const ExportProfile& profile,
+                                             PrefixClass prefix_class) {
+  const Assessment assessment = offer.assessment();
+  const bool is_own = attributes_.path.empty();
+  if (is_reflected_) {  // RFC 4456 §8
+    attributes_.originator = attributes_.originator.value_or(source.id);
+    attributes_.cluster_list.insert(attributes_.cluster_list.begin(), profile.cluster_id);
+  }
+  if (!is_own || !attributes_.local_pref) {
+    attributes_.local_pref = is_own ? own_route_preference : assessment.preference;
+  }
+  const Verdict verdict = apply_filter(profile, prefix_class);
+  if (profile.draining) attributes_.local_pref = 0;
+  const bool is_customers =
+      source.relationship == customer || (assessment.reach == Reach::everyone && !is_own);
+  set_customer_tag(attributes_, profile.own_asn, is_customers);
+  return verdict;
+}
+
+Verdict ExportedRoute::apply_filter(const ExportProfile& profile, PrefixClass prefix_class) {
+  const Verdict verdict =
+      profile.filter ? profile.filter->apply(attributes_, prefix_class) : Verdict{};
+  if (profile.draining) attributes_.add(Community::graceful_shutdown);  // RFC 8326 §4
+  return verdict;
+}
+
+}  // namespace kestrel

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string_view>
+
+#include "core/policy/filter.hpp"
+#include "core/table/table.hpp"
+#include "core/wire/message.hpp"
+#include "core/wire/update_encoder.hpp"
+
+namespace kestrel {
+
+struct NextHop {
+  Address address;
+  std::optional<Address> link_local;
+
+  bool operator==(const NextHop&) const = default;
+};
+
+// Everything that decides which routes one neighbor gets, and in what bytes.
+struct ExportProfile {
+  Asn own_asn{};
+  RouterId cluster_id{};
+  Asn neighbor_asn{};
+  Relationship relationship = Relationship::customer;
+  bool reflector_client = false;
+  bool takes_default_route = false;
+  bool remove_private_as = false;
+  bool draining = false;
+  bool four_byte_as = true;
+  bool extended_next_hop = false;  // it takes IPv4 routes with IPv6 next hops
+  std::size_t message_limit = classic_message_limit;
+  PerFamily<bool> families;                    // as negotiated
+  PerFamily<std::optional<NextHop>> next_hop;  // a family without one is not sent
+  std::shared_ptr<const Filter> filter;
+  std::shared_ptr<const RoaTable> roas;  // null unless the filter uses them
+
+  [[nodiscard]] bool depends_on_prefix() const { return filter && filter->depends_on_prefix(); }
+  [[nodiscard]] PrefixClass classify(const Prefix& prefix, const Attributes& attributes) const {
+    return depends_on_prefix() ? filter->classify(prefix, attributes, roas.get()) : PrefixClass{};
+  }
+  // Whether any route gives both the same bytes, but for the value of the next hop.
+  [[nodiscard]] bool encodes_like(const ExportProfile& other) const;
+};
+
+// An installed route as it leaves for one kind of neighbor. Audience has already said that it may.
+// It reuses its memory from one route to the next.
+class ExportedRoute {
+ public:
+  // Sets the attributes, or says why the filter refuses.
+  Verdict rewrite(const Table& table, OfferId offer, Family family, const ExportProfile& profile,
+                  PrefixClass prefix_class);
+  // The same, and encodes them too.
+  Verdict encode(const Table& table, OfferId offer, Family family, const ExportProfile& profile,
+                 PrefixClass prefix_class);
+
+  [[nodiscard]] const Attributes& attributes() const { return attributes_; }
+  [[nodiscard]] const UpdateTemplate& message() const { return message_; }
+  // A reflected route keeps the next hop that it came with, unless that is only link-local.
+  [[nodiscard]] bool has_our_next_hop() const { return !keeps_next_hop_; }
+  // After encode(): the bytes left for prefixes in a message. Zero if refused.
+  [[nodiscard]] std::size_t room() const { return room_; }
+
+ private:
+  Verdict rewrite_for_outside(const ExportProfile& profile, PrefixClass prefix_class);
+  Verdict rewrite_for_colleague(Offer offer, const Source& source, const ExportProfile& profile,
+                                PrefixClass prefix_class);
+  Verdict apply_filter(const ExportProfile& profile, PrefixClass prefix_class);
+
+  Attributes attributes_;
+  UpdateTemplate message_;
+  bool is_reflected_ = false;
+  bool keeps_next_hop_ = false;
+  std::size_t room_ = 0;
+};
+
+}  // namespace kestrel

@@ -1,0 +1,66 @@
+#include "core/output/export_revision.hpp"
+
+namespace kestrel {
+
+bool ExportRevision::try_include(Slot slot, const ExportProfile& before,
+                                 const ExportProfile& after) {
+  const bool is_alike = bank_of(slot) == bank_ && !walk_.has_started() &&
+                        before.encodes_like(before_) && after.encodes_like(after_);
+  if (is_alike) recipients_ |= mask_of(slot);
+  return is_alike;
+}
+
+bool ExportRevision::exclude(Slot slot) {
+  const bool was_included = bank_of(slot) == bank_ && (recipients_ & mask_of(slot)) != 0;
+  if (was_included) recipients_ &= ~mask_of(slot);
+  return was_included;
+}
+
+bool ExportRevision::advance(Table& table, Outbox& outbox) {
+  const auto revise_page = [&](PageId id) {
+    const RoutePage& page = table.page(id);
+    const RowIndex rows = page.row_count();  // rows split off below are already done
+    for (RowIndex row = 0; row < rows; ++row) table.offers.prefetch(page.installed(row));
+    for (RowIndex row = 0; row < rows; ++row) {
+      const OfferId offer = page.installed(row);
+      const SlotMask audience =
+          outbox.recipients().audience(table, offer, table.prefixes.family(id));
+      const SlotMask due_soon = page.hold(row) == 0 ? page.delivery(row, bank_).dirty : 0;
+      if ((recipients_ & audience & ~due_soon) == 0) continue;
+      const PrefixMask changed = changed_prefixes(table, {id, page.members(row)}, offer);
+      if (changed != 0) outbox.invalidate(id, table.isolate({id, changed}), recipients_, audience);
+    }
+  };
+  return recipients_ == 0 || walk_.advance(table, revise_page, 2048);
+}
+
+PrefixMask ExportRevision::changed_prefixes(const Table& table, PrefixGroup group, OfferId offer) {
+  const Family family = table.prefixes.family(group.page);
+  if (!before_.depends_on_prefix() && !after_.depends_on_prefix()) {
+    return differs(table, offer, family, {}, {}) ? group.prefixes : 0;
+  }
+  table.unpack(offer, unfiltered_);
+  PrefixMask changed = 0;
+  std::optional<std::pair<PrefixClass, PrefixClass>> last_classes;
+  bool last_differed = false;
+  for (const unsigned place : SetBits{group.prefixes}) {
+    const Prefix prefix = table.prefixes.prefix(prefix_id(group.page, place));
+    const std::pair classes{before_.classify(prefix, unfiltered_),
+                            after_.classify(prefix, unfiltered_)};
+    if (classes != last_classes) {
+      last_differed = differs(table, offer, family, classes.first, classes.second);
+    }
+    last_classes = classes;
+    if (last_differed) changed |= bit(place);
+  }
+  return changed;
+}
+
+bool ExportRevision::differs(const Table& table, OfferId offer, Family family,
+                             PrefixClass old_class, PrefixClass new_class) {
+  const bool was_sent = old_route_.rewrite(table, offer, family, before_, old_class).accepted;
+  const bool is_sent = new_route_.rewrite(table, offer, family, after_, new_class).accepted;
+  return was_sent != is_sent || (is_sent && old_route_.attributes() != new_route_.attributes());
+}
+
+}  // namespace kestrel

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "core/output/outbox.hpp"
+
+namespace kestrel {
+
+// After an export policy has changed, finds the routes that it really changes, so that only those
+// are sent.
+class ExportRevision {
+ public:
+  ExportRevision(Slot slot, ExportProfile before, ExportProfile after)
+      : bank_{bank_of(slot)},
+        recipients_{mask_of(slot)},
+        before_{std::move(before)},
+        after_{std::move(after)} {}
+
+  // Takes on another recipient, if it has undergone the same change and the walk has not begun.
+  bool try_include(Slot slot, const ExportProfile& before, const ExportProfile& after);
+  // Returns whether the recipient was included.
+  bool exclude(Slot slot);
+  // One slice; true when done.
+  bool advance(Table& table, Outbox& outbox);
+  [[nodiscard]] Bank bank() const { return bank_; }
+
+ private:
+  PrefixMask changed_prefixes(const Table& table, PrefixGroup group, OfferId offer);
+  bool differs(const Table& table, OfferId offer, Family family, PrefixClass old_class,
+               PrefixClass new_class);
+
+  Bank bank_;
+  SlotMask recipients_;
+  ExportProfile before_;
+  ExportProfile after_;
+  PageWalk walk_;
+  ExportedRoute old_route_;
+  ExportedRoute new_route_;
+  Attributes unfiltered_;
+};
+
+}  // namespace kestrel

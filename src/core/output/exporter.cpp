@@ -1,0 +1,253 @@
+#include "core/output/exporter.hpp"
+
+#include <algorithm>
+
+namespace kestrel {
+
+void Exporter::add_recipient(Slot slot, Recipient recipient) {
+  while (banks_.size() <= bank_of(slot))
+    banks_.emplace_back(table_, static_cast<Bank>(banks_.size()));
+  Outbox& outbox = banks_[bank_of(slot)].outbox;
+  outbox.set_recipient(position_of(slot), std::move(recipient));
+  outbox.begin_joining(mask_of(slot));
+  for (const Family family : all_families) resend(slot, family);
+}
+
+void Exporter::change_profile(Slot slot, const ExportProfile& profile) {
+  Outbox& outbox = banks_[bank_of(slot)].outbox;
+  Recipient recipient = outbox.recipients()[position_of(slot)];
+  const ExportProfile before = std::exchange(recipient.profile, profile);
+  outbox.set_recipient(position_of(slot), std::move(recipient));
+  if (before.reflector_client != profile.reflector_client ||
+      before.takes_default_route != profile.takes_default_route) {
+    recheck_audiences();
+  }
+  if (before.encodes_like(profile)) return;
+
+  // Halfway through an earlier change, it holds a mixture that no one profile describes.
+  if (std::ranges::any_of(revisions_, [&](auto& revision) { return revision.exclude(slot); })) {
+    for (const Family family : all_families) resend(slot, family);
+    return;
+  }
+  const auto includes = [&](auto& revision) { return revision.try_include(slot, before, profile); };
+  if (std::ranges::none_of(revisions_, includes)) revisions_.emplace_back(slot, before, profile);
+}
+
+void Exporter::recheck_audiences() {
+  for (BankState& bank : banks_) bank.requested.recheck_audience = true;
+}
+
+// A request during a walk waits for the next one, so it always leads to a complete re-send.
+void Exporter::resend(Slot slot, Family family) {
+  banks_[bank_of(slot)].requested.resend[family] |= mask_of(slot);
+}
+
+void Exporter::remove_recipient(Slot slot) {
+  BankState& bank = banks_[bank_of(slot)];
+  bank.outbox.remove_recipient(position_of(slot));
+  bank.removed |= mask_of(slot);
+  for (const Family family : all_families) {
+    bank.requested.resend[family] &= ~mask_of(slot);
+    bank.marking.resend[family] &= ~mask_of(slot);
+  }
+  if (bank.marking == Marking{}) bank.walk = {};
+  for (ExportRevision& revision : revisions_) revision.exclude(slot);
+}
+
+void Exporter::forget_removed(PageId id) {
+  for (BankState& bank : banks_) {
+    if (bank.removed != 0) bank.outbox.forget(id, bank.removed);
+  }
+}
+
+void Exporter::end_forgetting() {
+  for (BankState& bank : banks_) bank.removed = 0;
+}
+
+void Exporter::route_changed(const RouteChange& change) {
+  const PageId id = change.group.page;
+  const bool hold_begins = pacer_.pace(table_, change, now_);
+  const bool flushes = pacer_.is_flushing() && table_.page(id).hold(change.row) != 0;
+  const Family family = table_.prefixes.family(id);
+  for (BankState& bank : banks_) {
+    const Recipients& recipients = bank.outbox.recipients();
+    const SlotMask audience = recipients.audience(table_, change.after, family);
+    // RFC 4271 §9.2: no repeats. The same path often moves from one of our routers to another.
+    const Delivery delivery = table_.page(id).delivery(change.row, recipients.bank());
+    if (hold_begins) bank.outbox.mark_overdue(id, delivery.advertised & delivery.dirty);
+    if (flushes) bank.outbox.mark_overdue(id, delivery.advertised);
+    SlotMask unaffected =
+        audience & recipients.plain_external() & delivery.advertised & ~delivery.dirty;
+    if (unaffected != 0 && !look_alike_outside(change)) unaffected = 0;
+    bank.outbox.invalidate(id, change.row, ~unaffected, audience);
+  }
+}
+
+void Exporter::set_standing(PrefixGroup group, Standing standing) {
+  RoutePage& page = table_.page(group.page);
+  for_each_row(table_, group, [&](PrefixGroup part, RowIndex row) {
+    if (row == no_row || page.standing(row) == standing) return;
+    row = table_.isolate(part);
+    page.set_standing(row, standing);
+    for (BankState& bank : banks_) {
+      if (standing == Standing::taken) bank.outbox.schedule(group.page, row);
+      if (standing != Standing::failing) continue;
+      const SlotMask audience = bank.outbox.recipients().audience(
+          table_, page.installed(row), table_.prefixes.family(group.page));
+      bank.outbox.invalidate(group.page, row, ~SlotMask{0}, audience);
+    }
+  });
+}
+
+bool Exporter::look_alike_outside(const RouteChange& change) {
+  if (change.before == OfferId::none ||
+      !std::ranges::equal(table_.offers[change.before].attributes().path(),
+                          table_.offers[change.after].attributes().path())) {
+    return false;
+  }
+  const ExportProfile outside{.own_asn = table_.sources[local_slot].asn,
+                              .relationship = Relationship::provider,
+                              .next_hop = {.ipv4 = NextHop{}}};
+  before_.rewrite(table_, change.before, Family::ipv4, outside, {});
+  after_.rewrite(table_, change.after, Family::ipv4, outside, {});
+  return before_.attributes() == after_.attributes();
+}
+
+Instant Exporter::run(Instant now, std::size_t rows_in_a_slice) {
+  const auto release = [&](PageId id, RowIndex row) {
+    for (BankState& bank : banks_) bank.outbox.schedule(id, row);
+  };
+  const bool was_flushing = pacer_.is_flushing();
+  pacer_.run(table_, now, release);
+  if (pacer_.is_flushing() && !was_flushing) flush_held_routes();
+  for (BankState& bank : banks_) advance_marking(bank, rows_in_a_slice);
+  if (!revisions_.empty()) {
+    ExportRevision& revision = revisions_.front();
+    if (revision.advance(table_, banks_[revision.bank()].outbox)) revisions_.pop_front();
+  }
+  return is_marking() ? now : pacer_.next_release(now);
+}
+
+void Exporter::flush_held_routes() {
+  for (BankState& bank : banks_) {
+    const SlotMask recipients = bank.outbox.take_those_keeping_stale();
+    for (const PageId id : pacer_.held_pages()) bank.outbox.mark_overdue(id, recipients);
+  }
+}
+
+void Exporter::advance_marking(BankState& bank, std::size_t rows_in_a_slice) {
+  if (bank.marking == Marking{}) bank.marking = std::exchange(bank.requested, {});
+  if (bank.marking == Marking{}) return;
+  const auto mark = [&](PageId id) { mark_page(bank.outbox, bank.marking, id); };
+  if (!bank.walk.advance(table_, mark, rows_in_a_slice)) return;
+  bank.outbox.end_joining(bank.marking.resend.ipv4 & bank.marking.resend.ipv6);
+  bank.marking = {};
+}
+
+void Exporter::mark_page(Outbox& outbox, const Marking& marking, PageId id) {
+  const RoutePage& page = table_.page(id);
+  const Family family = table_.prefixes.family(id);
+  const Recipients& recipients = outbox.recipients();
+  // Customers get nearly everything, so it is cheaper to leave the exceptions to the writer, which
+  // must read each route anyway.
+  const SlotMask asking = marking.resend[family];
+  if (!marking.recheck_audience && (asking & ~recipients.customers(family)) == 0) {
+    for (RowIndex row = 0; row < page.row_count(); ++row) {
+      if (page.installed(row) != OfferId::none) outbox.add_dirty(id, row, asking);
+    }
+    return;
+  }
+  for (RowIndex row = 0; row < page.row_count(); ++row) table_.offers.prefetch(page.installed(row));
+  for (RowIndex row = 0; row < page.row_count(); ++row) {
+    const SlotMask audience = recipients.audience(table_, page.installed(row), family);
+    SlotMask stale = marking.resend[family];
+    if (marking.recheck_audience)
+      stale |= audience ^ page.delivery(row, recipients.bank()).advertised;
+    outbox.invalidate(id, row, stale, audience);
+  }
+}
+
+bool Exporter::is_marking() const {
+  return !revisions_.empty() || std::ranges::any_of(banks_, [](const BankState& bank) {
+    return bank.marking != Marking{} || bank.requested != Marking{};
+  });
+}
+
+SlotMask Exporter::ready(const Outbox& outbox) {
+  SlotMask mask = 0;
+  for (const unsigned position : SetBits{outbox.pending()}) {
+    if (outbox.recipients()[position].out->empty()) mask |= bit(position);
+  }
+  return mask;
+}
+
+void Exporter::fill(bool withdrawals_only, std::size_t rows_in_a_slice) {
+  for (BankState& bank : banks_) {
+    if (const SlotMask mask = ready(bank.outbox); mask != 0)
+      bank.outbox.fill(mask, withdrawals_only, rows_in_a_slice);
+  }
+}
+
+bool Exporter::can_fill() const {
+  return std::ranges::any_of(banks_, [](const BankState& bank) { return ready(bank.outbox) != 0; });
+}
+
+bool Exporter::is_settled() const {
+  return !is_marking() && !pacer_.is_holding() &&
+         std::ranges::all_of(banks_,
+                             [](const BankState& bank) { return bank.outbox.pending() == 0; });
+}
+
+std::size_t Exporter::advertised(Slot slot) const {
+  return profile(slot) == nullptr ? 0 : banks_[bank_of(slot)].outbox.advertised(position_of(slot));
+}
+
+std::vector<std::size_t> Exporter::backlogs() const {
+  std::vector<std::size_t> backlogs(table_.sources.size());
+  for (const BankState& bank : banks_) {
+    const Recipients& recipients = bank.outbox.recipients();
+    if (bank.outbox.pending() == 0 && !pacer_.is_holding()) continue;
+    for (PageId id = 0; id < table_.page_count(); ++id) {
+      const RoutePage& page = table_.page(id);
+      for (RowIndex row = 0; row < page.row_count(); ++row) {
+        const SlotMask dirty = page.delivery(row, recipients.bank()).dirty & recipients.all();
+        if (dirty == 0) continue;
+        const unsigned count = count_bits(page.members(row));
+        for (const unsigned at : SetBits{dirty}) backlogs[slot_at(recipients.bank(), at)] += count;
+      }
+    }
+  }
+  return backlogs;
+}
+
+std::expected<const Attributes*, std::string_view> Exporter::preview(Slot slot, PrefixId id,
+                                                                     ExportedRoute& scratch) const {
+  const ExportProfile* export_profile = profile(slot);
+  if (export_profile == nullptr) return std::unexpected("the session is not established");
+  const Recipients& bank = recipients(bank_of(slot));
+  const OfferId offer = table_.installed(id);
+  const Family family = table_.prefixes.family(page_of(id));
+  if ((bank.audience(table_, offer, family) & mask_of(slot)) == 0) {
+    return std::unexpected(bank.why_excluded(table_, offer, family, position_of(slot)));
+  }
+  PrefixClass prefix_class{};
+  if (export_profile->depends_on_prefix()) {
+    Attributes unfiltered;
+    table_.unpack(offer, unfiltered);
+    prefix_class = export_profile->classify(table_.prefixes.prefix(id), unfiltered);
+  }
+  const Verdict verdict = scratch.encode(table_, offer, family, *export_profile, prefix_class);
+  if (!verdict.accepted) return std::unexpected(verdict.reason);
+  if (scratch.room() < table_.prefixes.encoded_size_of(id)) {
+    return std::unexpected("the attributes do not fit in a message");
+  }
+  return &scratch.attributes();
+}
+
+const ExportProfile* Exporter::profile(Slot slot) const {
+  if (bank_of(slot) >= banks_.size()) return nullptr;
+  const Recipients& bank = recipients(bank_of(slot));
+  return (bank.all() & mask_of(slot)) == 0 ? nullptr : &bank[position_of(slot)].profile;
+}
+
+}  // namespace kestrel

@@ -1,0 +1,319 @@
+#include "core/output/outbox.hpp"
+
+namespace kestrel {
+namespace {
+
+// Sending a row is several times the work of finding or sorting it.
+constexpr std::size_t effort_of_sending = 2;
+constexpr unsigned most_rounds_without_additions = 3;
+constexpr std::size_t rows_in_a_hurried_round = 512;
+// Plans pack well when they are large. These bound the memory of one, and of all.
+constexpr std::size_t smallest_plan_limit = 1U << 14;
+constexpr std::size_t largest_plan_limit = 1U << 21;
+constexpr std::size_t planned_rows_limit = 1U << 22;
+
+}  // namespace
+
+void Outbox::set_recipient(unsigned position, Recipient recipient) {
+  recipients_.set(position, std::move(recipient));
+}
+
+void Outbox::remove_recipient(unsigned position) {
+  recipients_.remove(position);
+  writer_.forget(position);
+  for (Lane* lane : {&replacements_, &additions_}) {
+    lane->planned &= ~bit(position);
+    lane->progress[position] = {};
+  }
+  for (SlotMask* mask : {&joining_, &in_first_transfer_, &owed_end_of_rib_})
+    *mask &= ~bit(position);
+}
+
+void Outbox::forget(PageId id, SlotMask gone) {
+  if (id < overdue_.size()) overdue_[id] &= ~gone;
+  RoutePage& page = table_.page(id);
+  for (RowIndex row = 0; row < page.row_count(); ++row) {
+    const Delivery delivery = page.delivery(row, recipients_.bank());
+    if (((delivery.advertised | delivery.dirty) & gone) == 0) continue;
+    page.set_delivery(row, recipients_.bank(),
+                      {delivery.advertised & ~gone, delivery.dirty & ~gone});
+  }
+}
+
+void Outbox::invalidate(PageId id, RowIndex row, SlotMask stale, SlotMask audience) {
+  RoutePage& page = table_.page(id);
+  Delivery delivery = page.delivery(row, recipients_.bank());
+  const SlotMask dirty = (delivery.dirty | stale) & (delivery.advertised | audience);
+  if ((dirty | delivery.dirty) == 0) return;
+  delivery.dirty = dirty;
+  page.set_delivery(row, recipients_.bank(), delivery);
+  const SlotMask out_of_date = dirty & delivery.advertised;
+  const SlotMask keeping = out_of_date & may_keep(page, row, audience);
+  withdrawals_.mark(id, out_of_date & (~keeping | filtered_while_held(page, row)));
+  if (page.hold(row) != 0) keeping_stale_ |= keeping;
+  if ((dirty & audience) != 0) schedule(id, row);
+}
+
+void Outbox::add_dirty(PageId id, RowIndex row, SlotMask stale) {
+  RoutePage& page = table_.page(id);
+  const Delivery delivery = page.delivery(row, recipients_.bank());
+  page.set_delivery(row, recipients_.bank(), {delivery.advertised, delivery.dirty | stale});
+  schedule(id, row);
+}
+
+void Outbox::mark_overdue(PageId id, SlotMask recipients) {
+  recipients &= recipients_.all();
+  if (recipients == 0) return;
+  if (id >= overdue_.size()) overdue_.resize(table_.page_count());
+  overdue_[id] |= recipients;
+  withdrawals_.mark(id, recipients);
+}
+
+void Outbox::schedule(PageId id, RowIndex row) {
+  const RoutePage& page = table_.page(id);
+  if (page.is_held(row)) return;
+  const Delivery delivery = page.delivery(row, recipients_.bank());
+  replacements_.pending.mark(id, delivery.dirty & delivery.advertised);
+  additions_.pending.mark(id, delivery.dirty & ~delivery.advertised);
+}
+
+void Outbox::end_joining(SlotMask recipients) {
+  in_first_transfer_ |= joining_ & recipients;
+  joining_ &= ~recipients;
+}
+
+void Outbox::fill(SlotMask ready, bool withdrawals_only, std::size_t rows_in_a_slice) {
+  rows_in_a_round_ = rows_in_a_slice;
+  rows_this_round_ = 0;
+  const SlotMask caught_up = ready & ~additions_.pending.any();
+  const bool has_news = (caught_up & (withdrawals_.any() | replacements_.pending.any())) != 0;
+  if ((ready & withdrawals_.any()) != 0) {
+    send_withdrawals(ready);
+    ready &= ~withdrawals_.any();
+    writer_.finish();
+    rows_this_round_ = 0;  // one neighbor's withdrawals must not use up the others' round
+  }
+  if (withdrawals_only) return;
+  const bool additions_first = rounds_without_additions_ >= most_rounds_without_additions;
+  if (!additions_first) send_announcements(replacements_, ready);
+  // A few changes for the others leave at once, and do not wait while one neighbor's table is made.
+  const bool is_hurried = has_news && rows_this_round_ < rows_in_a_hurried_round;
+  const SlotMask adding = ready & ~joining_;
+  if (additions_first || !(is_hurried || is_round_over())) {
+    send_announcements(additions_, adding);
+    rounds_without_additions_ = 0;
+  } else if ((adding & ~caught_up) != 0) {
+    ++rounds_without_additions_;
+  }
+  if (additions_first) send_announcements(replacements_, ready);
+  writer_.finish();
+  send_end_of_rib(ready);
+}
+
+SlotMask Outbox::pending() const {
+  const SlotMask replacements = replacements_.pending.any() | replacements_.planned;
+  const SlotMask additions = (additions_.pending.any() | additions_.planned) & ~joining_;
+  return recipients_.all() &
+         (withdrawals_.any() | replacements | additions | in_first_transfer_ | owed_end_of_rib_);
+}
+
+// No cursor is needed for fairness: nothing is announced to a neighbor, and so nothing can be
+// withdrawn from it twice, until this has run out.
+void Outbox::send_withdrawals(SlotMask ready) {
+  const auto visit = [&](PageId id) {
+    withdraw_page(id, ready);
+    return SlotMask{0};
+  };
+  PendingPages::Lap from_the_start;
+  withdrawals_.scan(table_, ready, from_the_start, visit, [&] { return !is_round_over(); });
+}
+
+void Outbox::withdraw_page(PageId id, SlotMask ready) {
+  const RoutePage& page = table_.page(id);
+  const SlotMask overdue =
+      id < overdue_.size() ? std::exchange(overdue_[id], overdue_[id] & ~ready) : 0;
+  const auto stale_on = [&](RowIndex row) {
+    const Delivery delivery = page.delivery(row, recipients_.bank());
+    return delivery.advertised & delivery.dirty & ready;
+  };
+  rows_this_round_ += page.row_count();
+  table_.prefixes.prefetch_run(prefix_id(id, 0), std::size_t{page_size} * 4);
+  for (RowIndex row = 0; row < page.row_count(); ++row) {
+    if (stale_on(row) != 0) table_.offers.prefetch_whole(page.installed(row));
+  }
+  for (RowIndex row = 0; row < page.row_count(); ++row) {
+    const SlotMask stale = stale_on(row);
+    if (stale == 0) continue;
+    const SlotMask audience =
+        recipients_.audience(table_, page.installed(row), table_.prefixes.family(id));
+    SlotMask targets = stale & ~may_keep(page, row, audience);
+    if (page.hold(row) != 0) targets |= stale & overdue;
+    if (targets != 0) writer_.withdraw(id, row, targets, audience);
+    const SlotMask doubtful = stale & ~targets & filtered_while_held(page, row);
+    if (doubtful != 0) writer_.withdraw_if_refused(id, row, doubtful);
+  }
+}
+
+// After a loss a colleague must not keep a route that may now lead back to it.
+SlotMask Outbox::may_keep(const RoutePage& page, RowIndex row, SlotMask audience) const {
+  if (page.standing(row) == Standing::failing) return 0;
+  return page.has_loss_in_hold(row) ? audience & ~recipients_.internal() : audience;
+}
+
+// Their filters may refuse the new route, and that withdrawal must not wait for the hold to end.
+SlotMask Outbox::filtered_while_held(const RoutePage& page, RowIndex row) const {
+  return page.hold(row) == 0 ? 0 : ~recipients_.plain_external();
+}
+
+void Outbox::send_announcements(Lane& lane, SlotMask ready) {
+  while (!is_round_over()) {
+    const SlotMask unplanned = ready & lane.pending.any() & ~lane.planned;
+    if (unplanned != 0) start_plan(lane, unplanned);
+    if ((ready & lane.planned) == 0) return;
+    advance_plan(lane, ready & lane.planned);
+  }
+}
+
+void Outbox::start_plan(Lane& lane, SlotMask recipients) {
+  const auto plan =
+      std::make_shared<Plan>(recipients, lane.progress[lowest_bit(recipients)].next_lap);
+  for (const unsigned position : SetBits{recipients}) lane.progress[position] = {.plan = plan};
+  lane.planned |= recipients;
+}
+
+// A page stays marked until a plan finds nothing in it, so a row that splits meanwhile is not lost.
+void Outbox::gather(Lane& lane, Plan& plan) {
+  const auto gather_page = [&](PageId id) {
+    const RoutePage& page = table_.page(id);
+    rows_this_round_ += 1 + page.row_count();
+    SlotMask in_page = 0;
+    for (RowIndex row = 0; row < page.row_count(); ++row) {
+      const Delivery delivery = page.delivery(row, recipients_.bank());
+      const SlotMask owed = plan.recipients & delivery.dirty &
+                            (lane.replaces ? delivery.advertised : ~delivery.advertised);
+      if (owed == 0 || page.is_held(row)) continue;
+      in_page |= owed;
+      plan.add(page.installed(row), prefix_id(id, lowest_bit(page.members(row))), owed);
+    }
+    return in_page;
+  };
+  const auto is_full = [&] {
+    return plan.size() >= smallest_plan_limit && plan.size() >= plan_limit();
+  };
+  plan.covers_all = lane.pending.scan(table_, plan.recipients, plan.lap, gather_page,
+                                      [&] { return !is_round_over(); });
+  plan.end_gathering_slice(plan.covers_all || is_full());
+}
+
+std::size_t Outbox::plan_limit() const {
+  std::size_t planned = 0;
+  for (const Lane* lane : {&replacements_, &additions_}) {
+    for (const unsigned position : SetBits{lane->planned}) {
+      const std::shared_ptr<Plan>& plan = lane->progress[position].plan;
+      planned += plan->size() / plan.use_count();
+    }
+  }
+  return std::min(largest_plan_limit, planned_rows_limit - std::min(planned, planned_rows_limit));
+}
+
+// Recipients lead in turn, and the leader's plan is the one that moves on.
+void Outbox::advance_plan(Lane& lane, SlotMask candidates) {
+  if ((candidates & lane.yet_to_lead) == 0) lane.yet_to_lead = ~SlotMask{0};
+  const std::shared_ptr<Plan> plan = lane.progress[lowest_bit(candidates & lane.yet_to_lead)].plan;
+  SlotMask followers = 0;
+  for (const unsigned position : SetBits{plan->recipients}) {
+    if (lane.progress[position].plan == plan) followers |= bit(position);
+  }
+  lane.yet_to_lead &= ~(followers & candidates);
+
+  if (plan->stage() == Plan::Stage::gathering) {
+    gather(lane, *plan);
+    if (plan->stage() == Plan::Stage::gathering) return;
+    leave_plan(lane, followers & ~plan->owed_to());
+    followers &= plan->owed_to();
+  }
+  if (plan->stage() == Plan::Stage::sorting) rows_this_round_ += plan->sort_slice(rows_in_a_round_);
+  if (plan->stage() == Plan::Stage::ready) follow_plan(lane, *plan, followers & candidates);
+}
+
+// Those furthest behind go first, so that they catch up and share encodings again.
+void Outbox::follow_plan(Lane& lane, const Plan& plan, SlotMask followers) {
+  std::size_t start = plan.size();
+  std::size_t end = start;
+  SlotMask group = 0;
+  for (const unsigned position : SetBits{followers}) {
+    const Progress& progress = lane.progress[position];
+    if (progress.position < start) {
+      end = std::exchange(start, progress.position);
+      group = 0;
+    }
+    if (progress.position == start) {
+      group |= bit(position);
+    } else {
+      end = std::min(end, progress.position);
+    }
+  }
+
+  const std::size_t reached = start + send_rows(plan.rows().subspan(start, end - start), group);
+  for (const unsigned position : SetBits{group}) lane.progress[position].position = reached;
+  if (reached < plan.size()) return;
+  // Under churn there may never be a moment with nothing to send.
+  if (!lane.replaces && plan.covers_all) owed_end_of_rib_ |= group & in_first_transfer_;
+  leave_plan(lane, group);
+}
+
+void Outbox::leave_plan(Lane& lane, SlotMask recipients) {
+  for (const unsigned position : SetBits{recipients}) {
+    Progress& progress = lane.progress[position];
+    progress = {.next_lap = lane.pending.after(progress.plan->lap)};
+  }
+  lane.planned &= ~recipients;
+}
+
+// Returns how many rows were dealt with.
+std::size_t Outbox::send_rows(std::span<const PrefixId> rows, SlotMask group) {
+  constexpr std::size_t lead = 8;
+  constexpr std::size_t typical_row_bytes = 96;
+  for (std::size_t at = 0; at < rows.size(); ++at) {
+    if (at + 3 * lead < rows.size()) {
+      table_.prefetch_page(rows[at + 3 * lead]);
+      table_.prefixes.prefetch_page(page_of(rows[at + 3 * lead]));
+    }
+    if (at + 2 * lead < rows.size()) {
+      const PrefixId soon = rows[at + 2 * lead];
+      const RoutePage& page = table_.page(page_of(soon));
+      page.prefetch_row(page.row_at(place_of(soon)));
+      table_.prefixes.prefetch_run(soon, typical_row_bytes);
+    }
+    if (at + lead < rows.size()) table_.offers.prefetch_whole(table_.installed(rows[at + lead]));
+
+    const PageId id = page_of(rows[at]);
+    const RoutePage& page = table_.page(id);
+    const RowIndex row = page.row_at(place_of(rows[at]));
+    if (row == no_row) continue;
+    if (is_round_over() && !writer_.continues_message(page.installed(row))) return at;
+    rows_this_round_ += effort_of_sending;
+    const SlotMask targets = page.delivery(row, recipients_.bank()).dirty & group;
+    if (targets != 0 && !page.is_held(row)) writer_.announce(id, row, targets);
+  }
+  return rows.size();
+}
+
+void Outbox::send_end_of_rib(SlotMask ready) {
+  const SlotMask due =
+      ready & (owed_end_of_rib_ | (in_first_transfer_ & ~additions_.pending.any()));
+  for (const unsigned position : SetBits{due}) {
+    const Recipient& recipient = recipients_[position];
+    for (const Family family : all_families) {
+      if (recipient.profile.families[family]) encode_end_of_rib(family, *recipient.out);
+    }
+  }
+  in_first_transfer_ &= ~due;
+  owed_end_of_rib_ &= ~due;
+}
+
+bool Outbox::is_round_over() const {
+  return rows_this_round_ >= rows_in_a_round_ || writer_.has_written_enough();
+}
+
+}  // namespace kestrel

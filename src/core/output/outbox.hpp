@@ -1,0 +1,98 @@
+#pragma once
+
+#include <array>
+#include <memory>
+#include <vector>
+
+#include "core/output/plan.hpp"
+#include "core/output/update_writer.hpp"
+
+namespace kestrel {
+
+// What one bank of recipients is owed, and in which order they get it.
+//
+// Nothing is queued. A change only sets dirty bits, and messages are built when a socket has room,
+// so a slow neighbor skips to the latest state and costs no memory. Withdrawals go first, then
+// replacements of routes that the neighbor holds, then new routes, which keep a share.
+class Outbox {
+ public:
+  Outbox(Table& table, Bank bank) : table_{table}, recipients_{bank}, writer_{table, recipients_} {}
+
+  [[nodiscard]] const Recipients& recipients() const { return recipients_; }
+  void set_recipient(unsigned position, Recipient recipient);
+  // Its delivery bits must be cleared with forget() before the position is used again.
+  void remove_recipient(unsigned position);
+  void forget(PageId id, SlotMask gone);
+
+  // Marks `stale` as out of date on a row that should now be held by exactly `audience`.
+  void invalidate(PageId id, RowIndex row, SlotMask stale, SlotMask audience);
+  // Marks a row as out of date for recipients that may turn out not to be in its audience.
+  void add_dirty(PageId id, RowIndex row, SlotMask stale);
+  // These get withdrawals for the page's held rows, and do not wait for the holds to end: because
+  // the pacer is flushing, or because one after another could keep a dead route there for ever.
+  void mark_overdue(PageId id, SlotMask recipients);
+  // Those that have been left with an out-of-date route during a hold, since this was last asked.
+  SlotMask take_those_keeping_stale() { return std::exchange(keeping_stale_, 0); }
+  // Notes the row's pending announcements, unless it is held.
+  void schedule(PageId id, RowIndex row);
+
+  // A joining recipient gets nothing new until the whole table is marked for it, so that its routes
+  // can be packed by attribute set; and then an End-of-RIB.
+  void begin_joining(SlotMask recipients) { joining_ |= recipients; }
+  void end_joining(SlotMask recipients);
+
+  // Appends one round of messages for those in `ready`.
+  void fill(SlotMask ready, bool withdrawals_only, std::size_t rows_in_a_slice);
+  // Those for whom fill() may have something.
+  [[nodiscard]] SlotMask pending() const;
+
+  [[nodiscard]] std::size_t advertised(unsigned position) const {
+    return writer_.advertised(position);
+  }
+
+ private:
+  struct Progress {
+    std::shared_ptr<Plan> plan;
+    std::size_t position = 0;
+    PendingPages::Lap next_lap;
+  };
+  struct Lane {
+    bool replaces = false;
+    PendingPages pending;
+    SlotMask planned = 0;
+    SlotMask yet_to_lead = 0;
+    std::array<Progress, bank_size> progress;
+  };
+
+  void send_withdrawals(SlotMask ready);
+  void withdraw_page(PageId id, SlotMask ready);
+  [[nodiscard]] SlotMask may_keep(const RoutePage& page, RowIndex row, SlotMask audience) const;
+  [[nodiscard]] SlotMask filtered_while_held(const RoutePage& page, RowIndex row) const;
+  void send_announcements(Lane& lane, SlotMask ready);
+  static void start_plan(Lane& lane, SlotMask recipients);
+  void gather(Lane& lane, Plan& plan);
+  [[nodiscard]] std::size_t plan_limit() const;
+  void advance_plan(Lane& lane, SlotMask candidates);
+  void follow_plan(Lane& lane, const Plan& plan, SlotMask followers);
+  static void leave_plan(Lane& lane, SlotMask recipients);
+  std::size_t send_rows(std::span<const PrefixId> rows, SlotMask group);
+  void send_end_of_rib(SlotMask ready);
+  [[nodiscard]] bool is_round_over() const;
+
+  Table& table_;
+  Recipients recipients_;
+  UpdateWriter writer_;
+  PendingPages withdrawals_;
+  std::vector<SlotMask> overdue_;  // by page
+  SlotMask keeping_stale_ = 0;
+  Lane replacements_{.replaces = true};
+  Lane additions_;
+  SlotMask joining_ = 0;
+  SlotMask in_first_transfer_ = 0;
+  SlotMask owed_end_of_rib_ = 0;
+  std::size_t rows_in_a_round_ = 0;
+  std::size_t rows_this_round_ = 0;
+  unsigned rounds_without_additions_ = 0;
+};
+
+}  // namespace kestrel

@@ -1,0 +1,116 @@
+#include "core/output/recipients.hpp"
+
+namespace kestrel {
+namespace {
+
+std::size_t short_hash(std::uint32_t asn) { return asn * 0x9e3779b1U >> 21; }
+
+}  // namespace
+
+void Recipients::set(unsigned position, Recipient recipient) {
+  if (position >= recipients_.size()) recipients_.resize(position + 1);
+  recipients_[position] = std::move(recipient);
+  index();
+}
+
+void Recipients::remove(unsigned position) { set(position, {}); }
+
+void Recipients::index() {
+  masks_ = {};
+  kinds_.clear();
+  external_by_asn_.clear();
+  for (unsigned position = 0; position < recipients_.size(); ++position) {
+    if (recipients_[position].out == nullptr) continue;
+    const ExportProfile& profile = recipients_[position].profile;
+    const auto include_if = [&](bool condition, SlotMask& mask) {
+      if (condition) mask |= bit(position);
+    };
+    const bool is_internal = profile.relationship == Relationship::internal;
+    include_if(true, masks_.all);
+    include_if(is_internal, masks_.internal);
+    include_if(profile.relationship == Relationship::customer, masks_.customers);
+    include_if(profile.reflector_client, masks_.reflector_clients);
+    include_if(profile.takes_default_route, masks_.default_route_takers);
+    include_if(!is_internal && !profile.filter, masks_.plain_external);
+    for (const Family family : all_families) {
+      include_if(profile.families[family] && profile.next_hop[family], masks_.families[family]);
+    }
+    if (!is_internal) {
+      external_by_asn_[std::to_underlying(profile.neighbor_asn)] |= bit(position);
+      masks_.asn_hashes.set(short_hash(std::to_underlying(profile.neighbor_asn)));
+    }
+    const auto kind = std::ranges::find_if(kinds_, [&](SlotMask members) {
+      return recipients_[lowest_bit(members)].profile.encodes_like(profile);
+    });
+    (kind == kinds_.end() ? kinds_.emplace_back() : *kind) |= bit(position);
+  }
+}
+
+SlotMask Recipients::audience(const Table& table, OfferId offer, Family family) const {
+  if (offer == OfferId::none) return 0;
+  const Offer route = table.offers[offer];
+  const Assessment assessment = route.assessment();
+  if (table.sources[assessment.source].is_given_up) return 0;
+  SlotMask audience = masks_.families[family] & within_reach(assessment.reach) &
+                      ~kept_from_colleagues(table, assessment.source);
+  if (bank_of(assessment.source) == bank_) audience &= ~mask_of(assessment.source);
+  if ((audience & ~masks_.internal) != 0) audience &= ~on_path(route);
+  return audience;
+}
+
+const char* Recipients::why_excluded(const Table& table, OfferId offer, Family family,
+                                     unsigned position) const {
+  if (offer == OfferId::none) return "no route is installed";
+  const Assessment assessment = table.offers[offer].assessment();
+  if (assessment.source == slot_at(bank_, position)) return "the route came from this neighbor";
+  if (table.sources[assessment.source].is_given_up) return "the link that it came by seems cut";
+  if ((masks_.families[family] & bit(position)) == 0) {
+    return "the session does not carry this family, or we have no next hop for it";
+  }
+  if ((within_reach(assessment.reach) & bit(position)) == 0) {
+    constexpr std::array reasons{"the route carries no-advertise", "the route carries no-export",
+                                 "only our own and customers' routes go to peers and providers", "",
+                                 "the neighbor is not configured with default_route"};
+    return reasons.at(std::to_underlying(assessment.reach));
+  }
+  if ((masks_.internal & bit(position)) != 0) {
+    return "internal routes are not passed to other internal neighbors";
+  }
+  return "the neighbor's AS is in the path";
+}
+
+SlotMask Recipients::within_reach(Reach reach) const {
+  switch (reach) {
+    case Reach::internal:
+      return masks_.internal;
+    case Reach::customers:
+      return masks_.internal | masks_.customers;
+    case Reach::everyone:
+      return masks_.all;
+    case Reach::default_route_takers:
+      return masks_.default_route_takers;
+    case Reach::nobody:
+      break;
+  }
+  return 0;
+}
+
+// RFC 4271 §9.2, RFC 4456 §6.
+SlotMask Recipients::kept_from_colleagues(const Table& table, Slot source) const {
+  const Source& from = table.sources[source];
+  const bool is_confined =
+      source != local_slot && from.relationship == Relationship::internal && !from.reflector_client;
+  return is_confined ? masks_.internal & ~masks_.reflector_clients : 0;
+}
+
+SlotMask Recipients::on_path(Offer offer) const {
+  SlotMask mask = 0;
+  for (const std::uint32_t asn : offer.attributes().path()) {
+    if (!masks_.asn_hashes[short_hash(asn)]) continue;
+    const auto found = external_by_asn_.find(asn);
+    if (found != external_by_asn_.end()) mask |= found->second;
+  }
+  return mask;
+}
+
+}  // namespace kestrel

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <array>
+#include <bitset>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <memory>
+#include <vector>
+
+#include "core/output/export_policy.hpp"
+
+namespace kestrel {
+
+struct OutputCounters {
+  std::uint64_t updates = 0;
+  std::uint64_t prefixes = 0;  // announced or withdrawn
+};
+
+// An established neighbor, as output sees it.
+struct Recipient {
+  ExportProfile profile;
+  Buffer* out = nullptr;
+  OutputCounters* counters = nullptr;
+};
+
+// The recipients of one bank, and which of them a route may go to.
+class Recipients {
+ public:
+  explicit Recipients(Bank bank) : bank_{bank} {}
+
+  void set(unsigned position, Recipient recipient);
+  void remove(unsigned position);
+  const Recipient& operator[](unsigned position) const { return recipients_[position]; }
+
+  // The business rules, the well-known communities and loop avoidance.
+  [[nodiscard]] SlotMask audience(const Table& table, OfferId offer, Family family) const;
+  // Why the recipient is not in that audience.
+  [[nodiscard]] const char* why_excluded(const Table& table, OfferId offer, Family family,
+                                         unsigned position) const;
+
+  [[nodiscard]] Bank bank() const { return bank_; }
+  [[nodiscard]] SlotMask all() const { return masks_.all; }
+  [[nodiscard]] SlotMask internal() const { return masks_.internal; }
+  [[nodiscard]] SlotMask customers(Family family) const {
+    return masks_.customers & masks_.families[family];
+  }
+  // External, and without an export filter.
+  [[nodiscard]] SlotMask plain_external() const { return masks_.plain_external; }
+  // The recipients that can share an encoding.
+  [[nodiscard]] const std::vector<SlotMask>& kinds() const { return kinds_; }
+
+ private:
+  struct Masks {
+    SlotMask all = 0;
+    SlotMask internal = 0;
+    SlotMask customers = 0;
+    SlotMask reflector_clients = 0;
+    SlotMask default_route_takers = 0;
+    SlotMask plain_external = 0;
+    PerFamily<SlotMask> families;
+    // Few ASes on a path are neighbors, and this rules out most of the others at a glance.
+    std::bitset<2048> asn_hashes;
+  };
+
+  void index();
+  [[nodiscard]] SlotMask within_reach(Reach reach) const;
+  [[nodiscard]] SlotMask kept_from_colleagues(const Table& table, Slot source) const;
+  [[nodiscard]] SlotMask on_path(Offer offer) const;
+
+  Bank bank_;
+  std::vector<Recipient> recipients_;
+  Masks masks_;
+  std::vector<SlotMask> kinds_;
+  boost::unordered_flat_map<std::uint32_t, SlotMask> external_by_asn_;
+};
+
+}  // namespace kestrel

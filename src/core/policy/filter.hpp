@@ -1,0 +1,61 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <span>
+#include <string_view>
+
+#include "core/base/attributes.hpp"
+
+namespace kestrel {
+
+class RoaTable;
+
+// All that a filter needs to know about a prefix. Routes with the same attributes and the same
+// class get the same verdict, so the rules run once for each class and not once for each prefix.
+enum class PrefixClass : std::uint64_t {};
+
+// The routes that a change of policy may affect: those that pass either test. Each may be empty.
+struct AffectedRoutes {
+  std::function<bool(const Prefix&)> by_prefix;
+  std::function<bool(const Attributes&)> by_attributes;  // as they reach the filter
+};
+
+struct Verdict {
+  bool accepted = true;
+  std::string_view
+      reason;  // the deciding rule, with its file and line; lives as long as the filter
+};
+
+// The operator's rules for one direction of a session. Immutable. The business rules are applied
+// around it, so no filter can break them.
+class Filter {
+ public:
+  Filter() = default;
+  Filter(const Filter&) = delete;
+  Filter& operator=(const Filter&) = delete;
+  Filter(Filter&&) = delete;
+  Filter& operator=(Filter&&) = delete;
+  virtual ~Filter() = default;
+
+  // False when every prefix has class 0.
+  [[nodiscard]] virtual bool depends_on_prefix() const = 0;
+  [[nodiscard]] virtual bool uses_rpki() const = 0;
+  // `roas` is null while there is no RPKI data.
+  [[nodiscard]] virtual PrefixClass classify(const Prefix& prefix, const Attributes& attributes,
+                                             const RoaTable* roas) const = 0;
+  // Starts loading what classify() will read. For a batch of prefixes the cache misses overlap.
+  virtual void prefetch(std::span<const Prefix> prefixes, const RoaTable* roas) const = 0;
+  // On import, local_pref arrives set to the relationship's default. On export, our own AS is
+  // prepended afterwards.
+  virtual Verdict apply(Attributes& attributes, PrefixClass prefix_class) const = 0;
+  // Equal for filters that decide alike, so that a reload can tell what changed, and neighbors can
+  // share an encoding. Files and lines do not count.
+  [[nodiscard]] virtual std::uint64_t fingerprint() const = 0;
+  // Where this filter may decide otherwise than `before`; nothing if that may be anywhere.
+  [[nodiscard]] virtual std::optional<AffectedRoutes> differences_from(
+      const Filter& before) const = 0;
+};
+
+}  // namespace kestrel

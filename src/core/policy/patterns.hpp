@@ -1,0 +1,58 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "core/base/attributes.hpp"
+
+// What rules compare AS numbers, paths and communities with.
+
+namespace kestrel {
+
+struct NumberRange {
+  std::uint32_t first = 0;
+  std::uint32_t last = ~0U;
+
+  [[nodiscard]] bool contains(std::uint32_t number) const {
+    return first <= number && number <= last;
+  }
+  auto operator<=>(const NumberRange&) const = default;
+};
+
+class AsnSet {
+ public:
+  explicit AsnSet(std::vector<NumberRange> ranges);
+
+  [[nodiscard]] bool contains(Asn asn) const;
+  [[nodiscard]] std::span<const NumberRange> ranges() const { return ranges_; }
+
+ private:
+  std::vector<NumberRange> ranges_;  // sorted, neither touching nor overlapping
+};
+
+// Describes a whole path, nearest AS first. Each step stands for one AS.
+struct PathPattern {
+  // The step that stands for any number of ASes instead, none included.
+  static constexpr NumberRange any_run{1, 0};
+
+  std::vector<NumberRange> steps;
+
+  [[nodiscard]] bool matches(std::span<const Asn> path) const;
+};
+
+// Communities of both kinds, with a range for each field.
+struct CommunitySet {
+  std::vector<std::array<NumberRange, 2>> standard;
+  std::vector<std::array<NumberRange, 3>> large;
+
+  [[nodiscard]] bool contains(Community community) const;
+  [[nodiscard]] bool contains(const LargeCommunity& community) const;
+  [[nodiscard]] bool is_on(const Attributes& route) const {
+    const auto is_listed = [this](const auto& community) { return contains(community); };
+    return std::ranges::any_of(route.communities, is_listed) ||
+           std::ranges::any_of(route.large_communities, is_listed);
+  }
+  [[nodiscard]] bool empty() const { return standard.empty() && large.empty(); }
+};
+
+}  // namespace kestrel

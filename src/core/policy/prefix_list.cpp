@@ -1,0 +1,41 @@
+#include "core/policy/prefix_list.hpp"
+
+#include "core/policy/fingerprint.hpp"
+
+namespace kestrel {
+
+void PrefixList::Builder::add(const PrefixRange& range) {
+  index_.add(range.prefix,
+             {static_cast<std::uint8_t>(range.shortest), static_cast<std::uint8_t>(range.longest)});
+}
+
+PrefixList::PrefixList(Builder builder) : index_{std::move(builder.index_)} {
+  index_.seal();
+  Fingerprint hash;
+  const auto add = [&](auto key, std::uint8_t length, Lengths lengths) {
+    hash.add(key, std::array{length, lengths.shortest, lengths.longest});
+  };
+  index_.ipv4.for_each(add);
+  index_.ipv6.for_each(add);
+  fingerprint_ = hash.value();
+  if (index_.ipv4.size() >= entries_worth_a_bitmap) fill_bitmap();
+}
+
+void PrefixList::fill_bitmap() {
+  bitmap_.resize((std::size_t{2} << bitmap_depth) / 64);
+  // Entries come in address order, so no bit needs setting twice however they overlap.
+  std::array<std::uint32_t, bitmap_depth + 1> filled_until{};
+  index_.ipv4.for_each([&](std::uint32_t address, unsigned own_length, Lengths lengths) {
+    const unsigned longest = std::min<unsigned>(lengths.longest, bitmap_depth);
+    for (unsigned length = lengths.shortest; length <= longest; ++length) {
+      const std::uint32_t first = bit_of(address, length);
+      const std::uint32_t end = first + (1U << (length - own_length));
+      std::uint32_t& bit = filled_until[length];
+      for (bit = std::max(bit, first); bit < end; ++bit) {
+        bitmap_[bit / 64] |= std::uint64_t{1} << (bit % 64);
+      }
+    }
+  });
+}
+
+}  // namespace kestrel

@@ -1,0 +1,35 @@
+#include "core/policy/roa_table.hpp"
+
+#include <bit>
+
+namespace kestrel {
+
+RoaTable::RoaTable(std::span<const Roa> records) {
+  for (const Roa& roa : records) {
+    index_.add(roa.prefix, {roa.max_length, std::bit_cast<decltype(Grant::asn)>(roa.asn)});
+  }
+  index_.seal();
+}
+
+RoaTable::RoaTable(std::span<const Roa> records, const std::shared_ptr<const RoaTable>& previous,
+                   std::span<const Roa> changed)
+    : RoaTable{records} {
+  PrefixList::Builder builder;
+  for (const Roa& roa : changed) builder.add(PrefixRange::or_longer(roa.prefix));
+  changes_ = std::make_shared<const PrefixList>(std::move(builder));
+  previous_ = previous;
+}
+
+// RFC 6811 §2.
+Validity RoaTable::validate(const Prefix& prefix, Asn origin) const {
+  bool covered = false;
+  const bool matched = index_.any_covering(prefix, [&](const Grant& grant) {
+    covered = true;
+    return std::bit_cast<Asn>(grant.asn) == origin && origin != Asn{0} &&
+           prefix.length() <= grant.max_length;
+  });
+  if (matched) return Validity::valid;
+  return covered ? Validity::invalid : Validity::not_found;
+}
+
+}  // namespace kestrel

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "core/policy/prefix_list.hpp"
+
+namespace kestrel {
+
+// One validated RPKI record: `asn` may originate `prefix`, and its parts up to `max_length`.
+struct Roa {
+  Prefix prefix;
+  std::uint8_t max_length = 0;
+  Asn asn{};
+
+  auto operator<=>(const Roa&) const = default;
+};
+
+enum class Validity : std::uint8_t { valid, invalid, not_found };
+
+// Origin validation (RFC 6811) against an immutable set of records.
+class RoaTable {
+ public:
+  explicit RoaTable(std::span<const Roa> records);
+  // A successor to `previous`, which differs from it in no records but `changed`.
+  RoaTable(std::span<const Roa> records, const std::shared_ptr<const RoaTable>& previous,
+           std::span<const Roa> changed);
+
+  // The prefixes whose validity may have changed, or null if this is no successor to `earlier`.
+  [[nodiscard]] std::shared_ptr<const PrefixList> changes_since(const RoaTable& earlier) const {
+    return previous_.lock().get() == &earlier ? changes_ : nullptr;
+  }
+
+  [[nodiscard]] Validity validate(const Prefix& prefix, Asn origin) const;
+  void prefetch(const Prefix& prefix, IndexLevel level) const { index_.prefetch(prefix, level); }
+  [[nodiscard]] std::size_t size() const { return index_.size(); }
+
+ private:
+  // Unaligned, so that an IPv4 entry takes 16 bytes.
+  struct Grant {
+    std::uint8_t max_length;
+    std::array<std::uint8_t, 4> asn;
+
+    auto operator<=>(const Grant&) const = default;
+  };
+
+  CoveringIndex<Grant> index_;
+  std::weak_ptr<const RoaTable> previous_;
+  std::shared_ptr<const PrefixList> changes_;
+};
+
+}  // namespace kestrel

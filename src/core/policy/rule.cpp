@@ -1,0 +1,93 @@
+#include "core/policy/rule.hpp"
+
+#include <boost/hana/functional/overload.hpp>
+#include <utility>
+
+#include "core/policy/fingerprint.hpp"
+
+namespace kestrel {
+namespace {
+
+using boost::hana::overload;
+
+struct AttributeTests {
+  const Attributes& route;
+  Asn own_asn;
+
+  bool operator()(const match::PrefixIn&) const { std::unreachable(); }
+  bool operator()(const match::RpkiState&) const { std::unreachable(); }
+  bool operator()(const match::Path& test) const {
+    return std::ranges::any_of(test.any_of,
+                               [&](auto& pattern) { return pattern.matches(route.path); });
+  }
+  bool operator()(const match::PathContains& test) const {
+    return std::ranges::any_of(route.path, [&](Asn asn) { return test.asns.contains(asn); });
+  }
+  bool operator()(const match::FirstAs& test) const {
+    return !route.path.empty() && test.asns.contains(route.path.front());
+  }
+  bool operator()(const match::OriginAs& test) const {
+    return test.asns.contains(route.origin_as(own_asn));
+  }
+  bool operator()(const match::PathLongerThan& test) const {
+    return route.path.size() > test.length;
+  }
+  bool operator()(const match::HasCommunity& test) const { return test.any_of.is_on(route); }
+};
+
+}  // namespace
+
+bool Condition::holds_for(const Attributes& route, Asn own_asn) const {
+  return std::visit(AttributeTests{route, own_asn}, test) == expected;
+}
+
+void change(Attributes& route, const Changes& changes, Asn prepended_asn) {
+  if (changes.preference) route.local_pref = changes.preference;
+  if (changes.med) route.med = changes.med;
+  if (changes.remove_med) route.med.reset();
+  route.path.insert(route.path.begin(), changes.prepend, prepended_asn);
+  const auto removed = [&](const auto& one) { return changes.remove_communities.contains(one); };
+  std::erase_if(route.communities, removed);
+  std::erase_if(route.large_communities, removed);
+  for (const Community community : changes.add_communities) route.add(community);
+  for (const LargeCommunity& community : changes.add_large_communities) route.add(community);
+}
+
+std::uint64_t fingerprint_of(const Condition::Test& test) {
+  Fingerprint hash;
+  hash.add(test.index());
+  std::visit(overload([&](const match::PrefixIn& in) { hash.add(in.list->fingerprint()); },
+                      [&](const match::RpkiState& state) { hash.add(state.any_of); },
+                      [&](const match::Path& path) {
+                        for (const PathPattern& pattern : path.any_of) hash.add_each(pattern.steps);
+                      },
+                      [&](const match::PathLongerThan& longer) { hash.add(longer.length); },
+                      [&](const match::HasCommunity& has) {
+                        hash.add_each(has.any_of.standard);
+                        hash.add_each(has.any_of.large);
+                      },
+                      [&](const auto& on_asns) { hash.add_each(on_asns.asns.ranges()); }),
+             test);
+  return hash.value();
+}
+
+std::uint64_t shape_of(const Rule& rule, Asn prepended_asn) {
+  Fingerprint hash;
+  hash.add(rule.outcome, rule.conditions.size());
+  for (const Condition& condition : rule.conditions) {
+    const bool is_list = condition.list() != nullptr;
+    hash.add(is_list ? 0 : fingerprint_of(condition.test), condition.expected);
+  }
+  const Changes& changes = rule.changes;
+  for (const auto& value : {changes.preference, changes.med}) {
+    hash.add(value.has_value(), value.value_or(0));
+  }
+  hash.add(changes.remove_med, changes.prepend, changes.prepend == 0 ? Asn{} : prepended_asn);
+  hash.add_each(changes.remove_communities.standard);
+  hash.add_each(changes.remove_communities.large);
+  hash.add_each(changes.add_communities);
+  hash.add_each(changes.add_large_communities);
+  return hash.value();
+}
+
+}  // namespace kestrel

@@ -1,0 +1,115 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <variant>
+
+#include "core/policy/patterns.hpp"
+#include "core/policy/prefix_list.hpp"
+#include "core/policy/roa_table.hpp"
+
+namespace kestrel {
+
+// What a match looks at. A reload relies on it to find the routes that an edited rule may affect.
+enum class RoutePart : std::uint8_t { prefix, path, communities };
+
+namespace match {
+
+struct PrefixIn {
+  static constexpr RoutePart reads = RoutePart::prefix;
+  std::shared_ptr<const PrefixList> list;
+};
+struct RpkiState {
+  static constexpr RoutePart reads = RoutePart::prefix;
+  std::array<bool, 3> any_of{};  // indexed by Validity
+};
+struct Path {
+  static constexpr RoutePart reads = RoutePart::path;
+  std::vector<PathPattern> any_of;
+};
+struct PathContains {
+  static constexpr RoutePart reads = RoutePart::path;
+  AsnSet asns;
+};
+struct FirstAs {
+  static constexpr RoutePart reads = RoutePart::path;
+  AsnSet asns;
+};
+struct OriginAs {
+  static constexpr RoutePart reads = RoutePart::path;
+  AsnSet asns;
+};
+struct PathLongerThan {
+  static constexpr RoutePart reads = RoutePart::path;
+  std::uint32_t length;
+};
+struct HasCommunity {
+  static constexpr RoutePart reads = RoutePart::communities;
+  CommunitySet any_of;
+};
+
+}  // namespace match
+
+struct Condition {
+  using Test =
+      std::variant<match::PrefixIn, match::RpkiState, match::Path, match::PathContains,
+                   match::FirstAs, match::OriginAs, match::PathLongerThan, match::HasCommunity>;
+
+  Test test;
+  bool expected = true;  // false for `unless`
+
+  [[nodiscard]] const PrefixList* list() const {
+    const auto* in = std::get_if<match::PrefixIn>(&test);
+    return in != nullptr ? in->list.get() : nullptr;
+  }
+  [[nodiscard]] RoutePart reads() const {
+    return std::visit([]<typename Match>(const Match&) { return Match::reads; }, test);
+  }
+  [[nodiscard]] bool depends_on_prefix() const { return reads() == RoutePart::prefix; }
+  // Only for a condition that does not depend on the prefix.
+  [[nodiscard]] bool holds_for(const Attributes& route, Asn own_asn) const;
+};
+
+// Applied in this order.
+struct Changes {
+  std::optional<std::uint32_t> preference;
+  std::optional<std::uint32_t> med;
+  bool remove_med = false;  // RFC 4271 §5.1.4
+  std::uint8_t prepend = 0;
+  CommunitySet remove_communities;
+  std::vector<Community> add_communities;
+  std::vector<LargeCommunity> add_large_communities;
+
+  [[nodiscard]] bool empty() const {
+    return !preference && !med && !remove_med && prepend == 0 && remove_communities.empty() &&
+           add_communities.empty() && add_large_communities.empty();
+  }
+};
+
+enum class Outcome : std::uint8_t { next_rule, accept, reject };
+
+// When all its conditions hold, a rule makes its changes and has its outcome.
+struct Rule {
+  std::vector<Condition> conditions;
+  Changes changes;
+  Outcome outcome = Outcome::next_rule;
+  std::string description;  // for the operator, with file and line
+};
+
+// Neighbors share their rules.
+using Rules = std::vector<std::shared_ptr<const Rule>>;
+
+struct FilterContext {
+  Asn own_asn;        // the origin of an empty path
+  Asn prepended_asn;  // ours on export, the neighbor's on import
+
+  bool operator==(const FilterContext&) const = default;
+};
+
+void change(Attributes& route, const Changes& changes, Asn prepended_asn);
+
+std::uint64_t fingerprint_of(const Condition::Test& test);
+// A fingerprint of all that the rule does, but for what its prefix lists contain.
+std::uint64_t shape_of(const Rule& rule, Asn prepended_asn);
+
+}  // namespace kestrel

@@ -1,0 +1,116 @@
+#include "core/policy/rule_difference.hpp"
+
+namespace kestrel {
+namespace {
+
+// Cheap tests, of which at least one holds for every route that is affected.
+class Suspects {
+ public:
+  Suspects(Rules before, Rules after, Asn own_asn)
+      : before_{std::move(before)}, after_{std::move(after)}, own_asn_{own_asn} {}
+
+  // For two rules of the same shape.
+  void add_changed_lists(const Rule& was, const Rule& is) {
+    for (std::size_t i = 0; i < is.conditions.size(); ++i) {
+      const std::pair lists{was.conditions[i].list(), is.conditions[i].list()};
+      if (lists.first == nullptr || lists.first->fingerprint() == lists.second->fingerprint())
+        continue;
+      if (std::ranges::find(changed_lists_, lists) == changed_lists_.end()) {
+        changed_lists_.push_back(lists);
+      }
+    }
+  }
+
+  // Later rules may see other attributes than those received.
+  void note_earlier(const Changes& changes) {
+    path_may_differ_ |= changes.prepend > 0;
+    communities_may_differ_ |= !changes.remove_communities.empty() ||
+                               !changes.add_communities.empty() ||
+                               !changes.add_large_communities.empty();
+  }
+
+  // A rule fires only if all its conditions hold, so any one of them will do. False if none is
+  // cheap and reliable.
+  bool add_edited(const Rule& rule) {
+    const auto found = std::ranges::find_if(
+        rule.conditions, [&](const Condition& condition) { return is_telling(condition); });
+    if (found == rule.conditions.end()) return false;
+    (found->list() != nullptr ? on_prefix_ : on_attributes_).push_back(&*found);
+    return true;
+  }
+
+  [[nodiscard]] bool tests_prefixes() const {
+    return !changed_lists_.empty() || !on_prefix_.empty();
+  }
+  [[nodiscard]] bool tests_attributes() const { return !on_attributes_.empty(); }
+
+  // Without branches, so that the look-ups of successive prefixes overlap.
+  [[nodiscard]] bool include(const Prefix& prefix) const {
+    bool found = false;
+    for (const auto& [was, is] : changed_lists_)
+      found |= was->contains(prefix) != is->contains(prefix);
+    for (const Condition* test : on_prefix_)
+      found |= test->list()->contains(prefix) == test->expected;
+    return found;
+  }
+  [[nodiscard]] bool include(const Attributes& route) const {
+    return std::ranges::any_of(
+        on_attributes_, [&](const Condition* test) { return test->holds_for(route, own_asn_); });
+  }
+
+ private:
+  [[nodiscard]] bool is_telling(const Condition& condition) const {
+    switch (condition.reads()) {
+      case RoutePart::prefix:
+        return condition.list() != nullptr;
+      case RoutePart::path:
+        return !path_may_differ_;
+      case RoutePart::communities:
+        return !communities_may_differ_;
+    }
+    return false;
+  }
+
+  Rules before_;  // these two own all that the pointers below refer to
+  Rules after_;
+  Asn own_asn_;
+  std::vector<std::pair<const PrefixList*, const PrefixList*>> changed_lists_;
+  std::vector<const Condition*> on_prefix_;
+  std::vector<const Condition*> on_attributes_;
+  bool path_may_differ_ = false;
+  bool communities_may_differ_ = false;
+};
+
+}  // namespace
+
+std::optional<AffectedRoutes> difference(const Rules& before, const Rules& after,
+                                         FilterContext context) {
+  const auto suspects = std::make_shared<Suspects>(before, after, context.own_asn);
+  std::span was{before};
+  std::span is{after};
+  const auto pair_up = [&](const Rule& old_rule, const Rule& new_rule) {
+    const Asn asn = context.prepended_asn;
+    const bool alike = shape_of(old_rule, asn) == shape_of(new_rule, asn);
+    if (alike) suspects->add_changed_lists(old_rule, new_rule);
+    return alike;
+  };
+  while (!was.empty() && !is.empty() && pair_up(*was.front(), *is.front())) {
+    suspects->note_earlier(is.front()->changes);
+    was = was.subspan(1);
+    is = is.subspan(1);
+  }
+  while (!was.empty() && !is.empty() && pair_up(*was.back(), *is.back())) {
+    was = was.first(was.size() - 1);
+    is = is.first(is.size() - 1);
+  }
+  const auto add = [&](const auto& rule) { return suspects->add_edited(*rule); };
+  if (!std::ranges::all_of(was, add) || !std::ranges::all_of(is, add)) return std::nullopt;
+
+  AffectedRoutes affected;
+  const auto include = [suspects](const auto& part) { return suspects->include(part); };
+  if (suspects->tests_prefixes()) affected.by_prefix = include;
+  if (suspects->tests_attributes()) affected.by_attributes = include;
+  return affected;
+}
+
+}  // namespace kestrel

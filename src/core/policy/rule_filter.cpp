@@ -1,0 +1,161 @@
+#include "core/policy/rule_filter.hpp"
+
+#include <fmt/core.h>
+
+#include <utility>
+
+#include "core/policy/fingerprint.hpp"
+#include "core/policy/rule_difference.hpp"
+
+namespace kestrel {
+namespace {
+
+class RuleFilter final : public Filter {
+ public:
+  RuleFilter(const Rules& rules, FilterContext context) : rules_{rules}, context_{context} {
+    Fingerprint hash;
+    hash.add(context.own_asn);
+    for (const auto& rule : rules) {
+      hash.add(shape_of(*rule, context.prepended_asn));
+      for (const Condition& condition : rule->conditions) {
+        if (const PrefixList* list = condition.list()) hash.add(list->fingerprint());
+      }
+      steps_.push_back(compile(*rule));
+    }
+    fingerprint_ = hash.value();
+  }
+
+  [[nodiscard]] std::size_t prefix_test_count() const { return prefix_tests_.size(); }
+
+  [[nodiscard]] bool depends_on_prefix() const override { return !prefix_tests_.empty(); }
+  [[nodiscard]] bool uses_rpki() const override { return uses_rpki_; }
+  [[nodiscard]] std::uint64_t fingerprint() const override { return fingerprint_; }
+
+  [[nodiscard]] std::optional<AffectedRoutes> differences_from(
+      const Filter& before) const override {
+    const auto* old = dynamic_cast<const RuleFilter*>(&before);
+    if (old == nullptr || old->context_ != context_) return std::nullopt;
+    return difference(old->rules_, rules_, context_);
+  }
+
+  [[nodiscard]] PrefixClass classify(const Prefix& prefix, const Attributes& attributes,
+                                     const RoaTable* roas) const override {
+    std::uint64_t bits = 0;
+    for (const auto& [list, bit] : lists_) bits |= list->contains(prefix) ? bit : 0;
+    for (const Gate& gate : gates_) {
+      if (gate.test.passes(bits)) return PrefixClass{bits & gate.bits_so_far};
+    }
+    const Validity validity = uses_rpki_ && roas != nullptr
+                                  ? roas->validate(prefix, attributes.origin_as(context_.own_asn))
+                                  : Validity::not_found;
+    return PrefixClass{bits | bits_of_validity_[std::to_underlying(validity)]};
+  }
+
+  void prefetch(std::span<const Prefix> prefixes, const RoaTable* roas) const override {
+    for (const auto level : {IndexLevel::directory, IndexLevel::fences, IndexLevel::entries}) {
+      for (const auto& [list, bit] : lists_) {
+        if (!list->is_large()) continue;
+        for (const Prefix& prefix : prefixes) list->prefetch(prefix, level);
+      }
+      if (!uses_rpki_ || roas == nullptr) continue;
+      for (const Prefix& prefix : prefixes) roas->prefetch(prefix, level);
+    }
+  }
+
+  Verdict apply(Attributes& attributes, PrefixClass prefix_class) const override {
+    const std::uint64_t bits = std::to_underlying(prefix_class);
+    const auto holds = [&](const Condition* condition) {
+      return condition->holds_for(attributes, context_.own_asn);
+    };
+    for (const Step& step : steps_) {
+      if (!step.test.passes(bits)) continue;
+      if (!std::ranges::all_of(step.attribute_conditions, holds)) continue;
+      const Rule& rule = *step.rule;
+      if (!rule.changes.empty()) change(attributes, rule.changes, context_.prepended_asn);
+      if (rule.outcome != Outcome::next_rule) {
+        return {rule.outcome == Outcome::accept, rule.description};
+      }
+    }
+    return {};
+  }
+
+ private:
+  struct BitTest {
+    std::uint64_t required = 0;
+    std::uint64_t forbidden = 0;
+
+    [[nodiscard]] bool passes(std::uint64_t bits) const {
+      return ((~bits & required) | (bits & forbidden)) == 0;
+    }
+  };
+  // A rule, ahead of any RPKI test, that decides by prefix lists alone. Where it does, the bits of
+  // later rules cannot matter, so origin validation is spared and fewer classes arise.
+  struct Gate {
+    BitTest test;
+    std::uint64_t bits_so_far = 0;
+  };
+  // A rule, with its conditions on the prefix turned into bits of the class.
+  struct Step {
+    const Rule* rule = nullptr;
+    BitTest test;
+    std::vector<const Condition*> attribute_conditions;
+  };
+
+  Step compile(const Rule& rule) {
+    Step step{.rule = &rule};
+    for (const Condition& condition : rule.conditions) {
+      if (condition.depends_on_prefix()) {
+        (condition.expected ? step.test.required : step.test.forbidden) |= bit_for(condition.test);
+      } else {
+        step.attribute_conditions.push_back(&condition);
+      }
+    }
+    if (!uses_rpki_ && step.attribute_conditions.empty() && rule.outcome != Outcome::next_rule) {
+      gates_.push_back({step.test, lists_.empty() ? 0 : (lists_.back().second << 1U) - 1});
+    }
+    return step;
+  }
+
+  std::uint64_t bit_for(const Condition::Test& test) {
+    const std::uint64_t identity = fingerprint_of(test);
+    const std::size_t index = std::ranges::find(prefix_tests_, identity) - prefix_tests_.begin();
+    // Past the limit the filter is thrown away.
+    const std::uint64_t bit = std::uint64_t{1} << (index % max_prefix_tests);
+    if (index < prefix_tests_.size()) return bit;
+    prefix_tests_.push_back(identity);
+    if (const auto* in = std::get_if<match::PrefixIn>(&test)) {
+      lists_.emplace_back(in->list.get(), bit);
+      return bit;
+    }
+    uses_rpki_ = true;
+    for (std::size_t state = 0; state < bits_of_validity_.size(); ++state) {
+      if (std::get<match::RpkiState>(test).any_of[state]) bits_of_validity_[state] |= bit;
+    }
+    return bit;
+  }
+
+  Rules rules_;
+  FilterContext context_;
+  std::vector<Step> steps_;
+  std::vector<std::uint64_t> prefix_tests_;  // their fingerprints, in the order of their bits
+  std::vector<std::pair<const PrefixList*, std::uint64_t>> lists_;
+  std::vector<Gate> gates_;
+  std::array<std::uint64_t, 3> bits_of_validity_{};
+  bool uses_rpki_ = false;
+  std::uint64_t fingerprint_ = 0;
+};
+
+}  // namespace
+
+std::expected<std::shared_ptr<const Filter>, std::string> make_filter(const Rules& rules,
+                                                                      FilterContext context) {
+  auto filter = std::make_shared<const RuleFilter>(rules, context);
+  if (filter->prefix_test_count() > max_prefix_tests) {
+    return std::unexpected{
+        fmt::format("these rules use {} different prefix lists and RPKI tests; the limit is {}",
+                    filter->prefix_test_count(), max_prefix_tests)};
+  }
+  return filter;
+}
+
+}  // namespace kestrel

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <expected>
+
+#include "core/policy/filter.hpp"
+#include "core/policy/rule.hpp"
+
+namespace kestrel {
+
+// Each distinct prefix list or RPKI test of a filter takes one bit of the PrefixClass.
+inline constexpr std::size_t max_prefix_tests = 64;
+
+// Runs the rules in order until one accepts or rejects, and accepts what none decides.
+std::expected<std::shared_ptr<const Filter>, std::string> make_filter(const Rules& rules,
+                                                                      FilterContext context);
+
+}  // namespace kestrel

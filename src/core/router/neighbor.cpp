@@ -1,0 +1,149 @@
+#include "core/router/neighbor.hpp"
+
+#include <fmt/format.h>
+
+namespace kestrel {
+
+Neighbor::Neighbor(RouterParts& parts, Slot slot, NeighborConfig config, std::uint64_t seed,
+                   Instant now)
+    : parts_{parts},
+      slot_{slot},
+      config_{std::move(config)},
+      session_{
+          parts.settings.self(), config_.session, config_.passive, parts.host, *this, seed, now} {}
+
+void Neighbor::reconfigure(NeighborConfig config, Instant now) {
+  session_.reconfigure(parts_.settings.self(), config.session, config.passive, now);
+  if (config.max_prefixes != config_.max_prefixes) session_.end_back_off(now);
+  config_ = std::move(config);
+  if (!is_established()) return;
+  update_profiles();
+  if (const auto within_limit = flush_input(); !within_limit)
+    session_.reset(within_limit.error(), now);
+}
+
+void Neighbor::update_profiles() {
+  const Connection* connection = session_.established();
+  if (connection == nullptr) return;
+  Rib& rib = parts_.rib;
+  rib.table.sources[slot_].reflector_client = config_.reflector_client;
+  ImportProfile profile =
+      make_import_profile(parts_.settings, config_, slot_, *connection, draining_);
+  if (const ImportProfile& before = rib.import_profile(slot_); !judge_alike(profile, before)) {
+    rib.reassess(slot_, differences(before, profile));
+  }
+  rib.change_import_profile(std::move(profile));
+  rib.exporter.change_profile(slot_, make_export_profile(parts_.settings, config_, connection->link,
+                                                         connection->agreement, draining_));
+}
+
+void Neighbor::set_draining(bool draining) {
+  draining_ = draining && is_established();
+  update_profiles();
+}
+
+void Neighbor::receive(ConnectionId id, Bytes bytes, Instant now) {
+  session_.received(id, bytes, now);
+  if (!is_established()) return;
+  if (const auto flushed = flush_input(); !flushed) session_.reset(flushed.error(), now);
+}
+
+void Neighbor::anticipate_loss(Instant now) {
+  const Instant end = session_.established()->expected_end();
+  Exporter& exporter = parts_.rib.exporter;
+  bool& is_given_up = parts_.rib.table.sources[slot_].is_given_up;
+  if (is_given_up == (end != never)) return;
+  if (!is_given_up && !exporter.pacer().grant_head_start(now, end)) return;
+  is_given_up = !is_given_up;
+  exporter.recheck_audiences();
+  log(is_given_up ? "the link seems cut: withdrawing its routes now, for lack of time"
+                  : "the link works again");
+}
+
+std::size_t Neighbor::received() const {
+  return is_established() ? parts_.rib.table.sources[slot_].received : 0;
+}
+
+std::size_t Neighbor::accepted() const {
+  return is_established() ? parts_.rib.table.sources[slot_].accepted : 0;
+}
+
+void Neighbor::session_established(Instant now) {
+  Connection& connection = *session_.established();
+  const Source source{.address = config_.session.address,
+                      .port = config_.session.port,
+                      .asn = config_.session.asn,
+                      .id = connection.agreement.theirs.id,
+                      .relationship = config_.session.relationship,
+                      .reflector_client = config_.reflector_client};
+  parts_.rib.add_neighbor(
+      source, make_import_profile(parts_.settings, config_, slot_, connection, false),
+      {make_export_profile(parts_.settings, config_, connection.link, connection.agreement, false),
+       &connection.output(), &history_.sent});
+  if (parts_.rib.kernel) parts_.rib.kernel->source_up(slot_, config_.session);
+  ++history_.established_count;
+  history_.last_up = now;
+  log(fmt::format("established, hold time {} s", connection.agreement.hold_time.count()));
+  for (NeighborObserver* observer : parts_.observers) observer->neighbor_up(*this);
+}
+
+void Neighbor::session_lost(Instant now) {
+  history_.last_down = now;
+  draining_ = false;
+  log(fmt::format("down: {}", session_.last_error()));
+  parts_.rib.remove_neighbor(slot_);
+  for (NeighborObserver* observer : parts_.observers) observer->neighbor_down(*this);
+}
+
+void Neighbor::attempt_failed(Instant now) {
+  if (complaints_.allow(now)) log(session_.last_error());
+}
+
+std::expected<void, Notification> Neighbor::update_received(Bytes body, Instant now) {
+  ++history_.updates_received;
+  Rib& rib = parts_.rib;
+  const Agreement& agreement = session_.established()->agreement;
+  const auto decoded = rib.decoder.decode(body, agreement.dialect);
+  if (!decoded) return std::unexpected(decoded.error());
+  Update& update = **decoded;
+  if (!update.fault.empty() && complaints_.allow(now)) log_malformed(update, body);
+  rib.importer.add(rib.import_profile(slot_), update, agreement.families);
+  if (rib.importer.wants_flush()) return flush_input();
+  return {};
+}
+
+void Neighbor::refresh_requested(Family family) { parts_.rib.exporter.resend(slot_, family); }
+
+// Rejected routes are stored too, so they count towards the limit.
+std::expected<void, Notification> Neighbor::flush_input() {
+  if (!parts_.rib.importer.flush(slot_)) {
+    return std::unexpected(Notification{ErrorCode::out_of_resources, "the table is full"});
+  }
+  const std::uint32_t limit = prefix_limit(config_);
+  if (received() <= limit) return {};
+  return std::unexpected(
+      Notification{ErrorCode::prefix_limit_reached, fmt::format("more than {} prefixes", limit)});
+}
+
+// RFC 7606 §6.
+void Neighbor::log_malformed(const Update& update, Bytes body) {
+  constexpr std::size_t most_prefixes = 8;
+  constexpr std::size_t most_bytes = 512;
+  std::vector<std::string> prefixes;
+  for (const Announcement& announcement : update.announced) {
+    for_each_prefix(announcement.nlri, [&](const Prefix& prefix) {
+      if (prefixes.size() < most_prefixes) prefixes.push_back(to_string(prefix));
+      if (prefixes.size() == most_prefixes) prefixes.emplace_back("...");
+    });
+  }
+  log(fmt::format("malformed UPDATE: {}; {} for {}; message {:02x}", update.fault,
+                  update.treat_as_withdraw ? "treated as a withdrawal" : "attribute discarded",
+                  fmt::join(prefixes, " "),
+                  fmt::join(body.first(std::min(body.size(), most_bytes)), "")));
+}
+
+void Neighbor::log(std::string_view text) {
+  parts_.host.log(fmt::format("neighbor {}: {}", config_.name, text));
+}
+
+}  // namespace kestrel

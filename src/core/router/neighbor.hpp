@@ -1,0 +1,104 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "core/base/rate_limit.hpp"
+#include "core/router/profiles.hpp"
+#include "core/router/rib.hpp"
+#include "core/session/session.hpp"
+
+namespace kestrel {
+
+// Far above any real table, and half of what the table can hold.
+inline constexpr std::uint32_t default_max_prefixes = 16'000'000;
+
+inline std::uint32_t prefix_limit(const NeighborConfig& config) {
+  return config.max_prefixes.value_or(default_max_prefixes);
+}
+
+class Neighbor;
+
+// Hears when sessions come and go. The connection can be read during both calls.
+class NeighborObserver {
+ public:
+  NeighborObserver() = default;
+  NeighborObserver(const NeighborObserver&) = delete;
+  NeighborObserver& operator=(const NeighborObserver&) = delete;
+  NeighborObserver(NeighborObserver&&) = delete;
+  NeighborObserver& operator=(NeighborObserver&&) = delete;
+  virtual ~NeighborObserver() = default;
+
+  virtual void neighbor_up(const Neighbor& neighbor) = 0;
+  virtual void neighbor_down(const Neighbor& neighbor) = 0;
+};
+
+// What all neighbors of a router share.
+struct RouterParts {
+  Host& host;
+  Rib rib;
+  RouterSettings settings;
+  std::vector<NeighborObserver*> observers;
+};
+
+struct NeighborHistory {
+  std::uint64_t established_count = 0;
+  std::optional<Instant> last_up;
+  std::optional<Instant> last_down;
+  std::uint64_t updates_received = 0;
+  OutputCounters sent;
+};
+
+// Joins one configured neighbor's session to the table.
+class Neighbor : private SessionListener {
+ public:
+  Neighbor(RouterParts& parts, Slot slot, NeighborConfig config, std::uint64_t seed, Instant now);
+
+  // Resets the session only if it has to be negotiated again.
+  void reconfigure(NeighborConfig config, Instant now);
+  // Takes up a change in the router's settings.
+  void update_profiles();
+  // RFC 8326, in both directions. It ends with the session.
+  void set_draining(bool draining);
+  void receive(ConnectionId id, Bytes bytes, Instant now);
+  // Promise 2. A router that runs late may need more than the 5 s after the hold time, so it
+  // withdraws the routes of a session that is about to expire, and offers them again if it does
+  // not.
+  void anticipate_loss(Instant now);
+  void set_bfd_state(const char* state) { bfd_state_ = state; }
+
+  [[nodiscard]] Slot slot() const { return slot_; }
+  [[nodiscard]] const NeighborConfig& config() const { return config_; }
+  [[nodiscard]] Session& session() { return session_; }
+  [[nodiscard]] const Session& session() const { return session_; }
+  [[nodiscard]] const NeighborHistory& history() const { return history_; }
+  [[nodiscard]] bool is_established() const { return session_.established() != nullptr; }
+  [[nodiscard]] bool is_draining() const { return draining_; }
+  // Null without BFD.
+  [[nodiscard]] const char* bfd_state() const { return config_.bfd ? bfd_state_ : nullptr; }
+  [[nodiscard]] std::size_t received() const;
+  [[nodiscard]] std::size_t accepted() const;
+  [[nodiscard]] std::size_t advertised() const { return parts_.rib.exporter.advertised(slot_); }
+
+ private:
+  void session_established(Instant now) override;
+  void session_lost(Instant now) override;
+  void attempt_failed(Instant now) override;
+  std::expected<void, Notification> update_received(Bytes body, Instant now) override;
+  void refresh_requested(Family family) override;
+
+  std::expected<void, Notification> flush_input();
+  void log_malformed(const Update& update, Bytes body);
+  void log(std::string_view text);
+
+  RouterParts& parts_;
+  Slot slot_;
+  NeighborConfig config_;
+  Session session_;
+  NeighborHistory history_;
+  bool draining_ = false;
+  const char* bfd_state_ = "down";
+  RateLimit complaints_{10, Seconds{10}};
+};
+
+}  // namespace kestrel

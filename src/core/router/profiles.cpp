@@ -1,0 +1,86 @@
+#include "core/router/profiles.hpp"
+
+#include <tuple>
+
+#include "core/policy/roa_table.hpp"
+
+namespace kestrel {
+namespace {
+
+std::shared_ptr<const RoaTable> roas_for(const RouterSettings& router, const Filter* filter) {
+  return filter != nullptr && filter->uses_rpki() ? router.roas : nullptr;
+}
+
+// RFC 8950.
+bool has_extended_next_hop(const Agreement& agreement) {
+  return agreement.ours.extended_next_hop && agreement.theirs.extended_next_hop;
+}
+
+PerFamily<std::optional<NextHop>> own_next_hops(const Link& link, const Agreement& agreement) {
+  // RFC 2545 §3: the link-local address goes second, and only to a neighbor on that link.
+  const NextHop ipv6{link.ipv6.value_or(link.local.address.mapped_to_ipv6()), link.link_local};
+  if (link.ipv4) return {NextHop{*link.ipv4}, ipv6};
+  return {has_extended_next_hop(agreement) ? std::optional{ipv6} : std::nullopt, ipv6};
+}
+
+}  // namespace
+
+ImportProfile make_import_profile(const RouterSettings& router, const NeighborConfig& neighbor,
+                                  Slot slot, const Connection& connection, bool draining) {
+  return {.source = slot,
+          .own_asn = router.config->asn,
+          .own_id = router.config->id,
+          .cluster_id = router.cluster_id(),
+          .neighbor_asn = neighbor.session.asn,
+          .neighbor_address = neighbor.session.address,
+          .local_address = connection.link.local.address,
+          .relationship = neighbor.session.relationship,
+          .draining = draining,
+          .filter = neighbor.import_filter,
+          .roas = roas_for(router, neighbor.import_filter.get()),
+          .resolves_next_hop = router.resolves_next_hop};
+}
+
+ExportProfile make_export_profile(const RouterSettings& router, const NeighborConfig& neighbor,
+                                  const Link& link, const Agreement& agreement, bool draining) {
+  return {.own_asn = router.config->asn,
+          .cluster_id = router.cluster_id(),
+          .neighbor_asn = neighbor.session.asn,
+          .relationship = neighbor.session.relationship,
+          .reflector_client = neighbor.reflector_client,
+          .takes_default_route = neighbor.default_route,
+          .remove_private_as = neighbor.remove_private_as,
+          .draining = draining,
+          .four_byte_as = agreement.dialect.four_byte_as,
+          .extended_next_hop = has_extended_next_hop(agreement),
+          .message_limit =
+              agreement.theirs.extended_messages ? extended_message_limit : classic_message_limit,
+          .families = agreement.families,
+          .next_hop = own_next_hops(link, agreement),
+          .filter = neighbor.export_filter,
+          .roas = roas_for(router, neighbor.export_filter.get())};
+}
+
+bool judge_alike(const ImportProfile& one, const ImportProfile& other) {
+  const auto key = [](const ImportProfile& of) {
+    return std::tuple{of.cluster_id, of.draining, of.roas.get(), bool{of.resolves_next_hop},
+                      of.filter ? std::optional{of.filter->fingerprint()} : std::nullopt};
+  };
+  return key(one) == key(other);
+}
+
+std::optional<AffectedRoutes> differences(const ImportProfile& before, const ImportProfile& after) {
+  ImportProfile new_filter = before;
+  new_filter.filter = after.filter;
+  if (before.filter && after.filter && judge_alike(new_filter, after)) {
+    return after.filter->differences_from(*before.filter);
+  }
+  ImportProfile new_roas = before;
+  new_roas.roas = after.roas;
+  if (!before.roas || !after.roas || !judge_alike(new_roas, after)) return {};
+  const auto changes = after.roas->changes_since(*before.roas);
+  if (!changes) return {};
+  return AffectedRoutes{[changes](const Prefix& prefix) { return changes->contains(prefix); }};
+}
+
+}  // namespace kestrel

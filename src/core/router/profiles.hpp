@@ -1,0 +1,31 @@
+#pragma once
+
+#include "core/config/config.hpp"
+#include "core/import/import_policy.hpp"
+#include "core/output/export_policy.hpp"
+#include "core/session/connection.hpp"
+
+// From the configuration and an established connection to what import and export need to know.
+
+namespace kestrel {
+
+// What all neighbors' profiles depend on.
+struct RouterSettings {
+  std::shared_ptr<const Config> config;
+  std::shared_ptr<const RoaTable> roas;
+  std::function<bool(Slot, const Attributes&)> resolves_next_hop;
+
+  [[nodiscard]] Speaker self() const { return {config->asn, config->id}; }
+  [[nodiscard]] RouterId cluster_id() const { return config->cluster_id.value_or(config->id); }
+};
+
+ImportProfile make_import_profile(const RouterSettings& router, const NeighborConfig& neighbor,
+                                  Slot slot, const Connection& connection, bool draining);
+ExportProfile make_export_profile(const RouterSettings& router, const NeighborConfig& neighbor,
+                                  const Link& link, const Agreement& agreement, bool draining);
+// Whether every route gets the same assessment under both.
+bool judge_alike(const ImportProfile& one, const ImportProfile& other);
+// Where two profiles that do not judge alike may differ.
+std::optional<AffectedRoutes> differences(const ImportProfile& before, const ImportProfile& after);
+
+}  // namespace kestrel

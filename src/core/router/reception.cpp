@@ -1,0 +1,98 @@
+#include "core/router/reception.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace kestrel {
+namespace {
+
+constexpr Duration caller_wait = Seconds{10};
+constexpr std::size_t most_unidentified_callers = 256;
+
+}  // namespace
+
+void Reception::accepted(ConnectionId id, const Link& link, Instant now) {
+  const std::vector<Neighbor*> candidates = neighbors_behind(link);
+  if (candidates.empty()) {
+    refuse(id, link, "no neighbor is configured at that address", now);
+  } else if (candidates.size() == 1) {
+    if (!candidates[0]->session().accept(id, link, now)) host_.close(id);
+  } else {
+    if (callers_.size() >= most_unidentified_callers + neighbors_.size()) {
+      refuse_oldest("too many connections have sent no OPEN", now);
+    }
+    callers_.push_back({id, link, now + caller_wait});
+  }
+}
+
+void Reception::received(ConnectionId id, Bytes bytes, Instant now) {
+  const auto waiting = std::ranges::find(callers_, id, &Caller::id);
+  if (waiting == callers_.end()) return;
+  waiting->input.append(bytes);
+  const auto framed = frame_message(waiting->input.bytes());
+  const std::optional<Message> message = framed.value_or(std::nullopt);
+  if (framed && !message) return;
+
+  const Caller caller = std::move(*waiting);
+  callers_.erase(waiting);
+  const bool is_open = message && message->type == MessageType::open;
+  const Open open = is_open ? decode_open(message->body).value_or(Open{}) : Open{};
+  std::vector<Neighbor*> candidates = neighbors_behind(caller.link);
+  std::erase_if(candidates, [&](const Neighbor* neighbor) {
+    const SessionConfig& session = neighbor->config().session;
+    return session.asn != open.asn || session.id.value_or(open.id) != open.id;
+  });
+  if (candidates.size() != 1) {
+    refuse(id, caller.link, "its OPEN does not single out one of the neighbors at that address",
+           now);
+  } else if (candidates[0]->session().accept(id, caller.link, now)) {
+    candidates[0]->receive(id, caller.input.bytes(), now);
+  } else {
+    host_.close(id);
+  }
+}
+
+void Reception::closed(ConnectionId id) {
+  if (std::erase_if(callers_, [&](const Caller& caller) { return caller.id == id; }) > 0) {
+    host_.close(id);
+  }
+}
+
+Instant Reception::run_timers(Instant now) {
+  while (!callers_.empty() && callers_.front().deadline <= now) {
+    refuse_oldest("it sent no OPEN", now);
+  }
+  return callers_.empty() ? never : callers_.front().deadline;
+}
+
+void Reception::close_all() {
+  for (const Caller& caller : std::exchange(callers_, {})) host_.close(caller.id);
+}
+
+std::vector<Neighbor*> Reception::neighbors_behind(const Link& link) const {
+  std::vector<Neighbor*> found;
+  for (const auto& neighbor : neighbors_) {
+    const SessionConfig& session = neighbor->config().session;
+    if (session.address == link.remote.address &&
+        session.local_address.value_or(link.local.address) == link.local.address &&
+        (!session.address.is_link_local() || session.interface == link.interface)) {
+      found.push_back(neighbor.get());
+    }
+  }
+  return found;
+}
+
+void Reception::refuse(ConnectionId id, const Link& link, std::string_view reason, Instant now) {
+  if (refusals_.allow(now)) {
+    host_.log(fmt::format("refused a connection from {}: {}", to_string(link.remote), reason));
+  }
+  host_.close(id);
+}
+
+void Reception::refuse_oldest(std::string_view reason, Instant now) {
+  refuse(callers_.front().id, callers_.front().link, reason, now);
+  callers_.pop_front();
+}
+
+}  // namespace kestrel

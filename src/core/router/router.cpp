@@ -1,0 +1,253 @@
+#include "core/router/router.hpp"
+
+#include <algorithm>
+
+namespace kestrel {
+namespace {
+
+// While input is waiting, announcements wait for it, since it often supersedes them. These bound
+// the wait; withdrawals never wait.
+constexpr Duration longest_reading = Milliseconds{500};
+constexpr std::size_t most_bytes_before_announcing = 4 << 20;
+// In rows. Long jobs go in small slices, so that a lone change hardly waits for one; and in larger
+// ones, by a row for each byte just read, so that heavy input cannot starve them. Nor can late
+// turns.
+constexpr std::size_t smallest_slice = 2048;
+constexpr std::size_t largest_slice = 65536;
+constexpr Duration lag_for_a_row = std::chrono::microseconds{16};
+// Promise 2. After a session is lost, neighbors hold dead routes until their replacements arrive.
+// So for a while output waits for no input, and outruns it however short of time the router is.
+constexpr Duration repair_time = Seconds{5};
+constexpr std::size_t bytes_for_a_repair_round = 8 << 10;
+constexpr std::size_t most_repair_rounds = 32;
+
+}  // namespace
+
+Router::Router(std::shared_ptr<const Config> config, Host& host, std::uint64_t seed, Instant now)
+    : parts_{host, Rib{seed}}, seed_{seed}, reception_{host, neighbors_} {
+  reconfigure(std::move(config), now);
+}
+
+void Router::reconfigure(std::shared_ptr<const Config> config, Instant now) {
+  set_time(now);
+  parts_.settings.config = config;
+  parts_.rib.table.sources[local_slot].asn = config->asn;
+  replace_neighbors(*config, now);
+  parts_.rib.originator.set_target(std::move(config));
+}
+
+std::vector<Neighbor*> Router::predecessors(const Config& config) const {
+  std::vector<Neighbor*> found(config.neighbors.size());
+  std::vector<bool> is_taken(neighbors_.size());
+  const auto match_by = [&](auto key) {
+    for (std::size_t i = 0; i < found.size(); ++i) {
+      for (std::size_t old = 0; old < neighbors_.size() && found[i] == nullptr; ++old) {
+        if (is_taken[old] || neighbors_[old]->config().*key != config.neighbors[i].*key) continue;
+        is_taken[old] = true;
+        found[i] = neighbors_[old].get();
+      }
+    }
+  };
+  match_by(&NeighborConfig::session);
+  match_by(&NeighborConfig::name);
+  return found;
+}
+
+void Router::set_roas(std::shared_ptr<const RoaTable> roas) {
+  parts_.settings.roas = std::move(roas);
+  for (const auto& neighbor : neighbors_) neighbor->update_profiles();
+}
+
+KernelTable& Router::use_kernel_table(const NetworkView& view, const FibConfig& fib) {
+  Rib& rib = parts_.rib;
+  KernelTable::Events events{
+      .standing = [&rib](PrefixGroup group,
+                         Standing standing) { rib.exporter.set_standing(group, standing); },
+      .resolution_changed = [&rib](Slot slot) { rib.reassess(slot); },
+      .log = [this](const std::string& line) { parts_.host.log(line); }};
+  rib.kernel = std::make_unique<KernelTable>(rib.table, view, fib, std::move(events));
+  rib.installer.add_observer(*rib.kernel);
+  parts_.settings.resolves_next_hop = std::bind_front(&KernelTable::resolves, rib.kernel.get());
+  return *rib.kernel;
+}
+
+void Router::shut_down(std::string_view message, Instant now) {
+  set_time(now);
+  const auto reason = Notification::with_message(ErrorCode::administrative_shutdown, message);
+  for (const auto& neighbor : neighbors_) neighbor->session().disable(reason, now);
+  reception_.close_all();
+}
+
+void Router::accepted(ConnectionId id, const Link& link, Instant now) {
+  set_time(now);
+  reception_.accepted(id, link, now);
+}
+
+void Router::connected(ConnectionId id, const Link& link, Instant now) {
+  set_time(now);
+  if (Neighbor* neighbor = owner_of(id)) neighbor->session().connected(id, link, now);
+}
+
+void Router::received(ConnectionId id, Bytes bytes, bool more_waiting, Instant now) {
+  set_time(now);
+  is_input_waiting_ = is_input_waiting_ || more_waiting;
+  reading_.bytes += bytes.size();
+  bytes_read_ += bytes.size();
+  if (Neighbor* neighbor = owner_of(id)) {
+    neighbor->receive(id, bytes, now);
+  } else {
+    reception_.received(id, bytes, now);
+  }
+  // With many busy neighbors and little processor time, a round of reads outlasts a hold time.
+  if (now >= timers_due_) timers_due_ = run_timers(now);
+}
+
+void Router::writable(ConnectionId id, Instant now) {
+  set_time(now);
+  if (Neighbor* neighbor = owner_of(id)) neighbor->session().writable(id, now);
+}
+
+void Router::closed(ConnectionId id, std::string_view reason, Instant now) {
+  set_time(now);
+  if (Neighbor* neighbor = owner_of(id)) {
+    neighbor->session().closed(id, reason, now);
+  } else {
+    reception_.closed(id);
+  }
+}
+
+Instant Router::run(Instant now) {
+  set_time(now);
+  Rib& rib = parts_.rib;
+  Pacer& pacer = rib.exporter.pacer();
+  const Duration lag = now - std::min(due_, now);
+  if (now >= due_) pacer.note_lag(lag, now);
+  due_ = timers_due_ = run_timers(now);
+  const std::size_t bytes_read = std::exchange(bytes_read_, 0);
+  const std::size_t slice =
+      std::min(largest_slice, smallest_slice + bytes_read + lag / lag_for_a_row);
+  if (rib.is_purging()) repair_until_ = now + repair_time;
+  const bool was_flushing = pacer.is_flushing();
+  due_ = std::min(due_, rib.run(now, slice));
+  if (pacer.is_flushing() && !was_flushing) {
+    parts_.host.log("swamped: withdrawing changed routes until the losses stop, for lack of time");
+  }
+  if (!rib.has_dead_routes() && send_output(bytes_read, slice, now)) due_ = now;
+  due_ = std::max(due_, now);
+  return due_;
+}
+
+bool Router::is_settled() const {
+  return parts_.rib.is_settled() && std::ranges::all_of(neighbors_, [&](const auto& neighbor) {
+           const Connection* connection = neighbor->session().established();
+           if (connection == nullptr) return true;
+           const ConnectionHealth health = parts_.host.health(connection->id);
+           return connection->has_room() && !connection->is_mid_message() && !health.has_unread &&
+                  !health.has_unsent;
+         });
+}
+
+Neighbor* Router::find_neighbor(std::string_view name) const {
+  const auto found = std::ranges::find_if(
+      neighbors_, [&](const auto& neighbor) { return neighbor->config().name == name; });
+  return found == neighbors_.end() ? nullptr : found->get();
+}
+
+Neighbor* Router::neighbor_at(Slot slot) const {
+  return slot < by_slot_.size() ? by_slot_[slot] : nullptr;
+}
+
+void Router::set_time(Instant now) {
+  now_ = now;
+  parts_.rib.exporter.set_time(now);
+}
+
+// Sessions own their connections. The map only remembers where to look first.
+Neighbor* Router::owner_of(ConnectionId id) {
+  if (const auto known = last_owners_.find(id); known != last_owners_.end()) {
+    Neighbor* neighbor = by_slot_[known->second];
+    return neighbor != nullptr && neighbor->session().owns(id) ? neighbor : nullptr;
+  }
+  const auto found = std::ranges::find_if(
+      neighbors_, [&](const auto& neighbor) { return neighbor->session().owns(id); });
+  if (found == neighbors_.end()) return nullptr;
+  if (last_owners_.size() > 4 * neighbors_.size()) last_owners_.clear();
+  last_owners_.emplace(id, (*found)->slot());
+  return found->get();
+}
+
+void Router::replace_neighbors(const Config& config, Instant now) {
+  const std::vector<NeighborConfig>& wanted = config.neighbors;
+  const std::vector<Neighbor*> kept = predecessors(config);
+  auto old = std::exchange(neighbors_, std::vector<std::unique_ptr<Neighbor>>(wanted.size()));
+  for (std::size_t i = 0; i < wanted.size(); ++i) {
+    if (kept[i] == nullptr) continue;
+    neighbors_[i] = std::move(*std::ranges::find(old, kept[i], &std::unique_ptr<Neighbor>::get));
+  }
+  for (const std::unique_ptr<Neighbor>& removed : old) {
+    if (!removed) continue;
+    removed->session().disable({ErrorCode::neighbor_removed}, now);
+    by_slot_[removed->slot()] = nullptr;
+  }
+  for (std::size_t i = 0; i < wanted.size(); ++i) {
+    if (neighbors_[i]) continue;
+    const Slot slot = free_slot();
+    seed_ = seed_ * 6364136223846793005 + 1442695040888963407;  // Knuth's MMIX generator
+    neighbors_[i] = std::make_unique<Neighbor>(parts_, slot, wanted[i], seed_ >> 32, now);
+    by_slot_[slot] = neighbors_[i].get();
+  }
+  for (std::size_t i = 0; i < wanted.size(); ++i) neighbors_[i]->reconfigure(wanted[i], now);
+}
+
+Slot Router::free_slot() {
+  const auto slot = std::find(by_slot_.begin() + 1, by_slot_.end(), nullptr) - by_slot_.begin();
+  by_slot_.resize(std::max<std::size_t>(by_slot_.size(), slot + 1));
+  return static_cast<Slot>(slot);
+}
+
+Instant Router::run_timers(Instant now) {
+  Instant next = reception_.run_timers(now);
+  Duration worst_round_trip{};
+  for (const auto& neighbor : neighbors_) {
+    next = std::min(next, neighbor->session().run_timers(now));
+    if (const Connection* connection = neighbor->session().established()) {
+      worst_round_trip = std::max(worst_round_trip, connection->round_trip());
+      neighbor->anticipate_loss(now);
+    }
+  }
+  parts_.rib.exporter.pacer().note_round_trip(worst_round_trip);
+  return next;
+}
+
+// Returns whether more could be sent.
+bool Router::send_output(std::size_t bytes_read, std::size_t slice, Instant now) {
+  const bool is_repairing = now < repair_until_;
+  const bool withdrawals_only = should_finish_reading(now) && !is_repairing;
+  const std::size_t extra_rounds =
+      is_repairing ? std::min(bytes_read / bytes_for_a_repair_round, most_repair_rounds) : 0;
+  for (std::size_t round = 0; round <= extra_rounds; ++round) {
+    if (send_round(withdrawals_only, slice, now)) continue;
+    reading_ = {};
+    return false;
+  }
+  return true;
+}
+
+// Returns whether another round could send more.
+bool Router::send_round(bool withdrawals_only, std::size_t slice, Instant now) {
+  Exporter& exporter = parts_.rib.exporter;
+  exporter.fill(withdrawals_only, slice);
+  for (const auto& neighbor : neighbors_) {
+    if (Connection* connection = neighbor->session().established()) connection->flush(now);
+  }
+  return exporter.can_fill();
+}
+
+bool Router::should_finish_reading(Instant now) {
+  // Once the wait is over, announcements go on beside the input until they have caught up.
+  if (!std::exchange(is_input_waiting_, false)) return false;
+  reading_.since = std::min(reading_.since, now);
+  return now - reading_.since < longest_reading && reading_.bytes < most_bytes_before_announcing;
+}
+
+}  // namespace kestrel

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <memory>
+#include <vector>
+
+#include "core/router/neighbor.hpp"
+#include "core/router/reception.hpp"
+
+namespace kestrel {
+
+// One BGP router, without sockets, clock or threads. Its driver reports what happens on its
+// connections, and calls run() afterwards and whenever run() last asked.
+class Router {
+ public:
+  // The seed feeds hashing and jitter; the same seed and events give the same bytes.
+  Router(std::shared_ptr<const Config> config, Host& host, std::uint64_t seed, Instant now);
+
+  // Resets only the sessions that must renegotiate, and sends only differences.
+  void reconfigure(std::shared_ptr<const Config> config, Instant now);
+  // For each neighbor in `config`, the one of ours that reconfigure() would keep for it, or null.
+  [[nodiscard]] std::vector<Neighbor*> predecessors(const Config& config) const;
+  void set_roas(std::shared_ptr<const RoaTable> roas);
+  // Call before anything else. The driver moves the table's batches to the kernel and back.
+  KernelTable& use_kernel_table(const NetworkView& view, const FibConfig& fib);
+  // Tells every neighbor, and closes every session for good.
+  void shut_down(std::string_view message, Instant now);
+
+  void accepted(ConnectionId id, const Link& link, Instant now);
+  void connected(ConnectionId id, const Link& link, Instant now);
+  // `more_waiting`: the driver stopped reading before the connection ran dry.
+  void received(ConnectionId id, Bytes bytes, bool more_waiting, Instant now);
+  void writable(ConnectionId id, Instant now);
+  void closed(ConnectionId id, std::string_view reason, Instant now);
+
+  // Runs the timers, one slice of table work and one round of output. Says when to call again,
+  // which is `now` while there is more to do.
+  Instant run(Instant now);
+
+  // No input, decision or output is pending.
+  [[nodiscard]] bool is_settled() const;
+  [[nodiscard]] const Config& config() const { return *parts_.settings.config; }
+  [[nodiscard]] const RouterSettings& settings() const { return parts_.settings; }
+  [[nodiscard]] Rib& rib() { return parts_.rib; }
+  [[nodiscard]] const Rib& rib() const { return parts_.rib; }
+  // In the order of the configuration. A reload may destroy any of them.
+  [[nodiscard]] const std::vector<std::unique_ptr<Neighbor>>& neighbors() const {
+    return neighbors_;
+  }
+  [[nodiscard]] Neighbor* find_neighbor(std::string_view name) const;
+  [[nodiscard]] Neighbor* neighbor_at(Slot slot) const;
+
+  // The time of the latest call; call set_time() before acting on a neighbor directly.
+  [[nodiscard]] Instant time() const { return now_; }
+  void set_time(Instant now);
+  void add_observer(NeighborObserver& observer) { parts_.observers.push_back(&observer); }
+  void remove_observer(NeighborObserver& observer) { std::erase(parts_.observers, &observer); }
+
+ private:
+  // The input that has gone ahead of waiting announcements.
+  struct Reading {
+    Instant since = never;
+    std::size_t bytes = 0;
+  };
+
+  [[nodiscard]] Neighbor* owner_of(ConnectionId id);
+  void replace_neighbors(const Config& config, Instant now);
+  Slot free_slot();
+  Instant run_timers(Instant now);
+  bool send_output(std::size_t bytes_read, std::size_t slice, Instant now);
+  bool send_round(bool withdrawals_only, std::size_t slice, Instant now);
+  bool should_finish_reading(Instant now);
+
+  RouterParts parts_;
+  std::uint64_t seed_;
+  std::vector<std::unique_ptr<Neighbor>> neighbors_;
+  std::vector<Neighbor*> by_slot_{nullptr};
+  boost::unordered_flat_map<ConnectionId, Slot> last_owners_;
+  Reception reception_;
+  Instant now_;
+  Instant due_ = never;
+  Instant timers_due_ = never;
+  Instant repair_until_;
+  bool is_input_waiting_ = false;
+  Reading reading_;
+  std::size_t bytes_read_ = 0;  // since the last run()
+};
+
+}  // namespace kestrel

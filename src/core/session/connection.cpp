@@ -1,0 +1,81 @@
+#include "core/session/connection.hpp"
+
+#include <algorithm>
+#include <array>
+
+namespace kestrel {
+namespace {
+
+constexpr Duration recheck_interval = Milliseconds{500};
+
+// The end of a hold time, by when a neighbor has missed two keepalives.
+Duration last_stretch(Duration hold_time) { return std::min<Duration>(hold_time / 4, Seconds{3}); }
+
+}  // namespace
+
+const char* to_string(SessionState state) {
+  constexpr std::array names{"idle", "active", "connect", "opensent", "openconfirm", "established"};
+  return names.at(std::to_underlying(state));
+}
+
+// Generous, since a busy neighbor that leaves a socket unread for a while is not a stuck one.
+Duration send_hold_time(Duration hold_time) {
+  return std::max<Duration>(Seconds{60}, hold_time + Seconds{10});
+}
+
+bool Connection::flush(Instant now) {
+  if (output_.empty() || blocked_) return false;
+  const std::size_t written = host_.write(id, output_.bytes());
+  output_.drop_front(written);
+  blocked_ = !output_.empty();
+  if (written > 0) blocked_since_ = never;
+  if (blocked_) blocked_since_ = std::min(blocked_since_, now);
+  return written > 0;
+}
+
+void Connection::release_buffer() {
+  if (output_.empty()) output_ = {};
+}
+
+void Connection::start_hold_timers(Duration hold_time, Instant now) {
+  hold_time_ = hold_time;
+  hold_check_ = hold_time == Duration::zero() ? never : now + hold_time - last_stretch(hold_time);
+  expected_end_ = never;
+  last_message_ = now;
+  blocked_since_ = never;
+  round_trip_ = host_.health(id).round_trip;
+}
+
+// The moment of reading says little. A message that waits unread is a sign of life; one that we
+// read only now, after a long pause, is not. So the timer runs from when bytes arrived.
+std::optional<ErrorCode> Connection::check_hold_timers(Instant now) {
+  if (now >= send_hold_deadline()) {
+    // A slow reader may have made a little room, though too little for the socket to say so.
+    unblock();
+    if (!flush(now)) return ErrorCode::send_hold_timer_expired;
+  }
+  if (now < hold_check_) return std::nullopt;
+  const ConnectionHealth health = host_.health(id);
+  round_trip_ = health.round_trip;
+  Instant heard = now - health.silence;
+  if (!health.has_unread) heard = std::min(heard, last_message_);
+  const Instant expiry = heard + hold_time_;
+  hold_check_ = expiry - last_stretch(hold_time_);
+  expected_end_ = now >= hold_check_ && health.is_unanswered ? expiry : never;
+  if (now >= hold_check_) hold_check_ = std::min(expiry, now + recheck_interval);
+  if (now < expiry) return std::nullopt;
+  // A silence that we impose by not reading lasts until we have, and the neighbor has noticed.
+  if (health.is_backed_up) excused_until_ = now + 2 * recheck_interval;
+  if (now >= excused_until_) return ErrorCode::hold_timer_expired;
+  hold_check_ = now + recheck_interval;
+  return std::nullopt;
+}
+
+Instant Connection::next_hold_check() const { return std::min(hold_check_, send_hold_deadline()); }
+
+Instant Connection::send_hold_deadline() const {
+  if (hold_time_ == Duration::zero() || blocked_since_ == never) return never;
+  return blocked_since_ + send_hold_time(hold_time_);
+}
+
+}  // namespace kestrel

@@ -1,0 +1,118 @@
+#pragma once
+
+#include <expected>
+
+#include "core/base/buffer.hpp"
+#include "core/session/host.hpp"
+#include "core/session/negotiation.hpp"
+#include "core/wire/message.hpp"
+
+namespace kestrel {
+
+// RFC 4271 §8.2.2, in order of progress.
+enum class SessionState : std::uint8_t {
+  idle,
+  active,
+  connect,
+  open_sent,
+  open_confirm,
+  established
+};
+
+const char* to_string(SessionState state);
+
+// One TCP connection of a session: its unread and unwritten bytes, and whether it is alive.
+class Connection {
+ public:
+  // Who closed it, and with what words.
+  struct Ending {
+    bool is_ours = true;
+    std::unique_ptr<Notification> notification;
+  };
+
+  Connection(Host& host, ConnectionId connection_id) : id{connection_id}, host_{host} {}
+
+  // Calls `handle` with each whole message until it returns false, and keeps the rest.
+  template <typename Handle>
+  std::expected<void, Notification> read_messages(Bytes bytes, Instant now, const Handle& handle);
+
+  // Messages appended here leave with the next flush().
+  Buffer& output() { return output_; }
+  // True if the connection took bytes.
+  bool flush(Instant now);
+  void unblock() { blocked_ = false; }
+  [[nodiscard]] bool has_room() const { return output_.empty(); }
+  [[nodiscard]] bool is_mid_message() const { return !input_.empty(); }
+  void release_buffer();
+
+  // Starts the hold and send hold timers. Zero stops them.
+  void start_hold_timers(Duration hold_time, Instant now);
+  void check_hold_timer_soon(Instant now) {
+    if (hold_check_ != never) hold_check_ = now;
+  }
+  // The timer that has expired, if any.
+  std::optional<ErrorCode> check_hold_timers(Instant now);
+  [[nodiscard]] Instant next_hold_check() const;
+  // When the hold timer will expire, if that is soon and the link seems to be cut. Otherwise never.
+  [[nodiscard]] Instant expected_end() const { return expected_end_; }
+  [[nodiscard]] Duration round_trip() const { return round_trip_; }
+
+  const ConnectionId id;
+  SessionState state = SessionState::connect;
+  Link link;
+  Agreement agreement;                   // `ours` from OpenSent on, the rest from OpenConfirm
+  std::vector<std::uint8_t> their_open;  // its body as received, for BMP
+  Instant keepalive_due = never;
+  // While set, we hold back our first KEEPALIVE, as a collision may yet go the other way.
+  Instant confirm_at = never;
+  bool heard_keepalive = false;
+  Ending ending;
+
+ private:
+  [[nodiscard]] Instant send_hold_deadline() const;
+
+  Host& host_;
+  Buffer input_;  // the start of a message
+  Buffer output_;
+  bool blocked_ = false;
+  Duration hold_time_{};
+  Duration round_trip_{};
+  Instant hold_check_ = never;
+  Instant expected_end_ = never;
+  Instant last_message_;
+  Instant excused_until_;
+  Instant blocked_since_ = never;
+};
+
+// How long a neighbor may take none of our bytes (RFC 9687).
+Duration send_hold_time(Duration hold_time);
+
+template <typename Handle>
+std::expected<void, Notification> Connection::read_messages(Bytes bytes, Instant now,
+                                                            const Handle& handle) {
+  while (!bytes.empty()) {
+    Bytes whole = bytes;
+    if (!input_.empty()) {  // copy only what completes the header, and then the message
+      const std::size_t wanted =
+          input_.size() < header_size ? header_size : load_big_u16(input_.data() + marker_size);
+      const std::size_t taken = std::min(wanted - input_.size(), bytes.size());
+      input_.append(bytes.first(taken));
+      bytes = bytes.subspan(taken);
+      whole = input_.bytes();
+    }
+    const auto framed = frame_message(whole);
+    if (!framed) return std::unexpected(framed.error());
+    const std::optional<Message>& message = *framed;
+    if (!message) {
+      if (input_.empty()) input_.append(std::exchange(bytes, {}));
+      continue;
+    }
+    if (input_.empty()) bytes = bytes.subspan(message->size());
+    last_message_ = now;
+    if (!handle(*message)) break;
+    input_.clear();
+  }
+  return {};
+}
+
+}  // namespace kestrel

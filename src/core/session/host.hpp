@@ -1,0 +1,59 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "core/base/address.hpp"
+#include "core/base/time.hpp"
+#include "core/config/config.hpp"
+
+namespace kestrel {
+
+enum class ConnectionId : std::uint64_t {};  // never reused
+
+// A connection's two ends, and the addresses of our interface that can serve as next hops.
+struct Link {
+  Endpoint local;
+  Endpoint remote;
+  std::string interface;
+  std::optional<Address> ipv4;
+  std::optional<Address> ipv6;
+  std::optional<Address> link_local;        // only if the neighbor is on the same link
+  PerFamily<bool> can_forward{true, true};  // a family that cannot is not offered
+};
+
+struct ConnectionHealth {
+  Duration silence{};  // since bytes last arrived, whether or not we have read them
+  Duration round_trip{};
+  bool has_unread = false;
+  bool has_unsent = false;
+  bool is_backed_up = false;   // so much is unread that the neighbor may be unable to send
+  bool is_unanswered = false;  // not even the neighbor's TCP acknowledges what we resend
+};
+
+// All that the core asks of the world. The daemon implements it with sockets, and the simulator
+// with queues. No member calls back into the router.
+class Host {
+ public:
+  Host() = default;
+  Host(const Host&) = delete;
+  Host& operator=(const Host&) = delete;
+  Host(Host&&) = delete;
+  Host& operator=(Host&&) = delete;
+  virtual ~Host() = default;
+
+  // The outcome comes later, as Router::connected() or Router::closed().
+  virtual ConnectionId dial(const SessionConfig& neighbor) = 0;
+  // Gives an accepted connection the neighbor's socket options. False if it does not meet them.
+  virtual bool adopt(ConnectionId connection, const SessionConfig& neighbor) = 0;
+  // Returns how many bytes were taken. After a short write, Router::writable() follows once there
+  // is room again.
+  virtual std::size_t write(ConnectionId connection, Bytes bytes) = 0;
+  // What was written is still delivered if it can be soon. The router hears no more of it.
+  virtual void close(ConnectionId connection) = 0;
+  virtual ConnectionHealth health(ConnectionId connection) = 0;
+  virtual void log(std::string_view line) = 0;
+};
+
+}  // namespace kestrel

@@ -1,0 +1,84 @@
+#include "core/session/negotiation.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace kestrel {
+namespace {
+
+struct Roles {
+  Role ours;
+  Role theirs;
+};
+
+std::optional<Roles> roles_for(Relationship relationship) {
+  switch (relationship) {
+    case Relationship::customer:
+      return Roles{Role::provider, Role::customer};
+    case Relationship::peer:
+      return Roles{Role::peer, Role::peer};
+    case Relationship::provider:
+      return Roles{Role::customer, Role::provider};
+    case Relationship::internal:
+      break;
+  }
+  return std::nullopt;
+}
+
+std::unexpected<Notification> refuse(ErrorCode code, std::string detail) {
+  return std::unexpected(Notification{code, std::move(detail)});
+}
+
+}  // namespace
+
+Open make_open(Speaker self, const SessionConfig& neighbor, const Link& link) {
+  Open open{.asn = self.asn,
+            .hold_time = static_cast<std::uint16_t>(neighbor.hold_time.count()),
+            .id = self.id,
+            .four_byte_as = true,
+            .route_refresh = true,
+            .extended_messages = true};
+  for (const Family family : all_families) {
+    open.families[family] = neighbor.families[family] && link.can_forward[family];
+  }
+  open.extended_next_hop = open.families.ipv4 && neighbor.address.family() == Family::ipv6;
+  if (const auto roles = roles_for(neighbor.relationship)) open.role = roles->ours;
+  return open;
+}
+
+std::expected<Agreement, Notification> negotiate(const Open& ours, const Open& theirs,
+                                                 const SessionConfig& neighbor) {
+  const bool internal = neighbor.relationship == Relationship::internal;
+  if (theirs.asn != neighbor.asn) {
+    return refuse(ErrorCode::bad_peer_as,
+                  fmt::format("it says AS {}, and is configured as AS {}",
+                              std::to_underlying(theirs.asn), std::to_underlying(neighbor.asn)));
+  }
+  if (theirs.id == RouterId{0} || (internal && theirs.id == ours.id) ||
+      theirs.id != neighbor.id.value_or(theirs.id)) {
+    return refuse(ErrorCode::bad_identifier, to_string(theirs.id));
+  }
+  // Without a hold timer a silent cut is never noticed, so zero has to be configured.
+  if (theirs.hold_time < 3 && (theirs.hold_time != 0 || ours.hold_time != 0)) {
+    return refuse(ErrorCode::unacceptable_hold_time, fmt::format("{} s", theirs.hold_time));
+  }
+  const auto roles = roles_for(neighbor.relationship);
+  if (roles && theirs.role && theirs.role != roles->theirs) {
+    return refuse(ErrorCode::role_mismatch, fmt::format("it does not see itself as our {}",
+                                                        to_string(neighbor.relationship)));
+  }
+  const PerFamily<bool> families{ours.families.ipv4 && theirs.families.ipv4,
+                                 ours.families.ipv6 && theirs.families.ipv6};
+  if (!families.ipv4 && !families.ipv6) {
+    const Buffer wanted = encode_capabilities({.families = ours.families});  // RFC 5492 §5
+    return std::unexpected(Notification{ErrorCode::unsupported_capability,
+                                        "no address family in common",
+                                        {wanted.bytes().begin(), wanted.bytes().end()}});
+  }
+  return Agreement{ours, theirs, Seconds{std::min(ours.hold_time, theirs.hold_time)}, families,
+                   UpdateDialect{theirs.four_byte_as, internal, ours.extended_next_hop}};
+}
+
+}  // namespace kestrel

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <expected>
+
+#include "core/config/config.hpp"
+#include "core/session/host.hpp"
+#include "core/wire/open.hpp"
+#include "core/wire/update_decoder.hpp"
+
+namespace kestrel {
+
+struct Speaker {
+  Asn asn{};
+  RouterId id{};
+
+  bool operator==(const Speaker&) const = default;
+};
+
+// What two OPENs settled.
+struct Agreement {
+  Open ours;
+  Open theirs;
+  Seconds hold_time{};
+  PerFamily<bool> families;
+  UpdateDialect dialect;
+};
+
+Open make_open(Speaker self, const SessionConfig& neighbor, const Link& link);
+// RFC 4271 §6.2, RFC 9234 §4.2.
+std::expected<Agreement, Notification> negotiate(const Open& ours, const Open& theirs,
+                                                 const SessionConfig& neighbor);
+
+}  // namespace kestrel

@@ -1,0 +1,343 @@
+#include "core/session/session.hpp"
+
+#include <algorithm>
+#include <tuple>
+
+namespace kestrel {
+namespace {
+
+using enum SessionState;
+
+constexpr Duration redial_after_loss = Seconds{1};
+constexpr Duration connect_retry = Seconds{2};
+constexpr Duration shortest_open_wait = Seconds{15};
+constexpr Duration shortest_collision_wait = Seconds{1};
+constexpr Duration time_to_read = Milliseconds{100};
+constexpr Duration first_back_off = Seconds{4};
+constexpr Duration longest_back_off = Seconds{60};
+
+Notification collision() { return {ErrorCode::connection_collision}; }
+
+// RFC 6608 §4.
+std::unexpected<Notification> out_of_turn(ErrorCode code, Message message) {
+  return std::unexpected(Notification{code, {}, {std::to_underlying(message.type)}});
+}
+
+bool is_over_limit(const Notification& reason) {
+  return reason.code == ErrorCode::prefix_limit_reached ||
+         reason.code == ErrorCode::out_of_resources;
+}
+
+}  // namespace
+
+Session::Session(Speaker self, SessionConfig config, bool passive, Host& host,
+                 SessionListener& listener, std::uint64_t seed, Instant now)
+    : self_{self},
+      config_{std::move(config)},
+      passive_{passive},
+      host_{host},
+      listener_{listener},
+      random_{static_cast<std::uint32_t>(seed)},
+      dial_at_{now},
+      refuse_until_{now} {}
+
+bool Session::accept(ConnectionId id, const Link& link, Instant now) {
+  if (!enabled_ || now < refuse_until_ || !host_.adopt(id, config_)) return false;
+  if (established_ != nullptr) {
+    // RFC 4271 §6.8: the established one stays. If the neighbor has restarted, a keepalive draws a
+    // reset from it, and its next attempt succeeds.
+    if (now - last_keepalive_ >= Seconds{1}) send_keepalive(*established_, now);
+    return false;
+  }
+  if (inbound_) fail(*inbound_, collision(), now);  // the neighbor has given up on it
+  inbound_ = std::make_unique<Connection>(host_, id);
+  send_open(*inbound_, link, now);
+  return true;
+}
+
+void Session::connected(ConnectionId id, const Link& link, Instant now) {
+  if (Connection* connection = find(id)) send_open(*connection, link, now);
+}
+
+void Session::received(ConnectionId id, Bytes bytes, Instant now) {
+  Connection* connection = find(id);
+  if (connection == nullptr) return;
+  const auto framing = connection->read_messages(bytes, now, [&](Message message) {
+    if (const auto handled = handle(*connection, message, now); !handled) {
+      fail(*connection, handled.error(), now);
+    }
+    return connection->state != idle;
+  });
+  if (!framing) fail(*connection, framing.error(), now);
+}
+
+void Session::writable(ConnectionId id, Instant now) {
+  Connection* connection = find(id);
+  if (connection == nullptr) return;
+  connection->unblock();
+  connection->flush(now);
+}
+
+void Session::closed(ConnectionId id, std::string_view reason, Instant now) {
+  Connection* connection = find(id);
+  if (connection == nullptr) return;
+  const Connection* rival = rival_of(*connection);
+  const bool lost_a_collision = rival != nullptr && rival->state >= open_sent;
+  connection->ending.is_ours = false;
+  drop(*connection, std::string{lost_a_collision ? "" : reason}, now);
+}
+
+Instant Session::run_timers(Instant now) {
+  if (outbound_) run_timers(*outbound_, now);
+  if (inbound_) run_timers(*inbound_, now);
+  const auto wants_to_dial = [&] {
+    return enabled_ && !passive_ && (!outbound_ || outbound_->state == connect) &&
+           (!inbound_ || inbound_->state < open_confirm);
+  };
+  if (now >= dial_at_ && wants_to_dial()) dial(now);
+  closed_.clear();
+
+  Instant next = wants_to_dial() ? dial_at_ : never;
+  for (const Connection* connection : {outbound_.get(), inbound_.get()}) {
+    if (connection == nullptr) continue;
+    next = std::min(
+        {next, connection->keepalive_due, connection->confirm_at, connection->next_hold_check()});
+  }
+  return next;
+}
+
+void Session::reset(const Notification& reason, Instant now) {
+  if (outbound_) fail(*outbound_, reason, now);
+  if (inbound_) fail(*inbound_, reason, now);
+}
+
+void Session::path_failed(const std::string& reason, Instant now) {
+  if (outbound_) drop(*outbound_, reason, now);
+  if (inbound_) drop(*inbound_, reason, now);
+}
+
+void Session::disable(const Notification& reason, Instant now) {
+  enabled_ = false;
+  reset(reason, now);
+}
+
+void Session::enable(Instant now) {
+  enabled_ = true;
+  end_back_off(now);
+}
+
+void Session::end_back_off(Instant now) {
+  back_off_ = {};
+  dial_at_ = refuse_until_ = now;
+}
+
+void Session::reconfigure(Speaker self, const SessionConfig& config, bool passive, Instant now) {
+  passive_ = passive;
+  if (self == self_ && config == config_) return;
+  end_back_off(now);
+  reset({ErrorCode::configuration_changed}, now);
+  self_ = self;
+  config_ = config;
+}
+
+bool Session::request_refresh(Instant now) {
+  if (established_ == nullptr || !established_->agreement.theirs.route_refresh) return false;
+  for (const Family family : all_families) {
+    if (established_->agreement.families[family]) {
+      encode_route_refresh(family, established_->output());
+    }
+  }
+  established_->flush(now);
+  return true;
+}
+
+SessionState Session::state(Instant now) const {
+  if (!enabled_ || now < refuse_until_) return idle;
+  return std::max({active, outbound_ ? outbound_->state : idle, inbound_ ? inbound_->state : idle});
+}
+
+Connection* Session::find(ConnectionId id) const {
+  if (outbound_ && outbound_->id == id) return outbound_.get();
+  return inbound_ && inbound_->id == id ? inbound_.get() : nullptr;
+}
+
+Connection* Session::rival_of(const Connection& connection) const {
+  return &connection == outbound_.get() ? inbound_.get() : outbound_.get();
+}
+
+void Session::dial(Instant now) {
+  if (outbound_) drop(*outbound_, "connect: no answer", now);
+  outbound_ = std::make_unique<Connection>(host_, host_.dial(config_));
+  dial_at_ = now + jittered(connect_retry);
+}
+
+void Session::send_open(Connection& connection, const Link& link, Instant now) {
+  connection.state = open_sent;
+  connection.link = link;
+  connection.agreement.ours = make_open(self_, config_, link);
+  connection.start_hold_timers(std::max<Duration>(shortest_open_wait, config_.hold_time), now);
+  encode(connection.agreement.ours, connection.output());
+  connection.flush(now);
+}
+
+void Session::send_keepalive(Connection& connection, Instant now) {
+  // Bytes that are still waiting will do as well, and a stuck neighbor's queue must not grow.
+  if (connection.has_room()) encode_keepalive(connection.output());
+  connection.flush(now);
+  last_keepalive_ = now;
+  const Duration hold_time = connection.agreement.hold_time;
+  if (hold_time == Duration::zero()) return;
+  connection.keepalive_due = now + std::max<Duration>(jittered(hold_time / 3), Seconds{1});
+}
+
+std::expected<void, Notification> Session::handle(Connection& connection, Message message,
+                                                  Instant now) {
+  if (message.type == MessageType::notification) {
+    const Notification notification = decode_notification(message.body);
+    const bool is_routine =
+        notification.code == ErrorCode::connection_collision && &connection != established_;
+    connection.ending = {false, std::make_unique<Notification>(notification)};
+    drop(connection, is_routine ? "" : "received " + to_string(notification), now);
+    back_off_after(notification, now);
+    return {};
+  }
+  if (connection.state == open_sent) {
+    if (message.type == MessageType::open) return handle_open(connection, message.body, now);
+    return out_of_turn(ErrorCode::unexpected_in_open_sent, message);
+  }
+  if (connection.state == open_confirm) {
+    if (message.type == MessageType::keepalive) {
+      connection.heard_keepalive = true;
+      if (connection.confirm_at == never) establish(connection, now);
+      return {};
+    }
+    if (!connection.heard_keepalive) {
+      return out_of_turn(ErrorCode::unexpected_in_open_confirm, message);
+    }
+    confirm(connection, now);  // the neighbor has settled on this connection
+  }
+  return handle_established(message, now);
+}
+
+std::expected<void, Notification> Session::handle_open(Connection& connection, Bytes body,
+                                                       Instant now) {
+  const auto open = decode_open(body);
+  if (!open) return std::unexpected(open.error());
+  const auto agreement = negotiate(connection.agreement.ours, *open, config_);
+  if (!agreement) return std::unexpected(agreement.error());
+  connection.agreement = *agreement;
+  connection.their_open.assign(body.begin(), body.end());
+  connection.state = open_confirm;
+  connection.start_hold_timers(agreement->hold_time, now);
+
+  // RFC 4271 §6.8, RFC 6286 §2.3: the connection dialled by the higher identifier survives.
+  const bool ours_survives = std::tie(self_.id, self_.asn) > std::tie(open->id, open->asn);
+  const bool survives = ours_survives == (&connection == outbound_.get());
+  const Connection* rival = rival_of(connection);
+  if (survives || rival == nullptr || rival->state == connect) {
+    confirm(connection, now);
+  } else if (rival->state == open_confirm) {
+    return std::unexpected(collision());
+  } else {
+    // Confirming now could let the neighbor establish on the loser and close the winner. Its hold
+    // timer is running, so the wait for one that is slow to answer on the winner has a limit.
+    const Duration most_of_the_hold_time = Duration{agreement->hold_time} * 2 / 3;
+    connection.confirm_at = now + std::max(shortest_collision_wait, most_of_the_hold_time);
+  }
+  return {};
+}
+
+std::expected<void, Notification> Session::handle_established(Message message, Instant now) {
+  if (message.type == MessageType::update) return listener_.update_received(message.body, now);
+  if (message.type == MessageType::open) {
+    return out_of_turn(ErrorCode::unexpected_in_established, message);
+  }
+  if (message.type == MessageType::route_refresh) {
+    if (const auto family = decode_route_refresh(message.body))
+      listener_.refresh_requested(*family);
+  }
+  return {};
+}
+
+void Session::confirm(Connection& connection, Instant now) {
+  connection.confirm_at = never;
+  if (Connection* rival = rival_of(connection)) fail(*rival, collision(), now);
+  encode_keepalive(connection.output());
+  send_keepalive(connection, now);
+  if (connection.heard_keepalive) establish(connection, now);
+}
+
+void Session::establish(Connection& connection, Instant now) {
+  if (Connection* rival = rival_of(connection)) fail(*rival, collision(), now);
+  connection.state = SessionState::established;
+  established_ = &connection;
+  // After a pause, the whole handshake may have been waiting for longer than the hold time.
+  connection.check_hold_timer_soon(now);
+  // Attempts that failed before the neighbor first came up are no longer of interest.
+  if (std::exchange(established_at_, now) == never) last_error_.clear();
+  listener_.session_established(now);
+}
+
+void Session::run_timers(Connection& connection, Instant now) {
+  if (const auto expired = connection.check_hold_timers(now)) {
+    fail(connection, Notification{*expired}, now);
+  } else if (connection.confirm_at != never) {
+    const Connection* rival = rival_of(connection);
+    // If it is we who stalled, the answer on the winner is waiting to be read.
+    if (now >= connection.confirm_at && rival != nullptr && host_.health(rival->id).has_unread) {
+      connection.confirm_at = now + time_to_read;
+    }
+    if (now >= connection.confirm_at || rival == nullptr) confirm(connection, now);
+  } else if (now >= connection.keepalive_due) {
+    latest_keepalive_ = std::max(latest_keepalive_, now - connection.keepalive_due);
+    send_keepalive(connection, now);
+    connection.release_buffer();
+  }
+}
+
+void Session::fail(Connection& connection, const Notification& reason, Instant now) {
+  if (connection.state >= open_sent) {
+    connection.ending = {true, std::make_unique<Notification>(reason)};
+    encode(reason, connection.output());
+    connection.unblock();
+    connection.flush(now);
+  }
+  const bool is_routine = reason.code == ErrorCode::connection_collision;
+  drop(connection, is_routine ? "" : "sent " + to_string(reason), now);
+  back_off_after(reason, now);
+  // Only a limit of ours shuts the door. A neighbor that has mended its own side may dial at once.
+  if (is_over_limit(reason)) refuse_until_ = dial_at_;
+}
+
+void Session::back_off_after(const Notification& reason, Instant now) {
+  if (!is_over_limit(reason) && !reason.refuses_open()) return;
+  back_off_ = std::clamp(2 * back_off_, first_back_off, longest_back_off);
+  dial_at_ = now + jittered(back_off_);
+}
+
+// An empty reason is no error.
+void Session::drop(Connection& connection, std::string reason, Instant now) {
+  const bool was_dialling = connection.state == connect;
+  // A failed redial says less than whatever ended the session, and must not hide it.
+  const bool is_news = !reason.empty() && (!was_dialling || last_error_.empty());
+  if (is_news) last_error_ = std::move(reason);
+  if (&connection == established_) {
+    listener_.session_lost(now);
+    established_ = nullptr;
+    if (now - established_at_ > longest_back_off) back_off_ = {};
+  } else if (is_news) {
+    listener_.attempt_failed(now);
+  }
+  host_.close(connection.id);
+  connection.state = idle;
+  closed_.push_back(std::move(&connection == outbound_.get() ? outbound_ : inbound_));
+  if (!was_dialling) dial_at_ = std::max(dial_at_, now + jittered(redial_after_loss));
+}
+
+// RFC 4271 §10.
+Duration Session::jittered(Duration interval) {
+  return Duration{
+      std::uniform_int_distribution{interval.count() / 4 * 3, interval.count()}(random_)};
+}
+
+}  // namespace kestrel

@@ -1,0 +1,105 @@
+#pragma once
+
+#include <memory>
+#include <random>
+#include <string>
+#include <vector>
+
+#include "core/session/connection.hpp"
+
+namespace kestrel {
+
+// What a session tells its owner.
+class SessionListener {
+ public:
+  SessionListener() = default;
+  SessionListener(const SessionListener&) = delete;
+  SessionListener& operator=(const SessionListener&) = delete;
+  SessionListener(SessionListener&&) = delete;
+  SessionListener& operator=(SessionListener&&) = delete;
+  virtual ~SessionListener() = default;
+
+  virtual void session_established(Instant now) = 0;
+  // For these two, Session::last_error() says why.
+  virtual void session_lost(Instant now) = 0;
+  virtual void attempt_failed(Instant now) = 0;
+  // An error resets the session.
+  virtual std::expected<void, Notification> update_received(Bytes body, Instant now) = 0;
+  virtual void refresh_requested(Family family) = 0;
+};
+
+// The state machine of RFC 4271 §8 for one neighbor, with at most one connection in each direction.
+class Session {
+ public:
+  Session(Speaker self, SessionConfig config, bool passive, Host& host, SessionListener& listener,
+          std::uint64_t seed, Instant now);
+
+  // False if the connection is refused; the caller then closes it.
+  bool accept(ConnectionId id, const Link& link, Instant now);
+  void connected(ConnectionId id, const Link& link, Instant now);
+  void received(ConnectionId id, Bytes bytes, Instant now);
+  void writable(ConnectionId id, Instant now);
+  void closed(ConnectionId id, std::string_view reason, Instant now);
+  // Runs the timers that are due, and says when to call again.
+  Instant run_timers(Instant now);
+
+  // Closes every connection, and starts again unless disabled.
+  void reset(const Notification& reason, Instant now);
+  // The same without a NOTIFICATION, for when none could arrive.
+  void path_failed(const std::string& reason, Instant now);
+  void disable(const Notification& reason, Instant now);
+  void enable(Instant now);
+  void end_back_off(Instant now);
+  // Resets the session if anything but `passive` has changed.
+  void reconfigure(Speaker self, const SessionConfig& config, bool passive, Instant now);
+  // False if the neighbor cannot answer.
+  bool request_refresh(Instant now);
+
+  [[nodiscard]] SessionState state(Instant now) const;
+  [[nodiscard]] bool owns(ConnectionId id) const { return find(id) != nullptr; }
+  [[nodiscard]] bool is_enabled() const { return enabled_; }
+  // Null unless the session is established.
+  [[nodiscard]] Connection* established() const { return established_; }
+  [[nodiscard]] const std::string& last_error() const { return last_error_; }
+  // The most by which a keepalive has missed its time.
+  [[nodiscard]] Duration latest_keepalive() const { return latest_keepalive_; }
+
+ private:
+  [[nodiscard]] Connection* find(ConnectionId id) const;
+  [[nodiscard]] Connection* rival_of(const Connection& connection) const;
+  void dial(Instant now);
+  void send_open(Connection& connection, const Link& link, Instant now);
+  void send_keepalive(Connection& connection, Instant now);
+  std::expected<void, Notification> handle(Connection& connection, Message message, Instant now);
+  std::expected<void, Notification> handle_open(Connection& connection, Bytes body, Instant now);
+  std::expected<void, Notification> handle_established(Message message, Instant now);
+  void confirm(Connection& connection, Instant now);
+  void establish(Connection& connection, Instant now);
+  void run_timers(Connection& connection, Instant now);
+  void fail(Connection& connection, const Notification& reason, Instant now);
+  void back_off_after(const Notification& reason, Instant now);
+  void drop(Connection& connection, std::string reason, Instant now);
+  Duration jittered(Duration interval);
+
+  Speaker self_;
+  SessionConfig config_;
+  bool passive_;
+  bool enabled_ = true;
+  Host& host_;
+  SessionListener& listener_;
+  std::minstd_rand random_;
+  std::unique_ptr<Connection> outbound_;
+  std::unique_ptr<Connection> inbound_;
+  Connection* established_ = nullptr;
+  // Closed connections live until the next run_timers(), since their callers still hold them.
+  std::vector<std::unique_ptr<Connection>> closed_;
+  Instant dial_at_;
+  Instant refuse_until_;
+  Instant established_at_ = never;
+  Instant last_keepalive_;
+  Duration back_off_{};
+  Duration latest_keepalive_{};
+  std::string last_error_;
+};
+
+}  // namespace kestrel

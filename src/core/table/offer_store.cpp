@@ -1,0 +1,108 @@
+#include "core/table/offer_store.hpp"
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include <algorithm>
+#include <bit>
+
+namespace kestrel {
+namespace {
+
+// The index keeps whole hashes, so it never asks for one.
+constexpr auto unneeded = nullptr;
+
+struct SizeClass {
+  std::size_t number;
+  std::size_t words;
+};
+
+// Exact up to 32 words; above that, 16 classes to each doubling.
+SizeClass size_class(std::size_t words) {
+  const unsigned shift = std::max<unsigned>(std::bit_width(words - 1), 5) - 5;
+  const std::size_t steps = ((words - 1) >> shift) + 1;
+  return {std::size_t{shift} * 16 + steps, steps << shift};
+}
+
+}  // namespace
+
+std::uint32_t OfferStore::hash(Offer::Words words) const {
+  return static_cast<std::uint32_t>(XXH3_64bits_withSeed(words.data(), words.size_bytes(), seed_));
+}
+
+OfferId OfferStore::intern(Offer::Words words, std::uint32_t hash) {
+  const std::uint32_t found = ids_.find(hash, [&](std::uint32_t id) {
+    const std::uint32_t* stored = record(OfferId{id});
+    return std::ranges::equal(Offer::Words{stored + header_words, stored[length] & ~unused_flag},
+                              words);
+  });
+  if (found != decltype(ids_)::absent) {
+    if ((record(OfferId{found})[length] & unused_flag) == 0) {
+      retain(OfferId{found});
+      return OfferId{found};
+    }
+    // An unused twin leaves the index now, or a flapping route would pile them up under one hash.
+    ids_.erase(hash, found, unneeded);
+    record(OfferId{found})[length] |= unindexed_flag;
+  }
+  // Two for one, since the room of the first may be of another size.
+  erase_one_unused();
+  erase_one_unused();
+  const OfferId id = allocate(header_words + words.size());
+  if (id == OfferId::none) return id;
+  std::uint32_t* stored = record(id);
+  stored[references] = 1;
+  stored[length] = static_cast<std::uint32_t>(words.size());
+  std::ranges::copy(words, stored + header_words);
+  ids_.insert(hash, std::to_underlying(id), unneeded);
+  ++size_;
+  return id;
+}
+
+OfferId OfferStore::allocate(std::size_t words) {
+  const SizeClass size = size_class(words);
+  if (size.words >= chunk_words) return OfferId::none;
+  if (size.number >= free_by_size_class_.size()) free_by_size_class_.resize(size.number + 1);
+  if (std::vector<OfferId>& free = free_by_size_class_[size.number]; !free.empty()) {
+    constexpr std::size_t lead = 8;
+    if (free.size() > lead) prefetch_whole(free[free.size() - 1 - lead]);
+    const OfferId id = free.back();
+    free.pop_back();
+    return id;
+  }
+  if (used_in_last_chunk_ + size.words > chunk_words) {
+    if (chunks_.size() + 1 == 1U << (32 - chunk_bits)) return OfferId::none;
+    used_in_last_chunk_ = chunks_.empty() ? 1 : 0;  // position 0 is OfferId::none
+    chunks_.push_back(std::make_unique_for_overwrite<std::uint32_t[]>(chunk_words));
+  }
+  const auto chunk = static_cast<std::uint32_t>(chunks_.size() - 1);
+  const OfferId id{chunk << chunk_bits | used_in_last_chunk_};
+  used_in_last_chunk_ += size.words;
+  return id;
+}
+
+void OfferStore::erase_one_unused() {
+  if (unused_ == OfferId::none) return;
+  const OfferId id = std::exchange(unused_, OfferId{record(unused_)[next_unused]});
+  prefetch_whole(unused_);
+  const bool is_indexed = (record(id)[length] & unindexed_flag) == 0;
+  record(id)[length] &= ~(unused_flag | unindexed_flag);
+  const Offer::Words words = words_of(id);
+  const std::size_t size = size_class(header_words + words.size()).number;
+  if (!is_indexed) {
+    free_by_size_class_[size].push_back(id);
+    return;
+  }
+  const Erased erased{id, hash(words), size};
+  ids_.prefetch(erased.hash);
+  record(id)[length] = 0;
+  recycle(std::exchange(erased_[erased_count_++ % erased_.size()], erased));
+}
+
+void OfferStore::recycle(const Erased& erased) {
+  if (erased.id == OfferId::none) return;
+  ids_.erase(erased.hash, std::to_underlying(erased.id), unneeded);
+  free_by_size_class_[erased.size_class].push_back(erased.id);
+}
+
+}  // namespace kestrel

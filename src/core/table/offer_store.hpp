@@ -1,0 +1,90 @@
+#pragma once
+
+#include <array>
+#include <memory>
+#include <utility>
+#include <vector>
+
+#include "core/table/id_index.hpp"
+#include "core/table/offer.hpp"
+
+namespace kestrel {
+
+// Keeps one copy of each offer for as long as something refers to it. An id is the offer's position
+// in an arena, and offers never move.
+//
+// An unused offer is erased only when others come, so that a withdrawal neither waits for the index
+// nor takes new memory.
+class OfferStore {
+ public:
+  explicit OfferStore(std::uint64_t seed) : seed_{seed} {}
+
+  [[nodiscard]] std::uint32_t hash(Offer::Words words) const;
+  void prefetch_index(std::uint32_t hash) const { ids_.prefetch(hash); }
+  // The caller owns one reference. `none` if the store is full.
+  OfferId intern(Offer::Words words, std::uint32_t hash);
+  OfferId intern(Offer::Words words) { return intern(words, hash(words)); }
+
+  void retain(OfferId id, std::uint32_t count = 1) { record(id)[references] += count; }
+  void release(OfferId id, std::uint32_t count = 1) {
+    std::uint32_t* stored = record(id);
+    stored[references] -= count;
+    if (stored[references] != 0) return;
+    stored[next_unused] = std::to_underlying(std::exchange(unused_, id));
+    stored[length] |= unused_flag;
+    --size_;
+  }
+
+  Offer operator[](OfferId id) const { return Offer{words_of(id)}; }
+  // Enough for the decision.
+  void prefetch(OfferId id) const {
+    if (id != OfferId::none) prefetch_bytes(record(id), 28);
+  }
+  // All of a typical one.
+  void prefetch_whole(OfferId id) const {
+    if (id != OfferId::none) prefetch_bytes(record(id), 96);
+  }
+  [[nodiscard]] std::size_t size() const { return size_; }
+
+ private:
+  static constexpr unsigned chunk_bits = 17;  // room for the largest offer
+  static constexpr std::uint32_t chunk_words = 1U << chunk_bits;
+  // A record is two words and then the offer.
+  static constexpr std::size_t references = 0;
+  static constexpr std::size_t length = 1;
+  static constexpr std::size_t header_words = 2;
+  static constexpr std::size_t next_unused = references;
+  static constexpr std::uint32_t unused_flag = 1U << 31;  // both are in the length
+  static constexpr std::uint32_t unindexed_flag = 1U << 30;
+
+  // An unused offer that leaves the index once its bucket has been loaded.
+  struct Erased {
+    OfferId id = OfferId::none;
+    std::uint32_t hash = 0;
+    std::size_t size_class = 0;
+  };
+
+  [[nodiscard]] std::uint32_t* record(OfferId id) const {
+    const std::uint32_t position = std::to_underlying(id);
+    return &chunks_[position >> chunk_bits][position % chunk_words];
+  }
+  [[nodiscard]] Offer::Words words_of(OfferId id) const {
+    const std::uint32_t* words = record(id);
+    return {words + header_words, words[length]};
+  }
+  OfferId allocate(std::size_t words);
+  void erase_one_unused();
+  void recycle(const Erased& erased);
+
+  std::uint64_t seed_;
+  IdIndex<std::uint64_t, 32> ids_;
+  std::vector<std::unique_ptr<std::uint32_t[]>> chunks_;
+  std::uint32_t used_in_last_chunk_ = chunk_words;
+  std::vector<std::vector<OfferId>> free_by_size_class_;
+  OfferId unused_ = OfferId::none;  // the latest
+  std::array<Erased, 32> erased_;
+  std::size_t erased_count_ = 0;
+  std::size_t size_ = 0;
+};
+
+}  // namespace kestrel

@@ -1,0 +1,138 @@
+#include "core/table/packed_attributes.hpp"
+
+#include <cassert>
+#include <cstring>
+
+#include "core/wire/attribute_types.hpp"
+
+namespace kestrel {
+namespace {
+
+constexpr std::size_t words_for(std::size_t bytes) { return (bytes + 3) / 4; }
+
+class WordWriter {
+ public:
+  explicit WordWriter(std::vector<std::uint32_t>& out) : out_{out} {}
+
+  template <typename Items>
+  void items(const Items& values) {
+    if (values.empty()) return;
+    const std::size_t bytes = values.size() * sizeof(values[0]);
+    const std::size_t start = out_.size();
+    out_.resize(start + words_for(bytes));
+    std::memcpy(&out_[start], values.data(), bytes);
+  }
+
+  // These return the flag if they wrote the field.
+  template <typename Number>
+  std::uint32_t number(std::uint32_t flag, const std::optional<Number>& value) {
+    if (!value) return 0;
+    out_.push_back(static_cast<std::uint32_t>(*value));
+    return flag;
+  }
+  template <typename Item>
+  std::uint32_t list(std::uint32_t flag, const std::vector<Item>& values) {
+    if (values.empty()) return 0;
+    out_.push_back(static_cast<std::uint32_t>(values.size()));
+    items(values);
+    return flag;
+  }
+  std::uint32_t address(std::uint32_t flag, const Address& value) {
+    items(value.bytes());
+    return flag;
+  }
+
+ private:
+  std::vector<std::uint32_t>& out_;
+};
+
+class WordReader {
+ public:
+  explicit WordReader(PackedAttributes::Words words) : rest_{words} {}
+
+  template <typename Item>
+  void items(std::size_t count, std::vector<Item>& values) {
+    values.resize(count);
+    if (count == 0) return;
+    std::memcpy(static_cast<void*>(values.data()), rest_.data(), count * sizeof(Item));
+    rest_ = rest_.subspan(words_for(count * sizeof(Item)));
+  }
+  template <typename Number>
+  void number(bool present, std::optional<Number>& value) {
+    value = present ? std::optional{Number{word()}} : std::nullopt;
+  }
+  template <typename Item>
+  void list(bool present, std::vector<Item>& values) {
+    items(present ? word() : 0, values);
+  }
+  Address address(Family family) {
+    const Bytes bytes{reinterpret_cast<const std::uint8_t*>(rest_.data()), address_size(family)};
+    rest_ = rest_.subspan(words_for(bytes.size()));
+    return {family, bytes};
+  }
+  [[nodiscard]] std::size_t words_left() const { return rest_.size(); }
+
+ private:
+  std::uint32_t word() {
+    const std::uint32_t first = rest_[0];
+    rest_ = rest_.subspan(1);
+    return first;
+  }
+
+  PackedAttributes::Words rest_;
+};
+
+}  // namespace
+
+static_assert(std::ranges::max(attribute_rules, {}, &AttributeRule::partial_bit).partial_bit < 8,
+              "the summary has room for three partial bits");
+
+void PackedAttributes::pack(const Attributes& attributes, const Address& neighbor,
+                            std::vector<std::uint32_t>& out) {
+  assert(attributes.path.size() <= 0xffff);
+  const std::size_t start = out.size();
+  out.push_back(0);
+  WordWriter writer{out};
+  auto summary = static_cast<std::uint32_t>(attributes.path.size() << path_length_shift);
+  summary |= static_cast<std::uint32_t>(attributes.origin) << origin_shift;
+  summary |= std::uint32_t{attributes.partial} << partial_shift;
+  writer.items(attributes.path);
+  summary |= writer.number(has_med, attributes.med);
+  summary |= writer.number(has_originator, attributes.originator);
+  summary |= writer.list(has_cluster_list, attributes.cluster_list);
+  summary |= writer.number(has_local_pref, attributes.local_pref);
+  summary |= writer.number(has_otc, attributes.only_to_customer);
+  if (const Address& hop = attributes.next_hop; hop != neighbor) {
+    const std::uint32_t flag = hop.family() == Family::ipv4 ? has_ipv4_next_hop : has_ipv6_next_hop;
+    summary |= hop == neighbor.mapped_to_ipv6() ? maps_next_hop : writer.address(flag, hop);
+  }
+  if (attributes.link_local_next_hop) {
+    summary |= writer.address(has_link_local, *attributes.link_local_next_hop);
+  }
+  summary |= writer.list(has_large_communities, attributes.large_communities);
+  summary |= writer.list(has_opaque, attributes.opaque);
+  writer.items(attributes.communities);
+  out[start] = summary;
+}
+
+void PackedAttributes::unpack(const Address& neighbor, Attributes& attributes) const {
+  WordReader reader{words_.subspan(1)};
+  attributes.origin = static_cast<Origin>(words_[0] >> origin_shift & 3);
+  attributes.partial = words_[0] >> partial_shift & 7;
+  reader.items(path().size(), attributes.path);
+  reader.number(has(has_med), attributes.med);
+  reader.number(has(has_originator), attributes.originator);
+  reader.list(has(has_cluster_list), attributes.cluster_list);
+  reader.number(has(has_local_pref), attributes.local_pref);
+  reader.number(has(has_otc), attributes.only_to_customer);
+  attributes.next_hop = has(maps_next_hop) ? neighbor.mapped_to_ipv6() : neighbor;
+  if (has(has_ipv4_next_hop)) attributes.next_hop = reader.address(Family::ipv4);
+  if (has(has_ipv6_next_hop)) attributes.next_hop = reader.address(Family::ipv6);
+  attributes.link_local_next_hop.reset();
+  if (has(has_link_local)) attributes.link_local_next_hop = reader.address(Family::ipv6);
+  reader.list(has(has_large_communities), attributes.large_communities);
+  reader.list(has(has_opaque), attributes.opaque);
+  reader.items(reader.words_left(), attributes.communities);
+}
+
+}  // namespace kestrel

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <array>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "core/table/id_index.hpp"
+#include "core/table/ids.hpp"
+#include "core/wire/nlri.hpp"
+
+namespace kestrel {
+
+// Gives each prefix a dense id. Prefixes are stored as they are on the wire, in cells of 4, 8 or 24
+// bytes, so reading and writing an UPDATE are little more than comparing and copying.
+//
+// A `const std::uint8_t* encoded` is one well-formed prefix in wire form, with at least `overread`
+// readable bytes from its start.
+class PrefixIndex {
+ public:
+  static constexpr unsigned id_bits = 25;
+  static constexpr PrefixId absent = IdIndex<std::uint32_t, id_bits>::absent;
+  static constexpr std::size_t overread = 24;
+
+  // Neighbors choose the keys, so the seed must be secret.
+  explicit PrefixIndex(std::uint64_t seed) : seed_{seed} {}
+
+  [[nodiscard]] std::uint32_t hash(Family family, const std::uint8_t* encoded) const;
+  [[nodiscard]] std::uint32_t hash_of(PrefixId id) const;
+  void prefetch(std::uint32_t hash) const { ids_.prefetch(hash); }
+  // Probably the id with this hash, or `absent`.
+  [[nodiscard]] PrefixId guess_id(std::uint32_t hash) const { return ids_.guess(hash); }
+  [[nodiscard]] PrefixId find(Family family, const std::uint8_t* encoded, std::uint32_t hash) const;
+  [[nodiscard]] PrefixId find(const Prefix& prefix) const;
+  // The prefix must be new. `absent` if the index is full.
+  PrefixId insert(Family family, const std::uint8_t* encoded, std::uint32_t hash);
+  PrefixId find_or_insert(const Prefix& prefix);
+  // Frees those of the ids that are in use.
+  void release(PrefixGroup group);
+
+  // Takes prefixes off the front of `nlri` for as long as they are the ones numbered `first`,
+  // `first + 1` and so on within one page, and returns their mask.
+  PrefixMask take_run(PrefixId first, Nlri& nlri) const;
+
+  [[nodiscard]] Prefix prefix(PrefixId id) const {
+    const Page& page = pages_[page_of(id)];
+    const std::uint8_t* cell = key(id);
+    if (page.cell_size == 4)
+      return {page.family, std::uint64_t{load_big_u32(cell)} << 40, 0, *cell};
+    if (page.cell_size == 8) return {page.family, load_big_u64(cell) << 8, 0, *cell};
+    return {page.family, load_big_u64(cell + 1), load_big_u64(cell + 9), *cell};
+  }
+  [[nodiscard]] std::size_t encoded_size_of(PrefixId id) const { return encoded_size(*key(id)); }
+  [[nodiscard]] Family family(PageId page) const { return pages_[page].family; }
+  void append_nlri(PrefixGroup group, Buffer& out) const;
+  void prefetch_page(PageId page) const { prefetch_line(&pages_[page]); }
+  void prefetch_key(PrefixId id) const { prefetch_line(key(id)); }
+  // About `bytes` of keys from `first` on, within its page. The id need not exist.
+  void prefetch_run(PrefixId first, std::size_t bytes) const {
+    if (page_of(first) >= page_count()) return;
+    const std::size_t cell_size = pages_[page_of(first)].cell_size;
+    prefetch_bytes(key(first),
+                   std::clamp(bytes, cell_size, (page_size - place_of(first)) * cell_size));
+  }
+
+  [[nodiscard]] std::size_t size() const { return size_; }
+  [[nodiscard]] PageId page_count() const { return static_cast<PageId>(pages_.size()); }
+
+ private:
+  struct Page {
+    std::unique_ptr<std::uint8_t[]> keys;
+    PrefixMask used = 0;
+    std::uint8_t cell_size = 0;
+    Family family = Family::ipv4;
+  };
+
+  [[nodiscard]] const std::uint8_t* key(PrefixId id) const {
+    const Page& page = pages_[page_of(id)];
+    return &page.keys[std::size_t{place_of(id)} * page.cell_size];
+  }
+  std::vector<PageId>& pages_with_room(Family family, std::size_t cell_size);
+
+  std::uint64_t seed_;
+  IdIndex<std::uint32_t, id_bits> ids_;
+  std::vector<Page> pages_;
+  PerFamily<std::array<std::vector<PageId>, 2>> pages_with_room_;
+  std::size_t size_ = 0;
+};
+
+}  // namespace kestrel

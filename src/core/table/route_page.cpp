@@ -1,0 +1,132 @@
+#include "core/table/route_page.hpp"
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include <cassert>
+#include <functional>
+#include <utility>
+
+namespace kestrel {
+namespace {
+
+constexpr unsigned first_row_capacity = 3;
+constexpr unsigned first_column_capacity = 2;
+
+constexpr unsigned grown(unsigned capacity, unsigned first) {
+  return std::max(first, capacity + 1 + capacity / 4);
+}
+
+}  // namespace
+
+RowIndex RoutePage::split(PrefixMask part) {
+  assert(rows_ < page_size);
+  if (rows_ == row_capacity_) {
+    reshape(std::min(page_size, grown(row_capacity_, first_row_capacity)), column_capacity_,
+            banks_);
+  }
+  const RowIndex origin = row_at_[lowest_bit(part)];
+  const RowIndex row = rows_++;
+  if (origin == no_row) {
+    std::fill_n(cells(row), stride(), 0);
+    set_head(row, {});
+  } else {
+    std::copy_n(cells(origin), stride(), cells(row));
+  }
+  for (const unsigned place : SetBits{part}) row_at_[place] = row;
+  return row;
+}
+
+Column RoutePage::add_column(Slot source) {
+  if (columns_ == column_capacity_) {
+    reshape(std::max<unsigned>(row_capacity_, first_row_capacity),
+            grown(column_capacity_, first_column_capacity), banks_);
+  }
+  cells_[columns_] = source;
+  return columns_++;
+}
+
+void RoutePage::reshape(unsigned row_capacity, unsigned column_capacity, unsigned banks) {
+  RoutePage old;
+  old.cells_ = std::move(cells_);
+  old.column_capacity_ = std::exchange(column_capacity_, static_cast<Column>(column_capacity));
+  old.banks_ = std::exchange(banks_, static_cast<std::uint8_t>(banks));
+  row_capacity_ = static_cast<RowIndex>(row_capacity);
+  cells_ = std::make_unique<std::uint32_t[]>(column_capacity + row_capacity * stride());
+  if (old.column_capacity_ == column_capacity_ && old.banks_ == banks_ && old.cells_) {
+    std::copy_n(old.cells_.get(), column_capacity + rows_ * stride(), cells_.get());
+    return;
+  }
+  std::copy_n(old.cells_.get(), columns_, cells_.get());
+  for (RowIndex row = 0; row < rows_; ++row) {
+    std::copy_n(old.cells(row), old.first_offer(), cells(row));
+    std::copy_n(old.cells(row) + old.first_offer(), columns_, cells(row) + first_offer());
+  }
+}
+
+bool RoutePage::tidy() {
+  merge_equal_rows();
+  drop_empty_columns();
+  if (rows_ == 0) {
+    *this = {};
+  } else if (rows_ * 2 < row_capacity_ && row_capacity_ > first_row_capacity) {
+    reshape(rows_, columns_, banks_);
+  }
+  for (RowIndex row = 0; row < rows_; ++row) {
+    if (has_pending_output(row)) return true;
+  }
+  return false;
+}
+
+void RoutePage::merge_equal_rows() {
+  std::array<RowIndex, page_size> renumbered{};
+  std::array<std::uint32_t, page_size> hashes{};
+  const std::size_t row_bytes = stride() * sizeof(std::uint32_t);
+  RowIndex kept = 0;
+  for (RowIndex row = 0; row < rows_; ++row) {
+    renumbered[row] = no_row;
+    if (is_blank(row)) continue;
+    const auto hash = static_cast<std::uint32_t>(XXH3_64bits(cells(row), row_bytes));
+    RowIndex twin = 0;
+    while (twin < kept &&
+           (hashes[twin] != hash || std::memcmp(cells(twin), cells(row), row_bytes) != 0)) {
+      ++twin;
+    }
+    renumbered[row] = twin;
+    if (twin < kept) continue;
+    if (kept != row) std::memcpy(cells(kept), cells(row), row_bytes);
+    hashes[kept++] = hash;
+  }
+  if (std::exchange(rows_, kept) == kept) return;
+  for (RowIndex& row : row_at_) {
+    if (row != no_row) row = renumbered[row];
+  }
+}
+
+void RoutePage::drop_empty_columns() {
+  for (Column column = columns_; column-- > 0;) {
+    RowIndex user = 0;
+    while (user < rows_ && offer(user, column) == OfferId::none) ++user;
+    if (user < rows_) continue;
+    const Column last = --columns_;
+    cells_[column] = cells_[last];
+    for (RowIndex row = 0; row < rows_; ++row) {
+      set_offer(row, column, offer(row, last));
+      set_offer(row, last, OfferId::none);
+      if (best_column(row) == last) set_best_column(row, column);
+    }
+  }
+}
+
+bool RoutePage::is_blank(RowIndex row) const {
+  return best_column(row) == no_column && !is_held(row) &&
+         std::all_of(cells(row) + 1, cells(row) + stride(), std::logical_not{});
+}
+
+bool RoutePage::has_pending_output(RowIndex row) const {
+  SlotMask dirty = 0;
+  for (Bank bank = 0; bank < banks_; ++bank) dirty |= delivery(row, bank).dirty;
+  return dirty != 0 || is_held(row);
+}
+
+}  // namespace kestrel

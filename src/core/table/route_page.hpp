@@ -1,0 +1,186 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+#include <memory>
+#include <span>
+
+#ifdef __SSE2__
+#include <emmintrin.h>
+#endif
+
+#include "core/table/ids.hpp"
+
+namespace kestrel {
+
+using RowIndex = std::uint8_t;
+using Column = std::uint16_t;
+inline constexpr RowIndex no_row = 0xff;
+inline constexpr Column no_column = 0xffff;
+
+inline constexpr unsigned hold_bits = 13;
+inline constexpr std::uint16_t last_hold = (1U << hold_bits) - 1;
+
+// Whether the kernel forwards as a row's installed route says.
+enum class Standing : std::uint8_t {
+  taken,    // or there is no kernel table
+  behind,   // it soon will: announcements wait
+  failing,  // it has refused, or is too slow: the route is withdrawn
+};
+
+// Where a bank's recipients stand on a row's prefixes.
+struct Delivery {
+  SlotMask advertised = 0;  // they hold a route from us
+  SlotMask dirty = 0;       // what they hold, or lack, is out of date
+};
+
+// All that the router knows about 64 prefixes. Prefixes whose state is the same in every way share
+// a row, which holds each neighbor's offer, the installed one, and who has been told. So a group of
+// prefixes that travels together is stored, decided and sent once. A row splits when part of it
+// changes, and tidy() merges rows that have become equal. A prefix without state has no row.
+//
+// Only neighbors that offer something in this page have a column in it.
+class RoutePage {
+ public:
+  [[nodiscard]] RowIndex row_count() const { return rows_; }
+  [[nodiscard]] RowIndex row_at(unsigned place) const { return row_at_[place]; }
+  // With no_row, the places that have none.
+  [[nodiscard]] PrefixMask members(RowIndex row) const;
+  // Gives `part`, which lies within one row or has no row, a row of its own with the same state.
+  RowIndex split(PrefixMask part);
+
+  [[nodiscard]] Column column_count() const { return columns_; }
+  [[nodiscard]] Slot source_of(Column column) const { return static_cast<Slot>(cells_[column]); }
+  [[nodiscard]] Column column_of(Slot source) const {
+    const std::span sources{cells_.get(), columns_};
+    const auto found = std::ranges::find(sources, source);
+    return found == sources.end() ? no_column : static_cast<Column>(found - sources.begin());
+  }
+  // Quicker if the guess is right.
+  [[nodiscard]] Column column_of(Slot source, Column guess) const {
+    return guess < columns_ && source_of(guess) == source ? guess : column_of(source);
+  }
+  Column add_column(Slot source);
+
+  [[nodiscard]] OfferId offer(RowIndex row, Column column) const {
+    return column == no_column ? OfferId::none : OfferId{cells(row)[first_offer() + column]};
+  }
+  void set_offer(RowIndex row, Column column, OfferId offer) {
+    cells(row)[first_offer() + column] = static_cast<std::uint32_t>(offer);
+  }
+
+  [[nodiscard]] Column best_column(RowIndex row) const { return head(row).best; }
+  void set_best_column(RowIndex row, Column best) { set_head(row, {best, head(row).waits}); }
+  [[nodiscard]] OfferId installed(RowIndex row) const { return offer(row, best_column(row)); }
+
+  // Whether pacing or the kernel holds back the row's announcements.
+  [[nodiscard]] bool is_held(RowIndex row) const { return head(row).waits != 0; }
+  // Nonzero while pacing does.
+  [[nodiscard]] std::uint16_t hold(RowIndex row) const { return head(row).waits & last_hold; }
+  [[nodiscard]] Standing standing(RowIndex row) const {
+    return static_cast<Standing>(head(row).waits >> standing_shift);
+  }
+  // Whether the row lost its route when the hold began, or has since.
+  [[nodiscard]] bool has_loss_in_hold(RowIndex row) const {
+    return (head(row).waits & loss_bit) != 0;
+  }
+  void set_hold(RowIndex row, std::uint16_t hold) { set_waits(row, last_hold | loss_bit, hold); }
+  void note_loss_in_hold(RowIndex row) { set_waits(row, loss_bit, loss_bit); }
+  void set_standing(RowIndex row, Standing standing) {
+    set_waits(row, ~0U << standing_shift, static_cast<unsigned>(standing) << standing_shift);
+  }
+
+  [[nodiscard]] Delivery delivery(RowIndex row, Bank bank) const {
+    Delivery delivery;
+    if (bank < banks_) {
+      std::memcpy(static_cast<void*>(&delivery), delivery_cells(row, bank), sizeof(delivery));
+    }
+    return delivery;
+  }
+  void set_delivery(RowIndex row, Bank bank, Delivery delivery) {
+    if (bank >= banks_) reshape(row_capacity_, column_capacity_, bank + 1);
+    std::memcpy(delivery_cells(row, bank), &delivery, sizeof(delivery));
+  }
+
+  // Merges equal rows, and drops rows and columns without state. It renumbers both. Returns whether
+  // output is still pending, so that another call may find more to do.
+  bool tidy();
+
+  void prefetch_row(RowIndex row) const {
+    if (row != no_row) prefetch_cells(cells(row), stride(), 64);
+  }
+  void prefetch_rows() const {
+    if (rows_ > 0) prefetch_cells(cells(0), rows_ * stride(), 512);
+  }
+  void prefetch_columns() const {
+    if (columns_ > 0) prefetch_cells(cells_.get(), columns_, 64);
+  }
+
+ private:
+  struct Head {
+    Column best = no_column;
+    std::uint16_t waits = 0;  // the standing, the loss bit, and then the hold
+  };
+  static constexpr unsigned loss_bit = 1U << hold_bits;
+  static constexpr unsigned standing_shift = hold_bits + 1;
+  static constexpr std::size_t cells_per_bank = sizeof(Delivery) / sizeof(std::uint32_t);
+
+  // The cells are each column's source, and then the rows: a head, deliveries, and offers.
+  [[nodiscard]] std::size_t first_offer() const { return 1 + cells_per_bank * banks_; }
+  [[nodiscard]] std::size_t stride() const { return first_offer() + column_capacity_; }
+  [[nodiscard]] std::uint32_t* cells(RowIndex row) const {
+    return &cells_[column_capacity_ + row * stride()];
+  }
+  [[nodiscard]] std::uint32_t* delivery_cells(RowIndex row, Bank bank) const {
+    return cells(row) + 1 + cells_per_bank * bank;
+  }
+  [[nodiscard]] Head head(RowIndex row) const { return std::bit_cast<Head>(*cells(row)); }
+  void set_head(RowIndex row, Head head) { *cells(row) = std::bit_cast<std::uint32_t>(head); }
+  void set_waits(RowIndex row, unsigned field, unsigned value) {
+    const unsigned waits = (head(row).waits & ~field) | value;
+    set_head(row, {best_column(row), static_cast<std::uint16_t>(waits)});
+  }
+
+  static void prefetch_cells(const std::uint32_t* first, std::size_t count, std::size_t most) {
+    prefetch_bytes(first, std::min(count, most) * sizeof(*first));
+  }
+  void reshape(unsigned row_capacity, unsigned column_capacity, unsigned banks);
+  void merge_equal_rows();
+  void drop_empty_columns();
+  [[nodiscard]] bool is_blank(RowIndex row) const;
+  [[nodiscard]] bool has_pending_output(RowIndex row) const;
+
+  std::unique_ptr<std::uint32_t[]> cells_;
+  Column columns_ = 0;
+  Column column_capacity_ = 0;
+  RowIndex rows_ = 0;
+  RowIndex row_capacity_ = 0;
+  std::uint8_t banks_ = 1;
+  std::array<RowIndex, page_size> row_at_ = [] {
+    std::array<RowIndex, page_size> none{};
+    none.fill(no_row);
+    return none;
+  }();
+};
+
+inline PrefixMask RoutePage::members(RowIndex row) const {
+  PrefixMask mask = 0;
+#ifdef __SSE2__
+  // NOLINTBEGIN(portability-simd-intrinsics): the portable form follows
+  const __m128i wanted = _mm_set1_epi8(static_cast<char>(row));
+#pragma GCC unroll 4
+  for (unsigned place = 0; place < page_size; place += sizeof(__m128i)) {
+    const __m128i rows = _mm_loadu_si128(reinterpret_cast<const __m128i*>(&row_at_[place]));
+    mask |= static_cast<PrefixMask>(_mm_movemask_epi8(_mm_cmpeq_epi8(rows, wanted))) << place;
+  }
+  // NOLINTEND(portability-simd-intrinsics)
+#else
+  for (unsigned place = 0; place < page_size; ++place) {
+    mask |= PrefixMask{row_at_[place] == row} << place;
+  }
+#endif
+  return mask;
+}
+
+}  // namespace kestrel

@@ -1,0 +1,134 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "core/base/time.hpp"
+#include "core/table/offer_store.hpp"
+#include "core/table/prefix_index.hpp"
+#include "core/table/route_page.hpp"
+
+namespace kestrel {
+
+// Who makes the offers of one slot.
+struct Source {
+  Address address;
+  std::uint16_t port = 0;
+  Asn asn{};
+  RouterId id{};
+  Relationship relationship = Relationship::internal;
+  bool reflector_client = false;
+  bool is_given_up = false;  // its session is about to end, and its routes go to nobody
+  std::size_t received = 0;  // prefixes, before policy
+  std::size_t accepted = 0;
+};
+
+// The state that the three stages share. Import and the decision write offers and the installed
+// route into it; output reads those, and keeps its delivery bits beside them.
+class Table {
+ public:
+  explicit Table(std::uint64_t seed) : prefixes{seed}, offers{seed}, sources(1) {}
+
+  [[nodiscard]] PageId page_count() const { return static_cast<PageId>(pages_.size()); }
+  [[nodiscard]] const RoutePage& page(PageId id) const { return pages_[id]; }
+  [[nodiscard]] RoutePage& page(PageId id) { return pages_[id]; }
+  [[nodiscard]] OfferId installed(PrefixId id) const {
+    const RoutePage& routes = pages_[page_of(id)];
+    const RowIndex row = routes.row_at(place_of(id));
+    return row == no_row ? OfferId::none : routes.installed(row);
+  }
+  void prefetch_page(PrefixId id) const {
+    if (page_of(id) >= page_count()) return;
+    const auto* start = reinterpret_cast<const char*>(&pages_[page_of(id)]);
+    prefetch_line(start);
+    prefetch_line(start + sizeof(RoutePage) - 1);
+  }
+  void prefetch_offers(const RoutePage& routes, RowIndex row) const {
+    for (Column column = 0; column < routes.column_count(); ++column) {
+      offers.prefetch(routes.offer(row, column));
+    }
+  }
+  // Call after inserting prefixes.
+  void add_pages();
+
+  // The row that holds exactly `group`, which lies within one row or has no row.
+  RowIndex isolate(PrefixGroup group);
+  void unpack(OfferId offer, Attributes& attributes) const;
+  void unpack_received(OfferId offer, Attributes& attributes) const;
+
+  // The page may have rows to merge or drop.
+  void mark_untidy(PageId id) {
+    if (!is_untidy_[id]) untidy_.push_back(id);
+    is_untidy_[id] = true;
+  }
+  // Does one slice of tidying if it is due, and says when to call again. `in_use(page)` gives the
+  // prefixes without a row whose ids must not be reused yet.
+  Instant tidy(Instant now, std::size_t rows_in_a_slice,
+               const std::function<PrefixMask(PageId)>& in_use);
+
+  PrefixIndex prefixes;
+  OfferStore offers;
+  std::vector<Source> sources;  // by slot
+
+ private:
+  [[nodiscard]] Instant next_tidy() const;
+  void plan_collection(Instant now);
+  void collect_slice(Instant now, const std::function<PrefixMask(PageId)>& in_use);
+
+  std::vector<RoutePage> pages_;
+  std::size_t prefixes_in_rows_ = 0;
+  std::vector<bool> is_untidy_;
+  std::vector<PageId> untidy_;
+  std::vector<PageId> tidying_;
+  Instant untidy_since_ = never;
+  std::size_t splits_ = 0;
+  std::size_t ids_when_few_were_dead_ = 0;
+  Instant collect_at_ = never;
+  PageId pages_to_collect_ = 0;
+};
+
+// Calls `visit(part, row)` for each row that has some of the group, and for those without a row.
+template <typename Visit>
+void for_each_row(const Table& table, PrefixGroup group, const Visit& visit) {
+  while (group.prefixes != 0) {
+    const RoutePage& page = table.page(group.page);
+    const RowIndex row = page.row_at(lowest_bit(group.prefixes));
+    const PrefixMask part = page.members(row) & group.prefixes;
+    group.prefixes &= ~part;
+    visit(PrefixGroup{group.page, part}, row);
+  }
+}
+
+// Calls `visit(page)` for each, with its rows on their way into the cache.
+template <typename Visit>
+void for_each_page(const Table& table, std::span<const PageId> pages, const Visit& visit) {
+  constexpr std::size_t lead = 6;
+  for (std::size_t step = 0; step < pages.size() + 2 * lead; ++step) {
+    if (step < pages.size()) table.prefetch_page(prefix_id(pages[step], 0));
+    if (step >= lead && step - lead < pages.size()) table.page(pages[step - lead]).prefetch_rows();
+    if (step >= 2 * lead) visit(pages[step - 2 * lead]);
+  }
+}
+
+// A pass over the whole table, in slices short enough to keep timers on time.
+class PageWalk {
+ public:
+  // Returns true once every page has been visited, and then starts over.
+  template <typename Visit>
+  bool advance(const Table& table, const Visit& visit, std::size_t rows_in_a_slice = 8192) {
+    for (std::size_t rows = 0; next_ < table.page_count(); ++next_) {
+      if (rows >= rows_in_a_slice) return false;
+      if (next_ + 2 < table.page_count()) table.page(next_ + 2).prefetch_rows();
+      rows += 1 + table.page(next_).row_count();
+      visit(next_);
+    }
+    next_ = 0;
+    return true;
+  }
+  [[nodiscard]] bool has_started() const { return next_ != 0; }
+
+ private:
+  PageId next_ = 0;
+};
+
+}  // namespace kestrel

@@ -1,0 +1,96 @@
+#include "core/wire/message.hpp"
+
+#include <array>
+#include <cassert>
+#include <cstring>
+#include <utility>
+
+namespace kestrel {
+namespace {
+
+constexpr auto marker = [] {
+  std::array<std::uint8_t, marker_size> ones{};
+  ones.fill(0xff);
+  return ones;
+}();
+
+// RFC 4271 §6.1, RFC 2918 §3, RFC 8654 §4.
+bool length_suits(MessageType type, std::size_t length) {
+  switch (type) {
+    case MessageType::open:
+      return length >= header_size + 10 && length <= classic_message_limit;
+    case MessageType::update:
+    case MessageType::route_refresh:
+      return length >= header_size + 4;
+    case MessageType::notification:
+      return length >= header_size + 2;
+    case MessageType::keepalive:
+      return length == header_size;
+  }
+  return length >= header_size;
+}
+
+}  // namespace
+
+std::expected<std::optional<Message>, Notification> frame_message(Bytes input) {
+  if (input.size() < header_size) return std::nullopt;
+  if (std::memcmp(input.data(), marker.data(), marker_size) != 0) {
+    return std::unexpected(Notification{ErrorCode::connection_not_synchronized});
+  }
+  const std::size_t length = load_big_u16(&input[marker_size]);
+  const MessageType type{input[marker_size + 2]};
+  if (!length_suits(type, length)) {
+    return std::unexpected(Notification{
+        ErrorCode::bad_message_length, {}, {input[marker_size], input[marker_size + 1]}});
+  }
+  if (type < MessageType::open || type > MessageType::route_refresh) {
+    return std::unexpected(
+        Notification{ErrorCode::bad_message_type, {}, {std::to_underlying(type)}});
+  }
+  if (input.size() < length) return std::nullopt;
+  return Message{type, input.subspan(header_size, length - header_size)};
+}
+
+std::size_t begin_message(MessageType type, Buffer& out) {
+  const std::size_t start = out.size();
+  std::uint8_t* header = out.extend(header_size);
+  std::memcpy(header, marker.data(), marker_size);
+  header[marker_size + 2] = std::to_underlying(type);
+  return start;
+}
+
+void finish_message(std::size_t start, Buffer& out) {
+  const std::size_t length = out.size() - start;
+  assert(length <= extended_message_limit);
+  store_big_u16(out.data() + start + marker_size, static_cast<std::uint16_t>(length));
+}
+
+std::optional<Family> family_of(std::uint16_t afi, std::uint16_t safi) {
+  for (const Family family : all_families) {
+    if (afi == afi_of(family) && safi == unicast_safi) return family;
+  }
+  return std::nullopt;
+}
+
+void encode_keepalive(Buffer& out) {
+  finish_message(begin_message(MessageType::keepalive, out), out);
+}
+
+void encode_route_refresh(Family family, Buffer& out) {
+  const std::size_t start = begin_message(MessageType::route_refresh, out);
+  out.u16(afi_of(family));
+  out.u8(0);
+  out.u8(unicast_safi);
+  finish_message(start, out);
+}
+
+std::optional<Family> decode_route_refresh(Bytes body) {
+  Reader reader{body};
+  const std::uint16_t afi = reader.u16();
+  const std::uint8_t subtype = reader.u8();
+  const std::uint8_t safi = reader.u8();
+  if (subtype != 0) return std::nullopt;  // RFC 7313's markers, which we did not offer
+  return family_of(afi, safi);
+}
+
+}  // namespace kestrel

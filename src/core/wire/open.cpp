@@ -1,0 +1,163 @@
+#include "core/wire/open.hpp"
+
+#include <fmt/format.h>
+
+#include <utility>
+
+#include "core/wire/message.hpp"
+
+namespace kestrel {
+namespace {
+
+constexpr std::uint8_t bgp_version = 4;
+constexpr std::uint8_t capabilities_parameter = 2;
+constexpr std::uint8_t long_form_marker = 255;  // RFC 9072
+
+enum class Capability : std::uint8_t {
+  multiprotocol = 1,
+  route_refresh = 2,
+  extended_next_hop = 5,
+  extended_messages = 6,
+  role = 9,
+  four_byte_as = 65,
+};
+
+std::unexpected<Notification> malformed(const char* what) {
+  return std::unexpected(Notification{ErrorCode::malformed_open, what});
+}
+
+class OpenDecoder {
+ public:
+  std::expected<Open, Notification> decode(Bytes body) {
+    Reader reader{body};
+    if (reader.u8() != bgp_version) {
+      return std::unexpected(Notification{ErrorCode::unsupported_version, {}, {0, bgp_version}});
+    }
+    open_.asn = Asn{reader.u16()};
+    open_.hold_time = reader.u16();
+    open_.id = RouterId{reader.u32()};
+    std::size_t length = reader.u8();
+    const bool long_form = length > 0 && !reader.empty() && reader.rest()[0] == long_form_marker;
+    if (long_form) {
+      reader.u8();
+      length = reader.u16();
+    }
+    if (!reader.ok() || length != reader.rest().size()) return malformed("wrong parameter length");
+    while (!reader.empty()) {
+      const std::uint8_t type = reader.u8();
+      const Bytes value = reader.take(long_form ? reader.u16() : reader.u8());
+      if (!reader.ok()) return malformed("a parameter overruns the message");
+      if (type != capabilities_parameter) {
+        return std::unexpected(
+            Notification{ErrorCode::unsupported_optional_parameter, fmt::format("type {}", type)});
+      }
+      if (auto read = read_capabilities(value); !read) return std::unexpected(read.error());
+    }
+    if (!multiprotocol_) open_.families.ipv4 = true;
+    return open_;
+  }
+
+ private:
+  std::expected<void, Notification> read_capabilities(Bytes bytes) {
+    for (Reader reader{bytes}; !reader.empty();) {
+      const Capability code{reader.u8()};
+      Reader value{reader.take(reader.u8())};
+      const std::optional<Role> earlier_role = open_.role;
+      read_capability(code, value);
+      if (!reader.ok() || !value.ok() || !value.empty()) {
+        return malformed("a capability has the wrong length");
+      }
+      if (earlier_role && earlier_role != open_.role) {
+        return std::unexpected(Notification{ErrorCode::role_mismatch, "it names two roles"});
+      }
+    }
+    return {};
+  }
+
+  void read_capability(Capability code, Reader& value) {
+    switch (code) {
+      case Capability::multiprotocol: {
+        multiprotocol_ = true;
+        const std::uint16_t afi = value.u16();
+        value.u8();
+        if (const auto family = family_of(afi, value.u8())) open_.families[*family] = true;
+        return;
+      }
+      case Capability::extended_next_hop:
+        while (!value.empty()) {
+          const std::uint16_t afi = value.u16();
+          const bool is_ipv4 = family_of(afi, value.u16()) == Family::ipv4;
+          if (value.u16() == afi_of(Family::ipv6) && is_ipv4) open_.extended_next_hop = true;
+        }
+        return;
+      case Capability::role:
+        open_.role = Role{value.u8()};
+        return;
+      case Capability::four_byte_as:
+        open_.four_byte_as = true;
+        open_.asn = Asn{value.u32()};
+        return;
+      case Capability::route_refresh:
+        open_.route_refresh = true;
+        break;
+      case Capability::extended_messages:
+        open_.extended_messages = true;
+        break;
+    }
+    value.take_rest();  // RFC 5492 §3: an unknown capability is ignored
+  }
+
+  Open open_;
+  bool multiprotocol_ = false;
+};
+
+}  // namespace
+
+Buffer encode_capabilities(const Open& open) {
+  Buffer out;
+  const auto begin = [&](Capability code, std::uint8_t length) {
+    out.u8(std::to_underlying(code));
+    out.u8(length);
+  };
+  for (const Family family : all_families) {
+    if (!open.families[family]) continue;
+    begin(Capability::multiprotocol, 4);
+    out.u16(afi_of(family));
+    out.u16(unicast_safi);
+  }
+  if (open.route_refresh) begin(Capability::route_refresh, 0);
+  if (open.extended_next_hop) {
+    begin(Capability::extended_next_hop, 6);
+    out.u16(afi_of(Family::ipv4));
+    out.u16(unicast_safi);
+    out.u16(afi_of(Family::ipv6));
+  }
+  if (open.extended_messages) begin(Capability::extended_messages, 0);
+  if (open.role) {
+    begin(Capability::role, 1);
+    out.u8(std::to_underlying(*open.role));
+  }
+  if (open.four_byte_as) {
+    begin(Capability::four_byte_as, 4);
+    out.u32(std::to_underlying(open.asn));
+  }
+  return out;
+}
+
+std::expected<Open, Notification> decode_open(Bytes body) { return OpenDecoder{}.decode(body); }
+
+void encode(const Open& open, Buffer& out) {
+  const Buffer capabilities = encode_capabilities(open);
+  const std::size_t start = begin_message(MessageType::open, out);
+  out.u8(bgp_version);
+  out.u16(two_byte_form(open.asn));
+  out.u16(open.hold_time);
+  out.u32(std::to_underlying(open.id));
+  out.u8(static_cast<std::uint8_t>(capabilities.size() + 2));
+  out.u8(capabilities_parameter);
+  out.u8(static_cast<std::uint8_t>(capabilities.size()));
+  out.append(capabilities.bytes());
+  finish_message(start, out);
+}
+
+}  // namespace kestrel

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <expected>
+#include <optional>
+
+#include "core/base/address.hpp"
+#include "core/base/buffer.hpp"
+#include "core/wire/notification.hpp"
+
+namespace kestrel {
+
+// What a two-byte field holds in place of a larger AS (RFC 6793).
+inline constexpr Asn as_trans{23456};
+constexpr bool needs_four_bytes(Asn asn) { return asn > Asn{0xffff}; }
+constexpr std::uint16_t two_byte_form(Asn asn) {
+  return static_cast<std::uint16_t>(needs_four_bytes(asn) ? as_trans : asn);
+}
+
+// The sender's own role (RFC 9234 §4.1).
+enum class Role : std::uint8_t { provider, route_server, route_server_client, customer, peer };
+
+struct Open {
+  Asn asn{};
+  std::uint16_t hold_time = 0;
+  RouterId id{};
+  PerFamily<bool> families;
+  std::optional<Role> role;
+  bool four_byte_as = false;
+  bool route_refresh = false;
+  bool extended_messages = false;
+  bool extended_next_hop = false;  // IPv4 routes may have IPv6 next hops (RFC 8950)
+
+  bool operator==(const Open&) const = default;
+};
+
+std::expected<Open, Notification> decode_open(Bytes body);
+void encode(const Open& open, Buffer& out);
+Buffer encode_capabilities(const Open& open);
+
+}  // namespace kestrel

@@ -1,0 +1,324 @@
+#include "core/wire/update_decoder.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "core/wire/as_path.hpp"
+#include "core/wire/attribute_encoder.hpp"
+#include "core/wire/message.hpp"
+#include "core/wire/open.hpp"
+#include "core/wire/path_sets.hpp"
+
+namespace kestrel {
+namespace {
+
+using enum AttributeType;
+
+std::unexpected<Notification> reset(ErrorCode code, std::string detail, Bytes data = {}) {
+  return std::unexpected(Notification{code, std::move(detail), {data.begin(), data.end()}});
+}
+
+bool is_list_of(Bytes value, std::size_t item_size) {
+  return !value.empty() && value.size() % item_size == 0;
+}
+
+template <typename Number>
+bool read_number(Bytes value, std::optional<Number>& number) {
+  if (value.size() != 4) return false;
+  number = Number{load_big_u32(value.data())};
+  return true;
+}
+
+template <typename Number>
+bool read_numbers(Bytes value, std::vector<Number>& numbers) {
+  if (!is_list_of(value, 4)) return false;
+  for (std::size_t at = 0; at < value.size(); at += 4) {
+    numbers.push_back(Number{load_big_u32(&value[at])});
+  }
+  return true;
+}
+
+bool read_large_communities(Bytes value, std::vector<LargeCommunity>& found) {
+  if (!is_list_of(value, 12)) return false;
+  for (Reader reader{value}; !reader.empty();) {
+    found.push_back({reader.u32(), reader.u32(), reader.u32()});
+  }
+  std::ranges::sort(found);
+  found.erase(std::ranges::unique(found).begin(), found.end());  // RFC 8092 §3
+  return true;
+}
+
+template <typename Element>
+void overlay_tail(const std::vector<Element>& tail, std::vector<Element>& path) {
+  if (tail.size() <= path.size()) std::ranges::copy_backward(tail, path.end());
+}
+
+}  // namespace
+
+std::expected<Update*, Notification> UpdateDecoder::decode(Bytes body, UpdateDialect dialect) {
+  start(dialect);
+  Reader reader{body};
+  update_.withdrawn[0].bytes = reader.take(reader.u16());
+  const Bytes attributes = reader.take(reader.u16());
+  if (!reader.ok()) {
+    return reset(ErrorCode::malformed_attribute_list, "the lengths overrun the message");
+  }
+  update_.announced[0].nlri.bytes = reader.rest();
+  if (!is_well_formed(update_.withdrawn[0]) || !is_well_formed(update_.announced[0].nlri)) {
+    return reset(ErrorCode::invalid_network_field, "a prefix is too long or cut short");
+  }
+  if (auto read = read_attributes(attributes); !read) return std::unexpected(read.error());
+
+  if (update_.announced[0].nlri.bytes.empty() && !has_mp_prefixes_) {
+    // RFC 7606 §5.2: prefixes may be hidden in what could not be parsed.
+    if (update_.treat_as_withdraw) return reset(ErrorCode::malformed_attribute_list, update_.fault);
+    if (body.size() == 4) update_.end_of_rib = Family::ipv4;
+    return &update_;
+  }
+  check_mandatory_attributes();
+  if (!dialect.four_byte_as) merge_as4_attributes();
+  if (update_.path_fault != PathFault::none && !update_.treat_as_withdraw) keep_path_sets();
+  if (!opaque_.empty()) pack_opaque_attributes();
+  return &update_;
+}
+
+void UpdateDecoder::start(UpdateDialect dialect) {
+  dialect_ = dialect;
+  update_.withdrawn = {};
+  for (Announcement& announcement : update_.announced) {
+    announcement.nlri = {};
+    announcement.link_local_next_hop.reset();
+  }
+  update_.attributes.clear();
+  update_.path_fault = PathFault::none;
+  update_.fault.clear();
+  update_.treat_as_withdraw = false;
+  update_.end_of_rib.reset();
+  seen_.reset();
+  opaque_.clear();
+  has_aggregator_ = false;
+  has_mp_prefixes_ = false;
+  as4_path_ = {};
+  as4_aggregator_ = {};
+}
+
+UpdateDecoder::Outcome UpdateDecoder::read_attributes(Bytes block) {
+  for (Reader reader{block}; !reader.empty();) {
+    const Bytes from_here = reader.rest();
+    const RawAttribute attribute = read_attribute(reader);
+    const bool holds_prefixes = attribute.type == mp_reach || attribute.type == mp_unreach;
+    if (!reader.ok()) {
+      if (holds_prefixes) {
+        return reset(ErrorCode::optional_attribute_error, "a multiprotocol attribute is cut short");
+      }
+      note_fault("the last attribute overruns the attribute block", true);  // RFC 7606 §4
+      break;
+    }
+    if (seen(attribute.type)) {  // RFC 7606 §3g
+      if (!holds_prefixes) continue;
+      return reset(ErrorCode::malformed_attribute_list, "a multiprotocol attribute appears twice");
+    }
+    seen_[std::to_underlying(attribute.type)] = true;
+    const Bytes whole = from_here.first(from_here.size() - reader.rest().size());
+    if (auto read = read_checked(attribute, whole); !read) return read;
+  }
+  return {};
+}
+
+UpdateDecoder::Outcome UpdateDecoder::read_checked(const RawAttribute& attribute, Bytes whole) {
+  using namespace attribute_flag;
+  const AttributeRule& rule = rule_for(attribute.type);
+  if (rule.name.empty()) {  // RFC 4271 §5
+    if ((attribute.flags & optional) == 0) {
+      return reset(ErrorCode::unrecognized_well_known_attribute,
+                   fmt::format("type {}", std::to_underlying(attribute.type)), whole);
+    }
+    if ((attribute.flags & transitive) != 0) {
+      opaque_.push_back({optional_transitive | partial, attribute.type, attribute.value});
+    }
+    return {};
+  }
+  const bool is_ignored =
+      (rule.internal_only && !dialect_.internal) ||
+      (dialect_.four_byte_as && (attribute.type == as4_path || attribute.type == as4_aggregator)) ||
+      (attribute.type == next_hop && update_.announced[0].nlri.bytes.empty());
+  if (is_ignored) return {};
+
+  const bool flags_match = (attribute.flags & optional_transitive) == rule.flags;
+  if (flags_match && read_value(attribute)) {
+    if ((attribute.flags & partial) != 0) update_.attributes.partial |= rule.partial_bit;
+    return {};
+  }
+  std::string fault =
+      fmt::format("{} {}", rule.name, flags_match ? "is malformed" : "has bad flags");
+  if (rule.remedy == Remedy::reset_session) {
+    return reset(ErrorCode::optional_attribute_error, std::move(fault), whole);
+  }
+  note_fault(std::move(fault), !flags_match || rule.remedy == Remedy::withdraw_routes);
+  return {};
+}
+
+// False if the value is malformed.
+bool UpdateDecoder::read_value(const RawAttribute& attribute) {
+  Attributes& attributes = update_.attributes;
+  const Bytes value = attribute.value;
+  switch (attribute.type) {
+    case origin:
+      if (value.size() != 1 || Origin{value[0]} > Origin::incomplete) return false;
+      attributes.origin = Origin{value[0]};
+      return true;
+    case as_path: {
+      const auto oddities = decode_as_path(value, dialect_.four_byte_as, attributes.path);
+      if (!oddities || oddities->has_confederation) return false;  // RFC 5065 §5
+      if (oddities->has_set) update_.path_fault = PathFault::as_set;
+      if (oddities->has_zero) update_.path_fault = PathFault::as_zero;
+      as_path_ = value;
+      return true;
+    }
+    case next_hop:
+      if (value.size() != 4) return false;
+      update_.announced[0].next_hop = Address{Family::ipv4, value.first<4>()};
+      return true;
+    case med:
+      return read_number(value, attributes.med);
+    case local_pref:
+      return read_number(value, attributes.local_pref);
+    case atomic_aggregate:
+      if (value.empty()) opaque_.push_back({attribute_flag::transitive, attribute.type, value});
+      return value.empty();
+    case aggregator:
+      return read_aggregator(attribute);
+    case communities:
+      return read_numbers(value, attributes.communities);
+    case originator_id:
+      return read_number(value, attributes.originator);
+    case cluster_list:
+      return read_numbers(value, attributes.cluster_list);
+    case mp_reach:
+      return read_mp_reach(value);
+    case mp_unreach:
+      return read_mp_unreach(value);
+    case extended_communities:
+      opaque_.push_back(attribute);
+      return is_list_of(value, 8);
+    case as4_path:
+      as4_path_ = value;
+      return true;
+    case as4_aggregator:
+      if (value.size() != 8 || load_big_u32(value.data()) == 0) return false;
+      as4_aggregator_ = value;
+      return true;
+    case large_communities:
+      return read_large_communities(value, attributes.large_communities);
+    case only_to_customer:
+      return read_number(value, attributes.only_to_customer);
+  }
+  return false;
+}
+
+bool UpdateDecoder::read_aggregator(const RawAttribute& attribute) {
+  Reader reader{attribute.value};
+  const std::uint32_t asn = dialect_.four_byte_as ? reader.u32() : reader.u16();
+  const std::uint32_t address = reader.u32();
+  if (!reader.ok() || !reader.empty() || asn == 0) return false;
+  store_big_u32(aggregator_.data(), asn);
+  store_big_u32(&aggregator_[4], address);
+  has_aggregator_ = true;
+  opaque_.push_back({attribute.flags, attribute.type, aggregator_});
+  return true;
+}
+
+bool UpdateDecoder::read_mp_reach(Bytes value) {
+  Reader reader{value};
+  const std::uint16_t afi = reader.u16();
+  const std::optional<Family> family = family_of(afi, reader.u8());
+  const Bytes hops = reader.take(reader.u8());
+  reader.u8();  // reserved
+  if (!reader.ok()) return false;
+  has_mp_prefixes_ = !reader.empty();
+  if (!family) return true;
+
+  Announcement& announcement = update_.announced[1];
+  announcement.nlri = {*family, reader.rest()};
+  const bool may_be_ipv6 = *family == Family::ipv6 || dialect_.extended_next_hop;
+  if (*family == Family::ipv4 && hops.size() == 4) {
+    announcement.next_hop = Address{Family::ipv4, hops};
+  } else if (may_be_ipv6 && (hops.size() == 16 || hops.size() == 32)) {
+    announcement.next_hop = Address{Family::ipv6, hops};
+    if (hops.size() == 32) announcement.link_local_next_hop = Address{Family::ipv6, hops.last(16)};
+  } else {
+    return false;
+  }
+  return is_well_formed(announcement.nlri);
+}
+
+bool UpdateDecoder::read_mp_unreach(Bytes value) {
+  Reader reader{value};
+  const std::uint16_t afi = reader.u16();
+  const std::optional<Family> family = family_of(afi, reader.u8());
+  if (!reader.ok()) return false;
+  if (!family) return true;
+  update_.withdrawn[1] = {*family, reader.rest()};
+  if (reader.empty()) update_.end_of_rib = family;
+  return is_well_formed(update_.withdrawn[1]);
+}
+
+void UpdateDecoder::check_mandatory_attributes() {
+  const auto require = [&](AttributeType type) {
+    if (!seen(type)) note_fault(fmt::format("{} is missing", rule_for(type).name), true);
+  };
+  require(origin);
+  require(as_path);
+  if (!update_.announced[0].nlri.bytes.empty()) require(next_hop);
+}
+
+// RFC 6793 §4.2.3. Afterwards `as4_path_` is empty unless it counts.
+void UpdateDecoder::merge_as4_attributes() {
+  const Bytes offered = std::exchange(as4_path_, {});
+  if (has_aggregator_ && !as4_aggregator_.empty()) {
+    if (Asn{load_big_u32(aggregator_.data())} != as_trans) return;
+    std::ranges::copy(as4_aggregator_, aggregator_.begin());
+  }
+  std::vector<Asn> tail;
+  const auto oddities = decode_as_path(offered, true, tail);
+  if (!oddities || oddities->has_zero) {
+    note_fault("AS4_PATH is malformed", false);
+    return;
+  }
+  if (oddities->has_set) update_.path_fault = PathFault::as_set;
+  as4_path_ = offered;
+  overlay_tail(tail, update_.attributes.path);
+}
+
+// The path is read again, since a set counts as one AS when AS4_PATH is merged.
+void UpdateDecoder::keep_path_sets() {
+  std::vector<PathElement> path = decode_path_elements(as_path_, dialect_.four_byte_as);
+  overlay_tail(decode_path_elements(as4_path_, true), path);
+  path_with_sets_.clear();
+  encode_path_elements(path, true, path_with_sets_);
+  update_.attributes.path.clear();
+  decode_as_path(path_with_sets_.bytes(), true, update_.attributes.path);
+  if (std::ranges::none_of(path, &PathElement::is_set)) return;
+  if (path_with_sets_.size() > 0xffff) {
+    note_fault("AS_PATH has a set, and is too long to keep", true);
+  } else {
+    opaque_.push_back({attribute_flag::transitive, as_path, path_with_sets_.bytes()});
+  }
+}
+
+void UpdateDecoder::pack_opaque_attributes() {
+  std::ranges::sort(opaque_, {}, &RawAttribute::type);
+  scratch_.clear();
+  for (const RawAttribute& attribute : opaque_) encode(attribute, scratch_);
+  update_.attributes.opaque.assign(scratch_.bytes().begin(), scratch_.bytes().end());
+}
+
+// With several faults the harshest wins (RFC 7606 §3h).
+void UpdateDecoder::note_fault(std::string fault, bool withdraw) {
+  if (update_.treat_as_withdraw) return;
+  update_.fault = std::move(fault);
+  update_.treat_as_withdraw = withdraw;
+}
+
+}  // namespace kestrel

@@ -1,0 +1,111 @@
+#include "core/wire/update_encoder.hpp"
+
+#include <algorithm>
+#include <cassert>
+
+#include "core/wire/attribute_encoder.hpp"
+#include "core/wire/message.hpp"
+
+namespace kestrel {
+namespace {
+
+constexpr std::size_t empty_update_size = header_size + 4;
+constexpr std::size_t mp_header_size = 4;
+constexpr std::size_t mp_family_size = 3;
+
+void write_length(std::size_t length, Buffer& out) { out.u16(static_cast<std::uint16_t>(length)); }
+
+// Always with a two-byte length, so that the next hop has a fixed offset.
+void write_mp_header(AttributeType type, std::size_t length, Buffer& out) {
+  out.u8(attribute_flag::optional | attribute_flag::long_length);
+  out.u8(std::to_underlying(type));
+  write_length(length, out);
+}
+
+void write_family(Family family, Buffer& out) {
+  out.u16(afi_of(family));
+  out.u8(unicast_safi);
+}
+
+void write_withdrawal(Nlri nlri, Buffer& out) {
+  const std::size_t start = begin_message(MessageType::update, out);
+  if (nlri.family == Family::ipv4) {
+    write_length(nlri.bytes.size(), out);
+    out.append(nlri.bytes);
+    write_length(0, out);
+  } else {
+    write_length(0, out);
+    write_length(mp_header_size + mp_family_size + nlri.bytes.size(), out);
+    write_mp_header(AttributeType::mp_unreach, mp_family_size + nlri.bytes.size(), out);
+    write_family(nlri.family, out);
+    out.append(nlri.bytes);
+  }
+  finish_message(start, out);
+}
+
+}  // namespace
+
+void UpdateTemplate::set(const Attributes& attributes, Family family, bool four_byte_as) {
+  const bool classic = has_classic_next_hop(attributes, family);
+  attributes_.clear();
+  mp_reach_lead_.clear();
+  next_hop_offset_ =
+      empty_update_size + encode_attributes(attributes, four_byte_as, classic, attributes_);
+  size_ = empty_update_size + attributes_.size();
+  if (classic) return;
+
+  write_family(family, mp_reach_lead_);
+  next_hop_offset_ = empty_update_size + mp_header_size + mp_family_size + 1;  // past its length
+  encode_mp_next_hop(attributes, mp_reach_lead_);
+  mp_reach_lead_.u8(0);  // reserved
+  size_ += mp_header_size + mp_reach_lead_.size();
+}
+
+std::size_t UpdateTemplate::write(Bytes prefixes, std::size_t message_limit, Buffer& out) const {
+  // A hold timer restarts only on a whole message, so on a slow link small ones are safer.
+  const bool is_small = size_ <= classic_message_limit / 2;
+  const std::size_t room = (is_small ? classic_message_limit : message_limit) - size_;
+  std::size_t count = 0;
+  for (; !prefixes.empty(); ++count) {
+    const Bytes part = leading_prefixes(prefixes, room);
+    assert(!part.empty());
+    prefixes = prefixes.subspan(part.size());
+    const std::size_t start = begin_message(MessageType::update, out);
+    write_length(0, out);
+    if (mp_reach_lead_.empty()) {
+      write_length(attributes_.size(), out);
+      out.append(attributes_.bytes());
+      out.append(part);
+    } else {  // RFC 7606 §5.1: the multiprotocol attribute comes first
+      write_length(size_ - empty_update_size + part.size(), out);
+      write_mp_header(AttributeType::mp_reach, mp_reach_lead_.size() + part.size(), out);
+      out.append(mp_reach_lead_.bytes());
+      out.append(part);
+      out.append(attributes_.bytes());
+    }
+    finish_message(start, out);
+  }
+  return count;
+}
+
+bool UpdateTemplate::operator==(const UpdateTemplate& other) const {
+  return std::ranges::equal(attributes_.bytes(), other.attributes_.bytes()) &&
+         std::ranges::equal(mp_reach_lead_.bytes(), other.mp_reach_lead_.bytes());
+}
+
+std::size_t encode_withdrawals(Nlri nlri, Buffer& out) {
+  constexpr std::size_t room =
+      classic_message_limit - empty_update_size - mp_header_size - mp_family_size;
+  std::size_t count = 0;
+  for (; !nlri.bytes.empty(); ++count) {
+    const Bytes part = leading_prefixes(nlri.bytes, room);
+    write_withdrawal({nlri.family, part}, out);
+    nlri.bytes = nlri.bytes.subspan(part.size());
+  }
+  return count;
+}
+
+// RFC 4724 §2: a withdrawal of nothing.
+void encode_end_of_rib(Family family, Buffer& out) { write_withdrawal({family, {}}, out); }
+
+}  // namespace kestrel

@@ -1,1 +1,0 @@
-kestrel_library(forwarding kestrel_decision)

@@ -1,1 +1,0 @@
-kestrel_library(kernel kestrel_forwarding kestrel_io mnl)

@@ -1,1 +1,0 @@
-kestrel_library(router kestrel_session kestrel_import kestrel_output kestrel_forwarding)

@@ -1,0 +1,107 @@
+#include "shell/bfd/session.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace kestrel::bfd {
+namespace {
+
+constexpr Microseconds slow_interval = Seconds{1};  // RFC 5880 §6.8.3: until the session is up
+
+}  // namespace
+
+void Session::receive(const Packet& packet, Instant now) {
+  if (state_ == State::admin_down) return;
+  remote_ = packet;
+  if (packet.final) polling_ = false;
+  if (packet.poll) owes_final_ = true;
+  silent_at_ = now + packet.multiplier * receive_interval();
+  stall_forgiven_ = false;
+  follow(packet.state);
+}
+
+// RFC 5880 §6.8.6.
+void Session::follow(State remote) {
+  if (state_ == State::down) {
+    if (remote == State::down) enter(State::init, diagnostic_);
+    if (remote == State::init) enter(State::up, Diagnostic::none);
+  } else if (remote == State::admin_down || (state_ == State::up && remote == State::down)) {
+    enter(State::down, Diagnostic::neighbor_signaled_down);
+  } else if (state_ == State::init && remote != State::down) {
+    enter(State::up, Diagnostic::none);
+  }
+}
+
+void Session::check_silence(Instant now) {
+  if (silent_at_ == never) return;
+  // If we slept through a whole interval, the host may have stalled, and the neighbor with it.
+  const bool stalled = now - transmit_interval() > transmit_time(1);
+  if (stalled && !std::exchange(stall_forgiven_, true)) {
+    silent_at_ = std::max(silent_at_, now + receive_interval());
+  }
+  if (now < silent_at_) return;
+  silent_at_ = never;
+  remote_ = {.required_receive = Microseconds{1}};
+  if (state_ > State::down) enter(State::down, Diagnostic::detection_time_expired);
+}
+
+void Session::shut_down() {
+  enter(State::admin_down, Diagnostic::administratively_down);
+  silent_at_ = never;
+}
+
+void Session::enter(State state, Diagnostic diagnostic) {
+  state_ = state;
+  diagnostic_ = diagnostic;
+  has_news_ = true;
+  polling_ = state == State::up && timing_.interval < slow_interval;
+}
+
+std::optional<Packet> Session::poll_transmit(Instant now) {
+  Packet packet = describe();
+  if (std::exchange(owes_final_, false)) {
+    packet.final = true;
+    return packet;
+  }
+  if (!has_news_ && now < transmit_time(0)) return {};
+  has_news_ = false;
+  last_sent_ = now;
+  packet.poll = polling_;
+  return packet;
+}
+
+Instant Session::deadline(double jitter) const {
+  return std::min(silent_at_, transmit_time(jitter));
+}
+
+Microseconds Session::desired_transmit() const {
+  const Microseconds wanted = timing_.interval;
+  return state_ == State::up ? wanted : std::max(wanted, slow_interval);
+}
+
+Microseconds Session::transmit_interval() const {
+  return std::max(desired_transmit(), remote_.required_receive);
+}
+
+Microseconds Session::receive_interval() const {
+  return std::max<Microseconds>(timing_.interval, remote_.desired_transmit);
+}
+
+// RFC 5880 §6.8.7: after 75% to 90% of the interval, which suits every multiplier.
+Instant Session::transmit_time(double jitter) const {
+  const bool on_demand = remote_.demand && state_ == State::up && remote_.state == State::up;
+  if (remote_.required_receive == Microseconds{0} || (on_demand && !polling_)) return never;
+  return last_sent_ + std::chrono::ceil<Microseconds>(transmit_interval() * (0.75 + 0.15 * jitter));
+}
+
+Packet Session::describe() const {
+  return {.diagnostic = diagnostic_,
+          .state = state_,
+          .multiplier = timing_.multiplier,
+          .my_discriminator = discriminator_,
+          .your_discriminator = remote_.my_discriminator,
+          .desired_transmit = desired_transmit(),
+          .required_receive = timing_.interval};
+}
+
+}  // namespace kestrel::bfd

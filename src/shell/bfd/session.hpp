@@ -1,0 +1,63 @@
+#pragma once
+
+#include <optional>
+
+#include "core/base/time.hpp"
+#include "shell/bfd/packet.hpp"
+
+namespace kestrel::bfd {
+
+struct Timing {
+  Milliseconds interval{300};
+  std::uint8_t multiplier = 3;
+
+  bool operator==(const Timing&) const = default;
+};
+
+// One asynchronous-mode session of RFC 5880, without sockets or a clock.
+class Session {
+ public:
+  Session(std::uint32_t discriminator, Timing timing)
+      : timing_{timing}, discriminator_{discriminator} {}
+
+  void receive(const Packet& packet, Instant now);
+  // Judges the neighbor's silence. Hand over every packet that has arrived first.
+  void check_silence(Instant now);
+  // Sends at once if the session is not up, for when the path is known to work again.
+  void hail() { has_news_ |= state_ != State::up; }
+  // Tells the neighbor that we stop on purpose, so that it keeps its BGP session.
+  void shut_down();
+
+  // The next packet that may go now; call until there is none.
+  std::optional<Packet> poll_transmit(Instant now);
+  // When to call again. `jitter`, from 0 to 1, says how far into the sending window to wait.
+  [[nodiscard]] Instant deadline(double jitter) const;
+
+  [[nodiscard]] State state() const { return state_; }
+  [[nodiscard]] Diagnostic diagnostic() const { return diagnostic_; }
+  [[nodiscard]] bool neighbor_is_admin_down() const { return remote_.state == State::admin_down; }
+  [[nodiscard]] std::uint32_t discriminator() const { return discriminator_; }
+
+ private:
+  void follow(State remote);
+  void enter(State state, Diagnostic diagnostic);
+  [[nodiscard]] Microseconds desired_transmit() const;
+  [[nodiscard]] Microseconds transmit_interval() const;
+  [[nodiscard]] Microseconds receive_interval() const;
+  [[nodiscard]] Instant transmit_time(double jitter) const;
+  [[nodiscard]] Packet describe() const;
+
+  Timing timing_;
+  std::uint32_t discriminator_;
+  State state_ = State::down;
+  Diagnostic diagnostic_ = Diagnostic::none;
+  Packet remote_{.required_receive = Microseconds{1}};  // the last one heard
+  Instant last_sent_;
+  Instant silent_at_ = never;
+  bool has_news_ = true;
+  bool polling_ = false;
+  bool owes_final_ = false;
+  bool stall_forgiven_ = false;
+};
+
+}  // namespace kestrel::bfd

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <functional>
+#include <random>
+#include <string>
+#include <vector>
+
+#include "core/base/address.hpp"
+#include "shell/bfd/session.hpp"
+
+namespace kestrel::bfd {
+
+inline constexpr std::uint16_t single_hop_port = 3784;  // RFC 5881
+inline constexpr std::uint16_t multihop_port = 4784;    // RFC 5883
+inline constexpr int full_ttl = 255;
+
+struct Peer {
+  std::string name;
+  Address address;
+  Address local;           // of the same family; unspecified lets the kernel choose
+  unsigned interface = 0;  // for a link-local address
+  std::uint16_t port = 0;  // theirs, if not a standard one; they then send from it too
+  bool adjacent = false;   // a first guess: we follow the kind of session that the neighbor runs
+  bool ttl_security = false;
+  Timing timing;
+
+  bool operator==(const Peer&) const = default;
+};
+
+// The outside of a received packet.
+struct Envelope {
+  Endpoint source;
+  unsigned interface = 0;  // for a link-local source
+  bool single_hop = false;
+  int ttl = 0;
+};
+
+enum class Failure : std::uint8_t { none, silence, declared_down };
+
+struct Change {
+  std::string_view name;  // valid during the report
+  State state = State::down;
+  Failure failure = Failure::none;
+  Instant when;
+
+  // Whether it must end a BGP session that began at `since`.
+  [[nodiscard]] bool ends_session(Instant since) const;
+};
+
+// All of a router's sessions: matches packets to them and says what to send. No sockets, no clock.
+class Speaker {
+ public:
+  using Send = std::function<void(const Peer&, std::uint16_t port, const Packet&)>;
+  using Report = std::function<void(const Change&)>;
+
+  Speaker(std::uint32_t seed, Send send, Report report)
+      : random_{seed}, send_{std::move(send)}, report_{std::move(report)} {}
+
+  // Sessions whose settings are unchanged carry on undisturbed.
+  void configure(const std::vector<Peer>& peers, Instant now);
+  // For when the BGP session has ended: an outage that began before must not end the next one.
+  void restart(std::string_view name, Instant now);
+  void hail(std::string_view name);
+  void report_all();
+  void receive(const Envelope& envelope, Bytes bytes, Instant now);
+  // Judges silences, sends what is due, and returns when to call again. Every session whose
+  // sending window is open goes along, so one wake-up serves them all.
+  Instant advance(Instant now);
+
+ private:
+  struct Entry {
+    Peer peer;
+    Session session;
+    bool single_hop = false;
+    Instant forget_at = never;  // set once it is no longer configured
+  };
+
+  Entry* find(const Envelope& envelope, const Packet& packet);
+  std::uint32_t unused_discriminator();
+  void transmit(Entry& entry, Instant now);
+  void report_change(const Entry& entry, State before, Instant now);
+
+  std::minstd_rand random_;
+  Send send_;
+  Report report_;
+  std::vector<Entry> entries_;
+  double jitter_ = 0;
+};
+
+}  // namespace kestrel::bfd

@@ -1,0 +1,4 @@
+find_package(nlohmann_json REQUIRED)
+kestrel_library(config_file kestrel_policy)
+# toml++ is compiled in toml.cpp: its shared library would load the shared libstdc++ into kestreld.
+target_link_libraries(kestrel_config_file PRIVATE nlohmann_json::nlohmann_json)

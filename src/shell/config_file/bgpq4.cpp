@@ -1,0 +1,105 @@
+#include "shell/config_file/bgpq4.hpp"
+
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+
+#include "shell/config_file/error.hpp"
+#include "shell/config_file/syntax.hpp"
+
+namespace kestrel::config {
+namespace {
+
+using nlohmann::json;
+
+// Follows {"NAME": [{"prefix": P, "exact": B, "greater-equal": N, "less-equal": N}, ...]} event by
+// event: as a document, a large list would take twenty times the memory.
+class ListReader final : public json::json_sax_t {
+ public:
+  explicit ListReader(const std::function<void(const PrefixRange&)>& visit) : visit_{visit} {}
+
+  [[nodiscard]] std::size_t entry_number() const { return entries_ + 1; }
+
+  bool start_object(std::size_t) override {
+    expect(depth_ == 0 || depth_ == entry_depth - 1);
+    ++depth_;
+    entry_ = {};
+    return true;
+  }
+  bool end_object() override {
+    if (depth_-- != entry_depth) return true;
+    expect(entry_.prefix.has_value());
+    if (entry_.exact == (entry_.shortest || entry_.longest)) {
+      throw Error{R"("exact" must be false if and only if the entry has a range of lengths)"};
+    }
+    visit_(prefix_range(*entry_.prefix, entry_.shortest, entry_.longest));
+    ++entries_;
+    return true;
+  }
+  bool start_array(std::size_t) override { return expect(depth_++ == 1); }
+  bool end_array() override { return expect(depth_-- == 2); }
+  bool key(string_t& name) override {
+    key_ = name;
+    return true;
+  }
+
+  bool string(string_t& text) override {
+    expect(at("prefix"));
+    entry_.prefix = parse_prefix(text);
+    return true;
+  }
+  bool boolean(bool value) override {
+    entry_.exact = value;
+    return expect(at("exact"));
+  }
+  bool number_unsigned(number_unsigned_t length) override {
+    (at("less-equal") ? entry_.longest : entry_.shortest) = length;
+    return expect((at("less-equal") || at("greater-equal")) && length <= 128);
+  }
+
+  bool null() override { return expect(false); }
+  bool number_integer(number_integer_t) override { return expect(false); }
+  bool number_float(number_float_t, const string_t&) override { return expect(false); }
+  bool binary(binary_t&) override { return expect(false); }
+  bool parse_error(std::size_t, const std::string&, const json::exception& error) override {
+    const std::string_view what = error.what();
+    throw Error{std::string{what.substr(what.find("] ") + 2, 200)}};
+  }
+
+ private:
+  static constexpr unsigned entry_depth = 3;
+
+  struct Entry {
+    std::optional<Prefix> prefix;
+    std::optional<bool> exact;
+    std::optional<unsigned> shortest;
+    std::optional<unsigned> longest;
+  };
+
+  [[nodiscard]] bool at(std::string_view name) const {
+    return depth_ == entry_depth && key_ == name;
+  }
+  static bool expect(bool well_formed) {
+    if (!well_formed) throw Error{"this JSON is not a prefix list as `bgpq4 -j` prints it"};
+    return true;
+  }
+
+  const std::function<void(const PrefixRange&)>& visit_;
+  unsigned depth_ = 0;
+  std::string key_;
+  Entry entry_;
+  std::size_t entries_ = 0;
+};
+
+}  // namespace
+
+void parse_bgpq4(std::string_view text, const std::function<void(const PrefixRange&)>& visit) {
+  ListReader reader{visit};
+  try {
+    json::sax_parse(text, &reader);
+  } catch (const Error& error) {
+    throw Error{fmt::format("entry {}: {}", reader.entry_number(), error.what())};
+  }
+}
+
+}  // namespace kestrel::config

@@ -1,0 +1,136 @@
+#include "shell/config_file/filters.hpp"
+
+#include <fmt/core.h>
+
+#include "core/policy/baseline.hpp"
+#include "core/policy/rule_filter.hpp"
+
+namespace kestrel::config {
+namespace {
+
+constexpr std::size_t most_rules = 10'000;
+
+void append(Rules& rules, const Rules& more) {
+  rules.insert(rules.end(), more.begin(), more.end());
+}
+
+bool decides_everything(const Rule& rule) {
+  return rule.conditions.empty() && rule.outcome != Outcome::next_rule;
+}
+
+// Order mistakes that would quietly let routes through, or keep a rule from ever running.
+void check_order(const Rules& rules, const Value& source) {
+  for (std::size_t i = 1; i < rules.size(); ++i) {
+    if (!decides_everything(*rules[i - 1])) continue;
+    source.fail(fmt::format("{} is never reached, as {} decides every route", rules[i]->description,
+                            rules[i - 1]->description));
+  }
+  if (rules.empty()) return;
+  const Rule& last = *rules.back();
+  if (last.outcome == Outcome::accept && !last.conditions.empty()) {
+    source.fail(fmt::format(
+        R"({} accepts some routes, but the others would be accepted too; say what becomes of them )"
+        R"(in a last rule with only then = "reject" or then = "accept")",
+        last.description));
+  }
+}
+
+std::shared_ptr<const Filter> compile(const Rules& rules, FilterContext context,
+                                      const Section& neighbor) {
+  if (rules.empty()) return nullptr;
+  auto filter = make_filter(rules, context);
+  if (!filter) neighbor.value().fail(filter.error());
+  return *filter;
+}
+
+}  // namespace
+
+FilterReader::FilterReader(const Section& file, const Section& router, Config& config)
+    : router_{router},
+      config_{config},
+      lists_{file, config.prefix_list_sizes},
+      policies_{file, "policy", [this](const Value& value) { return read_policy(value); }} {
+  std::ignore = router.flag("internet_baseline");  // checked even if no neighbor inherits it
+}
+
+std::shared_ptr<const Rule> FilterReader::rule_at(const Value& value) {
+  auto& rule = rules_[&value.node()];
+  if (!rule) rule = read_rule(value, {lists_, config_});
+  return rule;
+}
+
+Rules FilterReader::read_policy(const Value& value) {
+  Rules rules;
+  for (const Value& item : value.items()) rules.push_back(rule_at(item));
+  return rules;
+}
+
+Rules FilterReader::read_chain(const Section& section, Direction direction,
+                               Relationship relationship) {
+  const auto chain = section.find(direction == Direction::in ? "import" : "export");
+  if (!chain) return {};
+  Rules rules;
+  for (const Value& item : chain->items()) {
+    append(rules, item.node().is_table() ? Rules{rule_at(item)} : policies_.at(item));
+    if (rules.size() > most_rules) item.fail(fmt::format("more than {} rules", most_rules));
+  }
+  check_order(rules, *chain);
+  const bool internal = relationship == Relationship::internal;
+  for (const auto& rule : rules) {
+    if (internal && rule->changes.prepend > 0) {
+      chain->fail(rule->description + " prepends, which on an internal session looks like a loop");
+    }
+    if (!internal && direction == Direction::out && rule->changes.preference) {
+      chain->fail(rule->description + " sets a preference, which is never sent to another AS");
+    }
+  }
+  return rules;
+}
+
+SharedPrefixList FilterReader::own_prefixes(bool with_parts) {
+  SharedPrefixList& list = own_prefixes_[with_parts];
+  if (list) return list;
+  PrefixList::Builder builder;
+  for (const OriginatedGroup& group : config_.originated) {
+    for (const Prefix& prefix : group.prefixes) {
+      // Originating a default route claims no address space.
+      if (prefix.length() == 0) continue;
+      builder.add(with_parts ? PrefixRange::or_longer(prefix) : PrefixRange::exactly(prefix));
+    }
+  }
+  return list = std::make_shared<const PrefixList>(std::move(builder));
+}
+
+Rules FilterReader::baseline(const Section& section, const SessionConfig& session) {
+  auto value = section.find("internet_baseline");
+  if (session.relationship == Relationship::internal) {
+    if (value && value->boolean()) value->fail("is only for a neighbor in another AS");
+    return {};
+  }
+  if (!value) value = router_.find("internet_baseline");
+  if (!value || !value->boolean()) return {};
+  // A customer may announce a part of our space that the operator has listed for it.
+  const bool vetted =
+      session.relationship == Relationship::customer && section.find("allow_prefixes_file");
+  return internet_baseline(session.asn, own_prefixes(!vetted), value->location());
+}
+
+void FilterReader::read(const Section& section, NeighborConfig& neighbor) {
+  const SessionConfig& session = neighbor.session;
+  Rules imports = baseline(section, session);
+  if (const auto files = section.find("allow_prefixes_file")) {
+    const SharedPrefixList allowed = lists_.read({}, files->items());
+    config_.prefix_list_sizes["allow_prefixes_file of neighbor " + neighbor.name] = allowed->size();
+    imports.push_back(std::make_shared<const Rule>(
+        Rule{.conditions = {{match::PrefixIn{allowed}, false}},
+             .outcome = Outcome::reject,
+             .description =
+                 fmt::format("allow_prefixes_file ({}): prefix not listed", files->location())}));
+  }
+  append(imports, read_chain(section, Direction::in, session.relationship));
+  neighbor.import_filter = compile(imports, {config_.asn, session.asn}, section);
+  neighbor.export_filter = compile(read_chain(section, Direction::out, session.relationship),
+                                   {config_.asn, config_.asn}, section);
+}
+
+}  // namespace kestrel::config

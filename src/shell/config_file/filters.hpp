@@ -1,0 +1,33 @@
+#pragma once
+
+#include "shell/config_file/rules.hpp"
+
+namespace kestrel::config {
+
+// Assembles each neighbor's filters. On import the Internet baseline comes first, then
+// `allow_prefixes_file`, then the operator's rules, so that no rule accepts what those two refuse.
+class FilterReader {
+ public:
+  // `config` holds what [router] and [rpki] say, and gains the prefix lists' sizes.
+  FilterReader(const Section& file, const Section& router, Config& config);
+
+  void read(const Section& section, NeighborConfig& neighbor);
+
+ private:
+  enum class Direction : std::uint8_t { in, out };
+
+  Rules read_policy(const Value& value);
+  Rules read_chain(const Section& section, Direction direction, Relationship relationship);
+  Rules baseline(const Section& section, const SessionConfig& session);
+  SharedPrefixList own_prefixes(bool with_parts);
+  std::shared_ptr<const Rule> rule_at(const Value& value);
+
+  const Section& router_;
+  Config& config_;
+  PrefixLists lists_;
+  std::map<const toml::node*, std::shared_ptr<const Rule>> rules_;  // a group's are read once
+  Named<Rules> policies_;
+  std::map<bool, SharedPrefixList> own_prefixes_;
+};
+
+}  // namespace kestrel::config

@@ -1,0 +1,136 @@
+#include "shell/config_file/load.hpp"
+
+#include <fmt/core.h>
+#include <sys/un.h>
+
+#include "shell/config_file/neighbors.hpp"
+#include "shell/config_file/originated.hpp"
+#include "shell/config_file/section.hpp"
+#include "shell/config_file/text_file.hpp"
+
+namespace kestrel {
+namespace config {
+namespace {
+
+constexpr std::size_t largest_file = std::size_t{64} << 20U;
+
+constexpr auto file_keys = std::to_array<std::string_view>({
+    "router",
+    "neighbor",
+    "group",
+    "policy",
+    "prefix_list",
+    "rpki",
+    "fib",
+    "metrics",
+    "bmp",
+});
+constexpr auto router_keys = std::to_array<std::string_view>({
+    "asn",
+    "id",
+    "cluster_id",
+    "listen",
+    "control",
+    "hold_time",
+    "bfd_port",
+    "originate",
+    "originate_file",
+    "internet_baseline",
+});
+constexpr auto rpki_keys = std::to_array<std::string_view>({"caches"});
+constexpr auto metrics_keys = std::to_array<std::string_view>({"listen"});
+constexpr auto bmp_keys = std::to_array<std::string_view>({"collectors", "after_policy"});
+constexpr auto fib_keys = std::to_array<std::string_view>({"table", "protocol", "metric"});
+
+std::vector<Endpoint> read_endpoints(const Value& value) {
+  std::vector<Endpoint> endpoints;
+  for (const Value& item : value.items()) {
+    if (std::ranges::find(endpoints, item.endpoint()) != endpoints.end()) {
+      item.fail(excerpt(item.text()) + " is listed twice");
+    }
+    endpoints.push_back(item.endpoint());
+  }
+  return endpoints;
+}
+
+std::vector<Endpoint> read_listen(const Section& router) {
+  if (const auto value = router.find("listen")) return read_endpoints(*value);
+  return {{Address{Family::ipv4, {}}, bgp_port}, {Address{Family::ipv6, {}}, bgp_port}};
+}
+
+std::vector<Endpoint> read_servers(const Section& section, std::string_view key) {
+  constexpr std::size_t most_servers = 8;
+  const Value value = section.require(key);
+  std::vector<Endpoint> servers = read_endpoints(value);
+  if (servers.empty() || servers.size() > most_servers) {
+    value.fail(fmt::format("must list 1 to {} {}", most_servers, key));
+  }
+  return servers;
+}
+
+std::filesystem::path read_socket_path(const Value& value) {
+  constexpr std::size_t longest = sizeof(sockaddr_un::sun_path) - 1;
+  std::filesystem::path path = value.path();
+  if (path.native().size() > longest) {
+    value.fail(fmt::format("{} is longer than a socket's {} bytes", path.string(), longest));
+  }
+  return path;
+}
+
+FibConfig read_fib(const Section& section) {
+  // The kernel and `ip route` use the numbers below, and we sweep every route that has ours.
+  constexpr std::uint8_t lowest_protocol = 5;
+  FibConfig fib;
+  if (const auto value = section.find("table")) fib.table = value->number<std::uint32_t>(1);
+  if (const auto value = section.find("protocol")) fib.protocol = value->number(lowest_protocol);
+  if (const auto value = section.find("metric"))
+    fib.metric = value->number<std::uint32_t>(1, 4'000'000'000);
+  return fib;
+}
+
+Config read_config(const Section& file) {
+  const Section router = file.require("router").section(router_keys);
+  Config config;
+  config.asn = router.require("asn").asn();
+  config.id = router.require("id").router_id();
+  config.listen = read_listen(router);
+  if (const auto value = router.find("cluster_id")) config.cluster_id = value->router_id();
+  if (const auto value = router.find("control")) config.control = read_socket_path(*value);
+  if (const auto value = router.find("bfd_port")) config.bfd_port = value->port();
+  if (const auto value = file.find("fib")) config.fib = read_fib(value->section(fib_keys));
+  if (const auto value = file.find("rpki"))
+    config.rpki_caches = read_servers(value->section(rpki_keys), "caches");
+  if (const auto value = file.find("metrics")) {
+    config.metrics_listen = value->section(metrics_keys).require("listen").endpoint();
+  }
+  if (const auto value = file.find("bmp")) {
+    const Section bmp = value->section(bmp_keys);
+    config.bmp = {read_servers(bmp, "collectors"), bmp.flag("after_policy")};
+  }
+  config.originated = read_originated(router);
+  config.neighbors = read_neighbors(file, router, config);
+  return config;
+}
+
+}  // namespace
+}  // namespace config
+
+std::expected<Config, std::string> parse_config(std::string_view text,
+                                                const std::filesystem::path& path) {
+  try {
+    const toml::table root = config::parse_toml(text, path);
+    return config::read_config(config::Value{root, ""}.section(config::file_keys));
+  } catch (const config::Error& error) {
+    return std::unexpected{error.what()};
+  }
+}
+
+std::expected<Config, std::string> load_config(const std::filesystem::path& path) {
+  try {
+    return parse_config(config::TextFile{path}.read_all(config::largest_file), path);
+  } catch (const config::Error& error) {
+    return std::unexpected{error.what()};
+  }
+}
+
+}  // namespace kestrel

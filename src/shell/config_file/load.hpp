@@ -1,0 +1,20 @@
+#pragma once
+
+#include <expected>
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+#include "core/config/config.hpp"
+
+namespace kestrel {
+
+// Reads a configuration file and the files that it names. An error reads "FILE:LINE: what is
+// wrong". Any thread may call it.
+std::expected<Config, std::string> load_config(const std::filesystem::path& path);
+
+// The same for text already read. `path` names it in errors, and relative paths start beside it.
+std::expected<Config, std::string> parse_config(std::string_view text,
+                                                const std::filesystem::path& path);
+
+}  // namespace kestrel

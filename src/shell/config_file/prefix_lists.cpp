@@ -1,0 +1,83 @@
+#include "shell/config_file/prefix_lists.hpp"
+
+#include <fmt/core.h>
+
+#include "shell/config_file/bgpq4.hpp"
+#include "shell/config_file/syntax.hpp"
+#include "shell/config_file/text_file.hpp"
+
+namespace kestrel {
+namespace config {
+namespace {
+
+constexpr std::size_t largest_json_file = std::size_t{512} << 20U;
+constexpr auto list_keys = std::to_array<std::string_view>({"prefixes", "file"});
+
+void read_file(const std::filesystem::path& path, PrefixList::Builder& builder) {
+  const auto add = [&](const PrefixRange& range) {
+    if (builder.size() >= max_list_entries) {
+      throw Error{fmt::format("more than {} entries", max_list_entries)};
+    }
+    builder.add(range);
+  };
+  TextFile file{path};
+  if (file.first_character() != '{') {
+    file.for_each_line([&](std::string_view line) { add(parse_prefix_range(line)); });
+    return;
+  }
+  const std::string text = file.read_all(largest_json_file);
+  try {
+    parse_bgpq4(text, add);
+  } catch (const Error& error) {
+    throw Error{fmt::format("{}: {}", path.string(), error.what())};
+  }
+}
+
+}  // namespace
+
+PrefixLists::PrefixLists(const Section& file, PrefixListSizes& sizes)
+    : sizes_{sizes},
+      named_{file, "prefix_list", [this](const Value& value) { return define(value); }} {}
+
+SharedPrefixList PrefixLists::define(const Value& definition) {
+  const Section section = definition.section(list_keys);
+  if (!section.find("prefixes") && !section.find("file")) {
+    definition.fail(R"(needs "prefixes" or "file")");
+  }
+  SharedPrefixList list = read(section.items("prefixes"), section.items("file"));
+  sizes_[definition.key()] = list->size();
+  return list;
+}
+
+SharedPrefixList PrefixLists::read(const std::vector<Value>& ranges,
+                                   const std::vector<Value>& files) {
+  std::vector<std::filesystem::path> paths(files.size());
+  std::ranges::transform(files, paths.begin(), &Value::path);
+  if (ranges.empty() && by_files_.contains(paths)) return by_files_[paths];
+
+  PrefixList::Builder builder;
+  for (const Value& range : ranges) builder.add(range.parsed(parse_prefix_range));
+  for (std::size_t i = 0; i < files.size(); ++i) {
+    const std::size_t before = builder.size();
+    files[i].blaming([&] { read_file(paths[i], builder); });
+    sizes_[paths[i].string()] = builder.size() - before;
+  }
+  auto list = std::make_shared<const PrefixList>(std::move(builder));
+  if (ranges.empty()) by_files_[paths] = list;
+  return list;
+}
+
+}  // namespace config
+
+std::optional<std::string> emptied_prefix_list(const PrefixListSizes& running,
+                                               const PrefixListSizes& candidate) {
+  for (const auto& [name, size] : candidate) {
+    const auto before = running.find(name);
+    if (size == 0 && before != running.end() && before->second > 0) {
+      return fmt::format("{} would go from {} to 0 entries", name, before->second);
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace kestrel

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <map>
+
+#include "core/config/config.hpp"
+#include "core/policy/prefix_list.hpp"
+#include "shell/config_file/section.hpp"
+
+namespace kestrel::config {
+
+using SharedPrefixList = std::shared_ptr<const PrefixList>;
+
+// Builds prefix lists, each set of files once however many neighbors name it.
+class PrefixLists {
+ public:
+  PrefixLists(const Section& file, PrefixListSizes& sizes);
+
+  // The [prefix_list.NAME] that `reference` names.
+  [[nodiscard]] SharedPrefixList named(const Value& reference) const {
+    return named_.at(reference);
+  }
+  // The union of ranges written in the configuration, and of plain or JSON files.
+  SharedPrefixList read(const std::vector<Value>& ranges, const std::vector<Value>& files);
+
+ private:
+  SharedPrefixList define(const Value& definition);
+
+  PrefixListSizes& sizes_;
+  std::map<std::vector<std::filesystem::path>, SharedPrefixList> by_files_;
+  Named<SharedPrefixList> named_;
+};
+
+}  // namespace kestrel::config

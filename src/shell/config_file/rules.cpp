@@ -1,0 +1,183 @@
+#include "shell/config_file/rules.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "core/policy/business_rules.hpp"
+#include "shell/config_file/syntax.hpp"
+
+namespace kestrel::config {
+namespace {
+
+constexpr auto rule_keys = std::to_array<std::string_view>({
+    "name",
+    "if",
+    "unless",
+    "set_preference",
+    "set_med",
+    "remove_med",
+    "prepend",
+    "remove_communities",
+    "add_communities",
+    "then",
+});
+// In the order of Validity and of Outcome.
+constexpr auto validity_words = std::to_array<std::string_view>({"valid", "invalid", "not-found"});
+constexpr auto outcome_words = std::to_array<std::string_view>({"continue", "accept", "reject"});
+
+constexpr std::uint8_t most_prepends = 32;
+
+std::vector<Value> some_items(const Value& value) {
+  std::vector<Value> items = value.items();
+  if (items.empty()) value.fail("must not be empty");
+  return items;
+}
+
+AsnSet read_asns(const Value& value) {
+  std::vector<NumberRange> ranges;
+  for (const Value& item : some_items(value)) {
+    if (item.node().is_string()) {
+      ranges.push_back(item.parsed(parse_asn_range));
+    } else {
+      const std::uint32_t number = std::to_underlying(item.asn());
+      ranges.push_back({number, number});
+    }
+  }
+  return AsnSet{std::move(ranges)};
+}
+
+CommunitySet read_community_set(const Value& value) {
+  CommunitySet set;
+  for (const Value& item : some_items(value)) {
+    item.parsed([&](std::string_view text) { parse_community_pattern(text, set); });
+  }
+  return set;
+}
+
+Condition::Test read_rpki_state(const Value& value, const RuleContext& context) {
+  if (context.config.rpki_caches.empty()) value.fail("needs a cache to ask: add an [rpki] table");
+  match::RpkiState state;
+  for (const Value& item : some_items(value)) state.any_of.at(item.one_of(validity_words)) = true;
+  return state;
+}
+
+Condition::Test read_path_patterns(const Value& value, const RuleContext& /*context*/) {
+  match::Path path;
+  for (const Value& item : some_items(value))
+    path.any_of.push_back(item.parsed(parse_path_pattern));
+  return path;
+}
+
+Condition::Test read_prefixes(const Value& value, const RuleContext& context) {
+  return match::PrefixIn{context.lists.read(some_items(value), {})};
+}
+
+Condition::Test read_list_name(const Value& value, const RuleContext& context) {
+  return match::PrefixIn{context.lists.named(value)};
+}
+
+template <typename Match>
+Condition::Test read_asn_match(const Value& value, const RuleContext& /*context*/) {
+  return Match{read_asns(value)};
+}
+
+Condition::Test read_path_length(const Value& value, const RuleContext& /*context*/) {
+  return match::PathLongerThan{value.number<std::uint16_t>()};
+}
+
+Condition::Test read_community_match(const Value& value, const RuleContext& /*context*/) {
+  return match::HasCommunity{read_community_set(value)};
+}
+
+struct ConditionSyntax {
+  std::string_view key;
+  Condition::Test (*read)(const Value&, const RuleContext&);
+};
+
+// What may follow `if.` and `unless.`.
+constexpr auto condition_syntaxes = std::to_array<ConditionSyntax>({
+    {"prefix", read_prefixes},
+    {"prefix_list", read_list_name},
+    {"rpki", read_rpki_state},
+    {"as_path", read_path_patterns},
+    {"path_contains", read_asn_match<match::PathContains>},
+    {"first_as", read_asn_match<match::FirstAs>},
+    {"origin_as", read_asn_match<match::OriginAs>},
+    {"path_longer_than", read_path_length},
+    {"community", read_community_match},
+});
+
+constexpr auto condition_keys = [] {
+  std::array<std::string_view, condition_syntaxes.size()> keys;
+  std::ranges::transform(condition_syntaxes, keys.begin(), &ConditionSyntax::key);
+  return keys;
+}();
+
+std::vector<Condition> read_conditions(const Section& rule, const RuleContext& context) {
+  std::vector<Condition> conditions;
+  for (const bool expected : {true, false}) {
+    const auto table = rule.find(expected ? "if" : "unless");
+    if (!table) continue;
+    if (!table->node().is_table() || table->node().as_table()->empty()) {
+      table->fail(R"(needs a condition, as in if.origin_as = 64501)");
+    }
+    const Section section = table->section(condition_keys);
+    for (const auto& [key, read] : condition_syntaxes) {
+      if (const auto value = section.find(key)) {
+        conditions.push_back({read(*value, context), expected});
+      }
+    }
+  }
+  return conditions;
+}
+
+Changes read_changes(const Section& rule, Asn own_asn) {
+  Changes changes;
+  if (const auto value = rule.find("set_preference")) {
+    changes.preference = value->number<std::uint32_t>();
+  }
+  if (const auto value = rule.find("set_med")) changes.med = value->number<std::uint32_t>();
+  changes.remove_med = rule.flag("remove_med");
+  if (changes.med && changes.remove_med) {
+    rule.require("remove_med").fail("cannot be combined with set_med");
+  }
+  if (const auto value = rule.find("prepend")) {
+    changes.prepend = value->number<std::uint8_t>(1, most_prepends);
+  }
+  if (const auto value = rule.find("remove_communities")) {
+    changes.remove_communities = read_community_set(*value);
+  }
+  auto& large = changes.add_large_communities;
+  for (const Value& item : rule.items("add_communities")) {
+    item.parsed([&](auto text) { parse_community(text, changes.add_communities, large); });
+    if (!large.empty() && large.back() == customer_tag(own_asn)) {
+      item.fail(excerpt(item.text()) + " marks customers' routes, and no rule may add it");
+    }
+  }
+  return changes;
+}
+
+}  // namespace
+
+std::shared_ptr<const Rule> read_rule(const Value& value, const RuleContext& context) {
+  const Section section = value.section(rule_keys);
+  Rule rule{.conditions = read_conditions(section, context),
+            .changes = read_changes(section, context.config.asn)};
+  if (const auto then = section.find("then")) {
+    rule.outcome = static_cast<Outcome>(then->one_of(outcome_words));
+  }
+  if (rule.outcome == Outcome::next_rule && rule.changes.empty()) {
+    value.fail(R"(this rule does nothing: give it a change, or then = "accept" or "reject")");
+  }
+  if (rule.outcome == Outcome::reject && !rule.changes.empty()) {
+    value.fail("a rule that rejects a route cannot also change it");
+  }
+  const auto name = section.find("name");
+  rule.description = fmt::format("rule {} ({})", name ? excerpt(name->text()) : "in " + value.key(),
+                                 value.location());
+  return std::make_shared<const Rule>(std::move(rule));
+}
+
+}  // namespace kestrel::config

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "core/policy/rule.hpp"
+#include "shell/config_file/prefix_lists.hpp"
+
+namespace kestrel::config {
+
+struct RuleContext {
+  PrefixLists& lists;
+  const Config& config;
+};
+
+// Reads one table of `if.*` and `unless.*` conditions, changes, and `then`.
+std::shared_ptr<const Rule> read_rule(const Value& value, const RuleContext& context);
+
+}  // namespace kestrel::config

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+#include "core/policy/patterns.hpp"
+#include "core/policy/prefix_list.hpp"
+
+// The small notations inside strings and list files. Each parser throws Error.
+
+namespace kestrel::config {
+
+Prefix parse_prefix(std::string_view text);
+// "PREFIX [ge LENGTH] [le LENGTH]".
+PrefixRange parse_prefix_range(std::string_view text);
+// With neither bound the prefix itself; else a missing one is as wide as it can be.
+PrefixRange prefix_range(const Prefix& prefix, std::optional<unsigned> shortest,
+                         std::optional<unsigned> longest);
+
+// "64500", "AS64500" or "64512-65534".
+NumberRange parse_asn_range(std::string_view text);
+// Words that are AS ranges, "?" for one AS, or "*" for any number of them.
+PathPattern parse_path_pattern(std::string_view text);
+
+// Adds "100:7", "1:2:3" or a well-known name such as "no-export" to the list of its kind.
+void parse_community(std::string_view text, std::vector<Community>& communities,
+                     std::vector<LargeCommunity>& large_communities);
+// The same, where a field may also be "*" or a range.
+void parse_community_pattern(std::string_view text, CommunitySet& set);
+
+}  // namespace kestrel::config

@@ -1,0 +1,82 @@
+#include "shell/config_file/text_file.hpp"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/stat.h>
+
+#include <system_error>
+
+#include "shell/config_file/error.hpp"
+
+namespace kestrel::config {
+namespace {
+
+constexpr std::size_t block_size = std::size_t{32} * 1024;
+constexpr std::size_t longest_line = std::size_t{64} * 1024;
+
+Error cannot_read(const std::filesystem::path& path, std::string_view why) {
+  return Error{fmt::format("cannot read {}: {}", path.string(), why)};
+}
+
+}  // namespace
+
+// O_NONBLOCK, because opening a pipe would wait for ever.
+TextFile::TextFile(std::filesystem::path path)
+    : path_{std::move(path)}, file_{::open(path_.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK)} {
+  struct stat status{};
+  if (!file_ || ::fstat(file_.get(), &status) < 0) {
+    throw cannot_read(path_, std::generic_category().message(errno));
+  }
+  if (!S_ISREG(status.st_mode)) throw cannot_read(path_, "not a regular file");
+  read_block();
+  if (unread_.contains('\0')) throw cannot_read(path_, "not UTF-8 text; save it as UTF-8");
+  constexpr std::string_view byte_order_mark = "\xef\xbb\xbf";
+  if (unread_.starts_with(byte_order_mark)) unread_.erase(0, byte_order_mark.size());
+}
+
+bool TextFile::read_block() {
+  const std::size_t kept = unread_.size();
+  unread_.resize(kept + block_size);
+  const ssize_t count = ::read(file_.get(), &unread_[kept], block_size);
+  if (count < 0) throw cannot_read(path_, std::generic_category().message(errno));
+  unread_.resize(kept + static_cast<std::size_t>(count));
+  return count > 0;
+}
+
+char TextFile::first_character() const {
+  const std::string_view text = trimmed(unread_);
+  return text.empty() ? '\0' : text.front();
+}
+
+std::string TextFile::read_all(std::size_t limit) {
+  while (read_block()) {
+    if (unread_.size() > limit) {
+      throw cannot_read(path_, fmt::format("larger than {} MiB", limit >> 20U));
+    }
+  }
+  return std::move(unread_);
+}
+
+void TextFile::for_each_line(const std::function<void(std::string_view)>& visit) {
+  std::size_t number = 1;
+  for (bool more = true; more;) {
+    more = read_block();
+    if (!more) unread_ += '\n';
+    std::string_view rest = unread_;
+    try {
+      for (std::size_t end = 0; (end = rest.find('\n')) != std::string_view::npos; ++number) {
+        std::string_view line = trimmed(rest.substr(0, end));
+        rest.remove_prefix(end + 1);
+        if (line.contains('\r')) throw Error{"lines must end with LF or CR LF, not CR alone"};
+        line = trimmed(line.substr(0, line.find('#')));
+        if (!line.empty()) visit(line);
+      }
+      if (rest.size() > longest_line) throw Error{"the line is longer than 64 KiB"};
+    } catch (const Error& error) {
+      throw Error{fmt::format("{}:{}: {}", path_.string(), number, error.what())};
+    }
+    unread_.erase(0, unread_.size() - rest.size());
+  }
+}
+
+}  // namespace kestrel::config

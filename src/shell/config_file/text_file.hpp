@@ -1,0 +1,49 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <string>
+#include <string_view>
+
+#include "core/base/file_descriptor.hpp"
+
+namespace kestrel::config {
+
+// A regular file of UTF-8 text, read in blocks so that its size costs no memory. Throws Error.
+class TextFile {
+ public:
+  explicit TextFile(std::filesystem::path path);
+
+  // The first byte that is not white space, or 0 if the first block has none.
+  [[nodiscard]] char first_character() const;
+  std::string read_all(std::size_t limit);
+  // Visits each line that has content, without its `#` comment and the white space around it.
+  // An Error from `visit` gains the file's name and the line's number.
+  void for_each_line(const std::function<void(std::string_view)>& visit);
+
+ private:
+  bool read_block();
+
+  std::filesystem::path path_;
+  FileDescriptor file_;
+  std::string unread_;
+};
+
+constexpr bool is_blank(char byte) { return byte == ' ' || (byte >= '\t' && byte <= '\r'); }
+
+constexpr std::string_view trimmed(std::string_view text) {
+  while (!text.empty() && is_blank(text.front())) text.remove_prefix(1);
+  while (!text.empty() && is_blank(text.back())) text.remove_suffix(1);
+  return text;
+}
+
+// Removes and returns the first word of trimmed text, which stays trimmed.
+constexpr std::string_view take_word(std::string_view& text) {
+  std::size_t size = 0;
+  while (size < text.size() && !is_blank(text[size])) ++size;
+  const std::string_view word = text.substr(0, size);
+  text = trimmed(text.substr(size));
+  return word;
+}
+
+}  // namespace kestrel::config

@@ -1,0 +1,88 @@
+#include "shell/control/commands.hpp"
+
+#include "shell/control/commands/dumps.hpp"
+#include "shell/control/commands/explain.hpp"
+#include "shell/control/commands/neighbor_actions.hpp"
+#include "shell/control/commands/routes.hpp"
+#include "shell/control/commands/status.hpp"
+#include "shell/control/commands/waiting.hpp"
+#include "shell/control/commands/watch.hpp"
+#include "shell/control/plan/plan.hpp"
+#include "shell/control/usage.hpp"
+
+namespace kestrel::control {
+
+Commands::Commands(Router& router, DaemonHooks daemon)
+    : router_{router}, daemon_{std::move(daemon)}, tracker_{router} {
+  const auto on_router = [&router](auto command) {
+    return std::bind_front(command, std::ref(router));
+  };
+  add("show summary", [this](Request& request) {
+    return show_summary(router_, tracker_, daemon_.is_settled(), request);
+  });
+  add("show neighbors", on_router(show_neighbors));
+  add("show neighbor", on_router(show_neighbor));
+  add("show routes", on_router(show_routes));
+  add("show route", on_router(show_route));
+  add("show received", on_router(show_received));
+  add("show advertised", on_router(show_advertised));
+  add("explain", on_router(explain));
+  add("watch", on_router(watch));
+  add("wait settled", std::bind_front(wait_settled, std::cref(daemon_)));
+  add("wait established", on_router(wait_established));
+  add("plan", [this](Request& request) { return plan(router_, daemon_, candidates_, request); });
+  add("drain", on_router(drain_neighbor));
+  add("disable", on_router(disable_neighbor));
+  add("enable", on_router(enable_neighbor));
+  add("reset", on_router(reset_neighbor));
+  add("refresh", on_router(refresh_neighbor));
+  add("dump mrt", on_router(dump_mrt));
+  add("reload", std::bind_front(&Commands::reload, this));
+  add("dump table", on_router(dump_table));
+  add("track changes", std::bind_front(&Commands::track_changes, this));
+}
+
+void Commands::add(std::string_view name, Handler handler) {
+  const auto* usage = std::ranges::find(usages, name, &Usage::name);
+  assert(usage != usages.end());
+  handlers_[usage->name] = std::move(handler);
+}
+
+Answer Commands::answer(Request& request) {
+  for (const auto& [name, handler] : handlers_) {
+    if (!request.take_command(name)) continue;
+    router_.set_time(Clock::now());
+    return handler(request);
+  }
+  throw CommandError{"unknown command {}; see kestrelctl --help", quote(request.rest())};
+}
+
+Answer Commands::reload(Request& request) const {
+  const bool force = request.take_flag("--force");
+  request.expect_end();
+  const auto outcome = std::make_shared<std::optional<DaemonHooks::Outcome>>();
+  daemon_.reload(force, [wanted = std::weak_ptr{outcome}, wake = request.wake](auto result) {
+    const auto place = wanted.lock();
+    if (!place) return;  // the client has gone
+    *place = std::move(result);
+    wake();
+  });
+  return [outcome, json = request.json](std::string& out, Instant) -> Resume {
+    if (!*outcome) return never;
+    if (!**outcome) throw CommandError{"nothing was changed: {}", (*outcome)->error()};
+    out += json ? "{\"reloaded\":true}\n" : "Reloaded.\n";
+    return finished;
+  };
+}
+
+Answer Commands::track_changes(Request& request) {
+  std::vector<Prefix> exceptions;
+  if (request.take_flag("--except")) {
+    while (!request.at_end()) exceptions.push_back(prefix_in(request.take("PREFIX")));
+  }
+  request.expect_end();
+  tracker_.set_exceptions(exceptions);
+  return answer_with({});
+}
+
+}  // namespace kestrel::control

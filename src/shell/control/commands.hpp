@@ -1,0 +1,33 @@
+#pragma once
+
+#include <map>
+
+#include "shell/control/commands/arguments.hpp"
+#include "shell/control/commands/change_tracker.hpp"
+#include "shell/control/daemon_hooks.hpp"
+#include "shell/control/plan/candidate.hpp"
+#include "shell/control/socket/client.hpp"
+
+namespace kestrel::control {
+
+// Gives each request to its command.
+class Commands {
+ public:
+  Commands(Router& router, DaemonHooks daemon);
+
+  // For commands about the daemon's other parts. The name must be in `usages`.
+  void add(std::string_view name, Handler handler);
+  Answer answer(Request& request);
+
+ private:
+  Answer reload(Request& request) const;
+  Answer track_changes(Request& request);
+
+  Router& router_;
+  DaemonHooks daemon_;
+  ChangeTracker tracker_;
+  CandidateReader candidates_;
+  std::map<std::string_view, Handler> handlers_;
+};
+
+}  // namespace kestrel::control

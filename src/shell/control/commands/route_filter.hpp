@@ -1,0 +1,31 @@
+#pragma once
+
+#include "core/policy/patterns.hpp"
+#include "shell/control/commands/arguments.hpp"
+
+namespace kestrel::control {
+
+// All of them, if there is no `outer`.
+PrefixMask prefixes_within(const std::optional<Prefix>& outer, const PrefixIndex& prefixes,
+                           PrefixGroup group);
+
+// Which routes an operator wants to see. Every condition given must hold.
+class RouteFilter {
+ public:
+  // Takes its options out of the request.
+  RouteFilter(const Router& router, Request& request);
+
+  [[nodiscard]] PrefixMask select(const PrefixIndex& prefixes, PrefixGroup group) const;
+  [[nodiscard]] bool matches(Slot source, const Attributes& attributes) const;
+
+ private:
+  std::optional<Prefix> within_;
+  std::optional<Family> family_;
+  std::optional<Slot> source_;
+  std::optional<NumberRange> origin_as_;
+  std::optional<NumberRange> via_as_;
+  std::optional<CommunitySet> communities_;
+  Asn own_asn_;
+};
+
+}  // namespace kestrel::control

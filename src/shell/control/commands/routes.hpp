@@ -1,0 +1,15 @@
+#pragma once
+
+#include "shell/control/commands/arguments.hpp"
+#include "shell/control/text/route_printer.hpp"
+
+namespace kestrel::control {
+
+Answer show_routes(const Router& router, Request& request);
+Answer show_received(const Router& router, Request& request);
+Answer show_advertised(const Router& router, Request& request);
+
+// `attributes` are the offer's, before or after import.
+ShownRoute shown_offer(const Table& table, OfferId offer, const Attributes& attributes);
+
+}  // namespace kestrel::control

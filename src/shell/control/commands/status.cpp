@@ -1,0 +1,126 @@
+#include "shell/control/commands/status.hpp"
+
+#include "shell/control/text/record.hpp"
+
+namespace kestrel::control {
+namespace {
+
+double in_milliseconds(Duration duration) {
+  return static_cast<double>(duration / std::chrono::microseconds{1}) / 1000;
+}
+
+Record neighbor_record(const Neighbor& neighbor, const std::vector<std::size_t>& backlogs) {
+  const SessionConfig& config = neighbor.config().session;
+  const NeighborHistory& history = neighbor.history();
+  const Session& session = neighbor.session();
+  return {{"name", neighbor.config().name},
+          {"address", to_string(config.address)},
+          {"port", config.port},
+          {"asn", config.asn},
+          {"relationship", to_string(config.relationship)},
+          {"state", to_string(session.state(Clock::now()))},
+          {"enabled", session.is_enabled()},
+          {"draining", neighbor.is_draining()},
+          {"bfd", neighbor.bfd_state() == nullptr ? Record{} : Record(neighbor.bfd_state())},
+          {"received", neighbor.received()},
+          {"accepted", neighbor.accepted()},
+          {"advertised", neighbor.advertised()},
+          {"backlog", neighbor.is_established() ? backlogs[neighbor.slot()] : 0},
+          {"established_count", history.established_count},
+          {"last_up_ns", unix_ns(history.last_up)},
+          {"last_down_ns", unix_ns(history.last_down)},
+          {"updates_received", history.updates_received},
+          {"updates_sent", history.sent.updates},
+          {"last_error", session.last_error()}};
+}
+
+Record connection_record(const Connection& connection) {
+  const Agreement& agreement = connection.agreement;
+  Record families = Record::array();
+  for (const Family family : all_families) {
+    if (agreement.families[family]) families.push_back(to_string(family));
+  }
+  return {{"id", to_string(agreement.theirs.id)},
+          {"local", to_string(connection.link.local)},
+          {"remote", to_string(connection.link.remote)},
+          {"hold_time", agreement.hold_time.count()},
+          {"families", families},
+          {"four_byte_as", agreement.dialect.four_byte_as},
+          {"extended_messages", agreement.theirs.extended_messages},
+          {"round_trip_ms", in_milliseconds(connection.round_trip())}};
+}
+
+}  // namespace
+
+Answer show_summary(const Router& router, const ChangeTracker& tracker, bool is_settled,
+                    Request& request) {
+  request.expect_end();
+  NeighborHistory total;
+  std::size_t established = 0;
+  Duration latest_keepalive{};
+  for (const auto& neighbor : router.neighbors()) {
+    established += neighbor->is_established() ? 1 : 0;
+    total.updates_received += neighbor->history().updates_received;
+    total.sent.updates += neighbor->history().sent.updates;
+    total.sent.prefixes += neighbor->history().sent.prefixes;
+    latest_keepalive = std::max(latest_keepalive, neighbor->session().latest_keepalive());
+  }
+  Record summary{{"asn", router.config().asn},
+                 {"id", to_string(router.config().id)},
+                 {"neighbors", router.neighbors().size()},
+                 {"established", established},
+                 {"routes", router.rib().installer.installed_count()},
+                 {"changes", router.rib().installer.change_count()},
+                 {"settled", is_settled},
+                 {"last_change_ns", unix_ns(tracker.last_change())},
+                 {"last_tracked_change_ns", unix_ns(tracker.last_tracked_change())},
+                 {"updates_received", total.updates_received},
+                 {"updates_sent", total.sent.updates},
+                 {"prefixes_sent", total.sent.prefixes},
+                 {"latest_keepalive_ms", in_milliseconds(latest_keepalive)}};
+  if (const auto& kernel = router.rib().kernel) {
+    const KernelTable::Counts counts = kernel->counts(router.rib().installer.installed_count());
+    summary.update({{"kernel_routes", counts.routes},
+                    {"kernel_behind", counts.behind},
+                    {"kernel_refused", counts.refused}});
+  }
+  return answer_with(describe(summary, request.json));
+}
+
+Answer show_neighbors(const Router& router, Request& request) {
+  request.expect_end();
+  const std::vector<std::size_t> backlogs = router.rib().exporter.backlogs();
+  std::vector<Record> records;
+  for (const auto& neighbor : router.neighbors()) {
+    Record& record = records.emplace_back(neighbor_record(*neighbor, backlogs));
+    if (request.json) continue;
+    record["since_ns"] = std::max(record["last_up_ns"], record["last_down_ns"]).get<std::int64_t>();
+    if (neighbor->is_draining()) record["state"] = "draining";
+    if (!neighbor->session().is_enabled()) record["state"] = "disabled";
+  }
+  return answer_with(tabulate(records,
+                              {{"NEIGHBOR", "name"},
+                               {"AS", "asn"},
+                               {"RELATIONSHIP", "relationship"},
+                               {"STATE", "state"},
+                               {"CHANGED", "since_ns"},
+                               {"RECEIVED", "received"},
+                               {"ACCEPTED", "accepted"},
+                               {"ADVERTISED", "advertised"},
+                               {"BACKLOG", "backlog"},
+                               {"LAST ERROR", "last_error"}},
+                              request.json));
+}
+
+Answer show_neighbor(const Router& router, Request& request) {
+  const Neighbor& neighbor = neighbor_in(router, request.take("NEIGHBOR"));
+  request.expect_end();
+  Record record = neighbor_record(neighbor, router.rib().exporter.backlogs());
+  record["max_prefixes"] = prefix_limit(neighbor.config());
+  if (const Connection* connection = neighbor.session().established()) {
+    record.update(connection_record(*connection));
+  }
+  return answer_with(describe(record, request.json));
+}
+
+}  // namespace kestrel::control

@@ -1,0 +1,112 @@
+#include "shell/control/commands/watch.hpp"
+
+#include "shell/control/commands/route_filter.hpp"
+#include "shell/control/commands/routes.hpp"
+#include "shell/control/text/record.hpp"
+#include "shell/io/unix_time.hpp"
+#include "shell/monitor/changed_prefixes.hpp"
+#include "shell/monitor/subscriber.hpp"
+
+namespace kestrel::control {
+namespace {
+
+constexpr std::size_t most_session_news = 1 << 20;  // bytes; sessions' events cannot collapse
+
+std::string time_of_day(Instant instant) {
+  const auto milliseconds = unix_time(instant) / Milliseconds{1};
+  return fmt::format("{:02}:{:02}:{:02}.{:03}Z", milliseconds / 3'600'000 % 24,
+                     milliseconds / 60'000 % 60, milliseconds / 1000 % 60, milliseconds % 1000);
+}
+
+class Watcher : private monitor::Subscriber {
+ public:
+  Watcher(Router& router, Request& request)
+      : Subscriber{router, request.wake},
+        rib_{router.rib()},
+        json_{request.json},
+        wants_routes_{!request.take_flag("--sessions")},
+        printer_{json_},
+        session_news_{json_ ? "{\"event\":\"watching\"}\n" : "Watching. Ctrl-C ends it.\n"} {
+    if (const auto word = request.take_option("--within")) within_ = prefix_in(*word);
+    request.expect_end();
+  }
+
+  Resume tell(std::string& out, Instant now) {
+    if (has_fallen_behind())
+      throw CommandError{"the watch fell too far behind, and missed changes"};
+    out += std::exchange(session_news_, {});
+    if (rib_.has_dead_routes()) return now;
+    while (!changed_.empty()) {
+      if (out.size() >= bytes_in_a_slice) return now;
+      tell_routes(changed_.take(), now, out);
+    }
+    caught_up();
+    return never;
+  }
+
+ private:
+  void neighbor_up(const Neighbor& neighbor) override { note_session(neighbor, "up", ""); }
+  void neighbor_down(const Neighbor& neighbor) override {
+    note_session(neighbor, "down", neighbor.session().last_error());
+  }
+  void route_changed(const RouteChange& change) override {
+    if (!wants_routes_) return;
+    const PrefixMask wanted = prefixes_within(within_, rib_.table.prefixes, change.group);
+    if (wanted == 0) return;
+    changed_.mark({change.group.page, wanted});
+    have_news();
+  }
+  [[nodiscard]] PrefixMask unreported(PageId page) const override { return changed_.in_page(page); }
+
+  void note_session(const Neighbor& neighbor, std::string_view event, const std::string& reason) {
+    if (session_news_.size() > most_session_news) {
+      fall_behind();
+      return;
+    }
+    const NeighborConfig& config = neighbor.config();
+    const Instant now = Clock::now();
+    session_news_ +=
+        json_ ? json_line({{"event", event},
+                           {"time_ns", unix_ns(now)},
+                           {"name", config.name},
+                           {"address", to_string(config.session.address)},
+                           {"reason", reason}})
+              : fmt::format("{} {:9} {}{}{}\n", time_of_day(now), event, to_text(config.name),
+                            reason.empty() ? "" : ": ", to_text(reason));
+    have_news();
+  }
+
+  void tell_routes(PrefixGroup group, Instant now, std::string& out) {
+    const Table& table = rib_.table;
+    for_each_row(table, group, [&](PrefixGroup part, RowIndex /*row*/) {
+      const OfferId offer = table.installed(prefix_id(part.page, lowest_bit(part.prefixes)));
+      const char* event = offer == OfferId::none ? "withdrawn" : "route";
+      printer_.set_lead(json_ ? fmt::format(R"("event":"{}","time_ns":{},)", event, unix_ns(now))
+                              : fmt::format("{} {:9} ", time_of_day(now), event));
+      if (offer == OfferId::none) {
+        printer_.set_no_route();
+      } else {
+        table.unpack(offer, attributes_);
+        printer_.set_route(shown_offer(table, offer, attributes_));
+      }
+      printer_.print(table.prefixes, part, out);
+    });
+  }
+
+  const Rib& rib_;
+  bool json_;
+  bool wants_routes_;
+  std::optional<Prefix> within_;
+  RoutePrinter printer_;
+  Attributes attributes_;
+  std::string session_news_;
+  monitor::ChangedPrefixes changed_;
+};
+
+}  // namespace
+
+Answer watch(Router& router, Request& request) {
+  return std::bind_front(&Watcher::tell, std::make_unique<Watcher>(router, request));
+}
+
+}  // namespace kestrel::control

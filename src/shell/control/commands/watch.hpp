@@ -1,0 +1,10 @@
+#pragma once
+
+#include "shell/control/commands/arguments.hpp"
+
+namespace kestrel::control {
+
+// Reports sessions and installed routes as they change, until the client leaves.
+Answer watch(Router& router, Request& request);
+
+}  // namespace kestrel::control

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <atomic>
+#include <thread>
+
+#include "core/config/config.hpp"
+
+namespace kestrel::control {
+
+// A configuration file that is read on trial.
+struct Candidate {
+  struct OwnRoute {
+    Prefix prefix;
+    const OriginatedGroup* group = nullptr;  // null if it is no longer originated
+  };
+
+  std::atomic<bool> is_read = false;  // until then, the rest belongs to the reading thread
+  std::string error;
+  std::shared_ptr<const Config> config;
+  // Sorted: where origination differs from the running configuration's, and the default routes.
+  std::vector<OwnRoute> own_changes;
+};
+
+// Reads candidates on a thread, so that a large one delays no keepalive; and one at a time, since
+// each may take as much memory as the running configuration.
+class CandidateReader {
+ public:
+  // Throws CommandError while the last one is in use.
+  std::shared_ptr<const Candidate> read(const std::filesystem::path& path,
+                                        std::shared_ptr<const Config> running);
+
+ private:
+  std::weak_ptr<const Candidate> last_;
+  std::jthread thread_;
+};
+
+}  // namespace kestrel::control

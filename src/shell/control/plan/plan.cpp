@@ -1,0 +1,190 @@
+#include "shell/control/plan/plan.hpp"
+
+#include "shell/control/plan/forecast.hpp"
+#include "shell/control/plan/session_fates.hpp"
+#include "shell/control/text/record.hpp"
+
+namespace kestrel::control {
+namespace {
+
+constexpr std::size_t routes_shown = 20;
+constexpr Milliseconds slice_length{1};
+
+class Plan {
+ public:
+  Plan(const Router& router, const DaemonHooks& daemon, std::shared_ptr<const Candidate> candidate,
+       bool json, bool shows_all)
+      : router_{router},
+        table_{router.rib().table},
+        daemon_{daemon},
+        running_{router.settings().config},
+        candidate_{std::move(candidate)},
+        json_{json},
+        shows_all_{shows_all} {}
+
+  Resume advance(std::string& out, Instant now) {
+    if (is_told_) {
+      const auto accepted = daemon_.check_reload(*candidate_->config, false);
+      if (!accepted) throw CommandError{"a reload would be refused: {}", accepted.error()};
+      return finished;
+    }
+    if (!candidate_->is_read) return now + Milliseconds{1};
+    if (!candidate_->config) throw CommandError{"{}", candidate_->error};
+    if (running_ != router_.settings().config) throw CommandError{"a reload overtook the plan"};
+    if (router_.rib().has_dead_routes()) return now;
+    if (!forecast_)
+      forecast_.emplace(router_, candidate_->config, std::bind_front(&Plan::move, this));
+    forecast_->follow_sessions();
+    const Instant until = Clock::now() + slice_length;
+    bool has_more = true;
+    while (has_more && Clock::now() < until) has_more = step();
+    out += std::exchange(moves_, {});
+    if (!has_more) out += json_ ? conclusion_as_json() : conclusion_as_text();
+    is_told_ = !has_more;
+    return now;
+  }
+
+ private:
+  bool step() {
+    if (next_own_ < candidate_->own_changes.size()) {
+      add_own_route(candidate_->own_changes[next_own_++]);
+    } else if (next_page_ < table_.page_count()) {
+      add_page(next_page_++);
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  void add_own_route(const Candidate::OwnRoute& route) {
+    std::vector<std::uint32_t> words;
+    if (route.group != nullptr) {
+      Originator::pack_own(*route.group, words);
+    } else if (route.prefix.length() == 0 && Originator::wants_default(*candidate_->config)) {
+      Originator::pack_default(words);
+    }
+    Forecast::Sample sample{.prefixes = {&route.prefix, 1}, .wanted = 1, .own_offer = words};
+    if (const PrefixId id = table_.prefixes.find(route.prefix); id != PrefixIndex::absent) {
+      sample.page = &table_.page(page_of(id));
+      sample.row = sample.page->row_at(place_of(id));
+    }
+    forecast_->add(sample);
+  }
+
+  void add_page(PageId id) {
+    const RoutePage& page = table_.page(id);
+    std::array<Prefix, page_size> prefixes;
+    PrefixMask wanted = ~page.members(no_row);
+    for (const unsigned place : SetBits{wanted}) {
+      prefixes[place] = table_.prefixes.prefix(prefix_id(id, place));
+      if (std::ranges::binary_search(candidate_->own_changes, prefixes[place], {},
+                                     &Candidate::OwnRoute::prefix)) {
+        wanted &= ~bit(place);
+      }
+    }
+    for (RowIndex row = 0; row < page.row_count(); ++row) {
+      forecast_->add({prefixes, page.members(row) & wanted, &page, row});
+    }
+  }
+
+  [[nodiscard]] Record name_of(std::optional<Slot> source) const {
+    if (!source) return {};
+    return *source == local_slot ? "(our own)" : router_.neighbor_at(*source)->config().name;
+  }
+
+  void move(const Prefix& prefix, std::optional<Slot> from, std::optional<Slot> to) {
+    if (++move_count_ > routes_shown && !shows_all_) return;
+    const char* if_installed = to ? "moved" : "lost";
+    const char* change = from ? if_installed : "gained";
+    moves_ += json_ ? json_line({{"kind", "route"},
+                                 {"prefix", to_string(prefix)},
+                                 {"change", change},
+                                 {"from", name_of(from)},
+                                 {"to", name_of(to)}})
+                    : fmt::format("{:6} {:20} {} -> {}\n", change, to_string(prefix),
+                                  from ? to_text(name_of(from)) : "no route",
+                                  to ? to_text(name_of(to)) : "no route");
+  }
+
+  // Only the neighbors for which something changes.
+  [[nodiscard]] std::vector<Record> neighbor_records() const {
+    constexpr std::array kinds{"kept", "reset", "closed", "added", "removed"};
+    std::vector<Record> records;
+    for (const SessionFate& fate : session_fates(router_, *candidate_->config)) {
+      const auto [in, out] = forecast_->tally(fate);
+      const std::size_t changes = in.gained + in.lost + out.gained + out.lost + out.changed;
+      if (fate.kind == SessionFate::Kind::kept && changes == 0) continue;
+      records.push_back({{"kind", "neighbor"},
+                         {"name", fate.name},
+                         {"session", kinds.at(std::to_underlying(fate.kind))},
+                         {"reason", fate.reason},
+                         {"accepted_gained", in.gained},
+                         {"accepted_lost", in.lost},
+                         {"advertised_gained", out.gained},
+                         {"advertised_lost", out.lost},
+                         {"advertised_changed", out.changed}});
+    }
+    return records;
+  }
+
+  [[nodiscard]] std::string conclusion_as_json() const {
+    const Tally& routes = forecast_->routes();
+    return tabulate(neighbor_records(), {}, true) + json_line({{"kind", "total"},
+                                                               {"gained", routes.gained},
+                                                               {"lost", routes.lost},
+                                                               {"moved", routes.changed}});
+  }
+
+  [[nodiscard]] std::string conclusion_as_text() const {
+    const Tally& routes = forecast_->routes();
+    const std::vector<Record> records = neighbor_records();
+    if (records.empty() && move_count_ == 0) return "No session or route would change.\n";
+    std::string text;
+    if (move_count_ > routes_shown && !shows_all_) {
+      text = fmt::format("... and {} more; --all lists them.\n", move_count_ - routes_shown);
+    }
+    text += fmt::format("Installed routes: {} gained, {} lost, {} moved to another neighbor.\n",
+                        routes.gained, routes.lost, routes.changed);
+    if (records.empty()) return text;
+    return text + '\n' +
+           tabulate(records,
+                    {{"NEIGHBOR", "name"},
+                     {"SESSION", "session"},
+                     {"+ACCEPTED", "accepted_gained"},
+                     {"-ACCEPTED", "accepted_lost"},
+                     {"+ADVERTISED", "advertised_gained"},
+                     {"-ADVERTISED", "advertised_lost"},
+                     {"ALTERED", "advertised_changed"},
+                     {"REASON", "reason"}},
+                    false);
+  }
+
+  const Router& router_;
+  const Table& table_;
+  const DaemonHooks& daemon_;
+  std::shared_ptr<const Config> running_;
+  std::shared_ptr<const Candidate> candidate_;
+  bool json_;
+  bool shows_all_;
+  std::optional<Forecast> forecast_;
+  std::size_t next_own_ = 0;
+  PageId next_page_ = 0;
+  std::string moves_;
+  std::size_t move_count_ = 0;
+  bool is_told_ = false;
+};
+
+}  // namespace
+
+Answer plan(const Router& router, const DaemonHooks& daemon, CandidateReader& reader,
+            Request& request) {
+  const bool shows_all = request.take_flag("--all");
+  const std::filesystem::path path = request.at_end() ? daemon.config_path : request.take("FILE");
+  request.expect_end();
+  auto candidate = reader.read(path, router.settings().config);
+  return std::bind_front(
+      &Plan::advance,
+      std::make_unique<Plan>(router, daemon, std::move(candidate), request.json, shows_all));
+}
+
+}  // namespace kestrel::control

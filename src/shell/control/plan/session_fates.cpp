@@ -1,0 +1,66 @@
+#include "shell/control/plan/session_fates.hpp"
+
+#include <fmt/format.h>
+
+namespace kestrel::control {
+namespace {
+
+using enum SessionFate::Kind;
+
+std::string changed_keys(const Config& running, const Config& candidate, const SessionConfig& old,
+                         const SessionConfig& next) {
+  std::vector<std::string_view> keys;
+  const auto compare = [&](std::string_view key, auto member) {
+    if (old.*member != next.*member) keys.push_back(key);
+  };
+  if (running.asn != candidate.asn) keys.emplace_back("router.asn");
+  if (running.id != candidate.id) keys.emplace_back("router.id");
+  compare("address", &SessionConfig::address);
+  compare("port", &SessionConfig::port);
+  compare("local_address", &SessionConfig::local_address);
+  compare("interface", &SessionConfig::interface);
+  compare("asn", &SessionConfig::asn);
+  compare("id", &SessionConfig::id);
+  compare("relationship", &SessionConfig::relationship);
+  compare("hold_time", &SessionConfig::hold_time);
+  compare("families", &SessionConfig::families);
+  compare("password", &SessionConfig::password);
+  compare("ttl_security", &SessionConfig::ttl_security);
+  return fmt::format("changed: {}", fmt::join(keys, ", "));
+}
+
+SessionFate fate_of(const Config& running, const Config& candidate, const Neighbor& neighbor,
+                    const NeighborConfig& next) {
+  const SessionConfig& old = neighbor.config().session;
+  SessionFate fate{next.name, kept, {}, &neighbor, &next};
+  if (old != next.session || running.asn != candidate.asn || running.id != candidate.id) {
+    fate.kind = reset;
+    fate.reason = changed_keys(running, candidate, old, next.session);
+  }
+  if (old.address != next.session.address || old.asn != next.session.asn) fate.successor = nullptr;
+  if (fate.successor != nullptr && neighbor.received() > prefix_limit(next)) {
+    return {next.name, closed,
+            fmt::format("its {} prefixes exceed max_prefixes", neighbor.received()), &neighbor};
+  }
+  return fate;
+}
+
+}  // namespace
+
+std::vector<SessionFate> session_fates(const Router& router, const Config& candidate) {
+  const std::vector<Neighbor*> predecessors = router.predecessors(candidate);
+  std::vector<SessionFate> fates;
+  for (std::size_t i = 0; i < predecessors.size(); ++i) {
+    const NeighborConfig& next = candidate.neighbors[i];
+    fates.push_back(predecessors[i] != nullptr
+                        ? fate_of(router.config(), candidate, *predecessors[i], next)
+                        : SessionFate{.name = next.name, .kind = added, .successor = &next});
+  }
+  for (const auto& neighbor : router.neighbors()) {
+    if (std::ranges::find(predecessors, neighbor.get()) != predecessors.end()) continue;
+    fates.push_back({neighbor->config().name, removed, {}, neighbor.get()});
+  }
+  return fates;
+}
+
+}  // namespace kestrel::control

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "core/router/router.hpp"
+
+namespace kestrel::control {
+
+// What a reload would do to one configured neighbor.
+struct SessionFate {
+  enum class Kind : std::uint8_t { kept, reset, closed, added, removed };
+
+  std::string name;
+  Kind kind = Kind::kept;
+  std::string reason;
+  const Neighbor* neighbor = nullptr;  // null if added
+  // Null if it would be gone, or another router would be behind it.
+  const NeighborConfig* successor = nullptr;
+};
+
+std::vector<SessionFate> session_fates(const Router& router, const Config& candidate);
+
+}  // namespace kestrel::control

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "shell/control/answer.hpp"
+
+namespace kestrel::control {
+
+// A command's words, which its handler takes one by one. Every member throws CommandError.
+class Request {
+ public:
+  explicit Request(std::string_view line);
+
+  // Takes the command's name if the words begin with it.
+  bool take_command(std::string_view name);
+  bool take_flag(std::string_view name);
+  std::optional<std::string_view> take_option(std::string_view name);
+  std::optional<Duration> take_seconds(std::string_view option);
+  // `what` names it in the error if it is missing.
+  std::string_view take(std::string_view what);
+  // Call it before acting, so that a mistyped command does nothing.
+  void expect_end() const;
+  [[nodiscard]] bool at_end() const { return next_ == words_.size(); }
+  [[nodiscard]] std::string rest() const;
+
+  bool json = false;
+  // Has the answer asked for more at once. Valid for as long as the answer lives.
+  std::function<void()> wake;
+
+ private:
+  std::vector<char> text_;
+  std::vector<std::string_view> words_;
+  std::size_t next_ = 0;
+};
+
+// Shortened and in quotes, for an error message.
+std::string quote(std::string_view word);
+
+}  // namespace kestrel::control

@@ -1,0 +1,124 @@
+#include "shell/control/socket/client.hpp"
+
+#include <sys/socket.h>
+
+#include <boost/endian/conversion.hpp>
+
+namespace kestrel::control {
+namespace {
+
+constexpr Seconds request_wait{30};
+
+std::size_t begin_frame(FrameKind kind, std::string& out) {
+  out.append(frame_header_size, static_cast<char>(kind));
+  return out.size();
+}
+
+void end_frame(std::size_t payload_start, std::string& out) {
+  boost::endian::store_little_u32(reinterpret_cast<std::uint8_t*>(out.data()) + payload_start - 4,
+                                  out.size() - payload_start);
+}
+
+void append_frame(FrameKind kind, std::string_view payload, std::string& out) {
+  const std::size_t start = begin_frame(kind, out);
+  out += payload;
+  end_frame(start, out);
+}
+
+}  // namespace
+
+Client::Client(EventLoop& loop, FileDescriptor socket, const Handler& handler,
+               std::function<void(Client&)> on_finished)
+    : socket_{std::move(socket)},
+      handler_{handler},
+      on_finished_{std::move(on_finished)},
+      watch_{loop, socket_.get(), EPOLLIN, [this](std::uint32_t events) { take_turn(events); }},
+      timer_{loop, [this] { watch_.set_events(EPOLLOUT); }} {
+  timer_.set(stalled_since_ + request_wait);
+}
+
+void Client::take_turn(std::uint32_t events) {
+  const bool has_hung_up = (events & (EPOLLHUP | EPOLLERR)) != 0 && (answer_ || has_ended_);
+  if (has_hung_up || !advance()) std::exchange(on_finished_, {})(*this);
+}
+
+bool Client::advance() {
+  const Instant now = Clock::now();
+  try {
+    if (!answer_ && !has_ended_ && !read_request(now)) return false;
+    if (answer_ && output_.empty()) produce(now);
+  } catch (const std::runtime_error& error) {
+    output_.clear();
+    end_with(FrameKind::failure, error.what());
+  }
+  return (!answer_ && !has_ended_) || send(now);
+}
+
+bool Client::read_request(Instant now) {
+  std::array<char, 16 << 10> block;
+  const ssize_t count = recv(socket_.get(), block.data(), block.size(), 0);
+  if (count < 0 && errno != EAGAIN) return false;
+  const std::string_view bytes{block.data(), static_cast<std::size_t>(std::max<ssize_t>(count, 0))};
+  const std::size_t end = bytes.find('\n');
+  input_ += bytes.substr(0, end);
+  if (input_.size() > largest_request) {
+    throw CommandError{"a request may have at most {} MiB", largest_request >> 20};
+  }
+  if (end == std::string_view::npos && count != 0) {
+    if (now < stalled_since_ + request_wait) return true;
+    throw CommandError{"no whole request arrived in {} s", request_wait.count()};
+  }
+  Request request{std::exchange(input_, {})};
+  request.wake = [this] {
+    resume_at_ = {};  // in case a slice is still on its way out
+    watch_.set_events(EPOLLOUT);
+  };
+  answer_ = handler_(request);
+  return true;
+}
+
+void Client::produce(Instant now) {
+  const std::size_t start = begin_frame(FrameKind::output, output_);
+  const Resume resume = answer_(output_, now);
+  end_frame(start, output_);
+  if (output_.size() == start && now < last_sent_ + heartbeat_interval) output_.clear();
+  if (resume) {
+    resume_at_ = *resume;
+  } else {
+    end_with(FrameKind::success, {});
+  }
+}
+
+void Client::end_with(FrameKind kind, std::string_view message) {
+  append_frame(kind, message, output_);
+  answer_ = nullptr;
+  has_ended_ = true;
+}
+
+bool Client::send(Instant now) {
+  if (!output_.empty()) {
+    const ssize_t count =
+        ::send(socket_.get(), output_.data() + sent_, output_.size() - sent_, MSG_NOSIGNAL);
+    if (count < 0 && errno != EAGAIN) return false;
+    sent_ += std::max<ssize_t>(count, 0);
+    last_sent_ = now;
+  }
+  if (sent_ == output_.size()) {
+    if (has_ended_) return false;
+    output_.clear();
+    sent_ = 0;
+  }
+  const bool is_waiting = output_.empty() && resume_at_ > now;
+  stalled_since_ = is_waiting ? never : now;
+  watch_.set_events(is_waiting ? 0U : EPOLLOUT);
+  timer_.set(is_waiting ? std::min(resume_at_, last_sent_ + heartbeat_interval) : never);
+  return true;
+}
+
+void refuse_client(const FileDescriptor& socket, std::string_view reason) {
+  std::string frame;
+  append_frame(FrameKind::failure, reason, frame);
+  send(socket.get(), frame.data(), frame.size(), MSG_NOSIGNAL);
+}
+
+}  // namespace kestrel::control

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "shell/control/request.hpp"
+#include "shell/control/socket/protocol.hpp"
+#include "shell/io/event_loop.hpp"
+
+namespace kestrel::control {
+
+using Handler = std::function<Answer(Request&)>;
+
+// The daemon's end of one control connection. It does one slice in each round of the loop.
+class Client {
+ public:
+  // `on_finished` may destroy the client.
+  Client(EventLoop& loop, FileDescriptor socket, const Handler& handler,
+         std::function<void(Client&)> on_finished);
+
+  // Since when the other end has neither sent its request nor taken output.
+  [[nodiscard]] Instant stalled_since() const { return stalled_since_; }
+
+ private:
+  // These return false once the connection is over.
+  bool advance();
+  bool read_request(Instant now);
+  bool send(Instant now);
+
+  void produce(Instant now);
+  void end_with(FrameKind kind, std::string_view message);
+  void take_turn(std::uint32_t events);
+
+  FileDescriptor socket_;
+  const Handler& handler_;
+  std::function<void(Client&)> on_finished_;
+  EventLoop::Watch watch_;
+  EventLoop::Timer timer_;
+  std::string input_;
+  std::string output_;
+  std::size_t sent_ = 0;
+  Answer answer_;
+  bool has_ended_ = false;
+  Instant resume_at_;
+  Instant last_sent_ = Clock::now();
+  Instant stalled_since_ = last_sent_;
+};
+
+void refuse_client(const FileDescriptor& socket, std::string_view reason);
+
+}  // namespace kestrel::control

@@ -1,0 +1,94 @@
+#include "shell/io/event_loop.hpp"
+
+#include <sys/eventfd.h>
+
+#include <algorithm>
+
+#include "shell/io/system_error.hpp"
+
+namespace kestrel {
+
+EventLoop::Watch::Watch(EventLoop& loop, int descriptor, std::uint32_t events, Handler handler)
+    : loop_{loop}, descriptor_{descriptor}, events_{events}, token_{loop.next_token_++} {
+  control(EPOLL_CTL_ADD);
+  loop_.handlers_.emplace(token_, std::make_shared<Handler>(std::move(handler)));
+}
+
+EventLoop::Watch::~Watch() {
+  epoll_ctl(loop_.epoll_.get(), EPOLL_CTL_DEL, descriptor_, nullptr);
+  loop_.handlers_.erase(token_);
+}
+
+void EventLoop::Watch::set_events(std::uint32_t events) {
+  if (std::exchange(events_, events) != events) control(EPOLL_CTL_MOD);
+}
+
+void EventLoop::Watch::control(int operation) {
+  epoll_event event{.events = events_, .data = {.u64 = token_}};
+  checked(epoll_ctl(loop_.epoll_.get(), operation, descriptor_, &event), "epoll_ctl");
+}
+
+void EventLoop::Timer::set(Instant deadline) {
+  if (entry_) loop_.timers_.erase(*entry_);
+  entry_.reset();
+  if (deadline != never) entry_ = loop_.timers_.emplace(deadline, this);
+}
+
+EventLoop::EventLoop()
+    : epoll_{checked(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")},
+      wake_{checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")},
+      wake_watch_{*this, wake_.get(), EPOLLIN, [this](std::uint32_t) { run_posted(); }} {}
+
+void EventLoop::run_once(Instant deadline) {
+  if (!timers_.empty()) deadline = std::min(deadline, timers_.begin()->first);
+  const Instant now = Clock::now();
+  const Duration wait = std::clamp(deadline, now, now + std::chrono::hours{1}) - now;
+  ready_.resize(handlers_.size());
+  const int count = epoll_wait(epoll_.get(), ready_.data(), static_cast<int>(ready_.size()),
+                               static_cast<int>(std::chrono::ceil<Milliseconds>(wait).count()));
+  for (int i = 0; i < count; ++i) {
+    const std::uint64_t token = ready_[i].data.u64;
+    const auto found = handlers_.find(token);
+    if (found == handlers_.end()) continue;
+    const std::shared_ptr<Handler> handler = found->second;  // it may destroy its own watch
+    (*handler)(ready_[i].events);
+  }
+  run_timers();
+}
+
+void EventLoop::run_timers() {
+  if (timers_.empty()) return;
+  const Instant now = Clock::now();
+  // The count keeps a timer that sets itself to the past from holding the loop.
+  for (std::size_t left = timers_.size(); left > 0 && !timers_.empty(); --left) {
+    const auto [deadline, timer] = *timers_.begin();
+    if (deadline > now) break;
+    timer->set(never);
+    const std::function<void()> on_expiry = timer->on_expiry_;  // it may destroy its own timer
+    on_expiry();
+  }
+}
+
+void EventLoop::post(std::function<void()> task) {
+  Posted* posted = std::make_unique<Posted>(Posted{std::move(task), posted_.load()}).release();
+  while (!posted_.compare_exchange_weak(posted->earlier, posted)) {
+  }
+  eventfd_write(wake_.get(), 1);
+}
+
+std::vector<std::unique_ptr<EventLoop::Posted>> EventLoop::take_posted() {
+  std::vector<std::unique_ptr<Posted>> taken;
+  for (Posted* posted = posted_.exchange(nullptr); posted != nullptr; posted = posted->earlier) {
+    taken.emplace_back(posted);
+  }
+  std::ranges::reverse(taken);
+  return taken;
+}
+
+void EventLoop::run_posted() {
+  eventfd_t count = 0;
+  eventfd_read(wake_.get(), &count);
+  for (const auto& posted : take_posted()) posted->task();
+}
+
+}  // namespace kestrel

@@ -1,0 +1,26 @@
+#include "shell/io/tcp.hpp"
+
+#include <netinet/in.h>
+
+#include <cerrno>
+
+namespace kestrel {
+
+FileDescriptor open_tcp_socket(Family family) {
+  return FileDescriptor{
+      socket(socket_domain(family), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)};
+}
+
+bool begin_connect(const FileDescriptor& socket, const SocketAddress& remote) {
+  return connect(socket.get(), remote.get(), remote.size) == 0 || errno == EINPROGRESS;
+}
+
+bool begin_listen(const FileDescriptor& socket, const Endpoint& local) {
+  set_option(socket.get(), SOL_SOCKET, SO_REUSEADDR, 1);
+  set_option(socket.get(), IPPROTO_IP, IP_FREEBIND, 1);
+  const SocketAddress address{local};
+  return bind(socket.get(), address.get(), address.size) == 0 &&
+         listen(socket.get(), SOMAXCONN) == 0;
+}
+
+}  // namespace kestrel

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "core/base/file_descriptor.hpp"
+#include "shell/io/socket_address.hpp"
+
+// Non-blocking TCP sockets. On failure these return no descriptor or false, with errno set.
+
+namespace kestrel {
+
+FileDescriptor open_tcp_socket(Family family);
+// The socket becomes writable once the outcome is known.
+bool begin_connect(const FileDescriptor& socket, const SocketAddress& remote);
+// The address may be tentative or yet to come, as at boot.
+bool begin_listen(const FileDescriptor& socket, const Endpoint& local);
+
+}  // namespace kestrel

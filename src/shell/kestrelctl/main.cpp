@@ -1,0 +1,74 @@
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <span>
+
+#include "core/config/config.hpp"
+#include "shell/control/usage.hpp"
+#include "shell/kestrelctl/conversation.hpp"
+
+namespace kestrel::ctl {
+namespace {
+
+std::string command_help() {
+  std::string help = "Commands:\n";
+  for (const control::Usage& usage : control::usages) {
+    constexpr std::size_t width = 38;
+    const std::string form = fmt::format("  {} {}", usage.name, usage.arguments);
+    help += form.size() < width ? fmt::format("{:{}}", form, width)
+                                : fmt::format("{}\n{:{}}", form, "", width);
+    help += fmt::format("{}\n", usage.summary);
+  }
+  return fmt::format("{}\n{}", help, control::usage_notes);
+}
+
+// What only this end can know.
+void prepare(std::vector<std::string>& words) {
+  if (words[0] == "dump" && isatty(STDOUT_FILENO) != 0) {
+    throw std::runtime_error{"a dump is binary; send it to a file or a pipe"};
+  }
+  if (words[0] != "plan") return;
+  for (std::string& word : std::span{words}.subspan(1)) {
+    if (!word.starts_with('-')) word = std::filesystem::absolute(word);
+  }
+}
+
+int run(int argc, char** argv) {
+  Command command{.socket = Config{}.control};
+  unsigned patience = command.patience.count();
+  CLI::App app{"Asks or instructs one running Kestrel router.", "kestrelctl"};
+  app.set_version_flag("--version", "kestrelctl " KESTREL_VERSION);
+  app.add_option("-s,--socket", command.socket, "The router's control socket")
+      ->type_name("PATH")
+      ->envname("KESTREL_SOCKET")
+      ->capture_default_str();
+  app.add_flag("-j,--json", command.json, "Print JSON Lines");
+  app.add_option("--patience", patience, "Give up on a daemon that is silent for this long")
+      ->type_name("SECONDS")
+      ->check(CLI::Range(3, 86400))
+      ->capture_default_str();
+  app.allow_extras()->footer(command_help);
+  CLI11_PARSE(app, argc, argv);
+  command.words = app.remaining();
+  command.patience = Seconds{patience};
+  if (command.words.empty() || command.words[0] == "help") {
+    fmt::print(command.words.empty() ? stderr : stdout, "{}", app.help());
+    return command.words.empty() ? EXIT_FAILURE : EXIT_SUCCESS;
+  }
+  prepare(command.words);
+  converse(command, STDOUT_FILENO);
+  return EXIT_SUCCESS;
+}
+
+}  // namespace
+}  // namespace kestrel::ctl
+
+int main(int argc, char** argv) {
+  try {
+    return kestrel::ctl::run(argc, argv);
+  } catch (const std::exception& error) {
+    std::fprintf(stderr, "kestrelctl: %s\n", error.what());
+    return EXIT_FAILURE;
+  }
+}

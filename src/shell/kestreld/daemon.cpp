@@ -1,0 +1,154 @@
+#include "shell/kestreld/daemon.hpp"
+
+#include <fmt/format.h>
+#include <sys/random.h>
+#include <sys/signalfd.h>
+
+#include <csignal>
+
+#include "shell/control/commands/servers.hpp"
+#include "shell/io/log.hpp"
+#include "shell/io/scheduling.hpp"
+#include "shell/io/service_manager.hpp"
+#include "shell/io/system_error.hpp"
+#include "shell/monitor/metrics.hpp"
+
+namespace kestrel {
+namespace {
+
+std::uint64_t secret_seed() {
+  std::uint64_t seed = 0;
+  checked(getrandom(&seed, sizeof(seed), 0), "getrandom");
+  return seed;
+}
+
+// Listening on such an address succeeds, so this is the only sign that it may be mistyped.
+void note_absent_addresses(const Config& config, const NetworkView& view) {
+  const auto note = [&](const Endpoint& endpoint) {
+    const Address& address = endpoint.address;
+    if (address.is_unspecified() || address.is_loopback() || view.has_address(address)) return;
+    log_line(fmt::format("listening on {}, which is not yet an address of this host",
+                         to_string(endpoint)));
+  };
+  if (view.addresses().empty()) return;  // nothing watches the network
+  std::ranges::for_each(config.listen, note);
+  if (config.metrics_listen) note(*config.metrics_listen);
+}
+
+}  // namespace
+
+FileDescriptor capture_signals() {
+  sigset_t signals{};
+  sigemptyset(&signals);
+  for (const int number : {SIGHUP, SIGINT, SIGTERM, SIGPIPE}) sigaddset(&signals, number);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  sigdelset(&signals, SIGPIPE);
+  return FileDescriptor{checked(signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC), "signalfd")};
+}
+
+Daemon::Daemon(const std::filesystem::path& config_path, std::shared_ptr<const Config> config,
+               FileDescriptor signals)
+    : router_{std::move(config), host_, secret_seed(), Clock::now()},
+      listeners_{loop_, [this](FileDescriptor socket) { host_.accepted(std::move(socket)); }},
+      reloader_{loop_, config_path,
+                [this](Config loaded, bool force) { return apply(std::move(loaded), force); }},
+      signals_{std::move(signals)},
+      signal_watch_{loop_, signals_.get(), EPOLLIN, [this](std::uint32_t) { read_signal(); }} {
+  host_.serve(router_);
+  listeners_.configure(router_.config());
+  roa_feed_.configure(router_.config().rpki_caches);
+  monitors_.serve_metrics(router_.config().metrics_listen);
+  monitors_.feed_collectors(router_.config().bmp);
+  commands_.add("show bmp", std::bind_front(control::show_bmp, std::cref(monitors_)));
+  commands_.add("show metrics", [this](control::Request& request) {
+    request.expect_end();
+    return control::answer_with(metrics());
+  });
+  commands_.add("show rpki", std::bind_front(control::show_rpki, std::cref(roa_feed_)));
+}
+
+void Daemon::run() {
+  const Config& config = router_.config();
+  log_line(fmt::format("started as AS {}, identifier {}, with {} neighbors",
+                       std::to_underlying(config.asn), to_string(config.id),
+                       config.neighbors.size()));
+  note_absent_addresses(config, view_);
+  notify_service_manager("READY=1");
+  ask_for_long_turns();
+  while (!is_stopping_) {
+    heap_.follow_growth();
+    kernel_.write();  // first, so that a failover waits for no table work
+    loop_.run_once(router_.run(Clock::now()));
+  }
+  shut_down();
+}
+
+bool Daemon::is_settled() const {
+  return !reloader_.is_busy() && !roa_feed_.is_building() && router_.is_settled();
+}
+
+std::string Daemon::metrics() const {
+  monitor::DaemonHealth health{is_settled(), reloader_.last_succeeded()};
+  for (const rpki::CacheStatus& cache : roa_feed_.status()) {
+    health.rpki_records.emplace_back(cache.endpoint, cache.records);
+  }
+  for (const monitor::bmp::Collector& collector : monitors_.collectors()) {
+    health.bmp_connected.emplace_back(collector.endpoint(), collector.is_connected());
+  }
+  return monitor::format_metrics(router_, health);
+}
+
+void Daemon::read_signal() {
+  signalfd_siginfo signal{};
+  if (read(signals_.get(), &signal, sizeof(signal)) != sizeof(signal)) return;
+  if (signal.ssi_signo == SIGHUP) {
+    reload(false, {});
+  } else {
+    is_stopping_ = true;
+  }
+}
+
+Reloader::Outcome Daemon::check_reload(const Config& config, bool force) const {
+  if (is_stopping_) return std::unexpected("the daemon is stopping");
+  const Config& running = router_.config();
+  if (config.control != running.control)
+    return std::unexpected("a new router.control needs a restart");
+  if (config.fib != running.fib) return std::unexpected("a change to [fib] needs a restart");
+  if (const auto emptied = emptied_prefix_list(running.prefix_list_sizes, config.prefix_list_sizes);
+      emptied && !force) {
+    return std::unexpected(*emptied + "; `kestrelctl reload --force` allows that");
+  }
+  return {};
+}
+
+// Whatever can fail comes first, so that a reload is all or nothing.
+Reloader::Outcome Daemon::apply(Config config, bool force) {
+  if (auto checked = check_reload(config, force); !checked) return checked;
+  const Config& running = router_.config();
+  try {
+    monitors_.serve_metrics(config.metrics_listen);
+    kernel_.configure(config);
+    listeners_.configure(config);
+    bfd_.configure(config);  // last, since neighbors hear of it at once
+  } catch (const std::system_error& error) {
+    listeners_.restore(running);
+    monitors_.restore_metrics(running.metrics_listen);
+    return std::unexpected(error.what());
+  }
+  note_absent_addresses(config, view_);
+  router_.reconfigure(std::make_shared<const Config>(std::move(config)), Clock::now());
+  roa_feed_.configure(router_.config().rpki_caches);
+  monitors_.feed_collectors(router_.config().bmp);
+  return {};
+}
+
+void Daemon::shut_down() {
+  notify_service_manager("STOPPING=1");
+  listeners_.close();
+  router_.shut_down("", Clock::now());
+  while (host_.has_sockets()) loop_.run_once(never);
+  kernel_.stop();
+  log_line("stopped");
+}
+
+}  // namespace kestrel

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <filesystem>
+
+#include "core/router/router.hpp"
+#include "shell/control/commands.hpp"
+#include "shell/control/socket/server.hpp"
+#include "shell/io/event_loop.hpp"
+#include "shell/kestreld/bfd_link.hpp"
+#include "shell/kestreld/heap.hpp"
+#include "shell/kestreld/kernel_link.hpp"
+#include "shell/kestreld/listeners.hpp"
+#include "shell/kestreld/reloader.hpp"
+#include "shell/kestreld/tcp_host.hpp"
+#include "shell/monitor/monitors.hpp"
+#include "shell/rpki/roa_feed.hpp"
+
+namespace kestrel {
+
+// Blocks the signals that a Daemon handles, and returns where it reads them. Call it first of all,
+// so that none is lost during start-up.
+FileDescriptor capture_signals();
+
+// The shell around a Router: sockets, signals and the clock.
+class Daemon {
+ public:
+  // Throws if something that the configuration asks for cannot be had.
+  Daemon(const std::filesystem::path& config_path, std::shared_ptr<const Config> config,
+         FileDescriptor signals);
+
+  // Until SIGTERM or SIGINT.
+  void run();
+  void reload(bool force, Reloader::Done done) { reloader_.request(force, std::move(done)); }
+
+ private:
+  [[nodiscard]] bool is_settled() const;
+  void read_signal();
+  [[nodiscard]] std::string metrics() const;
+  [[nodiscard]] Reloader::Outcome check_reload(const Config& config, bool force) const;
+  Reloader::Outcome apply(Config config, bool force);
+  void shut_down();
+
+  Heap heap_;
+  EventLoop loop_;
+  NetworkView view_;
+  TcpHost host_{loop_, view_};
+  Router router_;
+  KernelLink kernel_{loop_, router_, view_};
+  BfdLink bfd_{loop_, router_, view_};
+  rpki::RoaFeed roa_feed_{loop_, [this](auto roas) { router_.set_roas(std::move(roas)); }};
+  Listeners listeners_;
+  Reloader reloader_;
+  monitor::Monitors monitors_{loop_, router_, std::bind_front(&Daemon::metrics, this)};
+  control::Commands commands_{router_,
+                              {.config_path = reloader_.path(),
+                               .reload = std::bind_front(&Daemon::reload, this),
+                               .check_reload = std::bind_front(&Daemon::check_reload, this),
+                               .is_settled = std::bind_front(&Daemon::is_settled, this)}};
+  control::Server control_server_{loop_, router_.config().control,
+                                  std::bind_front(&control::Commands::answer, &commands_)};
+  FileDescriptor signals_;
+  EventLoop::Watch signal_watch_;
+  bool is_stopping_ = false;
+};
+
+}  // namespace kestrel

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <optional>
+
+#include "core/router/router.hpp"
+#include "shell/netlink/ownership.hpp"
+#include "shell/netlink/watcher.hpp"
+#include "shell/netlink/writer_thread.hpp"
+
+namespace kestrel {
+
+// Joins a Router to Linux: lost carriers end sessions, and with [fib] its routes are installed.
+class KernelLink {
+ public:
+  // With [fib], first removes whatever an earlier run left. Keeps `view` current.
+  KernelLink(EventLoop& loop, Router& router, NetworkView& view);
+
+  // Starts watching if `config` needs it.
+  void configure(const Config& config);
+  // Hands the kernel whatever it has room for.
+  void write();
+  // Removes our routes. The loop must not run again.
+  void stop();
+
+ private:
+  void carrier_lost(unsigned interface);
+  void renew_next_hops();
+
+  EventLoop& loop_;
+  Router& router_;
+  NetworkView& view_;
+  KernelTable* table_ = nullptr;
+  std::optional<kernel::Ownership> ownership_;
+  std::unique_ptr<kernel::WriterThread> writer_;
+  std::unique_ptr<kernel::Watcher> watcher_;
+};
+
+// Removes the routes and nexthops that are ours, and logs how many there were.
+void clean_kernel(const kernel::Ownership& ownership);
+
+}  // namespace kestrel

@@ -1,0 +1,71 @@
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+
+#include "shell/config_file/load.hpp"
+#include "shell/io/descriptor_limit.hpp"
+#include "shell/kestreld/daemon.hpp"
+
+namespace kestrel {
+namespace {
+
+struct Options {
+  std::filesystem::path config;
+  bool check = false;
+  bool clean_kernel = false;
+};
+
+// Returns the exit status instead, if there is nothing left to do.
+std::expected<Options, int> parse_options(int argc, char** argv) {
+  Options options;
+  CLI::App app{"Kestrel, a BGP-4 routing daemon. It runs in the foreground and logs to stderr."};
+  app.set_version_flag("--version", "kestreld " KESTREL_VERSION);
+  app.add_option("-c,--config", options.config, "The configuration file")
+      ->required()
+      ->type_name("FILE");
+  auto* check = app.add_flag("--check", options.check, "Check the configuration, and exit");
+  app.add_flag("--clean-kernel", options.clean_kernel,
+               "Remove the kernel routes that a crashed daemon left, and exit")
+      ->excludes(check);
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return std::unexpected(app.exit(error));
+  }
+  return options;
+}
+
+int run(int argc, char** argv) {
+  FileDescriptor signals = capture_signals();
+  const auto options = parse_options(argc, argv);
+  if (!options) return options.error();
+  allow_most_descriptors();
+  auto config = load_config(options->config);
+  if (!config) {
+    fmt::print(stderr, "{}\n", config.error());
+    return EXIT_FAILURE;
+  }
+  if (options->check) {
+    fmt::print("{} is valid\n", options->config.string());
+    return EXIT_SUCCESS;
+  }
+  if (options->clean_kernel) {
+    if (config->fib) clean_kernel(kernel::Ownership{*config->fib});
+    return EXIT_SUCCESS;
+  }
+  Daemon{options->config, std::make_shared<const Config>(std::move(*config)), std::move(signals)}
+      .run();
+  return EXIT_SUCCESS;
+}
+
+}  // namespace
+}  // namespace kestrel
+
+int main(int argc, char** argv) {
+  try {
+    return kestrel::run(argc, argv);
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "kestreld: {}\n", error.what());
+    return EXIT_FAILURE;
+  }
+}

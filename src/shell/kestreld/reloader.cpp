@@ -1,0 +1,36 @@
+#include "shell/kestreld/reloader.hpp"
+
+#include "shell/config_file/load.hpp"
+#include "shell/io/background.hpp"
+#include "shell/io/log.hpp"
+
+namespace kestrel {
+
+void Reloader::request(bool force, Done done) {
+  next_.is_wanted = true;
+  next_.force = next_.force || force;
+  if (done) next_.waiting.push_back(std::move(done));
+  if (!is_busy()) start();
+}
+
+void Reloader::start() {
+  running_ = std::exchange(next_, {});
+  reader_ = run_in_background([this] {
+    loaded_ = load_config(path_);
+    loop_.post([this] { finish(); });
+  });
+}
+
+void Reloader::finish() {
+  reader_ = {};
+  const Requests requests = std::exchange(running_, {});
+  const Outcome outcome =
+      loaded_ ? apply_(std::move(*loaded_), requests.force) : std::unexpected(loaded_.error());
+  last_succeeded_ = outcome.has_value();
+  log_line(outcome ? "reloaded " + path_.string()
+                   : "reload refused, nothing changed: " + outcome.error());
+  if (next_.is_wanted) start();
+  for (const Done& done : requests.waiting) done(outcome);
+}
+
+}  // namespace kestrel

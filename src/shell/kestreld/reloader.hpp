@@ -1,0 +1,50 @@
+#pragma once
+
+#include <expected>
+#include <filesystem>
+#include <functional>
+#include <thread>
+#include <vector>
+
+#include "core/config/config.hpp"
+#include "shell/io/event_loop.hpp"
+
+namespace kestrel {
+
+// Reads the configuration again on a short-lived thread, so that a large one delays no keepalive.
+class Reloader {
+ public:
+  using Outcome = std::expected<void, std::string>;
+  using Done = std::function<void(Outcome)>;
+  using Apply = std::function<Outcome(Config, bool force)>;
+
+  Reloader(EventLoop& loop, std::filesystem::path path, Apply apply)
+      : loop_{loop}, path_{std::move(path)}, apply_{std::move(apply)} {}
+
+  // A request during a reload leads to another, since the file may have changed after it was read.
+  void request(bool force, Done done);
+  [[nodiscard]] const std::filesystem::path& path() const { return path_; }
+  [[nodiscard]] bool last_succeeded() const { return last_succeeded_; }
+  [[nodiscard]] bool is_busy() const { return running_.is_wanted; }
+
+ private:
+  struct Requests {
+    bool is_wanted = false;
+    bool force = false;
+    std::vector<Done> waiting;
+  };
+
+  void start();
+  void finish();
+
+  EventLoop& loop_;
+  std::filesystem::path path_;
+  Apply apply_;
+  bool last_succeeded_ = true;
+  Requests running_;
+  Requests next_;
+  std::expected<Config, std::string> loaded_;
+  std::jthread reader_;
+};
+
+}  // namespace kestrel

@@ -1,0 +1,204 @@
+#include "shell/kestreld/tcp_host.hpp"
+
+#include <fmt/format.h>
+#include <net/if.h>
+#include <netinet/in.h>
+
+#include "shell/io/log.hpp"
+#include "shell/io/system_error.hpp"
+#include "shell/io/tcp.hpp"
+#include "shell/kestreld/link_lookup.hpp"
+#include "shell/kestreld/tcp_options.hpp"
+
+namespace kestrel {
+namespace {
+
+// One neighbor's turn. The rest waits in the kernel, and TCP slows the sender.
+constexpr std::size_t bytes_in_a_read = 64 << 10;
+constexpr Duration closing_time = Seconds{1};
+
+FileDescriptor start_connecting(const SessionConfig& neighbor) {
+  FileDescriptor socket = open_bgp_socket(neighbor.address.family());
+  set_neighbor_options(socket.get(), neighbor);
+  if (!neighbor.password.empty()) set_password(socket.get(), neighbor.address, neighbor.password);
+  const unsigned interface =
+      neighbor.interface.empty() ? 0 : if_nametoindex(neighbor.interface.c_str());
+  if (neighbor.local_address) {
+    // Choosing the port at connect() lets neighbors share ports, and spares listeners' ones.
+    set_option(socket.get(), IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
+    const SocketAddress local{{*neighbor.local_address}, interface};
+    checked(bind(socket.get(), local.get(), local.size), "cannot use local_address");
+  }
+  const SocketAddress remote{{neighbor.address, neighbor.port}, interface};
+  if (!begin_connect(socket, remote)) throw_errno("connect");
+  return socket;
+}
+
+std::string cause_of_end(int error) {
+  if (error == 0 || error == EPIPE) return "the neighbor closed the connection";
+  // TCP_USER_TIMEOUT is the kernel's half of that timer.
+  if (error == ETIMEDOUT) return "send hold timer expired";
+  return error_text(error);
+}
+
+}  // namespace
+
+TcpHost::TcpHost(EventLoop& loop, const NetworkView& view)
+    : loop_{loop},
+      view_{view},
+      input_{std::make_unique_for_overwrite<std::uint8_t[]>(bytes_in_a_read)},
+      closing_timer_{loop, [this] { abort_oldest_closing(); }} {}
+
+void TcpHost::accepted(FileDescriptor descriptor) {
+  const ConnectionId id{++last_id_};
+  Link link;
+  try {
+    link = link_of(descriptor.get(), view_, router_->config().fib.has_value());
+    add(id, std::move(descriptor), Phase::open);
+  } catch (const std::system_error& error) {
+    if (error.code() != std::errc::not_connected) log(fmt::format("accept: {}", error.what()));
+    return;
+  }
+  router_->accepted(id, link, Clock::now());
+}
+
+ConnectionId TcpHost::dial(const SessionConfig& neighbor) {
+  const ConnectionId id{++last_id_};
+  try {
+    add(id, start_connecting(neighbor), Phase::connecting);
+  } catch (const std::system_error& error) {
+    loop_.post([this, id, reason = std::string{error.what()}] {
+      router_->closed(id, reason, Clock::now());
+    });
+  }
+  return id;
+}
+
+bool TcpHost::adopt(ConnectionId connection, const SessionConfig& neighbor) {
+  try {
+    const int socket = find(connection)->descriptor.get();
+    if (neighbor.ttl_security && !came_from_next_door(socket, neighbor.address.family())) {
+      log(fmt::format("refused a connection from {}: ttl_security is on, and its TTL is not 255",
+                      to_string(neighbor.address)));
+      return false;
+    }
+    set_neighbor_options(socket, neighbor);
+    return true;
+  } catch (const std::system_error& error) {
+    log(fmt::format("accept: {}", error.what()));
+    return false;
+  }
+}
+
+// An error counts as a short write; the next round's read reports it.
+std::size_t TcpHost::write(ConnectionId connection, Bytes bytes) {
+  Socket& socket = *find(connection);
+  socket.has_written = true;
+  const ssize_t sent = send(socket.descriptor.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+  if (sent < 0 && errno != EAGAIN && socket.write_error == 0) socket.write_error = errno;
+  const std::size_t written = sent < 0 ? 0 : sent;
+  if (written < bytes.size()) socket.watch->set_events(EPOLLIN | EPOLLOUT);
+  return written;
+}
+
+// Closing with input unread would send a reset, which can overtake our NOTIFICATION.
+void TcpHost::close(ConnectionId connection) {
+  Socket* socket = find(connection);
+  if (socket == nullptr) return;
+  if (!socket->has_written || shutdown(socket->descriptor.get(), SHUT_WR) != 0) {
+    sockets_.erase(connection);
+    return;
+  }
+  socket->phase = Phase::closing;
+  socket->watch->set_events(EPOLLIN);
+  closing_.emplace_back(Clock::now() + closing_time, connection);
+  if (closing_.size() > 64 + router_->neighbors().size()) abort_oldest_closing();
+  closing_timer_.set(closing_.front().first);
+}
+
+ConnectionHealth TcpHost::health(ConnectionId connection) {
+  return health_of(find(connection)->descriptor.get());
+}
+
+void TcpHost::log(std::string_view line) {
+  if (!log_limit_.allow(Clock::now())) {
+    ++lines_dropped_;
+    return;
+  }
+  if (lines_dropped_ > 0)
+    log_line(fmt::format("{} lines were not logged", std::exchange(lines_dropped_, 0)));
+  log_line(line);
+}
+
+TcpHost::Socket* TcpHost::find(ConnectionId id) const {
+  const auto found = sockets_.find(id);
+  return found == sockets_.end() ? nullptr : found->second.get();
+}
+
+void TcpHost::add(ConnectionId id, FileDescriptor descriptor, Phase phase) {
+  auto socket = std::make_unique<Socket>();
+  socket->descriptor = std::move(descriptor);
+  socket->phase = phase;
+  socket->watch.emplace(loop_, socket->descriptor.get(), phase == Phase::open ? EPOLLIN : EPOLLOUT,
+                        [this, id](std::uint32_t events) { handle(id, events); });
+  sockets_.emplace(id, std::move(socket));
+}
+
+void TcpHost::handle(ConnectionId id, std::uint32_t events) {
+  Socket& socket = *find(id);
+  if (socket.phase == Phase::connecting) {
+    finish_connecting(id, socket);
+    return;
+  }
+  if ((events & EPOLLOUT) != 0 && socket.phase == Phase::open) {
+    socket.watch->set_events(EPOLLIN);
+    router_->writable(id, Clock::now());
+  }
+  if ((events & ~EPOLLOUT) != 0) read(id, socket);
+}
+
+void TcpHost::finish_connecting(ConnectionId id, Socket& socket) {
+  Link link;
+  try {
+    int error = 0;
+    socklen_t size = sizeof(error);
+    getsockopt(socket.descriptor.get(), SOL_SOCKET, SO_ERROR, &error, &size);
+    if (error != 0) throw std::system_error{error, std::generic_category(), "connect"};
+    link = link_of(socket.descriptor.get(), view_, router_->config().fib.has_value());
+  } catch (const std::system_error& error) {
+    router_->closed(id, error.what(), Clock::now());
+    return;
+  }
+  socket.phase = Phase::open;
+  socket.watch->set_events(EPOLLIN);
+  router_->connected(id, link, Clock::now());
+}
+
+void TcpHost::read(ConnectionId id, Socket& socket) {
+  const ssize_t count = recv(socket.descriptor.get(), input_.get(), bytes_in_a_read, 0);
+  if (count < 0 && errno == EAGAIN) return;
+  const bool is_open = socket.phase == Phase::open;
+  if (count > 0) {
+    const Bytes bytes{input_.get(), static_cast<std::size_t>(count)};
+    if (is_open) router_->received(id, bytes, bytes.size() == bytes_in_a_read, Clock::now());
+    return;
+  }
+  if (is_open)
+    router_->closed(id, cause_of_end(count < 0 ? errno : socket.write_error), Clock::now());
+  sockets_.erase(id);
+}
+
+// With a reset, so that nothing stale is delivered when a cut heals.
+void TcpHost::abort_oldest_closing() {
+  do {
+    const ConnectionId id = closing_.front().second;
+    closing_.pop_front();
+    if (const Socket* socket = find(id)) {
+      set_option(socket->descriptor.get(), SOL_SOCKET, SO_LINGER, linger{1, 0});
+      sockets_.erase(id);
+    }
+  } while (!closing_.empty() && closing_.front().first <= Clock::now());
+  closing_timer_.set(closing_.empty() ? never : closing_.front().first);
+}
+
+}  // namespace kestrel

@@ -1,0 +1,106 @@
+#include "shell/kestreld/tcp_options.hpp"
+
+#include <linux/sockios.h>
+#include <linux/tcp.h>
+#include <netinet/in.h>
+#include <sys/ioctl.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "core/session/connection.hpp"
+#include "shell/io/system_error.hpp"
+#include "shell/io/tcp.hpp"
+
+namespace kestrel {
+namespace {
+
+// The kernel's buffers are queues too: what sits in them can no longer collapse, and delays a
+// withdrawal or a keepalive behind it.
+constexpr int most_unsent_bytes = 64 << 10;
+constexpr int receive_buffer_bytes = 192 << 10;
+constexpr int highest_ttl = 255;
+constexpr int network_control_class = 0xc0;  // DSCP CS6
+
+template <typename Value>
+void require_option(int socket, int level, int name, const Value& value, const char* what) {
+  checked(setsockopt(socket, level, name, &value, sizeof(value)), what);
+}
+
+}  // namespace
+
+FileDescriptor open_bgp_socket(Family family) {
+  FileDescriptor socket = open_tcp_socket(family);
+  if (!socket) throw_errno("socket");
+  const int raw = socket.get();
+  require_option(raw, IPPROTO_TCP, TCP_NODELAY, 1, "TCP_NODELAY");
+  require_option(raw, IPPROTO_TCP, TCP_NOTSENT_LOWAT, most_unsent_bytes, "TCP_NOTSENT_LOWAT");
+  require_option(raw, SOL_SOCKET, SO_RCVBUF, receive_buffer_bytes, "SO_RCVBUF");
+  // Always the highest TTL, so that a neighbor may turn on TTL security by itself (RFC 5082).
+  if (family == Family::ipv4) {
+    require_option(raw, IPPROTO_IP, IP_TTL, highest_ttl, "IP_TTL");
+    require_option(raw, IPPROTO_IP, IP_TOS, network_control_class, "IP_TOS");
+  } else {
+    require_option(raw, IPPROTO_IPV6, IPV6_UNICAST_HOPS, highest_ttl, "IPV6_UNICAST_HOPS");
+    require_option(raw, IPPROTO_IPV6, IPV6_TCLASS, network_control_class, "IPV6_TCLASS");
+    require_option(raw, IPPROTO_IPV6, IPV6_V6ONLY, 1, "IPV6_V6ONLY");
+  }
+  return socket;
+}
+
+void set_neighbor_options(int socket, const SessionConfig& neighbor) {
+  if (neighbor.ttl_security && neighbor.address.family() == Family::ipv4) {
+    require_option(socket, IPPROTO_IP, IP_MINTTL, highest_ttl, "IP_MINTTL");
+  } else if (neighbor.ttl_security) {
+    require_option(socket, IPPROTO_IPV6, IPV6_MINHOPCOUNT, highest_ttl, "IPV6_MINHOPCOUNT");
+  }
+  // The send hold timer, for bytes that the kernel has taken but the neighbor never does.
+  if (neighbor.hold_time == Seconds{0}) return;
+  const auto timeout = static_cast<unsigned>(send_hold_time(neighbor.hold_time) / Milliseconds{1});
+  require_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, timeout, "TCP_USER_TIMEOUT");
+}
+
+// Linux remembers the TTL of the handshake, and hands it out in the form of ancillary data.
+bool came_from_next_door(int socket, Family family) {
+  const bool is_ipv4 = family == Family::ipv4;
+  const int level = is_ipv4 ? IPPROTO_IP : IPPROTO_IPV6;
+  require_option(socket, level, is_ipv4 ? IP_RECVTTL : IPV6_RECVHOPLIMIT, 1, "asking for the TTL");
+  alignas(cmsghdr) std::array<std::uint8_t, CMSG_SPACE(sizeof(int))> message{};
+  socklen_t size = message.size();
+  checked(getsockopt(socket, level, is_ipv4 ? IP_PKTOPTIONS : IPV6_2292PKTOPTIONS, message.data(),
+                     &size),
+          "reading the TTL");
+  int ttl = 0;
+  std::memcpy(&ttl, &message[CMSG_LEN(0)], sizeof(ttl));
+  return ttl == highest_ttl;
+}
+
+void set_password(int socket, const Address& neighbor, std::string_view password) {
+  tcp_md5sig key{};
+  const SocketAddress address{Endpoint{neighbor}};
+  std::memcpy(&key.tcpm_addr, address.get(), address.size);
+  password = password.substr(0, sizeof(key.tcpm_key));
+  key.tcpm_keylen = static_cast<std::uint16_t>(password.size());
+  std::ranges::copy(password, key.tcpm_key);
+  // Removing a key that is not there is no failure.
+  if (set_option(socket, IPPROTO_TCP, TCP_MD5SIG, key) || password.empty()) return;
+  throw_errno(errno == ENOMEM ? "TCP_MD5SIG: net.core.optmem_max is too small for so many keys"
+                              : "TCP_MD5SIG");
+}
+
+ConnectionHealth health_of(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  int unread = 0;
+  ioctl(socket, SIOCINQ, &unread);
+  // The least round trip, since on a quiet session the average is mostly delayed acknowledgements.
+  return {.silence = Milliseconds{info.tcpi_last_data_recv},
+          .round_trip = std::chrono::microseconds{std::min(info.tcpi_min_rtt, info.tcpi_rtt)},
+          .has_unread = unread > 0,
+          .has_unsent = info.tcpi_notsent_bytes > 0,
+          .is_backed_up = unread >= receive_buffer_bytes / 12,
+          .is_unanswered = info.tcpi_retransmits >= 2};
+}
+
+}  // namespace kestrel

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "core/base/file_descriptor.hpp"
+#include "core/config/config.hpp"
+#include "core/session/host.hpp"
+
+// How Kestrel sets up and inspects TCP sockets. Failures throw std::system_error.
+
+namespace kestrel {
+
+// Non-blocking, with small buffers. Accepted sockets inherit this from their listener.
+FileDescriptor open_bgp_socket(Family family);
+// What depends on the neighbor, except the password.
+void set_neighbor_options(int socket, const SessionConfig& neighbor);
+// Whether an accepted connection's handshake passed TTL security. A listener serves all neighbors
+// and so cannot demand that, and data may have arrived before set_neighbor_options().
+bool came_from_next_door(int socket, Family family);
+// TCP MD5 (RFC 2385), on a listener or before connecting. An empty password removes the key.
+void set_password(int socket, const Address& neighbor, std::string_view password);
+ConnectionHealth health_of(int socket);
+
+}  // namespace kestrel

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <map>
+
+#include "shell/monitor/bmp_messages.hpp"
+#include "shell/monitor/changed_prefixes.hpp"
+#include "shell/monitor/subscriber.hpp"
+
+namespace kestrel::monitor::bmp {
+
+// What one connection to a collector is owed. Messages are built from the table when they are
+// pulled, so a slow collector skips to the latest state (RFC 7854 §5) and nothing queues.
+class Feed : private Subscriber {
+ public:
+  // `on_news` is called when fill() has something again.
+  Feed(Router& router, bool after_policy, std::function<void()> on_news);
+
+  // Appends one slice. False if nothing is left to tell.
+  bool fill(Instant now, Buffer& out);
+  // It has given up on this connection; a new one starts from the whole table.
+  using Subscriber::has_fallen_behind;
+
+ private:
+  struct Peer {
+    PeerHeader header;
+    PerFamily<bool> families;
+    Buffer greeting;                      // its Peer Up, until that is sent
+    std::optional<PageId> next_page = 0;  // while its first pass lasts
+    ChangedPrefixes changed;
+    Instant behind_since;  // when `changed` last stopped being empty
+  };
+
+  void neighbor_up(const Neighbor& neighbor) override;
+  void neighbor_down(const Neighbor& neighbor) override;
+  void offer_changed(Slot source, PrefixGroup group, RowIndex row) override;
+  [[nodiscard]] PrefixMask unreported(PageId page) const override;
+
+  bool advance(Slot slot, Peer& peer, Instant now);
+  void continue_first_pass(Slot slot, Peer& peer);
+  void report(Slot slot, PrefixGroup group, bool with_withdrawals);
+  bool try_announce(OfferId offer, PrefixGroup group, bool four_byte_as);
+
+  const Table& table_;
+  bool after_policy_;
+  std::map<Slot, Peer> peers_;
+  Slot next_turn_ = 0;
+  Buffer farewells_;  // at most one for each Peer Up sent
+  Buffer updates_;
+  Buffer nlri_;
+  Attributes attributes_;
+  UpdateTemplate template_;
+};
+
+}  // namespace kestrel::monitor::bmp

@@ -1,0 +1,119 @@
+#include "shell/monitor/metrics.hpp"
+
+#include <fmt/format.h>
+
+#include "shell/io/unix_time.hpp"
+
+namespace kestrel::monitor {
+namespace {
+
+double in_seconds(Duration duration) { return std::chrono::duration<double>{duration}.count(); }
+
+std::string label_value(std::string_view text) {
+  std::string escaped;
+  for (const char letter : text) {
+    if (letter == '\\' || letter == '"' || letter == '\n') escaped += '\\';
+    escaped += letter == '\n' ? 'n' : letter;
+  }
+  return escaped;
+}
+
+class Exposition {
+ public:
+  explicit Exposition(const Router& router) : router_{router} {
+    for (const auto& neighbor : router.neighbors()) {
+      const NeighborConfig& config = neighbor->config();
+      labels_.push_back(fmt::format(
+          R"({{neighbor="{}",asn="{}",relationship="{}"}})", label_value(config.name),
+          std::to_underlying(config.session.asn), to_string(config.session.relationship)));
+    }
+  }
+
+  void add(std::string_view name, std::string_view help, double value) {
+    describe(name, help);
+    text += fmt::format("kestrel_{} {}\n", name, value);
+  }
+
+  void add_each(std::string_view name, std::string_view help,
+                const std::function<double(const Neighbor&)>& value_of) {
+    describe(name, help);
+    for (std::size_t i = 0; i < labels_.size(); ++i) {
+      text += fmt::format("kestrel_{}{} {}\n", name, labels_[i], value_of(*router_.neighbors()[i]));
+    }
+  }
+
+  void add_servers(std::string_view name, std::string_view help, const PerServer& values) {
+    if (!values.empty()) describe(name, help);
+    for (const auto& [server, value] : values) {
+      text += fmt::format("kestrel_{}{{server=\"{}\"}} {}\n", name, to_string(server), value);
+    }
+  }
+
+  std::string text;
+
+ private:
+  void describe(std::string_view name, std::string_view help) {
+    text += fmt::format("# HELP kestrel_{0} {1}\n# TYPE kestrel_{0} {2}\n", name, help,
+                        name.ends_with("_total") ? "counter" : "gauge");
+  }
+
+  const Router& router_;
+  std::vector<std::string> labels_;
+};
+
+void add_sessions(Exposition& out) {
+  out.add_each("neighbor_up", "1 if the session is established.", &Neighbor::is_established);
+  out.add_each("neighbor_enabled", "0 if an operator has disabled or drained it.",
+               [](const Neighbor& of) { return of.session().is_enabled(); });
+  out.add_each("neighbor_draining", "1 while it is being drained.", &Neighbor::is_draining);
+  out.add_each("neighbor_established_total", "Times the session has come up.",
+               [](const Neighbor& of) { return of.history().established_count; });
+  out.add_each("neighbor_last_change_timestamp_seconds", "When it last came up or went down.",
+               [](const Neighbor& of) {
+                 const auto change = std::max(of.history().last_up, of.history().last_down);
+                 return change ? in_seconds(unix_time(*change)) : 0;
+               });
+  out.add_each("neighbor_keepalive_lateness_seconds", "The most by which our keepalive was late.",
+               [](const Neighbor& of) { return in_seconds(of.session().latest_keepalive()); });
+  out.add_each("neighbor_updates_received_total", "UPDATE messages from it.",
+               [](const Neighbor& of) { return of.history().updates_received; });
+  out.add_each("neighbor_updates_sent_total", "UPDATE messages to it.",
+               [](const Neighbor& of) { return of.history().sent.updates; });
+}
+
+void add_prefixes(const std::vector<std::size_t>& backlogs, Exposition& out) {
+  out.add_each("neighbor_received_prefixes", "Prefixes that it offers.", &Neighbor::received);
+  out.add_each("neighbor_accepted_prefixes", "Those that pass import.", &Neighbor::accepted);
+  out.add_each("neighbor_prefix_limit", "The most that it may offer.",
+               [](const Neighbor& of) { return prefix_limit(of.config()); });
+  out.add_each("neighbor_advertised_prefixes", "Prefixes that it holds from us.",
+               &Neighbor::advertised);
+  out.add_each("neighbor_backlog_prefixes", "Prefixes on which it is out of date.",
+               [&](const Neighbor& of) { return of.is_established() ? backlogs[of.slot()] : 0; });
+}
+
+}  // namespace
+
+std::string format_metrics(const Router& router, const DaemonHealth& health) {
+  const Rib& rib = router.rib();
+  Exposition out{router};
+  out.add("routes", "Installed routes.", rib.installer.installed_count());
+  out.add("route_changes_total", "Changes to installed routes.", rib.installer.change_count());
+  out.add("attribute_sets", "Distinct attribute sets held.", rib.table.offers.size());
+  out.add("settled", "1 if no input, decision or output is pending.", health.is_settled ? 1 : 0);
+  out.add("last_reload_successful", "0 if the latest reload was refused.",
+          health.last_reload_succeeded ? 1 : 0);
+  out.add_servers("rpki_records", "Records held from each cache.", health.rpki_records);
+  out.add_servers("bmp_up", "1 if the collector is connected.", health.bmp_connected);
+  if (rib.kernel) {
+    const KernelTable::Counts counts = rib.kernel->counts(rib.installer.installed_count());
+    out.add("kernel_routes", "Routes that the kernel has taken.", counts.routes);
+    out.add("kernel_behind_routes", "Routes that it has yet to take.", counts.behind);
+    out.add("kernel_refused_routes", "Those of them that it has refused.", counts.refused);
+  }
+  add_sessions(out);
+  add_prefixes(rib.exporter.backlogs(), out);
+  return std::move(out.text);
+}
+
+}  // namespace kestrel::monitor

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <string>
+
+#include "core/router/router.hpp"
+
+namespace kestrel::monitor {
+
+using PerServer = std::vector<std::pair<Endpoint, std::size_t>>;
+
+// What the daemon knows beyond its router.
+struct DaemonHealth {
+  bool is_settled = true;
+  bool last_reload_succeeded = true;
+  PerServer rpki_records;
+  PerServer bmp_connected;
+};
+
+// In Prometheus's text format.
+std::string format_metrics(const Router& router, const DaemonHealth& health);
+
+}  // namespace kestrel::monitor

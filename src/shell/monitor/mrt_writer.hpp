@@ -1,0 +1,32 @@
+#pragma once
+
+#include "core/router/router.hpp"
+
+namespace kestrel::monitor {
+
+enum class MrtContent : std::uint8_t { accepted, best, received };
+
+// A table dump in TABLE_DUMP_V2 form (RFC 6396 §4.3): the peer table, and then any pages.
+class MrtWriter {
+ public:
+  MrtWriter(const Router& router, MrtContent content, std::uint32_t unix_seconds);
+
+  void write_peer_table(Buffer& out) const;
+  void write_page(PageId id, Buffer& out);
+
+ private:
+  [[nodiscard]] bool is_wanted(const RoutePage& page, RowIndex row, Column column) const;
+  std::size_t encode_entries(const RoutePage& page, RowIndex row, Family family);
+  bool encode_entry(OfferId offer, Family family);
+  void write_header(std::uint16_t subtype, std::size_t length, Buffer& out) const;
+
+  const Table& table_;
+  MrtContent content_;
+  std::uint32_t time_;
+  std::vector<Source> peers_;  // a peer's index is its slot
+  std::uint32_t sequence_ = 0;
+  Attributes attributes_;
+  Buffer entries_;
+};
+
+}  // namespace kestrel::monitor

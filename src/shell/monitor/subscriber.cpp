@@ -1,0 +1,43 @@
+#include "shell/monitor/subscriber.hpp"
+
+#include "shell/io/log.hpp"
+
+namespace kestrel::monitor {
+namespace {
+
+// Without a limit, a stream of ever new prefixes would grow the table for a reader that is stuck.
+constexpr std::size_t most_withdrawn_prefixes_held = 2'000'000;
+
+}  // namespace
+
+Subscriber::Subscriber(Router& router, std::function<void()> on_news)
+    : router_{router}, on_news_{std::move(on_news)} {
+  router.add_observer(*this);
+  router.rib().installer.add_observer(*this);
+}
+
+Subscriber::~Subscriber() {
+  router_.remove_observer(*this);
+  router_.rib().installer.remove_observer(*this);
+}
+
+void Subscriber::have_news() {
+  if (std::exchange(is_caught_up_, false)) on_news_();
+}
+
+void Subscriber::fall_behind() const {
+  if (std::exchange(has_fallen_behind_, true)) return;
+  log_line("a reader fell too far behind, and is dropped (kestrelctl watch, or a BMP collector)");
+  on_news_();
+}
+
+// The table asks about each page in turn, from the last to the first.
+PrefixMask Subscriber::ids_in_use(PageId page) const {
+  if (page >= std::exchange(last_page_asked_, page)) ids_held_ = 0;
+  const PrefixMask held = unreported(page);
+  ids_held_ += count_bits(held & router_.rib().table.page(page).members(no_row));
+  if (ids_held_ > most_withdrawn_prefixes_held) fall_behind();
+  return has_fallen_behind_ ? 0 : held;
+}
+
+}  // namespace kestrel::monitor

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "core/router/router.hpp"
+
+namespace kestrel::monitor {
+
+// Follows a router's sessions and table for as long as it lives, on behalf of an outside reader.
+class Subscriber : protected TableObserver, protected NeighborObserver {
+ public:
+  Subscriber(Router& router, std::function<void()> on_news);
+  Subscriber(const Subscriber&) = delete;
+  Subscriber& operator=(const Subscriber&) = delete;
+  Subscriber(Subscriber&&) = delete;
+  Subscriber& operator=(Subscriber&&) = delete;
+  ~Subscriber() override;
+
+  // The reader has missed something for good, and must start over.
+  [[nodiscard]] bool has_fallen_behind() const { return has_fallen_behind_; }
+
+ protected:
+  // The prefixes that the reader has yet to hear about. They keep their ids, even if withdrawn.
+  [[nodiscard]] virtual PrefixMask unreported(PageId page) const = 0;
+
+  // Calls `on_news`, once between two calls of caught_up().
+  void have_news();
+  void caught_up() { is_caught_up_ = true; }
+  void fall_behind() const;
+
+ private:
+  [[nodiscard]] PrefixMask ids_in_use(PageId page) const final;
+
+  Router& router_;
+  std::function<void()> on_news_;
+  bool is_caught_up_ = false;
+  // Found out while the table collects ids.
+  mutable bool has_fallen_behind_ = false;
+  mutable PageId last_page_asked_ = 0;
+  mutable std::size_t ids_held_ = 0;
+};
+
+}  // namespace kestrel::monitor

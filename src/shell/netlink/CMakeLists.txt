@@ -1,0 +1,1 @@
+kestrel_library(netlink kestrel_fib kestrel_io mnl)

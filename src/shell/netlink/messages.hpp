@@ -1,0 +1,35 @@
+#pragma once
+
+#include <libmnl/libmnl.h>
+
+#include <optional>
+#include <vector>
+
+#include "core/fib/network_view.hpp"
+
+// Reads rtnetlink messages. Nothing comes back for the kinds that do not concern us.
+
+namespace kestrel::kernel {
+
+struct RouteMessage {
+  OtherRoute route;  // without a gateway
+  std::uint8_t protocol = 0;
+  std::uint8_t type_of_service = 0;
+};
+
+struct NexthopMessage {
+  NexthopId id{};
+  std::uint8_t protocol = 0;
+  OtherNexthop nexthop;
+};
+
+std::optional<Interface> read_link(const nlmsghdr& message);
+std::optional<LinkAddress> read_address(const nlmsghdr& message);
+// Whether another host turned out to have that IPv6 address. Linux goes on listing it.
+bool is_duplicate_address(const nlmsghdr& message);
+std::optional<RouteMessage> read_route(const nlmsghdr& message);
+// The paths of a route that names no nexthop object.
+std::vector<Gateway> read_gateways(const nlmsghdr& message);
+NexthopMessage read_nexthop(const nlmsghdr& message);
+
+}  // namespace kestrel::kernel

@@ -1,0 +1,101 @@
+#include "shell/netlink/netlink.hpp"
+
+#include <linux/rtnetlink.h>
+
+#include <array>
+#include <cstring>
+
+#include "shell/io/socket_address.hpp"
+#include "shell/io/system_error.hpp"
+
+namespace kestrel::kernel {
+namespace {
+
+constexpr std::size_t largest_request = 256;
+constexpr std::size_t largest_datagram = 32768;
+// Few enough that the socket's default buffer holds a refusal for every one of them.
+constexpr unsigned requests_per_send = 128;
+
+int error_in(const nlmsghdr& message) {
+  int error = 0;  // leads both NLMSG_ERROR and NLMSG_DONE
+  std::memcpy(&error, mnl_nlmsg_get_payload(&message), sizeof(error));
+  return -error;
+}
+
+}  // namespace
+
+Netlink::Netlink() : socket_{mnl_socket_open2(NETLINK_ROUTE, SOCK_CLOEXEC), mnl_socket_close} {
+  checked(socket_ ? mnl_socket_bind(socket_.get(), 0, MNL_SOCKET_AUTOPID) : -1, "netlink socket");
+  set_option(descriptor(), SOL_NETLINK, NETLINK_CAP_ACK, 1);
+}
+
+void Netlink::subscribe(int group) {
+  checked(mnl_socket_setsockopt(socket_.get(), NETLINK_ADD_MEMBERSHIP, &group, sizeof(group)),
+          "netlink subscription");
+}
+
+void* Netlink::start(std::uint16_t type, std::uint16_t flags, std::size_t header_size) {
+  request_ = mnl_nlmsg_put_header(pending_.prepare(largest_request));
+  request_->nlmsg_type = type;
+  request_->nlmsg_flags = NLM_F_REQUEST | flags;
+  return mnl_nlmsg_put_extra_header(request_, header_size);
+}
+
+void Netlink::finish(std::uint32_t tag) {
+  request_->nlmsg_seq = tag;
+  pending_.commit(request_->nlmsg_len);
+  if (++pending_count_ == requests_per_send) send();
+}
+
+std::vector<Refusal> Netlink::commit() {
+  if (pending_count_ > 0) send();
+  return std::exchange(refusals_, {});
+}
+
+// The kernel works through requests before the call returns, and answers only those that it
+// refuses. So an empty socket acknowledges all the others.
+void Netlink::send() {
+  checked(mnl_socket_sendto(socket_.get(), pending_.data(), pending_.size()), "netlink send");
+  pending_.clear();
+  pending_count_ = 0;
+  const MessageHandler note_refusal = [this](const nlmsghdr& message) {
+    if (message.nlmsg_type == NLMSG_ERROR)
+      refusals_.push_back({message.nlmsg_seq, error_in(message)});
+  };
+  for (Read result{}; (result = read(note_refusal)) != Read::nothing;) {
+    if (result == Read::overrun) throw_errno("netlink answers");
+  }
+}
+
+bool Netlink::dump(std::uint16_t type, std::size_t header_size, const MessageHandler& handler) {
+  start(type, NLM_F_DUMP, header_size);
+  checked(mnl_socket_sendto(socket_.get(), request_, request_->nlmsg_len), "netlink send");
+  bool done = false;
+  bool consistent = true;
+  const MessageHandler sort = [&](const nlmsghdr& message) {
+    if ((message.nlmsg_flags & NLM_F_DUMP_INTR) != 0) consistent = false;
+    done = message.nlmsg_type == NLMSG_DONE || message.nlmsg_type == NLMSG_ERROR;
+    if (!done) {
+      handler(message);
+    } else if (const int error = error_in(message); error != 0) {
+      throw std::system_error{error, std::generic_category(), "netlink dump"};
+    }
+  };
+  while (!done) read(sort, 0);
+  return consistent;
+}
+
+// NOLINTNEXTLINE(readability-make-member-function-const): it consumes the socket's input
+Netlink::Read Netlink::read(const MessageHandler& handler, int flags) {
+  // Zeroing it would cost more than the read.
+  alignas(nlmsghdr) std::array<std::uint8_t, largest_datagram> buffer;
+  int left = static_cast<int>(recv(descriptor(), buffer.data(), buffer.size(), flags));
+  if (left < 0 && (errno == EAGAIN || errno == EINTR)) return Read::nothing;
+  if (left < 0 && errno == ENOBUFS) return Read::overrun;
+  checked(left, "netlink receive");
+  const auto* message = reinterpret_cast<const nlmsghdr*>(buffer.data());
+  for (; mnl_nlmsg_ok(message, left); message = mnl_nlmsg_next(message, &left)) handler(*message);
+  return Read::messages;
+}
+
+}  // namespace kestrel::kernel

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <libmnl/libmnl.h>
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "core/base/buffer.hpp"
+#include "core/fib/requests.hpp"
+
+namespace kestrel::kernel {
+
+using MessageHandler = std::function<void(const nlmsghdr&)>;
+
+// An rtnetlink socket. Failures of the socket itself throw std::system_error.
+class Netlink {
+ public:
+  Netlink();
+
+  [[nodiscard]] int descriptor() const { return mnl_socket_get_fd(socket_.get()); }
+  [[nodiscard]] std::uint32_t port() const { return mnl_socket_get_portid(socket_.get()); }
+  void subscribe(int group);
+
+  // Starts a request with a zeroed `Header`. Add attributes, then call finish() with a tag.
+  template <typename Header>
+  Header& start(std::uint16_t type, std::uint16_t flags) {
+    return *static_cast<Header*>(start(type, flags, sizeof(Header)));
+  }
+  [[nodiscard]] nlmsghdr* request() { return request_; }
+  void finish(std::uint32_t tag);
+  // Sends what is left, and returns every request's refusal since the last call, indexed by tag.
+  std::vector<Refusal> commit();
+
+  // Lists objects of one kind. False if they changed meanwhile, so that some may be missing.
+  bool dump(std::uint16_t type, std::size_t header_size, const MessageHandler& handler);
+
+  enum class Read : std::uint8_t { messages, nothing, overrun };
+  // Handles one datagram, if there is one. After an overrun, some messages have been lost.
+  Read read(const MessageHandler& handler, int flags = MSG_DONTWAIT);
+
+ private:
+  void* start(std::uint16_t type, std::uint16_t flags, std::size_t header_size);
+  void send();
+
+  std::unique_ptr<mnl_socket, int (*)(mnl_socket*)> socket_;
+  Buffer pending_;
+  unsigned pending_count_ = 0;
+  nlmsghdr* request_ = nullptr;
+  std::vector<Refusal> refusals_;
+};
+
+}  // namespace kestrel::kernel

@@ -1,0 +1,133 @@
+#include "shell/netlink/writer.hpp"
+
+#include <linux/nexthop.h>
+#include <linux/rtnetlink.h>
+
+#include <array>
+#include <utility>
+
+#include "shell/io/socket_address.hpp"
+
+namespace kestrel::kernel {
+namespace {
+
+constexpr std::uint16_t only_create = NLM_F_CREATE | NLM_F_EXCL;
+constexpr std::uint16_t create_or_replace = NLM_F_CREATE | NLM_F_REPLACE;
+
+void put_address(nlmsghdr* request, std::uint16_t type, const Address& address) {
+  mnl_attr_put(request, type, address.bytes().size(), address.bytes().data());
+}
+
+rtmsg& start_route(Netlink& netlink, std::uint16_t type, std::uint16_t flags,
+                   const FibConfig& place, const Prefix& prefix) {
+  auto& route = netlink.start<rtmsg>(type, flags);
+  route.rtm_family = socket_domain(prefix.family());
+  route.rtm_dst_len = prefix.length();
+  route.rtm_protocol = place.protocol;
+  put_address(netlink.request(), RTA_DST, prefix.address());
+  mnl_attr_put_u32(netlink.request(), RTA_TABLE, place.table);
+  mnl_attr_put_u32(netlink.request(), RTA_PRIORITY, place.metric);
+  return route;
+}
+
+}  // namespace
+
+void put_nexthop_removal(Netlink& netlink, NexthopId id) {
+  netlink.start<nhmsg>(RTM_DELNEXTHOP, 0);
+  mnl_attr_put_u32(netlink.request(), NHA_ID, std::to_underlying(id));
+}
+
+void put_route_removal(Netlink& netlink, const FibConfig& place, const Prefix& prefix,
+                       std::uint8_t type_of_service) {
+  rtmsg& route = start_route(netlink, RTM_DELROUTE, 0, place, prefix);
+  route.rtm_scope = RT_SCOPE_NOWHERE;  // any
+  route.rtm_tos = type_of_service;
+}
+
+KernelOutcome Writer::apply(const KernelBatch& batch) {
+  KernelOutcome outcome;
+  for (std::size_t index = 0; index < batch.nexthops.size(); ++index) {
+    if (const int error = apply(batch.nexthops[index])) outcome.nexthops.push_back({index, error});
+  }
+  for (std::size_t index = 0; index < batch.routes.size(); ++index) {
+    const RouteRequest& wanted = batch.routes[index];
+    if (wanted.action != RouteRequest::Action::remove && wanted.via != no_nexthop &&
+        !created_.contains(wanted.via)) {
+      outcome.routes.push_back({index, ENETUNREACH});
+      continue;
+    }
+    put_route(wanted);
+    netlink_.finish(index);
+  }
+  for (const Refusal& refusal : netlink_.commit()) {
+    const bool removal = batch.routes.at(refusal.index).action == RouteRequest::Action::remove;
+    if (!removal || refusal.error != ESRCH) outcome.routes.push_back(refusal);
+  }
+  return outcome;
+}
+
+int Writer::apply(const NexthopRequest& wanted) {
+  const std::uint16_t flags = created_.contains(wanted.id) ? create_or_replace : only_create;
+  switch (wanted.action) {
+    case NexthopRequest::Action::set_gateway:
+      put_gateway(wanted, flags);
+      break;
+    case NexthopRequest::Action::set_group:
+      if (!created_.contains(wanted.primary) || !created_.contains(wanted.backup))
+        return ENETUNREACH;
+      put_group(wanted, flags);
+      break;
+    case NexthopRequest::Action::remove:
+      if (created_.erase(wanted.id) == 0) return 0;
+      put_nexthop_removal(netlink_, wanted.id);
+      break;
+  }
+  netlink_.finish(0);
+  const std::vector<Refusal> refusals = netlink_.commit();
+  const int error = refusals.empty() ? 0 : refusals.front().error;
+  if (wanted.action == NexthopRequest::Action::remove) return error == ENOENT ? 0 : error;
+  if (error == 0) created_.insert(wanted.id);
+  return error;
+}
+
+void Writer::put_gateway(const NexthopRequest& wanted, std::uint16_t flags) {
+  auto& nexthop = netlink_.start<nhmsg>(RTM_NEWNEXTHOP, flags);
+  nexthop.nh_family = socket_domain(wanted.gateway.address.family());
+  nexthop.nh_protocol = config_.protocol;
+  nexthop.nh_flags = wanted.gateway.onlink ? RTNH_F_ONLINK : 0;
+  mnl_attr_put_u32(netlink_.request(), NHA_ID, std::to_underlying(wanted.id));
+  mnl_attr_put_u32(netlink_.request(), NHA_OIF, wanted.gateway.interface);
+  put_address(netlink_.request(), NHA_GATEWAY, wanted.gateway.address);
+}
+
+// A resilient group with one bucket gives all traffic to its heavier member. When that member
+// goes, by our request or with its link's carrier, the kernel moves the bucket to the other.
+void Writer::put_group(const NexthopRequest& wanted, std::uint16_t flags) {
+  netlink_.start<nhmsg>(RTM_NEWNEXTHOP, flags).nh_protocol = config_.protocol;
+  nlmsghdr* request = netlink_.request();
+  const std::array members{nexthop_grp{.id = std::to_underlying(wanted.primary), .weight = 254},
+                           nexthop_grp{.id = std::to_underlying(wanted.backup), .weight = 0}};
+  mnl_attr_put_u32(request, NHA_ID, std::to_underlying(wanted.id));
+  mnl_attr_put(request, NHA_GROUP, sizeof(members), members.data());
+  mnl_attr_put_u16(request, NHA_GROUP_TYPE, NEXTHOP_GRP_TYPE_RES);
+  nlattr* settings = mnl_attr_nest_start(request, NHA_RES_GROUP);
+  mnl_attr_put_u16(request, NHA_RES_GROUP_BUCKETS, 1);
+  mnl_attr_nest_end(request, settings);
+}
+
+void Writer::put_route(const RouteRequest& wanted) {
+  const bool unreachable = wanted.via == no_nexthop;
+  FibConfig place = config_;
+  place.metric = unreachable ? unreachable_metric : config_.metric_for(wanted.prefix.family());
+  if (wanted.action == RouteRequest::Action::remove) {
+    put_route_removal(netlink_, place, wanted.prefix);
+    return;
+  }
+  const std::uint16_t flags =
+      wanted.action == RouteRequest::Action::add ? only_create : create_or_replace;
+  start_route(netlink_, RTM_NEWROUTE, flags, place, wanted.prefix).rtm_type =
+      unreachable ? RTN_UNREACHABLE : RTN_UNICAST;
+  if (!unreachable) mnl_attr_put_u32(netlink_.request(), RTA_NH_ID, std::to_underlying(wanted.via));
+}
+
+}  // namespace kestrel::kernel

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_set.hpp>
+
+#include "core/config/config.hpp"
+#include "core/fib/requests.hpp"
+#include "shell/netlink/netlink.hpp"
+
+namespace kestrel::kernel {
+
+// Our own prefixes' unreachable routes yield to every other route for the same prefix.
+inline constexpr std::uint32_t unreachable_metric = 0xffff'fff0;
+
+// Puts batches into the kernel. Calls block, at worst for seconds.
+class Writer {
+ public:
+  explicit Writer(const FibConfig& config) : config_{config} {}
+
+  KernelOutcome apply(const KernelBatch& batch);
+  // Marks the notifications that our own requests cause.
+  [[nodiscard]] std::uint32_t port() const { return netlink_.port(); }
+
+ private:
+  int apply(const NexthopRequest& wanted);
+  void put_gateway(const NexthopRequest& wanted, std::uint16_t flags);
+  void put_group(const NexthopRequest& wanted, std::uint16_t flags);
+  void put_route(const RouteRequest& wanted);
+
+  FibConfig config_;
+  Netlink netlink_;
+  // An id that someone else holds is never replaced, removed or pointed at.
+  boost::unordered_flat_set<NexthopId, std::hash<NexthopId>> created_;
+};
+
+// Requests that the sweep needs as well. Call Netlink::finish() after them.
+void put_nexthop_removal(Netlink& netlink, NexthopId id);
+void put_route_removal(Netlink& netlink, const FibConfig& place, const Prefix& prefix,
+                       std::uint8_t type_of_service = 0);
+
+}  // namespace kestrel::kernel

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "shell/io/event_loop.hpp"
+#include "shell/rpki/rtr_client.hpp"
+
+namespace kestrel::rpki {
+
+// Drives an RtrClient over TCP.
+class CacheConnection {
+ public:
+  CacheConnection(EventLoop& loop, const Endpoint& endpoint, std::function<void(RoaBatch)> deliver);
+
+  void restart(std::string reason);
+
+  [[nodiscard]] const Endpoint& endpoint() const { return endpoint_; }
+  [[nodiscard]] const RtrClient& client() const { return client_; }
+  [[nodiscard]] const std::string& last_error() const { return last_error_; }
+
+ private:
+  void on_ready();
+  void on_timer();
+  void perform_actions();
+  void perform(const Dial& dial);
+  void perform(const Send& send);
+  void perform(const Close& close);
+  void perform(RoaBatch& batch);
+  void perform(const Expired& expired);
+  void log(std::string_view text) const;
+
+  EventLoop& loop_;
+  Endpoint endpoint_;
+  std::function<void(RoaBatch)> deliver_;
+  RtrClient client_;
+  RtrActions actions_;
+  std::string last_error_;
+  bool has_delivered_ = false;  // on this connection
+  FileDescriptor socket_;
+  std::optional<EventLoop::Watch> watch_;
+  EventLoop::Timer timer_;
+};
+
+}  // namespace kestrel::rpki

@@ -1,0 +1,110 @@
+#include "shell/rpki/roa_feed.hpp"
+
+#include <utility>
+
+#include "shell/io/background.hpp"
+
+namespace kestrel::rpki {
+
+struct RoaFeed::Build {
+  struct Source {
+    Endpoint endpoint;
+    std::shared_ptr<std::vector<Roa>> records;
+    std::vector<RoaBatch> batches;
+    bool consistent = true;
+  };
+
+  std::vector<Source> sources;
+  bool lost_a_cache = false;
+  std::shared_ptr<const RoaTable> table;  // the one in force, until run() replaces it
+
+  void run() {
+    std::vector<Roa> changed;
+    for (Source& source : sources) {
+      for (RoaBatch& batch : source.batches) {
+        const BatchResult result = apply_batch(std::move(batch), *source.records);
+        changed.insert(changed.end(), result.changed.begin(), result.changed.end());
+        source.consistent = source.consistent && result.consistent;
+      }
+    }
+    if (changed.empty() && !lost_a_cache) return;
+    std::vector<Roa> all;
+    for (const Source& source : sources) {
+      all.insert(all.end(), source.records->begin(), source.records->end());
+    }
+    if (all.empty()) {
+      table = nullptr;
+    } else if (table && !lost_a_cache) {
+      table = std::make_shared<const RoaTable>(all, table, changed);
+    } else {
+      table = std::make_shared<const RoaTable>(all);
+    }
+  }
+};
+
+void RoaFeed::configure(std::span<const Endpoint> endpoints) {
+  const auto is_gone = [&](const auto& entry) {
+    return std::ranges::find(endpoints, entry.first) == endpoints.end();
+  };
+  if (std::erase_if(caches_, is_gone) > 0) lost_a_cache_ = true;
+  for (const Endpoint& endpoint : endpoints) {
+    Cache& cache = caches_[endpoint];
+    if (cache.connection) continue;
+    cache.connection.emplace(loop_, endpoint, [this, &cache](RoaBatch batch) {
+      if (batch.replaces_all) cache.pending.clear();
+      cache.pending.push_back(std::move(batch));
+      start_build();
+    });
+  }
+  start_build();
+}
+
+void RoaFeed::start_build() {
+  const auto has_news = [](const auto& entry) { return !entry.second.pending.empty(); };
+  if (is_building() || !(lost_a_cache_ || std::ranges::any_of(caches_, has_news))) return;
+  build_ = std::make_shared<Build>();
+  build_->lost_a_cache = std::exchange(lost_a_cache_, false);
+  build_->table = table_;
+  for (auto& [endpoint, cache] : caches_) {
+    build_->sources.push_back({endpoint, cache.records, std::exchange(cache.pending, {})});
+  }
+  builder_ = run_in_background([this, &build = *build_, alive = std::weak_ptr{build_}] {
+    build.run();
+    loop_.post([this, alive] {
+      if (const auto finished = alive.lock()) finish_build(*finished);
+    });
+  });
+}
+
+void RoaFeed::finish_build(const Build& build) {
+  builder_ = {};
+  build_.reset();
+  for (const Build::Source& source : build.sources) {
+    const auto entry = caches_.find(source.endpoint);
+    if (entry == caches_.end() || entry->second.records != source.records) continue;
+    entry->second.record_count = source.records->size();
+    if (!source.consistent) entry->second.connection->restart("its changes do not fit our records");
+  }
+  if (std::exchange(table_, build.table) != build.table) publish_(table_);
+  start_build();
+}
+
+std::vector<CacheStatus> RoaFeed::status() const {
+  // In the order of RtrClient::State.
+  constexpr std::array names{"idle", "connecting", "querying", "receiving", "synchronized"};
+  std::vector<CacheStatus> result;
+  for (const auto& [endpoint, cache] : caches_) {
+    const RtrClient& client = cache.connection->client();
+    result.push_back({.endpoint = endpoint,
+                      .state = names.at(std::to_underlying(client.state())),
+                      .records = cache.record_count,
+                      .serial = client.serial(),
+                      .last_error = cache.connection->last_error()});
+    if (client.expiry() != never) {
+      result.back().expires_in = std::chrono::ceil<Seconds>(client.expiry() - Clock::now());
+    }
+  }
+  return result;
+}
+
+}  // namespace kestrel::rpki

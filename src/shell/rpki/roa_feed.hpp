@@ -1,0 +1,55 @@
+#pragma once
+
+#include <thread>
+
+#include "shell/rpki/cache_connection.hpp"
+
+namespace kestrel::rpki {
+
+struct CacheStatus {
+  Endpoint endpoint;
+  std::string_view state;
+  std::size_t records = 0;
+  std::uint32_t serial = 0;
+  std::optional<Seconds> expires_in;
+  std::string last_error;
+};
+
+// Keeps one RoaTable of all that the caches say. Sorting and indexing run on a thread that lives
+// only as long as they take, so the loop is never held up.
+class RoaFeed {
+ public:
+  // Called on the loop's thread with each new table, which is null when there are no records.
+  using Publish = std::function<void(std::shared_ptr<const RoaTable>)>;
+
+  RoaFeed(EventLoop& loop, Publish publish) : loop_{loop}, publish_{std::move(publish)} {}
+
+  // Caches that stay keep their connection and records.
+  void configure(std::span<const Endpoint> endpoints);
+
+  [[nodiscard]] std::vector<CacheStatus> status() const;
+  [[nodiscard]] bool is_building() const { return builder_.joinable(); }
+
+ private:
+  struct Cache {
+    std::optional<CacheConnection> connection;
+    std::vector<RoaBatch> pending;
+    std::size_t record_count = 0;
+    // Touched by the builder alone, which may outlive the cache.
+    std::shared_ptr<std::vector<Roa>> records = std::make_shared<std::vector<Roa>>();
+  };
+  struct Build;
+
+  void start_build();
+  void finish_build(const Build& build);
+
+  EventLoop& loop_;
+  Publish publish_;
+  std::map<Endpoint, Cache> caches_;
+  bool lost_a_cache_ = false;
+  std::shared_ptr<const RoaTable> table_;
+  std::shared_ptr<Build> build_;
+  std::jthread builder_;
+};
+
+}  // namespace kestrel::rpki

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <variant>
+
+#include "core/base/buffer.hpp"
+#include "core/base/time.hpp"
+#include "shell/rpki/roa_batch.hpp"
+
+// The router's side of the RPKI-to-Router protocol (RFC 8210; RFC 6810 for an older cache), without
+// sockets or a clock.
+//
+// Every connection starts by asking for all records. That costs a transfer, but survives a cache
+// that restarted under a new session ID. The records already held stay in force until their
+// replacement is complete, or until they expire.
+
+namespace kestrel::rpki {
+
+struct Dial {};
+struct Send {
+  std::vector<std::uint8_t> bytes;
+};
+struct Close {
+  std::string reason;
+};
+struct Expired {};  // follows the batch that empties the records
+using RtrAction = std::variant<Dial, Send, Close, RoaBatch, Expired>;
+using RtrActions = std::vector<RtrAction>;
+
+class RtrClient {
+ public:
+  enum class State : std::uint8_t { idle, connecting, querying, receiving, synchronized };
+
+  void time_passed(Instant now, RtrActions& out);
+  void connected(Instant now, RtrActions& out);
+  void received(Bytes bytes, Instant now, RtrActions& out);
+  // Ends the connection, if there is one, and dials again later.
+  void fail(std::string reason, Instant now, RtrActions& out);
+
+  [[nodiscard]] Instant next_deadline() const { return std::min(deadline_, expiry_); }
+  [[nodiscard]] State state() const { return state_; }
+  [[nodiscard]] std::uint32_t serial() const { return serial_; }
+  [[nodiscard]] Instant expiry() const { return expiry_; }  // never, while no data is held
+
+ private:
+  enum class PduType : std::uint8_t;
+  enum class ErrorCode : std::uint16_t;
+  struct Pdu;
+  struct Fault {
+    ErrorCode code;
+    std::string reason;
+  };
+  using Outcome = std::optional<Fault>;
+
+  Outcome handle(const Pdu& pdu, Instant now, RtrActions& out);
+  Outcome check_session(const Pdu& pdu, RtrActions& out);
+  Outcome handle_notify(const Pdu& pdu, Instant now, RtrActions& out);
+  Outcome handle_prefix(const Pdu& pdu, Family family);
+  Outcome handle_end_of_data(const Pdu& pdu, Instant now, RtrActions& out);
+  void handle_error_report(const Pdu& pdu, Instant now, RtrActions& out);
+  void report(const Fault& fault, Bytes culprit, Instant now, RtrActions& out);
+  void query(bool everything, Instant now, RtrActions& out);
+  void drop_records(RtrActions& out);
+
+  State state_ = State::idle;
+  Instant deadline_{};  // to dial, to give up waiting or to refresh, by state
+  Instant expiry_ = never;
+  Seconds redial_delay_{1};
+  std::uint8_t version_ = 1;
+  bool version_agreed_ = false;
+  std::optional<std::uint16_t> session_;
+  std::uint32_t serial_ = 0;
+  std::optional<std::uint32_t> notified_serial_;  // heard of while a query was under way
+  Buffer unread_;
+  RoaBatch batch_;
+};
+
+}  // namespace kestrel::rpki

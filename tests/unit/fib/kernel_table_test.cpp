@@ -1,0 +1,267 @@
+#include "core/fib/kernel_table.hpp"
+
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "core/decision/installer.hpp"
+#include "model_kernel.hpp"
+
+namespace kestrel {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::IsEmpty;
+
+constexpr Slot neighbors = 3;
+
+Address address_of(Slot slot) { return Address::ipv4(0x0a000000 + slot); }
+
+// Neighbor 1's routes beat neighbor 2's, and so on; our own beat them all.
+class Router {
+ public:
+  explicit Router(PrefixId prefix_count) : count{prefix_count} {
+    view.set_link({1, "eth0", true, true});
+    view.add_route({.prefix = {address_of(0), 24}, .gateway = {.interface = 1}});
+    installer.add_observer(fib);
+    for (Slot slot = 1; slot <= neighbors; ++slot) {
+      table.sources.push_back({.address = address_of(slot)});
+      fib.source_up(slot, {.address = address_of(slot)});
+    }
+    for (PrefixId id = 0; id < count; ++id) {
+      const std::array<std::uint8_t, PrefixIndex::overread> wire{
+          24, 20, static_cast<std::uint8_t>(id >> 8), static_cast<std::uint8_t>(id)};
+      table.prefixes.insert(Family::ipv4, wire.data(),
+                            table.prefixes.hash(Family::ipv4, wire.data()));
+    }
+    table.add_pages();
+  }
+
+  void offer(Slot source, PrefixId first, PrefixId end, bool present = true) {
+    std::vector<std::uint32_t> words;
+    Offer::pack({.preference = 100U - source, .source = source}, {.next_hop = address_of(source)},
+                nullptr, table.sources[source].address, words);
+    const OfferId id = table.offers.intern(words);
+    for (PrefixId each = first; each < std::min(end, count); ++each) {
+      installer.set_offer(source, {page_of(each), bit(place_of(each))},
+                          present ? id : OfferId::none);
+    }
+    table.offers.release(id);
+  }
+  void lose(Slot source) {
+    fib.source_lost(source);
+    offer(source, 0, count, false);
+    fib.source_up(source, {.address = address_of(source)});
+  }
+
+  bool submit() {
+    fib.advance(now);
+    KernelBatch batch = fib.take_batch();
+    if (batch.empty()) return false;
+    submitted.push_back(std::move(batch));
+    return true;
+  }
+  void complete() {
+    if (submitted.empty()) return;
+    fib.finish_batch(kernel.apply(submitted.front()));
+    submitted.pop_front();
+  }
+  void settle() {
+    for (int steps = 0; !fib.is_settled(); ++steps) {
+      ASSERT_LT(steps, 10000);
+      submit();
+      complete();
+    }
+  }
+  void pass(Seconds time) {
+    for (const Instant end = now + time; now <= end; now += 500ms) fib.advance(now);
+  }
+
+  [[nodiscard]] bool behind(PrefixId id) const {
+    return (fib.behind(page_of(id)) & bit(place_of(id))) != 0;
+  }
+  [[nodiscard]] bool failing(PrefixId id) const {
+    return (fib.failing(page_of(id)) & bit(place_of(id))) != 0;
+  }
+  [[nodiscard]] std::string forwarding(PrefixId id) const {
+    return kernel.forwarding(table.prefixes.prefix(id));
+  }
+  [[nodiscard]] std::string installed(PrefixId id) const {
+    const RoutePage& page = table.page(page_of(id));
+    const RowIndex row = page.row_at(place_of(id));
+    if (row == no_row || page.installed(row) == OfferId::none) return "none";
+    const Slot source = table.offers[page.installed(row)].source();
+    return source == local_slot ? "unreachable" : to_string(address_of(source));
+  }
+
+  PrefixId count;
+  Instant now;
+  Table table{1};
+  Installer installer{table};
+  NetworkView view;
+  KernelTable fib{
+      table, view, {}, {[](PrefixGroup, Standing) {}, [](Slot) {}, [](const std::string&) {}}};
+  ModelKernel kernel;
+  std::deque<KernelBatch> submitted;
+};
+
+TEST(KernelTable, ARouteIsBehindUntilTheKernelHasTakenIt) {
+  Router router{1};
+  router.offer(1, 0, 1);
+  router.submit();
+  EXPECT_TRUE(router.behind(0));
+  router.complete();
+  EXPECT_FALSE(router.behind(0));
+  EXPECT_EQ(router.forwarding(0), "10.0.0.1");
+}
+
+TEST(KernelTable, LosingANeighborMovesEveryRouteInTwoRequests) {
+  Router router{5000};
+  router.offer(1, 0, 5000);
+  router.offer(2, 0, 2000);
+  router.offer(3, 0, 4000);
+  router.settle();
+  router.lose(1);
+  router.submit();
+  EXPECT_TRUE(router.behind(0));
+  router.complete();
+  router.submit();
+  router.kernel.apply({.nexthops = {router.submitted.front().nexthops.at(0)}});
+  for (int slices = 0; slices < 10; ++slices) router.fib.advance(router.now);
+  for (PrefixId id = 0; id < 5000; ++id) {
+    ASSERT_EQ(router.forwarding(id), router.installed(id));
+    ASSERT_FALSE(router.behind(id));
+  }
+}
+
+TEST(KernelTable, ABackupThatIsStillInFlightDoesNotCount) {
+  Router router{1};
+  router.offer(1, 0, 1);
+  router.settle();
+  router.offer(2, 0, 1);
+  router.submit();
+  router.lose(1);
+  EXPECT_TRUE(router.behind(0));
+}
+
+TEST(KernelTable, ABacklogCollapsesAndRemovalsGoFirst) {
+  Router router{5000};
+  router.offer(2, 4998, 5000);
+  router.settle();
+  for (int flaps = 0; flaps <= 10; ++flaps) router.offer(1, 0, 4000, flaps % 2 == 0);
+  router.offer(1, 4998, 4999);
+  router.offer(2, 4999, 5000, false);
+  std::vector<RouteRequest> requests;
+  while (!router.fib.is_settled()) {
+    if (router.submit())
+      std::ranges::copy(router.submitted.back().routes, std::back_inserter(requests));
+    router.complete();
+  }
+  ASSERT_EQ(requests.size(), 4002);
+  EXPECT_EQ(requests[0].action, RouteRequest::Action::remove);
+  EXPECT_EQ(requests[1].action, RouteRequest::Action::replace);
+}
+
+TEST(KernelTable, ARouteStuckBehindTheKernelIsWithdrawnInTime) {
+  Router router{1};
+  router.offer(1, 0, 1);
+  router.settle();
+  router.offer(2, 0, 1);
+  router.lose(1);
+  router.submit();
+  EXPECT_FALSE(router.failing(0));
+  router.pass(2s);
+  EXPECT_TRUE(router.failing(0));
+  router.settle();
+  EXPECT_FALSE(router.failing(0) || router.behind(0));
+}
+
+TEST(KernelTable, ARefusedReplacementTakesTheOldRouteOutAndIsRetried) {
+  Router router{1};
+  router.offer(2, 0, 1);
+  router.settle();
+  router.kernel.refused_prefixes.insert(router.table.prefixes.prefix(0));
+  router.offer(1, 0, 1);
+  router.settle();
+  EXPECT_TRUE(router.failing(0));
+  EXPECT_EQ(router.forwarding(0), "none");
+  router.kernel.refused_prefixes.clear();
+  router.pass(2s);
+  router.settle();
+  EXPECT_FALSE(router.failing(0));
+  EXPECT_EQ(router.forwarding(0), "10.0.0.1");
+}
+
+TEST(KernelTable, ARefusedBackupDoesNotCostThePrimary) {
+  Router router{1};
+  router.kernel.refused_gateways.insert(address_of(2));
+  router.offer(1, 0, 1);
+  router.offer(2, 0, 1);
+  router.settle();
+  EXPECT_FALSE(router.behind(0));
+  EXPECT_EQ(router.forwarding(0), "10.0.0.1");
+}
+
+void disturb(Router& router, std::mt19937& random) {
+  const auto pick = [&](std::size_t limit) { return static_cast<PrefixId>(random() % limit); };
+  const PrefixId first = pick(router.count);
+  const Prefix prefix = router.table.prefixes.prefix(first);
+  const auto neighbor = static_cast<Slot>(1 + pick(neighbors));
+  const PrefixId dice = pick(100);
+  if (dice < 30) {
+    router.offer(neighbor, first, first + pick(router.count), pick(3) > 0);
+  } else if (dice < 34) {
+    router.offer(local_slot, first, first + pick(20), pick(2) > 0);
+  } else if (dice < 37) {
+    router.lose(neighbor);
+  } else if (dice < 40) {
+    router.kernel.refused_prefixes = {prefix};
+  } else if (dice < 42) {
+    router.kernel.refused_gateways = {address_of(pick(2 * std::size_t{neighbors}))};
+  } else if (dice < 44) {
+    router.kernel.routes.erase(prefix);
+    pick(2) > 0 ? router.fib.route_disturbed(prefix) : router.fib.doubt_everything();
+  } else if (dice < 46 && !router.kernel.gateways.empty()) {
+    const NexthopId id =
+        std::next(router.kernel.gateways.begin(), pick(router.kernel.gateways.size()))->first;
+    router.kernel.remove_nexthop(id);
+    router.fib.nexthop_removed(id);
+  } else if (dice < 50) {
+    router.pass(1s);
+  } else if (dice < 75) {
+    router.submit();
+  } else {
+    router.complete();
+  }
+}
+
+TEST(KernelTable, AfterAnyHistoryTheKernelMatchesAndNothingLeaks) {
+  for (unsigned seed = 0; seed < 300; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random{seed};
+    Router router{seed % 10 == 0 ? 1500U : 100U};
+    for (int step = 0; step < 300; ++step) disturb(router, random);
+    router.settle();
+    for (PrefixId id = 0; id < router.count; ++id) {
+      ASSERT_EQ(router.forwarding(id), router.failing(id) ? "none" : router.installed(id)) << id;
+    }
+    router.kernel.refused_prefixes.clear();
+    router.kernel.refused_gateways.clear();
+    router.pass(10s);
+    router.settle();
+    for (PrefixId id = 0; id < router.count; ++id) {
+      ASSERT_EQ(router.forwarding(id), router.installed(id)) << id;
+      ASSERT_FALSE(router.behind(id)) << id;
+    }
+    for (Slot source = 0; source <= neighbors; ++source)
+      router.offer(source, 0, router.count, false);
+    router.settle();
+    ASSERT_THAT(router.kernel.gateways, IsEmpty());
+    ASSERT_THAT(router.kernel.groups, IsEmpty());
+    ASSERT_THAT(router.kernel.unreachable, IsEmpty());
+    ASSERT_EQ(router.fib.ids_in_use(0), 0);
+  }
+}
+
+}  // namespace
+}  // namespace kestrel

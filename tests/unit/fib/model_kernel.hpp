@@ -1,0 +1,84 @@
+#pragma once
+
+#include <cerrno>
+#include <map>
+#include <set>
+
+#include "core/fib/requests.hpp"
+
+namespace kestrel {
+
+// Routes and nexthop objects as Linux treats them.
+class ModelKernel {
+ public:
+  KernelOutcome apply(const KernelBatch& batch) {
+    KernelOutcome outcome;
+    for (std::size_t i = 0; i < batch.nexthops.size(); ++i) {
+      if (const int error = apply(batch.nexthops[i])) outcome.nexthops.push_back({i, error});
+    }
+    for (std::size_t i = 0; i < batch.routes.size(); ++i) {
+      if (const int error = apply(batch.routes[i])) outcome.routes.push_back({i, error});
+    }
+    return outcome;
+  }
+
+  // The gateway's address, "unreachable" or "none".
+  [[nodiscard]] std::string forwarding(const Prefix& prefix) const {
+    const auto route = routes.find(prefix);
+    if (route == routes.end()) return unreachable.contains(prefix) ? "unreachable" : "none";
+    const auto group = groups.find(route->second);
+    return to_string(gateways.at(group == groups.end() ? route->second : group->second.front()));
+  }
+
+  void remove_nexthop(NexthopId id) {
+    std::set<NexthopId> gone{id};
+    gateways.erase(id);
+    for (auto& [group, members] : groups) {
+      if (std::erase(members, id) > 0 && members.empty()) gone.insert(group);
+    }
+    std::erase_if(groups, [&](const auto& group) { return gone.contains(group.first); });
+    std::erase_if(routes, [&](const auto& route) { return gone.contains(route.second); });
+  }
+
+  std::map<NexthopId, Address> gateways;
+  std::map<NexthopId, std::vector<NexthopId>> groups;
+  std::map<Prefix, NexthopId> routes;
+  std::set<Prefix> unreachable;
+  std::set<Prefix> refused_prefixes;
+  std::set<Address> refused_gateways;
+
+ private:
+  int apply(const NexthopRequest& request) {
+    if (request.action == NexthopRequest::Action::remove) {
+      remove_nexthop(request.id);
+    } else if (request.action == NexthopRequest::Action::set_gateway) {
+      if (refused_gateways.contains(request.gateway.address)) return ENETDOWN;
+      gateways[request.id] = request.gateway.address;
+    } else {
+      if (!gateways.contains(request.primary) || !gateways.contains(request.backup)) return EINVAL;
+      groups[request.id] = {request.primary, request.backup};
+    }
+    return 0;
+  }
+
+  int apply(const RouteRequest& request) {
+    const bool is_own = request.via == no_nexthop;
+    if (request.action == RouteRequest::Action::remove) {
+      is_own ? unreachable.erase(request.prefix) : routes.erase(request.prefix);
+      return 0;
+    }
+    if (refused_prefixes.contains(request.prefix)) return ENOMEM;
+    const bool exists =
+        is_own ? unreachable.contains(request.prefix) : routes.contains(request.prefix);
+    if (exists && request.action == RouteRequest::Action::add) return EEXIST;
+    if (is_own) {
+      unreachable.insert(request.prefix);
+      return 0;
+    }
+    if (!gateways.contains(request.via) && !groups.contains(request.via)) return EINVAL;
+    routes[request.prefix] = request.via;
+    return 0;
+  }
+};
+
+}  // namespace kestrel
