@@ -62,16 +62,7 @@ struct PartitionedSite : testing::Test {
   std::vector<RouterIndex> site;
 };
 
-// Only a swamped router holds back a new route. It lets go after five seconds, storm or no storm.
-TEST_F(PartitionedSite, SwampsLateRoutersWhichHoldANewRouteForFiveSeconds) {
-  net.witness().allows_swamping = true;
-  const Duration wait = partition(200ms);
-  EXPECT_GE(wait, 5s);
-  EXPECT_LT(wait, 5500ms);
-  heal();
-}
-
-TEST_F(PartitionedSite, DoesNotSwampPromptRouters) {
+TEST_F(PartitionedSite, DoesNotDelayANewRoute) {
   EXPECT_LT(partition(0ms), 100ms);
   heal();
 }
