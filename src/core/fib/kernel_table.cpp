@@ -35,6 +35,11 @@ void KernelTable::source_lost(Slot source) {
   pool_.lose_source(source);
 }
 
+// No offer changes, so nothing else says which routes have this source as primary or as backup.
+void KernelTable::source_suspect(Slot source, bool is_suspect) {
+  if (pool_.set_suspect(source, is_suspect)) reassess_all();
+}
+
 bool KernelTable::resolves(Slot source, const Attributes& route) {
   if (resolver_.forget_surplus(source, table_.sources[source].received))
     events_.resolution_changed(source);

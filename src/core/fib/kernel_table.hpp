@@ -39,6 +39,8 @@ class KernelTable : public TableObserver {
   void source_up(Slot source, const SessionConfig& neighbor);
   // Moves traffic to the backups with the next batch, ahead of all work on single routes.
   void source_lost(Slot source);
+  // The same for as long as the suspicion lasts. The source's next hops go on resolving meanwhile.
+  void source_suspect(Slot source, bool is_suspect);
   bool resolves(Slot source, const Attributes& route);
 
   void network_changed();

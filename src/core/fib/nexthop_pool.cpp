@@ -32,7 +32,7 @@ PathId NexthopPool::path_for(const OfferedHop& primary, const std::optional<Offe
 std::shared_ptr<NexthopPool::Hop> NexthopPool::hop_for(const OfferedHop& name) {
   if (const auto found = hops_.find(name); found != hops_.end()) return found->second;
   const std::optional<Gateway> gateway = resolver_.gateway(name);
-  if (!gateway) return nullptr;
+  if (!gateway || suspects_.contains(name.source)) return nullptr;
   auto hop = std::make_shared<Hop>(Hop{name, *gateway, fresh_id(), fresh_id()});
   hops_.emplace(name, hop);
   unwritten_hops_.push_back(hop);
@@ -73,6 +73,13 @@ bool NexthopPool::is_worth_replacing(PathId id) const {
 void NexthopPool::lose_source(Slot source) {
   lose_hops([&](const Hop& hop) { return hop.name.source == source; });
   std::erase_if(refused_, [&](const OfferedHop& hop) { return hop.source == source; });
+  suspects_.erase(source);
+}
+
+bool NexthopPool::set_suspect(Slot source, bool is_suspect) {
+  if (!is_suspect) return suspects_.erase(source) > 0;
+  lose_hops([&](const Hop& hop) { return hop.name.source == source; });
+  return suspects_.insert(source).second;
 }
 
 bool NexthopPool::lose_interface(unsigned interface) {

@@ -40,6 +40,7 @@ class NexthopPool {
 
   void lose_source(Slot source);
   // These return whether routes must be looked at again.
+  bool set_suspect(Slot source, bool is_suspect);  // while it is, no path leads to it
   bool lose_interface(unsigned interface);
   bool lose_object(NexthopId id);
   bool follow_resolver();
@@ -83,7 +84,8 @@ class NexthopPool {
   NexthopId next_id_;
   std::map<OfferedHop, std::shared_ptr<Hop>> hops_;
   std::set<OfferedHop> refused_;  // no backups, lest their refusal cost the primary too
-  std::set<NexthopId> leaving_;   // members whose removal the kernel has yet to confirm
+  std::set<Slot> suspects_;
+  std::set<NexthopId> leaving_;  // members whose removal the kernel has yet to confirm
   std::map<Pairing, PathId> path_ids_;
   std::vector<Path> paths_{2};
   std::vector<PathId> free_paths_;

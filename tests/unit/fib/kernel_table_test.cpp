@@ -134,6 +134,25 @@ TEST(KernelTable, LosingANeighborMovesEveryRouteInTwoRequests) {
   }
 }
 
+TEST(KernelTable, TrafficLeavesASuspectLinkAndReturnsToIt) {
+  Router router{2};
+  router.offer(1, 0, 2);
+  router.offer(2, 0, 1);
+  router.settle();
+  router.fib.source_suspect(1, true);
+  router.submit();
+  router.complete();
+  EXPECT_EQ(router.forwarding(0), "10.0.0.2");
+  router.settle();
+  EXPECT_EQ(router.forwarding(0), "10.0.0.2");
+  EXPECT_EQ(router.forwarding(1), "none");
+  EXPECT_TRUE(router.fib.resolves(1, {.next_hop = address_of(1)}));
+  router.fib.source_suspect(1, false);
+  router.settle();
+  EXPECT_EQ(router.forwarding(0), "10.0.0.1");
+  EXPECT_EQ(router.forwarding(1), "10.0.0.1");
+}
+
 TEST(KernelTable, ABackupThatIsStillInFlightDoesNotCount) {
   Router router{1};
   router.offer(1, 0, 1);
@@ -228,6 +247,10 @@ void disturb(Router& router, std::mt19937& random) {
     router.fib.nexthop_removed(id);
   } else if (dice < 50) {
     router.pass(1s);
+  } else if (dice < 52) {
+    router.fib.source_suspect(neighbor, true);
+    router.submit();
+    router.fib.source_suspect(neighbor, false);
   } else if (dice < 75) {
     router.submit();
   } else {
