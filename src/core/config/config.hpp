@@ -34,6 +34,7 @@ struct SessionConfig {
   PerFamily<bool> families{true, true};
   std::string password;       // TCP MD5; never shown or logged
   bool ttl_security = false;  // RFC 5082
+  bool route_groups = true;   // offer them; docs/route-groups.md
 
   bool operator==(const SessionConfig&) const = default;
 };

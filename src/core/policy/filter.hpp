@@ -42,6 +42,8 @@ class Filter {
   // False when every prefix has class 0.
   [[nodiscard]] virtual bool depends_on_prefix() const = 0;
   [[nodiscard]] virtual bool uses_rpki() const = 0;
+  // False when no rule reads or changes standard (RFC 1997) communities.
+  [[nodiscard]] virtual bool touches_communities() const = 0;
   // `roas` is null while there is no RPKI data.
   [[nodiscard]] virtual PrefixClass classify(const Prefix& prefix, const Attributes& attributes,
                                              const RoaTable* roas) const = 0;

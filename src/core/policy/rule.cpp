@@ -41,6 +41,15 @@ bool Condition::holds_for(const Attributes& route, Asn own_asn) const {
   return std::visit(AttributeTests{route, own_asn}, test) == expected;
 }
 
+bool Rule::touches_standard_communities() const {
+  const auto reads_them = [](const Condition& condition) {
+    const auto* has = std::get_if<match::HasCommunity>(&condition.test);
+    return has != nullptr && !has->any_of.standard.empty();
+  };
+  return std::ranges::any_of(conditions, reads_them) || !changes.add_communities.empty() ||
+         !changes.remove_communities.standard.empty();
+}
+
 void change(Attributes& route, const Changes& changes, Asn prepended_asn) {
   if (changes.preference) route.local_pref = changes.preference;
   if (changes.med) route.med = changes.med;

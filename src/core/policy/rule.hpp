@@ -94,6 +94,8 @@ struct Rule {
   Changes changes;
   Outcome outcome = Outcome::next_rule;
   std::string description;  // for the operator, with file and line
+
+  [[nodiscard]] bool touches_standard_communities() const;
 };
 
 // Neighbors share their rules.

@@ -20,6 +20,7 @@ class RuleFilter final : public Filter {
       for (const Condition& condition : rule->conditions) {
         if (const PrefixList* list = condition.list()) hash.add(list->fingerprint());
       }
+      touches_communities_ |= rule->touches_standard_communities();
       steps_.push_back(compile(*rule));
     }
     fingerprint_ = hash.value();
@@ -29,6 +30,7 @@ class RuleFilter final : public Filter {
 
   [[nodiscard]] bool depends_on_prefix() const override { return !prefix_tests_.empty(); }
   [[nodiscard]] bool uses_rpki() const override { return uses_rpki_; }
+  [[nodiscard]] bool touches_communities() const override { return touches_communities_; }
   [[nodiscard]] std::uint64_t fingerprint() const override { return fingerprint_; }
 
   [[nodiscard]] std::optional<AffectedRoutes> differences_from(
@@ -142,6 +144,7 @@ class RuleFilter final : public Filter {
   std::vector<Gate> gates_;
   std::array<std::uint64_t, 3> bits_of_validity_{};
   bool uses_rpki_ = false;
+  bool touches_communities_ = false;
   std::uint64_t fingerprint_ = 0;
 };
 

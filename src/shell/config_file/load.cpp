@@ -32,6 +32,7 @@ constexpr auto router_keys = std::to_array<std::string_view>({
     "listen",
     "control",
     "hold_time",
+    "route_groups",
     "bfd_port",
     "originate",
     "originate_file",

@@ -27,6 +27,7 @@ constexpr auto neighbor_keys = std::to_array<std::string_view>({
     "families",
     "password",
     "ttl_security",
+    "route_groups",
     "bfd",
     "bfd_port",
     "bfd_interval_ms",
@@ -113,8 +114,8 @@ void read_addresses(const Section& neighbor, SessionConfig& session) {
   }
 }
 
-SessionConfig read_session(const Section& neighbor, Asn own_asn, Seconds hold_time) {
-  SessionConfig session{.hold_time = hold_time};
+SessionConfig read_session(const Section& neighbor, Asn own_asn, const SessionConfig& defaults) {
+  SessionConfig session = defaults;
   read_addresses(neighbor, session);
   session.asn = neighbor.require("asn").asn();
   session.relationship = read_relationship(neighbor, session.asn == own_asn);
@@ -125,6 +126,7 @@ SessionConfig read_session(const Section& neighbor, Asn own_asn, Seconds hold_ti
     session.password = read_text(*value, longest_password);
   }
   session.ttl_security = neighbor.flag("ttl_security");
+  session.route_groups = neighbor.flag("route_groups", defaults.route_groups);
   return session;
 }
 
@@ -143,8 +145,8 @@ std::string read_name(const Value& value) {
   return name;
 }
 
-NeighborConfig read_neighbor(const Section& section, Asn own_asn, Seconds hold_time) {
-  NeighborConfig neighbor{.session = read_session(section, own_asn, hold_time)};
+NeighborConfig read_neighbor(const Section& section, Asn own_asn, const SessionConfig& defaults) {
+  NeighborConfig neighbor{.session = read_session(section, own_asn, defaults)};
   if (const auto value = section.find("name")) neighbor.name = read_name(*value);
   neighbor.passive = section.flag("passive");
   neighbor.bfd = section.flag("bfd");
@@ -213,7 +215,8 @@ void name_and_tell_apart(std::vector<NeighborConfig>& neighbors,
 
 std::vector<NeighborConfig> read_neighbors(const Section& file, const Section& router,
                                            Config& config) {
-  const Seconds hold_time = default_hold_time(router);
+  const SessionConfig defaults{.hold_time = default_hold_time(router),
+                               .route_groups = router.flag("route_groups", true)};
   const Named<Section> groups{file, "group", [](const Value& value) {
                                 return value.section(Keys{neighbor_keys}.subspan(own_key_count));
                               }};
@@ -227,7 +230,7 @@ std::vector<NeighborConfig> read_neighbors(const Section& file, const Section& r
   for (const Value& source : sources) {
     Section& section = sections.emplace_back(source.section(neighbor_keys));
     if (const auto group = section.find("group")) section.inherit(groups.at(*group));
-    neighbors.push_back(read_neighbor(section, config.asn, hold_time));
+    neighbors.push_back(read_neighbor(section, config.asn, defaults));
   }
   name_and_tell_apart(neighbors, sources);
   FilterReader filters{file, router, config};

@@ -153,9 +153,9 @@ std::vector<Value> Section::items(std::string_view key) const {
   return found ? found->items() : std::vector<Value>{};
 }
 
-bool Section::flag(std::string_view key) const {
+bool Section::flag(std::string_view key, bool if_absent) const {
   const auto found = find(key);
-  return found && found->boolean();
+  return found ? found->boolean() : if_absent;
 }
 
 }  // namespace kestrel::config

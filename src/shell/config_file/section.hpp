@@ -84,7 +84,7 @@ class Section {
   [[nodiscard]] std::optional<Value> find(std::string_view key) const;
   [[nodiscard]] Value require(std::string_view key) const;
   [[nodiscard]] std::vector<Value> items(std::string_view key) const;  // none if absent
-  [[nodiscard]] bool flag(std::string_view key) const;                 // false if absent
+  [[nodiscard]] bool flag(std::string_view key, bool if_absent = false) const;
 
   // Keys that this section lacks now come from `defaults`, which must outlive it.
   void inherit(const Section& defaults) { defaults_ = &defaults; }

@@ -56,6 +56,16 @@ TEST_F(Load, ANeighborOverridesItsGroupWhichOverridesTheRouter) {
   EXPECT_EQ(config.neighbors.at(1).session.hold_time, Seconds{30});
 }
 
+TEST_F(Load, RouteGroupsAreOnUnlessTheRouterOrTheNeighborSaysOtherwise) {
+  const auto on = [&](const std::string& text) {
+    return load(text).neighbors.at(0).session.route_groups;
+  };
+  EXPECT_TRUE(on(router + customer));
+  EXPECT_FALSE(on(router + customer + "route_groups = false"));
+  EXPECT_FALSE(on(router + "route_groups = false\n" + customer));
+  EXPECT_TRUE(on(router + "route_groups = false\n" + customer + "route_groups = true"));
+}
+
 TEST_F(Load, NeighborsBehindOneAddressAreNamedByPort) {
   const Config config = load(router + customer + customer + "port = 1790");
   EXPECT_EQ(config.neighbors.at(0).name, "10.0.0.2:179");

@@ -121,6 +121,20 @@ TEST_F(Policy, ConditionsOnCommunities) {
   EXPECT_FALSE(rejects({.communities = {community(7, 200)}, .large_communities = {{8, 1, 2}}}));
 }
 
+TEST_F(Policy, OnlyRulesOnStandardCommunitiesTouchThem) {
+  for (const auto& [rule, touches] : std::vector<std::pair<std::string, bool>>{
+           {"if.community = '1:1', set_med = 1", true},
+           {"unless.community = '1:*', set_med = 1", true},
+           {"add_communities = '1:1'", true},
+           {"remove_communities = '1:*'", true},
+           {"if.community = '1:1:1', add_communities = '2:2:2', remove_communities = '3:*:*'",
+            false},
+       }) {
+    import("import = [{" + rule + "}]", "internet_baseline = true");
+    EXPECT_EQ(filter_->touches_communities(), touches) << rule;
+  }
+}
+
 TEST_F(Policy, RpkiStateIsNotFoundUntilThereIsData) {
   reject_if("if.rpki = 'invalid'");
   EXPECT_TRUE(filter_->uses_rpki());

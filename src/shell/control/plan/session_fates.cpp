@@ -26,6 +26,7 @@ std::string changed_keys(const Config& running, const Config& candidate, const S
   compare("families", &SessionConfig::families);
   compare("password", &SessionConfig::password);
   compare("ttl_security", &SessionConfig::ttl_security);
+  compare("route_groups", &SessionConfig::route_groups);
   return fmt::format("changed: {}", fmt::join(keys, ", "));
 }
 
