@@ -6,6 +6,7 @@
 
 #include "core/router/neighbor.hpp"
 #include "core/router/reception.hpp"
+#include "core/selection/selection.hpp"
 
 namespace kestrel {
 
@@ -41,6 +42,21 @@ class Router {
   [[nodiscard]] bool is_settled() const;
   [[nodiscard]] const Config& config() const { return *parts_.settings.config; }
   [[nodiscard]] const RouterSettings& settings() const { return parts_.settings; }
+  [[nodiscard]] Selection selection() const { return Selection{parts_.rib.table}; }
+  // Until this is false, the selection shows routes of a lost neighbor.
+  [[nodiscard]] bool has_dead_routes() const { return parts_.rib.has_dead_routes(); }
+  // Like is_settled(), but whatever the sockets hold.
+  [[nodiscard]] bool is_table_settled() const { return parts_.rib.is_settled(); }
+  [[nodiscard]] std::size_t route_count() const { return parts_.rib.installer.installed_count(); }
+  [[nodiscard]] std::uint64_t change_count() const { return parts_.rib.installer.change_count(); }
+  [[nodiscard]] const ImportProfile& import_profile(Slot slot) const {
+    return parts_.rib.import_profile(slot);
+  }
+  [[nodiscard]] const Exporter& output() const { return parts_.rib.exporter; }
+  // Null without [fib].
+  [[nodiscard]] const KernelTable* kernel() const { return parts_.rib.kernel.get(); }
+  void resend(Slot slot, Family family) { parts_.rib.exporter.resend(slot, family); }
+  // For tests and checkers.
   [[nodiscard]] Rib& rib() { return parts_.rib; }
   [[nodiscard]] const Rib& rib() const { return parts_.rib; }
   // In the order of the configuration. A reload may destroy any of them.
@@ -55,6 +71,10 @@ class Router {
   void set_time(Instant now);
   void add_observer(NeighborObserver& observer) { parts_.observers.push_back(&observer); }
   void remove_observer(NeighborObserver& observer) { std::erase(parts_.observers, &observer); }
+  void add_table_observer(TableObserver& observer) { parts_.rib.installer.add_observer(observer); }
+  void remove_table_observer(TableObserver& observer) {
+    parts_.rib.installer.remove_observer(observer);
+  }
 
  private:
   // The input that has gone ahead of waiting announcements.

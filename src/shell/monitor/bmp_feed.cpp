@@ -13,7 +13,7 @@ constexpr Duration timestamp_tolerance = Seconds{1};
 
 Feed::Feed(Router& router, bool after_policy, std::function<void()> on_news)
     : Subscriber{router, std::move(on_news)},
-      table_{router.rib().table},
+      selection_{router.selection()},
       after_policy_{after_policy} {
   for (const auto& neighbor : router.neighbors()) {
     if (neighbor->is_established()) Feed::neighbor_up(*neighbor);
@@ -22,7 +22,7 @@ Feed::Feed(Router& router, bool after_policy, std::function<void()> on_news)
 
 void Feed::neighbor_up(const Neighbor& neighbor) {
   const Connection& connection = *neighbor.session().established();
-  const Source& source = table_.sources[neighbor.slot()];
+  const Source& source = selection_.sources()[neighbor.slot()];
   Peer& peer = peers_[neighbor.slot()];
   peer.header = {source.address,
                  source.asn,
@@ -98,7 +98,7 @@ bool Feed::advance(Slot slot, Peer& peer, Instant now) {
 }
 
 void Feed::continue_first_pass(Slot slot, Peer& peer) {
-  if (*peer.next_page < table_.page_count()) {
+  if (*peer.next_page < selection_.page_count()) {
     report(slot, {(*peer.next_page)++, ~PrefixMask{0}}, false);
     return;
   }
@@ -109,34 +109,31 @@ void Feed::continue_first_pass(Slot slot, Peer& peer) {
 }
 
 void Feed::report(Slot slot, PrefixGroup group, bool with_withdrawals) {
-  const RoutePage& page = table_.page(group.page);
-  const Column column = page.column_of(slot);
   const bool four_byte_as = peers_.at(slot).header.four_byte_as;
   PrefixMask absent = group.prefixes;
-  for (RowIndex row = 0; column != no_column && row < page.row_count(); ++row) {
-    const PrefixGroup part{group.page, page.members(row) & group.prefixes};
-    if (part.prefixes == 0) continue;
-    if (try_announce(page.offer(row, column), part, four_byte_as)) absent &= ~part.prefixes;
-  }
+  selection_.for_each_uniform(group, [&](const UniformChoice& choice) {
+    const auto offer = choice.offered_by(slot);
+    if (offer && try_announce(choice, *offer, four_byte_as)) absent &= ~choice.group().prefixes;
+  });
   if (!with_withdrawals || absent == 0) return;
   nlri_.clear();
-  table_.prefixes.append_nlri({group.page, absent}, nlri_);
-  encode_withdrawals({table_.prefixes.family(group.page), nlri_.bytes()}, updates_);
+  selection_.prefixes().append_nlri({group.page, absent}, nlri_);
+  encode_withdrawals({selection_.prefixes().family(group.page), nlri_.bytes()}, updates_);
 }
 
-bool Feed::try_announce(OfferId offer, PrefixGroup group, bool four_byte_as) {
-  if (offer == OfferId::none) return false;
+bool Feed::try_announce(const UniformChoice& choice, Route offer, bool four_byte_as) {
   if (after_policy_) {
-    if (!table_.offers[offer].is_eligible()) return false;
-    table_.unpack(offer, attributes_);
-    attributes_.local_pref = table_.offers[offer].assessment().preference;
+    if (!offer.is_accepted()) return false;
+    choice.unpack(offer, attributes_);
+    attributes_.local_pref = offer.assessment().preference;
   } else {
-    table_.unpack_received(offer, attributes_);
+    choice.unpack_received(offer, attributes_);
   }
-  template_.set(attributes_, table_.prefixes.family(group.page), four_byte_as);
+  const PrefixGroup group = choice.group();
+  template_.set(attributes_, selection_.prefixes().family(group.page), four_byte_as);
   if (template_.size() + largest_encoded_prefix > extended_message_limit) return false;
   nlri_.clear();
-  table_.prefixes.append_nlri(group, nlri_);
+  selection_.prefixes().append_nlri(group, nlri_);
   template_.write(nlri_.bytes(), extended_message_limit, updates_);
   return true;
 }

@@ -38,9 +38,9 @@ class Feed : private Subscriber {
   bool advance(Slot slot, Peer& peer, Instant now);
   void continue_first_pass(Slot slot, Peer& peer);
   void report(Slot slot, PrefixGroup group, bool with_withdrawals);
-  bool try_announce(OfferId offer, PrefixGroup group, bool four_byte_as);
+  bool try_announce(const UniformChoice& choice, Route offer, bool four_byte_as);
 
-  const Table& table_;
+  Selection selection_;
   bool after_policy_;
   std::map<Slot, Peer> peers_;
   Slot next_turn_ = 0;

@@ -95,24 +95,23 @@ void add_prefixes(const std::vector<std::size_t>& backlogs, Exposition& out) {
 }  // namespace
 
 std::string format_metrics(const Router& router, const DaemonHealth& health) {
-  const Rib& rib = router.rib();
   Exposition out{router};
-  out.add("routes", "Installed routes.", rib.installer.installed_count());
-  out.add("route_changes_total", "Changes to installed routes.", rib.installer.change_count());
-  out.add("attribute_sets", "Distinct attribute sets held.", rib.table.offers.size());
+  out.add("routes", "Installed routes.", router.route_count());
+  out.add("route_changes_total", "Changes to installed routes.", router.change_count());
+  out.add("attribute_sets", "Distinct attribute sets held.", router.selection().distinct_offers());
   out.add("settled", "1 if no input, decision or output is pending.", health.is_settled ? 1 : 0);
   out.add("last_reload_successful", "0 if the latest reload was refused.",
           health.last_reload_succeeded ? 1 : 0);
   out.add_servers("rpki_records", "Records held from each cache.", health.rpki_records);
   out.add_servers("bmp_up", "1 if the collector is connected.", health.bmp_connected);
-  if (rib.kernel) {
-    const KernelTable::Counts counts = rib.kernel->counts(rib.installer.installed_count());
+  if (const KernelTable* kernel = router.kernel()) {
+    const KernelTable::Counts counts = kernel->counts(router.route_count());
     out.add("kernel_routes", "Routes that the kernel has taken.", counts.routes);
     out.add("kernel_behind_routes", "Routes that it has yet to take.", counts.behind);
     out.add("kernel_refused_routes", "Those of them that it has refused.", counts.refused);
   }
   add_sessions(out);
-  add_prefixes(rib.exporter.backlogs(), out);
+  add_prefixes(router.output().backlogs(), out);
   return std::move(out.text);
 }
 

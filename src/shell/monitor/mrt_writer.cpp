@@ -24,7 +24,10 @@ void encode_short_mp_reach(const Attributes& attributes, Buffer& out) {
 }  // namespace
 
 MrtWriter::MrtWriter(const Router& router, MrtContent content, std::uint32_t unix_seconds)
-    : table_{router.rib().table}, content_{content}, time_{unix_seconds}, peers_{table_.sources} {
+    : selection_{router.selection()},
+      content_{content},
+      time_{unix_seconds},
+      peers_(selection_.sources().begin(), selection_.sources().end()) {
   peers_[local_slot].id = router.config().id;
 }
 
@@ -44,55 +47,52 @@ void MrtWriter::write_peer_table(Buffer& out) const {
 }
 
 void MrtWriter::write_page(PageId id, Buffer& out) {
-  const RoutePage& page = table_.page(id);
-  const Family family = table_.prefixes.family(id);
-  for (RowIndex row = 0; row < page.row_count(); ++row) {
-    const std::size_t count = encode_entries(page, row, family);
-    if (count == 0) continue;
-    for (const unsigned place : SetBits{page.members(row)}) {
-      const std::size_t prefix_size = table_.prefixes.encoded_size_of(prefix_id(id, place));
-      write_header(unicast_rib[family], 4 + prefix_size + 2 + entries_.size(), out);
-      out.u32(sequence_++);
-      table_.prefixes.append_nlri({id, bit(place)}, out);
-      out.u16(count);
-      out.append(entries_.bytes());
-    }
-  }
+  selection_.for_each_uniform(selection_.known_prefixes(id),
+                              [&](const UniformChoice& choice) { write_records(choice, out); });
 }
 
-bool MrtWriter::is_wanted(const RoutePage& page, RowIndex row, Column column) const {
-  const OfferId offer = page.offer(row, column);
-  const Slot slot = page.source_of(column);
-  // A neighbor that has come up since the dump began is not in its peer table.
-  if (offer == OfferId::none || slot >= peers_.size() ||
-      peers_[slot].address != table_.sources[slot].address ||
-      peers_[slot].asn != table_.sources[slot].asn) {
-    return false;
-  }
-  if (content_ == MrtContent::received) return slot != local_slot;
-  if (content_ == MrtContent::best) return column == page.best_column(row);
-  return table_.offers[offer].is_eligible();
-}
-
-std::size_t MrtWriter::encode_entries(const RoutePage& page, RowIndex row, Family family) {
+void MrtWriter::write_records(const UniformChoice& choice, Buffer& out) {
+  const PrefixIndex& prefixes = selection_.prefixes();
+  const auto [page, places] = choice.group();
+  const Family family = prefixes.family(page);
   entries_.clear();
   std::size_t count = 0;
-  for (Column column = 0; column < page.column_count(); ++column) {
-    if (is_wanted(page, row, column) && encode_entry(page.offer(row, column), family)) ++count;
+  choice.for_each_offer([&](Route offer) {
+    if (is_wanted(choice, offer) && encode_entry(choice, offer, family)) ++count;
+  });
+  if (count == 0) return;
+  for (const unsigned place : SetBits{places}) {
+    const std::size_t prefix_size = prefixes.encoded_size_of(prefix_id(page, place));
+    write_header(unicast_rib[family], 4 + prefix_size + 2 + entries_.size(), out);
+    out.u32(sequence_++);
+    prefixes.append_nlri({page, bit(place)}, out);
+    out.u16(count);
+    out.append(entries_.bytes());
   }
-  return count;
+}
+
+bool MrtWriter::is_wanted(const Choice& choice, Route offer) const {
+  const Slot slot = offer.slot();
+  // A neighbor that has come up since the dump began is not in its peer table.
+  if (slot >= peers_.size() || peers_[slot].address != offer.source().address ||
+      peers_[slot].asn != offer.source().asn) {
+    return false;
+  }
+  if (content_ == MrtContent::received) return !offer.is_own();
+  if (content_ == MrtContent::best) return offer == choice.installed();
+  return offer.is_accepted();
 }
 
 // False if the attributes are longer than the format can say.
-bool MrtWriter::encode_entry(OfferId offer, Family family) {
-  const Assessment assessment = table_.offers[offer].assessment();
+bool MrtWriter::encode_entry(const UniformChoice& choice, Route offer, Family family) {
+  const Assessment assessment = offer.assessment();
   if (content_ == MrtContent::received) {
-    table_.unpack_received(offer, attributes_);
+    choice.unpack_received(offer, attributes_);
   } else {
-    table_.unpack(offer, attributes_);
-    if (assessment.source != local_slot) attributes_.local_pref = assessment.preference;
+    choice.unpack(offer, attributes_);
+    if (!offer.is_own()) attributes_.local_pref = assessment.preference;
   }
-  if (assessment.source == local_slot) attributes_.next_hop = Address{family, {}};
+  if (offer.is_own()) attributes_.next_hop = Address{family, {}};
   const std::size_t entry_start = entries_.size();
   entries_.u16(assessment.source);
   entries_.u32(time_);  // routes have no age

@@ -15,12 +15,12 @@ class MrtWriter {
   void write_page(PageId id, Buffer& out);
 
  private:
-  [[nodiscard]] bool is_wanted(const RoutePage& page, RowIndex row, Column column) const;
-  std::size_t encode_entries(const RoutePage& page, RowIndex row, Family family);
-  bool encode_entry(OfferId offer, Family family);
+  void write_records(const UniformChoice& choice, Buffer& out);
+  [[nodiscard]] bool is_wanted(const Choice& choice, Route offer) const;
+  bool encode_entry(const UniformChoice& choice, Route offer, Family family);
   void write_header(std::uint16_t subtype, std::size_t length, Buffer& out) const;
 
-  const Table& table_;
+  Selection selection_;
   MrtContent content_;
   std::uint32_t time_;
   std::vector<Source> peers_;  // a peer's index is its slot

@@ -13,12 +13,12 @@ constexpr std::size_t most_withdrawn_prefixes_held = 2'000'000;
 Subscriber::Subscriber(Router& router, std::function<void()> on_news)
     : router_{router}, on_news_{std::move(on_news)} {
   router.add_observer(*this);
-  router.rib().installer.add_observer(*this);
+  router.add_table_observer(*this);
 }
 
 Subscriber::~Subscriber() {
   router_.remove_observer(*this);
-  router_.rib().installer.remove_observer(*this);
+  router_.remove_table_observer(*this);
 }
 
 void Subscriber::have_news() {
@@ -35,7 +35,7 @@ void Subscriber::fall_behind() const {
 PrefixMask Subscriber::ids_in_use(PageId page) const {
   if (page >= std::exchange(last_page_asked_, page)) ids_held_ = 0;
   const PrefixMask held = unreported(page);
-  ids_held_ += count_bits(held & router_.rib().table.page(page).members(no_row));
+  ids_held_ += count_bits(held & ~router_.selection().known_prefixes(page).prefixes);
   if (ids_held_ > most_withdrawn_prefixes_held) fall_behind();
   return has_fallen_behind_ ? 0 : held;
 }

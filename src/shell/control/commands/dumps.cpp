@@ -11,6 +11,21 @@ std::string_view as_text(Bytes bytes) {
   return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
 }
 
+void write_record(const PrefixIndex& prefixes, PrefixGroup group, Route route, Buffer& out) {
+  using boost::endian::store_little_u32;
+  constexpr std::size_t header_size = 12;
+  const std::uint32_t version = prefixes.family(group.page) == Family::ipv4 ? 4 : 6;
+  const auto path = route.path();
+  const std::size_t start = out.size();
+  std::uint8_t* at = out.extend(header_size + path.size_bytes());
+  store_little_u32(at, version | path.size() << 16);
+  store_little_u32(at + 4, std::to_underlying(route.source().id));
+  for (std::size_t i = 0; i < path.size(); ++i) store_little_u32(at + header_size + 4 * i, path[i]);
+  const std::size_t prefixes_at = out.size();
+  prefixes.append_nlri(group, out);
+  store_little_u32(out.data() + start + 8, out.size() - prefixes_at);
+}
+
 }  // namespace
 
 Answer dump_mrt(const Router& router, Request& request) {
@@ -30,36 +45,22 @@ Answer dump_mrt(const Router& router, Request& request) {
     writer.write_page(id, records);
     out += as_text(records.bytes());
   };
-  return walk_table(router.rib(), std::string{as_text(peers.bytes())}, std::move(visit));
+  return walk_table(router, std::string{as_text(peers.bytes())}, std::move(visit));
 }
 
 Answer dump_table(const Router& router, Request& request) {
   request.expect_end();
-  const Table& table = router.rib().table;
-  auto visit = [&table, records = Buffer{}](PageId id, std::string& out) mutable {
-    using boost::endian::store_little_u32;
-    const RoutePage& page = table.page(id);
-    const std::uint32_t version = table.prefixes.family(id) == Family::ipv4 ? 4 : 6;
-    for (RowIndex row = 0; row < page.row_count(); ++row) {
-      table.offers.prefetch(page.installed(row));
-    }
+  auto visit = [selection = router.selection(), records = Buffer{}](PageId id,
+                                                                    std::string& out) mutable {
     records.clear();
-    for (RowIndex row = 0; row < page.row_count(); ++row) {
-      if (page.installed(row) == OfferId::none) continue;
-      const Offer offer = table.offers[page.installed(row)];
-      const auto path = offer.attributes().path();
-      store_little_u32(records.extend(4), version | path.size() << 16);
-      store_little_u32(records.extend(4), std::to_underlying(table.sources[offer.source()].id));
-      const std::size_t size_at = records.size();
-      records.u32(0);
-      for (const std::uint32_t asn : path) store_little_u32(records.extend(4), asn);
-      const std::size_t prefixes_at = records.size();
-      table.prefixes.append_nlri({id, page.members(row)}, records);
-      store_little_u32(records.data() + size_at, records.size() - prefixes_at);
-    }
+    selection.for_each_choice(selection.known_prefixes(id), [&](const Choice& choice) {
+      if (const auto route = choice.installed()) {
+        write_record(selection.prefixes(), choice.group(), *route, records);
+      }
+    });
     out += as_text(records.bytes());
   };
-  return walk_table(router.rib(), {}, std::move(visit));
+  return walk_table(router, {}, std::move(visit));
 }
 
 }  // namespace kestrel::control

@@ -1,6 +1,5 @@
 #include "shell/control/commands/neighbor_actions.hpp"
 
-#include "core/decision/best_path.hpp"
 #include "shell/control/commands/table_walk.hpp"
 #include "shell/control/text/record.hpp"
 #include "shell/io/log.hpp"
@@ -51,11 +50,11 @@ class Drain {
     if (!neighbor_->is_draining()) throw CommandError{"the drain was called off by `enable`"};
     if (moved_at_ == never) {
       // A slow neighbor must not hold up the drain for ever.
-      if (!router_.rib().is_settled() && now < started_ + Seconds{30}) return now + Milliseconds{5};
+      if (!router_.is_table_settled() && now < started_ + Seconds{30}) return now + Milliseconds{5};
       moved_at_ = now + wait_;
     }
     if (now < moved_at_) return moved_at_;
-    if (!listing_) listing_ = walk_table(router_.rib(), {}, std::bind_front(&Drain::list, this));
+    if (!listing_) listing_ = walk_table(router_, {}, std::bind_front(&Drain::list, this));
     if (const Resume more = listing_(out, now)) return more;
     out += json_ ? json_line({{"no_other_route", stranded_}})
                  : fmt::format("Prefixes with no other route: {}\n", stranded_);
@@ -64,19 +63,17 @@ class Drain {
 
  private:
   void list(PageId id, std::string& out) {
-    const Table& table = router_.rib().table;
-    const RoutePage& page = table.page(id);
-    const Column column = page.column_of(neighbor_->slot());
-    for (RowIndex row = 0; column != no_column && row < page.row_count(); ++row) {
-      if (page.best_column(row) != column) continue;
-      if (choose_best(table, page, row, column) != no_column) continue;
-      for (const unsigned place : SetBits{page.members(row)}) {
-        const std::string prefix = to_string(table.prefixes.prefix(prefix_id(id, place)));
+    const Selection selection = router_.selection();
+    selection.for_each_choice(selection.known_prefixes(id), [&](const Choice& choice) {
+      const auto route = choice.installed();
+      if (!route || route->slot() != neighbor_->slot() || choice.backup()) return;
+      for (const unsigned place : SetBits{choice.group().prefixes}) {
+        const std::string prefix = to_string(selection.prefixes().prefix(prefix_id(id, place)));
         out += json_ ? fmt::format("{{\"prefix\":\"{}\"}}\n", prefix)
                      : fmt::format("  no other route: {}\n", prefix);
         ++stranded_;
       }
-    }
+    });
   }
 
   Resume close(std::string& out, Instant now) {
@@ -130,7 +127,7 @@ Answer refresh_neighbor(Router& router, Request& request) {
   Neighbor& neighbor = only_neighbor_in(router, request);
   if (!neighbor.is_established()) throw CommandError{"the session is not established"};
   if (is_outbound) {
-    for (const Family family : all_families) router.rib().exporter.resend(neighbor.slot(), family);
+    for (const Family family : all_families) router.resend(neighbor.slot(), family);
     return answer_with(report(neighbor, "sending it our routes again", request.json));
   }
   if (!neighbor.session().request_refresh(router.time())) {

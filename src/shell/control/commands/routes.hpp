@@ -10,6 +10,6 @@ Answer show_received(const Router& router, Request& request);
 Answer show_advertised(const Router& router, Request& request);
 
 // `attributes` are the offer's, before or after import.
-ShownRoute shown_offer(const Table& table, OfferId offer, const Attributes& attributes);
+ShownRoute shown_offer(Route offer, const Attributes& attributes);
 
 }  // namespace kestrel::control

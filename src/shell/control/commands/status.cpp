@@ -69,8 +69,8 @@ Answer show_summary(const Router& router, const ChangeTracker& tracker, bool is_
                  {"id", to_string(router.config().id)},
                  {"neighbors", router.neighbors().size()},
                  {"established", established},
-                 {"routes", router.rib().installer.installed_count()},
-                 {"changes", router.rib().installer.change_count()},
+                 {"routes", router.route_count()},
+                 {"changes", router.change_count()},
                  {"settled", is_settled},
                  {"last_change_ns", unix_ns(tracker.last_change())},
                  {"last_tracked_change_ns", unix_ns(tracker.last_tracked_change())},
@@ -78,8 +78,8 @@ Answer show_summary(const Router& router, const ChangeTracker& tracker, bool is_
                  {"updates_sent", total.sent.updates},
                  {"prefixes_sent", total.sent.prefixes},
                  {"latest_keepalive_ms", in_milliseconds(latest_keepalive)}};
-  if (const auto& kernel = router.rib().kernel) {
-    const KernelTable::Counts counts = kernel->counts(router.rib().installer.installed_count());
+  if (const KernelTable* kernel = router.kernel()) {
+    const KernelTable::Counts counts = kernel->counts(router.route_count());
     summary.update({{"kernel_routes", counts.routes},
                     {"kernel_behind", counts.behind},
                     {"kernel_refused", counts.refused}});
@@ -89,7 +89,7 @@ Answer show_summary(const Router& router, const ChangeTracker& tracker, bool is_
 
 Answer show_neighbors(const Router& router, Request& request) {
   request.expect_end();
-  const std::vector<std::size_t> backlogs = router.rib().exporter.backlogs();
+  const std::vector<std::size_t> backlogs = router.output().backlogs();
   std::vector<Record> records;
   for (const auto& neighbor : router.neighbors()) {
     Record& record = records.emplace_back(neighbor_record(*neighbor, backlogs));
@@ -115,7 +115,7 @@ Answer show_neighbors(const Router& router, Request& request) {
 Answer show_neighbor(const Router& router, Request& request) {
   const Neighbor& neighbor = neighbor_in(router, request.take("NEIGHBOR"));
   request.expect_end();
-  Record record = neighbor_record(neighbor, router.rib().exporter.backlogs());
+  Record record = neighbor_record(neighbor, router.output().backlogs());
   record["max_prefixes"] = prefix_limit(neighbor.config());
   if (const Connection* connection = neighbor.session().established()) {
     record.update(connection_record(*connection));

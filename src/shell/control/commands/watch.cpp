@@ -22,7 +22,7 @@ class Watcher : private monitor::Subscriber {
  public:
   Watcher(Router& router, Request& request)
       : Subscriber{router, request.wake},
-        rib_{router.rib()},
+        router_{router},
         json_{request.json},
         wants_routes_{!request.take_flag("--sessions")},
         printer_{json_},
@@ -35,7 +35,7 @@ class Watcher : private monitor::Subscriber {
     if (has_fallen_behind())
       throw CommandError{"the watch fell too far behind, and missed changes"};
     out += std::exchange(session_news_, {});
-    if (rib_.has_dead_routes()) return now;
+    if (router_.has_dead_routes()) return now;
     while (!changed_.empty()) {
       if (out.size() >= bytes_in_a_slice) return now;
       tell_routes(changed_.take(), now, out);
@@ -51,7 +51,8 @@ class Watcher : private monitor::Subscriber {
   }
   void route_changed(const RouteChange& change) override {
     if (!wants_routes_) return;
-    const PrefixMask wanted = prefixes_within(within_, rib_.table.prefixes, change.group);
+    const PrefixMask wanted =
+        prefixes_within(within_, router_.selection().prefixes(), change.group);
     if (wanted == 0) return;
     changed_.mark({change.group.page, wanted});
     have_news();
@@ -77,23 +78,23 @@ class Watcher : private monitor::Subscriber {
   }
 
   void tell_routes(PrefixGroup group, Instant now, std::string& out) {
-    const Table& table = rib_.table;
-    for_each_row(table, group, [&](PrefixGroup part, RowIndex /*row*/) {
-      const OfferId offer = table.installed(prefix_id(part.page, lowest_bit(part.prefixes)));
-      const char* event = offer == OfferId::none ? "withdrawn" : "route";
+    const Selection selection = router_.selection();
+    selection.for_each_uniform(group, [&](const UniformChoice& choice) {
+      const auto route = choice.installed();
+      const char* event = route ? "route" : "withdrawn";
       printer_.set_lead(json_ ? fmt::format(R"("event":"{}","time_ns":{},)", event, unix_ns(now))
                               : fmt::format("{} {:9} ", time_of_day(now), event));
-      if (offer == OfferId::none) {
-        printer_.set_no_route();
+      if (route) {
+        choice.unpack(*route, attributes_);
+        printer_.set_route(shown_offer(*route, attributes_));
       } else {
-        table.unpack(offer, attributes_);
-        printer_.set_route(shown_offer(table, offer, attributes_));
+        printer_.set_no_route();
       }
-      printer_.print(table.prefixes, part, out);
+      printer_.print(selection.prefixes(), choice.group(), out);
     });
   }
 
-  const Rib& rib_;
+  const Router& router_;
   bool json_;
   bool wants_routes_;
   std::optional<Prefix> within_;

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <optional>
 #include <string>
 
+#include "core/base/attributes.hpp"
 #include "core/base/buffer.hpp"
-#include "core/table/table.hpp"
+#include "core/table/prefix_index.hpp"
 
 namespace kestrel::control {
 

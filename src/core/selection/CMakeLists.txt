@@ -1,0 +1,1 @@
+kestrel_library(selection kestrel_decision)

@@ -1,0 +1,97 @@
+#pragma once
+
+#include <optional>
+
+#include "core/decision/best_path.hpp"
+#include "core/selection/route.hpp"
+
+namespace kestrel {
+
+// Some prefixes that have the same offers, and what each consumer should hold for them. There may
+// be no offer at all. It is valid until the table changes.
+class Choice {
+ public:
+  [[nodiscard]] PrefixGroup group() const { return group_; }
+
+  [[nodiscard]] std::optional<Route> installed() const {
+    return row_ == no_row ? std::nullopt : route_in(page().best_column(row_));
+  }
+  // What would be installed without the installed route.
+  [[nodiscard]] std::optional<Route> backup() const {
+    if (!installed()) return std::nullopt;
+    return route_in(choose_best(*table_, page(), row_, page().best_column(row_)));
+  }
+
+  [[nodiscard]] std::optional<Route> offered_by(Slot source) const {
+    return row_ == no_row ? std::nullopt : route_in(page().column_of(source));
+  }
+  // Calls `visit(route)` for each, the rejected ones too.
+  template <typename Visit>
+  void for_each_offer(const Visit& visit) const {
+    for (Column column = 0; row_ != no_row && column < page().column_count(); ++column) {
+      if (const auto route = route_in(column)) visit(*route);
+    }
+  }
+  [[nodiscard]] bool has_offers() const {
+    bool has_any = false;
+    for_each_offer([&](Route) { has_any = true; });
+    return has_any;
+  }
+  // The step at which an eligible offer that is not installed lost.
+  [[nodiscard]] DecisionStep step_lost_at(Route loser) const {
+    return kestrel::step_lost_at(*table_, page(), row_, page().column_of(loser.slot()));
+  }
+
+  // The recipient holds a route from us.
+  [[nodiscard]] bool is_advertised_to(Slot recipient) const {
+    return (delivery(recipient).advertised & mask_of(recipient)) != 0;
+  }
+  // What the recipient holds, or lacks, is out of date.
+  [[nodiscard]] bool is_owed_to(Slot recipient) const {
+    return (delivery(recipient).dirty & mask_of(recipient)) != 0;
+  }
+  [[nodiscard]] bool is_held_after_loss() const { return row_ != no_row && page().hold(row_) != 0; }
+  [[nodiscard]] bool waits_for_kernel() const {
+    return row_ != no_row && page().standing(row_) != Standing::taken;
+  }
+
+ protected:
+  [[nodiscard]] const Table& table() const { return *table_; }
+
+ private:
+  friend class Selection;
+
+  Choice(const Table& table, PrefixGroup group, RowIndex row)
+      : table_{&table}, group_{group}, row_{row} {}
+
+  [[nodiscard]] const RoutePage& page() const { return table_->page(group_.page); }
+  [[nodiscard]] std::optional<Route> route_in(Column column) const {
+    const OfferId offer = page().offer(row_, column);
+    if (offer == OfferId::none) return std::nullopt;
+    return Route{*table_, offer};
+  }
+  [[nodiscard]] Delivery delivery(Slot recipient) const {
+    return row_ == no_row ? Delivery{} : page().delivery(row_, bank_of(recipient));
+  }
+
+  const Table* table_;
+  PrefixGroup group_;
+  RowIndex row_;
+};
+
+// A choice for prefixes that also agree in every attribute of each offer. Only it can give them.
+class UniformChoice : public Choice {
+ public:
+  // After the import filter.
+  void unpack(Route route, Attributes& attributes) const { table().unpack(route.id(), attributes); }
+  void unpack_received(Route route, Attributes& attributes) const {
+    table().unpack_received(route.id(), attributes);
+  }
+
+ private:
+  friend class Selection;
+
+  explicit UniformChoice(const Choice& choice) : Choice{choice} {}
+};
+
+}  // namespace kestrel

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "core/table/table.hpp"
+
+namespace kestrel {
+
+// A view of one source's offer, with what is the same for all the prefixes that it is made for.
+// Its other attributes are read through a `UniformChoice`. It is valid until the table changes.
+class Route {
+ public:
+  Route(const Table& table, OfferId id) : table_{&table}, id_{id} {}
+
+  [[nodiscard]] Slot slot() const { return offer().source(); }
+  [[nodiscard]] const Source& source() const { return table_->sources[slot()]; }
+  [[nodiscard]] bool is_own() const { return slot() == local_slot; }
+  [[nodiscard]] Assessment assessment() const { return offer().assessment(); }
+  // By import. Whether it can be installed also depends on its source.
+  [[nodiscard]] bool is_accepted() const { return offer().is_eligible(); }
+  [[nodiscard]] std::span<const std::uint32_t> path() const { return offer().attributes().path(); }
+  // Sets the next hop and the link-local one. The other attributes are left unspecified.
+  void unpack_next_hop(Attributes& attributes) const { table_->unpack(id_, attributes); }
+
+  // For the stages inside the core, which work on the packed form.
+  [[nodiscard]] OfferId id() const { return id_; }
+  [[nodiscard]] Offer offer() const { return table_->offers[id_]; }
+
+  bool operator==(const Route&) const = default;
+
+ private:
+  const Table* table_;
+  OfferId id_;
+};
+
+}  // namespace kestrel

@@ -1,0 +1,79 @@
+#pragma once
+
+#include "core/selection/choice.hpp"
+
+// Selection is how the table is read. It answers two questions about any prefixes: what is on
+// offer, and what should a consumer hold? The answer comes as one `Choice` for each group of them
+// that share it, so a consumer does its work once for a group, and knows nothing of how the table
+// is laid out. A consumer that wants something other than the installed route, as the kernel wants
+// a backup, gets a member of `Choice` for it.
+//
+// Prefixes with one choice share each offer's source, path and next hop. A consumer that needs the
+// other attributes asks for uniform choices, which may be smaller.
+
+namespace kestrel {
+
+class Selection {
+ public:
+  explicit Selection(const Table& table) : table_{&table} {}
+
+  [[nodiscard]] const PrefixIndex& prefixes() const { return table_->prefixes; }
+  // By slot.
+  [[nodiscard]] std::span<const Source> sources() const { return table_->sources; }
+  [[nodiscard]] std::size_t distinct_offers() const { return table_->offers.size(); }
+
+  [[nodiscard]] PageId page_count() const { return table_->page_count(); }
+  // Those that somebody offers, or that a neighbor has yet to hear about.
+  [[nodiscard]] PrefixGroup known_prefixes(PageId page) const {
+    return {page, ~table_->page(page).members(no_row)};
+  }
+  // How many choices they have, which is what the work on a page grows with.
+  [[nodiscard]] std::size_t choice_count(PageId page) const {
+    return table_->page(page).row_count();
+  }
+  // Calls `visit(page)` for the next pages with about so many choices. True after the last page.
+  template <typename Visit>
+  bool advance(PageWalk& walk, const Visit& visit, std::size_t choices) const {
+    return walk.advance(*table_, visit, choices);
+  }
+  // For a walk in page order that reads installed routes: call it on reaching each page.
+  void prefetch_from(PageId page) const;
+
+  // For prefixes that are known to share one, as those of a `RouteChange` do.
+  [[nodiscard]] Choice choice_for(PrefixGroup group) const {
+    return {*table_, group, table_->page(group.page).row_at(lowest_bit(group.prefixes))};
+  }
+  [[nodiscard]] UniformChoice choice_for(PrefixId id) const {
+    return UniformChoice{choice_for({page_of(id), bit(place_of(id))})};
+  }
+  // Nothing unless somebody offers the prefix.
+  [[nodiscard]] std::optional<UniformChoice> find(const Prefix& prefix) const;
+
+  // Calls `visit(choice)` until every prefix of the group has been in one.
+  template <typename Visit>
+  void for_each_choice(PrefixGroup group, const Visit& visit) const {
+    for_each_row(*table_, group,
+                 [&](PrefixGroup part, RowIndex row) { visit(Choice{*table_, part, row}); });
+  }
+  // The same with uniform choices, for the prefixes of one choice or for any group.
+  template <typename Visit>
+  void for_each_uniform(const Choice& choice, const Visit& visit) const {
+    for (PrefixGroup rest = choice.group(); rest.prefixes != 0;) {
+      const PrefixGroup part{rest.page, same_attributes_as_first(rest)};
+      rest.prefixes &= ~part.prefixes;
+      visit(UniformChoice{Choice{*table_, part, choice.row_}});
+    }
+  }
+  template <typename Visit>
+  void for_each_uniform(PrefixGroup group, const Visit& visit) const {
+    for_each_choice(group, [&](const Choice& choice) { for_each_uniform(choice, visit); });
+  }
+
+ private:
+  // Of prefixes that share a row, those to which each offer gives the attributes of the first.
+  [[nodiscard]] PrefixMask same_attributes_as_first(PrefixGroup group) const;
+
+  const Table* table_;
+};
+
+}  // namespace kestrel
