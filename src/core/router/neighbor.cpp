@@ -112,6 +112,10 @@ std::expected<void, Notification> Neighbor::update_received(Bytes body, Instant 
   return {};
 }
 
+std::expected<void, Notification> Neighbor::groups_received(Bytes /*body*/, Instant /*now*/) {
+  return std::unexpected(bad_message_type(MessageType::route_groups));
+}
+
 void Neighbor::refresh_requested(Family family) { parts_.rib.exporter.resend(slot_, family); }
 
 // Rejected routes are stored too, so they count towards the limit.

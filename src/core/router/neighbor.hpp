@@ -85,7 +85,10 @@ class Neighbor : private SessionListener {
   void session_lost(Instant now) override;
   void attempt_failed(Instant now) override;
   std::expected<void, Notification> update_received(Bytes body, Instant now) override;
+  std::expected<void, Notification> groups_received(Bytes body, Instant now) override;
   void refresh_requested(Family family) override;
+  [[nodiscard]] bool may_establish() const override { return true; }
+  [[nodiscard]] std::uint32_t group_limit() const override { return prefix_limit(config_); }
 
   std::expected<void, Notification> flush_input();
   void log_malformed(const Update& update, Bytes body);

@@ -63,7 +63,8 @@ class Connection {
   Agreement agreement;                   // `ours` from OpenSent on, the rest from OpenConfirm
   std::vector<std::uint8_t> their_open;  // its body as received, for BMP
   Instant keepalive_due = never;
-  // While set, we hold back our first KEEPALIVE, as a collision may yet go the other way.
+  // While set, we hold back our first KEEPALIVE, as a collision may yet go the other way or
+  // the session's owner is not ready.
   Instant confirm_at = never;
   bool heard_keepalive = false;
   Ending ending;

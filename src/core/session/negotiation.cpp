@@ -8,6 +8,8 @@
 namespace kestrel {
 namespace {
 
+constexpr bool group_messages_are_implemented = false;
+
 struct Roles {
   Role ours;
   Role theirs;
@@ -31,9 +33,14 @@ std::unexpected<Notification> refuse(ErrorCode code, std::string detail) {
   return std::unexpected(Notification{code, std::move(detail)});
 }
 
+bool offers_groups(const Open& open) {
+  return open.group_limit && open.four_byte_as && open.extended_messages;
+}
+
 }  // namespace
 
-Open make_open(Speaker self, const SessionConfig& neighbor, const Link& link) {
+Open make_open(Speaker self, const SessionConfig& neighbor, const Link& link,
+               std::uint32_t group_limit) {
   Open open{.asn = self.asn,
             .hold_time = static_cast<std::uint16_t>(neighbor.hold_time.count()),
             .id = self.id,
@@ -45,6 +52,7 @@ Open make_open(Speaker self, const SessionConfig& neighbor, const Link& link) {
   }
   open.extended_next_hop = open.families.ipv4 && neighbor.address.family() == Family::ipv6;
   if (const auto roles = roles_for(neighbor.relationship)) open.role = roles->ours;
+  if (neighbor.route_groups && group_messages_are_implemented) open.group_limit = group_limit;
   return open;
 }
 
@@ -77,8 +85,12 @@ std::expected<Agreement, Notification> negotiate(const Open& ours, const Open& t
                                         "no address family in common",
                                         {wanted.bytes().begin(), wanted.bytes().end()}});
   }
-  return Agreement{ours, theirs, Seconds{std::min(ours.hold_time, theirs.hold_time)}, families,
-                   UpdateDialect{theirs.four_byte_as, internal, ours.extended_next_hop}};
+  return Agreement{ours,
+                   theirs,
+                   Seconds{std::min(ours.hold_time, theirs.hold_time)},
+                   families,
+                   UpdateDialect{theirs.four_byte_as, internal, ours.extended_next_hop},
+                   offers_groups(ours) && offers_groups(theirs)};
 }
 
 }  // namespace kestrel

@@ -23,9 +23,11 @@ struct Agreement {
   Seconds hold_time{};
   PerFamily<bool> families;
   UpdateDialect dialect;
+  bool route_groups = false;  // in use, in both directions
 };
 
-Open make_open(Speaker self, const SessionConfig& neighbor, const Link& link);
+Open make_open(Speaker self, const SessionConfig& neighbor, const Link& link,
+               std::uint32_t group_limit);
 // RFC 4271 §6.2, RFC 9234 §4.2.
 std::expected<Agreement, Notification> negotiate(const Open& ours, const Open& theirs,
                                                  const SessionConfig& neighbor);

@@ -13,6 +13,7 @@ constexpr Duration connect_retry = Seconds{2};
 constexpr Duration shortest_open_wait = Seconds{15};
 constexpr Duration shortest_collision_wait = Seconds{1};
 constexpr Duration time_to_read = Milliseconds{100};
+constexpr Duration readiness_poll = Milliseconds{2};
 constexpr Duration first_back_off = Seconds{4};
 constexpr Duration longest_back_off = Seconds{60};
 
@@ -166,6 +167,10 @@ Connection* Session::rival_of(const Connection& connection) const {
 }
 
 void Session::dial(Instant now) {
+  if (!listener_.may_establish()) {
+    dial_at_ = now + readiness_poll;
+    return;
+  }
   if (outbound_) drop(*outbound_, "connect: no answer", now);
   outbound_ = std::make_unique<Connection>(host_, host_.dial(config_));
   dial_at_ = now + jittered(connect_retry);
@@ -174,7 +179,7 @@ void Session::dial(Instant now) {
 void Session::send_open(Connection& connection, const Link& link, Instant now) {
   connection.state = open_sent;
   connection.link = link;
-  connection.agreement.ours = make_open(self_, config_, link);
+  connection.agreement.ours = make_open(self_, config_, link, listener_.group_limit());
   connection.start_hold_timers(std::max<Duration>(shortest_open_wait, config_.hold_time), now);
   encode(connection.agreement.ours, connection.output());
   connection.flush(now);
@@ -201,6 +206,9 @@ std::expected<void, Notification> Session::handle(Connection& connection, Messag
     back_off_after(notification, now);
     return {};
   }
+  if (message.type == MessageType::route_groups && !connection.agreement.route_groups) {
+    return std::unexpected(bad_message_type(message.type));
+  }
   if (connection.state == open_sent) {
     if (message.type == MessageType::open) return handle_open(connection, message.body, now);
     return out_of_turn(ErrorCode::unexpected_in_open_sent, message);
@@ -211,7 +219,7 @@ std::expected<void, Notification> Session::handle(Connection& connection, Messag
       if (connection.confirm_at == never) establish(connection, now);
       return {};
     }
-    if (!connection.heard_keepalive) {
+    if (!connection.heard_keepalive || !listener_.may_establish()) {
       return out_of_turn(ErrorCode::unexpected_in_open_confirm, message);
     }
     confirm(connection, now);  // the neighbor has settled on this connection
@@ -249,6 +257,8 @@ std::expected<void, Notification> Session::handle_open(Connection& connection, B
 
 std::expected<void, Notification> Session::handle_established(Message message, Instant now) {
   if (message.type == MessageType::update) return listener_.update_received(message.body, now);
+  if (message.type == MessageType::route_groups)
+    return listener_.groups_received(message.body, now);
   if (message.type == MessageType::open) {
     return out_of_turn(ErrorCode::unexpected_in_established, message);
   }
@@ -260,8 +270,12 @@ std::expected<void, Notification> Session::handle_established(Message message, I
 }
 
 void Session::confirm(Connection& connection, Instant now) {
-  connection.confirm_at = never;
   if (Connection* rival = rival_of(connection)) fail(*rival, collision(), now);
+  if (!listener_.may_establish()) {
+    connection.confirm_at = now + readiness_poll;
+    return;
+  }
+  connection.confirm_at = never;
   encode_keepalive(connection.output());
   send_keepalive(connection, now);
   if (connection.heard_keepalive) establish(connection, now);

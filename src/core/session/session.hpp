@@ -23,9 +23,14 @@ class SessionListener {
   // For these two, Session::last_error() says why.
   virtual void session_lost(Instant now) = 0;
   virtual void attempt_failed(Instant now) = 0;
-  // An error resets the session.
+  // For these two, an error resets the session.
   virtual std::expected<void, Notification> update_received(Bytes body, Instant now) = 0;
+  virtual std::expected<void, Notification> groups_received(Bytes body, Instant now) = 0;
   virtual void refresh_requested(Family family) = 0;
+  // While false, which should be briefly, the session neither dials nor sends its first KEEPALIVE.
+  [[nodiscard]] virtual bool may_establish() const = 0;
+  // How many places of route groups the next OPEN allows the neighbor.
+  [[nodiscard]] virtual std::uint32_t group_limit() const = 0;
 };
 
 // The state machine of RFC 4271 §8 for one neighbor, with at most one connection in each direction.

@@ -26,6 +26,8 @@ bool length_suits(MessageType type, std::size_t length) {
       return length >= header_size + 2;
     case MessageType::keepalive:
       return length == header_size;
+    case MessageType::route_groups:
+      break;
   }
   return length >= header_size;
 }
@@ -43,12 +45,16 @@ std::expected<std::optional<Message>, Notification> frame_message(Bytes input) {
     return std::unexpected(Notification{
         ErrorCode::bad_message_length, {}, {input[marker_size], input[marker_size + 1]}});
   }
-  if (type < MessageType::open || type > MessageType::route_refresh) {
-    return std::unexpected(
-        Notification{ErrorCode::bad_message_type, {}, {std::to_underlying(type)}});
+  const bool is_standard = type >= MessageType::open && type <= MessageType::route_refresh;
+  if (!is_standard && type != MessageType::route_groups) {
+    return std::unexpected(bad_message_type(type));
   }
   if (input.size() < length) return std::nullopt;
   return Message{type, input.subspan(header_size, length - header_size)};
+}
+
+Notification bad_message_type(MessageType type) {
+  return {ErrorCode::bad_message_type, {}, {std::to_underlying(type)}};
 }
 
 std::size_t begin_message(MessageType type, Buffer& out) {

@@ -11,7 +11,14 @@
 
 namespace kestrel {
 
-enum class MessageType : std::uint8_t { open = 1, update, notification, keepalive, route_refresh };
+enum class MessageType : std::uint8_t {
+  open = 1,
+  update,
+  notification,
+  keepalive,
+  route_refresh,
+  route_groups = 240
+};
 
 inline constexpr std::size_t marker_size = 16;
 inline constexpr std::size_t header_size = 19;
@@ -29,6 +36,8 @@ struct Message {
 // The message at the front of `input`, or nothing while it is incomplete. Kestrel always offers
 // extended messages, so it always accepts them.
 std::expected<std::optional<Message>, Notification> frame_message(Bytes input);
+
+Notification bad_message_type(MessageType type);
 
 // Writes a header, and returns the offset that finish_message() needs to fill in the length.
 std::size_t begin_message(MessageType type, Buffer& out);

@@ -12,6 +12,9 @@ namespace {
 constexpr std::uint8_t bgp_version = 4;
 constexpr std::uint8_t capabilities_parameter = 2;
 constexpr std::uint8_t long_form_marker = 255;  // RFC 9072
+constexpr std::uint32_t groups_magic = 0x4b524750;
+constexpr std::uint8_t groups_version = 1;
+constexpr std::uint8_t groups_length = 9;
 
 enum class Capability : std::uint8_t {
   multiprotocol = 1,
@@ -20,6 +23,7 @@ enum class Capability : std::uint8_t {
   extended_messages = 6,
   role = 9,
   four_byte_as = 65,
+  route_groups = 239,  // for experiments, so others use it too
 };
 
 std::unexpected<Notification> malformed(const char* what) {
@@ -103,6 +107,12 @@ class OpenDecoder {
       case Capability::extended_messages:
         open_.extended_messages = true;
         break;
+      case Capability::route_groups:
+        if (value.rest().size() == groups_length && value.u32() == groups_magic &&
+            value.u8() == groups_version) {
+          open_.group_limit = value.u32();
+        }
+        break;
     }
     value.take_rest();  // RFC 5492 §3: an unknown capability is ignored
   }
@@ -140,6 +150,12 @@ Buffer encode_capabilities(const Open& open) {
   if (open.four_byte_as) {
     begin(Capability::four_byte_as, 4);
     out.u32(std::to_underlying(open.asn));
+  }
+  if (open.group_limit) {
+    begin(Capability::route_groups, groups_length);
+    out.u32(groups_magic);
+    out.u8(groups_version);
+    out.u32(*open.group_limit);
   }
   return out;
 }

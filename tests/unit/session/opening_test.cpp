@@ -1,0 +1,82 @@
+#include <gmock/gmock.h>
+
+#include "unit/session/scripted_session.hpp"
+
+namespace kestrel {
+namespace {
+
+using namespace std::chrono_literals;
+
+Buffer group_message() {
+  Buffer message;
+  const std::size_t start = begin_message(MessageType::route_groups, message);
+  message.u8(1);
+  finish_message(start, message);
+  return message;
+}
+
+TEST(RouteGroups, AreInUseOnlyIfBothOpensHaveAllThreeCapabilities) {
+  Open ours = ScriptedSession::usual_open();
+  ours.group_limit = 1;
+  const auto in_use = [&](const Open& theirs) {
+    return negotiate(ours, theirs, ScriptedSession::usual_config()).value().route_groups;
+  };
+  EXPECT_TRUE(in_use(ours));
+  EXPECT_FALSE(in_use(ScriptedSession::usual_open()));
+  for (bool Open::* needed : {&Open::four_byte_as, &Open::extended_messages}) {
+    Open theirs = ours;
+    theirs.*needed = false;
+    EXPECT_FALSE(in_use(theirs));
+  }
+}
+
+TEST(RouteGroups, SomebodyElsesCapabilityIsIgnored) {
+  Open open = ScriptedSession::usual_open();
+  open.group_limit = 7;
+  for (const std::size_t from_the_end : {5, 9}) {  // the version, and the magic
+    Buffer message;
+    encode(open, message);
+    ++message.data()[message.size() - from_the_end];
+    EXPECT_EQ(decode_open(message.bytes().subspan(header_size)).value(),
+              ScriptedSession::usual_open());
+  }
+}
+
+TEST(RouteGroups, TheirMessageIsOfABadTypeWhereTheyAreNotInUse) {
+  for (const bool is_established : {false, true}) {
+    ScriptedSession script;
+    const ConnectionId id = script.call();
+    if (is_established) script.greet(id);
+    script.send(id, group_message());
+    EXPECT_EQ(decode_notification(script.sent(id).back().body).code, ErrorCode::bad_message_type);
+    EXPECT_EQ(script.group_messages, 0);
+  }
+}
+
+TEST(AnOwnerThatIsNotReady, DelaysTheFirstKeepalive) {
+  ScriptedSession script;
+  script.is_ready = false;
+  const ConnectionId id = script.call();
+  script.greet(id);
+  script.advance(100ms);
+  EXPECT_EQ(script.sent(id).size(), 1);
+  EXPECT_EQ(script.session.established(), nullptr);
+
+  script.is_ready = true;
+  script.advance(5ms);
+  EXPECT_EQ(script.sent(id).back().type, MessageType::keepalive);
+  EXPECT_NE(script.session.established(), nullptr);
+}
+
+TEST(AnOwnerThatIsNotReady, DelaysDialling) {
+  ScriptedSession script{ScriptedSession::usual_config(), false};
+  script.is_ready = false;
+  script.advance(100ms);
+  EXPECT_EQ(script.lines.size(), 0);
+  script.is_ready = true;
+  script.advance(5ms);
+  EXPECT_EQ(script.lines.size(), 1);
+}
+
+}  // namespace
+}  // namespace kestrel
