@@ -19,7 +19,8 @@ struct TraceRequest {
 };
 
 void add_campaign_options(CLI::App& command, Campaign& campaign) {
-  campaign.daemon = std::filesystem::read_symlink("/proc/self/exe").replace_filename("kestreld");
+  campaign.programs.daemon =
+      std::filesystem::read_symlink("/proc/self/exe").replace_filename("kestreld");
   command.add_option("scenario", campaign.scenario, "a scenario folder")->required();
   command.add_option("record", campaign.folder, "a new folder for the record")->required();
   command.add_option("--seed", campaign.settings.seed);
@@ -37,7 +38,18 @@ void add_campaign_options(CLI::App& command, Campaign& campaign) {
                    .add_flag("--drop-packets", campaign.settings.drop_packets,
                              "long cuts leave the routers' TCP without acknowledgements")
                    ->excludes(bfd, fib);
-  command.add_option("--daemon", campaign.daemon, "the program under test");
+  command.add_option("--daemon", campaign.programs.daemon, "the program under test");
+  command
+      .add_option("--plain", campaign.settings.plain_percent,
+                  "percent of routers with route_groups = false")
+      ->check(CLI::Range(0, 100));
+  auto* released = command
+                       .add_option("--released", campaign.settings.released_percent,
+                                   "percent of routers that run the released daemon")
+                       ->check(CLI::Range(0, 100));
+  released->needs(
+      command.add_option("--released-daemon", campaign.programs.released, "that program")
+          ->needs(released));
   auto* hosts = command.add_option("--hosts", campaign.hosts, "record a share, and do not check")
                     ->delimiter(',')
                     ->expected(2, 1'000)
@@ -59,6 +71,10 @@ int check(const Record& record, unsigned threads, std::size_t examples) {
              record.scenario.prefixes.size() - 1, settings.seed, settings.hold_seconds,
              settings.bfd ? ", BFD" : "", settings.fib ? ", kernel tables" : "",
              settings.drop_packets ? ", dropped packets" : "", to_seconds(record.end));
+  if (settings.plain_percent + settings.released_percent != 0) {
+    fmt::print("{}% of the routers without groups, and {}% on the released daemon\n",
+               settings.plain_percent, settings.released_percent);
+  }
   fmt::print("{}", describe_hosts(record));
   const Findings findings = check_record(record, threads);
   fmt::print("{}", findings.report(examples));
@@ -102,6 +118,9 @@ int run(int argc, char** argv) {
     return app.exit(error) == 0 ? 0 : could_not_run;
   }
 
+  if (campaign.settings.plain_percent + campaign.settings.released_percent > 100) {
+    throw std::runtime_error("--plain and --released add up to more than 100");
+  }
   if (trace_command->parsed()) {
     trace(Record{campaign.folder, clock_error}, request);
     return 0;

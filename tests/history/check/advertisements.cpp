@@ -7,12 +7,12 @@
 namespace history {
 
 void RouterReplay::send(std::uint32_t feed, const Event& event) {
-  const Feed& out = feeds_[feed];
+  Feed& out = feeds_[feed];
   if (out.end->opened < started_) return;  // the last words of the process before this one
   ByteView stream = event.payload();
   for (ByteView message; !(message = take_message(stream)).empty();) {
     findings_.count(Tally::messages);
-    if (type_of(message) != MessageType::update) continue;
+    if (!is_about_routes(message)) continue;
     // A full buffer can hold a connection's last words back until its successor is in use.
     const std::uint32_t in_use = feed_of_link_[out.link];
     const bool replaced = in_use != 0 && feeds_[in_use].end->first_update > out.end->first_update;
@@ -20,11 +20,12 @@ void RouterReplay::send(std::uint32_t feed, const Event& event) {
       retire_all(out.link);
       feed_of_link_[out.link] = feed;
     }
-    Update update = decode(message);
-    if (feed_of_link_[out.link] == feed) {
-      for (const PrefixId prefix : update.withdrawn) withdraw(prefix, out.link);
+    for (Update& update : decode(out.said, message)) {
+      if (feed_of_link_[out.link] == feed) {
+        for (const PrefixId prefix : update.withdrawn) withdraw(prefix, out.link);
+      }
+      if (!update.announced.empty()) announce(feed, std::move(update));
     }
-    if (!update.announced.empty()) announce(feed, std::move(update));
   }
 }
 

@@ -5,6 +5,7 @@
 #include <future>
 #include <set>
 
+#include "check/group_rules.hpp"
 #include "check/replay.hpp"
 #include "check/sessions.hpp"
 
@@ -53,7 +54,9 @@ Findings check_record(const Record& record, unsigned threads) {
   Timeline timeline{record};
   Findings findings = in_parallel(timeline.sessions.size(), threads, [&](SessionId session) {
     timeline.sessions[session] = trace_session_life(record, timeline, session);
-    return check_session(record, timeline.sessions[session], session);
+    Findings found = check_session(record, timeline.sessions[session], session);
+    found.merge(check_group_rules(record, timeline.sessions[session], session));
+    return found;
   });
   findings.merge(in_parallel(timeline.routers.size(), threads, [&](RouterId router) {
     return RouterReplay{record, timeline, router}.run();

@@ -25,6 +25,9 @@ constexpr std::array rule_names{
     "a lost session is redialled",
     "every router says that it has settled",
     "no daemon ends by itself",
+    "route groups are offered and used as specified",
+    "a prefix is defined only to be announced",
+    "a label shows no community that its announcement lacks",
     "every message and table is well formed",
 };
 constexpr std::array figure_names{
@@ -40,7 +43,10 @@ constexpr std::array figure_names{
 };
 constexpr std::array tally_names{
     "messages",
+    "of those, about groups",
+    "places defined",
     "routes advertised",
+    "of those, by group",
     "withdrawals timed after a lost session",
     "routes withdrawn in spite of a backup",
     "of those, for over a second",
@@ -75,6 +81,14 @@ void Findings::merge(const Findings& other) {
   for (const auto& [kind, count] : other.faults_) faults_[kind] += count;
 }
 
+bool Findings::was_exercised(Rule rule) const {
+  if (rule == Rule::wrong_kernel_table) return tally(Tally::kernel_tables) != 0;
+  if (rule == Rule::slow_detection) return tally(Tally::cuts_with_bfd) != 0;
+  if (rule == Rule::needless_definition || rule == Rule::label_leak)
+    return tally(Tally::places_defined) != 0;
+  return true;
+}
+
 std::string Findings::report(std::size_t examples_shown) const {
   std::size_t fault_count = 0;
   for (const auto& [kind, count] : faults_) fault_count += count;
@@ -96,10 +110,9 @@ std::string Findings::report(std::size_t examples_shown) const {
   for (std::size_t i = 0; i < rule_names.size(); ++i) {
     const auto breach = breaches_.find(static_cast<Rule>(i));
     if (breach == breaches_.end()) {
-      const auto rule = static_cast<Rule>(i);
-      const bool unseen = (rule == Rule::wrong_kernel_table && tally(Tally::kernel_tables) == 0) ||
-                          (rule == Rule::slow_detection && tally(Tally::cuts_with_bfd) == 0);
-      text += fmt::format("{:>14}  {}\n", unseen ? "not checked" : "held", rule_names.at(i));
+      text +=
+          fmt::format("{:>14}  {}\n", was_exercised(static_cast<Rule>(i)) ? "held" : "not checked",
+                      rule_names.at(i));
       continue;
     }
     text +=

@@ -28,6 +28,9 @@ enum class Rule : std::uint8_t {
   slow_redial,
   never_settled,
   daemon_died,
+  group_protocol,
+  needless_definition,
+  label_leak,
   malformed,
 };
 
@@ -47,7 +50,10 @@ enum class Figure : std::uint8_t {
 // How much there was to judge: a rule that nothing exercised has not been shown to hold.
 enum class Tally : std::uint8_t {
   messages,
+  group_messages,
+  places_defined,
   advertisements,
+  advertised_by_group,
   withdrawals_after_loss,
   backups_withheld,
   backups_withheld_for_long,
@@ -88,6 +94,8 @@ class Findings {
   [[nodiscard]] std::string report(std::size_t examples_shown = 12) const;
 
  private:
+  [[nodiscard]] bool was_exercised(Rule rule) const;
+
   static constexpr std::size_t examples_kept = 3;  // of each rule, for each router or session
   struct Breach {
     std::size_t count = 0;

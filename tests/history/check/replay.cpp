@@ -83,6 +83,7 @@ void RouterReplay::take(const Step& step) {
     take(*step.event);
   } else if (step.is_loss) {
     for (PrefixId prefix = 0; prefix < offers_.size(); ++prefix) end_offer(prefix, step.feed, true);
+    feed.heard.reset();
   } else if (step.event == nullptr) {
     if (feed_of_link_[feed.link] == step.feed) retire_all(feed.link);
   } else if (step.event->side == self_.links[feed.link].side) {
@@ -153,9 +154,8 @@ void RouterReplay::deliver(std::uint32_t feed, std::int64_t offset) {
     start += std::ssize(message);
     stream = rest;
     if (rest.empty() || message.empty()) in_transit.pop_front();
-    if (!message.empty() && type_of(message) == MessageType::update) {
-      receive(feed, decode(message));
-    }
+    if (message.empty()) continue;
+    for (const Update& update : decode(feeds_[feed].heard, message)) receive(feed, update);
   }
 }
 
@@ -189,22 +189,26 @@ void RouterReplay::end_offer(PrefixId prefix, std::uint32_t feed, bool by_loss) 
 }
 
 // Most of a replay is cache misses, so those of one message are started together.
-Update RouterReplay::decode(ByteView message) {
-  Update update = decode_update(message, scenario_.prefixes);
-  for (const auto* prefixes : {&update.withdrawn, &update.announced}) {
-    for (const PrefixId prefix : *prefixes) {
-      __builtin_prefetch(offers_[prefix].data());
-      __builtin_prefetch(&advertisement(prefix, 0));
+std::vector<Update> RouterReplay::decode(std::optional<RouteDecoder>& decoder, ByteView message) {
+  if (!decoder) decoder.emplace();
+  auto updates = decoder->decode(message, scenario_.prefixes).updates;
+  for (const Update& update : updates) {
+    for (const auto* prefixes : {&update.withdrawn, &update.announced}) {
+      for (const PrefixId prefix : *prefixes) {
+        __builtin_prefetch(offers_[prefix].data());
+        __builtin_prefetch(&advertisement(prefix, 0));
+      }
     }
   }
-  return update;
+  return updates;
 }
 
 void RouterReplay::move_horizon() {
   const Millis deadline = record_.settings.deadline();
   horizon_moved_ = now_;
   horizon_ = timeline_.routers[id_].paused.rewind(now_ - longest_dump, deadline);
-  for (const Feed& feed : std::span{feeds_}.subspan(1)) {
+  for (Feed& feed : std::span{feeds_}.subspan(1)) {
+    if (feed.end->last_sent < now_) feed.said.reset();
     if (feed.end->last_sent == forever || feed.end->last_sent < now_) continue;
     horizon_ = std::min(horizon_, feed.end->stalls.rewind(now_, deadline));
   }

@@ -5,6 +5,7 @@
 #include "check/findings.hpp"
 #include "check/offers.hpp"
 #include "check/timeline.hpp"
+#include "model/groups.hpp"
 
 namespace history {
 
@@ -24,6 +25,7 @@ class RouterReplay {
     const ConnectionEnd* end = nullptr;  // this router's
     Millis surely_up_until = forever;
     std::deque<std::pair<std::int64_t, ByteView>> in_transit;
+    std::optional<RouteDecoder> heard, said;  // dropped after their last use, to save memory
   };
   struct Step {
     Nanos time;
@@ -58,7 +60,7 @@ class RouterReplay {
   void begin_offer(PrefixId prefix, const Offer& offer);
   void end_offer(PrefixId prefix, std::uint32_t feed, bool by_loss);
   void move_horizon();
-  Update decode(ByteView message);
+  std::vector<Update> decode(std::optional<RouteDecoder>& decoder, ByteView message);
   RouteId route_of(const Path& path, std::vector<Community> communities);
   [[nodiscard]] Backing find_backing(PrefixId prefix, Millis since, Millis until,
                                      const auto& matches, const auto& allowed) const;

@@ -16,9 +16,9 @@ void note_messages(const Event& event, ConnectionEnd& end, int& keepalives) {
   ByteView stream = event.payload();
   for (ByteView message; !(message = take_message(stream)).empty();) {
     const MessageType type = type_of(message);
-    if (type == MessageType::update) end.first_update = std::min(end.first_update, now);
+    if (is_about_routes(message)) end.first_update = std::min(end.first_update, now);
     // The first keepalive only confirms the OPEN.
-    if (type == MessageType::update || (type == MessageType::keepalive && ++keepalives > 1)) {
+    if (is_about_routes(message) || (type == MessageType::keepalive && ++keepalives > 1)) {
       end.established = std::min(end.established, now);
     }
     if (type == MessageType::notification && message.size() >= header_size + 2) {

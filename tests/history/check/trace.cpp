@@ -1,7 +1,8 @@
 #include <algorithm>
+#include <map>
 
 #include "check/check.hpp"
-#include "model/bgp.hpp"
+#include "model/groups.hpp"
 
 namespace history {
 namespace {
@@ -11,7 +12,10 @@ constexpr std::array kind_names{
     "caught up", "is cut",  "is restored",     "started",  "killed",     "died",
     "paused",    "resumed", "unsettled",       "table",    "originates", "withdraws"};
 
-std::string describe_messages(ByteView stream, const Prefixes& prefixes, PrefixId prefix) {
+using Decoders = std::map<std::tuple<SessionId, std::uint32_t, Side>, RouteDecoder>;
+
+std::string describe_messages(ByteView stream, RouteDecoder& decoder, const Prefixes& prefixes,
+                              PrefixId prefix) {
   std::string text;
   for (ByteView message; !(message = take_message(stream)).empty();) {
     if (type_of(message) == MessageType::open) text += " OPEN";
@@ -19,18 +23,22 @@ std::string describe_messages(ByteView stream, const Prefixes& prefixes, PrefixI
     if (type_of(message) == MessageType::notification) {
       text += fmt::format(" NOTIFICATION {}", fmt::join(message.subspan(header_size), "/"));
     }
-    if (type_of(message) != MessageType::update) continue;
-    const Update update = decode_update(message, prefixes);
-    if (std::ranges::count(update.withdrawn, prefix) > 0) text += " WITHDRAW";
-    if (std::ranges::count(update.announced, prefix) > 0) {
-      text += fmt::format(" ANNOUNCE [{}]", fmt::join(update.path, " "));
+    const Meaning meaning = decoder.decode(message, prefixes);
+    if (std::ranges::count(meaning.defined, prefix, &Definition::prefix) > 0) text += " DEFINE";
+    if (std::ranges::count(meaning.forgotten, prefix) > 0) text += " FORGET";
+    for (const Update& update : meaning.updates) {
+      if (std::ranges::count(update.withdrawn, prefix) > 0) text += " WITHDRAW";
+      if (std::ranges::count(update.announced, prefix) > 0) {
+        text += fmt::format(" ANNOUNCE [{}]", fmt::join(update.path, " "));
+      }
     }
   }
   return text;
 }
 
 // Empty for an event that does not bear on the prefix.
-std::string describe(const Scenario& scenario, const Event& event, PrefixId prefix) {
+std::string describe(const Scenario& scenario, const Event& event, PrefixId prefix,
+                     Decoders& decoders) {
   std::string what = kind_names.at(std::to_underlying(event.kind));
   if (event.kind == Kind::delivered || event.kind == Kind::table) return {};
   if (event.kind >= Kind::originated) {
@@ -42,7 +50,9 @@ std::string describe(const Scenario& scenario, const Event& event, PrefixId pref
   if (event.kind == Kind::closed)
     what += std::array{"", " by the relay", " by a fault"}.at(event.value);
   if (event.size != 0) {
-    const std::string messages = describe_messages(event.payload(), scenario.prefixes, prefix);
+    RouteDecoder& decoder = decoders[{event.subject, event.connection, event.side}];
+    const std::string messages =
+        describe_messages(event.payload(), decoder, scenario.prefixes, prefix);
     if (messages.empty()) return {};
     what += messages;
   }
@@ -58,9 +68,8 @@ void print_trace(const Record& record, RouterId router, PrefixId prefix, Millis 
   const Router& self = record.scenario.routers[router];
   Events events;
   const auto add = [&](const Events& more) {
-    std::ranges::copy_if(more, std::back_inserter(events), [&](const Event* event) {
-      return event->millis() >= from && event->millis() <= until;
-    });
+    std::ranges::copy_if(more, std::back_inserter(events),
+                         [&](const Event* event) { return event->millis() <= until; });
   };
   add(record.by_router[router]);
   add(record.by_member[self.member]);
@@ -69,9 +78,11 @@ void print_trace(const Record& record, RouterId router, PrefixId prefix, Millis 
     add(record.by_router[link.neighbor]);
   }
   sort_by_time(events);
+  Decoders decoders;  // which need the definitions from before `from` too
   for (const Event* event : events) {
-    const std::string line = describe(record.scenario, *event, prefix);
-    if (!line.empty()) fmt::print("{:9.3f} {}\n", to_seconds(event->millis()), line);
+    const std::string line = describe(record.scenario, *event, prefix, decoders);
+    if (!line.empty() && event->millis() >= from)
+      fmt::print("{:9.3f} {}\n", to_seconds(event->millis()), line);
   }
 }
 

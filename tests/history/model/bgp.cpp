@@ -22,38 +22,6 @@ enum Attribute : std::uint8_t {
   only_to_customer = 35
 };
 
-class Reader {
- public:
-  explicit Reader(ByteView bytes) : rest_{bytes} {}
-  [[nodiscard]] bool done() const { return rest_.empty(); }
-  ByteView rest() { return take(rest_.size()); }
-  ByteView take(std::size_t size) {
-    if (size > rest_.size()) throw std::runtime_error("a field overruns its container");
-    return std::exchange(rest_, rest_.subspan(size)).first(size);
-  }
-  std::uint32_t big(std::size_t size) { return fold(take(size)); }
-  std::uint32_t little(std::size_t size) { return fold(take(size) | std::views::reverse); }
-
- private:
-  static std::uint32_t fold(auto bytes) {
-    std::uint32_t value = 0;
-    for (const std::uint8_t byte : bytes) value = (value << 8U) | byte;
-    return value;
-  }
-  ByteView rest_;
-};
-
-void put_little(Bytes& out, std::size_t value, std::size_t size) {
-  for (std::size_t i = 0; i < size; ++i) out.push_back(static_cast<std::uint8_t>(value >> (8 * i)));
-}
-
-void put_big(Bytes& out, std::size_t value, std::size_t size) {
-  put_little(out, value, size);
-  std::ranges::reverse(std::span{out}.last(size));
-}
-
-void append(Bytes& out, ByteView bytes) { out.insert(out.end(), bytes.begin(), bytes.end()); }
-
 Bytes encode_prefixes(const std::vector<PrefixId>& ids, Family family, const Prefixes& prefixes) {
   Bytes out;
   for (const PrefixId id : ids) {
@@ -74,13 +42,18 @@ std::optional<std::uint32_t> mapped_address(Reader address) {
   return address.big(4);
 }
 
-void read_attribute(std::uint32_t type, Reader value, const Prefixes& prefixes, Update& update) {
+void add_run(std::vector<Nlri>& runs, Family family, ByteView bytes) {
+  if (!bytes.empty()) runs.push_back({family, bytes});
+}
+
+void read_attribute(std::uint32_t type, Reader value, UpdateFields& fields) {
+  Update& update = fields.attributes;
   if (type == as_path) read_path(value, update.path);
   if (type == next_hop_address) update.next_hop = value.big(4);
   if (type == local_pref) update.preference = value.big(4);
   if (type == only_to_customer) update.only_to_customer = value.big(4);
   while (type == communities && !value.done()) {
-    update.communities.push_back({value.big(2), value.big(2), classic_marker});
+    update.communities.push_back(read_classic_community(value));
   }
   while (type == large_communities && !value.done()) {
     update.communities.push_back({value.big(4), value.big(4), value.big(4)});
@@ -93,7 +66,7 @@ void read_attribute(std::uint32_t type, Reader value, const Prefixes& prefixes, 
     if (mapped) update.next_hop = mapped;
     value.take(1);  // reserved
   }
-  prefixes.decode({family, value.rest()}, type == mp_reach ? update.announced : update.withdrawn);
+  add_run(type == mp_reach ? fields.announced : fields.withdrawn, family, value.rest());
 }
 
 }  // namespace
@@ -115,45 +88,68 @@ ByteView take_message(ByteView& stream) {
   return std::exchange(stream, stream.subspan(size)).first(size);
 }
 
-Update decode_update(ByteView message, const Prefixes& prefixes) {
-  Update update;
-  Reader body{message.subspan(header_size)};
-  prefixes.decode({Family::ipv4, body.take(body.big(2))}, update.withdrawn);
+Community read_classic_community(Reader& from) {
+  return {from.big(2), from.big(2), classic_marker};
+}
+
+UpdateFields split_update(ByteView bytes) {
+  UpdateFields fields;
+  Reader body{bytes};
+  add_run(fields.withdrawn, Family::ipv4, body.take(body.big(2)));
   for (Reader attributes{body.take(body.big(2))}; !attributes.done();) {
     const auto flags = attributes.big(1);
     const auto type = attributes.big(1);
     const auto size = attributes.big((flags & long_length) != 0 ? 2 : 1);
-    read_attribute(type, Reader{attributes.take(size)}, prefixes, update);
+    read_attribute(type, Reader{attributes.take(size)}, fields);
   }
-  if (!body.done() && !update.next_hop) throw std::runtime_error("a route has no next hop");
-  prefixes.decode({Family::ipv4, body.rest()}, update.announced);
-  return update;
+  if (!body.done() && !fields.attributes.next_hop)
+    throw std::runtime_error("a route has no next hop");
+  add_run(fields.announced, Family::ipv4, body.rest());
+  return fields;
 }
 
-Bytes encode_update(const Update& update, const Prefixes& prefixes, std::uint32_t next_hop) {
-  Bytes attributes;
-  if (!update.announced.empty()) {
-    append(attributes, Bytes{transitive, origin, 1, 0, transitive, as_path});
-    put_big(attributes, 2 + (4 * update.path.size()), 1);
-    attributes.push_back(as_sequence);
-    put_big(attributes, update.path.size(), 1);
-    for (const Asn asn : update.path) put_big(attributes, asn, 4);
-    append(attributes, Bytes{transitive, next_hop_address, 4});
-    put_big(attributes, next_hop, 4);
-  }
+Update decode_update(ByteView message, const Prefixes& prefixes) {
+  auto [update, withdrawn, announced] = split_update(message.subspan(header_size));
+  for (const Nlri run : withdrawn) prefixes.decode(run, update.withdrawn);
+  for (const Nlri run : announced) prefixes.decode(run, update.announced);
+  return std::move(update);
+}
+
+Bytes frame(MessageType type, ByteView body) {
+  Bytes message(16, 0xff);
+  put_big(message, header_size + body.size(), 2);
+  message.push_back(std::to_underlying(type));
+  append(message, body);
+  return message;
+}
+
+Bytes encode_attributes(const Path& path, std::uint32_t next_hop) {
+  Bytes attributes{transitive, origin, 1, 0, transitive, as_path};
+  put_big(attributes, 2 + (4 * path.size()), 1);
+  attributes.push_back(as_sequence);
+  put_big(attributes, path.size(), 1);
+  for (const Asn asn : path) put_big(attributes, asn, 4);
+  append(attributes, Bytes{transitive, next_hop_address, 4});
+  put_big(attributes, next_hop, 4);
+  return attributes;
+}
+
+Bytes encode_update_body(ByteView withdrawn, ByteView attributes, ByteView announced) {
   Bytes body;
-  for (const Bytes& part :
-       {encode_prefixes(update.withdrawn, Family::ipv4, prefixes), attributes}) {
+  for (const ByteView part : {withdrawn, attributes}) {
     put_big(body, part.size(), 2);
     append(body, part);
   }
-  append(body, encode_prefixes(update.announced, Family::ipv4, prefixes));
+  append(body, announced);
+  return body;
+}
 
-  Bytes message(16, 0xff);
-  put_big(message, header_size + body.size(), 2);
-  message.push_back(std::to_underlying(MessageType::update));
-  append(message, body);
-  return message;
+Bytes encode_update(const Update& update, const Prefixes& prefixes, std::uint32_t next_hop) {
+  return frame(MessageType::update,
+               encode_update_body(
+                   encode_prefixes(update.withdrawn, Family::ipv4, prefixes),
+                   update.announced.empty() ? Bytes{} : encode_attributes(update.path, next_hop),
+                   encode_prefixes(update.announced, Family::ipv4, prefixes)));
 }
 
 std::vector<TableGroup> decode_table(ByteView dump, const Prefixes& prefixes) {

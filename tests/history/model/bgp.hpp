@@ -4,17 +4,19 @@
 
 #include <optional>
 
+#include "model/fields.hpp"
 #include "model/scenario.hpp"
 
 namespace history {
 
-enum class MessageType : std::uint8_t { open = 1, update, notification, keepalive };
+enum class MessageType : std::uint8_t { open = 1, update, notification, keepalive, groups = 240 };
 constexpr std::size_t header_size = 19;
 
 using Path = std::vector<Asn>;
 // Three numbers for a large community; two and a marker for a classic one.
 using Community = std::array<std::uint64_t, 3>;
 Community parse_community(const std::string& text);
+Community read_classic_community(Reader& from);
 
 struct Update {
   std::vector<PrefixId> withdrawn;
@@ -26,10 +28,24 @@ struct Update {
   std::optional<Asn> only_to_customer;
 };
 
+// An UPDATE whose prefixes are still in wire form. No run is empty.
+struct UpdateFields {
+  Update attributes;
+  std::vector<Nlri> withdrawn, announced;
+};
+
 // Takes the first message off `stream`; empty if that message is not all there yet.
 ByteView take_message(ByteView& stream);
 inline MessageType type_of(ByteView message) { return MessageType{message[header_size - 1]}; }
+inline bool is_about_routes(ByteView message) {
+  return type_of(message) == MessageType::update || type_of(message) == MessageType::groups;
+}
+UpdateFields split_update(ByteView bytes);  // without the header
 Update decode_update(ByteView message, const Prefixes& prefixes);
+
+Bytes frame(MessageType type, ByteView body);
+Bytes encode_attributes(const Path& path, std::uint32_t next_hop);
+Bytes encode_update_body(ByteView withdrawn, ByteView attributes, ByteView announced);
 // Writes IPv4 prefixes and the path only.
 Bytes encode_update(const Update& update, const Prefixes& prefixes, std::uint32_t next_hop);
 

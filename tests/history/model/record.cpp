@@ -6,8 +6,8 @@
 
 namespace history {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Settings, seed, hold_seconds, bfd, fib, drop_packets, host_count,
-                                   start_at)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Settings, seed, hold_seconds, bfd, fib, drop_packets,
+                                   plain_percent, released_percent, host_count, start_at)
 
 namespace {
 
@@ -37,6 +37,12 @@ std::span<const std::uint32_t> Event::indexes() const {
 void sort_by_time(Events& events) {
   // Within one file, equal times keep their order.
   std::ranges::sort(events, {}, [](const Event* event) { return std::pair{event->time, event}; });
+}
+
+Build Settings::build_of(RouterId router) const {
+  const auto place = static_cast<int>(router * 37 % 100);  // spreads each build over the members
+  if (place < released_percent) return Build::released;
+  return place < released_percent + plain_percent ? Build::plain : Build::usual;
 }
 
 RecordWriter::RecordWriter(const std::filesystem::path& folder, const std::string& name,
@@ -70,7 +76,10 @@ void begin_record(const std::filesystem::path& folder, const std::filesystem::pa
 }
 
 Settings read_settings(const std::filesystem::path& folder) {
-  return nlohmann::json::parse(std::ifstream{folder / "settings.json"}).get<Settings>();
+  // The released recorder knew only its own daemon.
+  nlohmann::json settings{{"plain_percent", 0}, {"released_percent", 100}};
+  settings.update(nlohmann::json::parse(std::ifstream{folder / "settings.json"}));
+  return settings.get<Settings>();
 }
 
 }  // namespace history

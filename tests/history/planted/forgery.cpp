@@ -45,14 +45,17 @@ std::vector<Forgery::Spot> Forgery::spots(RouterId router, Millis time) const {
 }
 
 void Forgery::say(const Spot& spot, const Update& update) {
-  add(on(spot, Kind::sent, spot.link.side, never_delivered), spot.time,
-      encode_update(update, record_.scenario.prefixes, 0));
+  say_bytes(spot, encode_(update, record_.scenario.prefixes, 0));
+}
+
+void Forgery::say_bytes(const Spot& spot, Bytes messages) {
+  add(on(spot, Kind::sent, spot.link.side, never_delivered), spot.time, std::move(messages));
 }
 
 void Forgery::hear(const Spot& spot, const Update& update) {
   const Side sender = other(spot.link.side);
   add(on(spot, Kind::injected, sender, 0), spot.time,
-      encode_update(update, record_.scenario.prefixes, 0));
+      encode_(update, record_.scenario.prefixes, 0));
   add(on(spot, Kind::delivered, sender, std::numeric_limits<std::int64_t>::max()), spot.time);
 }
 

@@ -4,7 +4,7 @@
 
 #include "check/findings.hpp"
 #include "check/timeline.hpp"
-#include "model/bgp.hpp"
+#include "model/groups.hpp"
 
 namespace history {
 
@@ -25,11 +25,14 @@ class Forgery {
   [[nodiscard]] const Timeline& timeline() const { return timeline_; }
 
   void say(const Spot& spot, const Update& update);
+  void say_bytes(const Spot& spot, Bytes messages);
   void hear(const Spot& spot, const Update& update);
+  // From here on, say and hear use groups, and take one prefix at a time.
+  void use_groups() { encode_ = encode_by_group; }
   void add(Event event, Millis time, Bytes payload = {});
   void remove(const std::function<bool(const Event&)>& unwanted);
   void shift_clock(HostId host, Millis by);
-  void claim_bfd() { record_.settings.bfd = true; }
+  Settings& claimed_settings() { return record_.settings; }
   [[nodiscard]] Findings check() const;
 
  private:
@@ -37,6 +40,7 @@ class Forgery {
   Record record_;
   Timeline timeline_;
   std::vector<std::pair<Event, Bytes>> events_;
+  decltype(&encode_update) encode_ = encode_update;
 };
 
 }  // namespace history

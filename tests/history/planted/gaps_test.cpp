@@ -20,11 +20,6 @@ class PlantedGap : public PlantedBug {
     }
   }
 
-  static Forgery::Spot before(Forgery::Spot spot, Millis by) {
-    spot.time -= by;
-    return spot;
-  }
-
   const Update offer{.announced = {scenario.bait}, .path = {stranger}};
 };
 

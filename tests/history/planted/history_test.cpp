@@ -203,7 +203,7 @@ TEST_F(PlantedBug, SessionNeverDialled) {
 }
 
 TEST_F(PlantedBug, BfdNeverComesUp) {
-  forgery.claim_bfd();
+  forgery.claimed_settings().bfd = true;
   expect_caught({Rule::slow_detection});
 }
 

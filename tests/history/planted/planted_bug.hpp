@@ -96,11 +96,21 @@ class PlantedBug : public testing::Test {
     return {spot.router, spot.link, 999, spot.time};
   }
 
+  static Forgery::Spot before(Forgery::Spot spot, Millis by) {
+    spot.time -= by;
+    return spot;
+  }
+
   Asn asn_of(RouterId router) const { return scenario.routers[router].asn; }
 
   void expect_caught(std::initializer_list<Rule> rules) const {
     const Findings findings = forgery.check();
     for (const Rule rule : rules) EXPECT_TRUE(findings.was_broken(rule)) << findings.report();
+  }
+
+  void expect_held(std::initializer_list<Rule> rules) const {
+    const Findings findings = forgery.check();
+    for (const Rule rule : rules) EXPECT_FALSE(findings.was_broken(rule)) << findings.report();
   }
 
   Forgery forgery;

@@ -140,7 +140,7 @@ void record_share(const Campaign& campaign, const Scenario& scenario, Hosts& hos
   set_clock(campaign.settings.start_at);
   enter_private_network(hosts);
   begin_record(folder(), campaign.scenario, campaign.settings);
-  Exchange exchange{scenario, campaign.settings, hosts, folder(), campaign.daemon};
+  Exchange exchange{scenario, campaign.settings, hosts, folder(), campaign.programs};
   wait_until(exchange, 0);
   const Heartbeat heartbeat{hosts, exchange.record};
   play_rounds(exchange, campaign);
@@ -159,7 +159,7 @@ void record_campaign(const Campaign& campaign) {
   begin_record(campaign.folder, campaign.scenario, campaign.settings);
   enter_private_network(hosts);
   if (campaign.settings.drop_packets) limit_tcp_back_off();
-  Exchange exchange{scenario, campaign.settings, hosts, campaign.folder, campaign.daemon};
+  Exchange exchange{scenario, campaign.settings, hosts, campaign.folder, campaign.programs};
   play_rounds(exchange, campaign);
 }
 

@@ -1,13 +1,13 @@
 #pragma once
 
-#include "model/record.hpp"
+#include "run/routers.hpp"
 
 namespace history {
 
 struct Campaign {
   std::filesystem::path scenario;
   std::filesystem::path folder;  // for the record
-  std::filesystem::path daemon;
+  Programs programs;
   Settings settings;
   int faults = 100;
   int faults_per_round = 100;

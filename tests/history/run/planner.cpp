@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "model/bgp.hpp"
+#include "model/groups.hpp"
 
 namespace history {
 namespace {
@@ -41,7 +41,7 @@ Plan Planner::next_round(Millis length, int faults, int changes_per_second) {
     plan.emplace(time, draw_change());
   }
   for (Millis time = 0; time < length; time += looped_route_interval) {
-    plan.emplace(time, draw_looped_route());
+    plan.emplace(time, draw_looped_route(time % (2 * looped_route_interval) != 0));
   }
   for (auto* reservations : {&router_reserved_until_, &session_reserved_until_}) {
     for (Millis& until : *reservations) until = std::max(until - length, 0);
@@ -114,7 +114,7 @@ Action Planner::draw_change() {
 
 // Kestrel sends no route to a network that is in its path, but other makes do. Without these,
 // promise 1 would never be put to the test.
-Action Planner::draw_looped_route() {
+Action Planner::draw_looped_route(bool by_group) {
   if (std::ranges::all_of(scenario_.sessions, &Session::internal)) return [] {};
   SessionId session = any_session();
   while (scenario_.sessions[session].internal) session = any_session();
@@ -123,10 +123,12 @@ Action Planner::draw_looped_route() {
   constexpr Asn stranger = 4'199'999'999;
   Path path{scenario_.routers[ends.at(from)].asn, stranger};
   path.insert(path.begin() + 1 + below(2), scenario_.routers[ends.at(other(from))].asn);
-  const Bytes message = encode_update({.announced = {scenario_.bait}, .path = path},
-                                      scenario_.prefixes, address_of(session, from));
+  const Update update{.announced = {scenario_.bait}, .path = path};
+  const std::uint32_t next_hop = address_of(session, from);
+  const Bytes plain = encode_update(update, scenario_.prefixes, next_hop);
+  const Bytes grouped = by_group ? encode_by_group(update, scenario_.prefixes, next_hop) : Bytes{};
   return [=, &relay = exchange_.relay] {
-    relay.post(session, [=](Wire& wire) { wire.inject(from, message); });
+    relay.post(session, [=](Wire& wire) { wire.inject(from, plain, grouped); });
   };
 }
 

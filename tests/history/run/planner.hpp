@@ -33,7 +33,7 @@ class Planner {
   void schedule(const Fault& fault, Millis round_length, Plan& plan);
   Action on_wires(const std::vector<SessionId>& sessions, void (Wire::*change)());
   Action draw_change();
-  Action draw_looped_route();
+  Action draw_looped_route(bool by_group);
 
   std::optional<Fault> kill();
   std::optional<Fault> power_loss();

@@ -45,16 +45,18 @@ std::optional<Bytes> read_frames(const Descriptor& socket) {
 
 Routers::Routers(const Scenario& scenario, const Settings& settings, const Network& network,
                  const Hosts& hosts, RecordWriter& record, const std::filesystem::path& folder,
-                 std::filesystem::path daemon)
+                 Programs programs)
     : scenario_{scenario},
       settings_{settings},
       network_{network},
       hosts_{hosts},
       record_{record},
       folder_{std::filesystem::absolute(folder) / "daemons"},
-      daemon_{std::move(daemon)},
+      programs_{std::move(programs)},
       processes_(scenario.routers.size()) {
-  must(access(daemon_.c_str(), X_OK), "cannot run " + daemon_.string());
+  for (RouterId router = 0; router < processes_.size(); ++router) {
+    must(access(program_of(router).c_str(), X_OK), "cannot run " + program_of(router).string());
+  }
   if (file_of(static_cast<RouterId>(processes_.size()), "sock").string().size() >=
       sizeof sockaddr_un::sun_path) {
     throw std::runtime_error(folder_.string() + " is too long a path for control sockets");
@@ -96,7 +98,8 @@ void Routers::start(RouterId router) {
     prctl(PR_SET_PDEATHSIG, SIGKILL);
     dup2(log.get(), STDOUT_FILENO);
     dup2(log.get(), STDERR_FILENO);
-    execl(daemon_.c_str(), daemon_.c_str(), "--config", config.c_str(), nullptr);
+    execl(program_of(router).c_str(), program_of(router).c_str(), "--config", config.c_str(),
+          nullptr);
     _exit(127);
   }
   processes_[router].id = child;
@@ -197,9 +200,10 @@ void Routers::write_config(RouterId router) const {
   }
   write_file(file_of(router, "toml"),
              fmt::format("# {}\n[router]\nasn = {}\nid = \"{}\"\nlisten = [{}]\ncontrol = \"{}\"\n"
-                         "hold_time = {}\noriginate_file = \"as{}.txt\"\n{}{}",
+                         "hold_time = {}\noriginate_file = \"as{}.txt\"\n{}{}{}",
                          self.name, self.asn, dotted(bgp_identifier(router)), listen,
                          file_of(router, "sock").string(), settings_.hold_seconds, self.asn,
+                         settings_.build_of(router) == Build::plain ? "route_groups = false\n" : "",
                          settings_.fib ? "\n[fib]\n" : "", neighbors));
 }
 
@@ -219,6 +223,10 @@ void Routers::write_originations(MemberId member) const {
 
 void Routers::signal(RouterId router, int number) const {
   if (processes_[router].id != 0) ::kill(processes_[router].id, number);
+}
+
+const std::filesystem::path& Routers::program_of(RouterId router) const {
+  return settings_.build_of(router) == Build::released ? programs_.released : programs_.daemon;
 }
 
 std::filesystem::path Routers::file_of(RouterId router, const char* extension) const {

@@ -8,13 +8,18 @@
 
 namespace history {
 
+struct Programs {
+  std::filesystem::path daemon;
+  std::filesystem::path released;
+};
+
 // The daemons: their files, their processes and their control sockets. What is asked of
 // another host's routers is left to that host.
 class Routers {
  public:
   Routers(const Scenario& scenario, const Settings& settings, const Network& network,
           const Hosts& hosts, RecordWriter& record, const std::filesystem::path& folder,
-          std::filesystem::path daemon);
+          Programs programs);
   Routers(const Routers&) = delete;
   Routers(Routers&&) = delete;
   Routers& operator=(const Routers&) = delete;
@@ -45,6 +50,7 @@ class Routers {
   void write_config(RouterId router) const;
   void write_originations(MemberId member) const;
   void signal(RouterId router, int number) const;
+  [[nodiscard]] const std::filesystem::path& program_of(RouterId router) const;
   [[nodiscard]] std::filesystem::path file_of(RouterId router, const char* extension) const;
 
   const Scenario& scenario_;
@@ -53,7 +59,7 @@ class Routers {
   const Hosts& hosts_;
   RecordWriter& record_;
   std::filesystem::path folder_;
-  std::filesystem::path daemon_;
+  Programs programs_;
   std::vector<Process> processes_;
   std::vector<std::vector<bool>> withdrawn_;
   std::set<RouterId> owed_reloads_;

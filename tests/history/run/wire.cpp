@@ -118,11 +118,13 @@ void Wire::reset() {
   connections_.clear();
 }
 
-void Wire::inject(Side from, ByteView message) {
+void Wire::inject(Side from, ByteView update, ByteView by_group) {
   if (is_far(from)) return;
   for (Connection& connection : connections_) {
     const End& end = connection.ends.at(from);
-    if (end.end_of_updates != 0 && !end.closed) queue(connection, from, Kind::injected, message);
+    if (end.end_of_updates == 0 || end.closed) continue;
+    queue(connection, from, Kind::injected,
+          end.uses_groups && !by_group.empty() ? by_group : update);
   }
   service();
 }
@@ -200,7 +202,8 @@ void Wire::take_messages(Connection& connection, Side side) {
   ByteView rest = end.partial;
   bool has_update = false;
   for (ByteView message; !(message = take_message(rest)).empty();) {
-    has_update |= type_of(message) == MessageType::update;
+    has_update |= is_about_routes(message);
+    end.uses_groups |= type_of(message) == MessageType::groups;
   }
   const auto whole = std::ssize(end.partial) - std::ssize(rest);
   if (whole == 0) return;

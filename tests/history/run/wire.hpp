@@ -36,7 +36,8 @@ class Wire {
   void drop_packets();
   void admit_packets();
   void reset();
-  void inject(Side from, ByteView message);
+  // Slips an UPDATE in, or its equivalent if there is one and that router uses groups.
+  void inject(Side from, ByteView update, ByteView by_group);
 
  private:
   // One router's end of a connection, and what that router has sent.
@@ -47,6 +48,7 @@ class Wire {
     bool closed = false;
     bool deaf = false;
     bool lagging = false;
+    bool uses_groups = false;
     bool dropping = false;
     bool awaits_resend = false;  // from the first dropping until bytes arrive after it
     Bytes partial;               // the start of a message
