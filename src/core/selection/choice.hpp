@@ -87,6 +87,11 @@ class UniformChoice : public Choice {
   void unpack_received(Route route, Attributes& attributes) const {
     table().unpack_received(route.id(), attributes);
   }
+  // An offer with the effective attributes, which owes nothing to this table.
+  void copy(Route route, Attributes& scratch, std::vector<std::uint32_t>& words) const {
+    unpack(route, scratch);
+    Offer::pack(route.assessment(), scratch, nullptr, route.source().address, words);
+  }
 
  private:
   friend class Selection;

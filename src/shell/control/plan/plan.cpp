@@ -1,7 +1,7 @@
 #include "shell/control/plan/plan.hpp"
 
-#include "shell/control/plan/forecast.hpp"
-#include "shell/control/plan/session_fates.hpp"
+#include "core/forecast/forecast.hpp"
+#include "core/forecast/session_fates.hpp"
 #include "shell/control/text/record.hpp"
 
 namespace kestrel::control {
@@ -15,7 +15,7 @@ class Plan {
   Plan(const Router& router, const DaemonHooks& daemon, std::shared_ptr<const Candidate> candidate,
        bool json, bool shows_all)
       : router_{router},
-        table_{router.rib().table},
+        selection_{router.selection()},
         daemon_{daemon},
         running_{router.settings().config},
         candidate_{std::move(candidate)},
@@ -31,7 +31,7 @@ class Plan {
     if (!candidate_->is_read) return now + Milliseconds{1};
     if (!candidate_->config) throw CommandError{"{}", candidate_->error};
     if (running_ != router_.settings().config) throw CommandError{"a reload overtook the plan"};
-    if (router_.rib().has_dead_routes()) return now;
+    if (router_.has_dead_routes()) return now;
     if (!forecast_)
       forecast_.emplace(router_, candidate_->config, std::bind_front(&Plan::move, this));
     forecast_->follow_sessions();
@@ -48,7 +48,7 @@ class Plan {
   bool step() {
     if (next_own_ < candidate_->own_changes.size()) {
       add_own_route(candidate_->own_changes[next_own_++]);
-    } else if (next_page_ < table_.page_count()) {
+    } else if (next_page_ < selection_.page_count()) {
       add_page(next_page_++);
     } else {
       return false;
@@ -63,28 +63,23 @@ class Plan {
     } else if (route.prefix.length() == 0 && Originator::wants_default(*candidate_->config)) {
       Originator::pack_default(words);
     }
-    Forecast::Sample sample{.prefixes = {&route.prefix, 1}, .wanted = 1, .own_offer = words};
-    if (const PrefixId id = table_.prefixes.find(route.prefix); id != PrefixIndex::absent) {
-      sample.page = &table_.page(page_of(id));
-      sample.row = sample.page->row_at(place_of(id));
-    }
-    forecast_->add(sample);
+    forecast_->add({{&route.prefix, 1}, 1, selection_.find(route.prefix), words});
   }
 
   void add_page(PageId id) {
-    const RoutePage& page = table_.page(id);
+    selection_.prefetch_from(id);
     std::array<Prefix, page_size> prefixes;
-    PrefixMask wanted = ~page.members(no_row);
+    PrefixMask wanted = selection_.known_prefixes(id).prefixes;
     for (const unsigned place : SetBits{wanted}) {
-      prefixes[place] = table_.prefixes.prefix(prefix_id(id, place));
+      prefixes[place] = selection_.prefixes().prefix(prefix_id(id, place));
       if (std::ranges::binary_search(candidate_->own_changes, prefixes[place], {},
                                      &Candidate::OwnRoute::prefix)) {
         wanted &= ~bit(place);
       }
     }
-    for (RowIndex row = 0; row < page.row_count(); ++row) {
-      forecast_->add({prefixes, page.members(row) & wanted, &page, row});
-    }
+    selection_.for_each_uniform({id, wanted}, [&](const UniformChoice& choice) {
+      forecast_->add({prefixes, choice.group().prefixes, choice});
+    });
   }
 
   [[nodiscard]] Record name_of(std::optional<Slot> source) const {
@@ -160,7 +155,7 @@ class Plan {
   }
 
   const Router& router_;
-  const Table& table_;
+  Selection selection_;
   const DaemonHooks& daemon_;
   std::shared_ptr<const Config> running_;
   std::shared_ptr<const Candidate> candidate_;

@@ -2,7 +2,7 @@
 
 #include "core/router/router.hpp"
 
-namespace kestrel::control {
+namespace kestrel {
 
 // What a reload would do to one configured neighbor.
 struct SessionFate {
@@ -18,4 +18,4 @@ struct SessionFate {
 
 std::vector<SessionFate> session_fates(const Router& router, const Config& candidate);
 
-}  // namespace kestrel::control
+}  // namespace kestrel

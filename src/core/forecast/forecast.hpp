@@ -1,9 +1,10 @@
 #pragma once
 
+#include "core/forecast/lone_route.hpp"
+#include "core/forecast/session_fates.hpp"
 #include "core/router/router.hpp"
-#include "shell/control/plan/session_fates.hpp"
 
-namespace kestrel::control {
+namespace kestrel {
 
 struct Tally {
   std::size_t gained = 0;
@@ -17,8 +18,8 @@ struct Tally {
   }
 };
 
-// Runs rows of the live table through a candidate configuration, with the real import, decision and
-// export code, in a table of its own that holds one row at a time.
+// Runs the live offers through a candidate configuration, one choice at a time. It calls the same
+// import policy, decision and export policy as the router, and has no state or schedule of theirs.
 class Forecast {
  public:
   struct NeighborTally {
@@ -28,12 +29,10 @@ class Forecast {
   // An installed route that would come from elsewhere. A missing source is a missing route.
   using OnMove =
       std::function<void(const Prefix&, std::optional<Slot> from, std::optional<Slot> to)>;
-  // Prefixes that share a row, or that have none.
   struct Sample {
     std::span<const Prefix> prefixes;  // by place
     PrefixMask wanted = 0;
-    const RoutePage* page = nullptr;
-    RowIndex row = no_row;
+    std::optional<UniformChoice> live;      // unless nobody offers them
     std::optional<Offer::Words> own_offer;  // if ours changes; empty for none
   };
 
@@ -54,10 +53,15 @@ class Forecast {
     bool imports_alike = false;
     bool exports_alike = false;
   };
+  // What one source would offer.
   struct Intake {
     Slot slot = local_slot;
     bool was_accepted = false;
-    OfferId offer = OfferId::none;  // in the scratch table
+    std::optional<Route> unchanged;
+    std::vector<std::uint32_t> words;  // otherwise; empty for no offer
+
+    [[nodiscard]] Offer offer() const { return unchanged ? unchanged->offer() : Offer{words}; }
+    [[nodiscard]] bool exists() const { return unchanged || !words.empty(); }
   };
   // An added neighbor. It is taken to agree to all that we offer.
   struct Newcomer {
@@ -67,30 +71,35 @@ class Forecast {
   };
 
   void add_newcomer(const NeighborConfig& config);
-  void count_for_newcomers(const Sample& sample, PrefixMask prefixes, OfferId after);
   void add_future(const Neighbor& neighbor, const NeighborConfig& successor);
   void import_offers(const Sample& sample, PrefixMask& alike);
-  OfferId import_offer(const Sample& sample, OfferId live, PrefixMask& alike);
-  OfferId decide();
-  void count_move(const Sample& sample, PrefixMask prefixes, OfferId before, OfferId after);
-  void count_exports(const Sample& sample, PrefixMask prefixes, OfferId before, OfferId after);
-  bool would_send(const Table& table, OfferId offer, const Recipients& bank, unsigned position,
-                  const Sample& sample, PrefixMask& alike, ExportedRoute& route);
+  void import_offer(const Sample& sample, Route live, PrefixMask& alike);
+  Intake& add_intake(Slot slot, bool was_accepted);
+  const Intake* decide();
+  void count_move(const Sample& sample, PrefixMask prefixes, const Intake* winner);
+  void count_exports(const Sample& sample, PrefixMask prefixes, const Intake* winner);
+  void count_for_newcomers(const Sample& sample, PrefixMask prefixes);
+  void copy_into(LoneRoute& lone, const Sample& sample, std::optional<Route> live);
+  bool would_send(const LoneRoute& route, const Recipients& bank, unsigned position,
+                  const Sample& sample, PrefixMask& alike, ExportedRoute& sent);
 
   const Router& router_;
-  const Table& live_;
   RouterSettings settings_;
   OnMove on_move_;
   std::vector<std::uint64_t> sessions_seen_;
 
-  Table scratch_;
+  LoneRoute before_;
+  LoneRoute after_;
   std::vector<Future> futures_;         // by slot
   std::vector<Recipients> recipients_;  // by bank
   bool all_export_alike_ = true;
   Buffer unused_output_;
   ImportPolicy policy_;
   Attributes attributes_;
-  std::vector<Intake> intakes_;
+  std::vector<std::uint32_t> words_;
+  std::vector<Intake> intakes_;  // they keep their memory, so only the first few count
+  std::size_t intake_count_ = 0;
+  Table contest_{0};
   ExportedRoute sent_before_;
   ExportedRoute sent_after_;
 
@@ -99,4 +108,4 @@ class Forecast {
   std::vector<NeighborTally> tallies_;  // by slot
 };
 
-}  // namespace kestrel::control
+}  // namespace kestrel

@@ -1,8 +1,8 @@
-#include "shell/control/plan/session_fates.hpp"
+#include "core/forecast/session_fates.hpp"
 
 #include <fmt/format.h>
 
-namespace kestrel::control {
+namespace kestrel {
 namespace {
 
 using enum SessionFate::Kind;
@@ -64,4 +64,4 @@ std::vector<SessionFate> session_fates(const Router& router, const Config& candi
   return fates;
 }
 
-}  // namespace kestrel::control
+}  // namespace kestrel

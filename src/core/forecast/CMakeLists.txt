@@ -1,0 +1,1 @@
+kestrel_library(forecast kestrel_router)

@@ -1,0 +1,230 @@
+#include "core/forecast/forecast.hpp"
+
+#include "core/decision/best_path.hpp"
+
+namespace kestrel {
+namespace {
+
+// The class of the first prefix in `alike`, which is left with only the prefixes of that class.
+template <typename Profile>
+PrefixClass narrow(const Profile& profile, const Attributes& attributes,
+                   std::span<const Prefix> prefixes, PrefixMask& alike) {
+  if (!profile.depends_on_prefix()) return {};
+  return keep_alike(alike,
+                    [&](unsigned place) { return profile.classify(prefixes[place], attributes); });
+}
+
+std::optional<Route> installed_for(const Forecast::Sample& sample) {
+  return sample.live ? sample.live->installed() : std::nullopt;
+}
+
+Family family_of(const Forecast::Sample& sample) {
+  return sample.prefixes[lowest_bit(sample.wanted)].family();
+}
+
+}  // namespace
+
+Forecast::Forecast(const Router& router, std::shared_ptr<const Config> candidate, OnMove on_move)
+    : router_{router}, settings_{router.settings()}, on_move_{std::move(on_move)} {
+  settings_.config = std::move(candidate);
+  for (const SessionFate& fate : session_fates(router_, *settings_.config)) {
+    if (fate.neighbor == nullptr) add_newcomer(*fate.successor);
+  }
+}
+
+Forecast::NeighborTally Forecast::tally(const SessionFate& fate) const {
+  if (fate.neighbor == nullptr) {
+    return {.advertised = std::ranges::find(newcomers_, fate.name, &Newcomer::name)->advertised};
+  }
+  const Slot slot = fate.neighbor->slot();
+  return slot < tallies_.size() ? tallies_[slot] : NeighborTally{};
+}
+
+void Forecast::add_newcomer(const NeighborConfig& config) {
+  const Link link{.ipv4 = Address{}};
+  const Agreement agreement{.families = config.session.families};
+  newcomers_.push_back({config.name});
+  newcomers_.back().alone.set(
+      0, {make_export_profile(settings_, config, link, agreement, false), &unused_output_});
+}
+
+void Forecast::follow_sessions() {
+  const std::span<const Source> sources = router_.selection().sources();
+  std::vector<std::uint64_t> sessions{sources.size()};
+  for (const auto& neighbor : router_.neighbors()) {
+    sessions.push_back(neighbor->is_established() ? neighbor->history().established_count : 0);
+  }
+  if (std::exchange(sessions_seen_, sessions) == sessions) return;
+  before_.sources().assign(sources.begin(), sources.end());
+  after_.sources() = before_.sources();
+  after_.sources()[local_slot].asn = settings_.config->asn;
+  futures_.assign(sources.size(), {});
+  tallies_.resize(sources.size());
+  recipients_.clear();
+  for (Bank bank = 0; bank <= bank_of(sources.size() - 1); ++bank) {
+    recipients_.emplace_back(bank);
+  }
+  all_export_alike_ = true;
+  for (const SessionFate& fate : session_fates(router_, *settings_.config)) {
+    if (fate.neighbor == nullptr || !fate.neighbor->is_established()) continue;
+    if (fate.successor != nullptr) add_future(*fate.neighbor, *fate.successor);
+    all_export_alike_ = all_export_alike_ && futures_[fate.neighbor->slot()].exports_alike;
+  }
+  contest_.sources = after_.sources();
+}
+
+void Forecast::add_future(const Neighbor& neighbor, const NeighborConfig& successor) {
+  const Slot slot = neighbor.slot();
+  const Connection& connection = *neighbor.session().established();
+  const bool is_kept = neighbor.config().session == successor.session &&
+                       router_.settings().self() == settings_.self();
+  const bool draining = is_kept && neighbor.is_draining();
+  ExportProfile exports =
+      make_export_profile(settings_, successor, connection.link, connection.agreement, draining);
+  for (const Family family : all_families) {
+    exports.families[family] = exports.families[family] && successor.session.families[family];
+  }
+  Future& future = futures_[slot];
+  future = {true, make_import_profile(settings_, successor, slot, connection, draining),
+            exports.families};
+  future.imports_alike = is_kept && judge_alike(future.import, router_.import_profile(slot));
+  future.exports_alike = is_kept && exports.encodes_like(*router_.output().profile(slot)) &&
+                         successor.reflector_client == neighbor.config().reflector_client &&
+                         successor.default_route == neighbor.config().default_route;
+  after_.sources()[slot].relationship = successor.session.relationship;
+  after_.sources()[slot].reflector_client = successor.reflector_client;
+  recipients_[bank_of(slot)].set(position_of(slot), {std::move(exports), &unused_output_});
+}
+
+void Forecast::add(const Sample& sample) {
+  for (PrefixMask rest = sample.wanted; rest != 0;) {
+    PrefixMask alike = rest;
+    import_offers(sample, alike);
+    rest &= ~alike;
+    for (const Intake& intake : std::span{intakes_}.first(intake_count_)) {
+      const bool is_accepted = intake.exists() && intake.offer().is_eligible();
+      tallies_[intake.slot].accepted.count(intake.was_accepted, is_accepted, false, alike);
+    }
+    const Intake* winner = decide();
+    count_move(sample, alike, winner);
+    count_exports(sample, alike, winner);
+  }
+}
+
+// Leaves in `alike` only prefixes that every filter treats like the first.
+void Forecast::import_offers(const Sample& sample, PrefixMask& alike) {
+  intake_count_ = 0;
+  if (sample.own_offer) {
+    add_intake(local_slot, false).words.assign(sample.own_offer->begin(), sample.own_offer->end());
+  }
+  if (!sample.live) return;
+  sample.live->for_each_offer([&](Route live) {
+    if (!live.is_own() || !sample.own_offer) import_offer(sample, live, alike);
+  });
+}
+
+void Forecast::import_offer(const Sample& sample, Route live, PrefixMask& alike) {
+  Intake& intake = add_intake(live.slot(), live.is_accepted());
+  const Future& future = futures_[live.slot()];
+  if (live.is_own() || future.imports_alike) {
+    intake.unchanged = live;
+  } else if (future.is_up && future.families[family_of(sample)]) {
+    sample.live->unpack_received(live, attributes_);
+    const PrefixClass prefix_class = narrow(future.import, attributes_, sample.prefixes, alike);
+    const Offer::Words words =
+        policy_.judge(future.import, attributes_, path_fault_of(live.offer()), prefix_class);
+    intake.words.assign(words.begin(), words.end());
+  }
+}
+
+Forecast::Intake& Forecast::add_intake(Slot slot, bool was_accepted) {
+  if (intake_count_ == intakes_.size()) intakes_.emplace_back();
+  Intake& intake = intakes_[intake_count_++];
+  intake.words.clear();
+  intake = {slot, was_accepted, std::nullopt, std::move(intake.words)};
+  return intake;
+}
+
+const Forecast::Intake* Forecast::decide() {
+  RoutePage page;
+  const RowIndex row = page.split(bit(0));
+  for (const Intake& intake : std::span{intakes_}.first(intake_count_)) {
+    if (!intake.exists()) continue;
+    page.set_offer(row, page.add_column(intake.slot),
+                   contest_.offers.intern(intake.offer().words()));
+  }
+  const Column best = choose_best(contest_, page, row);
+  for (Column column = 0; column < page.column_count(); ++column) {
+    contest_.offers.release(page.offer(row, column));
+  }
+  if (best == no_column) return nullptr;
+  return &*std::ranges::find(intakes_, page.source_of(best), &Intake::slot);
+}
+
+void Forecast::count_move(const Sample& sample, PrefixMask prefixes, const Intake* winner) {
+  const std::optional<Slot> from = installed_for(sample).transform(&Route::slot);
+  const std::optional<Slot> to = winner != nullptr ? std::optional{winner->slot} : std::nullopt;
+  if (from == to) return;
+  routes_.count(from.has_value(), to.has_value(), true, prefixes);
+  for (const unsigned place : SetBits{prefixes}) on_move_(sample.prefixes[place], from, to);
+}
+
+void Forecast::count_exports(const Sample& sample, PrefixMask prefixes, const Intake* winner) {
+  const std::optional<Route> before = installed_for(sample);
+  if (!before && winner == nullptr) return;
+  const bool is_same_route = before && winner != nullptr &&
+                             (before->is_own() || futures_[before->slot()].exports_alike) &&
+                             std::ranges::equal(before->offer().words(), winner->offer().words());
+  if (is_same_route && all_export_alike_ && newcomers_.empty()) return;
+  copy_into(before_, sample, before);
+  if (winner == nullptr || winner->unchanged) {
+    copy_into(after_, sample, winner != nullptr ? winner->unchanged : std::nullopt);
+  } else {
+    after_.set(winner->words);
+  }
+  count_for_newcomers(sample, prefixes);
+  for (const auto& neighbor : router_.neighbors()) {
+    const Slot slot = neighbor->slot();
+    if (!neighbor->is_established() || (is_same_route && futures_[slot].exports_alike)) continue;
+    const Recipients& now = router_.output().recipients(bank_of(slot));
+    const Recipients& then = recipients_[bank_of(slot)];
+    for (PrefixMask rest = prefixes; rest != 0;) {
+      PrefixMask alike = rest;
+      const bool was = would_send(before_, now, position_of(slot), sample, alike, sent_before_);
+      const bool is = would_send(after_, then, position_of(slot), sample, alike, sent_after_);
+      tallies_[slot].advertised.count(was, is,
+                                      sent_before_.attributes() != sent_after_.attributes(), alike);
+      rest &= ~alike;
+    }
+  }
+}
+
+void Forecast::count_for_newcomers(const Sample& sample, PrefixMask prefixes) {
+  for (Newcomer& newcomer : newcomers_) {
+    for (PrefixMask rest = prefixes; rest != 0;) {
+      PrefixMask alike = rest;
+      const bool is = would_send(after_, newcomer.alone, 0, sample, alike, sent_after_);
+      newcomer.advertised.count(false, is, false, alike);
+      rest &= ~alike;
+    }
+  }
+}
+
+void Forecast::copy_into(LoneRoute& lone, const Sample& sample, std::optional<Route> live) {
+  words_.clear();
+  if (live) sample.live->copy(*live, attributes_, words_);
+  lone.set(words_);
+}
+
+bool Forecast::would_send(const LoneRoute& route, const Recipients& bank, unsigned position,
+                          const Sample& sample, PrefixMask& alike, ExportedRoute& sent) {
+  const Table& table = route.table();
+  const Family family = family_of(sample);
+  if ((bank.audience(table, route.id(), family) & bit(position)) == 0) return false;
+  const ExportProfile& profile = bank[position].profile;
+  if (profile.depends_on_prefix()) table.unpack(route.id(), attributes_);
+  const PrefixClass prefix_class = narrow(profile, attributes_, sample.prefixes, alike);
+  return sent.rewrite(table, route.id(), family, profile, prefix_class).accepted;
+}
+
+}  // namespace kestrel
