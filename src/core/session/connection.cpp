@@ -25,12 +25,18 @@ Duration send_hold_time(Duration hold_time) {
 
 bool Connection::flush(Instant now) {
   if (output_.empty() || blocked_) return false;
+  output_.drop_front(std::exchange(marker_sent_, 0));
   const std::size_t written = host_.write(id, output_.bytes());
   output_.drop_front(written);
   blocked_ = !output_.empty();
   if (written > 0) blocked_since_ = never;
   if (blocked_) blocked_since_ = std::min(blocked_since_, now);
   return written > 0;
+}
+
+void Connection::probe() {
+  constexpr std::array<std::uint8_t, 1> marker_byte{0xff};
+  if (output_.empty() && marker_sent_ < marker_size) marker_sent_ += host_.write(id, marker_byte);
 }
 
 void Connection::release_buffer() {

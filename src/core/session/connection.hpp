@@ -40,9 +40,13 @@ class Connection {
   Buffer& output() { return output_; }
   // True if the connection took bytes.
   bool flush(Instant now);
+  // Gives the neighbor's TCP something to acknowledge, though a KEEPALIVE may go only once a second
+  // (RFC 4271 §4.4): one byte of the marker with which the next message is sure to begin.
+  void probe();
+  [[nodiscard]] bool has_probed() const { return marker_sent_ > 0; }
   void unblock() { blocked_ = false; }
   [[nodiscard]] bool has_room() const { return output_.empty(); }
-  [[nodiscard]] bool is_mid_message() const { return !input_.empty(); }
+  [[nodiscard]] bool is_mid_message() const { return input_.size() > marker_size; }
   void release_buffer();
 
   // Starts the hold and send hold timers. Zero stops them.
@@ -76,6 +80,7 @@ class Connection {
   Buffer input_;  // the start of a message
   Buffer output_;
   bool blocked_ = false;
+  std::size_t marker_sent_ = 0;
   Duration hold_time_{};
   Duration round_trip_{};
   Instant hold_check_ = never;

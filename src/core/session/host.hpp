@@ -26,6 +26,10 @@ struct Link {
 struct ConnectionHealth {
   Duration silence{};  // since bytes last arrived, whether or not we have read them
   Duration round_trip{};
+  Duration slow_round_trip{};    // one that is rarely exceeded, queues included
+  std::uint32_t delivered = 0;   // changes whenever the neighbor's TCP acknowledges something new
+  bool is_awaiting_ack = false;  // not while the neighbor merely keeps its window closed
+  bool is_send_limited = false;  // new bytes would have to wait for an acknowledgement
   bool has_unread = false;
   bool has_unsent = false;
   bool is_backed_up = false;   // so much is unread that the neighbor may be unable to send

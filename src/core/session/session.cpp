@@ -152,6 +152,14 @@ bool Session::request_refresh(Instant now) {
   return true;
 }
 
+Instant Session::hasten_keepalive(Instant now) {
+  if (established_ == nullptr || established_->keepalive_due == never) return never;
+  // On a grid, so that one wake-up serves many neighbors.
+  using Tick = std::chrono::duration<std::int64_t, std::ratio<1, 20>>;
+  const Instant soonest = std::chrono::ceil<Tick>(std::max(now, last_keepalive_ + Seconds{1}));
+  return established_->keepalive_due = std::min(established_->keepalive_due, soonest);
+}
+
 SessionState Session::state(Instant now) const {
   if (!enabled_ || now < refuse_until_) return idle;
   return std::max({active, outbound_ ? outbound_->state : idle, inbound_ ? inbound_->state : idle});

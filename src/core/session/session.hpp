@@ -59,6 +59,8 @@ class Session {
   void reconfigure(Speaker self, const SessionConfig& config, bool passive, Instant now);
   // False if the neighbor cannot answer.
   bool request_refresh(Instant now);
+  // Has the next keepalive go as soon as it may, and returns when that is.
+  Instant hasten_keepalive(Instant now);
 
   [[nodiscard]] SessionState state(Instant now) const;
   [[nodiscard]] bool owns(ConnectionId id) const { return find(id) != nullptr; }
@@ -66,6 +68,7 @@ class Session {
   // Null unless the session is established.
   [[nodiscard]] Connection* established() const { return established_; }
   [[nodiscard]] const std::string& last_error() const { return last_error_; }
+  [[nodiscard]] Instant last_keepalive() const { return last_keepalive_; }
   // The most by which a keepalive has missed its time.
   [[nodiscard]] Duration latest_keepalive() const { return latest_keepalive_; }
 

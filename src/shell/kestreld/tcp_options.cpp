@@ -21,6 +21,7 @@ constexpr int most_unsent_bytes = 64 << 10;
 constexpr int receive_buffer_bytes = 192 << 10;
 constexpr int highest_ttl = 255;
 constexpr int network_control_class = 0xc0;  // DSCP CS6
+constexpr int tcp_rto_max_ms = 44;  // Linux 6.15; earlier ones refuse it, and back off as usual
 
 template <typename Value>
 void require_option(int socket, int level, int name, const Value& value, const char* what) {
@@ -58,6 +59,9 @@ void set_neighbor_options(int socket, const SessionConfig& neighbor) {
   if (neighbor.hold_time == Seconds{0}) return;
   const auto timeout = static_cast<unsigned>(send_hold_time(neighbor.hold_time) / Milliseconds{1});
   require_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, timeout, "TCP_USER_TIMEOUT");
+  // After a short cut, TCP's back-off would keep the link out of use for as long again.
+  set_option(socket, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
+  set_option(socket, IPPROTO_TCP, tcp_rto_max_ms, 1000);
 }
 
 // Linux remembers the TTL of the handshake, and hands it out in the form of ancillary data.
@@ -94,9 +98,22 @@ ConnectionHealth health_of(int socket) {
   getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
   int unread = 0;
   ioctl(socket, SIOCINQ, &unread);
+  // Linux gives up after 15 unanswered window probes, which must not come before a long hold time.
+  if (info.tcpi_probes >= 8) set_option(socket, IPPROTO_TCP, tcp_rto_max_ms, 120'000);
+  // Bytes that fit the window and are still unsent were refused by our own host's route or filter.
+  const bool is_under_way = info.tcpi_unacked > 0 || info.tcpi_notsent_bytes > 0;
+  const std::uint32_t next_segment =
+      std::max(1U, std::min(info.tcpi_notsent_bytes, info.tcpi_snd_mss));
+  const bool has_window = info.tcpi_snd_wnd >= next_segment;
+  // Linux may leave the first two window probes unanswered, being rate-limited.
+  const bool is_probing_in_vain = info.tcpi_probes >= 3;
   // The least round trip, since on a quiet session the average is mostly delayed acknowledgements.
   return {.silence = Milliseconds{info.tcpi_last_data_recv},
           .round_trip = std::chrono::microseconds{std::min(info.tcpi_min_rtt, info.tcpi_rtt)},
+          .slow_round_trip = std::chrono::microseconds{info.tcpi_rtt + 4 * info.tcpi_rttvar},
+          .delivered = info.tcpi_delivered,
+          .is_awaiting_ack = (is_under_way && has_window) || is_probing_in_vain,
+          .is_send_limited = info.tcpi_notsent_bytes > 0 && (info.tcpi_unacked > 0 || !has_window),
           .has_unread = unread > 0,
           .has_unsent = info.tcpi_notsent_bytes > 0,
           .is_backed_up = unread >= receive_buffer_bytes / 12,
