@@ -10,7 +10,7 @@ namespace {
 std::uint64_t rank(const Table& table, OfferId id) {
   if (id == OfferId::none) return 0;
   const Offer offer = table.offers[id];
-  if (!offer.is_eligible()) return 0;
+  if (!offer.is_eligible() || !table.sources[offer.source()].is_usable()) return 0;
   const std::uint64_t shortness = 0xffff - offer.attributes().path().size();
   return std::uint64_t{offer.assessment().preference} << 32 | shortness << 8 |
          (3 - static_cast<unsigned>(offer.origin()));

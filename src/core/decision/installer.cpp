@@ -24,53 +24,53 @@ void Installer::set_offer(Slot source, PrefixGroup group, OfferId offer) {
     table_.mark_untidy(group.page);
     const unsigned prefix_count = count_bits(part.prefixes);
     const OfferId before = page.installed(row);
-    const bool was_best = page.best_column(row) == column;
-    const bool lost = was_best && (offer == OfferId::none || !table_.offers[offer].is_eligible());
+    const bool is_gone = page.best_column(row) == column &&
+                         (offer == OfferId::none || !table_.offers[offer].is_eligible());
     page.set_offer(row, column, offer);
     count_in(offer, prefix_count);
-    install(
-        {.group = part, .row = row, .before = before, .lost = lost, .replaced = was_best && !lost},
-        revise_best(table_, page, row, column, replaced), prefix_count);
+    install(part, row, before, is_gone,
+            is_sweeping_ ? choose_best(table_, page, row)
+                         : revise_best(table_, page, row, column, replaced));
     for (TableObserver* observer : observers_) observer->offer_changed(source, part, row);
     count_out(replaced, prefix_count);
   }
 }
 
-// All at once, so that no route falls back on another that is gone too.
-void Installer::remove_offers(PageId id, const std::vector<bool>& is_gone) {
+void Installer::change_state(Slot source, SourceState state) {
+  table_.sources[source].state = state;
+  is_being_swept_.resize(table_.sources.size());
+  is_being_swept_[source] = is_sweeping_ = true;
+}
+
+void Installer::end_sweep(Slot source) {
+  is_being_swept_[source] = false;
+  is_sweeping_ = std::ranges::any_of(is_being_swept_, std::identity{});
+}
+
+void Installer::sweep(PageId id) {
+  is_being_swept_.resize(table_.sources.size());
   RoutePage& page = table_.page(id);
   boost::container::small_vector<Column, 8> columns;
   for (Column column = 0; column < page.column_count(); ++column) {
-    if (is_gone[page.source_of(column)]) columns.push_back(column);
+    if (is_being_swept_[page.source_of(column)]) columns.push_back(column);
   }
   if (columns.empty()) return;
   table_.mark_untidy(id);
   for (RowIndex row = 0; row < page.row_count(); ++row) table_.prefetch_offers(page, row);
 
-  boost::container::small_vector<OfferId, 8> removed;
   for (RowIndex row = 0; row < page.row_count(); ++row) {
-    const OfferId before = page.installed(row);
-    removed.clear();
-    Column last_changed = no_column;
-    for (const Column column : columns) {
-      if (page.offer(row, column) == OfferId::none) continue;
-      removed.push_back(page.offer(row, column));
-      page.set_offer(row, column, OfferId::none);
-      last_changed = column;
-    }
-    if (removed.empty()) continue;
-
+    const auto is_offered = [&](Column column) { return page.offer(row, column) != OfferId::none; };
+    if (std::ranges::none_of(columns, is_offered)) continue;
     const PrefixGroup group{id, page.members(row)};
-    const unsigned prefix_count = count_bits(group.prefixes);
-    const Column best = removed.size() == 1
-                            ? revise_best(table_, page, row, last_changed, removed[0])
-                            : choose_best(table_, page, row);
-    install({.group = group, .row = row, .before = before, .lost = page.installed(row) != before},
-            best, prefix_count);
-    for (const OfferId offer : removed) {
-      const Slot source = table_.offers[offer].source();
+    install(group, row, page.installed(row), false, choose_best(table_, page, row));
+    for (const Column column : columns) {
+      const OfferId offer = page.offer(row, column);
+      if (offer == OfferId::none) continue;
+      const Slot source = page.source_of(column);
+      const bool is_lost = table_.sources[source].state == SourceState::lost;
+      if (is_lost) page.set_offer(row, column, OfferId::none);
       for (TableObserver* observer : observers_) observer->offer_changed(source, group, row);
-      count_out(offer, prefix_count);
+      if (is_lost) count_out(offer, count_bits(group.prefixes));
     }
   }
 }
@@ -81,12 +81,17 @@ PrefixMask Installer::ids_in_use(PageId page) const {
   return in_use;
 }
 
-void Installer::install(RouteChange&& change, Column best, unsigned prefix_count) {
-  RoutePage& page = table_.page(change.group.page);
-  page.set_best_column(change.row, best);
-  change.after = page.offer(change.row, best);
-  if (change.after == change.before) return;
-  if (change.before == OfferId::none) installed_ += prefix_count;
+void Installer::install(PrefixGroup group, RowIndex row, OfferId before, bool is_gone,
+                        Column best) {
+  RoutePage& page = table_.page(group.page);
+  if (is_sweeping_ && before != OfferId::none) {
+    is_gone = is_gone || !table_.sources[page.source_of(page.best_column(row))].is_usable();
+  }
+  page.set_best_column(row, best);
+  const RouteChange change{group, row, before, page.offer(row, best), is_gone};
+  if (change.after == before) return;
+  const unsigned prefix_count = count_bits(group.prefixes);
+  if (before == OfferId::none) installed_ += prefix_count;
   if (change.after == OfferId::none) installed_ -= prefix_count;
   changes_ += prefix_count;
   for (TableObserver* observer : observers_) observer->route_changed(change);

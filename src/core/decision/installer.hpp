@@ -7,15 +7,20 @@
 
 namespace kestrel {
 
-// The only writer of offers. It decides again at once, so the installed route is never behind.
+// The only writer of offers. It decides again at once, so the installed route is behind only
+// where a source has changed its state and has not been swept yet.
 class Installer {
  public:
   explicit Installer(Table& table) : table_{table} {}
 
   // Makes `offer` what the source offers for these prefixes; `none` withdraws them.
   void set_offer(Slot source, PrefixGroup group, OfferId offer);
-  // Removes, from one page, all the offers of sources for which `is_gone[slot]` holds.
-  void remove_offers(PageId id, const std::vector<bool>& is_gone);
+  // The state counts in every decision from now on. Then sweep() must visit each page, and
+  // end_sweep() be called.
+  void change_state(Slot source, SourceState state);
+  // Decides again for the sources whose state has changed, and removes the lost ones' offers.
+  void sweep(PageId id);
+  void end_sweep(Slot source);
 
   void add_observer(TableObserver& observer) { observers_.push_back(&observer); }
   void remove_observer(TableObserver& observer) { std::erase(observers_, &observer); }
@@ -25,13 +30,16 @@ class Installer {
   [[nodiscard]] std::uint64_t change_count() const { return changes_; }
 
  private:
-  void install(RouteChange&& change, Column best, unsigned prefix_count);
+  // `is_gone`: the route that was installed is no longer an eligible offer, nor has a successor.
+  void install(PrefixGroup group, RowIndex row, OfferId before, bool is_gone, Column best);
   void count_in(OfferId offer, unsigned prefix_count);
   void count_out(OfferId offer, unsigned prefix_count);
 
   Table& table_;
   std::vector<TableObserver*> observers_;
-  Column last_column_ = no_column;  // only a guess at the next one
+  Column last_column_ = no_column;    // only a guess at the next one
+  std::vector<bool> is_being_swept_;  // by slot
+  bool is_sweeping_ = false;          // so a row's installed route is no guide to its next
   std::size_t installed_ = 0;
   std::uint64_t changes_ = 0;
 };

@@ -10,8 +10,7 @@ struct RouteChange {
   RowIndex row = no_row;
   OfferId before = OfferId::none;
   OfferId after = OfferId::none;
-  bool lost = false;      // `before` disappeared, and was not replaced or beaten
-  bool replaced = false;  // its source now offers another
+  bool lost = false;  // `before` disappeared or became ineligible, and was not replaced or beaten
 };
 
 // Hears of each change to the table as it is made. It must not split rows or change offers.

@@ -3,6 +3,11 @@
 #include <algorithm>
 
 namespace kestrel {
+namespace {
+
+constexpr std::size_t most_rows_in_a_lone_change = 16;
+
+}  // namespace
 
 void Exporter::add_recipient(Slot slot, Recipient recipient) {
   while (banks_.size() <= bank_of(slot))
@@ -21,6 +26,12 @@ void Exporter::change_profile(Slot slot, const ExportProfile& profile) {
   if (before.reflector_client != profile.reflector_client ||
       before.takes_default_route != profile.takes_default_route) {
     recheck_audiences();
+  }
+  for (const Family family : all_families) {
+    if (before.next_hop[family] != profile.next_hop[family]) {
+      resend(slot, family);
+      recheck_audiences();
+    }
   }
   if (before.encodes_like(profile)) return;
 
@@ -60,27 +71,44 @@ void Exporter::forget_removed(PageId id) {
   }
 }
 
-void Exporter::end_forgetting() {
-  for (BankState& bank : banks_) bank.removed = 0;
+void Exporter::end_forgetting(Slot slot) {
+  if (bank_of(slot) < banks_.size()) banks_[bank_of(slot)].removed &= ~mask_of(slot);
 }
 
 void Exporter::route_changed(const RouteChange& change) {
   const PageId id = change.group.page;
-  const bool hold_begins = pacer_.pace(table_, change, now_);
-  const bool flushes = pacer_.is_flushing() && table_.page(id).hold(change.row) != 0;
+  RoutePage& page = table_.page(id);
+  // Holds that followed each other could keep a dead route at a slow neighbor for ever.
+  if (change.lost && page.deadline(change.row) == 0) pacer_.hold(table_, id, change.row, now_);
   const Family family = table_.prefixes.family(id);
   for (BankState& bank : banks_) {
     const Recipients& recipients = bank.outbox.recipients();
     const SlotMask audience = recipients.audience(table_, change.after, family);
     // RFC 4271 §9.2: no repeats. The same path often moves from one of our routers to another.
-    const Delivery delivery = table_.page(id).delivery(change.row, recipients.bank());
-    if (hold_begins) bank.outbox.mark_overdue(id, delivery.advertised & delivery.dirty);
-    if (flushes) bank.outbox.mark_overdue(id, delivery.advertised);
+    const Delivery delivery = page.delivery(change.row, recipients.bank());
     SlotMask unaffected =
         audience & recipients.plain_external() & delivery.advertised & ~delivery.dirty;
     if (unaffected != 0 && !look_alike_outside(change)) unaffected = 0;
     bank.outbox.invalidate(id, change.row, ~unaffected, audience);
   }
+  if (change.lost && page.has_stale_holders(change.row)) {
+    deadlines_.set(page, change.row, table_.sources[table_.offers[change.before].source()], now_);
+  }
+  note_in_event(id, change.row);
+}
+
+void Exporter::note_in_event(PageId id, RowIndex row) {
+  if (changed_in_event_.size() > most_rows_in_a_lone_change) return;
+  changed_in_event_.push_back(prefix_id(id, lowest_bit(table_.page(id).members(row))));
+}
+
+void Exporter::end_event() {
+  if (changed_in_event_.size() <= most_rows_in_a_lone_change) {
+    for (BankState& bank : banks_) {
+      for (const PrefixId id : changed_in_event_) bank.outbox.hurry(id);
+    }
+  }
+  changed_in_event_.clear();
 }
 
 void Exporter::set_standing(PrefixGroup group, Standing standing) {
@@ -116,23 +144,21 @@ bool Exporter::look_alike_outside(const RouteChange& change) {
 Instant Exporter::run(Instant now, std::size_t rows_in_a_slice) {
   const auto release = [&](PageId id, RowIndex row) {
     for (BankState& bank : banks_) bank.outbox.schedule(id, row);
+    note_in_event(id, row);
   };
-  const bool was_flushing = pacer_.is_flushing();
+  const auto mark_overdue = [&](PageId id, RowIndex row) {
+    for (BankState& bank : banks_) bank.outbox.mark_overdue(id, row);
+  };
+  if (is_settled()) deadlines_.clear();
+  const Instant next_deadline = deadlines_.run(table_, now, 8 * rows_in_a_slice, mark_overdue);
   pacer_.run(table_, now, release);
-  if (pacer_.is_flushing() && !was_flushing) flush_held_routes();
+  end_event();
   for (BankState& bank : banks_) advance_marking(bank, rows_in_a_slice);
   if (!revisions_.empty()) {
     ExportRevision& revision = revisions_.front();
     if (revision.advance(table_, banks_[revision.bank()].outbox)) revisions_.pop_front();
   }
-  return is_marking() ? now : pacer_.next_release(now);
-}
-
-void Exporter::flush_held_routes() {
-  for (BankState& bank : banks_) {
-    const SlotMask recipients = bank.outbox.take_those_keeping_stale();
-    for (const PageId id : pacer_.held_pages()) bank.outbox.mark_overdue(id, recipients);
-  }
+  return is_marking() ? now : std::min(pacer_.next_release(now), next_deadline);
 }
 
 void Exporter::advance_marking(BankState& bank, std::size_t rows_in_a_slice) {
@@ -181,15 +207,20 @@ SlotMask Exporter::ready(const Outbox& outbox) {
   return mask;
 }
 
-void Exporter::fill(bool withdrawals_only, std::size_t rows_in_a_slice) {
+void Exporter::fill(bool additions_wait, std::size_t rows_in_a_slice) {
   for (BankState& bank : banks_) {
     if (const SlotMask mask = ready(bank.outbox); mask != 0)
-      bank.outbox.fill(mask, withdrawals_only, rows_in_a_slice);
+      bank.outbox.fill(mask, additions_wait, rows_in_a_slice);
   }
 }
 
 bool Exporter::can_fill() const {
   return std::ranges::any_of(banks_, [](const BankState& bank) { return ready(bank.outbox) != 0; });
+}
+
+bool Exporter::has_stale_holders() const {
+  return std::ranges::any_of(banks_,
+                             [](const BankState& bank) { return bank.outbox.has_stale_holders(); });
 }
 
 bool Exporter::is_settled() const {
@@ -199,25 +230,26 @@ bool Exporter::is_settled() const {
 }
 
 std::size_t Exporter::advertised(Slot slot) const {
-  return profile(slot) == nullptr ? 0 : banks_[bank_of(slot)].outbox.advertised(position_of(slot));
+  return profile(slot) == nullptr
+             ? 0
+             : banks_[bank_of(slot)].outbox.deliveries().advertised(position_of(slot));
 }
 
 std::vector<std::size_t> Exporter::backlogs() const {
   std::vector<std::size_t> backlogs(table_.sources.size());
   for (const BankState& bank : banks_) {
     const Recipients& recipients = bank.outbox.recipients();
-    if (bank.outbox.pending() == 0 && !pacer_.is_holding()) continue;
-    for (PageId id = 0; id < table_.page_count(); ++id) {
-      const RoutePage& page = table_.page(id);
-      for (RowIndex row = 0; row < page.row_count(); ++row) {
-        const SlotMask dirty = page.delivery(row, recipients.bank()).dirty & recipients.all();
-        if (dirty == 0) continue;
-        const unsigned count = count_bits(page.members(row));
-        for (const unsigned at : SetBits{dirty}) backlogs[slot_at(recipients.bank(), at)] += count;
-      }
+    for (const unsigned position : SetBits{recipients.all()}) {
+      backlogs[slot_at(recipients.bank(), position)] = bank.outbox.deliveries().backlog(position);
     }
   }
   return backlogs;
+}
+
+std::uint64_t Exporter::last_resort_withdrawals() const {
+  std::uint64_t count = 0;
+  for (const BankState& bank : banks_) count += bank.outbox.last_resort_withdrawals();
+  return count;
 }
 
 std::expected<const Attributes*, std::string_view> Exporter::preview(Slot slot, PrefixId id,

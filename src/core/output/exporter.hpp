@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "core/decision/table_observer.hpp"
+#include "core/output/deadlines.hpp"
 #include "core/output/export_revision.hpp"
 #include "core/output/outbox.hpp"
 #include "core/output/pacer.hpp"
@@ -13,6 +14,11 @@
 namespace kestrel {
 
 // The third stage: from installed routes to each neighbor's UPDATEs.
+//
+// When a route changes, a neighbor that holds the old one is dealt with by one rule. If it may have
+// no route now, it gets a withdrawal at once. Otherwise it gets the replacement, which after a loss
+// waits for the Pacer's hold. If that has not left by the row's deadline, it gets a withdrawal as a
+// last resort. The Outbox decides only the order.
 class Exporter : public TableObserver {
  public:
   explicit Exporter(Table& table) : table_{table} {}
@@ -27,19 +33,24 @@ class Exporter : public TableObserver {
   // is used again.
   void remove_recipient(Slot slot);
   void forget_removed(PageId id);
-  void end_forgetting();
+  void end_forgetting(Slot slot);
 
   // Holds count from here.
   void set_time(Instant now) { now_ = now; }
   void route_changed(const RouteChange& change) override;
+  // Call after each event that may have changed routes. If they were few, they wait for no long
+  // job.
+  void end_event();
   // Only what the kernel forwards may be advertised. It may split rows.
   void set_standing(PrefixGroup group, Standing standing);
 
   // Does one slice of marking and ends the holds that are due. Says when to call again.
   Instant run(Instant now, std::size_t rows_in_a_slice);
   // Appends one round of messages for each recipient whose buffer is empty.
-  void fill(bool withdrawals_only, std::size_t rows_in_a_slice);
+  void fill(bool additions_wait, std::size_t rows_in_a_slice);
   [[nodiscard]] bool can_fill() const;
+  // Some neighbor is waiting for replacements.
+  [[nodiscard]] bool has_stale_holders() const;
   // Nothing is pending, for anyone.
   [[nodiscard]] bool is_settled() const;
 
@@ -47,6 +58,8 @@ class Exporter : public TableObserver {
   [[nodiscard]] std::size_t advertised(Slot slot) const;
   // By slot, the prefixes on which each recipient is out of date.
   [[nodiscard]] std::vector<std::size_t> backlogs() const;
+  // Prefixes withdrawn in spite of a backup, for promise 2's sake, once for each neighbor.
+  [[nodiscard]] std::uint64_t last_resort_withdrawals() const;
   // The installed route as this recipient gets it, or why it does not. Valid until `scratch`
   // changes.
   std::expected<const Attributes*, std::string_view> preview(Slot slot, PrefixId id,
@@ -77,7 +90,7 @@ class Exporter : public TableObserver {
 
   [[nodiscard]] bool look_alike_outside(const RouteChange& change);
   [[nodiscard]] static SlotMask ready(const Outbox& outbox);
-  void flush_held_routes();
+  void note_in_event(PageId id, RowIndex row);
   void advance_marking(BankState& bank, std::size_t rows_in_a_slice);
   void mark_page(Outbox& outbox, const Marking& marking, PageId id);
   [[nodiscard]] bool is_marking() const;
@@ -86,6 +99,8 @@ class Exporter : public TableObserver {
   std::deque<BankState> banks_;
   std::list<ExportRevision> revisions_;
   Pacer pacer_;
+  Deadlines deadlines_;
+  std::vector<PrefixId> changed_in_event_;  // one for each row, up to one too many
   Instant now_;
   ExportedRoute before_;
   ExportedRoute after_;

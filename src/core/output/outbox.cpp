@@ -7,6 +7,7 @@ namespace {
 constexpr std::size_t effort_of_sending = 2;
 constexpr unsigned most_rounds_without_additions = 3;
 constexpr std::size_t rows_in_a_hurried_round = 512;
+constexpr std::size_t most_lone_changes = 64;
 // Plans pack well when they are large. These bound the memory of one, and of all.
 constexpr std::size_t smallest_plan_limit = 1U << 14;
 constexpr std::size_t largest_plan_limit = 1U << 21;
@@ -20,7 +21,6 @@ void Outbox::set_recipient(unsigned position, Recipient recipient) {
 
 void Outbox::remove_recipient(unsigned position) {
   recipients_.remove(position);
-  writer_.forget(position);
   for (Lane* lane : {&replacements_, &additions_}) {
     lane->planned &= ~bit(position);
     lane->progress[position] = {};
@@ -35,8 +35,8 @@ void Outbox::forget(PageId id, SlotMask gone) {
   for (RowIndex row = 0; row < page.row_count(); ++row) {
     const Delivery delivery = page.delivery(row, recipients_.bank());
     if (((delivery.advertised | delivery.dirty) & gone) == 0) continue;
-    page.set_delivery(row, recipients_.bank(),
-                      {delivery.advertised & ~gone, delivery.dirty & ~gone});
+    deliveries_.set(page, row, page.members(row),
+                    {delivery.advertised & ~gone, delivery.dirty & ~gone});
   }
 }
 
@@ -46,27 +46,40 @@ void Outbox::invalidate(PageId id, RowIndex row, SlotMask stale, SlotMask audien
   const SlotMask dirty = (delivery.dirty | stale) & (delivery.advertised | audience);
   if ((dirty | delivery.dirty) == 0) return;
   delivery.dirty = dirty;
-  page.set_delivery(row, recipients_.bank(), delivery);
+  deliveries_.set(page, row, page.members(row), delivery);
   const SlotMask out_of_date = dirty & delivery.advertised;
   const SlotMask keeping = out_of_date & may_keep(page, row, audience);
   withdrawals_.mark(id, out_of_date & (~keeping | filtered_while_held(page, row)));
-  if (page.hold(row) != 0) keeping_stale_ |= keeping;
   if ((dirty & audience) != 0) schedule(id, row);
 }
 
 void Outbox::add_dirty(PageId id, RowIndex row, SlotMask stale) {
   RoutePage& page = table_.page(id);
   const Delivery delivery = page.delivery(row, recipients_.bank());
-  page.set_delivery(row, recipients_.bank(), {delivery.advertised, delivery.dirty | stale});
+  deliveries_.set(page, row, page.members(row), {delivery.advertised, delivery.dirty | stale});
   schedule(id, row);
 }
 
-void Outbox::mark_overdue(PageId id, SlotMask recipients) {
-  recipients &= recipients_.all();
-  if (recipients == 0) return;
+// One that keeps up has been stale only since a later change. One that reads too slowly gets the
+// replacement as fast as it reads.
+void Outbox::mark_overdue(PageId id, RowIndex row) {
+  const RoutePage& page = table_.page(id);
+  const Delivery delivery = deliveries_.of(page, row);
+  SlotMask late = delivery.advertised & delivery.dirty & behind_ & recipients_.all();
+  for (const unsigned position : SetBits{late}) {
+    if (!recipients_[position].out->empty()) late &= ~bit(position);
+  }
+  if (late == 0) return;
   if (id >= overdue_.size()) overdue_.resize(table_.page_count());
-  overdue_[id] |= recipients;
-  withdrawals_.mark(id, recipients);
+  overdue_[id] |= late;
+  withdrawals_.mark(id, late);
+}
+
+void Outbox::hurry(PrefixId id) {
+  const SlotMask busy = behind_ | ((additions_.planned | withdrawals_.any()) & recipients_.all());
+  if (busy == 0) return;
+  if (lone_changes_.size() == most_lone_changes) lone_changes_.erase(lone_changes_.begin());
+  lone_changes_.push_back({id, busy});
 }
 
 void Outbox::schedule(PageId id, RowIndex row) {
@@ -82,23 +95,24 @@ void Outbox::end_joining(SlotMask recipients) {
   joining_ &= ~recipients;
 }
 
-void Outbox::fill(SlotMask ready, bool withdrawals_only, std::size_t rows_in_a_slice) {
+void Outbox::fill(SlotMask ready, bool additions_wait, std::size_t rows_in_a_slice) {
   rows_in_a_round_ = rows_in_a_slice;
   rows_this_round_ = 0;
   const SlotMask caught_up = ready & ~additions_.pending.any();
   const bool has_news = (caught_up & (withdrawals_.any() | replacements_.pending.any())) != 0;
+  send_lone_changes(ready);
   if ((ready & withdrawals_.any()) != 0) {
     send_withdrawals(ready);
     ready &= ~withdrawals_.any();
     writer_.finish();
     rows_this_round_ = 0;  // one neighbor's withdrawals must not use up the others' round
   }
-  if (withdrawals_only) return;
-  const bool additions_first = rounds_without_additions_ >= most_rounds_without_additions;
+  const bool additions_first =
+      !additions_wait && rounds_without_additions_ >= most_rounds_without_additions;
   if (!additions_first) send_announcements(replacements_, ready);
   // A few changes for the others leave at once, and do not wait while one neighbor's table is made.
   const bool is_hurried = has_news && rows_this_round_ < rows_in_a_hurried_round;
-  const SlotMask adding = ready & ~joining_;
+  const SlotMask adding = additions_wait ? 0 : ready & ~joining_;
   if (additions_first || !(is_hurried || is_round_over())) {
     send_announcements(additions_, adding);
     rounds_without_additions_ = 0;
@@ -107,7 +121,34 @@ void Outbox::fill(SlotMask ready, bool withdrawals_only, std::size_t rows_in_a_s
   }
   if (additions_first) send_announcements(replacements_, ready);
   writer_.finish();
-  send_end_of_rib(ready);
+  send_end_of_rib(adding);
+  behind_ = replacements_.pending.any() | replacements_.planned;
+}
+
+bool Outbox::has_stale_holders() const { return (behind_ & pending()) != 0; }
+
+void Outbox::send_lone_changes(SlotMask ready) {
+  if (lone_changes_.empty()) return;
+  for (LoneChange& change : lone_changes_) {
+    const SlotMask served = change.owed_to & ready & ~joining_;
+    change.owed_to &= ~ready & recipients_.all();
+    const PageId id = page_of(change.id);
+    if (served == 0 || table_.page(id).row_at(place_of(change.id)) == no_row) continue;
+    withdraw_page(id, served);
+    send_row(id, table_.page(id).row_at(place_of(change.id)), served);
+    writer_.finish();
+  }
+  std::erase_if(lone_changes_, [](const LoneChange& change) { return change.owed_to == 0; });
+}
+
+// A route from a source that has just become unusable waits for the sweep to replace it.
+void Outbox::send_row(PageId id, RowIndex row, SlotMask recipients) {
+  const RoutePage& page = table_.page(id);
+  const SlotMask targets = deliveries_.of(page, row).dirty & recipients;
+  if (targets == 0 || page.is_held(row)) return;
+  const Column best = page.best_column(row);
+  if (best != no_column && !table_.sources[page.source_of(best)].is_usable()) return;
+  writer_.announce(id, row, targets);
 }
 
 SlotMask Outbox::pending() const {
@@ -117,8 +158,8 @@ SlotMask Outbox::pending() const {
          (withdrawals_.any() | replacements | additions | in_first_transfer_ | owed_end_of_rib_);
 }
 
-// No cursor is needed for fairness: nothing is announced to a neighbor, and so nothing can be
-// withdrawn from it twice, until this has run out.
+// No cursor is needed for fairness: only lone changes are announced to a neighbor, and so little
+// can be withdrawn from it twice, until this has run out.
 void Outbox::send_withdrawals(SlotMask ready) {
   const auto visit = [&](PageId id) {
     withdraw_page(id, ready);
@@ -147,7 +188,15 @@ void Outbox::withdraw_page(PageId id, SlotMask ready) {
     const SlotMask audience =
         recipients_.audience(table_, page.installed(row), table_.prefixes.family(id));
     SlotMask targets = stale & ~may_keep(page, row, audience);
-    if (page.hold(row) != 0) targets |= stale & overdue;
+    if (page.deadline(row) != 0) {
+      const bool is_failing = page.standing(row) == Standing::failing;
+      const SlotMask last_resort = stale & audience & (is_failing ? targets : overdue & ~targets);
+      if (last_resort != 0) {
+        last_resort_withdrawals_ +=
+            std::uint64_t{count_bits(last_resort)} * count_bits(page.members(row));
+      }
+      targets |= last_resort;
+    }
     if (targets != 0) writer_.withdraw(id, row, targets, audience);
     const SlotMask doubtful = stale & ~targets & filtered_while_held(page, row);
     if (doubtful != 0) writer_.withdraw_if_refused(id, row, doubtful);
@@ -157,7 +206,7 @@ void Outbox::withdraw_page(PageId id, SlotMask ready) {
 // After a loss a colleague must not keep a route that may now lead back to it.
 SlotMask Outbox::may_keep(const RoutePage& page, RowIndex row, SlotMask audience) const {
   if (page.standing(row) == Standing::failing) return 0;
-  return page.has_loss_in_hold(row) ? audience & ~recipients_.internal() : audience;
+  return page.hold(row) != 0 ? audience & ~recipients_.internal() : audience;
 }
 
 // Their filters may refuse the new route, and that withdrawal must not wait for the hold to end.
@@ -293,8 +342,7 @@ std::size_t Outbox::send_rows(std::span<const PrefixId> rows, SlotMask group) {
     if (row == no_row) continue;
     if (is_round_over() && !writer_.continues_message(page.installed(row))) return at;
     rows_this_round_ += effort_of_sending;
-    const SlotMask targets = page.delivery(row, recipients_.bank()).dirty & group;
-    if (targets != 0 && !page.is_held(row)) writer_.announce(id, row, targets);
+    send_row(id, row, group);
   }
   return rows.size();
 }

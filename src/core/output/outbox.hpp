@@ -13,10 +13,14 @@ namespace kestrel {
 //
 // Nothing is queued. A change only sets dirty bits, and messages are built when a socket has room,
 // so a slow neighbor skips to the latest state and costs no memory. Withdrawals go first, then
-// replacements of routes that the neighbor holds, then new routes, which keep a share.
+// replacements of routes that the neighbor holds, then new routes, which keep a share. A few
+// lone changes go ahead of each round, so that they wait for no long job.
+//
+// A recipient has two bits on each row. *Advertised*: it holds a route from us. *Dirty*: that is
+// not what it should hold. Both together make it a *stale holder*.
 class Outbox {
  public:
-  Outbox(Table& table, Bank bank) : table_{table}, recipients_{bank}, writer_{table, recipients_} {}
+  Outbox(Table& table, Bank bank) : table_{table}, recipients_{bank}, deliveries_{bank} {}
 
   [[nodiscard]] const Recipients& recipients() const { return recipients_; }
   void set_recipient(unsigned position, Recipient recipient);
@@ -28,11 +32,10 @@ class Outbox {
   void invalidate(PageId id, RowIndex row, SlotMask stale, SlotMask audience);
   // Marks a row as out of date for recipients that may turn out not to be in its audience.
   void add_dirty(PageId id, RowIndex row, SlotMask stale);
-  // These get withdrawals for the page's held rows, and do not wait for the holds to end: because
-  // the pacer is flushing, or because one after another could keep a dead route there for ever.
-  void mark_overdue(PageId id, SlotMask recipients);
-  // Those that have been left with an out-of-date route during a hold, since this was last asked.
-  SlotMask take_those_keeping_stale() { return std::exchange(keeping_stale_, 0); }
+  // The row's deadline has come: its stale holders get a withdrawal, if nothing else is in time.
+  void mark_overdue(PageId id, RowIndex row);
+  // The prefix's row goes ahead of the next round.
+  void hurry(PrefixId id);
   // Notes the row's pending announcements, unless it is held.
   void schedule(PageId id, RowIndex row);
 
@@ -42,13 +45,15 @@ class Outbox {
   void end_joining(SlotMask recipients);
 
   // Appends one round of messages for those in `ready`.
-  void fill(SlotMask ready, bool withdrawals_only, std::size_t rows_in_a_slice);
+  void fill(SlotMask ready, bool additions_wait, std::size_t rows_in_a_slice);
   // Those for whom fill() may have something.
   [[nodiscard]] SlotMask pending() const;
 
-  [[nodiscard]] std::size_t advertised(unsigned position) const {
-    return writer_.advertised(position);
-  }
+  [[nodiscard]] bool has_stale_holders() const;
+
+  [[nodiscard]] const Deliveries& deliveries() const { return deliveries_; }
+  // Prefixes, once for each recipient.
+  [[nodiscard]] std::uint64_t last_resort_withdrawals() const { return last_resort_withdrawals_; }
 
  private:
   struct Progress {
@@ -64,6 +69,13 @@ class Outbox {
     std::array<Progress, bank_size> progress;
   };
 
+  struct LoneChange {
+    PrefixId id = 0;
+    SlotMask owed_to = 0;
+  };
+
+  void send_lone_changes(SlotMask ready);
+  void send_row(PageId id, RowIndex row, SlotMask recipients);
   void send_withdrawals(SlotMask ready);
   void withdraw_page(PageId id, SlotMask ready);
   [[nodiscard]] SlotMask may_keep(const RoutePage& page, RowIndex row, SlotMask audience) const;
@@ -81,10 +93,13 @@ class Outbox {
 
   Table& table_;
   Recipients recipients_;
-  UpdateWriter writer_;
+  Deliveries deliveries_;
+  UpdateWriter writer_{table_, recipients_, deliveries_};
+  std::vector<LoneChange> lone_changes_;
   PendingPages withdrawals_;
   std::vector<SlotMask> overdue_;  // by page
-  SlotMask keeping_stale_ = 0;
+  std::uint64_t last_resort_withdrawals_ = 0;
+  SlotMask behind_ = 0;  // who still lacked replacements after the last round
   Lane replacements_{.replaces = true};
   Lane additions_;
   SlotMask joining_ = 0;

@@ -36,19 +36,15 @@ void UpdateWriter::announce(PageId id, RowIndex row, SlotMask targets) {
     const SlotMask refused = targets & ~accepted & page.delivery(part, bank).advertised;
     if (refused != 0) withdraw(id, part, refused, 0);
     const Delivery before = page.delivery(part, bank);
-    page.set_delivery(part, bank, {before.advertised | accepted, before.dirty & ~targets});
+    deliveries_.set(page, part, group.prefixes,
+                    {before.advertised | accepted, before.dirty & ~targets});
     if (accepted == 0) continue;
 
     if (accepted != announcing_.recipients || announcing_.nlri.size() >= bytes_in_a_round) {
       flush_announcements();
     }
-    const SlotMask newcomers = accepted & ~before.advertised;
-    if (newcomers != announcing_.newcomers) count_newcomers();
     announcing_.recipients = accepted;
-    announcing_.newcomers = newcomers;
-    const unsigned prefix_count = count_bits(group.prefixes);
-    announcing_.prefix_count += prefix_count;
-    newcomer_prefixes_ += prefix_count;
+    announcing_.prefix_count += count_bits(group.prefixes);
     table_.prefixes.append_nlri(group, announcing_.nlri);
   }
 }
@@ -56,13 +52,13 @@ void UpdateWriter::announce(PageId id, RowIndex row, SlotMask targets) {
 void UpdateWriter::withdraw(PageId id, RowIndex row, SlotMask targets, SlotMask still_owed) {
   RoutePage& page = table_.page(id);
   const Delivery before = page.delivery(row, recipients_.bank());
-  page.set_delivery(row, recipients_.bank(),
-                    {before.advertised & ~targets, before.dirty & ~(targets & ~still_owed)});
+  const PrefixGroup group{id, page.members(row)};
+  deliveries_.set(page, row, group.prefixes,
+                  {before.advertised & ~targets, before.dirty & ~(targets & ~still_owed)});
   const Family family = table_.prefixes.family(id);
   if (targets != withdrawing_.recipients || family != withdrawing_.family) flush_withdrawals();
   withdrawing_.recipients = targets;
   withdrawing_.family = family;
-  const PrefixGroup group{id, page.members(row)};
   withdrawing_.prefix_count += count_bits(group.prefixes);
   table_.prefixes.append_nlri(group, withdrawing_.nlri);
 }
@@ -81,7 +77,6 @@ void UpdateWriter::withdraw_if_refused(PageId id, RowIndex row, SlotMask targets
 void UpdateWriter::finish() {
   start_route(OfferId::none, Family::ipv4);
   for (Encoding& encoding : encodings_) share(encoding.block);
-  count_newcomers();
   flush_withdrawals();
   for (const unsigned position : SetBits{std::exchange(has_withdrawn_, 0)}) {
     const Recipient& recipient = recipients_[position];
@@ -219,19 +214,11 @@ void UpdateWriter::flush_withdrawals() {
   for (const unsigned position : SetBits{withdrawing_.recipients}) {
     withdrawn_[position][withdrawing_.family].append(withdrawing_.nlri.bytes());
     recipients_[position].counters->prefixes += withdrawing_.prefix_count;
-    advertised_[position] -= withdrawing_.prefix_count;
   }
   has_withdrawn_ |= withdrawing_.recipients;
   withdrawn_bytes_ += withdrawing_.nlri.size();
   withdrawing_.nlri.clear();
   withdrawing_.prefix_count = 0;
-}
-
-void UpdateWriter::count_newcomers() {
-  for (const unsigned position : SetBits{announcing_.newcomers}) {
-    advertised_[position] += newcomer_prefixes_;
-  }
-  newcomer_prefixes_ = 0;
 }
 
 }  // namespace kestrel

@@ -3,6 +3,7 @@
 #include <array>
 #include <vector>
 
+#include "core/output/deliveries.hpp"
 #include "core/output/recipients.hpp"
 
 namespace kestrel {
@@ -12,8 +13,8 @@ namespace kestrel {
 // The table must not change between the first row and finish().
 class UpdateWriter {
  public:
-  UpdateWriter(Table& table, const Recipients& recipients)
-      : table_{table}, recipients_{recipients} {}
+  UpdateWriter(Table& table, const Recipients& recipients, Deliveries& deliveries)
+      : table_{table}, recipients_{recipients}, deliveries_{deliveries} {}
 
   // Brings `targets`, who are dirty on this row, up to date.
   void announce(PageId id, RowIndex row, SlotMask targets);
@@ -27,9 +28,6 @@ class UpdateWriter {
   [[nodiscard]] bool has_written_enough() const;
   // Whether announcing this route would add to the message being built.
   [[nodiscard]] bool continues_message(OfferId offer) const;
-
-  [[nodiscard]] std::size_t advertised(unsigned position) const { return advertised_[position]; }
-  void forget(unsigned position) { advertised_[position] = 0; }
 
  private:
   // Consecutive messages for the same recipients. They are written to the first one's buffer, and
@@ -53,7 +51,6 @@ class UpdateWriter {
     Buffer nlri;
     Family family = Family::ipv4;
     SlotMask recipients = 0;
-    SlotMask newcomers = 0;  // who did not hold them before
     std::size_t prefix_count = 0;
   };
 
@@ -64,10 +61,10 @@ class UpdateWriter {
   void write_messages(Encoding& encoding, SlotMask recipients);
   void share(Block& block);
   void flush_withdrawals();
-  void count_newcomers();
 
   Table& table_;
   const Recipients& recipients_;
+  Deliveries& deliveries_;
 
   OfferId offer_ = OfferId::none;
   SlotMask audience_ = 0;
@@ -75,7 +72,6 @@ class UpdateWriter {
   std::vector<Encoding> encodings_;
   Attributes unfiltered_;
   Run announcing_;
-  std::size_t newcomer_prefixes_ = 0;
 
   Run withdrawing_;
   std::vector<PerFamily<Buffer>> withdrawn_;  // by position
@@ -83,7 +79,6 @@ class UpdateWriter {
   std::size_t withdrawn_bytes_ = 0;
 
   std::size_t fullest_ = 0;
-  std::array<std::size_t, bank_size> advertised_{};
 };
 
 }  // namespace kestrel

@@ -45,19 +45,9 @@ void Neighbor::set_draining(bool draining) {
 void Neighbor::receive(ConnectionId id, Bytes bytes, Instant now) {
   session_.received(id, bytes, now);
   if (!is_established()) return;
+  parts_.rib.table.sources[slot_].last_heard = now;
   if (const auto flushed = flush_input(); !flushed) session_.reset(flushed.error(), now);
-}
-
-void Neighbor::anticipate_loss(Instant now) {
-  const Instant end = session_.established()->expected_end();
-  Exporter& exporter = parts_.rib.exporter;
-  bool& is_given_up = parts_.rib.table.sources[slot_].is_given_up;
-  if (is_given_up == (end != never)) return;
-  if (!is_given_up && !exporter.pacer().grant_head_start(now, end)) return;
-  is_given_up = !is_given_up;
-  exporter.recheck_audiences();
-  log(is_given_up ? "the link seems cut: withdrawing its routes now, for lack of time"
-                  : "the link works again");
+  parts_.rib.exporter.end_event();
 }
 
 std::size_t Neighbor::received() const {
@@ -75,7 +65,9 @@ void Neighbor::session_established(Instant now) {
                       .asn = config_.session.asn,
                       .id = connection.agreement.theirs.id,
                       .relationship = config_.session.relationship,
-                      .reflector_client = config_.reflector_client};
+                      .reflector_client = config_.reflector_client,
+                      .grace = connection.agreement.hold_time + Seconds{5},
+                      .last_heard = now};
   parts_.rib.add_neighbor(
       source, make_import_profile(parts_.settings, config_, slot_, connection, false),
       {make_export_profile(parts_.settings, config_, connection.link, connection.agreement, false),

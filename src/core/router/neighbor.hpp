@@ -61,10 +61,6 @@ class Neighbor : private SessionListener {
   // RFC 8326, in both directions. It ends with the session.
   void set_draining(bool draining);
   void receive(ConnectionId id, Bytes bytes, Instant now);
-  // Promise 2. A router that runs late may need more than the 5 s after the hold time, so it
-  // withdraws the routes of a session that is about to expire, and offers them again if it does
-  // not.
-  void anticipate_loss(Instant now);
   void set_bfd_state(const char* state) { bfd_state_ = state; }
 
   [[nodiscard]] Slot slot() const { return slot_; }
@@ -87,7 +83,7 @@ class Neighbor : private SessionListener {
   std::expected<void, Notification> update_received(Bytes body, Instant now) override;
   std::expected<void, Notification> groups_received(Bytes body, Instant now) override;
   void refresh_requested(Family family) override;
-  [[nodiscard]] bool may_establish() const override { return true; }
+  [[nodiscard]] bool may_establish() const override { return parts_.rib.is_vacant(slot_); }
   [[nodiscard]] std::uint32_t group_limit() const override { return prefix_limit(config_); }
 
   std::expected<void, Notification> flush_input();

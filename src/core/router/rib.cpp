@@ -3,17 +3,10 @@
 #include <algorithm>
 
 namespace kestrel {
-namespace {
-
-// Nothing is sent meanwhile, so small slices would gain nothing.
-constexpr std::size_t rows_in_an_urgent_slice = 32768;
-
-}  // namespace
 
 void Rib::add_neighbor(const Source& source, ImportProfile import_profile, Recipient recipient) {
-  // Rare, since a redial takes longer than a purge; but old and new offers must never mix.
-  while (is_purging()) purge_slice(rows_in_an_urgent_slice);
   const Slot slot = import_profile.source;
+  assert(is_vacant(slot));  // old and new offers must never mix
   table.sources.resize(std::max<std::size_t>(table.sources.size(), slot + 1));
   import_profiles_.resize(table.sources.size());
   table.sources[slot] = source;
@@ -29,9 +22,15 @@ void Rib::remove_neighbor(Slot slot) {
   reassessing_.erase(slot);
   to_reassess_.erase(slot);
   if (reassessing_.empty()) reassessment_ = {};
-  is_gone_.resize(table.sources.size());
-  is_gone_[slot] = true;
-  purge_ = {};
+  sweeper_.change_state(slot, SourceState::lost);
+}
+
+void Rib::set_suspect(Slot slot, bool is_suspect) {
+  const SourceState state = table.sources[slot].state;
+  const SourceState wanted = is_suspect ? SourceState::suspect : SourceState::usable;
+  if (state == SourceState::lost || state == wanted) return;
+  if (kernel) kernel->source_suspect(slot, is_suspect);
+  sweeper_.change_state(slot, wanted);
 }
 
 void Rib::change_import_profile(ImportProfile profile) {
@@ -46,43 +45,24 @@ void Rib::reassess(Slot slot, std::optional<AffectedRoutes> affected) {
 }
 
 Instant Rib::run(Instant now, std::size_t rows_in_a_slice) {
-  if (is_purging()) {
-    purge_slice(has_dead_routes() ? rows_in_an_urgent_slice : rows_in_a_slice);
-    if (has_dead_routes()) return now;
-  }
+  exporter.end_event();
   if (originator.is_busy()) originator.run_slice();
+  exporter.end_event();
+  sweeper_.run_slice();
   reassess_slice();
+  exporter.end_event();
   const Instant kernel_due = kernel ? kernel->advance(now) : never;
-  exporter.pacer().note_table_size(installer.installed_count(), now);
   const Instant exporter_due = exporter.run(now, rows_in_a_slice);
   const auto ids_in_use = [this](PageId id) { return installer.ids_in_use(id); };
-  const Instant tidy_due =
-      exporter.pacer().is_swamped() ? never : table.tidy(now, rows_in_a_slice / 2, ids_in_use);
+  const Instant tidy_due = table.tidy(now, rows_in_a_slice / 2, ids_in_use);
   const bool is_busy =
-      is_purging() || originator.is_busy() || !reassessing_.empty() || !to_reassess_.empty();
+      sweeper_.is_busy() || originator.is_busy() || !reassessing_.empty() || !to_reassess_.empty();
   return is_busy ? now : std::min({kernel_due, exporter_due, tidy_due});
 }
 
 bool Rib::is_settled() const {
-  return !is_purging() && !originator.is_busy() && reassessing_.empty() && to_reassess_.empty() &&
-         exporter.is_settled() && (!kernel || kernel->is_settled());
-}
-
-bool Rib::has_dead_routes() const {
-  for (std::size_t slot = 0; slot < is_gone_.size(); ++slot) {
-    if (is_gone_[slot] && table.sources[slot].received > 0) return true;
-  }
-  return false;
-}
-
-void Rib::purge_slice(std::size_t rows) {
-  const auto purge_page = [&](PageId id) {
-    exporter.forget_removed(id);
-    installer.remove_offers(id, is_gone_);
-  };
-  if (!purge_.advance(table, purge_page, rows)) return;
-  is_gone_.clear();
-  exporter.end_forgetting();
+  return !sweeper_.is_busy() && !originator.is_busy() && reassessing_.empty() &&
+         to_reassess_.empty() && exporter.is_settled() && (!kernel || kernel->is_settled());
 }
 
 void Rib::reassess_slice() {

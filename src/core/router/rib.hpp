@@ -8,6 +8,7 @@
 #include "core/import/importer.hpp"
 #include "core/import/originator.hpp"
 #include "core/output/exporter.hpp"
+#include "core/router/sweeper.hpp"
 
 namespace kestrel {
 
@@ -18,6 +19,10 @@ class Rib {
 
   void add_neighbor(const Source& source, ImportProfile import_profile, Recipient recipient);
   void remove_neighbor(Slot slot);
+  // A suspect neighbor's offers are ineligible from this moment, but are kept.
+  void set_suspect(Slot slot, bool is_suspect);
+  // False while the offers of the slot's last session are being removed.
+  [[nodiscard]] bool is_vacant(Slot slot) const { return !sweeper_.is_sweeping(slot); }
   void change_import_profile(ImportProfile profile);
   // Soon runs the neighbor's stored offers through its profile again: all, or the affected ones.
   void reassess(Slot slot, std::optional<AffectedRoutes> affected = {});
@@ -27,9 +32,8 @@ class Rib {
 
   // Does one slice of work, and says when to call again.
   Instant run(Instant now, std::size_t rows_in_a_slice);
-  [[nodiscard]] bool is_purging() const { return !is_gone_.empty(); }
-  // While this holds, nothing may be sent.
-  [[nodiscard]] bool has_dead_routes() const;
+  // While this holds, some installed routes may be from sources that are no longer usable.
+  [[nodiscard]] bool has_dead_routes() const { return sweeper_.is_busy(); }
   [[nodiscard]] bool is_settled() const;
 
   Table table;
@@ -41,12 +45,10 @@ class Rib {
   std::unique_ptr<KernelTable> kernel;  // null without [fib]
 
  private:
-  void purge_slice(std::size_t rows);
   void reassess_slice();
 
   std::vector<ImportProfile> import_profiles_;  // by slot
-  std::vector<bool> is_gone_;                   // by slot; empty when nobody is
-  PageWalk purge_;
+  Sweeper sweeper_{table, installer, exporter};
   std::map<Slot, std::optional<AffectedRoutes>> reassessing_;
   std::map<Slot, std::optional<AffectedRoutes>> to_reassess_;  // in the next walk
   PageWalk reassessment_;

@@ -5,8 +5,8 @@
 namespace kestrel {
 namespace {
 
-// While input is waiting, announcements wait for it, since it often supersedes them. These bound
-// the wait; withdrawals never wait.
+// While input is waiting, new routes wait for it, since it often supersedes them. These bound the
+// wait. Withdrawals and replacements never wait.
 constexpr Duration longest_reading = Milliseconds{500};
 constexpr std::size_t most_bytes_before_announcing = 4 << 20;
 // In rows. Long jobs go in small slices, so that a lone change hardly waits for one; and in larger
@@ -15,9 +15,7 @@ constexpr std::size_t most_bytes_before_announcing = 4 << 20;
 constexpr std::size_t smallest_slice = 2048;
 constexpr std::size_t largest_slice = 65536;
 constexpr Duration lag_for_a_row = std::chrono::microseconds{16};
-// Promise 2. After a session is lost, neighbors hold dead routes until their replacements arrive.
-// So for a while output waits for no input, and outruns it however short of time the router is.
-constexpr Duration repair_time = Seconds{5};
+// Promise 2. While neighbors wait for replacements, output outruns input.
 constexpr std::size_t bytes_for_a_repair_round = 8 << 10;
 constexpr std::size_t most_repair_rounds = 32;
 
@@ -126,13 +124,8 @@ Instant Router::run(Instant now) {
   const std::size_t bytes_read = std::exchange(bytes_read_, 0);
   const std::size_t slice =
       std::min(largest_slice, smallest_slice + bytes_read + lag / lag_for_a_row);
-  if (rib.is_purging()) repair_until_ = now + repair_time;
-  const bool was_flushing = pacer.is_flushing();
   due_ = std::min(due_, rib.run(now, slice));
-  if (pacer.is_flushing() && !was_flushing) {
-    parts_.host.log("swamped: withdrawing changed routes until the losses stop, for lack of time");
-  }
-  if (!rib.has_dead_routes() && send_output(bytes_read, slice, now)) due_ = now;
+  if (send_output(bytes_read, slice, now)) due_ = now;
   due_ = std::max(due_, now);
   return due_;
 }
@@ -212,7 +205,6 @@ Instant Router::run_timers(Instant now) {
     next = std::min(next, neighbor->session().run_timers(now));
     if (const Connection* connection = neighbor->session().established()) {
       worst_round_trip = std::max(worst_round_trip, connection->round_trip());
-      neighbor->anticipate_loss(now);
     }
   }
   parts_.rib.exporter.pacer().note_round_trip(worst_round_trip);
@@ -221,12 +213,12 @@ Instant Router::run_timers(Instant now) {
 
 // Returns whether more could be sent.
 bool Router::send_output(std::size_t bytes_read, std::size_t slice, Instant now) {
-  const bool is_repairing = now < repair_until_;
-  const bool withdrawals_only = should_finish_reading(now) && !is_repairing;
+  const bool additions_wait = should_finish_reading(now);
   const std::size_t extra_rounds =
-      is_repairing ? std::min(bytes_read / bytes_for_a_repair_round, most_repair_rounds) : 0;
+      std::min(bytes_read / bytes_for_a_repair_round, most_repair_rounds);
   for (std::size_t round = 0; round <= extra_rounds; ++round) {
-    if (send_round(withdrawals_only, slice, now)) continue;
+    if (round > 0 && !parts_.rib.exporter.has_stale_holders()) break;
+    if (send_round(additions_wait, slice, now)) continue;
     reading_ = {};
     return false;
   }
@@ -234,9 +226,9 @@ bool Router::send_output(std::size_t bytes_read, std::size_t slice, Instant now)
 }
 
 // Returns whether another round could send more.
-bool Router::send_round(bool withdrawals_only, std::size_t slice, Instant now) {
+bool Router::send_round(bool additions_wait, std::size_t slice, Instant now) {
   Exporter& exporter = parts_.rib.exporter;
-  exporter.fill(withdrawals_only, slice);
+  exporter.fill(additions_wait, slice);
   for (const auto& neighbor : neighbors_) {
     if (Connection* connection = neighbor->session().established()) connection->flush(now);
   }

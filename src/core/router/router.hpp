@@ -77,7 +77,7 @@ class Router {
   }
 
  private:
-  // The input that has gone ahead of waiting announcements.
+  // The input that has gone ahead of waiting additions.
   struct Reading {
     Instant since = never;
     std::size_t bytes = 0;
@@ -88,7 +88,7 @@ class Router {
   Slot free_slot();
   Instant run_timers(Instant now);
   bool send_output(std::size_t bytes_read, std::size_t slice, Instant now);
-  bool send_round(bool withdrawals_only, std::size_t slice, Instant now);
+  bool send_round(bool additions_wait, std::size_t slice, Instant now);
   bool should_finish_reading(Instant now);
 
   RouterParts parts_;
@@ -100,7 +100,6 @@ class Router {
   Instant now_;
   Instant due_ = never;
   Instant timers_due_ = never;
-  Instant repair_until_;
   bool is_input_waiting_ = false;
   Reading reading_;
   std::size_t bytes_read_ = 0;  // since the last run()

@@ -29,7 +29,7 @@ RowIndex RoutePage::split(PrefixMask part) {
   const RowIndex row = rows_++;
   if (origin == no_row) {
     std::fill_n(cells(row), stride(), 0);
-    set_head(row, {});
+    set_best_column(row, no_column);
   } else {
     std::copy_n(cells(origin), stride(), cells(row));
   }

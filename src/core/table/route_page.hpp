@@ -17,10 +17,13 @@ namespace kestrel {
 using RowIndex = std::uint8_t;
 using Column = std::uint16_t;
 inline constexpr RowIndex no_row = 0xff;
-inline constexpr Column no_column = 0xffff;
+inline constexpr unsigned column_bits = 13;
+inline constexpr Column no_column = (1U << column_bits) - 1;
 
-inline constexpr unsigned hold_bits = 13;
-inline constexpr std::uint16_t last_hold = (1U << hold_bits) - 1;
+inline constexpr unsigned hold_bits = 11;
+inline constexpr unsigned last_hold = (1U << hold_bits) - 1;
+inline constexpr unsigned deadline_bits = 6;
+inline constexpr unsigned last_deadline = (1U << deadline_bits) - 1;
 
 // Whether the kernel forwards as a row's installed route says.
 enum class Standing : std::uint8_t {
@@ -70,25 +73,32 @@ class RoutePage {
     cells(row)[first_offer() + column] = static_cast<std::uint32_t>(offer);
   }
 
-  [[nodiscard]] Column best_column(RowIndex row) const { return head(row).best; }
-  void set_best_column(RowIndex row, Column best) { set_head(row, {best, head(row).waits}); }
+  [[nodiscard]] Column best_column(RowIndex row) const { return get(row, best_field); }
+  void set_best_column(RowIndex row, Column best) { set(row, best_field, best); }
   [[nodiscard]] OfferId installed(RowIndex row) const { return offer(row, best_column(row)); }
 
   // Whether pacing or the kernel holds back the row's announcements.
-  [[nodiscard]] bool is_held(RowIndex row) const { return head(row).waits != 0; }
+  [[nodiscard]] bool is_held(RowIndex row) const {
+    return get(row, hold_field | standing_field) != 0;
+  }
   // Nonzero while pacing does.
-  [[nodiscard]] std::uint16_t hold(RowIndex row) const { return head(row).waits & last_hold; }
+  [[nodiscard]] unsigned hold(RowIndex row) const { return get(row, hold_field); }
+  void set_hold(RowIndex row, unsigned hold) { set(row, hold_field, hold); }
   [[nodiscard]] Standing standing(RowIndex row) const {
-    return static_cast<Standing>(head(row).waits >> standing_shift);
+    return static_cast<Standing>(get(row, standing_field));
   }
-  // Whether the row lost its route when the hold began, or has since.
-  [[nodiscard]] bool has_loss_in_hold(RowIndex row) const {
-    return (head(row).waits & loss_bit) != 0;
-  }
-  void set_hold(RowIndex row, std::uint16_t hold) { set_waits(row, last_hold | loss_bit, hold); }
-  void note_loss_in_hold(RowIndex row) { set_waits(row, loss_bit, loss_bit); }
   void set_standing(RowIndex row, Standing standing) {
-    set_waits(row, ~0U << standing_shift, static_cast<unsigned>(standing) << standing_shift);
+    set(row, standing_field, static_cast<unsigned>(standing));
+  }
+  // Nonzero while a neighbor holds a route that is lost.
+  [[nodiscard]] unsigned deadline(RowIndex row) const { return get(row, deadline_field); }
+  void set_deadline(RowIndex row, unsigned deadline) { set(row, deadline_field, deadline); }
+  [[nodiscard]] bool has_stale_holders(RowIndex row) const {
+    SlotMask stale = 0;
+    for (Bank bank = 0; bank < banks_; ++bank) {
+      stale |= delivery(row, bank).advertised & delivery(row, bank).dirty;
+    }
+    return stale != 0;
   }
 
   [[nodiscard]] Delivery delivery(RowIndex row, Bank bank) const {
@@ -118,12 +128,11 @@ class RoutePage {
   }
 
  private:
-  struct Head {
-    Column best = no_column;
-    std::uint16_t waits = 0;  // the standing, the loss bit, and then the hold
-  };
-  static constexpr unsigned loss_bit = 1U << hold_bits;
-  static constexpr unsigned standing_shift = hold_bits + 1;
+  // The parts of a row's head, which is one cell.
+  static constexpr std::uint32_t best_field = no_column;
+  static constexpr std::uint32_t hold_field = last_hold << column_bits;
+  static constexpr std::uint32_t deadline_field = last_deadline << (column_bits + hold_bits);
+  static constexpr std::uint32_t standing_field = ~(best_field | hold_field | deadline_field);
   static constexpr std::size_t cells_per_bank = sizeof(Delivery) / sizeof(std::uint32_t);
 
   // The cells are each column's source, and then the rows: a head, deliveries, and offers.
@@ -135,11 +144,11 @@ class RoutePage {
   [[nodiscard]] std::uint32_t* delivery_cells(RowIndex row, Bank bank) const {
     return cells(row) + 1 + cells_per_bank * bank;
   }
-  [[nodiscard]] Head head(RowIndex row) const { return std::bit_cast<Head>(*cells(row)); }
-  void set_head(RowIndex row, Head head) { *cells(row) = std::bit_cast<std::uint32_t>(head); }
-  void set_waits(RowIndex row, unsigned field, unsigned value) {
-    const unsigned waits = (head(row).waits & ~field) | value;
-    set_head(row, {best_column(row), static_cast<std::uint16_t>(waits)});
+  [[nodiscard]] std::uint32_t get(RowIndex row, std::uint32_t field) const {
+    return (*cells(row) & field) >> lowest_bit(field);
+  }
+  void set(RowIndex row, std::uint32_t field, std::uint32_t value) {
+    *cells(row) = (*cells(row) & ~field) | value << lowest_bit(field);
   }
 
   static void prefetch_cells(const std::uint32_t* first, std::size_t count, std::size_t most) {

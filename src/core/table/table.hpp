@@ -10,6 +10,12 @@
 
 namespace kestrel {
 
+enum class SourceState : std::uint8_t {
+  usable,
+  suspect,  // its link seems to be cut. Its offers stay, but are ineligible
+  lost,     // its session has ended. Its offers are ineligible until they are gone
+};
+
 // Who makes the offers of one slot.
 struct Source {
   Address address;
@@ -18,9 +24,14 @@ struct Source {
   RouterId id{};
   Relationship relationship = Relationship::internal;
   bool reflector_client = false;
-  bool is_given_up = false;  // its session is about to end, and its routes go to nobody
+  SourceState state = SourceState::usable;
+  bool is_given_up = false;
+  Duration grace = Seconds{14};  // promise 2: how long a route of its may outlive a cut
+  Instant last_heard;
   std::size_t received = 0;  // prefixes, before policy
   std::size_t accepted = 0;
+
+  [[nodiscard]] bool is_usable() const { return state == SourceState::usable; }
 };
 
 // The state that the three stages share. Import and the decision write offers and the installed
@@ -113,6 +124,9 @@ void for_each_page(const Table& table, std::span<const PageId> pages, const Visi
 // A pass over the whole table, in slices short enough to keep timers on time.
 class PageWalk {
  public:
+  PageWalk() = default;
+  explicit PageWalk(PageId first) : next_{first} {}
+
   // Returns true once every page has been visited, and then starts over.
   template <typename Visit>
   bool advance(const Table& table, const Visit& visit, std::size_t rows_in_a_slice = 8192) {
@@ -126,6 +140,7 @@ class PageWalk {
     return true;
   }
   [[nodiscard]] bool has_started() const { return next_ != 0; }
+  [[nodiscard]] PageId next() const { return next_; }
 
  private:
   PageId next_ = 0;

@@ -43,7 +43,16 @@ class Contest {
     table_.offers.release(id);
   }
   void withdraw(Slot slot) { installer_.set_offer(slot, {0, 1}, OfferId::none); }
-  void lose(const std::vector<bool>& is_gone) { installer_.remove_offers(0, is_gone); }
+  void lose(const std::vector<bool>& is_gone) {
+    for (Slot slot = 0; slot < slots; ++slot) {
+      if (is_gone[slot]) installer_.change_state(slot, SourceState::lost);
+    }
+    installer_.sweep(0);
+    for (Slot slot = 0; slot < slots; ++slot) {
+      if (is_gone[slot]) installer_.end_sweep(slot);
+      table_.sources[slot].state = SourceState::usable;
+    }
+  }
 
   // As revised change by change, which must be the same as chosen afresh.
   [[nodiscard]] std::optional<Slot> winner() const {

@@ -37,9 +37,10 @@ class Twins {
   }
 
   void lose(Slot source) {
-    std::vector<bool> is_gone(sources);
-    is_gone[source] = true;
-    for (PageId id = 0; id < table_.page_count(); ++id) installer_.remove_offers(id, is_gone);
+    installer_.change_state(source, SourceState::lost);
+    for (PageId id = 0; id < table_.page_count(); ++id) installer_.sweep(id);
+    installer_.end_sweep(source);
+    table_.sources[source].state = SourceState::usable;
     for (auto& [prefix, offers] : model_) offers[source] = 0;
   }
 

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <algorithm>
+
+#include "core/base/time.hpp"
+#include "core/table/table.hpp"
+
+namespace kestrel {
+
+// Promise 2. A row whose lost route is still held by a neighbor carries the second by which that
+// must end. Delivering the replacement clears it, so the table is searched only when output is
+// still pending at the earliest such second.
+class Deadlines {
+ public:
+  // A deadline that the row already has stays, if it is earlier.
+  void set(RoutePage& page, RowIndex row, const Source& lost_from, Instant now) {
+    const Instant lost_at = lost_from.is_usable() ? now : lost_from.last_heard;
+    const Second due = std::chrono::floor<Seconds>(std::clamp(
+        lost_at + lost_from.grace - time_to_withdraw, now + least_wait, now + most_wait));
+    if (page.deadline(row) != 0 && read(page.deadline(row), now) <= due) return;
+    page.set_deadline(row, stamp(due));
+    next_ = std::min<Instant>(next_, due);
+  }
+  void clear() {
+    next_ = never;
+    walk_ = {};
+  }
+
+  // Does a slice of the search if it is due, and calls `overdue(page, row)` for each row found.
+  // Says when to call again.
+  template <typename Overdue>
+  Instant run(Table& table, Instant now, std::size_t rows_in_a_slice, const Overdue& overdue) {
+    if (!walk_.has_started()) {
+      if (now < next_) return next_;
+      next_ = never;
+    }
+    const Second next_second = std::chrono::floor<Seconds>(now) + Seconds{1};
+    const auto search = [&](PageId id) {
+      RoutePage& page = table.page(id);
+      for (RowIndex row = 0; row < page.row_count(); ++row) {
+        if (page.deadline(row) == 0) continue;
+        const Second due = read(page.deadline(row), now);
+        next_ = std::min<Instant>(next_, std::max(due, next_second));
+        if (due > now) continue;
+        page.set_deadline(row, stamp(next_second));
+        overdue(id, row);
+      }
+    };
+    return walk_.advance(table, search, rows_in_a_slice) ? next_ : now;
+  }
+
+ private:
+  using Second = std::chrono::time_point<Clock, Seconds>;
+
+  static constexpr Duration time_to_withdraw = Milliseconds{1500};
+  static constexpr Duration least_wait = Seconds{3};
+  static constexpr Duration most_wait = Seconds{45};  // stamps repeat after a minute
+
+  static unsigned stamp(Second due) { return 1 + due.time_since_epoch().count() % last_deadline; }
+  static Second read(unsigned deadline, Instant now) {
+    const Second latest = std::chrono::floor<Seconds>(now + most_wait);
+    return latest - Seconds{(stamp(latest) + last_deadline - deadline) % last_deadline};
+  }
+
+  Instant next_ = never;
+  PageWalk walk_;
+};
+
+}  // namespace kestrel

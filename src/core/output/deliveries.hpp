@@ -1,0 +1,69 @@
+#pragma once
+
+#include <array>
+
+#include "core/table/table.hpp"
+
+namespace kestrel {
+
+// A count for each recipient of a bank. Runs of changes to the same recipients cost one addition.
+class Tally {
+ public:
+  void add(SlotMask recipients, std::ptrdiff_t amount) {
+    if (recipients == 0) return;
+    if (recipients != run_) {
+      for (const unsigned position : SetBits{run_}) counts_[position] += run_amount_;
+      run_ = recipients;
+      run_amount_ = 0;
+    }
+    run_amount_ += amount;
+  }
+  std::ptrdiff_t operator[](unsigned position) const {
+    return counts_[position] + ((run_ & bit(position)) != 0 ? run_amount_ : 0);
+  }
+
+ private:
+  std::array<std::ptrdiff_t, bank_size> counts_{};
+  SlotMask run_ = 0;
+  std::ptrdiff_t run_amount_ = 0;
+};
+
+// The only writer of one bank's delivery bits, which keeps each recipient's totals.
+class Deliveries {
+ public:
+  explicit Deliveries(Bank bank) : bank_{bank} {}
+
+  [[nodiscard]] Delivery of(const RoutePage& page, RowIndex row) const {
+    return page.delivery(row, bank_);
+  }
+  void set(RoutePage& page, RowIndex row, PrefixMask members, Delivery after) {
+    const Delivery before = of(page, row);
+    const unsigned count = count_bits(members);
+    advertised_.note(before.advertised, after.advertised, count);
+    dirty_.note(before.dirty, after.dirty, count);
+    page.set_delivery(row, bank_, after);
+    if (page.deadline(row) != 0 && !page.has_stale_holders(row)) page.set_deadline(row, 0);
+  }
+
+  // Both are in prefixes.
+  [[nodiscard]] std::size_t advertised(unsigned position) const { return advertised_[position]; }
+  [[nodiscard]] std::size_t backlog(unsigned position) const { return dirty_[position]; }
+
+ private:
+  struct Totals {
+    void note(SlotMask before, SlotMask after, unsigned count) {
+      set.add(after & ~before, count);
+      cleared.add(before & ~after, count);
+    }
+    std::size_t operator[](unsigned position) const { return set[position] - cleared[position]; }
+
+    Tally set;
+    Tally cleared;
+  };
+
+  Bank bank_;
+  Totals advertised_;
+  Totals dirty_;
+};
+
+}  // namespace kestrel

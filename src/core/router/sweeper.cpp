@@ -1,0 +1,34 @@
+#include "core/router/sweeper.hpp"
+
+namespace kestrel {
+namespace {
+
+constexpr std::size_t rows_in_a_slice = 16384;
+
+}  // namespace
+
+void Sweeper::change_state(Slot source, SourceState state) {
+  if (ends_.empty()) cursor_ = {};
+  ends_[source] = {cursor_.lap + 1, cursor_.page};
+  installer_.change_state(source, state);
+}
+
+void Sweeper::run_slice() {
+  if (ends_.empty()) return;
+  const auto sweep = [&](PageId id) {
+    exporter_.forget_removed(id);
+    installer_.sweep(id);
+  };
+  PageWalk walk{cursor_.page};
+  if (walk.advance(table_, sweep, rows_in_a_slice)) ++cursor_.lap;
+  cursor_.page = walk.next();
+  std::erase_if(ends_, [&](const auto& entry) {
+    const auto& [source, end] = entry;
+    if (cursor_ < end) return false;
+    installer_.end_sweep(source);
+    exporter_.end_forgetting(source);
+    return true;
+  });
+}
+
+}  // namespace kestrel
