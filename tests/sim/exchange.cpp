@@ -46,8 +46,8 @@ void SimulatedExchange::connect(RouterIndex router, RouterIndex neighbor,
 }
 
 void SimulatedExchange::originate(RouterIndex router, std::string_view prefix,
-                                  std::optional<Community> community) {
-  node(router).edit().originated[parsed(prefix)] = community;
+                                  Communities communities) {
+  node(router).edit().originated[parsed(prefix)] = std::move(communities);
 }
 
 void SimulatedExchange::withdraw(RouterIndex router, std::string_view prefix) {
@@ -225,6 +225,12 @@ std::optional<Route> SimulatedExchange::route(RouterIndex router, std::string_vi
 
 std::vector<Asn> SimulatedExchange::path(RouterIndex router, std::string_view prefix) const {
   return route(router, prefix).value_or(Route{}).attributes.path;
+}
+
+Tally SimulatedExchange::total() const {
+  Tally sum;
+  for (const Node& each : nodes_) sum += each.tally();
+  return sum;
 }
 
 bool SimulatedExchange::is_established(RouterIndex router, RouterIndex neighbor) const {

@@ -37,7 +37,7 @@ class SimulatedExchange {
     connect(one, colleague, Relationship::internal);
   }
 
-  void originate(RouterIndex router, std::string_view prefix, std::optional<Community> = {});
+  void originate(RouterIndex router, std::string_view prefix, Communities = {});
   void withdraw(RouterIndex router, std::string_view prefix);
   NeighborPlan& edit(RouterIndex router, RouterIndex neighbor) {
     return node(router).edit().neighbors.at(neighbor);
@@ -72,6 +72,7 @@ class SimulatedExchange {
   [[nodiscard]] std::vector<Asn> path(RouterIndex router, std::string_view prefix) const;
   [[nodiscard]] bool is_established(RouterIndex router, RouterIndex neighbor) const;
   [[nodiscard]] const Tally& tally(RouterIndex router) const { return nodes_[router].tally(); }
+  [[nodiscard]] Tally total() const;
 
   [[nodiscard]] RouterIndex size() const { return static_cast<RouterIndex>(nodes_.size()); }
   Node& node(RouterIndex router) { return nodes_[router]; }

@@ -32,19 +32,23 @@ int run_campaigns(const CampaignOptions& options) {
   for (const int signal : {SIGABRT, SIGSEGV, SIGFPE}) std::signal(signal, report_crash);
   const Weather weather = options.has_storms ? Weather::stormy : Weather::ordinary;
   std::uint64_t failures = 0;
-  std::uint64_t swamped = 0;
+  Tally total;
   for (std::uint64_t seed = options.first; seed < options.first + options.seeds; ++seed) {
     replay_hint = fmt::format("  replay: kestrel-sim campaign{} --first {} --narrate\n",
                               options.has_storms ? " --storms" : "", seed);
     try {
-      if (run_campaign(Seed{seed}, weather, options.is_narrated)) ++swamped;
+      total +=
+          run_campaign(Seed{seed}, {.weather = weather, .is_narrated = options.is_narrated}).total;
     } catch (const BrokenPromise& broken) {
       fmt::print("seed {}: {}\n{}", seed, broken.what(), replay_hint);
       std::fflush(stdout);
       ++failures;
     }
   }
-  if (options.has_storms) fmt::print("{} seeds passed with a router seen swamped\n", swamped);
+  fmt::print("{} routes announced, {} of them by name; {} labels defined; {} places forgotten\n",
+             total.announced, total.announced_by_name, total.labels, total.forgotten);
+  fmt::print("{} routes withdrawn, {} of them as a last resort\n", total.withdrawn,
+             total.last_resorts);
   fmt::print("{} of {} seeds failed\n", failures, options.seeds);
   return failures == 0 ? 0 : 1;
 }
@@ -78,7 +82,7 @@ int main(int argc, char** argv) try {
   CLI::App* campaign = app.add_subcommand("campaign", "check the promises under random faults");
   campaign->add_option("--first", options.first, "the first seed");
   campaign->add_option("--seeds", options.seeds, "how many seeds");
-  campaign->add_flag("--storms", options.has_storms, "swamp late routers with heavy losses");
+  campaign->add_flag("--storms", options.has_storms, "give late routers heavy losses");
   campaign->add_flag("--narrate", options.is_narrated, "print the faults and the routers' logs");
   StudyOptions study;
   add_study_command(app, study);

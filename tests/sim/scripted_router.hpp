@@ -31,9 +31,14 @@ class ScriptedRouter : private Host {
   Line& line(ConnectionId id) { return lines_[std::to_underlying(id)]; }
   [[nodiscard]] std::size_t line_count() const { return lines_.size(); }
 
-  ConnectionId call(std::size_t neighbor) {
+  // The router gets no turn.
+  ConnectionId ring(std::size_t neighbor) {
     const ConnectionId id = dial(settings(neighbor));
     router.accepted(id, link_of(id), now);
+    return id;
+  }
+  ConnectionId call(std::size_t neighbor) {
+    const ConnectionId id = ring(neighbor);
     run();
     return id;
   }
@@ -54,12 +59,15 @@ class ScriptedRouter : private Host {
             .four_byte_as = true,
             .route_refresh = true};
   }
+  static Buffer greeting(const Open& open) {
+    Buffer messages;
+    encode(open, messages);
+    encode_keepalive(messages);
+    return messages;
+  }
   ConnectionId establish(std::size_t neighbor, const Open& open) {
     const ConnectionId id = call(neighbor);
-    Buffer greeting;
-    encode(open, greeting);
-    encode_keepalive(greeting);
-    send(id, greeting.bytes());
+    send(id, greeting(open).bytes());
     return id;
   }
   ConnectionId establish(std::size_t neighbor) { return establish(neighbor, usual_open(neighbor)); }

@@ -1,6 +1,6 @@
 #include "sim/campaign/campaign.hpp"
 
-#include "sim/campaign/layout.hpp"
+#include "sim/campaign/origins.hpp"
 #include "sim/campaign/storm.hpp"
 #include "sim/world/narration.hpp"
 
@@ -9,22 +9,19 @@ namespace {
 
 class Campaign {
  public:
-  Campaign(Seed seed, Weather weather, bool is_narrated)
-      : net_{seed}, dice_{net_.world().dice}, weather_{weather} {
-    net_.world().is_narrated = is_narrated;
-    layout_ = lay_out(net_, weather);
-    net_.witness().allows_swamping = weather == Weather::stormy;
-  }
+  Campaign(Seed seed, const CampaignSettings& settings)
+      : net_{seed}, dice_{net_.world().dice}, settings_{settings} {}
 
-  void run() {
-    for (unsigned origins = dice_.between(1, 4); origins > 0; --origins) announce(any_router());
+  Outcome run() {
+    for (unsigned origins = dice_.between(1, 4); origins > 0; --origins)
+      origins_.announce(any_router());
     net_.advance({});
-    weather_ == Weather::stormy ? strike_in_storms() : strike_in_turn();
+    settings_.weather == Weather::stormy ? strike_in_storms() : strike_in_turn();
     net_.advance(std::max(last_undo_, now()) - now());
-    net_.settle();
+    settle();
 
     for (const std::function<void()>& undo : lasting_) undo();
-    if (!lasting_.empty()) net_.settle();
+    if (!lasting_.empty()) settle();
     reload_in_peace();
 
     for (RouterIndex router = 0; router < net_.size(); ++router) {
@@ -32,15 +29,35 @@ class Campaign {
     }
     net_.settle();
     net_.check_nothing_leaked();
+    return {net_.total(), std::move(routes_)};
   }
 
-  [[nodiscard]] bool saw_swamping() { return net_.witness().saw_swamping; }
-
  private:
+  Layout lay_out() {
+    net_.world().is_narrated = settings_.is_narrated;
+    return sim::lay_out(net_, settings_.weather, settings_.groups);
+  }
+
+  void settle() {
+    net_.settle();
+    for (RouterIndex router = 0; router < net_.size() && settings_.records_tables; ++router) {
+      if (!net_.node(router).is_alive()) continue;
+      const Monitor& monitor = net_.node(router).monitor();
+      std::vector<Prefix> prefixes = monitor.known_prefixes();
+      std::ranges::sort(prefixes);
+      for (const Prefix& prefix : prefixes) {
+        const std::optional<Route> route = monitor.installed(prefix);
+        if (!route) continue;
+        routes_.push_back(fmt::format("r{} {} {}", router, to_string(prefix), describe(route)));
+      }
+    }
+  }
+
   void strike_in_turn() {
     for (unsigned events = dice_.between(1, 25); events > 0; --events) {
       net_.advance(short_or_long());
       strike();
+      if (layout_.has_turnover) origins_.renumber(0);
     }
   }
 
@@ -52,7 +69,7 @@ class Campaign {
       const Duration longest_gap = Seconds{dice_.pick(std::array{2, 6, 20})};
       while (now() < end) {
         net_.advance(dice_.up_to(longest_gap));
-        dice_.one_in(3) ? churn(any_router()) : strike();
+        dice_.one_in(3) ? origins_.churn(any_router()) : strike();
       }
     }
   }
@@ -87,7 +104,7 @@ class Campaign {
   void strike() {
     const unsigned kind = dice_.below(10);
     if (kind < 3) {
-      churn(any_router());
+      origins_.churn(any_router());
     } else if (kind < 6) {
       const auto [one, other] = any_link();
       strike_link(one, other);
@@ -140,7 +157,7 @@ class Campaign {
       net_.reset_session(router, neighbor);
     } else if (kind == 1) {
       net_.request_refresh(router, neighbor);
-    } else if (kind == 2) {
+    } else if (kind == 2 && !settings_.records_tables) {  // it takes or not, as the timing has it
       net_.set_draining(router, neighbor, true);
       undo_later([=, this] { net_.set_draining(router, neighbor, false); });
     } else if (kind == 3 && net_.defaults.routers_at_an_address == 1) {
@@ -163,55 +180,24 @@ class Campaign {
     net_.witness().repeats_forbidden_since = now();
     const auto [router, neighbor] = any_link();
     change_policy(router, neighbor);
-    net_.settle();
+    settle();
     net_.witness().repeats_forbidden_since = never;
-  }
-
-  void churn(RouterIndex router) {
-    if (net_.node(router).blueprint().originated.empty() || dice_.one_in(3)) {
-      announce(router);
-      return;
-    }
-    narrate(net_.world(), "r{} withdraws prefixes", router);
-    const unsigned odds = dice_.between(1, 3);
-    std::erase_if(net_.node(router).edit().originated,
-                  [&](const auto&) { return dice_.one_in(odds); });
-    // New prefixes take the place of the old, so that ids are freed and used again.
-    if (odds == 1) first_prefix_ = (first_prefix_ + layout_.prefixes / 2) % 200'000;
-  }
-
-  void announce(RouterIndex router) {
-    const std::uint32_t count = dice_.between(1, layout_.prefixes);
-    const std::uint32_t first = first_prefix_ + dice_.below(layout_.prefixes - count + 1);
-    narrate(net_.world(), "r{} originates {} prefixes from number {}", router, count, first);
-    const bool is_shuffled = dice_.one_in(2);
-    const bool has_well_known = dice_.one_in(4);
-    auto& originated = net_.node(router).edit().originated;
-    for (std::uint32_t number = first; number < first + count; ++number) {
-      const std::uint32_t group = (is_shuffled ? dice_.below(count) : number) / layout_.group_size;
-      std::optional<Community> community;
-      if (group > 0) community = Community{0x00020000 + group};
-      if (has_well_known && group % 5 == 1) community = Community::no_export;
-      if (has_well_known && group % 5 == 2) community = Community::no_advertise;
-      originated[numbered_prefix(number)] = community;
-    }
   }
 
   SimulatedExchange net_;
   Dice& dice_;
-  Weather weather_;
-  Layout layout_;
+  CampaignSettings settings_;
+  Layout layout_ = lay_out();
+  Origins origins_{net_, layout_};
   Instant last_undo_;
   std::vector<std::function<void()>> lasting_;
-  std::uint32_t first_prefix_ = 0;
+  std::vector<std::string> routes_;
 };
 
 }  // namespace
 
-bool run_campaign(Seed seed, Weather weather, bool is_narrated) {
-  Campaign campaign{seed, weather, is_narrated};
-  campaign.run();
-  return campaign.saw_swamping();
+Outcome run_campaign(Seed seed, const CampaignSettings& settings) {
+  return Campaign{seed, settings}.run();
 }
 
 }  // namespace kestrel::sim

@@ -1,14 +1,28 @@
 #pragma once
 
-#include "sim/world/world.hpp"
+#include "sim/model/monitor.hpp"
 
 namespace kestrel::sim {
 
 enum class Weather : std::uint8_t { ordinary, stormy };
+// Which routers offer route groups. A seed's exchange and faults are the same in all three.
+enum class Groups : std::uint8_t { mixed, all, none };
+
+struct CampaignSettings {
+  Weather weather = Weather::ordinary;
+  Groups groups = Groups::mixed;
+  bool is_narrated = false;
+  bool records_tables = false;
+};
+
+struct Outcome {
+  Tally total;
+  std::vector<std::string> routes;  // every router's, each time that the mesh has settled
+};
 
 // Builds a random exchange, and hits it with random faults and churn. Then it checks convergence
 // three times: with some faults left, with all mended, and with every prefix withdrawn. Throws
-// BrokenPromise. Returns whether a router was seen swamped, which only stormy weather allows.
-bool run_campaign(Seed seed, Weather weather = Weather::ordinary, bool is_narrated = false);
+// BrokenPromise.
+Outcome run_campaign(Seed seed, const CampaignSettings& settings = {});
 
 }  // namespace kestrel::sim

@@ -13,15 +13,34 @@ Prefix range(unsigned number, Family family) {
   return {Address{family, first}, 8};
 }
 
+CommunityRange random_communities(Dice& dice, const Layout& layout) {
+  const std::uint32_t set = dice.below(1 + layout.prefixes / layout.group_size);
+  const auto all_of = [](std::uint32_t high) {
+    return CommunityRange{community(high, 0), community(high, 0xffff)};
+  };
+  return dice.pick(
+      std::array<CommunityRange, 7>{{{community(tag_of_a_set, 0), community(tag_of_a_set, set)},
+                                     {community(tag_of_a_set, set), community(tag_of_a_set, set)},
+                                     {community(padding, 2), community(padding, 31)},
+                                     all_of(tag_of_a_rule),
+                                     all_of(tag_of_a_set),
+                                     all_of(late_tag_of_a_rule),
+                                     {}}});
+}
+
 class Architect {
  public:
-  explicit Architect(SimulatedExchange& net) : net_{net}, dice_{net.world().dice} {}
+  Architect(SimulatedExchange& net, Groups groups)
+      : net_{net}, dice_{net.world().dice}, groups_{groups} {}
 
   Layout build() {
     const bool is_huge = dice_.one_in(100);  // enough rows that table work comes in slices
     const bool has_hub = !is_huge && dice_.one_in(25);
+    layout_.has_turnover = !is_huge && !has_hub && dice_.one_in(40);
     choose_settings(is_huge, has_hub);
-    add_members(is_huge ? dice_.between(2, 3) : dice_.between(2, 8), is_huge ? 2 : 4);
+    const bool is_small = is_huge || layout_.has_turnover;
+    if (!is_small && dice_.one_in(4)) layout_.max_prefixes = layout_.prefixes * dice_.between(1, 2);
+    add_members(is_small ? dice_.between(2, 3) : dice_.between(2, 8), is_small ? 2 : 4);
     for (unsigned spoke = has_hub ? dice_.between(60, 135) : 0; spoke > 0; --spoke) {
       add_member(1);
       connect(0, routers_.back().front(), dice_.pick(std::array{customer, peer, provider}));
@@ -52,10 +71,10 @@ class Architect {
     if (!layout_.has_reflectors && dice_.one_in(6)) defaults.routers_at_an_address = 3;
     layout_.prefixes = has_hub ? 12 : dice_.pick(std::array{3, 3, 20, 20, 70, 300});
     layout_.group_size = dice_.pick(std::array{1, 5, 50});
-    if (is_huge) {
-      layout_.prefixes = dice_.between(5000, 40'000);
-      smallest_buffer_ = 65536;
-    }
+    if (is_huge) layout_.prefixes = dice_.between(5000, 40'000);
+    if (layout_.has_turnover) layout_.prefixes = dice_.between(1000, 3000);
+    if (is_huge || layout_.has_turnover) smallest_buffer_ = 65536;
+    odds_of_no_groups_ = dice_.pick(std::array{3, 10, 1000});
   }
 
   void add_members(unsigned members, unsigned most_routers) {
@@ -122,11 +141,18 @@ class Architect {
     const std::size_t least = 32 * (1 + (cable.delay + layout_.worst_lag) / Milliseconds{1});
     cable.buffer = std::max(smallest_buffer_, dice_.one_in(2) ? least : 65536);
     cable.is_antique = is_small(router) && is_small(neighbor) && dice_.one_in(4);
+    cable.most_places = dice_.one_in(5) ? dice_.below(std::size_t{2} * layout_.prefixes)
+                                        : CableTraits{}.most_places;
     net_.connect(router, neighbor, neighbor_is);
     layout_.links.emplace_back(router, neighbor);
 
     const std::array sides{&net_.edit(router, neighbor), &net_.edit(neighbor, router)};
     if (dice_.one_in(8)) dice_.pick(sides)->passive = true;
+    for (NeighborPlan* side : sides) {
+      const bool is_chosen = !dice_.one_in(odds_of_no_groups_);
+      side->route_groups = groups_ == Groups::mixed ? is_chosen : groups_ == Groups::all;
+      side->max_prefixes = layout_.max_prefixes;
+    }
     if (neighbor_is == internal) return;
     const bool is_ipv4_only = dice_.one_in(12);
     for (NeighborPlan* side : sides) {
@@ -139,6 +165,8 @@ class Architect {
 
   SimulatedExchange& net_;
   Dice& dice_;
+  Groups groups_;
+  unsigned odds_of_no_groups_ = 0;
   Layout layout_;
   std::vector<Routers> routers_;  // by member
   Duration longest_delay_{};
@@ -147,8 +175,8 @@ class Architect {
 
 }  // namespace
 
-Layout lay_out(SimulatedExchange& net, Weather weather) {
-  Architect architect{net};
+Layout lay_out(SimulatedExchange& net, Weather weather, Groups groups) {
+  Architect architect{net, groups};
   return weather == Weather::stormy ? architect.build_for_storms() : architect.build();
 }
 
@@ -162,13 +190,19 @@ Prefix numbered_prefix(std::uint32_t number) {
   return {Address{family, bytes}, is_long ? address_bits(family) - 3 : usual};
 }
 
+Prefix prefix_in(const Layout& layout, std::uint32_t number) {
+  return numbered_prefix(layout.max_prefixes ? number % *layout.max_prefixes : number);
+}
+
 Policy random_policy(Dice& dice, const Layout& layout, Relationship neighbor_is, bool is_import) {
   Policy policy(dice.below(3));
   for (Rule& rule : policy) {
-    const unsigned action = dice.below(6);
+    const unsigned action = dice.below(8);
     rule.reject = action == 0;
     if (dice.one_in(4)) {
       rule.path_contains = dice.pick(layout.members);
+    } else if (dice.one_in(3)) {
+      rule.has_community = random_communities(dice, layout);
     } else if (rule.reject || dice.one_in(2)) {
       const Family family = dice.pick(all_families);
       rule.within = range(dice.below(ranges), family);
@@ -177,10 +211,14 @@ Policy random_policy(Dice& dice, const Layout& layout, Relationship neighbor_is,
       rule.prepend = dice.between(1, 2);
     } else if (action == 2 && is_import) {
       rule.preference = (neighbor_is == customer ? 290 : 190) + 10 * dice.below(3);
-    } else if (action >= 4 && !layout.has_reflectors) {
+    } else if (action >= 6 && !layout.has_reflectors) {
       rule.med = 10 * dice.below(4);
     } else {
-      rule.add_community = Community{0x00010000 + dice.below(3)};
+      if (dice.one_in(2)) rule.remove_communities = random_communities(dice, layout);
+      if (rule.remove_communities && dice.one_in(2)) continue;
+      const std::uint32_t high =
+          dice.pick(std::array{tag_of_a_rule, tag_of_a_set, late_tag_of_a_rule});
+      rule.add_community = dice.one_in(12) ? Community::no_export : community(high, dice.below(3));
     }
   }
   return policy;

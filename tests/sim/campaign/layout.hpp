@@ -5,6 +5,12 @@
 
 namespace kestrel::sim {
 
+// The first halves of the communities in use.
+inline constexpr std::uint32_t tag_of_a_rule = 1;
+inline constexpr std::uint32_t tag_of_a_set = 2;
+inline constexpr std::uint32_t padding = 3;
+inline constexpr std::uint32_t late_tag_of_a_rule = 4;
+
 // Small members whose prefixes a storm takes away.
 struct Site {
   std::vector<RouterIndex> routers;  // consecutive
@@ -16,18 +22,21 @@ struct Site {
 struct Layout {
   std::vector<std::pair<RouterIndex, RouterIndex>> links;
   std::vector<Asn> members;
-  std::uint32_t prefixes = 0;    // in use at one time
-  std::uint32_t group_size = 0;  // prefixes that share their attributes
+  std::uint32_t prefixes = 0;                 // in use at one time
+  std::uint32_t group_size = 0;               // prefixes that share their attributes
+  std::optional<std::uint32_t> max_prefixes;  // everywhere, and no more prefixes exist
+  bool has_turnover = false;  // so many prefixes come and go that their ids are used again
   bool has_policy = false;
   bool has_reflectors = false;  // then MED could oscillate (RFC 3345)
   Duration worst_lag{};
   Site site;
 };
 
-Layout lay_out(SimulatedExchange& net, Weather weather);
+Layout lay_out(SimulatedExchange& net, Weather weather, Groups groups);
 
 // Both families and every size of key, interleaved so that a range splits any group.
 Prefix numbered_prefix(std::uint32_t number);
+Prefix prefix_in(const Layout& layout, std::uint32_t number);
 
 // Policies that keep customers above the rest, so that a stable state exists.
 Policy random_policy(Dice& dice, const Layout& layout, Relationship neighbor_is, bool is_import);

@@ -13,7 +13,7 @@ void populate(SimulatedExchange& net, const Layout& layout, RouterIndex router) 
   auto& originated = net.node(router).edit().originated;
   for (std::uint32_t number = first; number < first + site.prefixes_of_each; ++number) {
     const std::uint32_t group = number % 16 == 1 ? number - 1 : number;
-    originated[numbered_prefix(number)] = Community{0x00030000 + group};
+    originated[numbered_prefix(number)] = {community(tag_of_a_set, group)};
   }
 }
 

@@ -9,6 +9,12 @@
 namespace kestrel::sim {
 namespace {
 
+std::string to_toml(CommunityRange range) {
+  const auto first = std::to_underlying(range.first);
+  const auto last = std::to_underlying(range.last);
+  return fmt::format("'{}-{}:{}-{}'", first >> 16, last >> 16, first & 0xffff, last & 0xffff);
+}
+
 std::string to_toml(const Rule& rule, std::string_view direction) {
   std::string text = fmt::format("[[neighbor.{}]]\n", direction);
   if (rule.within) {
@@ -18,10 +24,14 @@ std::string to_toml(const Rule& rule, std::string_view direction) {
   if (rule.path_contains) {
     text += fmt::format("if.path_contains = {}\n", std::to_underlying(*rule.path_contains));
   }
+  if (rule.has_community) text += fmt::format("if.community = {}\n", to_toml(*rule.has_community));
   if (rule.reject) return text + "then = 'reject'\n";
   if (rule.preference) text += fmt::format("set_preference = {}\n", *rule.preference);
   if (rule.med) text += fmt::format("set_med = {}\n", *rule.med);
   if (rule.prepend > 0) text += fmt::format("prepend = {}\n", rule.prepend);
+  if (rule.remove_communities) {
+    text += fmt::format("remove_communities = {}\n", to_toml(*rule.remove_communities));
+  }
   if (rule.add_community) {
     const auto value = std::to_underlying(*rule.add_community);
     text += fmt::format("add_communities = '{}:{}'\n", value >> 16, value & 0xffff);
@@ -38,9 +48,7 @@ NeighborConfig with_filters(const Identity& self, const NeighborPlan& plan) {
   if (plan.relationship != Relationship::internal) {
     text += fmt::format("relationship = '{}'\n", to_string(plan.relationship));
   }
-  for (const Rule& rule : plan.imports) text += to_toml(rule, "import");
-  for (const Rule& rule : plan.exports) text += to_toml(rule, "export");
-  const auto config = parse_config(text, "simulated.toml");
+  const auto config = parse_config(text + filters_as_toml(plan), "simulated.toml");
   if (!config) throw std::invalid_argument{config.error()};
   return config->neighbors.front();
 }
@@ -54,25 +62,32 @@ NeighborConfig make_neighbor(const Identity& self, const NeighborPlan& plan) {
                       .id = plan.who.id,
                       .relationship = plan.relationship,
                       .hold_time = plan.hold_time,
-                      .families = plan.families};
+                      .families = plan.families,
+                      .route_groups = plan.route_groups};
   neighbor.passive = plan.passive;
   neighbor.reflector_client = plan.reflector_client;
+  neighbor.max_prefixes = plan.max_prefixes;
   return neighbor;
 }
 
 }  // namespace
+
+std::string filters_as_toml(const NeighborPlan& plan) {
+  std::string text;
+  for (const Rule& rule : plan.imports) text += to_toml(rule, "import");
+  for (const Rule& rule : plan.exports) text += to_toml(rule, "export");
+  return text;
+}
 
 std::shared_ptr<const Config> make_config(const Blueprint& blueprint) {
   Config config{.asn = blueprint.self.asn, .id = blueprint.self.id};
   for (const auto& [index, plan] : blueprint.neighbors) {
     if (plan.is_configured) config.neighbors.push_back(make_neighbor(blueprint.self, plan));
   }
-  std::map<std::optional<Community>, std::vector<Prefix>> groups;
-  for (const auto& [prefix, community] : blueprint.originated) groups[community].push_back(prefix);
-  for (auto& [community, prefixes] : groups) {
-    OriginatedGroup& group = config.originated.emplace_back();
-    if (community) group.communities = {*community};
-    group.prefixes = std::move(prefixes);
+  std::map<Communities, std::vector<Prefix>> groups;
+  for (const auto& [prefix, tags] : blueprint.originated) groups[tags].push_back(prefix);
+  for (auto& [communities, prefixes] : groups) {
+    config.originated.push_back({.communities = communities, .prefixes = std::move(prefixes)});
   }
   return std::make_shared<const Config>(std::move(config));
 }

@@ -15,14 +15,30 @@ namespace kestrel::sim {
 
 using RouterIndex = std::uint32_t;
 
+using Communities = std::vector<Community>;
+
+constexpr Community community(std::uint32_t high, std::uint32_t low) {
+  return Community{high << 16 | (low & 0xffff)};
+}
+
+// Like "2:0-99" or "*:*".
+struct CommunityRange {
+  Community first{};
+  Community last{0xffffffff};
+
+  [[nodiscard]] bool contains(Community one) const { return first <= one && one <= last; }
+};
+
 struct Rule {
   std::optional<Prefix> within;
   std::optional<Asn> path_contains;
+  std::optional<CommunityRange> has_community;
 
   bool reject = false;
   std::optional<std::uint32_t> preference;
   std::optional<std::uint32_t> med;
   unsigned prepend = 0;
+  std::optional<CommunityRange> remove_communities;
   std::optional<Community> add_community;
 };
 using Policy = std::vector<Rule>;
@@ -48,6 +64,8 @@ struct NeighborPlan {
   bool is_configured = true;
   bool passive = false;
   bool reflector_client = false;
+  bool route_groups = true;
+  std::optional<std::uint32_t> max_prefixes;
   Policy imports;
   Policy exports;
 };
@@ -55,9 +73,11 @@ struct NeighborPlan {
 struct Blueprint {
   Identity self;
   std::map<RouterIndex, NeighborPlan> neighbors;
-  std::map<Prefix, std::optional<Community>> originated;
+  std::map<Prefix, Communities> originated;
 };
 
+// The rules, as the configuration file has them.
+std::string filters_as_toml(const NeighborPlan& plan);
 std::shared_ptr<const Config> make_config(const Blueprint& blueprint);
 
 }  // namespace kestrel::sim

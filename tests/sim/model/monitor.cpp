@@ -5,23 +5,28 @@
 namespace kestrel::sim {
 namespace {
 
-// Longer than any pacing, but for a swamped router's. It may leave a neighbor without a route for
-// 5 s, though never with a stale one.
+// Longer than any pacing.
 constexpr Duration announcement_deadline = Seconds{2};
-constexpr Duration deadline_when_swamped = Milliseconds{5500};
 constexpr Duration review_interval = Milliseconds{500};
-constexpr Duration lag_of_a_late_router = Milliseconds{50};
-// A router remembers its lag for 3 s, and a head start ends within 8 s of the storm's beginning.
-constexpr Duration longest_effect_of_lag = Seconds{3 + 8};
 
 RouterIndex index_of(std::uint16_t port) { return port - Identity::first_port; }
 
 }  // namespace
 
+Tally& Tally::operator+=(const Tally& other) {
+  for (const auto counter :
+       {&Tally::messages, &Tally::announced, &Tally::withdrawn, &Tally::repeated,
+        &Tally::sessions_lost, &Tally::held, &Tally::announced_by_name, &Tally::labels,
+        &Tally::forgotten, &Tally::last_resorts}) {
+    this->*counter += other.*counter;
+  }
+  return *this;
+}
+
 Monitor::Monitor(Witness& witness, const Blueprint& blueprint, Router& router, Tally& tally)
     : witness_{witness}, blueprint_{blueprint}, router_{router}, tally_{tally} {
   router.add_observer(*this);
-  router.rib().installer.add_observer(*this);
+  router.add_table_observer(*this);
 }
 
 void Monitor::neighbor_up(const Neighbor& neighbor) {
@@ -56,16 +61,13 @@ void Monitor::neighbor_down(const Neighbor& neighbor) {
 }
 
 void Monitor::route_changed(const RouteChange& change) {
-  const Table& table = router_.rib().table;
-  if (change.after != OfferId::none) {
-    Attributes attributes;
-    table.unpack(change.after, attributes);
-    if (attributes.path_contains(blueprint_.self.asn)) {
-      fail("promise 1: installed " + describe(&attributes));
-    }
+  const Selection selection = router_.selection();
+  const auto route = selection.choice_for(change.group).installed();
+  if (route && std::ranges::count(route->path(), std::to_underlying(blueprint_.self.asn)) > 0) {
+    fail("promise 1: installed a path with its own AS");
   }
   for (const unsigned place : SetBits{change.group.prefixes}) {
-    const Prefix prefix = table.prefixes.prefix(prefix_id(change.group.page, place));
+    const Prefix prefix = selection.prefixes().prefix(prefix_id(change.group.page, place));
     touched_[prefix] = true;
     unreviewed_[prefix] = true;
     changed_at_[prefix] = witness_.world.now();
@@ -74,16 +76,12 @@ void Monitor::route_changed(const RouteChange& change) {
 }
 
 std::optional<Route> Monitor::installed(const Prefix& prefix) const {
-  const Table& table = router_.rib().table;
-  const PrefixId id = table.prefixes.find(prefix);
-  const OfferId offer = id == PrefixIndex::absent ? OfferId::none : table.installed(id);
-  if (offer == OfferId::none) return std::nullopt;
-  const Assessment assessment = table.offers[offer].assessment();
-  Route route{.preference = assessment.preference};
-  if (assessment.source != local_slot) {
-    route.from = &blueprint_.neighbors.at(index_of(table.sources[assessment.source].port));
-  }
-  table.unpack(offer, route.attributes);
+  const std::optional<UniformChoice> choice = router_.selection().find(prefix);
+  const auto best = choice ? choice->installed() : std::nullopt;
+  if (!best) return std::nullopt;
+  Route route{.preference = best->assessment().preference};
+  if (!best->is_own()) route.from = &blueprint_.neighbors.at(index_of(best->source().port));
+  choice->unpack(*best, route.attributes);
   if (route.from == nullptr) route.attributes.next_hop = {};
   return route;
 }
@@ -108,7 +106,7 @@ void Monitor::when_idle() {
   const Instant now = witness_.world.now();
   const bool is_audit = now >= audit_at_;
   if (std::exchange(has_all_changed_, false) || is_audit) {
-    for (const auto& [prefix, community] : blueprint_.originated) changed_at_.try_emplace(prefix);
+    for (const auto& [prefix, tags] : blueprint_.originated) changed_at_.try_emplace(prefix);
     for (const auto& [prefix, changed] : changed_at_) {
       check_prefix(prefix, is_audit ? now - changed : Duration{});
     }
@@ -154,7 +152,6 @@ bool Monitor::check_neighbor(const LiveSession& session, const Prefix& prefix,
   const Instant now = witness_.world.now();
   const Instant stale_since = std::min(std::exchange(told.stale_since, never), now);
   if (stream.is_blocked || (held == nullptr && age < announcement_deadline)) return false;
-  if (held == nullptr && route && may_be_given_up(*route)) return false;
 
   const auto due = route ? exported(side_of(session), prefix, *route) : std::nullopt;
   const bool is_stale = held != nullptr && due != *held;
@@ -162,26 +159,14 @@ bool Monitor::check_neighbor(const LiveSession& session, const Prefix& prefix,
   if (is_stale) told.stale_since = stale_since;
   // A route that keeps changing must not keep a stale one at the neighbor.
   const Duration wait = std::max(age, is_stale ? now - stale_since : Duration{});
-  const bool may_be_swamped = witness_.allows_swamping && !is_stale;
-  if (!due || wait >= (may_be_swamped ? deadline_when_swamped : announcement_deadline)) {
-    fail(fmt::format("promise 2 or 3: for {} left r{} with {} instead of sending {}",
+  // That a replacement is too long for the neighbor shows only when it is encoded.
+  const bool may_wait = due || (route && is_bulky(route->attributes));
+  if (!may_wait || wait >= announcement_deadline) {
+    fail(fmt::format("promise 2 or 3: for {} left r{} with {} instead of sending {}, having {}",
                      to_string(prefix), session.plan->who.index, describe(held),
-                     describe(due ? &*due : nullptr)));
+                     describe(due ? &*due : nullptr), describe(route)));
   }
-  if (wait >= announcement_deadline) witness_.saw_swamping = true;
   return false;
-}
-
-// A late router may withdraw the routes of a link that seems cut, and then owes them afresh.
-bool Monitor::may_be_given_up(const Route& route) const {
-  if (route.from == nullptr || !ran_late_at_) return false;
-  const Instant seemed_cut_at = sessions_.at(route.from->who.index).socket->seemed_cut_at;
-  return witness_.world.now() - seemed_cut_at < announcement_deadline &&
-         seemed_cut_at - *ran_late_at_ <= longest_effect_of_lag;
-}
-
-void Monitor::before_turn(Duration lag) {
-  if (lag >= lag_of_a_late_router) ran_late_at_ = witness_.world.now();
 }
 
 void Monitor::check_silence() const {
@@ -207,8 +192,8 @@ void Monitor::check_converged() {
       fail(fmt::format("promise 3: still changes its mind about {}", to_string(prefix)));
     }
   }
-  if (routes != router_.rib().installer.installed_count()) fail("miscounts its routes");
-  if (!router_.rib().is_settled()) fail("promise 3: still has work to do");
+  if (routes != router_.route_count()) fail("miscounts its routes");
+  if (!router_.is_table_settled()) fail("promise 3: still has work to do");
   for (const auto& [index, session] : sessions_) check_counters(session);
 }
 
@@ -234,13 +219,15 @@ void Monitor::check_counters(const LiveSession& session) const {
 
 void Monitor::check_empty() const {
   constexpr std::size_t ids_kept_for_their_return = 4096;
-  const Table& table = router_.rib().table;
-  if (table.offers.size() > 0) fail(fmt::format("leaks {} offers", table.offers.size()));
-  if (table.prefixes.size() > ids_kept_for_their_return) {
-    fail(fmt::format("leaks {} prefixes", table.prefixes.size()));
+  const Selection selection = router_.selection();
+  if (const std::size_t offers = selection.distinct_offers(); offers > 0) {
+    fail(fmt::format("leaks {} offers", offers));
   }
-  for (PageId id = 0; id < table.page_count(); ++id) {
-    if (table.page(id).row_count() > 0) fail(fmt::format("leaks rows in page {}", id));
+  if (selection.prefixes().size() > ids_kept_for_their_return) {
+    fail(fmt::format("leaks {} prefixes", selection.prefixes().size()));
+  }
+  for (PageId id = 0; id < selection.page_count(); ++id) {
+    if (selection.choice_count(id) > 0) fail(fmt::format("leaks rows in page {}", id));
   }
 }
 
@@ -257,7 +244,8 @@ std::vector<Prefix> Monitor::known_prefixes() const {
 }
 
 Side Monitor::side_of(const LiveSession& session) const {
-  return {blueprint_.self, *session.plan, session.neighbor->is_draining()};
+  return {blueprint_.self, *session.plan, session.neighbor->is_draining(),
+          session.socket->cable->traits.is_antique};
 }
 
 void Monitor::fail(const std::string& what) const {

@@ -7,12 +7,18 @@
 namespace kestrel::sim {
 
 struct Tally {
-  std::uint64_t messages = 0;  // UPDATEs with prefixes
+  std::uint64_t messages = 0;  // that announce or withdraw
   std::uint64_t announced = 0;
   std::uint64_t withdrawn = 0;
   std::uint64_t repeated = 0;
   std::uint64_t sessions_lost = 0;
   std::uint64_t held = 0;  // routes that neighbors now have from this router
+  std::uint64_t announced_by_name = 0;
+  std::uint64_t labels = 0;  // places defined with one
+  std::uint64_t forgotten = 0;
+  std::uint64_t last_resorts = 0;
+
+  Tally& operator+=(const Tally& other);
 };
 
 // What the monitors of an exchange share.
@@ -24,9 +30,6 @@ struct Witness {
   // From then on, a route that has not changed must not be sent again.
   Instant repeats_forbidden_since = never;
   std::function<void(RouterIndex)> on_route_change;
-  // A swamped router withdraws a route and announces it only seconds later. Nothing else does.
-  bool allows_swamping = false;
-  bool saw_swamping = false;
 };
 
 // Holds one run of one router against the reference. All that it takes from the router is the
@@ -38,8 +41,6 @@ class Monitor : private NeighborObserver, private TableObserver {
   // Promise 4, on each new message in the socket's stream.
   void after_encoding(Socket& socket);
   void before_reading(Socket& socket, std::size_t count);
-  // `lag` is how long after the time that the router asked for.
-  void before_turn(Duration lag);
   void after_reconfiguring() { has_all_changed_ = true; }
   // The router has no work left: its choices are right, and it owes no withdrawal.
   void when_idle();
@@ -65,7 +66,11 @@ class Monitor : private NeighborObserver, private TableObserver {
   void neighbor_down(const Neighbor& neighbor) override;
   void route_changed(const RouteChange& change) override;
 
-  void note_update(Socket& socket, Bytes body);
+  void note_update(const LiveSession& session, Bytes body);
+  void note_group_message(const LiveSession& session, Bytes body, std::vector<Place>& defined);
+  void check_definitions(const Socket& socket, const std::vector<Place>& defined) const;
+  void note_routes(const LiveSession& session, std::vector<Prefix> prefixes,
+                   const Transcript::SharedAttributes& attributes);
   void note_withdrawal(const LiveSession& session, const Prefix& prefix);
   void note_announcement(const LiveSession& session, const Prefix& prefix,
                          const Transcript::SharedAttributes& attributes);
@@ -74,7 +79,6 @@ class Monitor : private NeighborObserver, private TableObserver {
   bool check_prefix(const Prefix& prefix, Duration age);
   bool check_neighbor(const LiveSession& session, const Prefix& prefix,
                       const std::optional<Route>& route, Duration age);
-  [[nodiscard]] bool may_be_given_up(const Route& route) const;
   void check_counters(const LiveSession& session) const;
   [[nodiscard]] std::optional<Route> expected(const Prefix& prefix) const;
   [[nodiscard]] Side side_of(const LiveSession& session) const;
@@ -92,7 +96,6 @@ class Monitor : private NeighborObserver, private TableObserver {
   Instant review_at_;
   bool has_all_changed_ = true;
   Instant audit_at_ = never;
-  std::optional<Instant> ran_late_at_;
 };
 
 }  // namespace kestrel::sim

@@ -1,18 +1,11 @@
 // The monitor's reading of the messages that a router sends and receives.
 
 #include "sim/model/monitor.hpp"
+#include "sim/model/open_tampering.hpp"
 #include "sim/world/narration.hpp"
 
 namespace kestrel::sim {
 namespace {
-
-// Gives those capabilities an unassigned code, which keeps the message's length.
-void hide_modern_capabilities(std::span<std::uint8_t> open) {
-  constexpr std::size_t first_capability = header_size + 12;
-  for (std::size_t at = first_capability; at < open.size(); at += 2 + open[at + 1]) {
-    if (open[at] == 65 || open[at] == 6) open[at] = 200;
-  }
-}
 
 std::vector<Prefix> prefixes_of(Nlri nlri) {
   std::vector<Prefix> prefixes;
@@ -26,6 +19,7 @@ void Monitor::after_encoding(Socket& socket) {
   Stream& stream = socket.out;
   Transcript& transcript = stream.transcript;
   const bool is_antique = socket.cable->traits.is_antique;
+  std::vector<Place> defined;
   while (transcript.parsed < stream.encoded()) {
     const auto message = frame_message(stream.from(transcript.parsed)).value_or(std::nullopt);
     if (!message || (is_antique && message->size() > classic_message_limit)) {
@@ -34,24 +28,28 @@ void Monitor::after_encoding(Socket& socket) {
     }
     const std::size_t start = transcript.parsed - stream.discarded;
     transcript.parsed += message->size();
-    transcript.unread_ends.push_back(transcript.parsed);
-    if (message->type == MessageType::update) {
-      note_update(socket, message->body);
-    } else if (message->type == MessageType::open && is_antique) {
-      hide_modern_capabilities(std::span{stream.bytes}.subspan(start, message->size()));
+    if (message->type == MessageType::open) {
+      const auto open = std::span{stream.bytes}.subspan(start, message->size());
+      if (is_antique) hide_modern_capabilities(open);
+      transcript.group_limit = cap_group_limit(open, socket.cable->traits.most_places);
     } else if (message->type == MessageType::route_refresh) {
       transcript.under_way.push_back(
           {.end = transcript.parsed, .refresh = decode_route_refresh(message->body)});
+    } else if (message->type != MessageType::update && message->type != group_message_type) {
+      continue;
+    } else if (session_with(socket.cable->to) != &socket) {
+      fail("sent routes outside an established session");
+    } else if (message->type == MessageType::update) {
+      note_update(sessions_.at(socket.cable->to), message->body);
+    } else {
+      note_group_message(sessions_.at(socket.cable->to), message->body, defined);
     }
   }
+  check_definitions(socket, defined);
 }
 
-void Monitor::note_update(Socket& socket, Bytes body) {
-  if (session_with(socket.cable->to) != &socket) {
-    fail("sent an UPDATE outside an established session");
-    return;
-  }
-  const LiveSession& session = sessions_.at(socket.cable->to);
+void Monitor::note_update(const LiveSession& session, Bytes body) {
+  Socket& socket = *session.socket;
   const auto decoded =
       decoder_.decode(body, {.four_byte_as = !socket.cable->traits.is_antique, .internal = true});
   if (!decoded || !(*decoded)->fault.empty()) {
@@ -66,22 +64,65 @@ void Monitor::note_update(Socket& socket, Bytes body) {
   }
   ++tally_.messages;
   for (const Nlri nlri : update.withdrawn) {
-    if (nlri.bytes.empty()) continue;
-    transcript.under_way.push_back({transcript.parsed, prefixes_of(nlri)});
-    for (const Prefix& prefix : transcript.under_way.back().prefixes) {
-      note_withdrawal(session, prefix);
-    }
+    if (!nlri.bytes.empty()) note_routes(session, prefixes_of(nlri), nullptr);
   }
   for (const Announcement& announcement : update.announced) {
     if (announcement.nlri.bytes.empty()) continue;
     auto attributes = std::make_shared<Attributes>(update.attributes);
     attributes->next_hop = announcement.next_hop;
-    check_valley_free(session, *attributes);
-    transcript.under_way.push_back({transcript.parsed, prefixes_of(announcement.nlri), attributes});
-    for (const Prefix& prefix : transcript.under_way.back().prefixes) {
-      note_announcement(session, prefix, transcript.under_way.back().attributes);
-    }
+    note_routes(session, prefixes_of(announcement.nlri), attributes);
   }
+}
+
+void Monitor::note_group_message(const LiveSession& session, Bytes body,
+                                 std::vector<Place>& defined) {
+  const Socket& socket = *session.socket;
+  Transcript& transcript = session.socket->out.transcript;
+  const std::optional<std::uint32_t> limit = socket.in().transcript.group_limit;
+  if (!limit || !transcript.group_limit || socket.cable->traits.is_antique) {
+    fail(fmt::format("sent r{} route groups, which were not agreed", socket.cable->to));
+    return;
+  }
+  if (!transcript.groups) transcript.groups = std::make_unique<GroupBook>();
+  auto meaning =
+      transcript.groups->read(body, {*limit, session.plan->families, {.internal = true}});
+  if (!meaning || meaning->has_faulty_specimen) {
+    fail(fmt::format("sent r{} a malformed group message: {}", socket.cable->to,
+                     meaning ? "the specimen" : meaning.error()));
+    return;
+  }
+  tally_.forgotten += meaning->forgotten;
+  if (!meaning->routes.empty()) ++tally_.messages;
+  for (Place& place : meaning->defined) {
+    if (!place.label.empty()) ++tally_.labels;
+    defined.push_back(std::move(place));
+  }
+  for (auto& [prefixes, attributes] : meaning->routes) {
+    if (attributes) tally_.announced_by_name += prefixes.size();
+    note_routes(session, std::move(prefixes), attributes);
+  }
+}
+
+// A definition must not give away a prefix or a community that policy keeps from the neighbor.
+void Monitor::check_definitions(const Socket& socket, const std::vector<Place>& defined) const {
+  const auto& told = socket.out.transcript.told;
+  for (const auto& [prefix, label] : defined) {
+    const auto route = told.find(prefix);
+    const auto is_sent = [&](Community one) { return route->second.attributes->has(one); };
+    if (route != told.end() && std::ranges::all_of(label, is_sent)) continue;
+    fail(fmt::format("defined {} for r{} without announcing it and its label of {}",
+                     to_string(prefix), socket.cable->to, label.size()));
+  }
+}
+
+void Monitor::note_routes(const LiveSession& session, std::vector<Prefix> prefixes,
+                          const Transcript::SharedAttributes& attributes) {
+  if (attributes) check_valley_free(session, *attributes);
+  for (const Prefix& prefix : prefixes) {
+    attributes ? note_announcement(session, prefix, attributes) : note_withdrawal(session, prefix);
+  }
+  Transcript& transcript = session.socket->out.transcript;
+  transcript.under_way.push_back({transcript.parsed, std::move(prefixes), attributes});
 }
 
 void Monitor::note_withdrawal(const LiveSession& session, const Prefix& prefix) {
@@ -138,10 +179,6 @@ void Monitor::check_valley_free(const LiveSession& session, const Attributes& at
 
 void Monitor::before_reading(Socket& socket, std::size_t count) {
   Transcript& transcript = socket.in().transcript;
-  for (auto& ends = transcript.unread_ends;
-       !ends.empty() && ends.front() <= socket.in().read + count; ends.pop_front()) {
-    transcript.last_message_read = witness_.world.now();
-  }
   for (auto& pending = transcript.under_way;
        !pending.empty() && pending.front().end <= socket.in().read + count; pending.pop_front()) {
     const Transcript::Statement& statement = pending.front();

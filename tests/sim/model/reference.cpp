@@ -4,6 +4,9 @@
 
 #include <limits>
 
+#include "core/wire/message.hpp"
+#include "core/wire/update_encoder.hpp"
+
 namespace kestrel::sim {
 namespace {
 
@@ -19,10 +22,15 @@ bool passes(const Policy& policy, const Prefix& prefix, Asn prepended, Attribute
   for (const Rule& rule : policy) {
     if (rule.within && !rule.within->contains(prefix)) continue;
     if (rule.path_contains && !route.path_contains(*rule.path_contains)) continue;
+    const auto is_asked_for = [&](Community one) { return rule.has_community->contains(one); };
+    if (rule.has_community && std::ranges::none_of(route.communities, is_asked_for)) continue;
     if (rule.reject) return false;
     if (rule.preference) route.local_pref = rule.preference;
     if (rule.med) route.med = rule.med;
     route.path.insert(route.path.begin(), rule.prepend, prepended);
+    std::erase_if(route.communities, [&](Community one) {
+      return rule.remove_communities && rule.remove_communities->contains(one);
+    });
     if (rule.add_community) add(route, *rule.add_community);
   }
   return true;
@@ -80,22 +88,40 @@ void rewrite_for_colleague(Side side, const Route& route, Attributes& sent) {
     sent.cluster_list.insert(sent.cluster_list.begin(), side.self.id);
   }
   sent.local_pref = sent.path.empty() ? sent.local_pref.value_or(400) : route.preference;
-  if (is_customers(route, side.self.asn)) sent.large_communities = {tag_of(side.self.asn)};
+  // The tag says that a route may go up, so a reflector drops it from one that may not go out.
+  sent.large_communities.clear();
+  if (is_customers(route, side.self.asn) &&
+      !(is_internal(route) && sent.has(Community::no_export))) {
+    sent.large_communities = {tag_of(side.self.asn)};
+  }
+}
+
+// Route groups must make no difference to this.
+bool fits_in_an_update(Side side, const Prefix& prefix, const Attributes& sent) {
+  if (!is_bulky(sent)) return true;
+  UpdateTemplate update;
+  update.set(sent, prefix.family(), !side.is_antique);
+  return update.size() + encoded_size(prefix.length()) <=
+         (side.is_antique ? classic_message_limit : extended_message_limit);
 }
 
 template <typename Enums>
 std::string numbers(const Enums& values) {
   std::string text;
-  for (const auto value : values) text += fmt::format(" {}", std::to_underlying(value));
+  for (const auto value : values) {
+    const auto number = std::to_underlying(value);
+    const bool is_community = std::is_same_v<Enums, Communities>;
+    text += is_community ? fmt::format(" {}:{}", number >> 16, number & 0xffff)
+                         : fmt::format(" {}", number);
+  }
   return text;
 }
 
 }  // namespace
 
-Route own_route(std::optional<Community> community) {
-  Route route{.preference = std::numeric_limits<std::uint32_t>::max()};
-  if (community) route.attributes.communities = {*community};
-  return route;
+Route own_route(const Communities& communities) {
+  return {.preference = std::numeric_limits<std::uint32_t>::max(),
+          .attributes = {.communities = communities}};
 }
 
 std::optional<Route> imported(Side side, const Prefix& prefix, const Attributes& received) {
@@ -154,6 +180,7 @@ std::optional<Attributes> exported(Side side, const Prefix& prefix, const Route&
   if (to != internal) sent.path.insert(sent.path.begin(), side.self.asn);
   if (side.is_draining) add(sent, Community::graceful_shutdown);
   if (side.is_draining && to == internal) sent.local_pref = 0;
+  if (!fits_in_an_update(side, prefix, sent)) return std::nullopt;
   return sent;
 }
 

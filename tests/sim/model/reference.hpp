@@ -22,9 +22,13 @@ struct Side {
   const Identity& self;
   const NeighborPlan& neighbor;
   bool is_draining = false;
+  bool is_antique = false;  // with two-byte ASes, and messages of 4,096 bytes
 };
 
-Route own_route(std::optional<Community> community);
+// It may not fit in every UPDATE.
+inline bool is_bulky(const Attributes& route) { return route.communities.size() > 500; }
+
+Route own_route(const Communities& communities);
 std::optional<Route> imported(Side side, const Prefix& prefix, const Attributes& received);
 std::optional<Route> best_of(std::vector<Route> routes);
 std::optional<Attributes> exported(Side side, const Prefix& prefix, const Route& route);

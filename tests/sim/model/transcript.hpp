@@ -7,8 +7,8 @@
 #include <optional>
 #include <vector>
 
-#include "core/base/attributes.hpp"
 #include "core/base/time.hpp"
+#include "sim/model/group_book.hpp"
 
 namespace kestrel::sim {
 
@@ -43,10 +43,10 @@ struct Transcript {
   std::size_t parsed = 0;
   ByPrefix<Told> told;  // as of the last message encoded
   std::list<Statement> under_way;
-  std::deque<std::size_t> unread_ends;  // of messages of every type
-  Instant last_message_read;
   ByPrefix<SharedAttributes> heard;  // as of the last message read
   PerFamily<unsigned> ends_of_rib;
+  std::optional<std::uint32_t> group_limit;  // that its OPEN sets for the other direction
+  std::unique_ptr<GroupBook> groups;         // from the first such message
 };
 
 }  // namespace kestrel::sim

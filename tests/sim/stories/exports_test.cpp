@@ -69,7 +69,7 @@ TEST(Refresh, ARequestDuringTheFirstTransferLeadsToACompleteResend) {
   net.sell_transit(provider, shop);
   constexpr std::uint32_t table_size = 5000;
   for (std::uint32_t number = 1; number <= table_size; ++number) {
-    net.node(provider).edit().originated[{Address::ipv4(number << 8), 24}] = Community{number};
+    net.node(provider).edit().originated[{Address::ipv4(number << 8), 24}] = {Community{number}};
   }
   net.set_read_rate(shop, provider, 50'000);
   net.advance(2s);

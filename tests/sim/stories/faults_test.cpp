@@ -143,7 +143,7 @@ TEST_F(Multihomed, AFullBufferExcusesSilenceOnlyUntilItIsRead) {
   net.set_read_rate(north, shop, 0);
   for (std::uint32_t number = 0; number < 1000; ++number) {
     const Prefix own{Address::ipv4(0x0b000000 + (number << 8U)), 24};
-    net.originate(shop, to_string(own), Community{0x00020000 + number});
+    net.originate(shop, to_string(own), {community(2, number)});
   }
   net.advance(1s);
   net.cut_power(shop);

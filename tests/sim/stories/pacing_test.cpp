@@ -21,20 +21,15 @@ TEST(Pacing, ADeadPrefixIsWithdrawnOnceFromEachSessionAndNoPathIsExplored) {
     net.add_router(Asn{100 + member});
     for (RouterIndex above = 0; above < member; ++above) net.sell_transit(above, member);
   }
-  const auto total = [&](auto counter) {
-    std::uint64_t sum = 0;
-    for (RouterIndex member = 0; member < members; ++member) sum += net.tally(member).*counter;
-    return sum;
-  };
   net.originate(members - 1, prefix);
   net.settle();
-  const std::uint64_t floor = total(&Tally::held);
-  const std::uint64_t before = total(&Tally::messages);
+  const std::uint64_t floor = net.total().held;
+  const std::uint64_t before = net.total().messages;
 
   net.withdraw(members - 1, prefix);
   net.settle();
 
-  EXPECT_EQ(total(&Tally::messages) - before, floor);
+  EXPECT_EQ(net.total().messages - before, floor);
 }
 
 }  // namespace

@@ -23,7 +23,7 @@ struct PartitionedSite : testing::Test {
         net.sell_transit(gateway, site.back());
       }
       const Prefix own{Address::ipv4(0x20000000 + (number << 8)), 24};
-      net.node(site.back()).edit().originated[own] = Community{0x10000 + number};  // a row each
+      net.node(site.back()).edit().originated[own] = {community(1, number)};
     }
     net.settle();
   }

@@ -8,7 +8,9 @@ namespace {
 // Seeds that once failed. A change to the campaign's dice gives them another meaning, so each bug
 // also has a story of its own.
 void replay(std::initializer_list<std::uint64_t> seeds, Weather weather = Weather::ordinary) {
-  for (const std::uint64_t seed : seeds) EXPECT_NO_THROW(run_campaign(Seed{seed}, weather)) << seed;
+  for (const std::uint64_t seed : seeds) {
+    EXPECT_NO_THROW(run_campaign(Seed{seed}, {weather})) << seed;
+  }
 }
 
 TEST(PastFailures, AFilteredBackupDelayedTheWithdrawal) {

@@ -135,14 +135,14 @@ class Study {
     for (RouterIndex router = 0; router < net_.size(); ++router)
       next_hops[router] = next_hop(router);
     if (&figures == &link_failure_) reachability_.emplace(std::move(next_hops));
-    const Tally before = total();
+    const Tally before = net_.total();
     const Instant start = last_change_ = now();
     set_lag(true);
     event();
     wait_until_quiet();
     set_lag(!options_.is_lag_sudden);
 
-    const auto updates = static_cast<double>(total().messages - before.messages);
+    const auto updates = static_cast<double>(net_.total().messages - before.messages);
     figures.updates += updates;
     figures.floor += static_cast<double>(before.held);
     figures.worst_ratio = std::max(figures.worst_ratio, updates / static_cast<double>(before.held));
@@ -150,15 +150,6 @@ class Study {
     if (const auto measured = std::exchange(reachability_, std::nullopt)) {
       figures.lost_seconds += Millis{measured->lost_despite_backup()}.count() / 1000;
     }
-  }
-
-  Tally total() {
-    Tally sum;
-    for (RouterIndex router = 0; router < net_.size(); ++router) {
-      sum.messages += net_.tally(router).messages;
-      sum.held += net_.tally(router).held;
-    }
-    return sum;
   }
 
   void wait_until_quiet() {

@@ -21,7 +21,7 @@ Socket& Network::dial(RouterIndex from, RouterIndex to) {
   caller.state = dialling;
   machine_of(caller).sockets.push_back(&caller);
   const Duration delay = caller.cable->traits.delay;
-  world_.after(delay + world_.dice.up_to(delay), [this, &caller] { answer(caller); });
+  world_.after(delay + world_.timing.up_to(delay), [this, &caller] { answer(caller); });
   return caller;
 }
 
@@ -141,7 +141,7 @@ void Network::mend(Cable& cable) {
       if (socket->cable != &cable && socket->cable != cable.back) continue;
       for (Socket* sender : {socket, socket->peer}) {
         if (sender->state < connected || sender->state == vanished) continue;
-        world_.after(world_.dice.up_to(Milliseconds{400}), [this, sender] {
+        world_.after(world_.timing.up_to(Milliseconds{400}), [this, sender] {
           transmit(*sender);
           report_room(*sender, {});
         });

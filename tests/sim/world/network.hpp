@@ -21,6 +21,8 @@ struct CableTraits {
   std::size_t buffer = 65536;  // at each end
   // The two ends see each other's OPEN without four-byte ASes and extended messages.
   bool is_antique = false;
+  // They see no higher limit on the places of route groups.
+  std::uint32_t most_places = std::numeric_limits<std::uint32_t>::max();
 };
 
 // One direction of the path between two routers.
@@ -68,7 +70,6 @@ struct Socket {
   Instant answered_at;            // a handshake does not outlive the process that began it
   Instant next_read;
   Instant kept_backed_up_at;  // the last time that a limit on reading left it so
-  Instant seemed_cut_at;      // the last time that it was found silent and unanswered for long
   Stream out;
 
   [[nodiscard]] Stream& in() const { return peer->out; }

@@ -13,7 +13,6 @@ constexpr unsigned slow_reads_a_second = 20;
 constexpr unsigned most_turns_without_rest = 2000;
 // Most checks wait for an idle router. With their 2 s, this makes up promise 2's 5 s.
 constexpr Duration longest_work = Seconds{3};
-constexpr Duration longest_head_start = Seconds{3};
 
 }  // namespace
 
@@ -33,12 +32,13 @@ Blueprint& Node::edit() {
 
 void Node::start() {
   loaded_ = edited_;
+  narrate_filters();
   is_edited_ = false;
-  asked_for_ = never;
   machine_.has_power = true;
   machine_.listening_since = world_.now();
   Host& host = *this;
-  router_ = std::make_unique<Router>(make_config(loaded_), host, world_.dice.bits(), world_.now());
+  router_ =
+      std::make_unique<Router>(make_config(loaded_), host, world_.timing.bits(), world_.now());
   monitor_ = std::make_unique<Monitor>(witness_, loaded_, *router_, tally_);
   resume();
 }
@@ -70,7 +70,7 @@ void Node::operate(RouterIndex neighbor, const std::function<void(Neighbor&)>& a
 // A turn that is already on its way is not hastened by more input.
 void Node::wake(Instant due) {
   if (due == never || turn_at_ <= due + shortest_turn + temper.lag) return;
-  turn_at_ = due + shortest_turn + world_.dice.up_to(temper.lag);
+  turn_at_ = due + shortest_turn + world_.timing.up_to(temper.lag);
   world_.at(turn_at_, [this] {
     if (turn_at_ != world_.now()) return;
     turn_at_ = never;
@@ -80,17 +80,15 @@ void Node::wake(Instant due) {
 
 void Node::take_turn() {
   const Instant now = world_.now();
-  if (now >= asked_for_) monitor_->before_turn(now - asked_for_);
   if (std::exchange(is_edited_, false)) reload();
   std::vector<Socket*> sockets = machine_.sockets;
   if (!sockets.empty()) {
-    std::ranges::rotate(sockets, sockets.begin() + world_.dice.below(sockets.size()));
+    std::ranges::rotate(sockets, sockets.begin() + world_.timing.below(sockets.size()));
   }
   bool had_input = false;
   for (Socket* socket : sockets) had_input = serve(*socket) || had_input;
 
   Instant due = router_->run(now);
-  asked_for_ = due;
   turns_without_rest_ = had_input || due > now ? 0 : turns_without_rest_ + 1;
   if (turns_without_rest_ > most_turns_without_rest) {
     world_.fail(fmt::format("r{} spins", loaded_.self.index));
@@ -112,8 +110,18 @@ void Node::take_turn() {
 void Node::reload() {
   loaded_.originated = edited_.originated;
   for (const auto& [index, plan] : edited_.neighbors) loaded_.neighbors[index] = plan;
+  narrate_filters();
   router_->reconfigure(make_config(loaded_), world_.now());
   monitor_->after_reconfiguring();
+}
+
+void Node::narrate_filters() const {
+  if (!world_.is_narrated) return;
+  for (const auto& [index, plan] : loaded_.neighbors) {
+    std::string rules = filters_as_toml(plan);
+    std::ranges::replace(rules, '\n', ' ');
+    if (!rules.empty()) narrate(world_, "r{} has for r{}: {}", loaded_.self.index, index, rules);
+  }
 }
 
 bool Node::serve(Socket& socket) {
@@ -145,7 +153,7 @@ bool Node::read(Socket& socket) {
     socket.next_read = world_.now() + Duration{Seconds{1}} / slow_reads_a_second;
   }
   while (left > 0 && !socket.is_gone()) {
-    const std::size_t count = temper.splits_bytes ? world_.dice.between(1, left) : left;
+    const std::size_t count = temper.splits_bytes ? world_.timing.between(1, left) : left;
     left -= count;
     // A copy of the exact size, so that the sanitizers see any read past its end.
     const Bytes bytes = in.from(in.read).first(count);
@@ -180,8 +188,9 @@ std::size_t Node::write(ConnectionId id, Bytes bytes) {
   const Bytes fresh = bytes.subspan(socket.out.encoded() - socket.out.written);
   socket.out.bytes.insert(socket.out.bytes.end(), fresh.begin(), fresh.end());
   monitor_->after_encoding(socket);
-  const bool is_short = temper.splits_bytes && world_.dice.one_in(4);
-  return witness_.network.write(socket, is_short ? world_.dice.below(bytes.size()) : bytes.size());
+  const bool is_short = temper.splits_bytes && world_.timing.one_in(4);
+  return witness_.network.write(socket,
+                                is_short ? world_.timing.below(bytes.size()) : bytes.size());
 }
 
 void Node::close(ConnectionId id) { witness_.network.close(own_socket(id)); }
@@ -192,14 +201,6 @@ ConnectionHealth Node::health(ConnectionId id) {
       socket.cable->is_cut || socket.cable->back->is_cut || socket.peer->state == vanished;
   const Stream& in = socket.in();
   const bool has_unread = in.read < in.arrived;
-  // The beginning of a message does not restart the hold timer.
-  const Instant heard =
-      has_unread ? in.last_arrival : std::min(in.last_arrival, in.transcript.last_message_read);
-  const Duration hold_time = loaded_.neighbors.at(socket.cable->to).hold_time;
-  const Duration left = heard + hold_time - world_.now();
-  if (is_unanswered && left <= std::min(hold_time / 4, longest_head_start)) {
-    socket.seemed_cut_at = world_.now();
-  }
   return {.silence = world_.now() - in.last_arrival,
           .round_trip = 2 * socket.cable->traits.delay,
           .has_unread = has_unread,

@@ -49,6 +49,7 @@ class Node : private Host {
   void wake(Instant due);
   void take_turn();
   void reload();
+  void narrate_filters() const;
   bool serve(Socket& socket);
   bool read(Socket& socket);
   Socket& own_socket(ConnectionId id);
@@ -65,7 +66,6 @@ class Node : private Host {
   Tally tally_;
   Instant running_since_ = never;
   Instant busy_since_ = never;
-  Instant asked_for_ = never;  // by the router, as the time of its next turn
   Instant turn_at_ = never;
   unsigned turns_without_rest_ = 0;
 };

@@ -15,10 +15,10 @@ class BrokenPromise : public std::runtime_error {
   using runtime_error::runtime_error;
 };
 
-// Virtual time, and the one source of chance.
+// Virtual time, and all chance.
 class World {
  public:
-  explicit World(Seed seed) : dice{seed} {}
+  explicit World(Seed seed) : dice{seed}, timing{Seed{dice.bits()}} {}
 
   [[nodiscard]] Instant now() const { return now_; }
   [[nodiscard]] double seconds() const {
@@ -48,7 +48,8 @@ class World {
     if (failure_.empty()) failure_ = "at " + std::to_string(seconds()) + " s, " + what;
   }
 
-  Dice dice;
+  Dice dice;    // for the exchange and its faults, which so do not depend on what routers send
+  Dice timing;  // for the machines and the network
   bool is_narrated = false;
 
  private:
