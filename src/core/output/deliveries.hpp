@@ -7,7 +7,7 @@
 namespace kestrel {
 
 // A count for each recipient of a bank. Runs of changes to the same recipients cost one addition.
-class Tally {
+class RecipientCounts {
  public:
   void add(SlotMask recipients, std::ptrdiff_t amount) {
     if (recipients == 0) return;
@@ -57,8 +57,8 @@ class Deliveries {
     }
     std::size_t operator[](unsigned position) const { return set[position] - cleared[position]; }
 
-    Tally set;
-    Tally cleared;
+    RecipientCounts set;
+    RecipientCounts cleared;
   };
 
   Bank bank_;
