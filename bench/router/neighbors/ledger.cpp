@@ -56,6 +56,7 @@ void Ledger::receive(std::span<const Change> changes, Time now) {
     if (watched) watched_[expected.id / watch_stride] = fingerprint;
     if (watched && logs(expected.id)) log_.push_back({now, expected.id, fingerprint});
     const bool wrong = fingerprint != expected.fingerprint;
+    if (wrong && fingerprint == no_route) ++needless_;
     if (wrong == wrong_[expected.id]) continue;
     mark(expected.id, wrong);
     right_since_ = now;

@@ -8,10 +8,6 @@
 
 namespace kestrel::bench {
 
-// One prefix in this many may be changed while delays are timed. Receivers remember its route.
-inline constexpr PrefixId watch_stride = 32;
-constexpr bool is_watched(PrefixId id) { return id % watch_stride == 0; }
-
 // The route that every receiver should hold for each prefix; at first, none.
 class Expectation {
  public:
@@ -71,6 +67,9 @@ class Ledger {
   [[nodiscard]] Time right_since() const { return right_since_; }
   [[nodiscard]] Time unwatched_right_since() const { return unwatched_right_since_; }
 
+  // Withdrawals of prefixes that should have a route, since the last call.
+  std::size_t take_needless() { return std::exchange(needless_, 0); }
+
   // Logs changes to one watched prefix in `share`, starting with the `offset`-th.
   void start_log(std::uint32_t share, std::uint32_t offset);
   std::vector<Sighting> take_log() { return std::exchange(log_, {}); }
@@ -86,6 +85,7 @@ class Ledger {
   std::vector<Fingerprint> watched_;
   std::size_t wrong_count_ = 0;
   std::size_t wrong_unwatched_ = 0;
+  std::size_t needless_ = 0;
   Time right_since_;
   Time unwatched_right_since_;
   std::uint32_t log_share_ = 0;

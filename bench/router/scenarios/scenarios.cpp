@@ -133,6 +133,8 @@ const std::vector<Scenario>& all_scenarios() {
       {"wide", {.feeds = 40, .prefixes = {.ipv4 = 100'000}}, 1, run_load},
       {"wide-full", {.feeds = 40, .prefixes = {1'200'000, 300'000}}, 1, run_load},
       {"delays", {.feeds = 2, .prefixes = full}, 36, run_delays},
+      {"backups", {.feeds = 2, .prefixes = full, .first_feed_wins = true}, 36, run_backups},
+      {"jobs", {.feeds = 5, .prefixes = full, .watched_apart = true}, 4, run_jobs},
       {"churn", {.feeds = 2, .prefixes = full}, 36, run_churn},
       {"real", {}, 1, run_load},
       {"real-fan-out", {}, 36, run_load},

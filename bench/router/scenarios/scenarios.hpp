@@ -19,6 +19,8 @@ void load_and_record(Trial& trial);
 std::pair<Time, Time> resend(Trial& trial, std::size_t index);
 
 void run_delays(const Context& context, Setup setup);
+void run_backups(const Context& context, Setup setup);
+void run_jobs(const Context& context, Setup setup);
 void run_churn(const Context& context, Setup setup);
 void run_filtered(const Context& context, Setup setup);
 

@@ -80,16 +80,18 @@ void Script::add_delays(std::size_t index, const std::function<bool(const Event&
   }
 }
 
-double Script::p99(std::size_t receivers, const std::function<bool(const Event&)>& count) {
+double Script::percentile(int rank, std::size_t receivers,
+                          const std::function<bool(const Event&)>& count) {
   std::vector<float> delays;
   const std::size_t first = trial_.context().workload.feeds.size();
   for (std::size_t index = first; index < first + receivers; ++index) {
     add_delays(index, count, delays);
   }
   if (delays.empty()) throw std::runtime_error{"no change was timed: the table is too small"};
-  const auto percentile = delays.begin() + (std::ssize(delays) * 99 / 100);
-  std::ranges::nth_element(delays, percentile);
-  return 1000.0 * *percentile;
+  const auto chosen =
+      delays.begin() + std::min(std::ssize(delays) * rank / 100, std::ssize(delays) - 1);
+  std::ranges::nth_element(delays, chosen);
+  return 1000.0 * *chosen;
 }
 
 }  // namespace kestrel::bench

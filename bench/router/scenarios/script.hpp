@@ -29,8 +29,12 @@ class Script {
   // Waits until the receivers hold the last outcomes.
   void settle();
   // The delay from when an event was due until a receiver held its outcome or a later one, in
-  // milliseconds: the 99th percentile over the first `receivers` and the events that `count`.
-  double p99(std::size_t receivers, const std::function<bool(const Event&)>& count);
+  // milliseconds: a percentile over the first `receivers` and the events that `count`.
+  double percentile(int rank, std::size_t receivers,
+                    const std::function<bool(const Event&)>& count);
+  double p99(std::size_t receivers, const std::function<bool(const Event&)>& count) {
+    return percentile(99, receivers, count);
+  }
 
  private:
   void add_delays(std::size_t index, const std::function<bool(const Event&)>& count,

@@ -87,18 +87,19 @@ Cost Trial::load() {
   });
 }
 
-Cost Trial::reload(const Setup& setup) {
+Cost Trial::reload(const Setup& setup) { return time(prepare_reload(setup)); }
+
+std::function<void()> Trial::prepare_reload(const Setup& setup) {
   context_.router.write_config(setup);
   const std::optional<Command> command = context_.router.reload(setup_, setup);
   setup_ = setup;
-  std::optional<Process> client;
-  return time([&] {
+  return [this, command] {
     if (command) {
-      client.emplace(*command, log_file);
+      reloader_.emplace(*command, log_file);
     } else {
       process_->signal(SIGHUP);
     }
-  });
+  };
 }
 
 std::pair<double, std::string> Trial::ask(const Command& command) {

@@ -45,6 +45,8 @@ class Trial {
   Cost load();
   // Writes the new files, then times their loading.
   Cost reload(const Setup& setup);
+  // Only writes them, and returns what sets the router loading them.
+  std::function<void()> prepare_reload(const Setup& setup);
   // Runs the router's client, and returns the seconds that it took and its output.
   std::pair<double, std::string> ask(const Command& command);
 
@@ -68,6 +70,7 @@ class Trial {
   Crowd crowd_;
   std::vector<std::jthread> senders_;  // after the router dies, they cannot be blocked
   std::unique_ptr<Process> process_;
+  std::optional<Process> reloader_;
 };
 
 std::vector<Peer> customers(std::uint32_t count);

@@ -205,10 +205,14 @@ void append_announcement(Stream& out, const Route& route, Host next_hop,
   }
 }
 
-void append_withdrawal(Stream& out, Key ipv4_key) {
-  Stream prefix;
-  put_prefix(prefix, ipv4_key);
-  append_update(out, prefix, {}, {});
+void append_withdrawals(Stream& out, std::span<const Key> ipv4_keys) {
+  constexpr std::size_t keys_in_a_message = 800;
+  for (std::size_t first = 0; first < ipv4_keys.size(); first += keys_in_a_message) {
+    Stream prefixes;
+    const std::size_t count = std::min(keys_in_a_message, ipv4_keys.size() - first);
+    for (const Key key : ipv4_keys.subspan(first, count)) put_prefix(prefixes, key);
+    append_update(out, prefixes, {}, {});
+  }
 }
 
 void append_end_of_rib(Stream& out, Family family) {

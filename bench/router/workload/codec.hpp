@@ -38,7 +38,10 @@ Stream open_message(const Peer& peer, PerFamily<bool> families, std::uint16_t ho
 Stream keepalive_message();
 // The prefixes are of one family, and take as many messages as they need.
 void append_announcement(Stream& out, const Route& route, Host next_hop, std::span<const Key> keys);
-void append_withdrawal(Stream& out, Key ipv4_key);
+void append_withdrawals(Stream& out, std::span<const Key> ipv4_keys);
+inline void append_withdrawal(Stream& out, Key ipv4_key) {
+  append_withdrawals(out, {&ipv4_key, 1});
+}
 void append_end_of_rib(Stream& out, Family family);
 
 struct Change {

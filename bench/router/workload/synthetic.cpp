@@ -138,11 +138,21 @@ Feed make_feed(std::uint32_t index, const Shape& shape, const std::vector<Key>& 
                const std::vector<Origin>& origins, Random random) {
   Feed feed{.peer = provider(index), .offers = std::vector<Offer>(keys.size())};
   std::vector<Group> groups = make_groups(origins, make_placement(shape, random), random);
+  if (shape.watched_apart) {
+    for (Group& group : groups) {
+      std::erase_if(group.ids, [&](PrefixId id) { return is_watched(id) != (index == 0); });
+    }
+    std::erase_if(groups, [](const Group& group) { return group.ids.empty(); });
+  }
   groups.push_back({&origins.front(), {static_cast<PrefixId>(keys.size() - shape.feeds + index)}});
   feed.attribute_sets = groups.size();
   std::vector<Key> members;
   for (const Group& group : groups) {
-    const Route route = make_route(feed.peer, *group.origin, shape.heavy_attributes, random);
+    Route route = make_route(feed.peer, *group.origin, shape.heavy_attributes, random);
+    if (shape.first_feed_wins && index == 0) {
+      route.origin = 0;
+      route.path = {feed.peer.asn, group.origin->asn};
+    }
     const Offer offer = Offer::of(route);
     members.clear();
     for (const PrefixId id : group.ids) {

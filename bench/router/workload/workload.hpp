@@ -9,6 +9,10 @@ namespace kestrel::bench {
 
 using PrefixId = std::uint32_t;  // an index into Workload::keys
 
+// One prefix in this many may be changed while delays are timed. Receivers remember its route.
+inline constexpr PrefixId watch_stride = 32;
+constexpr bool is_watched(PrefixId id) { return id % watch_stride == 0; }
+
 struct Offer {
   static constexpr std::uint32_t absent = ~0U;
 
@@ -57,6 +61,9 @@ struct Shape {
   bool independent = false;
   bool one_prefix_an_update = false;
   bool heavy_attributes = false;  // paths of 20 to 40 ASes, and 100 communities
+  bool first_feed_wins = false;
+  bool watched_apart =
+      false;  // the first feed has only the watched prefixes, and no other has them
 
   bool operator==(const Shape&) const = default;
 };
