@@ -11,6 +11,7 @@ std::uint64_t rank(const Table& table, OfferId id) {
   if (id == OfferId::none) return 0;
   const Offer offer = table.offers[id];
   if (!offer.is_eligible() || !table.sources[offer.source()].is_usable()) return 0;
+  if (offer.assessment().reach == Reach::default_route_takers) return 1;  // our made-up default
   const std::uint64_t shortness = 0xffff - offer.attributes().path().size();
   return std::uint64_t{offer.assessment().preference} << 32 | shortness << 8 |
          (3 - static_cast<unsigned>(offer.origin()));
@@ -116,7 +117,10 @@ DecisionStep step_lost_at(const Table& table, const RoutePage& page, RowIndex ro
   using enum DecisionStep;
   const Offer lost = table.offers[page.offer(row, loser)];
   const Offer won = table.offers[page.installed(row)];
-  if (lost.assessment().preference != won.assessment().preference) return preference;
+  if (lost.assessment().preference != won.assessment().preference ||
+      lost.assessment().reach == Reach::default_route_takers) {
+    return preference;
+  }
   if (lost.attributes().path().size() != won.attributes().path().size()) return path_length;
   if (lost.origin() != won.origin()) return origin;
   if (loses_on_med(table, page, row, best_ranked(table, page, row), lost)) return med;

@@ -73,6 +73,7 @@ void Neighbor::session_established(Instant now) {
       {make_export_profile(parts_.settings, config_, connection.link, connection.agreement, false),
        &connection.output(), &history_.sent});
   if (parts_.rib.kernel) parts_.rib.kernel->source_up(slot_, config_.session);
+  still_sending_ = connection.agreement.families;
   ++history_.established_count;
   history_.last_up = now;
   log(fmt::format("established, hold time {} s", connection.agreement.hold_time.count()));
@@ -99,6 +100,7 @@ std::expected<void, Notification> Neighbor::update_received(Bytes body, Instant 
   if (!decoded) return std::unexpected(decoded.error());
   Update& update = **decoded;
   if (!update.fault.empty() && complaints_.allow(now)) log_malformed(update, body);
+  if (update.end_of_rib) still_sending_[*update.end_of_rib] = false;
   rib.importer.add(rib.import_profile(slot_), update, agreement.families);
   if (rib.importer.wants_flush()) return flush_input();
   return {};

@@ -70,6 +70,8 @@ class Neighbor : private SessionListener {
   [[nodiscard]] const NeighborHistory& history() const { return history_; }
   [[nodiscard]] bool is_established() const { return session_.established() != nullptr; }
   [[nodiscard]] bool is_draining() const { return draining_; }
+  // It has sent an End-of-RIB for each family of the session.
+  [[nodiscard]] bool has_sent_its_table() const { return still_sending_ == PerFamily<bool>{}; }
   // Null without BFD.
   [[nodiscard]] const char* bfd_state() const { return config_.bfd ? bfd_state_ : nullptr; }
   [[nodiscard]] std::size_t received() const;
@@ -96,6 +98,7 @@ class Neighbor : private SessionListener {
   Session session_;
   NeighborHistory history_;
   bool draining_ = false;
+  PerFamily<bool> still_sending_;
   const char* bfd_state_ = "down";
   RateLimit complaints_{10, Seconds{10}};
 };

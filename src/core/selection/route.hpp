@@ -13,6 +13,10 @@ class Route {
   [[nodiscard]] Slot slot() const { return offer().source(); }
   [[nodiscard]] const Source& source() const { return table_->sources[slot()]; }
   [[nodiscard]] bool is_own() const { return slot() == local_slot; }
+  // The default route that stands in while none is learned. It leads nowhere.
+  [[nodiscard]] bool is_made_up() const {
+    return assessment().reach == Reach::default_route_takers;
+  }
   [[nodiscard]] Assessment assessment() const { return offer().assessment(); }
   // By import. Whether it can be installed also depends on its source.
   [[nodiscard]] bool is_accepted() const { return offer().is_eligible(); }
