@@ -9,9 +9,6 @@ void Resolver::add_source(Slot source, const Address& address, const std::string
 void Resolver::remove_source(Slot source) {
   sources_.erase(source);
   forget_hops(source);
-  std::set<Address> still_fallen;
-  for (const auto& [hop, resolution] : known_) still_fallen.insert(fallen_.extract(hop.address));
-  fallen_ = std::move(still_fallen);
 }
 
 bool Resolver::forget_surplus(Slot source, std::size_t routes) {
@@ -31,35 +28,27 @@ std::optional<Gateway> Resolver::gateway(const OfferedHop& hop) {
   if (!has_source(hop.source)) return {};
   const auto [entry, is_new] = known_.try_emplace(hop);
   if (is_new) {
-    resolve(hop, entry->second);
+    entry->second = resolve(hop);
     ++sources_.at(hop.source).known_hops;
   }
-  return entry->second.is_usable ? entry->second.gateway : std::nullopt;
+  return entry->second;
 }
 
 std::vector<Slot> Resolver::refresh() {
   std::vector<Slot> affected;
-  std::set<Gateway> still_refused;
-  for (auto& [hop, resolution] : known_) {
-    const bool was_usable = resolution.is_usable;
-    resolve(hop, resolution);
-    if (resolution.gateway && !resolution.is_usable) still_refused.insert(*resolution.gateway);
+  for (auto& [hop, gateway] : known_) {
+    const bool did_resolve = gateway.has_value();
+    gateway = resolve(hop);
     const bool is_listed = !affected.empty() && affected.back() == hop.source;
-    if (resolution.is_usable != was_usable && !is_listed) affected.push_back(hop.source);
+    if (gateway.has_value() != did_resolve && !is_listed) affected.push_back(hop.source);
   }
-  refused_ = std::move(still_refused);
   return affected;
 }
 
-void Resolver::resolve(const OfferedHop& hop, Resolution& resolution) {
+std::optional<Gateway> Resolver::resolve(const OfferedHop& hop) const {
   const Neighbor& neighbor = sources_.at(hop.source);
-  const unsigned link = view_.link_of(neighbor.address, neighbor.interface);
-  auto& [gateway, is_specific, is_usable] = resolution;
-  gateway = view_.resolve(hop.address, hop.link_local, link, Defaults::ignored);
-  if (std::exchange(is_specific, gateway.has_value()) && !gateway) fallen_.insert(hop.address);
-  if (!gateway && !fallen_.contains(hop.address))
-    gateway = view_.resolve(hop.address, hop.link_local, link, Defaults::used);
-  is_usable = gateway && !refused_.contains(*gateway);
+  return view_.resolve(hop.address, hop.link_local,
+                       view_.link_of(neighbor.address, neighbor.interface));
 }
 
 }  // namespace kestrel
