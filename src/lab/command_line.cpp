@@ -66,11 +66,17 @@ void describe(CLI::App& command, Recipe& recipe) {
       ->transform(one_of<Victim>({{"small", Victim::small},
                                   {"carrier", Victim::carrier},
                                   {"large", Victim::large},
-                                  {"prefix", Victim::prefix}}))
+                                  {"prefix", Victim::prefix},
+                                  {"partition", Victim::partition},
+                                  {"brief-partition", Victim::brief_partition}}))
       ->default_str("small");
   command.add_option("--rounds", recipe.rounds, "Times to go through --cut; 0 for no cuts")
       ->check(CLI::Range(0, 1000));
   command.add_flag("--reset", recipe.reset, "Use reset-member in place of cut-member");
+  command.add_flag("--brief", recipe.brief,
+                   "Restore a cut without waiting for its sessions to end");
+  command.add_option("--heal-after", recipe.heal_after, "Seconds that a brief-partition lasts")
+      ->check(CLI::Range(0.001, 3600.0));
   command
       .add_option("--faults", recipe.random_faults, "Random faults of all kinds, after the cuts")
       ->check(CLI::Range(0, 100'000));
@@ -94,10 +100,20 @@ void describe(CLI::App& command, RunOptions& options) {
   command.add_option("--hold", options.hold_seconds, "Hold time in seconds")
       ->check(CLI::Range(3, 65535));
   command.add_flag("--bfd", options.bfd, "BFD on every session");
+  command.add_flag("--plain", options.plain, "Standard BGP only: no route groups");
+  command.add_flag("--equal-shares", options.fleet.equal_shares,
+                   "No niceness by sessions in a large exchange");
   command.add_flag("--keep", options.keep, "Leave the exchange running until Ctrl-C");
   command.add_option("--work-dir", options.work_folder,
                      "Where to keep configurations, sockets and logs");
   command.add_option("--kestreld", options.fleet.kestreld, "The daemon to run");
+  auto* other = command.add_option("--other-kestreld", options.fleet.other_kestreld,
+                                   "A second build of the daemon");
+  other->needs(
+      command
+          .add_option("--other", options.fleet.other_share, "The share of routers on that build")
+          ->check(CLI::Range(0.0, 1.0))
+          ->needs(other));
   command.add_option("--bird-program", options.fleet.bird, "The BIRD to run");
   auto* bird =
       command.add_option("--bird", options.fleet.bird_share, "The share of routers on BIRD")

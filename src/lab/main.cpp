@@ -28,6 +28,8 @@ ExitCode run_command(const RunOptions& options, const ReportOptions& reporting) 
   const FleetChoice& fleet = options.fleet;
   if (fleet.bird_share < 1) require_program(fleet.kestreld, "name the daemon with --kestreld");
   if (fleet.bird_share > 0) require_program(fleet.bird, "install bird2, or use --bird-program");
+  if (fleet.other_share > 0) require_program(fleet.other_kestreld, "see --other-kestreld");
+  if (fleet.bird_share + fleet.other_share > 1) refuse("--bird and --other add up to more than 1");
   ExitCode code = failed;
   run(options, [&](const Record& record) { code = report(record, reporting); });
   return code;

@@ -42,6 +42,21 @@ def generated(folder: Path, options: str) -> Path:
     return folder
 
 
+def scenario_of(folder: Path, **files: str) -> Path:
+    for name, text in files.items():
+        (folder / name).write_text(text)
+    return folder
+
+
+def daemon_after(folder: Path, commands: str) -> Path:
+    """A kestreld that first runs shell commands, in which $2 is its configuration."""
+    daemon = folder / "wrapped-kestreld"
+    daemon.write_text(f'#!/bin/sh\n[ "$3" = --check ] || {{\n:\n{commands}\n}}\n'
+                      f'exec {BIN}/kestreld "$@"\n')
+    daemon.chmod(0o755)
+    return daemon
+
+
 def wait_for(condition: Callable[[], object]) -> None:
     deadline = time.monotonic() + 60
     while not condition():
@@ -120,17 +135,76 @@ def test_a_slow_and_long_link_takes_its_time(tmp_path: Path) -> None:
     # The daemon starts with the prefixes that it had before the crash.
     ('s/originate_file = "as64521.*/originate = ["198.51.100.0\\/24", "2001:db8:2100::\\/48"]/',
      "0 kill campus\n0 withdraw 64521 0 1\n0 start campus", "5", "stale route"),
-    ("s/hold_time = .*/hold_time = 600/", "0 cut-member 64522\n9 check", "2", "late withdrawal"),
+    # Only the hold timer notices a paused neighbor, whose kernel still answers.
+    ("s/hold_time = .*/hold_time = 600/", "0 pause shop\n9 check", "2", "late withdrawal"),
 ], ids=["leak", "stale", "late"])
 def test_a_daemon_that_breaks_a_promise_fails_the_run(
         tmp_path: Path, edit: str, events: str, promise: str, finding: str) -> None:
-    daemon = tmp_path / "misconfigured"
-    daemon.write_text(f'#!/bin/sh\nsed -i {shlex.quote(edit)} "$2"\nexec {BIN}/kestreld "$@"\n')
-    daemon.chmod(0o755)
+    daemon = daemon_after(tmp_path, f'sed -i {shlex.quote(edit)} "$2"')
     report = run(demo_with(tmp_path, events), "--kestreld", daemon, "--hold", 3, "--deadline", 5,
                  passes=False)
     assert report["promises"][promise] == "broken"
     assert finding in [entry["kind"] for entry in report["findings"]]
+
+
+def test_a_late_route_is_found_although_it_went_before_the_lab_could_look(tmp_path: Path) -> None:
+    daemon = daemon_after(tmp_path, "sed -i 's/hold_time = .*/hold_time = 15/' $2")
+    with subprocess.Popen([LAB, "run", demo_with(tmp_path, "0 pause shop"), "--json", "--hold", "3",
+                           "--kestreld", daemon, "--work-dir", tmp_path / "work"],
+                          stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as running:
+        assert running.stderr and any("pause shop" in line for line in running.stderr)
+        running.send_signal(signal.SIGSTOP)
+        try:
+            wait_for(lambda: all(routes_at(socket) == 10 for socket in tmp_path.glob("work/*.sock")
+                                 if socket.stem != "shop"))
+        finally:
+            running.send_signal(signal.SIGCONT)
+        report = json.loads(running.communicate()[0])
+    [finding] = report["findings"]
+    assert finding["kind"] == "late withdrawal" and "kept routes" in finding["examples"][0]
+    assert report["longest_search_s"] == 0
+
+
+def routes_at(socket: Path) -> int:
+    summary = subprocess.check_output(
+        [BIN / "kestrelctl", "--socket", socket, "--json", "show", "summary"])
+    return int(json.loads(summary)["routes"])
+
+
+def test_harm_is_the_time_without_a_route_that_exists_throughout(tmp_path: Path) -> None:
+    # `low` hears of the way around only once its withdrawal has reached `top`. `lone` has none.
+    scenario = scenario_of(
+        tmp_path, routers="origin 1\nlow 2\ntop 3\nlone 4\n",
+        sessions="low origin provider-of\ntop low provider-of\ntop origin peer\n"
+                 "top lone provider-of\n",
+        prefixes="10.0.0.0/24 1\n10.0.1.0/24 1\n10.0.2.0/24 1\n10.0.3.0/24 3\n",
+        events="0 cut-link low origin\n0 check\n1 reset-member 4\n3 restore-member 4\n")
+    _, cut, *unreachable = run(scenario, "--bfd", "--link-delay", 200)["events"]
+    assert cut["harm_routers"] == 4
+    assert 0.4 <= cut["longest_gap_s"] <= cut["clean_s"]
+    assert cut["harm_router_s"] == pytest.approx(0.75 * cut["longest_gap_s"], abs=0.001)
+    assert [event["harm_router_s"] for event in unreachable] == [0, 0]
+
+
+def test_two_builds_of_which_one_knows_no_route_groups(tmp_path: Path) -> None:
+    old = tmp_path / "old"
+    old.write_text(f'#!/bin/sh\ngrep route_groups "$2" && exit 1\nexec {BIN}/kestreld "$@"\n')
+    old.chmod(0o755)
+    report = run(demo_with(tmp_path, "0 reset-member 64500"), "--plain", "--equal-shares",
+                 "--other", 0.5, "--other-kestreld", old)
+    assert {make: used["daemons"] for make, used in report["makes"].items()} == {
+        "kestrel": 6, "other-kestrel": 5}
+    assert report["events"][1]["harm_routers"] == 6
+    assert ["route_groups = false" in (tmp_path / f"work/{name}.conf").read_text()
+            for name in ("north1", "north2")] == [True, False]
+
+
+def test_generated_partitions(tmp_path: Path) -> None:
+    scenario = generated(tmp_path, "--routers 20 --members 13 --prefixes 500 "
+                                   "--cut partition,brief-partition --heal-after 2.5")
+    _, *events = run(scenario, "--hold", 3)["events"]
+    assert [(event["event"].count(","), event["checked"]) for event in events] == [
+        (2, True), (0, True), (2, False), (0, True)]
 
 
 def test_real_packets_reach_every_member_but_the_cut_one(tmp_path: Path) -> None:
@@ -152,9 +226,7 @@ def test_real_packets_reach_every_member_but_the_cut_one(tmp_path: Path) -> None
 ], ids=["empty", "leftover", "loop"])
 def test_a_wrong_kernel_fails_the_run(tmp_path: Path, sabotage: str, events: str,
                                       findings: set[str]) -> None:
-    daemon = tmp_path / "sabotaged"
-    daemon.write_text(f'#!/bin/sh\n{sabotage}\nexec {BIN}/kestreld "$@"\n')
-    daemon.chmod(0o755)
+    daemon = daemon_after(tmp_path, sabotage)
     report = run(demo_with(tmp_path, events), "--forwarding", "--kestreld", daemon, "--deadline", 5,
                  passes=False)
     assert findings <= {entry["kind"] for entry in report["findings"]}
@@ -221,6 +293,17 @@ def test_three_hosts_and_their_merged_record(tmp_path: Path) -> None:
     report = json.loads(merged.stdout)
     assert [check["routers"] for check in report["checks"]] == [11, 10]
     assert report["bytes_between_hosts"] > 0
+
+    assert report["events"][1]["harm_routers"] == 10
+
+    for path in (tmp_path / "records").iterdir():  # as version 0.1.0 wrote them
+        record = json.loads(path.read_text())
+        del record["plain"], record["equal_shares"], record["last_resort_withdrawals"]
+        for episode in record["episodes"]:
+            del episode["harm"], episode["last_resort_withdrawals"], episode["false_suspicions"]
+        path.write_text(json.dumps(record))
+    older = json.loads(lab("merge", tmp_path / "records", "--json").stdout)
+    assert older["passed"] and older["events"][1]["harm_router_s"] is None
 
     next((tmp_path / "records").iterdir()).unlink()
     assert lab("merge", tmp_path / "records").returncode == 1

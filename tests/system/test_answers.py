@@ -1,7 +1,9 @@
 """What kestrelctl tells an operator: listings, explain, watch and wait."""
 
 import itertools
+import time
 
+import pytest
 from harness import tables, wire
 from harness.control import RawClient, failure
 from harness.kestrel import Kestrel
@@ -183,3 +185,25 @@ def test_excepted_prefixes_do_not_count_as_tracked_changes(network: Network) -> 
     assert kestrel.summary()["last_tracked_change_ns"] == before["last_change_ns"]
     friend.announce("200.0.0.0/8")
     wait_equal(lambda: kestrel.summary()["last_tracked_change_ns"] > before["last_change_ns"], True)
+
+
+def test_gaps_and_departures_are_tracked_once_asked_for(network: Network) -> None:
+    kestrel, _, _, carrier = border(network)
+    assert "before track changes" in failure(kestrel, "track", "gaps")
+    kestrel.ctl("track", "changes")
+    assert "must rise" in failure(kestrel, "track", "gaps", str(time.time_ns()), "1")
+    assert "not a Unix time" in failure(kestrel, "track", "departures", "noon")
+    routes = kestrel.summary()["routes"]
+
+    carrier.withdraw(B)
+    wait_equal(lambda: kestrel.summary()["routes"], routes - 1)
+    lost = kestrel.summary()["last_change_ns"]
+    carrier.announce(B)
+    wait_equal(lambda: kestrel.summary()["routes"], routes)
+
+    gap = pytest.approx((kestrel.summary()["last_change_ns"] - lost) / 1e9)
+    assert kestrel.query("track", "gaps") == [{"prefix_seconds": gap, "longest_s": gap}]
+    assert kestrel.query("track", "gaps") == [{"prefix_seconds": 0, "longest_s": 0}]
+    [departure] = kestrel.query("track", "departures", str(lost))
+    assert (departure["path"], departure["time_ns"]) == ([64503, 9], lost)
+    assert not kestrel.query("track", "departures", str(lost + 1))

@@ -150,6 +150,12 @@ Neighbor* Router::neighbor_at(Slot slot) const {
   return slot < by_slot_.size() ? by_slot_[slot] : nullptr;
 }
 
+PrefixId Router::reserve_id(const Prefix& prefix) {
+  const PrefixId id = parts_.rib.table.prefixes.find_or_insert(prefix);
+  parts_.rib.table.add_pages();
+  return id;
+}
+
 void Router::set_time(Instant now) {
   now_ = now;
   parts_.rib.exporter.set_time(now);

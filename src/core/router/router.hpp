@@ -71,6 +71,9 @@ class Router {
   void set_time(Instant now);
   void add_observer(NeighborObserver& observer) { parts_.observers.push_back(&observer); }
   void remove_observer(NeighborObserver& observer) { std::erase(parts_.observers, &observer); }
+  // Gives the prefix an id, even if nobody offers it, which an observer can then keep in use.
+  // `PrefixIndex::absent` if the table is full.
+  PrefixId reserve_id(const Prefix& prefix);
   void add_table_observer(TableObserver& observer) { parts_.rib.installer.add_observer(observer); }
   void remove_table_observer(TableObserver& observer) {
     parts_.rib.installer.remove_observer(observer);

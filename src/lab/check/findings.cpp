@@ -30,6 +30,8 @@ FlawMeaning meaning_of(Flaw flaw) {
       return {"wrong table after a restart", 5};
     case Flaw::healthy_reset:
       return {"session reset without cause", 0};
+    case Flaw::false_suspicion:
+      return {"link suspected without cause", 0};
     case Flaw::unchecked:
       break;
   }

@@ -7,7 +7,7 @@
 
 namespace kestrel::lab {
 
-// The ways in which a run can go wrong.
+// The ways in which a run can go wrong. Records hold their numbers, so new ones go last.
 enum class Flaw : std::uint8_t {
   loop,
   late_withdrawal,
@@ -23,6 +23,7 @@ enum class Flaw : std::uint8_t {
   wrong_after_restart,
   healthy_reset,
   unchecked,
+  false_suspicion,
 };
 
 struct FlawMeaning {

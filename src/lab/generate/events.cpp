@@ -77,6 +77,10 @@ class EventWriter {
   }
 
   void add_cut(Victim victim, std::uint32_t round) {
+    if (victim == Victim::partition || victim == Victim::brief_partition) {
+      add_partition(victim == Victim::brief_partition);
+      return;
+    }
     const std::uint32_t target = asn(choose(victim, round));
     if (victim == Victim::prefix) {
       for (const char* verb : {"withdraw", "announce"}) {
@@ -85,16 +89,39 @@ class EventWriter {
       }
       return;
     }
-    // The churn is already running when the cut comes.
-    const double lead = recipe_.churn_rate > 0 ? 1 : 0;
-    const double length = lead * (1 + recipe_.churn_seconds);
-    lines_.emplace(now_ + lead,
-                   fmt::format("{}-member {}", recipe_.reset ? "reset" : "cut", target));
-    add_churn(length);
-    add_check(length);
-    lines_.emplace(now_, fmt::format("restore-member {}", target));
+    add_outage(fmt::format("{}-member {}", recipe_.reset ? "reset" : "cut", target),
+               fmt::format("restore-member {}", target));
+  }
+
+  void add_partition(bool heals_unchecked) {
+    std::vector<std::uint32_t> side;
+    for (const MemberIndex member : members_) side.push_back(asn(member));
+    random_.shuffle(side);
+    side.resize(std::max<std::size_t>(1, side.size() * 3 / 13));
+    std::ranges::sort(side);
+    const std::string cut = fmt::format("partition {}", fmt::join(side, ","));
+    if (!heals_unchecked) {
+      add_outage(cut, "heal");
+      return;
+    }
+    const double heal = churn_lead() + recipe_.heal_after;
+    lines_.emplace(now_ + churn_lead(), cut);
+    lines_.emplace(now_ + heal, "heal");
+    add_churn(churn_length());
+    add_check(std::max(heal, churn_length()));
+  }
+
+  void add_outage(const std::string& cut, const std::string& restore) {
+    lines_.emplace(now_ + churn_lead(), cut);
+    add_churn(churn_length());
+    add_check(churn_length(), recipe_.brief ? "check-routes" : "check");
+    lines_.emplace(now_, restore);
     add_check(0);
   }
+
+  // The churn is already running when the cut comes.
+  [[nodiscard]] double churn_lead() const { return recipe_.churn_rate > 0 ? 1 : 0; }
+  [[nodiscard]] double churn_length() const { return churn_lead() * (1 + recipe_.churn_seconds); }
 
   // Overlapping faults, some shorter than a hold time. Some still last at the first check.
   void add_random_faults(std::uint32_t count) {
@@ -158,8 +185,8 @@ class EventWriter {
     lines_.emplace(start + length * 0.15, fmt::format("announce {} 0 {}", asn(member), size));
   }
 
-  void add_check(double after) {
-    lines_.emplace(now_ + after, "check");
+  void add_check(double after, const char* verb = "check") {
+    lines_.emplace(now_ + after, verb);
     now_ += after + 1;
   }
 

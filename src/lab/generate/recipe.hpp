@@ -11,10 +11,12 @@ enum class Shape : std::uint8_t { tiered, dense, chain };
 
 // What an event of the generated scenario hits.
 enum class Victim : std::uint8_t {
-  small,    // a member with up to 1% of the table
-  carrier,  // the member with the most prefixes among its customers
-  large,    // a member with 10% of the table
-  prefix,   // one prefix at the edge, which is withdrawn
+  small,            // a member with up to 1% of the table
+  carrier,          // the member with the most prefixes among its customers
+  large,            // a member with 10% of the table
+  prefix,           // one prefix at the edge, which is withdrawn
+  partition,        // 3 members in 13
+  brief_partition,  // the same, but healed while their hold timers expire
 };
 
 struct Recipe {
@@ -32,6 +34,8 @@ struct Recipe {
   std::vector<Victim> cuts{Victim::small};
   std::uint32_t rounds = 1;
   bool reset = false;
+  bool brief = false;
+  double heal_after = 8.5;  // of a hold time of 9 s, after which some sessions have ended
   std::uint32_t random_faults = 0;
   double churn_rate = 0;
   double churn_seconds = 12;

@@ -15,6 +15,7 @@ Json seconds(std::optional<double> value) {
 Json episodes(const Record& record) {
   Json list = Json::array();
   for (const Episode& episode : record.episodes) {
+    const Harm& harm = episode.harm;
     list.push_back(
         {{"event", episode.label},
          {"at_s", seconds(episode.started - record.began)},
@@ -26,7 +27,12 @@ Json episodes(const Record& record) {
          {"updates", episode.updates},
          {"updates_floor", episode.fewest_updates > 0 ? Json(episode.fewest_updates) : Json()},
          {"prefixes_sent", episode.prefixes_sent},
-         {"cpu_s", seconds(episode.cpu_seconds)}});
+         {"cpu_s", seconds(episode.cpu_seconds)},
+         {"harm_router_s", harm.routers > 0 ? seconds(harm.router_seconds) : Json()},
+         {"longest_gap_s", harm.routers > 0 ? seconds(harm.longest_gap) : Json()},
+         {"harm_routers", harm.routers},
+         {"last_resort_withdrawals", episode.last_resort_withdrawals},
+         {"false_suspicions", episode.false_suspicions}});
   }
   return list;
 }
@@ -44,8 +50,12 @@ std::string json_report(const Record& record) {
       {"hosts", record.hosts},
       {"hold_s", record.hold_seconds},
       {"bfd", record.bfd},
+      {"plain", record.plain},
+      {"equal_shares", record.equal_shares},
       {"cold_start_s", record.episodes.empty() ? Json() : seconds(record.episodes[0].clean())},
       {"healthy_resets", record.findings.count(Flaw::healthy_reset)},
+      {"false_suspicions", record.findings.count(Flaw::false_suspicion)},
+      {"last_resort_withdrawals", record.last_resort_withdrawals},
       {"updates", record.updates},
       {"cpu_s", seconds(record.cpu_seconds)},
       {"peak_memory_bytes", record.peak_memory()},

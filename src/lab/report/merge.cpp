@@ -19,6 +19,9 @@ void combine(Episode& whole, const Episode& part) {
   whole.updates += part.updates;
   whole.prefixes_sent += part.prefixes_sent;
   whole.cpu_seconds += part.cpu_seconds;
+  whole.harm += part.harm;
+  whole.last_resort_withdrawals += part.last_resort_withdrawals;
+  whole.false_suspicions += part.false_suspicions;
 }
 
 void combine(Check& whole, const Check& part) {
@@ -42,7 +45,8 @@ void combine_by_step(std::vector<T>& wholes, const std::vector<T>& parts) {
 
 void combine(Record& whole, const Record& part) {
   const auto identity = [](const Record& record) {
-    return std::tie(record.digest, record.hosts, record.began, record.hold_seconds, record.bfd);
+    return std::tie(record.digest, record.hosts, record.began, record.hold_seconds, record.bfd,
+                    record.plain, record.equal_shares);
   };
   if (identity(whole) != identity(part)) {
     refuse("the records of hosts {} and {} are from different runs", whole.host, part.host);
@@ -54,6 +58,7 @@ void combine(Record& whole, const Record& part) {
   whole.restarts += part.restarts;
   whole.updates += part.updates;
   whole.cpu_seconds += part.cpu_seconds;
+  whole.last_resort_withdrawals += part.last_resort_withdrawals;
   whole.longest_search = std::max(whole.longest_search, part.longest_search);
   whole.latest_keepalive_ms = std::max(whole.latest_keepalive_ms, part.latest_keepalive_ms);
   whole.bytes_between_hosts += part.bytes_between_hosts;

@@ -11,8 +11,10 @@ namespace kestrel::lab {
 // NOLINTBEGIN(misc-use-internal-linkage): the library finds these by argument-dependent look-up.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Findings::Entry, count, examples)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Findings, entries)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Harm, routers, router_seconds, longest_gap)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Episode, step, label, started, checked, finishes, detection,
-                                   updates, prefixes_sent, fewest_updates, cpu_seconds)
+                                   updates, prefixes_sent, fewest_updates, cpu_seconds, harm,
+                                   last_resort_withdrawals, false_suspicions)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Check, step, routers_expected, routers, routes, convergence,
                                    duration, probes, delivered, longest_outage)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Sample, at, updates, changes, memory)
@@ -21,8 +23,33 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Record, scenario, digest, routers, members, s
                                    checks_planned, hold_seconds, bfd, hosts, host, began, launched,
                                    episodes, checks, findings, sessions_lost, restarts, updates,
                                    cpu_seconds, latest_keepalive_ms, longest_search,
-                                   bytes_between_hosts, usage, timelines)
+                                   bytes_between_hosts, usage, timelines, plain, equal_shares,
+                                   last_resort_withdrawals)
 // NOLINTEND(misc-use-internal-linkage)
+
+namespace {
+
+// Version 0.1.0 wrote none of these.
+nlohmann::json with_later_fields(nlohmann::json record) {
+  record.emplace("plain", false);
+  record.emplace("equal_shares", false);
+  record.emplace("last_resort_withdrawals", 0);
+  for (auto& episode : record.at("episodes")) {
+    episode.emplace("harm", Harm{});
+    episode.emplace("last_resort_withdrawals", 0);
+    episode.emplace("false_suspicions", 0);
+  }
+  return record;
+}
+
+}  // namespace
+
+Harm& Harm::operator+=(const Harm& more) {
+  routers += more.routers;
+  router_seconds += more.router_seconds;
+  longest_gap = std::max(longest_gap, more.longest_gap);
+  return *this;
+}
 
 double Episode::clean() const { return finishes.empty() ? 0 : std::ranges::max(finishes); }
 
@@ -39,7 +66,7 @@ void save_record(const Record& record, const std::filesystem::path& file) {
 
 Record load_record(const std::filesystem::path& file) {
   try {
-    return nlohmann::json::parse(read_file(file)).get<Record>();
+    return with_later_fields(nlohmann::json::parse(read_file(file))).get<Record>();
   } catch (const nlohmann::json::exception& error) {
     refuse("{} is not a record of a run: {}", file.string(), error.what());
   }

@@ -11,6 +11,15 @@
 
 namespace kestrel::lab {
 
+// The time for which routers had no route to prefixes that they reached before and after.
+struct Harm {
+  std::size_t routers = 0;    // that could tell
+  double router_seconds = 0;  // one is a whole table missing from one router for a second
+  double longest_gap = 0;
+
+  Harm& operator+=(const Harm& more);
+};
+
 // The cold start, or an event and what followed it up to the next check or fault.
 struct Episode {
   std::size_t step = 0;  // the same on every host; 0 for the cold start
@@ -19,11 +28,14 @@ struct Episode {
   bool checked = false;  // false if another fault came first
   // For each router that changed a route, the seconds until its last change.
   std::vector<float> finishes;
-  double detection = -1;  // seconds until the last lost session was dropped; negative if none was
+  double detection = -1;  // seconds until the last lost link was out of use; negative if none was
   std::uint64_t updates = 0;
   std::uint64_t prefixes_sent = 0;
   std::uint64_t fewest_updates = 0;  // for the withdrawal of one prefix, the floor; else 0
   double cpu_seconds = 0;
+  Harm harm;
+  std::uint64_t last_resort_withdrawals = 0;
+  std::uint64_t false_suspicions = 0;
 
   [[nodiscard]] double clean() const;
 };
@@ -64,6 +76,8 @@ struct Record {
   std::size_t checks_planned = 0;
   unsigned hold_seconds = 0;
   bool bfd = false;
+  bool plain = false;
+  bool equal_shares = false;
   std::size_t hosts = 1;
   std::size_t host = 0;
   UnixTime began = 0;     // the exchange
@@ -77,6 +91,7 @@ struct Record {
   double longest_search = 0;  // for late routes, in seconds past promise 2's deadline
 
   std::uint64_t updates = 0;
+  std::uint64_t last_resort_withdrawals = 0;
   double cpu_seconds = 0;  // without what reading the tables took
   double latest_keepalive_ms = 0;
   std::uint64_t bytes_between_hosts = 0;

@@ -11,6 +11,8 @@ std::string format_seconds(std::optional<double> seconds) {
   return seconds ? fmt::format("{:.3f}", *seconds) : "-";
 }
 
+bool has_kestrels(const Record& record) { return record.usage.size() > record.usage.count("bird"); }
+
 std::string_view outcome_of(const Record& record, int promise) {
   for (const auto& [flaw, entry] : record.findings.entries) {
     if (meaning_of(flaw).promise == promise) return "broken";
@@ -52,8 +54,8 @@ std::array<Verdict, 5> verdicts(const Record& record) {
 }
 
 Table episode_table(const Record& record) {
-  Table table{
-      {"event", "at, s", "clean, s", "detection", "repair", "routers", "updates", "CPU, s", ""}};
+  Table table{{"event", "at, s", "clean, s", "detection", "repair", "harm", "longest gap",
+               "routers", "updates", "CPU, s", ""}};
   for (const Episode& episode : record.episodes) {
     std::string remark = episode.checked ? "" : "until the next fault";
     if (episode.fewest_updates > 0 && !record.usage.contains("bird")) {
@@ -62,10 +64,18 @@ Table episode_table(const Record& record) {
           static_cast<double>(episode.updates) / static_cast<double>(episode.fewest_updates),
           format_count(episode.fewest_updates));
     }
+    if (episode.last_resort_withdrawals > 0) {
+      remark += fmt::format("{}{} withdrawals of last resort", remark.empty() ? "" : "; ",
+                            format_count(episode.last_resort_withdrawals));
+    }
+    const auto if_measured = [&](double seconds) {
+      return format_seconds(episode.harm.routers > 0 ? std::optional{seconds} : std::nullopt);
+    };
     table.push_back({episode.label, fmt::format("{:.1f}", episode.started - record.began),
                      format_seconds(episode.clean()), format_seconds(detection_of(episode)),
-                     format_seconds(repair_of(episode)), format_count(episode.finishes.size()),
-                     record.usage.contains("kestrel") ? format_count(episode.updates) : "-",
+                     format_seconds(repair_of(episode)), if_measured(episode.harm.router_seconds),
+                     if_measured(episode.harm.longest_gap), format_count(episode.finishes.size()),
+                     has_kestrels(record) ? format_count(episode.updates) : "-",
                      fmt::format("{:.1f}", episode.cpu_seconds), remark});
   }
   return table;
@@ -78,6 +88,8 @@ Table figure_table(const Record& record) {
       {"routes checked",
        fmt::format("{} in {} checks", format_count(routes), record.checks.size())},
       {"sessions reset without cause", format_count(record.findings.count(Flaw::healthy_reset))},
+      {"links suspected without cause", format_count(record.findings.count(Flaw::false_suspicion))},
+      {"withdrawals of last resort", format_count(record.last_resort_withdrawals)},
       {"CPU", fmt::format("{:.1f} s", record.cpu_seconds)}};
   if (record.longest_search > 0) {
     table.push_back(
@@ -85,7 +97,7 @@ Table figure_table(const Record& record) {
          fmt::format("may miss one that was under {:.1f} s late", record.longest_search)});
   }
   add_forwarding_figures(record, table);
-  if (record.usage.contains("kestrel")) {
+  if (has_kestrels(record)) {
     table.push_back({"updates sent by kestrel", format_count(record.updates)});
     table.push_back({"latest keepalive", fmt::format("{:.0f} ms", record.latest_keepalive_ms)});
   }
@@ -103,10 +115,11 @@ Table figure_table(const Record& record) {
 }
 
 std::string describe_exchange(const Record& record) {
-  return fmt::format("{} routers in {} members, {} sessions, {} prefixes; hold time {} s{}{}",
+  return fmt::format("{} routers in {} members, {} sessions, {} prefixes; hold time {} s{}{}{}",
                      format_count(record.routers), format_count(record.members),
                      format_count(record.sessions), format_count(record.prefixes),
                      record.hold_seconds, record.bfd ? ", BFD" : "",
+                     record.plain ? ", plain BGP" : "",
                      record.hosts > 1 ? fmt::format("; {} hosts", record.hosts) : "");
 }
 

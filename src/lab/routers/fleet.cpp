@@ -14,9 +14,10 @@
 namespace kestrel::lab {
 namespace {
 
-// Spreads BIRD evenly through the list, so that members mix the makes.
-bool runs_bird(RouterIndex router, double share) {
-  return std::floor((router + 1) * share) > std::floor(router * share);
+// Spreads a make evenly through a list, so that members mix the makes.
+bool is_in_share(std::size_t position, double share) {
+  const auto before = static_cast<double>(position);
+  return std::floor((before + 1) * share) > std::floor(before * share);
 }
 
 // In a crowd, equal shares of the processors starve the hubs, which have ten times the work and
@@ -40,14 +41,24 @@ std::uint64_t available_memory() {
 Fleet::Fleet(const Setup& setup, const Conditions& conditions, const FleetChoice& choice)
     : setup_{setup},
       conditions_{conditions},
-      kestrel_{make_kestrel(setup, choice.kestreld)},
+      host_{choice.host},
+      has_equal_shares_{choice.equal_shares},
+      kestrel_{choice.bird_share < 1 ? make_kestrel(setup, choice.kestreld, "kestrel") : nullptr},
+      other_kestrel_{choice.other_share > 0
+                         ? make_kestrel(setup, choice.other_kestreld, "other-kestrel")
+                         : nullptr},
       bird_{choice.bird_share > 0 ? make_bird(setup, choice.bird) : nullptr},
       makes_(setup.scenario.routers.size()),
       processes_(makes_.size()) {
+  std::size_t kestrels = 0;
   for (RouterIndex router = 0; router < makes_.size(); ++router) {
-    if (conditions.host_of(router) != choice.host) continue;
-    routers_.push_back(router);
-    makes_[router] = runs_bird(router, choice.bird_share) ? bird_.get() : kestrel_.get();
+    if (has(router)) routers_.push_back(router);
+    if (is_in_share(router, choice.bird_share)) {
+      makes_[router] = bird_.get();
+    } else {
+      const bool is_other = is_in_share(kestrels++, choice.other_share / (1 - choice.bird_share));
+      makes_[router] = is_other ? other_kestrel_.get() : kestrel_.get();
+    }
   }
   require_memory();
   for (const RouterIndex router : routers_) {
@@ -115,7 +126,7 @@ void Fleet::launch_stopped() {
 void Fleet::start(RouterIndex router) {
   processes_[router].emplace(make(router).command(router), setup_.file(router, ".log"),
                              setup_.network.namespace_of(router));
-  if (routers_.size() < crowd) return;
+  if (has_equal_shares_ || routers_.size() < crowd) return;
   processes_[router]->lower_priority(niceness_for(setup_.scenario.routers[router].links.size()));
 }
 
@@ -127,7 +138,7 @@ void Fleet::kill(RouterIndex router) {
 void Fleet::write_originations(MemberIndex member) {
   const Scenario& scenario = setup_.scenario;
   const auto& originations = scenario.members[member].originations;
-  for (const Make* make : {kestrel_.get(), bird_.get()}) {
+  for (const Make* make : {kestrel_.get(), other_kestrel_.get(), bird_.get()}) {
     const auto lines = origination_lines_.find({member, make});
     if (lines == origination_lines_.end()) continue;
     PerFamily<std::string> text;

@@ -14,6 +14,9 @@ struct FleetChoice {
   std::filesystem::path kestreld;
   std::filesystem::path bird;
   double bird_share = 0;
+  std::filesystem::path other_kestreld;
+  double other_share = 0;
+  bool equal_shares = false;  // of the processors
 };
 
 // The daemons of this host, and their files.
@@ -30,7 +33,8 @@ class Fleet {
   [[nodiscard]] const std::vector<RouterIndex>& routers() const { return routers_; }
   // Those of them that should answer.
   [[nodiscard]] std::vector<RouterIndex> present() const;
-  [[nodiscard]] bool has(RouterIndex router) const { return makes_[router] != nullptr; }
+  [[nodiscard]] bool has(RouterIndex router) const { return conditions_.host_of(router) == host_; }
+  // Also of a router on another host.
   [[nodiscard]] const Make& make(RouterIndex router) const { return *makes_[router]; }
   [[nodiscard]] const std::optional<Process>& process(RouterIndex router) const {
     return processes_[router];
@@ -54,7 +58,10 @@ class Fleet {
 
   const Setup& setup_;
   const Conditions& conditions_;
+  HostIndex host_;
+  bool has_equal_shares_;
   std::unique_ptr<Make> kestrel_;
+  std::unique_ptr<Make> other_kestrel_;
   std::unique_ptr<Make> bird_;
   std::vector<RouterIndex> routers_;
   std::vector<const Make*> makes_;

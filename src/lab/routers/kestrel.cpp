@@ -2,6 +2,7 @@
 #include <set>
 
 #include "lab/routers/make.hpp"
+#include "lab/routers/process.hpp"
 #include "lab/support/refusal.hpp"
 #include "lab/support/text.hpp"
 
@@ -64,6 +65,21 @@ UnixTime time_of(const json& nanoseconds) {
   return nanoseconds.is_number() ? nanoseconds.get<double>() / 1e9 : 0;
 }
 
+std::string in_nanoseconds(UnixTime time) { return fmt::format("{:.0f}", time * 1e9); }
+
+std::string text_of(const json& text) { return text.is_string() ? text.get<std::string>() : ""; }
+
+// Version 0.1.0 is the baseline of benchmarks. It has no route groups, suspect links or history of
+// changes, and shows itself by refusing the key of the first.
+bool is_first_version(const std::filesystem::path& program, const std::filesystem::path& stem) {
+  const std::string config = stem.string() + ".probe";
+  const std::string output = config + "-output";
+  write_file(config, "[router]\nasn = 1\nid = \"10.0.0.1\"\nroute_groups = false\n");
+  write_file(output, "");
+  Process{{program, "--config", config, "--check"}, output}.wait();
+  return read_file(output).contains("route_groups");
+}
+
 std::size_t read_dump(Bytes dump, std::vector<Asn>& path, const RouteSink& sink) {
   constexpr std::size_t header_size = 12;
   Bytes rest = dump;
@@ -86,18 +102,23 @@ std::size_t read_dump(Bytes dump, std::vector<Asn>& path, const RouteSink& sink)
 
 class Kestrel : public Make {
  public:
-  Kestrel(const Setup& setup, std::filesystem::path program)
-      : setup_{setup}, routers_{setup.scenario.routers}, program_{std::move(program)} {
-    if (setup.churning.empty()) return;
+  Kestrel(const Setup& setup, std::filesystem::path program, std::string name)
+      : setup_{setup},
+        routers_{setup.scenario.routers},
+        program_{std::move(program)},
+        name_{std::move(name)},
+        is_first_version_{is_first_version(program_, setup.folder / name_)} {
     std::vector<std::string> words{"track", "changes", "--except"};
     for (const Prefix& prefix : setup.churning) words.push_back(to_string(prefix));
     tracking_ = query(words, [](std::string_view output) { return output.size(); });
   }
 
-  [[nodiscard]] std::string name() const override { return "kestrel"; }
+  [[nodiscard]] std::string name() const override { return name_; }
   [[nodiscard]] std::uint64_t least_memory() const override {
     return 500'000 + 8 * setup_.scenario.prefixes.size();
   }
+  [[nodiscard]] bool runs_bfd_unasked() const override { return !is_first_version_; }
+  [[nodiscard]] bool keeps_history() const override { return !is_first_version_; }
 
   [[nodiscard]] std::string config(RouterIndex router,
                                    const std::string& originations) const override {
@@ -113,9 +134,10 @@ class Kestrel : public Make {
         "originate_file = \"{}\"\n",
         std::to_underlying(routers_[router].asn), to_string(router_id(router)), json(listen).dump(),
         routers_[router].name, setup_.hold_seconds, originations);
-    if (const auto port = setup_.network.bfd_port(router); setup_.bfd && port != 0) {
+    if (const auto port = setup_.network.bfd_port(router); port != 0) {
       text += fmt::format("bfd_port = {}\n", port);
     }
+    if (setup_.plain && !is_first_version_) text += "route_groups = false\n";
     return text + neighbors + (setup_.network.forwards() ? "\n[fib]\n" : "");
   }
 
@@ -135,28 +157,25 @@ class Kestrel : public Make {
 
   [[nodiscard]] Query status_query(Status& status) const override {
     return query({"show", "summary"}, json_lines([&status](const json& summary) {
-                   status = {.routes = summary.at("routes").get<std::uint64_t>(),
-                             .changes = summary.at("changes"),
-                             .updates_sent = summary.at("updates_sent"),
-                             .prefixes_sent = summary.at("prefixes_sent"),
-                             .established = summary.at("established"),
-                             .settled = summary.at("settled"),
-                             .latest_keepalive_ms = summary.at("latest_keepalive_ms"),
-                             .last_change = time_of(summary.at("last_change_ns")),
-                             .last_tracked_change = time_of(summary.at("last_tracked_change_ns"))};
+                   status = {
+                       .routes = summary.at("routes").get<std::uint64_t>(),
+                       .changes = summary.at("changes"),
+                       .updates_sent = summary.at("updates_sent"),
+                       .prefixes_sent = summary.at("prefixes_sent"),
+                       .established = summary.at("established"),
+                       .suspect = summary.value("suspect_links", 0UZ),
+                       .last_resort_withdrawals = summary.value("last_resort_withdrawals", 0UZ),
+                       .settled = summary.at("settled"),
+                       .latest_keepalive_ms = summary.at("latest_keepalive_ms"),
+                       .last_change = time_of(summary.at("last_change_ns")),
+                       .last_tracked_change = time_of(summary.at("last_tracked_change_ns"))};
                  }));
   }
 
   [[nodiscard]] std::vector<SessionStatus> read_sessions(RouterIndex router) const override {
     std::map<std::string, SessionStatus> by_name;
     ask(router, query({"show", "neighbors"}, json_lines([&](const json& neighbor) {
-                        const json& error = neighbor.at("last_error");
-                        by_name[neighbor.at("name")] = {
-                            .established = neighbor.at("state") == "established",
-                            .lacks_bfd = setup_.bfd && neighbor.value("bfd", json("up")) != "up",
-                            .established_count = neighbor.at("established_count"),
-                            .last_down = time_of(neighbor.at("last_down_ns")),
-                            .last_error = error.is_string() ? error.get<std::string>() : ""};
+                        by_name[neighbor.at("name")] = session_status(neighbor);
                       })));
     std::vector<SessionStatus> sessions;
     for (const Link& link : routers_[router].links) {
@@ -172,7 +191,45 @@ class Kestrel : public Make {
         }));
   }
 
+  [[nodiscard]] std::vector<Gaps> take_gaps(RouterIndex router,
+                                            const std::vector<UnixTime>& borders) const override {
+    std::vector<std::string> words{"track", "gaps"};
+    std::ranges::transform(borders, std::back_inserter(words), in_nanoseconds);
+    std::vector<Gaps> spans;
+    ask(router, query(words, json_lines([&](const json& span) {
+                        spans.push_back({span.at("prefix_seconds"), span.at("longest_s")});
+                      })));
+    return spans;
+  }
+
+  [[nodiscard]] std::vector<Departure> read_departures(RouterIndex router,
+                                                       UnixTime since) const override {
+    std::vector<Departure> departures;
+    const auto add = [&](const json& departure) {
+      const auto id = Address::parse(text_of(departure.at("id")));
+      if (!id) refuse("kestreld listed {:?}", departure.dump());
+      departures.push_back({RouterId{boost::endian::load_big_u32(id->bytes().data())},
+                            departure.at("path"), time_of(departure.at("time_ns"))});
+    };
+    ask(router, query({"track", "departures", in_nanoseconds(since)}, json_lines(add)));
+    return departures;
+  }
+
  private:
+  [[nodiscard]] SessionStatus session_status(const json& neighbor) const {
+    const json& bfd = neighbor.at("bfd");
+    const bool established = neighbor.at("state") == "established";
+    return {.established = established,
+            .suspect = established && neighbor.value("suspect", false),
+            .lacks_bfd = bfd.is_null() ? setup_.bfd : bfd != "up",
+            .established_count = neighbor.at("established_count"),
+            .suspicions = neighbor.value("suspicions", 0UZ),
+            .last_down = time_of(neighbor.at("last_down_ns")),
+            .last_suspect = time_of(neighbor.value("last_suspect_ns", json{})),
+            .last_error = text_of(neighbor.at("last_error")),
+            .suspect_reason = text_of(neighbor.value("suspect_reason", json{}))};
+  }
+
   void ask(RouterIndex router, Query question) const {
     Call{setup_.file(router, ".sock"), std::move(question)}.finish();
   }
@@ -188,7 +245,7 @@ class Kestrel : public Make {
       text += fmt::format("relationship = \"{}\"\n", to_string(link.relationship));
     }
     if (setup_.bfd) text += "bfd = true\n";
-    if (setup_.bfd && wire.neighbor_bfd_port != 0) {
+    if (wire.neighbor_bfd_port != 0) {
       text += fmt::format("bfd_port = {}\n", wire.neighbor_bfd_port);
     }
     return text;
@@ -197,13 +254,16 @@ class Kestrel : public Make {
   const Setup& setup_;
   const std::vector<Router>& routers_;
   std::filesystem::path program_;
+  std::string name_;
+  bool is_first_version_;
   std::optional<Query> tracking_;
 };
 
 }  // namespace
 
-std::unique_ptr<Make> make_kestrel(const Setup& setup, std::filesystem::path program) {
-  return std::make_unique<Kestrel>(setup, std::move(program));
+std::unique_ptr<Make> make_kestrel(const Setup& setup, std::filesystem::path program,
+                                   std::string name) {
+  return std::make_unique<Kestrel>(setup, std::move(program), std::move(name));
 }
 
 }  // namespace kestrel::lab

@@ -16,6 +16,7 @@ struct Setup {
   std::filesystem::path folder;
   unsigned hold_seconds = 9;
   bool bfd = false;
+  bool plain = false;
   std::vector<Prefix> churning;  // left out of the tracked changes
 
   [[nodiscard]] std::filesystem::path file(RouterIndex router, std::string_view ending) const {
@@ -29,6 +30,8 @@ struct Status {
   std::uint64_t updates_sent = 0;
   std::uint64_t prefixes_sent = 0;
   std::size_t established = 0;
+  std::size_t suspect = 0;  // of those
+  std::uint64_t last_resort_withdrawals = 0;
   bool settled = true;
   double latest_keepalive_ms = 0;
   UnixTime last_change = 0;
@@ -39,10 +42,27 @@ struct Status {
 
 struct SessionStatus {
   bool established = false;
-  bool lacks_bfd = false;  // it is configured, but not up
+  bool suspect = false;
+  bool lacks_bfd = false;  // it is wanted, but not up
   std::uint64_t established_count = 0;
+  std::uint64_t suspicions = 0;
   UnixTime last_down = 0;
+  UnixTime last_suspect = 0;
   std::string last_error;
+  std::string suspect_reason;
+};
+
+// The times without a route of the prefixes that had one at both ends of a span of time.
+struct Gaps {
+  double prefix_seconds = 0;
+  double longest = 0;
+};
+
+// The last time that a route from `neighbor` left a table, of those whose path starts so.
+struct Departure {
+  RouterId neighbor{};
+  std::vector<Asn> path;  // its first two different ASNs
+  UnixTime at = 0;
 };
 
 // How to configure, start and question one make of daemon.
@@ -58,6 +78,7 @@ class Make {
   [[nodiscard]] virtual std::string name() const = 0;
   // The least memory that one daemon can be expected to need.
   [[nodiscard]] virtual std::uint64_t least_memory() const = 0;
+  [[nodiscard]] virtual bool runs_bfd_unasked() const { return false; }
 
   // `originations` is the name of a file in the same folder, which the member's routers share.
   [[nodiscard]] virtual std::string config(RouterIndex router,
@@ -66,17 +87,30 @@ class Make {
   [[nodiscard]] virtual std::string originations_file(PerFamily<std::string> lines) const = 0;
   [[nodiscard]] virtual std::vector<std::string> command(RouterIndex router) const = 0;
 
-  // What a started daemon must be told, to leave the churning prefixes untracked.
+  // What a started daemon must be told, to track all but the churning prefixes.
   [[nodiscard]] virtual std::optional<Query> tracking_query() const = 0;
   [[nodiscard]] virtual Query status_query(Status& status) const = 0;
 
-  // These two wait for the answer, and may run on any thread.
+  // These wait for the answer, and may run on any thread.
   // One status for each of the router's links, in order.
   [[nodiscard]] virtual std::vector<SessionStatus> read_sessions(RouterIndex router) const = 0;
   virtual void read_table(RouterIndex router, const RouteSink& sink) const = 0;
+
+  // Whether it can answer the next two, which also wait.
+  [[nodiscard]] virtual bool keeps_history() const { return false; }
+  // For each of the spans into which `borders` cut the time since the last call.
+  [[nodiscard]] virtual std::vector<Gaps> take_gaps(
+      RouterIndex /*router*/, const std::vector<UnixTime>& /*borders*/) const {
+    return {};
+  }
+  [[nodiscard]] virtual std::vector<Departure> read_departures(RouterIndex /*router*/,
+                                                               UnixTime /*since*/) const {
+    return {};
+  }
 };
 
-std::unique_ptr<Make> make_kestrel(const Setup& setup, std::filesystem::path program);
+std::unique_ptr<Make> make_kestrel(const Setup& setup, std::filesystem::path program,
+                                   std::string name);
 std::unique_ptr<Make> make_bird(const Setup& setup, std::filesystem::path program);
 
 }  // namespace kestrel::lab

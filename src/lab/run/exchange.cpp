@@ -1,5 +1,6 @@
 #include "lab/run/exchange.hpp"
 
+#include <atomic>
 #include <csignal>
 #include <future>
 
@@ -40,7 +41,8 @@ Exchange::Exchange(const Scenario& scenario, const RunOptions& options,
                    const std::filesystem::path& folder, std::vector<Prefix> churning)
     : conditions_{scenario, std::max<std::size_t>(1, options.hosts.size())},
       network_{make_network(conditions_, options, folder)},
-      setup_{scenario, *network_, folder, options.hold_seconds, options.bfd, std::move(churning)},
+      setup_{scenario,      *network_,          folder, options.hold_seconds, options.bfd,
+             options.plain, std::move(churning)},
       fleet_{setup_, conditions_, options.fleet},
       monitor_{loop_, fleet_},
       meter_{loop_, fleet_, monitor_},
@@ -156,10 +158,15 @@ void Exchange::refresh(double patience_seconds) {
 
 void Exchange::inspect(const std::vector<RouterIndex>& routers,
                        const std::function<void(RouterIndex)>& inspect, unsigned at_once) {
-  const double before = fleet_.cpu_seconds();
-  meanwhile(
-      [&] { parallel_for(routers.size(), [&](std::size_t i) { inspect(routers[i]); }, at_once); });
-  inspection_cpu_ += fleet_.cpu_seconds() - before;
+  std::atomic<double> used = 0;
+  const auto inspect_one = [&](std::size_t i) {
+    const Process& daemon = *fleet_.process(routers[i]);
+    const double before = daemon.cpu_seconds();
+    inspect(routers[i]);
+    used += std::max(0.0, daemon.cpu_seconds() - before);
+  };
+  meanwhile([&] { parallel_for(routers.size(), inspect_one, at_once); });
+  inspection_cpu_ += used;
 }
 
 void Exchange::meanwhile(const std::function<void()>& task) {

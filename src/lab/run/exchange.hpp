@@ -33,7 +33,7 @@ class Exchange {
   // Waits a while for a new status of every present router.
   void refresh(double patience_seconds);
   // Runs `inspect` for each router on other threads, and keeps observing meanwhile. The CPU time
-  // that the daemons use in answering is not counted.
+  // that a daemon uses while it is asked is not counted.
   void inspect(const std::vector<RouterIndex>& routers,
                const std::function<void(RouterIndex)>& inspect, unsigned at_once = usable_cores());
   void meanwhile(const std::function<void()>& task);

@@ -108,6 +108,8 @@ void Monitor::accept_status(Daemon& daemon) {
   totals_.changes += growth(before.changes, now.changes);
   totals_.updates_sent += growth(before.updates_sent, now.updates_sent);
   totals_.prefixes_sent += growth(before.prefixes_sent, now.prefixes_sent);
+  totals_.last_resort_withdrawals +=
+      growth(before.last_resort_withdrawals, now.last_resort_withdrawals);
   if (!daemon.was_absent) {
     totals_.latest_keepalive_ms = std::max(totals_.latest_keepalive_ms, now.latest_keepalive_ms);
   }

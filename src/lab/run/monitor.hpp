@@ -21,6 +21,7 @@ class Monitor {
     std::uint64_t changes = 0;
     std::uint64_t updates_sent = 0;
     std::uint64_t prefixes_sent = 0;
+    std::uint64_t last_resort_withdrawals = 0;
     double latest_keepalive_ms = 0;
   };
 

@@ -14,6 +14,7 @@ struct RunOptions {
   FleetChoice fleet;
   unsigned hold_seconds = 9;
   bool bfd = false;
+  bool plain = false;
   bool forwarding = false;
   double link_delay_ms = 0;
   double deadline = 60;  // for convergence

@@ -1,6 +1,7 @@
 #include "lab/run/player.hpp"
 
 #include "lab/report/report.hpp"
+#include "lab/run/harm.hpp"
 #include "lab/support/refusal.hpp"
 
 namespace kestrel::lab {
@@ -19,9 +20,11 @@ Record blank_record(const Scenario& scenario, const RunOptions& options) {
           .sessions = scenario.sessions.size(),
           .prefixes = scenario.prefixes.size(),
           .checks_planned = 1 + static_cast<std::size_t>(
-                                    std::ranges::count(scenario.events, Verb::check, &Event::verb)),
+                                    std::ranges::count_if(scenario.events, &Event::is_check)),
           .hold_seconds = options.hold_seconds,
           .bfd = options.bfd,
+          .plain = options.plain,
+          .equal_shares = options.fleet.equal_shares,
           .hosts = std::max<std::size_t>(1, options.hosts.size()),
           .host = options.fleet.host,
           .launched = unix_now()};
@@ -47,7 +50,8 @@ Record Player::play() {
       play(step);
       continue;
     }
-    check(step.number, zero_ + step.at(), options_.check_window);
+    check(step.number, zero_ + step.at(), options_.check_window,
+          step.events[0].verb == Verb::check);
     zero_ = options_.by_the_clock() ? zero_ + options_.check_window : unix_now() - step.at();
   }
   update_record();
@@ -63,7 +67,7 @@ std::span<const Step> Player::start() {
   stopwatch_.open(0, "cold start", false);
   stopwatch_.started(record_.began, {});
   exchange_.start();
-  check(0, record_.began, options_.start_window);
+  check(0, record_.began, options_.start_window, true);
   exchange_.meanwhile([&] { exchange_.meter().measure_settled(); });
   exchange_.monitor().start_tracking();
   exchange_.refresh(late_seconds);
@@ -119,8 +123,8 @@ void Player::play(const Step& step) {
   record_.sessions_lost += effect.lost.size();
 }
 
-void Player::check(std::size_t step, UnixTime begins, double window) {
-  Verification verification{exchange_, last_event_};
+void Player::check(std::size_t step, UnixTime begins, double window, bool awaits_expiry) {
+  Verification verification{exchange_, last_event_, awaits_expiry};
   verification_ = &verification;
   if (options_.by_the_clock()) {
     converge_by_the_clock(verification, begins, begins + window);
@@ -169,18 +173,24 @@ void Player::conclude(const Verification& verification, std::size_t step) {
   Check& check = record_.checks.emplace_back(verification.summary());
   check.step = step;
   Findings findings = verification.findings(std::exchange(restarted_, {}));
-  if (findings.empty()) withdrawals_.all_is_right();
+  if (findings.empty()) findings = withdrawals_.all_is_right(verification.awaits_expiry());
   // A slow link moves the deadline, since the changes may not fit through it in the time.
   if (check.convergence > options_.deadline && exchange_.conditions().rate_limits().empty()) {
     findings.note(Flaw::slow_convergence, fmt::format("check {} took {:.1f} s to converge",
                                                       record_.checks.size(), check.convergence));
   }
-  findings.merge(audit_.review(verification.sessions()));
+  const bool was_timed = stopwatch_.is_open();
+  if (was_timed) record_.episodes.push_back(stopwatch_.close_at_check(verification.sessions()));
+  const auto episodes = std::span{record_.episodes}.subspan(
+      std::exchange(episodes_checked_, record_.episodes.size()));
+  const SessionAudit::Review review = audit_.review(verification.sessions());
+  findings.merge(review.findings);
+  count_false_suspicions(review.false_suspicions, episodes);
+  if (step != 0) measure_harm(exchange_, episodes);
   record_.findings.merge(findings);
 
   std::string text = findings.empty() ? "all right" : "WRONG";
-  if (stopwatch_.is_open()) {
-    record_.episodes.push_back(stopwatch_.close_at_check(verification.sessions()));
+  if (was_timed) {
     text += fmt::format(", clean {:.3f} s after {}", record_.episodes.back().clean(),
                         record_.episodes.back().label);
   }
@@ -210,6 +220,7 @@ void Player::wait_until(UnixTime time) {
 
 void Player::update_record() {
   record_.updates = exchange_.monitor().totals().updates_sent;
+  record_.last_resort_withdrawals = exchange_.monitor().totals().last_resort_withdrawals;
   record_.latest_keepalive_ms = exchange_.monitor().totals().latest_keepalive_ms;
   record_.longest_search = withdrawals_.longest_search();
   record_.cpu_seconds = exchange_.cpu_seconds();

@@ -18,7 +18,7 @@ class Player {
   std::span<const Step> start();
   std::span<const Step> join_late();
   void play(const Step& step);
-  void check(std::size_t step, UnixTime begins, double window);
+  void check(std::size_t step, UnixTime begins, double window, bool awaits_expiry);
   void converge(Verification& verification);
   void converge_by_the_clock(Verification& verification, UnixTime begins, UnixTime ends);
   void conclude(const Verification& verification, std::size_t step);
@@ -37,6 +37,7 @@ class Player {
   Record record_;
   std::set<RouterIndex> restarted_;  // since the last check
   UnixTime zero_ = 0;                // what the events' times count from; each check moves it
+  std::size_t episodes_checked_ = 0;
   UnixTime last_event_ = 0;
   UnixTime last_said_ = 0;
   std::uint64_t changes_said_ = 0;

@@ -25,13 +25,21 @@ SessionAudit::SessionAudit(const Exchange& exchange, unsigned hold_seconds)
 
 void SessionAudit::note(const Step& step, const Effect& effect) {
   const UnixTime until = unix_now() + hold_seconds_ + 1;
+  for (const RouterIndex router : effect.restarted) {
+    for (const Link& link : scenario_.routers[router].links)
+      suspicions_at(router, link.session) = 0;
+  }
   for (const SessionIndex session : effect.lost) entries_[session].excused_until = until;
-  for (const SessionIndex session : effect.regained) entries_[session].excused_until = until;
+  for (const SessionIndex session : effect.regained) {
+    entries_[session].excused_until = until;
+    entries_[session].disturbed_until = unix_now();
+  }
   for (const Event& event : step.events) {
     if (event.verb != Verb::slow) continue;
     Entry& entry = entries_[event.session];
-    if (is_disturbed(event.session) || entry.excused_until >= last_review_)
-      entry.excused_until = until;
+    if (entry.is_choked) entry.disturbed_until = unix_now();
+    entry.is_choked = is_disturbed(event.session);
+    if (entry.is_choked || entry.excused_until >= last_review_) entry.excused_until = until;
   }
 }
 
@@ -81,19 +89,40 @@ std::string SessionAudit::describe_reset(SessionIndex session,
   return text;
 }
 
-Findings SessionAudit::review(const SessionStatuses& statuses) {
-  Findings findings;
+std::uint64_t& SessionAudit::suspicions_at(RouterIndex end, SessionIndex session) {
+  return entries_[session].suspicions.at(end == scenario_.sessions[session].a ? 0 : 1);
+}
+
+void SessionAudit::review_suspicions(RouterIndex router, SessionIndex session,
+                                     const SessionStatus& status, Review& review) {
+  // A silence that has just ended may still be noticed: BFD takes a second, and TCP two.
+  constexpr double aftermath = 3;
+  const std::uint64_t before = std::exchange(suspicions_at(router, session), status.suspicions);
+  if (is_disturbed(session) || status.last_suspect < entries_[session].disturbed_until + aftermath)
+    return;
+  for (std::uint64_t count = before; count < status.suspicions; ++count) {
+    review.false_suspicions.push_back(status.last_suspect);
+    review.findings.note(
+        Flaw::false_suspicion,
+        fmt::format("{}, at {}, {:.1f} s before the check ended", scenario_.session_name(session),
+                    scenario_.routers[router].name, unix_now() - status.last_suspect));
+  }
+}
+
+SessionAudit::Review SessionAudit::review(const SessionStatuses& statuses) {
+  Review review;
   std::set<SessionIndex> restarted;
   for (RouterIndex router = 0; router < statuses.size(); ++router) {
     for (std::size_t i = 0; i < statuses[router].size(); ++i) {
       const SessionStatus& status = statuses[router][i];
       const SessionIndex session = scenario_.routers[router].links[i].session;
+      review_suspicions(router, session, status, review);
       Entry& entry = entries_[session];
       auto& starts = entry.starts.at(router == scenario_.sessions[session].a ? 0 : 1);
       if (std::exchange(starts, status.established_count) >= status.established_count) continue;
       if (restarted.insert(session).second && entry.excused_until < last_review_ &&
           !is_birds_collision(session, statuses)) {
-        findings.note(Flaw::healthy_reset, describe_reset(session, statuses));
+        review.findings.note(Flaw::healthy_reset, describe_reset(session, statuses));
       }
     }
   }
@@ -105,7 +134,7 @@ Findings SessionAudit::review(const SessionStatuses& statuses) {
       entries_[session].excused_until = 0;  // the new session has not been touched
     }
   }
-  return findings;
+  return review;
 }
 
 }  // namespace kestrel::lab

@@ -8,7 +8,8 @@ namespace kestrel::lab {
 using SessionStatuses = std::vector<std::vector<SessionStatus>>;
 SessionStatuses read_sessions(Exchange& exchange, const std::vector<RouterIndex>& routers);
 
-// Finds the sessions that restarted although no event touched them.
+// Finds the sessions that restarted, and the links that were suspected, although no event touched
+// them.
 class SessionAudit {
  public:
   SessionAudit(const Exchange& exchange, unsigned hold_seconds);
@@ -16,16 +17,27 @@ class SessionAudit {
   void note(const Step& step, const Effect& effect);
   // For a host that joins a running exchange, whose neighbors may still hold its old sessions.
   void excuse_all();
+  struct Review {
+    Findings findings;
+    std::vector<UnixTime> false_suspicions;  // where an end had several, all have the last's time
+  };
   // Call at each check.
-  Findings review(const SessionStatuses& statuses);
+  Review review(const SessionStatuses& statuses);
 
  private:
   struct Entry {
     std::array<std::uint64_t, 2> starts{1, 1};  // as each end last counted them
     // A disturbance can still make the hold timer expire shortly after it has ended.
     UnixTime excused_until = 0;
+    std::array<std::uint64_t, 2> suspicions{};
+    UnixTime disturbed_until = 0;  // when the last disturbance ended
+    bool is_choked = false;        // as of its last `slow`
   };
 
+  // As that end last counted them.
+  std::uint64_t& suspicions_at(RouterIndex end, SessionIndex session);
+  void review_suspicions(RouterIndex router, SessionIndex session, const SessionStatus& status,
+                         Review& review);
   [[nodiscard]] bool is_disturbed(SessionIndex session) const;
   [[nodiscard]] const SessionStatus* status_at(RouterIndex end, SessionIndex session,
                                                const SessionStatuses& statuses) const;

@@ -8,10 +8,8 @@
 namespace kestrel::lab {
 namespace {
 
-bool is_check(const Event& event) { return event.verb == Verb::check; }
-
 bool is_fault(const Event& event) {
-  return !event.changes_originations() && event.verb != Verb::slow && !is_check(event);
+  return !event.changes_originations() && event.verb != Verb::slow && !event.is_check();
 }
 
 Step::Kind kind_of(std::span<const Event> events, bool among_faults) {
@@ -34,7 +32,7 @@ std::string Step::label() const {
 std::vector<Step> plan_steps(const Scenario& scenario) {
   std::vector<Step> steps;
   for (std::span rest{scenario.events}; !rest.empty();) {
-    std::span phase{rest.begin(), std::ranges::find_if(rest, is_check)};
+    std::span phase{rest.begin(), std::ranges::find_if(rest, &Event::is_check)};
     rest = rest.subspan(phase.size());
     const bool has_faults = std::ranges::any_of(phase, is_fault);
     while (!phase.empty()) {

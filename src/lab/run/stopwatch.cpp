@@ -1,6 +1,15 @@
 #include "lab/run/stopwatch.hpp"
 
 namespace kestrel::lab {
+namespace {
+
+// When the link went out of use at this end; before `since` if it has not since.
+UnixTime out_of_use(const SessionStatus& status, UnixTime since) {
+  const auto [earlier, later] = std::minmax(status.last_suspect, status.last_down);
+  return earlier >= since ? earlier : later;
+}
+
+}  // namespace
 
 void Stopwatch::open(std::size_t step, std::string label, bool ignores_churn) {
   episode_ = {.step = step, .label = std::move(label)};
@@ -46,12 +55,14 @@ Episode Stopwatch::close_at_check(const SessionStatuses& sessions) {
       episode.finishes.push_back(static_cast<float>(last - episode.started));
     for (std::size_t i = 0; i < sessions[router].size(); ++i) {
       if (!lost_.contains(exchange_.scenario().routers[router].links[i].session)) continue;
-      episode.detection =
-          std::max(episode.detection, sessions[router][i].last_down - episode.started);
+      episode.detection = std::max(
+          episode.detection, out_of_use(sessions[router][i], episode.started) - episode.started);
     }
   }
   episode.updates = monitor.totals().updates_sent - totals_before_.updates_sent;
   episode.prefixes_sent = monitor.totals().prefixes_sent - totals_before_.prefixes_sent;
+  episode.last_resort_withdrawals =
+      monitor.totals().last_resort_withdrawals - totals_before_.last_resort_withdrawals;
   episode.cpu_seconds = exchange_.cpu_seconds() - cpu_before_;
   return episode;
 }

@@ -4,11 +4,12 @@
 
 namespace kestrel::lab {
 
-Verification::Verification(Exchange& exchange, UnixTime since)
+Verification::Verification(Exchange& exchange, UnixTime since, bool awaits_expiry)
     : exchange_{exchange},
       monitor_{exchange.monitor()},
       scenario_{exchange.scenario()},
       since_{since},
+      awaits_expiry_{awaits_expiry},
       oracle_{exchange.solve()},
       digests_{oracle_},
       rules_{exchange.conditions()},
@@ -26,8 +27,10 @@ bool Verification::looks_final(RouterIndex router) const {
   // Without a count of routes, only a longer silence suggests the end.
   const double silence = view.status.routes ? 0 : 1;
   const std::size_t routes = oracle_.route_count(router);
+  const bool may_be_suspect = !awaits_expiry_ || !has_seen_right_tables_;
   return view.has_settled && view.asked > std::max(since_, view.active) + silence &&
-         view.status.established == usable_sessions_[router] &&
+         view.status.established == usable_sessions_[router] + view.status.suspect &&
+         (may_be_suspect || view.status.suspect == 0) &&
          view.status.routes.value_or(routes) == routes;
 }
 
@@ -38,14 +41,20 @@ bool Verification::looks_final() const {
 std::string Verification::progress() const {
   std::size_t done = 0;
   std::size_t up = 0;
+  std::size_t suspect = 0;
   std::size_t usable = 0;
   for (const RouterIndex router : routers_) {
     done += looks_final(router) ? 1 : 0;
     up += monitor_.view(router).status.established;
+    suspect += monitor_.view(router).status.suspect;
     usable += usable_sessions_[router];
   }
-  return fmt::format("{} of {} routers look final; {} session ends are up, and {} should be", done,
-                     routers_.size(), up, usable);
+  if (has_seen_right_tables_ && suspect > 0) {
+    return fmt::format("every table is right; {} suspect session ends await their hold timers",
+                       suspect);
+  }
+  return fmt::format("{} of {} routers look final; {} session ends are in use, and {} should be",
+                     done, routers_.size(), up - suspect, usable);
 }
 
 UnixTime Verification::last_activity() const {
@@ -85,10 +94,9 @@ bool Verification::round() {
   exchange_.refresh(patience_seconds);
   reading_seconds_ += unix_now() - began;
   forwarding_ = {};
-  if (!session_findings().empty() ||
-      !std::ranges::all_of(routers_, [&](RouterIndex router) { return is_right(router); })) {
-    return false;
-  }
+  has_seen_right_tables_ =
+      std::ranges::all_of(routers_, [&](RouterIndex router) { return is_right(router); });
+  if (!has_seen_right_tables_ || !session_findings().empty()) return false;
   if (exchange_.network().forwards()) {
     exchange_.meanwhile([&] { forwarding_ = exchange_.network().check_forwarding(oracle_); });
   }
@@ -124,19 +132,29 @@ Findings Verification::session_findings() const {
     }
     for (std::size_t i = 0; i < router.links.size(); ++i) {
       const SessionStatus& status = sessions_[index][i];
-      if (status.established && status.lacks_bfd) {
-        findings.note(Flaw::wrong_session, scenario_.session_name(router.links[i].session) +
-                                               " has no BFD at " + router.name);
-      }
-      if (status.established == exchange_.conditions().is_usable(router.links[i].session)) continue;
-      findings.note(
-          Flaw::wrong_session,
-          fmt::format("{} is {} at {}, which says {:?}",
-                      scenario_.session_name(router.links[i].session),
-                      status.established ? "still up" : "down", router.name, status.last_error));
+      const std::string_view fault = fault_of(status, router.links[i], index);
+      if (fault.empty()) continue;
+      findings.note(Flaw::wrong_session,
+                    fmt::format("{} {} at {}, which says {:?}",
+                                scenario_.session_name(router.links[i].session), fault, router.name,
+                                status.suspect ? status.suspect_reason : status.last_error));
     }
   }
   return findings;
+}
+
+// Empty if the session is as it should be.
+std::string_view Verification::fault_of(const SessionStatus& status, const Link& link,
+                                        RouterIndex router) const {
+  if (!exchange_.conditions().is_usable(link.session)) {
+    return status.established && (awaits_expiry_ || !status.suspect) ? "is still up" : "";
+  }
+  if (!status.established) return "is down";
+  if (status.suspect) return "is suspect";
+  const Fleet& fleet = exchange_.fleet();
+  const bool needs_bfd = fleet.setup().bfd || (fleet.make(router).runs_bfd_unasked() &&
+                                               fleet.make(link.neighbor).runs_bfd_unasked());
+  return needs_bfd && status.lacks_bfd ? "has no BFD" : "";
 }
 
 Findings Verification::findings(const std::set<RouterIndex>& restarted) const {

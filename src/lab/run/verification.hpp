@@ -10,8 +10,9 @@ namespace kestrel::lab {
 // so it goes in rounds: a router is right once its table matched and has not changed since.
 class Verification {
  public:
-  // `since` is the time of the last event.
-  Verification(Exchange& exchange, UnixTime since);
+  // `since` is the time of the last event. A lost session must have ended at both ends, or without
+  // `awaits_expiry` at least be suspect.
+  Verification(Exchange& exchange, UnixTime since, bool awaits_expiry);
 
   // Whether the statuses give any hope that a round would pass.
   [[nodiscard]] bool looks_final() const;
@@ -25,6 +26,7 @@ class Verification {
   // Of the latest round. Loops and leaks are never allowed, so those of every round count.
   [[nodiscard]] Findings findings(const std::set<RouterIndex>& restarted) const;
   [[nodiscard]] const SessionStatuses& sessions() const { return sessions_; }
+  [[nodiscard]] bool awaits_expiry() const { return awaits_expiry_; }
   [[nodiscard]] Check summary() const;
 
  private:
@@ -38,11 +40,16 @@ class Verification {
   [[nodiscard]] bool is_right(RouterIndex router) const;
   void read_table(RouterIndex router);
   [[nodiscard]] Findings session_findings() const;
+  [[nodiscard]] std::string_view fault_of(const SessionStatus& status, const Link& link,
+                                          RouterIndex router) const;
 
   Exchange& exchange_;
   const Monitor& monitor_;
   const Scenario& scenario_;
   UnixTime since_;
+  bool awaits_expiry_;
+  // Tables are read while lost sessions are only suspect, and again if their end changes a route.
+  bool has_seen_right_tables_ = false;
   Oracle oracle_;
   TableDigests digests_;
   PathRules rules_;

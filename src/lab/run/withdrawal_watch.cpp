@@ -14,7 +14,7 @@ void WithdrawalWatch::note(const Step& step, const Effect& effect) {
   for (Loss& loss : losses_) loss.alone = false;
   losses_.push_back({.at = effect.at,
                      .sessions = {effect.lost.begin(), effect.lost.end()},
-                     .alone = losses_.empty()});
+                     .alone = std::ranges::all_of(losses_, &Loss::is_repaired)});
   for (Loss& loss : losses_) {
     for (const SessionIndex session : effect.regained) loss.sessions.erase(session);
   }
@@ -25,44 +25,103 @@ UnixTime WithdrawalWatch::next_deadline() const {
                          : losses_.front().at + allowance_;
 }
 
+Findings WithdrawalWatch::all_is_right(bool sessions_have_ended) {
+  Findings findings;
+  for (; next_deadline() < unix_now(); losses_.pop_front()) {
+    findings.merge(search(losses_.front(), false));
+  }
+  if (sessions_have_ended) losses_.clear();
+  for (Loss& loss : losses_) loss.is_repaired = true;
+  return findings;
+}
+
 Findings WithdrawalWatch::search() {
-  const Loss loss = losses_.front();
+  Findings findings = search(losses_.front(), true);
   losses_.pop_front();
+  return findings;
+}
+
+Findings WithdrawalWatch::search(const Loss& loss, bool reads_tables) {
   const Bans bans = bans_after(loss);
-  std::vector<RouterIndex> routers = exchange_.fleet().present();
+  const Fleet& fleet = exchange_.fleet();
+  const Monitor& monitor = exchange_.monitor();
+  std::vector<RouterIndex> routers = fleet.present();
   std::erase_if(routers, [&](RouterIndex router) {
-    const bool is_starting = exchange_.monitor().view(router).asked == 0;
+    const bool is_starting = monitor.view(router).asked == 0;
     return !bans.contains(router) || is_starting ||
            (resumed_.contains(router) && resumed_[router] > loss.at);
   });
+  const auto keeps_history = [&](RouterIndex router) { return fleet.make(router).keeps_history(); };
 
-  const Scenario& scenario = exchange_.scenario();
+  // The monitor goes on writing its views while other threads search.
+  std::map<RouterIndex, UnixTime> last_changes;
+  for (const RouterIndex router : routers)
+    last_changes[router] = monitor.view(router).status.last_change;
+
   Findings findings;
   std::mutex mutex;
-  const auto search_table = [&](RouterIndex router) {
-    const auto look = [&](const RouteGroup& routes) {
-      const bool banned = std::ranges::any_of(bans.at(router), [&](const Ban& ban) {
-        return routes.neighbor == ban.sender &&
-               std::ranges::mismatch(ban.path, routes.path).in1 == ban.path.end();
-      });
-      if (!banned) return;
-      const std::scoped_lock lock{mutex};
-      for_each_prefix(routes.family, routes.prefixes, [&](unsigned length, Bytes address) {
-        findings.add(Flaw::late_withdrawal, [&] {
-          return fmt::format(
-              "{} still has {} for {}, {:.1f} s after the loss", scenario.routers[router].name,
-              describe_route(scenario, routes.neighbor, routes.path),
-              to_string(Prefix{Address{routes.family, address}, length}), unix_now() - loss.at);
-        });
-      });
-    };
-    exchange_.fleet().make(router).read_table(router, look);
+  const auto search_router = [&](RouterIndex router) {
+    // In this order, a route that goes while the table is read shows in the history.
+    Findings found = reads_tables ? search_table(router, bans.at(router), loss) : Findings{};
+    if (keeps_history(router)) found.merge(search_history(router, bans.at(router), loss));
+    const std::scoped_lock lock{mutex};
+    findings.merge(found);
+    if (keeps_history(router)) return;
+    const UnixTime blind_until = reads_tables ? unix_now() : last_changes.at(router);
+    longest_search_ = std::max(longest_search_, blind_until - loss.at - allowance_);
   };
-  // All at once: a starved router answers slowly, and the others' late routes would go meanwhile.
-  exchange_.inspect(routers, search_table, routers.size());
-  if (!routers.empty())
-    longest_search_ = std::max(longest_search_, unix_now() - loss.at - allowance_);
+  // Without a history, all at once: a starved router answers slowly, and the others' late routes
+  // would go meanwhile.
+  const bool can_wait = std::ranges::all_of(routers, keeps_history);
+  exchange_.inspect(routers, search_router, can_wait ? usable_cores() : routers.size());
   return findings;
+}
+
+Findings WithdrawalWatch::search_table(RouterIndex router, const std::vector<Ban>& bans,
+                                       const Loss& loss) const {
+  const Scenario& scenario = exchange_.scenario();
+  Findings findings;
+  exchange_.fleet().make(router).read_table(router, [&](const RouteGroup& routes) {
+    if (!is_banned(bans, routes.neighbor, routes.path)) return;
+    for_each_prefix(routes.family, routes.prefixes, [&](unsigned length, Bytes address) {
+      findings.add(Flaw::late_withdrawal, [&] {
+        return fmt::format(
+            "{} still has {} for {}, {:.1f} s after the loss", scenario.routers[router].name,
+            describe_route(scenario, routes.neighbor, routes.path),
+            to_string(Prefix{Address{routes.family, address}, length}), unix_now() - loss.at);
+      });
+    });
+  });
+  return findings;
+}
+
+Findings WithdrawalWatch::search_history(RouterIndex router, const std::vector<Ban>& bans,
+                                         const Loss& loss) const {
+  const Scenario& scenario = exchange_.scenario();
+  Findings findings;
+  for (const Departure& departure :
+       exchange_.fleet().make(router).read_departures(router, loss.at + allowance_)) {
+    if (!is_banned(bans, departure.neighbor, departure.path)) continue;
+    findings.note(Flaw::late_withdrawal,
+                  fmt::format("{} kept routes that start as {} until {:.3f} s after the loss",
+                              scenario.routers[router].name,
+                              describe_route(scenario, departure.neighbor, departure.path),
+                              departure.at - loss.at));
+  }
+  return findings;
+}
+
+bool WithdrawalWatch::is_banned(const std::vector<Ban>& bans, RouterId sender,
+                                std::span<const Asn> path) {
+  return std::ranges::any_of(bans, [&](const Ban& ban) {
+    if (sender != ban.sender) return false;
+    auto next = path.begin();
+    return std::ranges::all_of(ban.path, [&](Asn asn) {
+      const auto first = next;
+      next = std::find_if(first, path.end(), [&](Asn other) { return other != asn; });
+      return next != first;
+    });
+  });
 }
 
 WithdrawalWatch::Bans WithdrawalWatch::bans_after(const Loss& loss) const {

@@ -7,18 +7,21 @@ namespace kestrel::lab {
 
 // The second promise. Unless a check has found everything right by then, hold time + 5 s after a
 // session is lost the tables of its two ends, and of their neighbors, are searched for its routes.
+// The search takes time, so each router is then asked which routes have left since the deadline.
 class WithdrawalWatch {
  public:
   WithdrawalWatch(Exchange& exchange, unsigned hold_seconds)
       : exchange_{exchange}, allowance_{hold_seconds + 5.0} {}
 
   void note(const Step& step, const Effect& effect);
-  void all_is_right() { losses_.clear(); }
+  // Call when a check has found every table right. Sessions that were only suspect stay watched.
+  Findings all_is_right(bool sessions_have_ended);
 
   [[nodiscard]] UnixTime next_deadline() const;
   // Call once the next deadline has passed.
   Findings search();
-  // In seconds past the deadline. A route that was late by less may have been missed.
+  // In seconds past the deadline. A route that was late by less may have been missed, on a router
+  // that keeps no history.
   [[nodiscard]] double longest_search() const { return longest_search_; }
 
  private:
@@ -27,14 +30,23 @@ class WithdrawalWatch {
     std::set<SessionIndex> sessions;
     // With another fault close by, a neighbor may rightly not have heard the withdrawal yet.
     bool alone = true;
+    bool is_repaired = false;
   };
-  // Routes that a router must no longer have: from `sender`, and starting with `path`.
+  // Routes that a router must no longer have: from `sender`, and starting with `path`,
+  // however often its ASNs are repeated.
   struct Ban {
     RouterId sender{};
     std::vector<Asn> path;
   };
   using Bans = std::map<RouterIndex, std::vector<Ban>>;
 
+  Findings search(const Loss& loss, bool reads_tables);
+  [[nodiscard]] Findings search_table(RouterIndex router, const std::vector<Ban>& bans,
+                                      const Loss& loss) const;
+  [[nodiscard]] Findings search_history(RouterIndex router, const std::vector<Ban>& bans,
+                                        const Loss& loss) const;
+  [[nodiscard]] static bool is_banned(const std::vector<Ban>& bans, RouterId sender,
+                                      std::span<const Asn> path);
   [[nodiscard]] Bans bans_after(const Loss& loss) const;
   void ban_at_neighbors(RouterIndex end, Asn lost, Bans& bans) const;
 

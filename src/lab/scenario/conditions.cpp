@@ -73,6 +73,7 @@ void Conditions::apply(const Event& event) {
       host_splits_.clear();
       break;
     case Verb::check:
+    case Verb::check_routes:
       break;
   }
 }

@@ -29,6 +29,7 @@ constexpr auto grammars = std::to_array<Grammar>({
     {"withdraw", Verb::withdraw, "ASN FIRST COUNT"},
     {"announce", Verb::announce, "ASN FIRST COUNT"},
     {"check", Verb::check, ""},
+    {"check-routes", Verb::check_routes, ""},
     {"lose-hosts", Verb::lose_hosts, "HOST,HOST,..."},
     {"regain-hosts", Verb::regain_hosts, "HOST,HOST,..."},
     {"split-hosts", Verb::split_hosts, "HOST,HOST,..."},
@@ -115,7 +116,7 @@ std::vector<Event> parse_events(std::string_view text, const Scenario& scenario,
     events.push_back(EventParser{line, scenario, names}.parse());
   });
   std::ranges::stable_sort(events, {}, &Event::at);
-  if (!events.empty() && events.back().verb != Verb::check) {
+  if (!events.empty() && !events.back().is_check()) {
     events.push_back({.at = events.back().at, .verb = Verb::check, .text = "check"});
   }
   return events;

@@ -74,6 +74,7 @@ enum class Verb : std::uint8_t {
   withdraw,
   announce,
   check,
+  check_routes,
   // Faults that something else inflicts on whole hosts. The lab only expects their effects.
   lose_hosts,
   regain_hosts,
@@ -96,6 +97,7 @@ struct Event {
   [[nodiscard]] bool changes_originations() const {
     return verb == Verb::withdraw || verb == Verb::announce;
   }
+  [[nodiscard]] bool is_check() const { return verb == Verb::check || verb == Verb::check_routes; }
   [[nodiscard]] bool concerns_hosts() const { return verb >= Verb::lose_hosts; }
 };
 

@@ -39,7 +39,9 @@ Commands::Commands(Router& router, DaemonHooks daemon)
   add("dump mrt", on_router(dump_mrt));
   add("reload", std::bind_front(&Commands::reload, this));
   add("dump table", on_router(dump_table));
-  add("track changes", std::bind_front(&Commands::track_changes, this));
+  add("track changes", std::bind_front(&ChangeTracker::track_changes, &tracker_));
+  add("track gaps", std::bind_front(&ChangeTracker::track_gaps, &tracker_));
+  add("track departures", std::bind_front(&ChangeTracker::track_departures, &tracker_));
 }
 
 void Commands::add(std::string_view name, Handler handler) {
@@ -73,16 +75,6 @@ Answer Commands::reload(Request& request) const {
     out += json ? "{\"reloaded\":true}\n" : "Reloaded.\n";
     return finished;
   };
-}
-
-Answer Commands::track_changes(Request& request) {
-  std::vector<Prefix> exceptions;
-  if (request.take_flag("--except")) {
-    while (!request.at_end()) exceptions.push_back(prefix_in(request.take("PREFIX")));
-  }
-  request.expect_end();
-  tracker_.set_exceptions(exceptions);
-  return answer_with({});
 }
 
 }  // namespace kestrel::control

@@ -21,7 +21,6 @@ class Commands {
 
  private:
   Answer reload(Request& request) const;
-  Answer track_changes(Request& request);
 
   Router& router_;
   DaemonHooks daemon_;

@@ -37,7 +37,9 @@ inline constexpr auto usages = std::to_array<Usage>({
     {"refresh", "NEIGHBOR [--out]", "Ask for its routes again, or send ours again"},
     {"dump mrt", "[--best|--received]", "The table, as an MRT file"},
     {"dump table", "", "The installed routes, in kestrel-lab's binary form"},
-    {"track changes", "[--except PREFIX...]", "Choose what last_tracked_change_ns ignores"},
+    {"track changes", "[--except PREFIX...]", "Start measuring for kestrel-lab"},
+    {"track gaps", "[UNIX_NS...]", "How long reachable prefixes had no route"},
+    {"track departures", "UNIX_NS", "Whose routes have left the table since then"},
 });
 
 inline constexpr std::string_view usage_notes =

@@ -1,32 +1,116 @@
 #include "shell/control/commands/change_tracker.hpp"
 
-#include "shell/control/answer.hpp"
+#include "core/base/number.hpp"
+#include "shell/control/commands/arguments.hpp"
+#include "shell/control/text/record.hpp"
 
 namespace kestrel::control {
+namespace {
 
-ChangeTracker::ChangeTracker(Router& router) : router_{router} {
-  router.rib().installer.add_observer(*this);
+Instant take_time(Request& request) {
+  const std::string_view word = request.take("UNIX_NS");
+  const auto nanoseconds = parse_number<std::int64_t>(word);
+  if (!nanoseconds || *nanoseconds < 0) {
+    throw CommandError{"{} is not a Unix time in nanoseconds", quote(word)};
+  }
+  const Instant now = Clock::now();
+  // Bounded, so that the sum cannot overflow.
+  constexpr Duration year = std::chrono::years{1};
+  return now + std::clamp(Duration{*nanoseconds - unix_ns(now)}, -year, year);
+}
+
+}  // namespace
+
+ChangeTracker::ChangeTracker(Router& router) : router_{router} { router.add_table_observer(*this); }
+
+Answer ChangeTracker::track_changes(Request& request) {
+  std::vector<Prefix> exceptions;
+  if (request.take_flag("--except")) {
+    while (!request.at_end()) exceptions.push_back(prefix_in(request.take("PREFIX")));
+  }
+  request.expect_end();
+  set_exceptions(exceptions);
+  details_ = std::make_unique<Details>();
+  return answer_with({});
+}
+
+Answer ChangeTracker::track_gaps(Request& request) {
+  std::vector<Instant> borders;
+  while (!request.at_end()) borders.push_back(take_time(request));
+  if (!std::ranges::is_sorted(borders)) throw CommandError{"the times must rise"};
+  require_details();
+  if (details_->gaps.is_full()) {
+    details_->gaps = {};
+    throw CommandError{"too many routes came and went since the last time"};
+  }
+  std::string text;
+  for (const GapLog::Gaps& gaps : details_->gaps.take(borders)) {
+    text += describe({{"prefix_seconds", gaps.prefix_seconds},
+                      {"longest_s", std::chrono::duration<double>{gaps.longest}.count()}},
+                     request.json);
+  }
+  return answer_with(std::move(text));
+}
+
+Answer ChangeTracker::track_departures(Request& request) const {
+  const Instant since = take_time(request);
+  request.expect_end();
+  require_details();
+  std::string text;
+  for (const auto& [way, at] : details_->departures) {
+    if (at < since) continue;
+    const auto& [neighbor, first, second] = way;
+    std::vector path{first, second};
+    std::erase(path, 0);
+    text += describe({{"id", to_string(neighbor)}, {"path", path}, {"time_ns", unix_ns(at)}},
+                     request.json);
+  }
+  return answer_with(std::move(text));
+}
+
+void ChangeTracker::require_details() const {
+  if (!details_) throw CommandError{"nothing is tracked before track changes"};
 }
 
 // An excepted prefix is given an id and keeps it, so an exception is one bit.
 void ChangeTracker::set_exceptions(std::span<const Prefix> prefixes) {
-  Table& table = router_.rib().table;
   excepted_.clear();
   for (const Prefix& prefix : prefixes) {
-    const PrefixId id = table.prefixes.find_or_insert(prefix);
+    const PrefixId id = router_.reserve_id(prefix);
     if (id == PrefixIndex::absent) throw CommandError{"the table is full"};
-    table.add_pages();
-    excepted_.resize(table.page_count());
+    excepted_.resize(router_.selection().page_count());
     excepted_[page_of(id)] |= bit(place_of(id));
   }
 }
 
+PrefixMask ChangeTracker::ids_in_use(PageId page) const {
+  return details_ && details_->gaps.mentions(page) ? ~PrefixMask{} : excepted(page);
+}
+
 void ChangeTracker::route_changed(const RouteChange& change) {
-  last_change_ = router_.time();
-  if (last_tracked_change_ == last_change_) return;
-  if ((change.group.prefixes & ~ids_in_use(change.group.page)) != 0) {
-    last_tracked_change_ = router_.time();
-  }
+  const Instant now = router_.time();
+  last_change_ = now;
+  const bool had_route = change.before != OfferId::none;
+  const bool has_route = change.after != OfferId::none;
+  if (details_ && had_route) note_departure({router_.rib().table, change.before});
+  const bool is_for_gaps = details_ && had_route != has_route;
+  if (last_tracked_change_ == now && !is_for_gaps) return;
+
+  const PageId page = change.group.page;
+  const PrefixMask tracked = change.group.prefixes & ~excepted(page);
+  if (tracked == 0) return;
+  last_tracked_change_ = now;
+  if (is_for_gaps) details_->gaps.note({page, tracked}, has_route, now);
+}
+
+void ChangeTracker::note_departure(Route route) {
+  const auto path = route.path();
+  const std::uint32_t first = path.empty() ? 0 : path.front();
+  const auto second = std::ranges::find_if(path, [&](std::uint32_t asn) { return asn != first; });
+  const std::pair departure{Way{route.source().id, first, second == path.end() ? 0 : *second},
+                            router_.time()};
+  if (std::exchange(details_->latest_departure, departure) == departure) return;
+  details_->departures[departure.first] = departure.second;
 }
 
 }  // namespace kestrel::control

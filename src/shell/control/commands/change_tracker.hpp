@@ -1,10 +1,15 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
+
 #include "core/router/router.hpp"
+#include "shell/control/commands/gap_log.hpp"
+#include "shell/control/request.hpp"
 
 namespace kestrel::control {
 
-// Notes when the installed routes last changed, with and without some excepted prefixes.
+// The daemon's side of kestrel-lab's measurements. It always knows when the installed routes last
+// changed. After `track changes` it also knows when prefixes had no route, and when routes left.
 class ChangeTracker : private TableObserver {
  public:
   explicit ChangeTracker(Router& router);
@@ -12,22 +17,38 @@ class ChangeTracker : private TableObserver {
   ChangeTracker& operator=(const ChangeTracker&) = delete;
   ChangeTracker(ChangeTracker&&) = delete;
   ChangeTracker& operator=(ChangeTracker&&) = delete;
-  ~ChangeTracker() override { router_.rib().installer.remove_observer(*this); }
+  ~ChangeTracker() override { router_.remove_table_observer(*this); }
 
-  void set_exceptions(std::span<const Prefix> prefixes);
+  Answer track_changes(Request& request);
+  Answer track_gaps(Request& request);
+  Answer track_departures(Request& request) const;
+
   [[nodiscard]] std::optional<Instant> last_change() const { return last_change_; }
   [[nodiscard]] std::optional<Instant> last_tracked_change() const { return last_tracked_change_; }
 
  private:
+  // A route's neighbor, and the first two different ASNs of its path, or 0.
+  using Way = std::tuple<RouterId, std::uint32_t, std::uint32_t>;
+  struct Details {
+    GapLog gaps;
+    boost::unordered_flat_map<Way, Instant> departures;  // the latest of each
+    std::pair<Way, Instant> latest_departure;            // spares most look-ups
+  };
+
   void route_changed(const RouteChange& change) override;
-  [[nodiscard]] PrefixMask ids_in_use(PageId page) const override {
+  [[nodiscard]] PrefixMask ids_in_use(PageId page) const override;
+  [[nodiscard]] PrefixMask excepted(PageId page) const {
     return page < excepted_.size() ? excepted_[page] : 0;
   }
+  void set_exceptions(std::span<const Prefix> prefixes);
+  void note_departure(Route route);
+  void require_details() const;
 
   Router& router_;
   std::vector<PrefixMask> excepted_;  // by page
   std::optional<Instant> last_change_;
   std::optional<Instant> last_tracked_change_;
+  std::unique_ptr<Details> details_;
 };
 
 }  // namespace kestrel::control
