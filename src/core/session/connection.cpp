@@ -39,6 +39,13 @@ void Connection::probe() {
   if (output_.empty() && marker_sent_ < marker_size) marker_sent_ += host_.write(id, marker_byte);
 }
 
+void Connection::take_leave(const Notification& reason) {
+  ending = {true, std::make_unique<Notification>(reason)};
+  encode(reason, output_);
+  host_.write_last(id, output_.bytes().subspan(marker_sent_));
+  output_.clear();
+}
+
 void Connection::release_buffer() {
   if (output_.empty()) output_ = {};
 }
@@ -65,17 +72,20 @@ std::optional<ErrorCode> Connection::check_hold_timers(Instant now) {
   round_trip_ = health.round_trip;
   Instant heard = now - health.silence;
   if (!health.has_unread) heard = std::min(heard, last_message_);
+  heard = std::max(heard, opened_at);  // before that, the neighbor had nothing to answer
   const Instant expiry = heard + hold_time_;
   hold_check_ = expiry - last_stretch(hold_time_);
   expected_end_ = now >= hold_check_ && health.is_unanswered ? expiry : never;
   if (now >= hold_check_) hold_check_ = std::min(expiry, now + recheck_interval);
   if (now < expiry) return std::nullopt;
-  // A silence that we impose by not reading lasts until we have, and the neighbor has noticed.
-  if (health.is_backed_up) excused_until_ = now + 2 * recheck_interval;
+  if (health.is_backed_up) excuse_silence(now);
   if (now >= excused_until_) return ErrorCode::hold_timer_expired;
   hold_check_ = now + recheck_interval;
   return std::nullopt;
 }
+
+// A silence that we impose by not reading lasts until we have, and the neighbor has noticed.
+void Connection::excuse_silence(Instant now) { excused_until_ = now + 2 * recheck_interval; }
 
 Instant Connection::next_hold_check() const { return std::min(hold_check_, send_hold_deadline()); }
 

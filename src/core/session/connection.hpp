@@ -44,6 +44,8 @@ class Connection {
   // (RFC 4271 §4.4): one byte of the marker with which the next message is sure to begin.
   void probe();
   [[nodiscard]] bool has_probed() const { return marker_sent_ > 0; }
+  // Sends what is waiting, and then the NOTIFICATION.
+  void take_leave(const Notification& reason);
   void unblock() { blocked_ = false; }
   [[nodiscard]] bool has_room() const { return output_.empty(); }
   [[nodiscard]] bool is_mid_message() const { return input_.size() > marker_size; }
@@ -66,6 +68,7 @@ class Connection {
   Link link;
   Agreement agreement;                   // `ours` from OpenSent on, the rest from OpenConfirm
   std::vector<std::uint8_t> their_open;  // its body as received, for BMP
+  Instant opened_at;                     // when our OPEN was sent
   Instant keepalive_due = never;
   // While set, we hold back our first KEEPALIVE, as a collision may yet go the other way or
   // the session's owner is not ready.
@@ -75,6 +78,7 @@ class Connection {
 
  private:
   [[nodiscard]] Instant send_hold_deadline() const;
+  void excuse_silence(Instant now);
 
   Host& host_;
   Buffer input_;  // the start of a message
@@ -96,6 +100,7 @@ Duration send_hold_time(Duration hold_time);
 template <typename Handle>
 std::expected<void, Notification> Connection::read_messages(Bytes bytes, Instant now,
                                                             const Handle& handle) {
+  if (bytes.size() >= least_backlog) excuse_silence(now);
   while (!bytes.empty()) {
     Bytes whole = bytes;
     if (!input_.empty()) {  // copy only what completes the header, and then the message

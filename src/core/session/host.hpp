@@ -23,6 +23,10 @@ struct Link {
   PerFamily<bool> can_forward{true, true};  // a family that cannot is not offered
 };
 
+// Small segments take far more of a receive buffer than their size, so even this many unread bytes
+// may have closed the window.
+inline constexpr std::size_t least_backlog = 1024;
+
 struct ConnectionHealth {
   Duration silence{};  // since bytes last arrived, whether or not we have read them
   Duration round_trip{};
@@ -54,6 +58,9 @@ class Host {
   // Returns how many bytes were taken. After a short write, Router::writable() follows once there
   // is room again.
   virtual std::size_t write(ConnectionId connection, Bytes bytes) = 0;
+  // For the bytes that end with a NOTIFICATION, just before close(). A host that can should keep
+  // those that do not fit, for a neighbor that reads slowly.
+  virtual void write_last(ConnectionId connection, Bytes bytes) { write(connection, bytes); }
   // What was written is still delivered if it can be soon. The router hears no more of it.
   virtual void close(ConnectionId connection) = 0;
   virtual ConnectionHealth health(ConnectionId connection) = 0;

@@ -85,7 +85,8 @@ void Session::closed(ConnectionId id, std::string_view reason, Instant now) {
   const Connection* rival = rival_of(*connection);
   const bool lost_a_collision = rival != nullptr && rival->state >= open_sent;
   connection->ending.is_ours = false;
-  drop(*connection, std::string{lost_a_collision ? "" : reason}, now);
+  drop(*connection, std::string{reason}, lost_a_collision ? Weight::none : Weight::lost_connection,
+       now);
 }
 
 Instant Session::run_timers(Instant now) {
@@ -113,8 +114,8 @@ void Session::reset(const Notification& reason, Instant now) {
 }
 
 void Session::path_failed(const std::string& reason, Instant now) {
-  if (outbound_) drop(*outbound_, reason, now);
-  if (inbound_) drop(*inbound_, reason, now);
+  if (outbound_) drop(*outbound_, reason, Weight::lost_connection, now);
+  if (inbound_) drop(*inbound_, reason, Weight::lost_connection, now);
 }
 
 void Session::disable(const Notification& reason, Instant now) {
@@ -139,6 +140,7 @@ void Session::reconfigure(Speaker self, const SessionConfig& config, bool passiv
   reset({ErrorCode::configuration_changed}, now);
   self_ = self;
   config_ = config;
+  last_error_weight_ = Weight::none;  // the new settings may fail in a new way
 }
 
 bool Session::request_refresh(Instant now) {
@@ -179,7 +181,7 @@ void Session::dial(Instant now) {
     dial_at_ = now + readiness_poll;
     return;
   }
-  if (outbound_) drop(*outbound_, "connect: no answer", now);
+  if (outbound_) drop(*outbound_, "connect: no answer", Weight::failed_dial, now);
   outbound_ = std::make_unique<Connection>(host_, host_.dial(config_));
   dial_at_ = now + jittered(connect_retry);
 }
@@ -187,6 +189,7 @@ void Session::dial(Instant now) {
 void Session::send_open(Connection& connection, const Link& link, Instant now) {
   connection.state = open_sent;
   connection.link = link;
+  connection.opened_at = now;
   connection.agreement.ours = make_open(self_, config_, link, listener_.group_limit());
   connection.start_hold_timers(std::max<Duration>(shortest_open_wait, config_.hold_time), now);
   encode(connection.agreement.ours, connection.output());
@@ -207,10 +210,9 @@ std::expected<void, Notification> Session::handle(Connection& connection, Messag
                                                   Instant now) {
   if (message.type == MessageType::notification) {
     const Notification notification = decode_notification(message.body);
-    const bool is_routine =
-        notification.code == ErrorCode::connection_collision && &connection != established_;
     connection.ending = {false, std::make_unique<Notification>(notification)};
-    drop(connection, is_routine ? "" : "received " + to_string(notification), now);
+    drop(connection, "received " + to_string(notification), weight_of(notification, connection),
+         now);
     back_off_after(notification, now);
     return {};
   }
@@ -256,9 +258,10 @@ std::expected<void, Notification> Session::handle_open(Connection& connection, B
     return std::unexpected(collision());
   } else {
     // Confirming now could let the neighbor establish on the loser and close the winner. Its hold
-    // timer is running, so the wait for one that is slow to answer on the winner has a limit.
+    // timer may have run since our OPEN, so the wait for its answer on the winner has a limit.
     const Duration most_of_the_hold_time = Duration{agreement->hold_time} * 2 / 3;
-    connection.confirm_at = now + std::max(shortest_collision_wait, most_of_the_hold_time);
+    connection.confirm_at =
+        std::max(now + shortest_collision_wait, connection.opened_at + most_of_the_hold_time);
   }
   return {};
 }
@@ -304,12 +307,11 @@ void Session::run_timers(Connection& connection, Instant now) {
   if (const auto expired = connection.check_hold_timers(now)) {
     fail(connection, Notification{*expired}, now);
   } else if (connection.confirm_at != never) {
-    const Connection* rival = rival_of(connection);
-    // If it is we who stalled, the answer on the winner is waiting to be read.
-    if (now >= connection.confirm_at && rival != nullptr && host_.health(rival->id).has_unread) {
-      connection.confirm_at = now + time_to_read;
+    if (rival_of(connection) == nullptr) {
+      confirm(connection, now);
+    } else if (now >= connection.confirm_at) {
+      end_collision_wait(connection, now);
     }
-    if (now >= connection.confirm_at || rival == nullptr) confirm(connection, now);
   } else if (now >= connection.keepalive_due) {
     latest_keepalive_ = std::max(latest_keepalive_, now - connection.keepalive_due);
     send_keepalive(connection, now);
@@ -317,15 +319,22 @@ void Session::run_timers(Connection& connection, Instant now) {
   }
 }
 
-void Session::fail(Connection& connection, const Notification& reason, Instant now) {
-  if (connection.state >= open_sent) {
-    connection.ending = {true, std::make_unique<Notification>(reason)};
-    encode(reason, connection.output());
-    connection.unblock();
-    connection.flush(now);
+void Session::end_collision_wait(Connection& connection, Instant now) {
+  const Duration hold_time = connection.agreement.hold_time;
+  // If it is we who stalled, the answer on the winner is waiting to be read; or else the neighbor's
+  // hold timer may expire before a KEEPALIVE arrives, and end a session that we have just begun.
+  if (host_.health(rival_of(connection)->id).has_unread) {
+    connection.confirm_at = now + time_to_read;
+  } else if (hold_time != Duration::zero() && now - connection.confirm_at > hold_time / 4) {
+    fail(connection, collision(), now);
+  } else {
+    confirm(connection, now);
   }
-  const bool is_routine = reason.code == ErrorCode::connection_collision;
-  drop(connection, is_routine ? "" : "sent " + to_string(reason), now);
+}
+
+void Session::fail(Connection& connection, const Notification& reason, Instant now) {
+  if (connection.state >= open_sent) connection.take_leave(reason);
+  drop(connection, "sent " + to_string(reason), weight_of(reason, connection), now);
   back_off_after(reason, now);
   // Only a limit of ours shuts the door. A neighbor that has mended its own side may dial at once.
   if (is_over_limit(reason)) refuse_until_ = dial_at_;
@@ -337,12 +346,25 @@ void Session::back_off_after(const Notification& reason, Instant now) {
   dial_at_ = now + jittered(back_off_);
 }
 
-// An empty reason is no error.
-void Session::drop(Connection& connection, std::string reason, Instant now) {
+Session::Weight Session::weight_of(const Notification& reason, const Connection& connection) {
+  if (reason.code == ErrorCode::connection_collision) return Weight::none;
+  // A neighbor that is backing off, or has stalled, does this to each attempt.
+  const bool is_unanswered =
+      reason.code == ErrorCode::connection_rejected ||
+      (reason.code == ErrorCode::hold_timer_expired && connection.state == open_sent);
+  return is_unanswered ? Weight::lost_connection : Weight::cause;
+}
+
+void Session::drop(Connection& connection, std::string reason, Weight weight, Instant now) {
   const bool was_dialling = connection.state == connect;
-  // A failed redial says less than whatever ended the session, and must not hide it.
-  const bool is_news = !reason.empty() && (!was_dialling || last_error_.empty());
-  if (is_news) last_error_ = std::move(reason);
+  if (&connection == established_) weight = Weight::cause;
+  if (was_dialling) weight = std::min(weight, Weight::failed_dial);
+  const bool is_news = weight != Weight::none && weight >= last_error_weight_ &&
+                       (!was_dialling || reason != last_error_);
+  if (is_news) {
+    last_error_ = std::move(reason);
+    last_error_weight_ = weight;
+  }
   if (&connection == established_) {
     listener_.session_lost(now);
     established_ = nullptr;

@@ -73,6 +73,10 @@ class Session {
   [[nodiscard]] Duration latest_keepalive() const { return latest_keepalive_; }
 
  private:
+  // How much the end of a connection tells an operator. Only as much, or more, replaces a cause.
+  enum class Weight : std::uint8_t { none, failed_dial, lost_connection, cause };
+
+  [[nodiscard]] static Weight weight_of(const Notification& reason, const Connection& connection);
   [[nodiscard]] Connection* find(ConnectionId id) const;
   [[nodiscard]] Connection* rival_of(const Connection& connection) const;
   void dial(Instant now);
@@ -84,9 +88,10 @@ class Session {
   void confirm(Connection& connection, Instant now);
   void establish(Connection& connection, Instant now);
   void run_timers(Connection& connection, Instant now);
+  void end_collision_wait(Connection& connection, Instant now);
   void fail(Connection& connection, const Notification& reason, Instant now);
   void back_off_after(const Notification& reason, Instant now);
-  void drop(Connection& connection, std::string reason, Instant now);
+  void drop(Connection& connection, std::string reason, Weight weight, Instant now);
   Duration jittered(Duration interval);
 
   Speaker self_;
@@ -108,6 +113,7 @@ class Session {
   Duration back_off_{};
   Duration latest_keepalive_{};
   std::string last_error_;
+  Weight last_error_weight_ = Weight::none;
 };
 
 }  // namespace kestrel

@@ -16,6 +16,8 @@
 namespace kestrel {
 namespace {
 
+constexpr Duration longest_farewell = Seconds{3};
+
 std::uint64_t secret_seed() {
   std::uint64_t seed = 0;
   checked(getrandom(&seed, sizeof(seed), 0), "getrandom");
@@ -75,12 +77,13 @@ void Daemon::run() {
   note_absent_addresses(config, view_);
   notify_service_manager("READY=1");
   ask_for_long_turns();
-  while (!is_stopping_) {
-    heap_.follow_growth();
-    kernel_.write();  // first, so that a failover waits for no table work
-    loop_.run_once(router_.run(Clock::now()));
-  }
+  while (stop_signals_ == 0) take_turn(never);
   shut_down();
+}
+
+void Daemon::take_turn(Instant latest) {
+  kernel_.write();  // first, so that a failover waits for no table work
+  loop_.run_once(std::min(latest, router_.run(Clock::now())));
 }
 
 bool Daemon::is_settled() const {
@@ -104,12 +107,12 @@ void Daemon::read_signal() {
   if (signal.ssi_signo == SIGHUP) {
     reload(false, {});
   } else {
-    is_stopping_ = true;
+    ++stop_signals_;
   }
 }
 
 Reloader::Outcome Daemon::check_reload(const Config& config, bool force) const {
-  if (is_stopping_) return std::unexpected("the daemon is stopping");
+  if (stop_signals_ > 0) return std::unexpected("the daemon is stopping");
   const Config& running = router_.config();
   if (config.control != running.control)
     return std::unexpected("a new router.control needs a restart");
@@ -146,7 +149,8 @@ void Daemon::shut_down() {
   notify_service_manager("STOPPING=1");
   listeners_.close();
   router_.shut_down("", Clock::now());
-  while (host_.has_sockets()) loop_.run_once(never);
+  const Instant latest = Clock::now() + longest_farewell;
+  while (host_.is_closing() && !is_hurried() && Clock::now() < latest) loop_.run_once(latest);
   kernel_.stop();
   log_line("stopped");
 }

@@ -28,7 +28,7 @@ class Daemon {
   Daemon(const std::filesystem::path& config_path, std::shared_ptr<const Config> config,
          FileDescriptor signals);
 
-  // Until SIGTERM or SIGINT.
+  // Until SIGTERM or SIGINT, and a planned stop, which a second signal cuts short.
   void run();
   void reload(bool force, Reloader::Done done) { reloader_.request(force, std::move(done)); }
 
@@ -38,10 +38,12 @@ class Daemon {
   [[nodiscard]] std::string metrics() const;
   [[nodiscard]] Reloader::Outcome check_reload(const Config& config, bool force) const;
   Reloader::Outcome apply(Config config, bool force);
+  void take_turn(Instant latest);
   void shut_down();
+  [[nodiscard]] bool is_hurried() const { return stop_signals_ > 1; }
 
-  Heap heap_;
   EventLoop loop_;
+  Heap heap_{loop_};
   NetworkView view_;
   TcpHost host_{loop_, view_};
   Router router_;
@@ -60,7 +62,7 @@ class Daemon {
                                   std::bind_front(&control::Commands::answer, &commands_)};
   FileDescriptor signals_;
   EventLoop::Watch signal_watch_;
-  bool is_stopping_ = false;
+  unsigned stop_signals_ = 0;
 };
 
 }  // namespace kestrel

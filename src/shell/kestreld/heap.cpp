@@ -1,34 +1,56 @@
 #include "shell/kestreld/heap.hpp"
 
 #include <malloc.h>
-#include <sys/mman.h>
 #include <unistd.h>
 
-#include <utility>
+#include <algorithm>
+#include <fstream>
 
 namespace kestrel {
 namespace {
 
-constexpr std::uintptr_t huge_page_size = 2 << 20;
-// Untouched, so it costs no memory. Only what is advised before its first use gets huge pages.
-constexpr int growth_step = 16 << 20;
-
-std::uintptr_t heap_end() { return reinterpret_cast<std::uintptr_t>(sbrk(0)); }
+constexpr Duration look_interval = Seconds{5};
+// Freeing a megabyte takes longer, so a daemon that has worked less has nothing to look for.
+constexpr std::clock_t least_work = CLOCKS_PER_SEC / 100;
+constexpr std::int64_t least_worth_giving_back = 2 << 20;
 
 }  // namespace
 
-Heap::Heap() : small_pages_end_{(heap_end() / huge_page_size + 2) * huge_page_size} {
-  // NOLINTBEGIN(concurrency-mt-unsafe): no other thread exists yet
-  mallopt(M_TOP_PAD, growth_step);
-  mallopt(M_MMAP_THRESHOLD, 1 << 20);
-  // NOLINTEND(concurrency-mt-unsafe)
+MemoryUse memory_use() {
+  std::size_t total = 0;
+  std::size_t resident = 0;
+  std::size_t shared = 0;
+  std::size_t skipped = 0;
+  std::size_t data = 0;
+  std::ifstream{"/proc/self/statm"} >> total >> resident >> shared >> skipped >> skipped >> data;
+  const std::size_t page = getpagesize();
+  return {total * page, data * page, (resident - shared) * page};
 }
 
-void Heap::follow_growth() {
-  const std::uintptr_t old_end = std::exchange(end_, heap_end());
-  if (end_ <= old_end || end_ <= small_pages_end_) return;
-  // NOLINTNEXTLINE(performance-no-int-to-ptr): the heap is known only by its addresses
-  madvise(reinterpret_cast<void*>(small_pages_end_), end_ - small_pages_end_, MADV_HUGEPAGE);
+std::size_t spare_heap_bytes() { return mallinfo2().fordblks; }
+
+Heap::Heap(EventLoop& loop) : timer_{loop, [this] { give_back(); }} {
+  // NOLINTBEGIN(concurrency-mt-unsafe): no other thread exists yet
+  mallopt(M_TOP_PAD, 1 << 20);
+  mallopt(M_MMAP_THRESHOLD, 1 << 20);
+  // NOLINTEND(concurrency-mt-unsafe)
+  timer_.set(Clock::now() + look_interval);
+}
+
+// Some waste cannot be given back, so only a rise counts.
+void Heap::give_back() {
+  timer_.set(Clock::now() + look_interval);
+  if (std::clock() - processor_time_ < least_work) return;
+  const auto heap = mallinfo2();
+  const auto in_use = static_cast<std::int64_t>(heap.uordblks + heap.hblkhd);
+  const auto waste = [&] { return static_cast<std::int64_t>(memory_use().resident) - in_use; };
+  const std::int64_t wasted = waste();
+  least_waste_ = std::min(least_waste_, wasted);
+  if (wasted - least_waste_ >= std::max(least_worth_giving_back, in_use / 8)) {
+    malloc_trim(0);
+    least_waste_ = waste();
+  }
+  processor_time_ = std::clock();
 }
 
 }  // namespace kestrel

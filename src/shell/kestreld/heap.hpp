@@ -1,22 +1,36 @@
 #pragma once
 
-#include <cstdint>
+#include <cstddef>
+#include <ctime>
+
+#include "shell/io/event_loop.hpp"
 
 namespace kestrel {
 
-// Sets the allocator up for a routing table. Look-ups land all over it, and on small pages most of
-// them miss the TLB as well as the cache, so the heap is put on huge pages. Its start is not: a
-// small router pays nothing.
+// The process's memory, in bytes.
+struct MemoryUse {
+  std::size_t address_space = 0;
+  std::size_t data = 0;  // its private and writable part
+  std::size_t resident = 0;  // without files, such as the program
+};
+
+MemoryUse memory_use();
+// What the allocator holds for reuse. This walks all of its free blocks.
+std::size_t spare_heap_bytes();
+
+// Sets the allocator up, and gives the system back what routes, lists or ROAs have left behind.
+// The heap stays on small pages (journal/crowded-hosts.md).
 class Heap {
  public:
-  Heap();
-
-  // Call often. It costs nothing unless the heap has changed its size.
-  void follow_growth();
+  // Before any other thread exists.
+  explicit Heap(EventLoop& loop);
 
  private:
-  std::uintptr_t small_pages_end_;
-  std::uintptr_t end_ = 0;
+  void give_back();
+
+  EventLoop::Timer timer_;
+  std::clock_t processor_time_ = 0;  // at the last look
+  std::int64_t least_waste_ = 0;      // since memory was last given back
 };
 
 }  // namespace kestrel

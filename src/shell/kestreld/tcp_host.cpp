@@ -15,7 +15,7 @@ namespace {
 
 // One neighbor's turn. The rest waits in the kernel, and TCP slows the sender.
 constexpr std::size_t bytes_in_a_read = 64 << 10;
-constexpr Duration closing_time = Seconds{1};
+constexpr Duration time_to_read_a_notification = Seconds{60};
 
 FileDescriptor start_connecting(const SessionConfig& neighbor) {
   FileDescriptor socket = open_bgp_socket(neighbor.address.family());
@@ -46,14 +46,14 @@ std::string cause_of_end(int error) {
 TcpHost::TcpHost(EventLoop& loop, const NetworkView& view)
     : loop_{loop},
       view_{view},
-      input_{std::make_unique_for_overwrite<std::uint8_t[]>(bytes_in_a_read)},
-      closing_timer_{loop, [this] { abort_oldest_closing(); }} {}
+      input_{std::make_unique_for_overwrite<std::uint8_t[]>(bytes_in_a_read)} {}
 
 void TcpHost::accepted(FileDescriptor descriptor) {
   const ConnectionId id{++last_id_};
   Link link;
   try {
     link = link_of(descriptor.get(), view_, router_->config().fib.has_value());
+    bound_buffer_if_near(descriptor.get());
     add(id, std::move(descriptor), Phase::open);
   } catch (const std::system_error& error) {
     if (error.code() != std::errc::not_connected) log(fmt::format("accept: {}", error.what()));
@@ -101,19 +101,20 @@ std::size_t TcpHost::write(ConnectionId connection, Bytes bytes) {
   return written;
 }
 
-// Closing with input unread would send a reset, which can overtake our NOTIFICATION.
+void TcpHost::write_last(ConnectionId connection, Bytes bytes) {
+  find(connection)->last_bytes.append(bytes);
+}
+
 void TcpHost::close(ConnectionId connection) {
   Socket* socket = find(connection);
   if (socket == nullptr) return;
-  if (!socket->has_written || shutdown(socket->descriptor.get(), SHUT_WR) != 0) {
-    sockets_.erase(connection);
-    return;
+  socket->watch.reset();
+  if (socket->has_written) {
+    const Duration patience = socket->last_bytes.empty() ? Duration{} : time_to_read_a_notification;
+    closing_.add(std::move(socket->descriptor), std::move(socket->last_bytes), patience,
+                 64 + router_->neighbors().size());
   }
-  socket->phase = Phase::closing;
-  socket->watch->set_events(EPOLLIN);
-  closing_.emplace_back(Clock::now() + closing_time, connection);
-  if (closing_.size() > 64 + router_->neighbors().size()) abort_oldest_closing();
-  closing_timer_.set(closing_.front().first);
+  sockets_.erase(connection);
 }
 
 ConnectionHealth TcpHost::health(ConnectionId connection) {
@@ -150,11 +151,11 @@ void TcpHost::handle(ConnectionId id, std::uint32_t events) {
     finish_connecting(id, socket);
     return;
   }
-  if ((events & EPOLLOUT) != 0 && socket.phase == Phase::open) {
+  if ((events & EPOLLOUT) != 0) {
     socket.watch->set_events(EPOLLIN);
     router_->writable(id, Clock::now());
   }
-  if ((events & ~EPOLLOUT) != 0) read(id, socket);
+  if ((events & ~EPOLLOUT) != 0) read(id);
 }
 
 void TcpHost::finish_connecting(ConnectionId id, Socket& socket) {
@@ -165,6 +166,7 @@ void TcpHost::finish_connecting(ConnectionId id, Socket& socket) {
     getsockopt(socket.descriptor.get(), SOL_SOCKET, SO_ERROR, &error, &size);
     if (error != 0) throw std::system_error{error, std::generic_category(), "connect"};
     link = link_of(socket.descriptor.get(), view_, router_->config().fib.has_value());
+    bound_buffer_if_near(socket.descriptor.get());
   } catch (const std::system_error& error) {
     router_->closed(id, error.what(), Clock::now());
     return;
@@ -174,31 +176,20 @@ void TcpHost::finish_connecting(ConnectionId id, Socket& socket) {
   router_->connected(id, link, Clock::now());
 }
 
-void TcpHost::read(ConnectionId id, Socket& socket) {
-  const ssize_t count = recv(socket.descriptor.get(), input_.get(), bytes_in_a_read, 0);
+// The router may close the socket in any call.
+void TcpHost::read(ConnectionId id) {
+  const Socket* socket = find(id);
+  if (socket == nullptr) return;
+  const ssize_t count = recv(socket->descriptor.get(), input_.get(), bytes_in_a_read, 0);
   if (count < 0 && errno == EAGAIN) return;
-  const bool is_open = socket.phase == Phase::open;
   if (count > 0) {
     const Bytes bytes{input_.get(), static_cast<std::size_t>(count)};
-    if (is_open) router_->received(id, bytes, bytes.size() == bytes_in_a_read, Clock::now());
+    router_->received(id, bytes, bytes.size() == bytes_in_a_read, Clock::now());
+    memory_guard_.note_input(*router_, id, bytes.size());
     return;
   }
-  if (is_open)
-    router_->closed(id, cause_of_end(count < 0 ? errno : socket.write_error), Clock::now());
+  router_->closed(id, cause_of_end(count < 0 ? errno : socket->write_error), Clock::now());
   sockets_.erase(id);
-}
-
-// With a reset, so that nothing stale is delivered when a cut heals.
-void TcpHost::abort_oldest_closing() {
-  do {
-    const ConnectionId id = closing_.front().second;
-    closing_.pop_front();
-    if (const Socket* socket = find(id)) {
-      set_option(socket->descriptor.get(), SOL_SOCKET, SO_LINGER, linger{1, 0});
-      sockets_.erase(id);
-    }
-  } while (!closing_.empty() && closing_.front().first <= Clock::now());
-  closing_timer_.set(closing_.empty() ? never : closing_.front().first);
 }
 
 }  // namespace kestrel

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <deque>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -9,6 +8,8 @@
 #include "core/base/rate_limit.hpp"
 #include "core/router/router.hpp"
 #include "shell/io/event_loop.hpp"
+#include "shell/kestreld/closing_sockets.hpp"
+#include "shell/kestreld/memory_guard.hpp"
 
 namespace kestrel {
 
@@ -19,23 +20,25 @@ class TcpHost : public Host {
 
   void serve(Router& router) { router_ = &router; }
   void accepted(FileDescriptor descriptor);
-  // Whether any socket is open, closing ones included.
-  [[nodiscard]] bool has_sockets() const { return !sockets_.empty(); }
+  // Whether a neighbor has yet to read the end of a connection.
+  [[nodiscard]] bool is_closing() const { return !closing_.empty(); }
 
   ConnectionId dial(const SessionConfig& neighbor) override;
   bool adopt(ConnectionId connection, const SessionConfig& neighbor) override;
   std::size_t write(ConnectionId connection, Bytes bytes) override;
+  void write_last(ConnectionId connection, Bytes bytes) override;
   void close(ConnectionId connection) override;
   ConnectionHealth health(ConnectionId connection) override;
   void log(std::string_view line) override;
 
  private:
-  enum class Phase : std::uint8_t { connecting, open, closing };
+  enum class Phase : std::uint8_t { connecting, open };
   struct Socket {
     FileDescriptor descriptor;
     std::optional<EventLoop::Watch> watch;
     Phase phase = Phase::open;
     bool has_written = false;
+    Buffer last_bytes;
     int write_error = 0;  // the kernel reports an error once, so a later read sees only the end
   };
 
@@ -43,8 +46,7 @@ class TcpHost : public Host {
   void add(ConnectionId id, FileDescriptor descriptor, Phase phase);
   void handle(ConnectionId id, std::uint32_t events);
   void finish_connecting(ConnectionId id, Socket& socket);
-  void read(ConnectionId id, Socket& socket);
-  void abort_oldest_closing();
+  void read(ConnectionId id);
 
   EventLoop& loop_;
   const NetworkView& view_;
@@ -52,8 +54,8 @@ class TcpHost : public Host {
   boost::unordered_flat_map<ConnectionId, std::unique_ptr<Socket>> sockets_;
   std::uint64_t last_id_ = 0;
   std::unique_ptr<std::uint8_t[]> input_;  // shared: the router keeps only a partial message
-  std::deque<std::pair<Instant, ConnectionId>> closing_;
-  EventLoop::Timer closing_timer_;
+  ClosingSockets closing_{loop_};
+  MemoryGuard memory_guard_;
   RateLimit log_limit_{max_neighbors, Milliseconds{10}};
   std::size_t lines_dropped_ = 0;
 };

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 #include "core/session/connection.hpp"
 #include "shell/io/system_error.hpp"
@@ -19,6 +20,7 @@ namespace {
 // withdrawal or a keepalive behind it.
 constexpr int most_unsent_bytes = 64 << 10;
 constexpr int receive_buffer_bytes = 192 << 10;
+constexpr Duration near_round_trip = Milliseconds{1};  // such a buffer then carries 1.5 Gbit/s
 constexpr int highest_ttl = 255;
 constexpr int network_control_class = 0xc0;  // DSCP CS6
 constexpr int tcp_rto_max_ms = 44;  // Linux 6.15; earlier ones refuse it, and back off as usual
@@ -26,6 +28,13 @@ constexpr int tcp_rto_max_ms = 44;  // Linux 6.15; earlier ones refuse it, and b
 template <typename Value>
 void require_option(int socket, int level, int name, const Value& value, const char* what) {
   checked(setsockopt(socket, level, name, &value, sizeof(value)), what);
+}
+
+tcp_info info_of(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
 }
 
 }  // namespace
@@ -36,7 +45,6 @@ FileDescriptor open_bgp_socket(Family family) {
   const int raw = socket.get();
   require_option(raw, IPPROTO_TCP, TCP_NODELAY, 1, "TCP_NODELAY");
   require_option(raw, IPPROTO_TCP, TCP_NOTSENT_LOWAT, most_unsent_bytes, "TCP_NOTSENT_LOWAT");
-  require_option(raw, SOL_SOCKET, SO_RCVBUF, receive_buffer_bytes, "SO_RCVBUF");
   // Always the highest TTL, so that a neighbor may turn on TTL security by itself (RFC 5082).
   if (family == Family::ipv4) {
     require_option(raw, IPPROTO_IP, IP_TTL, highest_ttl, "IP_TTL");
@@ -47,6 +55,12 @@ FileDescriptor open_bgp_socket(Family family) {
     require_option(raw, IPPROTO_IPV6, IPV6_V6ONLY, 1, "IPV6_V6ONLY");
   }
   return socket;
+}
+
+void bound_buffer_if_near(int socket) {
+  if (std::chrono::microseconds{info_of(socket).tcpi_min_rtt} > near_round_trip) return;
+  require_option(socket, SOL_SOCKET, SO_RCVBUF, receive_buffer_bytes, "SO_RCVBUF");
+  require_option(socket, IPPROTO_TCP, TCP_WINDOW_CLAMP, receive_buffer_bytes, "TCP_WINDOW_CLAMP");
 }
 
 void set_neighbor_options(int socket, const SessionConfig& neighbor) {
@@ -93,9 +107,7 @@ void set_password(int socket, const Address& neighbor, std::string_view password
 }
 
 ConnectionHealth health_of(int socket) {
-  tcp_info info{};
-  socklen_t size = sizeof(info);
-  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  const tcp_info info = info_of(socket);
   int unread = 0;
   ioctl(socket, SIOCINQ, &unread);
   // Linux gives up after 15 unanswered window probes, which must not come before a long hold time.
@@ -116,8 +128,13 @@ ConnectionHealth health_of(int socket) {
           .is_send_limited = info.tcpi_notsent_bytes > 0 && (info.tcpi_unacked > 0 || !has_window),
           .has_unread = unread > 0,
           .has_unsent = info.tcpi_notsent_bytes > 0,
-          .is_backed_up = unread >= receive_buffer_bytes / 12,
+          .is_backed_up = std::cmp_greater_equal(unread, least_backlog),
           .is_unanswered = info.tcpi_retransmits >= 2};
+}
+
+bool is_answering(int socket, Duration within) {
+  return !health_of(socket).is_awaiting_ack ||
+         Milliseconds{info_of(socket).tcpi_last_ack_recv} < within;
 }
 
 }  // namespace kestrel

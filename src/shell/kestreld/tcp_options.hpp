@@ -8,8 +8,11 @@
 
 namespace kestrel {
 
-// Non-blocking, with small buffers. Accepted sockets inherit this from their listener.
+// Non-blocking, with a small send queue. Accepted sockets inherit this from their listener.
 FileDescriptor open_bgp_socket(Family family);
+// For a connected socket. Linux would grow the receive buffer of a busy reader, which gains nothing
+// on a short round trip. A distant neighbor's is left to Linux, and grows with what we read.
+void bound_buffer_if_near(int socket);
 // What depends on the neighbor, except the password.
 void set_neighbor_options(int socket, const SessionConfig& neighbor);
 // Whether an accepted connection's handshake passed TTL security. A listener serves all neighbors
@@ -18,5 +21,7 @@ bool came_from_next_door(int socket, Family family);
 // TCP MD5 (RFC 2385), on a listener or before connecting. An empty password removes the key.
 void set_password(int socket, const Address& neighbor, std::string_view password);
 ConnectionHealth health_of(int socket);
+// Whether the neighbor's TCP owes us nothing, or has acknowledged something that recently.
+bool is_answering(int socket, Duration within);
 
 }  // namespace kestrel
