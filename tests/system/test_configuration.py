@@ -42,7 +42,8 @@ def test_every_example_file_is_valid() -> None:
 
 
 def test_every_key_is_in_the_reference() -> None:
-    source = "".join(path.read_text() for path in (REPOSITORY / "src" / "config").glob("*.cpp"))
+    readers = (REPOSITORY / "src" / "shell" / "config_file").glob("*.cpp")
+    source = "".join(path.read_text() for path in readers)
     lists = re.findall(r"_keys =\s*std::to_array<std::string_view>\(\s*\{(.*?)\}\)", source, re.S)
     keys = set(re.findall(r'"(\w+)"', "".join(lists)))
     assert {"router", "asn", "set_med"} <= keys

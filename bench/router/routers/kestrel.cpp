@@ -22,8 +22,7 @@ class Kestrel : public Router {
               router_host.text(Family::ipv4));
     if (!setup.originated.empty()) out.print("originate_file = 'originated.txt'\n");
     if (setup.filtered()) {
-      out.print("internet_baseline = true\n[rpki]\ncaches = ['{}:{}']\n",
-                cache_host.text(Family::ipv4), rtr_port);
+      out.print("[rpki]\ncaches = ['{}:{}']\n", cache_host.text(Family::ipv4), rtr_port);
       out.print("[[policy.valid]]\nif.rpki = 'invalid'\nthen = 'reject'\n");
     }
     for (const Peer& peer : setup.peers) {
@@ -32,7 +31,8 @@ class Kestrel : public Router {
       if (!peer.internal())
         out.print("relationship = '{}'\n", peer.feeds ? "provider" : "customer");
       if (peer.feeds && setup.filtered()) {
-        out.print("allow_prefixes_file = 'allowed.txt'\nimport = ['valid']\n");
+        out.print(
+            "internet_baseline = true\nallow_prefixes_file = 'allowed.txt'\nimport = ['valid']\n");
       }
       if (peer.tag != 0) {
         out.print("[[neighbor.export]]\nadd_communities = ['{}:{}']\n", router_asn, peer.tag);

@@ -14,6 +14,7 @@ enum class Origin : std::uint8_t { igp, egp, incomplete };
 
 enum class Community : std::uint32_t {
   graceful_shutdown = 0xffff0000,    // RFC 8326
+  blackhole = 0xffff029a,            // RFC 7999
   no_export = 0xffffff01,            // RFC 1997
   no_advertise = 0xffffff02,         // RFC 1997
   no_export_subconfed = 0xffffff03,  // RFC 1997

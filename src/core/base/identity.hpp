@@ -8,7 +8,7 @@ enum class Asn : std::uint32_t {};
 enum class RouterId : std::uint32_t {};  // host order, so that identifiers compare as numbers
 
 // What a neighbor is to us.
-enum class Relationship : std::uint8_t { internal, customer, peer, provider };
+enum class Relationship : std::uint8_t { internal, customer, peer, provider, route_server };
 
 constexpr const char* to_string(Relationship relationship) {
   switch (relationship) {
@@ -18,6 +18,8 @@ constexpr const char* to_string(Relationship relationship) {
       return "peer";
     case Relationship::provider:
       return "provider";
+    case Relationship::route_server:
+      return "route-server";
     case Relationship::internal:
       break;
   }

@@ -44,6 +44,7 @@ struct NeighborConfig {
   // address:port where several neighbors share an address.
   std::string name;
   SessionConfig session;
+  bool is_hold_time_default = false;  // no key sets it
   bool passive = false;
   bool bfd = false;
   std::uint16_t bfd_port = 0;  // the neighbor's, if not the standard one
@@ -52,6 +53,7 @@ struct NeighborConfig {
   std::optional<std::uint32_t> max_prefixes;
   bool reflector_client = false;
   bool default_route = false;  // send this customer a default route
+  PerFamily<bool> may_send_default_route{true, true};
   bool remove_private_as = false;
   std::shared_ptr<const Filter> import_filter;  // null accepts everything
   std::shared_ptr<const Filter> export_filter;

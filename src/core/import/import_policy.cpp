@@ -47,13 +47,22 @@ Rejection fixed_rejection(const ImportProfile& profile, const Attributes& route,
   return Rejection::none;
 }
 
+// Such a colleague passes on an empty path only as a reflector, and then names the originator.
+bool is_untagged_origination(const ImportProfile& profile, const Attributes& route) {
+  return profile.is_untagging_kestrel && route.path.empty() && !route.originator &&
+         (route.local_pref == own_route_preference || route.has(Community::graceful_shutdown));
+}
+
 // Judged on the route as received, so that no filter can widen it.
-Reach business_reach(const ImportProfile& profile, const Attributes& route) {
-  const bool is_ours_or_a_customers =
-      profile.relationship == customer ||
-      (profile.relationship == internal && !route.only_to_customer &&
-       (route.path.empty() || has_customer_tag(route, profile.own_asn)));
-  return is_ours_or_a_customers ? Reach::everyone : Reach::customers;
+Reach business_reach(const ImportProfile& profile, const Attributes& route, bool is_default) {
+  if (profile.relationship == customer) return Reach::everyone;
+  if (profile.relationship != internal) return Reach::customers;
+  if (has_customer_tag(route, profile.own_asn) || is_untagged_origination(profile, route)) {
+    return route.only_to_customer ? Reach::customers : Reach::everyone;
+  }
+  if (!route.path.empty()) return Reach::customers;
+  // A colleague's static or connected route. As our default, it stands in for the made-up one.
+  return is_default ? Reach::default_route_takers : Reach::internal;
 }
 
 // A colleague of another make may send the member's own routes at its default LOCAL_PREF.
@@ -110,6 +119,12 @@ Offer::Words ImportPolicy::judge(const ImportProfile& profile, const Attributes&
   const Attributes* effective = &received;
   deciding_rule_ = {};
 
+  if (const auto family = prefix_class.default_route_of; family &&
+                                                         !profile.may_send_default_route[*family] &&
+                                                         assessment.rejection == Rejection::none) {
+    assessment.rejection = Rejection::filter;
+    deciding_rule_ = "a default route needs accept_default_route, or a prefix list that names it";
+  }
   if (assessment.rejection == Rejection::none && (profile.filter || profile.draining)) {
     filtered_ = received;
     filtered_.local_pref = assessment.preference;
@@ -128,7 +143,9 @@ Offer::Words ImportPolicy::judge(const ImportProfile& profile, const Attributes&
 
   if (received.path.empty()) assessment.preference = lift_own_route(assessment.preference);
   if (effective->has(Community::graceful_shutdown)) assessment.preference = 0;  // RFC 8326 §4
-  assessment.reach = limit_by_communities(business_reach(profile, received), *effective);
+  assessment.reach = business_reach(profile, received, prefix_class.default_route_of.has_value());
+  if (effective->has(Community::blackhole)) assessment.reach = Reach::internal;  // RFC 7999 §3.2
+  assessment.reach = limit_by_communities(assessment.reach, *effective);
   Offer::pack(assessment, received, effective == &received ? nullptr : effective,
               profile.neighbor_address, words_);
   return words_;

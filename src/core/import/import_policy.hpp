@@ -22,15 +22,26 @@ struct ImportProfile {
   Address local_address;
   Relationship relationship = Relationship::internal;
   bool draining = false;
+  PerFamily<bool> may_send_default_route{true, true};
+  bool is_untagging_kestrel = false;  // version 0.1, which does not tag the routes it originates
   std::shared_ptr<const Filter> filter;
   std::shared_ptr<const RoaTable> roas;  // null unless the filter uses them
   // Empty without a kernel table. Says whether the route's next hop can be forwarded to.
   std::function<bool(Slot, const Attributes&)> resolves_next_hop;
 
   [[nodiscard]] bool depends_on_prefix() const { return filter && filter->depends_on_prefix(); }
-  void prefetch(std::span<const Prefix> prefixes) const { filter->prefetch(prefixes, roas.get()); }
+  // Whether the prefixes need classify(). A default route has a class of its own under any filter.
+  [[nodiscard]] bool tells_apart(Nlri nlri) const {
+    return depends_on_prefix() || has_default_route(nlri);
+  }
+  void prefetch(std::span<const Prefix> prefixes) const {
+    if (filter) filter->prefetch(prefixes, roas.get());
+  }
   [[nodiscard]] PrefixClass classify(const Prefix& prefix, const Attributes& attributes) const {
-    return depends_on_prefix() ? filter->classify(prefix, attributes, roas.get()) : PrefixClass{};
+    PrefixClass found;
+    if (depends_on_prefix()) found = filter->classify(prefix, attributes, roas.get());
+    if (depends_on_prefix() && prefix.length() == 0) found.default_route_of = prefix.family();
+    return found;
   }
 };
 

@@ -3,7 +3,7 @@
 #include <tuple>
 
 #include "core/policy/business_rules.hpp"
-#include "core/wire/extended_communities.hpp"
+#include "core/wire/border_attributes.hpp"
 
 namespace kestrel {
 namespace {
@@ -46,8 +46,8 @@ Verdict ExportedRoute::rewrite(const Table& table, OfferId offer, Family family,
   const Source& source = table.sources[route.source()];
   table.unpack(offer, attributes_);
   // RFC 9234 §5 adds this on arrival. Adding it here spares storing it.
-  if (!attributes_.only_to_customer &&
-      (source.relationship == peer || source.relationship == provider)) {
+  if (!attributes_.only_to_customer && source.relationship != internal &&
+      source.relationship != customer) {
     attributes_.only_to_customer = source.asn;
   }
   is_reflected_ = profile.relationship == internal && source.relationship == internal &&
@@ -95,9 +95,10 @@ Verdict ExportedRoute::rewrite_for_outside(const ExportProfile& profile, PrefixC
   attributes_.local_pref.reset();
   attributes_.originator.reset();
   attributes_.cluster_list.clear();
-  if (!attributes_.opaque.empty()) drop_non_transitive_communities(attributes_);
+  if (!attributes_.opaque.empty()) strip_leaving_the_as(attributes_);
   set_customer_tag(attributes_, profile.own_asn, false);
-  if (!attributes_.only_to_customer && profile.relationship != provider) {
+  if (!attributes_.only_to_customer &&
+      (profile.relationship == customer || profile.relationship == peer)) {
     attributes_.only_to_customer = profile.own_asn;  // RFC 9234 §5
   }
   return verdict;
@@ -115,11 +116,16 @@ Verdict ExportedRoute::rewrite_for_colleague(Offer offer, const Source& source,
   if (!is_own || !attributes_.local_pref) {
     attributes_.local_pref = is_own ? own_route_preference : assessment.preference;
   }
+  // RFC 7999 §3.2: so that a colleague of any make keeps it in, too.
+  if (source.relationship != internal && attributes_.has(Community::blackhole)) {
+    attributes_.add(Community::no_export);
+  }
+  const bool is_tagged = assessment.reach == Reach::everyone || source.relationship == customer ||
+                         assessment.source == local_slot ||
+                         (is_reflected_ && has_customer_tag(attributes_, profile.own_asn));
   const Verdict verdict = apply_filter(profile, prefix_class);
   if (profile.draining) attributes_.local_pref = 0;
-  const bool is_customers =
-      source.relationship == customer || (assessment.reach == Reach::everyone && !is_own);
-  set_customer_tag(attributes_, profile.own_asn, is_customers);
+  set_customer_tag(attributes_, profile.own_asn, is_tagged);
   return verdict;
 }
 

@@ -5,6 +5,16 @@ namespace {
 
 std::size_t short_hash(std::uint32_t asn) { return asn * 0x9e3779b1U >> 21; }
 
+const char* why_only_internal(const Table& table, OfferId offer) {
+  Attributes route;
+  table.unpack(offer, route);
+  if (route.has(Community::no_export) || route.has(Community::no_export_subconfed)) {
+    return "the route carries no-export";
+  }
+  if (route.has(Community::blackhole)) return "a learned blackhole route stays in our AS";
+  return "an internal route with an empty path stays in our AS unless it carries OUR_ASN:1:1";
+}
+
 }  // namespace
 
 void Recipients::set(unsigned position, Recipient recipient) {
@@ -50,8 +60,7 @@ SlotMask Recipients::audience(const Table& table, OfferId offer, Family family) 
   if (offer == OfferId::none) return 0;
   const Offer route = table.offers[offer];
   const Assessment assessment = route.assessment();
-  if (table.sources[assessment.source].is_given_up) return 0;
-  SlotMask audience = masks_.families[family] & within_reach(assessment.reach) &
+  SlotMask audience = masks_.families[family] & within_reach(assessment) &
                       ~kept_from_colleagues(table, assessment.source);
   if (bank_of(assessment.source) == bank_) audience &= ~mask_of(assessment.source);
   if ((audience & ~masks_.internal) != 0) audience &= ~on_path(route);
@@ -63,12 +72,12 @@ const char* Recipients::why_excluded(const Table& table, OfferId offer, Family f
   if (offer == OfferId::none) return "no route is installed";
   const Assessment assessment = table.offers[offer].assessment();
   if (assessment.source == slot_at(bank_, position)) return "the route came from this neighbor";
-  if (table.sources[assessment.source].is_given_up) return "the link that it came by seems cut";
   if ((masks_.families[family] & bit(position)) == 0) {
     return "the session does not carry this family, or we have no next hop for it";
   }
-  if ((within_reach(assessment.reach) & bit(position)) == 0) {
-    constexpr std::array reasons{"the route carries no-advertise", "the route carries no-export",
+  if ((within_reach(assessment) & bit(position)) == 0) {
+    if (assessment.reach == Reach::internal) return why_only_internal(table, offer);
+    constexpr std::array reasons{"the route carries no-advertise", "",
                                  "only our own and customers' routes go to peers and providers", "",
                                  "the neighbor is not configured with default_route"};
     return reasons.at(std::to_underlying(assessment.reach));
@@ -79,16 +88,16 @@ const char* Recipients::why_excluded(const Table& table, OfferId offer, Family f
   return "the neighbor's AS is in the path";
 }
 
-SlotMask Recipients::within_reach(Reach reach) const {
-  switch (reach) {
+SlotMask Recipients::within_reach(Assessment assessment) const {
+  switch (assessment.reach) {
     case Reach::internal:
       return masks_.internal;
     case Reach::customers:
       return masks_.internal | masks_.customers;
     case Reach::everyone:
       return masks_.all;
-    case Reach::default_route_takers:
-      return masks_.default_route_takers;
+    case Reach::default_route_takers:  // the default that we make up, or a colleague's
+      return masks_.default_route_takers | (assessment.source == local_slot ? 0 : masks_.internal);
     case Reach::nobody:
       break;
   }

@@ -62,7 +62,7 @@ class Recipients {
   };
 
   void index();
-  [[nodiscard]] SlotMask within_reach(Reach reach) const;
+  [[nodiscard]] SlotMask within_reach(Assessment assessment) const;
   [[nodiscard]] SlotMask kept_from_colleagues(const Table& table, Slot source) const;
   [[nodiscard]] SlotMask on_path(Offer offer) const;
 

@@ -1,1 +1,1 @@
-kestrel_library(policy kestrel_base)
+kestrel_library(policy kestrel_wire)

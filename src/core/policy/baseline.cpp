@@ -39,6 +39,9 @@ constexpr auto bogon_prefixes = std::to_array<std::string_view>({
 // AS_TRANS; documentation, private and reserved; private and reserved.
 constexpr std::array<NumberRange, 3> bogon_asns{
     {{23456, 23456}, {64496, 131071}, {4200000000, 4294967295}}};
+// The same without the private ones.
+constexpr std::array<NumberRange, 4> reserved_asns{
+    {{23456, 23456}, {64496, 64511}, {65535, 131071}, {4294967295, 4294967295}}};
 
 std::shared_ptr<const PrefixList> bogon_list() {
   PrefixList::Builder builder;
@@ -55,38 +58,72 @@ std::shared_ptr<const PrefixList> too_long_list() {
   return std::make_shared<const PrefixList>(std::move(builder));
 }
 
-// The neighbor's own number is left out: the operator chose to talk to it, private or not.
-AsnSet bogon_asns_but(std::uint32_t neighbor) {
-  std::vector<NumberRange> ranges;
-  for (const auto [first, last] : bogon_asns) {
-    if (first < neighbor) ranges.push_back({first, std::min(last, neighbor - 1)});
-    if (neighbor < last) ranges.push_back({std::max(first, neighbor + 1), last});
-  }
-  return AsnSet{std::move(ranges)};
+std::shared_ptr<const PrefixList> default_route_list() {
+  PrefixList::Builder builder;
+  for (const Family family : all_families)
+    builder.add(PrefixRange::exactly(Prefix::default_route(family)));
+  return std::make_shared<const PrefixList>(std::move(builder));
 }
+
+class Baseline {
+ public:
+  explicit Baseline(std::string_view location) : location_{location} {}
+
+  void reject(std::string_view what, std::vector<Condition> conditions) {
+    rules_.push_back(std::make_shared<const Rule>(
+        Rule{.conditions = std::move(conditions),
+             .outcome = Outcome::reject,
+             .description = fmt::format("internet_baseline ({}): {}", location_, what)}));
+  }
+  void reject_bad_prefixes(std::vector<Condition> length_matters = {}) {
+    static const auto bogons = bogon_list();
+    static const auto too_long = too_long_list();
+    reject("bogon prefix", {{match::PrefixIn{bogons}}});
+    length_matters.push_back({match::PrefixIn{too_long}});
+    reject("prefix longer than /24 or /48", std::move(length_matters));
+  }
+  // The nearest AS is exempt: the operator chose to talk to it, private or not.
+  void reject_bad_paths(std::span<const NumberRange> bogons) {
+    reject("bogon AS in the path", {{match::FartherAs{AsnSet{{bogons.begin(), bogons.end()}}}}});
+    reject(fmt::format("path longer than {}", longest_baseline_path),
+           {{match::PathLongerThan{longest_baseline_path}}});
+  }
+  Rules finish() { return std::move(rules_); }
+
+ private:
+  std::string_view location_;
+  Rules rules_;
+};
 
 }  // namespace
 
-Rules internet_baseline(Asn neighbor, std::shared_ptr<const PrefixList> own_prefixes,
-                        std::string_view location) {
-  static const auto bogons = bogon_list();
-  static const auto too_long = too_long_list();
-  const std::uint32_t number = std::to_underlying(neighbor);
-  Rules rules;
-  const auto reject = [&](std::string_view what, Condition condition) {
-    rules.push_back(std::make_shared<const Rule>(
-        Rule{.conditions = {std::move(condition)},
-             .outcome = Outcome::reject,
-             .description = fmt::format("internet_baseline ({}): {}", location, what)}));
-  };
-  reject("bogon prefix", {match::PrefixIn{bogons}});
-  reject("prefix longer than /24 or /48", {match::PrefixIn{too_long}});
-  reject("our own prefix", {match::PrefixIn{std::move(own_prefixes)}});
-  reject("first AS is not the neighbor's", {match::FirstAs{AsnSet{{{number, number}}}}, false});
-  reject("bogon AS in the path", {match::PathContains{bogon_asns_but(number)}});
-  reject(fmt::format("path longer than {}", longest_baseline_path),
-         {match::PathLongerThan{longest_baseline_path}});
-  return rules;
+Rules import_baseline(Asn neighbor, Relationship relationship,
+                      std::shared_ptr<const PrefixList> own_prefixes, std::string_view location) {
+  Baseline baseline{location};
+  baseline.reject_bad_prefixes();
+  baseline.reject("our own prefix", {{match::PrefixIn{std::move(own_prefixes)}}});
+  if (relationship != Relationship::route_server) {  // RFC 7947 §2.2.2
+    const std::uint32_t number = std::to_underlying(neighbor);
+    baseline.reject("first AS is not the neighbor's",
+                    {{match::FirstAs{AsnSet{{{number, number}}}}, false}});
+  }
+  baseline.reject_bad_paths(bogon_asns);
+  return baseline.finish();
+}
+
+Rules export_baseline(Relationship relationship, bool removes_private_as,
+                      std::string_view location) {
+  static const auto default_routes = default_route_list();
+  // A request to discard names single addresses (RFC 7999 §3.3). Only our own get this far.
+  const match::HasCommunity is_blackhole{{.standard = {{{{65535, 65535}, {666, 666}}}}}};
+  Baseline baseline{location};
+  baseline.reject_bad_prefixes({{is_blackhole, false}});
+  if (relationship != Relationship::customer) {
+    baseline.reject("a default route goes only to customers", {{match::PrefixIn{default_routes}}});
+  }
+  baseline.reject_bad_paths(removes_private_as ? std::span<const NumberRange>{reserved_asns}
+                                               : bogon_asns);
+  return baseline.finish();
 }
 
 }  // namespace kestrel

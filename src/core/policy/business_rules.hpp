@@ -13,11 +13,11 @@ inline constexpr std::uint32_t own_route_preference = 400;
 
 constexpr std::uint32_t default_preference(Relationship from) {
   if (from == Relationship::customer) return 300;
-  return from == Relationship::peer ? 200 : 100;
+  return from == Relationship::peer || from == Relationship::route_server ? 200 : 100;
 }
 
-// Marks a customer's route on internal sessions. Exports fail closed: a colleague's route without
-// it, unless its path is empty, goes to customers only.
+// Marks our own and customers' routes on internal sessions. Exports fail closed: a colleague's
+// route without it goes to customers only, or, if its path is empty, to no other AS.
 constexpr LargeCommunity customer_tag(Asn own) { return {std::to_underlying(own), 1, 1}; }
 
 inline bool has_customer_tag(const Attributes& attributes, Asn own) {

@@ -14,7 +14,12 @@ class RoaTable;
 
 // All that a filter needs to know about a prefix. Routes with the same attributes and the same
 // class get the same verdict, so the rules run once for each class and not once for each prefix.
-enum class PrefixClass : std::uint64_t {};
+struct PrefixClass {
+  std::uint64_t tests_passed = 0;
+  std::optional<Family> default_route_of;  // import has rules of its own for a default route
+
+  auto operator<=>(const PrefixClass&) const = default;
+};
 
 // The routes that a change of policy may affect: those that pass either test. Each may be empty.
 struct AffectedRoutes {
@@ -42,7 +47,7 @@ class Filter {
   // False when every prefix has class 0.
   [[nodiscard]] virtual bool depends_on_prefix() const = 0;
   [[nodiscard]] virtual bool uses_rpki() const = 0;
-  // False when no rule reads or changes standard (RFC 1997) communities.
+  // False when no rule changes standard (RFC 1997) communities, or reads any but 65535:x.
   [[nodiscard]] virtual bool touches_communities() const = 0;
   // `roas` is null while there is no RPKI data.
   [[nodiscard]] virtual PrefixClass classify(const Prefix& prefix, const Attributes& attributes,

@@ -37,6 +37,7 @@ class PrefixList {
    private:
     friend class PrefixList;
     CoveringIndex<Lengths> index_;
+    PerFamily<bool> names_default_route_;
   };
 
   explicit PrefixList(Builder builder);
@@ -49,6 +50,10 @@ class PrefixList {
     return index_.any_covering(prefix, [length = prefix.length()](Lengths lengths) {
       return lengths.shortest <= length && length <= lengths.longest;
     });
+  }
+  // By an entry of its own, and not as one of a range such as "0.0.0.0/0 le 24".
+  [[nodiscard]] bool names_default_route(Family family) const {
+    return names_default_route_[family];
   }
   [[nodiscard]] bool is_large() const { return size() >= entries_worth_a_bitmap; }
   void prefetch(const Prefix& prefix, IndexLevel level) const {
@@ -80,6 +85,7 @@ class PrefixList {
   void fill_bitmap();
 
   CoveringIndex<Lengths> index_;
+  PerFamily<bool> names_default_route_;
   std::vector<std::uint64_t> bitmap_;
   std::uint64_t fingerprint_;
 };

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "core/policy/fingerprint.hpp"
+#include "core/wire/border_attributes.hpp"
 
 namespace kestrel {
 namespace {
@@ -22,6 +23,10 @@ struct AttributeTests {
   }
   bool operator()(const match::PathContains& test) const {
     return std::ranges::any_of(route.path, [&](Asn asn) { return test.asns.contains(asn); });
+  }
+  bool operator()(const match::FartherAs& test) const {
+    return std::ranges::any_of(
+        route.path, [&](Asn asn) { return asn != route.path.front() && test.asns.contains(asn); });
   }
   bool operator()(const match::FirstAs& test) const {
     return !route.path.empty() && test.asns.contains(route.path.front());
@@ -44,7 +49,8 @@ bool Condition::holds_for(const Attributes& route, Asn own_asn) const {
 bool Rule::touches_standard_communities() const {
   const auto reads_them = [](const Condition& condition) {
     const auto* has = std::get_if<match::HasCommunity>(&condition.test);
-    return has != nullptr && !has->any_of.standard.empty();
+    const auto is_well_known = [](const auto& fields) { return fields[0].first == 0xffff; };
+    return has != nullptr && !std::ranges::all_of(has->any_of.standard, is_well_known);
   };
   return std::ranges::any_of(conditions, reads_them) || !changes.add_communities.empty() ||
          !changes.remove_communities.standard.empty();
@@ -60,6 +66,7 @@ void change(Attributes& route, const Changes& changes, Asn prepended_asn) {
   std::erase_if(route.large_communities, removed);
   for (const Community community : changes.add_communities) route.add(community);
   for (const LargeCommunity& community : changes.add_large_communities) route.add(community);
+  if (!changes.drop_attributes.empty()) drop_attributes(route, changes.drop_attributes);
 }
 
 std::uint64_t fingerprint_of(const Condition::Test& test) {
@@ -96,6 +103,7 @@ std::uint64_t shape_of(const Rule& rule, Asn prepended_asn) {
   hash.add_each(changes.remove_communities.large);
   hash.add_each(changes.add_communities);
   hash.add_each(changes.add_large_communities);
+  hash.add_each(changes.drop_attributes);
   return hash.value();
 }
 

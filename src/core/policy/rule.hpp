@@ -7,6 +7,7 @@
 #include "core/policy/patterns.hpp"
 #include "core/policy/prefix_list.hpp"
 #include "core/policy/roa_table.hpp"
+#include "core/wire/attribute_types.hpp"
 
 namespace kestrel {
 
@@ -31,6 +32,11 @@ struct PathContains {
   static constexpr RoutePart reads = RoutePart::path;
   AsnSet asns;
 };
+// Like PathContains, but blind to the nearest AS, wherever that recurs.
+struct FartherAs {
+  static constexpr RoutePart reads = RoutePart::path;
+  AsnSet asns;
+};
 struct FirstAs {
   static constexpr RoutePart reads = RoutePart::path;
   AsnSet asns;
@@ -51,9 +57,9 @@ struct HasCommunity {
 }  // namespace match
 
 struct Condition {
-  using Test =
-      std::variant<match::PrefixIn, match::RpkiState, match::Path, match::PathContains,
-                   match::FirstAs, match::OriginAs, match::PathLongerThan, match::HasCommunity>;
+  using Test = std::variant<match::PrefixIn, match::RpkiState, match::Path, match::PathContains,
+                            match::FartherAs, match::FirstAs, match::OriginAs,
+                            match::PathLongerThan, match::HasCommunity>;
 
   Test test;
   bool expected = true;  // false for `unless`
@@ -79,10 +85,11 @@ struct Changes {
   CommunitySet remove_communities;
   std::vector<Community> add_communities;
   std::vector<LargeCommunity> add_large_communities;
+  std::vector<AttributeType> drop_attributes;
 
   [[nodiscard]] bool empty() const {
     return !preference && !med && !remove_med && prepend == 0 && remove_communities.empty() &&
-           add_communities.empty() && add_large_communities.empty();
+           add_communities.empty() && add_large_communities.empty() && drop_attributes.empty();
   }
 };
 

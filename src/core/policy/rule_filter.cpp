@@ -65,7 +65,7 @@ class RuleFilter final : public Filter {
   }
 
   Verdict apply(Attributes& attributes, PrefixClass prefix_class) const override {
-    const std::uint64_t bits = std::to_underlying(prefix_class);
+    const std::uint64_t bits = prefix_class.tests_passed;
     const auto holds = [&](const Condition* condition) {
       return condition->holds_for(attributes, context_.own_asn);
     };

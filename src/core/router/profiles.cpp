@@ -16,6 +16,12 @@ bool has_extended_next_hop(const Agreement& agreement) {
   return agreement.ours.extended_next_hop && agreement.theirs.extended_next_hop;
 }
 
+// BIRD, FRR and OpenBGPD offer enhanced route refresh or graceful restart, among others.
+bool opens_like_first_kestrel(const Open& open) {
+  return open.four_byte_as && open.route_refresh && open.extended_messages && !open.group_limit &&
+         !open.has_unknown_capabilities;
+}
+
 PerFamily<std::optional<NextHop>> own_next_hops(const Link& link, const Agreement& agreement) {
   // RFC 2545 §3: the link-local address goes second, and only to a neighbor on that link.
   const NextHop ipv6{link.ipv6.value_or(link.local.address.mapped_to_ipv6()), link.link_local};
@@ -36,6 +42,8 @@ ImportProfile make_import_profile(const RouterSettings& router, const NeighborCo
           .local_address = connection.link.local.address,
           .relationship = neighbor.session.relationship,
           .draining = draining,
+          .may_send_default_route = neighbor.may_send_default_route,
+          .is_untagging_kestrel = opens_like_first_kestrel(connection.agreement.theirs),
           .filter = neighbor.import_filter,
           .roas = roas_for(router, neighbor.import_filter.get()),
           .resolves_next_hop = router.resolves_next_hop};
@@ -63,7 +71,11 @@ ExportProfile make_export_profile(const RouterSettings& router, const NeighborCo
 
 bool judge_alike(const ImportProfile& one, const ImportProfile& other) {
   const auto key = [](const ImportProfile& of) {
-    return std::tuple{of.cluster_id, of.draining, of.roas.get(), bool{of.resolves_next_hop},
+    return std::tuple{of.cluster_id,
+                      of.draining,
+                      of.may_send_default_route,
+                      of.roas.get(),
+                      bool{of.resolves_next_hop},
                       of.filter ? std::optional{of.filter->fingerprint()} : std::nullopt};
   };
   return key(one) == key(other);

@@ -23,10 +23,18 @@ std::optional<Roles> roles_for(Relationship relationship) {
       return Roles{Role::peer, Role::peer};
     case Relationship::provider:
       return Roles{Role::customer, Role::provider};
+    case Relationship::route_server:
+      return Roles{Role::route_server_client, Role::route_server};
     case Relationship::internal:
       break;
   }
   return std::nullopt;
+}
+
+std::string name_of(Role role) {
+  constexpr std::array names{"provider", "route-server", "route-server-client", "customer", "peer"};
+  const std::size_t code = std::to_underlying(role);
+  return code < names.size() ? names.at(code) : fmt::format("{} (unassigned)", code);
 }
 
 std::unexpected<Notification> refuse(ErrorCode code, std::string detail) {
@@ -74,8 +82,10 @@ std::expected<Agreement, Notification> negotiate(const Open& ours, const Open& t
   }
   const auto roles = roles_for(neighbor.relationship);
   if (roles && theirs.role && theirs.role != roles->theirs) {
-    return refuse(ErrorCode::role_mismatch, fmt::format("it does not see itself as our {}",
-                                                        to_string(neighbor.relationship)));
+    return refuse(
+        ErrorCode::role_mismatch,
+        fmt::format("its role is {}, but ours is {}, as it is configured as our {}",
+                    name_of(*theirs.role), name_of(roles->ours), to_string(neighbor.relationship)));
   }
   const PerFamily<bool> families{ours.families.ipv4 && theirs.families.ipv4,
                                  ours.families.ipv6 && theirs.families.ipv6};

@@ -51,6 +51,15 @@ inline Prefix decode_prefix(Family family, const std::uint8_t* encoded) {
   return {Address{family, {encoded + 1, encoded_size(*encoded) - 1}}, *encoded};
 }
 
+inline bool has_default_route(Nlri nlri) {
+  const std::size_t size = nlri.bytes.size();
+  for (std::size_t at = 0; (at = skip_quartets(nlri.bytes, at, size)) < size;
+       at += encoded_size(nlri.bytes[at])) {
+    if (nlri.bytes[at] == 0) return true;
+  }
+  return false;
+}
+
 inline void encode(const Prefix& prefix, Buffer& out) {
   out.u8(static_cast<std::uint8_t>(prefix.length()));
   out.append(prefix.address().bytes().first(encoded_size(prefix.length()) - 1));

@@ -113,6 +113,8 @@ class OpenDecoder {
           open_.group_limit = value.u32();
         }
         break;
+      default:
+        open_.has_unknown_capabilities = true;
     }
     value.take_rest();  // RFC 5492 §3: an unknown capability is ignored
   }

@@ -27,7 +27,10 @@ function to_outside(int receiver; bool is_customer) {
   return is_customer || bgp_path.len = 0;
 }
 filter to_inside {
-  if source = RTS_STATIC then bgp_local_pref = 400;
+  if source = RTS_STATIC then {
+    bgp_local_pref = 400;
+    bgp_large_community.add((OWN, 1, 1));
+  }
   accept;
 }
 )";
@@ -73,6 +76,7 @@ std::string_view role(Relationship neighbor) {
       return "local role peer;";
     case Relationship::provider:
       return "local role customer;";
+    case Relationship::route_server:
     case Relationship::internal:
       break;
   }

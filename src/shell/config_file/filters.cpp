@@ -35,6 +35,42 @@ void check_order(const Rules& rules, const Value& source) {
   }
 }
 
+Rules read_dropped_attributes(const std::optional<Value>& value) {
+  if (!value) return {};
+  Rule rule{.description = fmt::format("drop_attributes ({})", value->location())};
+  for (const Value& item : value->items()) {
+    const AttributeType type{item.number<std::uint8_t>()};
+    if (const std::string_view name = rule_for(type).name; !name.empty()) {
+      item.fail(fmt::format("{} is {}; only unknown attributes can be dropped",
+                            std::to_underlying(type), name));
+    }
+    rule.changes.drop_attributes.push_back(type);
+  }
+  if (rule.changes.empty()) return {};
+  return {std::make_shared<const Rule>(std::move(rule))};
+}
+
+// Whether the rule accepts a list that names the default route, or rejects all but such a list.
+bool lets_default_route_in(const Rule& rule, Family family) {
+  return std::ranges::any_of(rule.conditions, [&](const Condition& condition) {
+    return condition.list() != nullptr && condition.list()->names_default_route(family) &&
+           (condition.expected ? rule.outcome == Outcome::accept : rule.outcome == Outcome::reject);
+  });
+}
+
+PerFamily<bool> may_send_default_route(const Section& neighbor, Relationship relationship,
+                                       const Rules& imports) {
+  const bool is_usual =
+      relationship == Relationship::provider || relationship == Relationship::internal;
+  PerFamily<bool> allowed;
+  for (const Family family : all_families) {
+    const bool is_named = std::ranges::any_of(
+        imports, [&](const auto& rule) { return lets_default_route_in(*rule, family); });
+    allowed[family] = neighbor.flag("accept_default_route", is_usual || is_named);
+  }
+  return allowed;
+}
+
 std::shared_ptr<const Filter> compile(const Rules& rules, FilterContext context,
                                       const Section& neighbor) {
   if (rules.empty()) return nullptr;
@@ -50,7 +86,9 @@ FilterReader::FilterReader(const Section& file, const Section& router, Config& c
       config_{config},
       lists_{file, config.prefix_list_sizes},
       policies_{file, "policy", [this](const Value& value) { return read_policy(value); }} {
-  std::ignore = router.flag("internet_baseline");  // checked even if no neighbor inherits it
+  // Checked even if no neighbor inherits them.
+  std::ignore = router.flag("internet_baseline");
+  read_dropped_attributes(router.find("drop_attributes"));
 }
 
 std::shared_ptr<const Rule> FilterReader::rule_at(const Value& value) {
@@ -101,7 +139,9 @@ SharedPrefixList FilterReader::own_prefixes(bool with_parts) {
   return list = std::make_shared<const PrefixList>(std::move(builder));
 }
 
-Rules FilterReader::baseline(const Section& section, const SessionConfig& session) {
+Rules FilterReader::baseline(const Section& section, const NeighborConfig& neighbor,
+                             Direction direction) {
+  const SessionConfig& session = neighbor.session;
   auto value = section.find("internet_baseline");
   if (session.relationship == Relationship::internal) {
     if (value && value->boolean()) value->fail("is only for a neighbor in another AS");
@@ -109,15 +149,23 @@ Rules FilterReader::baseline(const Section& section, const SessionConfig& sessio
   }
   if (!value) value = router_.find("internet_baseline");
   if (!value || !value->boolean()) return {};
+  if (direction == Direction::out) {
+    return export_baseline(session.relationship, neighbor.remove_private_as, value->location());
+  }
   // A customer may announce a part of our space that the operator has listed for it.
   const bool vetted =
       session.relationship == Relationship::customer && section.find("allow_prefixes_file");
-  return internet_baseline(session.asn, own_prefixes(!vetted), value->location());
+  return import_baseline(session.asn, session.relationship, own_prefixes(!vetted),
+                         value->location());
 }
 
 void FilterReader::read(const Section& section, NeighborConfig& neighbor) {
   const SessionConfig& session = neighbor.session;
-  Rules imports = baseline(section, session);
+  Rules imports = baseline(section, neighbor, Direction::in);
+  Rules exports = baseline(section, neighbor, Direction::out);
+  const auto dropped = section.find("drop_attributes");
+  const Rules dropping =
+      read_dropped_attributes(dropped ? dropped : router_.find("drop_attributes"));
   if (const auto files = section.find("allow_prefixes_file")) {
     const SharedPrefixList allowed = lists_.read({}, files->items());
     config_.prefix_list_sizes["allow_prefixes_file of neighbor " + neighbor.name] = allowed->size();
@@ -127,10 +175,13 @@ void FilterReader::read(const Section& section, NeighborConfig& neighbor) {
              .description =
                  fmt::format("allow_prefixes_file ({}): prefix not listed", files->location())}));
   }
+  append(imports, dropping);
   append(imports, read_chain(section, Direction::in, session.relationship));
+  append(exports, dropping);
+  append(exports, read_chain(section, Direction::out, session.relationship));
+  neighbor.may_send_default_route = may_send_default_route(section, session.relationship, imports);
   neighbor.import_filter = compile(imports, {config_.asn, session.asn}, section);
-  neighbor.export_filter = compile(read_chain(section, Direction::out, session.relationship),
-                                   {config_.asn, config_.asn}, section);
+  neighbor.export_filter = compile(exports, {config_.asn, config_.asn}, section);
 }
 
 }  // namespace kestrel::config

@@ -18,7 +18,7 @@ class FilterReader {
 
   Rules read_policy(const Value& value);
   Rules read_chain(const Section& section, Direction direction, Relationship relationship);
-  Rules baseline(const Section& section, const SessionConfig& session);
+  Rules baseline(const Section& section, const NeighborConfig& neighbor, Direction direction);
   SharedPrefixList own_prefixes(bool with_parts);
   std::shared_ptr<const Rule> rule_at(const Value& value);
 

@@ -37,6 +37,7 @@ constexpr auto router_keys = std::to_array<std::string_view>({
     "originate",
     "originate_file",
     "internet_baseline",
+    "drop_attributes",
 });
 constexpr auto rpki_keys = std::to_array<std::string_view>({"caches"});
 constexpr auto metrics_keys = std::to_array<std::string_view>({"listen"});

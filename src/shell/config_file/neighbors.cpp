@@ -35,6 +35,8 @@ constexpr auto neighbor_keys = std::to_array<std::string_view>({
     "max_prefixes",
     "reflector_client",
     "default_route",
+    "accept_default_route",
+    "drop_attributes",
     "remove_private_as",
     "allow_prefixes_file",
     "internet_baseline",
@@ -70,10 +72,13 @@ Relationship read_relationship(const Section& neighbor, bool internal) {
   }
   if (!value) {
     neighbor.value().fail(
-        "\"relationship\" is required for a neighbor in another AS: customer, peer or provider");
+        "\"relationship\" is required for a neighbor in another AS: customer, peer, provider or "
+        "route-server");
   }
-  constexpr std::array kinds{Relationship::customer, Relationship::peer, Relationship::provider};
-  return kinds.at(value->one_of(std::to_array<std::string_view>({"customer", "peer", "provider"})));
+  constexpr std::array kinds{Relationship::customer, Relationship::peer, Relationship::provider,
+                             Relationship::route_server};
+  return kinds.at(value->one_of(
+      std::to_array<std::string_view>({"customer", "peer", "provider", "route-server"})));
 }
 
 PerFamily<bool> read_families(const Value& value) {
@@ -231,6 +236,7 @@ std::vector<NeighborConfig> read_neighbors(const Section& file, const Section& r
     Section& section = sections.emplace_back(source.section(neighbor_keys));
     if (const auto group = section.find("group")) section.inherit(groups.at(*group));
     neighbors.push_back(read_neighbor(section, config.asn, defaults));
+    neighbors.back().is_hold_time_default = !section.find("hold_time") && !router.find("hold_time");
   }
   name_and_tell_apart(neighbors, sources);
   FilterReader filters{file, router, config};

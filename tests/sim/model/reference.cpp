@@ -77,6 +77,7 @@ bool may_go(Side side, const Prefix& prefix, const Route& route) {
     return !is_internal(route) || route.from->reflector_client || to.reflector_client;
   }
   if (attributes.has(Community::no_export) || attributes.path_contains(to.who.asn)) return false;
+  if (route.from != nullptr && attributes.has(Community::blackhole)) return false;
   return to.relationship == customer || attributes.path.empty() ||
          is_customers(route, side.self.asn);
 }
@@ -90,8 +91,10 @@ void rewrite_for_colleague(Side side, const Route& route, Attributes& sent) {
   sent.local_pref = sent.path.empty() ? sent.local_pref.value_or(400) : route.preference;
   // The tag says that a route may go up, so a reflector drops it from one that may not go out.
   sent.large_communities.clear();
-  if (is_customers(route, side.self.asn) &&
-      !(is_internal(route) && sent.has(Community::no_export))) {
+  if (route.from != nullptr && !is_internal(route) && sent.has(Community::blackhole)) {
+    add(sent, Community::no_export);
+  }
+  if (route.from == nullptr || is_customers(route, side.self.asn)) {
     sent.large_communities = {tag_of(side.self.asn)};
   }
 }
