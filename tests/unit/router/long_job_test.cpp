@@ -1,0 +1,91 @@
+// Long jobs go in slices, and an unrelated change leaves in the turn in which it is read.
+
+#include <gtest/gtest.h>
+
+#include "unit/router/busy_router.hpp"
+
+namespace kestrel::sim {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Three providers have a table with a path for each prefix. A fourth has some other prefixes.
+struct LongJob : testing::Test, BusyRouter {
+  static constexpr std::uint32_t table_size = 80'000;
+  static constexpr std::size_t bystander = 3;
+  static constexpr std::uint32_t unrelated = 1'000'000;
+
+  LongJob() : BusyRouter{usual_config(4)} {
+    for (const std::size_t provider : {0, 1, 2}) announce(provider, 0, table_size, 1);
+    announce(bystander, unrelated, 10, 1);
+    finish();
+    take_news();
+  }
+
+  // One withdrawal and one new route.
+  void expect_changes_to_leave_in_one_turn() {
+    withdraw(bystander, unrelated + changes_, 1);
+    const std::uint32_t added = unrelated + 100 + changes_++;
+    announce(bystander, added, 1, 1);
+    take_turn(1ms);
+    const News news = take_news();
+    EXPECT_EQ(news.withdrawn, 1);
+    EXPECT_TRUE(news.announced.contains(decode_prefix(Family::ipv4, nlri_of(added, 1).data())));
+    EXPECT_FALSE(is_done()) << "the job was done in one step";
+  }
+
+  // Without the turns that ScriptedRouter would give the router until it is idle.
+  void reconnect(std::size_t neighbor) {
+    lines[neighbor] = stage.ring(neighbor);
+    stage.router.received(lines[neighbor],
+                          ScriptedRouter::greeting(stage.usual_open(neighbor)).bytes(), false,
+                          stage.now);
+  }
+
+  [[nodiscard]] std::size_t offers() const { return stage.router.selection().distinct_offers(); }
+
+ private:
+  std::uint32_t changes_ = 0;
+};
+
+TEST_F(LongJob, APurgeAndFurtherLossesHoldUpNothingElse) {
+  for (const std::size_t provider : {preferred, backup}) {
+    lose(provider);
+    expect_changes_to_leave_in_one_turn();
+    expect_changes_to_leave_in_one_turn();
+  }
+  finish();
+  EXPECT_EQ(offers(), table_size + 10);
+}
+
+TEST_F(LongJob, ASessionThatComesUpDoesNotFinishAPurgeInOneStep) {
+  lose(preferred);
+  reconnect(preferred);
+  EXPECT_GT(offers(), 2 * table_size + table_size / 2);
+  expect_changes_to_leave_in_one_turn();
+  finish();
+  announce(preferred, 0, 1000, 1);
+  finish();
+  EXPECT_EQ(stage.router.neighbors()[preferred]->received(), 1000);
+  EXPECT_EQ(offers(), 2 * table_size + 1000 + 10);
+}
+
+TEST_F(LongJob, ATableThatIsSentToAnotherNeighborHoldsUpNothingElse) {
+  const std::size_t customer = bystander + 1;
+  lose(customer);
+  finish();
+  reconnect(customer);
+  ASSERT_TRUE(stage.router.neighbors()[customer]->is_established());
+  for (int change = 0; change < 3; ++change) expect_changes_to_leave_in_one_turn();
+}
+
+TEST_F(LongJob, AReloadHoldsUpNothingElse) {
+  auto config = std::make_shared<Config>(stage.router.config());
+  config->neighbors[bystander + 1].remove_private_as = true;
+  stage.router.reconfigure(config, stage.now);
+  stage.router.neighbors()[preferred]->set_draining(true);
+  for (int change = 0; change < 3; ++change) expect_changes_to_leave_in_one_turn();
+}
+
+}  // namespace
+}  // namespace kestrel::sim
