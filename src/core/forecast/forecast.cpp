@@ -54,6 +54,7 @@ void Forecast::follow_sessions() {
   for (const auto& neighbor : router_.neighbors()) {
     sessions.push_back(neighbor->is_established() ? neighbor->history().established_count : 0);
   }
+  for (const Source& source : sources) sessions.push_back(std::to_underlying(source.state));
   if (std::exchange(sessions_seen_, sessions) == sessions) return;
   before_.sources().assign(sources.begin(), sources.end());
   after_.sources() = before_.sources();

@@ -98,6 +98,9 @@ std::string format_metrics(const Router& router, const DaemonHealth& health) {
   Exposition out{router};
   out.add("routes", "Installed routes.", router.route_count());
   out.add("route_changes_total", "Changes to installed routes.", router.change_count());
+  out.add("last_resort_withdrawals_total",
+          "Prefixes withdrawn from a neighbor because their backup could not be sent in time.",
+          router.output().last_resort_withdrawals());
   out.add("attribute_sets", "Distinct attribute sets held.", router.selection().distinct_offers());
   out.add("settled", "1 if no input, decision or output is pending.", health.is_settled ? 1 : 0);
   out.add("last_reload_successful", "0 if the latest reload was refused.",

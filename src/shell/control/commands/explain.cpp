@@ -56,11 +56,17 @@ std::string why_best(const Entry& entry, Route best) {
   if (best.is_own()) return "best: originated by this router";
   std::optional<DecisionStep> latest;
   entry.for_each_offer([&](Route rival) {
-    if (rival == best || !rival.is_accepted()) return;
+    if (rival == best || !rival.is_accepted() || !rival.source().is_usable()) return;
     latest = std::max(latest, std::optional{entry.step_lost_at(rival)});
   });
   return latest ? fmt::format("best: won on {}", to_string(*latest))
                 : "best: the only eligible offer";
+}
+
+std::string outcome_of(const Entry& entry, Route accepted) {
+  if (!accepted.source().is_usable()) return "ineligible: its link is suspect";
+  if (accepted == entry.installed()) return why_best(entry, accepted);
+  return fmt::format("lost on {}", to_string(entry.step_lost_at(accepted)));
 }
 
 std::string reason_for(const Router& router, const Entry& entry, Route route) {
@@ -69,9 +75,7 @@ std::string reason_for(const Router& router, const Entry& entry, Route route) {
   if (rejection != Rejection::none) {
     return fmt::format("rejected: {}{}{}", to_string(rejection), rule.empty() ? "" : ", ", rule);
   }
-  const std::string outcome = route == entry.installed()
-                                  ? why_best(entry, route)
-                                  : fmt::format("lost on {}", to_string(entry.step_lost_at(route)));
+  const std::string outcome = outcome_of(entry, route);
   return rule.empty() ? outcome : fmt::format("{}; accepted by {}", outcome, rule);
 }
 

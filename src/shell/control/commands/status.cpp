@@ -47,6 +47,7 @@ Record connection_record(const Connection& connection) {
           {"families", families},
           {"four_byte_as", agreement.dialect.four_byte_as},
           {"extended_messages", agreement.theirs.extended_messages},
+          {"route_groups", agreement.route_groups},
           {"round_trip_ms", in_milliseconds(connection.round_trip())}};
 }
 
@@ -77,6 +78,7 @@ Answer show_summary(const Router& router, const ChangeTracker& tracker, bool is_
                  {"updates_received", total.updates_received},
                  {"updates_sent", total.sent.updates},
                  {"prefixes_sent", total.sent.prefixes},
+                 {"last_resort_withdrawals", router.output().last_resort_withdrawals()},
                  {"latest_keepalive_ms", in_milliseconds(latest_keepalive)}};
   if (const KernelTable* kernel = router.kernel()) {
     const KernelTable::Counts counts = kernel->counts(router.route_count());

@@ -6,7 +6,7 @@
 namespace kestrel::control {
 
 // An answer that calls `visit(page, out)` for each page of the table, a slice at a time. It pauses
-// while a lost neighbor's offers are being removed, so it never shows them.
+// while the table catches up with a lost or suspect link, so it never shows a dead route.
 template <typename Visit>
 Answer walk_table(const Router& router, std::string heading, Visit visit) {
   return [&router, heading = std::move(heading), visit = std::move(visit), next = PageId{0}](
