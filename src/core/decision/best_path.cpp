@@ -1,69 +1,154 @@
 #include "core/decision/best_path.hpp"
 
-#include <boost/container/small_vector.hpp>
 #include <tuple>
 
 namespace kestrel {
 namespace {
 
-// Steps 1 to 3 as one number: higher is better, and zero is out of the running.
-std::uint64_t rank(const Table& table, OfferId id) {
-  if (id == OfferId::none) return 0;
-  const Offer offer = table.offers[id];
-  if (!offer.is_eligible() || !table.sources[offer.source()].is_usable()) return 0;
-  if (offer.assessment().reach == Reach::default_route_takers) return 1;  // our made-up default
-  const std::uint64_t shortness = 0xffff - offer.attributes().path().size();
-  return std::uint64_t{offer.assessment().preference} << 32 | shortness << 8 |
-         (3 - static_cast<unsigned>(offer.origin()));
+using Sources = std::span<const Source>;
+
+struct Contender {
+  Offer offer;
+  // MEDs are compared only within one neighboring AS, so two offers alone cannot tell. With this
+  // known of each, the decision is an ordering.
+  bool is_beaten_on_med = false;
+};
+
+// How one offer fares against another.
+struct Outcome {
+  DecisionStep step = DecisionStep::preference;  // that decided
+  std::strong_ordering order = std::strong_ordering::greater;
+
+  [[nodiscard]] bool is_won() const { return order < 0; }
+  [[nodiscard]] bool is_tied() const { return order == 0; }
+};
+
+// The lower value wins.
+template <typename ValueOf>
+[[gnu::always_inline]] inline Outcome at_step(DecisionStep step, Offer one, Offer other,
+                                              const ValueOf& value_of) {
+  return {step, value_of(one) <=> value_of(other)};
 }
 
-// Step 4 compares MEDs only within one neighboring AS, so it is not an ordering.
+[[gnu::always_inline]] inline Outcome compare_before_med(Offer one, Offer other) {
+  using enum DecisionStep;
+  const auto dislike = [](Offer it) -> std::int64_t {
+    const Assessment assessment = it.assessment();
+    if (assessment.preference != 0) [[likely]]
+      return -std::int64_t{assessment.preference};
+    return assessment.reach == Reach::default_route_takers ? 1 : 0;  // our made-up default is last
+  };
+  const auto length = [](Offer it) { return it.attributes().path().size(); };
+
+  Outcome outcome = at_step(preference, one, other, dislike);
+  if (outcome.is_tied()) outcome = at_step(path_length, one, other, length);
+  if (outcome.is_tied())
+    outcome = at_step(origin, one, other, [](Offer it) { return it.origin(); });
+  return outcome;
+}
+
+// With no interior protocol, every next hop costs the same, so the RFC's step e is left out.
+[[gnu::always_inline]] inline Outcome compare_after_med(Sources sources, Offer one, Offer other) {
+  using enum DecisionStep;
+  const auto from = [&](Offer it) -> const Source& { return sources[it.source()]; };
+  const auto is_internal = [&](Offer it) {
+    return it.source() != local_slot && from(it).relationship == Relationship::internal;
+  };
+  const auto router = [&](Offer it) { return it.attributes().originator().value_or(from(it).id); };
+  const auto clusters = [](Offer it) { return it.attributes().cluster_list_length(); };
+  const auto session = [&](Offer it) {  // several may go to one address
+    return std::tuple{from(it).address, from(it).port, from(it).asn, it.source()};
+  };
+
+  Outcome outcome = at_step(external, one, other, is_internal);
+  if (outcome.is_tied()) outcome = at_step(identifier, one, other, router);
+  if (outcome.is_tied()) outcome = at_step(cluster_list, one, other, clusters);
+  if (outcome.is_tied()) outcome = at_step(address, one, other, session);
+  return outcome;
+}
+
+// The decision, which both chooses and explains. Inlined, the reason costs a choice nothing.
+[[gnu::always_inline]] inline Outcome compare(Sources sources, Contender one, Contender other) {
+  Outcome outcome = compare_before_med(one.offer, other.offer);
+  if (outcome.is_tied())
+    outcome = {DecisionStep::med, one.is_beaten_on_med <=> other.is_beaten_on_med};
+  if (outcome.is_tied()) outcome = compare_after_med(sources, one.offer, other.offer);
+  return outcome;
+}
+
 std::uint32_t neighboring_as(Offer offer) {
   const auto path = offer.attributes().path();
   return path.empty() ? 0 : path.front();
 }
 
-bool beats_on_med(Offer one, Offer other) {
-  return one.attributes().med() < other.attributes().med() &&
-         neighboring_as(one) == neighboring_as(other);
+[[gnu::always_inline]] inline bool beats_on_med(Offer one, Offer other) {
+  return neighboring_as(one) == neighboring_as(other) &&
+         one.attributes().med() < other.attributes().med() &&
+         compare_before_med(one, other).is_tied();
 }
 
-// The remaining steps: lower is better. With no interior protocol, every next hop costs the same.
-auto tie_break(const Table& table, Offer offer) {
-  const Source& source = table.sources[offer.source()];
-  const bool is_learned_internally =
-      offer.source() != local_slot && source.relationship == Relationship::internal;
-  return std::tuple<bool, RouterId, std::uint32_t, const Address&, std::uint16_t, Asn, Slot>{
-      is_learned_internally,
-      offer.attributes().originator().value_or(source.id),
-      offer.attributes().cluster_list_length(),
-      source.address,
-      source.port,
-      source.asn,
-      offer.source()};  // parallel sessions to one address
-}
+// A row's offers, by column.
+struct RowOffers {
+  const Table& table;
+  const RoutePage& page;
+  RowIndex row;
+  Column without = no_column;
 
-using Columns = boost::container::small_vector<Column, 16>;
-
-Columns best_ranked(const Table& table, const RoutePage& page, RowIndex row,
-                    Column without = no_column) {
-  table.prefetch_offers(page, row);
-  Columns tied;
-  std::uint64_t best = 1;
-  for (Column column = 0; column < page.column_count(); ++column) {
-    const std::uint64_t candidate = rank(table, page.offer(row, column));
-    if (candidate < best || column == without) continue;
-    if (std::exchange(best, candidate) < candidate) tied.clear();
-    tied.push_back(column);
+  [[nodiscard]] Column size() const { return page.column_count(); }
+  [[nodiscard]] bool has(Column column) const {
+    return column != without && page.offer(row, column) != OfferId::none;
   }
-  return tied;
+  Offer operator[](Column column) const { return table.offers[page.offer(row, column)]; }
+};
+
+struct ListedOffers {
+  std::span<const Offer> offers;
+
+  [[nodiscard]] Column size() const { return static_cast<Column>(offers.size()); }
+  [[nodiscard]] static bool has(Column /*column*/) { return true; }
+  Offer operator[](Column column) const { return offers[column]; }
+};
+
+[[gnu::always_inline]] inline bool is_eligible(Sources sources, Offer offer) {
+  return offer.is_eligible() && sources[offer.source()].is_usable();
 }
 
-bool loses_on_med(const Table& table, const RoutePage& page, RowIndex row, const Columns& tied,
-                  Offer offer) {
-  return offer.attributes().med() > 0 && std::ranges::any_of(tied, [&](Column other) {
-           return beats_on_med(table.offers[page.offer(row, other)], offer);
-         });
+template <typename Offers>
+bool is_beaten_on_med(Sources sources, const Offers& offers, Offer offer) {
+  if (offer.attributes().med() == 0) return false;
+  for (Column column = 0; column < offers.size(); ++column) {
+    if (offers.has(column) && beats_on_med(offers[column], offer) &&
+        is_eligible(sources, offers[column])) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// The first in the ordering among the eligible offers that `may_lead` allows.
+template <typename Offers, typename MayLead>
+Column first_among(Sources sources, const Offers& offers, const MayLead& may_lead) {
+  Column best = no_column;
+  Offer leader{{}};
+  for (Column column = 0; column < offers.size(); ++column) {
+    if (!offers.has(column)) continue;
+    const Offer offer = offers[column];
+    if (best != no_column && !compare(sources, {offer}, {leader}).is_won()) continue;
+    if (!is_eligible(sources, offer) || !may_lead(offer)) continue;
+    best = column;
+    leader = offer;
+  }
+  return best;
+}
+
+// Asking about MED takes a pass over the offers, and seldom changes the result. So it is asked only
+// of the winner, and of the others only if the winner is beaten.
+template <typename Offers>
+Column best_of(Sources sources, const Offers& offers) {
+  const auto survives = [&](Offer offer) { return !is_beaten_on_med(sources, offers, offer); };
+  const Column first = first_among(sources, offers, [](Offer) { return true; });
+  if (first == no_column || survives(offers[first])) return first;
+  return first_among(sources, offers, survives);
 }
 
 }  // namespace
@@ -76,59 +161,50 @@ const char* to_string(DecisionStep step) {
 }
 
 Column choose_best(const Table& table, const RoutePage& page, RowIndex row, Column without) {
-  const Columns tied = best_ranked(table, page, row, without);
-  if (tied.size() == 1) return tied.front();
-  Column best = no_column;
-  for (const Column column : tied) {
-    const Offer offer = table.offers[page.offer(row, column)];
-    const bool is_ahead =
-        best == no_column ||
-        tie_break(table, offer) < tie_break(table, table.offers[page.offer(row, best)]);
-    if (is_ahead && !loses_on_med(table, page, row, tied, offer)) best = column;
-  }
-  return best;
+  table.prefetch_offers(page, row);
+  return best_of(table.sources, RowOffers{table, page, row, without});
+}
+
+std::optional<Offer> choose_best(std::span<const Offer> offers, std::span<const Source> sources) {
+  const Column best = best_of(sources, ListedOffers{offers});
+  return best == no_column ? std::nullopt : std::optional{offers[best]};
 }
 
 Column revise_best(const Table& table, const RoutePage& page, RowIndex row, Column changed,
                    OfferId replaced) {
+  const Sources sources = table.sources;
+  const auto runs = [&](OfferId id) {
+    return id != OfferId::none && is_eligible(sources, table.offers[id]);
+  };
   const Column best = page.best_column(row);
   const OfferId newcomer = page.offer(row, changed);
-  const std::uint64_t new_rank = rank(table, newcomer);
-  if (best == no_column) return new_rank == 0 ? no_column : changed;
+  const bool is_challenged = runs(newcomer);
+  if (best == no_column) return is_challenged ? changed : no_column;
 
-  const OfferId installed = best == changed ? replaced : page.offer(row, best);
-  const std::uint64_t best_rank = rank(table, installed);
-  if (new_rank > best_rank) return changed;
-  // An offer that tied with the best may have been eliminating others on MED.
-  if (rank(table, replaced) == best_rank) return choose_best(table, page, row);
-  if (new_rank < best_rank) return best;
+  const Offer holder = table.offers[best == changed ? replaced : page.offer(row, best)];
+  const Outcome early =
+      is_challenged ? compare_before_med(table.offers[newcomer], holder) : Outcome{};
+  if (early.is_won()) return changed;
+  // An offer that tied with the holder may have been beating others on MED.
+  if (best == changed ||
+      (runs(replaced) && compare_before_med(table.offers[replaced], holder).is_tied())) {
+    return choose_best(table, page, row);
+  }
+  if (!early.is_tied()) return best;
 
   const Offer challenger = table.offers[newcomer];
-  const Offer holder = table.offers[installed];
-  if (tie_break(table, holder) < tie_break(table, challenger)) {
+  if (!compare_after_med(sources, challenger, holder).is_won()) {
     if (!beats_on_med(challenger, holder)) return best;
   } else if (challenger.attributes().med() == 0) {
-    return changed;  // nothing can eliminate it, and the holder was ahead of all that survive
+    return changed;  // nothing can beat it on MED, and the holder was ahead of all that survive
   }
   return choose_best(table, page, row);
 }
 
 DecisionStep step_lost_at(const Table& table, const RoutePage& page, RowIndex row, Column loser) {
-  using enum DecisionStep;
-  const Offer lost = table.offers[page.offer(row, loser)];
-  const Offer won = table.offers[page.installed(row)];
-  if (lost.assessment().preference != won.assessment().preference ||
-      lost.assessment().reach == Reach::default_route_takers) {
-    return preference;
-  }
-  if (lost.attributes().path().size() != won.attributes().path().size()) return path_length;
-  if (lost.origin() != won.origin()) return origin;
-  if (loses_on_med(table, page, row, best_ranked(table, page, row), lost)) return med;
-  const auto losing = tie_break(table, lost);
-  const auto winning = tie_break(table, won);
-  if (std::get<0>(losing) != std::get<0>(winning)) return external;
-  if (std::get<1>(losing) != std::get<1>(winning)) return identifier;
-  return std::get<2>(losing) != std::get<2>(winning) ? cluster_list : address;
+  const RowOffers offers{table, page, row};
+  const Contender lost{offers[loser], is_beaten_on_med(table.sources, offers, offers[loser])};
+  return compare(table.sources, lost, {offers[page.best_column(row)]}).step;
 }
 
 }  // namespace kestrel

@@ -23,9 +23,11 @@ const char* to_string(DecisionStep step);
 // The row's best eligible offer, or no_column. Without the best, it is the backup.
 Column choose_best(const Table& table, const RoutePage& page, RowIndex row,
                    Column without = no_column);
+// The same for offers that are in no table. `sources` are by slot.
+std::optional<Offer> choose_best(std::span<const Offer> offers, std::span<const Source> sources);
 
-// The same, after the offer in `changed` has replaced `replaced` and nothing else has changed. It
-// usually reads only those two and the installed one.
+// The row's best, after the offer in `changed` has replaced `replaced` and nothing else has
+// changed. It usually reads only those two and the installed one.
 Column revise_best(const Table& table, const RoutePage& page, RowIndex row, Column changed,
                    OfferId replaced);
 

@@ -71,7 +71,6 @@ void Forecast::follow_sessions() {
     if (fate.successor != nullptr) add_future(*fate.neighbor, *fate.successor);
     all_export_alike_ = all_export_alike_ && futures_[fate.neighbor->slot()].exports_alike;
   }
-  contest_.sources = after_.sources();
 }
 
 void Forecast::add_future(const Neighbor& neighbor, const NeighborConfig& successor) {
@@ -147,19 +146,12 @@ Forecast::Intake& Forecast::add_intake(Slot slot, bool was_accepted) {
 }
 
 const Forecast::Intake* Forecast::decide() {
-  RoutePage page;
-  const RowIndex row = page.split(bit(0));
+  offers_.clear();
   for (const Intake& intake : std::span{intakes_}.first(intake_count_)) {
-    if (!intake.exists()) continue;
-    page.set_offer(row, page.add_column(intake.slot),
-                   contest_.offers.intern(intake.offer().words()));
+    if (intake.exists()) offers_.push_back(intake.offer());
   }
-  const Column best = choose_best(contest_, page, row);
-  for (Column column = 0; column < page.column_count(); ++column) {
-    contest_.offers.release(page.offer(row, column));
-  }
-  if (best == no_column) return nullptr;
-  return &*std::ranges::find(intakes_, page.source_of(best), &Intake::slot);
+  const std::optional<Offer> best = choose_best(offers_, after_.sources());
+  return best ? &*std::ranges::find(intakes_, best->source(), &Intake::slot) : nullptr;
 }
 
 void Forecast::count_move(const Sample& sample, PrefixMask prefixes, const Intake* winner) {

@@ -99,7 +99,7 @@ class Forecast {
   std::vector<std::uint32_t> words_;
   std::vector<Intake> intakes_;  // they keep their memory, so only the first few count
   std::size_t intake_count_ = 0;
-  Table contest_{0};
+  std::vector<Offer> offers_;
   ExportedRoute sent_before_;
   ExportedRoute sent_after_;
 

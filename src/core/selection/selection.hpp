@@ -27,9 +27,13 @@ class Selection {
   [[nodiscard]] PrefixGroup known_prefixes(PageId page) const {
     return {page, ~table_->page(page).members(no_row)};
   }
-  // How many choices they have, which is what the work on a page grows with.
+  // How many choices they have.
   [[nodiscard]] std::size_t choice_count(PageId page) const {
     return table_->page(page).row_count();
+  }
+  // False only if the source offers none of them, which is quick to tell.
+  [[nodiscard]] bool may_offer_in(PageId page, Slot source) const {
+    return table_->page(page).column_of(source) != no_column;
   }
   // Calls `visit(page)` for the next pages with about so many choices. True after the last page.
   template <typename Visit>

@@ -28,6 +28,7 @@ inline constexpr Resume finished = std::nullopt;
 using Answer = std::move_only_function<Resume(std::string& out, Instant now)>;
 
 inline constexpr std::size_t bytes_in_a_slice = 32 << 10;
+inline constexpr Milliseconds slice_length{1};
 
 inline Answer answer_with(std::string text) {
   return [text = std::move(text)](std::string& out, Instant) {

@@ -111,10 +111,11 @@ void Feed::continue_first_pass(Slot slot, Peer& peer) {
 void Feed::report(Slot slot, PrefixGroup group, bool with_withdrawals) {
   const bool four_byte_as = peers_.at(slot).header.four_byte_as;
   PrefixMask absent = group.prefixes;
-  selection_.for_each_uniform(group, [&](const UniformChoice& choice) {
+  const auto announce = [&](const UniformChoice& choice) {
     const auto offer = choice.offered_by(slot);
     if (offer && try_announce(choice, *offer, four_byte_as)) absent &= ~choice.group().prefixes;
-  });
+  };
+  if (selection_.may_offer_in(group.page, slot)) selection_.for_each_uniform(group, announce);
   if (!with_withdrawals || absent == 0) return;
   nlri_.clear();
   selection_.prefixes().append_nlri({group.page, absent}, nlri_);

@@ -14,6 +14,8 @@ struct Candidate {
   bool is_rejected = false;
 };
 
+using Losses = std::map<Slot, DecisionStep>;
+
 // A table of one prefix. Slots from 7 on are internal, and identifiers rise with the slot.
 class Contest {
  public:
@@ -64,37 +66,57 @@ class Contest {
     return page.source_of(page.best_column(row));
   }
 
+  [[nodiscard]] Losses losses() const {
+    const RoutePage& page = table_.page(0);
+    const RowIndex row = page.row_at(0);
+    Losses losses;
+    for (Column column = 0; row != no_row && column < page.column_count(); ++column) {
+      const OfferId offer = page.offer(row, column);
+      if (offer == OfferId::none || offer == page.installed(row)) continue;
+      if (!table_.offers[offer].is_eligible()) continue;
+      losses[page.source_of(column)] = step_lost_at(table_, page, row, column);
+    }
+    return losses;
+  }
+
  private:
   Table table_{1};
   Installer installer_{table_};
 };
 
 // RFC 4271 §9.1.2.2, by elimination.
-std::optional<Slot> survivor(std::map<Slot, Candidate> left) {
-  const auto eliminate = [&](const auto& beats) {
+std::optional<Slot> survivor(std::map<Slot, Candidate> left, Losses& losses) {
+  using enum DecisionStep;
+  const auto eliminate = [&](DecisionStep step, const auto& beats) {
     const auto all = left;
-    std::erase_if(left, [&](const auto& loser) {
-      return std::ranges::any_of(all, [&](const auto& other) { return beats(other, loser); });
-    });
+    for (const auto& loser : all) {
+      if (std::ranges::none_of(all, [&](const auto& other) { return beats(other, loser); }))
+        continue;
+      left.erase(loser.first);
+      losses[loser.first] = step;
+    }
   };
-  const auto keep_lowest = [&](const auto& key) {
-    eliminate([&](const auto& one, const auto& other) {
+  const auto keep_lowest = [&](DecisionStep step, const auto& key) {
+    eliminate(step, [&](const auto& one, const auto& other) {
       return key(one.first, one.second) < key(other.first, other.second);
     });
   };
   std::erase_if(left, [](const auto& entry) { return entry.second.is_rejected; });
-  keep_lowest([](Slot, const Candidate& it) { return ~it.preference; });
-  keep_lowest([](Slot, const Candidate& it) { return it.attributes.path.size(); });
-  keep_lowest([](Slot, const Candidate& it) { return it.attributes.origin; });
-  eliminate([](const auto& one, const auto& other) {
+  keep_lowest(preference, [](Slot, const Candidate& it) { return ~it.preference; });
+  keep_lowest(path_length, [](Slot, const Candidate& it) { return it.attributes.path.size(); });
+  keep_lowest(origin, [](Slot, const Candidate& it) { return it.attributes.origin; });
+  eliminate(med, [](const auto& one, const auto& other) {
     return one.second.attributes.path[0] == other.second.attributes.path[0] &&
            one.second.attributes.med.value_or(0) < other.second.attributes.med.value_or(0);
   });
-  keep_lowest([](Slot slot, const Candidate&) { return slot >= Contest::first_internal; });
-  keep_lowest([](Slot slot, const Candidate& it) {
+  keep_lowest(external,
+              [](Slot slot, const Candidate&) { return slot >= Contest::first_internal; });
+  keep_lowest(identifier, [](Slot slot, const Candidate& it) {
     return it.attributes.originator.value_or(RouterId{slot});
   });
-  keep_lowest([](Slot, const Candidate& it) { return it.attributes.cluster_list.size(); });
+  keep_lowest(cluster_list,
+              [](Slot, const Candidate& it) { return it.attributes.cluster_list.size(); });
+  keep_lowest(address, [](Slot slot, const Candidate&) { return slot; });
   if (left.empty()) return std::nullopt;
   return left.begin()->first;
 }
@@ -148,7 +170,9 @@ TEST(Decision, FollowsFromTheOffersAloneWhateverTheirHistory) {
       } else {
         contest.offer(slot, offers[slot] = random_candidate(dice, slot));
       }
-      ASSERT_EQ(contest.winner(), survivor(offers));
+      Losses losses;
+      ASSERT_EQ(contest.winner(), survivor(offers, losses));
+      ASSERT_EQ(contest.losses(), losses);
     }
   });
 }

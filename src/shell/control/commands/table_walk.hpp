@@ -11,14 +11,15 @@ template <typename Visit>
 Answer walk_table(const Router& router, std::string heading, Visit visit) {
   return [&router, heading = std::move(heading), visit = std::move(visit), next = PageId{0}](
              std::string& out, Instant now) mutable -> Resume {
-    constexpr std::size_t choices_in_a_slice = 4096;
+    constexpr unsigned pages_between_clock_readings = 8;
     out.reserve(bytes_in_a_slice + bytes_in_a_slice / 2);  // growing would leave holes in the heap
     out += std::exchange(heading, {});
     if (router.has_dead_routes()) return now;
     const Selection selection = router.selection();
-    for (std::size_t choices = 0; next < selection.page_count(); ++next) {
-      if (choices >= choices_in_a_slice || out.size() >= bytes_in_a_slice) return now;
-      choices += 4 + selection.choice_count(next);
+    const Instant until = Clock::now() + slice_length;
+    for (unsigned pages = 1; next < selection.page_count(); ++next, ++pages) {
+      if (out.size() >= bytes_in_a_slice) return now;
+      if (pages % pages_between_clock_readings == 0 && Clock::now() >= until) return now;
       selection.prefetch_from(next);
       visit(next, out);
     }

@@ -8,7 +8,6 @@ namespace kestrel::control {
 namespace {
 
 constexpr std::size_t routes_shown = 20;
-constexpr Milliseconds slice_length{1};
 
 class Plan {
  public:
