@@ -34,10 +34,10 @@ void add_campaign_options(CLI::App& command, Campaign& campaign) {
   auto* bfd = command.add_flag("--bfd", campaign.settings.bfd);
   auto* fib = command.add_flag("--fib", campaign.settings.fib,
                                "a namespace and a kernel table for each router");
-  auto* drop = command
-                   .add_flag("--drop-packets", campaign.settings.drop_packets,
-                             "long cuts leave the routers' TCP without acknowledgements")
-                   ->excludes(bfd, fib);
+  command
+      .add_flag("--drop-packets", campaign.settings.drop_packets,
+                "cuts leave the routers' TCP without acknowledgements, so links become suspect")
+      ->excludes(bfd);
   command.add_option("--daemon", campaign.programs.daemon, "the program under test");
   command
       .add_option("--plain", campaign.settings.plain_percent,
@@ -53,7 +53,7 @@ void add_campaign_options(CLI::App& command, Campaign& campaign) {
   auto* hosts = command.add_option("--hosts", campaign.hosts, "record a share, and do not check")
                     ->delimiter(',')
                     ->expected(2, 1'000)
-                    ->excludes(bfd, fib, drop);
+                    ->excludes(bfd, fib);
   hosts->needs(command.add_option("--host-index", campaign.host_index, "this one's place, from 0")
                    ->needs(hosts),
                command.add_option("--start-at", campaign.settings.start_at, "Unix time")

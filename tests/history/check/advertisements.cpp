@@ -60,15 +60,15 @@ void RouterReplay::announce(std::uint32_t feed, Update update) {
     return;
   }
   const RouteId route = route_of(update.path, update.communities);
-  const Millis since = feeds_[feed].end->stalls.rewind(now_, record_.settings.deadline());
-  for (const PrefixId prefix : update.announced) judge_announcement(feed, prefix, route, since);
+  const Window window = window_of(feed, now_);
+  for (const PrefixId prefix : update.announced) judge_announcement(feed, prefix, route, window);
 }
 
 void RouterReplay::judge_announcement(std::uint32_t feed, PrefixId prefix, RouteId route,
-                                      Millis since) {
+                                      Window window) {
   const std::size_t link = feeds_[feed].link;
   const Backing backing = find_backing(
-      prefix, since, now_, [&](const Offer& offer) { return offer.route == route; },
+      prefix, window, [&](const Offer& offer) { return offer.route == route; },
       [&](const Offer& offer) { return may_export(self_, offer.rank, self_.links[link]); });
   const auto complain = [&](Rule rule, const char* why, const Offer* offer) {
     findings_.broke(rule, now_, [&] {
@@ -88,6 +88,10 @@ void RouterReplay::judge_announcement(std::uint32_t feed, PrefixId prefix, Route
     complain(Rule::not_installed, "it must have installed", backing.better);
   }
   if (feed_of_link_[link] != feed) return;
+  if (advertisement(prefix, link).route == route && backing.best != nullptr && !is_released() &&
+      was_unrivalled(prefix, *backing.best, window)) {
+    complain(Rule::needless_repeat, "it has sent that already, and always had", backing.best);
+  }
   judge_gap(prefix, link);
   retire(prefix, link);
   advertisement(prefix, link) = {route};
@@ -95,6 +99,14 @@ void RouterReplay::judge_announcement(std::uint32_t feed, PrefixId prefix, Route
   const ConnectionEnd* source = feeds_[backing.latest->feed].end;
   advertisement(prefix, link) = {route, backing.latest->until,
                                  source != nullptr && source->lost == backing.latest->until};
+}
+
+bool RouterReplay::was_unrivalled(PrefixId prefix, const Offer& offer, Window window) const {
+  window.links_since = window.since;
+  return stood_throughout(offer, window) &&
+         std::ranges::none_of(offers_[prefix], [&](const Offer& rival) {
+           return rival.rank < offer.rank && rival.until >= window.since;
+         });
 }
 
 void RouterReplay::orphan_advertisements(PrefixId prefix, RouteId route, bool by_loss) {
@@ -140,6 +152,7 @@ void RouterReplay::stop_clock(PrefixId prefix, std::size_t link) {
 
 void RouterReplay::withdraw(PrefixId prefix, std::size_t link) {
   if (advertisement(prefix, link).route == 0) return;
+  judge_withdrawal(prefix, link);
   retire(prefix, link);
   advertisement(prefix, link).withdrawn = now_;
 }

@@ -17,11 +17,15 @@ constexpr std::array rule_names{
     "promise 4: only installed routes are advertised",
     "promise 4: no export against the rules",
     "promise 5: no route from before a crash",
-    "a better offer is not passed over for long",
+    "no offer is passed over for long, unless its link is cut or just back",
+    "a route with a backup is withdrawn only as a last resort",
     "a route withdrawn in spite of a backup is back within 10 s",
+    "a colleague is sent the backup after the hold on loss",
+    "a route that has not changed is not sent again",
     "next hops, preferences and marks against leaks are right",
     "no healthy session is reset",
     "BFD notices a cut before the hold timer could",
+    "a link that drops packets is out of use within 3 s",
     "a lost session is redialled",
     "every router says that it has settled",
     "no daemon ends by itself",
@@ -34,6 +38,7 @@ constexpr std::array figure_names{
     "session lost to route withdrawn",
     "offer withdrawn or replaced to the same",
     "withdrawal in spite of a backup to announcement",
+    "the same at a colleague",
     "cut to session closed",
     "last change to last UPDATE",
     "cold start",
@@ -48,8 +53,10 @@ constexpr std::array tally_names{
     "routes advertised",
     "of those, by group",
     "withdrawals timed after a lost session",
-    "routes withdrawn in spite of a backup",
+    "withdrawals of last resort",
+    "gaps in spite of a backup, the released daemon's too",
     "of those, for over a second",
+    "such gaps at colleagues",
     "looped routes offered",
     "tables sampled during faults",
     "final tables",
@@ -60,6 +67,7 @@ constexpr std::array tally_names{
     "sessions ended by a fault",
     "times a session outlived a fault",
     "cuts left to BFD",
+    "cut links in sampled tables",
     "changes of originated prefixes",
     "checkpoints",
 };
@@ -84,6 +92,7 @@ void Findings::merge(const Findings& other) {
 bool Findings::was_exercised(Rule rule) const {
   if (rule == Rule::wrong_kernel_table) return tally(Tally::kernel_tables) != 0;
   if (rule == Rule::slow_detection) return tally(Tally::cuts_with_bfd) != 0;
+  if (rule == Rule::slow_suspicion) return tally(Tally::cut_links_sampled) != 0;
   if (rule == Rule::needless_definition || rule == Rule::label_leak)
     return tally(Tally::places_defined) != 0;
   return true;

@@ -1,4 +1,4 @@
-// Times the gaps that a router leaves by choice: it withdraws a route although it has a backup.
+// Judges the gaps that a router leaves by choice: it withdraws a route although it has a backup.
 #include <algorithm>
 
 #include "check/replay.hpp"
@@ -6,39 +6,77 @@
 namespace history {
 namespace {
 
+constexpr Millis kernels_patience = 2'000;
+constexpr Millis longest_hold = 900;
 constexpr Millis longest_ordinary_wait = 1'000;
-// A swamped router may wait 5 s, and then has the 5 s that promise 2 allows for the work.
+// The released daemon may wait 5 s when swamped, and then has promise 2's 5 s for the work.
 constexpr Millis longest_gap = 10'000;
 
 }  // namespace
 
+// Called as a route is withdrawn.
+void RouterReplay::judge_withdrawal(PrefixId prefix, std::size_t link) {
+  if (self_.links[link].relation == Relation::colleague || is_released()) return;
+  const Window window = window_of(feed_of_link_[link], now_);
+  if (!was_owed_throughout(prefix, link, window)) return;
+  findings_.count(Tally::last_resorts);
+  // The router's own clock does not stand still while it is stalled.
+  const Millis waited = now_ - out_of_date_since(prefix, link, window);
+  const Settings& settings = record_.settings;
+  if (waited >= (settings.fib ? kernels_patience : settings.deadline() - last_resort)) return;
+  findings_.broke(Rule::needless_withdrawal, now_, [&] {
+    return fmt::format("{} withdraws {} {} from {}, out of date for {} ms; its best is {}",
+                       self_.name, scenario_.prefixes.text(prefix),
+                       routes_.describe(advertisement(prefix, link).route), neighbor_name(link),
+                       waited, describe(best_standing(offers_[prefix])));
+  });
+}
+
+// The earliest that the route which the neighbor holds can have been lost, suspect or beaten.
+Millis RouterReplay::out_of_date_since(PrefixId prefix, std::size_t link, Window window) {
+  const Advertisement& held = advertisement(prefix, link);
+  Millis earliest = std::min(held.orphaned, now_);
+  for (const Offer& offer : offers_[prefix]) {
+    if (offer.route != held.route || offer.until < window.since) continue;
+    const Feed& feed = feeds_[offer.feed];
+    earliest = std::min(earliest, feed.surely_up_until);
+    const auto doubt = feed.doubts.last_begun_by(now_);
+    if (doubt && doubt->until > window.since) earliest = std::min(earliest, doubt->from);
+    for (const Offer& rival : offers_[prefix]) {
+      if (record_.settings.fib && rival.rank < offer.rank && rival.until >= window.since) {
+        earliest = std::min(earliest, rival.from);
+      }
+    }
+  }
+  return earliest;
+}
+
 // Called as a route is announced. One that never comes back is found at the next checkpoint.
 void RouterReplay::judge_gap(PrefixId prefix, std::size_t link) {
   const Millis withdrawn = advertisement(prefix, link).withdrawn;
-  if (withdrawn == forever || self_.links[link].relation == Relation::colleague) return;
-  const Periods& stalls = feeds_[feed_of_link_[link]].end->stalls;
-  const Millis decided = stalls.rewind(withdrawn, record_.settings.deadline());
-  if (!was_owed_throughout(prefix, link, decided)) return;
-  const Millis gap = stalls.time_outside(withdrawn, now_);
+  const bool is_inside = self_.links[link].relation == Relation::colleague;
+  if (withdrawn == forever || (is_inside && is_released())) return;
+  if (!was_owed_throughout(prefix, link, window_of(feed_of_link_[link], withdrawn))) return;
+  const Millis gap = feeds_[feed_of_link_[link]].end->stalls.time_outside(withdrawn, now_);
   const auto where = [&] {
     return fmt::format("{} keeps {} from {}", self_.name, scenario_.prefixes.text(prefix),
                        neighbor_name(link));
   };
-  findings_.count(Tally::backups_withheld);
-  if (gap > longest_ordinary_wait) findings_.count(Tally::backups_withheld_for_long);
-  findings_.measure(Figure::backup_withheld, gap, withdrawn, where);
-  if (gap <= longest_gap) return;
-  findings_.broke(Rule::backup_withheld, withdrawn,
+  findings_.count(is_inside ? Tally::gaps_at_colleagues : Tally::backups_withheld);
+  if (!is_inside && gap > longest_ordinary_wait) findings_.count(Tally::backups_withheld_for_long);
+  findings_.measure(is_inside ? Figure::gap_at_colleague : Figure::backup_withheld, gap, withdrawn,
+                    where);
+  if (gap <= (is_inside ? longest_hold + grace : longest_gap)) return;
+  findings_.broke(is_inside ? Rule::colleague_kept_waiting : Rule::backup_withheld, withdrawn,
                   [&] { return fmt::format("{} for {} ms", where(), gap); });
 }
 
 // Whichever of its offers the router had read by then, its choice was one for that neighbor.
-bool RouterReplay::was_owed_throughout(PrefixId prefix, std::size_t link, Millis since) const {
+bool RouterReplay::was_owed_throughout(PrefixId prefix, std::size_t link, Window window) const {
   const OfferList& offers = offers_[prefix];
   return std::ranges::any_of(offers, [&](const Offer& backup) {
-    return stood_throughout(backup, since, now_) &&
-           std::ranges::all_of(offers, [&](const Offer& offer) {
-             return offer.until < since || backup.rank < offer.rank ||
+    return stood_throughout(backup, window) && std::ranges::all_of(offers, [&](const Offer& offer) {
+             return offer.until < window.since || backup.rank < offer.rank ||
                     is_for(offer, self_.links[link]);
            });
   });

@@ -13,6 +13,11 @@ void Periods::end(Millis time) {
   if (!periods_.empty() && periods_.back().until == forever) periods_.back().until = time;
 }
 
+void Periods::add(Period period) {
+  if (periods_.empty() || period.from > periods_.back().until) periods_.push_back(period);
+  periods_.back().until = std::max(periods_.back().until, period.until);
+}
+
 Periods Periods::join(const std::vector<const Periods*>& sets, Millis bridge) {
   std::vector<Period> parts;
   for (const Periods* set : sets) std::ranges::copy(set->periods_, std::back_inserter(parts));
@@ -31,9 +36,16 @@ std::span<const Periods::Period> Periods::begun_by(Millis time) const {
   return {periods_.begin(), std::ranges::upper_bound(periods_, time, {}, &Period::from)};
 }
 
-bool Periods::contains(Millis time) const {
+std::optional<Periods::Period> Periods::last_begun_by(Millis time) const {
   const auto begun = begun_by(time);
-  return !begun.empty() && begun.back().until > time;
+  return begun.empty() ? std::nullopt : std::optional{begun.back()};
+}
+
+bool Periods::contains(Millis time) const { return overlaps(time, time); }
+
+bool Periods::overlaps(Millis from, Millis until) const {
+  const auto last = last_begun_by(until);
+  return last && last->until > from;
 }
 
 Millis Periods::next_start(Millis time) const {
@@ -58,6 +70,17 @@ Millis Periods::rewind(Millis time, Millis shown) const {
     time = period.from;
   }
   return time - shown;
+}
+
+Millis Periods::advance(Millis time, Millis shown) const {
+  for (const Period& period : periods_) {
+    if (period.until <= time) continue;
+    const Millis running = std::max(period.from, time) - time;
+    if (running > shown) break;
+    shown -= running;
+    time = period.until;
+  }
+  return time == forever ? forever : time + shown;
 }
 
 }  // namespace history

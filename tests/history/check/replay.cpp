@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "check/sessions.hpp"
+#include "check/suspicion.hpp"
 
 namespace history {
 namespace {
@@ -54,6 +55,8 @@ std::vector<RouterReplay::Step> RouterReplay::gather_steps() {
 
 void RouterReplay::gather_link(std::size_t index, std::vector<Step>& steps) {
   const Link& link = self_.links[index];
+  const Periods doubts =
+      trace_doubts(record_, timeline_.sessions[link.session], link.session, link.side);
   boost::unordered_flat_map<std::uint32_t, std::uint32_t> feed_of_connection;
   for (const auto& [number, connection] : timeline_.sessions[link.session].connections) {
     const ConnectionEnd& end = connection.ends.at(link.side);
@@ -61,8 +64,8 @@ void RouterReplay::gather_link(std::size_t index, std::vector<Step>& steps) {
       continue;
     }
     const auto feed = feed_of_connection[number] = static_cast<std::uint32_t>(feeds_.size());
-    feeds_.push_back(
-        {index, &connection, &end, surely_up_until(record_, timeline_, id_, link, connection)});
+    feeds_.push_back({index, &connection, &end,
+                      surely_up_until(record_, timeline_, id_, link, connection), doubts});
     if (end.lost != forever) steps.push_back({end_of(end.lost), nullptr, feed, true});
     if (connection.ended() != forever) steps.push_back({end_of(connection.ended()), nullptr, feed});
   }
@@ -218,6 +221,11 @@ void RouterReplay::move_horizon() {
 RouteId RouterReplay::route_of(const Path& path, std::vector<Community> communities) {
   std::erase(communities, Community{self_.asn, 1, 1});
   return routes_.route_id(path, std::move(communities));
+}
+
+RouterReplay::Window RouterReplay::window_of(std::uint32_t feed, Millis sent) const {
+  const Periods& stalls = feeds_[feed].end->stalls;
+  return {stalls.rewind(sent, record_.settings.deadline()), stalls.rewind(sent, grace), now_};
 }
 
 bool RouterReplay::predates_crash(PrefixId prefix, PathId path) const {

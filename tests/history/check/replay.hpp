@@ -24,6 +24,7 @@ class RouterReplay {
     const Connection* connection = nullptr;
     const ConnectionEnd* end = nullptr;  // this router's
     Millis surely_up_until = forever;
+    Periods doubts;  // when its offers may be out of use
     std::deque<std::pair<std::int64_t, ByteView>> in_transit;
     std::optional<RouteDecoder> heard, said;  // dropped after their last use, to save memory
   };
@@ -39,6 +40,11 @@ class RouterReplay {
     Millis orphaned = forever;  // when the last offer behind it ended
     bool by_loss = false;
     Millis withdrawn = forever;  // if it holds nothing, since when
+  };
+  // The router made up its mind by `until`. It had read all that was delivered before `since`, and
+  // knew the state that its links had at `links_since` or later.
+  struct Window {
+    Millis since, links_since, until;
   };
   // The offers that could explain a route that the router sent or showed.
   struct Backing {
@@ -62,8 +68,12 @@ class RouterReplay {
   void move_horizon();
   std::vector<Update> decode(std::optional<RouteDecoder>& decoder, ByteView message);
   RouteId route_of(const Path& path, std::vector<Community> communities);
-  [[nodiscard]] Backing find_backing(PrefixId prefix, Millis since, Millis until,
-                                     const auto& matches, const auto& allowed) const;
+  [[nodiscard]] Backing find_backing(PrefixId prefix, Window window, const auto& matches,
+                                     const auto& allowed) const;
+  [[nodiscard]] Window window_of(std::uint32_t feed, Millis sent) const;  // which ends now
+  [[nodiscard]] bool is_released() const {
+    return record_.settings.build_of(id_) == Build::released;
+  }
   [[nodiscard]] bool predates_crash(PrefixId prefix, PathId path) const;
   [[nodiscard]] std::string describe(const Offer* offer) const;
   [[nodiscard]] std::string neighbor_name(std::size_t link) const;
@@ -71,7 +81,8 @@ class RouterReplay {
   // advertisements.cpp
   void send(std::uint32_t feed, const Event& event);
   void announce(std::uint32_t feed, Update update);
-  void judge_announcement(std::uint32_t feed, PrefixId prefix, RouteId route, Millis since);
+  void judge_announcement(std::uint32_t feed, PrefixId prefix, RouteId route, Window window);
+  [[nodiscard]] bool was_unrivalled(PrefixId prefix, const Offer& offer, Window window) const;
   void orphan_advertisements(PrefixId prefix, RouteId route, bool by_loss);
   void adopt_advertisements(PrefixId prefix, const Offer& offer);
   void stop_clock(PrefixId prefix, std::size_t link);
@@ -83,15 +94,22 @@ class RouterReplay {
   }
 
   // gaps.cpp
+  void judge_withdrawal(PrefixId prefix, std::size_t link);
+  Millis out_of_date_since(PrefixId prefix, std::size_t link, Window window);
   void judge_gap(PrefixId prefix, std::size_t link);
-  [[nodiscard]] bool was_owed_throughout(PrefixId prefix, std::size_t link, Millis since) const;
+  [[nodiscard]] bool was_owed_throughout(PrefixId prefix, std::size_t link, Window window) const;
   [[nodiscard]] bool is_for(const Offer& offer, const Link& to) const;
-  [[nodiscard]] bool stood_throughout(const Offer& offer, Millis since, Millis until) const {
-    return offer.from < since && offer.until > until && feeds_[offer.feed].surely_up_until > until;
+  [[nodiscard]] bool stood_throughout(const Offer& offer, Window window) const {
+    const Feed& feed = feeds_[offer.feed];
+    return offer.from < window.since && offer.until > window.until &&
+           feed.surely_up_until > window.until &&
+           !feed.doubts.overlaps(window.links_since, window.until);
   }
 
   // tables.cpp
   void judge_sample(const std::vector<TableGroup>& table, Millis began);
+  void judge_absences(const std::vector<TableGroup>& table, Window window);
+  void judge_suspicion(const std::vector<TableGroup>& table, Millis began);
   void judge_final(const std::vector<TableGroup>& table, TableKind kind);
   void judge_final_advertisements(std::size_t link);
   void judge_convergence(const Event& checkpoint);
@@ -119,17 +137,16 @@ class RouterReplay {
   std::vector<Advertisement> advertisements_;
 };
 
-// The router made up its mind at some moment from `since` to `until`.
-RouterReplay::Backing RouterReplay::find_backing(PrefixId prefix, Millis since, Millis until,
+RouterReplay::Backing RouterReplay::find_backing(PrefixId prefix, Window window,
                                                  const auto& matches, const auto& allowed) const {
   Backing backing;
   const Offer* best_throughout = nullptr;
   for (const Offer& offer : offers_[prefix]) {
-    if (stood_throughout(offer, since, until) &&
+    if (stood_throughout(offer, window) &&
         (best_throughout == nullptr || offer.rank < best_throughout->rank)) {
       best_throughout = &offer;
     }
-    if (offer.until < since || !matches(offer)) continue;
+    if (offer.until < window.since || !matches(offer)) continue;
     backing.offered = true;
     if (!allowed(offer)) continue;
     if (backing.best == nullptr || offer.rank < backing.best->rank) backing.best = &offer;

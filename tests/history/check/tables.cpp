@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "check/replay.hpp"
+#include "check/suspicion.hpp"
 
 namespace history {
 
@@ -12,6 +13,9 @@ std::uint32_t RouterReplay::identifier_of(Rank rank) const {
 void RouterReplay::judge_sample(const std::vector<TableGroup>& table, Millis began) {
   if (began <= started_) return;  // either process may have answered
   const Millis since = timeline_.routers[id_].paused.rewind(began, record_.settings.deadline());
+  const Window window{since, began, now_};
+  judge_absences(table, window);
+  judge_suspicion(table, began);
   for (const TableGroup& group : table) {
     const PathId path = routes_.path_id(group.path);
     const bool looped = std::ranges::count(group.path, self_.asn) > 0;
@@ -21,7 +25,7 @@ void RouterReplay::judge_sample(const std::vector<TableGroup>& table, Millis beg
     };
     for (const PrefixId prefix : group.prefixes) {
       const Backing backing =
-          find_backing(prefix, since, now_, matches, [](const Offer&) { return true; });
+          find_backing(prefix, window, matches, [](const Offer&) { return true; });
       if (backing.offered && backing.better == nullptr) continue;
       Rule rule = backing.offered ? Rule::worse_route_installed : Rule::route_outlives_offer;
       if (predates_crash(prefix, path)) rule = Rule::route_from_before_crash;
@@ -31,6 +35,38 @@ void RouterReplay::judge_sample(const std::vector<TableGroup>& table, Millis beg
                            dotted(group.learned_from), describe(best_standing(offers_[prefix])));
       });
     }
+  }
+}
+
+void RouterReplay::judge_absences(const std::vector<TableGroup>& table, Window window) {
+  std::vector<bool> shown(offers_.size());
+  for (const TableGroup& group : table) {
+    for (const PrefixId prefix : group.prefixes) shown[prefix] = true;
+  }
+  for (PrefixId prefix = 0; prefix < offers_.size(); ++prefix) {
+    if (shown[prefix]) continue;
+    for (const Offer& offer : offers_[prefix]) {
+      if (!stood_throughout(offer, window)) continue;
+      findings_.broke(Rule::worse_route_installed, now_, [&] {
+        return fmt::format("{} has no route to {}, in spite of {}", self_.name,
+                           scenario_.prefixes.text(prefix), describe(&offer));
+      });
+    }
+  }
+}
+
+void RouterReplay::judge_suspicion(const std::vector<TableGroup>& table, Millis began) {
+  for (const Link& link : self_.links) {
+    if (!must_be_suspect(record_, timeline_, id_, link, {began, now_})) continue;
+    findings_.count(Tally::cut_links_sampled);
+    const auto is_over_it = [&](const TableGroup& group) {
+      return group.learned_from == bgp_identifier(link.neighbor) && !group.prefixes.empty();
+    };
+    const bool is_only_link = std::ranges::count(self_.links, link.neighbor, &Link::neighbor) == 1;
+    if (!is_only_link || std::ranges::none_of(table, is_over_it)) continue;
+    findings_.broke(Rule::slow_suspicion, now_, [&] {
+      return fmt::format("{} still uses {}", self_.name, scenario_.session_name(link.session));
+    });
   }
 }
 

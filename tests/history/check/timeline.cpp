@@ -106,6 +106,7 @@ SessionLife trace_session_life(const Record& record, const Timeline& timeline, S
     if (event->kind == Kind::restored) life.cuts.at(event->side).end(event->millis());
     if (event->connection != 0) by_connection[event->connection].push_back(event);
   }
+  if (record.settings.drop_packets) life.dropping = life.cuts;
   const auto [first, second] = record.scenario.sessions[session].routers;
   const std::array ends{&timeline.routers[first], &timeline.routers[second]};
   const std::array hosts{record.host_of(first), record.host_of(second)};

@@ -41,9 +41,10 @@ struct Connection {
 };
 
 struct SessionLife {
-  std::array<Periods, 2> cuts;  // of what that side sends
-  Periods disturbed;            // either direction cut, or either router paused
-  Periods impossible;           // that, or either router down
+  std::array<Periods, 2> cuts;      // of what that side sends
+  std::array<Periods, 2> dropping;  // those of them that leave its TCP unanswered
+  Periods disturbed;                // either direction cut, or either router paused
+  Periods impossible;               // that, or either router down
   std::map<std::uint32_t, Connection> connections;
 };
 

@@ -23,7 +23,10 @@ constexpr double to_seconds(Millis time) { return time / 1000.0; }
 
 constexpr Millis grace = 5'000;  // promise 2's "plus 5 seconds"
 constexpr Millis convergence_deadline = 60'000;
-constexpr Millis longest_dump = 5'000;  // a table that takes longer is not recorded
+constexpr Millis last_resort = 3'000;  // the end of that, in which a backup may be passed over
+constexpr Millis longest_to_suspect = 3'000;  // from a cut until the link is out of use
+constexpr Millis longest_to_trust = 3'000;    // from its return until it is in use again
+constexpr Millis longest_dump = 5'000;        // a table that takes longer is not recorded
 
 // A cause is stamped before it happens and an effect after it was seen, so that a cause always
 // comes first in the record.

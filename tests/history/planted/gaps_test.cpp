@@ -1,4 +1,4 @@
-// A route that is withdrawn in spite of a backup must soon be announced again.
+// A route that is withdrawn in spite of a backup must be a last resort, and soon be back.
 #include "planted/planted_bug.hpp"
 
 namespace history {
@@ -18,6 +18,40 @@ class PlantedGap : public PlantedBug {
       forgery.say(before(spot, gap), {.withdrawn = {scenario.bait}});
       forgery.say(spot, announcement);
     }
+  }
+
+  // A router's session to that kind of neighbor, and one to another member.
+  std::pair<Forgery::Spot, Forgery::Spot> two_calm_spots(Relation first, Millis length) {
+    forgery.remove([](const Event& e) { return e.kind == Kind::injected; });
+    for (const auto& to : calm_spots(first, length)) {
+      for (const auto& from : forgery.spots(to.router, to.time)) {
+        if (from.link.session == to.link.session || !is_calm(from, length)) continue;
+        if (from.link.relation != Relation::colleague) return {to, from};
+      }
+    }
+    throw std::runtime_error("no router has two calm sessions");
+  }
+
+  // A router loses the bait, and tells its customer after `wait` that it has no route. It has one.
+  void withdraw_in_spite_of_a_backup(Millis wait) {
+    const Millis offered = record.settings.deadline() + 300;
+    const auto [to, from] = two_calm_spots(Relation::customer, offered);
+    forgery.hear(before(from, offered),
+                 {.announced = {scenario.bait}, .path = {stranger, stranger}});
+    forgery.hear(before(to, offered), offer);
+    forgery.say(before(to, offered - 1),
+                {.announced = {scenario.bait}, .path = {asn_of(to.router), stranger}});
+    forgery.hear(before(to, wait), {.withdrawn = {scenario.bait}});
+    forgery.say(to, {.withdrawn = {scenario.bait}});
+  }
+
+  void keep_a_colleague_waiting(Millis gap) {
+    const Millis offered = gap + record.settings.deadline() + 300;
+    const auto [to, from] = two_calm_spots(Relation::colleague, offered);
+    forgery.hear(before(from, offered), offer);
+    forgery.say(before(to, offered - 1), offer);
+    forgery.say(before(to, gap), {.withdrawn = {scenario.bait}});
+    forgery.say(to, offer);
   }
 
   const Update offer{.announced = {scenario.bait}, .path = {stranger}};
@@ -43,6 +77,40 @@ TEST_F(PlantedGap, NoneIfTheOfferWasGoneMeanwhile) {
   }
   const Findings findings = forgery.check();
   EXPECT_FALSE(findings.was_broken(Rule::backup_withheld)) << findings.report();
+}
+
+TEST_F(PlantedGap, WithoutAnyLoss) {
+  leave_gaps(10);
+  expect_caught({Rule::needless_withdrawal});
+}
+
+TEST_F(PlantedGap, JustBeforeItIsALastResort) {
+  withdraw_in_spite_of_a_backup(record.settings.deadline() - last_resort - 100);
+  expect_caught({Rule::needless_withdrawal});
+}
+
+TEST_F(PlantedGap, AsALastResortIsOnlyCounted) {
+  withdraw_in_spite_of_a_backup(record.settings.deadline() - last_resort + 100);
+  const Findings findings = forgery.check();
+  EXPECT_FALSE(findings.was_broken(Rule::needless_withdrawal)) << findings.report();
+  EXPECT_GT(findings.tally(Tally::last_resorts), 0);
+}
+
+TEST_F(PlantedGap, TheReleasedDaemonKeepsItsAllowanceAndItsLimit) {
+  leave_gaps(10'100);
+  forgery.claimed_settings().released_percent = 100;
+  expect_held({Rule::needless_withdrawal});
+  expect_caught({Rule::backup_withheld});
+}
+
+TEST_F(PlantedGap, AtAColleagueJustPastTheLimit) {
+  keep_a_colleague_waiting(6'000);
+  expect_caught({Rule::colleague_kept_waiting});
+}
+
+TEST_F(PlantedGap, NoneAtAColleagueWithinTheLimit) {
+  keep_a_colleague_waiting(5'800);
+  expect_held({Rule::colleague_kept_waiting, Rule::needless_withdrawal});
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "check/suspicion.hpp"
 #include "planted/campaigns.hpp"
 #include "planted/forgery.hpp"
 
@@ -33,6 +34,22 @@ class PlantedBug : public testing::Test {
       }
     }
     return found;
+  }
+
+  // Those of them that had been up and above suspicion for that long.
+  std::vector<Forgery::Spot> calm_spots(Relation relation, Millis length) const {
+    auto found = settled_spots(relation);
+    std::erase_if(found, [&](const Forgery::Spot& spot) { return !is_calm(spot, length); });
+    if (found.empty()) throw std::runtime_error("no such session was calm for long enough");
+    return found;
+  }
+
+  bool is_calm(const Forgery::Spot& spot, Millis length) const {
+    const SessionLife& life = forgery.timeline().sessions[spot.link.session];
+    const Millis since = spot.time - length;
+    return life.connections.at(spot.connection).established() < since &&
+           !trace_doubts(record, life, spot.link.session, spot.link.side)
+                .overlaps(since, spot.time);
   }
 
   const Event& last_checkpoint() const {

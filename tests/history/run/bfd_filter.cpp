@@ -8,7 +8,7 @@ BfdFilter::BfdFilter(const Scenario& scenario, const Network& network)
     : scenario_{scenario}, network_{network} {
   // libnftables uses select(), and each namespace takes two descriptors.
   if (network.namespace_count() > 500) {
-    throw std::runtime_error("--bfd with --fib takes 500 routers at most");
+    throw std::runtime_error("--fib takes 500 routers at most");
   }
   for (RouterId router = 0; router < network.namespace_count(); ++router) {
     network.enter(router);

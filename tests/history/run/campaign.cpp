@@ -158,7 +158,6 @@ void record_campaign(const Campaign& campaign) {
   }
   begin_record(campaign.folder, campaign.scenario, campaign.settings);
   enter_private_network(hosts);
-  if (campaign.settings.drop_packets) limit_tcp_back_off();
   Exchange exchange{scenario, campaign.settings, hosts, campaign.folder, campaign.programs};
   play_rounds(exchange, campaign);
 }

@@ -14,7 +14,7 @@ struct Exchange {
         hosts{all_hosts},
         record{folder, "campaign", hosts.are_several()},
         network{scenario, folder, settings.fib},
-        relay{scenario, network, hosts, folder, settings.bfd},
+        relay{scenario, network, hosts, folder, settings.drop_packets},
         routers{scenario, settings, network, hosts, record, folder, programs},
         inspector{scenario, routers, record} {}
 

@@ -80,27 +80,24 @@ void Planner::schedule(const Fault& fault, Millis round_length, Plan& plan) {
       exchange.inspector.sample_after(exchange.settings.deadline() + 100, router);
     }
   });
+  // Looks at links that must have become suspect, and at those that must be in use again.
+  const auto sample_after = [&](Millis delay) -> Action {
+    return [&exchange = exchange_, witnesses, delay] {
+      if (!exchange.settings.drop_packets) return;
+      for (const RouterId router : witnesses) exchange.inspector.sample_after(delay + 100, router);
+    };
+  };
+  plan.emplace(now_, sample_after(longest_to_suspect));
+  const Action undo = in_turn(fault.end, sample_after(longest_to_trust));
   Millis end = now_ + fault.duration;
   const bool outlasts = end > round_length && fault.may_outlast && below(2) == 0;
   end = std::min(end, outlasts ? round_length + (round_length / 2) : round_length);
-  Action undo = fault.end;
-  // TCP's back-off would prolong a shorter cut, which the session must survive.
-  if (exchange_.settings.drop_packets && end - now_ >= exchange_.settings.hold() * 2 / 3) {
-    plan.emplace(now_, on_wires(fault.severed, &Wire::drop_packets));
-    undo = in_turn(on_wires(fault.severed, &Wire::admit_packets), undo);
-  }
   if (outlasts) {
     carried_over_.emplace(end - round_length, undo);
   } else {
     plan.emplace(end, undo);
   }
   if (fault.reserves != nullptr) *fault.reserves = end + 1;
-}
-
-Action Planner::on_wires(const std::vector<SessionId>& sessions, void (Wire::*change)()) {
-  return [=, &relay = exchange_.relay] {
-    for (const SessionId session : sessions) relay.post(session, change);
-  };
 }
 
 // Skewed: a few members change often, and most changes are small.
@@ -146,7 +143,6 @@ std::optional<Planner::Fault> Planner::power_loss() {
   const auto let_cuts_apply = [this] { exchange_.relay.finish_posted(); };
   fault.begin = in_turn(in_turn(silence.begin, let_cuts_apply), fault.begin);
   fault.end = in_turn(fault.end, silence.end);
-  fault.severed = sessions;
   return fault;
 }
 
@@ -184,7 +180,6 @@ Planner::Fault Planner::cut(std::string description, Millis duration,
     };
   };
   Fault fault{std::move(description), duration, each_way(&Relay::cut), each_way(&Relay::restore)};
-  fault.severed = sessions;
   for (const SessionId session : sessions) {
     std::ranges::copy(scenario_.sessions[session].routers, std::back_inserter(fault.witnesses));
   }
@@ -202,7 +197,6 @@ std::optional<Planner::Fault> Planner::one_way_cut() {
   Fault fault = cut("one-way cut: " + scenario_.session_name(session), lengthy(), {session});
   fault.begin = [=, this] { exchange_.relay.cut(session, from); };
   fault.end = [=, this] { exchange_.relay.restore(session, from); };
-  fault.severed.clear();
   return fault;
 }
 

@@ -25,13 +25,11 @@ class Planner {
     std::vector<RouterId> witnesses;  // whose tables to look at when the deadline has passed
     Millis* reserves = nullptr;       // what no other fault may use meanwhile
     bool may_outlast = true;
-    std::vector<SessionId> severed;  // in both directions
   };
   using Draw = std::optional<Fault> (Planner::*)();
 
   std::optional<Fault> draw_fault();
   void schedule(const Fault& fault, Millis round_length, Plan& plan);
-  Action on_wires(const std::vector<SessionId>& sessions, void (Wire::*change)());
   Action draw_change();
   Action draw_looped_route(bool by_group);
 

@@ -16,11 +16,10 @@ constexpr std::size_t sessions_per_thread = 200;
 }  // namespace
 
 Relay::Relay(const Scenario& scenario, const Network& network, const Hosts& hosts,
-             const std::filesystem::path& folder, bool bfd)
-    : cuts_(scenario.sessions.size()) {
-  if (bfd) bfd_filter_.emplace(scenario, network);  // first, as it needs low descriptors
+             const std::filesystem::path& folder, bool drop_packets)
+    : bfd_filter_{scenario, network}, cuts_(scenario.sessions.size()) {
   while (shards_.size() * sessions_per_thread * hosts.count() < scenario.sessions.size()) {
-    shards_.emplace_back(network, hosts, folder, shards_.size());
+    shards_.emplace_back(network, hosts, folder, shards_.size(), drop_packets);
   }
   for (SessionId session = 0; session < scenario.sessions.size(); ++session) {
     Shard& shard = shards_[session % shards_.size()];
@@ -35,12 +34,12 @@ Relay::Relay(const Scenario& scenario, const Network& network, const Hosts& host
 void Relay::cut(SessionId session, Side from) {
   if (++cuts_[session].at(from) != 1) return;
   post(session, [=](Wire& wire) { wire.set_cut(from, true); });
-  if (bfd_filter_) bfd_filter_->set_cut(session, from, true);
+  bfd_filter_.set_cut(session, from, true);
 }
 
 void Relay::restore(SessionId session, Side from) {
   if (--cuts_[session].at(from) != 0) return;
-  if (bfd_filter_) bfd_filter_->set_cut(session, from, false);
+  bfd_filter_.set_cut(session, from, false);
   post(session, [=](Wire& wire) { wire.set_cut(from, false); });
 }
 
@@ -70,9 +69,10 @@ Millis Relay::last_update() const {
 }
 
 Relay::Shard::Shard(const Network& network, const Hosts& hosts, const std::filesystem::path& folder,
-                    std::size_t number)
+                    std::size_t number, bool drop_packets)
     : context{network,
               hosts,
+              drop_packets,
               {folder, fmt::format("relay{}", number), hosts.are_several()},
               Descriptor{must(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")}} {}
 

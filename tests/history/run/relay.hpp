@@ -3,7 +3,6 @@
 #include <deque>
 #include <functional>
 #include <map>
-#include <optional>
 #include <thread>
 
 #include "run/bfd_filter.hpp"
@@ -15,7 +14,7 @@ namespace history {
 class Relay {
  public:
   Relay(const Scenario& scenario, const Network& network, const Hosts& hosts,
-        const std::filesystem::path& folder, bool bfd);
+        const std::filesystem::path& folder, bool drop_packets);
 
   // Cuts add up: a direction carries again when each of its cuts has been restored.
   void cut(SessionId session, Side from);
@@ -30,7 +29,7 @@ class Relay {
  private:
   struct Shard {
     Shard(const Network& network, const Hosts& hosts, const std::filesystem::path& folder,
-          std::size_t number);
+          std::size_t number, bool drop_packets);
     void run(const std::stop_token& stop);
     void tick(Millis elapsed);
     void post(std::function<void()> action);
@@ -41,9 +40,9 @@ class Relay {
     std::vector<std::function<void()>> actions;
   };
 
+  BfdFilter bfd_filter_;  // first, as it needs low descriptors
   std::deque<Shard> shards_;
   std::vector<std::array<int, 2>> cuts_;
-  std::optional<BfdFilter> bfd_filter_;
   std::vector<std::jthread> threads_;
 };
 

@@ -59,9 +59,4 @@ void admit_incoming_data(const Descriptor& socket) {
   set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
 }
 
-void limit_tcp_back_off() {
-  const std::filesystem::path setting = "/proc/sys/net/ipv4/tcp_rto_max_ms";
-  if (std::filesystem::exists(setting)) write_file(setting, "1000");
-}
-
 }  // namespace history

@@ -16,7 +16,5 @@ bool connect_to(const Descriptor& socket, std::uint32_t address, std::uint16_t p
 // Drops the TCP segments that bring data, so that their sender gets no acknowledgement.
 void drop_incoming_data(const Descriptor& socket);
 void admit_incoming_data(const Descriptor& socket);
-// Has TCP in this namespace resend at least once a second, if the kernel can (Linux 6.15).
-void limit_tcp_back_off();
 
 }  // namespace history

@@ -78,6 +78,9 @@ void Wire::set_cut(Side from, bool cut) {
   if (is_far(from)) return;
   directions_.at(from).cut = cut;
   note({.kind = cut ? Kind::cut : Kind::restored, .side = from, .subject = session_});
+  if (context_.drop_packets) {
+    for (Connection& connection : connections_) set_dropping(connection, from, cut);
+  }
   service();
 }
 
@@ -87,27 +90,16 @@ void Wire::set_rate(Side from, std::int64_t bytes_per_second) {
   service();
 }
 
-void Wire::drop_packets() {
-  ++drops_;
-  for (Connection& connection : connections_) {
-    for (const Side side : both_sides) {
-      End& end = connection.ends.at(side);
-      if (!end.socket.is_open()) continue;
-      if (!std::exchange(end.lagging, true)) note(event(Kind::lagging, connection, side));
-      end.dropping = end.awaits_resend = true;
-      drop_incoming_data(end.socket);
-    }
+void Wire::set_dropping(Connection& connection, Side side, bool dropping) {
+  End& end = connection.ends.at(side);
+  if (!end.socket.is_open() || std::exchange(end.dropping, dropping) == dropping) return;
+  if (!dropping) {
+    admit_incoming_data(end.socket);
+    return;
   }
-}
-
-void Wire::admit_packets() {
-  if (--drops_ != 0) return;
-  for (Connection& connection : connections_) {
-    for (End& end : connection.ends) {
-      if (std::exchange(end.dropping, false) && end.socket.is_open())
-        admit_incoming_data(end.socket);
-    }
-  }
+  if (!std::exchange(end.lagging, true)) note(event(Kind::lagging, connection, side));
+  end.awaits_resend = true;
+  drop_incoming_data(end.socket);
 }
 
 void Wire::reset() {

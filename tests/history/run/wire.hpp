@@ -11,6 +11,7 @@ namespace history {
 struct WireContext {
   const Network& network;
   const Hosts& hosts;
+  bool drop_packets;  // a cut leaves the present connections without acknowledgements
   RecordWriter record;
   Descriptor epoll;
   Bytes block;
@@ -32,9 +33,6 @@ class Wire {
 
   void set_cut(Side from, bool cut);
   void set_rate(Side from, std::int64_t bytes_per_second);  // 0 lifts the limit
-  // For the length of a cut, the present connections also lose their packets. These calls add up.
-  void drop_packets();
-  void admit_packets();
   void reset();
   // Slips an UPDATE in, or its equivalent if there is one and that router uses groups.
   void inject(Side from, ByteView update, ByteView by_group);
@@ -67,6 +65,7 @@ class Wire {
     std::int64_t budget = 0;
   };
 
+  void set_dropping(Connection& connection, Side side, bool dropping);
   void accept_from(Side side);
   static void take_number(Connection& connection, Side side);
   void dial(Connection& connection, Side side);
@@ -88,7 +87,6 @@ class Wire {
   std::array<Direction, 2> directions_;
   std::list<Connection> connections_;
   std::uint32_t connections_made_ = 0;
-  int drops_ = 0;
 };
 
 }  // namespace history
