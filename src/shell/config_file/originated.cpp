@@ -126,7 +126,7 @@ class Collector {
 
 std::vector<OriginatedGroup> read_originated(const Section& router) {
   Collector collector;
-  const auto add = [&](std::string_view line) { collector.add(trimmed(line)); };
+  const auto add = [&](std::string_view line) { collector.add(bare_entry(line)); };
   for (const Value& item : router.items("originate")) item.parsed(add);
   const auto file = router.find("originate_file");
   if (file) file->blaming([&, path = file->path()] { TextFile{path}.for_each_line(add); });

@@ -13,6 +13,16 @@ namespace {
 constexpr std::size_t largest_json_file = std::size_t{512} << 20U;
 constexpr auto list_keys = std::to_array<std::string_view>({"prefixes", "file"});
 
+// Each of bgpq4's formats for routers begins with a command or a name, and not with an address.
+PrefixRange parse_list_line(std::string_view line) {
+  const std::size_t end = line.find_first_not_of("0123456789abcdefABCDEF");
+  if (end != std::string_view::npos && line[end] != ':' && (line[end] != '.' || end == 0)) {
+    throw Error{excerpt(line) +
+                " does not start with a prefix; if this list is from bgpq4, run that with -j"};
+  }
+  return parse_prefix_range(line);
+}
+
 void read_file(const std::filesystem::path& path, PrefixList::Builder& builder) {
   const auto add = [&](const PrefixRange& range) {
     if (builder.size() >= max_list_entries) {
@@ -22,7 +32,7 @@ void read_file(const std::filesystem::path& path, PrefixList::Builder& builder) 
   };
   TextFile file{path};
   if (file.first_character() != '{') {
-    file.for_each_line([&](std::string_view line) { add(parse_prefix_range(line)); });
+    file.for_each_line([&](std::string_view line) { add(parse_list_line(line)); });
     return;
   }
   const std::string text = file.read_all(largest_json_file);

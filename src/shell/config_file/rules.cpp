@@ -153,7 +153,8 @@ Changes read_changes(const Section& rule, Asn own_asn) {
   for (const Value& item : rule.items("add_communities")) {
     item.parsed([&](auto text) { parse_community(text, changes.add_communities, large); });
     if (!large.empty() && large.back() == customer_tag(own_asn)) {
-      item.fail(excerpt(item.text()) + " marks customers' routes, and no rule may add it");
+      item.fail(excerpt(item.text()) +
+                " marks our own and customers' routes, and no rule may add it");
     }
   }
   return changes;

@@ -3,9 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <boost/algorithm/string/predicate.hpp>
 #include <cctype>
 #include <numeric>
+
+#include "shell/config_file/foreign_keys.hpp"
+#include "shell/config_file/syntax.hpp"
 
 namespace kestrel::config {
 namespace {
@@ -69,12 +71,16 @@ std::int64_t Value::integer(std::int64_t lowest, std::int64_t highest) const {
 std::size_t Value::one_of(Keys words) const {
   const std::string_view word = text();
   const auto found =
-      std::ranges::find_if(words, [&](auto choice) { return boost::iequals(choice, word); });
+      std::ranges::find_if(words, [&](auto choice) { return is_same_word(choice, word); });
   if (found == words.end()) fail("unknown value " + excerpt(word) + suggestion(word, words));
   return static_cast<std::size_t>(found - words.begin());
 }
 
-Asn Value::asn() const { return Asn{number<std::uint32_t>(1)}; }
+Asn Value::asn() const {
+  if (node_->is_floating_point())
+    fail("asdot notation is not supported; write X.Y as one number, X * 65536 + Y");
+  return node_->is_string() ? parsed(parse_asn) : Asn{number<std::uint32_t>(1)};
+}
 
 RouterId Value::router_id() const {
   const auto id = Address::parse(text());
@@ -85,9 +91,19 @@ RouterId Value::router_id() const {
 }
 
 Address Value::address() const {
-  const auto result = Address::parse(text());
-  if (!result) fail(excerpt(text()) + " is not an IP address");
+  const auto result = Address::parse(text().substr(0, text().find('%')));
+  if (!result) {
+    fail(excerpt(text()) + " is not an IP address" +
+         (text().contains('/') ? "; leave the length out" : ""));
+  }
+  if (zone() && !result->is_link_local()) fail("only a link-local address takes %INTERFACE");
   return result->unmapped();
+}
+
+std::optional<std::string_view> Value::zone() const {
+  const std::size_t mark = text().find('%');
+  if (mark == std::string_view::npos) return std::nullopt;
+  return text().substr(mark + 1);
 }
 
 Endpoint Value::endpoint() const {
@@ -129,7 +145,9 @@ std::vector<std::pair<std::string_view, Value>> Value::named_items() const {
 Section Value::section(Keys known) const {
   for (const auto& [key, node] : table()) {
     if (std::ranges::find(known, key.str()) != known.end()) continue;
-    Value{node, key_}.fail("unknown key " + excerpt(key.str()) + suggestion(key.str(), known));
+    const auto advice = advice_on_foreign_key(key.str());
+    Value{node, key_}.fail("unknown key " + excerpt(key.str()) +
+                           (advice ? fmt::format("; {}", *advice) : suggestion(key.str(), known)));
   }
   return Section{*this};
 }

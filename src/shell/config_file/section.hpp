@@ -41,6 +41,7 @@ class Value {
   [[nodiscard]] Asn asn() const;
   [[nodiscard]] RouterId router_id() const;
   [[nodiscard]] Address address() const;
+  [[nodiscard]] std::optional<std::string_view> zone() const;  // the "eth0" of "fe80::2%eth0"
   [[nodiscard]] Endpoint endpoint() const;
   [[nodiscard]] std::uint16_t port() const { return number<std::uint16_t>(1); }
   [[nodiscard]] std::filesystem::path path() const;  // from the file's folder

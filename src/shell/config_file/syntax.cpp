@@ -4,6 +4,8 @@
 
 #include <boost/algorithm/string/predicate.hpp>
 #include <boost/container/static_vector.hpp>
+#include <cctype>
+#include <ranges>
 
 #include "core/base/number.hpp"
 #include "shell/config_file/error.hpp"
@@ -12,12 +14,38 @@
 namespace kestrel::config {
 namespace {
 
+std::string_view without_as(std::string_view text) {
+  text = trimmed(text);
+  return boost::istarts_with(text, "AS") ? trimmed(text.substr(2)) : text;
+}
+
+// RFC 5396. It reads too much like a decimal fraction to be taken.
+void refuse_asdot(std::string_view text) {
+  const std::string_view digits = without_as(text);
+  const std::size_t dot = digits.find('.');
+  if (dot == std::string_view::npos) return;
+  const auto high = parse_number<std::uint16_t>(digits.substr(0, dot));
+  const auto low = parse_number<std::uint16_t>(digits.substr(dot + 1));
+  if (!high || !low) return;
+  throw Error{fmt::format("{} is in asdot notation; write it as one number, {}", excerpt(text),
+                          std::uint32_t{*high} << 16U | *low)};
+}
+
+std::optional<std::uint32_t> parse_as_number(std::string_view text) {
+  refuse_asdot(text);
+  return parse_number<std::uint32_t>(without_as(text));
+}
+
+std::optional<std::uint32_t> parse_plain_number(std::string_view text) {
+  return parse_number<std::uint32_t>(trimmed(text));
+}
+
 // "N" or "N-M".
-std::optional<NumberRange> parse_range(std::string_view text) {
-  const std::size_t dash = text.find('-');
-  const auto first = parse_number<std::uint32_t>(text.substr(0, dash));
-  const auto last =
-      dash == std::string_view::npos ? first : parse_number<std::uint32_t>(text.substr(dash + 1));
+std::optional<NumberRange> parse_range(std::string_view text, decltype(&parse_as_number) parse,
+                                       char separator = '-') {
+  const std::size_t middle = text.find(separator);
+  const auto first = parse(text.substr(0, middle));
+  const auto last = middle == std::string_view::npos ? first : parse(text.substr(middle + 1));
   if (!first || !last || *first > *last) return std::nullopt;
   return NumberRange{*first, *last};
 }
@@ -25,14 +53,16 @@ std::optional<NumberRange> parse_range(std::string_view text) {
 std::string_view resolve_well_known(std::string_view text) {
   constexpr auto names = std::to_array<std::pair<std::string_view, std::string_view>>({
       {"graceful-shutdown", "65535:0"},
+      {"gshut", "65535:0"},
       {"blackhole", "65535:666"},
       {"no-export", "65535:65281"},
       {"no-advertise", "65535:65282"},
       {"no-export-subconfed", "65535:65283"},
+      {"local-as", "65535:65283"},
   });
   if (text.contains(':')) return text;
   for (const auto& [name, value] : names) {
-    if (boost::iequals(name, text)) return value;
+    if (is_same_word(name, text)) return value;
   }
   return text;
 }
@@ -53,14 +83,39 @@ CommunityFields parse_community_fields(std::string_view text) {
   for (NumberRange& field : fields) {
     const std::string_view word = rest.substr(0, rest.find(':'));
     rest.remove_prefix(std::min(rest.size(), word.size() + 1));
-    const auto range = word == "*" ? NumberRange{0, highest} : parse_range(word);
+    const auto range =
+        word == "*"
+            ? NumberRange{0, highest}
+            : parse_range(word, &field == fields.data() ? parse_as_number : parse_plain_number);
     if (!range || range->last > highest) throw refuse();
     field = *range;
   }
   return fields;
 }
 
+// What follows a prefix in BIRD's sets, or in RPSL (RFC 2622 §2).
+std::optional<NumberRange> parse_length_suffix(const Prefix& prefix, std::string_view suffix) {
+  const unsigned bits = address_bits(prefix.family());
+  if (suffix == "+" || suffix == "^+") return NumberRange{prefix.length(), bits};
+  if (suffix == "^-") return NumberRange{prefix.length() + 1, bits};
+  if (suffix.starts_with('^')) return parse_range(suffix.substr(1), parse_plain_number);
+  if (!suffix.starts_with('{') || !suffix.ends_with('}')) return std::nullopt;
+  return parse_range(suffix.substr(1, suffix.size() - 2), parse_plain_number, ',');
+}
+
 }  // namespace
+
+bool is_same_word(std::string_view one, std::string_view other) {
+  const auto letters = std::views::filter([](char byte) { return byte != '-' && byte != '_'; }) |
+                       std::views::transform([](unsigned char byte) { return std::tolower(byte); });
+  return std::ranges::equal(one | letters, other | letters);
+}
+
+std::string_view bare_entry(std::string_view text) {
+  text = trimmed(text);
+  if (text.ends_with(',') || text.ends_with(';')) text.remove_suffix(1);
+  return trimmed(text);
+}
 
 Prefix parse_prefix(std::string_view text) {
   const auto prefix = Prefix::parse(text);
@@ -82,8 +137,16 @@ PrefixRange prefix_range(const Prefix& prefix, std::optional<unsigned> shortest,
 }
 
 PrefixRange parse_prefix_range(std::string_view text) {
-  std::string_view rest = trimmed(text);
-  const Prefix prefix = parse_prefix(take_word(rest));
+  std::string_view rest = bare_entry(text);
+  const auto ends_prefix = [](char byte) {
+    return is_blank(byte) || byte == '+' || byte == '^' || byte == '{';
+  };
+  const std::size_t size = std::ranges::find_if(rest, ends_prefix) - rest.begin();
+  const Prefix prefix = parse_prefix(rest.substr(0, size));
+  rest = trimmed(rest.substr(size));
+  if (const auto lengths = parse_length_suffix(prefix, rest)) {
+    return prefix_range(prefix, lengths->first, lengths->last);
+  }
   std::optional<unsigned> shortest;
   std::optional<unsigned> longest;
   while (!rest.empty()) {
@@ -92,20 +155,34 @@ PrefixRange parse_prefix_range(std::string_view text) {
     const auto length = parse_number<unsigned>(take_word(rest));
     auto& bound = is_lower ? shortest : longest;
     if (!(is_lower || boost::iequals(word, "le")) || !length || bound) {
-      throw Error{excerpt(text) + " is not of the form PREFIX [ge LENGTH] [le LENGTH]"};
+      throw Error{excerpt(text) +
+                  " is not of the form PREFIX [ge LENGTH] [le LENGTH], PREFIX+, PREFIX{MIN,MAX} or "
+                  "PREFIX^MIN-MAX"};
     }
     bound = length;
   }
   return prefix_range(prefix, shortest, longest);
 }
 
+Asn parse_asn(std::string_view text) {
+  const auto number = parse_as_number(text);
+  if (number.value_or(0) == 0)
+    throw Error{excerpt(text) + " is not an AS number from 1 to 4294967295"};
+  return Asn{*number};
+}
+
 NumberRange parse_asn_range(std::string_view text) {
-  const auto range = parse_range(boost::istarts_with(text, "AS") ? text.substr(2) : text);
+  if (boost::istarts_with(text, "AS-") || boost::icontains(text, ":AS-")) {
+    throw Error{excerpt(text) +
+                " names an AS-SET, which Kestrel does not look up; list its AS numbers"};
+  }
+  const auto range = parse_range(text, parse_as_number);
   if (!range) throw Error{excerpt(text) + " is not an AS number, or a range such as 64512-65534"};
   return *range;
 }
 
 PathPattern parse_path_pattern(std::string_view text) {
+  for (std::string_view words = trimmed(text); !words.empty();) refuse_asdot(take_word(words));
   if (text.find_first_of("^$_.+[(|") != std::string_view::npos) {
     throw Error{excerpt(text) + R"( looks like a regular expression; write a pattern such as )"
                                 R"("64501 * 64510", where * is any number of ASes and ? is one)"};

@@ -10,14 +10,21 @@
 
 namespace kestrel::config {
 
+// Case, hyphens and underscores do not count.
+bool is_same_word(std::string_view one, std::string_view other);
+// Trimmed, and without the "," or ";" that ends an entry in other daemons' lists.
+std::string_view bare_entry(std::string_view text);
+
 Prefix parse_prefix(std::string_view text);
-// "PREFIX [ge LENGTH] [le LENGTH]".
+// "PREFIX [ge LENGTH] [le LENGTH]", BIRD's "PREFIX+" and "PREFIX{24,32}", or RPSL's "PREFIX^24-32".
 PrefixRange parse_prefix_range(std::string_view text);
 // With neither bound the prefix itself; else a missing one is as wide as it can be.
 PrefixRange prefix_range(const Prefix& prefix, std::optional<unsigned> shortest,
                          std::optional<unsigned> longest);
 
-// "64500", "AS64500" or "64512-65534".
+// "64500" or "AS64500".
+Asn parse_asn(std::string_view text);
+// The same, or two of them with a hyphen between.
 NumberRange parse_asn_range(std::string_view text);
 // Words that are AS ranges, "?" for one AS, or "*" for any number of them.
 PathPattern parse_path_pattern(std::string_view text);

@@ -34,9 +34,9 @@ void CacheConnection::on_ready() {
   const ssize_t count = ::recv(socket_.get(), block.data(), block.size(), 0);
   const Instant now = Clock::now();
   if (count == 0) {
-    client_.fail("the cache closed the connection", now, actions_);
+    client_.lost("the cache closed the connection", now, actions_);
   } else if (count < 0 && errno != EAGAIN) {
-    client_.fail(error_text(), now, actions_);
+    client_.lost(error_text(), now, actions_);
   } else {
     if (client_.state() == RtrClient::State::connecting) {
       watch_->set_events(EPOLLIN);
@@ -93,6 +93,10 @@ void CacheConnection::perform(RoaBatch& batch) {
     log(fmt::format("received {} records", batch.changes.size()));
   }
   deliver_(std::move(batch));
+}
+
+void CacheConnection::perform(const Skipped& skipped) {
+  if (std::exchange(last_error_, skipped.description) != skipped.description) log(last_error_);
 }
 
 void CacheConnection::perform(const Expired&) { log("its records expired"); }

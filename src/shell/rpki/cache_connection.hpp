@@ -14,6 +14,7 @@ class CacheConnection {
 
   [[nodiscard]] const Endpoint& endpoint() const { return endpoint_; }
   [[nodiscard]] const RtrClient& client() const { return client_; }
+  [[nodiscard]] bool is_up() const { return has_delivered_; }
   [[nodiscard]] const std::string& last_error() const { return last_error_; }
 
  private:
@@ -24,6 +25,7 @@ class CacheConnection {
   void perform(const Send& send);
   void perform(const Close& close);
   void perform(RoaBatch& batch);
+  void perform(const Skipped& skipped);
   void perform(const Expired& expired);
   void log(std::string_view text) const;
 

@@ -71,7 +71,7 @@ void RtrClient::time_passed(Instant now, RtrActions& out) {
   } else if (state_ == State::synchronized) {
     query(false, now, out);
   } else {
-    fail("the cache did not answer in time", now, out);
+    lost("the cache did not answer in time", now, out);
   }
 }
 
@@ -79,6 +79,12 @@ void RtrClient::connected(Instant now, RtrActions& out) {
   version_agreed_ = false;
   unread_.clear();
   query(true, now, out);
+}
+
+// §7: a version 0 cache may turn a newer query down without an Error Report.
+void RtrClient::lost(std::string reason, Instant now, RtrActions& out) {
+  if (state_ == State::querying && !version_agreed_) try_other_version();
+  fail(std::move(reason), now, out);
 }
 
 void RtrClient::fail(std::string reason, Instant now, RtrActions& out) {
@@ -95,6 +101,7 @@ void RtrClient::query(bool everything, Instant now, RtrActions& out) {
   deadline_ = now + answer_timeout;
   batch_ = {.replaces_all = everything};
   notified_serial_.reset();
+  skipped_ = 0;
   Buffer body;
   if (everything) {
     session_.reset();
@@ -192,8 +199,14 @@ RtrClient::Outcome RtrClient::handle_prefix(const Pdu& pdu, Family family) {
   reader.u8();
   const Address address{family, reader.take(address_size(family))};
   const Asn asn{reader.u32()};
-  if (!reader.ok() || !reader.empty() || length > max_length || max_length > address_bits(family)) {
-    return Fault{ErrorCode::corrupt_data, "malformed prefix"};
+  if (!reader.ok() || !reader.empty()) return Fault{ErrorCode::corrupt_data, "malformed prefix"};
+  // Giving up the whole transfer for it would let every invalid route pass.
+  if (length > max_length || max_length > address_bits(family)) {
+    if (skipped_++ == 0) {
+      first_skipped_ = fmt::format("{}/{} with maximum length {} for AS {}", to_string(address),
+                                   length, max_length, std::to_underlying(asn));
+    }
+    return {};
   }
   if (batch_.changes.size() == max_records) {
     return Fault{ErrorCode::internal_error, fmt::format("more than {} records", max_records)};
@@ -221,6 +234,11 @@ RtrClient::Outcome RtrClient::handle_end_of_data(const Pdu& pdu, Instant now, Rt
   deadline_ = now + std::min(refresh, lifetime / 2);
   expiry_ = now + lifetime;
   redial_delay_ = Seconds{1};
+  if (skipped_ > 0) {
+    out.emplace_back(
+        Skipped{fmt::format("skipped the impossible record {}{}", first_skipped_,
+                            skipped_ > 1 ? fmt::format(", and {} more", skipped_ - 1) : "")});
+  }
   RoaBatch batch = std::exchange(batch_, {});
   if (batch.replaces_all || !batch.changes.empty()) out.emplace_back(std::move(batch));
   if (notified_serial_.value_or(serial_) != serial_) query(false, now, out);
@@ -230,7 +248,8 @@ RtrClient::Outcome RtrClient::handle_end_of_data(const Pdu& pdu, Instant now, Rt
 // §5.11: an Error Report is never answered with another.
 void RtrClient::handle_error_report(const Pdu& pdu, Instant now, RtrActions& out) {
   const ErrorCode code{pdu.session};
-  if (code == ErrorCode::unsupported_version) version_ = version_ == 0 ? 1 : 0;
+  if (code == ErrorCode::unsupported_version || (!version_agreed_ && pdu.version < version_))
+    try_other_version();
   Reader reader{pdu.body};
   reader.take(reader.u32());
   const Bytes text = reader.take(reader.u32());

@@ -24,8 +24,12 @@ struct Send {
 struct Close {
   std::string reason;
 };
+// Precedes the batch from which records were left out.
+struct Skipped {
+  std::string description;
+};
 struct Expired {};  // follows the batch that empties the records
-using RtrAction = std::variant<Dial, Send, Close, RoaBatch, Expired>;
+using RtrAction = std::variant<Dial, Send, Close, RoaBatch, Skipped, Expired>;
 using RtrActions = std::vector<RtrAction>;
 
 class RtrClient {
@@ -35,6 +39,8 @@ class RtrClient {
   void time_passed(Instant now, RtrActions& out);
   void connected(Instant now, RtrActions& out);
   void received(Bytes bytes, Instant now, RtrActions& out);
+  // Like fail(), when it is the cache that has closed the connection or fallen silent.
+  void lost(std::string reason, Instant now, RtrActions& out);
   // Ends the connection, if there is one, and dials again later.
   void fail(std::string reason, Instant now, RtrActions& out);
 
@@ -62,6 +68,7 @@ class RtrClient {
   void report(const Fault& fault, Bytes culprit, Instant now, RtrActions& out);
   void query(bool everything, Instant now, RtrActions& out);
   void drop_records(RtrActions& out);
+  void try_other_version() { version_ = version_ == 0 ? 1 : 0; }
 
   State state_ = State::idle;
   Instant deadline_{};  // to dial, to give up waiting or to refresh, by state
@@ -74,6 +81,8 @@ class RtrClient {
   std::optional<std::uint32_t> notified_serial_;  // heard of while a query was under way
   Buffer unread_;
   RoaBatch batch_;
+  std::size_t skipped_ = 0;  // from this batch
+  std::string first_skipped_;
 };
 
 }  // namespace kestrel::rpki

@@ -72,9 +72,36 @@ TEST_F(Policy, ListsFromBgpq4AreReadAsTheyCome) {
   EXPECT_EQ(filter_->fingerprint(), plain);
 }
 
+TEST_F(Policy, OtherSpellingsMeanTheSame) {
+  for (const auto& [key, usual, others] :
+       std::vector<std::tuple<std::string, std::string, std::vector<std::string>>>{
+           {"prefix",
+            "1.0.0.0/24 le 32",
+            {"1.0.0.0/24+", "1.0.0.0/24^+", "1.0.0.0/24{24,32},", "1.0.0.0/24 { 24, 32 }",
+             "1.0.0.0/24^24-32;"}},
+           {"prefix", "1.0.0.0/24 ge 25", {"1.0.0.0/24^-"}},
+           {"prefix", "2a00::/32 ge 48 le 48", {"2a00::/32^48", "2A00::/32{48,48}"}},
+           {"prefix", "1.0.0.0/24", {"1.0.0.0/24,", " 1.0.0.0/24 ; "}},
+           {"origin_as", "64512-65534", {"AS64512-AS65534", "as64512 - as65534", "AS 64512-65534"}},
+           {"as_path", "1 2-3", {"AS1 AS2-AS3"}},
+           {"community", "65535:65281", {"NO_EXPORT", "NoExport"}},
+           {"community", "7:1", {"AS7:1"}},
+           {"rpki", "not-found", {"NOT_FOUND", "notfound"}},
+       }) {
+    const auto fingerprint = [&](const std::string& value) {
+      reject_if(std::string{"if."}.append(key).append(" = '").append(value).append("'"));
+      return filter_->fingerprint();
+    };
+    for (const std::string& other : others)
+      EXPECT_EQ(fingerprint(other), fingerprint(usual)) << other;
+  }
+}
+
 TEST_F(Policy, BadListFilesAreRefused) {
   for (const auto& [text, expected] : std::vector<std::pair<std::string, std::string>>{
            {"1.0.0.0/16 le 8", "a:1: 1.0.0.0/16: lengths 16 to 8 are not a range"},
+           {"1.0.0.0/16{8,24}", "not a range within 16 to 32"},
+           {"1.0.0.0/16^", "PREFIX^MIN-MAX"},
            {"1.0.0.0/16 le 33", "not a range within 16 to 32"},
            {"1.0.0.0/16 2.0.0.0/16", "PREFIX [ge LENGTH] [le LENGTH]"},
            {R"({"NN": [{"prefix": "1.0.0.0/16", "exact": true},)",

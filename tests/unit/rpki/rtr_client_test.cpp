@@ -59,6 +59,7 @@ class Rtr : public testing::Test {
     for (RtrAction& action : std::exchange(actions_, {})) {
       if (const auto* send = std::get_if<Send>(&action)) sent_.push_back(send->bytes);
       if (const auto* close = std::get_if<Close>(&action)) closed_ = close->reason;
+      if (const auto* skip = std::get_if<Skipped>(&action)) skipped_ = skip->description;
       if (auto* batch = std::get_if<RoaBatch>(&action)) {
         EXPECT_TRUE(apply_batch(std::move(*batch), records_).consistent);
       }
@@ -70,6 +71,7 @@ class Rtr : public testing::Test {
   RtrActions actions_;
   std::vector<Octets> sent_;
   std::string closed_;
+  std::string skipped_;
   std::vector<Roa> records_;
 };
 
@@ -134,11 +136,32 @@ TEST_F(Rtr, AnOlderCacheIsSpokenToInItsVersion) {
   EXPECT_THAT(records_, ElementsAre(roa(1)));
 }
 
+TEST_F(Rtr, ACacheThatClosesWithoutAWordIsOfferedEachVersionInTurn) {
+  for (int i = 0; i < 2; ++i) {
+    client_.lost("closed", now_, actions_);
+    reconnect();
+  }
+  hear({response, end_of_data(5), notify(6)});
+  client_.lost("closed", now_, actions_);
+  reconnect();
+  EXPECT_THAT(sent_, ElementsAre(reset_query, with(reset_query, 0, 0), reset_query, serial_query(5),
+                                 reset_query));
+}
+
+TEST_F(Rtr, ImpossibleRecordsAreNamedAndTheOthersTaken) {
+  hear({response, record(1), with(record(2), 9, 25), with(record(2), 10, 33), record(3),
+        end_of_data(5)});
+  EXPECT_THAT(records_, ElementsAre(roa(1), roa(3)));
+  EXPECT_THAT(skipped_, HasSubstr("2.0.0.0/25 with maximum length 24 for AS 7, and 1 more"));
+  hear({notify(6), response, with(record(2, 0), 10, 33), record(1, 0), end_of_data(6)});
+  EXPECT_THAT(records_, ElementsAre(roa(3)));
+  EXPECT_THAT(skipped_, testing::EndsWith("2.0.0.0/8 with maximum length 33 for AS 7"));
+}
+
 TEST_F(Rtr, AMalformedAnswerIsReportedAndChangesNothing) {
   hear({response, record(1), end_of_data(5)});
-  for (const Octets& bad : {with(record(2), 9, 25), with(record(2), 10, 33), with(record(2), 7, 19),
-                            with(record(2), 7, 3), with(record(2), 4, 1), with(record(2), 1, 77),
-                            with(record(2), 0, 2), response, cache_reset}) {
+  for (const Octets& bad : {with(record(2), 7, 19), with(record(2), 7, 3), with(record(2), 4, 1),
+                            with(record(2), 1, 77), with(record(2), 0, 2), response, cache_reset}) {
     client_.fail("again", now_, actions_);
     reconnect();
     hear({response, record(3), bad, end_of_data(6)});

@@ -1,0 +1,62 @@
+#include "shell/config_file/foreign_keys.hpp"
+
+#include <array>
+
+#include "shell/config_file/syntax.hpp"
+#include "shell/config_file/text_file.hpp"
+
+namespace kestrel::config {
+namespace {
+
+struct ForeignKey {
+  std::string_view names;
+  std::string_view advice;
+};
+
+// clang-format off
+constexpr auto foreign_keys = std::to_array<ForeignKey>({
+    {"graceful_restart long_lived_graceful_restart llgr", "Kestrel has no graceful restart: no route outlives its session"},
+    {"allowas_in allow_local_as allow_own_as as_override", "Kestrel never takes a path with its own AS, and never rewrites one"},
+    {"add_path add_paths addpath_tx_all_paths", "Kestrel has no ADD-PATH"},
+    {"multipath maximum_paths merge_paths ecmp", "Kestrel installs one route for each prefix"},
+    {"confederation confederation_member", "Kestrel has no confederations"},
+    {"dampening damping route_flap_damping", "Kestrel has no flap damping"},
+    {"aggregate aggregate_address", "Kestrel does not aggregate; list the aggregate under \"originate\""},
+    {"vrf", "Kestrel has no VRFs; \"table\" in [fib] chooses the kernel's table"},
+    {"rs_client route_server_client", "Kestrel cannot be a route server; as a client of one, set relationship = \"route-server\""},
+    {"multihop ebgp_multihop", "not needed: a neighbor may be any number of hops away"},
+    {"next_hop_self", "not needed: Kestrel is the next hop of all routes but reflected ones"},
+    {"soft_reconfiguration soft_reconfiguration_inbound import_table keep_filtered", "not needed: Kestrel always keeps the routes as received"},
+    {"send_community", "not needed: communities are always sent"},
+    {"activate", "not needed: \"families\" has both unless you narrow it"},
+    {"extended_next_hop", "not needed: it is offered on every session over IPv6"},
+    {"keepalive keepalive_time keepalive_interval timers", "keepalives go at a third of \"hold_time\""},
+    {"description descr", "use a # comment, or a neighbor's \"name\""},
+    {"as remote_as peer_as", "Kestrel calls it \"asn\""},
+    {"local_as", "the \"asn\" in [router] is ours on every session"},
+    {"router_id", "Kestrel calls it \"id\""},
+    {"update_source source_address", "Kestrel calls it \"local_address\""},
+    {"shutdown disable disabled admin_down", "write enabled = false"},
+    {"role local_role", "the role follows from \"relationship\""},
+    {"peer_group template", "Kestrel calls it \"group\""},
+    {"maximum_prefix receive_limit import_limit prefix_limit", "Kestrel calls it \"max_prefixes\""},
+    {"rr_client route_reflector_client", "Kestrel calls it \"reflector_client\""},
+    {"default_originate", "Kestrel calls it \"default_route\""},
+    {"network networks redistribute static", "nothing is redistributed; list the prefixes under \"originate\" in [router]"},
+    {"route_map filter", "write rules, and name them in a neighbor's \"import\" or \"export\""},
+    {"weight local_pref local_preference", "use \"set_preference\" in an import rule"},
+});
+// clang-format on
+
+}  // namespace
+
+std::optional<std::string_view> advice_on_foreign_key(std::string_view key) {
+  for (auto [names, advice] : foreign_keys) {
+    while (!names.empty()) {
+      if (is_same_word(take_word(names), key)) return advice;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace kestrel::config
