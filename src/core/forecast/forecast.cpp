@@ -9,7 +9,6 @@ namespace {
 template <typename Profile>
 PrefixClass narrow(const Profile& profile, const Attributes& attributes,
                    std::span<const Prefix> prefixes, PrefixMask& alike) {
-  if (!profile.depends_on_prefix()) return {};
   return keep_alike(alike,
                     [&](unsigned place) { return profile.classify(prefixes[place], attributes); });
 }
@@ -215,8 +214,11 @@ bool Forecast::would_send(const LoneRoute& route, const Recipients& bank, unsign
   const Family family = family_of(sample);
   if ((bank.audience(table, route.id(), family) & bit(position)) == 0) return false;
   const ExportProfile& profile = bank[position].profile;
-  if (profile.depends_on_prefix()) table.unpack(route.id(), attributes_);
-  const PrefixClass prefix_class = narrow(profile, attributes_, sample.prefixes, alike);
+  PrefixClass prefix_class;
+  if (profile.depends_on_prefix()) {
+    table.unpack(route.id(), attributes_);
+    prefix_class = narrow(profile, attributes_, sample.prefixes, alike);
+  }
   return sent.rewrite(table, route.id(), family, profile, prefix_class).accepted;
 }
 

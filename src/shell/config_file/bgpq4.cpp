@@ -79,9 +79,10 @@ class ListReader final : public json::json_sax_t {
   [[nodiscard]] bool at(std::string_view name) const {
     return depth_ == entry_depth && key_ == name;
   }
-  static bool expect(bool well_formed) {
-    if (!well_formed) throw Error{"this JSON is not a prefix list as `bgpq4 -j` prints it"};
-    return true;
+  bool expect(bool well_formed) {
+    if (well_formed) return true;
+    throw Error{"this JSON is not a prefix list as `bgpq4 -j` prints it" +
+                (key_.empty() ? "" : "; see the value of " + excerpt(key_))};
   }
 
   const std::function<void(const PrefixRange&)>& visit_;

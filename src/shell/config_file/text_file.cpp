@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <system_error>
 
 #include "shell/config_file/error.hpp"
@@ -63,9 +64,10 @@ void TextFile::for_each_line(const std::function<void(std::string_view)>& visit)
     more = read_block();
     if (!more) unread_ += '\n';
     std::string_view rest = unread_;
+    std::string_view line;
     try {
       for (std::size_t end = 0; (end = rest.find('\n')) != std::string_view::npos; ++number) {
-        std::string_view line = trimmed(rest.substr(0, end));
+        line = trimmed(rest.substr(0, end));
         rest.remove_prefix(end + 1);
         if (line.contains('\r')) throw Error{"lines must end with LF or CR LF, not CR alone"};
         line = trimmed(line.substr(0, line.find('#')));
@@ -73,7 +75,12 @@ void TextFile::for_each_line(const std::function<void(std::string_view)>& visit)
       }
       if (rest.size() > longest_line) throw Error{"the line is longer than 64 KiB"};
     } catch (const Error& error) {
-      throw Error{fmt::format("{}:{}: {}", path_.string(), number, error.what())};
+      const bool is_ascii =
+          std::ranges::all_of(line, [](unsigned char byte) { return byte < 0x80; });
+      throw Error{fmt::format(
+          "{}:{}: {}{}", path_.string(), number, error.what(),
+          is_ascii ? ""
+                   : "; the line has a character that is not ASCII, such as a no-break space")};
     }
     unread_.erase(0, unread_.size() - rest.size());
   }

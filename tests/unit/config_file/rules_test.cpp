@@ -101,6 +101,8 @@ TEST_F(Policy, BadListFilesAreRefused) {
   for (const auto& [text, expected] : std::vector<std::pair<std::string, std::string>>{
            {"1.0.0.0/16 le 8", "a:1: 1.0.0.0/16: lengths 16 to 8 are not a range"},
            {"1.0.0.0/16{8,24}", "not a range within 16 to 32"},
+           {"1.0.0.0/16\u00a0le 24", "not ASCII"},
+           {R"({"NN": [{"prefix": "1.0.0.0/16", "less-equal": "24"}]})", "value of \"less-equal\""},
            {"1.0.0.0/16^", "PREFIX^MIN-MAX"},
            {"1.0.0.0/16 le 33", "not a range within 16 to 32"},
            {"1.0.0.0/16 2.0.0.0/16", "PREFIX [ge LENGTH] [le LENGTH]"},

@@ -4,6 +4,7 @@
 
 #include <charconv>
 
+#include "core/wire/attribute_types.hpp"
 #include "core/wire/path_sets.hpp"
 
 namespace kestrel::control {
@@ -80,6 +81,15 @@ void put_path(Buffer& out, const Attributes& route, std::string_view separator,
   }
 }
 
+std::vector<std::uint32_t> unknown_types(const Attributes& route) {
+  std::vector<std::uint32_t> types;
+  for (Reader reader{route.opaque}; !reader.empty();) {
+    const AttributeType type = read_attribute(reader).type;
+    if (rule_for(type).name.empty()) types.push_back(std::to_underlying(type));
+  }
+  return types;
+}
+
 void put_json_address(Buffer& out, std::string_view field, const Address* address) {
   if (address != nullptr) {
     put_all(out, field, "\"", *address, "\"");
@@ -101,6 +111,7 @@ void put_json(Buffer& out, const ShownRoute& route) {
   if (attributes.only_to_customer) put_all(out, R"(,"otc":)", *attributes.only_to_customer);
   put_list(out, R"(,"communities":[")", attributes.communities, R"(",")", R"("])");
   put_list(out, R"(,"large_communities":[")", attributes.large_communities, R"(",")", R"("])");
+  put_list(out, R"(,"unknown_attributes":[)", unknown_types(attributes), ",", "]");
 }
 
 void put_columns(Buffer& out, const ShownRoute& route) {
@@ -113,6 +124,7 @@ void put_columns(Buffer& out, const ShownRoute& route) {
   if (attributes.med) put_all(out, "  med ", *attributes.med);
   put_list(out, "  [", attributes.communities, " ", "]");
   put_list(out, "  [", attributes.large_communities, " ", "]");
+  put_list(out, "  unknown attributes ", unknown_types(attributes), " ", "");
 }
 
 }  // namespace
