@@ -117,8 +117,10 @@ def test_a_second_daemon_cannot_share_the_bfd_port(network: Network) -> None:
     near, far, _ = cabled_pair(network, bfd=True)
     near.start()
     far.settings["listen"] = ["0.0.0.0:1179"]
-    result = near.host.attempt(KESTRELD, "--config", far.write_config())
-    assert result.returncode != 0 and "BFD cannot use 0.0.0.0:3784" in result.stderr
+    near.host.start([KESTRELD, "--config", far.write_config()])
+    wait_for(lambda: "runs without BFD: BFD cannot use 0.0.0.0:3784" in near.log(), "its complaint")
+    wait_for(lambda: far.attempt("show", "summary").returncode == 0, "it to run all the same")
+    assert [only_neighbor(router, "bfd") for router in (near, far)] == ["down", "unavailable"]
 
 
 def test_turning_bfd_on_and_off_leaves_the_session_alone(network: Network) -> None:

@@ -39,6 +39,9 @@ struct SessionConfig {
   bool operator==(const SessionConfig&) const = default;
 };
 
+// Only where it was asked for does BFD end a session.
+enum class BfdUse : std::uint8_t { off, by_default, on };
+
 struct NeighborConfig {
   // Unique; used in logs and by kestrelctl. The `name` key, or else the address, or else
   // address:port where several neighbors share an address.
@@ -46,7 +49,7 @@ struct NeighborConfig {
   SessionConfig session;
   bool is_hold_time_default = false;  // no key sets it
   bool passive = false;
-  bool bfd = false;
+  BfdUse bfd = BfdUse::by_default;
   std::uint16_t bfd_port = 0;  // the neighbor's, if not the standard one
   Milliseconds bfd_interval{300};
   std::uint8_t bfd_multiplier = 3;

@@ -50,6 +50,33 @@ void Neighbor::receive(ConnectionId id, Bytes bytes, Instant now) {
   parts_.rib.exporter.end_event();
 }
 
+Instant Neighbor::run_timers(Instant now) {
+  const Instant next = session_.run_timers(now);
+  Connection* connection = session_.established();
+  // With a hold time of zero no keepalive may be sent, and silence is no fault.
+  if (connection == nullptr || connection->agreement.hold_time == Seconds{0}) return next;
+  if (std::exchange(noted_keepalive_, session_.last_keepalive()) != session_.last_keepalive()) {
+    judge_.note_keepalive(now);
+  }
+  if (judge_.wants_look(now)) look_at_link(*connection, now);
+  const bool is_hasty = judge_.wants_keepalives() || connection->has_probed();
+  return std::min({next, judge_.deadline(), is_hasty ? session_.hasten_keepalive(now) : never});
+}
+
+void Neighbor::look_at_link(Connection& connection, Instant now) {
+  const bool was_suspect = is_suspect();
+  if (judge_.look(parts_.host.health(connection.id), now)) connection.probe();
+  if (is_suspect() == was_suspect) return;
+  parts_.rib.set_suspect(slot_, is_suspect());
+  if (is_suspect()) {
+    ++history_.suspicions;
+    history_.last_suspect = now;
+  }
+  log(is_suspect() ? fmt::format("the link is suspect: {}", judge_.reason())
+                   : "the link is in use again");
+  for (NeighborObserver* observer : parts_.observers) observer->link_judged(*this);
+}
+
 std::size_t Neighbor::received() const {
   return is_established() ? parts_.rib.table.sources[slot_].received : 0;
 }
@@ -82,6 +109,7 @@ void Neighbor::session_established(Instant now) {
 
 void Neighbor::session_lost(Instant now) {
   history_.last_down = now;
+  judge_ = {};
   draining_ = false;
   log(fmt::format("down: {}", session_.last_error()));
   parts_.rib.remove_neighbor(slot_);

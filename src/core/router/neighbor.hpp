@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "core/base/rate_limit.hpp"
+#include "core/router/link_judge.hpp"
 #include "core/router/profiles.hpp"
 #include "core/router/rib.hpp"
 #include "core/session/session.hpp"
@@ -31,6 +32,8 @@ class NeighborObserver {
 
   virtual void neighbor_up(const Neighbor& neighbor) = 0;
   virtual void neighbor_down(const Neighbor& neighbor) = 0;
+  // Its link has become suspect, or usable again.
+  virtual void link_judged(const Neighbor& /*neighbor*/) {}
 };
 
 // What all neighbors of a router share.
@@ -45,6 +48,8 @@ struct NeighborHistory {
   std::uint64_t established_count = 0;
   std::optional<Instant> last_up;
   std::optional<Instant> last_down;
+  std::uint64_t suspicions = 0;
+  std::optional<Instant> last_suspect;
   std::uint64_t updates_received = 0;
   OutputCounters sent;
 };
@@ -61,6 +66,9 @@ class Neighbor : private SessionListener {
   // RFC 8326, in both directions. It ends with the session.
   void set_draining(bool draining);
   void receive(ConnectionId id, Bytes bytes, Instant now);
+  // Runs the timers that are due, and says when to call again.
+  Instant run_timers(Instant now);
+  void set_heartbeat(Heartbeat heartbeat, Instant now) { judge_.set_heartbeat(heartbeat, now); }
   void set_bfd_state(const char* state) { bfd_state_ = state; }
 
   [[nodiscard]] Slot slot() const { return slot_; }
@@ -72,8 +80,12 @@ class Neighbor : private SessionListener {
   [[nodiscard]] bool is_draining() const { return draining_; }
   // It has sent an End-of-RIB for each family of the session.
   [[nodiscard]] bool has_sent_its_table() const { return still_sending_ == PerFamily<bool>{}; }
+  [[nodiscard]] bool is_suspect() const { return judge_.is_suspect(); }
+  [[nodiscard]] const LinkJudge& judge() const { return judge_; }
   // Null without BFD.
-  [[nodiscard]] const char* bfd_state() const { return config_.bfd ? bfd_state_ : nullptr; }
+  [[nodiscard]] const char* bfd_state() const {
+    return config_.bfd != BfdUse::off ? bfd_state_ : nullptr;
+  }
   [[nodiscard]] std::size_t received() const;
   [[nodiscard]] std::size_t accepted() const;
   [[nodiscard]] std::size_t advertised() const { return parts_.rib.exporter.advertised(slot_); }
@@ -89,6 +101,7 @@ class Neighbor : private SessionListener {
   [[nodiscard]] std::uint32_t group_limit() const override { return prefix_limit(config_); }
 
   std::expected<void, Notification> flush_input();
+  void look_at_link(Connection& connection, Instant now);
   void log_malformed(const Update& update, Bytes body);
   void log(std::string_view text);
 
@@ -96,6 +109,8 @@ class Neighbor : private SessionListener {
   Slot slot_;
   NeighborConfig config_;
   Session session_;
+  LinkJudge judge_;
+  Instant noted_keepalive_;
   NeighborHistory history_;
   bool draining_ = false;
   PerFamily<bool> still_sending_;

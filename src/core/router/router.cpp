@@ -134,6 +134,8 @@ bool Router::is_settled() const {
   return parts_.rib.is_settled() && std::ranges::all_of(neighbors_, [&](const auto& neighbor) {
            const Connection* connection = neighbor->session().established();
            if (connection == nullptr) return true;
+           // Nothing will pass a cut link, but one that answers again is about to be used.
+           if (neighbor->is_suspect()) return !neighbor->judge().is_on_probation();
            const ConnectionHealth health = parts_.host.health(connection->id);
            return connection->has_room() && !connection->is_mid_message() && !health.has_unread &&
                   !health.has_unsent;
@@ -208,7 +210,7 @@ Instant Router::run_timers(Instant now) {
   Instant next = reception_.run_timers(now);
   Duration worst_round_trip{};
   for (const auto& neighbor : neighbors_) {
-    next = std::min(next, neighbor->session().run_timers(now));
+    next = std::min(next, neighbor->run_timers(now));
     if (const Connection* connection = neighbor->session().established()) {
       worst_round_trip = std::max(worst_round_trip, connection->round_trip());
     }

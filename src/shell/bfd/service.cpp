@@ -3,11 +3,22 @@
 #include <pthread.h>
 #include <sys/eventfd.h>
 
+#include <algorithm>
+
 #include "shell/io/scheduling.hpp"
 #include "shell/io/system_error.hpp"
 
 namespace kestrel::bfd {
 namespace {
+
+// How long packets may wait unread. With many of them it is less, since a socket holds about 250.
+constexpr Duration longest_nap = Milliseconds{300};
+
+Duration next_nap(Duration nap, std::size_t packets_read) {
+  constexpr std::int64_t comfortable = 64;
+  const Duration fitting = nap * comfortable / std::max<std::int64_t>(packets_read, 1);
+  return std::clamp<Duration>(std::min(fitting, 2 * nap), Milliseconds{1}, longest_nap);
+}
 
 FileDescriptor make_bell() {
   return FileDescriptor{checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")};
@@ -43,8 +54,9 @@ Service::~Service() {
 }
 
 void Service::configure(std::vector<Peer> peers, std::uint16_t own_port) {
-  if (peers == latest_->peers && own_port == latest_->own_port) return;
-  Setup setup{.own_port = own_port, .sockets = {peers, own_port, latest_->sockets}};
+  Setup setup{.sockets = {peers, own_port, latest_->sockets}};
+  std::erase_if(peers,
+                [&](const Peer& peer) { return setup.sockets.refusals().contains(peer.name); });
   for (const Peer& peer : peers) {
     const auto kept = latest_->mailboxes.find(peer.name);
     setup.mailboxes[peer.name] =
@@ -55,10 +67,13 @@ void Service::configure(std::vector<Peer> peers, std::uint16_t own_port) {
   loop_.post([this, latest = latest_] { use(latest); });
 }
 
-void Service::ask(std::string_view name, std::atomic<bool> Mailbox::* request) {
-  const auto mailbox = latest_->mailboxes.find(name);
-  if (mailbox == latest_->mailboxes.end()) return;
-  (*mailbox->second).*request = true;
+void Service::follow_session(std::string_view name, bool is_established) {
+  const auto found = latest_->mailboxes.find(name);
+  if (found == latest_->mailboxes.end()) return;
+  Mailbox& mailbox = *found->second;
+  if (mailbox.is_established.exchange(is_established) == is_established) return;
+  if (!is_established) mailbox.wants_restart = true;
+  mailbox.wants_hail = is_established;
   eventfd_write(request_bell_.get(), 1);
 }
 
@@ -67,24 +82,28 @@ void Service::read_news() {
   const std::shared_ptr<const Setup> setup = latest_;  // a report may lead to a new one
   for (const auto& [name, mailbox] : setup->mailboxes) {
     if (!mailbox->has_news.exchange(false)) continue;
-    report_({name, mailbox->state, mailbox->failure.exchange(Failure::none), mailbox->failed_at});
+    report_({name, mailbox->state, mailbox->failure.exchange(Failure::none), mailbox->failed_at,
+             mailbox->heartbeat});
   }
 }
 
 void Service::run() {
   pthread_setname_np(pthread_self(), "bfd");
   // Among a hundred busy threads, an equal share is less than forty sessions need.
-  outrank_main_thread();
+  has_outranked_ = take_highest_priority();
   ask_for_prompt_wakeups();
-  const Sockets::Deliver deliver = [this](const Envelope& envelope, Bytes bytes) {
-    speaker_.receive(envelope, bytes, Clock::now());
-  };
+  const Sockets::Deliver deliver = std::bind_front(&Speaker::receive, &speaker_);
+  Instant last_drain = Clock::now();
+  Duration nap = longest_nap;
   while (running_) {
     // Silence is judged as of a moment before the sockets were emptied. However long we are kept
     // off the processor, and wherever, a packet that came in time is then never overlooked.
     const Instant now = Clock::now();
-    setup_->sockets.drain(deliver);
-    loop_.run_once(speaker_.advance(now));
+    nap = next_nap(nap, setup_->sockets.drain(deliver, std::exchange(last_drain, now)));
+    const Instant deadline = speaker_.advance(now);
+    const bool is_quiet = nap == longest_nap && deadline > now + longest_nap;
+    if (std::exchange(wakes_for_packets_, is_quiet) != is_quiet) watch_sockets();
+    loop_.run_once(is_quiet ? deadline : std::min(deadline, now + nap));
   }
 }
 
@@ -93,9 +112,20 @@ void Service::use(std::shared_ptr<const Setup> setup) {
   watches_.clear();
   setup_ = std::move(setup);
   for (const int descriptor : setup_->sockets.receiving_descriptors()) {
-    watches_.emplace_back(loop_, descriptor, EPOLLIN, [](std::uint32_t) {});
+    watches_.emplace_back(loop_, descriptor, 0, [](std::uint32_t) {});
   }
+  watch_sockets();
+  // Only a session that BFD can end is worth slowing the main thread for.
+  if (!std::ranges::all_of(setup_->peers, &Peer::is_optional) &&
+      !std::exchange(has_outranked_, true)) {
+    lower_main_thread();
+  }
+  read_requests();
   speaker_.report_all();
+}
+
+void Service::watch_sockets() {
+  for (EventLoop::Watch& watch : watches_) watch.set_events(wakes_for_packets_ ? EPOLLIN : 0U);
 }
 
 void Service::read_requests() {
@@ -111,6 +141,7 @@ void Service::tell(const Change& change) {
   if (found == setup_->mailboxes.end()) return;
   Mailbox& mailbox = *found->second;
   mailbox.state = change.state;
+  mailbox.heartbeat = change.heartbeat;
   if (change.failure != Failure::none) {
     mailbox.failed_at = change.when;
     mailbox.failure = change.failure;

@@ -15,6 +15,9 @@ namespace kestrel::bfd {
 //
 // On a busy host the owner's thread may be off the processor for seconds, holding any lock, the
 // allocator's included. So unless its peers change, our thread takes no lock and allocates nothing.
+//
+// A wake-up costs more than a packet, so packets wake nobody. They wait in the socket, with the
+// time of their arrival, until it is time to send or one of them would be overdue.
 class Service {
  public:
   // `report` runs on the thread of `owner`.
@@ -26,34 +29,36 @@ class Service {
   // Tells every neighbor that we stop on purpose.
   ~Service();
 
-  // Throws std::system_error, and changes nothing, if a socket cannot be had.
+  // Leaves out the peers whose sockets cannot be had, and sockets() says why.
   void configure(std::vector<Peer> peers, std::uint16_t own_port);
-  void restart(std::string_view name) { ask(name, &Mailbox::wants_restart); }
-  void hail(std::string_view name) { ask(name, &Mailbox::wants_hail); }
+  [[nodiscard]] const Sockets& sockets() const { return latest_->sockets; }
+  // Says that the peer's BGP session has come up or has ended.
+  void follow_session(std::string_view name, bool is_established);
 
  private:
   // All that the two threads tell each other about one peer.
   struct Mailbox {
     std::atomic<bool> wants_restart;
     std::atomic<bool> wants_hail;
+    std::atomic<bool> is_established;
     std::atomic<bool> has_news;
     std::atomic<State> state{State::down};
+    std::atomic<Heartbeat> heartbeat;
     std::atomic<Instant> failed_at;
     std::atomic<Failure> failure;
   };
   struct Setup {
     std::vector<Peer> peers;
-    std::uint16_t own_port = 0;
     Sockets sockets;
     std::map<std::string, std::shared_ptr<Mailbox>, std::less<>> mailboxes;
   };
 
   // On the owner's thread.
-  void ask(std::string_view name, std::atomic<bool> Mailbox::* request);
   void read_news();
   // On ours.
   void run();
   void use(std::shared_ptr<const Setup> setup);
+  void watch_sockets();
   void read_requests();
   void tell(const Change& change);
 
@@ -70,6 +75,8 @@ class Service {
   std::list<EventLoop::Watch> watches_;
   Speaker speaker_;
   bool running_ = true;
+  bool wakes_for_packets_ = false;
+  bool has_outranked_ = false;
   std::thread thread_;
 };
 

@@ -10,12 +10,14 @@ constexpr Microseconds slow_interval = Seconds{1};  // RFC 5880 §6.8.3: until t
 
 }  // namespace
 
-void Session::receive(const Packet& packet, Instant now) {
+void Session::receive(const Packet& packet, Instant arrival) {
   if (state_ == State::admin_down) return;
   remote_ = packet;
   if (packet.final) polling_ = false;
   if (packet.poll) owes_final_ = true;
-  silent_at_ = now + packet.multiplier * receive_interval();
+  overdue_at_ = arrival + receive_interval();
+  is_overdue_ = false;
+  silent_at_ = arrival + packet.multiplier * receive_interval();
   stall_forgiven_ = false;
   follow(packet.state);
 }
@@ -34,6 +36,12 @@ void Session::follow(State remote) {
 
 void Session::check_silence(Instant now) {
   if (silent_at_ == never) return;
+  if (now >= overdue_at_) {
+    overdue_at_ = never;
+    is_overdue_ = true;
+    // If only one direction is cut, this is how the neighbor learns of it.
+    polling_ |= state_ == State::up;
+  }
   // If we slept through a whole interval, the host may have stalled, and the neighbor with it.
   const bool stalled = now - transmit_interval() > transmit_time(1);
   if (stalled && !std::exchange(stall_forgiven_, true)) {
@@ -47,7 +55,7 @@ void Session::check_silence(Instant now) {
 
 void Session::shut_down() {
   enter(State::admin_down, Diagnostic::administratively_down);
-  silent_at_ = never;
+  overdue_at_ = silent_at_ = never;
 }
 
 void Session::enter(State state, Diagnostic diagnostic) {
@@ -70,8 +78,9 @@ std::optional<Packet> Session::poll_transmit(Instant now) {
   return packet;
 }
 
-Instant Session::deadline(double jitter) const {
-  return std::min(silent_at_, transmit_time(jitter));
+Heartbeat Session::heartbeat() const {
+  if (state_ != State::up || receive_interval() > slow_interval) return Heartbeat::absent;
+  return is_overdue_ || remote_.poll ? Heartbeat::missed : Heartbeat::heard;
 }
 
 Microseconds Session::desired_transmit() const {

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
+#include "core/base/heartbeat.hpp"
 #include "core/base/time.hpp"
 #include "shell/bfd/packet.hpp"
 
@@ -20,7 +22,7 @@ class Session {
   Session(std::uint32_t discriminator, Timing timing)
       : timing_{timing}, discriminator_{discriminator} {}
 
-  void receive(const Packet& packet, Instant now);
+  void receive(const Packet& packet, Instant arrival);
   // Judges the neighbor's silence. Hand over every packet that has arrived first.
   void check_silence(Instant now);
   // Sends at once if the session is not up, for when the path is known to work again.
@@ -30,10 +32,13 @@ class Session {
 
   // The next packet that may go now; call until there is none.
   std::optional<Packet> poll_transmit(Instant now);
-  // When to call again. `jitter`, from 0 to 1, says how far into the sending window to wait.
-  [[nodiscard]] Instant deadline(double jitter) const;
+  // `jitter`, from 0 to 1, says how far into the sending window to wait.
+  [[nodiscard]] Instant transmit_time(double jitter) const;
+  [[nodiscard]] Instant next_silence_check() const { return std::min(overdue_at_, silent_at_); }
+  [[nodiscard]] bool has_urgent_packet() const { return has_news_ || owes_final_; }
 
   [[nodiscard]] State state() const { return state_; }
+  [[nodiscard]] Heartbeat heartbeat() const;
   [[nodiscard]] Diagnostic diagnostic() const { return diagnostic_; }
   [[nodiscard]] bool neighbor_is_admin_down() const { return remote_.state == State::admin_down; }
   [[nodiscard]] std::uint32_t discriminator() const { return discriminator_; }
@@ -44,7 +49,6 @@ class Session {
   [[nodiscard]] Microseconds desired_transmit() const;
   [[nodiscard]] Microseconds transmit_interval() const;
   [[nodiscard]] Microseconds receive_interval() const;
-  [[nodiscard]] Instant transmit_time(double jitter) const;
   [[nodiscard]] Packet describe() const;
 
   Timing timing_;
@@ -53,7 +57,9 @@ class Session {
   Diagnostic diagnostic_ = Diagnostic::none;
   Packet remote_{.required_receive = Microseconds{1}};  // the last one heard
   Instant last_sent_;
+  Instant overdue_at_ = never;
   Instant silent_at_ = never;
+  bool is_overdue_ = false;
   bool has_news_ = true;
   bool polling_ = false;
   bool owes_final_ = false;

@@ -3,7 +3,9 @@
 #include <netinet/in.h>
 #include <netinet/ip.h>
 
+#include <algorithm>
 #include <cstring>
+#include <ranges>
 #include <utility>
 
 #include "shell/io/socket_address.hpp"
@@ -14,8 +16,9 @@ namespace {
 
 constexpr unsigned first_source_port = 49152;  // RFC 5881 §4
 constexpr unsigned source_ports = 16384;
+constexpr std::size_t batch_size = 8;
 // More than a socket's buffer holds, yet a flood cannot keep us from sending.
-constexpr int most_reads = 1024;
+constexpr int most_batches = 128;
 
 unsigned scope_of(const Peer& peer) { return peer.local.is_link_local() ? peer.interface : 0; }
 
@@ -25,6 +28,7 @@ FileDescriptor udp_socket(Family family) {
   const int descriptor = socket.get();
   const int network_control = IPTOS_CLASS_CS6;
   set_option(descriptor, IPPROTO_IP, IP_FREEBIND, 1);  // the address may not exist yet
+  set_option(descriptor, SOL_SOCKET, SO_TIMESTAMPNS, 1);
   if (family == Family::ipv4) {
     set_option(descriptor, IPPROTO_IP, IP_TTL, full_ttl);
     set_option(descriptor, IPPROTO_IP, IP_RECVTTL, 1);
@@ -54,30 +58,67 @@ bool bind_to_source_port(int socket, const Address& local, unsigned scope) {
   return false;
 }
 
-bool read_one(int socket, bool single_hop, const Sockets::Deliver& deliver) {
-  std::array<std::uint8_t, 256> payload{};
-  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
+bool overlap(const Endpoint& one, const Endpoint& other) {
+  return one.port == other.port && (one.address == other.address || one.address.is_unspecified() ||
+                                    other.address.is_unspecified());
+}
+
+// Room for one packet.
+struct Slot {
+  std::array<std::uint8_t, 256> payload;
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timespec))> control;
   SocketAddress source;
-  iovec part{payload.data(), payload.size()};
-  msghdr message{.msg_name = source.get(),
-                 .msg_namelen = source.size,
-                 .msg_iov = &part,
-                 .msg_iovlen = 1,
-                 .msg_control = control.data(),
-                 .msg_controllen = control.size()};
-  const ssize_t size = recvmsg(socket, &message, 0);
-  if (size < 0) return false;
-  Envelope envelope{.source = source.endpoint(), .single_hop = single_hop};
-  if (const cmsghdr* ttl = CMSG_FIRSTHDR(&message)) {
-    std::memcpy(&envelope.ttl, CMSG_DATA(ttl), sizeof(envelope.ttl));
+  iovec part;
+};
+
+// Returns when the packet arrived, by the wall clock.
+Duration read_details(msghdr& message, Envelope& envelope) {
+  timespec stamp{};
+  for (cmsghdr* detail = CMSG_FIRSTHDR(&message); detail != nullptr;
+       detail = CMSG_NXTHDR(&message, detail)) {
+    if (detail->cmsg_level == SOL_SOCKET) {
+      std::memcpy(&stamp, CMSG_DATA(detail), sizeof(stamp));
+    } else {
+      std::memcpy(&envelope.ttl, CMSG_DATA(detail), sizeof(envelope.ttl));
+    }
   }
   if (envelope.source.address.family() == Family::ipv6) {
     sockaddr_in6 ipv6{};
-    std::memcpy(&ipv6, &source.storage, sizeof(ipv6));
+    std::memcpy(&ipv6, message.msg_name, sizeof(ipv6));
     envelope.interface = ipv6.sin6_scope_id;
   }
-  deliver(envelope, Bytes{payload}.first(size));
-  return true;
+  return Seconds{stamp.tv_sec} + std::chrono::nanoseconds{stamp.tv_nsec};
+}
+
+std::size_t read_batch(int socket, bool single_hop, Instant last_drain,
+                       const Sockets::Deliver& deliver) {
+  std::array<Slot, batch_size> slots{};
+  std::array<mmsghdr, batch_size> messages{};
+  for (std::size_t i = 0; i < batch_size; ++i) {
+    Slot& slot = slots.at(i);
+    slot.part = {slot.payload.data(), slot.payload.size()};
+    messages.at(i).msg_hdr = {.msg_name = slot.source.get(),
+                              .msg_namelen = slot.source.size,
+                              .msg_iov = &slot.part,
+                              .msg_iovlen = 1,
+                              .msg_control = slot.control.data(),
+                              .msg_controllen = slot.control.size()};
+  }
+  const int count = recvmmsg(socket, messages.data(), batch_size, 0, nullptr);
+  if (count <= 0) return 0;
+  // In this order, a stall between the two makes packets look younger and never older.
+  const Duration wall_clock = std::chrono::system_clock::now().time_since_epoch();
+  const Instant now = Clock::now();
+  for (int i = 0; i < count; ++i) {
+    const Slot& slot = slots.at(i);
+    mmsghdr& message = messages.at(i);
+    Envelope envelope{.source = slot.source.endpoint(), .single_hop = single_hop};
+    const Duration age = wall_clock - read_details(message.msg_hdr, envelope);
+    // The wall clock may have been set meanwhile.
+    deliver(envelope, Bytes{slot.payload}.first(message.msg_len),
+            std::clamp(now - age, last_drain, now));
+  }
+  return count;
 }
 
 }  // namespace
@@ -85,33 +126,60 @@ bool read_one(int socket, bool single_hop, const Sockets::Deliver& deliver) {
 Sockets::Sockets(const std::vector<Peer>& peers, std::uint16_t own_port, const Sockets& earlier)
     : own_port_{own_port} {
   for (const Peer& peer : peers) {
-    open({{peer.local, own_port}, scope_of(peer)}, earlier);
-    if (own_port != 0) continue;
-    open({{peer.local, single_hop_port}, scope_of(peer)}, earlier);
-    open({{peer.local, multihop_port}, scope_of(peer)}, earlier);
+    try {
+      provide_for(peer, earlier);
+    } catch (const std::system_error& error) {
+      refusals_[peer.name] = error.what();
+    }
+  }
+  // Only now, or our own bind would have succeeded beside a daemon that came first.
+  for (const auto& [key, socket] : sockets_) {
+    set_option(socket.descriptor->get(), SOL_SOCKET, SO_REUSEADDR, socket.can_yield ? 1 : 0);
   }
 }
 
-void Sockets::open(const Key& key, const Sockets& earlier) {
-  if (sockets_.contains(key)) return;
-  if (const auto kept = earlier.sockets_.find(key); kept != earlier.sockets_.end()) {
-    sockets_.insert(*kept);
-    return;
+void Sockets::provide_for(const Peer& peer, const Sockets& earlier) {
+  std::vector<std::uint16_t> ports{own_port_};
+  if (own_port_ == 0) ports = {single_hop_port, multihop_port, 0};
+  std::map<Key, Socket> needed;
+  for (const std::uint16_t port : ports) {
+    const Key key{{peer.local, port}, scope_of(peer)};
+    const auto shared = sockets_.find(key);
+    Socket socket = shared == sockets_.end() ? take_or_open(key, earlier) : shared->second;
+    socket.can_yield &= peer.is_optional;
+    needed[key] = std::move(socket);
   }
+  for (auto& [key, socket] : needed) sockets_[key] = std::move(socket);
+}
+
+Sockets::Socket Sockets::take_or_open(const Key& key, const Sockets& earlier) const {
+  Socket socket{.can_yield = own_port_ == 0 && key.first.port != 0};
+  const auto kept = earlier.sockets_.find(key);
+  if (kept == earlier.sockets_.end()) {
+    socket.descriptor = std::make_shared<FileDescriptor>(open(key, earlier));
+    return socket;
+  }
+  if (kept->second.can_yield) std::ignore = open(key, earlier);  // throws if it has a rival
+  socket.descriptor = kept->second.descriptor;
+  return socket;
+}
+
+FileDescriptor Sockets::open(const Key& key, const Sockets& earlier) const {
   const auto& [local, scope] = key;
   FileDescriptor socket = udp_socket(local.address.family());
   // One peer may need the wildcard and another a single address, so our own sockets share a port.
   // They allow that only for this moment: another daemon would take half of our packets.
   const auto allow_sharing = [&](int allowed) {
+    if (key.first.port == 0) return;
     set_option(socket.get(), SOL_SOCKET, SO_REUSEPORT, allowed);
-    for (const auto* group : {&std::as_const(sockets_), &earlier.sockets_}) {
-      for (const auto& own : *group) {
-        if (own.first.first.port == key.first.port)
-          set_option(own.second->get(), SOL_SOCKET, SO_REUSEPORT, allowed);
+    for (const auto* group : {&sockets_, &earlier.sockets_}) {
+      for (const auto& [own_key, own] : *group) {
+        if (overlap(own_key.first, key.first))
+          set_option(own.descriptor->get(), SOL_SOCKET, SO_REUSEPORT, allowed);
       }
     }
   };
-  allow_sharing(local.port == 0 ? 0 : 1);
+  allow_sharing(1);
   const bool bound = local.port == 0 ? bind_to_source_port(socket.get(), local.address, scope)
                                      : bind_to(socket.get(), local, scope);
   const int error = errno;
@@ -119,25 +187,46 @@ void Sockets::open(const Key& key, const Sockets& earlier) {
   if (!bound) {
     throw std::system_error{error, std::generic_category(), "BFD cannot use " + to_string(local)};
   }
-  sockets_.emplace(key, std::make_shared<FileDescriptor>(std::move(socket)));
+  return socket;
+}
+
+bool Sockets::can_yield() const {
+  return std::ranges::any_of(sockets_ | std::views::values, &Socket::can_yield);
+}
+
+// A second socket of ours can join the first, unless a stranger has.
+bool Sockets::has_rival() const {
+  try {
+    for (const auto& [key, socket] : sockets_) {
+      if (socket.can_yield) std::ignore = open(key, {});
+    }
+    return false;
+  } catch (const std::system_error& error) {
+    return error.code() == std::errc::address_in_use;
+  }
 }
 
 std::vector<int> Sockets::receiving_descriptors() const {
   std::vector<int> descriptors;
   for (const auto& [key, socket] : sockets_) {
-    if (key.first.port != 0) descriptors.push_back(socket->get());
+    if (key.first.port != 0) descriptors.push_back(socket.descriptor->get());
   }
   return descriptors;
 }
 
-void Sockets::drain(const Deliver& deliver) const {
+std::size_t Sockets::drain(const Deliver& deliver, Instant last_drain) const {
+  std::size_t total = 0;
   for (const auto& [key, socket] : sockets_) {
     const std::uint16_t port = key.first.port;
     if (port == 0) continue;
-    for (int reads = 0; reads < most_reads; ++reads) {
-      if (!read_one(socket->get(), port == single_hop_port, deliver)) break;
+    for (int batches = 0; batches < most_batches; ++batches) {
+      const std::size_t count =
+          read_batch(socket.descriptor->get(), port == single_hop_port, last_drain, deliver);
+      total += count;
+      if (count < batch_size) break;
     }
   }
+  return total;
 }
 
 void Sockets::send(const Peer& peer, std::uint16_t port, const Packet& packet) const {
@@ -146,7 +235,8 @@ void Sockets::send(const Peer& peer, std::uint16_t port, const Packet& packet) c
   const auto bytes = packet.encode();
   const SocketAddress destination{{peer.address, port}, peer.interface};
   // A failure to send is just the kind of fault that the neighbor's timer is there to find.
-  sendto(socket->second->get(), bytes.data(), bytes.size(), 0, destination.get(), destination.size);
+  sendto(socket->second.descriptor->get(), bytes.data(), bytes.size(), 0, destination.get(),
+         destination.size);
 }
 
 }  // namespace kestrel::bfd

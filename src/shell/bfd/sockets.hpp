@@ -11,27 +11,41 @@
 namespace kestrel::bfd {
 
 // The UDP sockets that a set of peers needs. A copy shares them.
+//
+// We never take a port from another daemon. And where only optional peers need one, a daemon that
+// starts later may bind it too, whereupon has_rival() tells us to leave.
 class Sockets {
  public:
-  using Deliver = std::function<void(const Envelope&, Bytes)>;
+  using Deliver = std::function<void(const Envelope&, Bytes, Instant arrival)>;
 
   Sockets() = default;
   // Takes over from `earlier` those that it still needs. `own_port` is 0 for the standard ports.
-  // Throws std::system_error, naming the address, if one cannot be had.
   Sockets(const std::vector<Peer>& peers, std::uint16_t own_port, const Sockets& earlier);
 
+  // Why a peer has no sockets, by its name.
+  [[nodiscard]] const std::map<std::string, std::string>& refusals() const { return refusals_; }
+  [[nodiscard]] bool can_yield() const;
+  [[nodiscard]] bool has_rival() const;
   [[nodiscard]] std::vector<int> receiving_descriptors() const;
-  void drain(const Deliver& deliver) const;
+  // Returns how many packets there were. None can have arrived before `last_drain`.
+  [[nodiscard]] std::size_t drain(const Deliver& deliver, Instant last_drain) const;
   void send(const Peer& peer, std::uint16_t port, const Packet& packet) const;
 
  private:
-  using Socket = std::shared_ptr<FileDescriptor>;
+  struct Socket {
+    std::shared_ptr<FileDescriptor> descriptor;
+    bool can_yield = false;
+  };
   // Port 0 stands for a sending socket on a port of our choice.
   using Key = std::pair<Endpoint, unsigned>;
 
-  void open(const Key& key, const Sockets& earlier);
+  // These three throw std::system_error, naming the address.
+  void provide_for(const Peer& peer, const Sockets& earlier);
+  [[nodiscard]] Socket take_or_open(const Key& key, const Sockets& earlier) const;
+  [[nodiscard]] FileDescriptor open(const Key& key, const Sockets& earlier) const;
 
   std::map<Key, Socket> sockets_;
+  std::map<std::string, std::string> refusals_;
   std::uint16_t own_port_ = 0;
 };
 

@@ -1,15 +1,15 @@
 #include "shell/bfd/speaker.hpp"
 
 #include <algorithm>
-#include <tuple>
+#include <map>
+#include <ranges>
+#include <utility>
 
 namespace kestrel::bfd {
 namespace {
 
 // Long enough to repeat the farewell, in case the first is lost.
 constexpr Seconds farewell_time{3};
-
-auto remote_end(const Peer& peer) { return std::tie(peer.address, peer.interface, peer.port); }
 
 bool same_session(const Peer& left, const Peer& right) {
   return remote_end(left) == remote_end(right) && left.local == right.local &&
@@ -33,99 +33,137 @@ bool Change::ends_session(Instant since) const {
 }
 
 void Speaker::configure(const std::vector<Peer>& peers, Instant now) {
-  for (Entry& entry : entries_) {
-    if (entry.forget_at != never) continue;
-    const auto kept = std::ranges::find_if(
-        peers, [&](const Peer& peer) { return same_session(peer, entry.peer); });
-    if (kept != peers.end()) continue;
-    entry.session.shut_down();
-    entry.forget_at = now + farewell_time;
-    transmit(entry, now);
-  }
-  for (const Peer& peer : peers) {
-    const auto same_end = [&](const Entry& entry) {
-      return remote_end(entry.peer) == remote_end(peer);
-    };
-    std::erase_if(entries_,
-                  [&](const Entry& old) { return same_end(old) && old.forget_at != never; });
-    auto entry = std::ranges::find_if(entries_, same_end);
-    if (entry == entries_.end()) {
-      entry = entries_.insert(entry, {peer, {unused_discriminator(), peer.timing}, peer.adjacent});
+  struct Wanted {
+    const Peer* peer = nullptr;
+    bool is_hailed = false;
+  };
+  std::map<decltype(remote_end({})), Wanted> wanted;
+  for (const Peer& peer : peers) wanted[remote_end(peer)].peer = &peer;
+  std::vector<Entry> earlier = std::exchange(entries_, {});
+  for (Entry& entry : earlier) {
+    const auto found = wanted.find(remote_end(entry.peer));
+    const Peer* successor = found == wanted.end() ? nullptr : found->second.peer;
+    const bool is_current = entry.forget_at == never;
+    if (is_current && successor != nullptr && same_session(*successor, entry.peer)) {
+      entry.peer = *successor;
+      wanted.erase(found);
+      entries_.push_back(std::move(entry));
+      continue;
     }
-    entry->peer = peer;
+    if (is_current) {
+      entry.session.shut_down();
+      entry.forget_at = now + farewell_time;
+      transmit(entry, now);
+    }
+    if (successor == nullptr) {
+      entries_.push_back(std::move(entry));
+    } else {
+      found->second.is_hailed = entry.is_hailed;
+    }
   }
+  for (const auto& [peer, is_hailed] : wanted | std::views::values) {
+    entries_.push_back({.peer = *peer,
+                        .session = {unused_discriminator(), peer->timing},
+                        .single_hop = peer->adjacent,
+                        .is_hailed = is_hailed});
+  }
+  index_entries();
 }
 
 void Speaker::restart(std::string_view name, Instant now) {
   for (Entry& entry : entries_) {
-    if (entry.peer.name != name || entry.session.state() != State::up) continue;
-    entry.session.shut_down();  // so that the neighbor sees no failure
-    transmit(entry, now);
-    entry.session = {unused_discriminator(), entry.peer.timing};
-    report_({name, State::down, {}});
+    if (entry.peer.name != name || entry.forget_at != never) continue;
+    const State before = entry.session.state();
+    if (before == State::up || entry.peer.is_optional) {
+      entry.session.shut_down();  // so that the neighbor sees no failure
+      transmit(entry, now);
+      entry.session = {unused_discriminator(), entry.peer.timing};
+      entry.reported = Heartbeat::absent;
+      report_({name, State::down, {}});
+    }
+    entry.is_hailed = false;
   }
+  index_entries();
 }
 
 void Speaker::report_all() {
   for (const Entry& entry : entries_) {
-    if (entry.forget_at == never) report_({entry.peer.name, entry.session.state()});
+    if (entry.forget_at != never) continue;
+    report_({.name = entry.peer.name, .state = entry.session.state(), .heartbeat = entry.reported});
   }
 }
 
 void Speaker::hail(std::string_view name) {
   for (Entry& entry : entries_) {
-    if (entry.peer.name == name) entry.session.hail();
+    if (entry.peer.name != name) continue;
+    entry.is_hailed = true;
+    entry.session.hail();
   }
 }
 
-void Speaker::receive(const Envelope& envelope, Bytes bytes, Instant now) {
+void Speaker::receive(const Envelope& envelope, Bytes bytes, Instant arrival) {
   const std::optional<Packet> packet = Packet::decode(bytes);
   Entry* entry = packet ? find(envelope, *packet) : nullptr;
-  if (entry == nullptr) return;
+  if (entry == nullptr || !entry->is_running()) return;
   if ((envelope.single_hop || entry->peer.ttl_security) && envelope.ttl != full_ttl) return;
   const State before = entry->session.state();
   // Makes differ on which sessions are multihop, so do as the neighbor does. But no packet from
   // afar touches a running single-hop session (RFC 5881 §5).
   if (before != State::up) entry->single_hop = envelope.single_hop;
   if (entry->single_hop && envelope.ttl != full_ttl) return;
-  entry->session.receive(*packet, now);
-  report_change(*entry, before, now);
+  entry->session.receive(*packet, arrival);
+  report_change(*entry, before, arrival);
 }
 
 Instant Speaker::advance(Instant now) {
-  std::erase_if(entries_, [&](const Entry& entry) { return entry.forget_at <= now; });
+  if (std::erase_if(entries_, [&](const Entry& entry) { return entry.forget_at <= now; }) > 0) {
+    index_entries();
+  }
+  const bool is_time_to_send = now >= next_transmission();
+  Instant next_check = never;
   for (Entry& entry : entries_) {
     const State before = entry.session.state();
     entry.session.check_silence(now);
-    transmit(entry, now);
+    if (is_time_to_send || entry.session.has_urgent_packet()) transmit(entry, now);
     report_change(entry, before, now);
+    next_check = std::min(next_check, entry.session.next_silence_check());
   }
-  Instant deadline = never;
-  for (const Entry& entry : entries_)
-    deadline = std::min(deadline, entry.session.deadline(jitter_));
-  return deadline;
+  return std::min(next_check, next_transmission());
+}
+
+Instant Speaker::next_transmission() const {
+  Instant next = never;
+  for (const Entry& entry : entries_) {
+    if (entry.is_running()) next = std::min(next, entry.session.transmit_time(jitter_));
+  }
+  return next;
 }
 
 Speaker::Entry* Speaker::find(const Envelope& envelope, const Packet& packet) {
-  const auto found = std::ranges::find_if(entries_, [&](const Entry& entry) {
-    return packet.your_discriminator == 0
-               ? sent_by(envelope, entry.peer)
-               : packet.your_discriminator == entry.session.discriminator();
-  });
-  return found == entries_.end() ? nullptr : &*found;
+  if (packet.your_discriminator != 0) {
+    const auto known = by_discriminator_.find(packet.your_discriminator);
+    return known == by_discriminator_.end() ? nullptr : &entries_[known->second];
+  }
+  const auto found = std::ranges::find_if(
+      entries_, [&](const Entry& entry) { return sent_by(envelope, entry.peer); });
+  // What we send to a neighbor on this host may come back to us.
+  const bool is_new =
+      found != entries_.end() && found->session.discriminator() != packet.my_discriminator;
+  return is_new ? &*found : nullptr;
 }
 
-std::uint32_t Speaker::unused_discriminator() {
-  while (true) {
-    const auto candidate = static_cast<std::uint32_t>(random_());  // never zero
-    const auto taken = [&](const Entry& entry) {
-      return entry.session.discriminator() == candidate;
-    };
-    if (std::ranges::none_of(entries_, taken)) return candidate;
+void Speaker::index_entries() {
+  by_discriminator_.clear();
+  for (std::size_t i = 0; i < entries_.size(); ++i) {
+    by_discriminator_[entries_[i].session.discriminator()] = i;
   }
 }
 
+// The generator repeats nothing in two billion draws, and never draws zero.
+std::uint32_t Speaker::unused_discriminator() { return static_cast<std::uint32_t>(random_()); }
+
 void Speaker::transmit(Entry& entry, Instant now) {
+  if (!entry.is_running()) return;
   const std::uint16_t standard_port = entry.single_hop ? single_hop_port : multihop_port;
   while (const std::optional<Packet> packet = entry.session.poll_transmit(now)) {
     send_(entry.peer, entry.peer.port != 0 ? entry.peer.port : standard_port, *packet);
@@ -133,12 +171,13 @@ void Speaker::transmit(Entry& entry, Instant now) {
   }
 }
 
-void Speaker::report_change(const Entry& entry, State before, Instant now) {
+void Speaker::report_change(Entry& entry, State before, Instant now) {
   const Session& session = entry.session;
-  if (session.state() == before) return;
-  Change change{entry.peer.name, session.state(), Failure::none, now};
+  if (session.state() == before && session.heartbeat() == entry.reported) return;
+  entry.reported = session.heartbeat();
+  Change change{entry.peer.name, session.state(), Failure::none, now, entry.reported};
   // RFC 5882 §4.2: a neighbor that turns BFD off has not failed.
-  if (before == State::up && !session.neighbor_is_admin_down()) {
+  if (before == State::up && session.state() != before && !session.neighbor_is_admin_down()) {
     change.failure = session.diagnostic() == Diagnostic::detection_time_expired
                          ? Failure::silence
                          : Failure::declared_down;

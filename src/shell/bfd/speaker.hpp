@@ -1,8 +1,10 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <functional>
 #include <random>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "core/base/address.hpp"
@@ -23,9 +25,16 @@ struct Peer {
   bool adjacent = false;   // a first guess: we follow the kind of session that the neighbor runs
   bool ttl_security = false;
   Timing timing;
+  // Nobody asked for it. It is silent unless its BGP session is up, and yields its ports to others.
+  bool is_optional = false;
 
   bool operator==(const Peer&) const = default;
 };
+
+// Two peers with the same one cannot be told apart.
+inline auto remote_end(const Peer& peer) {
+  return std::tuple{peer.address, peer.interface, peer.port};
+}
 
 // The outside of a received packet.
 struct Envelope {
@@ -42,6 +51,7 @@ struct Change {
   State state = State::down;
   Failure failure = Failure::none;
   Instant when;
+  Heartbeat heartbeat = Heartbeat::absent;
 
   // Whether it must end a BGP session that began at `since`.
   [[nodiscard]] bool ends_session(Instant since) const;
@@ -60,9 +70,10 @@ class Speaker {
   void configure(const std::vector<Peer>& peers, Instant now);
   // For when the BGP session has ended: an outage that began before must not end the next one.
   void restart(std::string_view name, Instant now);
+  // For when it has come up.
   void hail(std::string_view name);
   void report_all();
-  void receive(const Envelope& envelope, Bytes bytes, Instant now);
+  void receive(const Envelope& envelope, Bytes bytes, Instant arrival);
   // Judges silences, sends what is due, and returns when to call again. Every session whose
   // sending window is open goes along, so one wake-up serves them all.
   Instant advance(Instant now);
@@ -73,17 +84,24 @@ class Speaker {
     Session session;
     bool single_hop = false;
     Instant forget_at = never;  // set once it is no longer configured
+    bool is_hailed = false;
+    Heartbeat reported = Heartbeat::absent;
+
+    [[nodiscard]] bool is_running() const { return is_hailed || !peer.is_optional; }
   };
 
   Entry* find(const Envelope& envelope, const Packet& packet);
+  [[nodiscard]] Instant next_transmission() const;
+  void index_entries();
   std::uint32_t unused_discriminator();
   void transmit(Entry& entry, Instant now);
-  void report_change(const Entry& entry, State before, Instant now);
+  void report_change(Entry& entry, State before, Instant now);
 
   std::minstd_rand random_;
   Send send_;
   Report report_;
   std::vector<Entry> entries_;
+  boost::unordered_flat_map<std::uint32_t, std::size_t> by_discriminator_;
   double jitter_ = 0;
 };
 

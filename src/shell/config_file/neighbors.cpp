@@ -154,7 +154,7 @@ NeighborConfig read_neighbor(const Section& section, Asn own_asn, const SessionC
   NeighborConfig neighbor{.session = read_session(section, own_asn, defaults)};
   if (const auto value = section.find("name")) neighbor.name = read_name(*value);
   neighbor.passive = section.flag("passive");
-  neighbor.bfd = section.flag("bfd");
+  if (section.find("bfd")) neighbor.bfd = section.flag("bfd") ? BfdUse::on : BfdUse::off;
   if (const auto value = section.find("bfd_port")) neighbor.bfd_port = value->port();
   if (const auto value = section.find("bfd_interval_ms")) {
     neighbor.bfd_interval = Milliseconds{value->number<std::uint16_t>(10)};

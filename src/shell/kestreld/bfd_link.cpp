@@ -1,12 +1,17 @@
 #include "shell/kestreld/bfd_link.hpp"
 
-#include <set>
-#include <system_error>
+#include <fmt/format.h>
+
+#include <utility>
 
 #include "shell/io/log.hpp"
 
 namespace kestrel {
 namespace {
+
+constexpr Duration gathering_time = Milliseconds{50};  // sessions come up in crowds
+constexpr Duration rival_interval = Seconds{2};
+constexpr const char* unavailable = "unavailable";
 
 // The wildcard, unless we listen on just one address of the family.
 Address likely_local_address(const Config& config, Family family) {
@@ -22,29 +27,73 @@ Address likely_local_address(const Config& config, Family family) {
 BfdLink::BfdLink(EventLoop& loop, Router& router, const NetworkView& view)
     : loop_{loop}, router_{router}, view_{view} {
   router.add_observer(*this);
-  configure(router.config());
+  configure();
 }
 
-void BfdLink::configure(const Config& config) {
-  std::vector<bfd::Peer> peers;
-  for (const NeighborConfig& neighbor : config.neighbors) {
-    if (neighbor.bfd) peers.push_back(peer_for(config, neighbor));
-  }
-  if (!service_ && peers.empty()) return;
-  if (!service_) {
+void BfdLink::configure() {
+  is_configure_due_ = false;
+  const std::vector<bfd::Peer> peers = wanted_peers();
+  if (!service_ && !peers.empty()) {
     service_ = std::make_unique<bfd::Service>(
         loop_, [this](const bfd::Change& change) { changed(change); });
   }
-  service_->configure(std::move(peers), config.bfd_port);
+  if (service_) {
+    service_->configure(peers, router_.config().bfd_port);
+    rival_timer_.set(service_->sockets().can_yield() ? Clock::now() + rival_interval : never);
+  }
+  running_.clear();
+  for (const bfd::Peer& peer : peers) {
+    if (!service_->sockets().refusals().contains(peer.name)) running_.insert(peer.name);
+  }
+  for (const auto& neighbor : router_.neighbors()) {
+    if (running_.contains(neighbor->config().name)) {
+      service_->follow_session(neighbor->config().name, neighbor->is_established());
+    } else {
+      do_without(*neighbor);
+    }
+  }
 }
 
-bfd::Peer BfdLink::peer_for(const Config& config, const NeighborConfig& neighbor) const {
+// Default BFD begins with the first BGP session, which shows that the neighbor is there.
+std::vector<bfd::Peer> BfdLink::wanted_peers() const {
+  std::vector<bfd::Peer> peers;
+  std::map<decltype(bfd::remote_end({})), int> sharers;
+  for (const auto& neighbor : router_.neighbors()) {
+    const NeighborConfig& config = neighbor->config();
+    if (config.bfd == BfdUse::off) continue;
+    bfd::Peer peer = peer_for(config);
+    ++sharers[bfd::remote_end(peer)];
+    if (!peer.is_optional || neighbor->history().last_up) peers.push_back(std::move(peer));
+  }
+  std::erase_if(peers, [&](const bfd::Peer& peer) {
+    return peer.is_optional && sharers[bfd::remote_end(peer)] > 1;
+  });
+  return peers;
+}
+
+void BfdLink::do_without(Neighbor& neighbor) {
+  const NeighborConfig& config = neighbor.config();
+  const bool has_tried = config.bfd == BfdUse::on || neighbor.history().last_up;
+  if (config.bfd == BfdUse::on && std::string_view{neighbor.bfd_state()} != unavailable) {
+    log_line(fmt::format("neighbor {}: runs without BFD: {}", config.name,
+                         service_->sockets().refusals().at(config.name)));
+  }
+  neighbor.set_bfd_state(has_tried && config.bfd != BfdUse::off ? unavailable : "down");
+  neighbor.set_heartbeat(Heartbeat::absent, Clock::now());
+}
+
+void BfdLink::look_for_rival() {
+  rival_timer_.set(Clock::now() + rival_interval);
+  if (service_->sockets().has_rival()) configure();
+}
+
+bfd::Peer BfdLink::peer_for(const NeighborConfig& neighbor) const {
   const SessionConfig& session = neighbor.session;
   const unsigned link = view_.link_of(session.address, session.interface);
   const auto known = known_as_.find(session.address);
   const Address guess = known != known_as_.end()
                             ? known->second
-                            : likely_local_address(config, session.address.family());
+                            : likely_local_address(router_.config(), session.address.family());
   return {.name = neighbor.name,
           .address = session.address,
           .local = session.local_address.value_or(guess),
@@ -52,14 +101,16 @@ bfd::Peer BfdLink::peer_for(const Config& config, const NeighborConfig& neighbor
           .port = neighbor.bfd_port,
           .adjacent = link != 0 || session.address.is_loopback(),
           .ttl_security = session.ttl_security,
-          .timing = {neighbor.bfd_interval, neighbor.bfd_multiplier}};
+          .timing = {neighbor.bfd_interval, neighbor.bfd_multiplier},
+          .is_optional = neighbor.bfd != BfdUse::on};
 }
 
 void BfdLink::changed(const bfd::Change& change) {
   Neighbor* neighbor = router_.find_neighbor(change.name);
   if (neighbor == nullptr) return;
   neighbor->set_bfd_state(to_string(change.state));
-  if (!neighbor->is_established() ||
+  neighbor->set_heartbeat(change.heartbeat, Clock::now());
+  if (neighbor->config().bfd != BfdUse::on || !neighbor->is_established() ||
       !change.ends_session(neighbor->history().last_up.value_or(never)))
     return;
   const char* reason = change.failure == bfd::Failure::silence
@@ -71,22 +122,21 @@ void BfdLink::changed(const bfd::Change& change) {
 
 // The connection shows by which address the neighbor knows us, and that the path works again.
 void BfdLink::neighbor_up(const Neighbor& neighbor) {
-  if (!neighbor.config().bfd) return;
-  const bfd::Peer peer = peer_for(router_.config(), neighbor.config());
+  if (neighbor.config().bfd == BfdUse::off) return;
+  const bfd::Peer peer = peer_for(neighbor.config());
   const Address& local = neighbor.session().established()->link.local.address;
   const bool is_known = peer.local == local || (peer.local.is_unspecified() && peer.adjacent);
   if (!is_known) known_as_[peer.address] = local;
-  try {
-    // A link that was made anew has another index.
-    if (!is_known || peer.address.is_link_local()) configure(router_.config());
-  } catch (const std::system_error& error) {
-    log_line(error.what());
+  // A link that was made anew has another index.
+  if (is_known && !peer.address.is_link_local() && running_.contains(peer.name)) {
+    service_->follow_session(peer.name, true);
+  } else if (!std::exchange(is_configure_due_, true)) {
+    configure_timer_.set(Clock::now() + gathering_time);
   }
-  service_->hail(peer.name);
 }
 
 void BfdLink::neighbor_down(const Neighbor& neighbor) {
-  if (neighbor.config().bfd) service_->restart(neighbor.config().name);
+  if (service_) service_->follow_session(neighbor.config().name, false);
 }
 
 }  // namespace kestrel

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "core/fib/network_view.hpp"
 #include "core/router/router.hpp"
@@ -8,16 +9,19 @@
 
 namespace kestrel {
 
-// Joins a Router to BFD. Until some neighbor asks for it, there is no thread and no socket.
+// Joins a Router to BFD. Until it has a session to run, there is no thread and no socket.
 class BfdLink : private NeighborObserver {
  public:
   BfdLink(EventLoop& loop, Router& router, const NetworkView& view);
 
-  // Throws std::system_error, and changes nothing, if a socket cannot be had.
-  void configure(const Config& config);
+  // Takes up the router's neighbors as they now are. One whose port is taken goes without BFD.
+  void configure();
 
  private:
-  [[nodiscard]] bfd::Peer peer_for(const Config& config, const NeighborConfig& neighbor) const;
+  [[nodiscard]] std::vector<bfd::Peer> wanted_peers() const;
+  [[nodiscard]] bfd::Peer peer_for(const NeighborConfig& neighbor) const;
+  void do_without(Neighbor& neighbor);
+  void look_for_rival();
   void changed(const bfd::Change& change);
   void neighbor_up(const Neighbor& neighbor) override;
   void neighbor_down(const Neighbor& neighbor) override;
@@ -26,7 +30,11 @@ class BfdLink : private NeighborObserver {
   Router& router_;
   const NetworkView& view_;
   std::map<Address, Address> known_as_;  // by neighbor: our address, where it was not the guess
+  std::set<std::string> running_;        // the neighbors that have a BFD session
   std::unique_ptr<bfd::Service> service_;
+  EventLoop::Timer configure_timer_{loop_, [this] { configure(); }};
+  bool is_configure_due_ = false;
+  EventLoop::Timer rival_timer_{loop_, [this] { look_for_rival(); }};
 };
 
 }  // namespace kestrel

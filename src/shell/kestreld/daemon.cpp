@@ -132,7 +132,6 @@ Reloader::Outcome Daemon::apply(Config config, bool force) {
     monitors_.serve_metrics(config.metrics_listen);
     kernel_.configure(config);
     listeners_.configure(config);
-    bfd_.configure(config);  // last, since neighbors hear of it at once
   } catch (const std::system_error& error) {
     listeners_.restore(running);
     monitors_.restore_metrics(running.metrics_listen);
@@ -140,6 +139,7 @@ Reloader::Outcome Daemon::apply(Config config, bool force) {
   }
   note_absent_addresses(config, view_);
   router_.reconfigure(std::make_shared<const Config>(std::move(config)), Clock::now());
+  bfd_.configure();
   roa_feed_.configure(router_.config().rpki_caches);
   monitors_.feed_collectors(router_.config().bmp);
   return {};

@@ -66,6 +66,10 @@ void add_sessions(Exposition& out) {
   out.add_each("neighbor_enabled", "0 if an operator has disabled or drained it.",
                [](const Neighbor& of) { return of.session().is_enabled(); });
   out.add_each("neighbor_draining", "1 while it is being drained.", &Neighbor::is_draining);
+  out.add_each("neighbor_suspect", "1 while its link seems cut, and is not used.",
+               &Neighbor::is_suspect);
+  out.add_each("neighbor_suspicions_total", "Times that its link has become suspect.",
+               [](const Neighbor& of) { return of.history().suspicions; });
   out.add_each("neighbor_established_total", "Times the session has come up.",
                [](const Neighbor& of) { return of.history().established_count; });
   out.add_each("neighbor_last_change_timestamp_seconds", "When it last came up or went down.",

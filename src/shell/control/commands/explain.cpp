@@ -75,7 +75,11 @@ std::string reason_for(const Router& router, const Entry& entry, Route route) {
   if (rejection != Rejection::none) {
     return fmt::format("rejected: {}{}{}", to_string(rejection), rule.empty() ? "" : ", ", rule);
   }
-  const std::string outcome = outcome_of(entry, route);
+  std::string outcome = outcome_of(entry, route);
+  if (const Neighbor* from = router.neighbor_at(route.slot());
+      from != nullptr && from->is_suspect()) {
+    outcome += fmt::format(" ({})", from->judge().reason());
+  }
   return rule.empty() ? outcome : fmt::format("{}; accepted by {}", outcome, rule);
 }
 

@@ -9,29 +9,36 @@ double in_milliseconds(Duration duration) {
   return static_cast<double>(duration / std::chrono::microseconds{1}) / 1000;
 }
 
+Record text_or_null(const char* text) { return text == nullptr ? Record{} : Record(text); }
+
 Record neighbor_record(const Neighbor& neighbor, const std::vector<std::size_t>& backlogs) {
   const SessionConfig& config = neighbor.config().session;
   const NeighborHistory& history = neighbor.history();
   const Session& session = neighbor.session();
-  return {{"name", neighbor.config().name},
-          {"address", to_string(config.address)},
-          {"port", config.port},
-          {"asn", config.asn},
-          {"relationship", to_string(config.relationship)},
-          {"state", to_string(session.state(Clock::now()))},
-          {"enabled", session.is_enabled()},
-          {"draining", neighbor.is_draining()},
-          {"bfd", neighbor.bfd_state() == nullptr ? Record{} : Record(neighbor.bfd_state())},
-          {"received", neighbor.received()},
-          {"accepted", neighbor.accepted()},
-          {"advertised", neighbor.advertised()},
-          {"backlog", neighbor.is_established() ? backlogs[neighbor.slot()] : 0},
-          {"established_count", history.established_count},
-          {"last_up_ns", unix_ns(history.last_up)},
-          {"last_down_ns", unix_ns(history.last_down)},
-          {"updates_received", history.updates_received},
-          {"updates_sent", history.sent.updates},
-          {"last_error", session.last_error()}};
+  return {
+      {"name", neighbor.config().name},
+      {"address", to_string(config.address)},
+      {"port", config.port},
+      {"asn", config.asn},
+      {"relationship", to_string(config.relationship)},
+      {"state", to_string(session.state(Clock::now()))},
+      {"enabled", session.is_enabled()},
+      {"draining", neighbor.is_draining()},
+      {"bfd", text_or_null(neighbor.bfd_state())},
+      {"suspect", neighbor.is_suspect()},
+      {"suspect_reason", text_or_null(neighbor.judge().reason())},
+      {"suspicions", history.suspicions},
+      {"last_suspect_ns", history.last_suspect ? Record(unix_ns(history.last_suspect)) : Record{}},
+      {"received", neighbor.received()},
+      {"accepted", neighbor.accepted()},
+      {"advertised", neighbor.advertised()},
+      {"backlog", neighbor.is_established() ? backlogs[neighbor.slot()] : 0},
+      {"established_count", history.established_count},
+      {"last_up_ns", unix_ns(history.last_up)},
+      {"last_down_ns", unix_ns(history.last_down)},
+      {"updates_received", history.updates_received},
+      {"updates_sent", history.sent.updates},
+      {"last_error", session.last_error()}};
 }
 
 Record connection_record(const Connection& connection) {
@@ -58,9 +65,12 @@ Answer show_summary(const Router& router, const ChangeTracker& tracker, bool is_
   request.expect_end();
   NeighborHistory total;
   std::size_t established = 0;
+  std::size_t suspect_links = 0;
   Duration latest_keepalive{};
   for (const auto& neighbor : router.neighbors()) {
     established += neighbor->is_established() ? 1 : 0;
+    suspect_links += neighbor->is_suspect() ? 1 : 0;
+    total.suspicions += neighbor->history().suspicions;
     total.updates_received += neighbor->history().updates_received;
     total.sent.updates += neighbor->history().sent.updates;
     total.sent.prefixes += neighbor->history().sent.prefixes;
@@ -70,6 +80,8 @@ Answer show_summary(const Router& router, const ChangeTracker& tracker, bool is_
                  {"id", to_string(router.config().id)},
                  {"neighbors", router.neighbors().size()},
                  {"established", established},
+                 {"suspect_links", suspect_links},
+                 {"suspicions", total.suspicions},
                  {"routes", router.route_count()},
                  {"changes", router.change_count()},
                  {"settled", is_settled},
@@ -98,6 +110,11 @@ Answer show_neighbors(const Router& router, Request& request) {
     if (request.json) continue;
     record["since_ns"] = std::max(record["last_up_ns"], record["last_down_ns"]).get<std::int64_t>();
     if (neighbor->is_draining()) record["state"] = "draining";
+    if (neighbor->is_suspect()) {
+      record["state"] = "suspect";
+      record["since_ns"] = record["last_suspect_ns"];
+      record["last_error"] = record["suspect_reason"];
+    }
     if (!neighbor->session().is_enabled()) record["state"] = "disabled";
   }
   return answer_with(tabulate(records,

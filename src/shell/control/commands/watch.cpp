@@ -49,6 +49,11 @@ class Watcher : private monitor::Subscriber {
   void neighbor_down(const Neighbor& neighbor) override {
     note_session(neighbor, "down", neighbor.session().last_error());
   }
+  void link_judged(const Neighbor& neighbor) override {
+    const bool is_suspect = neighbor.is_suspect();
+    note_session(neighbor, is_suspect ? "suspect" : "usable",
+                 is_suspect ? neighbor.judge().reason() : "");
+  }
   void route_changed(const RouteChange& change) override {
     if (!wants_routes_) return;
     const PrefixMask wanted =

@@ -29,6 +29,7 @@ class Bird(Peer):
             log stderr all;
             router id {self.id};
             protocol device {{}}
+            {"protocol bfd {}" if "bfd on" in self.options else ""}
             {statics}
             protocol bgp session {{
                 local {self.address} as {self.asn};

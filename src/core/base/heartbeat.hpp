@@ -1,0 +1,14 @@
+#pragma once
+
+#include <cstdint>
+
+namespace kestrel {
+
+// What BFD knows of a link.
+enum class Heartbeat : std::uint8_t {
+  absent,  // it is not up, or too slow to be of use
+  heard,
+  missed,  // one end or the other is waiting for a packet that is overdue
+};
+
+}  // namespace kestrel

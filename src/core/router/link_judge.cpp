@@ -1,0 +1,114 @@
+#include "core/router/link_judge.hpp"
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+namespace kestrel {
+namespace {
+
+// How long to wait for an acknowledgement, besides three round trips. journal/suspect-links.md has
+// the odds of a false suspicion.
+constexpr Duration patience_when_alarmed = Milliseconds{160};
+constexpr Duration patience_without_bfd = Milliseconds{650};
+constexpr Duration patience_against_bfd = Seconds{2};
+constexpr int looks_in_a_wait = 6;
+constexpr Duration alarm_interval = Milliseconds{200};
+constexpr Duration suspect_look_interval = Milliseconds{100};
+
+// By the number of recent suspicions. The shortest lets a neighbor resend what it withdrew during
+// the cut, and the longest leaves most of promise 3's minute.
+constexpr std::array<Duration, 4> probations{Seconds{1}, Seconds{1}, Seconds{4}, Seconds{16}};
+constexpr Duration time_to_forgive_one = Seconds{15};
+
+}  // namespace
+
+void LinkJudge::set_heartbeat(Heartbeat heartbeat, Instant now) {
+  const Heartbeat before = std::exchange(heartbeat_, heartbeat);
+  if (heartbeat == before) return;
+  if (heartbeat == Heartbeat::heard) is_alarmed_ = false;
+  alarm_at_ = heartbeat == Heartbeat::heard ? never : now;
+  due_ = now;
+}
+
+void LinkJudge::note_keepalive(Instant now) { due_ = now; }
+
+bool LinkJudge::look(const ConnectionHealth& health, Instant now) {
+  const bool has_delivered = std::exchange(delivered_, health.delivered) != health.delivered;
+  if (has_delivered || !health.is_awaiting_ack) answered(now);
+  const bool is_given_up = is_suspect() && !is_on_probation();
+  if (now >= alarm_at_) {
+    alarm_at_ = never;
+    if (!is_given_up && !std::exchange(is_alarmed_, true)) question_.reset();
+  }
+  const bool is_follow_up = question_.has_value();
+  if (is_follow_up) {
+    // If we were paused, so may the neighbor's host have been. One long gap is not enough.
+    const Duration limit = patience(health);
+    question_->waited += std::min(now - std::exchange(question_->looked_at, now), limit / 2);
+    if (question_->waited >= limit) suspect(now);
+  } else if (!is_given_up && (is_alarmed_ || health.is_awaiting_ack)) {
+    question_ = Question{.looked_at = now, .is_queued = health.is_send_limited};
+  }
+  const bool is_in_doubt = is_alarmed_ || (is_follow_up && question_);
+  if (now >= usable_at_ && !is_in_doubt) {
+    reason_ = nullptr;
+    usable_at_ = never;
+  }
+  schedule(health, now);
+  return is_in_doubt && heartbeat_ != Heartbeat::heard;
+}
+
+const char* LinkJudge::reason() const {
+  if (!is_on_probation()) return reason_;
+  return probation_ > probations.front() ? "the link answers again, but has been flapping"
+                                         : "the link answers again, and is catching up";
+}
+
+Duration LinkJudge::patience(const ConnectionHealth& health) const {
+  const Duration unalarmed =
+      heartbeat_ == Heartbeat::heard ? patience_against_bfd : patience_without_bfd;
+  const Duration base = is_alarmed_ ? patience_when_alarmed : unalarmed;
+  const Duration patience = std::max(base + 3 * health.round_trip, health.slow_round_trip);
+  // With only TCP's own resending to go by, give it more tries.
+  return question_ && question_->is_queued ? 2 * patience : patience;
+}
+
+void LinkJudge::answered(Instant now) {
+  question_.reset();
+  is_alarmed_ = false;
+  // The link may be cut just after this answer, and BFD would have nothing new to say.
+  if (heartbeat_ == Heartbeat::missed) alarm_at_ = std::min(alarm_at_, now + alarm_interval);
+  if (is_suspect() && !is_on_probation()) usable_at_ = now + probation_;
+}
+
+void LinkJudge::suspect(Instant now) {
+  if (!is_suspect()) {
+    const Duration unforgiven = std::max(forgiven_at_, now) - now;
+    const auto recent = std::min<std::size_t>(
+        (unforgiven + time_to_forgive_one - Duration{1}) / time_to_forgive_one,
+        probations.size() - 1);
+    probation_ = probations.at(recent);
+  }
+  forgiven_at_ = std::min<Instant>(std::max(forgiven_at_, now) + time_to_forgive_one,
+                                   now + time_to_forgive_one * (probations.size() + 1));
+  reason_ = is_alarmed_ ? "BFD missed a packet, and TCP gets no acknowledgement"
+                        : "TCP gets no acknowledgement";
+  usable_at_ = never;
+  question_.reset();
+  is_alarmed_ = false;
+}
+
+void LinkJudge::schedule(const ConnectionHealth& health, Instant now) {
+  due_ = alarm_at_;
+  welcome_ = never;
+  if (is_suspect()) due_ = std::min(due_, now + suspect_look_interval);
+  if (!question_) return;
+  const Duration limit = patience(health);
+  const Instant next = now + std::min(limit / looks_in_a_wait, limit - question_->waited);
+  const bool is_routine = heartbeat_ == Heartbeat::heard && question_->waited == Duration::zero();
+  Instant& when = is_routine ? welcome_ : due_;
+  when = std::min(when, next);
+}
+
+}  // namespace kestrel

@@ -1,0 +1,158 @@
+#include "core/router/link_judge.hpp"
+
+#include <gtest/gtest.h>
+
+namespace kestrel {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A judge, its keepalives, and a neighbor's TCP that acknowledges within a millisecond.
+class JudgedLink : public testing::Test {
+ public:
+  void run(Duration time) {
+    for (const Instant end = now + time; now < end; now += 1ms) {
+      if (!is_cut && std::exchange(health.is_awaiting_ack, false)) ++health.delivered;
+      if (now - last_keepalive >= (judge.wants_keepalives() ? 1s : 3s)) {
+        last_keepalive = now;
+        send();
+        judge.note_keepalive(now);
+      }
+      if (!judge.wants_look(now)) continue;
+      const bool was_suspect = judge.is_suspect();
+      if (judge.look(health, now)) {
+        ++probes;
+        send();
+      }
+      suspicions += judge.is_suspect() && !was_suspect ? 1 : 0;
+      ASSERT_GT(judge.deadline(), now);
+    }
+  }
+
+  Duration time_until_suspect_is(bool wanted) {
+    const Instant start = now;
+    while (judge.is_suspect() != wanted && now < start + 60s) run(1ms);
+    return now - start;
+  }
+
+  void send() { health.is_awaiting_ack |= has_window; }
+  void bfd_is(Heartbeat heartbeat) { judge.set_heartbeat(heartbeat, now); }
+
+  Instant now = Instant{} + 1h;
+  Instant last_keepalive;
+  LinkJudge judge;
+  ConnectionHealth health;
+  bool is_cut = false;
+  bool has_window = true;
+  int probes = 0;
+  int suspicions = 0;
+};
+
+TEST_F(JudgedLink, AHealthyLinkIsNeverProbed) {
+  run(10s);
+  bfd_is(Heartbeat::heard);
+  run(10s);
+  EXPECT_EQ(probes, 0);
+  EXPECT_EQ(judge.deadline(), never);
+}
+
+TEST_F(JudgedLink, AMissedHeartbeatAndUnansweredProbesMakeItSuspect) {
+  bfd_is(Heartbeat::heard);
+  run(1s);
+  is_cut = true;
+  bfd_is(Heartbeat::missed);
+  EXPECT_LE(time_until_suspect_is(true), 165ms);
+  EXPECT_GE(probes, 6);
+  EXPECT_STREQ(judge.reason(), "BFD missed a packet, and TCP gets no acknowledgement");
+}
+
+TEST_F(JudgedLink, FilteredBfdCostsNothing) {
+  for (const Heartbeat heartbeat : {Heartbeat::heard, Heartbeat::missed, Heartbeat::absent}) {
+    bfd_is(heartbeat);
+    run(5s);
+  }
+  EXPECT_EQ(suspicions, 0);
+}
+
+TEST_F(JudgedLink, ACutJustAfterALostHeartbeatIsFoundAsQuickly) {
+  bfd_is(Heartbeat::missed);
+  run(50ms);
+  is_cut = true;
+  EXPECT_LE(time_until_suspect_is(true), 400ms);
+}
+
+TEST_F(JudgedLink, WithoutBfdKeepalivesFindACut) {
+  run(10ms);
+  is_cut = true;
+  const Duration taken = time_until_suspect_is(true);
+  EXPECT_GE(taken, 1600ms);
+  EXPECT_LE(taken, 1700ms);
+  EXPECT_STREQ(judge.reason(), "TCP gets no acknowledgement");
+}
+
+TEST_F(JudgedLink, AStreamThatAloneIsCutIsFoundBeforeTheHoldTime) {
+  bfd_is(Heartbeat::heard);
+  run(10ms);
+  is_cut = true;
+  EXPECT_LE(time_until_suspect_is(true), 8s);
+}
+
+TEST_F(JudgedLink, AClosedWindowProvesNothing) {
+  has_window = false;
+  is_cut = true;
+  bfd_is(Heartbeat::missed);
+  run(10s);
+  EXPECT_EQ(suspicions, 0);
+}
+
+TEST_F(JudgedLink, ADistantNeighborGetsThreeRoundTripsMore) {
+  health.round_trip = 100ms;
+  is_cut = true;
+  bfd_is(Heartbeat::missed);
+  EXPECT_GE(time_until_suspect_is(true), 460ms);
+}
+
+TEST_F(JudgedLink, APauseOfOurOwnIsNoEvidence) {
+  is_cut = true;
+  bfd_is(Heartbeat::missed);
+  run(1ms);
+  now += 5s;
+  run(40ms);
+  is_cut = false;
+  run(5s);
+  EXPECT_EQ(suspicions, 0);
+}
+
+TEST_F(JudgedLink, ItReturnsASecondAfterTcpAnswers) {
+  is_cut = true;
+  run(3s);
+  ASSERT_TRUE(judge.is_suspect());
+  bfd_is(Heartbeat::heard);  // which alone says nothing of the routes that it withdrew meanwhile
+  run(3s);
+  EXPECT_FALSE(judge.is_on_probation());
+  is_cut = false;
+  const Duration taken = time_until_suspect_is(false);
+  EXPECT_GE(taken, 1s);
+  EXPECT_LE(taken, 1300ms);
+}
+
+TEST_F(JudgedLink, AFlappingLinkStaysOutUntilItIsCalmAndIsThenForgiven) {
+  for (int flaps = 0; flaps < 30; ++flaps) {
+    is_cut = true;
+    run(2s);
+    is_cut = false;
+    run(3s);
+  }
+  EXPECT_LE(suspicions, 3);
+  EXPECT_STREQ(judge.reason(), "the link answers again, but has been flapping");
+  EXPECT_LE(time_until_suspect_is(false), 16s);
+
+  run(90s);
+  is_cut = true;
+  run(3s);
+  is_cut = false;
+  EXPECT_LE(time_until_suspect_is(false), 1300ms);
+}
+
+}  // namespace
+}  // namespace kestrel
