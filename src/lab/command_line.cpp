@@ -60,6 +60,11 @@ void describe(CLI::App& command, Recipe& recipe) {
   command.add_option("--ipv6", recipe.ipv6_share, "The share of IPv6 prefixes")->check(share);
   command.add_option("--multi-origin", recipe.multi_origin_share, "The share with a second origin")
       ->check(share);
+  command
+      .add_option("--real", recipe.real_table,
+                  "An MRT file of UPDATEs, whose table is hung behind the members")
+      ->check(CLI::ExistingFile)
+      ->excludes("--prefixes", "--set-size", "--heavy-tail", "--ipv6", "--multi-origin");
   command.add_option("--cut", recipe.cuts, "What is cut and restored, in turn")
       ->delimiter(',')
       ->allow_extra_args(false)

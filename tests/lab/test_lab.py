@@ -1,10 +1,12 @@
 """kestrel-lab as a user runs it, with real daemons."""
 
+import gzip
 import json
 import os
 import shlex
 import shutil
 import signal
+import struct
 import subprocess
 import time
 from collections.abc import Callable
@@ -197,6 +199,32 @@ def test_two_builds_of_which_one_knows_no_route_groups(tmp_path: Path) -> None:
     assert report["events"][1]["harm_routers"] == 6
     assert ["route_groups = false" in (tmp_path / f"work/{name}.conf").read_text()
             for name in ("north1", "north2")] == [True, False]
+
+
+def recorded_update(path: list[int], prefixes: list[int]) -> bytes:
+    """A BGP4MP record that announces the /24s with these numbers."""
+    attributes = (bytes([0x40, 1, 1, 0, 0x40, 3, 4, 10, 0, 0, 1, 0xc0, 8, 4, 0, 9, 0, 9])
+                  + struct.pack(f">5B{len(path)}I", 0x40, 2, 2 + 4 * len(path), 2, len(path), *path))
+    body = (struct.pack(">HH", 0, len(attributes)) + attributes
+            + b"".join(struct.pack(">BBH", 24, 20, number) for number in prefixes))
+    record = struct.pack(">IIHH8x", 9, 9, 0, 1) + b"\xff" * 16 + struct.pack(
+        ">HB", 19 + len(body), 2) + body
+    return struct.pack(">IHHI", 0, 16, 4, len(record)) + record
+
+
+@pytest.mark.parametrize("bird", [0, 0.5])
+def test_a_recorded_table_behind_members_with_policies(tmp_path: Path, bird: float) -> None:
+    recording = tmp_path / "table.mrt.gz"
+    recording.write_bytes(gzip.compress(b"".join(
+        recorded_update([1000 + n % 20, 70_000 + n], [2 * n, 2 * n + 1]) for n in range(1000))))
+    scenario = generated(tmp_path, f"--routers 20 --members 14 --real {recording} --cut carrier "
+                                   "--reset --churn 10 --churn-seconds 1")
+    with (scenario / "events").open("a") as events:
+        events.write("6 kill m0r0\n6 start m0r0\n")
+    assert {line.split()[1] for line in (scenario / "policies").read_text().splitlines()} == {
+        "tag", "prepend", "reject"}
+    report = run(scenario, "--bird", bird)
+    assert 0.9 * 20 * 2000 < report["checks"][0]["routes"] < 20 * 2000, "some are filtered"
 
 
 def test_generated_partitions(tmp_path: Path) -> None:

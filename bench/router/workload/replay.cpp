@@ -1,40 +1,11 @@
-#include <zlib.h>
-
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <memory>
 #include <stdexcept>
 
+#include "lab/support/mrt_file.hpp"
 #include "workload/workload.hpp"
 
 namespace kestrel::bench {
 namespace {
-
-Stream gunzip(const std::filesystem::path& path) {
-  const std::unique_ptr<gzFile_s, decltype(&gzclose)> file{gzopen(path.c_str(), "rb"), gzclose};
-  Stream all;
-  Stream block(1U << 20U);
-  int size = 0;
-  while ((size = gzread(file.get(), block.data(), block.size())) > 0) {
-    all.insert(all.end(), block.begin(), block.begin() + size);
-  }
-  if (size < 0) throw std::runtime_error{"cannot read " + path.string()};
-  return all;
-}
-
-// The BGP message in the next record, if it has one with four-byte ASNs (RFC 6396 §4.4.3).
-Bytes take_message(Reader& file) {
-  constexpr unsigned bgp4mp = 16;
-  constexpr unsigned bgp4mp_et = 17;
-  constexpr unsigned message_as4 = 4;
-  file.u32();
-  const unsigned type = file.u16();
-  const unsigned subtype = file.u16();
-  Reader record{file.take(file.u32())};
-  if ((type != bgp4mp && type != bgp4mp_et) || subtype != message_as4) return {};
-  record.take(type == bgp4mp_et ? 14 : 10);
-  record.take(record.u16() == 1 ? 8 : 32);
-  return record.rest();
-}
 
 // False if the route is one to leave out: it has an AS_SET, AS 0, our AS or a well-known community.
 bool localize(Stream& message, Host next_hop) {
@@ -66,9 +37,9 @@ Workload replay(const std::filesystem::path& mrt_file) {
   Workload workload{.families = {.ipv4 = true}};
   Feed feed{.peer = {.host = provider(0).host, .asn = router_asn, .feeds = true}};
   boost::unordered_flat_map<Key, PrefixId> ids;
-  const Stream records = gunzip(mrt_file);
+  const Stream records = lab::gunzip(mrt_file);
   for (Reader file{records}; !file.empty();) {
-    const Bytes found = take_message(file);
+    const Bytes found = lab::take_message(file);
     if (found.size() < header_size || message_type(found) != MessageType::update) continue;
     Stream message{found.begin(), found.end()};
     if (!localize(message, feed.peer.host)) continue;

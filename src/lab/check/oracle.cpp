@@ -45,6 +45,7 @@ class Solver {
     for (const auto& source : solution_.sources) {
       for (const RouterIndex router : scenario_.members[source.member].routers) {
         if (!conditions_.is_present(router)) continue;
+        if (source.is_fed && router != scenario_.members[source.member].routers.front()) continue;
         solution_.next_hop[router] = router;
         if (source.exported) pass_on({.from = router, .to = router});
       }
@@ -66,9 +67,10 @@ class Solver {
       if (solution_.next_hop[link.neighbor] != Oracle::no_route) continue;
       if (link.relationship == Relationship::internal) {
         offers_.push({best.standing, best.length, true, best.to, link.neighbor});
-      } else {
-        offers_.push(
-            {standing_at(link.relationship), best.length + 1, false, best.to, link.neighbor});
+      } else if (!scenario_.routers[link.neighbor].rejects(solution_.marks())) {
+        const unsigned length =
+            best.length + 1 + scenario_.routers[best.to].prepends(solution_.marks());
+        offers_.push({standing_at(link.relationship), length, false, best.to, link.neighbor});
       }
     }
   }
@@ -125,16 +127,17 @@ void Oracle::classify() {
   class_of_.assign(scenario.prefixes.size(), without_origin);
   classes_.resize(1);
   for (MemberIndex member = 0; member < scenario.members.size(); ++member) {
-    std::map<std::pair<OriginClass, bool>, OriginClass> successors;
+    std::map<std::pair<OriginClass, Source>, OriginClass> successors;
     for (const OriginationIndex index : scenario.members[member].originations) {
       if (conditions_.is_withdrawn(index)) continue;
       const Origination& origination = scenario.originations[index];
       OriginClass& origins = class_of_[origination.prefix];
-      const auto [next, is_new] =
-          successors.try_emplace({origins, origination.exported}, classes_.size());
+      const Source source{member, origination.exported, scenario.is_fed(origination),
+                          origination.marks};
+      const auto [next, is_new] = successors.try_emplace({origins, source}, classes_.size());
       if (is_new) {
         classes_.push_back({.sources = classes_[origins].sources});
-        classes_.back().sources.push_back({member, origination.exported});
+        classes_.back().sources.push_back(source);
       }
       origins = next->second;
     }
@@ -153,7 +156,10 @@ std::vector<Asn> Oracle::path(OriginClass origins, RouterIndex router) const {
   std::vector<Asn> path;
   for (RouterIndex next = next_hop(origins, router); next != router && next != no_route;
        next = next_hop(origins, router)) {
-    if (routers[next].asn != routers[router].asn) path.push_back(routers[next].asn);
+    if (routers[next].asn != routers[router].asn) {
+      path.insert(path.end(), 1 + routers[next].prepends(classes_[origins].marks()),
+                  routers[next].asn);
+    }
     router = next;
   }
   return path;

@@ -8,7 +8,8 @@
 
 namespace kestrel::lab {
 
-// Prefixes that the same members originate take the same routes, so they are solved together.
+// Prefixes that the same members originate in the same way take the same routes, so they are solved
+// together.
 using OriginClass = std::uint32_t;
 
 // The route that every router must end up with, worked out from the scenario alone.
@@ -28,6 +29,7 @@ class Oracle {
   }
   // The same as a router reports it: 0 for its own route, and nothing if it has none.
   [[nodiscard]] std::optional<RouterId> neighbor_id(OriginClass origins, RouterIndex router) const;
+  // Without the tail.
   [[nodiscard]] std::vector<Asn> path(OriginClass origins, RouterIndex router) const;
   [[nodiscard]] std::size_t route_count(RouterIndex router) const { return route_counts_[router]; }
   // How many sessions carry the route, each direction counted apart. Withdrawing it takes at
@@ -39,6 +41,8 @@ class Oracle {
   struct Source {
     MemberIndex member = 0;
     bool exported = true;
+    bool is_fed = false;
+    Marks marks = 0;
 
     auto operator<=>(const Source&) const = default;
   };
@@ -47,6 +51,9 @@ class Oracle {
     std::size_t prefixes = 0;
     std::vector<RouterIndex> next_hop;
     std::size_t advertisements = 0;
+
+    // A prefix with any has one source.
+    [[nodiscard]] Marks marks() const { return sources.empty() ? 0 : sources.front().marks; }
   };
 
  private:

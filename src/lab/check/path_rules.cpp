@@ -26,8 +26,11 @@ PathRules::PathRules(const Conditions& conditions) : conditions_{conditions} {
 Flaw PathRules::diagnose(RouterIndex router, const RouteGroup& routes) const {
   const Asn holder = conditions_.scenario().routers[router].asn;
   if (std::ranges::find(routes.path, holder) != routes.path.end()) return Flaw::loop;
-  if (is_leak(holder, routes.path)) return Flaw::leak;
-  return is_dead(router, routes) ? Flaw::stale_route : Flaw::wrong_best_path;
+  std::vector<Asn> members;
+  std::ranges::unique_copy(without_tail(routes.path), std::back_inserter(members));
+  if (is_leak(holder, members)) return Flaw::leak;
+  return is_dead(router, {.neighbor = routes.neighbor, .path = members}) ? Flaw::stale_route
+                                                                         : Flaw::wrong_best_path;
 }
 
 bool PathRules::are_connected(Asn a, Asn b) const { return adjacency(a, b).usable; }
@@ -63,6 +66,7 @@ std::string describe_route(const Scenario& scenario, RouterId neighbor, std::spa
   if (neighbor == RouterId{} && path.empty()) return "its own route";
   std::string text = path.empty() ? "an empty path" : "path";
   for (const Asn asn : path) text += fmt::format(" {}", std::to_underlying(asn));
+  if (neighbor == RouterId{}) return text + " from its feeder";
   const RouterIndex index = router_with(neighbor);
   return fmt::format(
       "{} from {}", text,

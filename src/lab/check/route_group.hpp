@@ -10,7 +10,7 @@ namespace kestrel::lab {
 // Installed routes that differ only in their prefixes, as a router reports them.
 struct RouteGroup {
   Family family = Family::ipv4;
-  RouterId neighbor{};  // 0 for the router's own
+  RouterId neighbor{};  // 0 for the router's own, and for its feeder's
   std::span<const Asn> path;
   Bytes prefixes;  // in BGP's NLRI form
 };

@@ -20,23 +20,25 @@ void TableCheck::add(const RouteGroup& routes) {
 void TableCheck::add(const Prefix& prefix, const RouteGroup& routes) {
   ++routes_seen_;
   OriginClass origins = Oracle::without_origin;
+  TailIndex tail = 0;
   bool is_repeat = false;
   if (const auto known = scenario_.prefix_indexes.find(prefix);
       known != scenario_.prefix_indexes.end()) {
     origins = oracle_.class_of(known->second);
+    tail = scenario_.tail_of[known->second];
     is_repeat = seen_[known->second];
     seen_[known->second] = true;
   }
   const auto expected = oracle_.neighbor_id(origins, router_);
   if (!is_repeat && expected == routes.neighbor &&
-      std::ranges::equal(routes.path, oracle_.path(origins, router_))) {
+      std::ranges::equal(routes.path, expected_path(origins, tail))) {
     return;
   }
   const Flaw flaw = rules_.diagnose(router_, routes);
   findings_.add(flaw == Flaw::wrong_best_path && !expected ? Flaw::stale_route : flaw, [&] {
     return fmt::format("{} has {} for {}{}; expected {}", scenario_.routers[router_].name,
                        describe_route(scenario_, routes.neighbor, routes.path), to_string(prefix),
-                       is_repeat ? " as a second route" : "", describe_expected(origins));
+                       is_repeat ? " as a second route" : "", describe_expected(origins, tail));
   });
 }
 
@@ -46,15 +48,22 @@ Findings TableCheck::finish() {
     if (seen_[prefix] || !oracle_.neighbor_id(origins, router_)) continue;
     findings_.add(Flaw::missing_route, [&] {
       return fmt::format("{} has no route to {}; expected {}", scenario_.routers[router_].name,
-                         to_string(scenario_.prefixes[prefix]), describe_expected(origins));
+                         to_string(scenario_.prefixes[prefix]),
+                         describe_expected(origins, scenario_.tail_of[prefix]));
     });
   }
   return findings_;
 }
 
-std::string TableCheck::describe_expected(OriginClass origins) const {
+std::vector<Asn> TableCheck::expected_path(OriginClass origins, TailIndex tail) const {
+  std::vector<Asn> path = oracle_.path(origins, router_);
+  path.insert(path.end(), scenario_.tails[tail].begin(), scenario_.tails[tail].end());
+  return path;
+}
+
+std::string TableCheck::describe_expected(OriginClass origins, TailIndex tail) const {
   const auto neighbor = oracle_.neighbor_id(origins, router_);
-  return neighbor ? describe_route(scenario_, *neighbor, oracle_.path(origins, router_)) : "none";
+  return neighbor ? describe_route(scenario_, *neighbor, expected_path(origins, tail)) : "none";
 }
 
 }  // namespace kestrel::lab

@@ -17,7 +17,8 @@ class TableCheck {
 
  private:
   void add(const Prefix& prefix, const RouteGroup& routes);
-  [[nodiscard]] std::string describe_expected(OriginClass origins) const;
+  [[nodiscard]] std::vector<Asn> expected_path(OriginClass origins, TailIndex tail) const;
+  [[nodiscard]] std::string describe_expected(OriginClass origins, TailIndex tail) const;
 
   const Oracle& oracle_;
   const PathRules& rules_;

@@ -10,11 +10,13 @@
 namespace kestrel::lab {
 
 TableDigests::TableDigests(const Oracle& oracle) : oracle_{oracle}, seed_{std::random_device{}()} {
-  const auto& prefixes = oracle.conditions().scenario().prefixes;
+  const Scenario& scenario = oracle.conditions().scenario();
+  const auto& prefixes = scenario.prefixes;
   for (PrefixIndex index = 0; index < prefixes.size(); ++index) {
     const Prefix& prefix = prefixes[index];
     prefix_sums_[oracle.class_of(index)] +=
-        hash(prefix.family(), prefix.length(), significant_bytes(prefix));
+        hash(prefix.family(), prefix.length(), significant_bytes(prefix)) *
+        hash(feeder_id, scenario.tails[scenario.tail_of[index]]);
   }
 }
 
@@ -23,7 +25,8 @@ std::uint64_t TableDigests::of(const RouteGroup& routes) const {
   for_each_prefix(routes.family, routes.prefixes, [&](unsigned length, Bytes address) {
     sum += hash(routes.family, length, address);
   });
-  return sum * hash(routes.neighbor, routes.path);
+  const auto inside = without_tail(routes.path);
+  return sum * hash(feeder_id, routes.path.subspan(inside.size())) * hash(routes.neighbor, inside);
 }
 
 std::uint64_t TableDigests::expected(RouterIndex router) const {

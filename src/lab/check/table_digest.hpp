@@ -7,8 +7,9 @@ namespace kestrel::lab {
 
 // Looking up every prefix of every table is mostly waiting for memory. A table's digest needs no
 // look-up: it is the sum, over its routes, of hash(prefix) x hash(neighbor and path), so order and
-// grouping do not matter. The hashes are seeded afresh for each check, and a wrong table has the
-// right digest with a chance of about 2^-60.
+// grouping do not matter. A path's tail is hashed apart, as a third factor, which keeps the
+// expected digest a short sum. The hashes are seeded afresh for each check, and a wrong table has
+// the right digest with a chance of about 2^-60.
 class TableDigests {
  public:
   explicit TableDigests(const Oracle& oracle);

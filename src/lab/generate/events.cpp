@@ -72,7 +72,8 @@ class EventWriter {
     if (victim == Victim::prefix) return order[order.size() - 1 - round % order.size()];
     std::ranges::stable_sort(order, std::greater{}, [&](auto member) { return owned(member); });
     const MemberIndex smallest = order.back();
-    std::erase_if(order, [&](auto member) { return owned(member) > recipe_.prefixes / 100; });
+    std::erase_if(order,
+                  [&](auto member) { return owned(member) > scenario_.prefixes.size() / 100; });
     return order.empty() ? smallest : order[round % order.size()];
   }
 

@@ -6,7 +6,13 @@ ScenarioText generate(const Recipe& recipe) {
   Random random{recipe.seed};
   ScenarioText text;
   generate_topology(recipe, random, text);
-  text.prefixes = generate_prefixes(recipe, random, parse_scenario(text));
+  const Scenario topology = parse_scenario(text);
+  if (recipe.real_table.empty()) {
+    text.prefixes = generate_prefixes(recipe, random, topology);
+  } else {
+    text.prefixes = generate_real_prefixes(recipe, random, topology);
+    text.policies = generate_policies(random, topology);
+  }
   text.events = generate_events(recipe, random, parse_scenario(text));
   return text;
 }

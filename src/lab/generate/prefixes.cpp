@@ -80,25 +80,6 @@ double pareto_exponent(double mean) {
   return high;
 }
 
-// How many prefixes each member owns: by Zipf's law in a random order, except that from ten
-// members on the last one has exactly a tenth.
-std::vector<std::size_t> share_out(std::size_t prefixes, std::size_t members, Random& random) {
-  const std::size_t tenth = members >= 10 ? prefixes / 10 : 0;
-  const std::size_t others = tenth > 0 ? members - 1 : members;
-  const std::size_t each = prefixes - tenth >= others ? 1 : 0;
-  std::vector<std::size_t> counts(others, each);
-  for (std::size_t given = tenth + each * others; given < prefixes;) {
-    // Leaving out the first ranks keeps every other member below that tenth in a large exchange.
-    const std::size_t rank = random.zipf(others + 2);
-    if (rank < 2) continue;
-    ++counts[rank - 2];
-    ++given;
-  }
-  random.shuffle(counts);
-  if (tenth > 0) counts.push_back(tenth);
-  return counts;
-}
-
 class PrefixWriter {
  public:
   PrefixWriter(const Recipe& recipe, Random& random, const Scenario& topology)
@@ -170,6 +151,23 @@ class PrefixWriter {
 };
 
 }  // namespace
+
+std::vector<std::size_t> share_out(std::size_t prefixes, std::size_t members, Random& random) {
+  const std::size_t tenth = members >= 10 ? prefixes / 10 : 0;
+  const std::size_t others = tenth > 0 ? members - 1 : members;
+  const std::size_t each = prefixes - tenth >= others ? 1 : 0;
+  std::vector<std::size_t> counts(others, each);
+  for (std::size_t given = tenth + each * others; given < prefixes;) {
+    // Leaving out the first ranks keeps every other member below that tenth in a large exchange.
+    const std::size_t rank = random.zipf(others + 2);
+    if (rank < 2) continue;
+    ++counts[rank - 2];
+    ++given;
+  }
+  random.shuffle(counts);
+  if (tenth > 0) counts.push_back(tenth);
+  return counts;
+}
 
 std::string generate_prefixes(const Recipe& recipe, Random& random, const Scenario& topology) {
   return PrefixWriter{recipe, random, topology}.write();

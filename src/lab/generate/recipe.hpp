@@ -30,6 +30,7 @@ struct Recipe {
   bool heavy_tail = false;
   double ipv6_share = 0;
   double multi_origin_share = 0;
+  std::filesystem::path real_table;  // an MRT file, in place of those five
 
   std::vector<Victim> cuts{Victim::small};
   std::uint32_t rounds = 1;

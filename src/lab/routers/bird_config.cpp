@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "lab/support/text.hpp"
+
 namespace kestrel::lab {
 namespace {
 
@@ -60,12 +62,53 @@ std::string counters(const Setup& setup, Family family) {
          counter("churn", version, "churn", 101);
 }
 
-std::string filters(Relationship relationship, std::uint32_t neighbor_asn) {
+std::string pair(Community community) {
+  return fmt::format("({})", fmt::join(split(community_text(community), ":"), ","));
+}
+
+std::string policies(const Router& router) {
+  std::string text = "function policy_in() {\n";
+  for (const Rule& rule : router.rejections) {
+    text += fmt::format("  if {} ~ bgp_community then return false;\n", pair(rule.community));
+  }
+  for (const Community tag : router.tags)
+    text += fmt::format("  bgp_community.add({});\n", pair(tag));
+  text += "  return true;\n}\nfunction policy_out() {\n";
+  for (const Rule& rule : router.prependings) {
+    for (unsigned copy = 0; copy < rule.count; ++copy) {
+      text += fmt::format("  if {} ~ bgp_community then bgp_path.prepend(OWN);\n",
+                          pair(rule.community));
+    }
+  }
+  return text + "  return true;\n}\n";
+}
+
+// Its name starts as the other sessions' do, so that it counts among them.
+std::string feeder(const Setup& setup, RouterIndex router) {
+  const Endpoint own =
+      setup.network.wire(router, setup.scenario.routers[router].links.front()).listen;
+  const Endpoint& endpoint = setup.feeders.at(router);
+  return fmt::format(R"(
+protocol bgp n_feeder from session {{
+  local {} port {} as OWN;
+  neighbor {} port {} as {};
+  hold time 0; bfd off;
+  ipv4 {{ igp table igp4; import where from_outside(300, true); export none; }};
+}}
+)",
+                     to_string(own.address), own.port, to_string(endpoint.address), endpoint.port,
+                     std::to_underlying(feeder_asn));
+}
+
+std::string filters(const Router& router, Relationship relationship, std::uint32_t neighbor_asn) {
   if (relationship == Relationship::internal) return "import all; export filter to_inside;";
   const bool is_customer = relationship == Relationship::customer;
   const int other_preference = relationship == Relationship::peer ? 200 : 100;
-  return fmt::format("import where from_outside({0}, {2}); export where to_outside({1}, {2});",
-                     is_customer ? 300 : other_preference, neighbor_asn, is_customer);
+  return fmt::format(
+      "import where from_outside({0}, {2}){3}; export where to_outside({1}, {2}){4};",
+      is_customer ? 300 : other_preference, neighbor_asn, is_customer,
+      router.has_import_rules() ? " && policy_in()" : "",
+      router.prependings.empty() ? "" : " && policy_out()");
 }
 
 std::string_view role(Relationship neighbor) {
@@ -97,7 +140,7 @@ protocol bgp n{0} from session {{
 )",
                      link.neighbor, to_string(wire.listen.address), wire.listen.port,
                      to_string(wire.dial.address), wire.dial.port, asn, role(link.relationship),
-                     filters(link.relationship, asn));
+                     filters(setup.scenario.routers[router], link.relationship, asn));
 }
 
 }  // namespace
@@ -110,6 +153,7 @@ std::string bird_config(const Setup& setup, RouterIndex router, const std::strin
       setup.file(router, ".events").string(), to_string(router_id(router)),
       std::to_underlying(setup.scenario.routers[router].asn), rules, originations);
   for (const Family family : all_families) text += counters(setup, family);
+  text += policies(setup.scenario.routers[router]);
   if (setup.bfd) {
     text +=
         "protocol bfd { strict bind yes; accept ipv4 multihop; multihop { interval 300 ms; "
@@ -126,6 +170,7 @@ template bgp session {{
                       has_send_hold_timer ? "send hold time 0;" : "");
   for (const Link& link : setup.scenario.routers[router].links)
     text += session(setup, router, link);
+  if (setup.feeders.contains(router)) text += feeder(setup, router);
   return text;
 }
 

@@ -72,7 +72,9 @@ Fleet::Fleet(const Setup& setup, const Conditions& conditions, const FleetChoice
     auto& lines = origination_lines_[{member, makes_[router]}];
     if (!lines.empty()) continue;
     for (const OriginationIndex index : setup.scenario.members[member].originations) {
-      lines.push_back(make(router).origination_line(setup.scenario.originations[index]));
+      const Origination& origination = setup.scenario.originations[index];
+      lines.push_back(
+          setup.scenario.is_fed(origination) ? "" : make(router).origination_line(origination));
     }
   }
 }

@@ -1,7 +1,6 @@
 #include <nlohmann/json.hpp>
-#include <set>
 
-#include "lab/routers/make.hpp"
+#include "lab/routers/kestrel_config.hpp"
 #include "lab/routers/process.hpp"
 #include "lab/support/refusal.hpp"
 #include "lab/support/text.hpp"
@@ -91,8 +90,9 @@ std::size_t read_dump(Bytes dump, std::vector<Asn>& path, const RouteSink& sink)
     for (std::size_t i = 0; i < path.size(); ++i) {
       path[i] = Asn{load_little_u32(&rest[header_size + 4 * i])};
     }
+    const RouterId neighbor{load_little_u32(&rest[4])};
     sink({.family = rest[0] == 4 ? Family::ipv4 : Family::ipv6,
-          .neighbor = RouterId{load_little_u32(&rest[4])},
+          .neighbor = neighbor == feeder_id ? RouterId{} : neighbor,
           .path = path,
           .prefixes = rest.subspan(prefixes_at, prefixes_size)});
     rest = rest.subspan(prefixes_at + prefixes_size);
@@ -122,23 +122,7 @@ class Kestrel : public Make {
 
   [[nodiscard]] std::string config(RouterIndex router,
                                    const std::string& originations) const override {
-    std::set<std::string> listen;
-    std::string neighbors;
-    for (const Link& link : routers_[router].links) {
-      const Wire wire = setup_.network.wire(router, link);
-      listen.insert(to_string(wire.listen));
-      neighbors += neighbor_config(link, wire);
-    }
-    std::string text = fmt::format(
-        "[router]\nasn = {}\nid = \"{}\"\nlisten = {}\ncontrol = \"{}.sock\"\nhold_time = {}\n"
-        "originate_file = \"{}\"\n",
-        std::to_underlying(routers_[router].asn), to_string(router_id(router)), json(listen).dump(),
-        routers_[router].name, setup_.hold_seconds, originations);
-    if (const auto port = setup_.network.bfd_port(router); port != 0) {
-      text += fmt::format("bfd_port = {}\n", port);
-    }
-    if (setup_.plain && !is_first_version_) text += "route_groups = false\n";
-    return text + neighbors + (setup_.network.forwards() ? "\n[fib]\n" : "");
+    return kestrel_config(setup_, router, originations, setup_.plain && !is_first_version_);
   }
 
   [[nodiscard]] std::string origination_line(const Origination& origination) const override {
@@ -232,23 +216,6 @@ class Kestrel : public Make {
 
   void ask(RouterIndex router, Query question) const {
     Call{setup_.file(router, ".sock"), std::move(question)}.finish();
-  }
-
-  [[nodiscard]] std::string neighbor_config(const Link& link, const Wire& wire) const {
-    const Router& neighbor = routers_[link.neighbor];
-    std::string text = fmt::format(
-        "\n[[neighbor]]\nname = \"{}\"\naddress = \"{}\"\nport = {}\nlocal_address = \"{}\"\n"
-        "asn = {}\nid = \"{}\"\n",
-        neighbor.name, to_string(wire.dial.address), wire.dial.port, to_string(wire.listen.address),
-        std::to_underlying(neighbor.asn), to_string(router_id(link.neighbor)));
-    if (link.relationship != Relationship::internal) {
-      text += fmt::format("relationship = \"{}\"\n", to_string(link.relationship));
-    }
-    if (setup_.bfd) text += "bfd = true\n";
-    if (wire.neighbor_bfd_port != 0) {
-      text += fmt::format("bfd_port = {}\n", wire.neighbor_bfd_port);
-    }
-    return text;
   }
 
   const Setup& setup_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 
@@ -18,6 +19,7 @@ struct Setup {
   bool bfd = false;
   bool plain = false;
   std::vector<Prefix> churning;  // left out of the tracked changes
+  std::map<RouterIndex, Endpoint> feeders;
 
   [[nodiscard]] std::filesystem::path file(RouterIndex router, std::string_view ending) const {
     return folder / (scenario.routers[router].name + std::string{ending});

@@ -41,8 +41,14 @@ Exchange::Exchange(const Scenario& scenario, const RunOptions& options,
                    const std::filesystem::path& folder, std::vector<Prefix> churning)
     : conditions_{scenario, std::max<std::size_t>(1, options.hosts.size())},
       network_{make_network(conditions_, options, folder)},
-      setup_{scenario,      *network_,          folder, options.hold_seconds, options.bfd,
-             options.plain, std::move(churning)},
+      setup_{scenario,
+             *network_,
+             folder,
+             options.hold_seconds,
+             options.bfd,
+             options.plain,
+             std::move(churning),
+             start_feeders(options.fleet.host)},
       fleet_{setup_, conditions_, options.fleet},
       monitor_{loop_, fleet_},
       meter_{loop_, fleet_, monitor_},
@@ -51,6 +57,18 @@ Exchange::Exchange(const Scenario& scenario, const RunOptions& options,
   for (MemberIndex member = 0; member < scenario.members.size(); ++member) {
     fleet_.write_originations(member);
   }
+}
+
+std::map<RouterIndex, Endpoint> Exchange::start_feeders(HostIndex host) {
+  std::map<RouterIndex, Endpoint> endpoints;
+  for (const Origination& origination : scenario().originations) {
+    if (!scenario().is_fed(origination)) continue;
+    const RouterIndex router = scenario().members[origination.member].routers.front();
+    if (conditions_.host_of(router) == host)
+      feeders_.try_emplace(router, loop_, conditions_, origination.member);
+  }
+  for (const auto& [router, feeder] : feeders_) endpoints[router] = feeder.endpoint();
+  return endpoints;
 }
 
 void Exchange::start() {
@@ -65,16 +83,11 @@ void Exchange::start() {
 
 Effect Exchange::play(const Step& step) {
   Effect effect{.at = unix_now()};
-  std::set<MemberIndex> members;
   for (const Event& event : step.events) {
     conditions_.apply(event);
-    if (event.changes_originations()) {
-      members.insert(event.member);
-    } else {
-      apply(event, effect);
-    }
+    if (!event.changes_originations()) apply(event, effect);
   }
-  update_originations(members);
+  update_originations(step.events);
   return effect;
 }
 
@@ -123,8 +136,20 @@ void Exchange::update_process(RouterIndex router, Effect& effect) {
   if (process) process->signal(conditions_.is_paused(router) ? SIGSTOP : SIGCONT);
 }
 
-void Exchange::update_originations(const std::set<MemberIndex>& members) {
-  for (const MemberIndex member : members) {
+void Exchange::update_originations(std::span<const Event> events) {
+  std::set<MemberIndex> fed;
+  std::set<MemberIndex> reloading;
+  for (const Event& event : events) {
+    if (!event.changes_originations()) continue;
+    for (const OriginationIndex index : scenario().originations_of(event)) {
+      (scenario().is_fed(scenario().originations[index]) ? fed : reloading).insert(event.member);
+    }
+  }
+  for (const MemberIndex member : fed) {
+    const auto feeder = feeders_.find(scenario().members[member].routers.front());
+    if (feeder != feeders_.end()) feeder->second.update();
+  }
+  for (const MemberIndex member : reloading) {
     fleet_.write_originations(member);
     for (const RouterIndex router : scenario().members[member].routers) {
       if (fleet_.process(router)) monitor_.reload(router);

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "lab/check/oracle.hpp"
+#include "lab/routers/feeder.hpp"
 #include "lab/run/meter.hpp"
 #include "lab/run/options.hpp"
 #include "lab/run/steps.hpp"
@@ -49,16 +50,18 @@ class Exchange {
   [[nodiscard]] double cpu_seconds() const { return fleet_.cpu_seconds() - inspection_cpu_; }
 
  private:
+  std::map<RouterIndex, Endpoint> start_feeders(HostIndex host);
   void apply(const Event& event, Effect& effect);
   void update_sessions(Effect& effect);
   void update_process(RouterIndex router, Effect& effect);
-  void update_originations(const std::set<MemberIndex>& members);
+  void update_originations(std::span<const Event> events);
 
   Conditions conditions_;
   std::unique_ptr<Network> network_;
+  EventLoop loop_;
+  std::map<RouterIndex, Feeder> feeders_;
   Setup setup_;
   Fleet fleet_;
-  EventLoop loop_;
   Monitor monitor_;
   Meter meter_;
   std::vector<bool> silenced_;

@@ -55,6 +55,8 @@ void stay_up(Exchange& exchange, const std::filesystem::path& folder) {
 void run(const RunOptions& options, const std::function<void(const Record&)>& report) {
   const Scenario scenario = parse_scenario(ScenarioText::read(options.scenario));
   check_hosts(scenario, options);
+  if (options.forwarding && scenario.tails.size() > 1)
+    refuse("prefixes: --forwarding takes no paths");
   const std::vector<Step> steps = plan_steps(scenario);
   std::vector<Prefix> churning = churning_prefixes(scenario, steps);
   if (churning.size() > max_churning) {

@@ -20,6 +20,7 @@ Verification::Verification(Exchange& exchange, UnixTime since, bool awaits_expir
       return exchange.conditions().is_usable(link.session);
     }));
   }
+  for (const auto& [router, feeder] : exchange.fleet().setup().feeders) ++usable_sessions_[router];
 }
 
 bool Verification::looks_final(RouterIndex router) const {

@@ -5,11 +5,19 @@
 namespace kestrel::lab {
 
 Asn Line::asn(std::string_view word) const {
-  constexpr std::uint32_t as_trans = 23456;  // RFC 6793
   if (boost::istarts_with(word, "as")) word.remove_prefix(2);
   const auto value = number<std::uint32_t>(word, "an AS number");
-  if (value == 0 || value == as_trans) fail("AS {} is reserved", value);
+  if (value == 0 || Asn{value} == as_trans || Asn{value} == feeder_asn)
+    fail("AS {} is reserved", value);
   return Asn{value};
+}
+
+Community Line::community(std::string_view word) const {
+  const Words parts = split(word, ":");
+  if (parts.size() != 2 || std::ranges::count(word, ':') != 1)
+    fail("{:?} is not a community such as 100:7", word);
+  const std::uint32_t high = number<std::uint16_t>(parts[0], "a 16-bit number");
+  return Community{high << 16U | number<std::uint16_t>(parts[1], "a 16-bit number")};
 }
 
 void for_each_line(std::string_view file, std::string_view text,

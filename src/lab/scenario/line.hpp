@@ -36,6 +36,8 @@ struct Line {
   }
 
   [[nodiscard]] Asn asn(std::string_view word) const;
+  // Not a large one.
+  [[nodiscard]] Community community(std::string_view word) const;
 };
 
 // Skips comments and blank lines.
@@ -51,6 +53,8 @@ struct Names {
   [[nodiscard]] MemberIndex member(const Line& line, std::string_view word) const;
 };
 
+void parse_policies(std::string_view text, Scenario& scenario, const Names& names);
+void parse_prefixes(std::string_view text, Scenario& scenario, const Names& names);
 std::vector<Event> parse_events(std::string_view text, const Scenario& scenario,
                                 const Names& names);
 

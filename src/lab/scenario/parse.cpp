@@ -1,7 +1,5 @@
 #include <algorithm>
-#include <boost/unordered/unordered_flat_set.hpp>
 
-#include "core/base/attributes.hpp"
 #include "lab/scenario/line.hpp"
 
 namespace kestrel::lab {
@@ -61,46 +59,6 @@ void add_session(const Line& line, Scenario& scenario, const Names& names) {
   scenario.routers[b].links.push_back({session, a, a_to_b});
 }
 
-void add_community(const Line& line, std::string_view word, Origination& origination) {
-  const Words parts = split(word, ":");
-  const auto colons = static_cast<std::size_t>(std::ranges::count(word, ':'));
-  if (parts.size() != colons + 1 || colons < 1 || colons > 2) {
-    line.fail("{:?} is not a community such as 100:7 or 1:2:3", word);
-  }
-  if (!origination.communities.empty()) origination.communities += ' ';
-  origination.communities += word;
-  if (parts.size() == 3) {
-    for (const auto part : parts) (void)line.number<std::uint32_t>(part, "a 32-bit number");
-    return;
-  }
-  const std::uint32_t high = line.number<std::uint16_t>(parts[0], "a 16-bit number");
-  const Community community{high << 16U | line.number<std::uint16_t>(parts[1], "a 16-bit number")};
-  if (community == Community::graceful_shutdown) {
-    line.fail("with GRACEFUL_SHUTDOWN a mesh has no single right state to check against");
-  }
-  if (community >= Community::no_export && community <= Community::no_export_subconfed) {
-    origination.exported = false;
-  }
-}
-
-void add_prefixes(std::string_view text, Scenario& scenario, const Names& names) {
-  boost::unordered_flat_set<std::pair<PrefixIndex, MemberIndex>> originated;
-  for_each_line("prefixes", text, [&](const Line& line) {
-    if (line.words.size() < 2) line.fail("expected PREFIX ASN [COMMUNITY ...]");
-    const auto prefix = Prefix::parse(line.words[0]);
-    if (!prefix) line.fail("{}", prefix.error());
-    const auto [entry, is_new] = scenario.prefix_indexes.emplace(*prefix, scenario.prefixes.size());
-    if (is_new) scenario.prefixes.push_back(*prefix);
-    Origination origination{.prefix = entry->second, .member = names.member(line, line.words[1])};
-    if (!originated.emplace(origination.prefix, origination.member).second) {
-      line.fail("AS {} already originates {}", line.words[1], line.words[0]);
-    }
-    for (const auto word : std::span{line.words}.subspan(2)) add_community(line, word, origination);
-    scenario.members[origination.member].originations.push_back(scenario.originations.size());
-    scenario.originations.push_back(std::move(origination));
-  });
-}
-
 }  // namespace
 
 Scenario parse_scenario(const ScenarioText& text) {
@@ -111,11 +69,13 @@ Scenario parse_scenario(const ScenarioText& text) {
   if (scenario.routers.empty()) refuse("routers: the file lists no router");
   for_each_line("sessions", text.sessions,
                 [&](const Line& line) { add_session(line, scenario, names); });
-  add_prefixes(text.prefixes, scenario, names);
+  parse_policies(text.policies, scenario, names);
+  parse_prefixes(text.prefixes, scenario, names);
   scenario.events = parse_events(text.events, scenario, names);
   for (const auto* file : {&text.routers, &text.sessions, &text.prefixes, &text.events}) {
     boost::hash_combine(scenario.digest, *file);
   }
+  if (!text.policies.empty()) boost::hash_combine(scenario.digest, text.policies);
   return scenario;
 }
 

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "core/base/address.hpp"
+#include "core/base/attributes.hpp"
 #include "core/base/identity.hpp"
 #include "lab/scenario/prefix_hash.hpp"
 
@@ -22,8 +23,26 @@ using SessionIndex = std::uint32_t;
 using PrefixIndex = std::uint32_t;
 using OriginationIndex = std::uint32_t;
 using HostIndex = std::uint32_t;
+using TailIndex = std::uint32_t;
+// A bit for each community that some policy reads.
+using Marks = std::uint64_t;
 
 inline constexpr std::size_t max_routers = 20'000;
+inline constexpr Asn as_trans{23456};  // RFC 6793
+
+// A prefix with a path of its own is announced to its member's first router by a customer, the
+// feeder. Its routes' paths end in a tail: the feeder's ASN and then that path.
+inline constexpr Asn feeder_asn{4'199'999'999};
+inline constexpr RouterId feeder_id{0x09000001};
+inline constexpr std::size_t longest_tail = 100;
+inline constexpr std::size_t most_fed_communities = 200;
+
+// Concerns the routes with a community.
+struct Rule {
+  Community community{};
+  Marks mark = 0;
+  unsigned count = 0;  // of copies to prepend
+};
 
 // A session as one of its routers sees it.
 struct Link {
@@ -37,6 +56,14 @@ struct Router {
   Asn asn{};
   MemberIndex member = 0;
   std::vector<Link> links;
+  // The policies on its sessions with other members.
+  std::vector<Community> tags;
+  std::vector<Rule> rejections;
+  std::vector<Rule> prependings;
+
+  [[nodiscard]] bool has_import_rules() const { return !tags.empty() || !rejections.empty(); }
+  [[nodiscard]] bool rejects(Marks marks) const;
+  [[nodiscard]] unsigned prepends(Marks marks) const;
 };
 
 struct Member {
@@ -56,6 +83,7 @@ struct Origination {
   MemberIndex member = 0;
   std::string communities;  // "100:7 1:2:3"
   bool exported = true;     // false with NO_EXPORT and its relatives
+  Marks marks = 0;
 };
 
 enum class Verb : std::uint8_t {
@@ -108,10 +136,17 @@ struct Scenario {
   std::vector<Prefix> prefixes;  // distinct
   boost::unordered_flat_map<Prefix, PrefixIndex, PrefixHash> prefix_indexes;
   std::vector<Origination> originations;
-  std::vector<Event> events;  // in order of time; the last, if any, is a check
-  std::uint64_t digest = 0;   // of the files, to tell whether two hosts ran the same scenario
+  std::vector<std::vector<Asn>> tails{{}};  // distinct; the first is empty
+  std::vector<TailIndex> tail_of;           // by prefix
+  std::vector<Community> marked;            // by bit
+  std::vector<Event> events;                // in order of time; the last, if any, is a check
+  std::uint64_t digest = 0;  // of the files, to tell whether two hosts ran the same scenario
 
   [[nodiscard]] const Link* link_between(RouterIndex router, RouterIndex neighbor) const;
+  [[nodiscard]] Marks mark_of(Community community) const;
+  [[nodiscard]] bool is_fed(const Origination& origination) const {
+    return tail_of[origination.prefix] != 0;
+  }
   [[nodiscard]] std::string session_name(SessionIndex session) const;
   [[nodiscard]] std::span<const OriginationIndex> originations_of(const Event& event) const {
     return std::span{members[event.member].originations}.subspan(event.first, event.count);
@@ -122,12 +157,18 @@ struct Scenario {
 inline constexpr std::uint32_t first_router_id = 0x0a000001;
 constexpr RouterId router_id(RouterIndex router) { return RouterId{first_router_id + router}; }
 
+// "100:7"
+std::string community_text(Community community);
+// The part of a path that lies inside the exchange.
+std::span<const Asn> without_tail(std::span<const Asn> path);
+
 // The contents of a scenario folder.
 struct ScenarioText {
   std::string routers;
   std::string sessions;
   std::string prefixes;
   std::string events;
+  std::string policies;  // the file may be missing
 
   static ScenarioText read(const std::filesystem::path& folder);
   void write(const std::filesystem::path& folder) const;

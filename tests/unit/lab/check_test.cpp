@@ -116,6 +116,23 @@ TEST(Checker, FailsOnAMissingRouteEvenIfAnotherComesTwice) {
   EXPECT_THAT(findings.entries, ElementsAre(Key(Flaw::missing_route), Key(Flaw::wrong_best_path)));
 }
 
+TEST(Checker, FollowsPathsBehindMembersAndPolicies) {
+  ScenarioText text = small_exchange();
+  text.prefixes = "10.1.0.0/16 4 9:1 path=7,8\n10.2.0.0/16 4 path=7\n10.3.0.0/16 4 9:2\n";
+  text.policies = "north1 prepend 9:1 2\nsouth reject 9:2\n";
+  constexpr auto feeder = std::to_underlying(feeder_asn);
+  const Route prepended{"10.1.0.0/16", north1, {1, 1, 1, 4, feeder, 7, 8}};
+  const Route other{"10.2.0.0/16", north1, {1, 4, feeder, 7}};
+
+  EXPECT_THAT(check(text, south, {prepended, other}).entries, IsEmpty());
+  EXPECT_THAT(check(text, south, {prepended, {other.prefix, north1, {1, 4, feeder, 7, 8}}}).entries,
+              ElementsAre(Key(Flaw::wrong_best_path)));
+  EXPECT_THAT(check(text, south, {{prepended.prefix, north1, {1, 4, feeder, 7, 8}}, other}).entries,
+              ElementsAre(Key(Flaw::wrong_best_path)));
+  EXPECT_THAT(check(text, south, {prepended, other, {"10.3.0.0/16", north1, {1, 4}}}).entries,
+              ElementsAre(Key(Flaw::stale_route)));
+}
+
 struct Solved {
   explicit Solved(const ScenarioText& text)
       : scenario{parse_scenario(text)}, oracle{after_all_events(scenario)} {}

@@ -46,6 +46,23 @@ TEST(Scenario, RefusalsNameTheFileTheLineAndTheCause) {
   EXPECT_EQ(refusal_of(events, "1 withdraw 3 1 1"), "events:1: AS 3 has only 1 prefixes");
 }
 
+TEST(Scenario, RefusesPathsAndPoliciesThatTheOracleCannotFollow) {
+  const auto prefixes = &ScenarioText::prefixes;
+  const auto policies = &ScenarioText::policies;
+  EXPECT_EQ(refusal_of(prefixes, "10.9.0.0/16 3 path=9,2"),
+            "prefixes:4: AS 2 in the path is a member");
+  EXPECT_EQ(refusal_of(prefixes, "10.9.0.0/16 3 path="), "prefixes:4: a path has 1 to 100 ASNs");
+  EXPECT_THAT(refusal_of(prefixes, "2001:db8::/32 3 path=9"),
+              StartsWith("prefixes:4: a prefix with a path is IPv4"));
+  EXPECT_THAT(refusal_of(prefixes, "10.4.0.0/16 3 path=9"), testing::EndsWith("has one origin"));
+  EXPECT_EQ(refusal_of(policies, "shop"),
+            "policies:1: expected NAME, and then tag, reject or prepend");
+  EXPECT_EQ(refusal_of(policies, "shop prepend 1:1"),
+            "policies:1: expected NAME prepend COMMUNITY COUNT");
+  EXPECT_EQ(refusal_of(policies, "shop reject 1:1\nfarm tag 1:1"),
+            "policies:2: 1:1 is a tag, so no policy may read it");
+}
+
 TEST(Scenario, ReadsFilesAsEditorsSaveThem) {
   const Scenario scenario = parse_scenario({.routers = "\xef\xbb\xbf"
                                                        "a\tAS1\r\n\r\nb 2 # edge\r\n",
