@@ -29,6 +29,14 @@ def test_the_lab_shares_no_routing_code_with_the_daemon() -> None:
         "core/base", "core/config", "shell/io", "shell/netlink", "lab"}
 
 
+def test_the_shell_reads_the_table_only_through_the_selection() -> None:
+    inner = re.compile(r"core/table/(?:table|route_page|offer_store)\.hpp|core/router/rib\.hpp"
+                       r"|\brib\(\)|\b(?:Rib|Table|RoutePage|OfferId|OfferStore)\b")
+    assert [(source.name, found)
+            for source in (SOURCES / "shell").rglob("*.[ch]pp")
+            for found in inner.findall(source.read_text(encoding="utf-8"))] == []
+
+
 def test_every_file_that_the_guide_names_exists() -> None:
     named = re.findall(r"`([\w/]+\.[ch]pp)`", GUIDE)
     assert named

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/decision/table_observer.hpp"
 #include "core/selection/choice.hpp"
 
 // Selection is how the table is read. It answers two questions about any prefixes: what is on
@@ -27,7 +28,7 @@ class Selection {
   [[nodiscard]] PrefixGroup known_prefixes(PageId page) const {
     return {page, ~table_->page(page).members(no_row)};
   }
-  // How many choices they have.
+  // How many choices they have, as stored: equal ones merge within seconds.
   [[nodiscard]] std::size_t choice_count(PageId page) const {
     return table_->page(page).row_count();
   }
@@ -49,6 +50,11 @@ class Selection {
   }
   [[nodiscard]] UniformChoice choice_for(PrefixId id) const {
     return UniformChoice{choice_for({page_of(id), bit(place_of(id))})};
+  }
+  // What was installed before the change. Valid only while an observer hears of it.
+  [[nodiscard]] std::optional<Route> route_before(const RouteChange& change) const {
+    if (change.before == OfferId::none) return std::nullopt;
+    return Route{*table_, change.before};
   }
   // Nothing unless somebody offers the prefix.
   [[nodiscard]] std::optional<UniformChoice> find(const Prefix& prefix) const;

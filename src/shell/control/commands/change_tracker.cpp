@@ -90,10 +90,11 @@ PrefixMask ChangeTracker::ids_in_use(PageId page) const {
 void ChangeTracker::route_changed(const RouteChange& change) {
   const Instant now = router_.time();
   last_change_ = now;
-  const bool had_route = change.before != OfferId::none;
-  const bool has_route = change.after != OfferId::none;
-  if (details_ && had_route) note_departure({router_.rib().table, change.before});
-  const bool is_for_gaps = details_ && had_route != has_route;
+  const Selection selection = router_.selection();
+  const std::optional<Route> before = selection.route_before(change);
+  const bool has_route = details_ && selection.choice_for(change.group).installed();
+  if (details_ && before) note_departure(*before);
+  const bool is_for_gaps = details_ && before.has_value() != has_route;
   if (last_tracked_change_ == now && !is_for_gaps) return;
 
   const PageId page = change.group.page;
