@@ -17,7 +17,6 @@ class ScriptedRouter : private Host {
     Buffer sent;                                                 // by the router
     std::size_t room = std::numeric_limits<std::size_t>::max();  // for more of it
     bool is_closed = false;
-    bool is_cut = false;
   };
 
   explicit ScriptedRouter(Config config)
@@ -128,9 +127,7 @@ class ScriptedRouter : private Host {
   }
   void close(ConnectionId id) override { line(id).is_closed = true; }
   ConnectionHealth health(ConnectionId id) override {
-    return {.silence = now - line(id).last_arrival,
-            .round_trip = round_trip,
-            .is_unanswered = line(id).is_cut};
+    return {.silence = now - line(id).last_arrival, .round_trip = round_trip};
   }
   void log(std::string_view /*line*/) override {}
 

@@ -2,28 +2,36 @@
 
 import configparser
 import contextlib
+import os
 import re
+import socket
+import time
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
 
-from harness import tables
+from harness import tables, wire
 from harness.kestrel import Kestrel
 from harness.long_line import LongLine
 from harness.network import Command, Network
 from harness.paths import REPOSITORY, SANITIZED
-from harness.speaker import Speaker, start_with
-from harness.waiting import wait_equal
+from harness.peers import Bird
+from harness.speaker import BGP_PORT, Connection, Speaker, start_with
+from harness.waiting import wait_equal, wait_for
 
 MIB = 1 << 20
+LAST = "192.0.2.0/24"
 unless_sanitized = pytest.mark.skipif(SANITIZED, reason="the sanitizers have their own allocator")
+with_long_lines = pytest.mark.skipif(not os.access("/dev/net/tun", os.W_OK),
+                                     reason="a long line needs /dev/net/tun")
 
 
 def receive_buffer(kestrel: Kestrel, speaker: Speaker) -> int:
     return int(re.findall(r"rb(\d+)", kestrel.host.run("ss", "-Htm", "dst", speaker.address))[0])
 
 
-@pytest.mark.skipif(not Path("/dev/net/tun").exists(), reason="a long line needs /dev/net/tun")
+@with_long_lines
 def test_only_a_distant_neighbor_gets_a_large_receive_buffer(network: Network) -> None:
     kestrel = Kestrel(network)
     near, far = (Speaker(network, asn).attach(kestrel, "peer") for asn in (64501, 64502))
@@ -37,6 +45,39 @@ def test_only_a_distant_neighbor_gets_a_large_receive_buffer(network: Network) -
 
     assert receive_buffer(kestrel, near) < MIB / 2
     assert receive_buffer(kestrel, far) > MIB
+
+
+def seconds_to_load(speaker: Speaker, megabytes: int,
+                    last_has_arrived: Callable[[], bool]) -> float:
+    updates = tables.announcements(speaker, range(6000), per_set=6)
+    started = time.monotonic()
+    speaker.send(updates * (megabytes * 1_000_000 // len(updates)))
+    speaker.announce(LAST)
+    wait_for(last_has_arrived, "the last route")
+    return time.monotonic() - started
+
+
+@with_long_lines
+@unless_sanitized
+def test_a_distant_neighbor_loads_about_as_fast_as_into_bird(network: Network,
+                                                             full_size: bool) -> None:
+    megabytes, round_trips = (50, (0.001, 0.01, 0.04, 0.2)) if full_size else (15, (0.2,))
+    for round_trip in round_trips:
+        kestrel, bird = Kestrel(network), Bird(network, 64500, options="multihop; passive;")
+        ours, theirs = Speaker(network, 64501).attach(kestrel, "peer"), Speaker(network, 64501)
+        LongLine(kestrel.host, ours.host, round_trip)
+        LongLine(bird.host, theirs.host, round_trip)
+        start_with(kestrel, ours)
+        bird.start(theirs)
+        wait_for(lambda: "Passive" in bird.command("show protocols"), "BIRD to listen")
+        theirs.connect(bird)
+
+        we = seconds_to_load(ours, megabytes, lambda: kestrel.neighbor(ours)["received"] > 6000)
+        they = seconds_to_load(theirs, megabytes,
+                               lambda: "6001 of" in bird.command("show route count"))
+
+        print(f"{megabytes} MB over {round_trip} s: Kestrel {we:.2f} s, BIRD {they:.2f} s")
+        assert we < 2 * they
 
 
 @unless_sanitized
@@ -92,3 +133,33 @@ def test_the_packaged_unit_allows_the_priority_that_bfd_takes() -> None:
     unit = configparser.ConfigParser(strict=False)
     unit.read(REPOSITORY / "packaging" / "systemd" / "kestrel.service")
     assert unit["Service"].get("LimitNICE") == "-20"
+
+
+def cost_of_keepalives(network: Network, neighbors: int) -> float:
+    kestrel = Kestrel(network, hold_time=600)
+    addresses = [f"127.1.{index // 250}.{1 + index % 250}" for index in range(neighbors)]
+    kestrel.neighbors = [{"address": address, "asn": 64501, "relationship": "peer", "passive": True}
+                         for address in addresses]
+    kestrel.start()
+    keepalive = wire.message(wire.KEEPALIVE)
+    with kestrel.host.entered():
+        for address in addresses:
+            tcp = socket.create_connection(("127.0.0.1", BGP_PORT), source_address=(address, 0))
+            connection = Connection(tcp, kestrel.host)
+            connection.send(wire.open_message(64501, 600, address, b"") + keepalive)
+    wait_equal(lambda: [each["state"] for each in kestrel.query("show", "neighbors")],
+               ["established"] * neighbors)
+    kestrel.wait_settled()
+
+    before = kestrel.cpu_seconds()
+    for _ in range(1000):
+        connection.send(keepalive)
+        time.sleep(0.001)
+    return kestrel.cpu_seconds() - before
+
+
+@unless_sanitized
+def test_a_keepalive_costs_about_the_same_among_thousands_of_neighbors(network: Network) -> None:
+    few, many = (cost_of_keepalives(network, neighbors) for neighbors in (10, 4000))
+    print(f"a keepalive costs {few * 1000:.1f} us among 10, and {many * 1000:.1f} us among 4,000")
+    assert many < 5 * few

@@ -8,6 +8,7 @@ import pytest
 from harness import tables, wire
 from harness.kestrel import Kestrel
 from harness.network import Network
+from harness.peers import OpenBgpd
 from harness.speaker import Connection, Speaker, start_with
 from harness.waiting import wait_equal, wait_for
 
@@ -116,3 +117,29 @@ def test_a_collision_is_not_confirmed_after_the_neighbors_hold_time(network: Net
     speaker.establish(winner)
     kestrel.wait_established(speaker)
     kestrel.assert_never_reset(speaker)
+
+
+def test_a_neighbor_that_demands_a_longer_hold_time_is_offered_one(network: Network) -> None:
+    kestrel = Kestrel(network)
+    openbgpd = OpenBgpd(network, 64501, options="holdtime min 20\npassive")
+    kestrel.add_neighbor(openbgpd, "peer")
+    openbgpd.start(kestrel)
+    kestrel.start()
+    kestrel.wait_established(openbgpd)
+    assert kestrel.query("show", "neighbor", openbgpd.address)[0]["hold_time"] == 90
+    assert "offering 90 s" in kestrel.log()
+
+
+@pytest.mark.parametrize("settings, offers", [({}, [9, 90, 240, 240]), ({"hold_time": 9}, [9] * 4)],
+                         ids=["default", "set"])
+def test_only_a_default_hold_time_gives_way(network: Network, settings: dict[str, int],
+                                            offers: list[int]) -> None:
+    kestrel = Kestrel(network)
+    kestrel.settings |= settings
+    speaker = Speaker(network, 64501).attach(kestrel, "customer")
+    kestrel.start()
+    for offer in offers:
+        connection = speaker.dial(kestrel)
+        assert wire.number(connection.expect(wire.OPEN)[3:5]) == offer
+        connection.send(wire.message(wire.NOTIFICATION, b"\2\6"))
+        connection.ending()

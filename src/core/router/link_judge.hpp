@@ -18,7 +18,8 @@ class LinkJudge {
   void set_heartbeat(Heartbeat heartbeat, Instant now);
   // A keepalive is a question too.
   void note_keepalive(Instant now);
-  [[nodiscard]] bool wants_look(Instant now) const { return now >= std::min(due_, welcome_); }
+  [[nodiscard]] Instant welcomes_look_at() const { return std::min(due_, welcome_); }
+  [[nodiscard]] bool wants_look(Instant now) const { return now >= welcomes_look_at(); }
   // Returns whether to send a probe: any byte that the neighbor's TCP has to acknowledge.
   [[nodiscard]] bool look(const ConnectionHealth& health, Instant now);
 

@@ -33,8 +33,14 @@ void Neighbor::update_profiles() {
     rib.reassess(slot_, differences(before, profile));
   }
   rib.change_import_profile(std::move(profile));
-  rib.exporter.change_profile(slot_, make_export_profile(parts_.settings, config_, connection->link,
-                                                         connection->agreement, draining_));
+  rib.exporter.change_profile(slot_, export_profile(*connection));
+}
+
+// A departing router's own choices stay as they are. With every preference at zero, a peer's route
+// could displace a customer's, which providers would then lose.
+ExportProfile Neighbor::export_profile(const Connection& connection) const {
+  return make_export_profile(parts_.settings, config_, connection.link, connection.agreement,
+                             draining_ || parts_.is_departing);
 }
 
 void Neighbor::set_draining(bool draining) {
@@ -50,17 +56,24 @@ void Neighbor::receive(ConnectionId id, Bytes bytes, Instant now) {
   parts_.rib.exporter.end_event();
 }
 
-Instant Neighbor::run_timers(Instant now) {
+void Neighbor::set_heartbeat(Heartbeat heartbeat, Instant now) {
+  judge_.set_heartbeat(heartbeat, now);
+  if (judge_.wants_look(now)) timers_changed();
+}
+
+Agenda::Times Neighbor::run_timers(Instant now) {
   const Instant next = session_.run_timers(now);
   Connection* connection = session_.established();
   // With a hold time of zero no keepalive may be sent, and silence is no fault.
-  if (connection == nullptr || connection->agreement.hold_time == Seconds{0}) return next;
+  if (connection == nullptr || connection->agreement.hold_time == Seconds{0}) return {next, next};
   if (std::exchange(noted_keepalive_, session_.last_keepalive()) != session_.last_keepalive()) {
     judge_.note_keepalive(now);
   }
   if (judge_.wants_look(now)) look_at_link(*connection, now);
   const bool is_hasty = judge_.wants_keepalives() || connection->has_probed();
-  return std::min({next, judge_.deadline(), is_hasty ? session_.hasten_keepalive(now) : never});
+  const Instant latest =
+      std::min({next, judge_.deadline(), is_hasty ? session_.hasten_keepalive(now) : never});
+  return {std::min(latest, judge_.welcomes_look_at()), latest};
 }
 
 void Neighbor::look_at_link(Connection& connection, Instant now) {
@@ -95,10 +108,9 @@ void Neighbor::session_established(Instant now) {
                       .reflector_client = config_.reflector_client,
                       .grace = connection.agreement.hold_time + Seconds{5},
                       .last_heard = now};
-  parts_.rib.add_neighbor(
-      source, make_import_profile(parts_.settings, config_, slot_, connection, false),
-      {make_export_profile(parts_.settings, config_, connection.link, connection.agreement, false),
-       &connection.output(), &history_.sent});
+  parts_.rib.add_neighbor(source,
+                          make_import_profile(parts_.settings, config_, slot_, connection, false),
+                          {export_profile(connection), &connection.output(), &history_.sent});
   if (parts_.rib.kernel) parts_.rib.kernel->source_up(slot_, config_.session);
   still_sending_ = connection.agreement.families;
   ++history_.established_count;

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <memory>
 #include <optional>
 
 #include "core/base/rate_limit.hpp"
+#include "core/router/agenda.hpp"
 #include "core/router/link_judge.hpp"
 #include "core/router/profiles.hpp"
 #include "core/router/rib.hpp"
@@ -42,6 +44,9 @@ struct RouterParts {
   Rib rib;
   RouterSettings settings;
   std::vector<NeighborObserver*> observers;
+  Agenda agenda;
+  boost::unordered_flat_map<ConnectionId, Slot> owners;
+  bool is_departing = false;
 };
 
 struct NeighborHistory {
@@ -67,8 +72,8 @@ class Neighbor : private SessionListener {
   void set_draining(bool draining);
   void receive(ConnectionId id, Bytes bytes, Instant now);
   // Runs the timers that are due, and says when to call again.
-  Instant run_timers(Instant now);
-  void set_heartbeat(Heartbeat heartbeat, Instant now) { judge_.set_heartbeat(heartbeat, now); }
+  Agenda::Times run_timers(Instant now);
+  void set_heartbeat(Heartbeat heartbeat, Instant now);
   void set_bfd_state(const char* state) { bfd_state_ = state; }
 
   [[nodiscard]] Slot slot() const { return slot_; }
@@ -91,6 +96,9 @@ class Neighbor : private SessionListener {
   [[nodiscard]] std::size_t advertised() const { return parts_.rib.exporter.advertised(slot_); }
 
  private:
+  void timers_changed() override { parts_.agenda.wake(slot_); }
+  void connection_added(ConnectionId id) override { parts_.owners[id] = slot_; }
+  void connection_removed(ConnectionId id) override { parts_.owners.erase(id); }
   void session_established(Instant now) override;
   void session_lost(Instant now) override;
   void attempt_failed(Instant now) override;
@@ -99,8 +107,12 @@ class Neighbor : private SessionListener {
   void refresh_requested(Family family) override;
   [[nodiscard]] bool may_establish() const override { return parts_.rib.is_vacant(slot_); }
   [[nodiscard]] std::uint32_t group_limit() const override { return prefix_limit(config_); }
+  [[nodiscard]] bool may_lengthen_hold_time() const override {
+    return config_.is_hold_time_default;
+  }
 
   std::expected<void, Notification> flush_input();
+  [[nodiscard]] ExportProfile export_profile(const Connection& connection) const;
   void look_at_link(Connection& connection, Instant now);
   void log_malformed(const Update& update, Bytes body);
   void log(std::string_view text);

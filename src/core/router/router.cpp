@@ -18,6 +18,7 @@ constexpr Duration lag_for_a_row = std::chrono::microseconds{16};
 // Promise 2. While neighbors wait for replacements, output outruns input.
 constexpr std::size_t bytes_for_a_repair_round = 8 << 10;
 constexpr std::size_t most_repair_rounds = 32;
+constexpr Duration survey_interval = Seconds{1};
 
 }  // namespace
 
@@ -69,6 +70,12 @@ KernelTable& Router::use_kernel_table(const NetworkView& view, const FibConfig& 
   return *rib.kernel;
 }
 
+void Router::announce_departure(Instant now) {
+  set_time(now);
+  parts_.is_departing = true;
+  for (const auto& neighbor : neighbors_) neighbor->update_profiles();
+}
+
 void Router::shut_down(std::string_view message, Instant now) {
   set_time(now);
   const auto reason = Notification::with_message(ErrorCode::administrative_shutdown, message);
@@ -97,7 +104,7 @@ void Router::received(ConnectionId id, Bytes bytes, bool more_waiting, Instant n
     reception_.received(id, bytes, now);
   }
   // With many busy neighbors and little processor time, a round of reads outlasts a hold time.
-  if (now >= timers_due_) timers_due_ = run_timers(now);
+  if (now >= parts_.agenda.deadline()) run_timers(now);
 }
 
 void Router::writable(ConnectionId id, Instant now) {
@@ -120,13 +127,14 @@ Instant Router::run(Instant now) {
   Pacer& pacer = rib.exporter.pacer();
   const Duration lag = now - std::min(due_, now);
   if (now >= due_) pacer.note_lag(lag, now);
-  due_ = timers_due_ = run_timers(now);
+  run_timers(now);
+  due_ = reception_.run_timers(now);
   const std::size_t bytes_read = std::exchange(bytes_read_, 0);
   const std::size_t slice =
       std::min(largest_slice, smallest_slice + bytes_read + lag / lag_for_a_row);
   due_ = std::min(due_, rib.run(now, slice));
   if (send_output(bytes_read, slice, now)) due_ = now;
-  due_ = std::max(due_, now);
+  due_ = std::max(std::min(due_, parts_.agenda.deadline()), now);
   return due_;
 }
 
@@ -163,18 +171,9 @@ void Router::set_time(Instant now) {
   parts_.rib.exporter.set_time(now);
 }
 
-// Sessions own their connections. The map only remembers where to look first.
-Neighbor* Router::owner_of(ConnectionId id) {
-  if (const auto known = last_owners_.find(id); known != last_owners_.end()) {
-    Neighbor* neighbor = by_slot_[known->second];
-    return neighbor != nullptr && neighbor->session().owns(id) ? neighbor : nullptr;
-  }
-  const auto found = std::ranges::find_if(
-      neighbors_, [&](const auto& neighbor) { return neighbor->session().owns(id); });
-  if (found == neighbors_.end()) return nullptr;
-  if (last_owners_.size() > 4 * neighbors_.size()) last_owners_.clear();
-  last_owners_.emplace(id, (*found)->slot());
-  return found->get();
+Neighbor* Router::owner_of(ConnectionId id) const {
+  const auto owner = parts_.owners.find(id);
+  return owner == parts_.owners.end() ? nullptr : by_slot_[owner->second];
 }
 
 void Router::replace_neighbors(const Config& config, Instant now) {
@@ -189,6 +188,7 @@ void Router::replace_neighbors(const Config& config, Instant now) {
     if (!removed) continue;
     removed->session().disable({ErrorCode::neighbor_removed}, now);
     by_slot_[removed->slot()] = nullptr;
+    parts_.agenda.set(removed->slot(), {});
   }
   for (std::size_t i = 0; i < wanted.size(); ++i) {
     if (neighbors_[i]) continue;
@@ -206,17 +206,23 @@ Slot Router::free_slot() {
   return static_cast<Slot>(slot);
 }
 
-Instant Router::run_timers(Instant now) {
-  Instant next = reception_.run_timers(now);
-  Duration worst_round_trip{};
-  for (const auto& neighbor : neighbors_) {
-    next = std::min(next, neighbor->run_timers(now));
-    if (const Connection* connection = neighbor->session().established()) {
-      worst_round_trip = std::max(worst_round_trip, connection->round_trip());
-    }
+void Router::run_timers(Instant now) {
+  if (now >= next_survey_) {
+    next_survey_ = now + survey_interval;
+    worst_round_trip_ = {};
+    for (const auto& neighbor : neighbors_) note_round_trip(*neighbor);
   }
-  parts_.rib.exporter.pacer().note_round_trip(worst_round_trip);
-  return next;
+  parts_.agenda.run_due(now, [&](Slot slot) {
+    note_round_trip(*by_slot_[slot]);
+    return by_slot_[slot]->run_timers(now);
+  });
+  parts_.rib.exporter.pacer().note_round_trip(worst_round_trip_);
+}
+
+void Router::note_round_trip(const Neighbor& neighbor) {
+  if (const Connection* connection = neighbor.session().established()) {
+    worst_round_trip_ = std::max(worst_round_trip_, connection->round_trip());
+  }
 }
 
 // Returns whether more could be sent.
@@ -236,6 +242,7 @@ bool Router::send_output(std::size_t bytes_read, std::size_t slice, Instant now)
 // Returns whether another round could send more.
 bool Router::send_round(bool additions_wait, std::size_t slice, Instant now) {
   Exporter& exporter = parts_.rib.exporter;
+  if (!exporter.can_fill()) return false;
   exporter.fill(additions_wait, slice);
   for (const auto& neighbor : neighbors_) {
     if (Connection* connection = neighbor->session().established()) connection->flush(now);

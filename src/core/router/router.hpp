@@ -1,6 +1,5 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <memory>
 #include <vector>
 
@@ -24,6 +23,8 @@ class Router {
   void set_roas(std::shared_ptr<const RoaTable> roas);
   // Call before anything else. The driver moves the table's batches to the kernel and back.
   KernelTable& use_kernel_table(const NetworkView& view, const FibConfig& fib);
+  // Asks every neighbor to prefer other routes to ours (RFC 8326), for good.
+  void announce_departure(Instant now);
   // Tells every neighbor, and closes every session for good.
   void shut_down(std::string_view message, Instant now);
 
@@ -86,10 +87,11 @@ class Router {
     std::size_t bytes = 0;
   };
 
-  [[nodiscard]] Neighbor* owner_of(ConnectionId id);
+  [[nodiscard]] Neighbor* owner_of(ConnectionId id) const;
   void replace_neighbors(const Config& config, Instant now);
   Slot free_slot();
-  Instant run_timers(Instant now);
+  void run_timers(Instant now);
+  void note_round_trip(const Neighbor& neighbor);
   bool send_output(std::size_t bytes_read, std::size_t slice, Instant now);
   bool send_round(bool additions_wait, std::size_t slice, Instant now);
   bool should_finish_reading(Instant now);
@@ -98,11 +100,11 @@ class Router {
   std::uint64_t seed_;
   std::vector<std::unique_ptr<Neighbor>> neighbors_;
   std::vector<Neighbor*> by_slot_{nullptr};
-  boost::unordered_flat_map<ConnectionId, Slot> last_owners_;
   Reception reception_;
   Instant now_;
   Instant due_ = never;
-  Instant timers_due_ = never;
+  Duration worst_round_trip_{};
+  Instant next_survey_;  // of all round trips, so that the worst can fall
   bool is_input_waiting_ = false;
   Reading reading_;
   std::size_t bytes_read_ = 0;  // since the last run()

@@ -8,9 +8,6 @@ namespace {
 
 constexpr Duration recheck_interval = Milliseconds{500};
 
-// The end of a hold time, by when a neighbor has missed two keepalives.
-Duration last_stretch(Duration hold_time) { return std::min<Duration>(hold_time / 4, Seconds{3}); }
-
 }  // namespace
 
 const char* to_string(SessionState state) {
@@ -52,8 +49,7 @@ void Connection::release_buffer() {
 
 void Connection::start_hold_timers(Duration hold_time, Instant now) {
   hold_time_ = hold_time;
-  hold_check_ = hold_time == Duration::zero() ? never : now + hold_time - last_stretch(hold_time);
-  expected_end_ = never;
+  hold_check_ = hold_time == Duration::zero() ? never : now + hold_time;
   last_message_ = now;
   blocked_since_ = never;
   round_trip_ = host_.health(id).round_trip;
@@ -73,11 +69,8 @@ std::optional<ErrorCode> Connection::check_hold_timers(Instant now) {
   Instant heard = now - health.silence;
   if (!health.has_unread) heard = std::min(heard, last_message_);
   heard = std::max(heard, opened_at);  // before that, the neighbor had nothing to answer
-  const Instant expiry = heard + hold_time_;
-  hold_check_ = expiry - last_stretch(hold_time_);
-  expected_end_ = now >= hold_check_ && health.is_unanswered ? expiry : never;
-  if (now >= hold_check_) hold_check_ = std::min(expiry, now + recheck_interval);
-  if (now < expiry) return std::nullopt;
+  hold_check_ = heard + hold_time_;
+  if (now < hold_check_) return std::nullopt;
   if (health.is_backed_up) excuse_silence(now);
   if (now >= excused_until_) return ErrorCode::hold_timer_expired;
   hold_check_ = now + recheck_interval;

@@ -59,8 +59,6 @@ class Connection {
   // The timer that has expired, if any.
   std::optional<ErrorCode> check_hold_timers(Instant now);
   [[nodiscard]] Instant next_hold_check() const;
-  // When the hold timer will expire, if that is soon and the link seems to be cut. Otherwise never.
-  [[nodiscard]] Instant expected_end() const { return expected_end_; }
   [[nodiscard]] Duration round_trip() const { return round_trip_; }
 
   const ConnectionId id;
@@ -88,7 +86,6 @@ class Connection {
   Duration hold_time_{};
   Duration round_trip_{};
   Instant hold_check_ = never;
-  Instant expected_end_ = never;
   Instant last_message_;
   Instant excused_until_;
   Instant blocked_since_ = never;

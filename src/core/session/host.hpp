@@ -36,8 +36,7 @@ struct ConnectionHealth {
   bool is_send_limited = false;  // new bytes would have to wait for an acknowledgement
   bool has_unread = false;
   bool has_unsent = false;
-  bool is_backed_up = false;   // so much is unread that the neighbor may be unable to send
-  bool is_unanswered = false;  // not even the neighbor's TCP acknowledges what we resend
+  bool is_backed_up = false;  // so much is unread that the neighbor may be unable to send
 };
 
 // All that the core asks of the world. The daemon implements it with sockets, and the simulator

@@ -64,6 +64,14 @@ Open make_open(Speaker self, const SessionConfig& neighbor, const Link& link,
   return open;
 }
 
+// RFC 4271's suggestion, and then the longest default of other makes.
+std::optional<Seconds> next_longer_hold_time(Seconds refused) {
+  for (const Seconds offer : {Seconds{90}, Seconds{240}}) {
+    if (offer > refused) return offer;
+  }
+  return std::nullopt;
+}
+
 std::expected<Agreement, Notification> negotiate(const Open& ours, const Open& theirs,
                                                  const SessionConfig& neighbor) {
   const bool internal = neighbor.relationship == Relationship::internal;

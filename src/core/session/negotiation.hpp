@@ -28,6 +28,8 @@ struct Agreement {
 
 Open make_open(Speaker self, const SessionConfig& neighbor, const Link& link,
                std::uint32_t group_limit);
+// What to offer a neighbor that has refused this one, if anything.
+std::optional<Seconds> next_longer_hold_time(Seconds refused);
 // RFC 4271 §6.2, RFC 9234 §4.2.
 std::expected<Agreement, Notification> negotiate(const Open& ours, const Open& theirs,
                                                  const SessionConfig& neighbor);

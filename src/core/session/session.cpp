@@ -1,5 +1,7 @@
 #include "core/session/session.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <tuple>
 
@@ -43,7 +45,7 @@ Session::Session(Speaker self, SessionConfig config, bool passive, Host& host,
       refuse_until_{now} {}
 
 bool Session::accept(ConnectionId id, const Link& link, Instant now) {
-  if (!enabled_ || now < refuse_until_ || !host_.adopt(id, config_)) return false;
+  if (!enabled_ || now < refuse_until_ || !host_.adopt(id, terms())) return false;
   if (established_ != nullptr) {
     // RFC 4271 §6.8: the established one stays. If the neighbor has restarted, a keepalive draws a
     // reset from it, and its next attempt succeeds.
@@ -51,7 +53,7 @@ bool Session::accept(ConnectionId id, const Link& link, Instant now) {
     return false;
   }
   if (inbound_) fail(*inbound_, collision(), now);  // the neighbor has given up on it
-  inbound_ = std::make_unique<Connection>(host_, id);
+  inbound_ = add_connection(id);
   send_open(*inbound_, link, now);
   return true;
 }
@@ -63,6 +65,7 @@ void Session::connected(ConnectionId id, const Link& link, Instant now) {
 void Session::received(ConnectionId id, Bytes bytes, Instant now) {
   Connection* connection = find(id);
   if (connection == nullptr) return;
+  if (connection != established_) listener_.timers_changed();
   const auto framing = connection->read_messages(bytes, now, [&](Message message) {
     if (const auto handled = handle(*connection, message, now); !handled) {
       fail(*connection, handled.error(), now);
@@ -131,15 +134,18 @@ void Session::enable(Instant now) {
 void Session::end_back_off(Instant now) {
   back_off_ = {};
   dial_at_ = refuse_until_ = now;
+  listener_.timers_changed();
 }
 
 void Session::reconfigure(Speaker self, const SessionConfig& config, bool passive, Instant now) {
   passive_ = passive;
+  listener_.timers_changed();
   if (self == self_ && config == config_) return;
   end_back_off(now);
   reset({ErrorCode::configuration_changed}, now);
   self_ = self;
   config_ = config;
+  longer_hold_time_.reset();
   last_error_weight_ = Weight::none;  // the new settings may fail in a new way
 }
 
@@ -176,13 +182,24 @@ Connection* Session::rival_of(const Connection& connection) const {
   return &connection == outbound_.get() ? inbound_.get() : outbound_.get();
 }
 
+SessionConfig Session::terms() const {
+  SessionConfig terms = config_;
+  if (longer_hold_time_ && listener_.may_lengthen_hold_time()) terms.hold_time = *longer_hold_time_;
+  return terms;
+}
+
+std::unique_ptr<Connection> Session::add_connection(ConnectionId id) {
+  listener_.connection_added(id);
+  return std::make_unique<Connection>(host_, id);
+}
+
 void Session::dial(Instant now) {
   if (!listener_.may_establish()) {
     dial_at_ = now + readiness_poll;
     return;
   }
   if (outbound_) drop(*outbound_, "connect: no answer", Weight::failed_dial, now);
-  outbound_ = std::make_unique<Connection>(host_, host_.dial(config_));
+  outbound_ = add_connection(host_.dial(terms()));
   dial_at_ = now + jittered(connect_retry);
 }
 
@@ -190,7 +207,8 @@ void Session::send_open(Connection& connection, const Link& link, Instant now) {
   connection.state = open_sent;
   connection.link = link;
   connection.opened_at = now;
-  connection.agreement.ours = make_open(self_, config_, link, listener_.group_limit());
+  listener_.timers_changed();
+  connection.agreement.ours = make_open(self_, terms(), link, listener_.group_limit());
   connection.start_hold_timers(std::max<Duration>(shortest_open_wait, config_.hold_time), now);
   encode(connection.agreement.ours, connection.output());
   connection.flush(now);
@@ -201,6 +219,7 @@ void Session::send_keepalive(Connection& connection, Instant now) {
   if (connection.has_room()) encode_keepalive(connection.output());
   connection.flush(now);
   last_keepalive_ = now;
+  listener_.timers_changed();
   const Duration hold_time = connection.agreement.hold_time;
   if (hold_time == Duration::zero()) return;
   connection.keepalive_due = now + std::max<Duration>(jittered(hold_time / 3), Seconds{1});
@@ -209,11 +228,7 @@ void Session::send_keepalive(Connection& connection, Instant now) {
 std::expected<void, Notification> Session::handle(Connection& connection, Message message,
                                                   Instant now) {
   if (message.type == MessageType::notification) {
-    const Notification notification = decode_notification(message.body);
-    connection.ending = {false, std::make_unique<Notification>(notification)};
-    drop(connection, "received " + to_string(notification), weight_of(notification, connection),
-         now);
-    back_off_after(notification, now);
+    handle_notification(connection, decode_notification(message.body), now);
     return {};
   }
   if (message.type == MessageType::route_groups && !connection.agreement.route_groups) {
@@ -235,6 +250,23 @@ std::expected<void, Notification> Session::handle(Connection& connection, Messag
     confirm(connection, now);  // the neighbor has settled on this connection
   }
   return handle_established(message, now);
+}
+
+void Session::handle_notification(Connection& connection, const Notification& notification,
+                                  Instant now) {
+  std::string reason = "received " + to_string(notification);
+  std::optional<Seconds> longer;
+  if (notification.code == ErrorCode::unacceptable_hold_time &&
+      listener_.may_lengthen_hold_time()) {
+    longer = next_longer_hold_time(Seconds{connection.agreement.ours.hold_time});
+  }
+  if (longer) {
+    longer_hold_time_ = longer;
+    reason += fmt::format(", so offering {} s from now on", longer->count());
+  }
+  connection.ending = {false, std::make_unique<Notification>(notification)};
+  drop(connection, std::move(reason), weight_of(notification, connection), now);
+  if (!longer) back_off_after(notification, now);
 }
 
 std::expected<void, Notification> Session::handle_open(Connection& connection, Bytes body,
@@ -373,6 +405,8 @@ void Session::drop(Connection& connection, std::string reason, Weight weight, In
     listener_.attempt_failed(now);
   }
   host_.close(connection.id);
+  listener_.connection_removed(connection.id);
+  listener_.timers_changed();
   connection.state = idle;
   closed_.push_back(std::move(&connection == outbound_.get() ? outbound_ : inbound_));
   if (!was_dialling) dial_at_ = std::max(dial_at_, now + jittered(redial_after_loss));

@@ -19,6 +19,10 @@ class SessionListener {
   SessionListener& operator=(SessionListener&&) = delete;
   virtual ~SessionListener() = default;
 
+  // What run_timers() last returned may now be too late.
+  virtual void timers_changed() = 0;
+  virtual void connection_added(ConnectionId id) = 0;
+  virtual void connection_removed(ConnectionId id) = 0;
   virtual void session_established(Instant now) = 0;
   // For these two, Session::last_error() says why.
   virtual void session_lost(Instant now) = 0;
@@ -31,6 +35,8 @@ class SessionListener {
   [[nodiscard]] virtual bool may_establish() const = 0;
   // How many places of route groups the next OPEN allows the neighbor.
   [[nodiscard]] virtual std::uint32_t group_limit() const = 0;
+  // Whether a neighbor that refuses our hold time may be offered a longer one.
+  [[nodiscard]] virtual bool may_lengthen_hold_time() const = 0;
 };
 
 // The state machine of RFC 4271 §8 for one neighbor, with at most one connection in each direction.
@@ -63,7 +69,6 @@ class Session {
   Instant hasten_keepalive(Instant now);
 
   [[nodiscard]] SessionState state(Instant now) const;
-  [[nodiscard]] bool owns(ConnectionId id) const { return find(id) != nullptr; }
   [[nodiscard]] bool is_enabled() const { return enabled_; }
   // Null unless the session is established.
   [[nodiscard]] Connection* established() const { return established_; }
@@ -79,10 +84,14 @@ class Session {
   [[nodiscard]] static Weight weight_of(const Notification& reason, const Connection& connection);
   [[nodiscard]] Connection* find(ConnectionId id) const;
   [[nodiscard]] Connection* rival_of(const Connection& connection) const;
+  // The configuration, with the hold time that we offer.
+  [[nodiscard]] SessionConfig terms() const;
+  std::unique_ptr<Connection> add_connection(ConnectionId id);
   void dial(Instant now);
   void send_open(Connection& connection, const Link& link, Instant now);
   void send_keepalive(Connection& connection, Instant now);
   std::expected<void, Notification> handle(Connection& connection, Message message, Instant now);
+  void handle_notification(Connection& connection, const Notification& notification, Instant now);
   std::expected<void, Notification> handle_open(Connection& connection, Bytes body, Instant now);
   std::expected<void, Notification> handle_established(Message message, Instant now);
   void confirm(Connection& connection, Instant now);
@@ -111,6 +120,7 @@ class Session {
   Instant established_at_ = never;
   Instant last_keepalive_;
   Duration back_off_{};
+  std::optional<Seconds> longer_hold_time_;
   Duration latest_keepalive_{};
   std::string last_error_;
   Weight last_error_weight_ = Weight::none;

@@ -11,12 +11,14 @@
 #include "shell/io/scheduling.hpp"
 #include "shell/io/service_manager.hpp"
 #include "shell/io/system_error.hpp"
+#include "shell/kestreld/departure.hpp"
 #include "shell/monitor/metrics.hpp"
 
 namespace kestrel {
 namespace {
 
 constexpr Duration longest_farewell = Seconds{3};
+constexpr Duration time_to_reroute = Seconds{1};
 
 std::uint64_t secret_seed() {
   std::uint64_t seed = 0;
@@ -145,12 +147,31 @@ Reloader::Outcome Daemon::apply(Config config, bool force) {
   return {};
 }
 
+// Returns whether there was any traffic to move.
+bool Daemon::drain() {
+  Departure departure{router_, Clock::now()};
+  if (!departure.is_needed()) return false;
+  log_line("draining every neighbor before stopping; a second signal stops at once");
+  for (Instant next; next = departure.advance(Clock::now()), next != never && !is_hurried();) {
+    take_turn(next);
+  }
+  if (is_hurried()) log_line("the drain was cut short");
+  return true;
+}
+
 void Daemon::shut_down() {
   notify_service_manager("STOPPING=1");
   listeners_.close();
+  const bool was_in_use = drain();
   router_.shut_down("", Clock::now());
-  const Instant latest = Clock::now() + longest_farewell;
-  while (host_.is_closing() && !is_hurried() && Clock::now() < latest) loop_.run_once(latest);
+  const Instant closed = Clock::now();
+  const auto wait_while = [&](Duration longest, const auto& holds) {
+    const Instant end = closed + longest;
+    while (holds() && !is_hurried() && Clock::now() < end) loop_.run_once(end);
+  };
+  wait_while(longest_farewell, [&] { return host_.is_closing(); });
+  // A neighbor that ignores graceful shutdown moves its traffic only now.
+  wait_while(time_to_reroute, [&] { return was_in_use && router_.config().fib; });
   kernel_.stop();
   log_line("stopped");
 }

@@ -39,6 +39,7 @@ class Daemon {
   [[nodiscard]] Reloader::Outcome check_reload(const Config& config, bool force) const;
   Reloader::Outcome apply(Config config, bool force);
   void take_turn(Instant latest);
+  [[nodiscard]] bool drain();
   void shut_down();
   [[nodiscard]] bool is_hurried() const { return stop_signals_ > 1; }
 

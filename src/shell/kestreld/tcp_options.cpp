@@ -128,8 +128,7 @@ ConnectionHealth health_of(int socket) {
           .is_send_limited = info.tcpi_notsent_bytes > 0 && (info.tcpi_unacked > 0 || !has_window),
           .has_unread = unread > 0,
           .has_unsent = info.tcpi_notsent_bytes > 0,
-          .is_backed_up = std::cmp_greater_equal(unread, least_backlog),
-          .is_unanswered = info.tcpi_retransmits >= 2};
+          .is_backed_up = std::cmp_greater_equal(unread, least_backlog)};
 }
 
 bool is_answering(int socket, Duration within) {

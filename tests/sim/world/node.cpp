@@ -197,16 +197,13 @@ void Node::close(ConnectionId id) { witness_.network.close(own_socket(id)); }
 
 ConnectionHealth Node::health(ConnectionId id) {
   Socket& socket = own_socket(id);
-  const bool is_unanswered =
-      socket.cable->is_cut || socket.cable->back->is_cut || socket.peer->state == vanished;
   const Stream& in = socket.in();
   const bool has_unread = in.read < in.arrived;
   return {.silence = world_.now() - in.last_arrival,
           .round_trip = 2 * socket.cable->traits.delay,
           .has_unread = has_unread,
           .has_unsent = socket.out.arrived < socket.out.written,
-          .is_backed_up = socket.is_backed_up(),
-          .is_unanswered = is_unanswered};
+          .is_backed_up = socket.is_backed_up()};
 }
 
 void Node::log(std::string_view line) { narrate(world_, "r{} {}", loaded_.self.index, line); }

@@ -73,6 +73,7 @@ class Kestrel(Router):
     def _stop_if_not_stopped(self, process: subprocess.Popen[bytes]) -> None:
         if process.returncode is None:
             process.send_signal(signal.SIGCONT)
+            process.send_signal(signal.SIGINT)  # with the next signal, this skips the drain
             self.stop()
 
     def reload(self, *options: str) -> None:

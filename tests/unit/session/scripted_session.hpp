@@ -79,6 +79,9 @@ class ScriptedSession : private Host, private SessionListener {
   ConnectionHealth health(ConnectionId /*id*/) override { return stated; }
   void log(std::string_view /*line*/) override {}
 
+  void timers_changed() override {}
+  void connection_added(ConnectionId /*id*/) override {}
+  void connection_removed(ConnectionId /*id*/) override {}
   void session_established(Instant /*now*/) override {}
   void session_lost(Instant /*now*/) override {}
   void attempt_failed(Instant /*now*/) override {}
@@ -92,6 +95,7 @@ class ScriptedSession : private Host, private SessionListener {
   void refresh_requested(Family /*family*/) override {}
   [[nodiscard]] bool may_establish() const override { return is_ready; }
   [[nodiscard]] std::uint32_t group_limit() const override { return 1000; }
+  [[nodiscard]] bool may_lengthen_hold_time() const override { return true; }
 };
 
 }  // namespace kestrel

@@ -1,0 +1,31 @@
+#include "core/router/agenda.hpp"
+
+#include <algorithm>
+#include <bit>
+
+namespace kestrel {
+
+void Agenda::set(Slot slot, Times times) {
+  if (slot >= first_leaf()) {
+    const std::size_t leaves = std::bit_ceil(std::size_t{slot} + 1);
+    const std::vector<Times> old = std::exchange(tree_, std::vector<Times>(2 * leaves));
+    for (Slot each = 0; each < old.size() / 2; ++each) set(each, old[old.size() / 2 + each]);
+  }
+  for (std::size_t node = first_leaf() + slot; node >= root && tree_[node] != times; node /= 2) {
+    tree_[node] = times;
+    const Times& sibling = tree_[node ^ 1];
+    times = {std::min(times.earliest, sibling.earliest), std::min(times.latest, sibling.latest)};
+  }
+}
+
+void Agenda::collect(std::size_t node, Instant now) {
+  if (tree_[node].earliest > now) return;
+  if (node >= first_leaf()) {
+    due_.push_back(static_cast<Slot>(node - first_leaf()));
+  } else {
+    collect(2 * node, now);
+    collect(2 * node + 1, now);
+  }
+}
+
+}  // namespace kestrel

@@ -1,0 +1,32 @@
+#include "shell/kestreld/departure.hpp"
+
+#include <algorithm>
+
+namespace kestrel {
+namespace {
+
+constexpr Duration longest_sending = Seconds{5};
+constexpr Duration time_to_move = Seconds{2};
+constexpr Duration poll_interval = Milliseconds{20};
+
+}  // namespace
+
+Departure::Departure(Router& router, Instant now)
+    : router_{router},
+      is_needed_{std::ranges::any_of(router.neighbors(),
+                                     [](const auto& neighbor) {
+                                       return neighbor->is_established() &&
+                                              neighbor->advertised() > 0;
+                                     })},
+      sent_by_{now + longest_sending} {
+  if (is_needed_) router.announce_departure(now);
+}
+
+Instant Departure::advance(Instant now) {
+  if (!is_needed_ || now >= moved_at_) return never;
+  if (moved_at_ == never && (now >= sent_by_ || router_.is_settled()))
+    moved_at_ = now + time_to_move;
+  return moved_at_ == never ? now + poll_interval : moved_at_;
+}
+
+}  // namespace kestrel
