@@ -51,7 +51,7 @@ struct NeighborConfig {
   bool passive = false;
   BfdUse bfd = BfdUse::by_default;
   std::uint16_t bfd_port = 0;  // the neighbor's, if not the standard one
-  Milliseconds bfd_interval{300};
+  std::optional<Milliseconds> bfd_interval;
   std::uint8_t bfd_multiplier = 3;
   std::optional<std::uint32_t> max_prefixes;
   bool reflector_client = false;

@@ -17,7 +17,7 @@ namespace kestrel::bfd {
 // allocator's included. So unless its peers change, our thread takes no lock and allocates nothing.
 //
 // A wake-up costs more than a packet, so packets wake nobody. They wait in the socket, with the
-// time of their arrival, until it is time to send or one of them would be overdue.
+// time of their arrival, until it is time to send.
 class Service {
  public:
   // `report` runs on the thread of `owner`.

@@ -7,6 +7,8 @@ namespace kestrel::bfd {
 namespace {
 
 constexpr Microseconds slow_interval = Seconds{1};  // RFC 5880 §6.8.3: until the session is up
+// An overdue packet is noticed this late at most, so that the wake-up to send can do it.
+constexpr Duration overdue_slack = Milliseconds{170};
 
 }  // namespace
 
@@ -78,6 +80,10 @@ std::optional<Packet> Session::poll_transmit(Instant now) {
   return packet;
 }
 
+Instant Session::next_silence_check() const {
+  return overdue_at_ == never ? silent_at_ : std::min(overdue_at_ + overdue_slack, silent_at_);
+}
+
 Heartbeat Session::heartbeat() const {
   if (state_ != State::up || receive_interval() > slow_interval) return Heartbeat::absent;
   return is_overdue_ || remote_.poll ? Heartbeat::missed : Heartbeat::heard;
@@ -104,9 +110,11 @@ Instant Session::transmit_time(double jitter) const {
 }
 
 Packet Session::describe() const {
+  const auto least_multiplier = static_cast<std::uint8_t>(
+      (timing_.least_detection_time + transmit_interval() - Microseconds{1}) / transmit_interval());
   return {.diagnostic = diagnostic_,
           .state = state_,
-          .multiplier = timing_.multiplier,
+          .multiplier = std::max(timing_.multiplier, least_multiplier),
           .my_discriminator = discriminator_,
           .your_discriminator = remote_.my_discriminator,
           .desired_transmit = desired_transmit(),

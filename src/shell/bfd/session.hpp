@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <optional>
 
 #include "core/base/heartbeat.hpp"
@@ -12,6 +11,7 @@ namespace kestrel::bfd {
 struct Timing {
   Milliseconds interval{300};
   std::uint8_t multiplier = 3;
+  Milliseconds least_detection_time{};  // at the neighbor; the multiplier is raised to reach it
 
   bool operator==(const Timing&) const = default;
 };
@@ -34,7 +34,7 @@ class Session {
   std::optional<Packet> poll_transmit(Instant now);
   // `jitter`, from 0 to 1, says how far into the sending window to wait.
   [[nodiscard]] Instant transmit_time(double jitter) const;
-  [[nodiscard]] Instant next_silence_check() const { return std::min(overdue_at_, silent_at_); }
+  [[nodiscard]] Instant next_silence_check() const;
   [[nodiscard]] bool has_urgent_packet() const { return has_news_ || owes_final_; }
 
   [[nodiscard]] State state() const { return state_; }

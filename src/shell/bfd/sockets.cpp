@@ -65,7 +65,7 @@ bool overlap(const Endpoint& one, const Endpoint& other) {
 
 // Room for one packet.
 struct Slot {
-  std::array<std::uint8_t, 256> payload;
+  std::array<std::uint8_t, 64> payload;
   alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timespec))> control;
   SocketAddress source;
   iovec part;

@@ -13,6 +13,17 @@ constexpr Duration gathering_time = Milliseconds{50};  // sessions come up in cr
 constexpr Duration rival_interval = Seconds{2};
 constexpr const char* unavailable = "unavailable";
 
+bfd::Timing timing_for(const NeighborConfig& neighbor) {
+  const bfd::Timing asked_for;
+  if (neighbor.bfd == BfdUse::on) {
+    return {neighbor.bfd_interval.value_or(asked_for.interval), neighbor.bfd_multiplier};
+  }
+  // Two intervals and the probes make half a second (journal/suspect-links.md). The neighbor may
+  // end its session by BFD, so the haste must not make it do that sooner.
+  return {neighbor.bfd_interval.value_or(Milliseconds{170}), neighbor.bfd_multiplier,
+          asked_for.interval * asked_for.multiplier};
+}
+
 // The wildcard, unless we listen on just one address of the family.
 Address likely_local_address(const Config& config, Family family) {
   std::set<Address> addresses;
@@ -101,7 +112,7 @@ bfd::Peer BfdLink::peer_for(const NeighborConfig& neighbor) const {
           .port = neighbor.bfd_port,
           .adjacent = link != 0 || session.address.is_loopback(),
           .ttl_security = session.ttl_security,
-          .timing = {neighbor.bfd_interval, neighbor.bfd_multiplier},
+          .timing = timing_for(neighbor),
           .is_optional = neighbor.bfd != BfdUse::on};
 }
 

@@ -33,6 +33,7 @@ struct Side {
                 },
                 [this, &now](const Change& change) {
                   state = change.state;
+                  heartbeat = change.heartbeat;
                   if (change.failure == Failure::none) return;
                   failures.push_back(change.failure);
                   failed_at = now;
@@ -43,6 +44,7 @@ struct Side {
   bool audible = true;
   int ttl = full_ttl;
   State state = State::down;
+  Heartbeat heartbeat = Heartbeat::absent;
   std::vector<Sent> sent;
   std::deque<Sent> outbox;
   std::vector<Failure> failures;
@@ -221,6 +223,57 @@ TEST_F(TwoSpeakers, NeighborsBehindOneAddressDifferByPort) {
   for (const Sent& sent : east.sent) {
     EXPECT_EQ(sent.packet.state, sent.port == 50000 ? State::init : State::down);
   }
+}
+
+TEST_F(TwoSpeakers, BothEndsMissTheHeartbeatWhenOneDirectionIsCut) {
+  start();
+  EXPECT_EQ(east.heartbeat, Heartbeat::heard);
+  west.audible = false;
+  run(470ms);
+  EXPECT_EQ(east.heartbeat, Heartbeat::missed);
+  while (!east.sent.back().packet.poll) run(1ms);
+  run(1ms);
+  EXPECT_EQ(west.heartbeat, Heartbeat::missed);
+  west.audible = true;
+  run(2s);
+  EXPECT_EQ(east.heartbeat, Heartbeat::heard);
+  EXPECT_EQ(west.heartbeat, Heartbeat::heard);
+}
+
+TEST_F(TwoSpeakers, AQuickSessionWakesOnlyToSend) {
+  to_east.timing = to_west.timing = {.interval = 170ms, .least_detection_time = 900ms};
+  start();
+  for (int packets = 0; packets < 100; ++packets) {
+    const std::size_t sent = east.sent.size();
+    const Instant next = east.speaker.advance(now);
+    run(next - now + 1ns);
+    EXPECT_EQ(east.sent.size(), sent + 1);
+  }
+  EXPECT_EQ(east.sent.back().packet.multiplier, 6);
+}
+
+TEST_F(TwoSpeakers, AnOptionalSessionRunsOnlyBesideBgp) {
+  to_west.is_optional = true;
+  start();
+  EXPECT_THAT(east.sent, IsEmpty());
+  east.speaker.hail("west");
+  run(1s);
+  EXPECT_EQ(east.state, State::up);
+  east.speaker.restart("west", now);
+  east.sent.clear();
+  run(5s);
+  EXPECT_THAT(east.sent, IsEmpty());
+  EXPECT_THAT(west.failures, IsEmpty());
+}
+
+TEST_F(TwoSpeakers, OurOwnPacketsBringNothingUp) {
+  east.source = west.source;
+  east.speaker.configure({to_west}, now);
+  for (int round = 0; round < 5; ++round) {
+    east.speaker.advance(now += 1s);
+    deliver(east, east);
+  }
+  EXPECT_EQ(east.state, State::down);
 }
 
 TEST(Change, NewsFromBeforeABgpSessionOrFromItsOpeningDoesNotEndIt) {
