@@ -9,8 +9,9 @@ namespace kestrel::bench {
 namespace {
 
 void write_filter(fmt::ostream& out, const Setup& setup) {
-  out.print("rpki\n rpki cache {} {} preference 1\nexit\n", cache_host.text(Family::ipv4),
-            rtr_port);
+  // FRR 8 knows only the first spelling and FRR 10 only the second. Each skips the other.
+  out.print("rpki\n rpki cache {0} {1} preference 1\n rpki cache tcp {0} {1} preference 1\nexit\n",
+            cache_host.text(Family::ipv4), rtr_port);
   out.print("ip prefix-list bogons permit 0.0.0.0/0 ge {}\n", longest_baseline_prefix + 1);
   for (const char* bogon : bogon_prefixes)
     out.print("ip prefix-list bogons permit {} le 32\n", bogon);
