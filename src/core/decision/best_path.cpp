@@ -7,11 +7,13 @@ namespace {
 
 using Sources = std::span<const Source>;
 
+enum class OnMed : std::uint8_t { survives, beaten };
+
 struct Contender {
   Offer offer;
   // MEDs are compared only within one neighboring AS, so two offers alone cannot tell. With this
   // known of each, the decision is an ordering.
-  bool is_beaten_on_med = false;
+  OnMed on_med = OnMed::survives;
 };
 
 // How one offer fares against another.
@@ -70,8 +72,7 @@ template <typename ValueOf>
 // The decision, which both chooses and explains. Inlined, the reason costs a choice nothing.
 [[gnu::always_inline]] inline Outcome compare(Sources sources, Contender one, Contender other) {
   Outcome outcome = compare_before_med(one.offer, other.offer);
-  if (outcome.is_tied())
-    outcome = {DecisionStep::med, one.is_beaten_on_med <=> other.is_beaten_on_med};
+  if (outcome.is_tied()) outcome = {DecisionStep::med, one.on_med <=> other.on_med};
   if (outcome.is_tied()) outcome = compare_after_med(sources, one.offer, other.offer);
   return outcome;
 }
@@ -203,7 +204,8 @@ Column revise_best(const Table& table, const RoutePage& page, RowIndex row, Colu
 
 DecisionStep step_lost_at(const Table& table, const RoutePage& page, RowIndex row, Column loser) {
   const RowOffers offers{table, page, row};
-  const Contender lost{offers[loser], is_beaten_on_med(table.sources, offers, offers[loser])};
+  const bool is_beaten = is_beaten_on_med(table.sources, offers, offers[loser]);
+  const Contender lost{offers[loser], is_beaten ? OnMed::beaten : OnMed::survives};
   return compare(table.sources, lost, {offers[page.best_column(row)]}).step;
 }
 
