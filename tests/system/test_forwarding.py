@@ -1,62 +1,24 @@
 """The kernel's routing table follows the chosen routes, and the promises reach it."""
 
 import signal
+import time
+from collections import Counter
 
 import pytest
 
-from harness import wire
+from harness import tables, wire
+from harness.border import INSIDE, INSIDE6, OTHER, PREFIX, PREFIX6, Border, via, withdrawn_from
 from harness.cable import Cable
 from harness.kernel import gateway_to, kernel_nexthops, kernel_prefixes, kernel_routes
-from harness.kestrel import Kestrel
 from harness.network import Network
 from harness.paths import KESTRELD
-from harness.speaker import Speaker, start_with
 from harness.threads import frozen_thread
 from harness.waiting import wait_equal, wait_for
-
-PREFIX, INSIDE = "192.0.2.0/24", "192.0.2.1"
-PREFIX6, INSIDE6 = "2001:db8::/32", "2001:db8::1"
-OTHER = "198.51.100.0/24"
-
-
-class Border:
-    """A router with two providers and a customer. The first provider wins ties."""
-
-    def __init__(self, network: Network) -> None:
-        self.kestrel = Kestrel(network, 64500)
-        self.kestrel.more_config = "[fib]\n"
-        self.host = self.kestrel.host
-        self.first = Speaker(network, 64501).attach(self.kestrel, "provider")
-        self.second = Speaker(network, 64502).attach(self.kestrel, "provider")
-        self.customer = Speaker(network, 64503).attach(self.kestrel, "customer")
-
-    def start(self) -> None:
-        start_with(self.kestrel, self.first, self.second, self.customer)
-
-    def wait_gateway(self, address: str, gateway: str | None) -> None:
-        wait_equal(lambda: gateway_to(self.host, address), gateway)
-
-    def fill(self) -> set[str]:
-        """Routes of every kind: with a backup, without one, IPv6, and our own."""
-        self.kestrel.settings["originate"] = ["203.0.113.0/24", "2001:db9::/32"]
-        self.start()
-        many = [f"172.16.{index}.0/24" for index in range(256)]
-        self.first.announce(PREFIX, *many)
-        self.first.announce(PREFIX6)
-        self.second.announce(*many)
-        expected = {PREFIX, PREFIX6, *many, "203.0.113.0/24", "2001:db9::/32"}
-        wait_equal(lambda: kernel_prefixes(self.host) - {OTHER}, expected)
-        wait_for(lambda: any("group" in each for each in kernel_nexthops(self.host)), "a group")
-        return expected
 
 
 @pytest.fixture
 def border(network: Network) -> Border:
     return Border(network)
-
-
-def via(address: str) -> dict[int, bytes]:
-    return {wire.NEXT_HOP: wire.packed(address)}
 
 
 def test_without_fib_the_kernel_is_left_alone(border: Border) -> None:
@@ -173,10 +135,14 @@ def test_a_family_is_offered_only_while_it_can_be_forwarded(border: Border) -> N
     border.customer.connect(border.kestrel)
     border.customer.wait_route(PREFIX6)
     border.host.ip(f"address delete {border.host.ipv6}/64 dev eth0")
-    border.customer.wait_notification()
+    border.customer.wait_withdrawn(PREFIX6)
+    border.host.ip("address add fd00::99/64 dev eth0")
+    assert border.customer.wait_route(PREFIX6).next_hop == "fd00::99"
+    assert not border.customer.session.ended.is_set()
 
 
 def test_a_route_stuck_behind_the_kernel_is_withdrawn_and_not_advertised(border: Border) -> None:
+    border.kestrel.neighbors[0]["hold_time"] = 3
     border.start()
     border.first.announce(PREFIX)
     border.customer.wait_route(PREFIX)
@@ -186,10 +152,32 @@ def test_a_route_stuck_behind_the_kernel_is_withdrawn_and_not_advertised(border:
         border.first.disconnect()
         border.customer.wait_withdrawn(PREFIX)
         assert not border.kestrel.summary()["settled"]
+        assert border.kestrel.summary()["last_resort_withdrawals"] == 1
         assert [route.path for update in border.customer.session.updates
                 for route in update.announced.values()] == [(64500, 64501)]
     wait_equal(border.customer.routes, {PREFIX: (64500, 64502), OTHER: (64500, 64502)})
     assert gateway_to(border.host, INSIDE) == border.second.address
+
+
+def test_routes_that_only_wait_for_the_kernel_are_replaced_and_never_withdrawn(
+        border: Border) -> None:
+    table = range(5000)
+    border.kestrel.neighbors[0]["hold_time"] = 60
+    border.start()
+    for provider in (border.first, border.second):
+        provider.send(tables.announcements(provider, table, per_set=6))
+
+    def providers_in_use() -> Counter[int]:
+        return Counter(path[1] for path in border.customer.routes().values())
+    wait_equal(providers_in_use, {64501: len(table)})
+    wait_equal(lambda: border.kestrel.neighbor(border.second)["received"], len(table))
+    with frozen_thread(border.kestrel.process.pid, "kernel"):
+        border.first.send(tables.withdrawals(table))
+        wait_equal(lambda: border.kestrel.summary()["kernel_behind"], len(table))
+        time.sleep(3)  # the kernel's delay
+        assert providers_in_use() == {64501: len(table)}
+    wait_equal(providers_in_use, {64502: len(table)})
+    assert not withdrawn_from(border.customer)
 
 
 def test_a_route_that_the_kernel_refuses_is_not_advertised(border: Border) -> None:

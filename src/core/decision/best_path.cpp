@@ -38,7 +38,7 @@ template <typename ValueOf>
     const Assessment assessment = it.assessment();
     if (assessment.preference != 0) [[likely]]
       return -std::int64_t{assessment.preference};
-    return assessment.reach == Reach::default_route_takers ? 1 : 0;  // our made-up default is last
+    return assessment.source == local_slot ? 1 : 0;  // our made-up default is last
   };
   const auto length = [](Offer it) { return it.attributes().path().size(); };
 

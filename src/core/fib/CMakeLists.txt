@@ -1,1 +1,1 @@
-kestrel_library(fib kestrel_decision)
+kestrel_library(fib kestrel_selection)

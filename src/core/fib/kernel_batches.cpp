@@ -4,7 +4,6 @@
 
 #include <system_error>
 
-#include "core/decision/best_path.hpp"
 #include "core/fib/kernel_table.hpp"
 
 namespace kestrel {
@@ -37,8 +36,8 @@ KernelBatch KernelTable::take_batch() {
     Page& page = pages_[group->page];
     group->prefixes &= page.stale & ~page.in_flight;
     page.stale &= ~group->prefixes;
-    for_each_row(table_, *group,
-                 [&](PrefixGroup part, RowIndex row) { write_row(part, row, batch, flight); });
+    selection_.for_each_choice(*group,
+                               [&](const Choice& choice) { write_choice(choice, batch, flight); });
   }
   flight.nexthops = batch.nexthops = pool_.take_requests();
   if (!batch.empty()) flights_.push_back(std::move(flight));
@@ -47,26 +46,24 @@ KernelBatch KernelTable::take_batch() {
 
 // Nothing if the installed route is about to be replaced, since its next hop is gone. What the
 // kernel holds, perhaps a working backup, is then best left alone.
-std::optional<PathId> KernelTable::wanted_path(PageId page, RowIndex row) {
-  const RoutePage& routes = table_.page(page);
-  const OfferId best = row == no_row ? OfferId::none : routes.installed(row);
-  if (best == OfferId::none) return PathId::none;
-  if (table_.offers[best].source() == local_slot) return PathId::unreachable;
-  const OfferId second =
-      routes.offer(row, choose_best(table_, routes, row, routes.best_column(row)));
-  const std::optional<OfferedHop> backup =
-      second == OfferId::none ? std::nullopt : std::optional{next_hop_of(second)};
-  const PathId path = pool_.path_for(next_hop_of(best), backup);
+std::optional<PathId> KernelTable::wanted_path(const Choice& choice) {
+  const std::optional<Route> best = choice.installed();
+  if (!best) return PathId::none;
+  if (best->is_own()) return PathId::unreachable;
+  const auto backup = choice.backup().transform([&](Route route) { return next_hop_of(route); });
+  const PathId path = pool_.path_for(next_hop_of(*best), backup);
   return path == PathId::none ? std::nullopt : std::optional{path};
 }
 
-void KernelTable::write_row(PrefixGroup group, RowIndex row, KernelBatch& batch, Flight& flight) {
+void KernelTable::write_choice(const Choice& choice, KernelBatch& batch, Flight& flight) {
+  const PrefixGroup group = choice.group();
   Page& page = pages_[group.page];
-  const bool all_rest = (group.prefixes & ~page.resting) == 0;
-  const std::optional<PathId> wanted = all_rest ? PathId::none : wanted_path(group.page, row);
+  const PrefixMask left_out = page.resting | page.kept_out;
+  const std::optional<PathId> wanted =
+      (group.prefixes & ~left_out) == 0 ? PathId::none : wanted_path(choice);
   if (!wanted) return;
   for (const unsigned place : SetBits{group.prefixes}) {
-    const PathId after = (page.resting & bit(place)) != 0 ? PathId::none : *wanted;
+    const PathId after = (left_out & bit(place)) != 0 ? PathId::none : *wanted;
     const PathId before = page.paths.at(place);
     const bool doubtful = (page.doubtful & bit(place)) != 0;
     if (after == before && (!doubtful || after == PathId::none)) continue;
@@ -79,7 +76,7 @@ void KernelTable::write_row(PrefixGroup group, RowIndex row, KernelBatch& batch,
     const PrefixId id = prefix_id(group.page, place);
     page.in_flight |= bit(place);
     flight.writes.push_back({id, before, batch.routes.size()});
-    request(table_.prefixes.prefix(id), before, after, doubtful, batch.routes);
+    request(selection_.prefixes().prefix(id), before, after, doubtful, batch.routes);
   }
   page.doubtful &= ~group.prefixes;
 }
@@ -104,13 +101,15 @@ void KernelTable::request(const Prefix& prefix, PathId before, PathId after, boo
 void KernelTable::finish_batch(const KernelOutcome& outcome) {
   Flight flight = std::move(flights_.front());
   flights_.pop_front();
+  bool must_resolve = false;
   for (std::size_t index = 0; index < flight.nexthops.size(); ++index) {
     const NexthopRequest& asked = flight.nexthops[index];
     const auto refusal = std::ranges::find(outcome.nexthops, index, &Refusal::index);
     const bool refused = refusal != outcome.nexthops.end();
-    if (refused) log_refusal("the gateway " + to_string(asked.gateway.address), refusal->error);
+    must_resolve |= judge_gateway(asked, refused ? refusal->error : 0);
     if (pool_.note_outcome(asked, refused)) reassess_all();
   }
+  if (must_resolve) follow_resolver();
   for (const Refusal& refusal : outcome.routes) {
     const auto write = std::ranges::lower_bound(flight.writes, refusal.index, {}, &Write::request);
     if (write != flight.writes.end() && write->request == refusal.index)
@@ -127,6 +126,16 @@ void KernelTable::finish_batch(const KernelOutcome& outcome) {
   assess(group);
 }
 
+// Returns whether next hops may now resolve differently.
+bool KernelTable::judge_gateway(const NexthopRequest& asked, int error) {
+  if (asked.action != NexthopRequest::Action::set_gateway) return false;
+  if (error == 0) return resolver_.accept(asked.gateway);
+  // The id is someone else's, or the object is gone. A new object will do.
+  if (error == EEXIST || error == ENOENT) return false;
+  log_refusal("the gateway " + to_string(asked.gateway.address), error);
+  return resolver_.refuse(asked.gateway);
+}
+
 void KernelTable::undo(Write& write, int error) {
   Page& page = pages_[page_of(write.id)];
   const PathId asked = std::exchange(page.paths.at(place_of(write.id)), write.before);
@@ -137,15 +146,18 @@ void KernelTable::undo(Write& write, int error) {
   page.doubtful |= prefix;
   if (is_paths_fault) return;
   write.awaits_retry = asked == PathId::none;  // a refused removal must not be repeated at once
-  wants_ticks_ = true;
-  log_refusal("the route for " + to_string(table_.prefixes.prefix(write.id)), error);
-  for (PrefixMask* mask : {&page.behind, &page.failing, &page.refused, &page.resting})
-    *mask |= prefix;
+  log_refusal("the route for " + to_string(selection_.prefixes().prefix(write.id)), error);
+  for (PrefixMask* mask : {&page.behind, &page.failing, &page.resting}) *mask |= prefix;
   note_news(page_of(write.id));
 }
 
+bool KernelTable::note_refusal() {
+  has_new_refusal_ = true;
+  return std::exchange(may_log_, false);
+}
+
 void KernelTable::log_refusal(const std::string& what, int error) {
-  if (!std::exchange(may_log_, false)) return;
+  if (!note_refusal()) return;
   const std::string why = error == EEXIST ? "another route has the same metric"
                                           : std::generic_category().message(error);
   events_.log(fmt::format("kernel: refused {}: {}", what, why));

@@ -5,26 +5,31 @@
 namespace kestrel {
 namespace {
 
-// A route that has been behind at two ticks is withdrawn: well within the five seconds promised.
-constexpr Duration tick_interval = Seconds{1};
+constexpr Duration shortest_retry_interval = Seconds{1};
 constexpr Duration longest_retry_interval = Seconds{8};
 constexpr std::size_t rows_in_a_slice = 1024;
-
-// Far from the ids that people and the kernel pick, and apart for each table and protocol.
-NexthopId first_nexthop_id(const FibConfig& config) {
-  return NexthopId{1'000'000'000 + (config.table + 31 * config.protocol) % 1000 * 1'000'000};
-}
 
 }  // namespace
 
 KernelTable::KernelTable(const Table& table, const NetworkView& view, const FibConfig& config,
                          Events events)
-    : table_{table},
+    : selection_{table},
       view_{view},
       config_{config},
       events_{std::move(events)},
       resolver_{view},
-      pool_{resolver_, first_nexthop_id(config)} {}
+      pool_{resolver_} {}
+
+void KernelTable::set_neighbors(const std::vector<NeighborConfig>& neighbors) {
+  neighbors_.clear();
+  for (const NeighborConfig& neighbor : neighbors) neighbors_.push_back(neighbor.session.address);
+  survey_own_links();
+}
+
+void KernelTable::hold_announcements(bool holds) {
+  holds_announcements_ = holds;
+  for (PageId id = 0; id < pages_.size(); ++id) note_news(id);
+}
 
 void KernelTable::source_up(Slot source, const SessionConfig& neighbor) {
   resolver_.add_source(source, neighbor.address, neighbor.interface);
@@ -41,12 +46,26 @@ void KernelTable::source_suspect(Slot source, bool is_suspect) {
 }
 
 bool KernelTable::resolves(Slot source, const Attributes& route) {
-  if (resolver_.forget_surplus(source, table_.sources[source].received))
+  if (resolver_.forget_surplus(source, selection_.sources()[source].received))
     events_.resolution_changed(source);
   return resolver_.gateway(OfferedHop::of(source, route)).has_value();
 }
 
 void KernelTable::network_changed() {
+  survey_own_links();
+  follow_resolver();
+  probe_refused_gateways();
+}
+
+void KernelTable::survey_own_links() {
+  OwnLinks links{view_, neighbors_};
+  if (links == own_links_) return;
+  own_links_ = std::move(links);
+  for (Page& page : pages_) page.located = 0;
+  reassess_all();
+}
+
+void KernelTable::follow_resolver() {
   const std::vector<Slot> affected = resolver_.refresh();
   if (pool_.follow_resolver() || !affected.empty()) reassess_all();
   for (const Slot source : affected) events_.resolution_changed(source);
@@ -61,11 +80,12 @@ void KernelTable::nexthop_removed(NexthopId id) {
 }
 
 void KernelTable::route_disturbed(const Prefix& prefix) {
-  const PrefixId id = table_.prefixes.find(prefix);
+  const PrefixId id = selection_.prefixes().find(prefix);
   if (id == PrefixIndex::absent) return;
   Page& page = grow_to(page_of(id));
   page.doubtful |= bit(place_of(id));
   page.behind |= bit(place_of(id));
+  page.resting &= ~bit(place_of(id));
   assess({page_of(id), bit(place_of(id))});
 }
 
@@ -78,8 +98,10 @@ void KernelTable::doubt_everything() {
 }
 
 void KernelTable::route_changed(const RouteChange& change) {
-  grow_to(change.group.page).resting &= ~change.group.prefixes;
-  assess_row(change.group, change.row);
+  Page& page = grow_to(change.group.page);
+  page.resting &= ~change.group.prefixes;
+  if (change.before == OfferId::none) page.located &= ~change.group.prefixes;  // ids are reused
+  assess(selection_.choice_for(change.group));
 }
 
 void KernelTable::offer_changed(Slot /*source*/, PrefixGroup group, RowIndex /*row*/) {
@@ -107,22 +129,22 @@ KernelTable::Page& KernelTable::grow_to(PageId page) {
   return pages_[page];
 }
 
-OfferedHop KernelTable::next_hop_of(OfferId offer) {
-  table_.unpack(offer, unpacked_);
-  return OfferedHop::of(table_.offers[offer].source(), unpacked_);
+OfferedHop KernelTable::next_hop_of(Route route) {
+  route.unpack_next_hop(unpacked_);
+  return OfferedHop::of(route.slot(), unpacked_);
 }
 
 void KernelTable::assess(PrefixGroup group) {
-  for_each_row(table_, group, [&](PrefixGroup part, RowIndex row) { assess_row(part, row); });
+  selection_.for_each_choice(group, [&](const Choice& choice) { assess(choice); });
 }
 
 // Compares the kernel with the installed route, and queues the work by how much it matters.
-void KernelTable::assess_row(PrefixGroup group, RowIndex row) {
+void KernelTable::assess(const Choice& choice) {
+  const PrefixGroup group = choice.group();
   Page& page = grow_to(group.page);
-  const OfferId best = row == no_row ? OfferId::none : table_.page(group.page).installed(row);
-  const bool is_own = best != OfferId::none && table_.offers[best].source() == local_slot;
-  const bool is_learned = best != OfferId::none && !is_own;
-  const OfferedHop wanted = is_learned ? next_hop_of(best) : OfferedHop{};
+  const std::optional<Route> best = choice.installed();
+  const bool is_own = best && best->is_own();
+  const OfferedHop wanted = best && !is_own ? next_hop_of(*best) : OfferedHop{};
 
   PrefixMask held = 0;
   PrefixMask right = 0;
@@ -139,26 +161,55 @@ void KernelTable::assess_row(PrefixGroup group, RowIndex row) {
   }
   right &= ~page.resting & ~(page.behind & (page.in_flight | page.doubtful));
 
-  const PrefixMask wrong = best == OfferId::none ? 0 : group.prefixes & ~right;
-  const PrefixMask unwanted = held & (best == OfferId::none ? held : page.resting);
+  Overlaps overlaps;
+  if (best) overlaps = find_overlaps(group, is_own ? std::nullopt : std::optional{wanted.address});
+  right = (right & ~overlaps.hijacks) | overlaps.covered;
+  page.kept_out = (page.kept_out & ~group.prefixes) | overlaps.covered | overlaps.hijacks;
+  page.failing |= overlaps.hijacks;
+
+  const PrefixMask wrong = best ? group.prefixes & ~right : 0;
+  const PrefixMask unwanted = best ? held & (page.resting | page.kept_out) : held;
   page.stale |= group.prefixes;
   backlog_.add(Chore::removal, {group.page, unwanted});
   backlog_.add(Chore::correction, {group.page, wrong & held & ~unwanted});
   backlog_.add(Chore::addition, {group.page, wrong & ~held});
   backlog_.add(Chore::grooming, {group.page, group.prefixes & ~wrong & ~unwanted});
   page.behind |= wrong;
-  wants_ticks_ |= wrong != 0;
-  if (wrong != 0) note_news(group.page);
+  if (wrong != 0 || holds_announcements_) note_news(group.page);
   catch_up({group.page, group.prefixes & ~wrong});
+}
+
+KernelTable::Overlaps KernelTable::find_overlaps(PrefixGroup group,
+                                                 const std::optional<Address>& next_hop) {
+  Page& page = pages_[group.page];
+  const auto prefix_at = [&](unsigned place) {
+    return selection_.prefixes().prefix(prefix_id(group.page, place));
+  };
+  for (const unsigned place : SetBits{group.prefixes & ~page.located}) {
+    page.on_link &= ~bit(place);
+    if (own_links_.contain(prefix_at(place))) page.on_link |= bit(place);
+  }
+  page.located |= group.prefixes;
+
+  Overlaps overlaps;
+  for (const unsigned place : SetBits{group.prefixes & page.on_link}) {
+    const OwnLinks::Overlap overlap = own_links_.overlap(prefix_at(place), next_hop);
+    if (overlap == OwnLinks::Overlap::covered) overlaps.covered |= bit(place);
+    if (overlap != OwnLinks::Overlap::hijack) continue;
+    overlaps.hijacks |= bit(place);
+    if ((page.failing & bit(place)) != 0 || !note_refusal()) continue;
+    events_.log("kernel: left out the route for " + to_string(prefix_at(place)) +
+                ": it would take a neighbor's traffic off its link");
+  }
+  return overlaps;
 }
 
 void KernelTable::catch_up(PrefixGroup group) {
   Page& page = pages_[group.page];
   const PrefixMask caught_up = page.behind & group.prefixes;
   if (caught_up == 0) return;
-  for (PrefixMask* mask : {&page.behind, &page.aging, &page.failing, &page.refused}) {
-    *mask &= ~caught_up;
-  }
+  page.behind &= ~caught_up;
+  page.failing &= ~caught_up;
   note_news(group.page);
 }
 
@@ -170,8 +221,9 @@ void KernelTable::report_standings() {
   for (const PageId id : pages_with_news_) {
     Page& page = pages_[id];
     page.has_news = false;
-    events_.standing({id, ~page.behind}, Standing::taken);
-    events_.standing({id, page.behind & ~page.failing}, Standing::behind);
+    const PrefixMask behind = holds_announcements_ ? ~PrefixMask{0} : page.behind;
+    events_.standing({id, ~behind}, Standing::taken);
+    events_.standing({id, behind & ~page.failing}, Standing::behind);
     events_.standing({id, page.failing}, Standing::failing);
   }
   pages_with_news_.clear();
@@ -182,47 +234,49 @@ void KernelTable::reassess_all() { walks_owed_ = walk_.has_started() ? 2 : 1; }
 
 Instant KernelTable::advance(Instant now) {
   const auto assess_page = [&](PageId page) { assess({page, ~PrefixMask{0}}); };
-  if (walks_owed_ > 0 && walk_.advance(table_, assess_page, rows_in_a_slice)) --walks_owed_;
-  if (now >= tick_at_) tick(now);
-  if (tick_at_ == never && std::exchange(wants_ticks_, false)) tick_at_ = now + tick_interval;
+  if (walks_owed_ > 0 && selection_.advance(walk_, assess_page, rows_in_a_slice)) --walks_owed_;
+  if (now >= retry_at_) retry_refused(now);
+  if (std::exchange(has_new_refusal_, false) && retry_at_ == never) {
+    retry_interval_ = shortest_retry_interval;
+    retry_at_ = now + retry_interval_;
+  }
   report_standings();
   const bool can_write = pool_.has_requests() || (has_room() && !backlog_.empty());
-  return walks_owed_ > 0 || can_write ? now : tick_at_;
+  return walks_owed_ > 0 || can_write ? now : retry_at_;
 }
 
-void KernelTable::tick(Instant now) {
-  const bool retries = now >= retry_at_;
-  bool any_refused = false;
+void KernelTable::retry_refused(Instant now) {
+  bool any_refused = !resolver_.refused().empty();
   for (PageId id = 0; id < pages_.size(); ++id) {
-    Page& page = pages_[id];
-    if (retries) assess({id, std::exchange(page.resting, 0)});
-    any_refused |= page.refused != 0;
-    wants_ticks_ |= page.behind != 0;
-    const PrefixMask overdue = std::exchange(page.aging, page.behind) & ~page.failing;
-    page.failing |= overdue;
-    if (overdue != 0) note_news(id);
+    any_refused |= pages_[id].resting != 0;
+    assess({id, std::exchange(pages_[id].resting, 0)});
   }
-  tick_at_ = never;
-  may_log_ |= retries || !any_refused;
-  if (!any_refused) {
-    retry_at_ = never;
-    retry_interval_ = {};
-  } else if (retries || retry_at_ == never) {
-    retry_at_ = now + retry_interval_;
-    retry_interval_ = std::min(2 * retry_interval_ + tick_interval, longest_retry_interval);
-  }
+  follow_resolver();  // forgets the gateways that nobody names any more
+  probe_refused_gateways();
+  may_log_ = true;
+  retry_interval_ = std::min(2 * retry_interval_, longest_retry_interval);
+  retry_at_ = any_refused ? now + retry_interval_ : never;
+}
+
+// Their offers stay ineligible meanwhile, so that no working route gives way to an attempt.
+void KernelTable::probe_refused_gateways() {
+  for (const Gateway& gateway : resolver_.refused()) pool_.probe(gateway);
 }
 
 bool KernelTable::is_settled() const {
   return walks_owed_ == 0 && pages_with_news_.empty() && backlog_.empty() && flights_.empty() &&
-         !pool_.has_requests();
+         !pool_.has_requests() && !holds_announcements_;
+}
+
+bool KernelTable::has_caught_up() const {
+  return std::ranges::all_of(pages_, [](const Page& page) { return page.behind == page.failing; });
 }
 
 KernelTable::Counts KernelTable::counts(std::size_t installed) const {
   Counts counts;
   for (const Page& page : pages_) {
     counts.behind += count_bits(page.behind);
-    counts.refused += count_bits(page.refused);
+    counts.refused += count_bits(page.failing);
   }
   counts.routes = installed - std::min(installed, counts.behind);
   return counts;

@@ -9,13 +9,18 @@
 #include "core/decision/table_observer.hpp"
 #include "core/fib/backlog.hpp"
 #include "core/fib/nexthop_pool.hpp"
-#include "core/table/table.hpp"
+#include "core/fib/own_links.hpp"
+#include "core/selection/selection.hpp"
 
 namespace kestrel {
 
 // Keeps the kernel's routes in step with the table, and says which prefixes may be announced.
 // It does no I/O: batches are pulled from it, built from what is installed at that moment, and
 // their outcomes are handed back in order.
+//
+// A prefix whose kernel route differs from the installed one is *behind*: neighbors keep what they
+// have, and get the new route once the kernel has it. How long they may wait is the Exporter's
+// business. A prefix that the kernel refuses is *failing*, and is withdrawn at once.
 class KernelTable : public TableObserver {
  public:
   struct Events {
@@ -33,8 +38,15 @@ class KernelTable : public TableObserver {
 
   // Prefixes that the kernel does not yet forward as the installed route says: announce none.
   [[nodiscard]] PrefixMask behind(PageId page) const { return at(page).behind; }
-  // Those of them that it has refused or kept waiting too long: withdraw them.
+  // Those of them that it has refused, or must not have: withdraw them.
   [[nodiscard]] PrefixMask failing(PageId page) const { return at(page).failing; }
+
+  // Call before the first batch.
+  void take_ids_from(NexthopRange range) { pool_.take_ids_from(range); }
+  // Whether or not their sessions are up. No route may take their traffic off their link.
+  void set_neighbors(const std::vector<NeighborConfig>& neighbors);
+  // Until it is called again with false, every prefix is reported as behind.
+  void hold_announcements(bool holds);
 
   void source_up(Slot source, const SessionConfig& neighbor);
   // Moves traffic to the backups with the next batch, ahead of all work on single routes.
@@ -57,6 +69,8 @@ class KernelTable : public TableObserver {
   void finish_batch(const KernelOutcome& outcome);
 
   [[nodiscard]] bool is_settled() const;
+  // The kernel has every route that it will take, though perhaps not every backup.
+  [[nodiscard]] bool has_caught_up() const;
   [[nodiscard]] Counts counts(std::size_t installed) const;
 
   void route_changed(const RouteChange& change) override;
@@ -68,13 +82,18 @@ class KernelTable : public TableObserver {
     PrefixMask stale = 0;      // in the backlog, or bound for it once it is no longer in flight
     PrefixMask in_flight = 0;  // `paths` has what was asked for
     PrefixMask behind = 0;
-    PrefixMask aging = 0;  // behind since before the last tick
     PrefixMask failing = 0;
-    PrefixMask refused = 0;
     PrefixMask resting = 0;   // refused, and kept out of the kernel until the next retry
     PrefixMask doubtful = 0;  // the kernel may not hold what `paths` says
+    PrefixMask kept_out = 0;  // for the sake of our own links
+    PrefixMask located = 0;   // `on_link` is known
+    PrefixMask on_link = 0;   // our own links contain them
     std::array<PathId, page_size> paths{};
     bool has_news = false;  // `behind` or `failing` has changed
+  };
+  struct Overlaps {
+    PrefixMask covered = 0;
+    PrefixMask hijacks = 0;
   };
   struct Write {
     PrefixId id = 0;
@@ -89,29 +108,37 @@ class KernelTable : public TableObserver {
 
   [[nodiscard]] const Page& at(PageId page) const;
   Page& grow_to(PageId page);
-  OfferedHop next_hop_of(OfferId offer);
+  OfferedHop next_hop_of(Route route);
   void assess(PrefixGroup group);
-  void assess_row(PrefixGroup group, RowIndex row);
+  void assess(const Choice& choice);
+  Overlaps find_overlaps(PrefixGroup group, const std::optional<Address>& next_hop);
   void catch_up(PrefixGroup group);
   void note_news(PageId page);
   void report_standings();
   void reassess_all();
-  void tick(Instant now);
+  void follow_resolver();
+  void survey_own_links();
+  void retry_refused(Instant now);
+  void probe_refused_gateways();
 
   [[nodiscard]] bool has_room() const;
-  std::optional<PathId> wanted_path(PageId page, RowIndex row);
-  void write_row(PrefixGroup group, RowIndex row, KernelBatch& batch, Flight& flight);
+  std::optional<PathId> wanted_path(const Choice& choice);
+  void write_choice(const Choice& choice, KernelBatch& batch, Flight& flight);
   void request(const Prefix& prefix, PathId before, PathId after, bool doubtful,
                std::vector<RouteRequest>& requests) const;
+  bool judge_gateway(const NexthopRequest& asked, int error);
   void undo(Write& write, int error);
+  bool note_refusal();  // has a retry planned, and says whether to log it
   void log_refusal(const std::string& what, int error);
 
-  const Table& table_;
+  Selection selection_;
   const NetworkView& view_;
   FibConfig config_;
   Events events_;
   Resolver resolver_;
   NexthopPool pool_;
+  std::vector<Address> neighbors_;
+  OwnLinks own_links_;
   std::deque<Page> pages_;
   std::vector<PageId> pages_with_news_;
   Backlog backlog_;
@@ -120,8 +147,8 @@ class KernelTable : public TableObserver {
 
   PageWalk walk_;
   unsigned walks_owed_ = 0;
-  bool wants_ticks_ = false;
-  Instant tick_at_ = never;
+  bool holds_announcements_ = false;
+  bool has_new_refusal_ = false;
   Instant retry_at_ = never;
   Duration retry_interval_{};
   bool may_log_ = true;  // once a retry, however many routes are refused

@@ -14,6 +14,7 @@ OtherRoute lowest_at(const Prefix& prefix, std::uint32_t table, std::uint32_t me
 
 bool can_be_a_router(const Address& address) {
   return !address.is_unspecified() && !address.is_multicast() && !address.is_loopback() &&
+         !address.is_link_local() && address != Address::ipv4(0xffff'ffff) &&
          address.unmapped() == address;
 }
 
@@ -39,6 +40,28 @@ void NetworkView::remove_link(unsigned index) {
   std::erase_if(addresses_, [&](const LinkAddress& address) { return address.interface == index; });
 }
 
+void NetworkView::add_address(const LinkAddress& address) {
+  erase_address(address);
+  addresses_.insert(address);
+}
+
+// With a link's last IPv4 address, its IPv4 routes go without a word too.
+void NetworkView::remove_address(const LinkAddress& address) {
+  erase_address(address);
+  if (address.local.family() != Family::ipv4 || has_ipv4_address(address.interface)) return;
+  std::erase_if(routes_, [&](const OtherRoute& route) {
+    return route.prefix.family() == Family::ipv4 && route.gateway.interface == address.interface;
+  });
+}
+
+void NetworkView::erase_address(LinkAddress address) {
+  using enum LinkAddress::Fitness;
+  for (const LinkAddress::Fitness fitness : {good, fading, tentative}) {
+    address.fitness = fitness;
+    addresses_.erase(address);
+  }
+}
+
 void NetworkView::remove_routes(const Prefix& prefix, std::uint32_t table, std::uint32_t metric) {
   const OtherRoute lowest = lowest_at(prefix, table, metric);
   auto route = routes_.lower_bound(lowest);
@@ -54,8 +77,32 @@ void NetworkView::remove_nexthop(NexthopId id) {
   std::erase_if(routes_, [&](const OtherRoute& route) { return gone.contains(route.nexthop); });
 }
 
+void NetworkView::take_links_from(NetworkView other) {
+  links_ = std::move(other.links_);
+  addresses_ = std::move(other.addresses_);
+}
+
+void NetworkView::take_routes_from(NetworkView other) {
+  routes_ = std::move(other.routes_);
+  nexthops_ = std::move(other.nexthops_);
+}
+
 bool NetworkView::has_address(const Address& address) const {
-  return std::ranges::find(addresses_, address, &LinkAddress::local) != addresses_.end();
+  const auto found = addresses_.lower_bound({.local = address});
+  return found != addresses_.end() && found->local == address;
+}
+
+bool NetworkView::has_ipv4_address(unsigned interface) const {
+  return std::ranges::any_of(addresses_, [&](const LinkAddress& address) {
+    return address.interface == interface && address.local.family() == Family::ipv4;
+  });
+}
+
+bool NetworkView::is_connected(const LinkAddress& address) const {
+  return std::ranges::any_of(routes_for(address.subnet), [&](const OtherRoute& route) {
+    const std::optional<Gateway> gateway = live_gateway(route);
+    return route.forwards && gateway && gateway->address.is_unspecified();
+  });
 }
 
 std::string NetworkView::name_of(unsigned interface) const {
@@ -98,36 +145,48 @@ unsigned NetworkView::link_of(const Address& neighbor, const std::string& name) 
     best = std::max(best,
                     {has_carrier(address.interface), address.subnet.length(), address.interface});
   }
-  return std::get<2>(best);
+  if (std::get<2>(best) != 0) return std::get<2>(best);
+  const std::optional<Match> routed = route_to(neighbor, Defaults::ignored);
+  return routed && routed->gateway.address == neighbor ? routed->gateway.interface : 0;
 }
 
 std::optional<Gateway> NetworkView::resolve(const Address& next_hop,
-                                            const std::optional<Address>& link_local,
-                                            unsigned link) const {
-  const std::optional<Gateway> routed =
-      next_hop.is_link_local() ? std::nullopt : route_to(next_hop);
-  if (routed && routed->address == next_hop) return routed;
+                                            const std::optional<Address>& link_local, unsigned link,
+                                            Defaults defaults) const {
+  const std::optional<Match> routed = route_to(next_hop, defaults);
+  if (routed && routed->gateway.address == next_hop) return routed->gateway;
   // RFC 2545 §3: a link-local next hop is on the neighbor's own link.
   const std::optional<Address> on_link = next_hop.is_link_local() ? next_hop : link_local;
   if (on_link && on_link->is_link_local() && has_carrier(link)) return Gateway{*on_link, link};
-  return routed;
+  return routed.transform([](const Match& match) { return match.gateway; });
 }
 
-std::optional<Gateway> NetworkView::route_to(const Address& address) const {
+std::optional<NetworkView::Match> NetworkView::route_to(const Address& address,
+                                                        Defaults defaults) const {
   if (!can_be_a_router(address) || has_address(address)) return {};
-  for (unsigned length = address_bits(address.family()) + 1; length-- > 0;) {
+  const unsigned shortest = defaults == Defaults::used ? 0 : 1;
+  for (unsigned length = address_bits(address.family()) + 1; length-- > shortest;) {
     const Prefix prefix{address, length};
-    auto route = routes_.lower_bound(lowest_at(prefix, 0, 0));
-    if (route == routes_.end() || route->prefix != prefix) continue;
-    for (; route != routes_.end() && route->prefix == prefix && route->forwards; ++route) {
-      std::optional<Gateway> gateway = live_gateway(*route);
+    const auto routes = routes_for(prefix);
+    if (routes.empty()) continue;
+    if (std::ranges::count(routes, local_table, &OtherRoute::table) > 0) return {};
+    for (const OtherRoute& route : routes) {
+      if (!route.forwards) break;
+      std::optional<Gateway> gateway = live_gateway(route);
       if (!gateway) continue;
       if (gateway->address.is_unspecified()) gateway->address = address;
-      return gateway;
+      return Match{prefix, *gateway};
     }
     return {};  // like the kernel, never go past the longest match
   }
   return {};
+}
+
+std::ranges::subrange<std::set<OtherRoute>::const_iterator> NetworkView::routes_for(
+    const Prefix& prefix) const {
+  const auto first = routes_.lower_bound(lowest_at(prefix, 0, 0));
+  const auto is_other = [&](const OtherRoute& route) { return route.prefix != prefix; };
+  return {first, std::find_if(first, routes_.end(), is_other)};
 }
 
 std::optional<Gateway> NetworkView::live_gateway(const OtherRoute& route) const {

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <ranges>
 #include <set>
 #include <string>
 #include <vector>
@@ -18,9 +19,13 @@ struct Interface {
 };
 
 struct LinkAddress {
+  // As a next hop, the best first.
+  enum class Fitness : std::uint8_t { good, fading, tentative };
+
   Address local;
   Prefix subnet;
   unsigned interface = 0;
+  Fitness fitness = Fitness::good;
 
   auto operator<=>(const LinkAddress&) const = default;
 };
@@ -33,6 +38,7 @@ struct OtherRoute {
   bool forwards = true;  // false for a blackhole and its like
   NexthopId nexthop{};   // if set, it stands for `gateway`
   Gateway gateway;       // without an address if the prefix is on the link
+  std::uint8_t protocol = 0;
 
   auto operator<=>(const OtherRoute&) const = default;
 };
@@ -42,21 +48,36 @@ struct OtherNexthop {
   std::vector<NexthopId> members;  // of a group
 };
 
+// Where Linux keeps our own, broadcast and anycast addresses. None of them is a router's.
+inline constexpr std::uint32_t local_table = 255;
+
+enum class Defaults : bool { ignored, used };
+
 // The host's links, addresses and other routes, kept so that no question waits for the kernel.
 class NetworkView {
  public:
+  struct Match {
+    Prefix prefix;
+    Gateway gateway;  // the address itself, if it is on the link
+  };
+
   void set_link(const Interface& link);
   void remove_link(unsigned index);
-  void add_address(const LinkAddress& address) { addresses_.insert(address); }
-  void remove_address(const LinkAddress& address) { addresses_.erase(address); }
+  void add_address(const LinkAddress& address);
+  void remove_address(const LinkAddress& address);
   void add_route(const OtherRoute& route) { routes_.insert(route); }
   void remove_route(const OtherRoute& route) { routes_.erase(route); }
   void remove_routes(const Prefix& prefix, std::uint32_t table, std::uint32_t metric);
   void set_nexthop(NexthopId id, OtherNexthop nexthop) { nexthops_[id] = std::move(nexthop); }
   void remove_nexthop(NexthopId id);
+  void take_links_from(NetworkView other);   // and the addresses
+  void take_routes_from(NetworkView other);  // and the nexthops
 
   [[nodiscard]] const std::set<LinkAddress>& addresses() const { return addresses_; }
   [[nodiscard]] bool has_address(const Address& address) const;
+  [[nodiscard]] bool has_ipv4_address(unsigned interface) const;
+  // Whether packets for its subnet can go straight onto its link.
+  [[nodiscard]] bool is_connected(const LinkAddress& address) const;
   [[nodiscard]] std::string name_of(unsigned interface) const;
   [[nodiscard]] bool is_up(unsigned interface) const;
   [[nodiscard]] bool has_carrier(unsigned interface) const;
@@ -68,10 +89,13 @@ class NetworkView {
   // Where to send packets for a BGP next hop. `link` is the one that its neighbor is on, if any.
   [[nodiscard]] std::optional<Gateway> resolve(const Address& next_hop,
                                                const std::optional<Address>& link_local,
-                                               unsigned link) const;
+                                               unsigned link, Defaults defaults) const;
+  [[nodiscard]] std::optional<Match> route_to(const Address& address, Defaults defaults) const;
 
  private:
-  [[nodiscard]] std::optional<Gateway> route_to(const Address& address) const;
+  [[nodiscard]] std::ranges::subrange<std::set<OtherRoute>::const_iterator> routes_for(
+      const Prefix& prefix) const;
+  void erase_address(LinkAddress address);
   [[nodiscard]] std::optional<Gateway> live_gateway(const OtherRoute& route) const;
   [[nodiscard]] std::optional<Gateway> live_gateway(NexthopId id) const;
 

@@ -19,7 +19,7 @@ PathId NexthopPool::path_for(const OfferedHop& primary, const std::optional<Offe
   }
   const PathId id = entry->second = free_paths_.back();
   free_paths_.pop_back();
-  at(id) = {.hops = hops, .object = hops.second ? fresh_id() : hops.first->alone};
+  at(id) = {.hops = hops, .object = hops.second ? ids_.take() : hops.first->alone};
   ++hops.first->paths;
   if (hops.second) {
     ++hops.second->paths;
@@ -33,14 +33,10 @@ std::shared_ptr<NexthopPool::Hop> NexthopPool::hop_for(const OfferedHop& name) {
   if (const auto found = hops_.find(name); found != hops_.end()) return found->second;
   const std::optional<Gateway> gateway = resolver_.gateway(name);
   if (!gateway || suspects_.contains(name.source)) return nullptr;
-  auto hop = std::make_shared<Hop>(Hop{name, *gateway, fresh_id(), fresh_id()});
+  auto hop = std::make_shared<Hop>(Hop{name, *gateway, ids_.take(), ids_.take()});
   hops_.emplace(name, hop);
   unwritten_hops_.push_back(hop);
   return hop;
-}
-
-NexthopId NexthopPool::fresh_id() {
-  return std::exchange(next_id_, NexthopId{std::max(std::to_underlying(next_id_) + 1, 1U)});
 }
 
 void NexthopPool::release(PathId id) {
@@ -67,7 +63,7 @@ bool NexthopPool::fell_back_to(PathId id, const OfferedHop& hop) const {
 bool NexthopPool::is_worth_replacing(PathId id) const {
   const Path& path = at(id);
   const Hop* primary = path.hops.first.get();
-  return primary != nullptr && !(path.alive && primary->alive) && !refused_.contains(primary->name);
+  return primary != nullptr && !(path.alive && primary->alive);
 }
 
 void NexthopPool::lose_source(Slot source) {
@@ -105,15 +101,10 @@ bool NexthopPool::follow_resolver() {
 
 bool NexthopPool::note_outcome(const NexthopRequest& request, bool refused) {
   if (request.action == remove) return leaving_.erase(request.id) > 0;
-  if (!refused && refused_.empty()) return false;
-  for (const auto& [name, hop] : hops_) {
-    if (!refused && hop->member == request.id) refused_.erase(name);
-    if (refused && (hop->alone == request.id || hop->member == request.id)) refused_.insert(name);
-  }
   if (!refused) return false;
   if (const PathId group = group_with(request.id); group != PathId::none) {
     const auto& [primary, backup] = at(group).hops;
-    if (primary->alive) refused_.insert(backup->name);
+    if (primary->alive && backup->alive) refused_.insert(backup->name);
   }
   return lose_object(request.id);
 }
@@ -151,7 +142,7 @@ PathId NexthopPool::group_with(NexthopId object) const {
 
 bool NexthopPool::has_requests() const {
   return !maybe_unused_.empty() || !failovers_.empty() || !removals_.empty() ||
-         !unwritten_hops_.empty() || !unwritten_groups_.empty();
+         !unwritten_hops_.empty() || !unwritten_groups_.empty() || !probes_.empty();
 }
 
 void NexthopPool::collect() {
@@ -170,13 +161,13 @@ void NexthopPool::collect() {
 
 std::vector<NexthopRequest> NexthopPool::take_failovers() {
   std::vector<NexthopRequest> requests;
-  for (const NexthopId id : std::exchange(failovers_, {})) requests.push_back({remove, id});
+  for (const NexthopId id : std::exchange(failovers_, {})) request_removal(id, requests);
   return requests;
 }
 
 std::vector<NexthopRequest> NexthopPool::take_requests() {
   std::vector<NexthopRequest> requests;
-  for (const NexthopId id : std::exchange(removals_, {})) requests.push_back({remove, id});
+  for (const NexthopId id : std::exchange(removals_, {})) request_removal(id, requests);
   for (const std::shared_ptr<Hop>& hop : std::exchange(unwritten_hops_, {})) {
     if (!hop->alive) continue;
     // With the carrier, the kernel drops a link's objects newest first. So the groups move before
@@ -189,7 +180,16 @@ std::vector<NexthopRequest> NexthopPool::take_requests() {
     if (!at(id).alive || !backup || !primary->alive || !backup->alive) continue;
     requests.push_back({set_group, at(id).object, {}, primary->member, backup->member});
   }
+  for (const Gateway& gateway : std::exchange(probes_, {})) {
+    requests.push_back({set_gateway, ids_.take(), gateway});
+    request_removal(requests.back().id, requests);
+  }
   return requests;
+}
+
+void NexthopPool::request_removal(NexthopId id, std::vector<NexthopRequest>& requests) {
+  requests.push_back({remove, id});
+  ids_.give_back(id);
 }
 
 }  // namespace kestrel

@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "core/fib/nexthop_ids.hpp"
 #include "core/fib/resolver.hpp"
 
 namespace kestrel {
@@ -22,7 +23,9 @@ enum class PathId : std::uint32_t { none, unreachable };
 // and so comes second. A next hop that was lost stays lost: if it returns, it gets new objects.
 class NexthopPool {
  public:
-  NexthopPool(Resolver& resolver, NexthopId first_id) : resolver_{resolver}, next_id_{first_id} {}
+  explicit NexthopPool(Resolver& resolver) : resolver_{resolver} {}
+
+  void take_ids_from(NexthopRange range) { ids_ = NexthopIds{range}; }
 
   // `none` if the primary does not resolve. Retain the path before the next collect().
   PathId path_for(const OfferedHop& primary, const std::optional<OfferedHop>& backup);
@@ -45,6 +48,8 @@ class NexthopPool {
   bool lose_object(NexthopId id);
   bool follow_resolver();
   bool note_outcome(const NexthopRequest& request, bool refused);
+  // Makes an object and removes it again, to see whether the kernel would take the gateway.
+  void probe(const Gateway& gateway) { probes_.insert(gateway); }
   // Writes every object again, in case the kernel has dropped some.
   void doubt_all();
 
@@ -75,15 +80,15 @@ class NexthopPool {
   [[nodiscard]] Path& at(PathId id) { return paths_[std::to_underlying(id)]; }
   [[nodiscard]] const Path& at(PathId id) const { return paths_[std::to_underlying(id)]; }
   std::shared_ptr<Hop> hop_for(const OfferedHop& name);
-  NexthopId fresh_id();
   bool lose_hops(const std::function<bool(const Hop&)>& is_lost);
+  void request_removal(NexthopId id, std::vector<NexthopRequest>& requests);
   void drop_path(PathId id);
   [[nodiscard]] PathId group_with(NexthopId object) const;
 
   Resolver& resolver_;
-  NexthopId next_id_;
+  NexthopIds ids_{{}};
   std::map<OfferedHop, std::shared_ptr<Hop>> hops_;
-  std::set<OfferedHop> refused_;  // no backups, lest their refusal cost the primary too
+  std::set<OfferedHop> refused_;  // as backups, lest the group's refusal cost the primary too
   std::set<Slot> suspects_;
   std::set<NexthopId> leaving_;  // members whose removal the kernel has yet to confirm
   std::map<Pairing, PathId> path_ids_;
@@ -95,6 +100,7 @@ class NexthopPool {
   std::vector<NexthopId> removals_;
   std::vector<std::shared_ptr<Hop>> unwritten_hops_;
   std::vector<PathId> unwritten_groups_;
+  std::set<Gateway> probes_;
 };
 
 }  // namespace kestrel

@@ -13,7 +13,6 @@ namespace kestrel {
 struct Gateway {
   Address address;
   unsigned interface = 0;
-  bool onlink = false;  // the kernel must not look for a subnet that holds the address
 
   auto operator<=>(const Gateway&) const = default;
 };

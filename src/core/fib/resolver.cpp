@@ -1,5 +1,7 @@
 #include "core/fib/resolver.hpp"
 
+#include <utility>
+
 namespace kestrel {
 
 void Resolver::add_source(Slot source, const Address& address, const std::string& interface) {
@@ -9,6 +11,9 @@ void Resolver::add_source(Slot source, const Address& address, const std::string
 void Resolver::remove_source(Slot source) {
   sources_.erase(source);
   forget_hops(source);
+  std::set<Address> still_fallen;
+  for (const auto& [hop, resolution] : known_) still_fallen.insert(fallen_.extract(hop.address));
+  fallen_ = std::move(still_fallen);
 }
 
 bool Resolver::forget_surplus(Slot source, std::size_t routes) {
@@ -28,27 +33,35 @@ std::optional<Gateway> Resolver::gateway(const OfferedHop& hop) {
   if (!has_source(hop.source)) return {};
   const auto [entry, is_new] = known_.try_emplace(hop);
   if (is_new) {
-    entry->second = resolve(hop);
+    resolve(hop, entry->second);
     ++sources_.at(hop.source).known_hops;
   }
-  return entry->second;
+  return entry->second.is_usable ? entry->second.gateway : std::nullopt;
 }
 
 std::vector<Slot> Resolver::refresh() {
   std::vector<Slot> affected;
-  for (auto& [hop, gateway] : known_) {
-    const bool did_resolve = gateway.has_value();
-    gateway = resolve(hop);
+  std::set<Gateway> still_refused;
+  for (auto& [hop, resolution] : known_) {
+    const bool was_usable = resolution.is_usable;
+    resolve(hop, resolution);
+    if (resolution.gateway && !resolution.is_usable) still_refused.insert(*resolution.gateway);
     const bool is_listed = !affected.empty() && affected.back() == hop.source;
-    if (gateway.has_value() != did_resolve && !is_listed) affected.push_back(hop.source);
+    if (resolution.is_usable != was_usable && !is_listed) affected.push_back(hop.source);
   }
+  refused_ = std::move(still_refused);
   return affected;
 }
 
-std::optional<Gateway> Resolver::resolve(const OfferedHop& hop) const {
+void Resolver::resolve(const OfferedHop& hop, Resolution& resolution) {
   const Neighbor& neighbor = sources_.at(hop.source);
-  return view_.resolve(hop.address, hop.link_local,
-                       view_.link_of(neighbor.address, neighbor.interface));
+  const unsigned link = view_.link_of(neighbor.address, neighbor.interface);
+  auto& [gateway, is_specific, is_usable] = resolution;
+  gateway = view_.resolve(hop.address, hop.link_local, link, Defaults::ignored);
+  if (std::exchange(is_specific, gateway.has_value()) && !gateway) fallen_.insert(hop.address);
+  if (!gateway && !fallen_.contains(hop.address))
+    gateway = view_.resolve(hop.address, hop.link_local, link, Defaults::used);
+  is_usable = gateway && !refused_.contains(*gateway);
 }
 
 }  // namespace kestrel

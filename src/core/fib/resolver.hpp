@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -23,6 +24,9 @@ struct OfferedHop {
 };
 
 // Remembers what each next hop resolved to, so that it can tell whose routes a change affects.
+//
+// A next hop that has lost a more specific route is dead, whatever a default route says. That is
+// remembered until every session that named it has ended.
 class Resolver {
  public:
   explicit Resolver(const NetworkView& view) : view_{view} {}
@@ -36,6 +40,10 @@ class Resolver {
   // Call when the view has changed. Returns the sources with a next hop that has begun or ceased
   // to resolve.
   std::vector<Slot> refresh();
+  // What resolves to a gateway that the kernel has refused does not resolve. Then call refresh().
+  bool refuse(const Gateway& gateway) { return refused_.insert(gateway).second; }
+  bool accept(const Gateway& gateway) { return refused_.erase(gateway) > 0; }
+  [[nodiscard]] const std::set<Gateway>& refused() const { return refused_; }
   // Forgets the next hops of a source that has named far more than it has routes. True if it did:
   // the source's offers must then be resolved again, which brings back those still in use.
   bool forget_surplus(Slot source, std::size_t routes);
@@ -46,13 +54,20 @@ class Resolver {
     std::string interface;
     std::size_t known_hops = 0;
   };
+  struct Resolution {
+    std::optional<Gateway> gateway;
+    bool is_specific = false;  // it needs no default route
+    bool is_usable = false;
+  };
 
   void forget_hops(Slot source);
-  [[nodiscard]] std::optional<Gateway> resolve(const OfferedHop& hop) const;
+  void resolve(const OfferedHop& hop, Resolution& resolution);
 
   const NetworkView& view_;
   std::map<Slot, Neighbor> sources_;
-  std::map<OfferedHop, std::optional<Gateway>> known_;
+  std::map<OfferedHop, Resolution> known_;
+  std::set<Address> fallen_;  // they have lost a specific route
+  std::set<Gateway> refused_;
 };
 
 }  // namespace kestrel

@@ -22,7 +22,10 @@ bool opens_like_first_kestrel(const Open& open) {
          !open.has_unknown_capabilities;
 }
 
-PerFamily<std::optional<NextHop>> own_next_hops(const Link& link, const Agreement& agreement) {
+PerFamily<std::optional<NextHop>> own_next_hops(const Link& link, const Agreement& agreement,
+                                                bool forwards) {
+  if (forwards && !link.ipv6 && link.local.address.family() == Family::ipv4)
+    return {NextHop{link.local.address}, std::nullopt};
   // RFC 2545 §3: the link-local address goes second, and only to a neighbor on that link.
   const NextHop ipv6{link.ipv6.value_or(link.local.address.mapped_to_ipv6()), link.link_local};
   if (link.ipv4) return {NextHop{*link.ipv4}, ipv6};
@@ -64,7 +67,7 @@ ExportProfile make_export_profile(const RouterSettings& router, const NeighborCo
           .message_limit =
               agreement.theirs.extended_messages ? extended_message_limit : classic_message_limit,
           .families = agreement.families,
-          .next_hop = own_next_hops(link, agreement),
+          .next_hop = own_next_hops(link, agreement, router.config->fib.has_value()),
           .filter = neighbor.export_filter,
           .roas = roas_for(router, neighbor.export_filter.get())};
 }

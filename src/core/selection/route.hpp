@@ -15,7 +15,7 @@ class Route {
   [[nodiscard]] bool is_own() const { return slot() == local_slot; }
   // The default route that stands in while none is learned. It leads nowhere.
   [[nodiscard]] bool is_made_up() const {
-    return assessment().reach == Reach::default_route_takers;
+    return is_own() && assessment().reach == Reach::default_route_takers;
   }
   [[nodiscard]] Assessment assessment() const { return offer().assessment(); }
   // By import. Whether it can be installed also depends on its source.

@@ -60,7 +60,7 @@ Findings check_kernel(const Oracle& oracle, const Destinations& destinations, Ro
   std::vector found(scenario.prefixes.size(), Oracle::no_route);
   netlink.dump(RTM_GETROUTE, sizeof(rtmsg), [&](const nlmsghdr& message) {
     const auto read = kernel::read_route(message);
-    if (!read || read->protocol != FibConfig{}.protocol) return;
+    if (!read || read->route.protocol != FibConfig{}.protocol) return;
     const RouterIndex next = read->route.forwards ? neighbors[read->route.nexthop] : router;
     const auto prefix = destinations.find(read->route.prefix);
     if (prefix && found[*prefix] == Oracle::no_route) {

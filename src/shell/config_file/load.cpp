@@ -135,4 +135,17 @@ std::expected<Config, std::string> load_config(const std::filesystem::path& path
   }
 }
 
+std::expected<std::optional<FibConfig>, std::string> load_fib_config(
+    const std::filesystem::path& path) {
+  try {
+    const toml::table root =
+        config::parse_toml(config::TextFile{path}.read_all(config::largest_file), path);
+    const toml::node* fib = root.get("fib");
+    if (fib == nullptr) return std::nullopt;
+    return config::read_fib(config::Value{*fib, "fib"}.section(config::fib_keys));
+  } catch (const config::Error& error) {
+    return std::unexpected{error.what()};
+  }
+}
+
 }  // namespace kestrel

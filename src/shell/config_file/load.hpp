@@ -17,4 +17,8 @@ std::expected<Config, std::string> load_config(const std::filesystem::path& path
 std::expected<Config, std::string> parse_config(std::string_view text,
                                                 const std::filesystem::path& path);
 
+// Only the file's [fib], whatever is wrong with its other keys or with the files that they name.
+std::expected<std::optional<FibConfig>, std::string> load_fib_config(
+    const std::filesystem::path& path);
+
 }  // namespace kestrel

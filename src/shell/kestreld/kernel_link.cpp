@@ -3,29 +3,9 @@
 #include <fmt/format.h>
 
 #include "shell/io/log.hpp"
+#include "shell/kestreld/link_lookup.hpp"
 
 namespace kestrel {
-namespace {
-
-// A session dies with its own address, but would go on naming the other family's as a next hop.
-bool has_lost_next_hop(const Connection& connection, const NetworkView& view) {
-  const Link& link = connection.link;
-  return std::ranges::any_of(all_families, [&](Family family) {
-    const std::optional<Address>& hop = family == Family::ipv4 ? link.ipv4 : link.ipv6;
-    return connection.agreement.families[family] && hop && hop != link.local.address &&
-           !view.has_address(*hop);
-  });
-}
-
-bool has_gained_ipv6(const Link& link, const NetworkView& view) {
-  return !link.can_forward.ipv6 &&
-         std::ranges::any_of(view.addresses(), [&](const LinkAddress& own) {
-           return own.local.family() == Family::ipv6 && !own.local.is_link_local() &&
-                  view.name_of(own.interface) == link.interface;
-         });
-}
-
-}  // namespace
 
 void clean_kernel(const kernel::Ownership& ownership) {
   if (const std::size_t routes = ownership.sweep(); routes > 0) {
@@ -38,6 +18,9 @@ KernelLink::KernelLink(EventLoop& loop, Router& router, NetworkView& view)
   if (const std::optional<FibConfig>& fib = router.config().fib) {
     clean_kernel(ownership_.emplace(*fib));
     table_ = &router.use_kernel_table(view, *fib);
+    table_->take_ids_from(ownership_->range());
+    warm_up_.emplace(router, *table_, Clock::now());
+    warm_up_timer_.set(Clock::now());
     writer_ = std::make_unique<kernel::WriterThread>(
         loop, *fib, [this](const KernelOutcome& outcome) { table_->finish_batch(outcome); });
   }
@@ -71,24 +54,41 @@ void KernelLink::carrier_lost(unsigned interface) {
   }
 }
 
-// Families are settled in the OPEN, and next hops with them.
 void KernelLink::renew_next_hops() {
   router_.set_time(Clock::now());
   for (const auto& neighbor : router_.neighbors()) {
-    const Connection* connection = neighbor->session().established();
-    if (connection == nullptr) continue;
-    const bool wants_ipv6 =
-        neighbor->config().session.families.ipv6 && connection->agreement.theirs.families.ipv6;
-    if (has_lost_next_hop(*connection, view_) ||
-        (wants_ipv6 && has_gained_ipv6(connection->link, view_))) {
-      neighbor->session().reset({ErrorCode::configuration_changed, "our next hop came or went"},
-                                router_.time());
-    }
+    Connection* connection = neighbor->session().established();
+    if (connection != nullptr) renew_next_hops(*neighbor, *connection);
   }
+}
+
+void KernelLink::renew_next_hops(Neighbor& neighbor, Connection& connection) {
+  connection.link = refreshed(connection.link, view_, table_ != nullptr);
+  const Agreement& agreement = connection.agreement;
+  const bool wants_ipv6 = neighbor.config().session.families.ipv6 && agreement.theirs.families.ipv6;
+  // Families are settled in the OPEN.
+  if (wants_ipv6 && !agreement.ours.families.ipv6 && connection.link.can_forward.ipv6) {
+    neighbor.session().reset({ErrorCode::configuration_changed, "the link can now carry IPv6"},
+                             router_.time());
+  } else {
+    neighbor.update_profiles();
+  }
+}
+
+void KernelLink::warm_up() {
+  const Instant again = warm_up_->advance(Clock::now());
+  warm_up_timer_.set(again);
+  if (again != never) return;
+  warm_up_.reset();
+  log_line("kernel: ready to forward, so announcements begin");
 }
 
 void KernelLink::write() {
   if (table_ == nullptr) return;
+  if (config_ != router_.settings().config) {
+    config_ = router_.settings().config;
+    table_->set_neighbors(config_->neighbors);
+  }
   for (KernelBatch batch; !(batch = table_->take_batch()).empty();)
     writer_->submit(std::move(batch));
 }

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "core/router/router.hpp"
+#include "core/router/warm_up.hpp"
 #include "shell/netlink/ownership.hpp"
 #include "shell/netlink/watcher.hpp"
 #include "shell/netlink/writer_thread.hpp"
@@ -25,14 +25,19 @@ class KernelLink {
  private:
   void carrier_lost(unsigned interface);
   void renew_next_hops();
+  void renew_next_hops(Neighbor& neighbor, Connection& connection);
+  void warm_up();
 
   EventLoop& loop_;
   Router& router_;
   NetworkView& view_;
   KernelTable* table_ = nullptr;
+  std::shared_ptr<const Config> config_;  // whose neighbors the table knows
   std::optional<kernel::Ownership> ownership_;
   std::unique_ptr<kernel::WriterThread> writer_;
   std::unique_ptr<kernel::Watcher> watcher_;
+  std::optional<WarmUp> warm_up_;
+  EventLoop::Timer warm_up_timer_{loop_, [this] { warm_up(); }};
 };
 
 // Removes the routes and nexthops that are ours, and logs how many there were.

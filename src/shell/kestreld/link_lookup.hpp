@@ -9,4 +9,7 @@ namespace kestrel {
 // `forwards` takes only the families that have a real next hop there. Throws std::system_error.
 Link link_of(int socket, const NetworkView& view, bool forwards);
 
+// The same link, with the addresses that its interface has now.
+Link refreshed(const Link& link, const NetworkView& view, bool forwards);
+
 }  // namespace kestrel

@@ -35,10 +35,21 @@ std::expected<Options, int> parse_options(int argc, char** argv) {
   return options;
 }
 
+int clean_up(const std::filesystem::path& config) {
+  const auto fib = load_fib_config(config);
+  if (!fib) {
+    fmt::print(stderr, "{}\n", fib.error());
+    return EXIT_FAILURE;
+  }
+  if (const std::optional<FibConfig>& table = *fib) clean_kernel(kernel::Ownership{*table});
+  return EXIT_SUCCESS;
+}
+
 int run(int argc, char** argv) {
   FileDescriptor signals = capture_signals();
   const auto options = parse_options(argc, argv);
   if (!options) return options.error();
+  if (options->clean_kernel) return clean_up(options->config);
   allow_most_descriptors();
   auto config = load_config(options->config);
   if (!config) {
@@ -47,10 +58,6 @@ int run(int argc, char** argv) {
   }
   if (options->check) {
     fmt::print("{} is valid\n", options->config.string());
-    return EXIT_SUCCESS;
-  }
-  if (options->clean_kernel) {
-    if (config->fib) clean_kernel(kernel::Ownership{*config->fib});
     return EXIT_SUCCESS;
   }
   Daemon{options->config, std::make_shared<const Config>(std::move(*config)), std::move(signals)}

@@ -62,11 +62,17 @@ Address address_in(Bytes bytes) {
 }
 
 template <typename Header>
-Gateway gateway_in(const Fields<Header>& fields, unsigned interface, unsigned flags) {
+Gateway gateway_in(const Fields<Header>& fields, unsigned interface) {
   const Bytes via = fields[RTA_VIA];
   const Bytes address =
       via.empty() ? fields[RTA_GATEWAY] : via.subspan(sizeof(rtvia::rtvia_family));
-  return {address_in(address), interface, (flags & RTNH_F_ONLINK) != 0};
+  return {address_in(address), interface};
+}
+
+LinkAddress::Fitness fitness_of(unsigned flags) {
+  using enum LinkAddress::Fitness;
+  if ((flags & (IFA_F_TENTATIVE | IFA_F_OPTIMISTIC)) == IFA_F_TENTATIVE) return tentative;
+  return (flags & (IFA_F_DEPRECATED | IFA_F_TEMPORARY)) != 0 ? fading : good;
 }
 
 }  // namespace
@@ -89,7 +95,8 @@ std::optional<LinkAddress> read_address(const nlmsghdr& message) {
   const Address far_end = address_in(fields[IFA_ADDRESS]);  // ours, unless point-to-point
   return LinkAddress{.local = fields[IFA_LOCAL].empty() ? far_end : address_in(fields[IFA_LOCAL]),
                      .subnet = {far_end, fields->ifa_prefixlen},
-                     .interface = fields->ifa_index};
+                     .interface = fields->ifa_index,
+                     .fitness = fitness_of(fields->ifa_flags)};
 }
 
 bool is_duplicate_address(const nlmsghdr& message) {
@@ -104,20 +111,20 @@ std::optional<RouteMessage> read_route(const nlmsghdr& message) {
                                 .table = fields.u32(RTA_TABLE),
                                 .metric = fields.u32(RTA_PRIORITY),
                                 .forwards = fields->rtm_type == RTN_UNICAST,
-                                .nexthop = NexthopId{fields.u32(RTA_NH_ID)}},
-                      .protocol = fields->rtm_protocol,
+                                .nexthop = NexthopId{fields.u32(RTA_NH_ID)},
+                                .protocol = fields->rtm_protocol},
                       .type_of_service = fields->rtm_tos};
 }
 
 std::vector<Gateway> read_gateways(const nlmsghdr& message) {
   const Fields<rtmsg> fields{payload_of(message)};
   Reader paths{fields[RTA_MULTIPATH]};
-  if (paths.empty()) return {gateway_in(fields, fields.u32(RTA_OIF), fields->rtm_flags)};
+  if (paths.empty()) return {gateway_in(fields, fields.u32(RTA_OIF))};
   std::vector<Gateway> gateways;
   while (paths.rest().size() >= sizeof(rtnexthop)) {
     const std::size_t size = load<rtnexthop>(paths.rest()).rtnh_len;
     const Fields<rtnexthop> path{paths.take(std::max(size, sizeof(rtnexthop)))};
-    gateways.push_back(gateway_in(path, path->rtnh_ifindex, path->rtnh_flags));
+    gateways.push_back(gateway_in(path, path->rtnh_ifindex));
   }
   return gateways;
 }
@@ -125,8 +132,7 @@ std::vector<Gateway> read_gateways(const nlmsghdr& message) {
 NexthopMessage read_nexthop(const nlmsghdr& message) {
   const Fields<nhmsg> fields{payload_of(message)};
   NexthopMessage result{.id = NexthopId{fields.u32(NHA_ID)}, .protocol = fields->nh_protocol};
-  result.nexthop.gateway = {address_in(fields[NHA_GATEWAY]), fields.u32(NHA_OIF),
-                            (fields->nh_flags & RTNH_F_ONLINK) != 0};
+  result.nexthop.gateway = {address_in(fields[NHA_GATEWAY]), fields.u32(NHA_OIF)};
   for (Reader members{fields[NHA_GROUP]}; !members.empty();) {
     result.nexthop.members.push_back(
         NexthopId{load<nexthop_grp>(members.take(sizeof(nexthop_grp))).id});

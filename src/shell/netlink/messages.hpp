@@ -13,7 +13,6 @@ namespace kestrel::kernel {
 
 struct RouteMessage {
   OtherRoute route;  // without a gateway
-  std::uint8_t protocol = 0;
   std::uint8_t type_of_service = 0;
 };
 

@@ -22,9 +22,26 @@ struct Leftovers {
   std::vector<RouteMessage> routes;  // but for those that go with the nexthops
   std::size_t route_count = 0;
   bool complete = true;
+  std::vector<FileDescriptor> locks;  // on the ranges that an earlier run had
 };
 
-Leftovers find_leftovers(Netlink& netlink, const FibConfig& config, bool spare_shared_routes) {
+// An abstract socket's name lives as long as its process, and in one network namespace.
+FileDescriptor try_lock(const std::string& name) {
+  FileDescriptor socket{checked(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0), "socket")};
+  sockaddr_un address{.sun_family = AF_UNIX};
+  std::ranges::copy(name, &address.sun_path[1]);
+  const int result = bind(socket.get(), reinterpret_cast<sockaddr*>(&address), sizeof(address));
+  if (result != 0 && errno == EADDRINUSE) return {};
+  checked(result, "bind");
+  return socket;
+}
+
+FileDescriptor try_lock(NexthopRange range) {
+  return try_lock(fmt::format("kestrel-nexthops-{}", range.number));
+}
+
+Leftovers find_leftovers(Netlink& netlink, const FibConfig& config, NexthopRange own_range,
+                         bool spare_shared_routes) {
   Leftovers found;
   std::vector<NexthopMessage> all_nexthops;
   found.complete = netlink.dump(RTM_GETNEXTHOP, sizeof(nhmsg), [&](const nlmsghdr& message) {
@@ -36,23 +53,31 @@ Leftovers find_leftovers(Netlink& netlink, const FibConfig& config, bool spare_s
     if (each.protocol == config.protocol) ours.insert(each.id);
   }
   std::set<NexthopId> used_by_others;
+  std::set<NexthopRange> used_ranges;
   found.complete &= netlink.dump(RTM_GETROUTE, sizeof(rtmsg), [&](const nlmsghdr& message) {
     const std::optional<RouteMessage> read = read_route(message);
     if (!read) return;
-    if (read->protocol != config.protocol || read->route.table != config.table ||
+    if (read->route.protocol != config.protocol || read->route.table != config.table ||
         !ours.contains(read->route.nexthop)) {
       used_by_others.insert(read->route.nexthop);
       return;
     }
     ++found.route_count;
+    if (read->route.nexthop != no_nexthop)
+      used_ranges.insert(NexthopRange::of(read->route.nexthop));
     if (!spare_shared_routes || read->route.nexthop == no_nexthop) found.routes.push_back(*read);
   });
   for (const NexthopMessage& each : all_nexthops) {
     if (each.protocol == config.protocol && !used_by_others.contains(each.id)) continue;
     used_by_others.insert(each.nexthop.members.begin(), each.nexthop.members.end());
   }
+  std::set<NexthopRange> ranges{own_range};
+  for (const NexthopRange range : used_ranges) {
+    if (found.locks.emplace_back(try_lock(range))) ranges.insert(range);
+  }
   std::ranges::copy_if(all_nexthops, std::back_inserter(found.nexthops), [&](const auto& each) {
-    return each.protocol == config.protocol && !used_by_others.contains(each.id);
+    return each.protocol == config.protocol && ranges.contains(NexthopRange::of(each.id)) &&
+           !used_by_others.contains(each.id);
   });
   return found;
 }
@@ -80,23 +105,22 @@ void require_privilege() {
   if (error == EOPNOTSUPP) throw std::runtime_error{"[fib] needs Linux 5.13 or later"};
 }
 
-// An abstract socket's name lives as long as its process, and in one network namespace.
-FileDescriptor lock(const FibConfig& config) {
-  FileDescriptor socket{checked(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0), "socket")};
-  sockaddr_un address{.sun_family = AF_UNIX};
-  fmt::format_to(&address.sun_path[1], "kestrel-fib-{}-{}", config.table, config.protocol);
-  if (bind(socket.get(), reinterpret_cast<sockaddr*>(&address), sizeof(address)) != 0) {
-    throw std::runtime_error{
-        fmt::format("another kestreld is using protocol {} in kernel table {}: {}", config.protocol,
-                    config.table, error_text())};
-  }
-  return socket;
-}
-
 }  // namespace
 
-Ownership::Ownership(const FibConfig& config) : config_{config}, lock_{lock(config)} {
+Ownership::Ownership(const FibConfig& config)
+    : config_{config},
+      range_{NexthopRange::usual_for(config)},
+      table_lock_{try_lock(fmt::format("kestrel-fib-{}-{}", config.table, config.protocol))} {
+  if (!table_lock_) {
+    throw std::runtime_error{fmt::format("another kestreld is using protocol {} in kernel table {}",
+                                         config.protocol, config.table)};
+  }
   require_privilege();
+  while (!(range_lock_ = try_lock(range_))) {
+    range_ = range_.next();
+    if (range_ == NexthopRange::usual_for(config))
+      throw std::runtime_error{"other kestrelds hold every range of nexthop ids"};
+  }
 }
 
 std::size_t Ownership::sweep() const {
@@ -104,7 +128,7 @@ std::size_t Ownership::sweep() const {
   std::size_t routes = 0;
   for (int pass = 0; pass < most_passes; ++pass) {
     // Removing a nexthop takes its routes along, several times faster than one by one.
-    const Leftovers leftovers = find_leftovers(netlink, config_, routes == 0);
+    const Leftovers leftovers = find_leftovers(netlink, config_, range_, routes == 0);
     if (!leftovers.complete) continue;
     if (leftovers.route_count == 0 && leftovers.nexthops.empty()) return routes;
     routes = std::max(routes, leftovers.route_count);

@@ -1,24 +1,27 @@
 #pragma once
 
 #include "core/base/file_descriptor.hpp"
-#include "core/config/config.hpp"
+#include "core/fib/nexthop_ids.hpp"
 
 namespace kestrel::kernel {
 
-// The sole right to the routes of one protocol number in one table, until this is destroyed or the
-// process dies.
+// The sole right to the routes of one protocol number in one table, and to a range of nexthop ids,
+// until this is destroyed or the process dies.
 class Ownership {
  public:
   // Throws, with the cause, if another process has the right or we lack the privilege.
   explicit Ownership(const FibConfig& config);
 
-  // Removes every such route, and the protocol's nexthops that no other route uses. Returns only
-  // when the kernel lists none any more, with the number of routes that there were.
+  [[nodiscard]] NexthopRange range() const { return range_; }
+  // Removes every such route, and our nexthops that no other route uses. Returns only when the
+  // kernel lists none any more, with the number of routes that there were.
   std::size_t sweep() const;  // NOLINT(*-use-nodiscard): the count is only for the log
 
  private:
   FibConfig config_;
-  FileDescriptor lock_;
+  NexthopRange range_;
+  FileDescriptor table_lock_;
+  FileDescriptor range_lock_;
 };
 
 }  // namespace kestrel::kernel

@@ -12,6 +12,9 @@
 namespace kestrel::kernel {
 
 // Keeps a NetworkView current from the kernel's notifications, and tells of what harms us.
+//
+// Linux changes some routes without a notification, so they are then listed again, on another
+// thread. Notifications are acted on meanwhile, and applied once more to the finished listing.
 class Watcher {
  public:
   struct Events {
@@ -19,9 +22,10 @@ class Watcher {
     std::function<void()> addresses_changed;
     // The rest happen only with a kernel table.
     std::function<void()> changed;
-    std::function<void(const Prefix&)> route_disturbed;  // ours was removed, or has a rival
-    std::function<void(NexthopId)> nexthop_removed;
-    std::function<void()> missed_some;  // anything of ours may be gone
+    std::function<void(const Prefix&)>
+        route_disturbed;                             // ours was removed, or a rival came or went
+    std::function<void(NexthopId)> nexthop_removed;  // or overwritten
+    std::function<void()> missed_some;               // anything of ours may be gone
   };
 
   // Without `fib`, only links and addresses are followed. `writer_port` marks our own changes.
@@ -35,19 +39,27 @@ class Watcher {
  private:
   void read();
   void notice(const nlmsghdr& message);
-  void reread(bool missed_some);
-  void adopt(NetworkView view, bool missed_some);
+  void notice_link(const nlmsghdr& message);
+  void notice_address(const nlmsghdr& message);
+  void relist_links();
+  void relist_routes_if_doubtful();
+  void adopt_routes(NetworkView view, bool missed_some);
 
   EventLoop& loop_;
   NetworkView& view_;
   std::optional<FibConfig> fib_;
   Events events_;
   Netlink netlink_;
-  Netlink listing_;  // kept open, since descriptors may have run out when it is needed
+  // Kept open, since descriptors may have run out when they are needed.
+  Netlink link_listing_;
+  std::optional<Netlink> route_listing_;
   EventLoop::Watch watch_;
-  bool view_is_doubtful_ = false;
-  bool is_rereading_ = false;
-  std::jthread rereader_;
+  bool addresses_have_changed_ = false;
+  bool routes_are_doubtful_ = false;
+  bool missed_some_ = false;
+  bool is_listing_ = false;
+  std::vector<std::vector<std::uint8_t>> since_listing_;  // the notifications, while it runs
+  std::jthread route_lister_;
 };
 
 }  // namespace kestrel::kernel

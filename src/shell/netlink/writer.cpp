@@ -67,7 +67,8 @@ KernelOutcome Writer::apply(const KernelBatch& batch) {
 }
 
 int Writer::apply(const NexthopRequest& wanted) {
-  const std::uint16_t flags = created_.contains(wanted.id) ? create_or_replace : only_create;
+  // An object that is gone took its routes along, so it must not come back unnoticed.
+  const std::uint16_t flags = created_.contains(wanted.id) ? NLM_F_REPLACE : only_create;
   switch (wanted.action) {
     case NexthopRequest::Action::set_gateway:
       put_gateway(wanted, flags);
@@ -94,7 +95,8 @@ void Writer::put_gateway(const NexthopRequest& wanted, std::uint16_t flags) {
   auto& nexthop = netlink_.start<nhmsg>(RTM_NEWNEXTHOP, flags);
   nexthop.nh_family = socket_domain(wanted.gateway.address.family());
   nexthop.nh_protocol = config_.protocol;
-  nexthop.nh_flags = wanted.gateway.onlink ? RTNH_F_ONLINK : 0;
+  // We know the link. The kernel's own search would miss a device route of global scope.
+  nexthop.nh_flags = RTNH_F_ONLINK;
   mnl_attr_put_u32(netlink_.request(), NHA_ID, std::to_underlying(wanted.id));
   mnl_attr_put_u32(netlink_.request(), NHA_OIF, wanted.gateway.interface);
   put_address(netlink_.request(), NHA_GATEWAY, wanted.gateway.address);

@@ -24,9 +24,16 @@ def kernel_nexthops(host: Host, protocol: int = 186) -> list[dict[str, Any]]:
     return _listing(host, "nexthop", "show", "protocol", str(protocol))
 
 
-def gateway_to(host: Host, address: str) -> str | None:
+def _route_to(host: Host, address: str) -> dict[str, Any]:
     result = host.attempt("ip", "-json", "route", "get", address)
-    if result.returncode != 0:
-        return None
-    route = json.loads(result.stdout)[0]
-    return str(route.get("gateway") or route["via"]["host"])
+    return dict(json.loads(result.stdout)[0]) if result.returncode == 0 else {}
+
+
+def gateway_to(host: Host, address: str) -> str | None:
+    route = _route_to(host, address)
+    gateway: str | None = route.get("gateway") or route.get("via", {}).get("host")
+    return gateway
+
+
+def interface_to(host: Host, address: str) -> str | None:
+    return _route_to(host, address).get("dev")

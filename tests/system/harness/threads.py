@@ -13,12 +13,16 @@ PTRACE_INTERRUPT = 0x4207
 WAIT_FOR_THREADS = 0x40000000  # __WALL
 
 
+def frozen_thread(process: int, name: str) -> contextlib.AbstractContextManager[None]:
+    return frozen_task(min(int(task.name) for task in Path(f"/proc/{process}/task").iterdir()
+                           if (task / "comm").read_text().strip() == name))
+
+
 @contextlib.contextmanager
-def frozen_thread(process: int, name: str) -> Iterator[None]:
-    thread = min(int(task.name) for task in Path(f"/proc/{process}/task").iterdir()
-                 if (task / "comm").read_text().strip() == name)
+def frozen_task(thread: int) -> Iterator[None]:
     for request in (PTRACE_SEIZE, PTRACE_INTERRUPT):
-        assert LIBC.ptrace(request, thread, None, None) == 0
+        if LIBC.ptrace(request, thread, None, None) != 0:
+            raise ProcessLookupError(f"cannot stop thread {thread}")
     os.waitpid(thread, WAIT_FOR_THREADS)
     try:
         yield

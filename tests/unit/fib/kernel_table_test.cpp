@@ -39,7 +39,10 @@ class Router {
 
   void offer(Slot source, PrefixId first, PrefixId end, bool present = true) {
     std::vector<std::uint32_t> words;
-    Offer::pack({.preference = 100U - source, .source = source}, {.next_hop = address_of(source)},
+    const Attributes route{.next_hop = address_of(source)};
+    const bool resolves = source == local_slot || fib.resolves(source, route);
+    const Rejection rejection = resolves ? Rejection::none : Rejection::unresolved_next_hop;
+    Offer::pack({.preference = 100U - source, .source = source, .rejection = rejection}, route,
                 nullptr, table.sources[source].address, words);
     const OfferId id = table.offers.intern(words);
     for (PrefixId each = first; each < std::min(end, count); ++each) {
@@ -48,6 +51,13 @@ class Router {
     }
     table.offers.release(id);
   }
+  void judge_again() {
+    for (const Slot source : std::exchange(to_judge, {})) {
+      for (PrefixId id = 0; id < count; ++id) {
+        if (Selection{table}.choice_for(id).offered_by(source)) offer(source, id, id + 1);
+      }
+    }
+  }
   void lose(Slot source) {
     fib.source_lost(source);
     offer(source, 0, count, false);
@@ -55,6 +65,7 @@ class Router {
   }
 
   bool submit() {
+    judge_again();
     fib.advance(now);
     KernelBatch batch = fib.take_batch();
     if (batch.empty()) return false;
@@ -67,7 +78,7 @@ class Router {
     submitted.pop_front();
   }
   void settle() {
-    for (int steps = 0; !fib.is_settled(); ++steps) {
+    for (int steps = 0; !fib.is_settled() || !to_judge.empty(); ++steps) {
       ASSERT_LT(steps, 10000);
       submit();
       complete();
@@ -99,8 +110,12 @@ class Router {
   Table table{1};
   Installer installer{table};
   NetworkView view;
-  KernelTable fib{
-      table, view, {}, {[](PrefixGroup, Standing) {}, [](Slot) {}, [](const std::string&) {}}};
+  std::set<Slot> to_judge;
+  KernelTable fib{table,
+                  view,
+                  {},
+                  {[](PrefixGroup, Standing) {}, [this](Slot source) { to_judge.insert(source); },
+                   [](const std::string&) {}}};
   ModelKernel kernel;
   std::deque<KernelBatch> submitted;
 };
@@ -181,18 +196,18 @@ TEST(KernelTable, ABacklogCollapsesAndRemovalsGoFirst) {
   EXPECT_EQ(requests[1].action, RouteRequest::Action::replace);
 }
 
-TEST(KernelTable, ARouteStuckBehindTheKernelIsWithdrawnInTime) {
+TEST(KernelTable, ARouteThatOnlyWaitsForTheKernelIsNotFailing) {
   Router router{1};
   router.offer(1, 0, 1);
   router.settle();
   router.offer(2, 0, 1);
   router.lose(1);
   router.submit();
+  router.pass(10s);
+  EXPECT_TRUE(router.behind(0));
   EXPECT_FALSE(router.failing(0));
-  router.pass(2s);
-  EXPECT_TRUE(router.failing(0));
   router.settle();
-  EXPECT_FALSE(router.failing(0) || router.behind(0));
+  EXPECT_FALSE(router.behind(0));
 }
 
 TEST(KernelTable, ARefusedReplacementTakesTheOldRouteOutAndIsRetried) {
@@ -209,6 +224,37 @@ TEST(KernelTable, ARefusedReplacementTakesTheOldRouteOutAndIsRetried) {
   router.settle();
   EXPECT_FALSE(router.failing(0));
   EXPECT_EQ(router.forwarding(0), "10.0.0.1");
+}
+
+TEST(KernelTable, AnOfferWhoseGatewayIsRefusedNeverCostsTheWorkingRoute) {
+  Router router{1};
+  router.offer(2, 0, 1);
+  router.settle();
+  router.kernel.refused_gateways.insert(address_of(1));
+  router.offer(1, 0, 1);
+  for (int step = 0; step < 20; ++step) {
+    router.submit();
+    router.complete();
+    ASSERT_EQ(router.forwarding(0), "10.0.0.2");
+    ASSERT_FALSE(router.failing(0));
+    router.pass(1s);
+  }
+  EXPECT_EQ(router.installed(0), "10.0.0.2");
+  EXPECT_FALSE(router.behind(0));
+  router.kernel.refused_gateways.clear();
+  router.pass(8s);
+  router.settle();
+  EXPECT_EQ(router.forwarding(0), "10.0.0.1");
+}
+
+TEST(NexthopIds, StayInTheirRangeAndSkipThoseInUse) {
+  NexthopIds ids{NexthopRange{7}};
+  const NexthopId kept = ids.take();
+  for (std::uint32_t turn = 0; turn < NexthopRange::size + 10; ++turn) {
+    const NexthopId id = ids.take();
+    ASSERT_TRUE(NexthopRange::of(id).number == 7 && id != kept);
+    ids.give_back(id);
+  }
 }
 
 TEST(KernelTable, ARefusedBackupDoesNotCostThePrimary) {

@@ -24,7 +24,8 @@ class View : public testing::Test {
     view.add_route({.prefix = *Prefix::parse(prefix), .metric = metric, .gateway = gateway});
   }
   std::string resolve(const char* next_hop, const char* link_local = "", unsigned link = 0) const {
-    const auto gateway = view.resolve(address(next_hop), Address::parse(link_local), link);
+    const auto gateway =
+        view.resolve(address(next_hop), Address::parse(link_local), link, Defaults::used);
     return gateway ? to_string(gateway->address) + "%" + std::to_string(gateway->interface)
                    : "none";
   }

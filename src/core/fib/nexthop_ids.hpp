@@ -1,0 +1,52 @@
+#pragma once
+
+#include <set>
+#include <utility>
+
+#include "core/config/config.hpp"
+#include "core/fib/requests.hpp"
+
+namespace kestrel {
+
+// Nexthop objects belong to no table, so daemons on one host tell theirs apart by ranges of ids,
+// far from those that people and the kernel pick.
+struct NexthopRange {
+  static constexpr std::uint32_t count = 1000;
+  static constexpr std::uint32_t size = 1'000'000;
+  static constexpr std::uint32_t lowest_id = 1'000'000'000;
+
+  static NexthopRange usual_for(const FibConfig& config) {
+    return {(config.table + 31 * config.protocol) % count};
+  }
+  // Ids outside all of them give numbers from `count` up.
+  static NexthopRange of(NexthopId id) { return {(std::to_underlying(id) - lowest_id) / size}; }
+  [[nodiscard]] NexthopRange next() const { return {(number + 1) % count}; }
+  [[nodiscard]] std::uint32_t first_id() const { return lowest_id + number * size; }
+
+  auto operator<=>(const NexthopRange&) const = default;
+
+  std::uint32_t number = 0;
+};
+
+// Goes round a range, so that an id is reused only long after it was given back.
+class NexthopIds {
+ public:
+  explicit NexthopIds(NexthopRange range) : first_{range.first_id()}, next_{first_} {}
+
+  NexthopId take() {
+    while (true) {
+      // Only a range that is half full spills into the next.
+      if (next_ - first_ >= NexthopRange::size && taken_.size() < NexthopRange::size / 2)
+        next_ = first_;
+      if (const NexthopId id{next_++}; taken_.insert(id).second) return id;
+    }
+  }
+  void give_back(NexthopId id) { taken_.erase(id); }
+
+ private:
+  std::uint32_t first_;
+  std::uint32_t next_;
+  std::set<NexthopId> taken_;
+};
+
+}  // namespace kestrel

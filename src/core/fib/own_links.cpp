@@ -1,0 +1,39 @@
+#include "core/fib/own_links.hpp"
+
+#include <algorithm>
+
+namespace kestrel {
+
+OwnLinks::OwnLinks(const NetworkView& view, const std::vector<Address>& neighbors) {
+  for (const LinkAddress& address : view.addresses()) {
+    if (view.is_connected(address)) subnets_.insert(address.subnet);
+  }
+  std::set<Prefix> all = subnets_;
+  for (const Address& neighbor : neighbors) {
+    const std::optional<NetworkView::Match> match = view.route_to(neighbor, Defaults::ignored);
+    if (!match || match->gateway.address != neighbor) continue;
+    neighbors_[neighbor] = match->prefix.length();
+    all.insert(match->prefix);
+  }
+  for (const Prefix& prefix : all) {
+    if (outermost_.empty() || !outermost_.back().contains(prefix)) outermost_.push_back(prefix);
+  }
+}
+
+bool OwnLinks::contain(const Prefix& prefix) const {
+  const auto after = std::ranges::upper_bound(outermost_, prefix);
+  return after != outermost_.begin() && std::prev(after)->contains(prefix);
+}
+
+OwnLinks::Overlap OwnLinks::overlap(const Prefix& prefix,
+                                    const std::optional<Address>& next_hop) const {
+  if (!next_hop || subnets_.contains(prefix)) return Overlap::covered;
+  for (auto neighbor = neighbors_.lower_bound(prefix.address());
+       neighbor != neighbors_.end() && prefix.contains(Prefix::host(neighbor->first)); ++neighbor) {
+    if (prefix.length() < neighbor->second) continue;
+    return prefix == Prefix::host(*next_hop) ? Overlap::covered : Overlap::hijack;
+  }
+  return Overlap::none;
+}
+
+}  // namespace kestrel

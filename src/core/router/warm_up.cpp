@@ -1,0 +1,41 @@
+#include "core/router/warm_up.hpp"
+
+namespace kestrel {
+namespace {
+
+// Two of Kestrel's redials. A neighbor that takes longer is probably down.
+constexpr Duration time_to_connect = Seconds{4};
+// Not every router sends an End-of-RIB, so a pause has to stand for one.
+constexpr Duration pause_after_a_table = Seconds{2};
+// Half of what promise 3 allows.
+constexpr Duration longest_warm_up = Seconds{30};
+constexpr Duration check_interval = Milliseconds{20};
+
+}  // namespace
+
+WarmUp::WarmUp(const Router& router, KernelTable& kernel, Instant now)
+    : router_{router}, kernel_{kernel}, started_{now} {
+  kernel_.hold_announcements(true);
+}
+
+Instant WarmUp::advance(Instant now) {
+  bool waits = router_.rib().originator.is_busy() || !kernel_.has_caught_up();
+  for (const auto& neighbor : router_.neighbors()) waits |= awaits(*neighbor, now);
+  if (waits && now < started_ + longest_warm_up) return now + check_interval;
+  kernel_.hold_announcements(false);
+  return never;
+}
+
+bool WarmUp::awaits(const Neighbor& neighbor, Instant now) {
+  if (!neighbor.is_established()) return now < started_ + time_to_connect;
+  Progress& progress = progress_[neighbor.slot()];
+  // Once it has paused, its churn is no reason to wait again.
+  if (neighbor.has_sent_its_table() || (progress.messages > 0 && now >= progress.patience_ends))
+    return false;
+  const NeighborHistory& history = neighbor.history();
+  const std::uint64_t messages = history.established_count + history.updates_received;
+  if (messages != progress.messages) progress = {messages, now + pause_after_a_table};
+  return true;
+}
+
+}  // namespace kestrel
