@@ -1,7 +1,6 @@
 """Whatever the host's addresses, links and routes do, the daemon follows and keeps its sessions."""
 
 import contextlib
-from pathlib import Path
 
 import pytest
 
@@ -14,7 +13,7 @@ from harness.kestrel import Kestrel
 from harness.network import Network
 from harness.paths import KESTRELD
 from harness.peers import Bird, Frr
-from harness.threads import frozen_task
+from harness.threads import frozen_task, threads_named
 from harness.waiting import wait_equal, wait_for
 
 BOTH_FAMILIES = pytest.mark.parametrize("prefix, inside, version",
@@ -229,14 +228,16 @@ def test_a_lost_carrier_waits_for_no_listing_of_routes(border: Border) -> None:
     border.start()
     announce_via(border.first, PREFIX, cable.far.ipv4)
     border.customer.wait_route(PREFIX)
-    tasks = Path(f"/proc/{border.kestrel.process.pid}/task")
-    lasting = set(tasks.iterdir())
+    lasting = threads_named(border.kestrel.process.pid, "kestreld")
+
+    def listers() -> set[int]:
+        return threads_named(border.kestrel.process.pid, "kestreld") - lasting
 
     def freeze_a_listing() -> bool:
         border.host.ip("address add 172.16.0.1/24 dev eth0", "address del 172.16.0.1/24 dev eth0")
-        for task in set(tasks.iterdir()) - lasting:
+        for task in listers():
             with contextlib.suppress(ProcessLookupError):
-                frozen.enter_context(frozen_task(int(task.name)))
+                frozen.enter_context(frozen_task(task))
                 return True
         return False
     with contextlib.ExitStack() as frozen:
@@ -245,7 +246,7 @@ def test_a_lost_carrier_waits_for_no_listing_of_routes(border: Border) -> None:
         border.customer.wait_withdrawn(PREFIX)
         border.host.ip(f"route add {cable.far.ipv4} via 10.0.0.50")
         border.wait_gateway(INSIDE, "10.0.0.50")
-    wait_equal(lambda: set(tasks.iterdir()), lasting)
+    wait_equal(listers, set())
     border.first.announce(OTHER)
     border.customer.wait_route(OTHER)
     assert gateway_to(border.host, INSIDE) == "10.0.0.50"

@@ -176,7 +176,8 @@ void KernelTable::assess(const Choice& choice) {
   backlog_.add(Chore::grooming, {group.page, group.prefixes & ~wrong & ~unwanted});
   page.behind |= wrong;
   if (wrong != 0 || holds_announcements_) note_news(group.page);
-  catch_up({group.page, group.prefixes & ~wrong});
+  // What is in flight stays behind, even if nothing is wanted now: the same route may come back.
+  catch_up({group.page, group.prefixes & ~wrong & ~page.in_flight});
 }
 
 KernelTable::Overlaps KernelTable::find_overlaps(PrefixGroup group,

@@ -13,9 +13,17 @@ PTRACE_INTERRUPT = 0x4207
 WAIT_FOR_THREADS = 0x40000000  # __WALL
 
 
+def threads_named(process: int, name: str) -> set[int]:
+    found = set()
+    for task in Path(f"/proc/{process}/task").iterdir():
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # it has just ended
+            if (task / "comm").read_text().strip() == name:
+                found.add(int(task.name))
+    return found
+
+
 def frozen_thread(process: int, name: str) -> contextlib.AbstractContextManager[None]:
-    return frozen_task(min(int(task.name) for task in Path(f"/proc/{process}/task").iterdir()
-                           if (task / "comm").read_text().strip() == name))
+    return frozen_task(min(threads_named(process, name)))
 
 
 @contextlib.contextmanager

@@ -130,6 +130,15 @@ TEST(KernelTable, ARouteIsBehindUntilTheKernelHasTakenIt) {
   EXPECT_EQ(router.forwarding(0), "10.0.0.1");
 }
 
+TEST(KernelTable, ARouteThatGoesAndReturnsInFlightIsStillBehind) {
+  Router router{1};
+  router.offer(1, 0, 1);
+  router.submit();
+  router.offer(1, 0, 1, false);
+  router.offer(1, 0, 1);
+  EXPECT_TRUE(router.behind(0));
+}
+
 TEST(KernelTable, LosingANeighborMovesEveryRouteInTwoRequests) {
   Router router{5000};
   router.offer(1, 0, 5000);
