@@ -1,28 +1,13 @@
 """Forwarding benchmarks: PYTHONPATH=tests/system:bench python3 -m forwarding --help"""
 
 import argparse
-import contextlib
-import io
 import itertools
-import sys
-from collections.abc import Iterator
 
 from harness.network import Network, enter_user_namespace
 
 from . import bfd_load, failover, install
 from .subjects import BirdSubject, FrrSubject, KestrelSubject, Subject
-from .testbed import Table, Testbed, set_sysctl
-
-
-@contextlib.contextmanager
-def logs_only_on_failure() -> Iterator[None]:
-    logs = io.StringIO()
-    try:
-        with contextlib.redirect_stdout(logs):
-            yield
-    except BaseException:
-        print(logs.getvalue(), file=sys.stderr)
-        raise
+from .testbed import Table, Testbed, logs_only_on_failure, set_sysctl
 
 
 def make_subject(name: str, network: Network) -> Subject:

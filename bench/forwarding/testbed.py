@@ -1,9 +1,12 @@
 """A router under test between a traffic source and two providers, each in its own namespace."""
 
+import contextlib
+import io
 import ipaddress
 import socket
 import subprocess
-from collections.abc import Sequence
+import sys
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -35,6 +38,17 @@ class Table:
 
     def all(self) -> list[str]:
         return self.backed + self.unbacked
+
+
+@contextlib.contextmanager
+def logs_only_on_failure() -> Iterator[None]:
+    logs = io.StringIO()
+    try:
+        with contextlib.redirect_stdout(logs):
+            yield
+    except BaseException:
+        print(logs.getvalue(), file=sys.stderr)
+        raise
 
 
 def write_prefixes(host: Host, addresses: Sequence[str]) -> Path:

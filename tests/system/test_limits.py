@@ -113,6 +113,7 @@ def test_running_out_of_descriptors_neither_spins_nor_crashes(network: Network,
 
 def test_idle_control_clients_are_bounded_and_lock_nobody_out(scene: Bystanders) -> None:
     scene.start()
+    wait_for(lambda: len(scene.kestrel.host.run("ss", "-Hlun").splitlines()) == 3, "BFD's sockets")
     before = len(scene.kestrel.descriptors())
     clients = [control_client(scene.kestrel) for _ in range(200)]
     scene.assert_unharmed()

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <system_error>
 #include <utility>
 
 #include "shell/io/log.hpp"
@@ -44,25 +45,34 @@ BfdLink::BfdLink(EventLoop& loop, Router& router, const NetworkView& view)
 void BfdLink::configure() {
   is_configure_due_ = false;
   const std::vector<bfd::Peer> peers = wanted_peers();
-  if (!service_ && !peers.empty()) {
-    service_ = std::make_unique<bfd::Service>(
-        loop_, [this](const bfd::Change& change) { changed(change); });
-  }
-  if (service_) {
-    service_->configure(peers, router_.config().bfd_port);
-    rival_timer_.set(service_->sockets().can_yield() ? Clock::now() + rival_interval : never);
-  }
+  const Refusals refusals = run(peers);
   running_.clear();
   for (const bfd::Peer& peer : peers) {
-    if (!service_->sockets().refusals().contains(peer.name)) running_.insert(peer.name);
+    if (!refusals.contains(peer.name)) running_.insert(peer.name);
   }
   for (const auto& neighbor : router_.neighbors()) {
     if (running_.contains(neighbor->config().name)) {
       service_->follow_session(neighbor->config().name, neighbor->is_established());
     } else {
-      do_without(*neighbor);
+      do_without(*neighbor, refusals);
     }
   }
+}
+
+BfdLink::Refusals BfdLink::run(const std::vector<bfd::Peer>& peers) {
+  if (!service_ && peers.empty()) return {};
+  try {
+    if (!service_) {
+      service_ = std::make_unique<bfd::Service>(loop_, std::bind_front(&BfdLink::changed, this));
+    }
+  } catch (const std::system_error& error) {  // out of descriptors or threads
+    Refusals refusals;
+    for (const bfd::Peer& peer : peers) refusals[peer.name] = error.what();
+    return refusals;
+  }
+  service_->configure(peers, router_.config().bfd_port);
+  rival_timer_.set(service_->sockets().can_yield() ? Clock::now() + rival_interval : never);
+  return service_->sockets().refusals();
 }
 
 // Default BFD begins with the first BGP session, which shows that the neighbor is there.
@@ -82,12 +92,12 @@ std::vector<bfd::Peer> BfdLink::wanted_peers() const {
   return peers;
 }
 
-void BfdLink::do_without(Neighbor& neighbor) {
+void BfdLink::do_without(Neighbor& neighbor, const Refusals& refusals) {
   const NeighborConfig& config = neighbor.config();
   const bool has_tried = config.bfd == BfdUse::on || neighbor.history().last_up;
   if (config.bfd == BfdUse::on && std::string_view{neighbor.bfd_state()} != unavailable) {
-    log_line(fmt::format("neighbor {}: runs without BFD: {}", config.name,
-                         service_->sockets().refusals().at(config.name)));
+    log_line(
+        fmt::format("neighbor {}: runs without BFD: {}", config.name, refusals.at(config.name)));
   }
   neighbor.set_bfd_state(has_tried && config.bfd != BfdUse::off ? unavailable : "down");
   neighbor.set_heartbeat(Heartbeat::absent, Clock::now());

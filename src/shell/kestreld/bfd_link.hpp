@@ -18,9 +18,12 @@ class BfdLink : private NeighborObserver {
   void configure();
 
  private:
+  using Refusals = std::map<std::string, std::string>;  // why not, by neighbor
+
   [[nodiscard]] std::vector<bfd::Peer> wanted_peers() const;
   [[nodiscard]] bfd::Peer peer_for(const NeighborConfig& neighbor) const;
-  void do_without(Neighbor& neighbor);
+  Refusals run(const std::vector<bfd::Peer>& peers);
+  static void do_without(Neighbor& neighbor, const Refusals& refusals);
   void look_for_rival();
   void changed(const bfd::Change& change);
   void neighbor_up(const Neighbor& neighbor) override;
