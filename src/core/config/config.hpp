@@ -48,12 +48,14 @@ struct NeighborConfig {
   std::string name;
   SessionConfig session;
   bool is_hold_time_default = false;  // no key sets it
+  bool enabled = true;
   bool passive = false;
   BfdUse bfd = BfdUse::by_default;
   std::uint16_t bfd_port = 0;  // the neighbor's, if not the standard one
   std::optional<Milliseconds> bfd_interval;
   std::uint8_t bfd_multiplier = 3;
   std::optional<std::uint32_t> max_prefixes;
+  bool stays_down_over_limit = false;
   bool reflector_client = false;
   bool default_route = false;  // send this customer a default route
   PerFamily<bool> may_send_default_route{true, true};
@@ -111,6 +113,7 @@ struct Config {
   std::optional<Endpoint> metrics_listen;
   BmpConfig bmp;
   PrefixListSizes prefix_list_sizes;
+  std::vector<std::string> warnings;  // of what is valid, but likely a mistake
 };
 
 }  // namespace kestrel

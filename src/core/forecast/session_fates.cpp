@@ -39,6 +39,10 @@ SessionFate fate_of(const Config& running, const Config& candidate, const Neighb
     fate.reason = changed_keys(running, candidate, old, next.session);
   }
   if (old.address != next.session.address || old.asn != next.session.asn) fate.successor = nullptr;
+  if (!next.enabled) {
+    if (!neighbor.session().is_enabled()) return {next.name, kept, {}, &neighbor};
+    return {next.name, closed, "enabled = false", &neighbor};
+  }
   if (fate.successor != nullptr && neighbor.received() > prefix_limit(next)) {
     return {next.name, closed,
             fmt::format("its {} prefixes exceed max_prefixes", neighbor.received()), &neighbor};
@@ -53,6 +57,7 @@ std::vector<SessionFate> session_fates(const Router& router, const Config& candi
   std::vector<SessionFate> fates;
   for (std::size_t i = 0; i < predecessors.size(); ++i) {
     const NeighborConfig& next = candidate.neighbors[i];
+    if (predecessors[i] == nullptr && !next.enabled) continue;
     fates.push_back(predecessors[i] != nullptr
                         ? fate_of(router.config(), candidate, *predecessors[i], next)
                         : SessionFate{.name = next.name, .kind = added, .successor = &next});

@@ -10,16 +10,39 @@ Neighbor::Neighbor(RouterParts& parts, Slot slot, NeighborConfig config, std::ui
       slot_{slot},
       config_{std::move(config)},
       session_{
-          parts.settings.self(), config_.session, config_.passive, parts.host, *this, seed, now} {}
+          parts.settings.self(), config_.session, config_.passive, parts.host, *this, seed, now} {
+  disable_if_told_to(now);
+}
 
 void Neighbor::reconfigure(NeighborConfig config, Instant now) {
-  session_.reconfigure(parts_.settings.self(), config.session, config.passive, now);
-  if (config.max_prefixes != config_.max_prefixes) session_.end_back_off(now);
-  config_ = std::move(config);
+  const NeighborConfig before = std::exchange(config_, std::move(config));
+  const bool has_new_limit = config_.max_prefixes != before.max_prefixes ||
+                             config_.stays_down_over_limit != before.stays_down_over_limit;
+  if (!before.enabled || (is_down_over_limit_ && has_new_limit)) enable(now);
+  disable_if_told_to(now);
+  session_.reconfigure(parts_.settings.self(), config_.session, config_.passive, now);
+  if (has_new_limit) session_.end_back_off(now);
   if (!is_established()) return;
   update_profiles();
   if (const auto within_limit = flush_input(); !within_limit)
     session_.reset(within_limit.error(), now);
+  disable_if_told_to(now);
+}
+
+void Neighbor::enable(Instant now) {
+  is_down_over_limit_ = false;
+  session_.enable(now);
+}
+
+void Neighbor::disable(const Notification& reason, Instant now) {
+  is_down_over_limit_ = false;
+  session_.disable(reason, now);
+}
+
+void Neighbor::disable_if_told_to(Instant now) {
+  if (!session_.is_enabled() || (config_.enabled && !is_down_over_limit_)) return;
+  session_.disable({ErrorCode::administrative_shutdown}, now);
+  if (is_down_over_limit_) log("disabled for passing max_prefixes, until `enable` or a new limit");
 }
 
 void Neighbor::update_profiles() {
@@ -50,10 +73,12 @@ void Neighbor::set_draining(bool draining) {
 
 void Neighbor::receive(ConnectionId id, Bytes bytes, Instant now) {
   session_.received(id, bytes, now);
-  if (!is_established()) return;
-  parts_.rib.table.sources[slot_].last_heard = now;
-  if (const auto flushed = flush_input(); !flushed) session_.reset(flushed.error(), now);
-  parts_.rib.exporter.end_event();
+  if (is_established()) {
+    parts_.rib.table.sources[slot_].last_heard = now;
+    if (const auto flushed = flush_input(); !flushed) session_.reset(flushed.error(), now);
+    parts_.rib.exporter.end_event();
+  }
+  disable_if_told_to(now);
 }
 
 void Neighbor::set_heartbeat(Heartbeat heartbeat, Instant now) {
@@ -159,6 +184,7 @@ std::expected<void, Notification> Neighbor::flush_input() {
   }
   const std::uint32_t limit = prefix_limit(config_);
   if (received() <= limit) return {};
+  is_down_over_limit_ = config_.stays_down_over_limit;
   return std::unexpected(
       Notification{ErrorCode::prefix_limit_reached, fmt::format("more than {} prefixes", limit)});
 }

@@ -68,6 +68,9 @@ class Neighbor : private SessionListener {
   void reconfigure(NeighborConfig config, Instant now);
   // Takes up a change in the router's settings.
   void update_profiles();
+  // At an operator's word. A neighbor that the configuration disables must not be enabled.
+  void enable(Instant now);
+  void disable(const Notification& reason, Instant now);
   // RFC 8326, in both directions. It ends with the session.
   void set_draining(bool draining);
   void receive(ConnectionId id, Bytes bytes, Instant now);
@@ -112,6 +115,7 @@ class Neighbor : private SessionListener {
   }
 
   std::expected<void, Notification> flush_input();
+  void disable_if_told_to(Instant now);
   [[nodiscard]] ExportProfile export_profile(const Connection& connection) const;
   void look_at_link(Connection& connection, Instant now);
   void log_malformed(const Update& update, Bytes body);
@@ -125,6 +129,7 @@ class Neighbor : private SessionListener {
   Instant noted_keepalive_;
   NeighborHistory history_;
   bool draining_ = false;
+  bool is_down_over_limit_ = false;
   PerFamily<bool> still_sending_;
   const char* bfd_state_ = "down";
   RateLimit complaints_{10, Seconds{10}};

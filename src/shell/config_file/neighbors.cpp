@@ -22,6 +22,7 @@ constexpr auto neighbor_keys = std::to_array<std::string_view>({
     "interface",
     "asn",
     "relationship",
+    "enabled",
     "passive",
     "hold_time",
     "families",
@@ -33,6 +34,7 @@ constexpr auto neighbor_keys = std::to_array<std::string_view>({
     "bfd_interval_ms",
     "bfd_multiplier",
     "max_prefixes",
+    "max_prefixes_action",
     "reflector_client",
     "default_route",
     "accept_default_route",
@@ -99,6 +101,27 @@ std::string read_text(const Value& value, std::size_t longest) {
   return std::string{text};
 }
 
+// It has a key of its own, and may also follow a link-local address.
+std::string read_interface(const Section& neighbor) {
+  constexpr std::size_t longest = IF_NAMESIZE - 1;
+  std::string interface;
+  if (const auto value = neighbor.find("interface")) interface = read_text(*value, longest);
+  for (const std::string_view key : {"address", "local_address"}) {
+    const auto value = neighbor.find(key);
+    const auto zone = value ? value->zone() : std::nullopt;
+    if (!zone) continue;
+    if (zone->empty() || zone->size() > longest) {
+      value->fail(fmt::format("an interface's name is 1 to {} bytes long", longest));
+    }
+    if (!interface.empty() && interface != *zone) {
+      value->fail(fmt::format("one session cannot have two interfaces, {} and {}",
+                              excerpt(interface), excerpt(*zone)));
+    }
+    interface = *zone;
+  }
+  return interface;
+}
+
 void read_addresses(const Section& neighbor, SessionConfig& session) {
   const Value address = neighbor.require("address");
   session.address = address.address();
@@ -112,10 +135,9 @@ void read_addresses(const Section& neighbor, SessionConfig& session) {
       value->fail("must be of the same family as the neighbor's address");
     }
   }
-  if (const auto value = neighbor.find("interface")) {
-    session.interface = read_text(*value, IF_NAMESIZE - 1);
-  } else if (session.address.family() == Family::ipv6 && session.address.is_link_local()) {
-    address.fail("a link-local address needs \"interface\"");
+  session.interface = read_interface(neighbor);
+  if (session.interface.empty() && session.address.is_link_local()) {
+    address.fail("a link-local address needs \"interface\", or the form fe80::2%eth0");
   }
 }
 
@@ -153,6 +175,7 @@ std::string read_name(const Value& value) {
 NeighborConfig read_neighbor(const Section& section, Asn own_asn, const SessionConfig& defaults) {
   NeighborConfig neighbor{.session = read_session(section, own_asn, defaults)};
   if (const auto value = section.find("name")) neighbor.name = read_name(*value);
+  neighbor.enabled = section.flag("enabled", true);
   neighbor.passive = section.flag("passive");
   if (section.find("bfd")) neighbor.bfd = section.flag("bfd") ? BfdUse::on : BfdUse::off;
   if (const auto value = section.find("bfd_port")) neighbor.bfd_port = value->port();
@@ -164,6 +187,10 @@ NeighborConfig read_neighbor(const Section& section, Asn own_asn, const SessionC
   }
   if (const auto value = section.find("max_prefixes")) {
     neighbor.max_prefixes = value->number<std::uint32_t>(1);
+  }
+  if (const auto value = section.find("max_prefixes_action")) {
+    neighbor.stays_down_over_limit =
+        value->one_of(std::to_array<std::string_view>({"restart", "disable"})) == 1;
   }
   const bool internal = neighbor.session.relationship == Relationship::internal;
   const bool customer = neighbor.session.relationship == Relationship::customer;
@@ -204,9 +231,16 @@ void name_and_tell_apart(std::vector<NeighborConfig>& neighbors,
     std::string& name = neighbors[i].name;
     const SessionConfig& session = neighbors[i].session;
     if (name.empty()) {
-      name = by_address[session.address].size() == 1
-                 ? to_string(session.address)
-                 : to_string(Endpoint{session.address, session.port});
+      const std::vector<std::size_t>& namesakes = by_address[session.address];
+      const auto shares_port = [&](std::size_t other) {
+        return other != i && neighbors[other].session.port == session.port;
+      };
+      name = to_string(session.address);
+      if (!session.interface.empty() && std::ranges::any_of(namesakes, shares_port)) {
+        name += "%" + session.interface;
+      } else if (namesakes.size() > 1) {
+        name = to_string(Endpoint{session.address, session.port});
+      }
     }
     if (const auto [entry, is_new] = by_name.emplace(name, i); !is_new) {
       sources[i].fail(

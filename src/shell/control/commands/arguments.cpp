@@ -15,7 +15,8 @@ Neighbor& neighbor_in(const Router& router, std::string_view word) {
   std::vector<std::string_view> names;
   for (const auto& neighbor : router.neighbors()) {
     const SessionConfig& session = neighbor->config().session;
-    if (address == session.address || endpoint == Endpoint{session.address, session.port}) {
+    if (address == session.address || endpoint == Endpoint{session.address, session.port} ||
+        word == to_string(session.address) + "%" + session.interface) {
       names.push_back(neighbor->config().name);
     }
   }

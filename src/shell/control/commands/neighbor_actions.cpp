@@ -21,6 +21,13 @@ std::string report(const Neighbor& neighbor, std::string_view result, bool json)
               : fmt::format("{}: {}\n", to_text(name), result);
 }
 
+std::string disable(Neighbor& neighbor, const Notification& reason, Instant now, bool json) {
+  neighbor.disable(reason, now);
+  const bool has_hint = !json && neighbor.config().enabled;
+  return report(neighbor, "disabled", json) +
+         (has_hint ? "A restart enables it again, unless the file says enabled = false.\n" : "");
+}
+
 Notification farewell(ErrorCode code, Request& request, std::string_view otherwise = {}) {
   return Notification::with_message(code, request.take_option("--message").value_or(otherwise));
 }
@@ -78,8 +85,7 @@ class Drain {
   }
 
   Resume close(std::string& out, Instant now) {
-    neighbor_->session().disable(farewell_, now);
-    out += report(*neighbor_, "disabled", json_);
+    out += disable(*neighbor_, farewell_, now, json_);
     return finished;
   }
 
@@ -100,16 +106,18 @@ class Drain {
 
 Answer enable_neighbor(Router& router, Request& request) {
   Neighbor& neighbor = only_neighbor_in(router, request);
+  if (!neighbor.config().enabled) {
+    throw CommandError{"the file says enabled = false; change that, and reload"};
+  }
   neighbor.set_draining(false);
-  neighbor.session().enable(router.time());
+  neighbor.enable(router.time());
   return answer_with(report(neighbor, "enabled", request.json));
 }
 
 Answer disable_neighbor(Router& router, Request& request) {
   const Notification reason = farewell(ErrorCode::administrative_shutdown, request);
   Neighbor& neighbor = only_neighbor_in(router, request);
-  neighbor.session().disable(reason, router.time());
-  return answer_with(report(neighbor, "disabled", request.json));
+  return answer_with(disable(neighbor, reason, router.time(), request.json));
 }
 
 Answer reset_neighbor(Router& router, Request& request) {
