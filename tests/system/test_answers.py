@@ -74,6 +74,12 @@ def test_received_and_advertised_are_what_crossed_the_wire(network: Network) -> 
             assert route["next_hop"] == speaker.session.routes[route["prefix"]].next_hop
 
 
+def test_status_tells_of_last_resorts_and_route_groups(network: Network) -> None:
+    kestrel, *_ = border(network)
+    assert kestrel.summary()["last_resort_withdrawals"] == 0
+    assert kestrel.query("show", "neighbor", "shop")[0]["route_groups"] is False
+
+
 def explained(kestrel: Kestrel, subject: str, kind: str) -> dict[tuple[str, str], str]:
     return {(line["prefix"], line["name"]): line["reason"]
             for line in kestrel.query("explain", subject) if line["kind"] == kind}
