@@ -71,7 +71,8 @@ def test_the_demo_heals(tmp_path: Path) -> None:
     report = run(demo_with(tmp_path, events), "--hold", 6, "--html", tmp_path / "report.html")
     cut = report["events"][1]
     assert cut["event"] == "cut-member 64500"
-    assert cut["detection_s"] > 3, "the cut must be silent"
+    assert 0.1 < cut["detection_s"] <= cut["clean_s"], "the cut must be silent"
+    assert report["events"][2]["at_s"] > cut["at_s"] + 5, "the check waits for the hold timers"
     assert [check["routes"] for check in report["checks"]] == [132, 94, 132]
     assert "cut-member 64500" in (tmp_path / "report.html").read_text()
 
@@ -114,6 +115,30 @@ def test_a_mesh_that_is_half_bird_under_churn(tmp_path: Path) -> None:
 def test_bfd_notices_a_cut_that_the_hold_timer_would_not(tmp_path: Path) -> None:
     scenario = demo_with(tmp_path, "3 cut-member 64500")
     assert run(scenario, "--bfd", "--hold", 600, "--bird", 0.25)["promises"]["2"] == "held"
+
+
+def test_routes_can_be_checked_while_the_cut_sessions_are_only_suspect(tmp_path: Path) -> None:
+    scenario = generated(tmp_path, "--routers 12 --members 6 --prefixes 300 --cut carrier --brief")
+    report = run(scenario, "--hold", 600)
+    before, during, after = (check["routes"] for check in report["checks"])
+    assert before == after > during and report["events"][1]["detection_s"] > 0.1
+    assert report["events"][2]["updates"] > 0
+
+
+def test_a_link_that_is_suspected_without_an_event_fails_the_run(tmp_path: Path) -> None:
+    ask = f"{BIN}/kestrelctl --socket {tmp_path}/work/shop.sock --json"
+    daemon = daemon_after(tmp_path, f"""case $2 in */shop.conf) (
+        until {ask} show neighbors | grep -c '"bfd":"up"' | grep -q 2; do sleep 0.1; done
+        /usr/sbin/nft 'table ip t {{ chain c {{
+            type filter hook input priority 0; ip daddr 127.1.0.11 drop; }}; }}'
+        while {ask} show summary | grep -q '"suspicions":0'; do sleep 0.1; done
+        /usr/sbin/nft delete table ip t) &
+    esac""")
+    report = run(demo_with(tmp_path, "0 withdraw 64500 0 1\n5 check"), "--kestreld", daemon,
+                 "--hold", 60, passes=False)
+    assert [finding["kind"] for finding in report["findings"]] == ["link suspected without cause"]
+    assert sum(event["false_suspicions"] for event in report["events"]) == (
+        report["false_suspicions"]) > 0
 
 
 def test_a_slow_and_long_link_takes_its_time(tmp_path: Path) -> None:
@@ -329,6 +354,7 @@ def test_three_hosts_and_their_merged_record(tmp_path: Path) -> None:
         del record["plain"], record["equal_shares"], record["last_resort_withdrawals"]
         for episode in record["episodes"]:
             del episode["harm"], episode["last_resort_withdrawals"], episode["false_suspicions"]
+            del episode["cpu_until_clean"]
         path.write_text(json.dumps(record))
     older = json.loads(lab("merge", tmp_path / "records", "--json").stdout)
     assert older["passed"] and older["events"][1]["harm_router_s"] is None

@@ -23,7 +23,13 @@ struct Offer {
   RouterIndex from = 0;
   RouterIndex to = 0;
 
-  auto operator<=>(const Offer&) const = default;
+  // One word in the same order, which is all that the queue holds.
+  [[nodiscard]] std::uint64_t key() const {
+    static_assert(max_routers <= 0xffff);
+    return std::uint64_t{std::to_underlying(standing)} << 62U | std::uint64_t{length} << 33U |
+           std::uint64_t{internal} << 32U | from << 16U | to;
+  }
+  static RouterIndex receiver_of(std::uint64_t key) { return key & 0xffffU; }
 };
 
 // The standing of a route at a neighbor that is our `relationship`.
@@ -38,7 +44,8 @@ class Solver {
       : conditions_{conditions},
         scenario_{conditions.scenario()},
         usable_{usable},
-        solution_{solution} {}
+        solution_{solution},
+        best_(scenario_.routers.size(), {.standing = Standing::provider, .length = 1U << 28U}) {}
 
   void solve() {
     solution_.next_hop.assign(scenario_.routers.size(), Oracle::no_route);
@@ -47,31 +54,48 @@ class Solver {
         if (!conditions_.is_present(router)) continue;
         if (source.is_fed && router != scenario_.members[source.member].routers.front()) continue;
         solution_.next_hop[router] = router;
-        if (source.exported) pass_on({.from = router, .to = router});
+        best_[router] = {.from = router, .to = router};
+        if (source.exported) pass_on(router);
       }
     }
     while (!offers_.empty()) {
-      const Offer offer = offers_.top();
+      const RouterIndex router = Offer::receiver_of(offers_.top());
       offers_.pop();
-      if (solution_.next_hop[offer.to] != Oracle::no_route) continue;
-      solution_.next_hop[offer.to] = offer.from;
-      pass_on(offer);
+      if (solution_.next_hop[router] != Oracle::no_route) continue;
+      solution_.next_hop[router] = best_[router].from;
+      pass_on(router);
     }
   }
 
+  // Call after solve().
+  [[nodiscard]] std::size_t count_advertisements() const {
+    std::size_t count = 0;
+    for (const RouterIndex router : senders_) {
+      count += std::ranges::count_if(scenario_.routers[router].links, [&](const Link& link) {
+        return usable_[link.session] && may_send(best_[router], link);
+      });
+    }
+    return count;
+  }
+
  private:
-  void pass_on(const Offer& best) {
-    for (const Link& link : scenario_.routers[best.to].links) {
-      if (!usable_[link.session] || !may_send(best, link)) continue;
-      ++solution_.advertisements;
+  void pass_on(RouterIndex router) {
+    senders_.push_back(router);
+    const Offer best = best_[router];
+    const unsigned length_outside =
+        best.length + 1 + scenario_.routers[router].prepends(solution_.marks());
+    for (const Link& link : scenario_.routers[router].links) {
       if (solution_.next_hop[link.neighbor] != Oracle::no_route) continue;
-      if (link.relationship == Relationship::internal) {
-        offers_.push({best.standing, best.length, true, best.to, link.neighbor});
-      } else if (!scenario_.routers[link.neighbor].rejects(solution_.marks())) {
-        const unsigned length =
-            best.length + 1 + scenario_.routers[best.to].prepends(solution_.marks());
-        offers_.push({standing_at(link.relationship), length, false, best.to, link.neighbor});
+      const bool internal = link.relationship == Relationship::internal;
+      const Offer offer{internal ? best.standing : standing_at(link.relationship),
+                        internal ? best.length : length_outside, internal, router, link.neighbor};
+      if (offer.key() > best_[link.neighbor].key() || !usable_[link.session] ||
+          !may_send(best, link) ||
+          (!internal && scenario_.routers[link.neighbor].rejects(solution_.marks()))) {
+        continue;
       }
+      best_[link.neighbor] = offer;
+      offers_.push(offer.key());
     }
   }
 
@@ -95,7 +119,9 @@ class Solver {
   const Scenario& scenario_;
   const std::vector<bool>& usable_;
   Oracle::Solution& solution_;
-  std::priority_queue<Offer, std::vector<Offer>, std::greater<>> offers_;
+  std::vector<Offer> best_;  // by router, so far
+  std::vector<RouterIndex> senders_;
+  std::priority_queue<std::uint64_t, std::vector<std::uint64_t>, std::greater<>> offers_;
 };
 
 }  // namespace
@@ -103,13 +129,12 @@ class Solver {
 Oracle::Oracle(const Conditions& conditions) : conditions_{conditions} {
   const Scenario& scenario = conditions.scenario();
   classify();
-  std::vector<bool> usable(scenario.sessions.size());
-  for (SessionIndex session = 0; session < usable.size(); ++session) {
-    usable[session] = conditions.is_usable(session);
+  for (SessionIndex session = 0; session < scenario.sessions.size(); ++session) {
+    usable_.push_back(conditions.is_usable(session));
   }
   parallel_for(classes_.size(), [&](std::size_t origins) {
     if (origins == without_origin || classes_[origins].prefixes > 0) {
-      Solver{conditions_, usable, classes_[origins]}.solve();
+      Solver{conditions_, usable_, classes_[origins]}.solve();
     }
   });
   route_counts_.resize(scenario.routers.size());
@@ -145,6 +170,19 @@ void Oracle::classify() {
   for (const OriginClass origins : class_of_) ++classes_[origins].prefixes;
 }
 
+std::size_t Oracle::advertisements(OriginClass origins) const {
+  Solution solution{.sources = classes_[origins].sources};
+  Solver solver{conditions_, usable_, solution};
+  solver.solve();
+  return solver.count_advertisements();
+}
+
+unsigned Oracle::copies(OriginClass origins, RouterIndex router) const {
+  const auto& routers = conditions_.scenario().routers;
+  const Router& next = routers[next_hop(origins, router)];
+  return next.asn == routers[router].asn ? 0 : 1 + next.prepends(classes_[origins].marks());
+}
+
 std::optional<RouterId> Oracle::neighbor_id(OriginClass origins, RouterIndex router) const {
   const RouterIndex next = next_hop(origins, router);
   if (next == no_route) return std::nullopt;
@@ -156,10 +194,7 @@ std::vector<Asn> Oracle::path(OriginClass origins, RouterIndex router) const {
   std::vector<Asn> path;
   for (RouterIndex next = next_hop(origins, router); next != router && next != no_route;
        next = next_hop(origins, router)) {
-    if (routers[next].asn != routers[router].asn) {
-      path.insert(path.end(), 1 + routers[next].prepends(classes_[origins].marks()),
-                  routers[next].asn);
-    }
+    path.insert(path.end(), copies(origins, router), routers[next].asn);
     router = next;
   }
   return path;

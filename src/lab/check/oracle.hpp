@@ -29,14 +29,14 @@ class Oracle {
   }
   // The same as a router reports it: 0 for its own route, and nothing if it has none.
   [[nodiscard]] std::optional<RouterId> neighbor_id(OriginClass origins, RouterIndex router) const;
+  // How often the next hop's ASN stands in front of that router's path. There must be a route.
+  [[nodiscard]] unsigned copies(OriginClass origins, RouterIndex router) const;
   // Without the tail.
   [[nodiscard]] std::vector<Asn> path(OriginClass origins, RouterIndex router) const;
   [[nodiscard]] std::size_t route_count(RouterIndex router) const { return route_counts_[router]; }
   // How many sessions carry the route, each direction counted apart. Withdrawing it takes at
   // least that many UPDATEs.
-  [[nodiscard]] std::size_t advertisements(OriginClass origins) const {
-    return classes_[origins].advertisements;
-  }
+  [[nodiscard]] std::size_t advertisements(OriginClass origins) const;
 
   struct Source {
     MemberIndex member = 0;
@@ -50,7 +50,6 @@ class Oracle {
     std::vector<Source> sources;
     std::size_t prefixes = 0;
     std::vector<RouterIndex> next_hop;
-    std::size_t advertisements = 0;
 
     // A prefix with any has one source.
     [[nodiscard]] Marks marks() const { return sources.empty() ? 0 : sources.front().marks; }
@@ -60,6 +59,7 @@ class Oracle {
   void classify();
 
   Conditions conditions_;
+  std::vector<bool> usable_;
   std::vector<OriginClass> class_of_;
   std::vector<Solution> classes_;
   std::vector<std::size_t> route_counts_;

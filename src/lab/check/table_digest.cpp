@@ -4,19 +4,65 @@
 #include <xxhash.h>
 
 #include <random>
+#include <ranges>
 
 #include "lab/check/nlri.hpp"
+#include "lab/support/parallel.hpp"
 
 namespace kestrel::lab {
+namespace {
 
-TableDigests::TableDigests(const Oracle& oracle) : oracle_{oracle}, seed_{std::random_device{}()} {
+std::uint64_t mix(std::uint64_t hash, std::uint64_t more) {
+  const std::array words{hash, more};
+  return XXH3_64bits(words.data(), sizeof(words));
+}
+
+// Odd, so that multiplying by it loses nothing.
+std::uint64_t factor(RouterId neighbor, std::uint64_t path_hash) {
+  return mix(path_hash, std::to_underlying(neighbor)) | 1U;
+}
+
+}  // namespace
+
+TableDigests::TableDigests(const Oracle& oracle) : seed_{std::random_device{}()} {
   const Scenario& scenario = oracle.conditions().scenario();
-  const auto& prefixes = scenario.prefixes;
-  for (PrefixIndex index = 0; index < prefixes.size(); ++index) {
-    const Prefix& prefix = prefixes[index];
-    prefix_sums_[oracle.class_of(index)] +=
-        hash(prefix.family(), prefix.length(), significant_bytes(prefix)) *
-        hash(feeder_id, scenario.tails[scenario.tail_of[index]]);
+  std::vector<std::uint64_t> prefix_sums;  // by class
+  for (PrefixIndex index = 0; index < scenario.prefixes.size(); ++index) {
+    const Prefix& prefix = scenario.prefixes[index];
+    const OriginClass origins = oracle.class_of(index);
+    if (origins >= prefix_sums.size()) prefix_sums.resize(origins + 1);
+    prefix_sums[origins] += hash(prefix.family(), prefix.length(), significant_bytes(prefix)) *
+                            factor(feeder_id, hash(scenario.tails[scenario.tail_of[index]]));
+  }
+  std::vector<std::vector<std::uint64_t>> parts(usable_cores());
+  parallel_for(parts.size(), [&](std::size_t part) {
+    parts[part].resize(scenario.routers.size());
+    for (OriginClass origins = part; origins < prefix_sums.size(); origins += parts.size()) {
+      if (prefix_sums[origins] != 0) add_class(oracle, origins, prefix_sums[origins], parts[part]);
+    }
+  });
+  expected_.resize(scenario.routers.size());
+  for (const auto& part : parts)
+    std::ranges::transform(expected_, part, expected_.begin(), std::plus{});
+}
+
+// A router's path is its next hop's with a little in front, so each takes one step.
+void TableDigests::add_class(const Oracle& oracle, OriginClass origins, std::uint64_t prefix_sum,
+                             std::vector<std::uint64_t>& digests) const {
+  const auto& routers = oracle.conditions().scenario().routers;
+  std::vector<std::optional<std::uint64_t>> paths(routers.size());
+  const auto path_of = [&](const auto& self, RouterIndex router) -> std::uint64_t {
+    if (const auto known = paths[router]) return *known;
+    const RouterIndex next = oracle.next_hop(origins, router);
+    std::uint64_t path = next == router ? seed_ : self(self, next);
+    for (unsigned copy = oracle.copies(origins, router); copy > 0; --copy)
+      path = mix(path, std::to_underlying(routers[next].asn));
+    return paths[router].emplace(path);
+  };
+  for (RouterIndex router = 0; router < routers.size(); ++router) {
+    if (const auto neighbor = oracle.neighbor_id(origins, router)) {
+      digests[router] += prefix_sum * factor(*neighbor, path_of(path_of, router));
+    }
   }
 }
 
@@ -26,32 +72,20 @@ std::uint64_t TableDigests::of(const RouteGroup& routes) const {
     sum += hash(routes.family, length, address);
   });
   const auto inside = without_tail(routes.path);
-  return sum * hash(feeder_id, routes.path.subspan(inside.size())) * hash(routes.neighbor, inside);
-}
-
-std::uint64_t TableDigests::expected(RouterIndex router) const {
-  std::uint64_t digest = 0;
-  for (const auto& [origins, sum] : prefix_sums_) {
-    if (const auto neighbor = oracle_.neighbor_id(origins, router)) {
-      digest += sum * hash(*neighbor, oracle_.path(origins, router));
-    }
-  }
-  return digest;
+  return sum * factor(feeder_id, hash(routes.path.subspan(inside.size()))) *
+         factor(routes.neighbor, hash(inside));
 }
 
 // xxHash folds its seed into short inputs, so the length and family are mixed in afterwards.
 std::uint64_t TableDigests::hash(Family family, unsigned length, Bytes address) const {
-  const std::array<std::uint64_t, 2> words{
-      XXH3_64bits_withSeed(address.data(), address.size(), seed_),
-      length << 1U | std::to_underlying(family)};
-  return XXH3_64bits(words.data(), sizeof(words));
+  return mix(XXH3_64bits_withSeed(address.data(), address.size(), seed_),
+             length << 1U | std::to_underlying(family));
 }
 
-// Odd, so that multiplying by it loses nothing.
-std::uint64_t TableDigests::hash(RouterId neighbor, std::span<const Asn> path) const {
-  const std::array<std::uint64_t, 2> words{
-      XXH3_64bits_withSeed(path.data(), path.size_bytes(), seed_), std::to_underlying(neighbor)};
-  return XXH3_64bits(words.data(), sizeof(words)) | 1U;
+std::uint64_t TableDigests::hash(std::span<const Asn> path) const {
+  std::uint64_t value = seed_;
+  for (const Asn asn : std::views::reverse(path)) value = mix(value, std::to_underlying(asn));
+  return value;
 }
 
 }  // namespace kestrel::lab

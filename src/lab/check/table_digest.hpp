@@ -16,15 +16,16 @@ class TableDigests {
 
   // What the group adds to its table's digest.
   [[nodiscard]] std::uint64_t of(const RouteGroup& routes) const;
-  [[nodiscard]] std::uint64_t expected(RouterIndex router) const;
+  [[nodiscard]] std::uint64_t expected(RouterIndex router) const { return expected_[router]; }
 
  private:
   [[nodiscard]] std::uint64_t hash(Family family, unsigned length, Bytes address) const;
-  [[nodiscard]] std::uint64_t hash(RouterId neighbor, std::span<const Asn> path) const;
+  [[nodiscard]] std::uint64_t hash(std::span<const Asn> path) const;
+  void add_class(const Oracle& oracle, OriginClass origins, std::uint64_t prefix_sum,
+                 std::vector<std::uint64_t>& digests) const;
 
-  const Oracle& oracle_;
   std::uint64_t seed_;
-  std::map<OriginClass, std::uint64_t> prefix_sums_;
+  std::vector<std::uint64_t> expected_;  // by router
 };
 
 }  // namespace kestrel::lab

@@ -28,6 +28,7 @@ Json episodes(const Record& record) {
          {"updates_floor", episode.fewest_updates > 0 ? Json(episode.fewest_updates) : Json()},
          {"prefixes_sent", episode.prefixes_sent},
          {"cpu_s", seconds(episode.cpu_seconds)},
+         {"cpu_until_clean_s", seconds(episode.cpu_until_clean)},
          {"harm_router_s", harm.routers > 0 ? seconds(harm.router_seconds) : Json()},
          {"longest_gap_s", harm.routers > 0 ? seconds(harm.longest_gap) : Json()},
          {"harm_routers", harm.routers},

@@ -19,6 +19,7 @@ void combine(Episode& whole, const Episode& part) {
   whole.updates += part.updates;
   whole.prefixes_sent += part.prefixes_sent;
   whole.cpu_seconds += part.cpu_seconds;
+  whole.cpu_until_clean += part.cpu_until_clean;
   whole.harm += part.harm;
   whole.last_resort_withdrawals += part.last_resort_withdrawals;
   whole.false_suspicions += part.false_suspicions;

@@ -13,8 +13,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Findings::Entry, count, examples)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Findings, entries)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Harm, routers, router_seconds, longest_gap)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Episode, step, label, started, checked, finishes, detection,
-                                   updates, prefixes_sent, fewest_updates, cpu_seconds, harm,
-                                   last_resort_withdrawals, false_suspicions)
+                                   updates, prefixes_sent, fewest_updates, cpu_seconds,
+                                   cpu_until_clean, harm, last_resort_withdrawals, false_suspicions)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Check, step, routers_expected, routers, routes, convergence,
                                    duration, probes, delivered, longest_outage)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Sample, at, updates, changes, memory)
@@ -35,6 +35,7 @@ nlohmann::json with_later_fields(nlohmann::json record) {
   record.emplace("equal_shares", false);
   record.emplace("last_resort_withdrawals", 0);
   for (auto& episode : record.at("episodes")) {
+    episode.emplace("cpu_until_clean", episode.at("cpu_seconds"));
     episode.emplace("harm", Harm{});
     episode.emplace("last_resort_withdrawals", 0);
     episode.emplace("false_suspicions", 0);

@@ -33,6 +33,7 @@ struct Episode {
   std::uint64_t prefixes_sent = 0;
   std::uint64_t fewest_updates = 0;  // for the withdrawal of one prefix, the floor; else 0
   double cpu_seconds = 0;
+  double cpu_until_clean = 0;
   Harm harm;
   std::uint64_t last_resort_withdrawals = 0;
   std::uint64_t false_suspicions = 0;

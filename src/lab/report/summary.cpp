@@ -55,7 +55,7 @@ std::array<Verdict, 5> verdicts(const Record& record) {
 
 Table episode_table(const Record& record) {
   Table table{{"event", "at, s", "clean, s", "detection", "repair", "harm", "longest gap",
-               "routers", "updates", "CPU, s", ""}};
+               "routers", "updates", "CPU, s", "until clean", ""}};
   for (const Episode& episode : record.episodes) {
     std::string remark = episode.checked ? "" : "until the next fault";
     if (episode.fewest_updates > 0 && !record.usage.contains("bird")) {
@@ -76,7 +76,8 @@ Table episode_table(const Record& record) {
                      format_seconds(repair_of(episode)), if_measured(episode.harm.router_seconds),
                      if_measured(episode.harm.longest_gap), format_count(episode.finishes.size()),
                      has_kestrels(record) ? format_count(episode.updates) : "-",
-                     fmt::format("{:.1f}", episode.cpu_seconds), remark});
+                     fmt::format("{:.1f}", episode.cpu_seconds),
+                     fmt::format("{:.2f}", episode.cpu_until_clean), remark});
   }
   return table;
 }

@@ -121,9 +121,10 @@ class Bird : public Make {
     }
     return line + " };\n";
   }
-  [[nodiscard]] std::string originations_file(PerFamily<std::string> lines) const override {
-    return fmt::format("protocol static own4 {{ ipv4;\n{}}}\nprotocol static own6 {{ ipv6;\n{}}}\n",
-                       lines.ipv4, lines.ipv6);
+  [[nodiscard]] std::pair<std::string, std::string> around_originations(
+      Family family) const override {
+    return {fmt::format("protocol static own{0} {{ ipv{0};\n", family == Family::ipv4 ? 4 : 6),
+            "}\n"};
   }
 
   [[nodiscard]] std::vector<std::string> command(RouterIndex router) const override {

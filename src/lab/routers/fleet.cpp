@@ -22,8 +22,6 @@ bool is_in_share(std::size_t position, double share) {
 
 // In a crowd, equal shares of the processors starve the hubs, which have ten times the work and
 // which every route crosses. So shares go by sessions, as the size of real routers does.
-constexpr std::size_t crowd = 200;
-
 int niceness_for(std::size_t sessions) {
   constexpr double hub_sessions = 40;
   constexpr double share_per_step = 1.25;
@@ -67,15 +65,9 @@ Fleet::Fleet(const Setup& setup, const Conditions& conditions, const FleetChoice
              setup.file(router, ".sock").string());
     }
     const MemberIndex member = setup.scenario.routers[router].member;
-    write_file(setup.file(router, ".conf"),
-               make(router).config(router, originations_name(member, make(router))));
-    auto& lines = origination_lines_[{member, makes_[router]}];
-    if (!lines.empty()) continue;
-    for (const OriginationIndex index : setup.scenario.members[member].originations) {
-      const Origination& origination = setup.scenario.originations[index];
-      lines.push_back(
-          setup.scenario.is_fed(origination) ? "" : make(router).origination_line(origination));
-    }
+    const auto [file, is_new] =
+        originations_.try_emplace({member, makes_[router]}, setup, make(router), member);
+    write_file(setup.file(router, ".conf"), make(router).config(router, file->second.name()));
   }
 }
 
@@ -98,6 +90,10 @@ double Fleet::cpu_seconds() const {
   double total = cpu_of_killed_;
   for (const auto& process : processes_) total += process ? process->cpu_seconds() : 0;
   return total;
+}
+
+double Fleet::seconds_for_round(double visits) const {
+  return static_cast<double>(routers_.size()) / (visits * cores_);
 }
 
 // Each launch waits for the child to get a processor, so many go on at once.
@@ -137,20 +133,10 @@ void Fleet::kill(RouterIndex router) {
   processes_[router].reset();
 }
 
-void Fleet::write_originations(MemberIndex member) {
-  const Scenario& scenario = setup_.scenario;
-  const auto& originations = scenario.members[member].originations;
+void Fleet::write_originations(const Event& event) {
   for (const Make* make : {kestrel_.get(), other_kestrel_.get(), bird_.get()}) {
-    const auto lines = origination_lines_.find({member, make});
-    if (lines == origination_lines_.end()) continue;
-    PerFamily<std::string> text;
-    for (std::size_t i = 0; i < originations.size(); ++i) {
-      if (conditions_.is_withdrawn(originations[i])) continue;
-      const Prefix& prefix = scenario.prefixes[scenario.originations[originations[i]].prefix];
-      text[prefix.family()] += lines->second[i];
-    }
-    replace_file(setup_.folder / originations_name(member, *make),
-                 make->originations_file(std::move(text)));
+    const auto file = originations_.find({event.member, make});
+    if (file != originations_.end()) file->second.update(event);
   }
 }
 
@@ -176,11 +162,6 @@ void Fleet::require_memory() const {
         "are available",
         routers_.size(), setup_.scenario.prefixes.size(), needed >> 20U, available >> 20U);
   }
-}
-
-std::string Fleet::originations_name(MemberIndex member, const Make& make) const {
-  return fmt::format("as{}.{}", std::to_underlying(setup_.scenario.members[member].asn),
-                     make.name());
 }
 
 }  // namespace kestrel::lab

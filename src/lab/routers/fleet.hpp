@@ -3,11 +3,15 @@
 #include <deque>
 #include <thread>
 
-#include "lab/routers/make.hpp"
+#include "lab/routers/origination_file.hpp"
 #include "lab/routers/process.hpp"
 #include "lab/scenario/conditions.hpp"
+#include "lab/support/parallel.hpp"
 
 namespace kestrel::lab {
+
+// From so many routers on, they compete for the processors.
+inline constexpr std::size_t crowd = 200;
 
 struct FleetChoice {
   HostIndex host = 0;
@@ -41,32 +45,33 @@ class Fleet {
   }
   // Of all daemons so far, killed ones included.
   [[nodiscard]] double cpu_seconds() const;
+  // How long a round over all daemons must last, to visit only so many a second for each core.
+  [[nodiscard]] double seconds_for_round(double visits) const;
 
   // Starts every daemon that is not killed, and leaves it stopped, so that the first cannot take
   // the processors from the launch of the rest.
   void launch_stopped();
   void start(RouterIndex router);
   void kill(RouterIndex router);
-  // Brings the member's file of prefixes up to date with the conditions.
-  void write_originations(MemberIndex member);
+  // Brings the member's files of prefixes up to date with the event.
+  void write_originations(const Event& event);
   // Refuses to go on if a daemon has ended by itself.
   void require_all_alive();
 
  private:
   void require_memory() const;
-  [[nodiscard]] std::string originations_name(MemberIndex member, const Make& make) const;
 
   const Setup& setup_;
   const Conditions& conditions_;
   HostIndex host_;
+  unsigned cores_ = usable_cores();
   bool has_equal_shares_;
   std::unique_ptr<Make> kestrel_;
   std::unique_ptr<Make> other_kestrel_;
   std::unique_ptr<Make> bird_;
   std::vector<RouterIndex> routers_;
   std::vector<const Make*> makes_;
-  // Kept formatted, since churn rewrites a large member's file several times a second.
-  std::map<std::pair<MemberIndex, const Make*>, std::vector<std::string>> origination_lines_;
+  std::map<std::pair<MemberIndex, const Make*>, OriginationFile> originations_;
   std::vector<std::jthread>
       launchers_;  // parked, since a daemon ends with the thread that started it
   std::deque<std::optional<Process>> processes_;

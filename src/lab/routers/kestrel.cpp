@@ -129,9 +129,6 @@ class Kestrel : public Make {
     return fmt::format("{} {}\n", to_string(setup_.scenario.prefixes[origination.prefix]),
                        origination.communities);
   }
-  [[nodiscard]] std::string originations_file(PerFamily<std::string> lines) const override {
-    return std::move(lines.ipv4) + lines.ipv6;
-  }
 
   [[nodiscard]] std::vector<std::string> command(RouterIndex router) const override {
     return {program_, "--config", setup_.file(router, ".conf")};

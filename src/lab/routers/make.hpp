@@ -86,7 +86,11 @@ class Make {
   [[nodiscard]] virtual std::string config(RouterIndex router,
                                            const std::string& originations) const = 0;
   [[nodiscard]] virtual std::string origination_line(const Origination& origination) const = 0;
-  [[nodiscard]] virtual std::string originations_file(PerFamily<std::string> lines) const = 0;
+  // What comes before and after a family's lines.
+  [[nodiscard]] virtual std::pair<std::string, std::string> around_originations(
+      Family /*family*/) const {
+    return {};
+  }
   [[nodiscard]] virtual std::vector<std::string> command(RouterIndex router) const = 0;
 
   // What a started daemon must be told, to track all but the churning prefixes.

@@ -53,11 +53,7 @@ Exchange::Exchange(const Scenario& scenario, const RunOptions& options,
       monitor_{loop_, fleet_},
       meter_{loop_, fleet_, monitor_},
       silenced_(scenario.sessions.size()),
-      usable_(scenario.sessions.size(), true) {
-  for (MemberIndex member = 0; member < scenario.members.size(); ++member) {
-    fleet_.write_originations(member);
-  }
-}
+      usable_(scenario.sessions.size(), true) {}
 
 std::map<RouterIndex, Endpoint> Exchange::start_feeders(HostIndex host) {
   std::map<RouterIndex, Endpoint> endpoints;
@@ -83,11 +79,20 @@ void Exchange::start() {
 
 Effect Exchange::play(const Step& step) {
   Effect effect{.at = unix_now()};
+  bool has_unmade_cuts = false;
   for (const Event& event : step.events) {
     conditions_.apply(event);
-    if (!event.changes_originations()) apply(event, effect);
+    if (event.changes_originations()) {
+      fleet_.write_originations(event);
+    } else if (event.only_silences()) {
+      has_unmade_cuts = true;  // those of one step are made at once
+    } else {
+      apply(event, effect);
+    }
   }
+  if (has_unmade_cuts) update_sessions(effect);
   update_originations(step.events);
+  if (step.kind == Step::Kind::fault) monitor_.hush();
   return effect;
 }
 
@@ -150,7 +155,6 @@ void Exchange::update_originations(std::span<const Event> events) {
     if (feeder != feeders_.end()) feeder->second.update();
   }
   for (const MemberIndex member : reloading) {
-    fleet_.write_originations(member);
     for (const RouterIndex router : scenario().members[member].routers) {
       if (fleet_.process(router)) monitor_.reload(router);
     }

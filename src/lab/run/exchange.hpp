@@ -45,6 +45,7 @@ class Exchange {
   [[nodiscard]] const Conditions& conditions() const { return conditions_; }
   [[nodiscard]] const Fleet& fleet() const { return fleet_; }
   [[nodiscard]] Network& network() { return *network_; }
+  [[nodiscard]] EventLoop& loop() { return loop_; }
   [[nodiscard]] Monitor& monitor() { return monitor_; }
   [[nodiscard]] Meter& meter() { return meter_; }
   [[nodiscard]] double cpu_seconds() const { return fleet_.cpu_seconds() - inspection_cpu_; }

@@ -26,8 +26,7 @@ void Meter::sample() {
     private_peaks_[make] = std::max(private_peaks_[make], bytes);
     sample.memory += bytes;
   }
-  const auto daemons = static_cast<double>(fleet_.routers().size());
-  timer_.set(Clock::now() + as_duration(std::max(0.1, daemons * 200e-6)));
+  timer_.set(Clock::now() + as_duration(std::max(0.1, fleet_.seconds_for_round(150))));
 }
 
 void Meter::measure_settled() {

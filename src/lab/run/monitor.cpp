@@ -5,6 +5,11 @@
 #include "lab/support/refusal.hpp"
 
 namespace kestrel::lab {
+namespace {
+
+constexpr double hush_seconds = 1.5;
+
+}  // namespace
 
 Monitor::Monitor(EventLoop& loop, const Fleet& fleet)
     : loop_{loop}, fleet_{fleet}, daemons_(fleet.setup().scenario.routers.size()) {}
@@ -34,7 +39,12 @@ void Monitor::reload(RouterIndex router) {
 
 void Monitor::start_tracking() { tracking_ = true; }
 
+void Monitor::hush() {
+  if (daemons_.size() >= crowd) hushed_until_ = unix_now() + hush_seconds;
+}
+
 void Monitor::hurry() {
+  hushed_until_ = 0;
   hurried_ = unix_now();
   for (Daemon& daemon : daemons_) {
     if (daemon.timer && !daemon.call) daemon.timer->set(Clock::now());
@@ -43,6 +53,13 @@ void Monitor::hurry() {
 
 void Monitor::ask(RouterIndex router) {
   Daemon& daemon = daemons_[router];
+  if (unix_now() < hushed_until_ && daemon.view.asked != 0 && !daemon.incoming.tracked_changes) {
+    // Spread out, so that the questions do not all come at once afterwards.
+    const double turn = static_cast<double>(router) / static_cast<double>(daemons_.size());
+    daemon.timer->set(Clock::now() + as_duration(hushed_until_ - unix_now() +
+                                                 turn * fleet_.seconds_for_round(200)));
+    return;
+  }
   const Make& make = fleet_.make(router);
   auto query = tracking_ && !daemon.is_tracking ? make.tracking_query() : std::nullopt;
   daemon.call_is_status = !query;
@@ -66,20 +83,32 @@ void Monitor::advance(RouterIndex router) {
     end_call(daemon, interval(daemon));
     return;
   }
+  const Status before = daemon.view.status;
   if (daemon.call_is_status) {
     accept_status(daemon);
     if (daemon.owes_reload) reload(router);
   } else {
     daemon.is_tracking = true;
   }
-  end_call(daemon, daemon.view.asked < hurried_ ? Duration{} : interval(daemon));
+  end_call(daemon, daemon.view.asked < hurried_ ? Duration{} : pause_after_status(daemon, before));
+}
+
+// A daemon that seems to have just finished is soon asked again, to confirm it.
+Duration Monitor::pause_after_status(Daemon& daemon, const Status& before) const {
+  const Status& now = daemon.view.status;
+  daemon.is_confirming =
+      !daemon.is_confirming && now.settled && now.last_tracked_change != before.last_tracked_change;
+  return daemon.is_confirming ? std::min<Duration>(Milliseconds{100}, interval(daemon))
+                              : interval(daemon);
 }
 
 // Where a daemon keeps its own times, the pace only decides how soon the lab notices the end.
 // Elsewhere it is the clock's resolution, which must be finer for events than for the cold start.
 Duration Monitor::interval(const Daemon& daemon) const {
   const auto count = static_cast<double>(fleet_.routers().size());
-  if (!daemon.incoming.tracked_changes) return as_duration(std::max(0.2, count * 400e-6));
+  // A question costs the lab and the daemon 0.1 ms each, so this is 2% of the processors.
+  if (!daemon.incoming.tracked_changes)
+    return as_duration(std::max(0.2, fleet_.seconds_for_round(100)));
   return as_duration(tracking_ ? std::max(0.02, count * 100e-6) : std::max(0.1, count * 300e-6));
 }
 

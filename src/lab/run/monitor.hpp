@@ -38,6 +38,9 @@ class Monitor {
   void note_event(UnixTime at) { last_event_ = at; }
   // A paused daemon's keepalives are late through no fault of its own.
   void note_absence(RouterIndex router) { daemons_[router].was_absent = true; }
+  // In a crowd, leaves the processors to a repair: for a while, daemons that keep their own times
+  // are not asked.
+  void hush();
   // Asks every daemon again now.
   void hurry();
 
@@ -53,6 +56,7 @@ class Monitor {
     bool call_is_status = false;
     bool owes_reload = false;
     bool was_absent = false;
+    bool is_confirming = false;
     std::optional<Call> call;
     std::optional<EventLoop::Watch> watch;
     std::optional<EventLoop::Timer> timer;
@@ -62,6 +66,7 @@ class Monitor {
   void advance(RouterIndex router);
   [[nodiscard]] Duration interval(const Daemon& daemon) const;
   static void end_call(Daemon& daemon, Duration pause);
+  [[nodiscard]] Duration pause_after_status(Daemon& daemon, const Status& before) const;
   void accept_status(Daemon& daemon);
 
   EventLoop& loop_;
@@ -70,6 +75,7 @@ class Monitor {
   Totals totals_;
   bool tracking_ = false;
   UnixTime hurried_ = 0;
+  UnixTime hushed_until_ = 0;
   UnixTime last_event_ = 0;
 };
 

@@ -144,8 +144,11 @@ void Player::converge(Verification& verification) {
     return now > gives_up || (now > last_event_ + options_.deadline &&
                               now > verification.last_activity() + options_.deadline / 6);
   };
+  const auto is_time_to_look = [&] { return verification.looks_final() || is_overdue(); };
+  wait(is_time_to_look, gives_up);
+  verification.solve();
   for (double pause = 0.25;; pause = std::min(2 * pause, 5.0)) {
-    wait([&] { return verification.looks_final() || is_overdue(); }, gives_up);
+    wait(is_time_to_look, gives_up);
     const bool is_last = is_overdue();
     if (verification.round() || is_last) return;
     wait_until(unix_now() + pause);
@@ -156,6 +159,8 @@ void Player::converge(Verification& verification) {
 void Player::converge_by_the_clock(Verification& verification, UnixTime begins, UnixTime ends) {
   const double window = ends - begins;
   const UnixTime last_round = ends - window * (1 - settling_share) / 2;
+  wait([&] { return verification.looks_final(); }, begins + window * settling_share / 2);
+  verification.solve();
   wait_until(begins + window * settling_share);
   while (true) {
     wait([&] { return verification.looks_final(); }, last_round);

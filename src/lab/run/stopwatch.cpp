@@ -16,6 +16,14 @@ void Stopwatch::open(std::size_t step, std::string label, bool ignores_churn) {
   ignores_churn_ = ignores_churn;
   totals_before_ = exchange_.monitor().totals();
   cpu_before_ = exchange_.cpu_seconds();
+  cpu_samples_.clear();
+  timer_.set(Clock::now());
+}
+
+void Stopwatch::sample_cpu() {
+  const UnixTime now = unix_now();
+  cpu_samples_[now] = exchange_.cpu_seconds() - cpu_before_;
+  timer_.set(Clock::now() + as_duration(std::max(0.05, exchange_.fleet().seconds_for_round(1000))));
 }
 
 void Stopwatch::open(const Step& step) {
@@ -64,6 +72,11 @@ Episode Stopwatch::close_at_check(const SessionStatuses& sessions) {
   episode.last_resort_withdrawals =
       monitor.totals().last_resort_withdrawals - totals_before_.last_resort_withdrawals;
   episode.cpu_seconds = exchange_.cpu_seconds() - cpu_before_;
+  timer_.set(never);
+  const auto sample = cpu_samples_.lower_bound(episode.started + episode.clean());
+  episode.cpu_until_clean = sample == cpu_samples_.end()
+                                ? episode.cpu_seconds
+                                : std::min(sample->second, episode.cpu_seconds);
   return episode;
 }
 

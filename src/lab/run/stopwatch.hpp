@@ -7,7 +7,8 @@ namespace kestrel::lab {
 // Times one episode after another, from the times that the daemons themselves report.
 class Stopwatch {
  public:
-  explicit Stopwatch(Exchange& exchange) : exchange_{exchange} {}
+  explicit Stopwatch(Exchange& exchange)
+      : exchange_{exchange}, timer_{exchange.loop(), [this] { sample_cpu(); }} {}
 
   // Call before the step is played, and started() after.
   void open(std::size_t step, std::string label, bool ignores_churn);
@@ -21,7 +22,11 @@ class Stopwatch {
   Episode close_early();
 
  private:
+  void sample_cpu();
+
   Exchange& exchange_;
+  EventLoop::Timer timer_;
+  std::map<UnixTime, double> cpu_samples_;  // since the episode was opened
   std::optional<Episode> episode_;
   bool ignores_churn_ = false;
   std::set<SessionIndex> lost_;

@@ -10,8 +10,6 @@ Verification::Verification(Exchange& exchange, UnixTime since, bool awaits_expir
       scenario_{exchange.scenario()},
       since_{since},
       awaits_expiry_{awaits_expiry},
-      oracle_{exchange.solve()},
-      digests_{oracle_},
       rules_{exchange.conditions()},
       routers_{exchange.fleet().present()},
       results_(scenario_.routers.size()) {
@@ -27,12 +25,11 @@ bool Verification::looks_final(RouterIndex router) const {
   const Monitor::View& view = monitor_.view(router);
   // Without a count of routes, only a longer silence suggests the end.
   const double silence = view.status.routes ? 0 : 1;
-  const std::size_t routes = oracle_.route_count(router);
   const bool may_be_suspect = !awaits_expiry_ || !has_seen_right_tables_;
   return view.has_settled && view.asked > std::max(since_, view.active) + silence &&
          view.status.established == usable_sessions_[router] + view.status.suspect &&
          (may_be_suspect || view.status.suspect == 0) &&
-         view.status.routes.value_or(routes) == routes;
+         (!oracle_ || !view.status.routes || view.status.routes == oracle_->route_count(router));
 }
 
 bool Verification::looks_final() const {
@@ -77,6 +74,13 @@ bool Verification::is_right(RouterIndex router) const {
   return result.findings.empty() && result.changes == monitor_.view(router).status.changes;
 }
 
+void Verification::solve() {
+  exchange_.meanwhile([&] {
+    oracle_.emplace(exchange_.conditions());
+    digests_.emplace(*oracle_);
+  });
+}
+
 bool Verification::round() {
   const UnixTime began = unix_now();
   std::vector<RouterIndex> doubtful = routers_;
@@ -99,7 +103,7 @@ bool Verification::round() {
       std::ranges::all_of(routers_, [&](RouterIndex router) { return is_right(router); });
   if (!has_seen_right_tables_ || !session_findings().empty()) return false;
   if (exchange_.network().forwards()) {
-    exchange_.meanwhile([&] { forwarding_ = exchange_.network().check_forwarding(oracle_); });
+    exchange_.meanwhile([&] { forwarding_ = exchange_.network().check_forwarding(*oracle_); });
   }
   return forwarding_.findings.empty();
 }
@@ -109,11 +113,11 @@ void Verification::read_table(RouterIndex router) {
   const Make& make = exchange_.fleet().make(router);
   try {
     std::uint64_t digest = 0;
-    make.read_table(router, [&](const RouteGroup& routes) { digest += digests_.of(routes); });
-    result.routes = oracle_.route_count(router);
-    if (digest == digests_.expected(router)) return;
+    make.read_table(router, [&](const RouteGroup& routes) { digest += digests_->of(routes); });
+    result.routes = oracle_->route_count(router);
+    if (digest == digests_->expected(router)) return;
 
-    TableCheck check{oracle_, rules_, router};
+    TableCheck check{*oracle_, rules_, router};
     make.read_table(router, [&](const RouteGroup& routes) { check.add(routes); });
     result.findings = check.finish();
     result.routes = check.routes_seen();

@@ -20,6 +20,9 @@ class Verification {
   [[nodiscard]] UnixTime last_activity() const;
   [[nodiscard]] UnixTime last_change() const;
 
+  // Works out the right tables. That takes every core, so call it once the routers look final, and
+  // before the first round. They may then look final no longer.
+  void solve();
   // Reads the tables not known to be right, and returns whether all now are.
   bool round();
 
@@ -50,8 +53,8 @@ class Verification {
   bool awaits_expiry_;
   // Tables are read while lost sessions are only suspect, and again if their end changes a route.
   bool has_seen_right_tables_ = false;
-  Oracle oracle_;
-  TableDigests digests_;
+  std::optional<Oracle> oracle_;
+  std::optional<TableDigests> digests_;
   PathRules rules_;
   std::vector<RouterIndex> routers_;
   std::vector<std::size_t> usable_sessions_;  // of each router

@@ -125,6 +125,10 @@ struct Event {
   [[nodiscard]] bool changes_originations() const {
     return verb == Verb::withdraw || verb == Verb::announce;
   }
+  // Or ends a silence.
+  [[nodiscard]] bool only_silences() const {
+    return verb <= Verb::heal && verb != Verb::reset_member;
+  }
   [[nodiscard]] bool is_check() const { return verb == Verb::check || verb == Verb::check_routes; }
   [[nodiscard]] bool concerns_hosts() const { return verb >= Verb::lose_hosts; }
 };
