@@ -3,9 +3,9 @@
 #include <map>
 #include <set>
 
-#include "core/wire/message.hpp"
-#include "core/wire/update_decoder.hpp"
+#include "lab/check/nlri.hpp"
 #include "lab/generate/parts.hpp"
+#include "lab/support/bgp.hpp"
 #include "lab/support/mrt_file.hpp"
 #include "lab/support/refusal.hpp"
 
@@ -26,33 +26,54 @@ struct Route {
   auto operator<=>(const Route&) const = default;
 };
 
-bool can_be_hung(const Update& update) {
-  const auto& path = update.attributes.path;
-  return !update.treat_as_withdraw && update.path_fault == PathFault::none && !path.empty() &&
-         path.size() <= longest_tail && !update.attributes.path_contains(as_trans);
+// Empty if it cannot be hung behind a member.
+std::vector<Asn> read_path(Reader value) {
+  std::vector<Asn> path;
+  while (!value.empty()) {
+    if (value.u8() != bgp::as_sequence) return {};
+    for (unsigned count = value.u8(); count > 0; --count) path.push_back(Asn{value.u32()});
+  }
+  const bool is_reserved =
+      std::ranges::any_of(path, [](Asn asn) { return asn == Asn{} || asn == as_trans; });
+  return is_reserved || path.size() > longest_tail ? std::vector<Asn>{} : path;
+}
+
+Route read_route(Reader attributes) {
+  Route route;
+  while (!attributes.empty()) {
+    const bool is_long = (attributes.u8() & bgp::long_length_flag) != 0;
+    const bgp::Attribute type{attributes.u8()};
+    Reader value{attributes.take(is_long ? attributes.u16() : attributes.u8())};
+    if (type == bgp::Attribute::path) route.path = read_path(value);
+    while (type == bgp::Attribute::communities && !value.empty()) {
+      const std::uint32_t community = value.u32();
+      // Well-known communities, and those of our own policies, would change the routing.
+      if (community >> 16U < prepend_mark && route.communities.size() + 1 < most_fed_communities) {
+        route.communities.push_back(Community{community});
+      }
+    }
+  }
+  return route;
 }
 
 // The IPv4 routes at the end of the recording.
 std::map<Prefix, Route> read_routes(const std::filesystem::path& mrt_file) {
   std::map<Prefix, Route> routes;
-  UpdateDecoder decoder;
+  const auto apply = [&](Bytes prefixes, const Route& route) {
+    for_each_prefix(Family::ipv4, prefixes, [&](unsigned length, Bytes address) {
+      const Prefix prefix{Address{Family::ipv4, address}, length};
+      routes.erase(prefix);
+      if (!route.path.empty()) routes.emplace(prefix, route);
+    });
+  };
   const auto records = gunzip(mrt_file);
   for (Reader file{records}; !file.empty();) {
-    const auto message = frame_message(take_message(file)).value_or(std::nullopt);
-    if (!message || message->type != MessageType::update) continue;
-    const Update* update = decoder.decode(message->body, {}).value_or(nullptr);
-    if (update == nullptr) continue;
-    Route route{update->attributes.path, update->attributes.communities};
-    // Well-known communities, and those of our own policies, would change the routing.
-    std::erase_if(route.communities, [](Community community) {
-      return std::to_underlying(community) >> 16U >= prepend_mark;
-    });
-    route.communities.resize(std::min(route.communities.size(), most_fed_communities - 1));
-    for_each_prefix(update->withdrawn[0], [&](const Prefix& prefix) { routes.erase(prefix); });
-    for_each_prefix(update->announced[0].nlri, [&](const Prefix& prefix) {
-      routes.erase(prefix);
-      if (can_be_hung(*update)) routes.emplace(prefix, route);
-    });
+    Reader message{take_message(file)};
+    message.take(bgp::header_size - 1);
+    if (bgp::Message{message.u8()} != bgp::Message::update) continue;
+    apply(message.take(message.u16()), {});
+    const Route route = read_route(Reader{message.take(message.u16())});
+    apply(message.rest(), route);
   }
   if (routes.empty()) {
     refuse("{} has no IPv4 routes in BGP4MP records with four-byte ASNs", mrt_file.string());

@@ -7,9 +7,8 @@
 #include <map>
 
 #include "core/base/number.hpp"
-#include "core/wire/attribute_types.hpp"
-#include "core/wire/message.hpp"
-#include "core/wire/nlri.hpp"
+#include "lab/check/nlri.hpp"
+#include "lab/support/bgp.hpp"
 #include "lab/support/refusal.hpp"
 #include "lab/support/text.hpp"
 #include "shell/io/system_error.hpp"
@@ -29,10 +28,16 @@ FileDescriptor listen_on_any_port() {
   return listener;
 }
 
-void add_attribute(AttributeType type, const Buffer& value, Buffer& out) {
-  constexpr std::uint8_t transitive_with_long_length = 0x50;
-  constexpr std::uint8_t optional = 0x80;
-  out.u8(transitive_with_long_length | (type >= AttributeType::communities ? optional : 0));
+void add_message(bgp::Message type, Bytes body, Buffer& out) {
+  std::fill_n(out.extend(bgp::marker_size), bgp::marker_size, 0xff);
+  out.u16(bgp::header_size + body.size());
+  out.u8(std::to_underlying(type));
+  out.append(body);
+}
+
+void add_attribute(bgp::Attribute type, const Buffer& value, Buffer& out) {
+  out.u8(bgp::transitive_flag | bgp::long_length_flag |
+         (type >= bgp::Attribute::communities ? bgp::optional_flag : 0));
   out.u8(std::to_underlying(type));
   out.u16(value.size());
   out.append(value.bytes());
@@ -70,20 +75,20 @@ void Feeder::start(FileDescriptor connection) {
   is_announced_.assign(is_announced_.size(), false);
   output_.clear();
   write_open();
-  encode_keepalive(output_);
+  add_message(bgp::Message::keepalive, {}, output_);
   update();
 }
 
 void Feeder::write_open() {
-  const std::size_t start = begin_message(MessageType::open, output_);
-  output_.u8(4);
-  output_.u16(std::to_underlying(as_trans));
-  output_.u16(0);  // the hold time
-  output_.u32(std::to_underlying(feeder_id));
+  Buffer body;
+  body.u8(4);
+  body.u16(std::to_underlying(as_trans));
+  body.u16(0);  // the hold time
+  body.u32(std::to_underlying(feeder_id));
   // One parameter, with the capabilities for IPv4 unicast and for four-byte ASNs.
-  output_.append(std::to_array<std::uint8_t>({14, 2, 12, 1, 4, 0, 1, 0, 1, 65, 4}));
-  output_.u32(std::to_underlying(feeder_asn));
-  finish_message(start, output_);
+  body.append(std::to_array<std::uint8_t>({14, 2, 12, 1, 4, 0, 1, 0, 1, 65, 4}));
+  body.u32(std::to_underlying(feeder_asn));
+  add_message(bgp::Message::open, body.bytes(), output_);
 }
 
 void Feeder::update() {
@@ -108,43 +113,43 @@ void Feeder::update() {
 // Without attributes, it withdraws them.
 void Feeder::write_updates(Originations originations, Bytes attributes) {
   const Scenario& scenario = conditions_.scenario();
-  Buffer all;
-  for (const OriginationIndex index : originations) {
-    encode(scenario.prefixes[scenario.originations[index].prefix], all);
-  }
-  for (Bytes rest = all.bytes(); !rest.empty();) {
-    const Bytes prefixes =
-        leading_prefixes(rest, classic_message_limit - header_size - 4 - attributes.size());
-    rest = rest.subspan(prefixes.size());
-    const std::size_t start = begin_message(MessageType::update, output_);
-    for (const Bytes field : {attributes.empty() ? prefixes : Bytes{}, attributes}) {
-      output_.u16(field.size());
-      output_.append(field);
+  const std::size_t room = bgp::longest_message - bgp::header_size - 4 - attributes.size();
+  while (!originations.empty()) {
+    Buffer prefixes;
+    for (; !originations.empty(); originations = originations.subspan(1)) {
+      const Prefix& prefix = scenario.prefixes[scenario.originations[originations[0]].prefix];
+      if (prefixes.size() + 1 + bytes_for(prefix.length()) > room) break;
+      prefixes.u8(prefix.length());
+      prefixes.append(significant_bytes(prefix));
     }
-    if (!attributes.empty()) output_.append(prefixes);
-    finish_message(start, output_);
+    Buffer body;
+    for (const Bytes field : {attributes.empty() ? prefixes.bytes() : Bytes{}, attributes}) {
+      body.u16(field.size());
+      body.append(field);
+    }
+    if (!attributes.empty()) body.append(prefixes.bytes());
+    add_message(bgp::Message::update, body.bytes(), output_);
   }
 }
 
 Buffer Feeder::attributes_of(const Origination& origination) const {
-  constexpr std::uint8_t as_sequence = 2;
   const Scenario& scenario = conditions_.scenario();
   const auto& tail = scenario.tails[scenario.tail_of[origination.prefix]];
-  std::map<AttributeType, Buffer> values;
-  values[AttributeType::origin].u8(std::to_underlying(Origin::igp));
-  Buffer& path = values[AttributeType::as_path];
-  path.u8(as_sequence);
+  std::map<bgp::Attribute, Buffer> values;
+  values[bgp::Attribute::origin].u8(std::to_underlying(Origin::igp));
+  Buffer& path = values[bgp::Attribute::path];
+  path.u8(bgp::as_sequence);
   path.u8(tail.size());
   for (const Asn asn : tail) path.u32(std::to_underlying(asn));
-  values[AttributeType::next_hop].u32(feeder_address);
+  values[bgp::Attribute::next_hop].u32(feeder_address);
   for (const auto community : split(origination.communities)) {
     const Words parts = split(community, ":");
     for (const auto part : parts) {
       const auto number = parse_number<std::uint32_t>(part).value_or(0);
       if (parts.size() == 2) {
-        values[AttributeType::communities].u16(number);
+        values[bgp::Attribute::communities].u16(number);
       } else {
-        values[AttributeType::large_communities].u32(number);
+        values[bgp::Attribute::large_communities].u32(number);
       }
     }
   }
