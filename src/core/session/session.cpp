@@ -217,6 +217,7 @@ void Session::send_open(Connection& connection, const Link& link, Instant now) {
 void Session::send_keepalive(Connection& connection, Instant now) {
   // Bytes that are still waiting will do as well, and a stuck neighbor's queue must not grow.
   if (connection.has_room()) encode_keepalive(connection.output());
+  connection.unblock();  // the news that there is room may be a long round of reads away
   connection.flush(now);
   last_keepalive_ = now;
   listener_.timers_changed();
@@ -345,8 +346,11 @@ void Session::run_timers(Connection& connection, Instant now) {
       end_collision_wait(connection, now);
     }
   } else if (now >= connection.keepalive_due) {
-    latest_keepalive_ = std::max(latest_keepalive_, now - connection.keepalive_due);
+    const Duration lateness = now - connection.keepalive_due;
+    latest_keepalive_ = std::max(latest_keepalive_, lateness);
     send_keepalive(connection, now);
+    // The next one will probably be as late.
+    connection.keepalive_due = std::max(connection.keepalive_due - lateness, now + Seconds{1});
     connection.release_buffer();
   }
 }

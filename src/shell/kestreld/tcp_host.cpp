@@ -15,6 +15,8 @@ namespace {
 
 // One neighbor's turn. The rest waits in the kernel, and TCP slows the sender.
 constexpr std::size_t bytes_in_a_read = 64 << 10;
+// Timers run between steps. On a crowded host, the work of a whole read can outlast a hold time.
+constexpr std::size_t bytes_in_a_step = 16 << 10;
 constexpr Duration time_to_read_a_notification = Seconds{60};
 
 FileDescriptor start_connecting(const SessionConfig& neighbor) {
@@ -184,7 +186,10 @@ void TcpHost::read(ConnectionId id) {
   if (count < 0 && errno == EAGAIN) return;
   if (count > 0) {
     const Bytes bytes{input_.get(), static_cast<std::size_t>(count)};
-    router_->received(id, bytes, bytes.size() == bytes_in_a_read, Clock::now());
+    for (std::size_t at = 0; at < bytes.size(); at += bytes_in_a_step) {
+      const Bytes step = bytes.subspan(at, std::min(bytes_in_a_step, bytes.size() - at));
+      router_->received(id, step, bytes.size() == bytes_in_a_read, Clock::now());
+    }
     memory_guard_.note_input(*router_, id, bytes.size());
     return;
   }

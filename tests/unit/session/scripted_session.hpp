@@ -61,6 +61,7 @@ class ScriptedSession : private Host, private SessionListener {
   Instant now = Instant{} + std::chrono::hours{1};
   std::deque<Buffer> lines;  // what we sent on each connection
   ConnectionHealth stated;
+  bool is_full = false;  // the socket
   bool is_ready = true;
   std::size_t group_messages = 0;
   Session session;
@@ -72,6 +73,7 @@ class ScriptedSession : private Host, private SessionListener {
   }
   bool adopt(ConnectionId /*id*/, const SessionConfig& /*neighbor*/) override { return true; }
   std::size_t write(ConnectionId id, Bytes bytes) override {
+    if (is_full) return 0;
     lines.at(std::to_underlying(id)).append(bytes);
     return bytes.size();
   }

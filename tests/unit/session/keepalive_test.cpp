@@ -1,0 +1,35 @@
+#include <gtest/gtest.h>
+
+#include "unit/session/scripted_session.hpp"
+
+namespace kestrel {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST(ABusyRouter, TriesAFullSocketAgainForAKeepaliveWithoutBeingTold) {
+  ScriptedSession script;
+  const ConnectionId id = script.call();
+  script.greet(id);
+  const std::size_t greeting = script.sent(id).size();
+  script.is_full = true;
+  script.advance(3s);
+  ASSERT_EQ(script.sent(id).size(), greeting);
+
+  script.is_full = false;
+  script.advance(3s);
+  EXPECT_GT(script.sent(id).size(), greeting);
+}
+
+TEST(ABusyRouter, SendsTheNextKeepaliveSoonerAfterALateOne) {
+  ScriptedSession script;
+  script.greet(script.call());
+  script.now += 6s;
+  EXPECT_EQ(script.session.run_timers(script.now), script.now + 1s);
+  script.now += 1s;
+  script.advance({});
+  EXPECT_GT(script.session.established()->keepalive_due, script.now + 2s);
+}
+
+}  // namespace
+}  // namespace kestrel
