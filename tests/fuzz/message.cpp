@@ -30,14 +30,14 @@ class Conversation {
     if (verb == 0) {
       stage_.send(id, data);
     } else if (verb <= std::to_underlying(MessageType::route_refresh)) {
-      send(id, static_cast<MessageType>(verb), data);
+      stage_.send(id, static_cast<MessageType>(verb), data);
     } else if (verb == 6) {
       stage_.hang_up(id);
       lines_[neighbor] = stage_.call(neighbor);
     } else if (verb == 7) {
       stage_.advance(Milliseconds{100} * std::min<std::size_t>(data.size(), 100));
     } else {
-      send(id, MessageType::update, data);
+      stage_.send(id, MessageType::update, data);
     }
     for (std::size_t each = 0; each < neighbor_count; ++each) check_output(each);
   }
@@ -51,14 +51,6 @@ class Conversation {
 
  private:
   const Table& table() const { return stage_.router.rib().table; }
-
-  void send(ConnectionId id, MessageType type, Bytes body) {
-    Buffer message;
-    const std::size_t start = begin_message(type, message);
-    message.append(body);
-    finish_message(start, message);
-    stage_.send(id, message.bytes());
-  }
 
   void check_output(std::size_t neighbor) {
     const Connection* connection = stage_.router.neighbors()[neighbor]->session().established();

@@ -1,5 +1,6 @@
 #include "sim/exchange.hpp"
 
+#include "sim/world/heartbeats.hpp"
 #include "sim/world/narration.hpp"
 
 namespace kestrel::sim {
@@ -88,7 +89,8 @@ void SimulatedExchange::cut_link(RouterIndex one, RouterIndex other) {
 
 void SimulatedExchange::cut_one_way(RouterIndex from, RouterIndex to) {
   narrate(world_, "cut from r{} to r{}", from, to);
-  network_.cable(from, to).is_cut = true;
+  network_.cut(network_.cable(from, to));
+  update_bfd(from);
   excuse(from, to);
 }
 
@@ -98,6 +100,26 @@ void SimulatedExchange::restore_link(RouterIndex one, RouterIndex other) {
     narrate(world_, "mended from r{} to r{}", cable->from, cable->to);
     excuse(one, other);
     network_.mend(*cable);
+  }
+  update_bfd(one);
+}
+
+void SimulatedExchange::filter_bfd(RouterIndex one, RouterIndex other, bool is_filtered) {
+  narrate(world_, "BFD between r{} and r{} {}", one, other, is_filtered ? "is lost" : "passes");
+  network_.cable(one, other).bfd->is_filtered = is_filtered;
+  update_bfd(one);
+}
+
+void SimulatedExchange::update_bfd(RouterIndex router) {
+  for (const auto& [neighbor, plan] : node(router).blueprint().neighbors) {
+    Cable& cable = network_.cable(router, neighbor);
+    const bool passes = cable.traits.has_bfd && !cable.bfd->is_filtered && !cable.is_cut &&
+                        !cable.back->is_cut && node(router).has_run_for({}) &&
+                        node(neighbor).has_run_for({});
+    set_bfd_passing(world_, cable, passes, [this, &cable] {
+      node(cable.from).poke();
+      node(cable.to).poke();
+    });
   }
 }
 
@@ -121,12 +143,14 @@ void SimulatedExchange::crash(RouterIndex router, bool with_fin) {
   narrate(world_, "r{} {}", router, with_fin ? "is killed" : "loses power");
   for (const auto& [neighbor, plan] : node(router).blueprint().neighbors) excuse(router, neighbor);
   node(router).crash(with_fin);
+  update_bfd(router);
 }
 
 void SimulatedExchange::restart(RouterIndex router) {
   if (node(router).is_alive()) return;
   narrate(world_, "r{} starts", router);
   node(router).start();
+  update_bfd(router);
 }
 
 void SimulatedExchange::pause(RouterIndex router, Duration span) {
@@ -139,8 +163,10 @@ void SimulatedExchange::pause(RouterIndex router, Duration span) {
   }
   paused_until_[router] = world_.now() + span;
   node(router).pause();
+  update_bfd(router);
   world_.after(span, [this, router] {
     if (paused_until_[router] == world_.now()) node(router).resume();
+    update_bfd(router);
   });
 }
 
@@ -152,9 +178,7 @@ void SimulatedExchange::excuse(RouterIndex one, RouterIndex other, Duration span
 }
 
 void SimulatedExchange::patrol() {
-  for (Node& each : nodes_) {
-    if (each.has_run_for(Seconds{1})) each.monitor().check_silence();
-  }
+  for (const Node& each : nodes_) each.patrol();
   for (const auto& [ends, cable] : network_.cables()) {
     if (cable.is_cut || cable.read_rate == 0) excuse(cable.from, cable.to);
   }

@@ -52,6 +52,8 @@ class SimulatedExchange {
   void cut_one_way(RouterIndex from, RouterIndex to);
   void restore_link(RouterIndex one, RouterIndex other);
   void reset_link(RouterIndex one, RouterIndex other);
+  // Only BFD's packets are lost, which is no excuse for anything.
+  void filter_bfd(RouterIndex one, RouterIndex other, bool is_filtered);
   // Zero is a stuck reader; any other rate is no excuse for ending the session.
   void set_read_rate(RouterIndex reader, RouterIndex writer, std::size_t bytes_a_second);
   void kill(RouterIndex router) { crash(router, true); }
@@ -84,6 +86,7 @@ class SimulatedExchange {
  private:
   void crash(RouterIndex router, bool with_fin);
   void excuse(RouterIndex one, RouterIndex other, Duration span = {});
+  void update_bfd(RouterIndex router);
   void patrol();
   void check_sessions(RouterIndex router);
   void check_forwarding(RouterIndex router, const Prefix& prefix);

@@ -15,6 +15,7 @@ struct CampaignOptions {
   std::uint64_t first = 1;
   std::uint64_t seeds = 1;
   bool has_storms = false;
+  bool compares = false;
   bool is_narrated = false;
 };
 
@@ -28,17 +29,30 @@ void report_crash(int signal) {
   std::raise(signal);
 }
 
+Tally run_seed(Seed seed, const CampaignOptions& options) {
+  CampaignSettings settings{.weather = options.has_storms ? Weather::stormy : Weather::ordinary,
+                            .groups = options.compares ? Groups::all : Groups::mixed,
+                            .is_narrated = options.is_narrated,
+                            .records_tables = options.compares};
+  const Outcome outcome = run_campaign(seed, settings);
+  if (!options.compares) return outcome.total;
+  settings.groups = Groups::none;
+  if (const auto difference = first_difference(outcome, run_campaign(seed, settings))) {
+    throw BrokenPromise{"with and without route groups, " + *difference};
+  }
+  return outcome.total;
+}
+
 int run_campaigns(const CampaignOptions& options) {
   for (const int signal : {SIGABRT, SIGSEGV, SIGFPE}) std::signal(signal, report_crash);
-  const Weather weather = options.has_storms ? Weather::stormy : Weather::ordinary;
   std::uint64_t failures = 0;
   Tally total;
   for (std::uint64_t seed = options.first; seed < options.first + options.seeds; ++seed) {
-    replay_hint = fmt::format("  replay: kestrel-sim campaign{} --first {} --narrate\n",
-                              options.has_storms ? " --storms" : "", seed);
+    replay_hint = fmt::format("  replay: kestrel-sim campaign{}{} --first {} --narrate\n",
+                              options.has_storms ? " --storms" : "",
+                              options.compares ? " --compare" : "", seed);
     try {
-      total +=
-          run_campaign(Seed{seed}, {.weather = weather, .is_narrated = options.is_narrated}).total;
+      total += run_seed(Seed{seed}, options);
     } catch (const BrokenPromise& broken) {
       fmt::print("seed {}: {}\n{}", seed, broken.what(), replay_hint);
       std::fflush(stdout);
@@ -47,8 +61,8 @@ int run_campaigns(const CampaignOptions& options) {
   }
   fmt::print("{} routes announced, {} of them by name; {} labels defined; {} places forgotten\n",
              total.announced, total.announced_by_name, total.labels, total.forgotten);
-  fmt::print("{} routes withdrawn, {} of them as a last resort\n", total.withdrawn,
-             total.last_resorts);
+  fmt::print("{} routes withdrawn, {} of them as a last resort; {} suspicions\n", total.withdrawn,
+             total.last_resorts, total.suspicions);
   fmt::print("{} of {} seeds failed\n", failures, options.seeds);
   return failures == 0 ? 0 : 1;
 }
@@ -83,6 +97,7 @@ int main(int argc, char** argv) try {
   campaign->add_option("--first", options.first, "the first seed");
   campaign->add_option("--seeds", options.seeds, "how many seeds");
   campaign->add_flag("--storms", options.has_storms, "give late routers heavy losses");
+  campaign->add_flag("--compare", options.compares, "the tables with route groups and without");
   campaign->add_flag("--narrate", options.is_narrated, "print the faults and the routers' logs");
   StudyOptions study;
   add_study_command(app, study);

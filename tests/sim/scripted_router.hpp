@@ -58,6 +58,13 @@ class ScriptedRouter : private Host {
             .four_byte_as = true,
             .route_refresh = true};
   }
+  [[nodiscard]] Open open_with_groups(std::size_t neighbor,
+                                      std::uint32_t limit = default_max_prefixes) const {
+    Open open = usual_open(neighbor);
+    open.extended_messages = true;
+    open.group_limit = limit;
+    return open;
+  }
   static Buffer greeting(const Open& open) {
     Buffer messages;
     encode(open, messages);
@@ -77,6 +84,16 @@ class ScriptedRouter : private Host {
     // A copy of the exact size, so that the sanitizers see any read past its end.
     router.received(id, std::vector(bytes.begin(), bytes.end()), false, now);
     run();
+  }
+  static void append_message(MessageType type, Bytes body, Buffer& out) {
+    const std::size_t start = begin_message(type, out);
+    out.append(body);
+    finish_message(start, out);
+  }
+  void send(ConnectionId id, MessageType type, Bytes body) {
+    Buffer message;
+    append_message(type, body, message);
+    send(id, message.bytes());
   }
   // The attributes include the next hop.
   void announce(ConnectionId id, const Prefix& prefix, const Attributes& attributes) {

@@ -49,13 +49,16 @@ class Jobs {
     const std::size_t end = std::min(shared, events_in_a_job * watch_stride);
     for (PrefixId id = 0; id < end; id += watch_stride) {
       const bool is_there = trial_.crowd().expectation()[id] != no_route;
-      is_there ? script.withdraw(id, no_route) : script.announce(id);
+      const bool is_its_turn = (id / watch_stride + jobs_done_) % 2 == 0;
+      is_there&& is_its_turn ? script.withdraw(id, no_route) : script.announce(id);
     }
+    ++jobs_done_;
     return script;
   }
 
   Trial& trial_;
   const Workload& workload_;
+  unsigned jobs_done_ = 0;
 };
 
 // New export rules for the feeds and the last receiver, which is no longer checked.

@@ -102,6 +102,7 @@ class Campaign {
   }
 
   void strike() {
+    if (layout_.has_kernels && dice_.one_in(3)) stall_kernel(any_router());
     const unsigned kind = dice_.below(10);
     if (kind < 3) {
       origins_.churn(any_router());
@@ -116,10 +117,22 @@ class Campaign {
     }
   }
 
+  void stall_kernel(RouterIndex router) {
+    const Duration span = dice_.up_to(net_.defaults.hold_time + Seconds{8});
+    narrate(net_.world(), "r{}'s kernel stalls for {} ms", router, span / Milliseconds{1});
+    last_undo_ = std::max(last_undo_, now() + span);
+    net_.node(router).stall_kernel(span);
+  }
+
   void strike_link(RouterIndex one, RouterIndex other) {
-    const unsigned kind = dice_.below(5);
+    const unsigned kind = dice_.below(7);
     if (kind == 0) {
       net_.reset_link(one, other);
+    } else if (kind == 5) {
+      flap(one, other);
+    } else if (kind == 6) {
+      net_.filter_bfd(one, other, true);
+      undo_later_or_leave([=, this] { net_.filter_bfd(one, other, false); });
     } else if (kind <= 2) {
       net_.cut_one_way(one, other);
       if (kind == 1) net_.cut_one_way(other, one);
@@ -131,6 +144,18 @@ class Campaign {
     } else {
       net_.set_read_rate(one, other, kind == 3 ? 0 : dice_.between(4000, 20'000));
       undo_later([=, this] { net_.set_read_rate(one, other, unlimited); });
+    }
+  }
+
+  // Cuts that are mostly long enough for a suspicion, and too short for the hold timer.
+  void flap(RouterIndex one, RouterIndex other) {
+    Instant when = now();
+    for (unsigned cuts = dice_.between(1, 6); cuts > 0; --cuts) {
+      net_.world().at(when, [=, this] { net_.cut_link(one, other); });
+      when += dice_.up_to(Seconds{3});
+      net_.world().at(when, [=, this] { net_.restore_link(one, other); });
+      last_undo_ = std::max(last_undo_, when);
+      when += dice_.up_to(Seconds{4});
     }
   }
 
@@ -195,6 +220,13 @@ class Campaign {
 };
 
 }  // namespace
+
+std::optional<std::string> first_difference(const Outcome& one, const Outcome& other) {
+  const auto [ours, theirs] = std::ranges::mismatch(one.routes, other.routes);
+  if (one.routes == other.routes) return std::nullopt;
+  return fmt::format("{} against {}", ours == one.routes.end() ? "nothing" : *ours,
+                     theirs == other.routes.end() ? "nothing" : *theirs);
+}
 
 Outcome run_campaign(Seed seed, const CampaignSettings& settings) {
   return Campaign{seed, settings}.run();

@@ -20,6 +20,8 @@ struct Outcome {
   std::vector<std::string> routes;  // every router's, each time that the mesh has settled
 };
 
+std::optional<std::string> first_difference(const Outcome& one, const Outcome& other);
+
 // Builds a random exchange, and hits it with random faults and churn. Then it checks convergence
 // three times: with some faults left, with all mended, and with every prefix withdrawn. Throws
 // BrokenPromise.

@@ -74,6 +74,9 @@ class Architect {
     if (is_huge) layout_.prefixes = dice_.between(5000, 40'000);
     if (layout_.has_turnover) layout_.prefixes = dice_.between(1000, 3000);
     if (is_huge || layout_.has_turnover) smallest_buffer_ = 65536;
+    // Neighbors that share an address with the router cannot be gateways.
+    layout_.has_kernels = defaults.routers_at_an_address == 1 && dice_.one_in(4);
+    odds_of_no_bfd_ = dice_.pick(std::array{1, 3, 1000, 1000});
     odds_of_no_groups_ = dice_.pick(std::array{3, 10, 1000});
   }
 
@@ -107,7 +110,14 @@ class Architect {
     const Asn asn{(dice_.one_in(3) ? 400'000 : 100) + number};
     layout_.members.push_back(asn);
     Routers& routers = routers_.emplace_back(dice_.between(1, most_routers));
-    for (RouterIndex& router : routers) router = net_.add_router(asn);
+    for (RouterIndex& router : routers) {
+      router = net_.add_router(asn);
+      if (!layout_.has_kernels || dice_.one_in(3)) continue;
+      // From no delay at all, to three seconds for the table.
+      const Duration for_the_table = Milliseconds{dice_.pick(std::array{0, 30, 300, 3000})};
+      net_.node(router).temper.kernel_time =
+          std::min<Duration>(for_the_table / layout_.prefixes, Milliseconds{1});
+    }
     const std::size_t reflectors = layout_.has_reflectors ? dice_.between(1, 2) : routers.size();
     for (std::size_t one = 0; one < std::min(reflectors, routers.size()); ++one) {
       for (std::size_t other = one + 1; other < routers.size(); ++other) {
@@ -140,6 +150,7 @@ class Architect {
     // However small, it must carry a whole message well within a hold time.
     const std::size_t least = 32 * (1 + (cable.delay + layout_.worst_lag) / Milliseconds{1});
     cable.buffer = std::max(smallest_buffer_, dice_.one_in(2) ? least : 65536);
+    cable.has_bfd = !dice_.one_in(odds_of_no_bfd_);
     cable.is_antique = is_small(router) && is_small(neighbor) && dice_.one_in(4);
     cable.most_places = dice_.one_in(5) ? dice_.below(std::size_t{2} * layout_.prefixes)
                                         : CableTraits{}.most_places;
@@ -167,6 +178,7 @@ class Architect {
   Dice& dice_;
   Groups groups_;
   unsigned odds_of_no_groups_ = 0;
+  unsigned odds_of_no_bfd_ = 0;
   Layout layout_;
   std::vector<Routers> routers_;  // by member
   Duration longest_delay_{};

@@ -26,6 +26,7 @@ struct Layout {
   std::uint32_t group_size = 0;               // prefixes that share their attributes
   std::optional<std::uint32_t> max_prefixes;  // everywhere, and no more prefixes exist
   bool has_turnover = false;  // so many prefixes come and go that their ids are used again
+  bool has_kernels = false;
   bool has_policy = false;
   bool has_reflectors = false;  // then MED could oscillate (RFC 3345)
   Duration worst_lag{};

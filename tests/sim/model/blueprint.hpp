@@ -52,9 +52,13 @@ struct Identity {
   static constexpr std::uint16_t first_port = 1024;
   [[nodiscard]] std::uint16_t port() const { return first_port + index; }
   [[nodiscard]] Address next_hop(Family family) const {
-    return family == Family::ipv4 ? address : address.mapped_to_ipv6();
+    std::array<std::uint8_t, 16> ipv6{0xfd};
+    std::ranges::copy(address.bytes(), &ipv6[12]);
+    return family == Family::ipv4 ? address : Address{family, ipv6};
   }
 };
+
+inline RouterIndex index_of(std::uint16_t port) { return port - Identity::first_port; }
 
 struct NeighborPlan {
   Identity who;

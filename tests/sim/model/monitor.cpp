@@ -9,22 +9,21 @@ namespace {
 constexpr Duration announcement_deadline = Seconds{2};
 constexpr Duration review_interval = Milliseconds{500};
 
-RouterIndex index_of(std::uint16_t port) { return port - Identity::first_port; }
-
 }  // namespace
 
 Tally& Tally::operator+=(const Tally& other) {
   for (const auto counter :
        {&Tally::messages, &Tally::announced, &Tally::withdrawn, &Tally::repeated,
         &Tally::sessions_lost, &Tally::held, &Tally::announced_by_name, &Tally::labels,
-        &Tally::forgotten, &Tally::last_resorts}) {
+        &Tally::forgotten, &Tally::last_resorts, &Tally::suspicions}) {
     this->*counter += other.*counter;
   }
   return *this;
 }
 
-Monitor::Monitor(Witness& witness, const Blueprint& blueprint, Router& router, Tally& tally)
-    : witness_{witness}, blueprint_{blueprint}, router_{router}, tally_{tally} {
+Monitor::Monitor(Witness& witness, const Blueprint& blueprint, Router& router,
+                 const SlowKernel* kernel, Tally& tally)
+    : witness_{witness}, blueprint_{blueprint}, router_{router}, kernel_{kernel}, tally_{tally} {
   router.add_observer(*this);
   router.add_table_observer(*this);
 }
@@ -56,8 +55,20 @@ void Monitor::neighbor_down(const Neighbor& neighbor) {
     fail(fmt::format("lost its healthy session with r{}: {}", index,
                      neighbor.session().last_error()));
   }
+  reconsider_offers(socket);
+  const NeighborPlan& plan = blueprint_.neighbors.at(index);
+  const Instant deadline = std::max(last_heard_[index] + plan.hold_time, now) + time_to_repair;
+  last_loss_due_ = std::max(last_loss_due_, deadline);
+  for (const auto& [other, session] : sessions_) {
+    for (auto& [prefix, told] : session.socket->out.transcript.told) {
+      if (told.from == &plan) told.must_go_by = std::min(told.must_go_by, deadline);
+    }
+  }
+}
+
+void Monitor::reconsider_offers(const Socket& socket) {
   for (const auto& [prefix, attributes] : socket.in().transcript.heard) touched_[prefix] = true;
-  audit_at_ = std::min(audit_at_, now + announcement_deadline);
+  audit_at_ = std::min(audit_at_, witness_.world.now() + announcement_deadline);
 }
 
 void Monitor::route_changed(const RouteChange& change) {
@@ -71,6 +82,7 @@ void Monitor::route_changed(const RouteChange& change) {
     touched_[prefix] = true;
     unreviewed_[prefix] = true;
     changed_at_[prefix] = witness_.world.now();
+    set_deadlines(prefix);
   }
   if (witness_.on_route_change) witness_.on_route_change(blueprint_.self.index);
 }
@@ -94,7 +106,7 @@ std::optional<Route> Monitor::expected(const Prefix& prefix) const {
   for (const auto& [index, session] : sessions_) {
     const auto& heard = session.socket->in().transcript.heard;
     const auto offer = heard.find(prefix);
-    if (offer == heard.end()) continue;
+    if (offer == heard.end() || !is_usable(index)) continue;
     if (auto route = imported(side_of(session), prefix, *offer->second)) {
       routes.push_back(std::move(*route));
     }
@@ -155,10 +167,15 @@ bool Monitor::check_neighbor(const LiveSession& session, const Prefix& prefix,
 
   const auto due = route ? exported(side_of(session), prefix, *route) : std::nullopt;
   const bool is_stale = held != nullptr && due != *held;
+  if (held != nullptr && !is_stale)
+    told = {
+        .attributes = told.attributes, .from = route->from, .is_owed_again = told.is_owed_again};
   if (!is_stale && (!due || (held != nullptr && !told.is_owed_again))) return true;
   if (is_stale) told.stale_since = stale_since;
   // A route that keeps changing must not keep a stale one at the neighbor.
-  const Duration wait = std::max(age, is_stale ? now - stale_since : Duration{});
+  Duration wait = std::max(age, is_stale ? now - stale_since : Duration{});
+  // Routes wait for the kernel, but only for as long as promise 2 allows.
+  if (kernel_ != nullptr && now < told.must_go_by) wait = std::min(wait, kernel_->idle_for());
   // That a replacement is too long for the neighbor shows only when it is encoded.
   const bool may_wait = due || (route && is_bulky(route->attributes));
   if (!may_wait || wait >= announcement_deadline) {
@@ -169,16 +186,17 @@ bool Monitor::check_neighbor(const LiveSession& session, const Prefix& prefix,
   return false;
 }
 
-void Monitor::check_silence() const {
+void Monitor::check_lost_routes() const {
+  const Instant now = witness_.world.now();
+  if (now > last_loss_due_ + Seconds{1}) return;
   for (const auto& [index, session] : sessions_) {
-    Socket& socket = *session.socket;
-    const Instant now = witness_.world.now();
-    // A router that is kept from reading a full buffer cannot tell whether the neighbor is silent.
-    if (socket.cable->back->read_rate != unlimited && socket.is_backed_up())
-      socket.kept_backed_up_at = now;
-    if (now - socket.in().last_arrival > session.plan->hold_time + Seconds{1} &&
-        now - socket.kept_backed_up_at > Seconds{2}) {
-      fail(fmt::format("promise 2: still believes in r{} after a hold time of silence", index));
+    const Stream& stream = session.socket->out;
+    if (stream.is_blocked || now - stream.blocked_at < announcement_deadline) continue;
+    for (const auto& [prefix, told] : stream.transcript.told) {
+      if (told.must_go_by > now) continue;
+      const std::optional<Route> route = expected(prefix);
+      if (route && exported(side_of(session), prefix, *route) == *told.attributes) continue;
+      fail(fmt::format("promise 2: left r{} with the lost route to {}", index, to_string(prefix)));
     }
   }
 }
@@ -187,7 +205,9 @@ void Monitor::check_converged() {
   std::size_t routes = 0;
   for (const auto& [prefix, changed] : changed_at_) {
     check_prefix(prefix, Duration::max());
-    if (expected(prefix)) ++routes;
+    const std::optional<Route> route = expected(prefix);
+    check_kernel(prefix, route);
+    if (route) ++routes;
     if (changed + announcement_deadline > witness_.world.now()) {
       fail(fmt::format("promise 3: still changes its mind about {}", to_string(prefix)));
     }
@@ -205,6 +225,7 @@ void Monitor::check_counters(const LiveSession& session) const {
     fail(fmt::format("has {} {} for r{} instead of {}", counted, what, session.plan->who.index,
                      right));
   };
+  compare("suspicions", session.neighbor->is_suspect() ? 1 : 0, 0);
   compare("messages under way", out.under_way.size(), 0);
   compare("received", session.neighbor->received(), in.heard.size());
   compare("accepted", session.neighbor->accepted(),
@@ -241,6 +262,11 @@ std::vector<Prefix> Monitor::known_prefixes() const {
   prefixes.reserve(changed_at_.size());
   for (const auto& [prefix, changed] : changed_at_) prefixes.push_back(prefix);
   return prefixes;
+}
+
+bool Monitor::is_usable(RouterIndex neighbor) const {
+  const auto found = sessions_.find(neighbor);
+  return found != sessions_.end() && !found->second.neighbor->is_suspect();
 }
 
 Side Monitor::side_of(const LiveSession& session) const {

@@ -3,6 +3,7 @@
 #include "core/router/router.hpp"
 #include "sim/model/reference.hpp"
 #include "sim/world/network.hpp"
+#include "sim/world/slow_kernel.hpp"
 
 namespace kestrel::sim {
 
@@ -17,6 +18,7 @@ struct Tally {
   std::uint64_t labels = 0;  // places defined with one
   std::uint64_t forgotten = 0;
   std::uint64_t last_resorts = 0;
+  std::uint64_t suspicions = 0;
 
   Tally& operator+=(const Tally& other);
 };
@@ -36,7 +38,8 @@ struct Witness {
 // installed route and the counters; the offers come from the bytes that the router has read.
 class Monitor : private NeighborObserver, private TableObserver {
  public:
-  Monitor(Witness& witness, const Blueprint& blueprint, Router& router, Tally& tally);
+  Monitor(Witness& witness, const Blueprint& blueprint, Router& router, const SlowKernel* kernel,
+          Tally& tally);
 
   // Promise 4, on each new message in the socket's stream.
   void after_encoding(Socket& socket);
@@ -44,8 +47,10 @@ class Monitor : private NeighborObserver, private TableObserver {
   void after_reconfiguring() { has_all_changed_ = true; }
   // The router has no work left: its choices are right, and it owes no withdrawal.
   void when_idle();
-  // Promise 2's first half.
-  void check_silence() const;
+  // It has noticed each silent neighbor and each broken link, and forgiven each mended one.
+  void check_links(Instant running_since, Duration worst_lag) const;
+  // Promise 2's second half, however busy the router is.
+  void check_lost_routes() const;
   // Promise 3 for this router, and its counters.
   void check_converged();
   void check_empty() const;
@@ -62,8 +67,11 @@ class Monitor : private NeighborObserver, private TableObserver {
     const NeighborPlan* plan = nullptr;
   };
 
+  static constexpr Duration time_to_repair = Seconds{5};  // promise 2
+
   void neighbor_up(const Neighbor& neighbor) override;
   void neighbor_down(const Neighbor& neighbor) override;
+  void link_judged(const Neighbor& neighbor) override;
   void route_changed(const RouteChange& change) override;
 
   void note_update(const LiveSession& session, Bytes body);
@@ -74,20 +82,32 @@ class Monitor : private NeighborObserver, private TableObserver {
   void note_withdrawal(const LiveSession& session, const Prefix& prefix);
   void note_announcement(const LiveSession& session, const Prefix& prefix,
                          const Transcript::SharedAttributes& attributes);
+  [[nodiscard]] bool is_needless_to_withdraw(const LiveSession& session,
+                                             const Prefix& prefix) const;
+  void check_last_resort(const LiveSession& session, const Prefix& prefix,
+                         const Transcript::Told& told);
+  void set_deadlines(const Prefix& prefix);
+  void check_kernel(const Prefix& prefix, const std::optional<Route>& route) const;
   void check_valley_free(const LiveSession& session, const Attributes& attributes) const;
+  void check_silence(const LiveSession& session) const;
+  void reconsider_offers(const Socket& socket);
   void review_changes();
   bool check_prefix(const Prefix& prefix, Duration age);
   bool check_neighbor(const LiveSession& session, const Prefix& prefix,
                       const std::optional<Route>& route, Duration age);
   void check_counters(const LiveSession& session) const;
   [[nodiscard]] std::optional<Route> expected(const Prefix& prefix) const;
+  [[nodiscard]] bool is_usable(RouterIndex neighbor) const;
   [[nodiscard]] Side side_of(const LiveSession& session) const;
   void fail(const std::string& what) const;
 
   Witness& witness_;
   const Blueprint& blueprint_;
   Router& router_;
+  const SlowKernel* kernel_;  // null if the router has none
   Tally& tally_;
+  std::uint64_t last_resorts_ = 0;
+  std::map<RouterIndex, Instant> last_heard_;
   UpdateDecoder decoder_;
   std::map<RouterIndex, LiveSession> sessions_;
   ByPrefix<Instant> changed_at_;  // of every prefix that the router has met
@@ -96,6 +116,7 @@ class Monitor : private NeighborObserver, private TableObserver {
   Instant review_at_;
   bool has_all_changed_ = true;
   Instant audit_at_ = never;
+  Instant last_loss_due_;
 };
 
 }  // namespace kestrel::sim

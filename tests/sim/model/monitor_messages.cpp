@@ -20,7 +20,8 @@ void Monitor::after_encoding(Socket& socket) {
   Transcript& transcript = stream.transcript;
   const bool is_antique = socket.cable->traits.is_antique;
   std::vector<Place> defined;
-  while (transcript.parsed < stream.encoded()) {
+  // The bytes of a marker may go ahead of their message, as probes.
+  while (transcript.parsed + marker_size < stream.encoded()) {
     const auto message = frame_message(stream.from(transcript.parsed)).value_or(std::nullopt);
     if (!message || (is_antique && message->size() > classic_message_limit)) {
       fail("encoded a message that its neighbor cannot frame");
@@ -125,59 +126,8 @@ void Monitor::note_routes(const LiveSession& session, std::vector<Prefix> prefix
   transcript.under_way.push_back({transcript.parsed, std::move(prefixes), attributes});
 }
 
-void Monitor::note_withdrawal(const LiveSession& session, const Prefix& prefix) {
-  ++tally_.withdrawn;
-  --tally_.held;
-  unreviewed_[prefix] = true;
-  if (session.socket->out.transcript.told.erase(prefix) == 0) {
-    fail(fmt::format("withdrew {} from r{}, which did not have it", to_string(prefix),
-                     session.plan->who.index));
-  }
-}
-
-void Monitor::note_announcement(const LiveSession& session, const Prefix& prefix,
-                                const Transcript::SharedAttributes& attributes) {
-  ++tally_.announced;
-  const std::optional<Route> route = installed(prefix);
-  const bool is_dead =
-      route && route->from != nullptr && !sessions_.contains(route->from->who.index);
-  if (!route || is_dead || exported(side_of(session), prefix, *route) != *attributes) {
-    fail(fmt::format("promise 4: announced {} {} to r{}, having installed {}", to_string(prefix),
-                     describe(attributes.get()), session.plan->who.index, describe(route)));
-    return;
-  }
-  Transcript::Told& told = session.socket->out.transcript.told[prefix];
-  if (told.attributes && !told.is_owed_again && *told.attributes == *attributes) {
-    ++tally_.repeated;
-    const Instant since = witness_.repeats_forbidden_since;
-    if (since != never && changed_at_[prefix] < since) {
-      fail(fmt::format("repeated {} to r{}", to_string(prefix), session.plan->who.index));
-    }
-  }
-  if (!told.attributes) ++tally_.held;
-  told = {attributes};
-}
-
-// From the contracts between the members alone: once a route has gone to a peer or a customer, it
-// only goes to customers.
-void Monitor::check_valley_free(const LiveSession& session, const Attributes& attributes) const {
-  Asn receiver = session.plan->who.asn;
-  bool must_have_climbed = false;
-  for (const Asn sender : attributes.path) {
-    if (sender == receiver) continue;
-    const auto contract = witness_.relationships.find({sender, receiver});
-    if (contract == witness_.relationships.end() ||
-        (must_have_climbed && contract->second != Relationship::provider)) {
-      fail(fmt::format("promise 4: leaked {} to r{}", describe(&attributes),
-                       session.plan->who.index));
-      return;
-    }
-    must_have_climbed = contract->second != Relationship::customer;
-    receiver = sender;
-  }
-}
-
 void Monitor::before_reading(Socket& socket, std::size_t count) {
+  last_heard_[socket.cable->to] = witness_.world.now();
   Transcript& transcript = socket.in().transcript;
   for (auto& pending = transcript.under_way;
        !pending.empty() && pending.front().end <= socket.in().read + count; pending.pop_front()) {

@@ -9,6 +9,7 @@ void Network::lay_cable(RouterIndex one, RouterIndex other, CableTraits traits) 
   Cable& back = cables_[{other, one}] = {.from = other, .to = one, .traits = traits};
   there.back = &back;
   back.back = &there;
+  there.bfd = back.bfd = std::make_shared<Bfd>();
 }
 
 Socket& Network::dial(RouterIndex from, RouterIndex to) {
@@ -48,7 +49,8 @@ std::size_t Network::write(Socket& socket, std::size_t wanted) {
   const std::size_t room = 2 * socket.cable->traits.buffer - (stream.written - stream.read);
   const std::size_t taken = std::min(wanted, room);
   stream.written += taken;
-  stream.is_blocked = stream.written < stream.encoded();
+  if (stream.is_blocked || taken < wanted) stream.blocked_at = world_.now();
+  stream.is_blocked = stream.written < stream.transcript.parsed;
   if (stream.is_blocked && taken < room) report_room(socket, {});
   if (taken > 0) transmit(socket);
   return taken;
@@ -59,6 +61,13 @@ void Network::transmit(Socket& sender) {
                [this, &sender, position = sender.out.written, with_fin = sender.state == closed] {
                  deliver(sender, position, with_fin);
                });
+}
+
+void Network::retransmit(Socket& sender) {
+  world_.after(world_.timing.up_to(Milliseconds{400}), [this, &sender] {
+    transmit(sender);
+    report_room(sender, {});
+  });
 }
 
 void Network::deliver(Socket& sender, std::size_t position, bool with_fin) {
@@ -86,13 +95,18 @@ void Network::fill_window(Socket& sender) {
   Stream& stream = sender.out;
   const std::size_t edge = std::min(stream.travelled, stream.read + sender.cable->traits.buffer);
   if (edge > std::exchange(stream.arrived, edge)) stream.last_arrival = world_.now();
+  if (sender.cable->back->is_cut) return;
+  world_.after(sender.cable->traits.delay, [&stream, edge, read = stream.read] {
+    stream.acknowledged = edge;
+    stream.known_read = read;
+  });
 }
 
 void Network::note_read(Socket& socket, std::size_t count) {
   Socket& sender = *socket.peer;
   Stream& stream = sender.out;
   stream.read += count;
-  if (stream.read == stream.encoded()) {
+  if (stream.read == stream.encoded() && stream.read == stream.transcript.parsed) {
     stream.bytes.clear();
     stream.discarded = stream.read;
   }
@@ -133,18 +147,22 @@ void Network::send_reset(Socket& victim) {
   });
 }
 
+void Network::cut(Cable& cable) {
+  cable.is_cut = true;
+  cable.cut_at = std::min(cable.cut_at, world_.now());
+}
+
 // Both ends retransmit, including those that have closed meanwhile.
 void Network::mend(Cable& cable) {
   cable.is_cut = false;
+  cable.cut_at = never;
+  cable.mended_at = world_.now();
   for (const RouterIndex end : {cable.from, cable.to}) {
     for (Socket* socket : machines_[end].sockets) {
       if (socket->cable != &cable && socket->cable != cable.back) continue;
       for (Socket* sender : {socket, socket->peer}) {
         if (sender->state < connected || sender->state == vanished) continue;
-        world_.after(world_.timing.up_to(Milliseconds{400}), [this, sender] {
-          transmit(*sender);
-          report_room(*sender, {});
-        });
+        retransmit(*sender);
       }
     }
   }
@@ -161,7 +179,21 @@ void Network::reset(const Cable& cable) {
 void Network::cut_power(RouterIndex router) {
   Machine& machine = machines_[router];
   machine.has_power = false;
-  for (Socket* socket : std::exchange(machine.sockets, {})) socket->state = vanished;
+  for (Socket* socket : std::exchange(machine.sockets, {})) {
+    socket->state = vanished;
+    socket->unpowered_since = world_.now();
+    machine.vanished.push_back(socket);
+  }
+}
+
+// What was sent to its old sockets is sent again, and refused.
+void Network::restore_power(RouterIndex router) {
+  machines_[router].has_power = true;
+  for (Socket* socket : std::exchange(machines_[router].vanished, {})) {
+    socket->unpowered_since = never;
+    const Stream& in = socket->in();
+    if (socket->peer->state == open && in.acknowledged < in.written) retransmit(*socket->peer);
+  }
 }
 
 }  // namespace kestrel::sim

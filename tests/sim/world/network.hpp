@@ -5,6 +5,7 @@
 #include <limits>
 #include <map>
 
+#include "core/base/heartbeat.hpp"
 #include "core/session/host.hpp"
 #include "sim/model/blueprint.hpp"
 #include "sim/model/transcript.hpp"
@@ -19,10 +20,24 @@ inline constexpr std::size_t unlimited = std::numeric_limits<std::size_t>::max()
 struct CableTraits {
   Duration delay = std::chrono::microseconds{100};
   std::size_t buffer = 65536;  // at each end
+  bool has_bfd = true;
   // The two ends see each other's OPEN without four-byte ASes and extended messages.
   bool is_antique = false;
   // They see no higher limit on the places of route groups.
   std::uint32_t most_places = std::numeric_limits<std::uint32_t>::max();
+};
+
+struct Bfd {
+  bool is_filtered = false;
+  bool passes = false;
+  unsigned epoch = 0;  // counts the changes to that
+  Heartbeat heartbeat = Heartbeat::absent;
+  Instant heard_from = never;  // its latest spell of being heard with packets passing
+  Instant heard_until = never;
+
+  [[nodiscard]] bool was_heard_at(Instant when) const {
+    return heard_from < when && when <= heard_until;
+  }
 };
 
 // One direction of the path between two routers.
@@ -31,9 +46,12 @@ struct Cable {
   RouterIndex to = 0;
   CableTraits traits;
   bool is_cut = false;
+  Instant cut_at = never;
+  Instant mended_at;
   std::size_t read_rate = unlimited;  // bytes a second
   Instant excused_until;              // until when a fault may end the session
   Cable* back = nullptr;
+  std::shared_ptr<Bfd> bfd;  // of both directions
 };
 
 // One direction of a connection. The counters are positions, each at most the one before it.
@@ -44,7 +62,10 @@ struct Stream {
   std::size_t arrived = 0;
   std::size_t read = 0;
   std::size_t discarded = 0;
+  std::size_t acknowledged = 0;  // `arrived`, as the writer's TCP has heard it
+  std::size_t known_read = 0;    // and `read`
   Instant last_arrival;
+  Instant blocked_at;  // the last write that found it so, or left it so
   bool is_blocked = false;
   bool has_ended = false;  // the FIN has travelled
   Transcript transcript;
@@ -68,12 +89,17 @@ struct Socket {
   bool ended_without_excuse = false;
   bool missed_the_close = false;  // a cut kept the other end's FIN from arriving
   Instant answered_at;            // a handshake does not outlive the process that began it
+  Instant unpowered_since = never;
   Instant next_read;
   Instant kept_backed_up_at;  // the last time that a limit on reading left it so
   Stream out;
 
   [[nodiscard]] Stream& in() const { return peer->out; }
   [[nodiscard]] bool is_backed_up() const { return in().arrived - in().read >= 16 << 10; }
+  // Since when nothing that it sends can be acknowledged.
+  [[nodiscard]] Instant broken_since() const {
+    return std::min({cable->cut_at, cable->back->cut_at, peer->unpowered_since});
+  }
   [[nodiscard]] bool is_gone() const { return state >= State::closed; }
 };
 
@@ -81,6 +107,7 @@ struct Machine {
   bool has_power = true;
   Instant listening_since = never;
   std::vector<Socket*> sockets;
+  std::vector<Socket*> vanished;  // with its power
   std::function<void()> wake;
 };
 
@@ -100,14 +127,17 @@ class Network {
   void note_read(Socket& socket, std::size_t count);
   void close(Socket& socket);
 
+  void cut(Cable& cable);
   void mend(Cable& cable);
   // As a middlebox would.
   void reset(const Cable& cable);
   void cut_power(RouterIndex router);
+  void restore_power(RouterIndex router);
 
  private:
   void answer(Socket& caller);
   void transmit(Socket& sender);
+  void retransmit(Socket& sender);
   void deliver(Socket& sender, std::size_t position, bool with_fin);
   void fill_window(Socket& sender);
   void send_reset(Socket& victim);

@@ -13,6 +13,8 @@ constexpr unsigned slow_reads_a_second = 20;
 constexpr unsigned most_turns_without_rest = 2000;
 // Most checks wait for an idle router. With their 2 s, this makes up promise 2's 5 s.
 constexpr Duration longest_work = Seconds{3};
+// A kernel takes only a few batches a turn. The monitor's patrol then stands in for those checks.
+constexpr Duration longest_work_with_a_kernel = Seconds{30};
 
 }  // namespace
 
@@ -34,12 +36,16 @@ void Node::start() {
   loaded_ = edited_;
   narrate_filters();
   is_edited_ = false;
-  machine_.has_power = true;
+  witness_.network.restore_power(loaded_.self.index);
   machine_.listening_since = world_.now();
   Host& host = *this;
   router_ =
       std::make_unique<Router>(make_config(loaded_), host, world_.timing.bits(), world_.now());
-  monitor_ = std::make_unique<Monitor>(witness_, loaded_, *router_, tally_);
+  if (temper.kernel_time) {
+    kernel_ = std::make_unique<SlowKernel>(world_, loaded_.self);
+    kernel_table_ = &router_->use_kernel_table(kernel_->view, {});
+  }
+  monitor_ = std::make_unique<Monitor>(witness_, loaded_, *router_, kernel_.get(), tally_);
   resume();
 }
 
@@ -47,6 +53,7 @@ void Node::crash(bool with_fin) {
   pause();
   router_.reset();
   monitor_.reset();
+  kernel_.reset();
   tally_.held = 0;
   machine_.listening_since = never;
   if (!with_fin) witness_.network.cut_power(edited_.self.index);
@@ -57,6 +64,10 @@ void Node::resume() {
   if (!is_alive()) return;
   running_since_ = std::min(running_since_, world_.now());
   wake(world_.now());
+}
+
+void Node::stall_kernel(Duration span) {
+  if (kernel_) kernel_->stall(span);
 }
 
 void Node::operate(RouterIndex neighbor, const std::function<void(Neighbor&)>& action) {
@@ -70,6 +81,7 @@ void Node::operate(RouterIndex neighbor, const std::function<void(Neighbor&)>& a
 // A turn that is already on its way is not hastened by more input.
 void Node::wake(Instant due) {
   if (due == never || turn_at_ <= due + shortest_turn + temper.lag) return;
+  worst_lag_ = std::max(worst_lag_, temper.lag);
   turn_at_ = due + shortest_turn + world_.timing.up_to(temper.lag);
   world_.at(turn_at_, [this] {
     if (turn_at_ != world_.now()) return;
@@ -88,13 +100,19 @@ void Node::take_turn() {
   bool had_input = false;
   for (Socket* socket : sockets) had_input = serve(*socket) || had_input;
 
+  report_heartbeats();
+  if (kernel_) {
+    had_input = had_input || kernel_->next_outcome() <= now;
+    kernel_->finish_batches(*kernel_table_);
+  }
   Instant due = router_->run(now);
+  if (kernel_) kernel_->take_batches(*kernel_table_, temper.kernel_time.value_or(Duration{}));
   turns_without_rest_ = had_input || due > now ? 0 : turns_without_rest_ + 1;
   if (turns_without_rest_ > most_turns_without_rest) {
     world_.fail(fmt::format("r{} spins", loaded_.self.index));
   }
   busy_since_ = due > now ? never : std::min(busy_since_, now);
-  if (busy_since_ < now - longest_work) {
+  if (busy_since_ < now - (kernel_ ? longest_work_with_a_kernel : longest_work)) {
     world_.fail(fmt::format("promise 2: r{} does not catch up", loaded_.self.index));
   }
   if (due > now) monitor_->when_idle();
@@ -103,7 +121,20 @@ void Node::take_turn() {
       due = std::min(due, std::max(now, socket->next_read));
     }
   }
-  wake(due);
+  wake(kernel_ ? std::min(due, kernel_->next_outcome()) : due);
+}
+
+void Node::report_heartbeats() {
+  for (const auto& neighbor : router_->neighbors()) {
+    const Connection* connection = neighbor->session().established();
+    if (connection == nullptr) continue;
+    neighbor->set_heartbeat(own_socket(connection->id).cable->bfd->heartbeat, world_.now());
+  }
+}
+
+void Node::patrol() const {
+  if (has_run_for(Seconds{1})) monitor_->check_links(running_since_, worst_lag_);
+  if (has_run_for(Seconds{4})) monitor_->check_lost_routes();
 }
 
 // The monitor points at the neighbors' plans, so they are replaced in place.
@@ -169,7 +200,8 @@ Link Node::link_of(const Socket& socket) const {
   const Identity& remote = edited_.neighbors.at(socket.cable->to).who;
   return {.local = {loaded_.self.address, loaded_.self.port()},
           .remote = {remote.address, remote.port()},
-          .ipv4 = loaded_.self.address};
+          .ipv4 = loaded_.self.address,
+          .ipv6 = loaded_.self.next_hop(Family::ipv6)};
 }
 
 Socket& Node::own_socket(ConnectionId id) {
@@ -179,7 +211,7 @@ Socket& Node::own_socket(ConnectionId id) {
 }
 
 ConnectionId Node::dial(const SessionConfig& neighbor) {
-  return witness_.network.dial(loaded_.self.index, neighbor.port - Identity::first_port).id;
+  return witness_.network.dial(loaded_.self.index, index_of(neighbor.port)).id;
 }
 
 // What the socket does not take is offered again, so only the tail of `bytes` may be new.
@@ -188,9 +220,9 @@ std::size_t Node::write(ConnectionId id, Bytes bytes) {
   const Bytes fresh = bytes.subspan(socket.out.encoded() - socket.out.written);
   socket.out.bytes.insert(socket.out.bytes.end(), fresh.begin(), fresh.end());
   monitor_->after_encoding(socket);
-  const bool is_short = temper.splits_bytes && world_.timing.one_in(4);
-  return witness_.network.write(socket,
-                                is_short ? world_.timing.below(bytes.size()) : bytes.size());
+  const bool is_short = temper.splits_bytes && bytes.size() > 1 && world_.timing.one_in(4);
+  return witness_.network.write(
+      socket, is_short ? world_.timing.between(1, bytes.size() - 1) : bytes.size());
 }
 
 void Node::close(ConnectionId id) { witness_.network.close(own_socket(id)); }
@@ -199,10 +231,14 @@ ConnectionHealth Node::health(ConnectionId id) {
   Socket& socket = own_socket(id);
   const Stream& in = socket.in();
   const bool has_unread = in.read < in.arrived;
+  const Stream& out = socket.out;
   return {.silence = world_.now() - in.last_arrival,
           .round_trip = 2 * socket.cable->traits.delay,
+          .delivered = static_cast<std::uint32_t>(out.acknowledged),
+          .is_awaiting_ack = out.acknowledged <
+                             std::min(out.written, out.known_read + socket.cable->traits.buffer),
           .has_unread = has_unread,
-          .has_unsent = socket.out.arrived < socket.out.written,
+          .has_unsent = out.arrived < out.written,
           .is_backed_up = socket.is_backed_up()};
 }
 

@@ -8,6 +8,7 @@ namespace kestrel::sim {
 struct Temper {
   Duration lag{};  // at most this passes before each turn of the event loop
   bool splits_bytes = false;
+  std::optional<Duration> kernel_time;  // for each route; without it, the router has no [fib]
 };
 
 // One machine with its router: the daemon's event loop, on simulated sockets.
@@ -24,9 +25,13 @@ class Node : private Host {
   void crash(bool with_fin);
   void pause() { running_since_ = busy_since_ = never; }
   void resume();
+  void stall_kernel(Duration span);
   void poke() { wake(world_.now()); }
   // Acts as kestrelctl would, if the session is established.
   void operate(RouterIndex neighbor, const std::function<void(Neighbor&)>& action);
+
+  // The checks that do not wait for the router to be idle.
+  void patrol() const;
 
   [[nodiscard]] bool is_alive() const { return router_ != nullptr; }
   [[nodiscard]] bool has_run_for(Duration span) const {
@@ -48,6 +53,7 @@ class Node : private Host {
 
   void wake(Instant due);
   void take_turn();
+  void report_heartbeats();
   void reload();
   void narrate_filters() const;
   bool serve(Socket& socket);
@@ -61,11 +67,14 @@ class Node : private Host {
   Blueprint edited_;
   Blueprint loaded_;
   bool is_edited_ = false;
+  std::unique_ptr<SlowKernel> kernel_;
+  KernelTable* kernel_table_ = nullptr;
   std::unique_ptr<Router> router_;
   std::unique_ptr<Monitor> monitor_;
   Tally tally_;
   Instant running_since_ = never;
   Instant busy_since_ = never;
+  Duration worst_lag_{};
   Instant turn_at_ = never;
   unsigned turns_without_rest_ = 0;
 };

@@ -1,0 +1,80 @@
+// The monitor's judgment of when a router believes in a link.
+
+#include "sim/model/monitor.hpp"
+#include "sim/world/narration.hpp"
+
+namespace kestrel::sim {
+namespace {
+
+constexpr Duration detection_with_bfd = Seconds{1};
+constexpr Duration detection_without = Seconds{2};
+constexpr Duration longest_probation = Seconds{16};
+constexpr Duration time_to_resend = Milliseconds{400};
+
+// Of round trips and turns: for TCP to answer, and for the router to look several times.
+Duration slack(const Socket& socket, Duration lag) {
+  return 10 * socket.cable->traits.delay + 8 * lag;
+}
+
+// Nothing can then be sent that would need an answer.
+bool is_window_closed(const Socket& socket) {
+  return socket.out.acknowledged == socket.out.known_read + socket.cable->traits.buffer;
+}
+
+}  // namespace
+
+void Monitor::link_judged(const Neighbor& neighbor) {
+  const RouterIndex index = index_of(neighbor.config().session.port);
+  const Socket& socket = *sessions_.at(index).socket;
+  reconsider_offers(socket);
+  if (!neighbor.is_suspect()) return;
+  ++tally_.suspicions;
+  const Cable& cable = *socket.cable;
+  const Duration sound_for =
+      witness_.world.now() - std::max(cable.mended_at, cable.back->mended_at);
+  if (socket.broken_since() == never && !socket.peer->is_gone() &&
+      sound_for > time_to_resend + 2 * cable.traits.delay) {
+    fail(fmt::format("suspects its sound link to r{}: {}", index, neighbor.judge().reason()));
+  }
+}
+
+void Monitor::check_links(Instant running_since, Duration worst_lag) const {
+  const Instant now = witness_.world.now();
+  for (const auto& [index, session] : sessions_) {
+    const Socket& socket = *session.socket;
+    const Cable& cable = *socket.cable;
+    check_silence(session);
+    const Instant since = std::max({running_since, *session.neighbor->history().last_up,
+                                    cable.mended_at, cable.back->mended_at});
+    const Duration late = slack(socket, worst_lag);
+    const Instant broken_since = socket.broken_since();
+    if (session.neighbor->is_suspect()) {
+      if (broken_since == never && !socket.peer->is_gone() &&
+          now - since > longest_probation + Seconds{1} + late) {
+        fail(fmt::format("still suspects its mended link to r{}", index));
+      }
+    } else if (broken_since != never && !is_window_closed(socket)) {
+      const bool had_bfd = broken_since >= since && cable.bfd->was_heard_at(broken_since);
+      if (now - std::max(broken_since, since) >
+          (had_bfd ? detection_with_bfd : detection_without) + late) {
+        fail(fmt::format("still uses its broken link to r{}", index));
+      }
+    }
+  }
+}
+
+// Promise 2's first half.
+void Monitor::check_silence(const LiveSession& session) const {
+  Socket& socket = *session.socket;
+  const Instant now = witness_.world.now();
+  // A router that is kept from reading a full buffer cannot tell whether the neighbor is silent.
+  if (socket.cable->back->read_rate != unlimited && socket.is_backed_up())
+    socket.kept_backed_up_at = now;
+  if (now - socket.in().last_arrival > session.plan->hold_time + Seconds{1} &&
+      now - socket.kept_backed_up_at > Seconds{2}) {
+    fail(fmt::format("promise 2: still believes in r{} after a hold time of silence",
+                     session.plan->who.index));
+  }
+}
+
+}  // namespace kestrel::sim

@@ -1,0 +1,78 @@
+#include "sim/stories/multihomed.hpp"
+
+namespace kestrel::sim {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+
+struct Suspicion : Multihomed {
+  [[nodiscard]] bool uses_the_backup() const { return net.path(north, prefix).size() == 2; }
+
+  void expect_no_session_lost_and_the_route_back() {
+    net.settle();
+    EXPECT_EQ(net.total().sessions_lost, 0);
+    EXPECT_EQ(net.total().last_resorts, 0);
+    EXPECT_THAT(net.path(reader, prefix), ElementsAre(Asn{100}, Asn{300}));
+  }
+};
+
+TEST_F(Suspicion, ACutThatHealsMovesTheTrafficAndBackWithoutTheNeighborSendingAnything) {
+  const std::uint64_t announced = net.tally(shop).announced;
+  net.cut_link(north, shop);
+  net.advance(1s);
+  EXPECT_THAT(net.path(reader, prefix), ElementsAre(Asn{100}, Asn{200}, Asn{300}));
+  net.advance(2s);
+  net.restore_link(north, shop);
+  net.advance(3s);
+  EXPECT_FALSE(uses_the_backup());
+  expect_no_session_lost_and_the_route_back();
+  EXPECT_EQ(net.tally(shop).announced, announced);
+}
+
+TEST_F(Suspicion, WithoutBfdTcpFindsACutInTwoSeconds) {
+  net.filter_bfd(north, shop, true);
+  net.settle();
+  ASSERT_EQ(net.total().suspicions, 0);
+  net.cut_link(north, shop);
+  net.advance(2s);
+  EXPECT_TRUE(uses_the_backup());
+}
+
+TEST_F(Suspicion, BothEndsNoticeAOneWayCut) {
+  net.cut_one_way(north, shop);
+  net.advance(1s);
+  EXPECT_EQ(net.tally(north).suspicions, 1);
+  EXPECT_EQ(net.tally(shop).suspicions, 1);
+}
+
+TEST_F(Suspicion, APausedNeighborKeepsItsRoutes) {
+  net.pause(shop, 4s);
+  expect_no_session_lost_and_the_route_back();
+  EXPECT_EQ(net.total().suspicions, 0);
+}
+
+TEST_F(Suspicion, AFlappingLinkStaysOutOfUseUntilItIsSteady) {
+  for (int flap = 0; flap < 20; ++flap) {
+    net.cut_link(north, shop);
+    net.advance(1500ms);
+    net.restore_link(north, shop);
+    net.advance(2500ms);
+  }
+  EXPECT_TRUE(uses_the_backup());
+  EXPECT_LE(net.tally(north).suspicions, 4);
+  expect_no_session_lost_and_the_route_back();
+}
+
+TEST_F(Suspicion, ARouteThatWasWithdrawnDuringTheCutDoesNotComeBack) {
+  net.cut_link(north, shop);
+  net.withdraw(shop, prefix);
+  net.advance(3s);
+  const std::uint64_t announced = net.tally(north).announced;
+  net.restore_link(north, shop);
+  net.settle();
+  EXPECT_EQ(net.tally(north).announced, announced);
+}
+
+}  // namespace
+}  // namespace kestrel::sim

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "sim/world/network.hpp"
+
+namespace kestrel::sim {
+
+// What BFD at 300 ms x 3 makes of a link, without simulating its packets. Call it when they begin
+// or cease to pass. Both ends soon learn of a loss in either direction.
+inline void set_bfd_passing(World& world, Cable& cable, bool passes,
+                            const std::function<void()>& changed) {
+  constexpr Duration interval = Milliseconds{300};
+  Bfd& bfd = *cable.bfd;
+  if (std::exchange(bfd.passes, passes) == passes) return;
+  const auto later = [&](Duration delay, Heartbeat heartbeat) {
+    world.after(delay, [&bfd, &world, changed, heartbeat, epoch = bfd.epoch] {
+      if (epoch != bfd.epoch) return;
+      bfd.heartbeat = heartbeat;
+      if (heartbeat == Heartbeat::heard)
+        std::tie(bfd.heard_from, bfd.heard_until) = std::pair{world.now(), never};
+      changed();
+    });
+  };
+  ++bfd.epoch;
+  bfd.heard_until = std::min(bfd.heard_until, world.now());
+  const bool is_down = bfd.heartbeat == Heartbeat::absent;
+  const Duration next = cable.traits.delay + world.timing.up_to(is_down ? Seconds{1} : interval);
+  if (passes) {
+    later(next, Heartbeat::heard);
+  } else if (!is_down) {
+    later(next, Heartbeat::missed);
+    later(next + 2 * interval, Heartbeat::absent);
+  }
+}
+
+}  // namespace kestrel::sim
