@@ -1,16 +1,19 @@
-"""Origin validation against StayRTR."""
+"""Origin validation against StayRTR, and against a cache that misbehaves."""
 
 import json
 import signal
+import socket
 import subprocess
 from collections.abc import Iterable
 
 import pytest
 
+from harness import wire
 from harness.kestrel import Kestrel, Record
 from harness.network import Network
+from harness.router import ip_version
 from harness.speaker import Speaker, start_with
-from harness.waiting import wait_equal, wait_for
+from harness.waiting import PATIENCE, wait_equal, wait_for
 
 ORIGIN = 7
 VALID, WRONG_AS, TOO_LONG, UNKNOWN = "1.0.1.0/24", "2.0.0.0/16", "3.0.0.0/17", "4.0.0.0/8"
@@ -46,10 +49,36 @@ class StayRtr:
         self.process.wait()
 
 
+class ScriptedCache:
+    def __init__(self, network: Network) -> None:
+        self.host = network.host()
+        self.endpoint = f"{self.host.ipv4}:323"
+        with self.host.entered():
+            self.listener = network.enter_context(socket.create_server((self.host.ipv4, 323)))
+        self.listener.settimeout(PATIENCE)
+
+    def next_query(self) -> int:
+        """Takes the next connection, and returns the version of its query."""
+        self.connection = self.host.cleanup.enter_context(self.listener.accept()[0])
+        return self.connection.recv(8, socket.MSG_WAITALL)[0]
+
+    def answer(self, version: int, records: Iterable[Roa]) -> None:
+        def send(kind: int, session: int, body: bytes = b"") -> None:
+            self.connection.sendall(
+                bytes([version, kind]) + wire.u16(session) + wire.u32(8 + len(body)) + body)
+
+        send(3, 1)
+        for prefix, longest, asn in records:
+            address, length = prefix.split("/")
+            send(ip_version(prefix), 0,
+                 bytes([1, int(length), longest, 0]) + wire.packed(address) + wire.u32(asn))
+        send(7, 1, wire.u32(1, 3600, 600, 7200) if version else wire.u32(1))
+
+
 class Validator:
     """A daemon that rejects its provider's invalid routes, and a customer who hears the rest."""
 
-    def __init__(self, network: Network, *caches: StayRtr) -> None:
+    def __init__(self, network: Network, *caches: StayRtr | ScriptedCache) -> None:
         self.kestrel = Kestrel(network)
         provider = Speaker(network, 64501).attach(self.kestrel, "provider", **{"import": "rpki"})
         self.customer = Speaker(network, 64502).attach(self.kestrel, "customer")
@@ -58,7 +87,7 @@ class Validator:
         for prefix in ALL:
             provider.announce(prefix, path=[64501, ORIGIN])
 
-    def use(self, *caches: StayRtr) -> None:
+    def use(self, *caches: StayRtr | ScriptedCache) -> None:
         self.kestrel.more_config = f"""
             [rpki]
             caches = {json.dumps([cache.endpoint for cache in caches])}
@@ -141,3 +170,71 @@ def test_caches_are_pooled_and_can_be_changed_by_a_reload(network: Network) -> N
     validator.use(second)
     validator.kestrel.reload()
     validator.wait_passing(ALL)
+
+
+def test_an_impossible_record_is_named_and_the_rest_count(network: Network) -> None:
+    cache = ScriptedCache(network)
+    validator = Validator(network, cache)
+    cache.answer(cache.next_query(), [*RECORDS[:2], ("4.0.0.0/8", 7, 9), *RECORDS[2:]])
+    wait_equal(lambda: validator.cache()["records"], len(RECORDS))
+    validator.wait_passing(NOT_INVALID)
+    for text in (validator.cache()["last_error"], validator.kestrel.log()):
+        assert "4.0.0.0/8 with maximum length 7 for AS 9" in text
+
+
+def test_an_old_cache_that_just_closes_is_offered_version_0(network: Network) -> None:
+    cache = ScriptedCache(network)
+    validator = Validator(network, cache)
+    assert cache.next_query() == 1
+    cache.connection.close()
+    assert cache.next_query() == 0
+    cache.answer(0, RECORDS)
+    wait_equal(lambda: validator.cache()["records"], len(RECORDS))
+
+
+def test_a_dead_cache_shows_in_the_metrics_while_its_records_last(network: Network) -> None:
+    cache = StayRtr(network, RECORDS)
+    validator = Validator(network, cache)
+
+    def up_and_records() -> list[str]:
+        values = dict(line.rsplit(" ", 1)
+                      for line in validator.kestrel.ctl("show", "metrics").splitlines())
+        return [values.get(f'kestrel_rpki_{name}{{server="{cache.endpoint}"}}', "")
+                for name in ("up", "records")]
+
+    assert up_and_records() == ["0", "0"]
+    cache.start()
+    wait_equal(up_and_records, ["1", "5"])
+    cache.kill()
+    wait_equal(up_and_records, ["0", "5"])
+
+
+def test_a_cache_may_be_known_by_name(network: Network) -> None:
+    cache = StayRtr(network, RECORDS)
+    cache.endpoint = "localhost"
+    validator = Validator(network, cache)
+    cache.host, cache.endpoint = validator.kestrel.host, "127.0.0.1:323"
+    cache.publish(RECORDS)
+    cache.start()
+    wait_equal(lambda: validator.cache()["records"], len(RECORDS))
+    assert validator.cache()["cache"] == "localhost:323"
+
+
+def test_exchanging_the_only_cache_lets_no_invalid_route_in(network: Network) -> None:
+    first, second = StayRtr(network, RECORDS), ScriptedCache(network)
+    first.start()
+    validator = Validator(network, first)
+    wait_equal(lambda: validator.cache()["records"], len(RECORDS))
+    wait_equal(lambda: validator.kestrel.query("show", "neighbors")[0]["received"], len(ALL))
+    validator.kestrel.wait_settled()
+    changes = validator.kestrel.summary()["changes"]
+
+    validator.use(second)
+    validator.kestrel.reload()
+    validator.kestrel.wait_settled()
+    second.answer(second.next_query(), RECORDS)
+    wait_equal(lambda: [(cache["cache"], cache["records"])
+                        for cache in validator.kestrel.query("show", "rpki")],
+               [(second.endpoint, len(RECORDS))])
+    validator.kestrel.wait_settled()
+    assert validator.kestrel.summary()["changes"] == changes

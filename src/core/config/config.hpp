@@ -10,6 +10,7 @@
 #include "core/base/address.hpp"
 #include "core/base/attributes.hpp"
 #include "core/base/time.hpp"
+#include "core/config/server.hpp"
 #include "core/policy/filter.hpp"
 
 // A router's effective settings: groups resolved, defaults filled in, named files read.
@@ -109,7 +110,7 @@ struct Config {
   std::vector<OriginatedGroup> originated;  // sorted by communities, then large communities
   std::vector<NeighborConfig> neighbors;
   std::optional<FibConfig> fib;
-  std::vector<Endpoint> rpki_caches;
+  std::vector<Server> rpki_caches;
   std::optional<Endpoint> metrics_listen;
   BmpConfig bmp;
   PrefixListSizes prefix_list_sizes;

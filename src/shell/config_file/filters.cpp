@@ -84,7 +84,7 @@ std::shared_ptr<const Filter> compile(const Rules& rules, FilterContext context,
 FilterReader::FilterReader(const Section& file, const Section& router, Config& config)
     : router_{router},
       config_{config},
-      lists_{file, config.prefix_list_sizes},
+      lists_{file, config},
       policies_{file, "policy", [this](const Value& value) { return read_policy(value); }} {
   // Checked even if no neighbor inherits them.
   std::ignore = router.flag("internet_baseline");

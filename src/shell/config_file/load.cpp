@@ -44,26 +44,36 @@ constexpr auto metrics_keys = std::to_array<std::string_view>({"listen"});
 constexpr auto bmp_keys = std::to_array<std::string_view>({"collectors", "after_policy"});
 constexpr auto fib_keys = std::to_array<std::string_view>({"table", "protocol", "metric"});
 
-std::vector<Endpoint> read_endpoints(const Value& value) {
-  std::vector<Endpoint> endpoints;
+template <typename Item>
+std::vector<Item> read_distinct(const Value& value, Item (*read)(const Value&)) {
+  std::vector<Item> items;
   for (const Value& item : value.items()) {
-    if (std::ranges::find(endpoints, item.endpoint()) != endpoints.end()) {
+    if (std::ranges::find(items, read(item)) != items.end()) {
       item.fail(excerpt(item.text()) + " is listed twice");
     }
-    endpoints.push_back(item.endpoint());
+    items.push_back(read(item));
   }
-  return endpoints;
+  return items;
+}
+
+Endpoint read_endpoint(const Value& value) { return value.endpoint(); }
+
+Server read_cache(const Value& value) {
+  constexpr std::uint16_t rtr_port = 323;
+  return value.server(rtr_port);
 }
 
 std::vector<Endpoint> read_listen(const Section& router) {
-  if (const auto value = router.find("listen")) return read_endpoints(*value);
+  if (const auto value = router.find("listen")) return read_distinct(*value, read_endpoint);
   return {{Address{Family::ipv4, {}}, bgp_port}, {Address{Family::ipv6, {}}, bgp_port}};
 }
 
-std::vector<Endpoint> read_servers(const Section& section, std::string_view key) {
+template <typename Item>
+std::vector<Item> read_servers(const Section& section, std::string_view key,
+                               Item (*read)(const Value&)) {
   constexpr std::size_t most_servers = 8;
   const Value value = section.require(key);
-  std::vector<Endpoint> servers = read_endpoints(value);
+  std::vector<Item> servers = read_distinct(value, read);
   if (servers.empty() || servers.size() > most_servers) {
     value.fail(fmt::format("must list 1 to {} {}", most_servers, key));
   }
@@ -101,15 +111,15 @@ Config read_config(const Section& file) {
   if (const auto value = router.find("bfd_port")) config.bfd_port = value->port();
   if (const auto value = file.find("fib")) config.fib = read_fib(value->section(fib_keys));
   if (const auto value = file.find("rpki"))
-    config.rpki_caches = read_servers(value->section(rpki_keys), "caches");
+    config.rpki_caches = read_servers(value->section(rpki_keys), "caches", read_cache);
   if (const auto value = file.find("metrics")) {
     config.metrics_listen = value->section(metrics_keys).require("listen").endpoint();
   }
   if (const auto value = file.find("bmp")) {
     const Section bmp = value->section(bmp_keys);
-    config.bmp = {read_servers(bmp, "collectors"), bmp.flag("after_policy")};
+    config.bmp = {read_servers(bmp, "collectors", read_endpoint), bmp.flag("after_policy")};
   }
-  config.originated = read_originated(router);
+  config.originated = read_originated(router, config.warnings);
   config.neighbors = read_neighbors(file, router, config);
   return config;
 }

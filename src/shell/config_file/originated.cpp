@@ -47,8 +47,10 @@ OriginatedGroup parse_group(std::string_view text) {
 
 class Collector {
  public:
+  [[nodiscard]] std::size_t size() const { return ipv4_.size() + ipv6_.size(); }
+
   void add(std::string_view line) {
-    if (ipv4_.size() + ipv6_.size() == max_list_entries) {
+    if (size() == max_list_entries) {
       throw Error{fmt::format("more than {} prefixes", max_list_entries)};
     }
     const Prefix prefix = parse_prefix(take_word(line));
@@ -124,12 +126,18 @@ class Collector {
 
 }  // namespace
 
-std::vector<OriginatedGroup> read_originated(const Section& router) {
+std::vector<OriginatedGroup> read_originated(const Section& router,
+                                             std::vector<std::string>& warnings) {
   Collector collector;
   const auto add = [&](std::string_view line) { collector.add(bare_entry(line)); };
   for (const Value& item : router.items("originate")) item.parsed(add);
   const auto file = router.find("originate_file");
-  if (file) file->blaming([&, path = file->path()] { TextFile{path}.for_each_line(add); });
+  if (file) {
+    const std::size_t before = collector.size();
+    file->blaming([&, path = file->path()] { TextFile{path}.for_each_line(add); });
+    if (collector.size() == before)
+      warnings.push_back(file->remark(file->path().string() + " is empty"));
+  }
   const Value source = file.value_or(router.find("originate").value_or(router.value()));
   return source.blaming([&] { return std::move(collector).finish(); });
 }

@@ -6,6 +6,7 @@
 namespace kestrel::config {
 
 // Reads `originate` and `originate_file`.
-std::vector<OriginatedGroup> read_originated(const Section& router);
+std::vector<OriginatedGroup> read_originated(const Section& router,
+                                             std::vector<std::string>& warnings);
 
 }  // namespace kestrel::config

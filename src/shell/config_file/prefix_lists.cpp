@@ -45,8 +45,9 @@ void read_file(const std::filesystem::path& path, PrefixList::Builder& builder) 
 
 }  // namespace
 
-PrefixLists::PrefixLists(const Section& file, PrefixListSizes& sizes)
-    : sizes_{sizes},
+PrefixLists::PrefixLists(const Section& file, Config& config)
+    : sizes_{config.prefix_list_sizes},
+      warnings_{config.warnings},
       named_{file, "prefix_list", [this](const Value& value) { return define(value); }} {}
 
 SharedPrefixList PrefixLists::define(const Value& definition) {
@@ -56,6 +57,8 @@ SharedPrefixList PrefixLists::define(const Value& definition) {
   }
   SharedPrefixList list = read(section.items("prefixes"), section.items("file"));
   sizes_[definition.key()] = list->size();
+  if (list->size() == 0 && section.items("file").empty())
+    warnings_.push_back(definition.remark("the list is empty"));
   return list;
 }
 
@@ -71,6 +74,8 @@ SharedPrefixList PrefixLists::read(const std::vector<Value>& ranges,
     const std::size_t before = builder.size();
     files[i].blaming([&] { read_file(paths[i], builder); });
     sizes_[paths[i].string()] = builder.size() - before;
+    if (builder.size() == before)
+      warnings_.push_back(files[i].remark(paths[i].string() + " is empty"));
   }
   auto list = std::make_shared<const PrefixList>(std::move(builder));
   if (ranges.empty()) by_files_[paths] = list;

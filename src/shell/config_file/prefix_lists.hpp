@@ -13,7 +13,8 @@ using SharedPrefixList = std::shared_ptr<const PrefixList>;
 // Builds prefix lists, each set of files once however many neighbors name it.
 class PrefixLists {
  public:
-  PrefixLists(const Section& file, PrefixListSizes& sizes);
+  // `config` gains the lists' sizes, and warnings of empty ones.
+  PrefixLists(const Section& file, Config& config);
 
   // The [prefix_list.NAME] that `reference` names.
   [[nodiscard]] SharedPrefixList named(const Value& reference) const {
@@ -26,6 +27,7 @@ class PrefixLists {
   SharedPrefixList define(const Value& definition);
 
   PrefixListSizes& sizes_;
+  std::vector<std::string>& warnings_;
   std::map<std::vector<std::filesystem::path>, SharedPrefixList> by_files_;
   Named<SharedPrefixList> named_;
 };

@@ -6,6 +6,7 @@
 #include <cctype>
 #include <numeric>
 
+#include "core/base/number.hpp"
 #include "shell/config_file/foreign_keys.hpp"
 #include "shell/config_file/syntax.hpp"
 
@@ -43,9 +44,11 @@ std::string Value::location() const {
   return fmt::format("{}:{}", *node_->source().path, node_->source().begin.line);
 }
 
-void Value::fail(std::string_view problem) const {
-  throw Error{fmt::format("{}: {}{}{}", location(), key_, key_.empty() ? "" : ": ", problem)};
+std::string Value::remark(std::string_view text) const {
+  return fmt::format("{}: {}{}{}", location(), key_, key_.empty() ? "" : ": ", text);
 }
+
+void Value::fail(std::string_view problem) const { throw Error{remark(problem)}; }
 
 bool Value::boolean() const {
   if (!node_->is_boolean()) fail("must be true or false, without quotes");
@@ -112,6 +115,23 @@ Endpoint Value::endpoint() const {
     fail(excerpt(text()) + " is not an address and port, such as 10.0.0.1:179 or [fd00::1]:179");
   }
   return *result;
+}
+
+Server Value::server(std::uint16_t usual_port) const {
+  if (const auto address = Address::parse(text())) return {to_string(*address), usual_port};
+  const std::string_view host = text().substr(0, text().find(':'));
+  const auto fits_a_name = [](unsigned char byte) {
+    return std::isalnum(byte) != 0 || std::string_view{"-_."}.contains(byte);
+  };
+  if (!std::ranges::all_of(host, fits_a_name) ||
+      host.find_first_not_of("0123456789.") == std::string_view::npos) {
+    return {to_string(endpoint().address), endpoint().port};
+  }
+  const auto port =
+      host == text() ? usual_port : parse_number<std::uint16_t>(text().substr(host.size() + 1));
+  if (port.value_or(0) == 0)
+    fail(excerpt(text()) + " is not a host and port, such as rpki.example.net:323");
+  return {std::string{host}, *port};
 }
 
 std::filesystem::path Value::path() const {

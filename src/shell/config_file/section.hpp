@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "core/base/address.hpp"
+#include "core/config/server.hpp"
 #include "shell/config_file/error.hpp"
 #include "shell/config_file/toml.hpp"
 
@@ -27,7 +28,8 @@ class Value {
   Value(const toml::node& node, std::string key) : node_{&node}, key_{std::move(key)} {}
 
   [[noreturn]] void fail(std::string_view problem) const;
-  [[nodiscard]] std::string location() const;  // FILE:LINE
+  [[nodiscard]] std::string remark(std::string_view text) const;  // behind the location and key
+  [[nodiscard]] std::string location() const;                     // FILE:LINE
   [[nodiscard]] const std::string& key() const { return key_; }
   [[nodiscard]] const toml::node& node() const { return *node_; }
 
@@ -43,6 +45,7 @@ class Value {
   [[nodiscard]] Address address() const;
   [[nodiscard]] std::optional<std::string_view> zone() const;  // the "eth0" of "fe80::2%eth0"
   [[nodiscard]] Endpoint endpoint() const;
+  [[nodiscard]] Server server(std::uint16_t usual_port) const;  // by name or address
   [[nodiscard]] std::uint16_t port() const { return number<std::uint16_t>(1); }
   [[nodiscard]] std::filesystem::path path() const;  // from the file's folder
 

@@ -95,10 +95,11 @@ bool Daemon::is_settled() const {
 std::string Daemon::metrics() const {
   monitor::DaemonHealth health{is_settled(), reloader_.last_succeeded()};
   for (const rpki::CacheStatus& cache : roa_feed_.status()) {
-    health.rpki_records.emplace_back(cache.endpoint, cache.records);
+    health.rpki_up.emplace_back(cache.name, cache.is_up);
+    health.rpki_records.emplace_back(cache.name, cache.records);
   }
   for (const monitor::bmp::Collector& collector : monitors_.collectors()) {
-    health.bmp_connected.emplace_back(collector.endpoint(), collector.is_connected());
+    health.bmp_connected.emplace_back(to_string(collector.endpoint()), collector.is_connected());
   }
   return monitor::format_metrics(router_, health);
 }

@@ -57,6 +57,8 @@ int run(int argc, char** argv) {
     return EXIT_FAILURE;
   }
   if (options->check) {
+    for (const std::string& warning : config->warnings)
+      fmt::print(stderr, "warning: {}\n", warning);
     fmt::print("{} is valid\n", options->config.string());
     return EXIT_SUCCESS;
   }

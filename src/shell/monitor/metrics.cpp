@@ -45,7 +45,7 @@ class Exposition {
   void add_servers(std::string_view name, std::string_view help, const PerServer& values) {
     if (!values.empty()) describe(name, help);
     for (const auto& [server, value] : values) {
-      text += fmt::format("kestrel_{}{{server=\"{}\"}} {}\n", name, to_string(server), value);
+      text += fmt::format("kestrel_{}{{server=\"{}\"}} {}\n", name, server, value);
     }
   }
 
@@ -109,6 +109,8 @@ std::string format_metrics(const Router& router, const DaemonHealth& health) {
   out.add("settled", "1 if no input, decision or output is pending.", health.is_settled ? 1 : 0);
   out.add("last_reload_successful", "0 if the latest reload was refused.",
           health.last_reload_succeeded ? 1 : 0);
+  out.add_servers("rpki_up", "1 if the cache is connected, and has sent its records.",
+                  health.rpki_up);
   out.add_servers("rpki_records", "Records held from each cache.", health.rpki_records);
   out.add_servers("bmp_up", "1 if the collector is connected.", health.bmp_connected);
   if (const KernelTable* kernel = router.kernel()) {

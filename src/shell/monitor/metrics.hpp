@@ -6,12 +6,13 @@
 
 namespace kestrel::monitor {
 
-using PerServer = std::vector<std::pair<Endpoint, std::size_t>>;
+using PerServer = std::vector<std::pair<std::string, std::size_t>>;
 
 // What the daemon knows beyond its router.
 struct DaemonHealth {
   bool is_settled = true;
   bool last_reload_succeeded = true;
+  PerServer rpki_up;
   PerServer rpki_records;
   PerServer bmp_connected;
 };

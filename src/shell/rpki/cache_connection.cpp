@@ -10,10 +10,10 @@
 
 namespace kestrel::rpki {
 
-CacheConnection::CacheConnection(EventLoop& loop, const Endpoint& endpoint,
+CacheConnection::CacheConnection(EventLoop& loop, Server server,
                                  std::function<void(RoaBatch)> deliver)
     : loop_{loop},
-      endpoint_{endpoint},
+      server_{std::move(server)},
       deliver_{std::move(deliver)},
       timer_{loop, [this] { on_timer(); }} {
   timer_.set(Clock::now());
@@ -57,9 +57,33 @@ void CacheConnection::perform_actions() {
   timer_.set(client_.next_deadline());
 }
 
+// A name is looked up for each attempt, so the cache may move.
 void CacheConnection::perform(const Dial&) {
-  socket_ = open_tcp_socket(endpoint_.address.family());
-  if (!socket_ || !begin_connect(socket_, SocketAddress{endpoint_})) {
+  if (const auto address = Address::parse(server_.host)) {
+    connect_to(*address);
+  } else if (!lookup_) {
+    try {
+      lookup_.emplace(loop_, server_.host, std::bind_front(&CacheConnection::on_resolved, this));
+    } catch (const std::system_error& error) {
+      client_.fail(error.what(), Clock::now(), actions_);
+    }
+  }
+}
+
+// The attempts take the addresses in turn.
+void CacheConnection::on_resolved(const NameLookup::Result& addresses) {
+  if (!addresses) {
+    client_.fail(addresses.error(), Clock::now(), actions_);
+  } else if (client_.state() == RtrClient::State::connecting) {
+    connect_to(addresses->at(attempts_++ % addresses->size()));
+  }
+  perform_actions();
+  lookup_.reset();
+}
+
+void CacheConnection::connect_to(const Address& address) {
+  socket_ = open_tcp_socket(address.family());
+  if (!socket_ || !begin_connect(socket_, SocketAddress{{address, server_.port}})) {
     client_.fail(error_text(), Clock::now(), actions_);
     return;
   }
@@ -102,7 +126,7 @@ void CacheConnection::perform(const Skipped& skipped) {
 void CacheConnection::perform(const Expired&) { log("its records expired"); }
 
 void CacheConnection::log(std::string_view text) const {
-  log_line(fmt::format("rpki cache {}: {}", to_string(endpoint_), text));
+  log_line(fmt::format("rpki cache {}: {}", to_string(server_), text));
 }
 
 }  // namespace kestrel::rpki

@@ -1,6 +1,7 @@
 #pragma once
 
-#include "shell/io/event_loop.hpp"
+#include "core/config/server.hpp"
+#include "shell/rpki/name_lookup.hpp"
 #include "shell/rpki/rtr_client.hpp"
 
 namespace kestrel::rpki {
@@ -8,11 +9,10 @@ namespace kestrel::rpki {
 // Drives an RtrClient over TCP.
 class CacheConnection {
  public:
-  CacheConnection(EventLoop& loop, const Endpoint& endpoint, std::function<void(RoaBatch)> deliver);
+  CacheConnection(EventLoop& loop, Server server, std::function<void(RoaBatch)> deliver);
 
   void restart(std::string reason);
 
-  [[nodiscard]] const Endpoint& endpoint() const { return endpoint_; }
   [[nodiscard]] const RtrClient& client() const { return client_; }
   [[nodiscard]] bool is_up() const { return has_delivered_; }
   [[nodiscard]] const std::string& last_error() const { return last_error_; }
@@ -20,6 +20,8 @@ class CacheConnection {
  private:
   void on_ready();
   void on_timer();
+  void on_resolved(const NameLookup::Result& addresses);
+  void connect_to(const Address& address);
   void perform_actions();
   void perform(const Dial& dial);
   void perform(const Send& send);
@@ -30,7 +32,9 @@ class CacheConnection {
   void log(std::string_view text) const;
 
   EventLoop& loop_;
-  Endpoint endpoint_;
+  Server server_;
+  std::optional<NameLookup> lookup_;
+  std::size_t attempts_ = 0;
   std::function<void(RoaBatch)> deliver_;
   RtrClient client_;
   RtrActions actions_;

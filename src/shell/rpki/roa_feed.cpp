@@ -1,5 +1,6 @@
 #include "shell/rpki/roa_feed.hpp"
 
+#include <ranges>
 #include <utility>
 
 #include "shell/io/background.hpp"
@@ -8,7 +9,7 @@ namespace kestrel::rpki {
 
 struct RoaFeed::Build {
   struct Source {
-    Endpoint endpoint;
+    Server server;
     std::shared_ptr<std::vector<Roa>> records;
     std::vector<RoaBatch> batches;
     bool consistent = true;
@@ -42,20 +43,36 @@ struct RoaFeed::Build {
   }
 };
 
-void RoaFeed::configure(std::span<const Endpoint> endpoints) {
-  const auto is_gone = [&](const auto& entry) {
-    return std::ranges::find(endpoints, entry.first) == endpoints.end();
-  };
-  if (std::erase_if(caches_, is_gone) > 0) lost_a_cache_ = true;
-  for (const Endpoint& endpoint : endpoints) {
-    Cache& cache = caches_[endpoint];
+void RoaFeed::configure(std::span<const Server> servers) {
+  constexpr Seconds longest_handover{30};
+  for (auto& [server, cache] : caches_) cache.is_removed = true;
+  for (const Server& server : servers) {
+    Cache& cache = caches_[server];
+    cache.is_removed = false;
     if (cache.connection) continue;
-    cache.connection.emplace(loop_, endpoint, [this, &cache](RoaBatch batch) {
+    cache.connection.emplace(loop_, server, [this, &cache](RoaBatch batch) {
       if (batch.replaces_all) cache.pending.clear();
       cache.pending.push_back(std::move(batch));
       start_build();
     });
   }
+  if (!servers.empty() && awaits_successor()) {
+    handover_.set(Clock::now() + longest_handover);
+  } else {
+    drop_removed();
+  }
+}
+
+bool RoaFeed::awaits_successor() const {
+  return std::ranges::none_of(caches_ | std::views::values, [](const Cache& cache) {
+    return !cache.is_removed && cache.record_count > 0;
+  });
+}
+
+void RoaFeed::drop_removed() {
+  handover_.set(never);
+  lost_a_cache_ |=
+      std::erase_if(caches_, [](const auto& entry) { return entry.second.is_removed; }) > 0;
   start_build();
 }
 
@@ -65,8 +82,8 @@ void RoaFeed::start_build() {
   build_ = std::make_shared<Build>();
   build_->lost_a_cache = std::exchange(lost_a_cache_, false);
   build_->table = table_;
-  for (auto& [endpoint, cache] : caches_) {
-    build_->sources.push_back({endpoint, cache.records, std::exchange(cache.pending, {})});
+  for (auto& [server, cache] : caches_) {
+    build_->sources.push_back({server, cache.records, std::exchange(cache.pending, {})});
   }
   builder_ = run_in_background([this, &build = *build_, alive = std::weak_ptr{build_}] {
     build.run();
@@ -80,12 +97,13 @@ void RoaFeed::finish_build(const Build& build) {
   builder_ = {};
   build_.reset();
   for (const Build::Source& source : build.sources) {
-    const auto entry = caches_.find(source.endpoint);
+    const auto entry = caches_.find(source.server);
     if (entry == caches_.end() || entry->second.records != source.records) continue;
     entry->second.record_count = source.records->size();
     if (!source.consistent) entry->second.connection->restart("its changes do not fit our records");
   }
   if (std::exchange(table_, build.table) != build.table) publish_(table_);
+  if (!awaits_successor()) drop_removed();
   start_build();
 }
 
@@ -93,9 +111,10 @@ std::vector<CacheStatus> RoaFeed::status() const {
   // In the order of RtrClient::State.
   constexpr std::array names{"idle", "connecting", "querying", "receiving", "synchronized"};
   std::vector<CacheStatus> result;
-  for (const auto& [endpoint, cache] : caches_) {
+  for (const auto& [server, cache] : caches_) {
     const RtrClient& client = cache.connection->client();
-    result.push_back({.endpoint = endpoint,
+    result.push_back({.name = to_string(server),
+                      .is_up = cache.connection->is_up(),
                       .state = names.at(std::to_underlying(client.state())),
                       .records = cache.record_count,
                       .serial = client.serial(),

@@ -7,7 +7,8 @@
 namespace kestrel::rpki {
 
 struct CacheStatus {
-  Endpoint endpoint;
+  std::string name;
+  bool is_up = false;  // connected, and it has sent its records
   std::string_view state;
   std::size_t records = 0;
   std::uint32_t serial = 0;
@@ -24,8 +25,9 @@ class RoaFeed {
 
   RoaFeed(EventLoop& loop, Publish publish) : loop_{loop}, publish_{std::move(publish)} {}
 
-  // Caches that stay keep their connection and records.
-  void configure(std::span<const Endpoint> endpoints);
+  // Caches that stay keep their connection and records. Removed ones serve on, briefly, until one
+  // of `servers` has sent its records, so that exchanging a cache lets no invalid route in.
+  void configure(std::span<const Server> servers);
 
   [[nodiscard]] std::vector<CacheStatus> status() const;
   [[nodiscard]] bool is_building() const { return builder_.joinable(); }
@@ -35,17 +37,21 @@ class RoaFeed {
     std::optional<CacheConnection> connection;
     std::vector<RoaBatch> pending;
     std::size_t record_count = 0;
+    bool is_removed = false;
     // Touched by the builder alone, which may outlive the cache.
     std::shared_ptr<std::vector<Roa>> records = std::make_shared<std::vector<Roa>>();
   };
   struct Build;
 
+  [[nodiscard]] bool awaits_successor() const;
+  void drop_removed();
   void start_build();
   void finish_build(const Build& build);
 
   EventLoop& loop_;
   Publish publish_;
-  std::map<Endpoint, Cache> caches_;
+  std::map<Server, Cache> caches_;
+  EventLoop::Timer handover_{loop_, [this] { drop_removed(); }};
   bool lost_a_cache_ = false;
   std::shared_ptr<const RoaTable> table_;
   std::shared_ptr<Build> build_;

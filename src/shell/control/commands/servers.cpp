@@ -26,7 +26,7 @@ Answer show_rpki(const rpki::RoaFeed& feed, Request& request) {
   std::vector<Record> records;
   for (const rpki::CacheStatus& cache : feed.status()) {
     records.push_back(
-        {{"cache", to_string(cache.endpoint)},
+        {{"cache", cache.name},
          {"state", cache.state},
          {"records", cache.records},
          {"serial", cache.serial},
