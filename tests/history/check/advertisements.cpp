@@ -39,7 +39,7 @@ void RouterReplay::announce(std::uint32_t feed, Update update) {
                          neighbor_name(link), why);
     });
   };
-  if (const char* fault = fault_in_attributes(scenario_, id_, self_.links[link], update)) {
+  if (const char* fault = fault_in_attributes(record_, id_, self_.links[link], update)) {
     complain(Rule::wrong_attributes, fault);
   }
   if (self_.links[link].relation != Relation::colleague) {
@@ -59,14 +59,16 @@ void RouterReplay::announce(std::uint32_t feed, Update update) {
     complain(Rule::own_network_in_path, "its own AS was in the path already");
     return;
   }
-  const RouteId route = route_of(update.path, update.communities);
+  const Advertisement sent{.route = route_of(update.path, update.communities),
+                           .next_hop_digest = update.next_hop_digest};
   const Window window = window_of(feed, now_);
-  for (const PrefixId prefix : update.announced) judge_announcement(feed, prefix, route, window);
+  for (const PrefixId prefix : update.announced) judge_announcement(feed, prefix, sent, window);
 }
 
-void RouterReplay::judge_announcement(std::uint32_t feed, PrefixId prefix, RouteId route,
+void RouterReplay::judge_announcement(std::uint32_t feed, PrefixId prefix, Advertisement sent,
                                       Window window) {
   const std::size_t link = feeds_[feed].link;
+  const RouteId route = sent.route;
   const Backing backing = find_backing(
       prefix, window, [&](const Offer& offer) { return offer.route == route; },
       [&](const Offer& offer) { return may_export(self_, offer.rank, self_.links[link]); });
@@ -88,17 +90,18 @@ void RouterReplay::judge_announcement(std::uint32_t feed, PrefixId prefix, Route
     complain(Rule::not_installed, "it must have installed", backing.better);
   }
   if (feed_of_link_[link] != feed) return;
-  if (advertisement(prefix, link).route == route && backing.best != nullptr && !is_released() &&
-      was_unrivalled(prefix, *backing.best, window)) {
+  Advertisement& held = advertisement(prefix, link);
+  if (held.route == route && held.next_hop_digest == sent.next_hop_digest &&
+      backing.best != nullptr && !is_released() && was_unrivalled(prefix, *backing.best, window)) {
     complain(Rule::needless_repeat, "it has sent that already, and always had", backing.best);
   }
   judge_gap(prefix, link);
   retire(prefix, link);
-  advertisement(prefix, link) = {route};
+  held = sent;
   if (backing.latest == nullptr || backing.latest->stands()) return;
   const ConnectionEnd* source = feeds_[backing.latest->feed].end;
-  advertisement(prefix, link) = {route, backing.latest->until,
-                                 source != nullptr && source->lost == backing.latest->until};
+  held.orphaned = backing.latest->until;
+  held.by_loss = source != nullptr && source->lost == backing.latest->until;
 }
 
 bool RouterReplay::was_unrivalled(PrefixId prefix, const Offer& offer, Window window) const {
@@ -117,7 +120,7 @@ void RouterReplay::orphan_advertisements(PrefixId prefix, RouteId route, bool by
       return offer.route == route && offer.stands() &&
              may_export(self_, offer.rank, self_.links[link]);
     });
-    if (!still_backed) held = {route, now_, by_loss};
+    if (!still_backed) held = {route, now_, by_loss, held.next_hop_digest};
   }
 }
 

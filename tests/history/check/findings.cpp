@@ -26,6 +26,7 @@ constexpr std::array rule_names{
     "no healthy session is reset",
     "BFD notices a cut before the hold timer could",
     "a link that drops packets is out of use within 3 s",
+    "no router counts more suspicions than cuts",
     "a lost session is redialled",
     "every router says that it has settled",
     "no daemon ends by itself",

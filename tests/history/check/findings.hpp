@@ -29,6 +29,7 @@ enum class Rule : std::uint8_t {
   healthy_session_reset,
   slow_detection,
   slow_suspicion,
+  false_suspicion,
   slow_redial,
   never_settled,
   daemon_died,

@@ -6,7 +6,6 @@
 namespace history {
 namespace {
 
-constexpr Millis kernels_patience = 2'000;
 constexpr Millis longest_hold = 900;
 constexpr Millis longest_ordinary_wait = 1'000;
 // The released daemon may wait 5 s when swamped, and then has promise 2's 5 s for the work.
@@ -22,8 +21,7 @@ void RouterReplay::judge_withdrawal(PrefixId prefix, std::size_t link) {
   findings_.count(Tally::last_resorts);
   // The router's own clock does not stand still while it is stalled.
   const Millis waited = now_ - out_of_date_since(prefix, link, window);
-  const Settings& settings = record_.settings;
-  if (waited >= (settings.fib ? kernels_patience : settings.deadline() - last_resort)) return;
+  if (waited >= record_.settings.deadline() - last_resort) return;
   findings_.broke(Rule::needless_withdrawal, now_, [&] {
     return fmt::format("{} withdraws {} {} from {}, out of date for {} ms; its best is {}",
                        self_.name, scenario_.prefixes.text(prefix),
@@ -32,21 +30,18 @@ void RouterReplay::judge_withdrawal(PrefixId prefix, std::size_t link) {
   });
 }
 
-// The earliest that the route which the neighbor holds can have been lost, suspect or beaten.
+// The earliest that the route which the neighbor holds can have been lost or suspect.
 Millis RouterReplay::out_of_date_since(PrefixId prefix, std::size_t link, Window window) {
   const Advertisement& held = advertisement(prefix, link);
-  Millis earliest = std::min(held.orphaned, now_);
+  // A router counts a link's loss from the last that it heard, which may be a keepalive earlier.
+  const Millis unheard = record_.settings.hold() / 3;
+  Millis earliest = std::min(held.orphaned - (held.by_loss ? unheard : 0), now_);
   for (const Offer& offer : offers_[prefix]) {
     if (offer.route != held.route || offer.until < window.since) continue;
     const Feed& feed = feeds_[offer.feed];
     earliest = std::min(earliest, feed.surely_up_until);
     const auto doubt = feed.doubts.last_begun_by(now_);
-    if (doubt && doubt->until > window.since) earliest = std::min(earliest, doubt->from);
-    for (const Offer& rival : offers_[prefix]) {
-      if (record_.settings.fib && rival.rank < offer.rank && rival.until >= window.since) {
-        earliest = std::min(earliest, rival.from);
-      }
-    }
+    if (doubt && doubt->until > window.since) earliest = std::min(earliest, doubt->from - unheard);
   }
   return earliest;
 }
@@ -66,7 +61,8 @@ void RouterReplay::judge_gap(PrefixId prefix, std::size_t link) {
   if (!is_inside && gap > longest_ordinary_wait) findings_.count(Tally::backups_withheld_for_long);
   findings_.measure(is_inside ? Figure::gap_at_colleague : Figure::backup_withheld, gap, withdrawn,
                     where);
-  if (gap <= (is_inside ? longest_hold + grace : longest_gap)) return;
+  // With kernel tables the backup must also wait for the kernel.
+  if (gap <= (is_inside && !record_.settings.fib ? longest_hold + grace : longest_gap)) return;
   findings_.broke(is_inside ? Rule::colleague_kept_waiting : Rule::backup_withheld, withdrawn,
                   [&] { return fmt::format("{} for {} ms", where(), gap); });
 }

@@ -118,6 +118,12 @@ void RouterReplay::take(const Event& event) {
       originate(index, event.kind == Kind::originated);
   }
   if (event.kind != Kind::table) return;
+  if (TableKind{event.side} == TableKind::neighbors) {
+    if (event.value > started_ && !is_released()) {
+      judge_own_account(record_, timeline_, event, started_, findings_);
+    }
+    return;
+  }
   const auto table = decode_table(event.payload(), scenario_.prefixes);
   for (const TableGroup& group : table) findings_.count(Tally::table_routes, group.prefixes.size());
   const TableKind kind{event.side};
@@ -217,7 +223,7 @@ void RouterReplay::move_horizon() {
   }
 }
 
-// The tag on customers' routes stays inside a member, and is no part of the route.
+// The tag on own and customers' routes stays inside a member, and is no part of the route.
 RouteId RouterReplay::route_of(const Path& path, std::vector<Community> communities) {
   std::erase(communities, Community{self_.asn, 1, 1});
   return routes_.route_id(path, std::move(communities));

@@ -39,6 +39,7 @@ class RouterReplay {
     RouteId route = 0;
     Millis orphaned = forever;  // when the last offer behind it ended
     bool by_loss = false;
+    std::uint16_t next_hop_digest = 0;
     Millis withdrawn = forever;  // if it holds nothing, since when
   };
   // The router made up its mind by `until`. It had read all that was delivered before `since`, and
@@ -81,7 +82,7 @@ class RouterReplay {
   // advertisements.cpp
   void send(std::uint32_t feed, const Event& event);
   void announce(std::uint32_t feed, Update update);
-  void judge_announcement(std::uint32_t feed, PrefixId prefix, RouteId route, Window window);
+  void judge_announcement(std::uint32_t feed, PrefixId prefix, Advertisement sent, Window window);
   [[nodiscard]] bool was_unrivalled(PrefixId prefix, const Offer& offer, Window window) const;
   void orphan_advertisements(PrefixId prefix, RouteId route, bool by_loss);
   void adopt_advertisements(PrefixId prefix, const Offer& offer);

@@ -1,6 +1,8 @@
 #include "check/suspicion.hpp"
 
 #include <algorithm>
+#include <nlohmann/json.hpp>
+#include <sstream>
 
 namespace history {
 namespace {
@@ -36,6 +38,28 @@ bool must_be_suspect(const Record& record, const Timeline& timeline, RouterId ro
     return connection.established() < cut->from && connection.ended() > cut->from &&
            !end.stalls.contains(cut->from - 1);
   });
+}
+
+void judge_own_account(const Record& record, const Timeline& timeline, const Event& neighbors,
+                       Millis started, Findings& findings) {
+  const Router& self = record.scenario.routers[neighbors.subject];
+  std::map<std::string, std::ptrdiff_t> suspicions;  // by address
+  std::istringstream lines{neighbors.text()};
+  for (std::string line; std::getline(lines, line);) {
+    const auto neighbor = nlohmann::json::parse(line);
+    suspicions[neighbor.at("address")] = neighbor.at("suspicions");
+  }
+  for (const Link& link : self.links) {
+    const auto count = suspicions.at(dotted(address_of(link.session, other(link.side))));
+    const auto cuts = std::ranges::count_if(
+        timeline.sessions[link.session].dropping.at(link.side).all(),
+        [&](Periods::Period cut) { return cut.until > started && cut.from <= neighbors.millis(); });
+    if (count <= cuts) continue;
+    findings.broke(Rule::false_suspicion, neighbors.millis(), [&] {
+      return fmt::format("{} has suspected {} {} times in {} cuts", self.name,
+                         record.scenario.session_name(link.session), count, cuts);
+    });
+  }
 }
 
 }  // namespace history

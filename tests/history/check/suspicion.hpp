@@ -1,6 +1,7 @@
 // When a router may, and when it must, keep a link out of use while its session runs on.
 #pragma once
 
+#include "check/findings.hpp"
 #include "check/timeline.hpp"
 
 namespace history {
@@ -8,8 +9,13 @@ namespace history {
 // From each cut that leaves that side's TCP unanswered until the link has had time to return.
 Periods trace_doubts(const Record& record, const SessionLife& life, SessionId session, Side side);
 
-// Whether the link had been cut for long enough at `from`, and stayed so.
+// Whether the link had been cut for long enough when that period began, and stayed so.
 bool must_be_suspect(const Record& record, const Timeline& timeline, RouterId router,
                      const Link& link, Periods::Period during);
+
+// A suspicion may be too short for any table to show. So what a router says of its links is held
+// against it, though it excuses nothing.
+void judge_own_account(const Record& record, const Timeline& timeline, const Event& neighbors,
+                       Millis started, Findings& findings);
 
 }  // namespace history

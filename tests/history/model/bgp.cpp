@@ -62,7 +62,10 @@ void read_attribute(std::uint32_t type, Reader value, UpdateFields& fields) {
   const Family family = value.big(2) == 1 ? Family::ipv4 : Family::ipv6;
   value.take(1);
   if (type == mp_reach) {
-    const auto mapped = mapped_address(Reader{value.take(value.big(1))});
+    const ByteView next_hop = value.take(value.big(1));
+    update.next_hop_digest =
+        static_cast<std::uint16_t>(boost::hash_range(next_hop.begin(), next_hop.end()));
+    const auto mapped = mapped_address(Reader{next_hop});
     if (mapped) update.next_hop = mapped;
     value.take(1);  // reserved
   }

@@ -24,6 +24,7 @@ struct Update {
   Path path;
   std::vector<Community> communities;
   std::optional<std::uint32_t> next_hop;  // if it is an IPv4 address, plain or mapped
+  std::uint16_t next_hop_digest = 0;      // of the one in MP_REACH_NLRI, whatever its form
   std::optional<std::uint32_t> preference;
   std::optional<Asn> only_to_customer;
 };

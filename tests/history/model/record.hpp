@@ -23,7 +23,7 @@ constexpr double to_seconds(Millis time) { return time / 1000.0; }
 
 constexpr Millis grace = 5'000;  // promise 2's "plus 5 seconds"
 constexpr Millis convergence_deadline = 60'000;
-constexpr Millis last_resort = 3'000;  // the end of that, in which a backup may be passed over
+constexpr Millis last_resort = 2'500;  // the end of that, in which a backup may be passed over
 constexpr Millis longest_to_suspect = 3'000;  // from a cut until the link is out of use
 constexpr Millis longest_to_trust = 3'000;    // from its return until it is in use again
 constexpr Millis longest_dump = 5'000;        // a table that takes longer is not recorded
@@ -66,7 +66,7 @@ enum class Kind : std::uint8_t {
   vanished,  // never written: the recorder's last sign of life, if it did not finish
 };
 enum class Closer : std::uint8_t { router, relay, fault };
-enum class TableKind : std::uint8_t { sample, final, kernel };
+enum class TableKind : std::uint8_t { sample, final, kernel, neighbors };
 constexpr std::int64_t never_delivered = -1;
 
 // Its payload follows it in the file.

@@ -27,6 +27,7 @@ void Campaigns::SetUp() {
       {"plain", one_host + " --seed 1 --faults 20"},
       {"kernel", one_host + " --seed 2 --faults 20 --fib"},
       {"dropped", one_host + " --seed 4 --faults 20 --drop-packets"},
+      {"suspect", one_host + " --seed 5 --faults 20 --drop-packets --hold 9 --plain 25"},
       {"forgetful", one_host + " --faults 1 --daemon '" SCRIPTS "/forgetful_daemon.sh'"},
       {"hosts", three_hosts + " --seed 3 --faults 20"}};
   std::map<std::string, std::future<int>> runs;

@@ -172,7 +172,7 @@ TEST_F(PlantedBug, EachAttributeWrongInTurn) {
   const Path customers{asn_of(to_customer.link.neighbor)};
   const std::vector<Community> tag{{own, 1, 1}};
   const auto is_right = [&](Relation to, const Update& update) {
-    return fault_in_attributes(scenario, culprit, {0, 0, 0, to}, update) == nullptr;
+    return fault_in_attributes(record, culprit, {0, 0, 0, to}, update) == nullptr;
   };
   using enum Relation;
   EXPECT_TRUE(is_right(provider, {.next_hop = address_of(0, 0)}));
@@ -185,6 +185,8 @@ TEST_F(PlantedBug, EachAttributeWrongInTurn) {
   EXPECT_TRUE(is_right(colleague, {.path = customers, .communities = tag, .preference = 300}));
   EXPECT_FALSE(is_right(colleague, {.path = customers, .communities = tag, .preference = 200}));
   EXPECT_FALSE(is_right(colleague, {.path = customers, .preference = 300}));
+  EXPECT_TRUE(is_right(colleague, {.communities = tag, .preference = 400}));
+  EXPECT_FALSE(is_right(colleague, {.preference = 400}));
   EXPECT_FALSE(is_right(colleague, {.path = {stranger}, .preference = 100}));
 }
 

@@ -21,13 +21,19 @@ void Inspector::sample_after(Millis delay, RouterId router) {
 }
 
 void Inspector::record_table(RouterId router, TableKind kind) {
+  record_answer(router, kind, "dump", "table");
+  record_answer(router, TableKind::neighbors, "show", "neighbors");
+}
+
+void Inspector::record_answer(RouterId router, TableKind kind, const char* verb,
+                              const char* object) {
   if (!routers_.is_running(router)) return;
   const Millis began = millis_now();
-  const auto dump = routers_.ask(router, "dump", "table");
-  if (!dump || millis_now() - began > longest_dump) return;
+  const auto answer = routers_.ask(router, verb, object);
+  if (!answer || millis_now() - began > longest_dump) return;
   record_.write(
       {.kind = Kind::table, .side = std::to_underlying(kind), .subject = router, .value = began},
-      *dump);
+      *answer);
 }
 
 void Inspector::run(const std::stop_token& stop) {

@@ -16,6 +16,7 @@ class Inspector {
   void record_table(RouterId router, TableKind kind);
 
  private:
+  void record_answer(RouterId router, TableKind kind, const char* verb, const char* object);
   void run(const std::stop_token& stop);
   std::optional<RouterId> next_due();
 

@@ -1,0 +1,99 @@
+// A link is out of use while it drops packets, and at no other time.
+#include <algorithm>
+
+#include "check/check.hpp"
+#include "planted/planted_bug.hpp"
+
+namespace history {
+namespace {
+
+TEST(Campaign, KeepsEveryPromiseWithSuspectLinksAndSomeRoutersWithoutGroups) {
+  ASSERT_EQ(Campaigns::exit_codes["suspect"], 0) << Campaigns::output("suspect");
+  const Findings findings = check_record(Record{Campaigns::folder / "suspect"}, 2);
+  for (const Tally tally : {Tally::cut_links_sampled, Tally::short_faults_survived}) {
+    EXPECT_GT(findings.tally(tally), 0) << findings.report();
+  }
+}
+
+class PlantedSuspicion : public PlantedBug {
+ protected:
+  PlantedSuspicion() : PlantedBug{"suspect"} {}
+
+  Forgery::Spot busiest_link_to_a_provider() const {
+    return std::ranges::max(calm_spots(Relation::provider, 15'000), {}, [&](const auto& each) {
+      return std::ranges::count_if(table_of(each.router), [&](const TableGroup& group) {
+        return group.learned_from == bgp_identifier(each.link.neighbor);
+      });
+    });
+  }
+
+  // Times are before the router's last table was asked for.
+  void cut(Millis from, std::optional<Millis> until = {}) {
+    const auto asked = static_cast<Millis>(last_table(spot.router)->value);
+    Event event{.kind = Kind::cut, .side = spot.link.side, .subject = spot.link.session};
+    forgery.add(event, asked - from);
+    event.kind = Kind::restored;
+    if (until) forgery.add(event, asked - *until);
+  }
+
+  // The link has long offered a route that the table lacks.
+  void take_out_of_use() {
+    forgery.remove([](const Event& e) { return e.kind == Kind::injected; });
+    forgery.hear(before(spot, 15'000), {.announced = {scenario.bait}, .path = {stranger}});
+  }
+
+  Forgery::Spot spot = busiest_link_to_a_provider();
+};
+
+TEST_F(PlantedSuspicion, WithoutACause) {
+  take_out_of_use();
+  expect_caught({Rule::worse_route_installed});
+}
+
+TEST_F(PlantedSuspicion, AfterACutThatDroppedNoPacket) {
+  cut(1'000);
+  take_out_of_use();
+  forgery.claimed_settings().drop_packets = false;
+  expect_caught({Rule::worse_route_installed});
+}
+
+TEST_F(PlantedSuspicion, CountedMoreOftenThanLinksWereCut) {
+  forgery.remove([](const Event& e) { return e.kind == Kind::cut; });
+  expect_caught({Rule::false_suspicion});
+}
+
+TEST_F(PlantedSuspicion, NoneIfTheLinkIsJustBack) {
+  cut(longest_to_trust + 1'000, longest_to_trust - 100);
+  take_out_of_use();
+  expect_held({Rule::worse_route_installed});
+}
+
+TEST_F(PlantedSuspicion, NotOverInTime) {
+  cut(longest_to_trust + 1'000, longest_to_trust + 100);
+  take_out_of_use();
+  expect_caught({Rule::worse_route_installed});
+}
+
+TEST_F(PlantedSuspicion, NoneIfALinkInUseWasJustCut) {
+  cut(longest_to_suspect - 100);
+  expect_held({Rule::slow_suspicion});
+}
+
+TEST_F(PlantedSuspicion, NotBegunInTime) {
+  cut(longest_to_suspect + 100);
+  expect_caught({Rule::slow_suspicion});
+}
+
+TEST_F(PlantedSuspicion, RouteSentAgainAfterTheLinkReturned) {
+  const auto to = calm_spots(Relation::customer, 15'000).at(0);
+  const Update announcement{.announced = {scenario.bait}, .path = {asn_of(to.router), stranger}};
+  forgery.remove([](const Event& e) { return e.kind == Kind::injected; });
+  forgery.hear(before(to, 14'300), {.announced = {scenario.bait}, .path = {stranger}});
+  forgery.say(before(to, 14'299), announcement);
+  expect_held({Rule::needless_repeat});
+  forgery.say(to, announcement);
+  expect_caught({Rule::needless_repeat});
+}
+
+}  // namespace
+}  // namespace history
