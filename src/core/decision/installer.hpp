@@ -15,6 +15,8 @@ class Installer {
 
   // Makes `offer` what the source offers for these prefixes; `none` withdraws them.
   void set_offer(Slot source, PrefixGroup group, OfferId offer);
+  // For prefixes that have no label. Their routes do not change, though their offers' ids may.
+  void add_label(PrefixGroup group, Label label);
   // The state counts in every decision from now on. Then sweep() must visit each page, and
   // end_sweep() be called.
   void change_state(Slot source, SourceState state);
@@ -32,11 +34,13 @@ class Installer {
  private:
   // `is_gone`: the route that was installed is no longer an eligible offer, nor has a successor.
   void install(PrefixGroup group, RowIndex row, OfferId before, bool is_gone, Column best);
+  void fit_offers(PrefixGroup group, RowIndex row, Label label);
   void count_in(OfferId offer, unsigned prefix_count);
   void count_out(OfferId offer, unsigned prefix_count);
 
   Table& table_;
   std::vector<TableObserver*> observers_;
+  std::vector<std::uint32_t> fitted_;
   Column last_column_ = no_column;    // only a guess at the next one
   std::vector<bool> is_being_swept_;  // by slot
   bool is_sweeping_ = false;          // so a row's installed route is no guide to its next

@@ -26,6 +26,7 @@ class TableObserver {
   virtual void route_changed(const RouteChange& /*change*/) {}
   // After route_changed(), if that is called too.
   virtual void offer_changed(Slot /*source*/, PrefixGroup /*group*/, RowIndex /*row*/) {}
+  virtual void label_added(PrefixGroup /*group*/) {}
   // The prefixes whose ids this observer still holds, so that they are not given to others.
   [[nodiscard]] virtual PrefixMask ids_in_use(PageId /*page*/) const { return 0; }
 };

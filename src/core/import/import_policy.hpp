@@ -30,6 +30,7 @@ struct ImportProfile {
   std::function<bool(Slot, const Attributes&)> resolves_next_hop;
 
   [[nodiscard]] bool depends_on_prefix() const { return filter && filter->depends_on_prefix(); }
+  [[nodiscard]] bool reads_labels() const { return filter && filter->touches_communities(); }
   // Whether the prefixes need classify(). A default route has a class of its own under any filter.
   [[nodiscard]] bool tells_apart(Nlri nlri) const {
     return depends_on_prefix() || has_default_route(nlri);
@@ -40,7 +41,7 @@ struct ImportProfile {
   [[nodiscard]] PrefixClass classify(const Prefix& prefix, const Attributes& attributes) const {
     PrefixClass found;
     if (depends_on_prefix()) found = filter->classify(prefix, attributes, roas.get());
-    if (depends_on_prefix() && prefix.length() == 0) found.default_route_of = prefix.family();
+    if (prefix.length() == 0) found.default_route_of = prefix.family();
     return found;
   }
 };

@@ -4,7 +4,9 @@
 
 namespace kestrel {
 
-void Importer::add(const ImportProfile& profile, Update& update, PerFamily<bool> families) {
+void Importer::add(const ImportProfile& profile, Update& update, Bytes body,
+                   PerFamily<bool> families) {
+  series_.end();
   // Withdrawals first: a prefix in both parts counts as announced (RFC 4271 §4.3).
   for (const Nlri nlri : update.withdrawn) {
     if (!nlri.bytes.empty()) batch_.withdraw(nlri);
@@ -16,12 +18,35 @@ void Importer::add(const ImportProfile& profile, Update& update, PerFamily<bool>
     update.attributes.link_local_next_hop = announcement.link_local_next_hop;
     if (update.treat_as_withdraw) {
       batch_.withdraw(nlri);
-    } else if (profile.depends_on_prefix()) {
+    } else if (profile.tells_apart(nlri)) {
       announce_by_class(profile, update, nlri);
     } else {
-      batch_.announce(nlri, policy_.judge(profile, update.attributes, update.path_fault, {}));
+      const Offer offer{policy_.judge(profile, update.attributes, update.path_fault, {})};
+      if (batch_.announce(nlri, offer.words()) && update.fault.empty() &&
+          offer.lead().size() == update.attributes.communities.size() && !profile.reads_labels()) {
+        series_.begin(body, nlri.family);
+      }
     }
   }
+}
+
+bool Importer::try_add_alike(const ImportProfile& profile, Bytes body) {
+  const auto member = series_.match(body);
+  if (!member || !can_be_label(member->communities) || profile.tells_apart(member->nlri)) {
+    return false;
+  }
+  batch_.announce_alike(member->nlri.bytes, member->communities);
+  return true;
+}
+
+GroupImporter* Importer::groups_after_updates(Slot source) {
+  return batch_.is_empty() || flush(source) ? &groups_ : nullptr;
+}
+
+bool Importer::flush(Slot source) {
+  series_.end();
+  const bool had_room = assignments_.install(source);
+  return batch_.apply(source) && had_room;
 }
 
 void Importer::announce_by_class(const ImportProfile& profile, const Update& update, Nlri nlri) {
@@ -53,25 +78,14 @@ void Importer::reassess(const ImportProfile& profile, PageId id,
   const Column column = page.column_of(profile.source);
   if (column == no_column) return;
   const PrefixMask picked = pick_out(profile, id, affected);
-  if (profile.depends_on_prefix()) {
-    decode_page({id, picked});
-    prefixes_.clear();
-    for (const unsigned place : SetBits{picked}) {
-      table_.offers.prefetch(page.offer(page.row_at(place), column));
-      prefixes_.push_back(page_prefixes_[place]);
-    }
-    profile.prefetch(prefixes_);
-  }
+  assessor_.prefetch(profile, {id, picked});
   for_each_row(table_, {id, picked}, [&](PrefixGroup part, RowIndex row) {
-    reassess_offer(profile, part, page.offer(row, column));
+    const OfferId old = page.offer(row, column);
+    table_.unpack_received(old, received_);
+    assessor_.begin(profile, received_, path_fault_of(table_.offers[old]), old);
+    assessor_.assess(part, table_.offers[old].is_labelled());
   });
-}
-
-// A step of its own, so that the look-ups that follow are close enough together to overlap.
-void Importer::decode_page(PrefixGroup group) {
-  for (const unsigned place : SetBits{group.prefixes}) {
-    page_prefixes_[place] = table_.prefixes.prefix(prefix_id(group.page, place));
-  }
+  assignments_.install(profile.source);
 }
 
 // The page's affected prefixes that the neighbor offers.
@@ -87,39 +101,23 @@ PrefixMask Importer::pick_out(const ImportProfile& profile, PageId id,
   }
   PrefixMask picked = affected ? 0 : offered;
   if (affected && affected->by_prefix) {
-    decode_page({id, offered});
+    // A step of its own, so that the look-ups that follow are close enough together to overlap.
+    for (const unsigned place : SetBits{offered}) {
+      page_prefixes_[place] = table_.prefixes.prefix(prefix_id(id, place));
+    }
     for (const unsigned place : SetBits{offered}) {
       picked |= PrefixMask{affected->by_prefix(page_prefixes_[place])} << place;
     }
   }
   for (RowIndex row = 0; affected && affected->by_attributes && row < page.row_count(); ++row) {
     if (page.offer(row, column) == OfferId::none) continue;
-    table_.unpack_received(page.offer(row, column), received_);
-    strip_foreign_tag(profile, received_);
-    if (affected->by_attributes(received_)) picked |= page.members(row);
+    table_.prefixes.labels(id).for_each(page.members(row), [&](PrefixMask part, Label label) {
+      table_.unpack_received(page.offer(row, column), received_, label);
+      strip_foreign_tag(profile, received_);
+      if (affected->by_attributes(received_)) picked |= part;
+    });
   }
   return picked;
-}
-
-void Importer::reassess_offer(const ImportProfile& profile, PrefixGroup group, OfferId old) {
-  table_.unpack_received(old, received_);
-  const PathFault fault = path_fault_of(table_.offers[old]);
-  std::array<PrefixClass, page_size> classes;
-  for (const unsigned place : SetBits{group.prefixes}) {
-    classes[place] = profile.classify(page_prefixes_[place], received_);
-  }
-  for (PrefixMask rest = group.prefixes; rest != 0;) {
-    PrefixMask alike = rest;
-    const PrefixClass prefix_class =
-        keep_alike(alike, [&](unsigned place) { return classes[place]; });
-    rest &= ~alike;
-    const Offer::Words words = policy_.judge(profile, received_, fault, prefix_class);
-    // `old` lives on for as long as some of these prefixes still have it.
-    if (std::ranges::equal(words, table_.offers[old].words())) continue;
-    const OfferId offer = table_.offers.intern(words);
-    installer_.set_offer(profile.source, {group.page, alike}, offer);
-    if (offer != OfferId::none) table_.offers.release(offer);
-  }
 }
 
 }  // namespace kestrel

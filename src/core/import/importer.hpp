@@ -1,7 +1,8 @@
 #pragma once
 
-#include "core/import/import_policy.hpp"
+#include "core/import/group_importer.hpp"
 #include "core/import/offer_batch.hpp"
+#include "core/wire/update_series.hpp"
 
 namespace kestrel {
 
@@ -9,14 +10,23 @@ namespace kestrel {
 class Importer {
  public:
   Importer(Table& table, Installer& installer)
-      : table_{table}, installer_{installer}, batch_{table, installer} {}
+      : table_{table},
+        batch_{table, installer},
+        assignments_{table, installer},
+        groups_{table, installer, assignments_} {}
 
   // Routes reach the table by the next flush() at the latest, which must come before another
   // neighbor's are added. Prefixes of other families than `families` are ignored.
-  void add(const ImportProfile& profile, Update& update, PerFamily<bool> families);
+  void add(const ImportProfile& profile, Update& update, Bytes body, PerFamily<bool> families);
+  // The same without decoding, if the UPDATE differs from the last only in its prefixes and label.
+  bool try_add_alike(const ImportProfile& profile, Bytes body);
+  // Its routes come after all that were added, and also reach the table by the next flush(). Null
+  // if the table had no room for those.
+  GroupImporter* groups_after_updates(Slot source);
+  GroupImporter& groups() { return groups_; }
   [[nodiscard]] bool wants_flush() const { return batch_.is_full(); }
   // False if the table had no room for something.
-  bool flush(Slot source) { return batch_.apply(source); }
+  bool flush(Slot source);
 
   // Runs the neighbor's offers in one page through its policy again.
   void reassess(const ImportProfile& profile, PageId id,
@@ -31,14 +41,15 @@ class Importer {
   };
 
   void announce_by_class(const ImportProfile& profile, const Update& update, Nlri nlri);
-  void decode_page(PrefixGroup group);
   PrefixMask pick_out(const ImportProfile& profile, PageId id,
                       const std::optional<AffectedRoutes>& affected);
-  void reassess_offer(const ImportProfile& profile, PrefixGroup group, OfferId old);
 
   Table& table_;
-  Installer& installer_;
   OfferBatch batch_;
+  Assignments assignments_;  // older than all that is in the batch
+  Assessor assessor_{table_, assignments_};
+  GroupImporter groups_;
+  UpdateSeries series_;
   ImportPolicy policy_;
   std::vector<ClassifiedPrefix> classified_;
   std::vector<Prefix> prefixes_;  // those about to be classified

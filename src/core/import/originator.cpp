@@ -124,7 +124,10 @@ OfferId Originator::own_offer(const Prefix& prefix) const {
 
 bool Originator::is_offered(const Prefix& prefix, Offer::Words offer) const {
   const OfferId current = own_offer(prefix);
-  return current != OfferId::none && std::ranges::equal(table_.offers[current].words(), offer);
+  if (current == OfferId::none) return false;
+  std::vector<std::uint32_t> fitted;
+  const Label label = table_.prefixes.label(table_.prefixes.find(prefix));
+  return std::ranges::equal(table_.offers[current].words(), Offer{offer}.fitted_to(label, fitted));
 }
 
 }  // namespace kestrel

@@ -41,10 +41,11 @@ bool ExportProfile::encodes_like(const ExportProfile& other) const {
 }
 
 Verdict ExportedRoute::rewrite(const Table& table, OfferId offer, Family family,
-                               const ExportProfile& profile, PrefixClass prefix_class) {
+                               const ExportProfile& profile, PrefixClass prefix_class,
+                               Label label) {
   const Offer route = table.offers[offer];
   const Source& source = table.sources[route.source()];
-  table.unpack(offer, attributes_);
+  table.unpack(offer, attributes_, label);
   // RFC 9234 §5 adds this on arrival. Adding it here spares storing it.
   if (!attributes_.only_to_customer && source.relationship != internal &&
       source.relationship != customer) {
@@ -73,8 +74,8 @@ Verdict ExportedRoute::rewrite(const Table& table, OfferId offer, Family family,
 }
 
 Verdict ExportedRoute::encode(const Table& table, OfferId offer, Family family,
-                              const ExportProfile& profile, PrefixClass prefix_class) {
-  const Verdict verdict = rewrite(table, offer, family, profile, prefix_class);
+                              const ExportProfile& profile, PrefixClass prefix_class, Label label) {
+  const Verdict verdict = rewrite(table, offer, family, profile, prefix_class, label);
   room_ = 0;
   if (verdict.accepted) {
     message_.set(attributes_, family, profile.four_byte_as);

@@ -15,6 +15,15 @@ struct NextHop {
   Address address;
   std::optional<Address> link_local;
 
+  // Over one of the same form in a message.
+  void write_to(std::uint8_t* out) const {
+    if (address.family() == Family::ipv4) {
+      std::memcpy(out, address.bytes().data(), 4);
+      return;
+    }
+    std::memcpy(out, address.bytes().data(), 16);
+    if (link_local) std::memcpy(out + 16, link_local->bytes().data(), 16);
+  }
   bool operator==(const NextHop&) const = default;
 };
 
@@ -37,6 +46,7 @@ struct ExportProfile {
   std::shared_ptr<const RoaTable> roas;  // null unless the filter uses them
 
   [[nodiscard]] bool depends_on_prefix() const { return filter && filter->depends_on_prefix(); }
+  [[nodiscard]] bool reads_labels() const { return filter && filter->touches_communities(); }
   [[nodiscard]] PrefixClass classify(const Prefix& prefix, const Attributes& attributes) const {
     return depends_on_prefix() ? filter->classify(prefix, attributes, roas.get()) : PrefixClass{};
   }
@@ -48,12 +58,13 @@ struct ExportProfile {
 // It reuses its memory from one route to the next.
 class ExportedRoute {
  public:
-  // Sets the attributes, or says why the filter refuses.
+  // Sets the attributes, or says why the filter refuses. The label may be left out, to be added
+  // later, unless the profile reads labels.
   Verdict rewrite(const Table& table, OfferId offer, Family family, const ExportProfile& profile,
-                  PrefixClass prefix_class);
+                  PrefixClass prefix_class, Label label = {});
   // The same, and encodes them too.
   Verdict encode(const Table& table, OfferId offer, Family family, const ExportProfile& profile,
-                 PrefixClass prefix_class);
+                 PrefixClass prefix_class, Label label = {});
 
   [[nodiscard]] const Attributes& attributes() const { return attributes_; }
   [[nodiscard]] const UpdateTemplate& message() const { return message_; }

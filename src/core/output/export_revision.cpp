@@ -35,11 +35,23 @@ bool ExportRevision::advance(Table& table, Outbox& outbox) {
 }
 
 PrefixMask ExportRevision::changed_prefixes(const Table& table, PrefixGroup group, OfferId offer) {
+  if (!table.offers[offer].is_labelled() || !(before_.reads_labels() || after_.reads_labels())) {
+    return changed_prefixes(table, group, offer, {});
+  }
+  PrefixMask changed = 0;
+  table.prefixes.labels(group.page).for_each(group.prefixes, [&](PrefixMask part, Label label) {
+    changed |= changed_prefixes(table, {group.page, part}, offer, label);
+  });
+  return changed;
+}
+
+PrefixMask ExportRevision::changed_prefixes(const Table& table, PrefixGroup group, OfferId offer,
+                                            Label label) {
   const Family family = table.prefixes.family(group.page);
   if (!before_.depends_on_prefix() && !after_.depends_on_prefix()) {
-    return differs(table, offer, family, {}, {}) ? group.prefixes : 0;
+    return differs(table, offer, family, label, {}, {}) ? group.prefixes : 0;
   }
-  table.unpack(offer, unfiltered_);
+  table.unpack(offer, unfiltered_, label);
   PrefixMask changed = 0;
   std::optional<std::pair<PrefixClass, PrefixClass>> last_classes;
   bool last_differed = false;
@@ -48,7 +60,7 @@ PrefixMask ExportRevision::changed_prefixes(const Table& table, PrefixGroup grou
     const std::pair classes{before_.classify(prefix, unfiltered_),
                             after_.classify(prefix, unfiltered_)};
     if (classes != last_classes) {
-      last_differed = differs(table, offer, family, classes.first, classes.second);
+      last_differed = differs(table, offer, family, label, classes.first, classes.second);
     }
     last_classes = classes;
     if (last_differed) changed |= bit(place);
@@ -56,10 +68,11 @@ PrefixMask ExportRevision::changed_prefixes(const Table& table, PrefixGroup grou
   return changed;
 }
 
-bool ExportRevision::differs(const Table& table, OfferId offer, Family family,
+bool ExportRevision::differs(const Table& table, OfferId offer, Family family, Label label,
                              PrefixClass old_class, PrefixClass new_class) {
-  const bool was_sent = old_route_.rewrite(table, offer, family, before_, old_class).accepted;
-  const bool is_sent = new_route_.rewrite(table, offer, family, after_, new_class).accepted;
+  const bool was_sent =
+      old_route_.rewrite(table, offer, family, before_, old_class, label).accepted;
+  const bool is_sent = new_route_.rewrite(table, offer, family, after_, new_class, label).accepted;
   return was_sent != is_sent || (is_sent && old_route_.attributes() != new_route_.attributes());
 }
 

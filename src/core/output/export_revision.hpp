@@ -24,7 +24,8 @@ class ExportRevision {
 
  private:
   PrefixMask changed_prefixes(const Table& table, PrefixGroup group, OfferId offer);
-  bool differs(const Table& table, OfferId offer, Family family, PrefixClass old_class,
+  PrefixMask changed_prefixes(const Table& table, PrefixGroup group, OfferId offer, Label label);
+  bool differs(const Table& table, OfferId offer, Family family, Label label, PrefixClass old_class,
                PrefixClass new_class);
 
   Bank bank_;

@@ -13,7 +13,8 @@ void Exporter::add_recipient(Slot slot, Recipient recipient) {
   while (banks_.size() <= bank_of(slot))
     banks_.emplace_back(table_, static_cast<Bank>(banks_.size()));
   Outbox& outbox = banks_[bank_of(slot)].outbox;
-  outbox.set_recipient(position_of(slot), std::move(recipient));
+  outbox.add_recipient(position_of(slot), std::move(recipient));
+  note_recipients();
   outbox.begin_joining(mask_of(slot));
   for (const Family family : all_families) resend(slot, family);
 }
@@ -56,6 +57,7 @@ void Exporter::resend(Slot slot, Family family) {
 void Exporter::remove_recipient(Slot slot) {
   BankState& bank = banks_[bank_of(slot)];
   bank.outbox.remove_recipient(position_of(slot));
+  note_recipients();
   bank.removed |= mask_of(slot);
   for (const Family family : all_families) {
     bank.requested.resend[family] &= ~mask_of(slot);
@@ -97,6 +99,25 @@ void Exporter::route_changed(const RouteChange& change) {
   note_in_event(id, change.row);
 }
 
+// A route that was only beaten, and that the kernel has yet to replace, may die at any time.
+void Exporter::offer_changed(Slot source, PrefixGroup group, RowIndex row) {
+  RoutePage& page = table_.page(group.page);
+  if (page.standing(row) != Standing::behind || !page.has_stale_holders(row)) return;
+  const Column best = page.best_column(row);
+  if (best != no_column && page.source_of(best) != source) {
+    deadlines_.set(page, row, table_.sources[source], now_);
+  }
+}
+
+void Exporter::forget_definitions(PrefixGroup group) {
+  for (BankState& bank : banks_) bank.outbox.forget_definitions(group);
+}
+
+void Exporter::note_recipients() {
+  has_only_groups_ = std::ranges::all_of(
+      banks_, [](const BankState& bank) { return bank.outbox.has_only_groups(); });
+}
+
 void Exporter::note_in_event(PageId id, RowIndex row) {
   if (changed_in_event_.size() > most_rows_in_a_lone_change) return;
   changed_in_event_.push_back(prefix_id(id, lowest_bit(table_.page(id).members(row))));
@@ -129,6 +150,7 @@ void Exporter::set_standing(PrefixGroup group, Standing standing) {
 
 bool Exporter::look_alike_outside(const RouteChange& change) {
   if (change.before == OfferId::none ||
+      table_.offers[change.before].is_labelled() != table_.offers[change.after].is_labelled() ||
       !std::ranges::equal(table_.offers[change.before].attributes().path(),
                           table_.offers[change.after].attributes().path())) {
     return false;
@@ -149,7 +171,6 @@ Instant Exporter::run(Instant now, std::size_t rows_in_a_slice) {
   const auto mark_overdue = [&](PageId id, RowIndex row) {
     for (BankState& bank : banks_) bank.outbox.mark_overdue(id, row);
   };
-  if (is_settled()) deadlines_.clear();
   const Instant next_deadline = deadlines_.run(table_, now, 8 * rows_in_a_slice, mark_overdue);
   pacer_.run(table_, now, release);
   end_event();
@@ -223,10 +244,16 @@ bool Exporter::has_stale_holders() const {
                              [](const BankState& bank) { return bank.outbox.has_stale_holders(); });
 }
 
+// Nothing will pass a link that is cut.
 bool Exporter::is_settled() const {
-  return !is_marking() && !pacer_.is_holding() &&
-         std::ranges::all_of(banks_,
-                             [](const BankState& bank) { return bank.outbox.pending() == 0; });
+  if (is_marking() || pacer_.is_holding()) return false;
+  for (const BankState& bank : banks_) {
+    for (const unsigned position : SetBits{bank.outbox.pending()}) {
+      const Slot slot = slot_at(bank.outbox.recipients().bank(), position);
+      if (table_.sources[slot].is_usable()) return false;
+    }
+  }
+  return true;
 }
 
 std::size_t Exporter::advertised(Slot slot) const {
@@ -262,13 +289,15 @@ std::expected<const Attributes*, std::string_view> Exporter::preview(Slot slot, 
   if ((bank.audience(table_, offer, family) & mask_of(slot)) == 0) {
     return std::unexpected(bank.why_excluded(table_, offer, family, position_of(slot)));
   }
+  const Label label = table_.prefixes.label(id);
   PrefixClass prefix_class{};
   if (export_profile->depends_on_prefix()) {
     Attributes unfiltered;
-    table_.unpack(offer, unfiltered);
+    table_.unpack(offer, unfiltered, label);
     prefix_class = export_profile->classify(table_.prefixes.prefix(id), unfiltered);
   }
-  const Verdict verdict = scratch.encode(table_, offer, family, *export_profile, prefix_class);
+  const Verdict verdict =
+      scratch.encode(table_, offer, family, *export_profile, prefix_class, label);
   if (!verdict.accepted) return std::unexpected(verdict.reason);
   if (scratch.room() < table_.prefixes.encoded_size_of(id)) {
     return std::unexpected("the attributes do not fit in a message");

@@ -38,6 +38,10 @@ class Exporter : public TableObserver {
   // Holds count from here.
   void set_time(Instant now) { now_ = now; }
   void route_changed(const RouteChange& change) override;
+  void offer_changed(Slot source, PrefixGroup group, RowIndex row) override;
+  void label_added(PrefixGroup group) override { forget_definitions(group); }
+  // Call before the prefixes' ids may be given to others.
+  void forget_definitions(PrefixGroup group);
   // Call after each event that may have changed routes. If they were few, they wait for no long
   // job.
   void end_event();
@@ -49,6 +53,10 @@ class Exporter : public TableObserver {
   // Appends one round of messages for each recipient whose buffer is empty.
   void fill(bool additions_wait, std::size_t rows_in_a_slice);
   [[nodiscard]] bool can_fill() const;
+  // Call when nothing is pending here or in the kernel.
+  void clear_deadlines() { deadlines_.clear(); }
+  // Every neighbor takes route groups.
+  [[nodiscard]] bool has_only_groups() const { return has_only_groups_; }
   // Some neighbor is waiting for replacements.
   [[nodiscard]] bool has_stale_holders() const;
   // Nothing is pending, for anyone.
@@ -90,6 +98,7 @@ class Exporter : public TableObserver {
 
   [[nodiscard]] bool look_alike_outside(const RouteChange& change);
   [[nodiscard]] static SlotMask ready(const Outbox& outbox);
+  void note_recipients();
   void note_in_event(PageId id, RowIndex row);
   void advance_marking(BankState& bank, std::size_t rows_in_a_slice);
   void mark_page(Outbox& outbox, const Marking& marking, PageId id);
@@ -101,6 +110,7 @@ class Exporter : public TableObserver {
   Pacer pacer_;
   Deadlines deadlines_;
   std::vector<PrefixId> changed_in_event_;  // one for each row, up to one too many
+  bool has_only_groups_ = false;
   Instant now_;
   ExportedRoute before_;
   ExportedRoute after_;

@@ -15,12 +15,18 @@ constexpr std::size_t planned_rows_limit = 1U << 22;
 
 }  // namespace
 
+void Outbox::add_recipient(unsigned position, Recipient recipient) {
+  if (const auto limit = recipient.group_limit) groups_.add_recipient(position, *limit);
+  set_recipient(position, std::move(recipient));
+}
+
 void Outbox::set_recipient(unsigned position, Recipient recipient) {
   recipients_.set(position, std::move(recipient));
 }
 
 void Outbox::remove_recipient(unsigned position) {
   recipients_.remove(position);
+  groups_.remove_recipient(position);
   for (Lane* lane : {&replacements_, &additions_}) {
     lane->planned &= ~bit(position);
     lane->progress[position] = {};
@@ -65,9 +71,12 @@ void Outbox::add_dirty(PageId id, RowIndex row, SlotMask stale) {
 void Outbox::mark_overdue(PageId id, RowIndex row) {
   const RoutePage& page = table_.page(id);
   const Delivery delivery = deliveries_.of(page, row);
-  SlotMask late = delivery.advertised & delivery.dirty & behind_ & recipients_.all();
-  for (const unsigned position : SetBits{late}) {
-    if (!recipients_[position].out->empty()) late &= ~bit(position);
+  SlotMask late = delivery.advertised & delivery.dirty & recipients_.all();
+  if (page.standing(row) == Standing::taken) {
+    late &= behind_;
+    for (const unsigned position : SetBits{late}) {
+      if (!recipients_[position].out->empty()) late &= ~bit(position);
+    }
   }
   if (late == 0) return;
   if (id >= overdue_.size()) overdue_.resize(table_.page_count());
@@ -76,10 +85,8 @@ void Outbox::mark_overdue(PageId id, RowIndex row) {
 }
 
 void Outbox::hurry(PrefixId id) {
-  const SlotMask busy = behind_ | ((additions_.planned | withdrawals_.any()) & recipients_.all());
-  if (busy == 0) return;
   if (lone_changes_.size() == most_lone_changes) lone_changes_.erase(lone_changes_.begin());
-  lone_changes_.push_back({id, busy});
+  lone_changes_.push_back({id, recipients_.all()});
 }
 
 void Outbox::schedule(PageId id, RowIndex row) {
@@ -129,15 +136,18 @@ bool Outbox::has_stale_holders() const { return (behind_ & pending()) != 0; }
 
 void Outbox::send_lone_changes(SlotMask ready) {
   if (lone_changes_.empty()) return;
-  for (LoneChange& change : lone_changes_) {
-    const SlotMask served = change.owed_to & ready & ~joining_;
-    change.owed_to &= ~ready & recipients_.all();
-    const PageId id = page_of(change.id);
-    if (served == 0 || table_.page(id).row_at(place_of(change.id)) == no_row) continue;
-    withdraw_page(id, served);
-    send_row(id, table_.page(id).row_at(place_of(change.id)), served);
-    writer_.finish();
+  const SlotMask served = ready & ~joining_;
+  for (const LoneChange& change : lone_changes_) {
+    const SlotMask owed = change.owed_to & served & withdrawals_.any();
+    if (owed != 0) withdraw_page(page_of(change.id), owed);
   }
+  writer_.finish();
+  for (LoneChange& change : lone_changes_) {
+    const RowIndex row = table_.page(page_of(change.id)).row_at(place_of(change.id));
+    if (row != no_row) send_row(page_of(change.id), row, change.owed_to & served);
+    change.owed_to &= pending() & ~ready;
+  }
+  writer_.finish();
   std::erase_if(lone_changes_, [](const LoneChange& change) { return change.owed_to == 0; });
 }
 
@@ -154,8 +164,8 @@ void Outbox::send_row(PageId id, RowIndex row, SlotMask recipients) {
 SlotMask Outbox::pending() const {
   const SlotMask replacements = replacements_.pending.any() | replacements_.planned;
   const SlotMask additions = (additions_.pending.any() | additions_.planned) & ~joining_;
-  return recipients_.all() &
-         (withdrawals_.any() | replacements | additions | in_first_transfer_ | owed_end_of_rib_);
+  return recipients_.all() & (withdrawals_.any() | replacements | additions | in_first_transfer_ |
+                              owed_end_of_rib_ | groups_.has_messages());
 }
 
 // No cursor is needed for fairness: only lone changes are announced to a neighbor, and so little
@@ -211,7 +221,7 @@ SlotMask Outbox::may_keep(const RoutePage& page, RowIndex row, SlotMask audience
 
 // Their filters may refuse the new route, and that withdrawal must not wait for the hold to end.
 SlotMask Outbox::filtered_while_held(const RoutePage& page, RowIndex row) const {
-  return page.hold(row) == 0 ? 0 : ~recipients_.plain_external();
+  return !page.is_held(row) ? 0 : ~recipients_.plain_external();
 }
 
 void Outbox::send_announcements(Lane& lane, SlotMask ready) {

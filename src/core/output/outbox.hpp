@@ -23,10 +23,13 @@ class Outbox {
   Outbox(Table& table, Bank bank) : table_{table}, recipients_{bank}, deliveries_{bank} {}
 
   [[nodiscard]] const Recipients& recipients() const { return recipients_; }
+  void add_recipient(unsigned position, Recipient recipient);
   void set_recipient(unsigned position, Recipient recipient);
   // Its delivery bits must be cleared with forget() before the position is used again.
   void remove_recipient(unsigned position);
   void forget(PageId id, SlotMask gone);
+  void forget_definitions(PrefixGroup group) { groups_.forget(group); }
+  [[nodiscard]] bool has_only_groups() const { return groups_.takers() == recipients_.all(); }
 
   // Marks `stale` as out of date on a row that should now be held by exactly `audience`.
   void invalidate(PageId id, RowIndex row, SlotMask stale, SlotMask audience);
@@ -94,7 +97,8 @@ class Outbox {
   Table& table_;
   Recipients recipients_;
   Deliveries deliveries_;
-  UpdateWriter writer_{table_, recipients_, deliveries_};
+  GroupWriter groups_{table_, recipients_};
+  UpdateWriter writer_{table_, recipients_, deliveries_, groups_};
   std::vector<LoneChange> lone_changes_;
   PendingPages withdrawals_;
   std::vector<SlotMask> overdue_;  // by page

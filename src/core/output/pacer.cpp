@@ -6,7 +6,6 @@ namespace kestrel {
 namespace {
 
 constexpr Duration shortest_hold = Milliseconds{100};
-constexpr Duration shortest_hold_with_groups = Milliseconds{20};
 constexpr Duration longest_hold = Milliseconds{900};
 constexpr int busy_hops = 8;  // a withdrawal may have to cross this many routers as late as we are
 constexpr Duration ordinary_lag = Milliseconds{15};  // our own slices, which say nothing of others
@@ -34,8 +33,7 @@ Instant Pacer::end_of_first_hold(Instant now) const {
   const Duration lag = now < worst_lag_until_ ? worst_lag_ : Duration{};
   const Duration for_withdrawals =
       3 * worst_round_trip_ + busy_hops * std::max(lag - ordinary_lag, Duration{});
-  const Duration shortest = has_only_groups_ ? shortest_hold_with_groups : shortest_hold;
-  return holds_.front().since + std::clamp(for_withdrawals, shortest, longest_hold);
+  return holds_.front().since + std::clamp(for_withdrawals, shortest_hold, longest_hold);
 }
 
 Instant Pacer::next_release(Instant now) const {

@@ -17,8 +17,6 @@ namespace kestrel {
 class Pacer {
  public:
   void note_round_trip(Duration round_trip) { worst_round_trip_ = round_trip; }
-  // Exploring costs little where every neighbor takes route groups.
-  void note_only_groups(bool only_groups) { has_only_groups_ = only_groups; }
   // How late the router got to run.
   void note_lag(Duration lag, Instant now);
 
@@ -55,7 +53,6 @@ class Pacer {
 
   std::deque<Hold> holds_;
   unsigned last_number_ = 0;
-  bool has_only_groups_ = false;
   Duration worst_round_trip_{};
   Duration worst_lag_{};
   Instant worst_lag_until_;

@@ -7,60 +7,94 @@ namespace {
 
 constexpr std::size_t bytes_in_a_round = 60'000;
 
-void set_next_hops(std::uint8_t* messages, std::span<const std::uint32_t> offsets,
-                   const NextHop& hop) {
-  const std::uint8_t* address = hop.address.bytes().data();
-  if (hop.address.family() == Family::ipv4) {
-    for (const std::uint32_t offset : offsets) std::memcpy(messages + offset, address, 4);
-    return;
-  }
-  for (const std::uint32_t offset : offsets) {
-    std::memcpy(messages + offset, address, 16);
-    if (hop.link_local) std::memcpy(messages + offset + 16, hop.link_local->bytes().data(), 16);
-  }
-}
+// With less room, a route is encoded for each label, and is not sent in a route group.
+constexpr std::size_t ample_room = UpdateTemplate::room_for_a_label + largest_encoded_prefix;
 
 }  // namespace
 
 void UpdateWriter::announce(PageId id, RowIndex row, SlotMask targets) {
-  RoutePage& page = table_.page(id);
-  const Bank bank = recipients_.bank();
+  const RoutePage& page = table_.page(id);
   start_route(page.installed(row), table_.prefixes.family(id));
+  const PrefixMask members = page.members(row);
+  Rows alike{{id, 0}};
   // One pass, unless a filter or the message size treats the row's prefixes differently.
-  for (PrefixMask rest = page.members(row); rest != 0;) {
+  for (PrefixMask rest = members; rest != 0;) {
     PrefixGroup group{id, rest};
     const SlotMask accepted = encode_for(targets & audience_, group);
-    const RowIndex part = group.prefixes == rest ? row : table_.isolate(group);
-    rest &= ~group.prefixes;
-
-    const SlotMask refused = targets & ~accepted & page.delivery(part, bank).advertised;
-    if (refused != 0) withdraw(id, part, refused, 0);
-    const Delivery before = page.delivery(part, bank);
-    deliveries_.set(page, part, group.prefixes,
-                    {before.advertised | accepted, before.dirty & ~targets});
-    if (accepted == 0) continue;
-
-    if (accepted != announcing_.recipients || announcing_.nlri.size() >= bytes_in_a_round) {
-      flush_announcements();
+    if (accepted != alike.recipients && alike.group.prefixes != 0) {
+      record(alike.group, table_.isolate(alike.group), targets, alike.recipients);
+      alike.group.prefixes = 0;
     }
-    announcing_.recipients = accepted;
-    announcing_.prefix_count += count_bits(group.prefixes);
-    table_.prefixes.append_nlri(group, announcing_.nlri);
+    alike = {{id, alike.group.prefixes | group.prefixes}, accepted};
+    rest &= ~group.prefixes;
+    if (accepted == 0) continue;
+    if (announced_rows_.group.page != id || announced_rows_.recipients != accepted) {
+      list_announced_rows();
+    }
+    announced_rows_ = {{id, announced_rows_.group.prefixes | group.prefixes}, accepted};
+  }
+  record(alike.group, row, targets, alike.recipients);
+}
+
+void UpdateWriter::record(PrefixGroup group, RowIndex row, SlotMask targets, SlotMask accepted) {
+  RoutePage& page = table_.page(group.page);
+  const SlotMask refused = targets & ~accepted & deliveries_.of(page, row).advertised;
+  if (refused != 0) withdraw(group.page, row, refused, 0);
+  const Delivery before = deliveries_.of(page, row);
+  deliveries_.set(page, row, group.prefixes,
+                  {before.advertised | accepted, before.dirty & ~targets});
+}
+
+void UpdateWriter::list_announced_rows() {
+  auto [group, recipients] = std::exchange(announced_rows_, {});
+  if (const SlotMask takers = recipients & groups_.takers() & ~without_groups_; takers != 0) {
+    recipients &= ~groups_.announce(group, is_labelled_, takers);
+  }
+  if (recipients == 0) return;
+  if (recipients != announcing_.recipients || announcing_.nlri.size() >= bytes_in_a_round) {
+    flush_updates();
+  }
+  announcing_.recipients = recipients;
+  announcing_.prefix_count += count_bits(group.prefixes);
+  const auto add_set = [&](PrefixMask part, Label label) {
+    table_.prefixes.append_nlri({group.page, part}, announcing_.nlri);
+    if (sets_.empty() || !is_same_label(sets_.back().label, label)) sets_.push_back({label});
+    sets_.back().nlri_end = announcing_.nlri.size();
+  };
+  if (is_labelled_) {
+    table_.prefixes.labels(group.page).for_each(group.prefixes, add_set);
+  } else {
+    add_set(group.prefixes, {});
   }
 }
 
 void UpdateWriter::withdraw(PageId id, RowIndex row, SlotMask targets, SlotMask still_owed) {
   RoutePage& page = table_.page(id);
-  const Delivery before = page.delivery(row, recipients_.bank());
-  const PrefixGroup group{id, page.members(row)};
-  deliveries_.set(page, row, group.prefixes,
+  const Delivery before = deliveries_.of(page, row);
+  const PrefixMask members = page.members(row);
+  deliveries_.set(page, row, members,
                   {before.advertised & ~targets, before.dirty & ~(targets & ~still_owed)});
-  const Family family = table_.prefixes.family(id);
-  if (targets != withdrawing_.recipients || family != withdrawing_.family) flush_withdrawals();
-  withdrawing_.recipients = targets;
-  withdrawing_.family = family;
-  withdrawing_.prefix_count += count_bits(group.prefixes);
-  table_.prefixes.append_nlri(group, withdrawing_.nlri);
+  if (withdrawn_rows_.group.page != id || withdrawn_rows_.recipients != targets) {
+    list_withdrawn_rows();
+  }
+  withdrawn_rows_ = {{id, withdrawn_rows_.group.prefixes | members}, targets};
+}
+
+void UpdateWriter::list_withdrawn_rows() {
+  const auto [group, recipients] = std::exchange(withdrawn_rows_, {});
+  const auto list = [&](PrefixGroup part, SlotMask targets) {
+    if (part.prefixes == 0 || targets == 0) return;
+    const Family family = table_.prefixes.family(part.page);
+    if (targets != withdrawing_.recipients || family != withdrawing_.family) flush_withdrawals();
+    withdrawing_.recipients = targets;
+    withdrawing_.family = family;
+    withdrawing_.prefix_count += count_bits(part.prefixes);
+    table_.prefixes.append_nlri(part, withdrawing_.nlri);
+  };
+  list(group, recipients & ~groups_.takers());
+  for (const unsigned position : SetBits{recipients & groups_.takers()}) {
+    list({group.page, groups_.withdraw(group, position)}, bit(position));
+  }
 }
 
 void UpdateWriter::withdraw_if_refused(PageId id, RowIndex row, SlotMask targets) {
@@ -77,7 +111,9 @@ void UpdateWriter::withdraw_if_refused(PageId id, RowIndex row, SlotMask targets
 void UpdateWriter::finish() {
   start_route(OfferId::none, Family::ipv4);
   for (Encoding& encoding : encodings_) share(encoding.block);
+  list_withdrawn_rows();
   flush_withdrawals();
+  groups_.finish();
   for (const unsigned position : SetBits{std::exchange(has_withdrawn_, 0)}) {
     const Recipient& recipient = recipients_[position];
     for (const Family family : all_families) {
@@ -89,13 +125,20 @@ void UpdateWriter::finish() {
 }
 
 bool UpdateWriter::has_written_enough() const {
-  return fullest_ + announcing_.nlri.size() + withdrawn_bytes_ + withdrawing_.nlri.size() >=
-         bytes_in_a_round;
+  const std::size_t in_updates =
+      fullest_ + unwritten_size() + withdrawn_bytes_ + withdrawing_.nlri.size();
+  return std::max(in_updates, groups_.fullest()) >= bytes_in_a_round;
 }
 
 bool UpdateWriter::continues_message(OfferId offer) const {
-  return offer == offer_ && !announcing_.nlri.empty() &&
-         fullest_ + announcing_.nlri.size() < bytes_in_a_round + classic_message_limit;
+  return offer == offer_ && !is_labelled_ &&
+         (announced_rows_.recipients & ~groups_.takers()) != 0 &&
+         fullest_ + unwritten_size() < bytes_in_a_round + classic_message_limit;
+}
+
+std::size_t UpdateWriter::unwritten_size() const {
+  constexpr std::size_t typical_update = 80;
+  return announcing_.nlri.size() + sets_.size() * typical_update;
 }
 
 void UpdateWriter::start_route(OfferId offer, Family family) {
@@ -104,7 +147,8 @@ void UpdateWriter::start_route(OfferId offer, Family family) {
   offer_ = offer;
   announcing_.family = family;
   audience_ = recipients_.audience(table_, offer, family);
-  encoded_ = 0;
+  is_labelled_ = offer != OfferId::none && table_.offers[offer].is_labelled();
+  encoded_ = without_groups_ = 0;
   if (encodings_.size() < recipients_.kinds().size()) encodings_.resize(recipients_.kinds().size());
 }
 
@@ -117,16 +161,8 @@ SlotMask UpdateWriter::encode_for(SlotMask targets, PrefixGroup& group) {
     const SlotMask asking = targets & members;
     if (asking == 0) continue;
     targets &= ~members;
-    const ExportProfile& profile = recipients_[lowest_bit(members)].profile;
     Encoding& encoding = encodings_[kind];
-    const PrefixClass prefix_class = narrow_to_one_class(profile, group);
-    const bool is_encoded = (encoded_ & members) != 0;
-    if (!is_encoded || encoding.prefix_class != prefix_class) {
-      if (is_encoded) flush_announcements();
-      encoding.route.encode(table_, offer_, announcing_.family, profile, prefix_class);
-      encoding.prefix_class = prefix_class;
-      encoded_ |= members;
-    }
+    encode(members, encoding, group);
     const std::size_t room = encoding.route.room();
     if (room == 0) continue;
     if (room < largest_encoded_prefix) [[unlikely]] {
@@ -139,15 +175,55 @@ SlotMask UpdateWriter::encode_for(SlotMask targets, PrefixGroup& group) {
   return accepted;
 }
 
-PrefixClass UpdateWriter::narrow_to_one_class(const ExportProfile& profile, PrefixGroup& group) {
-  if (!profile.depends_on_prefix()) return {};
-  table_.unpack(offer_, unfiltered_);
-  return keep_alike(group.prefixes, [&](unsigned place) {
-    return profile.classify(table_.prefixes.prefix(prefix_id(group.page, place)), unfiltered_);
-  });
+// Narrows `group` to prefixes that one encoding serves, and makes that.
+void UpdateWriter::encode(SlotMask kind, Encoding& encoding, PrefixGroup& group) {
+  const ExportProfile& profile = recipients_[lowest_bit(kind)].profile;
+  const bool is_encoded = (encoded_ & kind) != 0;
+  if (is_encoded && !profile.filter && !encoding.is_for_one_label) [[likely]]
+    return;
+  if (!is_encoded) encoding.is_for_one_label = is_labelled_ && profile.reads_labels();
+  Label label;
+  if (encoding.is_for_one_label) {
+    label = PageLabels::Cursor{table_.prefixes.labels(group.page)}.narrow(group.prefixes);
+  }
+  PrefixClass prefix_class{};
+  if (profile.depends_on_prefix()) {
+    table_.unpack(offer_, unfiltered_, label);
+    prefix_class = keep_alike(group.prefixes, [&](unsigned place) {
+      return profile.classify(table_.prefixes.prefix(prefix_id(group.page, place)), unfiltered_);
+    });
+  }
+  if (is_encoded) {
+    if (encoding.prefix_class == prefix_class && is_same_label(encoding.label, label)) return;
+    flush_announcements();
+  }
+  const bool is_accepted =
+      encoding.route.encode(table_, offer_, announcing_.family, profile, prefix_class, label)
+          .accepted;
+  encoding.prefix_class = prefix_class;
+  encoding.label = label;
+  encoded_ |= kind;
+  // A specimen without communities could not say that theirs is partial.
+  const bool is_awkward = is_accepted && (encoding.route.room() < ample_room ||
+                                          (encoding.route.attributes().partial &
+                                           rule_for(AttributeType::communities).partial_bit) != 0);
+  if (is_awkward || encoding.is_for_one_label) without_groups_ |= kind;
+  if (is_awkward && is_labelled_ && !std::exchange(encoding.is_for_one_label, true)) {
+    encode(kind, encoding, group);
+  }
 }
 
 void UpdateWriter::flush_announcements() {
+  list_announced_rows();
+  flush_updates();
+  for (std::size_t kind = 0; groups_.awaiting_route() != 0; ++kind) {
+    if (const SlotMask takers = recipients_.kinds()[kind] & groups_.awaiting_route(); takers != 0) {
+      groups_.end_route(encodings_[kind].route, announcing_.family, is_labelled_, takers);
+    }
+  }
+}
+
+void UpdateWriter::flush_updates() {
   if (announcing_.nlri.empty()) return;
   SlotMask left = announcing_.recipients;
   for (std::size_t kind = 0; left != 0; ++kind) {
@@ -157,6 +233,7 @@ void UpdateWriter::flush_announcements() {
     write_messages(encodings_[kind], members);
   }
   announcing_.nlri.clear();
+  sets_.clear();
   announcing_.prefix_count = 0;
 }
 
@@ -176,8 +253,13 @@ void UpdateWriter::write_messages(Encoding& encoding, SlotMask recipients) {
   }
   const UpdateTemplate& message = encoding.route.message();
   std::size_t at = out.size();
-  block.counters.updates +=
-      message.write(announcing_.nlri.bytes(), first.profile.message_limit, out);
+  std::size_t start = 0;
+  for (const Set& set : sets_) {
+    block.counters.updates += message.write(
+        announcing_.nlri.bytes().subspan(start, set.nlri_end - start), first.profile.message_limit,
+        out, encoding.is_for_one_label ? Label{} : set.label);
+    start = set.nlri_end;
+  }
   block.counters.prefixes += announcing_.prefix_count;
   fullest_ = std::max(fullest_, block.fullest_before + out.size() - block.start);
   if (!encoding.route.has_our_next_hop()) return;
@@ -198,7 +280,7 @@ void UpdateWriter::share(Block& block) {
     const std::optional<NextHop>& hop = recipient.profile.next_hop[block.family];
     if (hop && (!is_copy || hop != first.profile.next_hop[block.family])) {
       std::uint8_t* copy = recipient.out->data() + recipient.out->size() - messages.size();
-      set_next_hops(copy, block.next_hops, *hop);
+      for (const std::uint32_t offset : block.next_hops) hop->write_to(copy + offset);
     }
     recipient.counters->updates += block.counters.updates;
     recipient.counters->prefixes += block.counters.prefixes;

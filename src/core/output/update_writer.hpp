@@ -4,17 +4,18 @@
 #include <vector>
 
 #include "core/output/deliveries.hpp"
-#include "core/output/recipients.hpp"
+#include "core/output/group_writer.hpp"
 
 namespace kestrel {
 
-// Turns dirty rows into UPDATEs, from what is installed at this moment, and records their delivery.
-// Consecutive rows with the same route share a message, and recipients of one kind share its bytes.
-// The table must not change between the first row and finish().
+// Turns dirty rows into messages, from what is installed at this moment, and records their
+// delivery. Consecutive rows with the same route share a message, and recipients of one kind share
+// its bytes. The table must not change between the first row and finish().
 class UpdateWriter {
  public:
-  UpdateWriter(Table& table, const Recipients& recipients, Deliveries& deliveries)
-      : table_{table}, recipients_{recipients}, deliveries_{deliveries} {}
+  UpdateWriter(Table& table, const Recipients& recipients, Deliveries& deliveries,
+               GroupWriter& groups)
+      : table_{table}, recipients_{recipients}, deliveries_{deliveries}, groups_{groups} {}
 
   // Brings `targets`, who are dirty on this row, up to date.
   void announce(PageId id, RowIndex row, SlotMask targets);
@@ -44,20 +45,38 @@ class UpdateWriter {
   struct Encoding {
     ExportedRoute route;
     PrefixClass prefix_class{};
+    bool is_for_one_label = false;  // the route has `label` in it, and no other can be added
+    Label label;
     Block block;
   };
-  // Prefixes that wait to be put into messages.
+  // Rows of one page that go to the same recipients. Together they are in the order of their ids,
+  // which is the order that a neighbor expects.
+  struct Rows {
+    PrefixGroup group;
+    SlotMask recipients = 0;
+  };
+  // Prefixes that wait to be put into UPDATEs.
   struct Run {
     Buffer nlri;
     Family family = Family::ipv4;
     SlotMask recipients = 0;
     std::size_t prefix_count = 0;
   };
+  // Those of a run's prefixes that have one label.
+  struct Set {
+    Label label;
+    std::size_t nlri_end = 0;
+  };
 
+  [[nodiscard]] std::size_t unwritten_size() const;
   void start_route(OfferId offer, Family family);
   SlotMask encode_for(SlotMask targets, PrefixGroup& group);
-  PrefixClass narrow_to_one_class(const ExportProfile& profile, PrefixGroup& group);
+  void encode(SlotMask kind, Encoding& encoding, PrefixGroup& group);
+  void record(PrefixGroup group, RowIndex row, SlotMask targets, SlotMask accepted);
+  void list_announced_rows();
   void flush_announcements();
+  void flush_updates();
+  void list_withdrawn_rows();
   void write_messages(Encoding& encoding, SlotMask recipients);
   void share(Block& block);
   void flush_withdrawals();
@@ -65,14 +84,20 @@ class UpdateWriter {
   Table& table_;
   const Recipients& recipients_;
   Deliveries& deliveries_;
+  GroupWriter& groups_;
 
   OfferId offer_ = OfferId::none;
   SlotMask audience_ = 0;
   SlotMask encoded_ = 0;  // the kinds whose encoding is that of offer_
   std::vector<Encoding> encodings_;
   Attributes unfiltered_;
+  bool is_labelled_ = false;
+  SlotMask without_groups_ = 0;  // the kinds whose encoding cannot go in a route group
+  Rows announced_rows_;
   Run announcing_;
+  std::vector<Set> sets_;
 
+  Rows withdrawn_rows_;
   Run withdrawing_;
   std::vector<PerFamily<Buffer>> withdrawn_;  // by position
   SlotMask has_withdrawn_ = 0;

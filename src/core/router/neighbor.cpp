@@ -133,9 +133,13 @@ void Neighbor::session_established(Instant now) {
                       .reflector_client = config_.reflector_client,
                       .grace = connection.agreement.hold_time + Seconds{5},
                       .last_heard = now};
-  parts_.rib.add_neighbor(source,
-                          make_import_profile(parts_.settings, config_, slot_, connection, false),
-                          {export_profile(connection), &connection.output(), &history_.sent});
+  parts_.rib.add_neighbor(
+      source, make_import_profile(parts_.settings, config_, slot_, connection, false),
+      {export_profile(connection), &connection.output(), &history_.sent,
+       connection.agreement.route_groups ? connection.agreement.theirs.group_limit : std::nullopt});
+  if (const Agreement& agreement = connection.agreement; agreement.route_groups) {
+    parts_.rib.importer.groups().add_source(slot_, agreement.ours.group_limit.value_or(0));
+  }
   if (parts_.rib.kernel) parts_.rib.kernel->source_up(slot_, config_.session);
   still_sending_ = connection.agreement.families;
   ++history_.established_count;
@@ -160,28 +164,53 @@ void Neighbor::attempt_failed(Instant now) {
 std::expected<void, Notification> Neighbor::update_received(Bytes body, Instant now) {
   ++history_.updates_received;
   Rib& rib = parts_.rib;
-  const Agreement& agreement = session_.established()->agreement;
-  const auto decoded = rib.decoder.decode(body, agreement.dialect);
-  if (!decoded) return std::unexpected(decoded.error());
-  Update& update = **decoded;
-  if (!update.fault.empty() && complaints_.allow(now)) log_malformed(update, body);
-  if (update.end_of_rib) still_sending_[*update.end_of_rib] = false;
-  rib.importer.add(rib.import_profile(slot_), update, agreement.families);
+  if (!rib.importer.try_add_alike(rib.import_profile(slot_), body)) {
+    const auto update = decode(body, now);
+    if (!update) return std::unexpected(update.error());
+    if (const auto family = (*update)->end_of_rib) still_sending_[*family] = false;
+    rib.importer.add(rib.import_profile(slot_), **update, body,
+                     session_.established()->agreement.families);
+  }
   if (rib.importer.wants_flush()) return flush_input();
   return {};
 }
 
-std::expected<void, Notification> Neighbor::groups_received(Bytes /*body*/, Instant /*now*/) {
-  return std::unexpected(bad_message_type(MessageType::route_groups));
+std::expected<void, Notification> Neighbor::groups_received(Bytes body, Instant now) {
+  GroupImporter* groups = parts_.rib.importer.groups_after_updates(slot_);
+  if (groups == nullptr) return table_is_full();
+  Reader reader{body};
+  switch (GroupMessage{reader.u8()}) {
+    case GroupMessage::define:
+      return groups->define(slot_, reader, session_.established()->agreement.families);
+    case GroupMessage::announce: {
+      ++history_.updates_received;
+      const auto specimen = read_specimen(reader);
+      if (!specimen) return std::unexpected(specimen.error());
+      const auto update = decode(specimen->update, now);
+      if (!update) return std::unexpected(update.error());
+      return groups->announce(parts_.rib.import_profile(slot_), **update, specimen->is_labelled,
+                              reader);
+    }
+    case GroupMessage::withdraw:
+      ++history_.updates_received;
+      return groups->withdraw(slot_, reader);
+    case GroupMessage::forget:
+      return groups->forget(slot_, reader);
+  }
+  return malformed_groups("a message's kind is unknown");
+}
+
+std::expected<Update*, Notification> Neighbor::decode(Bytes body, Instant now) {
+  auto update = parts_.rib.decoder.decode(body, session_.established()->agreement.dialect);
+  if (update && !(*update)->fault.empty() && complaints_.allow(now)) log_malformed(**update, body);
+  return update;
 }
 
 void Neighbor::refresh_requested(Family family) { parts_.rib.exporter.resend(slot_, family); }
 
 // Rejected routes are stored too, so they count towards the limit.
 std::expected<void, Notification> Neighbor::flush_input() {
-  if (!parts_.rib.importer.flush(slot_)) {
-    return std::unexpected(Notification{ErrorCode::out_of_resources, "the table is full"});
-  }
+  if (!parts_.rib.importer.flush(slot_)) return table_is_full();
   const std::uint32_t limit = prefix_limit(config_);
   if (received() <= limit) return {};
   is_down_over_limit_ = config_.stays_down_over_limit;

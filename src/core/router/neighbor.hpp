@@ -114,6 +114,7 @@ class Neighbor : private SessionListener {
     return config_.is_hold_time_default;
   }
 
+  std::expected<Update*, Notification> decode(Bytes body, Instant now);
   std::expected<void, Notification> flush_input();
   void disable_if_told_to(Instant now);
   [[nodiscard]] ExportProfile export_profile(const Connection& connection) const;

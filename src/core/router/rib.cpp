@@ -16,6 +16,7 @@ void Rib::add_neighbor(const Source& source, ImportProfile import_profile, Recip
 
 void Rib::remove_neighbor(Slot slot) {
   importer.flush(slot);
+  importer.groups().remove_source(slot);
   exporter.remove_recipient(slot);
   if (kernel) kernel->source_lost(slot);
   import_profiles_[slot] = {};
@@ -52,8 +53,13 @@ Instant Rib::run(Instant now, std::size_t rows_in_a_slice) {
   reassess_slice();
   exporter.end_event();
   const Instant kernel_due = kernel ? kernel->advance(now) : never;
+  if (is_settled()) exporter.clear_deadlines();
   const Instant exporter_due = exporter.run(now, rows_in_a_slice);
-  const auto ids_in_use = [this](PageId id) { return installer.ids_in_use(id); };
+  if (table.is_about_to_collect(now)) importer.groups().recount_ids_in_use();
+  const auto ids_in_use = [this](PageId id) {
+    exporter.forget_definitions({id, table.page(id).members(no_row)});
+    return installer.ids_in_use(id);
+  };
   const Instant tidy_due = table.tidy(now, rows_in_a_slice / 2, ids_in_use);
   const bool is_busy =
       sweeper_.is_busy() || originator.is_busy() || !reassessing_.empty() || !to_reassess_.empty();

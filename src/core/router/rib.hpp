@@ -15,7 +15,10 @@ namespace kestrel {
 // The three stages around their table, and the work on it that takes more than one slice.
 class Rib {
  public:
-  explicit Rib(std::uint64_t seed) : table{seed} { installer.add_observer(exporter); }
+  explicit Rib(std::uint64_t seed) : table{seed} {
+    installer.add_observer(exporter);
+    installer.add_observer(importer.groups());
+  }
 
   void add_neighbor(const Source& source, ImportProfile import_profile, Recipient recipient);
   void remove_neighbor(Slot slot);

@@ -83,9 +83,11 @@ class Choice {
 class UniformChoice : public Choice {
  public:
   // After the import filter.
-  void unpack(Route route, Attributes& attributes) const { table().unpack(route.id(), attributes); }
+  void unpack(Route route, Attributes& attributes) const {
+    table().unpack(route.id(), attributes, label());
+  }
   void unpack_received(Route route, Attributes& attributes) const {
-    table().unpack_received(route.id(), attributes);
+    table().unpack_received(route.id(), attributes, label());
   }
   // An offer with the effective attributes, which owes nothing to this table.
   void copy(Route route, Attributes& scratch, std::vector<std::uint32_t>& words) const {
@@ -97,6 +99,10 @@ class UniformChoice : public Choice {
   friend class Selection;
 
   explicit UniformChoice(const Choice& choice) : Choice{choice} {}
+
+  [[nodiscard]] Label label() const {
+    return table().prefixes.labels(group().page).of(lowest_bit(group().prefixes));
+  }
 };
 
 }  // namespace kestrel

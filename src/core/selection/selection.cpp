@@ -20,8 +20,9 @@ std::optional<UniformChoice> Selection::find(const Prefix& prefix) const {
   return choice.has_offers() ? std::optional{choice} : std::nullopt;
 }
 
-// An offer holds all of its attributes.
-// NOLINTNEXTLINE(readability-convert-member-functions-to-static): it depends on the table's layout
-PrefixMask Selection::same_attributes_as_first(PrefixGroup group) const { return group.prefixes; }
+PrefixMask Selection::same_attributes_as_first(PrefixGroup group) const {
+  PageLabels::Cursor{prefixes().labels(group.page)}.narrow(group.prefixes);
+  return group.prefixes;
+}
 
 }  // namespace kestrel

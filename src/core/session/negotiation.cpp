@@ -8,8 +8,6 @@
 namespace kestrel {
 namespace {
 
-constexpr bool group_messages_are_implemented = false;
-
 struct Roles {
   Role ours;
   Role theirs;
@@ -60,7 +58,7 @@ Open make_open(Speaker self, const SessionConfig& neighbor, const Link& link,
   }
   open.extended_next_hop = open.families.ipv4 && neighbor.address.family() == Family::ipv6;
   if (const auto roles = roles_for(neighbor.relationship)) open.role = roles->ours;
-  if (neighbor.route_groups && group_messages_are_implemented) open.group_limit = group_limit;
+  if (neighbor.route_groups) open.group_limit = group_limit;
   return open;
 }
 

@@ -3,6 +3,7 @@
 #include <cstring>
 #include <vector>
 
+#include "core/base/label.hpp"
 #include "core/table/ids.hpp"
 #include "core/table/packed_attributes.hpp"
 
@@ -34,8 +35,9 @@ struct Assessment {
 
 // A view of one neighbor's attribute set with its assessment. Any number of prefixes share one.
 //
-// The words are: the assessment (two); the effective attributes' size, with the origin; the
-// effective attributes; and, only if a filter changed them, the attributes as received.
+// The words are: the assessment (two); the effective attributes' size, with the origin and
+// whether the offer is labelled; the effective attributes; and, only if a filter changed them, the
+// attributes as received.
 class Offer {
  public:
   using Words = PackedAttributes::Words;
@@ -55,6 +57,17 @@ class Offer {
   [[nodiscard]] bool is_eligible() const { return assessment().rejection == Rejection::none; }
   [[nodiscard]] Origin origin() const { return static_cast<Origin>(words_[2] & 3); }
 
+  // Each prefix's label comes before the communities that the offer lists. The table has the
+  // labelled form of an offer wherever a prefix allows it, so equal routes have equal ids.
+  [[nodiscard]] bool is_labelled() const { return (words_[2] & labelled_flag) != 0; }
+  // The leading communities that could be a label.
+  [[nodiscard]] Words lead() const;
+  // The offer, written to `out`, with others in place of the first `count` communities of its lead.
+  Words replace_lead(std::size_t count, Bytes communities, bool is_labelled,
+                     std::vector<std::uint32_t>& out) const;
+  // The form that the table has for a prefix with this label. It may be written to `out`.
+  Words fitted_to(Label label, std::vector<std::uint32_t>& out) const;
+
   // After the import filter.
   [[nodiscard]] PackedAttributes attributes() const {
     return PackedAttributes{words_.subspan(header_words, effective_words())};
@@ -66,23 +79,16 @@ class Offer {
 
  private:
   static constexpr std::size_t header_words = 3;
+  static constexpr std::uint32_t labelled_flag = 4;
+  static constexpr unsigned size_shift = 3;
   static_assert(sizeof(Assessment) == 8);
 
-  [[nodiscard]] std::size_t effective_words() const { return words_[2] >> 2; }
+  [[nodiscard]] std::size_t effective_words() const { return words_[2] >> size_shift; }
+  [[nodiscard]] bool was_changed_by_filter() const {
+    return words_.size() > header_words + effective_words();
+  }
 
   Words words_;
 };
-
-inline void Offer::pack(Assessment assessment, const Attributes& received,
-                        const Attributes* filtered, const Address& neighbor,
-                        std::vector<std::uint32_t>& out) {
-  const Attributes& effective = filtered != nullptr ? *filtered : received;
-  out.resize(header_words);
-  std::memcpy(out.data(), &assessment, sizeof(assessment));
-  PackedAttributes::pack(effective, neighbor, out);
-  out[2] = static_cast<std::uint32_t>((out.size() - header_words) << 2) |
-           static_cast<std::uint32_t>(effective.origin);
-  if (filtered != nullptr) PackedAttributes::pack(received, neighbor, out);
-}
 
 }  // namespace kestrel

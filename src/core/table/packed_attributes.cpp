@@ -115,6 +115,19 @@ void PackedAttributes::pack(const Attributes& attributes, const Address& neighbo
   out[start] = summary;
 }
 
+PackedAttributes::Words PackedAttributes::communities() const {
+  const auto words_if = [&](std::uint32_t flag, std::size_t count) {
+    return has(flag) ? count : 0;
+  };
+  std::size_t at = offset_of(has_cluster_list);
+  if (has(has_cluster_list)) at += 1 + words_[at];
+  at += words_if(has_local_pref, 1) + words_if(has_otc, 1) + words_if(has_ipv4_next_hop, 1) +
+        words_if(has_ipv6_next_hop, 4) + words_if(has_link_local, 4);
+  if (has(has_large_communities)) at += 1 + words_for(words_[at] * sizeof(LargeCommunity));
+  if (has(has_opaque)) at += 1 + words_for(words_[at]);
+  return words_.subspan(at);
+}
+
 void PackedAttributes::unpack(const Address& neighbor, Attributes& attributes) const {
   WordReader reader{words_.subspan(1)};
   attributes.origin = static_cast<Origin>(words_[0] >> origin_shift & 3);

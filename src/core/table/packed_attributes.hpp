@@ -22,6 +22,9 @@ class PackedAttributes {
                    std::vector<std::uint32_t>& out);
   void unpack(const Address& neighbor, Attributes& attributes) const;
 
+  [[nodiscard]] Words words() const { return words_; }
+  [[nodiscard]] Words communities() const;
+
   // What the decision and the choice of recipients need, without unpacking.
   [[nodiscard]] Words path() const { return words_.subspan(1, words_[0] >> path_length_shift); }
   [[nodiscard]] std::uint32_t med() const { return has(has_med) ? words_[offset_of(has_med)] : 0; }

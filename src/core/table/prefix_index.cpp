@@ -20,6 +20,10 @@ constexpr std::size_t wide_cell(Family family) {
   return family == Family::ipv4 ? 8 : sizeof(WideKey);
 }
 
+std::size_t cell_for(Family family, const std::uint8_t* encoded) {
+  return encoded_size(*encoded) <= narrow_cell(family) ? narrow_cell(family) : wide_cell(family);
+}
+
 std::uint64_t word_key(const std::uint8_t* encoded) {
   return load_big_u64(encoded) & ~std::uint64_t{0} << (longest_in_a_word - *encoded);
 }
@@ -98,19 +102,48 @@ PrefixId PrefixIndex::find_or_insert(const Prefix& prefix) {
 }
 
 PrefixId PrefixIndex::insert(Family family, const std::uint8_t* encoded, std::uint32_t hash) {
-  const bool is_narrow = encoded_size(*encoded) <= narrow_cell(family);
-  const std::size_t cell_size = is_narrow ? narrow_cell(family) : wide_cell(family);
+  const std::size_t cell_size = cell_for(family, encoded);
   std::vector<PageId>& open_pages = pages_with_room(family, cell_size);
+  const auto has_room = [&](const Page& page) {
+    return page.is_open && page.family == family && page.cell_size == cell_size;
+  };
+  while (!open_pages.empty() && !has_room(pages_[open_pages.back()])) open_pages.pop_back();
   if (open_pages.empty()) {
-    if (page_count() == page_of(absent)) return absent;
-    open_pages.push_back(page_count());
-    // The last narrow key is read as a whole word too.
-    pages_.push_back({std::make_unique<std::uint8_t[]>(page_size * cell_size + 4), 0,
-                      static_cast<std::uint8_t>(cell_size), family});
+    const PageId added = add_page_for(family, encoded);
+    if (added == page_of(absent)) return absent;
+    open_pages.push_back(added);
+    pages_[added].is_open = true;
   }
-  Page& page = pages_[open_pages.back()];
-  const unsigned place = lowest_bit(~page.used);
-  const PrefixId id = prefix_id(open_pages.back(), place);
+  const PrefixId id = prefix_id(open_pages.back(), lowest_bit(~pages_[open_pages.back()].used));
+  insert_at(id, family, encoded, hash);
+  return id;
+}
+
+PageId PrefixIndex::add_page_for(Family family, const std::uint8_t* encoded) {
+  if (vacant_pages_.empty()) {
+    if (page_count() == page_of(absent)) return page_of(absent);
+    vacant_pages_.push_back(page_count());
+    pages_.emplace_back();
+    labels_.emplace_back();
+  }
+  const PageId id = vacant_pages_.back();
+  const std::size_t cell_size = cell_for(family, encoded);
+  // The last narrow key is read as a whole word too.
+  pages_[id] = {std::make_unique<std::uint8_t[]>(page_size * cell_size + 4), 0,
+                static_cast<std::uint8_t>(cell_size), family};
+  vacant_pages_.pop_back();
+  return id;
+}
+
+bool PrefixIndex::insert_at(PrefixId id, Family family, const std::uint8_t* encoded,
+                            std::uint32_t hash) {
+  if (page_of(id) >= page_count()) return false;
+  Page& page = pages_[page_of(id)];
+  const unsigned place = place_of(id);
+  const std::size_t cell_size = cell_for(family, encoded);
+  if (page.family != family || page.cell_size != cell_size || (page.used & bit(place)) != 0) {
+    return false;
+  }
   std::uint8_t* cell = &page.keys[place * cell_size];
   if (cell_size == 4) {
     store_big_u32(cell, word_key(encoded) >> 32);
@@ -120,10 +153,11 @@ PrefixId PrefixIndex::insert(Family family, const std::uint8_t* encoded, std::ui
     std::ranges::copy(wide_key(encoded), cell);
   }
   page.used |= bit(place);
-  if (page.used == ~PrefixMask{0}) open_pages.pop_back();
+  if (page.used == ~PrefixMask{0}) page.is_open = false;
+  if (*encoded == 0) default_routes_[family] = id;
   ids_.insert(hash, id, *this);
   ++size_;
-  return id;
+  return true;
 }
 
 void PrefixIndex::release(PrefixGroup group) {
@@ -138,17 +172,25 @@ void PrefixIndex::release(PrefixGroup group) {
   for (const unsigned place : SetBits{released}) {
     ids_.erase(hashes[place], prefix_id(group.page, place), *this);
   }
-  if (page.used == ~PrefixMask{0})
-    pages_with_room(page.family, page.cell_size).push_back(group.page);
+  if (has_default_route({group.page, released})) default_routes_[page.family] = absent;
+  labels_[group.page].remove(released);
   page.used &= ~released;
   size_ -= count_bits(released);
+  if (page.used == 0) {
+    if (page.is_open) std::erase(pages_with_room(page.family, page.cell_size), group.page);
+    page = {};
+    vacant_pages_.push_back(group.page);
+  } else if (!std::exchange(page.is_open, true)) {
+    pages_with_room(page.family, page.cell_size).push_back(group.page);
+  }
 }
 
-PrefixMask PrefixIndex::take_run(PrefixId first, Nlri& nlri) const {
+PrefixMask PrefixIndex::take_run(PrefixId first, Nlri& nlri, unsigned most) const {
   if (page_of(first) >= page_count()) return 0;
   const Page& page = pages_[page_of(first)];
   if (page.family != nlri.family) return 0;
-  const unsigned longest_run = std::countr_one(page.used >> place_of(first));
+  const unsigned longest_run =
+      std::min<unsigned>(most, std::countr_one(page.used >> place_of(first)));
   const std::size_t cell_size = page.cell_size;
   const std::uint8_t* stored = key(first);
   std::size_t offset = 0;

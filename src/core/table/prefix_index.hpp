@@ -7,6 +7,7 @@
 
 #include "core/table/id_index.hpp"
 #include "core/table/ids.hpp"
+#include "core/table/page_labels.hpp"
 #include "core/wire/nlri.hpp"
 
 namespace kestrel {
@@ -34,13 +35,18 @@ class PrefixIndex {
   [[nodiscard]] PrefixId find(const Prefix& prefix) const;
   // The prefix must be new. `absent` if the index is full.
   PrefixId insert(Family family, const std::uint8_t* encoded, std::uint32_t hash);
+  // The same with a given id. False unless that is free, and in a page for such prefixes.
+  bool insert_at(PrefixId id, Family family, const std::uint8_t* encoded, std::uint32_t hash);
+  // An empty page for prefixes like this one, which only insert_at() fills. It is that of `absent`
+  // if the index is full.
+  PageId add_page_for(Family family, const std::uint8_t* encoded);
   PrefixId find_or_insert(const Prefix& prefix);
   // Frees those of the ids that are in use.
   void release(PrefixGroup group);
 
   // Takes prefixes off the front of `nlri` for as long as they are the ones numbered `first`,
   // `first + 1` and so on within one page, and returns their mask.
-  PrefixMask take_run(PrefixId first, Nlri& nlri) const;
+  PrefixMask take_run(PrefixId first, Nlri& nlri, unsigned most = page_size) const;
 
   [[nodiscard]] Prefix prefix(PrefixId id) const {
     const Page& page = pages_[page_of(id)];
@@ -52,8 +58,20 @@ class PrefixIndex {
   }
   [[nodiscard]] std::size_t encoded_size_of(PrefixId id) const { return encoded_size(*key(id)); }
   [[nodiscard]] Family family(PageId page) const { return pages_[page].family; }
+  [[nodiscard]] bool has_default_route(PrefixGroup group) const {
+    return std::ranges::any_of(all_families, [&](Family family) {
+      const PrefixId id = default_routes_[family];
+      return page_of(id) == group.page && (group.prefixes & bit(place_of(id))) != 0;
+    });
+  }
+  [[nodiscard]] const PageLabels& labels(PageId page) const { return labels_[page]; }
+  [[nodiscard]] Label label(PrefixId id) const { return labels(page_of(id)).of(place_of(id)); }
+  void add_label(PrefixGroup group, Label label) { labels_[group.page].add(group.prefixes, label); }
   void append_nlri(PrefixGroup group, Buffer& out) const;
   void prefetch_page(PageId page) const { prefetch_line(&pages_[page]); }
+  void prefetch_labels(PageId page) const {
+    if (page < page_count()) prefetch_line(&labels_[page]);
+  }
   void prefetch_key(PrefixId id) const { prefetch_line(key(id)); }
   // About `bytes` of keys from `first` on, within its page. The id need not exist.
   void prefetch_run(PrefixId first, std::size_t bytes) const {
@@ -70,20 +88,24 @@ class PrefixIndex {
   struct Page {
     std::unique_ptr<std::uint8_t[]> keys;
     PrefixMask used = 0;
-    std::uint8_t cell_size = 0;
+    std::uint8_t cell_size = 0;  // zero while it is vacant
     Family family = Family::ipv4;
+    bool is_open = false;  // to insert(), and so listed in `pages_with_room_`
   };
 
   [[nodiscard]] const std::uint8_t* key(PrefixId id) const {
     const Page& page = pages_[page_of(id)];
-    return &page.keys[std::size_t{place_of(id)} * page.cell_size];
+    return page.keys.get() + std::size_t{place_of(id)} * page.cell_size;
   }
   std::vector<PageId>& pages_with_room(Family family, std::size_t cell_size);
 
   std::uint64_t seed_;
   IdIndex<std::uint32_t, id_bits> ids_;
   std::vector<Page> pages_;
-  PerFamily<std::array<std::vector<PageId>, 2>> pages_with_room_;
+  std::vector<PageLabels> labels_;                                 // by page
+  PerFamily<std::array<std::vector<PageId>, 2>> pages_with_room_;  // and some that had it
+  std::vector<PageId> vacant_pages_;
+  PerFamily<PrefixId> default_routes_{absent, absent};
   std::size_t size_ = 0;
 };
 

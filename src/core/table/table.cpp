@@ -32,12 +32,14 @@ RowIndex Table::isolate(PrefixGroup group) {
   return routes.split(group.prefixes);
 }
 
-void Table::unpack(OfferId offer, Attributes& attributes) const {
+void Table::unpack(OfferId offer, Attributes& attributes, Label label) const {
   offers[offer].attributes().unpack(sources[offers[offer].source()].address, attributes);
+  if (offers[offer].is_labelled()) prepend(label, attributes.communities);
 }
 
-void Table::unpack_received(OfferId offer, Attributes& attributes) const {
+void Table::unpack_received(OfferId offer, Attributes& attributes, Label label) const {
   offers[offer].received().unpack(sources[offers[offer].source()].address, attributes);
+  if (offers[offer].is_labelled()) prepend(label, attributes.communities);
 }
 
 Instant Table::tidy(Instant now, std::size_t rows_in_a_slice,
@@ -59,8 +61,8 @@ Instant Table::tidy(Instant now, std::size_t rows_in_a_slice,
     prefixes_in_rows_ -= count_bits(routes.members(no_row) & ~without_row);
   }
 
-  if (was_tidying && tidying_.empty()) plan_collection(now);
   collect_slice(now, in_use);
+  if (was_tidying && tidying_.empty()) plan_collection(now);
 
   if (!tidying_.empty() || pages_to_collect_ > 0) return now;
   if (untidy_since_ == never && !untidy_.empty()) untidy_since_ = now;
@@ -77,7 +79,7 @@ Instant Table::next_tidy() const {
 // its old place among its group.
 void Table::plan_collection(Instant now) {
   const std::size_t dead = prefixes.size() - prefixes_in_rows_;
-  if (dead <= few_ids + prefixes_in_rows_ / 4) {
+  if (dead <= prefixes_in_rows_ / 4) {
     ids_when_few_were_dead_ = prefixes.size();
     collect_at_ = never;
     return;

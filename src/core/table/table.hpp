@@ -64,14 +64,18 @@ class Table {
 
   // The row that holds exactly `group`, which lies within one row or has no row.
   RowIndex isolate(PrefixGroup group);
-  void unpack(OfferId offer, Attributes& attributes) const;
-  void unpack_received(OfferId offer, Attributes& attributes) const;
+  // `label` is that of the prefix in question. Without it, a labelled offer gives only what
+  // all its prefixes share.
+  void unpack(OfferId offer, Attributes& attributes, Label label = {}) const;
+  void unpack_received(OfferId offer, Attributes& attributes, Label label = {}) const;
 
   // The page may have rows to merge or drop.
   void mark_untidy(PageId id) {
     if (!is_untidy_[id]) untidy_.push_back(id);
     is_untidy_[id] = true;
   }
+  // The next tidy() begins to collect ids.
+  [[nodiscard]] bool is_about_to_collect(Instant now) const { return now >= collect_at_; }
   // Does one slice of tidying if it is due, and says when to call again. `in_use(page)` gives the
   // prefixes without a row whose ids must not be reused yet.
   Instant tidy(Instant now, std::size_t rows_in_a_slice,

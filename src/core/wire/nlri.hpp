@@ -51,6 +51,16 @@ inline Prefix decode_prefix(Family family, const std::uint8_t* encoded) {
   return {Address{family, {encoded + 1, encoded_size(*encoded) - 1}}, *encoded};
 }
 
+inline std::size_t count_prefixes(Bytes prefixes) {
+  std::size_t count = 0;
+  for (std::size_t at = 0; at < prefixes.size(); at += encoded_size(prefixes[at]), ++count) {
+    const std::size_t past_quartets = skip_quartets(prefixes, at, prefixes.size());
+    count += (past_quartets - at) / 4;
+    if ((at = past_quartets) == prefixes.size()) break;
+  }
+  return count;
+}
+
 inline bool has_default_route(Nlri nlri) {
   const std::size_t size = nlri.bytes.size();
   for (std::size_t at = 0; (at = skip_quartets(nlri.bytes, at, size)) < size;

@@ -27,6 +27,8 @@ void write_family(Family family, Buffer& out) {
   out.u8(unicast_safi);
 }
 
+std::uint8_t* put(Bytes bytes, std::uint8_t* out) { return std::ranges::copy(bytes, out).out; }
+
 void write_withdrawal(Nlri nlri, Buffer& out) {
   const std::size_t start = begin_message(MessageType::update, out);
   if (nlri.family == Family::ipv4) {
@@ -48,6 +50,7 @@ void write_withdrawal(Nlri nlri, Buffer& out) {
 void UpdateTemplate::set(const Attributes& attributes, Family family, bool four_byte_as) {
   const bool classic = has_classic_next_hop(attributes, family);
   attributes_.clear();
+  gap_.reset();
   mp_reach_lead_.clear();
   next_hop_offset_ =
       empty_update_size + encode_attributes(attributes, four_byte_as, classic, attributes_);
@@ -61,10 +64,48 @@ void UpdateTemplate::set(const Attributes& attributes, Family family, bool four_
   size_ += mp_header_size + mp_reach_lead_.size();
 }
 
-std::size_t UpdateTemplate::write(Bytes prefixes, std::size_t message_limit, Buffer& out) const {
+const UpdateTemplate::Gap& UpdateTemplate::gap() const {
+  if (gap_) return *gap_;
+  Gap& gap = gap_.emplace();
+  for (Reader reader{attributes_.bytes()}; !reader.empty();) {
+    const RawAttribute attribute = read_attribute(reader);
+    if (attribute.type > AttributeType::communities) break;
+    gap.end = attributes_.size() - reader.rest().size();
+    if (attribute.type == AttributeType::communities) {
+      gap.value = gap.end - attribute.value.size();
+      gap.flags = attribute.flags & ~attribute_flag::long_length;
+    } else {
+      gap.start = gap.value = gap.end;
+    }
+  }
+  return gap;
+}
+
+std::size_t UpdateTemplate::attributes_size(Label label) const {
+  if (label.empty()) return attributes_.size();
+  const std::size_t header = label.size() + gap().end - gap().value > 0xff ? 4 : 3;
+  return attributes_.size() - (gap().value - gap().start) + header + label.size();
+}
+
+std::uint8_t* UpdateTemplate::write_attributes(Label label, std::uint8_t* out) const {
+  if (label.empty()) return put(attributes_.bytes(), out);
+  const Gap& at = gap();
+  const std::size_t length = label.size() + at.end - at.value;
+  out = put(attributes_.bytes().first(at.start), out);
+  *out++ = at.flags | (length > 0xff ? attribute_flag::long_length : 0);
+  *out++ = std::to_underlying(AttributeType::communities);
+  if (length > 0xff) *out++ = static_cast<std::uint8_t>(length >> 8);
+  *out++ = static_cast<std::uint8_t>(length);
+  return put(attributes_.bytes().subspan(at.value), put(label, out));
+}
+
+std::size_t UpdateTemplate::write(Bytes prefixes, std::size_t message_limit, Buffer& out,
+                                  Label label) const {
+  const std::size_t attributes = attributes_size(label);
+  const std::size_t size = size_ - attributes_.size() + attributes;
   // A hold timer restarts only on a whole message, so on a slow link small ones are safer.
-  const bool is_small = size_ <= classic_message_limit / 2;
-  const std::size_t room = (is_small ? classic_message_limit : message_limit) - size_;
+  const bool is_small = size <= classic_message_limit / 2;
+  const std::size_t room = (is_small ? classic_message_limit : message_limit) - size;
   std::size_t count = 0;
   for (; !prefixes.empty(); ++count) {
     const Bytes part = leading_prefixes(prefixes, room);
@@ -73,15 +114,13 @@ std::size_t UpdateTemplate::write(Bytes prefixes, std::size_t message_limit, Buf
     const std::size_t start = begin_message(MessageType::update, out);
     write_length(0, out);
     if (mp_reach_lead_.empty()) {
-      write_length(attributes_.size(), out);
-      out.append(attributes_.bytes());
-      out.append(part);
+      write_length(attributes, out);
+      put(part, write_attributes(label, out.extend(attributes + part.size())));
     } else {  // RFC 7606 §5.1: the multiprotocol attribute comes first
-      write_length(size_ - empty_update_size + part.size(), out);
+      write_length(size - empty_update_size + part.size(), out);
       write_mp_header(AttributeType::mp_reach, mp_reach_lead_.size() + part.size(), out);
-      out.append(mp_reach_lead_.bytes());
-      out.append(part);
-      out.append(attributes_.bytes());
+      std::uint8_t* rest = out.extend(mp_reach_lead_.size() + part.size() + attributes);
+      write_attributes(label, put(part, put(mp_reach_lead_.bytes(), rest)));
     }
     finish_message(start, out);
   }

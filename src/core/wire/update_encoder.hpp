@@ -2,6 +2,8 @@
 
 #include "core/base/attributes.hpp"
 #include "core/base/buffer.hpp"
+#include "core/base/label.hpp"
+#include "core/wire/attribute_types.hpp"
 #include "core/wire/nlri.hpp"
 
 namespace kestrel {
@@ -11,19 +13,35 @@ class UpdateTemplate {
  public:
   void set(const Attributes& attributes, Family family, bool four_byte_as);
 
-  // The size of a message without prefixes.
+  // The most by which a label makes a message longer.
+  static constexpr std::size_t room_for_a_label = 4 + largest_label;
+
+  // The size of a message without prefixes or a label.
   [[nodiscard]] std::size_t size() const { return size_; }
   // Where the next hop is in each message.
   [[nodiscard]] std::size_t next_hop_offset() const { return next_hop_offset_; }
 
   // Appends messages for all the prefixes, and returns how many. Each prefix must fit within
-  // `message_limit`.
-  std::size_t write(Bytes prefixes, std::size_t message_limit, Buffer& out) const;
+  // `message_limit`. The label goes before the route's own communities.
+  std::size_t write(Bytes prefixes, std::size_t message_limit, Buffer& out, Label label = {}) const;
 
   bool operator==(const UpdateTemplate& other) const;
 
  private:
+  // Where COMMUNITIES is or would be in `attributes_`.
+  struct Gap {
+    std::size_t start = 0;
+    std::size_t value = 0;
+    std::size_t end = 0;
+    std::uint8_t flags = attribute_flag::optional_transitive;
+  };
+
+  [[nodiscard]] const Gap& gap() const;
+  [[nodiscard]] std::size_t attributes_size(Label label) const;
+  std::uint8_t* write_attributes(Label label, std::uint8_t* out) const;
+
   Buffer attributes_;
+  mutable std::optional<Gap> gap_;  // found when a label first needs it
   Buffer mp_reach_lead_;  // the attribute's value up to its prefixes; empty in the classic form
   std::size_t size_ = 0;
   std::size_t next_hop_offset_ = 0;

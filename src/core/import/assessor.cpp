@@ -1,0 +1,94 @@
+#include "core/import/assessor.hpp"
+
+#include <array>
+
+namespace kestrel {
+
+void Assessor::begin(const ImportProfile& profile, const Attributes& received, PathFault fault,
+                     OfferId current) {
+  profile_ = &profile;
+  received_ = &received;
+  fault_ = fault;
+  current_ = current;
+  depends_on_prefix_ = profile.depends_on_prefix();
+  reads_labels_ = profile.reads_labels();
+  judged_class_.reset();
+}
+
+template <typename Visit>
+void Assessor::for_each_class(PrefixGroup group, const Attributes& attributes,
+                              const Visit& visit) const {
+  if (!depends_on_prefix_ && !table_.prefixes.has_default_route(group)) {
+    visit(group, PrefixClass{});
+    return;
+  }
+  std::array<PrefixClass, page_size> classes;
+  for (const unsigned place : SetBits{group.prefixes}) {
+    classes[place] =
+        profile_->classify(table_.prefixes.prefix(prefix_id(group.page, place)), attributes);
+  }
+  for (PrefixMask rest = group.prefixes; rest != 0;) {
+    PrefixMask alike = rest;
+    const PrefixClass prefix_class =
+        keep_alike(alike, [&](unsigned place) { return classes[place]; });
+    rest &= ~alike;
+    visit(PrefixGroup{group.page, alike}, prefix_class);
+  }
+}
+
+void Assessor::assess(PrefixGroup group, bool is_labelled) {
+  if (is_labelled && reads_labels_) {
+    table_.prefixes.labels(group.page).for_each(group.prefixes, [&](PrefixMask part, Label label) {
+      assess_with({group.page, part}, label);
+    });
+    return;
+  }
+  for_each_class(group, *received_, [&](PrefixGroup part, PrefixClass prefix_class) {
+    if (judged_class_ != prefix_class) judge(prefix_class);
+    if (!is_labelled) {
+      assign_fitted(part, judged_);
+      return;
+    }
+    if (labelled_.empty()) Offer{judged_}.replace_lead(0, {}, true, labelled_);
+    assign(part, labelled_);
+  });
+}
+
+void Assessor::assess_with(PrefixGroup group, Label label) {
+  judged_class_.reset();
+  whole_ = *received_;
+  prepend(label, whole_.communities);
+  for_each_class(group, whole_, [&](PrefixGroup part, PrefixClass prefix_class) {
+    assign_fitted(part, policy_.judge(*profile_, whole_, fault_, prefix_class));
+  });
+}
+
+void Assessor::prefetch(const ImportProfile& profile, PrefixGroup group) {
+  if (!profile.depends_on_prefix()) return;
+  prefixes_.clear();
+  for (const unsigned place : SetBits{group.prefixes}) {
+    prefixes_.push_back(table_.prefixes.prefix(prefix_id(group.page, place)));
+  }
+  profile.prefetch(prefixes_);
+}
+
+void Assessor::judge(PrefixClass prefix_class) {
+  judged_class_ = prefix_class;
+  judged_ = policy_.judge(*profile_, *received_, fault_, prefix_class);
+  labelled_.clear();
+}
+
+void Assessor::assign_fitted(PrefixGroup group, Offer::Words offer) {
+  table_.prefixes.labels(group.page).for_each(group.prefixes, [&](PrefixMask part, Label label) {
+    assign({group.page, part}, Offer{offer}.fitted_to(label, fitted_));
+  });
+}
+
+void Assessor::assign(PrefixGroup group, Offer::Words offer) {
+  if (current_ != OfferId::none && std::ranges::equal(offer, table_.offers[current_].words())) {
+    return;
+  }
+  assignments_.add(group, assignments_.hold(offer));
+}
+
+}  // namespace kestrel

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <expected>
+#include <map>
+
+#include "core/import/assessor.hpp"
+#include "core/import/definitions.hpp"
+#include "core/import/group_placer.hpp"
+
+namespace kestrel {
+
+inline std::unexpected<Notification> table_is_full() {
+  return std::unexpected(Notification{ErrorCode::out_of_resources, "the table is full"});
+}
+
+// Takes in the messages of route groups. An error means that the session must be reset.
+class GroupImporter : public TableObserver {
+ public:
+  using Outcome = std::expected<void, Notification>;
+
+  GroupImporter(Table& table, Installer& installer, Assignments& assignments)
+      : table_{table}, installer_{installer}, assignments_{assignments} {}
+
+  void add_source(Slot source, std::uint32_t limit) { sources_.try_emplace(source, limit); }
+  void remove_source(Slot source);
+
+  // Each reads the rest of its message.
+  Outcome define(Slot source, Reader& reader, PerFamily<bool> families);
+  Outcome announce(const ImportProfile& profile, Update& specimen, bool is_labelled,
+                   Reader& reader);
+  Outcome withdraw(Slot source, Reader& reader);
+  Outcome forget(Slot source, Reader& reader);
+
+  // A prefix that has a place keeps its id. Call this before ids are collected, or those whose
+  // places have been forgotten will too.
+  void recount_ids_in_use();
+  [[nodiscard]] PrefixMask ids_in_use(PageId page) const override {
+    return page < in_use_.size() ? in_use_[page] : 0;
+  }
+
+ private:
+  Outcome define(Definitions& known, const Definition& definition);
+  Definitions::Labelling adopt_label(PrefixGroup group, Label label);
+  template <typename Visit>
+  Outcome for_each_segment(Slot source, Reader& reader, const Visit& visit);
+
+  Table& table_;
+  Installer& installer_;
+  Assignments& assignments_;
+  Assessor assessor_{table_, assignments_};
+  GroupPlacer placer_{table_.prefixes};
+  std::map<Slot, Definitions> sources_;
+  std::vector<PrefixMask> in_use_;  // by page
+};
+
+}  // namespace kestrel

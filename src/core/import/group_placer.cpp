@@ -1,0 +1,91 @@
+#include "core/import/group_placer.hpp"
+
+namespace kestrel {
+namespace {
+
+// Fewer would leave most of the page empty.
+constexpr unsigned fewest_prefixes_for_a_page = 24;
+
+}  // namespace
+
+bool GroupPlacer::place(const Definition& definition, Track expected) {
+  nlri_.clear();
+  nlri_.append(definition.nlri.bytes);
+  std::fill_n(nlri_.prepare(PrefixIndex::overread), PrefixIndex::overread, 0);
+  family_ = definition.nlri.family;
+  main_ = expected;
+  has_hashes_ = false;
+  parts_.clear();
+
+  Track latest;
+  Nlri rest{family_, nlri_.bytes()};
+  for (PrefixMask places = definition.reference.places; places != 0;) {
+    const unsigned place = lowest_bit(places);
+    const unsigned adjacent = std::countr_one(places >> place);
+    PrefixMask run = index_.take_run(main_.id_for(place), rest, adjacent);
+    if (run == 0 && latest != main_) {
+      run = index_.take_run(latest.id_for(place), rest, adjacent);
+      if (run != 0) main_ = latest;
+    }
+    if (run != 0) {
+      run = std::rotr(run, static_cast<int>(main_.rotation));
+      note(main_, run);
+      places &= ~run;
+      continue;
+    }
+    // New prefixes come in long series, for which looking on the tracks is of no use.
+    for (bool is_new = true; is_new && places != 0; places &= places - 1) {
+      const std::size_t known = index_.size();
+      const PrefixId id = find_or_insert(places, rest.bytes.data());
+      if (id == PrefixIndex::absent) return false;
+      is_new = index_.size() != known;
+      latest = {page_of(id), (place_of(id) - lowest_bit(places)) % page_size};
+      note(latest, places & -places);
+      rest.bytes = rest.bytes.subspan(encoded_size(rest.bytes[0]));
+    }
+  }
+  return true;
+}
+
+GroupPlacer::Track GroupPlacer::narrow(PrefixMask& places) const {
+  const PrefixMask lowest = places & -places;
+  const Part& part =
+      *std::ranges::find_if(parts_, [&](const Part& one) { return (one.places & lowest) != 0; });
+  places &= part.places;
+  return part.track;
+}
+
+void GroupPlacer::hash_the_rest(PrefixMask places, const std::uint8_t* encoded) {
+  has_hashes_ = true;
+  for (const unsigned place : SetBits{places}) {
+    hashes_[place] = index_.hash(family_, encoded);
+    index_.prefetch(hashes_[place]);
+    encoded += encoded_size(*encoded);
+  }
+}
+
+// For the lowest of `places`, which are all that are left.
+PrefixId GroupPlacer::find_or_insert(PrefixMask places, const std::uint8_t* encoded) {
+  const unsigned place = lowest_bit(places);
+  const std::uint32_t hash = has_hashes_ ? hashes_[place] : index_.hash(family_, encoded);
+  if (const PrefixId id = index_.find(family_, encoded, hash); id != PrefixIndex::absent) return id;
+  if (!has_hashes_) hash_the_rest(places, encoded);
+  if (index_.insert_at(main_.id_for(place), family_, encoded, hash)) return main_.id_for(place);
+
+  const auto next_is_new = [&] {
+    const std::uint32_t next_hash = hashes_[lowest_bit(places & (places - 1))];
+    return index_.find(family_, encoded + encoded_size(*encoded), next_hash) == PrefixIndex::absent;
+  };
+  if (main_ == Track{} && count_bits(places) >= fewest_prefixes_for_a_page && next_is_new()) {
+    main_ = {index_.add_page_for(family_, encoded)};
+    if (index_.insert_at(main_.id_for(place), family_, encoded, hash)) return main_.id_for(place);
+  }
+  return index_.insert(family_, encoded, hash);
+}
+
+void GroupPlacer::note(Track track, PrefixMask places) {
+  const auto known = std::ranges::find(parts_, track, &Part::track);
+  (known == parts_.end() ? parts_.emplace_back(Part{track}) : *known).places |= places;
+}
+
+}  // namespace kestrel

@@ -1,0 +1,58 @@
+#include "core/table/offer.hpp"
+
+namespace kestrel {
+
+void Offer::pack(Assessment assessment, const Attributes& received, const Attributes* filtered,
+                 const Address& neighbor, std::vector<std::uint32_t>& out) {
+  const Attributes& effective = filtered != nullptr ? *filtered : received;
+  out.resize(header_words);
+  std::memcpy(out.data(), &assessment, sizeof(assessment));
+  PackedAttributes::pack(effective, neighbor, out);
+  out[2] = static_cast<std::uint32_t>((out.size() - header_words) << size_shift) |
+           static_cast<std::uint32_t>(effective.origin);
+  if (filtered != nullptr) PackedAttributes::pack(received, neighbor, out);
+}
+
+Offer::Words Offer::lead() const {
+  const Words effective = attributes().communities();
+  const Words original = was_changed_by_filter() ? received().communities() : effective;
+  const std::size_t most =
+      std::min({effective.size(), original.size(), most_communities_in_a_label});
+  std::size_t count = 0;
+  while (count < most && effective[count] == original[count] &&
+         !is_well_known(Community{effective[count]})) {
+    ++count;
+  }
+  return effective.first(count);
+}
+
+Offer::Words Offer::replace_lead(std::size_t count, Bytes communities, bool is_labelled,
+                                 std::vector<std::uint32_t>& out) const {
+  const auto append_replaced = [&](PackedAttributes part) {
+    const Words old = part.communities();
+    out.insert(out.end(), part.words().begin(), old.begin());
+    for (std::size_t at = 0; at < communities.size(); at += community_size) {
+      out.push_back(load_big_u32(&communities[at]));
+    }
+    out.insert(out.end(), old.begin() + static_cast<std::ptrdiff_t>(count), old.end());
+  };
+  out.assign(words_.begin(), words_.begin() + header_words);
+  append_replaced(attributes());
+  out[2] = static_cast<std::uint32_t>((out.size() - header_words) << size_shift) |
+           (is_labelled ? labelled_flag : 0) | static_cast<std::uint32_t>(origin());
+  if (was_changed_by_filter()) append_replaced(received());
+  return out;
+}
+
+Offer::Words Offer::fitted_to(Label label, std::vector<std::uint32_t>& out) const {
+  if (label.empty() || is_labelled()) return words_;
+  const Words leading = lead();
+  const std::size_t count = label.size() / community_size;
+  if (leading.size() < count) return words_;
+  for (std::size_t at = 0; at < count; ++at) {
+    if (leading[at] != load_big_u32(&label[at * community_size])) return words_;
+  }
+  return replace_lead(count, {}, true, out);
+}
+
+}  // namespace kestrel

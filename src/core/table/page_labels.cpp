@@ -1,0 +1,75 @@
+#include "core/table/page_labels.hpp"
+
+#include <cassert>
+#include <utility>
+
+namespace kestrel {
+namespace {
+
+// What the allocator would give anyway, near enough.
+constexpr std::size_t capacity_for(std::size_t size) { return (size + 39) / 32 * 32 - 8; }
+
+}  // namespace
+
+PrefixMask PageLabels::append(PrefixMask prefixes, Buffer& out) const {
+  if (prefixes == labelled_) {
+    out.append({bytes_.get(), size_});
+    return starts_;
+  }
+  PrefixMask starts = 0;
+  for (Cursor cursor{*this}; prefixes != 0;) {
+    PrefixMask part = prefixes;
+    const Label label = cursor.narrow(part);
+    const PrefixMask others = prefixes & ~part;
+    part &= (others & -others) - 1;
+    prefixes &= ~part;
+    if (label.empty() && starts == 0) continue;
+    starts |= part & -part;
+    out.u8(static_cast<std::uint8_t>(label.size() / community_size));
+    out.append(label);
+  }
+  return starts;
+}
+
+void PageLabels::add(PrefixMask prefixes, Label label) {
+  assert((prefixes & labelled_) == 0 && !label.empty() && label.size() <= largest_label);
+  const PrefixMask lowest = prefixes & -prefixes;
+  if (lowest < labelled_) {
+    rebuild(labelled_, prefixes, label);
+    return;
+  }
+  labelled_ |= prefixes;
+  if (size_ != 0 && is_same_label(label, Bytes{bytes_.get(), size_}.subspan(last_start_ + 1))) {
+    return;
+  }
+  const std::size_t size = size_ + 1 + label.size();
+  if (size_ == 0 || size > capacity_for(size_)) {
+    auto larger = std::make_unique_for_overwrite<std::uint8_t[]>(capacity_for(size));
+    std::copy_n(bytes_.get(), size_, larger.get());
+    bytes_ = std::move(larger);
+  }
+  starts_ |= lowest;
+  last_start_ = std::exchange(size_, static_cast<std::uint16_t>(size));
+  bytes_[last_start_] = static_cast<std::uint8_t>(label.size() / community_size);
+  std::ranges::copy(label, &bytes_[last_start_ + 1]);
+}
+
+void PageLabels::remove(PrefixMask prefixes) {
+  if ((labelled_ & prefixes) != 0) rebuild(labelled_ & ~prefixes, 0, {});
+}
+
+void PageLabels::rebuild(PrefixMask kept, PrefixMask added, Label label) {
+  const PageLabels old = std::exchange(*this, {});
+  Cursor cursor{old};
+  while ((kept | added) != 0) {
+    const bool is_added = lowest_bit(added) < lowest_bit(kept);
+    PrefixMask& from = is_added ? added : kept;
+    const PrefixMask others = is_added ? kept : added;
+    PrefixMask part = from & ((others & -others) - 1);
+    const Label next = is_added ? label : cursor.narrow(part);
+    from &= ~part;
+    add(part, next);
+  }
+}
+
+}  // namespace kestrel

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <memory>
+
+#include "core/base/buffer.hpp"
+#include "core/base/label.hpp"
+#include "core/table/ids.hpp"
+
+namespace kestrel {
+
+// The labels of one page's prefixes. Neighbors in the page that have the same one store it once.
+// A prefix keeps its label for as long as it keeps its id.
+class PageLabels {
+ public:
+  // Reads labels in the order of their places. It is valid until they change.
+  class Cursor {
+   public:
+    explicit Cursor(const PageLabels& labels)
+        : labelled_{labels.labelled_}, starts_{labels.starts_}, at_{labels.bytes_.get()} {}
+
+    // Narrows `prefixes` to the lowest and some that share its label, and returns that. Each call's
+    // lowest must be above the last one's.
+    Label narrow(PrefixMask& prefixes) {
+      const PrefixMask lowest = prefixes & -prefixes;
+      if ((labelled_ & lowest) == 0) {
+        prefixes &= ~labelled_;
+        return {};
+      }
+      while (true) {
+        const PrefixMask later_starts = starts_ & (starts_ - 1);
+        const PrefixMask before_next = (later_starts & -later_starts) - 1;
+        const Label label{at_ + 1, *at_ * community_size};
+        if ((before_next & lowest) != 0) {
+          prefixes &= before_next & labelled_;
+          return label;
+        }
+        starts_ = later_starts;
+        at_ += 1 + label.size();
+      }
+    }
+
+   private:
+    PrefixMask labelled_;
+    PrefixMask starts_;
+    const std::uint8_t* at_;
+  };
+
+  [[nodiscard]] PrefixMask labelled() const { return labelled_; }
+  [[nodiscard]] Label of(unsigned place) const {
+    PrefixMask prefix = bit(place);
+    return Cursor{*this}.narrow(prefix);
+  }
+  // Calls `visit(part, label)` until each prefix has been in a part. Labelled parts come in order.
+  template <typename Visit>
+  void for_each(PrefixMask prefixes, const Visit& visit) const {
+    for (Cursor cursor{*this}; prefixes != 0;) {
+      PrefixMask part = prefixes;
+      const Label label = cursor.narrow(part);
+      prefixes &= ~part;
+      visit(part, label);
+    }
+  }
+  // Appends the prefixes' labels as a definition lists them, and returns where they start.
+  PrefixMask append(PrefixMask prefixes, Buffer& out) const;
+  void prefetch() const {
+    if (size_ != 0) prefetch_bytes(bytes_.get(), std::min<std::size_t>(size_, 256));
+  }
+
+  // The prefixes must have no label yet, and this one must not be empty.
+  void add(PrefixMask prefixes, Label label);
+  void remove(PrefixMask prefixes);
+
+ private:
+  void rebuild(PrefixMask kept, PrefixMask added, Label label);
+
+  PrefixMask labelled_ = 0;
+  PrefixMask starts_ = 0;                  // the labelled places at which another label begins
+  std::unique_ptr<std::uint8_t[]> bytes_;  // for each start, a count and the communities
+  std::uint16_t size_ = 0;
+  std::uint16_t last_start_ = 0;  // where the last label's count is
+};
+
+}  // namespace kestrel

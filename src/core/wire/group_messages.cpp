@@ -1,0 +1,119 @@
+#include "core/wire/group_messages.hpp"
+
+#include <fmt/format.h>
+
+#include "core/base/bits.hpp"
+
+namespace kestrel {
+namespace {
+
+constexpr std::uint8_t labelled_flag = 1;
+// A hold timer restarts only on a whole message, so on a slow link small ones are safer.
+constexpr std::size_t references_in_a_message = 320;
+
+std::uint64_t read_mask(Reader& reader) {
+  const std::uint64_t high = reader.u32();
+  return high << 32 | reader.u32();
+}
+
+void encode(Reference reference, Buffer& out) {
+  std::uint8_t* bytes = out.extend(reference_size);
+  store_big_u32(bytes, reference.group);
+  store_big_u64(bytes + 4, reference.places);
+}
+
+template <typename EncodeLead>
+std::size_t encode_messages(GroupMessage kind, std::span<const Reference> references, Buffer& out,
+                            const EncodeLead& encode_lead) {
+  std::size_t messages = 0;
+  for (; !references.empty(); ++messages) {
+    const std::size_t start = begin_message(kind, out);
+    encode_lead();
+    const std::size_t room = (extended_message_limit - (out.size() - start)) / reference_size;
+    const std::size_t count = std::min({references.size(), references_in_a_message, room});
+    assert(count > 0);
+    for (const Reference reference : references.first(count)) encode(reference, out);
+    references = references.subspan(count);
+    finish_message(start, out);
+  }
+  return messages;
+}
+
+}  // namespace
+
+std::unexpected<Notification> malformed_groups(std::string_view why) {
+  return std::unexpected(
+      Notification{ErrorCode::malformed_attribute_list, fmt::format("route groups: {}", why)});
+}
+
+std::expected<Reference, Notification> read_reference(Reader& reader) {
+  const std::uint32_t group = reader.u32();
+  const Reference reference{group, read_mask(reader)};
+  if (!reader.ok()) return malformed_groups("a reference is cut short");
+  if (group >= group_count) return malformed_groups("a group's number is too high");
+  if (reference.places == 0) return malformed_groups("a mask is zero");
+  return reference;
+}
+
+std::expected<Definition, Notification> read_definition(Reader& reader) {
+  const auto reference = read_reference(reader);
+  if (!reference) return std::unexpected(reference.error());
+  const std::optional<Family> family = family_of(reader.u8(), unicast_safi);
+  const std::uint64_t starts = read_mask(reader);
+  const Bytes prefixes = reader.take(reader.u16());
+  const Bytes from_labels = reader.rest();
+  bool has_only_labels = true;
+  for (unsigned count = count_bits(starts); count > 0; --count) {
+    has_only_labels &= can_be_label(reader.take(reader.u8() * community_size));
+  }
+  if (!reader.ok()) return malformed_groups("a definition is cut short");
+  if (!family) return malformed_groups("a definition's family is unknown");
+  if (!has_only_labels)
+    return malformed_groups("a label is too long or has a well-known community");
+  if ((starts & ~reference->places) != 0) return malformed_groups("a label starts at no place");
+  const Nlri nlri{*family, prefixes};
+  if (!is_well_formed(nlri) || count_prefixes(prefixes) != count_bits(reference->places)) {
+    return malformed_groups("a definition does not have one prefix for each place");
+  }
+  return Definition{*reference, nlri, starts,
+                    from_labels.first(from_labels.size() - reader.rest().size())};
+}
+
+std::expected<Specimen, Notification> read_specimen(Reader& reader) {
+  const std::uint8_t flags = reader.u8();
+  const Bytes update = reader.take(reader.u16());
+  if (!reader.ok()) return malformed_groups("a specimen is cut short");
+  if ((flags & ~labelled_flag) != 0) return malformed_groups("an announcement has unknown flags");
+  return Specimen{update, flags == labelled_flag};
+}
+
+std::size_t begin_message(GroupMessage kind, Buffer& out) {
+  const std::size_t start = begin_message(MessageType::route_groups, out);
+  out.u8(std::to_underlying(kind));
+  return start;
+}
+
+void encode(const Definition& definition, Buffer& out) {
+  encode(definition.reference, out);
+  out.u8(static_cast<std::uint8_t>(afi_of(definition.nlri.family)));
+  store_big_u64(out.extend(sizeof(definition.starts)), definition.starts);
+  out.u16(static_cast<std::uint16_t>(definition.nlri.bytes.size()));
+  out.append(definition.nlri.bytes);
+  out.append(definition.labels);
+}
+
+std::size_t encode_references(GroupMessage kind, std::span<const Reference> references,
+                              Buffer& out) {
+  return encode_messages(kind, references, out, [] {});
+}
+
+std::size_t encode_announcements(Specimen specimen, std::span<const Reference> references,
+                                 Buffer& out) {
+  return encode_messages(GroupMessage::announce, references, out, [&] {
+    out.u8(specimen.is_labelled ? labelled_flag : 0);
+    out.u16(static_cast<std::uint16_t>(specimen.update.size()));
+    out.append(specimen.update);
+  });
+}
+
+}  // namespace kestrel
