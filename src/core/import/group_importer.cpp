@@ -146,7 +146,7 @@ GroupImporter::Outcome GroupImporter::forget(Slot source, Reader& reader) {
     const auto reference = read_reference(reader);
     if (!reference) return std::unexpected(reference.error());
     const PrefixMask undefined = known.for_each(
-        *reference, [&](const Segment& segment, PrefixMask) { table_.mark_untidy(segment.page); });
+        *reference, [&](const Segment& segment, PrefixMask) { table_.note_forgotten(segment.page); });
     if (undefined != 0) return malformed_groups("a place is not defined");
     known.remove(*reference);
     if (reader.empty()) return {};

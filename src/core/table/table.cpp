@@ -78,6 +78,7 @@ Instant Table::next_tidy() const {
 // So it waits until others come, or the repair is long over. A prefix that returns meanwhile finds
 // its old place among its group.
 void Table::plan_collection(Instant now) {
+  const bool has_waited = std::exchange(has_waited_to_collect_, false);
   const std::size_t dead = prefixes.size() - prefixes_in_rows_;
   if (dead <= prefixes_in_rows_ / 4) {
     ids_when_few_were_dead_ = prefixes.size();
@@ -85,7 +86,7 @@ void Table::plan_collection(Instant now) {
     return;
   }
   const bool others_came = prefixes.size() > ids_when_few_were_dead_ + few_ids;
-  collect_at_ = std::min(collect_at_, others_came ? now : now + longest_wait_to_collect);
+  collect_at_ = std::min(collect_at_, others_came || has_waited ? now : now + longest_wait_to_collect);
 }
 
 void Table::collect_slice(Instant now, const std::function<PrefixMask(PageId)>& in_use) {

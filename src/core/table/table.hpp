@@ -74,6 +74,11 @@ class Table {
     if (!is_untidy_[id]) untidy_.push_back(id);
     is_untidy_[id] = true;
   }
+  // A neighbor has given up the page's prefixes, after waiting for their return as we would.
+  void note_forgotten(PageId id) {
+    mark_untidy(id);
+    has_waited_to_collect_ = true;
+  }
   // The next tidy() begins to collect ids.
   [[nodiscard]] bool is_about_to_collect(Instant now) const { return now >= collect_at_; }
   // Does one slice of tidying if it is due, and says when to call again. `in_use(page)` gives the
@@ -98,6 +103,7 @@ class Table {
   Instant untidy_since_ = never;
   std::size_t splits_ = 0;
   std::size_t ids_when_few_were_dead_ = 0;
+  bool has_waited_to_collect_ = false;
   Instant collect_at_ = never;
   PageId pages_to_collect_ = 0;
 };
