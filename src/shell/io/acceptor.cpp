@@ -11,7 +11,9 @@ Acceptor::Acceptor(EventLoop& loop, FileDescriptor listener, Handler on_accepted
     : listener_{std::move(listener)},
       on_accepted_{std::move(on_accepted)},
       watch_{loop, listener_.get(), EPOLLIN, [this](std::uint32_t) { accept_some(); }},
-      retry_{loop, [this] { watch_.set_events(EPOLLIN); }} {}
+      retry_{loop, [this] { watch_.set_events(EPOLLIN); }} {
+  watch_.set_urgent(true);
+}
 
 void Acceptor::accept_some() {
   constexpr int connections_in_a_turn = 16;

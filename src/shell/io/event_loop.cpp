@@ -7,6 +7,14 @@
 #include "shell/io/system_error.hpp"
 
 namespace kestrel {
+namespace {
+
+constexpr std::uint64_t urgent_mark = std::uint64_t{1} << 63;  // beside a watch's token
+constexpr Duration long_round = Milliseconds{100};
+
+bool is_urgent(const epoll_event& event) { return (event.data.u64 & urgent_mark) != 0; }
+
+}  // namespace
 
 EventLoop::Watch::Watch(EventLoop& loop, int descriptor, std::uint32_t events, Handler handler)
     : loop_{loop}, descriptor_{descriptor}, events_{events}, token_{loop.next_token_++} {
@@ -23,8 +31,12 @@ void EventLoop::Watch::set_events(std::uint32_t events) {
   if (std::exchange(events_, events) != events) control(EPOLL_CTL_MOD);
 }
 
+void EventLoop::Watch::set_urgent(bool is_urgent) {
+  if (std::exchange(is_urgent_, is_urgent) != is_urgent) control(EPOLL_CTL_MOD);
+}
+
 void EventLoop::Watch::control(int operation) {
-  epoll_event event{.events = events_, .data = {.u64 = token_}};
+  epoll_event event{.events = events_, .data = {.u64 = token_ | (is_urgent_ ? urgent_mark : 0)}};
   checked(epoll_ctl(loop_.epoll_.get(), operation, descriptor_, &event), "epoll_ctl");
 }
 
@@ -42,18 +54,37 @@ EventLoop::EventLoop()
 void EventLoop::run_once(Instant deadline) {
   if (!timers_.empty()) deadline = std::min(deadline, timers_.begin()->first);
   const Instant now = Clock::now();
-  const Duration wait = std::clamp(deadline, now, now + std::chrono::hours{1}) - now;
-  ready_.resize(handlers_.size());
-  const int count = epoll_wait(epoll_.get(), ready_.data(), static_cast<int>(ready_.size()),
-                               static_cast<int>(std::chrono::ceil<Milliseconds>(wait).count()));
-  for (int i = 0; i < count; ++i) {
-    const std::uint64_t token = ready_[i].data.u64;
-    const auto found = handlers_.find(token);
-    if (found == handlers_.end()) continue;
-    const std::shared_ptr<Handler> handler = found->second;  // it may destroy its own watch
-    (*handler)(ready_[i].events);
+  const auto ready = poll(ready_, std::clamp(deadline, now, now + std::chrono::hours{1}) - now);
+  std::ranges::partition(ready, is_urgent);
+  Instant polled = ready.size() > 1 ? Clock::now() : now;
+  for (const epoll_event& event : ready) {
+    dispatch(event);
+    if (&event == &ready.back() || Clock::now() - polled < long_round) continue;
+    serve_urgent();
+    polled = Clock::now();
   }
   run_timers();
+}
+
+std::span<epoll_event> EventLoop::poll(std::vector<epoll_event>& events, Duration wait) {
+  events.resize(handlers_.size());
+  const int count = epoll_wait(epoll_.get(), events.data(), static_cast<int>(events.size()),
+                               static_cast<int>(std::chrono::ceil<Milliseconds>(wait).count()));
+  return std::span{events}.first(std::max(count, 0));
+}
+
+void EventLoop::dispatch(const epoll_event& event) {
+  const auto found = handlers_.find(event.data.u64 & ~urgent_mark);
+  if (found == handlers_.end()) return;
+  const std::shared_ptr<Handler> handler = found->second;  // it may destroy its own watch
+  (*handler)(event.events);
+}
+
+void EventLoop::serve_urgent() {
+  std::vector<epoll_event> events;
+  for (const epoll_event& event : poll(events, {})) {
+    if (is_urgent(event)) dispatch(event);
+  }
 }
 
 void EventLoop::run_timers() {

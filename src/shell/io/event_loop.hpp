@@ -8,6 +8,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "core/base/file_descriptor.hpp"
@@ -31,6 +32,9 @@ class EventLoop {
     ~Watch();
 
     void set_events(std::uint32_t events);
+    // An urgent one goes first in a round, and does not wait for the end of a long one. Its handler
+    // must be brief, and may be called in vain.
+    void set_urgent(bool is_urgent);
 
    private:
     void control(int operation);
@@ -39,6 +43,7 @@ class EventLoop {
     int descriptor_;
     std::uint32_t events_;
     std::uint64_t token_;
+    bool is_urgent_ = false;
   };
 
   // Calls back once, at or after the time last set. Destroying it cancels the call.
@@ -80,6 +85,9 @@ class EventLoop {
     Posted* earlier = nullptr;
   };
 
+  std::span<epoll_event> poll(std::vector<epoll_event>& events, Duration wait);
+  void dispatch(const epoll_event& event);
+  void serve_urgent();
   void run_timers();
   std::vector<std::unique_ptr<Posted>> take_posted();
   void run_posted();

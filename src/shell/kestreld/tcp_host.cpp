@@ -144,6 +144,8 @@ void TcpHost::add(ConnectionId id, FileDescriptor descriptor, Phase phase) {
   socket->phase = phase;
   socket->watch.emplace(loop_, socket->descriptor.get(), phase == Phase::open ? EPOLLIN : EPOLLOUT,
                         [this, id](std::uint32_t events) { handle(id, events); });
+  // Until its OPEN is read, we send no keepalives, but the neighbor's hold timer may be running.
+  socket->watch->set_urgent(true);
   sockets_.emplace(id, std::move(socket));
 }
 
@@ -180,11 +182,12 @@ void TcpHost::finish_connecting(ConnectionId id, Socket& socket) {
 
 // The router may close the socket in any call.
 void TcpHost::read(ConnectionId id) {
-  const Socket* socket = find(id);
+  Socket* socket = find(id);
   if (socket == nullptr) return;
   const ssize_t count = recv(socket->descriptor.get(), input_.get(), bytes_in_a_read, 0);
   if (count < 0 && errno == EAGAIN) return;
   if (count > 0) {
+    socket->watch->set_urgent(false);
     const Bytes bytes{input_.get(), static_cast<std::size_t>(count)};
     for (std::size_t at = 0; at < bytes.size(); at += bytes_in_a_step) {
       const Bytes step = bytes.subspan(at, std::min(bytes_in_a_step, bytes.size() - at));

@@ -1,0 +1,37 @@
+#include "shell/io/event_loop.hpp"
+
+#include <gtest/gtest.h>
+#include <sys/eventfd.h>
+
+#include <string>
+#include <thread>
+
+namespace kestrel {
+namespace {
+
+TEST(EventLoop, AnUrgentWatchGoesFirstAndInterruptsALongRound) {
+  EventLoop loop;
+  const FileDescriptor first{eventfd(1, 0)};
+  const FileDescriptor second{eventfd(1, 0)};
+  const FileDescriptor bell{eventfd(1, EFD_NONBLOCK)};
+  std::string order;
+  const auto work_long = [&](std::uint32_t) {
+    order += "work ";
+    eventfd_write(bell.get(), 1);
+    std::this_thread::sleep_for(Milliseconds{110});
+  };
+  const EventLoop::Watch first_watch{loop, first.get(), EPOLLIN, work_long};
+  const EventLoop::Watch second_watch{loop, second.get(), EPOLLIN, work_long};
+  EventLoop::Watch urgent{loop, bell.get(), EPOLLIN, [&](std::uint32_t) {
+                            eventfd_t count = 0;
+                            if (eventfd_read(bell.get(), &count) == 0) order += "urgent ";
+                          }};
+  urgent.set_urgent(true);
+
+  loop.run_once(never);
+
+  EXPECT_EQ(order, "urgent work urgent work ");
+}
+
+}  // namespace
+}  // namespace kestrel
