@@ -5,7 +5,7 @@ import itertools
 
 from harness.network import Network, enter_user_namespace
 
-from . import bfd_load, failover, install
+from . import bfd_load, failover, install, withdrawal
 from .subjects import BirdSubject, FrrSubject, KestrelSubject, Subject
 from .testbed import Table, Testbed, logs_only_on_failure, set_sysctl
 
@@ -51,6 +51,13 @@ def run_bfd(options: argparse.Namespace) -> None:
         print(result, flush=True)
 
 
+def run_withdrawal(options: argparse.Namespace) -> None:
+    for _ in range(options.runs):
+        with logs_only_on_failure():
+            result = withdrawal.measure(options.routes)
+        print(result, flush=True)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(prog="forwarding")
     parser.add_argument("--runs", type=int, default=3)
@@ -67,6 +74,10 @@ def main() -> None:
 
     command = commands.add_parser("install", help=install.__doc__)
     command.set_defaults(run=run_install)
+    command.add_argument("--routes", type=int, default=900_000)
+
+    command = commands.add_parser("withdrawal", help=withdrawal.__doc__)
+    command.set_defaults(run=run_withdrawal)
     command.add_argument("--routes", type=int, default=900_000)
 
     command = commands.add_parser("bfd", help=bfd_load.__doc__)
