@@ -17,7 +17,8 @@ from harness.network import Host, Network
 from harness.router import ip_version
 from harness.waiting import wait_equal
 
-SEEDS = range(int(os.environ.get("KESTREL_HOST_SEEDS", 2)))
+# Seed 13 kills one path of a multipath route, and with seed 10 Linux refuses a gateway.
+SEEDS = sorted({10, 13, *range(int(os.environ.get("KESTREL_HOST_SEEDS", 1)))})
 ROUNDS = 25
 CABLES = (1, 2)
 LOOPBACKS = {4: "172.16.0.1", 6: "fd00:aa::1"}
@@ -58,7 +59,7 @@ class Listing:
         for route in sorted(matches, key=lambda route: route.get("metric", 0)):
             if route["subnet"].prefixlen < max(each["subnet"].prefixlen for each in matches):
                 continue
-            if route.get("type") == "blackhole":
+            if route.get("type") == "blackhole" or route.get("dev") == "lo":
                 break
             if live := {path.get("gateway", next_hop) for path in route.get("nexthops", [route])
                         if path["dev"] in self.working and "dead" not in path["flags"]}:
@@ -166,6 +167,9 @@ class Trial:
             self.random.choice(changes)(self.random.choice(CABLES), self.random.choice([4, 6]))
         process.send_signal(signal.SIGCONT)
 
+    def print_host(self) -> None:
+        print(self.host.run("ip", "-batch", "-", stdin="address\nroute show table all\nnexthop\n"))
+
     def faults(self) -> list[str]:
         listing = Listing(self.host)
         installed = kernel_prefixes(self.host)
@@ -195,7 +199,9 @@ class Trial:
 def test_the_kernel_and_the_wire_follow_the_host(network: Network, seed: int,
                                                  has_fib: bool) -> None:
     trial = Trial(network, seed, has_fib)
-    for _ in range(ROUNDS):
+    network.callback(trial.print_host)
+    for number in range(ROUNDS):
+        print("round", number)
         trial.play_round()
         wait_equal(trial.faults, [])
     trial.border.kestrel.assert_never_reset(*trial.providers, trial.border.customer)

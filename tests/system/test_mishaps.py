@@ -99,9 +99,8 @@ def test_a_next_hop_that_is_no_longer_ours_is_not_left_with_a_neighbor(network: 
     kestrel.assert_never_reset(customer)
 
     kestrel.host.ip(f"address delete {kestrel.host.ipv6}/64 dev eth0")
-    assert customer.wait_notification() == (6, 6)
-    customer.connect(kestrel)
-    assert customer.wait_route(PREFIX6).next_hop == "fd00::99"
+    wait_equal(lambda: customer.wait_route(PREFIX6).next_hop, "fd00::99")
+    kestrel.assert_never_reset(customer)
 
 
 def test_an_address_may_go_while_descriptors_have_run_out(network: Network) -> None:

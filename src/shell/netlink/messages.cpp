@@ -124,6 +124,7 @@ std::vector<Gateway> read_gateways(const nlmsghdr& message) {
   while (paths.rest().size() >= sizeof(rtnexthop)) {
     const std::size_t size = load<rtnexthop>(paths.rest()).rtnh_len;
     const Fields<rtnexthop> path{paths.take(std::max(size, sizeof(rtnexthop)))};
+    if ((path->rtnh_flags & RTNH_F_DEAD) != 0 && message.nlmsg_type == RTM_NEWROUTE) continue;
     gateways.push_back(gateway_in(path, path->rtnh_ifindex));
   }
   return gateways;

@@ -27,7 +27,7 @@ std::optional<LinkAddress> read_address(const nlmsghdr& message);
 // Whether another host turned out to have that IPv6 address. Linux goes on listing it.
 bool is_duplicate_address(const nlmsghdr& message);
 std::optional<RouteMessage> read_route(const nlmsghdr& message);
-// The paths of a route that names no nexthop object.
+// The paths of a route that names no nexthop object, but for those that Linux has declared dead.
 std::vector<Gateway> read_gateways(const nlmsghdr& message);
 NexthopMessage read_nexthop(const nlmsghdr& message);
 

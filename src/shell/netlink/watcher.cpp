@@ -158,7 +158,8 @@ void Watcher::notice_link(const nlmsghdr& message) {
   if (!(exists && link->carrier) && view_.has_carrier(link->index))
     events_.carrier_lost(link->index);
   // A link that comes up revives the paths of multipath routes without a word.
-  routes_are_doubtful_ |= exists && link->up && !view_.is_up(link->index);
+  if (exists && link->up && !view_.is_up(link->index)) routes_are_doubtful_ = true;
+  if (exists && link->carrier && !view_.has_carrier(link->index)) routes_are_doubtful_ = true;
 }
 
 // IPv4 routes that depend on an address go without a word. A link's first address revives paths.
