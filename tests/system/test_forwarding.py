@@ -159,6 +159,19 @@ def test_a_route_stuck_behind_the_kernel_is_withdrawn_and_not_advertised(border:
     assert gateway_to(border.host, INSIDE) == border.second.address
 
 
+def test_a_route_that_was_beaten_and_then_died_is_withdrawn_in_time(border: Border) -> None:
+    border.kestrel.neighbors[1]["hold_time"] = 3
+    border.start()
+    border.second.announce(PREFIX)
+    border.customer.wait_route(PREFIX)
+    with frozen_thread(border.kestrel.process.pid, "kernel"):
+        border.first.announce(PREFIX)
+        wait_equal(border.kestrel.routes, {PREFIX: (64501,)})
+        border.second.disconnect()
+        border.customer.wait_withdrawn(PREFIX)
+    wait_equal(border.customer.routes, {PREFIX: (64500, 64501)})
+
+
 def test_routes_that_only_wait_for_the_kernel_are_replaced_and_never_withdrawn(
         border: Border) -> None:
     table = range(5000)

@@ -27,6 +27,7 @@ Instant WarmUp::advance(Instant now) {
 }
 
 bool WarmUp::awaits(const Neighbor& neighbor, Instant now) {
+  if (!neighbor.session().is_enabled()) return false;
   if (!neighbor.is_established()) return now < started_ + time_to_connect;
   Progress& progress = progress_[neighbor.slot()];
   // Once it has paused, its churn is no reason to wait again.
