@@ -56,7 +56,10 @@ def test_a_colleague_of_another_make_shares_routes(network: Network, make: type[
         provider.announce(prefix)
 
     wait_equal(colleague.routes, dict.fromkeys(THEIRS[::2], (64510,)))
-    wait_equal(provider.routes, dict.fromkeys(OURS[::2], (64500,)))
+    wait_equal(kestrel.routes,
+               dict.fromkeys(OURS[::2], ()) | dict.fromkeys(THEIRS[::2], (64510,)))
+    kestrel.wait_settled()
+    assert kestrel.neighbor(provider)["advertised"] == 0  # they lack the tag
 
 
 def test_large_as_numbers_cross_a_two_byte_speaker_both_ways(network: Network) -> None:

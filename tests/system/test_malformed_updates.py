@@ -138,11 +138,11 @@ class Chain:
         self.sender.attach(self.kestrel, None if internal else "provider")
         self.listener = Speaker(network, 64502).attach(self.kestrel, "customer")
         start_with(self.kestrel, self.sender, self.listener)
-        self.sender.announce(PREFIX)
+        self.sender.announce(PREFIX, path=[64501])
         self.listener.wait_route(PREFIX)
 
     def replace(self, fault: Fault) -> None:
-        others = (attribute(kind, value) for kind, value in self.sender.attributes().items()
+        others = (attribute(kind, value) for kind, value in self.sender.attributes([64501]).items()
                   if kind != fault.kind)
         self.sender.send(wire.update(b"".join(others) + MARK + fault.text, NLRI))
 

@@ -17,6 +17,7 @@ from harness.waiting import difference, wait_equal
 ORIGINS = ["IGP", "EGP", "INCOMPLETE"]
 NAMED_COMMUNITIES = {"no-export": "65535:65281", "no-advertise": "65535:65282",
                      "local-AS": "65535:65283"}
+BLACKHOLE = "65535:666"
 LAST = "198.18.0.0/15"  # in no recording; sent last, to tell when the rest has been read
 COLLECTOR = 4_200_000_000
 
@@ -61,7 +62,7 @@ def assert_passed_on(customer: Speaker, installed: dict[str, DumpedRoute], own_a
     described = {}
     for route in set(installed.values()):
         names = f"{route.communities} {route.large_communities}".split()
-        if not NAMED_COMMUNITIES.keys() & names:
+        if route.path and not {*NAMED_COMMUNITIES, BLACKHOLE} & set(names):
             described[route] = (own_asn, *route.path), route.origin, set(names)
     expected = {prefix: described[route] for prefix, route in installed.items()
                 if route in described and customer.asn not in described[route][0]}
