@@ -7,7 +7,8 @@
 namespace kestrel::bench {
 namespace {
 
-// False if the route is one to leave out: it has an AS_SET, AS 0, our AS or a well-known community.
+// False if the route is one to leave out: it has an empty path, an AS_SET, AS 0, our AS or a
+// well-known community.
 bool localize(Stream& message, Host next_hop) {
   Reader body{Bytes{message}.subspan(header_size)};
   body.take(body.u16());
@@ -21,6 +22,7 @@ bool localize(Stream& message, Host next_hop) {
     while (attribute.type == AttributeType::communities && !value.empty()) {
       if (value.u32() >> 16U == 0xffff) return false;
     }
+    if (attribute.type == AttributeType::path && value.empty()) return false;
     while (attribute.type == AttributeType::path && !value.empty()) {
       if (value.u8() != 2) return false;
       for (unsigned count = value.u8(); count > 0; --count) {
