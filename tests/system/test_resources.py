@@ -18,7 +18,7 @@ from harness.network import Command, Network
 from harness.paths import REPOSITORY, SANITIZED
 from harness.peers import Bird
 from harness.speaker import BGP_PORT, Connection, Speaker, start_with
-from harness.waiting import wait_equal, wait_for
+from harness.waiting import PATIENCE, wait_equal, wait_for
 
 MIB = 1 << 20
 LAST = "192.0.2.0/24"
@@ -88,6 +88,24 @@ def test_the_heap_asks_for_no_huge_pages(network: Network) -> None:
     feed.send(tables.announcements(feed, range(1_000_000)))
     wait_equal(lambda: kestrel.neighbor(feed)["received"], 1_000_000)
     assert not re.search(r"VmFlags:.* hg", Path(f"/proc/{kestrel.process.pid}/smaps").read_text())
+
+
+@unless_sanitized
+def test_memory_is_given_back_after_routes_leave(network: Network, full_size: bool) -> None:
+    count = 9_000_000 if full_size else 1_500_000
+    kestrel = Kestrel(network)
+    feed = Speaker(network, 64501).attach(kestrel, "provider")
+    start_with(kestrel, feed)
+    empty = kestrel.memory_kib()
+    feed.send(tables.announcements(feed, range(count), per_set=6))
+    wait_equal(lambda: kestrel.neighbor(feed)["received"], count)
+    full = kestrel.memory_kib()
+
+    feed.disconnect()
+
+    wait_for(lambda: kestrel.memory_kib() - empty < (full - empty) / 5, "memory to be given back",
+             patience=2 * PATIENCE)
+    print(f"KiB: {empty} empty, {full} full, {kestrel.memory_kib()} afterwards")
 
 
 def in_a_control_group(most: int) -> Command:

@@ -60,7 +60,8 @@ Instant Rib::run(Instant now, std::size_t rows_in_a_slice) {
     exporter.forget_definitions({id, table.page(id).members(no_row)});
     return installer.ids_in_use(id);
   };
-  const Instant tidy_due = table.tidy(now, rows_in_a_slice / 2, ids_in_use);
+  const Instant tidy_due = std::min(table.tidy(now, rows_in_a_slice / 2, ids_in_use),
+                                    table.offers.tidy(now, rows_in_a_slice));
   const bool is_busy =
       sweeper_.is_busy() || originator.is_busy() || !reassessing_.empty() || !to_reassess_.empty();
   return is_busy ? now : std::min({kernel_due, exporter_due, tidy_due});

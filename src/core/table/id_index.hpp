@@ -20,7 +20,7 @@ namespace kestrel {
 // A hash table of ids whose keys live elsewhere, so that an entry costs one word: the id, and as
 // many bits of its hash as the largest id leaves free, since each false match costs a read of a
 // key. A bucket is one cache line, searched without branches, and a full one spills into the next.
-// It grows one shard at a time, so it never stalls the router.
+// It resizes one shard at a time, so it never stalls the router.
 //
 // If a word has no room for the whole hash, moving an entry needs `keys.hash_of(id)`, which
 // `keys.prefetch_key(id)` prepares.
@@ -62,7 +62,8 @@ class IdIndex {
   template <typename Keys>
   void insert(std::uint32_t hash, std::uint32_t id, const Keys& keys) {
     Shard& shard = shards_[hash >> shard_shift];
-    if (++shard.count > room_in(hash >> shard_shift)) grow(shard, keys);
+    if (++shard.count > room_in(hash >> shard_shift))
+      resize(shard, grown_size(shard.buckets.size()), keys);
     while (id >= shard.id_mask) shard.widen_ids();
     shard.place(hash, shard.tag(hash) | id);
   }
@@ -91,7 +92,9 @@ class IdIndex {
       }
     }
     *hole = vacant;
-    --shard.count;
+    const std::size_t size = shard.buckets.size();
+    if (--shard.count < size * bucket_size / 16 && size > fewest_buckets)
+      resize(shard, size / 4, keys);
   }
 
  private:
@@ -100,6 +103,7 @@ class IdIndex {
   static constexpr Word vacant = std::numeric_limits<Word>::max();
   static constexpr bool keeps_hashes = std::numeric_limits<Word>::digits - id_bits >= 32;
   static constexpr unsigned fewest_id_bits = keeps_hashes ? id_bits : 20;
+  static constexpr std::size_t fewest_buckets = 10;
   static constexpr std::size_t cache_line = 64;
   static constexpr unsigned bucket_size = cache_line / sizeof(Word);
 
@@ -177,6 +181,10 @@ class IdIndex {
   // are laid out to end at about a million entries, the size of an IPv4 table.
   static constexpr bool takes_long_stride(std::size_t size) { return !keeps_hashes && size < 2560; }
 
+  static constexpr std::size_t grown_size(std::size_t size) {
+    return size * (takes_long_stride(size) ? 4 : 2);
+  }
+
   // Shards fill evenly, so with equal limits they would all grow within one read.
   [[nodiscard]] std::size_t room_in(unsigned shard) const {
     const std::size_t size = shards_[shard].buckets.size();
@@ -185,11 +193,10 @@ class IdIndex {
   }
 
   template <typename Keys>
-  [[gnu::noinline]] static void grow(Shard& shard, const Keys& keys) {
+  [[gnu::noinline]] static void resize(Shard& shard, std::size_t new_size, const Keys& keys) {
     const std::size_t size = shard.buckets.size();
-    const std::size_t factor = takes_long_stride(size) ? 4 : 2;
     const std::vector<Bucket> old =
-        std::exchange(shard.buckets, std::vector<Bucket>(std::max<std::size_t>(10, factor * size)));
+        std::exchange(shard.buckets, std::vector<Bucket>(std::max(fewest_buckets, new_size)));
     const auto for_each_word = [&](std::size_t at, const auto& visit) {
       if (at >= size) return;
       const unsigned used = ~old[at].vacancies() & bit_run(0, bucket_size);

@@ -11,6 +11,8 @@ namespace {
 
 // The index keeps whole hashes, so it never asks for one.
 constexpr auto unneeded = nullptr;
+constexpr std::size_t few_unused = 8192;
+constexpr Duration tidy_delay = Seconds{20};  // until a repair is long over
 
 struct SizeClass {
   std::size_t number;
@@ -55,6 +57,8 @@ OfferId OfferStore::intern(Offer::Words words, std::uint32_t hash) {
   stored[length] = static_cast<std::uint32_t>(words.size());
   std::ranges::copy(words, stored + header_words);
   ids_.insert(hash, std::to_underlying(id), unneeded);
+  ++records_by_chunk_[chunk_of(id)];
+  ++unerased_;
   ++size_;
   return id;
 }
@@ -70,27 +74,66 @@ OfferId OfferStore::allocate(std::size_t words) {
     free.pop_back();
     return id;
   }
-  if (used_in_last_chunk_ + size.words > chunk_words) {
-    if (chunks_.size() + 1 == 1U << (32 - chunk_bits)) return OfferId::none;
-    used_in_last_chunk_ = chunks_.empty() ? 1 : 0;  // position 0 is OfferId::none
-    chunks_.push_back(std::make_unique_for_overwrite<std::uint32_t[]>(chunk_words));
-  }
-  const auto chunk = static_cast<std::uint32_t>(chunks_.size() - 1);
-  const OfferId id{chunk << chunk_bits | used_in_last_chunk_};
-  used_in_last_chunk_ += size.words;
+  if (used_in_open_chunk_ + size.words > chunk_words && !open_chunk()) return OfferId::none;
+  const OfferId id{open_chunk_ << chunk_bits | used_in_open_chunk_};
+  used_in_open_chunk_ += size.words;
   return id;
+}
+
+bool OfferStore::open_chunk() {
+  if (vacant_chunks_.empty()) {
+    if (chunks_.size() + 1 == 1U << (32 - chunk_bits)) return false;
+    vacant_chunks_.push_back(static_cast<std::uint32_t>(chunks_.size()));
+    chunks_.emplace_back();
+    records_by_chunk_.push_back(0);
+  }
+  open_chunk_ = vacant_chunks_.back();
+  vacant_chunks_.pop_back();
+  chunks_[open_chunk_] = std::make_unique_for_overwrite<std::uint32_t[]>(chunk_words);
+  used_in_open_chunk_ = open_chunk_ == 0 ? 1 : 0;  // position 0 is OfferId::none
+  return true;
+}
+
+Instant OfferStore::tidy(Instant now, std::size_t offers_in_a_slice) {
+  if (tidy_at_ == never && unerased_ - size_ > few_unused + size_ / 2) tidy_at_ = now + tidy_delay;
+  if (now < tidy_at_) return tidy_at_;
+  for (std::size_t done = 0; done < offers_in_a_slice && unused_ != OfferId::none; ++done) {
+    erase_one_unused();
+  }
+  if (unused_ != OfferId::none) return now;
+  for (Erased& erased : erased_) recycle(std::exchange(erased, {}));
+  free_empty_chunks();
+  return tidy_at_ = never;
+}
+
+void OfferStore::free_empty_chunks() {
+  for (std::uint32_t chunk = 0; chunk < chunks_.size(); ++chunk) {
+    if (records_by_chunk_[chunk] > 0 || chunk == open_chunk_ || !chunks_[chunk]) continue;
+    chunks_[chunk].reset();
+    vacant_chunks_.push_back(chunk);
+  }
+  for (std::vector<OfferId>& free : free_by_size_class_) {
+    std::erase_if(free, [&](OfferId id) { return !chunks_[chunk_of(id)]; });
+    free.shrink_to_fit();
+  }
+}
+
+void OfferStore::free_room(OfferId id, std::size_t size_class) {
+  free_by_size_class_[size_class].push_back(id);
+  --records_by_chunk_[chunk_of(id)];
 }
 
 void OfferStore::erase_one_unused() {
   if (unused_ == OfferId::none) return;
   const OfferId id = std::exchange(unused_, OfferId{record(unused_)[next_unused]});
   prefetch_whole(unused_);
+  --unerased_;
   const bool is_indexed = (record(id)[length] & unindexed_flag) == 0;
   record(id)[length] &= ~(unused_flag | unindexed_flag);
   const Offer::Words words = words_of(id);
   const std::size_t size = size_class(header_words + words.size()).number;
   if (!is_indexed) {
-    free_by_size_class_[size].push_back(id);
+    free_room(id, size);
     return;
   }
   const Erased erased{id, hash(words), size};
@@ -102,7 +145,7 @@ void OfferStore::erase_one_unused() {
 void OfferStore::recycle(const Erased& erased) {
   if (erased.id == OfferId::none) return;
   ids_.erase(erased.hash, std::to_underlying(erased.id), unneeded);
-  free_by_size_class_[erased.size_class].push_back(erased.id);
+  free_room(erased.id, erased.size_class);
 }
 
 }  // namespace kestrel

@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "core/base/time.hpp"
 #include "core/table/id_index.hpp"
 #include "core/table/offer.hpp"
 
@@ -14,7 +15,7 @@ namespace kestrel {
 // in an arena, and offers never move.
 //
 // An unused offer is erased only when others come, so that a withdrawal neither waits for the index
-// nor takes new memory.
+// nor takes new memory; or once many have been unused for a while, so that their memory is freed.
 class OfferStore {
  public:
   explicit OfferStore(std::uint64_t seed) : seed_{seed} {}
@@ -45,6 +46,10 @@ class OfferStore {
     if (id != OfferId::none) prefetch_bytes(record(id), 96);
   }
   [[nodiscard]] std::size_t size() const { return size_; }
+  [[nodiscard]] std::size_t chunks_in_use() const { return chunks_.size() - vacant_chunks_.size(); }
+
+  // Does one slice of erasing if it is due, and says when to call again.
+  Instant tidy(Instant now, std::size_t offers_in_a_slice);
 
  private:
   static constexpr unsigned chunk_bits = 17;  // room for the largest offer
@@ -72,19 +77,28 @@ class OfferStore {
     const std::uint32_t* words = record(id);
     return {words + header_words, words[length]};
   }
+  static std::uint32_t chunk_of(OfferId id) { return std::to_underlying(id) >> chunk_bits; }
   OfferId allocate(std::size_t words);
+  bool open_chunk();
   void erase_one_unused();
   void recycle(const Erased& erased);
+  void free_room(OfferId id, std::size_t size_class);
+  void free_empty_chunks();
 
   std::uint64_t seed_;
   IdIndex<std::uint64_t, 32> ids_;
   std::vector<std::unique_ptr<std::uint32_t[]>> chunks_;
-  std::uint32_t used_in_last_chunk_ = chunk_words;
+  std::vector<std::uint32_t> records_by_chunk_;  // used or not
+  std::vector<std::uint32_t> vacant_chunks_;
+  std::uint32_t open_chunk_ = 0;
+  std::uint32_t used_in_open_chunk_ = chunk_words;
   std::vector<std::vector<OfferId>> free_by_size_class_;
   OfferId unused_ = OfferId::none;  // the latest
   std::array<Erased, 32> erased_;
   std::size_t erased_count_ = 0;
   std::size_t size_ = 0;
+  std::size_t unerased_ = 0;  // used or not
+  Instant tidy_at_ = never;
 };
 
 }  // namespace kestrel

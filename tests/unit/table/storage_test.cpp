@@ -68,6 +68,28 @@ TEST(OfferStore, GivesTheRoomOfUnusedOffersToOthersOfAnySize) {
   }
 }
 
+TEST(OfferStore, FreesTheChunksOfOffersThatStayUnusedAndKeepsTheOthers) {
+  OfferStore store{1};
+  const auto words = [](std::uint32_t serial) { return std::vector(10 + serial % 7, serial); };
+  const OfferId kept = store.intern(words(0));
+  Instant now;
+  for (int round = 0; round < 3; ++round) {
+    std::vector<OfferId> ids;
+    for (std::uint32_t serial = 1; serial < 100'000; ++serial)
+      ids.push_back(store.intern(words(serial)));
+    for (std::uint32_t serial = 1; serial < 100'000; ++serial) {
+      ASSERT_TRUE(std::ranges::equal(store[ids[serial - 1]].words(), words(serial)));
+      store.release(ids[serial - 1]);
+    }
+    ASSERT_GT(store.chunks_in_use(), 10);
+
+    for (Instant due; due = store.tidy(now, 1000), due != never;) now = due;
+
+    EXPECT_LE(store.chunks_in_use(), 2);
+    EXPECT_EQ(store.intern(words(0)), kept);
+  }
+}
+
 // Twins that stayed would pile up under one hash, and make a flapping route quadratic. It shows
 // from outside because room is given away at once only if its offer is no longer in the index.
 TEST(OfferStore, AnUnusedOfferLeavesTheIndexWhenItsTwinComesHoweverDeepItLies) {
