@@ -2,6 +2,7 @@
 
 import collections
 import fcntl
+import math
 import os
 import random
 import select
@@ -43,17 +44,18 @@ class Fiber:
     def _carry(self) -> None:
         ways = {self._inner: ("out", self._outer), self._outer: ("in", self._inner)}
         in_flight: collections.deque[tuple[float, int, bytes]] = collections.deque()
+        due = time.monotonic()
         while self._is_open:
-            wait = max(0, in_flight[0][0] - time.monotonic()) if in_flight else 0.1
+            wait = max(0, due - time.monotonic())
             for tap in select.select(list(ways), [], [], wait)[0]:
                 frame = os.read(tap, 2048)
                 direction, far_end = ways[tap]
                 if direction not in self.cut and random.random() >= self._loss:
                     in_flight.append((time.monotonic() + self._delay, far_end, frame))
             while in_flight and in_flight[0][0] <= time.monotonic():
-                due, far_end, frame = in_flight.popleft()
-                os.write(far_end, frame)
-                self.longest_stall = max(self.longest_stall, time.monotonic() - due)
+                os.write(*in_flight.popleft()[1:])
+            self.longest_stall = max(self.longest_stall, time.monotonic() - due)
+            due = min(in_flight[0][0] if in_flight else math.inf, time.monotonic() + 0.02)
 
     def _close(self) -> None:
         self._is_open = False

@@ -14,6 +14,7 @@ from harness.network import Host, Network
 from harness.paths import KESTRELCTL
 from harness.peers.bird import Bird
 from harness.peers.frr import Frr
+from harness.peers.frr_suite import start_frr_suite
 from harness.peers.peer import Peer
 from harness.waiting import wait_equal, wait_for
 
@@ -207,6 +208,17 @@ def test_a_daemon_that_has_the_bfd_port_keeps_it(network: Network, keys: Record)
     time.sleep(1)
     assert birds_bfd_is_up(near.host) and birds_bfd_is_up(third)
     assert near.log().count("runs without BFD: BFD cannot use 0.0.0.0:3784") == len(keys)
+
+
+def test_default_bfd_does_not_join_frr_on_a_port_that_it_would_share(network: Network) -> None:
+    near, far = Kestrel(network), Kestrel(network, 64501)
+    start_frr_suite(near.host, "")
+    wait_for(lambda: "0.0.0.0:4784" in near.host.run("ss", "-Hlun"), "FRR's BFD")
+    near.add_neighbor(far, "provider")
+    far.add_neighbor(near, "customer")
+    near.start()
+    far.start()
+    wait_link(near, state="established", bfd="unavailable")
 
 
 @pytest.mark.parametrize("is_bound", [False, True], ids=["wildcard", "one address"])

@@ -5,21 +5,20 @@
 
 namespace kestrel {
 
-void Agenda::set(Slot slot, Times times) {
+void Agenda::set(Slot slot, Instant due) {
   if (slot >= first_leaf()) {
     const std::size_t leaves = std::bit_ceil(std::size_t{slot} + 1);
-    const std::vector<Times> old = std::exchange(tree_, std::vector<Times>(2 * leaves));
+    const std::vector<Instant> old = std::exchange(tree_, std::vector(2 * leaves, never));
     for (Slot each = 0; each < old.size() / 2; ++each) set(each, old[old.size() / 2 + each]);
   }
-  for (std::size_t node = first_leaf() + slot; node >= root && tree_[node] != times; node /= 2) {
-    tree_[node] = times;
-    const Times& sibling = tree_[node ^ 1];
-    times = {std::min(times.earliest, sibling.earliest), std::min(times.latest, sibling.latest)};
+  for (std::size_t node = first_leaf() + slot; node >= root && tree_[node] != due; node /= 2) {
+    tree_[node] = due;
+    due = std::min(due, tree_[node ^ 1]);
   }
 }
 
 void Agenda::collect(std::size_t node, Instant now) {
-  if (tree_[node].earliest > now) return;
+  if (tree_[node] > now) return;
   if (node >= first_leaf()) {
     due_.push_back(static_cast<Slot>(node - first_leaf()));
   } else {

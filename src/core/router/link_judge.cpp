@@ -11,7 +11,6 @@ namespace {
 // the odds of a false suspicion.
 constexpr Duration patience_when_alarmed = Milliseconds{160};
 constexpr Duration patience_without_bfd = Milliseconds{650};
-constexpr Duration patience_against_bfd = Seconds{2};
 constexpr int looks_in_a_wait = 6;
 constexpr Duration alarm_interval = Milliseconds{200};
 constexpr Duration suspect_look_interval = Milliseconds{100};
@@ -26,12 +25,17 @@ constexpr Duration time_to_forgive_one = Seconds{15};
 void LinkJudge::set_heartbeat(Heartbeat heartbeat, Instant now) {
   const Heartbeat before = std::exchange(heartbeat_, heartbeat);
   if (heartbeat == before) return;
-  if (heartbeat == Heartbeat::heard) is_alarmed_ = false;
+  if (heartbeat == Heartbeat::heard) {
+    is_alarmed_ = false;
+    question_.reset();
+  }
   alarm_at_ = heartbeat == Heartbeat::heard ? never : now;
   due_ = now;
 }
 
-void LinkJudge::note_keepalive(Instant now) { due_ = now; }
+void LinkJudge::note_keepalive(Instant now) {
+  if (wants_keepalives()) due_ = now;
+}
 
 bool LinkJudge::look(const ConnectionHealth& health, Instant now) {
   const bool has_delivered = std::exchange(delivered_, health.delivered) != health.delivered;
@@ -47,7 +51,7 @@ bool LinkJudge::look(const ConnectionHealth& health, Instant now) {
     const Duration limit = patience(health);
     question_->waited += std::min(now - std::exchange(question_->looked_at, now), limit / 2);
     if (question_->waited >= limit) suspect(now);
-  } else if (!is_given_up && (is_alarmed_ || health.is_awaiting_ack)) {
+  } else if (!is_given_up && (is_alarmed_ || (health.is_awaiting_ack && wants_keepalives()))) {
     question_ = Question{.looked_at = now, .is_queued = health.is_send_limited};
   }
   const bool is_in_doubt = is_alarmed_ || (is_follow_up && question_);
@@ -56,7 +60,7 @@ bool LinkJudge::look(const ConnectionHealth& health, Instant now) {
     usable_at_ = never;
   }
   schedule(health, now);
-  return is_in_doubt && heartbeat_ != Heartbeat::heard;
+  return is_in_doubt;
 }
 
 const char* LinkJudge::reason() const {
@@ -66,9 +70,7 @@ const char* LinkJudge::reason() const {
 }
 
 Duration LinkJudge::patience(const ConnectionHealth& health) const {
-  const Duration unalarmed =
-      heartbeat_ == Heartbeat::heard ? patience_against_bfd : patience_without_bfd;
-  const Duration base = is_alarmed_ ? patience_when_alarmed : unalarmed;
+  const Duration base = is_alarmed_ ? patience_when_alarmed : patience_without_bfd;
   const Duration patience = std::max(base + 3 * health.round_trip, health.slow_round_trip);
   // With only TCP's own resending to go by, give it more tries.
   return question_ && question_->is_queued ? 2 * patience : patience;
@@ -101,14 +103,10 @@ void LinkJudge::suspect(Instant now) {
 
 void LinkJudge::schedule(const ConnectionHealth& health, Instant now) {
   due_ = alarm_at_;
-  welcome_ = never;
   if (is_suspect()) due_ = std::min(due_, now + suspect_look_interval);
   if (!question_) return;
   const Duration limit = patience(health);
-  const Instant next = now + std::min(limit / looks_in_a_wait, limit - question_->waited);
-  const bool is_routine = heartbeat_ == Heartbeat::heard && question_->waited == Duration::zero();
-  Instant& when = is_routine ? welcome_ : due_;
-  when = std::min(when, next);
+  due_ = std::min(due_, now + std::min(limit / looks_in_a_wait, limit - question_->waited));
 }
 
 }  // namespace kestrel

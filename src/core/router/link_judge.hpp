@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <optional>
 
 #include "core/base/heartbeat.hpp"
@@ -12,18 +11,18 @@ namespace kestrel {
 //
 // There is one kind of proof: the neighbor's TCP leaves our bytes unacknowledged. Its kernel
 // answers even while its daemon is paused, and no filter stops that without stopping the session.
-// BFD only says when to ask, and how long to wait for the answer.
+// BFD says when to ask. While it is heard nothing is asked, since even a kernel may not answer for
+// as long as a starved daemon holds the socket's lock.
 class LinkJudge {
  public:
   void set_heartbeat(Heartbeat heartbeat, Instant now);
   // A keepalive is a question too.
   void note_keepalive(Instant now);
-  [[nodiscard]] Instant welcomes_look_at() const { return std::min(due_, welcome_); }
-  [[nodiscard]] bool wants_look(Instant now) const { return now >= welcomes_look_at(); }
+  [[nodiscard]] bool wants_look(Instant now) const { return now >= due_; }
   // Returns whether to send a probe: any byte that the neighbor's TCP has to acknowledge.
   [[nodiscard]] bool look(const ConnectionHealth& health, Instant now);
 
-  // When look() must be called at the latest.
+  // When look() is due.
   [[nodiscard]] Instant deadline() const { return due_; }
   // Without a heartbeat, only frequent keepalives can find a cut.
   [[nodiscard]] bool wants_keepalives() const { return heartbeat_ != Heartbeat::heard; }
@@ -52,7 +51,6 @@ class LinkJudge {
   std::optional<Question> question_;
   std::uint32_t delivered_ = 0;
   Instant due_ = never;
-  Instant welcome_ = never;  // a look that is not worth a wake-up of its own
 
   const char* reason_ = nullptr;
   Instant usable_at_ = never;

@@ -86,19 +86,17 @@ void Neighbor::set_heartbeat(Heartbeat heartbeat, Instant now) {
   if (judge_.wants_look(now)) timers_changed();
 }
 
-Agenda::Times Neighbor::run_timers(Instant now) {
+Instant Neighbor::run_timers(Instant now) {
   const Instant next = session_.run_timers(now);
   Connection* connection = session_.established();
   // With a hold time of zero no keepalive may be sent, and silence is no fault.
-  if (connection == nullptr || connection->agreement.hold_time == Seconds{0}) return {next, next};
+  if (connection == nullptr || connection->agreement.hold_time == Seconds{0}) return next;
   if (std::exchange(noted_keepalive_, session_.last_keepalive()) != session_.last_keepalive()) {
     judge_.note_keepalive(now);
   }
   if (judge_.wants_look(now)) look_at_link(*connection, now);
   const bool is_hasty = judge_.wants_keepalives() || connection->has_probed();
-  const Instant latest =
-      std::min({next, judge_.deadline(), is_hasty ? session_.hasten_keepalive(now) : never});
-  return {std::min(latest, judge_.welcomes_look_at()), latest};
+  return std::min({next, judge_.deadline(), is_hasty ? session_.hasten_keepalive(now) : never});
 }
 
 void Neighbor::look_at_link(Connection& connection, Instant now) {

@@ -75,7 +75,7 @@ class Neighbor : private SessionListener {
   void set_draining(bool draining);
   void receive(ConnectionId id, Bytes bytes, Instant now);
   // Runs the timers that are due, and says when to call again.
-  Agenda::Times run_timers(Instant now);
+  Instant run_timers(Instant now);
   void set_heartbeat(Heartbeat heartbeat, Instant now);
   void set_bfd_state(const char* state) { bfd_state_ = state; }
 

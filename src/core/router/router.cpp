@@ -188,7 +188,7 @@ void Router::replace_neighbors(const Config& config, Instant now) {
     if (!removed) continue;
     removed->session().disable({ErrorCode::neighbor_removed}, now);
     by_slot_[removed->slot()] = nullptr;
-    parts_.agenda.set(removed->slot(), {});
+    parts_.agenda.set(removed->slot(), never);
   }
   for (std::size_t i = 0; i < wanted.size(); ++i) {
     if (neighbors_[i]) continue;

@@ -171,11 +171,11 @@ FileDescriptor Sockets::open(const Key& key, const Sockets& earlier) const {
   // They allow that only for this moment: another daemon would take half of our packets.
   const auto allow_sharing = [&](int allowed) {
     if (key.first.port == 0) return;
-    set_option(socket.get(), SOL_SOCKET, SO_REUSEPORT, allowed);
     for (const auto* group : {&sockets_, &earlier.sockets_}) {
       for (const auto& [own_key, own] : *group) {
-        if (overlap(own_key.first, key.first))
-          set_option(own.descriptor->get(), SOL_SOCKET, SO_REUSEPORT, allowed);
+        if (!overlap(own_key.first, key.first)) continue;
+        set_option(own.descriptor->get(), SOL_SOCKET, SO_REUSEPORT, allowed);
+        set_option(socket.get(), SOL_SOCKET, SO_REUSEPORT, allowed);
       }
     }
   };

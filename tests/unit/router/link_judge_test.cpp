@@ -90,11 +90,12 @@ TEST_F(JudgedLink, WithoutBfdKeepalivesFindACut) {
   EXPECT_STREQ(judge.reason(), "TCP gets no acknowledgement");
 }
 
-TEST_F(JudgedLink, AStreamThatAloneIsCutIsFoundBeforeTheHoldTime) {
+TEST_F(JudgedLink, AHeartbeatThatIsHeardOutweighsASilentTcp) {
   bfd_is(Heartbeat::heard);
   run(10ms);
   is_cut = true;
-  EXPECT_LE(time_until_suspect_is(true), 8s);
+  run(8s);
+  EXPECT_EQ(suspicions, 0);
 }
 
 TEST_F(JudgedLink, AClosedWindowProvesNothing) {
