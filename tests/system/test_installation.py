@@ -25,6 +25,7 @@ def test_an_installation_runs_an_exchange_and_has_its_manual(network: Network) -
                        "man1/kestrel-lab.1": "--bfd", "man5/kestrel.toml.5": "hold_time"}.items():
         text = gzip.decompress((prefix / "share" / "man" / f"{page}.gz").read_bytes()).decode()
         assert word in text.replace("\\-", "-")
+    assert (prefix / "share" / "kestrel" / "wireshark" / "route-groups.lua").is_file()
     for example in (prefix / "share" / "doc" / "kestrel" / "examples").glob("*.toml"):
         host.run(prefix / "bin" / "kestreld", "--config", example, "--check")
 
