@@ -31,6 +31,7 @@ struct GroupMeaning {
 
   std::vector<Place> defined;
   std::vector<Routes> routes;
+  std::vector<Prefix> ambiguous;  // one reference announces them with different labels
   std::size_t forgotten = 0;
   bool has_faulty_specimen = false;
 };
@@ -135,6 +136,7 @@ class GroupBook {
   }
 
   Breach refer(GroupKind kind, std::uint32_t group, std::uint64_t mask) {
+    std::map<Prefix, const Communities*> labels;
     for (const unsigned number : SetBits{mask}) {
       const auto found = places_.find({group, number});
       if (found == places_.end()) return "a place is undefined";
@@ -146,6 +148,10 @@ class GroupBook {
         add_route(place.prefix, std::nullopt);
       } else if (place.prefix.family() == family_) {
         add_route(place.prefix, attributes_at(place));
+        if (uses_labels_ &&
+            *labels.emplace(place.prefix, &place.label).first->second != place.label) {
+          meaning_.ambiguous.push_back(place.prefix);
+        }
       } else {
         return "a place is not of the specimen's family";
       }

@@ -67,7 +67,11 @@ void Monitor::neighbor_down(const Neighbor& neighbor) {
 }
 
 void Monitor::reconsider_offers(const Socket& socket) {
-  for (const auto& [prefix, attributes] : socket.in().transcript.heard) touched_[prefix] = true;
+  for (const auto& [prefix, attributes] : socket.in().transcript.heard) {
+    touched_[prefix] = true;
+    // A router does not remember whose route a neighbor holds while the kernel is behind.
+    if (kernel_ != nullptr) set_deadlines(prefix, &blueprint_.neighbors.at(socket.cable->to));
+  }
   audit_at_ = std::min(audit_at_, witness_.world.now() + announcement_deadline);
 }
 
@@ -167,9 +171,13 @@ bool Monitor::check_neighbor(const LiveSession& session, const Prefix& prefix,
 
   const auto due = route ? exported(side_of(session), prefix, *route) : std::nullopt;
   const bool is_stale = held != nullptr && due != *held;
-  if (held != nullptr && !is_stale)
-    told = {
-        .attributes = told.attributes, .from = route->from, .is_owed_again = told.is_owed_again};
+  // A router cannot know that a neighbor holds the very route that waits for the kernel.
+  const bool is_kernel_busy = kernel_ != nullptr && kernel_->idle_for() < announcement_deadline;
+  if (held != nullptr && !is_stale) {
+    told.from = route->from;
+    told.must_go_by = never;
+    if (!is_kernel_busy) told.deadline = never;
+  }
   if (!is_stale && (!due || (held != nullptr && !told.is_owed_again))) return true;
   if (is_stale) told.stale_since = stale_since;
   // A route that keeps changing must not keep a stale one at the neighbor.
@@ -244,8 +252,8 @@ void Monitor::check_empty() const {
   if (const std::size_t offers = selection.distinct_offers(); offers > 0) {
     fail(fmt::format("leaks {} offers", offers));
   }
-  if (selection.prefixes().size() > ids_kept_for_their_return) {
-    fail(fmt::format("leaks {} prefixes", selection.prefixes().size()));
+  if (ids_in_use() > ids_kept_for_their_return) {
+    fail(fmt::format("leaks {} prefixes", ids_in_use()));
   }
   for (PageId id = 0; id < selection.page_count(); ++id) {
     if (selection.choice_count(id) > 0) fail(fmt::format("leaks rows in page {}", id));

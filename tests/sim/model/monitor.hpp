@@ -59,6 +59,7 @@ class Monitor : private NeighborObserver, private TableObserver {
   // Null unless the session is established.
   [[nodiscard]] const Socket* session_with(RouterIndex neighbor) const;
   [[nodiscard]] std::vector<Prefix> known_prefixes() const;
+  [[nodiscard]] std::size_t ids_in_use() const { return router_.selection().prefixes().size(); }
 
  private:
   struct LiveSession {
@@ -86,7 +87,8 @@ class Monitor : private NeighborObserver, private TableObserver {
                                              const Prefix& prefix) const;
   void check_last_resort(const LiveSession& session, const Prefix& prefix,
                          const Transcript::Told& told);
-  void set_deadlines(const Prefix& prefix);
+  Instant deadline_for(const NeighborPlan* from);
+  void set_deadlines(const Prefix& prefix, const NeighborPlan* lost = nullptr);
   void check_kernel(const Prefix& prefix, const std::optional<Route>& route) const;
   void check_valley_free(const LiveSession& session, const Attributes& attributes) const;
   void check_silence(const LiveSession& session) const;

@@ -87,9 +87,9 @@ void Monitor::note_group_message(const LiveSession& session, Bytes body,
   if (!transcript.groups) transcript.groups = std::make_unique<GroupBook>();
   auto meaning =
       transcript.groups->read(body, {*limit, session.plan->families, {.internal = true}});
-  if (!meaning || meaning->has_faulty_specimen) {
+  if (!meaning || meaning->has_faulty_specimen || !meaning->ambiguous.empty()) {
     fail(fmt::format("sent r{} a malformed group message: {}", socket.cable->to,
-                     meaning ? "the specimen" : meaning.error()));
+                     meaning ? "the specimen or the labels" : meaning.error()));
     return;
   }
   tally_.forgotten += meaning->forgotten;
@@ -135,6 +135,7 @@ void Monitor::before_reading(Socket& socket, std::size_t count) {
     for (const Prefix& prefix : statement.prefixes) {
       touched_[prefix] = true;
       changed_at_.try_emplace(prefix);
+      if (kernel_ != nullptr) set_deadlines(prefix);
       if (statement.attributes) {
         transcript.heard[prefix] = statement.attributes;
       } else {

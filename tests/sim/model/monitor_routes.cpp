@@ -47,15 +47,20 @@ void Monitor::check_last_resort(const LiveSession& session, const Prefix& prefix
 }
 
 // Promise 2 counts from the last word of a neighbor that is lost, and otherwise from the change.
-void Monitor::set_deadlines(const Prefix& prefix) {
+Instant Monitor::deadline_for(const NeighborPlan* from) {
+  if (from == nullptr) return witness_.world.now() + time_to_repair;
+  const RouterIndex index = from->who.index;
+  return (is_usable(index) ? witness_.world.now() : last_heard_[index]) + from->hold_time +
+         time_to_repair;
+}
+
+void Monitor::set_deadlines(const Prefix& prefix, const NeighborPlan* lost) {
   for (const auto& [index, session] : sessions_) {
     auto& all = session.socket->out.transcript.told;
     const auto found = all.find(prefix);
-    if (found == all.end() || found->second.deadline != never) continue;
-    const NeighborPlan* from = found->second.from;
-    const bool is_lost = from != nullptr && !is_usable(from->who.index);
-    found->second.deadline = (is_lost ? last_heard_[from->who.index] : witness_.world.now()) +
-                             (from == nullptr ? Seconds{} : from->hold_time) + time_to_repair;
+    if (found == all.end()) continue;
+    Transcript::Told& told = found->second;
+    told.deadline = std::min(told.deadline, deadline_for(lost == nullptr ? told.from : lost));
   }
 }
 

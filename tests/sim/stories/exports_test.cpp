@@ -63,11 +63,15 @@ TEST_F(Multihomed, DrainingMovesTrafficBothWaysBeforeTheSessionCloses) {
   EXPECT_TRUE(net.is_established(north, shop));
 }
 
-TEST(Refresh, ARequestDuringTheFirstTransferLeadsToACompleteResend) {
+// The parameter says whether route groups are in use.
+using Refresh = testing::TestWithParam<bool>;
+
+TEST_P(Refresh, ARequestDuringTheFirstTransferLeadsToACompleteResend) {
   SimulatedExchange net{Seed{1}, {.cable = {.buffer = 1000}}};
   const auto [provider, shop] = net.add_members(Asn{100}, Asn{300});
   net.sell_transit(provider, shop);
-  constexpr std::uint32_t table_size = 5000;
+  net.edit(provider, shop).route_groups = GetParam();
+  const std::uint32_t table_size = GetParam() ? 30'000 : 5000;  // for about as many bytes
   for (std::uint32_t number = 1; number <= table_size; ++number) {
     net.node(provider).edit().originated[{Address::ipv4(number << 8), 24}] = {Community{number}};
   }
@@ -81,6 +85,8 @@ TEST(Refresh, ARequestDuringTheFirstTransferLeadsToACompleteResend) {
 
   EXPECT_GE(net.tally(provider).announced, sent_so_far + table_size);
 }
+
+INSTANTIATE_TEST_SUITE_P(WithGroups, Refresh, testing::Bool());
 
 TEST(Reflection, AClientLearnsAnotherClientsRoutesAndMayPassThemUp) {
   SimulatedExchange net{Seed{1}};

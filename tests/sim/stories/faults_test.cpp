@@ -141,7 +141,7 @@ TEST_F(Multihomed, ACutThatHidesTheCloseOfAHealthySessionDoesNotExcuseIt) {
 
 TEST_F(Multihomed, AFullBufferExcusesSilenceOnlyUntilItIsRead) {
   net.set_read_rate(north, shop, 0);
-  for (std::uint32_t number = 0; number < 1000; ++number) {
+  for (std::uint32_t number = 0; number < 6000; ++number) {
     const Prefix own{Address::ipv4(0x0b000000 + (number << 8U)), 24};
     net.originate(shop, to_string(own), {community(2, number)});
   }

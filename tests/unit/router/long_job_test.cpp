@@ -22,15 +22,16 @@ struct LongJob : testing::Test, BusyRouter {
     take_news();
   }
 
-  // One withdrawal and one new route.
+  // A withdrawal, and then a new route.
   void expect_changes_to_leave_in_one_turn() {
     withdraw(bystander, unrelated + changes_, 1);
+    take_turn(1ms);
+    EXPECT_EQ(take_news().withdrawn, 1);
     const std::uint32_t added = unrelated + 100 + changes_++;
     announce(bystander, added, 1, 1);
     take_turn(1ms);
-    const News news = take_news();
-    EXPECT_EQ(news.withdrawn, 1);
-    EXPECT_TRUE(news.announced.contains(decode_prefix(Family::ipv4, nlri_of(added, 1).data())));
+    EXPECT_TRUE(
+        take_news().announced.contains(decode_prefix(Family::ipv4, nlri_of(added, 1).data())));
     EXPECT_FALSE(is_done()) << "the job was done in one step";
   }
 
@@ -77,6 +78,14 @@ TEST_F(LongJob, ATableThatIsSentToAnotherNeighborHoldsUpNothingElse) {
   reconnect(customer);
   ASSERT_TRUE(stage.router.neighbors()[customer]->is_established());
   for (int change = 0; change < 3; ++change) expect_changes_to_leave_in_one_turn();
+}
+
+TEST_F(LongJob, ATableThatArrivesFromAnotherNeighborHoldsUpNothingElse) {
+  for (const std::uint32_t first : {0U, 2 * unrelated}) {  // that changes nothing, and a new one
+    announce(backup, first, table_size, 1);
+    for (int change = 0; change < 3; ++change) expect_changes_to_leave_in_one_turn();
+    finish();
+  }
 }
 
 TEST_F(LongJob, AReloadHoldsUpNothingElse) {

@@ -1,0 +1,100 @@
+#include "sim/campaign/campaign.hpp"
+#include "sim/stories/multihomed.hpp"
+
+namespace kestrel::sim {
+namespace {
+
+using testing::ElementsAre;
+
+TEST(RouteGroups, TheSameFaultsEndInTheSameTablesWithThemAndWithout) {
+  Tally total;
+  for (std::uint64_t seed = 1; seed <= 15; ++seed) {
+    const Outcome with = run_campaign(Seed{seed}, {.groups = Groups::all, .records_tables = true});
+    const Outcome without =
+        run_campaign(Seed{seed}, {.groups = Groups::none, .records_tables = true});
+    ASSERT_EQ(first_difference(with, without), std::nullopt) << "seed " << seed;
+    ASSERT_EQ(without.total.announced_by_name, 0);
+    total += with.total;
+  }
+  EXPECT_GT(total.announced_by_name, total.announced / 4);
+  EXPECT_GT(total.labels, 0);
+}
+
+Prefix numbered(std::uint32_t number) { return {Address::ipv4(0x20000000 + (number << 8)), 24}; }
+
+// The shop has a thousand prefixes, each with a community of its own.
+struct LabeledShop : Multihomed {
+  static constexpr std::uint32_t table_size = 1000;
+
+  LabeledShop() { originate_from(0); }
+
+  void originate_from(std::uint32_t first) {
+    auto& originated = net.node(shop).edit().originated;
+    originated.clear();
+    for (std::uint32_t number = first; number < first + table_size; ++number) {
+      originated[numbered(number)] = {community(2, number)};
+    }
+    net.settle();
+  }
+};
+
+TEST_F(LabeledShop, ARepairTakesAMessageForItsPathAndDefinesNothingAgain) {
+  const Tally before = net.tally(north);
+  net.set_configured(north, shop, false);
+  net.settle();
+
+  EXPECT_THAT(net.path(reader, "32.0.0.0/24"), ElementsAre(Asn{100}, Asn{200}, Asn{300}));
+  EXPECT_EQ(net.tally(north).announced_by_name - before.announced_by_name, table_size);
+  EXPECT_EQ(net.tally(north).labels, before.labels);
+  EXPECT_LE(net.tally(north).messages - before.messages, 4);
+}
+
+TEST_F(LabeledShop, EndlessNewPrefixesTakeThePlacesOfForgottenOnes) {
+  constexpr std::uint32_t generations = 8;
+  const std::uint64_t before = net.tally(shop).announced_by_name;
+  for (std::uint32_t next = 1; next <= generations; ++next) originate_from(next * table_size);
+
+  EXPECT_EQ(net.tally(shop).announced_by_name - before, 2 * generations * table_size);
+  EXPECT_GT(net.tally(shop).forgotten, generations * table_size);
+}
+
+TEST(RouteGroups, MemoryStaysFlatAlongAChainUnderEndlessNewPrefixes) {
+  constexpr RouterIndex routers = 5;
+  constexpr std::uint32_t table_size = 2000;
+  SimulatedExchange net{Seed{1}};
+  for (RouterIndex router = 0; router < routers; ++router) {
+    net.add_router(Asn{100 + router});
+    if (router > 0) net.sell_transit(router, router - 1);
+  }
+  std::vector<std::size_t> most_ids(2);  // at the far end, in each half of the time
+  constexpr std::uint32_t generations = 40;
+  for (std::uint32_t generation = 0; generation < generations; ++generation) {
+    auto& originated = net.node(0).edit().originated;
+    originated.clear();
+    for (std::uint32_t at = 0; at < table_size; ++at)
+      originated[numbered(generation * table_size + at)];
+    net.advance(Seconds{5});
+    std::size_t& most = most_ids[generation / (generations / 2)];
+    most = std::max(most, net.node(routers - 1).monitor().ids_in_use());
+  }
+  EXPECT_LE(most_ids[1], most_ids[0] + table_size);
+}
+
+// The monitor knows which of them fit in an UPDATE at each hop, and wants exactly those.
+TEST_F(Multihomed, RoutesNearTheMessageLimitGoJustAsFarInGroups) {
+  constexpr std::uint32_t shortest = 16'355;
+  constexpr std::uint32_t lengths = 20;
+  Communities communities;
+  for (std::uint32_t count = 1; count < shortest + lengths; ++count) {
+    communities.push_back(community(2, count));
+    if (count >= shortest)
+      net.node(shop).edit().originated[numbered(count - shortest)] = communities;
+  }
+  net.settle();
+
+  EXPECT_TRUE(net.route(reader, to_string(numbered(0))));
+  EXPECT_FALSE(net.route(north, to_string(numbered(lengths - 1))));
+}
+
+}  // namespace
+}  // namespace kestrel::sim

@@ -1,0 +1,76 @@
+#include "sim/stories/multihomed.hpp"
+
+namespace kestrel::sim {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+
+// North has no route through its peer yet, so its kernel has no backup ready.
+struct SlowNorth : Multihomed {
+  SlowNorth() {
+    net.edit(north, south).imports = {{.reject = true}};
+    net.node(north).temper.kernel_time = 1ms;
+    net.kill(north);
+    net.restart(north);
+    net.settle();
+  }
+
+  void stall_and_accept_the_backup(Duration span, std::uint32_t preference = 200) {
+    net.node(north).stall_kernel(span);
+    net.edit(north, south).imports = {{.preference = preference}};
+    net.advance(10ms);
+  }
+};
+
+TEST_F(SlowNorth, CustomersKeepALostRouteUntilTheKernelHasItsBackup) {
+  stall_and_accept_the_backup(8s);
+  net.set_configured(north, shop, false);
+  net.advance(7s);
+  EXPECT_THAT(net.path(reader, prefix), ElementsAre(Asn{100}, Asn{300}));
+  net.advance(2s);
+  EXPECT_THAT(net.path(reader, prefix), ElementsAre(Asn{100}, Asn{200}, Asn{300}));
+  EXPECT_EQ(net.total().last_resorts, 0);
+}
+
+TEST_F(SlowNorth, ItIsWithdrawnAsALastResortIfThePromiseCannotWait) {
+  stall_and_accept_the_backup(20s);
+  net.set_configured(north, shop, false);
+  net.advance(9s + 5s);
+  EXPECT_FALSE(net.route(reader, prefix));
+  EXPECT_EQ(net.total().last_resorts, 1);
+  net.settle();
+}
+
+TEST_F(SlowNorth, ARouteThatIsWithdrawnAndComesBackStillWaitsForTheKernel) {
+  constexpr auto other = "198.51.100.0/24";
+  net.node(north).stall_kernel(5s);
+  for (int round = 0; round < 2; ++round) {
+    net.withdraw(shop, other);
+    net.advance(500ms);
+    net.originate(shop, other);
+    net.advance(500ms);
+  }
+  EXPECT_FALSE(net.route(reader, other));
+  net.settle();
+}
+
+TEST_F(SlowNorth, PromiseTwoHoldsForARouteThatWasBeatenBeforeItWasLost) {
+  stall_and_accept_the_backup(30s, 310);
+  net.advance(1s);
+  net.set_configured(north, shop, false);
+  net.advance(9s + 5s);
+  EXPECT_FALSE(net.route(reader, prefix));
+  net.settle();
+}
+
+TEST_F(SlowNorth, AReplacementThatTheFilterRefusesDoesNotDelayTheWithdrawal) {
+  net.edit(north, reader).exports = {{.path_contains = Asn{200}, .reject = true}};
+  net.settle();
+  stall_and_accept_the_backup(5s, 310);
+  net.advance(100ms);
+  EXPECT_FALSE(net.route(reader, prefix));
+}
+
+}  // namespace
+}  // namespace kestrel::sim
