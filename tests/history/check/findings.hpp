@@ -33,6 +33,7 @@ enum class Rule : std::uint8_t {
   slow_redial,
   never_settled,
   daemon_died,
+  wrong_group_offer,
   group_protocol,
   needless_definition,
   label_leak,

@@ -126,8 +126,10 @@ void check_sender(const Record& record, SessionId session, const Connection& con
   try {
     const Offers offers = offers_of(events);
     const auto& own = offers.at(side);
-    if (own && own->limit && record.settings.build_of(router) != Build::usual) {
-      throw std::runtime_error("it offers groups against its configuration");
+    const bool is_on = record.settings.build_of(router) == Build::usual;
+    if (own && (is_on ? !own->is_usable() : own->limit.has_value())) {
+      findings.broke(Rule::wrong_group_offer, now,
+                     [&] { return name + (is_on ? " offers none" : " offers them"); });
     }
     const GroupOffer far = offers.at(other(side)).value_or(GroupOffer{});
     const bool in_use = own && own->is_usable() && far.is_usable();

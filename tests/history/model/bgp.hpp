@@ -9,7 +9,13 @@
 
 namespace history {
 
-enum class MessageType : std::uint8_t { open = 1, update, notification, keepalive, groups = 240 };
+enum class MessageType : std::uint8_t {
+  open = 1,
+  update = 2,
+  notification = 3,
+  keepalive = 4,
+  groups = 240
+};
 constexpr std::size_t header_size = 19;
 
 using Path = std::vector<Asn>;

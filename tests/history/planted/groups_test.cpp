@@ -28,7 +28,6 @@ class PlantedByGroup : public PlantedBug {
   }
 
   void define_bait(const Label& communities, Millis earlier = 0) {
-    offer_groups(16'000'000);
     forgery.say_bytes(before(to_customer, earlier),
                       encode_definition({scenario.bait, communities}, scenario.prefixes));
   }
@@ -99,13 +98,11 @@ TEST_F(PlantedByGroup, DefinitionAnnouncedOnlyLater) {
 }
 
 TEST_F(PlantedByGroup, DefinitionMadeOnlyToWithdraw) {
-  offer_groups(16'000'000);
   forgery.say(to_customer, {.withdrawn = {scenario.bait}});
   expect_caught({Rule::needless_definition});
 }
 
 TEST_F(PlantedByGroup, UndefinedPlaceAnnounced) {
-  offer_groups(16'000'000);
   announce_bait();
   expect_caught({Rule::group_protocol});
 }
@@ -123,9 +120,13 @@ TEST_F(PlantedByGroup, MorePlacesThanTheLimit) {
 }
 
 TEST_F(PlantedByGroup, GroupsOfferedAlthoughTurnedOff) {
-  offer_groups(16'000'000);
   forgery.claimed_settings().plain_percent = 100;
-  expect_caught({Rule::group_protocol});
+  expect_caught({Rule::wrong_group_offer});
+}
+
+TEST_F(PlantedByGroup, GroupsNotOffered) {
+  offer_groups(std::nullopt);
+  expect_caught({Rule::wrong_group_offer});
 }
 
 }  // namespace

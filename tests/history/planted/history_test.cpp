@@ -12,8 +12,9 @@ TEST(Campaign, KeepsEveryPromise) {
   ASSERT_EQ(Campaigns::exit_codes["plain"], 0) << Campaigns::output("plain");
   const Findings findings = Forgery{Campaigns::folder / "plain"}.check();
   EXPECT_TRUE(findings.all_held()) << "an unaltered copy must pass too\n" << findings.report();
-  for (const Tally tally : {Tally::withdrawals_after_loss, Tally::looped_offers, Tally::restarts,
-                            Tally::sampled_tables, Tally::sessions_lost}) {
+  for (const Tally tally :
+       {Tally::withdrawals_after_loss, Tally::looped_offers, Tally::restarts, Tally::sampled_tables,
+        Tally::sessions_lost, Tally::advertised_by_group}) {
     EXPECT_GT(findings.tally(tally), 0) << findings.report();
   }
 }
