@@ -208,6 +208,7 @@ void Outbox::withdraw_page(PageId id, SlotMask ready) {
       targets |= last_resort;
     }
     if (targets != 0) writer_.withdraw(id, row, targets, audience);
+    if ((targets & audience) != 0) schedule(id, row);  // the replacement is now an addition
     const SlotMask doubtful = stale & ~targets & filtered_while_held(page, row);
     if (doubtful != 0) writer_.withdraw_if_refused(id, row, doubtful);
   }
