@@ -13,7 +13,7 @@ from harness.kernel import gateway_to, kernel_nexthops, kernel_prefixes, kernel_
 from harness.network import Network
 from harness.paths import KESTRELD
 from harness.threads import frozen_thread
-from harness.waiting import wait_equal, wait_for
+from harness.waiting import wait_equal
 
 
 @pytest.fixture

@@ -40,9 +40,10 @@ class Listing:
             return json.loads(host.run("ip", "-json", *words))
         links = listed("address")
         self.working = {link["ifname"] for link in links if link["operstate"] == "UP"}
-        self.addresses = [(link["ifname"], ipaddress.ip_interface("{local}/{prefixlen}".format(**own)))
-                          for link in links for own in link["addr_info"] if own["scope"] == "global"]
-        self.routes = []
+        self.addresses = [
+            (link["ifname"], ipaddress.ip_interface(f"{own['local']}/{own['prefixlen']}"))
+            for link in links for own in link["addr_info"] if own["scope"] == "global"]
+        self.routes: list[dict[str, Any]] = []
         for version, default in ((4, "0.0.0.0/0"), (6, "::/0")):
             for route in listed(f"-{version}", "route"):
                 if route.get("protocol") != "bgp":
@@ -87,7 +88,8 @@ class Trial:
         self.far = network.host()
         self.cables = {number: Cable(number, self.host, self.far) for number in CABLES}
         self.offers: dict[tuple[str, int], str] = {}
-        self.host.ip(*(f"route add {LOOPBACKS[each]} via {on_cable(1, each, 2)}" for each in (4, 6)))
+        for version, loopback in LOOPBACKS.items():
+            self.host.ip(f"route add {loopback} via {on_cable(1, version, 2)}")
         wait_equal(lambda: Listing(self.host).working, {"eth0", "cable1", "cable2"})
         self.border.start()
         for provider in (0, 1):
@@ -96,8 +98,8 @@ class Trial:
                 next_hops = self.random.sample(self.next_hops(version), 4) * 2
                 for prefix, next_hop in zip(prefixes, next_hops):
                     self.offer(prefix, provider, next_hop)
-        for provider in self.providers:
-            wait_equal(lambda: self.border.kestrel.neighbor(provider)["received"], len(PREFIXES))
+        for speaker in self.providers:
+            wait_equal(lambda: self.border.kestrel.neighbor(speaker)["received"], len(PREFIXES))
 
     @staticmethod
     def next_hops(version: int) -> list[str]:
@@ -190,8 +192,9 @@ class Trial:
             ours = {f"::ffff:{self.host.ipv4}"}
         route = self.border.customer.session.routes.get(prefix)
         sent = route and (route.path[1], route.next_hop)
-        right = [(usable[0][0], own) for own in ours] if usable and ours else [None]
-        return None if sent in right else f"sent as {sent}, and not as one of {right}"
+        right = [(asn, own) for asn, _ in usable[:1] for own in ours]
+        is_right = sent in right if right else sent is None
+        return None if is_right else f"sent as {sent}, and not as one of {right}"
 
 
 @pytest.mark.parametrize("has_fib", [True, False])

@@ -135,12 +135,15 @@ def test_no_packet_is_lost_when_one_of_a_members_routers_restarts(network: Netwo
     target = tables.prefix(size - 1).replace("0/24", "1")
     flow = Flow(customer.host, CUSTOMERS_ADDRESS, provider.host, target)
 
+    def is_ready(router: Kestrel) -> bool:
+        summary = router.summary()
+        return bool(summary["kernel_routes"] > size and summary["settled"])
+
     def wait_until_the_first_carries_all() -> None:
         wait_equal(lambda: (interface_to(customer.host, target),
                             interface_to(provider.host, CUSTOMERS_ADDRESS),
-                            [router.summary()["kernel_routes"] > size and router.summary()["settled"]
-                             for router in (first, second)]),
-                   ("cable3", "cable1", [True, True]), patience)
+                            is_ready(first), is_ready(second)),
+                   ("cable3", "cable1", True, True), patience)
     for router in (provider, customer, first, second):
         router.start()
     wait_until_the_first_carries_all()
