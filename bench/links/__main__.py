@@ -23,7 +23,8 @@ def run_cuts(options: argparse.Namespace) -> None:
         outcomes = [cuts.measure(options.neighbor, options.routes, path_of(options),
                                  set(options.directions), options.seconds)
                     for _ in range(options.runs)]
-    print(f"out of use: {spread([each.out_of_use for each in outcomes])};",
+    print(f"suspect: {spread([each.suspect for each in outcomes])};",
+          f"out of use: {spread([each.out_of_use for each in outcomes])};",
           f"back in use: {spread([each.back_in_use for each in outcomes])};",
           f"{sum(each.resets for each in outcomes)} resets,",
           f"{sum(each.updates_sent_again for each in outcomes)} UPDATEs sent again")

@@ -21,7 +21,8 @@ NEIGHBORS = ["kestrel", "kestrel-without-bfd", "bird", "frr", "bird-with-bfd", "
 
 @dataclass(frozen=True)
 class Outcome:
-    out_of_use: float  # seconds from the cut until a packet takes the backup
+    suspect: float  # seconds after the cut, by the router's own word
+    out_of_use: float  # until a packet takes the backup
     back_in_use: float  # from its end until the last one does
     resets: int
     updates_sent_again: int
@@ -88,7 +89,7 @@ def measure(make: str, routes: int, path: tuple[float, float], directions: set[s
         assert not arrivals(sender, sink, 0.05), "the primary is not in use"
         before = router.query("show", "neighbors")[0]
 
-        cut_at = time.monotonic()
+        cut_at, cut_ns = time.monotonic(), time.time_ns()
         fiber.cut = directions
         during = arrivals(sender, sink, seconds)
         healed_at = time.monotonic()
@@ -96,7 +97,9 @@ def measure(make: str, routes: int, path: tuple[float, float], directions: set[s
         afterwards = arrivals(sender, sink, 6)
 
         after = router.query("show", "neighbors")[0]
-        assert during and afterwards[-1] < healed_at + 5.9, "traffic did not move, or not back"
-        return Outcome(during[0] - cut_at, afterwards[-1] - healed_at,
+        assert during, f"traffic did not move after {cut_ns / 1e9 % 60:.2f}:\n{router.log()}"
+        assert afterwards[-1] < healed_at + 5.9, f"traffic did not move back:\n{router.log()}"
+        return Outcome((after["last_suspect_ns"] - cut_ns) / 1e9,
+                       during[0] - cut_at, afterwards[-1] - healed_at,
                        *(after[key] - before[key]
                          for key in ("established_count", "updates_received")))
