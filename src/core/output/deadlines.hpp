@@ -21,6 +21,9 @@ class Deadlines {
     page.set_deadline(row, stamp(due));
     next_ = std::min<Instant>(next_, due);
   }
+  static bool has_passed(const RoutePage& page, RowIndex row) {
+    return page.deadline(row) == passed;
+  }
   void clear() {
     next_ = never;
     walk_ = {};
@@ -42,7 +45,7 @@ class Deadlines {
         const Second due = read(page.deadline(row), now);
         next_ = std::min<Instant>(next_, std::max(due, next_second));
         if (due > now) continue;
-        page.set_deadline(row, stamp(next_second));
+        page.set_deadline(row, passed);
         overdue(id, row);
       }
     };
@@ -56,10 +59,14 @@ class Deadlines {
   static constexpr Duration least_wait = Seconds{3};
   static constexpr Duration most_wait = Seconds{45};  // stamps repeat after a minute
 
-  static unsigned stamp(Second due) { return 1 + due.time_since_epoch().count() % last_deadline; }
+  static constexpr unsigned passed = last_deadline;
+  static constexpr unsigned stamps = last_deadline - 1;
+
+  static unsigned stamp(Second due) { return 1 + due.time_since_epoch().count() % stamps; }
   static Second read(unsigned deadline, Instant now) {
+    if (deadline == passed) return {};
     const Second latest = std::chrono::floor<Seconds>(now + most_wait);
-    return latest - Seconds{(stamp(latest) + last_deadline - deadline) % last_deadline};
+    return latest - Seconds{(stamp(latest) + stamps - deadline) % stamps};
   }
 
   Instant next_ = never;

@@ -93,14 +93,22 @@ void Exporter::route_changed(const RouteChange& change) {
     if (unaffected != 0 && !look_alike_outside(change)) unaffected = 0;
     bank.outbox.invalidate(id, change.row, ~unaffected, audience);
   }
-  if (change.lost && page.has_stale_holders(change.row)) {
-    deadlines_.set(page, change.row, table_.sources[table_.offers[change.before].source()], now_);
+  if ((change.lost || has_kernel_) && change.before != OfferId::none &&
+      page.has_stale_holders(change.row)) {
+    const Slot source = table_.offers[change.before].source();
+    if (change.lost) {
+      deadlines_.set(page, change.row, table_.sources[source], now_);
+    } else {
+      if (id >= beaten_.size()) beaten_.resize(id + 1);
+      beaten_[id] |= mask_of(source);
+    }
   }
   note_in_event(id, change.row);
 }
 
 // A route that was only beaten, and that the kernel has yet to replace, may die at any time.
 void Exporter::offer_changed(Slot source, PrefixGroup group, RowIndex row) {
+  if (group.page >= beaten_.size() || (beaten_[group.page] & mask_of(source)) == 0) return;
   RoutePage& page = table_.page(group.page);
   if (page.standing(row) != Standing::behind || !page.has_stale_holders(row)) return;
   const Column best = page.best_column(row);
@@ -133,6 +141,7 @@ void Exporter::end_event() {
 }
 
 void Exporter::set_standing(PrefixGroup group, Standing standing) {
+  has_kernel_ = true;
   RoutePage& page = table_.page(group.page);
   for_each_row(table_, group, [&](PrefixGroup part, RowIndex row) {
     if (row == no_row || page.standing(row) == standing) return;

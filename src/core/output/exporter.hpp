@@ -54,7 +54,10 @@ class Exporter : public TableObserver {
   void fill(bool additions_wait, std::size_t rows_in_a_slice);
   [[nodiscard]] bool can_fill() const;
   // Call when nothing is pending here or in the kernel.
-  void clear_deadlines() { deadlines_.clear(); }
+  void clear_deadlines() {
+    deadlines_.clear();
+    beaten_.clear();
+  }
   // Every neighbor takes route groups.
   [[nodiscard]] bool has_only_groups() const { return has_only_groups_; }
   // Some neighbor is waiting for replacements.
@@ -109,6 +112,8 @@ class Exporter : public TableObserver {
   std::list<ExportRevision> revisions_;
   Pacer pacer_;
   Deadlines deadlines_;
+  bool has_kernel_ = false;
+  std::vector<SlotMask> beaten_;  // by page: sources, of any bank, whose routes neighbors may hold
   std::vector<PrefixId> changed_in_event_;  // one for each row, up to one too many
   bool has_only_groups_ = false;
   Instant now_;

@@ -1,5 +1,7 @@
 #include "core/output/outbox.hpp"
 
+#include "core/output/deadlines.hpp"
+
 namespace kestrel {
 namespace {
 
@@ -200,7 +202,8 @@ void Outbox::withdraw_page(PageId id, SlotMask ready) {
     SlotMask targets = stale & ~may_keep(page, row, audience);
     if (page.deadline(row) != 0) {
       const bool is_failing = page.standing(row) == Standing::failing;
-      const SlotMask last_resort = stale & audience & (is_failing ? targets : overdue & ~targets);
+      const SlotMask late = Deadlines::has_passed(page, row) ? overdue & ~targets : 0;
+      const SlotMask last_resort = stale & audience & (is_failing ? targets : late);
       if (last_resort != 0) {
         last_resort_withdrawals_ +=
             std::uint64_t{count_bits(last_resort)} * count_bits(page.members(row));
