@@ -72,7 +72,7 @@ def test_a_distant_neighbor_loads_about_as_fast_as_into_bird(network: Network,
         wait_for(lambda: "Passive" in bird.command("show protocols"), "BIRD to listen")
         theirs.connect(bird)
 
-        we = seconds_to_load(ours, megabytes, lambda: kestrel.neighbor(ours)["received"] > 6000)
+        we = seconds_to_load(ours, megabytes, lambda: int(kestrel.neighbor(ours)["received"]) > 6000)
         they = seconds_to_load(theirs, megabytes,
                                lambda: "6001 of" in bird.command("show route count"))
 

@@ -10,6 +10,7 @@ from harness.kestrel import Kestrel
 from harness.network import Network
 from harness.peers import OpenBgpd
 from harness.speaker import Connection, Speaker, start_with
+from harness.threads import frozen_thread
 from harness.waiting import wait_equal, wait_for
 
 KEEPALIVE = wire.message(wire.KEEPALIVE)
@@ -58,7 +59,7 @@ def test_a_notification_reaches_a_neighbor_that_is_behind(network: Network, how:
     time.sleep(0.5)  # until every buffer on the way is full
 
     greedy.send(tables.announcements(greedy, range(300_000, 300_011)))
-    wait_for(lambda: kestrel.neighbor(greedy)["last_error"], "the session to end")
+    wait_for(lambda: bool(kestrel.neighbor(greedy)["last_error"]), "the session to end")
     if how == "stall":
         time.sleep(4)
         greedy.reading.set()
@@ -92,6 +93,20 @@ def test_silence_behind_a_closed_window_is_excused_once_it_is_read(network: Netw
 
     speaker.establish(connection)
     kestrel.assert_never_reset(speaker)
+
+
+def test_keepalives_go_on_for_a_stalled_main_thread_but_not_for_ever(network: Network) -> None:
+    kestrel, other = (Kestrel(network, asn, hold_time=3) for asn in (64500, 64501))
+    kestrel.add_neighbor(other, "peer")
+    other.add_neighbor(kestrel, "peer", passive=True)
+    other.start()
+    kestrel.start()
+    other.wait_established(kestrel)
+
+    with frozen_thread(kestrel.process.pid, "kestreld"):
+        time.sleep(5)
+        other.assert_never_reset(kestrel)
+        wait_for(lambda: "4/0" in str(other.neighbor(kestrel)["last_error"]), "the hold timer")
 
 
 def test_a_collision_is_not_confirmed_after_the_neighbors_hold_time(network: Network) -> None:

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <span>
 
 namespace kestrel {
 
@@ -9,7 +10,8 @@ void Agenda::set(Slot slot, Instant due) {
   if (slot >= first_leaf()) {
     const std::size_t leaves = std::bit_ceil(std::size_t{slot} + 1);
     const std::vector<Instant> old = std::exchange(tree_, std::vector(2 * leaves, never));
-    for (Slot each = 0; each < old.size() / 2; ++each) set(each, old[old.size() / 2 + each]);
+    Slot each = 0;
+    for (const Instant leaf : std::span{old}.last(old.size() / 2)) set(each++, leaf);
   }
   for (std::size_t node = first_leaf() + slot; node >= root && tree_[node] != due; node /= 2) {
     tree_[node] = due;

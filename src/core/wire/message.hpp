@@ -13,10 +13,10 @@ namespace kestrel {
 
 enum class MessageType : std::uint8_t {
   open = 1,
-  update,
-  notification,
-  keepalive,
-  route_refresh,
+  update = 2,
+  notification = 3,
+  keepalive = 4,
+  route_refresh = 5,
   route_groups = 240
 };
 

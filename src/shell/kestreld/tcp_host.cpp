@@ -96,11 +96,18 @@ bool TcpHost::adopt(ConnectionId connection, const SessionConfig& neighbor) {
 std::size_t TcpHost::write(ConnectionId connection, Bytes bytes) {
   Socket& socket = *find(connection);
   socket.has_written = true;
-  const ssize_t sent = send(socket.descriptor.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+  const ssize_t sent =
+      socket.covered ? socket.covered->send(bytes)
+                     : send(socket.descriptor.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
   if (sent < 0 && errno != EAGAIN && socket.write_error == 0) socket.write_error = errno;
   const std::size_t written = sent < 0 ? 0 : sent;
   if (written < bytes.size()) socket.watch->set_events(EPOLLIN | EPOLLOUT);
   return written;
+}
+
+void TcpHost::cover_keepalives(ConnectionId connection, Duration hold_time) {
+  Socket& socket = *find(connection);
+  socket.covered.emplace(stand_in_, socket.descriptor.get(), hold_time);
 }
 
 void TcpHost::write_last(ConnectionId connection, Bytes bytes) {
@@ -111,6 +118,7 @@ void TcpHost::close(ConnectionId connection) {
   Socket* socket = find(connection);
   if (socket == nullptr) return;
   socket->watch.reset();
+  socket->covered.reset();
   if (socket->has_written) {
     const Duration patience = socket->last_bytes.empty() ? Duration{} : time_to_read_a_notification;
     closing_.add(std::move(socket->descriptor), std::move(socket->last_bytes), patience,

@@ -10,6 +10,7 @@
 #include "shell/io/event_loop.hpp"
 #include "shell/kestreld/closing_sockets.hpp"
 #include "shell/kestreld/memory_guard.hpp"
+#include "shell/kestreld/stand_in.hpp"
 
 namespace kestrel {
 
@@ -26,6 +27,7 @@ class TcpHost : public Host {
   ConnectionId dial(const SessionConfig& neighbor) override;
   bool adopt(ConnectionId connection, const SessionConfig& neighbor) override;
   std::size_t write(ConnectionId connection, Bytes bytes) override;
+  void cover_keepalives(ConnectionId connection, Duration hold_time) override;
   void write_last(ConnectionId connection, Bytes bytes) override;
   void close(ConnectionId connection) override;
   ConnectionHealth health(ConnectionId connection) override;
@@ -36,6 +38,7 @@ class TcpHost : public Host {
   struct Socket {
     FileDescriptor descriptor;
     std::optional<EventLoop::Watch> watch;
+    std::optional<StandIn::Line> covered;
     Phase phase = Phase::open;
     bool has_written = false;
     Buffer last_bytes;
@@ -51,6 +54,7 @@ class TcpHost : public Host {
   EventLoop& loop_;
   const NetworkView& view_;
   Router* router_ = nullptr;
+  StandIn stand_in_;
   boost::unordered_flat_map<ConnectionId, std::unique_ptr<Socket>> sockets_;
   std::uint64_t last_id_ = 0;
   std::unique_ptr<std::uint8_t[]> input_;  // shared: the router keeps only a partial message
