@@ -1,0 +1,43 @@
+#include <gtest/gtest.h>
+
+#include "sim/scripted_router.hpp"
+#include "unit/router/customers.hpp"
+
+namespace kestrel::sim {
+namespace {
+
+TEST(AWithdrawalOfLastResort, IsFollowedByTheReplacement) {
+  constexpr std::uint32_t count = 30'000;
+  ScriptedRouter script{customers(3)};
+  const std::array lines{script.establish(0), script.establish(1), script.establish(2)};
+  for (std::uint32_t index = 0; index < count; ++index) {
+    const Prefix prefix{Family::ipv4, std::uint64_t{0x010000 + index} << 40, 0, 24};
+    for (const std::uint32_t number : {1, 2}) {
+      Attributes route;
+      route.path = {Asn{number}, Asn{100'000 + index}};
+      route.next_hop = Address::ipv4(number);
+      script.announce(lines.at(number - 1), prefix, route);
+    }
+  }
+  const Neighbor& listener = *script.router.neighbors()[2];
+  ASSERT_EQ(listener.advertised(), count);
+
+  // The router gets one turn in two seconds, and so misses the deadline.
+  script.router.closed(lines[0], "cut", script.now);
+  Buffer keepalive;
+  encode_keepalive(keepalive);
+  for (int turn = 0; turn < 100; ++turn) {
+    script.now += Seconds{2};
+    for (const ConnectionId id : {lines[1], lines[2]}) {
+      script.line(id).last_arrival = script.now;
+      script.router.received(id, keepalive.bytes(), false, script.now);
+    }
+    script.router.run(script.now);
+  }
+
+  EXPECT_GT(script.router.output().last_resort_withdrawals(), 0);
+  EXPECT_EQ(listener.advertised(), count);
+}
+
+}  // namespace
+}  // namespace kestrel::sim
