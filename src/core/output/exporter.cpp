@@ -109,8 +109,9 @@ void Exporter::route_changed(const RouteChange& change) {
 // A route that was only beaten, and that the kernel has yet to replace, may die at any time.
 void Exporter::offer_changed(Slot source, PrefixGroup group, RowIndex row) {
   if (group.page >= beaten_.size() || (beaten_[group.page] & mask_of(source)) == 0) return;
+  if ((behind_in_kernel_(group.page) & group.prefixes) == 0) return;
   RoutePage& page = table_.page(group.page);
-  if (page.standing(row) != Standing::behind || !page.has_stale_holders(row)) return;
+  if (!page.has_stale_holders(row)) return;
   const Column best = page.best_column(row);
   if (best != no_column && page.source_of(best) != source) {
     deadlines_.set(page, row, table_.sources[source], now_);
@@ -148,11 +149,15 @@ void Exporter::set_standing(PrefixGroup group, Standing standing) {
     row = table_.isolate(part);
     page.set_standing(row, standing);
     for (BankState& bank : banks_) {
-      if (standing == Standing::taken) bank.outbox.schedule(group.page, row);
-      if (standing != Standing::failing) continue;
+      if (standing == Standing::taken) {
+        bank.outbox.schedule(group.page, row);
+        continue;
+      }
+      // A row that now waits is looked at again, in case a filter refuses its route.
+      const SlotMask stale = standing == Standing::failing ? ~SlotMask{0} : 0;
       const SlotMask audience = bank.outbox.recipients().audience(
           table_, page.installed(row), table_.prefixes.family(group.page));
-      bank.outbox.invalidate(group.page, row, ~SlotMask{0}, audience);
+      bank.outbox.invalidate(group.page, row, stale, audience);
     }
   });
 }

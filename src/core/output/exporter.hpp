@@ -47,6 +47,10 @@ class Exporter : public TableObserver {
   void end_event();
   // Only what the kernel forwards may be advertised. It may split rows.
   void set_standing(PrefixGroup group, Standing standing);
+  // Standings come once a turn. This says at any moment which prefixes wait for the kernel.
+  void follow_kernel(std::function<PrefixMask(PageId)> behind) {
+    behind_in_kernel_ = std::move(behind);
+  }
 
   // Does one slice of marking and ends the holds that are due. Says when to call again.
   Instant run(Instant now, std::size_t rows_in_a_slice);
@@ -110,6 +114,7 @@ class Exporter : public TableObserver {
   Table& table_;
   std::deque<BankState> banks_;
   std::list<ExportRevision> revisions_;
+  std::function<PrefixMask(PageId)> behind_in_kernel_ = [](PageId) { return PrefixMask{0}; };
   Pacer pacer_;
   Deadlines deadlines_;
   bool has_kernel_ = false;

@@ -17,6 +17,7 @@ class Rib {
  public:
   explicit Rib(std::uint64_t seed) : table{seed} {
     installer.add_observer(exporter);
+    exporter.follow_kernel([this](PageId id) { return kernel ? kernel->behind(id) : 0; });
     installer.add_observer(importer.groups());
   }
 

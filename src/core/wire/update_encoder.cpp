@@ -66,7 +66,7 @@ void UpdateTemplate::set(const Attributes& attributes, Family family, bool four_
 
 const UpdateTemplate::Gap& UpdateTemplate::gap() const {
   if (gap_) return *gap_;
-  Gap& gap = gap_.emplace();
+  Gap& gap = gap_.emplace(Gap{});
   for (Reader reader{attributes_.bytes()}; !reader.empty();) {
     const RawAttribute attribute = read_attribute(reader);
     if (attribute.type > AttributeType::communities) break;
