@@ -10,6 +10,7 @@
 #include "core/base/address.hpp"
 #include "core/base/attributes.hpp"
 #include "core/base/time.hpp"
+#include "core/config/origination.hpp"
 #include "core/config/server.hpp"
 #include "core/policy/filter.hpp"
 
@@ -71,6 +72,9 @@ struct OriginatedGroup {
   std::vector<LargeCommunity> large_communities;  // sorted, without duplicates
   std::vector<Prefix> prefixes;                   // sorted
 
+  [[nodiscard]] Attributes attributes() const {
+    return {.communities = communities, .large_communities = large_communities};
+  }
   bool operator==(const OriginatedGroup&) const = default;
 };
 
@@ -108,6 +112,7 @@ struct Config {
   std::filesystem::path control = "/run/kestrel/kestrel.sock";
   std::uint16_t bfd_port = 0;               // ours, if not the standard one
   std::vector<OriginatedGroup> originated;  // sorted by communities, then large communities
+  std::vector<Origination> originations;
   std::vector<NeighborConfig> neighbors;
   std::optional<FibConfig> fib;
   std::vector<Server> rpki_caches;

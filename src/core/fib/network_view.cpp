@@ -87,6 +87,14 @@ void NetworkView::take_routes_from(NetworkView other) {
   nexthops_ = std::move(other.nexthops_);
 }
 
+bool NetworkView::forwards(const Prefix& prefix) const {
+  for (const OtherRoute& route : routes_for(prefix)) {
+    if (!route.forwards) return false;
+    if (is_live(route)) return true;
+  }
+  return false;
+}
+
 bool NetworkView::has_address(const Address& address) const {
   const auto found = addresses_.lower_bound({.local = address});
   return found != addresses_.end() && found->local == address;

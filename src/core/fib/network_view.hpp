@@ -74,6 +74,13 @@ class NetworkView {
   void take_routes_from(NetworkView other);  // and the nexthops
 
   [[nodiscard]] const std::set<LinkAddress>& addresses() const { return addresses_; }
+  [[nodiscard]] const std::set<OtherRoute>& routes() const { return routes_; }
+  // It forwards, over a link that works.
+  [[nodiscard]] bool is_live(const OtherRoute& route) const {
+    return route.forwards && live_gateway(route);
+  }
+  // By a route for exactly this prefix.
+  [[nodiscard]] bool forwards(const Prefix& prefix) const;
   [[nodiscard]] bool has_address(const Address& address) const;
   [[nodiscard]] bool has_ipv4_address(unsigned interface) const;
   // Whether packets for its subnet can go straight onto its link.

@@ -11,7 +11,7 @@ namespace kestrel {
 namespace {
 
 constexpr std::size_t prefixes_in_a_step = 512;
-constexpr std::size_t prefixes_in_a_slice = 32768;
+constexpr std::size_t prefixes_in_a_slice = 4096;
 
 using Prefixes = std::span<const Prefix>;
 
@@ -36,8 +36,41 @@ void subtract(Prefixes some, Prefixes others, std::vector<Prefix>& difference) {
 }  // namespace
 
 void Originator::run_slice() {
-  for (std::size_t done = 0; done < prefixes_in_a_slice && is_busy();) done += 1 + step();
+  for (std::size_t done = 0; done < prefixes_in_a_slice && is_walking();) done += 1 + step();
   batch_.apply(local_slot);
+  if (!is_walking() && live_.has_changes()) follow_live_routes();
+}
+
+bool Originator::is_listed(const Prefix& prefix) const {
+  const OfferId offer = own_offer(prefix);
+  return offer != OfferId::none && !offered_live_.contains(prefix) &&
+         table_.offers[offer].assessment().reach != Reach::default_route_takers;
+}
+
+void Originator::follow_live_routes() {
+  for (std::size_t done = 0; done < prefixes_in_a_step && live_.has_changes(); ++done) {
+    const Prefix prefix = live_.take_change();
+    if (is_listed(prefix)) continue;
+    if (const LiveRoute* route = live_.find(prefix)) {
+      offered_live_.insert(prefix);
+      pack_own(route->attributes, offer_words_);
+    } else if (offered_live_.erase(prefix) > 0) {
+      offer_words_.clear();
+      if (prefix.length() == 0 && wants_default(*applied_)) pack_default(offer_words_);
+    } else {
+      continue;
+    }
+    enter({&prefix, 1}, offer_words_);
+  }
+  batch_.apply(local_slot);
+}
+
+// A prefix that leaves the list keeps its offer until its live route replaces it, if it has one.
+bool Originator::hand_over(const Prefix& prefix) {
+  if (live_.find(prefix) == nullptr) return false;
+  offered_live_.insert(prefix);
+  live_.note_change(prefix);
+  return true;
 }
 
 // Additions come first, so a prefix that only changes its communities is never withdrawn.
@@ -60,7 +93,12 @@ std::size_t Originator::step() {
            counterpart(is_withdrawing_ ? *target_ : *applied_, group), difference_);
   if (is_withdrawing_ && !difference_.empty()) {
     const Offer::Words own = offer_for(group);
-    std::erase_if(difference_, [&](const Prefix& prefix) { return !is_offered(prefix, own); });
+    std::erase_if(difference_, [&](const Prefix& prefix) {
+      return !is_offered(prefix, own) || hand_over(prefix);
+    });
+  }
+  if (!is_withdrawing_ && !offered_live_.empty()) {
+    for (const Prefix& prefix : difference_) offered_live_.erase(prefix);
   }
   if (!difference_.empty()) enter(difference_, is_withdrawing_ ? Offer::Words{} : offer_for(group));
   position_ += count;
@@ -93,9 +131,7 @@ void Originator::enter(Prefixes prefixes, Offer::Words offer) {
   if (batch_.is_full()) batch_.apply(local_slot);
 }
 
-void Originator::pack_own(const OriginatedGroup& group, std::vector<std::uint32_t>& offer) {
-  const Attributes attributes{.communities = group.communities,
-                              .large_communities = group.large_communities};
+void Originator::pack_own(const Attributes& attributes, std::vector<std::uint32_t>& offer) {
   const Assessment assessment{.preference = std::numeric_limits<std::uint32_t>::max(),
                               .reach = limit_by_communities(Reach::everyone, attributes)};
   Offer::pack(assessment, attributes, nullptr, {}, offer);
@@ -110,7 +146,7 @@ bool Originator::wants_default(const Config& config) {
 }
 
 Offer::Words Originator::offer_for(const OriginatedGroup& group) {
-  pack_own(group, offer_words_);
+  pack_own(group.attributes(), offer_words_);
   return offer_words_;
 }
 

@@ -3,25 +3,36 @@
 #include <memory>
 
 #include "core/config/config.hpp"
+#include "core/import/live_routes.hpp"
 #include "core/import/offer_batch.hpp"
 
 namespace kestrel {
 
-// Keeps this router's own offers in step with its configuration, in slices.
+// Keeps this router's own offers in step with its configuration's list and its live routes, in
+// slices. The list wins where both have a prefix, and passing from one to the other withdraws
+// nothing.
 class Originator {
  public:
   Originator(Table& table, Installer& installer) : table_{table}, batch_{table, installer} {}
 
   void set_target(std::shared_ptr<const Config> config) { next_ = std::move(config); }
-  [[nodiscard]] bool is_busy() const { return target_ || next_; }
+  [[nodiscard]] bool is_busy() const { return is_walking() || live_.has_changes(); }
   void run_slice();
 
-  static void pack_own(const OriginatedGroup& group, std::vector<std::uint32_t>& offer);
+  [[nodiscard]] LiveRoutes& live() { return live_; }
+  [[nodiscard]] const LiveRoutes& live() const { return live_; }
+  // Whether our offer for the prefix comes from the list.
+  [[nodiscard]] bool is_listed(const Prefix& prefix) const;
+
+  static void pack_own(const Attributes& attributes, std::vector<std::uint32_t>& offer);
   static void pack_default(std::vector<std::uint32_t>& offer);
   static bool wants_default(const Config& config);
 
  private:
+  [[nodiscard]] bool is_walking() const { return target_ || next_; }
   std::size_t step();
+  bool hand_over(const Prefix& prefix);
+  void follow_live_routes();
   void offer_default_routes();
   void enter(std::span<const Prefix> prefixes, Offer::Words offer);
   Offer::Words offer_for(const OriginatedGroup& group);
@@ -39,6 +50,8 @@ class Originator {
   std::vector<std::uint32_t> offer_words_;
   Buffer nlri_;
   std::vector<Prefix> difference_;
+  LiveRoutes live_;
+  std::set<Prefix> offered_live_;
 };
 
 }  // namespace kestrel

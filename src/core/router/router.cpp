@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/router/host_routes.hpp"
+
 namespace kestrel {
 namespace {
 
@@ -33,6 +35,12 @@ void Router::reconfigure(std::shared_ptr<const Config> config, Instant now) {
   parts_.rib.table.sources[local_slot].asn = config->asn;
   replace_neighbors(*config, now);
   parts_.rib.originator.set_target(std::move(config));
+  if (host_view_ != nullptr) follow_host(*host_view_);
+}
+
+void Router::follow_host(const NetworkView& host) {
+  host_view_ = &host;
+  live_routes().set_host_routes(host_routes(config(), host));
 }
 
 std::vector<Neighbor*> Router::predecessors(const Config& config) const {
@@ -128,7 +136,10 @@ Instant Router::run(Instant now) {
   const Duration lag = now - std::min(due_, now);
   if (now >= due_) pacer.note_lag(lag, now);
   run_timers(now);
-  due_ = reception_.run_timers(now);
+  for (const Prefix& prefix : live_routes().expire(now)) {
+    parts_.host.log(to_string(prefix) + ": withdrawn, as its lease ran out");
+  }
+  due_ = std::min(reception_.run_timers(now), live_routes().next_expiry());
   const std::size_t bytes_read = std::exchange(bytes_read_, 0);
   const std::size_t slice =
       std::min(largest_slice, smallest_slice + bytes_read + lag / lag_for_a_row);

@@ -23,6 +23,8 @@ class Router {
   void set_roas(std::shared_ptr<const RoaTable> roas);
   // Call before anything else. The driver moves the table's batches to the kernel and back.
   KernelTable& use_kernel_table(const NetworkView& view, const FibConfig& fib);
+  // For [[originate]]. Call it whenever the host changes; a reload looks at the same view again.
+  void follow_host(const NetworkView& host);
   // Asks every neighbor to prefer other routes to ours (RFC 8326), for good.
   void announce_departure(Instant now);
   // Tells every neighbor, and closes every session for good.
@@ -54,6 +56,8 @@ class Router {
     return parts_.rib.import_profile(slot);
   }
   [[nodiscard]] const Exporter& output() const { return parts_.rib.exporter; }
+  [[nodiscard]] const Originator& originator() const { return parts_.rib.originator; }
+  [[nodiscard]] LiveRoutes& live_routes() { return parts_.rib.originator.live(); }
   // Null without [fib].
   [[nodiscard]] const KernelTable* kernel() const { return parts_.rib.kernel.get(); }
   void resend(Slot slot, Family family) { parts_.rib.exporter.resend(slot, family); }
@@ -101,6 +105,7 @@ class Router {
   std::vector<std::unique_ptr<Neighbor>> neighbors_;
   std::vector<Neighbor*> by_slot_{nullptr};
   Reception reception_;
+  const NetworkView* host_view_ = nullptr;
   Instant now_;
   Instant due_ = never;
   Duration worst_round_trip_{};

@@ -4,6 +4,7 @@
 
 #include "core/policy/baseline.hpp"
 #include "core/policy/rule_filter.hpp"
+#include "shell/config_file/originated.hpp"
 
 namespace kestrel::config {
 namespace {
@@ -89,6 +90,37 @@ FilterReader::FilterReader(const Section& file, const Section& router, Config& c
   // Checked even if no neighbor inherits them.
   std::ignore = router.flag("internet_baseline");
   read_dropped_attributes(router.find("drop_attributes"));
+  auto origination = config.originations.begin();
+  for (const Value& value : file.items("originate")) {
+    if (const auto chain = origination_section(value).find("policy")) {
+      read_origination_policy(*chain, *origination);
+    }
+    ++origination;
+  }
+}
+
+void FilterReader::read_origination_policy(const Value& chain, Origination& origination) {
+  const Rules rules = read_rules(chain);
+  for (const auto& rule : rules) {
+    if (rule->changes.prepend > 0) chain.fail(rule->description + " prepends; do that on export");
+    for (const Family family : all_families) {
+      origination.takes_default_route[family] |= lets_default_route_in(*rule, family);
+    }
+  }
+  const auto filter = make_filter(rules, {config_.asn, config_.asn});
+  if (!filter) chain.fail(filter.error());
+  if ((*filter)->uses_rpki()) chain.fail("cannot test RPKI; do that on export");
+  origination.filter = *filter;
+}
+
+Rules FilterReader::read_rules(const Value& chain) {
+  Rules rules;
+  for (const Value& item : chain.items()) {
+    append(rules, item.node().is_table() ? Rules{rule_at(item)} : policies_.at(item));
+    if (rules.size() > most_rules) item.fail(fmt::format("more than {} rules", most_rules));
+  }
+  check_order(rules, chain);
+  return rules;
 }
 
 std::shared_ptr<const Rule> FilterReader::rule_at(const Value& value) {
@@ -107,12 +139,7 @@ Rules FilterReader::read_chain(const Section& section, Direction direction,
                                Relationship relationship) {
   const auto chain = section.find(direction == Direction::in ? "import" : "export");
   if (!chain) return {};
-  Rules rules;
-  for (const Value& item : chain->items()) {
-    append(rules, item.node().is_table() ? Rules{rule_at(item)} : policies_.at(item));
-    if (rules.size() > most_rules) item.fail(fmt::format("more than {} rules", most_rules));
-  }
-  check_order(rules, *chain);
+  Rules rules = read_rules(*chain);
   const bool internal = relationship == Relationship::internal;
   for (const auto& rule : rules) {
     if (internal && rule->changes.prepend > 0) {
@@ -129,12 +156,14 @@ SharedPrefixList FilterReader::own_prefixes(bool with_parts) {
   SharedPrefixList& list = own_prefixes_[with_parts];
   if (list) return list;
   PrefixList::Builder builder;
-  for (const OriginatedGroup& group : config_.originated) {
-    for (const Prefix& prefix : group.prefixes) {
-      // Originating a default route claims no address space.
-      if (prefix.length() == 0) continue;
-      builder.add(with_parts ? PrefixRange::or_longer(prefix) : PrefixRange::exactly(prefix));
-    }
+  const auto add = [&](const Prefix& prefix) {
+    if (prefix.length() == 0) return;  // originating a default route claims no address space
+    builder.add(with_parts ? PrefixRange::or_longer(prefix) : PrefixRange::exactly(prefix));
+  };
+  for (const OriginatedGroup& group : config_.originated)
+    std::ranges::for_each(group.prefixes, add);
+  for (const Origination& origination : config_.originations) {
+    std::ranges::for_each(origination.prefixes, add, &ConditionalPrefix::prefix);
   }
   return list = std::make_shared<const PrefixList>(std::move(builder));
 }

@@ -8,7 +8,8 @@ namespace kestrel::config {
 // `allow_prefixes_file`, then the operator's rules, so that no rule accepts what those two refuse.
 class FilterReader {
  public:
-  // `config` holds what [router] and [rpki] say, and gains the prefix lists' sizes.
+  // `config` holds what [router] and [rpki] say, and gains the prefix lists' sizes and the
+  // filters of its originations.
   FilterReader(const Section& file, const Section& router, Config& config);
 
   void read(const Section& section, NeighborConfig& neighbor);
@@ -17,6 +18,8 @@ class FilterReader {
   enum class Direction : std::uint8_t { in, out };
 
   Rules read_policy(const Value& value);
+  void read_origination_policy(const Value& chain, Origination& origination);
+  Rules read_rules(const Value& chain);
   Rules read_chain(const Section& section, Direction direction, Relationship relationship);
   Rules baseline(const Section& section, const NeighborConfig& neighbor, Direction direction);
   SharedPrefixList own_prefixes(bool with_parts);

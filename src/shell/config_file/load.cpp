@@ -17,6 +17,7 @@ constexpr std::size_t largest_file = std::size_t{64} << 20U;
 constexpr auto file_keys = std::to_array<std::string_view>({
     "router",
     "neighbor",
+    "originate",
     "group",
     "policy",
     "prefix_list",
@@ -120,6 +121,7 @@ Config read_config(const Section& file) {
     config.bmp = {read_servers(bmp, "collectors", read_endpoint), bmp.flag("after_policy")};
   }
   config.originated = read_originated(router, config.warnings);
+  config.originations = read_originations(file);
   config.neighbors = read_neighbors(file, router, config);
   return config;
 }

@@ -5,6 +5,7 @@
 #include <boost/sort/spreadsort/integer_sort.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <numeric>
+#include <set>
 
 #include "shell/config_file/syntax.hpp"
 #include "shell/config_file/text_file.hpp"
@@ -19,6 +20,9 @@ constexpr std::size_t most_community_bytes = 3000;
 constexpr unsigned group_bits = 26;
 constexpr std::uint64_t group_mask = (1U << group_bits) - 1;
 static_assert(max_list_entries <= group_mask);
+
+constexpr auto origination_keys =
+    std::to_array<std::string_view>({"prefixes", "while_host_has", "from", "policy"});
 
 template <typename T>
 void sort_unique(std::vector<T>& values) {
@@ -124,7 +128,58 @@ class Collector {
   std::optional<std::pair<Prefix, std::uint32_t>> last_placed_;
 };
 
+void read_conditional_prefixes(const Section& section, Origination& rule) {
+  std::set<Prefix> seen;
+  for (const Value& item : section.items("prefixes")) {
+    rule.prefixes.push_back(item.parsed([&](std::string_view line) {
+      line = bare_entry(line);
+      const Prefix prefix = parse_prefix(take_word(line));
+      if (!seen.insert(prefix).second) throw Error{to_string(prefix) + " is listed twice"};
+      return ConditionalPrefix{prefix, parse_own_attributes(line)};
+    }));
+  }
+  for (const Value& item : section.items("while_host_has")) {
+    const auto address = Address::parse(item.text());
+    rule.witnesses.push_back(address ? Prefix::host(*address) : item.parsed(parse_prefix));
+  }
+}
+
+Origination read_origination(const Value& value) {
+  const Section section = origination_section(value);
+  const bool has_prefixes = section.find("prefixes").has_value();
+  if (has_prefixes == section.find("from").has_value()) {
+    value.fail(R"(needs either "prefixes" or "from")");
+  }
+  if (const auto stray = section.find(has_prefixes ? "policy" : "while_host_has")) {
+    stray->fail(has_prefixes ? R"(goes only with "from")" : R"(goes only with "prefixes")");
+  }
+  for (const std::string_view key : origination_keys) {
+    if (const auto list = section.find(key); list && list->items().empty()) list->fail("is empty");
+  }
+  if (!has_prefixes && !section.find("policy")) {
+    value.fail(R"("from" needs a "policy" that says which of the host's routes to originate)");
+  }
+  Origination rule{.location = value.location()};
+  read_conditional_prefixes(section, rule);
+  for (const Value& item : section.items("from")) {
+    const bool is_static =
+        item.one_of(std::to_array<std::string_view>({"connected", "static"})) == 1;
+    (is_static ? rule.takes_static : rule.takes_connected) = true;
+  }
+  return rule;
+}
+
 }  // namespace
+
+Attributes parse_own_attributes(std::string_view text) { return parse_group(text).attributes(); }
+
+Section origination_section(const Value& value) { return value.section(origination_keys); }
+
+std::vector<Origination> read_originations(const Section& file) {
+  std::vector<Origination> rules;
+  for (const Value& value : file.items("originate")) rules.push_back(read_origination(value));
+  return rules;
+}
 
 std::vector<OriginatedGroup> read_originated(const Section& router,
                                              std::vector<std::string>& warnings) {

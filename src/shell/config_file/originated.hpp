@@ -9,4 +9,11 @@ namespace kestrel::config {
 std::vector<OriginatedGroup> read_originated(const Section& router,
                                              std::vector<std::string>& warnings);
 
+// Communities, separated by spaces. Throws Error.
+Attributes parse_own_attributes(std::string_view text);
+
+// Reads each [[originate]], but for its policy.
+std::vector<Origination> read_originations(const Section& file);
+Section origination_section(const Value& value);
+
 }  // namespace kestrel::config

@@ -3,6 +3,7 @@
 #include "shell/control/commands/dumps.hpp"
 #include "shell/control/commands/explain.hpp"
 #include "shell/control/commands/neighbor_actions.hpp"
+#include "shell/control/commands/origination.hpp"
 #include "shell/control/commands/routes.hpp"
 #include "shell/control/commands/status.hpp"
 #include "shell/control/commands/waiting.hpp"
@@ -31,6 +32,8 @@ Commands::Commands(Router& router, DaemonHooks daemon)
   add("wait settled", std::bind_front(wait_settled, std::cref(daemon_)));
   add("wait established", on_router(wait_established));
   add("plan", [this](Request& request) { return plan(router_, daemon_, candidates_, request); });
+  add("announce", on_router(announce));
+  add("withdraw", on_router(withdraw));
   add("drain", on_router(drain_neighbor));
   add("disable", on_router(disable_neighbor));
   add("enable", on_router(enable_neighbor));

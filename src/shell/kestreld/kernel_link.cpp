@@ -31,16 +31,32 @@ void KernelLink::configure(const Config& config) {
   const auto is_on_this_host = [](const NeighborConfig& neighbor) {
     return neighbor.session.address.is_loopback();
   };
-  if (watcher_ || (!config.fib && std::ranges::all_of(config.neighbors, is_on_this_host))) return;
+  const bool needs_routes = config.fib || !config.originations.empty();
+  if (needs_routes ? watcher_ && watcher_->follows_routes()
+                   : watcher_ || std::ranges::all_of(config.neighbors, is_on_this_host)) {
+    return;
+  }
+  const auto for_table = [this](auto member) {
+    return [this, member](const auto&... arguments) {
+      if (table_ != nullptr) (table_->*member)(arguments...);
+    };
+  };
   watcher_ = std::make_unique<kernel::Watcher>(
-      loop_, view_, config.fib, writer_ ? writer_->port() : 0,
+      loop_, view_, needs_routes ? std::optional{config.fib.value_or(FibConfig{})} : std::nullopt,
+      writer_ ? std::optional{writer_->port()} : std::nullopt,
       kernel::Watcher::Events{
           .carrier_lost = [this](unsigned interface) { carrier_lost(interface); },
           .addresses_changed = [this] { renew_next_hops(); },
-          .changed = [this] { table_->network_changed(); },
-          .route_disturbed = [this](const Prefix& prefix) { table_->route_disturbed(prefix); },
-          .nexthop_removed = [this](NexthopId id) { table_->nexthop_removed(id); },
-          .missed_some = [this] { table_->doubt_everything(); }});
+          .changed = [this] { host_changed(); },
+          .route_disturbed = for_table(&KernelTable::route_disturbed),
+          .nexthop_removed = for_table(&KernelTable::nexthop_removed),
+          .missed_some = for_table(&KernelTable::doubt_everything)});
+  router_.follow_host(view_);
+}
+
+void KernelLink::host_changed() {
+  if (table_ != nullptr) table_->network_changed();
+  router_.follow_host(view_);
 }
 
 void KernelLink::carrier_lost(unsigned interface) {

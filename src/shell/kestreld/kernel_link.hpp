@@ -23,6 +23,7 @@ class KernelLink {
   void stop();
 
  private:
+  void host_changed();
   void carrier_lost(unsigned interface);
   void renew_next_hops();
   void renew_next_hops(Neighbor& neighbor, Connection& connection);

@@ -85,8 +85,13 @@ NetworkView list_everything(Netlink& netlink, const std::optional<FibConfig>& fi
 
 }  // namespace
 
+NetworkView list_host(const FibConfig& fib) {
+  Netlink netlink;
+  return list_everything(netlink, fib);
+}
+
 Watcher::Watcher(EventLoop& loop, NetworkView& view, const std::optional<FibConfig>& fib,
-                 std::uint32_t writer_port, Events events)
+                 std::optional<std::uint32_t> writer_port, Events events)
     : loop_{loop},
       view_{view},
       fib_{fib},
@@ -97,7 +102,8 @@ Watcher::Watcher(EventLoop& loop, NetworkView& view, const std::optional<FibConf
   }
   if (fib) {
     set_option(netlink_.descriptor(), SOL_SOCKET, SO_RCVBUF, receive_buffer);
-    ignore_noise(netlink_.descriptor(), writer_port, *fib);
+    // No message comes from our own port, whereas 0 is the kernel's.
+    ignore_noise(netlink_.descriptor(), writer_port.value_or(netlink_.port()), *fib);
     for (const int group : {RTNLGRP_IPV4_ROUTE, RTNLGRP_IPV6_ROUTE, RTNLGRP_NEXTHOP}) {
       netlink_.subscribe(group);
     }

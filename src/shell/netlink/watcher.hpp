@@ -20,7 +20,7 @@ class Watcher {
   struct Events {
     std::function<void(unsigned interface)> carrier_lost;  // the view still shows the link working
     std::function<void()> addresses_changed;
-    // The rest happen only with a kernel table.
+    // The rest happen only while routes are followed.
     std::function<void()> changed;
     std::function<void(const Prefix&)>
         route_disturbed;                             // ours was removed, or a rival came or went
@@ -29,10 +29,11 @@ class Watcher {
   };
 
   // Without `fib`, only links and addresses are followed. `writer_port` marks our own changes.
-  // `loop` must not run again once this is destroyed.
+  // `loop` must not run again once one that follows routes is destroyed.
   Watcher(EventLoop& loop, NetworkView& view, const std::optional<FibConfig>& fib,
-          std::uint32_t writer_port, Events events);
+          std::optional<std::uint32_t> writer_port, Events events);
 
+  [[nodiscard]] bool follows_routes() const { return fib_.has_value(); }
   // Asks the driver, since a report of lost carrier can come when the link is long back.
   [[nodiscard]] bool has_carrier_now(unsigned interface) const;
 
@@ -61,5 +62,8 @@ class Watcher {
   std::vector<std::vector<std::uint8_t>> since_listing_;  // the notifications, while it runs
   std::jthread route_lister_;
 };
+
+// The host as it is now, without the routes that `fib` makes ours. Blocks.
+NetworkView list_host(const FibConfig& fib);
 
 }  // namespace kestrel::kernel

@@ -1,5 +1,7 @@
 #include "shell/control/commands/explain.hpp"
 
+#include "core/router/host_routes.hpp"
+#include "shell/control/commands/origination.hpp"
 #include "shell/control/commands/routes.hpp"
 #include "shell/control/commands/table_walk.hpp"
 #include "shell/control/text/record.hpp"
@@ -76,6 +78,10 @@ std::string reason_for(const Router& router, const Entry& entry, Route route) {
     return fmt::format("rejected: {}{}{}", to_string(rejection), rule.empty() ? "" : ", ", rule);
   }
   std::string outcome = outcome_of(entry, route);
+  if (route.is_own()) {
+    const auto cause = cause_of_origination(router, prefix_of(router, entry));
+    return cause ? fmt::format("{}: {}", outcome, *cause) : outcome;
+  }
   if (const Neighbor* from = router.neighbor_at(route.slot());
       from != nullptr && from->is_suspect()) {
     outcome += fmt::format(" ({})", from->judge().reason());
@@ -146,13 +152,25 @@ std::string list_exports(const Router& router, const Entry& entry, bool json) {
          tabulate(records, {{"TO NEIGHBOR", "name"}, {"OUTCOME", "reason"}}, json);
 }
 
+std::string unmet_conditions(const Router& router, const Prefix& prefix, bool json) {
+  const Originator& originator = router.originator();
+  if (originator.is_listed(prefix) || originator.live().find(prefix) != nullptr) return {};
+  std::string out;
+  for (const std::string& reason : conditions_for(router.config(), prefix)) {
+    out += json ? json_line(
+                      {{"kind", "origination"}, {"prefix", to_string(prefix)}, {"reason", reason}})
+                : fmt::format("Not originated: {}.\n", to_text(reason));
+  }
+  return out;
+}
+
 std::string explanation(const Router& router, const Subject& asked, bool json) {
   const auto& [prefix, is_address] = asked;
   const auto in_use = longest_match(router, prefix, true);
   // For an address, a rejected more specific prefix is often the very thing being looked for.
   const auto offered =
       is_address ? longest_match(router, prefix, false) : find_entry(router, prefix);
-  std::string out;
+  std::string out = unmet_conditions(router, prefix, json);
   const auto add = [&](const Entry& entry) {
     out += list_offers(router, entry, json, json ? R"("kind":"offer",)" : "");
     if (entry.installed()) out += list_exports(router, entry, json);

@@ -1,8 +1,10 @@
 #include "shell/control/plan/candidate.hpp"
 
+#include "core/router/host_routes.hpp"
 #include "shell/config_file/load.hpp"
 #include "shell/control/answer.hpp"
 #include "shell/io/background.hpp"
+#include "shell/netlink/watcher.hpp"
 
 namespace kestrel::control {
 namespace {
@@ -23,7 +25,7 @@ const OriginatedGroup* group_of(const OwnRoutes& routes, const Prefix& prefix) {
   return found != routes.end() && found->prefix == prefix ? found->group : nullptr;
 }
 
-OwnRoutes own_changes(const Config& running, const Config& candidate) {
+OwnRoutes own_changes(const Config& running, const Config& candidate, std::vector<Prefix> others) {
   const bool is_same = running.originated == candidate.originated;
   const OwnRoutes before = is_same ? OwnRoutes{} : own_routes(running);
   const OwnRoutes after = own_routes(candidate);
@@ -39,27 +41,47 @@ OwnRoutes own_changes(const Config& running, const Config& candidate) {
       changes.push_back({prefix, group});
     }
   }
-  for (const Family family : all_families) {
-    const Prefix everything = Prefix::default_route(family);
-    changes.push_back({everything, group_of(after, everything)});
-  }
+  for (const Family family : all_families) others.push_back(Prefix::default_route(family));
+  for (const Prefix& prefix : others) changes.push_back({prefix, group_of(after, prefix)});
   std::ranges::sort(changes, {}, &Candidate::OwnRoute::prefix);
+  changes.erase(std::ranges::unique(changes, {}, &Candidate::OwnRoute::prefix).begin(),
+                changes.end());
   return changes;
+}
+
+// The host is listed afresh, since the running daemon may have no reason to follow its routes.
+void compare_origination(const Config& running, Candidate& candidate) {
+  const Config& config = *candidate.config;
+  LiveRoutes& live = candidate.live;
+  live.set_host_routes(
+      config.originations.empty()
+          ? LiveRouteMap{}
+          : host_routes(config, kernel::list_host(config.fib.value_or(FibConfig{}))));
+  std::vector<Prefix> changed;
+  while (live.has_changes()) changed.push_back(live.take_change());
+  candidate.own_changes = own_changes(running, config, std::move(changed));
 }
 
 }  // namespace
 
 std::shared_ptr<const Candidate> CandidateReader::read(const std::filesystem::path& path,
-                                                       std::shared_ptr<const Config> running) {
+                                                       std::shared_ptr<const Config> running,
+                                                       LiveRoutes live) {
   if (!last_.expired()) {
     throw CommandError{"another plan is under way"};
   }
   auto candidate = std::make_shared<Candidate>();
+  candidate->live = std::move(live);
   last_ = candidate;
   thread_ = run_in_background([candidate, path, running = std::move(running)] {
     if (auto loaded = load_config(path)) {
       candidate->config = std::make_shared<const Config>(std::move(*loaded));
-      candidate->own_changes = own_changes(*running, *candidate->config);
+      try {
+        compare_origination(*running, *candidate);
+      } catch (const std::system_error& error) {
+        candidate->config = nullptr;
+        candidate->error = error.what();
+      }
     } else {
       candidate->error = loaded.error();
     }

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "core/config/config.hpp"
+#include "core/import/live_routes.hpp"
 
 namespace kestrel::control {
 
@@ -11,7 +12,7 @@ namespace kestrel::control {
 struct Candidate {
   struct OwnRoute {
     Prefix prefix;
-    const OriginatedGroup* group = nullptr;  // null if it is no longer originated
+    const OriginatedGroup* group = nullptr;  // null if it is not in the list
   };
 
   std::atomic<bool> is_read = false;  // until then, the rest belongs to the reading thread
@@ -19,6 +20,7 @@ struct Candidate {
   std::shared_ptr<const Config> config;
   // Sorted: where origination differs from the running configuration's, and the default routes.
   std::vector<OwnRoute> own_changes;
+  LiveRoutes live;  // as they would be
 };
 
 // Reads candidates on a thread, so that a large one delays no keepalive; and one at a time, since
@@ -27,7 +29,7 @@ class CandidateReader {
  public:
   // Throws CommandError while the last one is in use.
   std::shared_ptr<const Candidate> read(const std::filesystem::path& path,
-                                        std::shared_ptr<const Config> running);
+                                        std::shared_ptr<const Config> running, LiveRoutes live);
 
  private:
   std::weak_ptr<const Candidate> last_;

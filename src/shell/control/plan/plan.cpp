@@ -58,7 +58,9 @@ class Plan {
   void add_own_route(const Candidate::OwnRoute& route) {
     std::vector<std::uint32_t> words;
     if (route.group != nullptr) {
-      Originator::pack_own(*route.group, words);
+      Originator::pack_own(route.group->attributes(), words);
+    } else if (const LiveRoute* live = candidate_->live.find(route.prefix)) {
+      Originator::pack_own(live->attributes, words);
     } else if (route.prefix.length() == 0 && Originator::wants_default(*candidate_->config)) {
       Originator::pack_default(words);
     }
@@ -175,7 +177,7 @@ Answer plan(const Router& router, const DaemonHooks& daemon, CandidateReader& re
   const bool shows_all = request.take_flag("--all");
   const std::filesystem::path path = request.at_end() ? daemon.config_path : request.take("FILE");
   request.expect_end();
-  auto candidate = reader.read(path, router.settings().config);
+  auto candidate = reader.read(path, router.settings().config, router.originator().live());
   return std::bind_front(
       &Plan::advance,
       std::make_unique<Plan>(router, daemon, std::move(candidate), request.json, shows_all));
