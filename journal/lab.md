@@ -36,6 +36,36 @@ BIRD has no such clock. A BGP session from each BIRD to the lab would have added
 work, and its import counters also move when no best route does. A kernel protocol that exports
 nothing counts exactly the changes of best route, and is polled.
 
+## A cut whose sessions live on
+
+A suspect link gives right tables eight seconds before its session ends. A check that passed then
+would turn every old scenario's restore into one before the hold timer, and would never see what the
+expiry does to routes. So `check` reads the tables early and still waits for the expiry, and
+`check-routes` is the quick kind.
+
+## Harm, and late routes
+
+Whether a missing route is harm shows only afterwards: a cut member's prefixes also go, return by a
+dead path, and go again. A time and a sum for each prefix would take over 7 MiB a daemon. Telling each
+daemon beforehand what stays reachable would need the oracle before the fault. So the daemon appends a
+page, a mask and a time whenever prefixes lose or gain their last route, and adds up when the lab asks,
+after the check. It also keeps the last time that a route left, for each neighbor and start of a path,
+which closes the search's blind spot. Both were 1.1% of all `perf` samples in the second after a
+carrier's cut, with 40 daemons and the realistic table.
+
+## The oracle at full size
+
+Two origins for 2% of 900,000 prefixes make thousands of classes. With 2,400 routers a check then
+took 11.6 s of processor time to solve them, starting at the moment of the cut, and 40 s to hash each
+router's path for each. Queuing only offers that beat the best so far made the first 7.4 s, and hashing
+a path from its next hop's made the second 0.8 s. Both now wait until the routers are quiet.
+
+## The real table
+
+A path in `originate_file` would have been the least code, but 0.1.0 is the baseline and could not read
+it. The lab feeds each member from a speaker instead. That costs one more neighbor, which is sent
+nothing, on one router of each member; feeding all of them would have cost four times that.
+
 ## Several hosts
 
 Without a control service, no host can know that the others have converged, so checks take fixed

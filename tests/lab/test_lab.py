@@ -148,7 +148,7 @@ def test_a_slow_and_long_link_takes_its_time(tmp_path: Path) -> None:
         "".join(f"10.{n // 256}.{n % 256}.0/24 1\n" for n in range(10_000)))
     (tmp_path / "events").write_text(
         "0 withdraw 1 0 1\n0 check\n1 slow a b 20000\n1 withdraw 1 0 10000\n")
-    events = run(tmp_path, "--link-delay", 200)["events"]
+    events = run(tmp_path, "--link-delay", 200, "--plain")["events"]
     assert events[1]["clean_s"] >= 0.2
     assert (events[1]["updates"], events[1]["updates_floor"]) == (1, 1)
     assert events[2]["clean_s"] >= 2  # 40,000 bytes of prefixes
@@ -229,7 +229,8 @@ def test_two_builds_of_which_one_knows_no_route_groups(tmp_path: Path) -> None:
 def recorded_update(path: list[int], prefixes: list[int]) -> bytes:
     """A BGP4MP record that announces the /24s with these numbers."""
     attributes = (bytes([0x40, 1, 1, 0, 0x40, 3, 4, 10, 0, 0, 1, 0xc0, 8, 4, 0, 9, 0, 9])
-                  + struct.pack(f">5B{len(path)}I", 0x40, 2, 2 + 4 * len(path), 2, len(path), *path))
+                  + struct.pack(f">5B{len(path)}I", 0x40, 2, 2 + 4 * len(path), 2, len(path),
+                                *path))
     body = (struct.pack(">HH", 0, len(attributes)) + attributes
             + b"".join(struct.pack(">BBH", 24, 20, number) for number in prefixes))
     record = struct.pack(">IIHH8x", 9, 9, 0, 1) + b"\xff" * 16 + struct.pack(
@@ -250,6 +251,11 @@ def test_a_recorded_table_behind_members_with_policies(tmp_path: Path, bird: flo
         "tag", "prepend", "reject"}
     report = run(scenario, "--bird", bird)
     assert 0.9 * 20 * 2000 < report["checks"][0]["routes"] < 20 * 2000, "some are filtered"
+
+
+def test_a_member_may_originate_a_default_route(tmp_path: Path) -> None:
+    (demo_with(tmp_path, "") / "prefixes").write_text("0.0.0.0/0 64522 path=7\n::/0 64520\n")
+    assert run(tmp_path)["checks"][0]["routes"] == 2 * 11
 
 
 def test_generated_partitions(tmp_path: Path) -> None:

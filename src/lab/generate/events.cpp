@@ -96,6 +96,7 @@ class EventWriter {
 
   void add_partition(bool heals_unchecked) {
     std::vector<std::uint32_t> side;
+    side.reserve(members_.size());
     for (const MemberIndex member : members_) side.push_back(asn(member));
     random_.shuffle(side);
     side.resize(std::max<std::size_t>(1, side.size() * 3 / 13));

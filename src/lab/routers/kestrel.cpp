@@ -122,7 +122,7 @@ class Kestrel : public Make {
 
   [[nodiscard]] std::string config(RouterIndex router,
                                    const std::string& originations) const override {
-    return kestrel_config(setup_, router, originations, setup_.plain && !is_first_version_);
+    return kestrel_config(setup_, router, originations, is_first_version_);
   }
 
   [[nodiscard]] std::string origination_line(const Origination& origination) const override {

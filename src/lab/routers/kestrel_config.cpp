@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <set>
 
 namespace kestrel::lab {
@@ -52,9 +53,7 @@ asn = {}
 relationship = "customer"
 hold_time = 0
 bfd = false
-
-[[neighbor.export]]
-then = "reject"
+export = [{{ then = "reject" }}]
 )",
                      to_string(endpoint.address), endpoint.port, std::to_underlying(feeder_asn));
 }
@@ -62,16 +61,24 @@ then = "reject"
 }  // namespace
 
 std::string kestrel_config(const Setup& setup, RouterIndex router, const std::string& originations,
-                           bool turns_groups_off) {
+                           bool is_first_version) {
   const Router& own = setup.scenario.routers[router];
+  // The oracle treats a default route as any other, and so does 0.1.0.
+  const bool accepts_default =
+      !is_first_version && std::ranges::any_of(all_families, [&](Family family) {
+        return setup.scenario.prefix_indexes.contains(Prefix::default_route(family));
+      });
+  const std::string from_below = accepts_default ? "accept_default_route = true\n" : "";
   std::set<std::string> listen;
   std::string neighbors;
   for (const Link& link : own.links) {
     const Wire wire = setup.network.wire(router, link);
     listen.insert(fmt::format("{:?}", to_string(wire.listen)));
     neighbors += neighbor(setup, own, link, wire);
+    if (link.relationship == Relationship::customer || link.relationship == Relationship::peer)
+      neighbors += from_below;
   }
-  if (setup.feeders.contains(router)) neighbors += feeder(setup.feeders.at(router));
+  if (setup.feeders.contains(router)) neighbors += feeder(setup.feeders.at(router)) + from_below;
   std::string text = fmt::format(
       "[router]\nasn = {}\nid = \"{}\"\nlisten = [{}]\ncontrol = \"{}.sock\"\nhold_time = {}\n"
       "originate_file = \"{}\"\n",
@@ -80,7 +87,7 @@ std::string kestrel_config(const Setup& setup, RouterIndex router, const std::st
   if (const auto port = setup.network.bfd_port(router); port != 0) {
     text += fmt::format("bfd_port = {}\n", port);
   }
-  if (turns_groups_off) text += "route_groups = false\n";
+  if (setup.plain && !is_first_version) text += "route_groups = false\n";
   return text + neighbors + policies(own) + (setup.network.forwards() ? "\n[fib]\n" : "");
 }
 

@@ -4,8 +4,8 @@
 
 namespace kestrel::lab {
 
-// It uses only keys that version 0.1.0 knows, unless `turns_groups_off`.
+// With `is_first_version` it uses only the keys that 0.1.0 knows.
 std::string kestrel_config(const Setup& setup, RouterIndex router, const std::string& originations,
-                           bool turns_groups_off);
+                           bool is_first_version);
 
 }  // namespace kestrel::lab

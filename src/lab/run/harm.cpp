@@ -8,7 +8,9 @@ namespace kestrel::lab {
 
 void measure_harm(Exchange& exchange, std::span<Episode> episodes) {
   if (episodes.empty()) return;
-  std::vector<UnixTime> borders;
+  // What came before the first fault is dropped: a router that missed the last check still has it.
+  constexpr double clock_error = 0.05;
+  std::vector<UnixTime> borders{episodes.front().started - clock_error};
   for (const Episode& episode : episodes.subspan(1)) borders.push_back(episode.started);
   const Fleet& fleet = exchange.fleet();
   std::vector<RouterIndex> routers = fleet.present();
@@ -24,8 +26,8 @@ void measure_harm(Exchange& exchange, std::span<Episode> episodes) {
       return;  // the report says how many routers the figure covers
     }
     const std::scoped_lock lock{mutex};
-    for (std::size_t i = 0; i < std::min(spans.size(), episodes.size()); ++i) {
-      episodes[i].harm += {1, spans[i].prefix_seconds / table, spans[i].longest};
+    for (std::size_t i = 1; i < std::min(spans.size(), episodes.size() + 1); ++i) {
+      episodes[i - 1].harm += {1, spans[i].prefix_seconds / table, spans[i].longest};
     }
   });
 }
