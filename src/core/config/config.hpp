@@ -79,13 +79,22 @@ struct OriginatedGroup {
 };
 
 struct FibConfig {
+  static constexpr unsigned widest_multipath = 64;
+
   std::uint32_t table = 254;
   std::uint8_t protocol = 186;
   std::uint32_t metric = 32;
+  unsigned multipath = 1;                    // the most routes that share a prefix's traffic
+  PerFamily<std::optional<Address>> source;  // of the host's own packets
 
   // Linux gives connected IPv6 subnets 256, and no neighbor's route may displace them.
   [[nodiscard]] std::uint32_t metric_for(Family family) const {
     return family == Family::ipv4 ? metric : metric + 256;
+  }
+
+  // Whether both put routes in the same place. Only the rest can change while the daemon runs.
+  [[nodiscard]] bool is_placed_like(const FibConfig& other) const {
+    return table == other.table && protocol == other.protocol && metric == other.metric;
   }
 
   bool operator==(const FibConfig&) const = default;
