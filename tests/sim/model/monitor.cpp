@@ -154,6 +154,9 @@ bool Monitor::check_prefix(const Prefix& prefix, Duration age) {
   for (const auto& [index, session] : sessions_) {
     is_done = check_neighbor(session, prefix, route, age) && is_done;
   }
+  // A router cannot know that a neighbor holds the very route that waits for the kernel.
+  is_done = is_done && (kernel_ == nullptr || kernel_->idle_for() >= announcement_deadline);
+  if (is_done) deadlines_.erase(prefix);
   return is_done;
 }
 
@@ -171,12 +174,9 @@ bool Monitor::check_neighbor(const LiveSession& session, const Prefix& prefix,
 
   const auto due = route ? exported(side_of(session), prefix, *route) : std::nullopt;
   const bool is_stale = held != nullptr && due != *held;
-  // A router cannot know that a neighbor holds the very route that waits for the kernel.
-  const bool is_kernel_busy = kernel_ != nullptr && kernel_->idle_for() < announcement_deadline;
   if (held != nullptr && !is_stale) {
     told.from = route->from;
     told.must_go_by = never;
-    if (!is_kernel_busy) told.deadline = never;
   }
   if (!is_stale && (!due || (held != nullptr && !told.is_owed_again))) return true;
   if (is_stale) told.stale_since = stale_since;

@@ -44,6 +44,7 @@ class Monitor : private NeighborObserver, private TableObserver {
   // Promise 4, on each new message in the socket's stream.
   void after_encoding(Socket& socket);
   void before_reading(Socket& socket, std::size_t count);
+  void after_reading(const Socket& socket);
   void after_reconfiguring() { has_all_changed_ = true; }
   // The router has no work left: its choices are right, and it owes no withdrawal.
   void when_idle();
@@ -85,8 +86,7 @@ class Monitor : private NeighborObserver, private TableObserver {
                          const Transcript::SharedAttributes& attributes);
   [[nodiscard]] bool is_needless_to_withdraw(const LiveSession& session,
                                              const Prefix& prefix) const;
-  void check_last_resort(const LiveSession& session, const Prefix& prefix,
-                         const Transcript::Told& told);
+  void check_last_resort(const LiveSession& session, const Prefix& prefix);
   Instant deadline_for(const NeighborPlan* from);
   void set_deadlines(const Prefix& prefix, const NeighborPlan* lost = nullptr);
   void check_kernel(const Prefix& prefix, const std::optional<Route>& route) const;
@@ -113,6 +113,8 @@ class Monitor : private NeighborObserver, private TableObserver {
   UpdateDecoder decoder_;
   std::map<RouterIndex, LiveSession> sessions_;
   ByPrefix<Instant> changed_at_;  // of every prefix that the router has met
+  // The earliest of promise 2, until every neighbor is up to date. Routers keep only one too.
+  ByPrefix<Instant> deadlines_;
   ByPrefix<bool> touched_;
   ByPrefix<bool> unreviewed_;  // changed or withdrawn, and not yet seen right at every neighbor
   Instant review_at_;

@@ -126,8 +126,13 @@ void Monitor::note_routes(const LiveSession& session, std::vector<Prefix> prefix
   transcript.under_way.push_back({transcript.parsed, std::move(prefixes), attributes});
 }
 
+// A read that ends the session is no sign of life.
+void Monitor::after_reading(const Socket& socket) {
+  if (session_with(socket.cable->to) == &socket)
+    last_heard_[socket.cable->to] = witness_.world.now();
+}
+
 void Monitor::before_reading(Socket& socket, std::size_t count) {
-  last_heard_[socket.cable->to] = witness_.world.now();
   Transcript& transcript = socket.in().transcript;
   for (auto& pending = transcript.under_way;
        !pending.empty() && pending.front().end <= socket.in().read + count; pending.pop_front()) {

@@ -22,7 +22,7 @@ void Monitor::note_withdrawal(const LiveSession& session, const Prefix& prefix) 
                      session.plan->who.index));
     return;
   }
-  if (is_needless_to_withdraw(session, prefix)) check_last_resort(session, prefix, found->second);
+  if (is_needless_to_withdraw(session, prefix)) check_last_resort(session, prefix);
   told.erase(found);
 }
 
@@ -35,11 +35,11 @@ bool Monitor::is_needless_to_withdraw(const LiveSession& session, const Prefix& 
          may_go(expected(prefix));
 }
 
-void Monitor::check_last_resort(const LiveSession& session, const Prefix& prefix,
-                                const Transcript::Told& told) {
+void Monitor::check_last_resort(const LiveSession& session, const Prefix& prefix) {
   ++tally_.last_resorts;
   const bool is_counted = ++last_resorts_ <= router_.output().last_resort_withdrawals();
-  const bool is_time = witness_.world.now() + time_for_a_last_resort >= told.deadline;
+  const bool is_time = deadlines_.contains(prefix) &&
+                       witness_.world.now() + time_for_a_last_resort >= deadlines_.at(prefix);
   if (is_counted && is_time) return;
   fail(fmt::format("withdrew {} from r{}, {}, though it has installed {}", to_string(prefix),
                    session.plan->who.index, is_time ? "uncounted" : "with time to spare",
@@ -56,11 +56,11 @@ Instant Monitor::deadline_for(const NeighborPlan* from) {
 
 void Monitor::set_deadlines(const Prefix& prefix, const NeighborPlan* lost) {
   for (const auto& [index, session] : sessions_) {
-    auto& all = session.socket->out.transcript.told;
-    const auto found = all.find(prefix);
-    if (found == all.end()) continue;
-    Transcript::Told& told = found->second;
-    told.deadline = std::min(told.deadline, deadline_for(lost == nullptr ? told.from : lost));
+    const auto& told = session.socket->out.transcript.told;
+    const auto found = told.find(prefix);
+    if (found == told.end()) continue;
+    Instant& deadline = deadlines_.try_emplace(prefix, never).first->second;
+    deadline = std::min(deadline, deadline_for(lost == nullptr ? found->second.from : lost));
   }
 }
 

@@ -37,7 +37,6 @@ struct Transcript {
   struct Told {
     SharedAttributes attributes;
     const NeighborPlan* from = nullptr;
-    Instant deadline = never;     // promise 2's, once the installed route has changed
     Instant must_go_by = never;   // once the session that it came by has ended
     bool is_owed_again = false;   // after a refresh request
     Instant stale_since = never;  // when it was first seen not to be the installed route

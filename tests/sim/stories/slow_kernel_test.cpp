@@ -64,10 +64,33 @@ TEST_F(SlowNorth, PromiseTwoHoldsForARouteThatWasBeatenBeforeItWasLost) {
   net.settle();
 }
 
+TEST_F(SlowNorth, PromiseTwoHoldsForARouteThatIsBeatenAndLostInOneTurn) {
+  net.edit(north, south).imports = {{.preference = 310}};
+  net.edit(south, shop).imports = {{.reject = true}};
+  net.settle();
+
+  net.node(north).stall_kernel(30s);
+  net.pause(north, 1s);
+  net.edit(south, shop).imports = {};
+  net.advance(500ms);
+  net.set_configured(shop, north, false);
+  net.advance(1s + 9s + 5s);
+  EXPECT_FALSE(net.route(reader, prefix));
+}
+
 TEST_F(SlowNorth, AReplacementThatTheFilterRefusesDoesNotDelayTheWithdrawal) {
   net.edit(north, reader).exports = {{.path_contains = Asn{200}, .reject = true}};
   net.settle();
   stall_and_accept_the_backup(5s, 310);
+  net.advance(100ms);
+  EXPECT_FALSE(net.route(reader, prefix));
+}
+
+TEST_F(SlowNorth, NorDoesOneThatBeatsARouteThatIsAlive) {
+  net.edit(north, reader).exports = {{.has_community = CommunityRange{}, .reject = true}};
+  net.settle();
+  net.node(north).stall_kernel(5s);
+  net.originate(north, prefix, {community(1, 1)});
   net.advance(100ms);
   EXPECT_FALSE(net.route(reader, prefix));
 }

@@ -192,6 +192,7 @@ bool Node::read(Socket& socket) {
     monitor_->before_reading(socket, count);
     witness_.network.note_read(socket, count);
     router_->received(socket.id, copy, left == 0 && in.read < in.arrived, world_.now());
+    monitor_->after_reading(socket);
   }
   return true;
 }

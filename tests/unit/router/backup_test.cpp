@@ -1,4 +1,5 @@
-// However short of time a router is, it replaces a route that has a backup, and never withdraws it.
+// A router that is short of time replaces a route that has a backup, for as long as promise 2
+// allows.
 
 #include <gtest/gtest.h>
 
@@ -64,6 +65,28 @@ TEST_P(Backup, ReachesCustomersThoughThePreferredRouteKeepsComingAndGoing) {
   }
   ASSERT_EQ(news.announced.size(), count);
   EXPECT_EQ(news.announced.begin()->second, stage.settings(backup).asn);
+}
+
+// Replacing the table would take it about 15 s.
+TEST(LastResort, AStarvedRouterWithdrawsWhatItCannotReplaceInTimeAndAnnouncesItLater) {
+  constexpr std::uint32_t table_size = 60'000;
+  Config config = BusyRouter::usual_config();
+  config.neighbors[BusyRouter::preferred].session.hold_time = 3s;
+  BusyRouter router{config};
+  for (const std::size_t provider : {0, 1}) router.announce(provider, 0, table_size, 1);
+  router.finish();
+  router.take_news();
+
+  router.lose(BusyRouter::preferred);
+  for (const Instant end = router.stage.now + 3s + 5s; router.stage.now <= end;)
+    router.take_turn(250ms);
+  const BusyRouter::News in_time = router.take_news();
+  EXPECT_GT(in_time.withdrawn, 0);
+  EXPECT_GE(in_time.withdrawn + in_time.announced.size(), table_size);
+  EXPECT_EQ(router.stage.router.output().last_resort_withdrawals(), 3 * in_time.withdrawn);
+
+  router.finish();
+  EXPECT_EQ(router.stage.router.neighbors().back()->advertised(), table_size);
 }
 
 INSTANTIATE_TEST_SUITE_P(SetsOf, Backup, testing::Values(1, 6));
