@@ -7,8 +7,6 @@
 namespace history {
 namespace {
 
-constexpr Millis about_to = 1'000;  // from a definition to its announcement
-
 using Offers = std::array<std::optional<GroupOffer>, 2>;
 
 Offers offers_of(const Events& events) {
@@ -50,7 +48,14 @@ class Sender {
 
   void take(ByteView message) {
     const MessageType type = type_of(message);
-    confirmed_ |= type == MessageType::keepalive;
+    if (type == MessageType::keepalive) {
+      confirmed_ = true;
+      // The order in the stream shows what a starved sender or relay would blur in the times.
+      for (const auto& entry : std::exchange(unannounced_, {})) {
+        complain(Rule::needless_definition, entry.first,
+                 "and sends a KEEPALIVE before announcing it");
+      }
+    }
     if (type == MessageType::groups) {
       findings_.count(Tally::group_messages);
       if (!limit_) throw std::runtime_error("groups are not in use");
@@ -67,9 +72,6 @@ class Sender {
     }
     for (const PrefixId prefix : meaning.forgotten) drop(prefix);
     for (const Update& update : meaning.updates) {
-      if (type == MessageType::groups) {
-        findings_.count(Tally::advertised_by_group, update.announced.size());
-      }
       if (unannounced_.empty()) continue;
       for (const PrefixId prefix : update.withdrawn) drop(prefix);
       for (const PrefixId prefix : update.announced) keep(prefix, update);
@@ -96,7 +98,7 @@ class Sender {
   }
 
   void require_in_time(PrefixId prefix, const Promise& promise) {
-    if (now_ <= promise.made || end_.stalls.time_outside(promise.made, now_) <= about_to) return;
+    if (now_ <= promise.made || end_.stalls.time_outside(promise.made, now_) <= grace) return;
     complain(Rule::needless_definition, prefix, "and is not about to announce it");
   }
 

@@ -87,12 +87,23 @@ TEST_F(PlantedByGroup, LabelThatTheAnnouncementLacks) {
 }
 
 TEST_F(PlantedByGroup, DefinitionNeverAnnounced) {
-  define_bait({}, 1'100);
+  define_bait({}, 2'000);
   expect_caught({Rule::needless_definition});
 }
 
-TEST_F(PlantedByGroup, DefinitionAnnouncedOnlyLater) {
-  define_bait({}, 1'100);
+TEST_F(PlantedByGroup, DefinitionAnnouncedOnlyAfterAKeepalive) {
+  define_bait({});
+  forgery.say_bytes(to_customer, frame(MessageType::keepalive, {}));
+  announce_bait();
+  expect_caught({Rule::needless_definition});
+}
+
+TEST_F(PlantedByGroup, DefinitionAnnouncedOnlyAfterALongSilence) {
+  forgery.remove([&](const Event& e) {
+    return e.kind == Kind::sent && e.subject == to_customer.link.session &&
+           e.millis() > to_customer.time - grace - 200;
+  });
+  define_bait({}, grace + 100);
   announce_bait();
   expect_caught({Rule::needless_definition});
 }
