@@ -1,0 +1,86 @@
+"""What kestrel-lab measures of a fault: times, harm, suspicions and late routes."""
+
+import json
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from lab_runs import BIN, LAB, daemon_after, demo_with, generated, run, scenario_of, wait_for
+
+
+def test_routes_can_be_checked_while_the_cut_sessions_are_only_suspect(tmp_path: Path) -> None:
+    scenario = generated(tmp_path, "--routers 12 --members 6 --prefixes 300 --cut carrier --brief")
+    report = run(scenario, "--hold", 600)
+    before, during, after = (check["routes"] for check in report["checks"])
+    assert before == after > during and report["events"][1]["detection_s"] > 0.1
+    assert report["events"][2]["updates"] > 0
+
+
+def test_a_link_that_is_suspected_without_an_event_fails_the_run(tmp_path: Path) -> None:
+    ask = f"{BIN}/kestrelctl --socket {tmp_path}/work/shop.sock --json"
+    daemon = daemon_after(tmp_path, f"""case $2 in */shop.conf) (
+        until {ask} show neighbors | grep -c '"bfd":"up"' | grep -q 2; do sleep 0.1; done
+        /usr/sbin/nft 'table ip t {{ chain c {{
+            type filter hook input priority 0; ip daddr 127.1.0.11 drop; }}; }}'
+        while {ask} show summary | grep -q '"suspicions":0'; do sleep 0.1; done
+        /usr/sbin/nft delete table ip t) &
+    esac""")
+    report = run(demo_with(tmp_path, "0 withdraw 64500 0 1\n5 check"), "--kestreld", daemon,
+                 "--hold", 60, passes=False)
+    assert [finding["kind"] for finding in report["findings"]] == ["link suspected without cause"]
+    assert sum(event["false_suspicions"] for event in report["events"]) == (
+        report["false_suspicions"]) > 0
+
+
+def test_a_slow_and_long_link_takes_its_time(tmp_path: Path) -> None:
+    (tmp_path / "routers").write_text("a 1\nb 2\n")
+    (tmp_path / "sessions").write_text("a b peer\n")
+    (tmp_path / "prefixes").write_text(
+        "".join(f"10.{n // 256}.{n % 256}.0/24 1\n" for n in range(10_000)))
+    (tmp_path / "events").write_text(
+        "0 withdraw 1 0 1\n0 check\n1 slow a b 20000\n1 withdraw 1 0 10000\n")
+    events = run(tmp_path, "--link-delay", 200, "--plain")["events"]
+    assert events[1]["clean_s"] >= 0.2
+    assert (events[1]["updates"], events[1]["updates_floor"]) == (1, 1)
+    assert events[2]["clean_s"] >= 2  # 40,000 bytes of prefixes
+
+
+def test_a_late_route_is_found_although_it_went_before_the_lab_could_look(tmp_path: Path) -> None:
+    daemon = daemon_after(tmp_path, "sed -i 's/hold_time = .*/hold_time = 15/' $2")
+    with subprocess.Popen([LAB, "run", demo_with(tmp_path, "0 pause shop"), "--json", "--hold", "3",
+                           "--kestreld", daemon, "--work-dir", tmp_path / "work"],
+                          stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as running:
+        assert running.stderr and any("pause shop" in line for line in running.stderr)
+        running.send_signal(signal.SIGSTOP)
+        try:
+            wait_for(lambda: all(routes_at(socket) == 10 for socket in tmp_path.glob("work/*.sock")
+                                 if socket.stem != "shop"))
+        finally:
+            running.send_signal(signal.SIGCONT)
+        report = json.loads(running.communicate()[0])
+    [finding] = report["findings"]
+    assert finding["kind"] == "late withdrawal" and "kept routes" in finding["examples"][0]
+    assert report["longest_search_s"] == 0
+
+
+def routes_at(socket: Path) -> int:
+    summary = subprocess.check_output(
+        [BIN / "kestrelctl", "--socket", socket, "--json", "show", "summary"])
+    return int(json.loads(summary)["routes"])
+
+
+def test_harm_is_the_time_without_a_route_that_exists_throughout(tmp_path: Path) -> None:
+    # `low` hears of the way around only once its withdrawal has reached `top`. `lone` has none.
+    scenario = scenario_of(
+        tmp_path, routers="origin 1\nlow 2\ntop 3\nlone 4\n",
+        sessions="low origin provider-of\ntop low provider-of\ntop origin peer\n"
+                 "top lone provider-of\n",
+        prefixes="10.0.0.0/24 1\n10.0.1.0/24 1\n10.0.2.0/24 1\n10.0.3.0/24 3\n",
+        events="0 cut-link low origin\n0 check\n1 reset-member 4\n3 restore-member 4\n")
+    _, cut, *unreachable = run(scenario, "--bfd", "--link-delay", 200)["events"]
+    assert cut["harm_routers"] == 4
+    assert 0.4 <= cut["longest_gap_s"] <= cut["clean_s"]
+    assert cut["harm_router_s"] == pytest.approx(0.75 * cut["longest_gap_s"], abs=0.001)
+    assert [event["harm_router_s"] for event in unreachable] == [0, 0]
