@@ -89,8 +89,6 @@ void Service::read_news() {
 
 void Service::run() {
   pthread_setname_np(pthread_self(), "bfd");
-  // Among a hundred busy threads, an equal share is less than forty sessions need.
-  has_outranked_ = take_highest_priority();
   ask_for_prompt_wakeups();
   const Sockets::Deliver deliver = std::bind_front(&Speaker::receive, &speaker_);
   Instant last_drain = Clock::now();
@@ -115,10 +113,11 @@ void Service::use(std::shared_ptr<const Setup> setup) {
     watches_.emplace_back(loop_, descriptor, 0, [](std::uint32_t) {});
   }
   watch_sockets();
-  // Only a session that BFD can end is worth slowing the main thread for.
+  // Among a hundred busy threads, an equal share is less than forty sessions need. But only a
+  // session that BFD can end is worth taking time from the routing for.
   if (!std::ranges::all_of(setup_->peers, &Peer::is_optional) &&
       !std::exchange(has_outranked_, true)) {
-    lower_main_thread();
+    outrank_main_thread();
   }
   read_requests();
   speaker_.report_all();

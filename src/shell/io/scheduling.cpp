@@ -35,13 +35,10 @@ void ask_for(std::uint32_t policy, std::chrono::nanoseconds slice) {
 
 void ask_for_prompt_wakeups() { ask_for(SCHED_OTHER, std::chrono::microseconds{100}); }
 
-bool take_highest_priority() {
+void outrank_main_thread() {
   constexpr int highest = -20;
-  return setpriority(PRIO_PROCESS, gettid(), highest) == 0;
-}
-
-void lower_main_thread() {
   constexpr int step_down = 10;  // about a ninth of the weight
+  if (setpriority(PRIO_PROCESS, gettid(), highest) == 0) return;
   setpriority(PRIO_PROCESS, getpid(), getpriority(PRIO_PROCESS, gettid()) + step_down);
 }
 

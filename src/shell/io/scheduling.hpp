@@ -12,9 +12,8 @@ void ask_for_prompt_wakeups();
 // would save more, but make timers late by as many turns as there are busy threads.
 void ask_for_long_turns();
 
-// Two ways to a far larger share of a busy processor than the process's main thread has. The first
-// does need a privilege, and returns whether it had it.
-bool take_highest_priority();
-void lower_main_thread();
+// Gives the calling thread a far larger share of a busy processor than the process's main thread:
+// by rising if it has the privilege, and otherwise by lowering that thread.
+void outrank_main_thread();
 
 }  // namespace kestrel
