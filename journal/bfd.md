@@ -2,6 +2,7 @@
 
 **The problem.** Three missed packets at 300 ms end a session, and table work, or a host with 75 busy
 daemons a core, can hold a thread for longer. Each false alarm makes more table work.
+This is about `bfd = true`; [default BFD](suspect-links.md) ends no session.
 
 ## No false alarms
 

@@ -1,0 +1,67 @@
+# Suspect links
+
+**The problem.** By default nine of the ten seconds after a cut were waiting. A link should be out of use in half a second,
+on a host with 75 daemons a core, yet never when it works: not at 1% loss, not when BFD is filtered, not when a daemon is paused.
+[The manual](../docs/links.md) has the result and its figures.
+
+## The evidence
+
+The odds are computed, for one end in an hour at 1% loss each way and 40 ms.
+
+| design | detection, s | false suspicions | why not |
+| --- | --- | --- | --- |
+| BFD alone, 300 ms x 3 | 0.9 | 0.015 | slow. Like every row without TCP, it takes a filter or a pause for a cut |
+| BFD alone, 170 ms x 3 | 0.5 | 0.03 | the same, and a hundred links would have three an hour |
+| BFD alone, 100 ms x 5 | 0.5 | 0.000004 | measured at 1.4 times the processor time |
+| BFD, then rapid Polls | 0.5 | negligible | RFC 5880 §6.5 forbids extra packets, and every packet would have to wake its reader |
+| TCP's own resending of a keepalive a second | 1.8 | 0.03 | three tries are too few |
+| **the same with probes** | 1.7 | 0.002, from 25 in 20 link-hours at 5% | chosen where there is no BFD |
+| **an overdue BFD packet, then probes** | 0.5 | under 0.00001; none in 20 link-hours even at 5% | chosen |
+
+Only the last two were built. They share one proof, an unanswered TCP, so the awkward cases need no rules of their own: whatever
+silences BFD, a probe gets its answer from the neighbor's kernel. The price is that a paused daemon is not stepped around. Its kernel
+still forwards.
+
+RFC 4271 allows one KEEPALIVE a second, which is one try. But every message begins with sixteen bytes of 0xff, so those can
+leave early, one to a segment. BIRD and FRR accept that, as any reader of a stream must.
+
+After a one-way cut the end that still hears is the one whose traffic is lost. The deaf end sets Poll in its regular packets, and
+that counts as a missed packet at the other.
+
+## The roofline
+
+A watch needs one packet each way for each link, and one wake-up for each daemon, in every interval. With six neighbors at 170 ms
+that is 7 wake-ups, 42 packets and 63 system calls a second, which is what the thread does. With cold caches a wake-up costs about
+three packets, so `sendmmsg` would save little, and was not built. Processor time above that of a daemon without any watch, in three sittings:
+
+| design | a packet is missed within, s | BFD's wake-ups | ms a second |
+| --- | --- | --- | --- |
+| 0.1.0: every packet wakes, 300 ms | | 17 to 24 | 1.5, 3.2, 3.6 |
+| lazy reading, and a wake-up when a packet is due, 300 ms | 0.30 | 15 | 1.4, 3.3, 2.5 |
+| **wake only to send, 170 ms** | 0.32 | 7 | 1.3, 2.4, 2.0 |
+
+The second was meant to wake once an interval. But with several neighbors, one of them is always nearly due.
+
+## What failed
+
+- **Suspecting a silent TCP even while BFD is heard,** after 2 s. A starved process that holds its socket's lock keeps the kernel from
+  acknowledging: the history check's relay drew a false suspicion in that way, without BFD. So a heard BFD now outweighs TCP. Where there
+  is no BFD, the risk remains.
+- **Nice -20 for default BFD.** At 400 daemons a core it took 43% of the processor, and healthy sessions expired.
+- **Short time slices for the main thread while it probes** ([the patch](experiments/prompt-probes.patch)). At 75 daemons a core the median detection of a carrier's
+  cut went from 0.50 to 0.46 s. At 100 it went from 0.52 to 0.50 s, and cut-to-clean was no better. The machine was noisy.
+
+## The return
+
+BFD's return says nothing of the withdrawals that wait in the neighbor's TCP, so a link returns a second after *TCP* answers, and
+`TCP_RTO_MAX_MS` makes a second enough between Kestrels. Linux gives up after 15 unanswered window probes whatever the
+user timeout, so the cap is lifted from a connection that reaches eight.
+
+Keeping a suspect link as a prefix's last resort would keep a cut member's routes in the mesh for the whole hold time, which is
+the delay that was to go. So its only routes are withdrawn too.
+
+## Another daemon's port
+
+A port that is shared gives each packet to only one of its owners, and two speakers at one address upset each other's sessions. So default BFD
+binds alone or not at all, and only then sets `SO_REUSEADDR`, which lets a later BIRD or FRR bind. Every 2 s it tries a second socket
+of its own beside the first, and leaves if that fails. FRR under the same user slips through, since its socket has the same options as ours.
