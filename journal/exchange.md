@@ -55,7 +55,7 @@ replaces.
 **A wrong conclusion.** Huge pages first seemed to save a quarter as well (947 against 713 CPU s), and a
 commit message says so. But the first large run on a fresh virtual machine pays for the host's page
 faults, whatever it tests, and huge pages had run second. Measured properly they save 5% at most, which
-is inside the noise, and cost 3 GiB. They stay because that memory is to spare and the time is not. `MADV_COLLAPSE` would avoid that memory, but it waits on every
+is inside the noise, and cost 3 GiB. They stayed [until they cost sessions](crowded-hosts.md). `MADV_COLLAPSE` would avoid that memory, but it waits on every
 processor; the run that used it had the latest keepalives so far.
 
 ## Priorities, and an inversion

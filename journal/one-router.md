@@ -71,7 +71,7 @@ The first three rows were timed with the rivals sharing one core at the same mom
 to 21 runs. That cancels most of the noise; taking turns had shown the first as a gain of a quarter,
 and then as a loss.
 
-Huge pages are kept for the exchange's sake. For one router they are a draw: with them *wide* took
+Huge pages were kept for the exchange's sake, [at first](crowded-hosts.md). For one router they are a draw: with them *wide* took
 1.45 s against 1.53, and *transfer* 0.233 against 0.222, since a fresh huge page cost 3 ms a MB here
 and small ones 0.6.
 
