@@ -14,7 +14,6 @@ each unless a row lists more, so the times are rough.
 | BFD by default; timers after every 16 KiB read; a late keepalive hastens the next | 2 and 8, all in handshakes | |
 | handshakes go ahead of a round of reads | 0, 0, 3 and about 9 | 4.6 in the first two |
 | a second thread sends late keepalives | 11 and 16: handshakes of large originators, and the send hold timer | |
-RESULTS
 
 **A wrong guess:** that the long time slices were the cause. What counts is the processor time between two
 looks at the timers, since the scheduler makes a thread wait about a second for each millisecond. One read of
@@ -55,8 +54,8 @@ distant neighbors on a crowded host is bounded only by the kernel's own limits, 
   several neighbors' offers share is reused and not freed.
 - Catching `std::bad_alloc` was rejected: the table is not safe against exceptions halfway through a change,
   and a control group kills without one. The daemon watches its size, and acts an eighth short of the limit.
-- One keepalive among 4,000 neighbors cost 455 us of processor time, and now 119, against 47 among ten. What
-  is left probably comes from output's passes over its banks of recipients.
+- One keepalive among 4,000 neighbors cost 365 us of processor time to receive, and now 95, against 78
+  among ten.
 
 ## The planned stop
 

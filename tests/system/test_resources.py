@@ -72,7 +72,8 @@ def test_a_distant_neighbor_loads_about_as_fast_as_into_bird(network: Network,
         wait_for(lambda: "Passive" in bird.command("show protocols"), "BIRD to listen")
         theirs.connect(bird)
 
-        we = seconds_to_load(ours, megabytes, lambda: int(kestrel.neighbor(ours)["received"]) > 6000)
+        we = seconds_to_load(ours, megabytes,
+                             lambda: int(kestrel.neighbor(ours)["received"]) > 6000)
         they = seconds_to_load(theirs, megabytes,
                                lambda: "6001 of" in bird.command("show route count"))
 
@@ -154,17 +155,18 @@ def test_the_packaged_unit_allows_the_priority_that_bfd_takes() -> None:
 
 
 def cost_of_keepalives(network: Network, neighbors: int) -> float:
-    kestrel = Kestrel(network, hold_time=600)
+    """Of receiving them. With a hold time of zero, the daemon sends none of its own."""
+    kestrel = Kestrel(network)
     addresses = [f"127.1.{index // 250}.{1 + index % 250}" for index in range(neighbors)]
-    kestrel.neighbors = [{"address": address, "asn": 64501, "relationship": "peer", "passive": True}
-                         for address in addresses]
+    kestrel.neighbors = [{"address": address, "asn": 64501, "relationship": "peer", "passive": True,
+                          "hold_time": 0} for address in addresses]
     kestrel.start()
     keepalive = wire.message(wire.KEEPALIVE)
     with kestrel.host.entered():
         for address in addresses:
             tcp = socket.create_connection(("127.0.0.1", BGP_PORT), source_address=(address, 0))
             connection = Connection(tcp, kestrel.host)
-            connection.send(wire.open_message(64501, 600, address, b"") + keepalive)
+            connection.send(wire.open_message(64501, 0, address, b"") + keepalive)
     wait_equal(lambda: [each["state"] for each in kestrel.query("show", "neighbors")],
                ["established"] * neighbors)
     kestrel.wait_settled()
@@ -180,4 +182,4 @@ def cost_of_keepalives(network: Network, neighbors: int) -> float:
 def test_a_keepalive_costs_about_the_same_among_thousands_of_neighbors(network: Network) -> None:
     few, many = (cost_of_keepalives(network, neighbors) for neighbors in (10, 4000))
     print(f"a keepalive costs {few * 1000:.1f} us among 10, and {many * 1000:.1f} us among 4,000")
-    assert many < 5 * few
+    assert many < 3 * few

@@ -20,7 +20,7 @@ def refuse_a_redial(speaker: Speaker, kestrel: Kestrel, words: bytes) -> None:
     connection = speaker.dial_until_greeted(kestrel)
     connection.send(words)
     connection.close()
-    wait_for(lambda: kestrel.neighbor(speaker)["state"] != "opensent", "the attempt to end")
+    wait_for(lambda: str(kestrel.neighbor(speaker)["state"]) != "opensent", "the attempt to end")
 
 
 @pytest.mark.parametrize("words", [b"", wire.message(wire.NOTIFICATION, b"\6\5")],
