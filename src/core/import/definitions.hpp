@@ -46,6 +46,11 @@ class Definitions {
     if (const Segment* first = first_of(group)) prefetch_line(first);
   }
 
+  void prefetch_others(std::uint32_t group) const {
+    const Segment* first = first_of(group);
+    if (first != nullptr && first->next != 0) prefetch_line(after(*first));
+  }
+
   // Calls `visit(segment, places)` for the defined ones of the places, and returns the others.
   template <typename Visit>
   PrefixMask for_each(Reference reference, const Visit& visit) const {

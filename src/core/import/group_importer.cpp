@@ -29,13 +29,23 @@ GroupImporter::Outcome GroupImporter::define(Slot source, Reader& reader,
                                              PerFamily<bool> families) {
   if (!assignments_.install(source)) return table_is_full();
   Definitions& known = sources_.at(source);
+  constexpr std::size_t most_together = 32;
   while (true) {
-    const auto definition = read_definition(reader);
-    if (!definition) return std::unexpected(definition.error());
-    if (!families[definition->nlri.family]) {
-      return malformed_groups("the session does not carry a definition's family");
+    parsed_.clear();
+    while (parsed_.empty() || (!reader.empty() && parsed_.size() < most_together)) {
+      const auto definition = read_definition(reader);
+      if (!definition) return std::unexpected(definition.error());
+      if (!families[definition->nlri.family]) {
+        return malformed_groups("the session does not carry a definition's family");
+      }
+      known.prefetch(definition->reference.group);
+      parsed_.push_back(*definition);
     }
-    if (auto defined = define(known, *definition); !defined || reader.empty()) return defined;
+    placer_.prefetch(parsed_);
+    for (const Definition& definition : parsed_) {
+      if (auto defined = define(known, definition); !defined) return defined;
+    }
+    if (reader.empty()) return {};
   }
 }
 
@@ -56,43 +66,81 @@ GroupImporter::Outcome GroupImporter::define(Definitions& known, const Definitio
   if (!had_room) return table_is_full();
   in_use_.resize(table_.page_count());
 
-  definition.for_each_label([&](PrefixMask rest, Label label) {
-    while (rest != 0) {
-      Segment segment{.places = rest, .family = definition.nlri.family};
-      const GroupPlacer::Track track = placer_.narrow(segment.places);
-      segment.page = track.page;
-      segment.rotation = track.rotation;
-      PrefixGroup ours = segment.ours(segment.places);
-      if (!label.empty()) {
-        PageLabels::Cursor{table_.prefixes.labels(ours.page)}.narrow(ours.prefixes);
-        segment.places = std::rotr(ours.prefixes, static_cast<int>(track.rotation));
-        segment.labelling = adopt_label(ours, label);
-      }
-      in_use_[ours.page] |= ours.prefixes;
-      known.add(reference.group, segment, label);
-      rest &= ~segment.places;
-    }
-  });
+  for (const GroupPlacer::Part& part : placer_.parts()) {
+    table_.prefixes.labels(part.track.page).prefetch();
+  }
+  for (const GroupPlacer::Part& part : placer_.parts()) add_segments(known, definition, part);
   return {};
 }
 
-// The prefixes have one label, or none.
-Labelling GroupImporter::adopt_label(PrefixGroup group, Label label) {
-  const Label ours = table_.prefixes.labels(group.page).of(lowest_bit(group.prefixes));
-  if (ours.empty()) installer_.add_label(group, label);
-  return ours.empty() || is_same_label(ours, label) ? Labelling::same : Labelling::different;
+// A prefix without a label takes the neighbor's.
+void GroupImporter::add_segments(Definitions& known, const Definition& definition,
+                                 const GroupPlacer::Part& part) {
+  const Segment all{.places = part.places,
+                    .page = part.track.page,
+                    .rotation = part.track.rotation,
+                    .family = definition.nlri.family};
+  const auto add = [&](PrefixMask places, Labelling labelling, Label label) {
+    Segment segment = all;
+    segment.places = places;
+    segment.labelling = labelling;
+    if (places != 0) known.add(definition.reference.group, segment, label);
+  };
+  const PageId page = all.page;
+  const PageLabels& labels = table_.prefixes.labels(page);
+  in_use_[page] |= all.ours(part.places).prefixes;
+  if (count_bits(part.new_places) > page_size / 2 && !definition.labels.empty()) {
+    table_.prefixes.reserve_labels(page, definition.labels.size());
+  }
+
+  PrefixMask bare = 0;
+  PrefixMask different = 0;
+  PageLabels::Cursor cursor{labels};
+  PrefixMask passed = 0;  // by the cursor
+  definition.for_each_label([&](PrefixMask places, Label label) {
+    if (label.empty()) bare |= places & part.places;
+    PrefixMask rest = label.empty() ? 0 : all.ours(places & part.places).prefixes;
+    if (const PrefixMask adopting = rest & ~labels.labelled(); adopting != 0) {
+      if ((adopting & ~all.ours(part.new_places).prefixes) == 0) {
+        table_.prefixes.add_label({page, adopting}, label);  // nothing refers to them yet
+      } else {
+        installer_.add_label({page, adopting}, label);
+      }
+      passed = ~PrefixMask{0};
+      rest &= ~adopting;
+    }
+    while (rest != 0) {
+      if ((rest & -rest) <= passed) cursor = PageLabels::Cursor{labels};
+      passed = rest & -rest;
+      PrefixMask alike = rest;
+      if (!is_same_label(cursor.narrow(alike), label)) {
+        const PrefixMask theirs = std::rotr(alike, static_cast<int>(all.rotation));
+        add(theirs, Labelling::different, label);
+        different |= theirs;
+      }
+      rest &= ~alike;
+    }
+  });
+  add(part.places & ~bare & ~different, Labelling::same, {});
+  add(bare, Labelling::empty, {});
 }
 
 // Calls `visit(group, segment, places)` for all the references that are left in the message.
 template <typename Visit>
 GroupImporter::Outcome GroupImporter::for_each_segment(Slot source, Reader& reader,
                                                        const Visit& visit) {
-  constexpr std::size_t lead = 6 * reference_size;
+  constexpr std::size_t lead = 8;
   const Definitions& known = sources_.at(source);
+  const auto group_at = [&](std::size_t ahead) {
+    const Bytes rest = reader.rest();
+    return (ahead + 1) * reference_size > rest.size() ? group_count
+                                                      : load_big_u32(&rest[ahead * reference_size]);
+  };
+  for (std::size_t ahead = 0; ahead < 2 * lead; ++ahead) known.prefetch(group_at(ahead));
+  for (std::size_t ahead = 0; ahead < lead; ++ahead) known.prefetch_others(group_at(ahead));
   while (true) {
-    if (reader.rest().size() >= lead + reference_size) {
-      known.prefetch(load_big_u32(&reader.rest()[lead]));
-    }
+    known.prefetch(group_at(2 * lead));
+    known.prefetch_others(group_at(lead));
     const auto reference = read_reference(reader);
     if (!reference) return std::unexpected(reference.error());
     const PrefixMask undefined =
@@ -146,7 +194,8 @@ GroupImporter::Outcome GroupImporter::forget(Slot source, Reader& reader) {
     const auto reference = read_reference(reader);
     if (!reference) return std::unexpected(reference.error());
     const PrefixMask undefined = known.for_each(
-        *reference, [&](const Segment& segment, PrefixMask) { table_.note_forgotten(segment.page); });
+        *reference,
+        [&](const Segment& segment, PrefixMask) { table_.note_forgotten(segment.page); });
     if (undefined != 0) return malformed_groups("a place is not defined");
     known.remove(*reference);
     if (reader.empty()) return {};

@@ -40,7 +40,8 @@ class GroupImporter : public TableObserver {
 
  private:
   Outcome define(Definitions& known, const Definition& definition);
-  Definitions::Labelling adopt_label(PrefixGroup group, Label label);
+  void add_segments(Definitions& known, const Definition& definition,
+                    const GroupPlacer::Part& part);
   template <typename Visit>
   Outcome for_each_segment(Slot source, Reader& reader, const Visit& visit);
 
@@ -49,6 +50,7 @@ class GroupImporter : public TableObserver {
   Assignments& assignments_;
   Assessor assessor_{table_, assignments_};
   GroupPlacer placer_{table_.prefixes};
+  std::vector<Definition> parsed_;
   std::map<Slot, Definitions> sources_;
   std::vector<PrefixMask> in_use_;  // by page
 };

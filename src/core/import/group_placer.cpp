@@ -8,6 +8,29 @@ constexpr unsigned fewest_prefixes_for_a_page = 24;
 
 }  // namespace
 
+// Each load needs the one before it, so all the definitions take each step together.
+void GroupPlacer::prefetch(std::span<const Definition> definitions) {
+  guesses_.clear();
+  for (const Definition& definition : definitions) {
+    std::array<std::uint8_t, PrefixIndex::overread> first{};
+    std::ranges::copy(definition.nlri.bytes.first(encoded_size(definition.nlri.bytes[0])),
+                      first.begin());
+    guesses_.push_back(index_.hash(definition.nlri.family, first.data()));
+    index_.prefetch(guesses_.back());
+  }
+  for (std::uint32_t& guess : guesses_) {
+    guess = index_.guess_id(guess);
+    if (guess == PrefixIndex::absent) continue;
+    index_.prefetch_page(page_of(guess));
+    index_.prefetch_labels(page_of(guess));
+  }
+  for (std::size_t at = 0; at < guesses_.size(); ++at) {
+    if (guesses_[at] == PrefixIndex::absent) continue;
+    index_.prefetch_run(guesses_[at], definitions[at].nlri.bytes.size());
+    index_.labels(page_of(guesses_[at])).prefetch();
+  }
+}
+
 bool GroupPlacer::place(const Definition& definition, Track expected) {
   nlri_.clear();
   nlri_.append(definition.nlri.bytes);
@@ -29,7 +52,7 @@ bool GroupPlacer::place(const Definition& definition, Track expected) {
     }
     if (run != 0) {
       run = std::rotr(run, static_cast<int>(main_.rotation));
-      note(main_, run);
+      note(main_, run, false);
       places &= ~run;
       continue;
     }
@@ -39,20 +62,13 @@ bool GroupPlacer::place(const Definition& definition, Track expected) {
       const PrefixId id = find_or_insert(places, rest.bytes.data());
       if (id == PrefixIndex::absent) return false;
       is_new = index_.size() != known;
+      if (!is_new) index_.prefetch_labels(page_of(id));
       latest = {page_of(id), (place_of(id) - lowest_bit(places)) % page_size};
-      note(latest, places & -places);
+      note(latest, places & -places, is_new);
       rest.bytes = rest.bytes.subspan(encoded_size(rest.bytes[0]));
     }
   }
   return true;
-}
-
-GroupPlacer::Track GroupPlacer::narrow(PrefixMask& places) const {
-  const PrefixMask lowest = places & -places;
-  const Part& part =
-      *std::ranges::find_if(parts_, [&](const Part& one) { return (one.places & lowest) != 0; });
-  places &= part.places;
-  return part.track;
 }
 
 void GroupPlacer::hash_the_rest(PrefixMask places, const std::uint8_t* encoded) {
@@ -83,9 +99,11 @@ PrefixId GroupPlacer::find_or_insert(PrefixMask places, const std::uint8_t* enco
   return index_.insert(family_, encoded, hash);
 }
 
-void GroupPlacer::note(Track track, PrefixMask places) {
+void GroupPlacer::note(Track track, PrefixMask places, bool are_new) {
   const auto known = std::ranges::find(parts_, track, &Part::track);
-  (known == parts_.end() ? parts_.emplace_back(Part{track}) : *known).places |= places;
+  Part& part = known == parts_.end() ? parts_.emplace_back(Part{track}) : *known;
+  part.places |= places;
+  if (are_new) part.new_places |= places;
 }
 
 }  // namespace kestrel

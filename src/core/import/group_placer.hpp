@@ -24,22 +24,26 @@ class GroupPlacer {
     bool operator==(const Track&) const = default;
   };
 
-  explicit GroupPlacer(PrefixIndex& index) : index_{index} {}
-
-  // `expected` is where the rest of the group lies, if that is known. False if the index is full.
-  bool place(const Definition& definition, Track expected);
-  // Afterwards: narrows `places` to those on the track of the lowest, and returns it.
-  Track narrow(PrefixMask& places) const;
-
- private:
+  // Some of a definition's places.
   struct Part {
     Track track;
     PrefixMask places = 0;
+    PrefixMask new_places = 0;  // those whose prefixes we did not know
   };
 
+  explicit GroupPlacer(PrefixIndex& index) : index_{index} {}
+
+  // Starts loading the pages in which these will probably be found.
+  void prefetch(std::span<const Definition> definitions);
+  // `expected` is where the rest of the group lies, if that is known. False if the index is full.
+  bool place(const Definition& definition, Track expected);
+  // Afterwards.
+  [[nodiscard]] std::span<const Part> parts() const { return parts_; }
+
+ private:
   void hash_the_rest(PrefixMask places, const std::uint8_t* encoded);
   PrefixId find_or_insert(PrefixMask places, const std::uint8_t* encoded);
-  void note(Track track, PrefixMask places);
+  void note(Track track, PrefixMask places, bool are_new);
 
   PrefixIndex& index_;
   Buffer nlri_;
@@ -48,6 +52,7 @@ class GroupPlacer {
   bool has_hashes_ = false;
   std::array<std::uint32_t, page_size> hashes_{};
   std::vector<Part> parts_;
+  std::vector<std::uint32_t> guesses_;  // hashes, and then ids
 };
 
 }  // namespace kestrel

@@ -21,6 +21,7 @@ void GroupWriter::add_recipient(unsigned position, std::uint32_t limit) {
   if (position >= by_position_.size()) by_position_.resize(position + 1);
   by_position_[position].room = limit;
   takers_ |= bit(position);
+  holding_only_places_ |= bit(position);
 }
 
 void GroupWriter::remove_recipient(unsigned position) {
@@ -29,10 +30,15 @@ void GroupWriter::remove_recipient(unsigned position) {
   has_messages_ &= ~bit(position);
 }
 
-SlotMask GroupWriter::announce(PrefixGroup group, bool is_labelled, SlotMask takers) {
+SlotMask GroupWriter::announce(PrefixGroup group, bool is_labelled, SlotMask takers,
+                               SlotMask holders) {
+  const unsigned count = count_bits(group.prefixes);
+  const SlotMask knowing = holders & holding_only_places_;
   for (const unsigned position : SetBits{takers}) {
     Taker& taker = by_position_[position];
-    if (const PrefixMask undefined = group.prefixes & ~taker.defined_in(group.page)) {
+    const PrefixMask undefined =
+        (knowing & bit(position)) != 0 ? 0 : group.prefixes & ~taker.defined_in(group.page);
+    if (undefined != 0) {
       const bool would_leak_a_label =
           !is_labelled && (undefined & table_.prefixes.labels(group.page).labelled()) != 0;
       if (would_leak_a_label || count_bits(undefined) > taker.room) {
@@ -41,7 +47,7 @@ SlotMask GroupWriter::announce(PrefixGroup group, bool is_labelled, SlotMask tak
       }
       define({group.page, undefined}, taker);
     }
-    refer_to(group, position, taker.announced);
+    refer_to(group, count, position, taker.announced);
   }
   awaiting_route_ |= takers;
   return takers;
@@ -68,8 +74,10 @@ void GroupWriter::end_route(const ExportedRoute& route, Family family, bool is_l
 
 PrefixMask GroupWriter::withdraw(PrefixGroup group, unsigned position) {
   Taker& taker = by_position_[position];
-  const PrefixMask defined = group.prefixes & taker.defined_in(group.page);
-  if (defined != 0) refer_to({group.page, defined}, position, taker.withdrawn);
+  const PrefixMask defined = (holding_only_places_ & bit(position)) != 0
+                                 ? group.prefixes
+                                 : group.prefixes & taker.defined_in(group.page);
+  if (defined != 0) refer_to({group.page, defined}, count_bits(defined), position, taker.withdrawn);
   return group.prefixes & ~defined;
 }
 
@@ -99,6 +107,8 @@ void GroupWriter::forget(PrefixGroup group) {
     const Reference gone{group.page, group.prefixes & taker.defined_in(group.page)};
     if (gone.places == 0) continue;
     taker.toggle({group.page, gone.places});
+    if ((gone.places & ~table_.page(group.page).members(no_row)) != 0)
+      note_placeless(bit(position));
     taker.room += count_bits(gone.places);
     encode_references(GroupMessage::forget, {&gone, 1}, taker.messages);
     has_messages_ |= bit(position);
@@ -130,13 +140,13 @@ void GroupWriter::define(PrefixGroup group, Taker& taker) {
   taker.room -= count_bits(group.prefixes);
 }
 
-void GroupWriter::refer_to(PrefixGroup group, unsigned position,
+void GroupWriter::refer_to(PrefixGroup group, unsigned count, unsigned position,
                            std::vector<Reference>& references) {
   if (references.empty() || references.back().group != group.page) {
     references.push_back({group.page});
   }
   references.back().places |= group.prefixes;
-  recipients_[position].counters->prefixes += count_bits(group.prefixes);
+  recipients_[position].counters->prefixes += count;
   has_messages_ |= bit(position);
   fullest_ = std::max(fullest_,
                       by_position_[position].messages.size() + references.size() * reference_size);

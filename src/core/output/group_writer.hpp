@@ -22,13 +22,17 @@ class GroupWriter {
   // Those who take route groups.
   [[nodiscard]] SlotMask takers() const { return takers_; }
 
-  // Adds prefixes to the route being announced. Returns the takers for whom it could.
-  SlotMask announce(PrefixGroup group, bool is_labelled, SlotMask takers);
+  // Adds prefixes to the route being announced. Returns the takers for whom it could. `holders`
+  // have routes for all of them.
+  SlotMask announce(PrefixGroup group, bool is_labelled, SlotMask takers, SlotMask holders);
+  // They may now hold routes for prefixes that have no place.
+  void note_placeless(SlotMask takers) { holding_only_places_ &= ~takers; }
   // Those for whom it has prefixes.
   [[nodiscard]] SlotMask awaiting_route() const { return awaiting_route_; }
   // Says what that route is, to recipients of one kind.
   void end_route(const ExportedRoute& route, Family family, bool is_labelled, SlotMask takers);
-  // Returns the prefixes that it cannot withdraw, since they have no place.
+  // Returns the prefixes that it cannot withdraw, since they have no place. The recipient
+  // must hold them all.
   PrefixMask withdraw(PrefixGroup group, unsigned position);
   // Hands the messages to the recipients.
   void finish();
@@ -60,12 +64,14 @@ class GroupWriter {
   };
 
   void define(PrefixGroup group, Taker& taker);
-  void refer_to(PrefixGroup group, unsigned position, std::vector<Reference>& references);
+  void refer_to(PrefixGroup group, unsigned count, unsigned position,
+                std::vector<Reference>& references);
 
   const Table& table_;
   const Recipients& recipients_;
   std::vector<Taker> by_position_;
   SlotMask takers_ = 0;
+  SlotMask holding_only_places_ = 0;  // so their bits need not be read for a route that they hold
   SlotMask awaiting_route_ = 0;
   SlotMask has_messages_ = 0;
   std::size_t fullest_ = 0;

@@ -16,6 +16,7 @@ void UpdateWriter::announce(PageId id, RowIndex row, SlotMask targets) {
   const RoutePage& page = table_.page(id);
   start_route(page.installed(row), table_.prefixes.family(id));
   const PrefixMask members = page.members(row);
+  const SlotMask holders = deliveries_.of(page, row).advertised;
   Rows alike{{id, 0}};
   // One pass, unless a filter or the message size treats the row's prefixes differently.
   for (PrefixMask rest = members; rest != 0;) {
@@ -32,6 +33,7 @@ void UpdateWriter::announce(PageId id, RowIndex row, SlotMask targets) {
       list_announced_rows();
     }
     announced_rows_ = {{id, announced_rows_.group.prefixes | group.prefixes}, accepted};
+    holders_ &= holders;
   }
   record(alike.group, row, targets, alike.recipients);
 }
@@ -47,10 +49,12 @@ void UpdateWriter::record(PrefixGroup group, RowIndex row, SlotMask targets, Slo
 
 void UpdateWriter::list_announced_rows() {
   auto [group, recipients] = std::exchange(announced_rows_, {});
+  const SlotMask holders = std::exchange(holders_, ~SlotMask{0});
   if (const SlotMask takers = recipients & groups_.takers() & ~without_groups_; takers != 0) {
-    recipients &= ~groups_.announce(group, is_labelled_, takers);
+    recipients &= ~groups_.announce(group, is_labelled_, takers, holders);
   }
   if (recipients == 0) return;
+  groups_.note_placeless(recipients);
   if (recipients != announcing_.recipients || announcing_.nlri.size() >= bytes_in_a_round) {
     flush_updates();
   }

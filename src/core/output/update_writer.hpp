@@ -94,6 +94,7 @@ class UpdateWriter {
   bool is_labelled_ = false;
   SlotMask without_groups_ = 0;  // the kinds whose encoding cannot go in a route group
   Rows announced_rows_;
+  SlotMask holders_ = ~SlotMask{0};  // of all those rows, before
   Run announcing_;
   std::vector<Set> sets_;
 

@@ -4,12 +4,6 @@
 #include <utility>
 
 namespace kestrel {
-namespace {
-
-// What the allocator would give anyway, near enough.
-constexpr std::size_t capacity_for(std::size_t size) { return (size + 39) / 32 * 32 - 8; }
-
-}  // namespace
 
 PrefixMask PageLabels::append(PrefixMask prefixes, Buffer& out) const {
   if (prefixes == labelled_) {
@@ -43,15 +37,19 @@ void PageLabels::add(PrefixMask prefixes, Label label) {
     return;
   }
   const std::size_t size = size_ + 1 + label.size();
-  if (size_ == 0 || size > capacity_for(size_)) {
-    auto larger = std::make_unique_for_overwrite<std::uint8_t[]>(capacity_for(size));
-    std::copy_n(bytes_.get(), size_, larger.get());
-    bytes_ = std::move(larger);
-  }
+  reserve(1 + label.size());
   starts_ |= lowest;
   last_start_ = std::exchange(size_, static_cast<std::uint16_t>(size));
   bytes_[last_start_] = static_cast<std::uint8_t>(label.size() / community_size);
   std::ranges::copy(label, &bytes_[last_start_ + 1]);
+}
+
+void PageLabels::reserve(std::size_t added) {
+  if (size_ + added <= capacity_) return;
+  capacity_ = static_cast<std::uint16_t>((size_ + added + 23) / 16 * 16 - 8);  // as malloc rounds
+  auto larger = std::make_unique_for_overwrite<std::uint8_t[]>(capacity_);
+  std::copy_n(bytes_.get(), size_, larger.get());
+  bytes_ = std::move(larger);
 }
 
 void PageLabels::remove(PrefixMask prefixes) {
@@ -61,6 +59,7 @@ void PageLabels::remove(PrefixMask prefixes) {
 void PageLabels::rebuild(PrefixMask kept, PrefixMask added, Label label) {
   const PageLabels old = std::exchange(*this, {});
   Cursor cursor{old};
+  if (added != 0) reserve(old.size_ + 1 + label.size());
   while ((kept | added) != 0) {
     const bool is_added = lowest_bit(added) < lowest_bit(kept);
     PrefixMask& from = is_added ? added : kept;

@@ -68,6 +68,8 @@ class PageLabels {
 
   // The prefixes must have no label yet, and this one must not be empty.
   void add(PrefixMask prefixes, Label label);
+  // Makes room for labels of this size, as a definition lists them.
+  void reserve(std::size_t added);
   void remove(PrefixMask prefixes);
 
  private:
@@ -77,6 +79,7 @@ class PageLabels {
   PrefixMask starts_ = 0;                  // the labelled places at which another label begins
   std::unique_ptr<std::uint8_t[]> bytes_;  // for each start, a count and the communities
   std::uint16_t size_ = 0;
+  std::uint16_t capacity_ = 0;
   std::uint16_t last_start_ = 0;  // where the last label's count is
 };
 

@@ -67,6 +67,7 @@ class PrefixIndex {
   [[nodiscard]] const PageLabels& labels(PageId page) const { return labels_[page]; }
   [[nodiscard]] Label label(PrefixId id) const { return labels(page_of(id)).of(place_of(id)); }
   void add_label(PrefixGroup group, Label label) { labels_[group.page].add(group.prefixes, label); }
+  void reserve_labels(PageId page, std::size_t bytes) { labels_[page].reserve(bytes); }
   void append_nlri(PrefixGroup group, Buffer& out) const;
   void prefetch_page(PageId page) const { prefetch_line(&pages_[page]); }
   void prefetch_labels(PageId page) const {

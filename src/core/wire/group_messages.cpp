@@ -16,6 +16,17 @@ std::uint64_t read_mask(Reader& reader) {
   return high << 32 | reader.u32();
 }
 
+// Each begins with two bytes of ones. Looking for those is much quicker than reading the labels.
+bool may_have_well_known(Bytes labels) {
+  for (std::size_t at = 0; at + 1 < labels.size(); ++at) {
+    const void* found = std::memchr(&labels[at], 0xff, labels.size() - 1 - at);
+    if (found == nullptr) return false;
+    at = static_cast<const std::uint8_t*>(found) - labels.data();
+    if (labels[at + 1] == 0xff) return true;
+  }
+  return false;
+}
+
 void encode(Reference reference, Buffer& out) {
   std::uint8_t* bytes = out.extend(reference_size);
   store_big_u32(bytes, reference.group);
@@ -62,21 +73,27 @@ std::expected<Definition, Notification> read_definition(Reader& reader) {
   const std::uint64_t starts = read_mask(reader);
   const Bytes prefixes = reader.take(reader.u16());
   const Bytes from_labels = reader.rest();
-  bool has_only_labels = true;
+  std::size_t longest = 0;
   for (unsigned count = count_bits(starts); count > 0; --count) {
-    has_only_labels &= can_be_label(reader.take(reader.u8() * community_size));
+    longest = std::max(longest, reader.take(reader.u8() * community_size).size());
   }
   if (!reader.ok()) return malformed_groups("a definition is cut short");
   if (!family) return malformed_groups("a definition's family is unknown");
-  if (!has_only_labels)
-    return malformed_groups("a label is too long or has a well-known community");
   if ((starts & ~reference->places) != 0) return malformed_groups("a label starts at no place");
   const Nlri nlri{*family, prefixes};
   if (!is_well_formed(nlri) || count_prefixes(prefixes) != count_bits(reference->places)) {
     return malformed_groups("a definition does not have one prefix for each place");
   }
-  return Definition{*reference, nlri, starts,
-                    from_labels.first(from_labels.size() - reader.rest().size())};
+  const Definition definition{*reference, nlri, starts,
+                              from_labels.first(from_labels.size() - reader.rest().size())};
+  bool has_only_labels = true;
+  if (longest > largest_label || may_have_well_known(definition.labels)) {
+    definition.for_each_label(
+        [&](std::uint64_t, Label label) { has_only_labels &= can_be_label(label); });
+  }
+  if (!has_only_labels)
+    return malformed_groups("a label is too long or has a well-known community");
+  return definition;
 }
 
 std::expected<Specimen, Notification> read_specimen(Reader& reader) {
