@@ -14,6 +14,11 @@ each unless a row lists more, so the times are rough.
 | BFD by default; timers after every 16 KiB read; a late keepalive hastens the next | 2 and 8, all in handshakes | |
 | handshakes go ahead of a round of reads | 0, 0, 3 and about 9 | 4.6 in the first two |
 | a second thread sends late keepalives | 11 and 16: handshakes of large originators, and the send hold timer | |
+| **4,096 own prefixes to a slice, not 32,768** | **1, 0 and 0** | 15.5, 8.2 and 5.7, by the main thread |
+
+So the aim of three clean runs was missed. The one reset was by the send hold timer, presumably because a
+starved neighbor made no room for 60 s. Those cold starts took 238, 207 and 128 s, against 100 s for 0.1.0 and
+114 to 120 s before BFD ran by default. In an earlier run, BFD's threads took 43% of the core at nice -20.
 
 **A wrong guess:** that the long time slices were the cause. What counts is the processor time between two
 looks at the timers, since the scheduler makes a thread wait about a second for each millisecond. One read of
