@@ -55,8 +55,6 @@ std::vector<RouterReplay::Step> RouterReplay::gather_steps() {
 
 void RouterReplay::gather_link(std::size_t index, std::vector<Step>& steps) {
   const Link& link = self_.links[index];
-  const Periods doubts =
-      trace_doubts(record_, timeline_.sessions[link.session], link.session, link.side);
   boost::unordered_flat_map<std::uint32_t, std::uint32_t> feed_of_connection;
   for (const auto& [number, connection] : timeline_.sessions[link.session].connections) {
     const ConnectionEnd& end = connection.ends.at(link.side);
@@ -65,7 +63,8 @@ void RouterReplay::gather_link(std::size_t index, std::vector<Step>& steps) {
     }
     const auto feed = feed_of_connection[number] = static_cast<std::uint32_t>(feeds_.size());
     feeds_.push_back({index, &connection, &end,
-                      surely_up_until(record_, timeline_, id_, link, connection), doubts});
+                      surely_up_until(record_, timeline_, id_, link, connection),
+                      trace_doubts(record_, timeline_.sessions[link.session], link, connection)});
     if (end.lost != forever) steps.push_back({end_of(end.lost), nullptr, feed, true});
     if (connection.ended() != forever) steps.push_back({end_of(connection.ended()), nullptr, feed});
   }

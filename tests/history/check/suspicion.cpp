@@ -7,17 +7,27 @@
 namespace history {
 namespace {
 
+constexpr std::array<Millis, 3> wait_for_flapping{0, 3'000, 15'000};  // beyond the usual 1 s
+constexpr Millis forgiveness = 15'000;
+
 bool can_suspect(const Record& record, RouterId router) {
   return record.settings.build_of(router) != Build::released;
 }
 
 }  // namespace
 
-Periods trace_doubts(const Record& record, const SessionLife& life, SessionId session, Side side) {
+Periods trace_doubts(const Record& record, const SessionLife& life, const Link& link,
+                     const Connection& connection) {
   Periods doubts;
-  if (!can_suspect(record, record.scenario.sessions[session].routers.at(side))) return doubts;
-  for (const auto [from, until] : life.dropping.at(side).all()) {
-    doubts.add({from, life.impossible.advance(until, longest_to_trust)});
+  if (!can_suspect(record, record.scenario.sessions[link.session].routers.at(link.side)))
+    return doubts;
+  int recent = 0;  // the most suspicions that the router can hold against the link
+  Millis healed = 0;
+  for (const auto [from, until] : life.dropping.at(link.side).all()) {
+    if (until < connection.ends.at(link.side).opened) continue;
+    recent = std::max(recent - ((from - std::exchange(healed, until)) / forgiveness), 0) + 1;
+    const Millis wait = longest_to_trust + wait_for_flapping.at(std::min(recent, 3) - 1);
+    doubts.add({from, life.impossible.advance(until, wait)});
   }
   return doubts;
 }

@@ -47,9 +47,9 @@ class PlantedBug : public testing::Test {
   bool is_calm(const Forgery::Spot& spot, Millis length) const {
     const SessionLife& life = forgery.timeline().sessions[spot.link.session];
     const Millis since = spot.time - length;
-    return life.connections.at(spot.connection).established() < since &&
-           !trace_doubts(record, life, spot.link.session, spot.link.side)
-                .overlaps(since, spot.time);
+    const Connection& connection = life.connections.at(spot.connection);
+    return connection.established() < since &&
+           !trace_doubts(record, life, spot.link, connection).overlaps(since, spot.time);
   }
 
   const Event& last_checkpoint() const {

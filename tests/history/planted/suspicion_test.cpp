@@ -17,7 +17,7 @@ TEST(Campaign, KeepsEveryPromiseWithSuspectLinksAndSomeRoutersWithoutGroups) {
 
 class PlantedSuspicion : public PlantedBug {
  protected:
-  PlantedSuspicion() : PlantedBug{"suspect"} {}
+  PlantedSuspicion() : PlantedBug{"suspect"} { forget_real_cuts(); }
 
   Forgery::Spot busiest_link_to_a_provider() const {
     return std::ranges::max(calm_spots(Relation::provider, 15'000), {}, [&](const auto& each) {
@@ -40,6 +40,11 @@ class PlantedSuspicion : public PlantedBug {
   void take_out_of_use() {
     forgery.remove([](const Event& e) { return e.kind == Kind::injected; });
     forgery.hear(before(spot, 15'000), {.announced = {scenario.bait}, .path = {stranger}});
+  }
+
+  void forget_real_cuts() {
+    forgery.remove(
+        [&](const Event& e) { return e.kind == Kind::cut && e.subject == spot.link.session; });
   }
 
   Forgery::Spot spot = busiest_link_to_a_provider();
@@ -70,6 +75,20 @@ TEST_F(PlantedSuspicion, NoneIfTheLinkIsJustBack) {
 
 TEST_F(PlantedSuspicion, NotOverInTime) {
   cut(longest_to_trust + 1'000, longest_to_trust + 100);
+  take_out_of_use();
+  expect_caught({Rule::worse_route_installed});
+}
+
+TEST_F(PlantedSuspicion, NoneIfALinkThatFlappedWaitsLonger) {
+  cut(9'000, 8'000);
+  cut(7'000, 5'900);
+  take_out_of_use();
+  expect_held({Rule::worse_route_installed});
+}
+
+TEST_F(PlantedSuspicion, NotOverInTimeAfterFlapping) {
+  cut(9'000, 8'000);
+  cut(7'000, 6'100);
   take_out_of_use();
   expect_caught({Rule::worse_route_installed});
 }
