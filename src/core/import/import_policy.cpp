@@ -40,6 +40,11 @@ Rejection fixed_rejection(const ImportProfile& profile, const Attributes& route,
   if (route.path.empty() && profile.relationship != internal) return Rejection::empty_path;
   if (is_leak(profile, route)) return Rejection::route_leak;
   if (has_looped_through_reflectors(profile, route)) return Rejection::reflection_loop;
+  return Rejection::none;
+}
+
+// After the filter, which may have set another.
+Rejection next_hop_rejection(const ImportProfile& profile, const Attributes& route) {
   if (!has_usable_next_hop(profile, route)) return Rejection::bad_next_hop;
   if (profile.resolves_next_hop && !profile.resolves_next_hop(profile.source, route)) {
     return Rejection::unresolved_next_hop;
@@ -139,6 +144,10 @@ Offer::Words ImportPolicy::judge(const ImportProfile& profile, const Attributes&
     if (verdict.accepted && filtered_ != received) effective = &filtered_;
     // No installed path has our own AS, whatever a filter does to it.
     if (effective->path_contains(profile.own_asn)) assessment.rejection = Rejection::own_as;
+  }
+  if (assessment.rejection == Rejection::none) {
+    assessment.rejection = next_hop_rejection(profile, *effective);
+    if (assessment.rejection != Rejection::none) deciding_rule_ = {};
   }
 
   if (received.path.empty()) assessment.preference = lift_own_route(assessment.preference);

@@ -53,24 +53,32 @@ Verdict ExportedRoute::rewrite(const Table& table, OfferId offer, Family family,
   }
   is_reflected_ = profile.relationship == internal && source.relationship == internal &&
                   route.source() != local_slot;
-  keeps_next_hop_ = is_reflected_ && !attributes_.next_hop.is_link_local() &&
-                    !attributes_.next_hop.is_unspecified();
-  if (const std::optional<NextHop>& hop = profile.next_hop[family]; hop && !keeps_next_hop_) {
-    attributes_.next_hop = hop->address;
-    attributes_.link_local_next_hop = hop->link_local;
-  } else {
-    attributes_.link_local_next_hop.reset();
-  }
+  received_next_hop_ = attributes_.next_hop;
+  choose_next_hop(profile.next_hop[family], is_reflected_);
   // No filter sees a customer tag that came from outside.
   if (profile.filter && source.relationship != internal) {
     set_customer_tag(attributes_, profile.own_asn, false);
   }
-  if (profile.relationship != internal) return rewrite_for_outside(profile, prefix_class);
-
+  const Verdict verdict = profile.relationship != internal
+                              ? rewrite_for_outside(profile, prefix_class)
+                              : rewrite_for_colleague(route, source, profile, prefix_class);
+  if (verdict.next_hop == NextHopChoice::given) {
+    keeps_next_hop_ = true;
+  } else if (verdict.next_hop != NextHopChoice::usual) {
+    choose_next_hop(profile.next_hop[family], verdict.next_hop == NextHopChoice::unchanged);
+  }
   if (family != attributes_.next_hop.family() && !profile.extended_next_hop) {  // RFC 8950 §5
     return {false, "its next hop is of a family that this neighbor does not take"};
   }
-  return rewrite_for_colleague(route, source, profile, prefix_class);
+  return verdict;
+}
+
+void ExportedRoute::choose_next_hop(const std::optional<NextHop>& ours, bool prefers_received) {
+  keeps_next_hop_ = prefers_received && !received_next_hop_.is_link_local() &&
+                    !received_next_hop_.is_unspecified();
+  const bool is_ours = ours && !keeps_next_hop_;
+  attributes_.next_hop = is_ours ? ours->address : received_next_hop_;
+  attributes_.link_local_next_hop = is_ours ? ours->link_local : std::nullopt;
 }
 
 Verdict ExportedRoute::encode(const Table& table, OfferId offer, Family family,

@@ -68,7 +68,8 @@ class ExportedRoute {
 
   [[nodiscard]] const Attributes& attributes() const { return attributes_; }
   [[nodiscard]] const UpdateTemplate& message() const { return message_; }
-  // A reflected route keeps the next hop that it came with, unless that is only link-local.
+  // A reflected route keeps the next hop that it came with, unless that is only link-local. A rule
+  // may choose otherwise.
   [[nodiscard]] bool has_our_next_hop() const { return !keeps_next_hop_; }
   // After encode(): the bytes left for prefixes in a message. Zero if refused.
   [[nodiscard]] std::size_t room() const { return room_; }
@@ -77,10 +78,12 @@ class ExportedRoute {
   Verdict rewrite_for_outside(const ExportProfile& profile, PrefixClass prefix_class);
   Verdict rewrite_for_colleague(Offer offer, const Source& source, const ExportProfile& profile,
                                 PrefixClass prefix_class);
+  void choose_next_hop(const std::optional<NextHop>& ours, bool prefers_received);
   Verdict apply_filter(const ExportProfile& profile, PrefixClass prefix_class);
 
   Attributes attributes_;
   UpdateTemplate message_;
+  Address received_next_hop_;
   bool is_reflected_ = false;
   bool keeps_next_hop_ = false;
   std::size_t room_ = 0;

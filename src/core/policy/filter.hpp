@@ -27,10 +27,14 @@ struct AffectedRoutes {
   std::function<bool(const Attributes&)> by_attributes;  // as they reach the filter
 };
 
+// What the rules have said of the next hop. Only an export may ask for the last two.
+enum class NextHopChoice : std::uint8_t { usual, given, self, unchanged };
+
 struct Verdict {
   bool accepted = true;
   std::string_view
       reason;  // the deciding rule, with its file and line; lives as long as the filter
+  NextHopChoice next_hop = NextHopChoice::usual;
 };
 
 // The operator's rules for one direction of a session. Immutable. The business rules are applied

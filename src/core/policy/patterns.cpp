@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/wire/attribute_types.hpp"
+
 namespace kestrel {
 
 AsnSet::AsnSet(std::vector<NumberRange> ranges) {
@@ -57,6 +59,32 @@ bool CommunitySet::contains(const LargeCommunity& community) const {
     return fields[0].contains(community.global) && fields[1].contains(community.first) &&
            fields[2].contains(community.second);
   });
+}
+
+ExtendedPattern ExtendedPattern::exactly(std::uint64_t community) {
+  const auto bits = [&](unsigned shift, unsigned count) {
+    return static_cast<std::uint32_t>((community >> shift) & ((std::uint64_t{1} << count) - 1));
+  };
+  const std::uint32_t type = bits(56, 8);
+  const unsigned local_bits = type == ipv4_address || type == four_byte_as ? 16 : 32;
+  const std::uint32_t global = bits(local_bits, 48 - local_bits);
+  const std::uint32_t local = bits(0, local_bits);
+  return {type, bits(48, 8), {global, global}, {local, local}};
+}
+
+bool ExtendedPattern::is_on(const Attributes& route) const {
+  for (Reader attributes{route.opaque}; !attributes.empty();) {
+    const RawAttribute attribute = read_attribute(attributes);
+    if (attribute.type != AttributeType::extended_communities) continue;
+    for (Reader values{attribute.value}; !values.empty();) {
+      const ExtendedPattern one = exactly(load_big_u64(values.take(sizeof(std::uint64_t)).data()));
+      if (one.type == type && one.subtype == subtype && global.contains(one.global.first) &&
+          local.contains(one.local.first)) {
+        return true;
+      }
+    }
+  }
+  return false;
 }
 
 }  // namespace kestrel

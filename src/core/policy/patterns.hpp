@@ -55,4 +55,18 @@ struct CommunitySet {
   [[nodiscard]] bool empty() const { return standard.empty() && large.empty(); }
 };
 
+// An extended community (RFC 4360, RFC 5668), with a range for each field of its value.
+struct ExtendedPattern {
+  // The first byte. It says where the value's two fields meet.
+  enum Type : std::uint32_t { two_byte_as, ipv4_address, four_byte_as };
+
+  std::uint32_t type = two_byte_as;
+  std::uint32_t subtype = 0;
+  NumberRange global;
+  NumberRange local;
+
+  static ExtendedPattern exactly(std::uint64_t community);
+  [[nodiscard]] bool is_on(const Attributes& route) const;
+};
+
 }  // namespace kestrel

@@ -38,6 +38,9 @@ struct AttributeTests {
     return route.path.size() > test.length;
   }
   bool operator()(const match::HasCommunity& test) const { return test.any_of.is_on(route); }
+  bool operator()(const match::HasExtendedCommunity& test) const {
+    return std::ranges::any_of(test.any_of, [&](auto& pattern) { return pattern.is_on(route); });
+  }
 };
 
 }  // namespace
@@ -56,11 +59,17 @@ bool Rule::touches_standard_communities() const {
          !changes.remove_communities.standard.empty();
 }
 
-void change(Attributes& route, const Changes& changes, Asn prepended_asn) {
+void change(Attributes& route, const Changes& changes, Asn prepended_asn, NextHopChoice& next_hop) {
   if (changes.preference) route.local_pref = changes.preference;
   if (changes.med) route.med = changes.med;
   if (changes.remove_med) route.med.reset();
   route.path.insert(route.path.begin(), changes.prepend, prepended_asn);
+  if (const auto& given = changes.given_next_hop[route.next_hop.family()]) {
+    route.next_hop = *given;
+    route.link_local_next_hop.reset();
+    next_hop = NextHopChoice::given;
+  }
+  if (changes.next_hop > NextHopChoice::given) next_hop = changes.next_hop;
   const auto removed = [&](const auto& one) { return changes.remove_communities.contains(one); };
   std::erase_if(route.communities, removed);
   std::erase_if(route.large_communities, removed);
@@ -82,6 +91,7 @@ std::uint64_t fingerprint_of(const Condition::Test& test) {
                         hash.add_each(has.any_of.standard);
                         hash.add_each(has.any_of.large);
                       },
+                      [&](const match::HasExtendedCommunity& has) { hash.add_each(has.any_of); },
                       [&](const auto& on_asns) { hash.add_each(on_asns.asns.ranges()); }),
              test);
   return hash.value();
@@ -104,6 +114,10 @@ std::uint64_t shape_of(const Rule& rule, Asn prepended_asn) {
   hash.add_each(changes.add_communities);
   hash.add_each(changes.add_large_communities);
   hash.add_each(changes.drop_attributes);
+  hash.add(changes.next_hop);
+  for (const Family family : all_families) {
+    hash.add_each(changes.given_next_hop[family].value_or(Address{}).bytes());
+  }
   return hash.value();
 }
 

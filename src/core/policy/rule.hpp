@@ -4,6 +4,7 @@
 #include <string>
 #include <variant>
 
+#include "core/policy/filter.hpp"
 #include "core/policy/patterns.hpp"
 #include "core/policy/prefix_list.hpp"
 #include "core/policy/roa_table.hpp"
@@ -53,13 +54,18 @@ struct HasCommunity {
   static constexpr RoutePart reads = RoutePart::communities;
   CommunitySet any_of;
 };
+struct HasExtendedCommunity {
+  static constexpr RoutePart reads = RoutePart::communities;
+  std::vector<ExtendedPattern> any_of;
+};
 
 }  // namespace match
 
 struct Condition {
-  using Test = std::variant<match::PrefixIn, match::RpkiState, match::Path, match::PathContains,
-                            match::FartherAs, match::FirstAs, match::OriginAs,
-                            match::PathLongerThan, match::HasCommunity>;
+  using Test =
+      std::variant<match::PrefixIn, match::RpkiState, match::Path, match::PathContains,
+                   match::FartherAs, match::FirstAs, match::OriginAs, match::PathLongerThan,
+                   match::HasCommunity, match::HasExtendedCommunity>;
 
   Test test;
   bool expected = true;  // false for `unless`
@@ -82,6 +88,8 @@ struct Changes {
   std::optional<std::uint32_t> med;
   bool remove_med = false;  // RFC 4271 §5.1.4
   std::uint8_t prepend = 0;
+  NextHopChoice next_hop = NextHopChoice::usual;
+  PerFamily<std::optional<Address>> given_next_hop;  // by the family of the one that it replaces
   CommunitySet remove_communities;
   std::vector<Community> add_communities;
   std::vector<LargeCommunity> add_large_communities;
@@ -89,7 +97,8 @@ struct Changes {
 
   [[nodiscard]] bool empty() const {
     return !preference && !med && !remove_med && prepend == 0 && remove_communities.empty() &&
-           add_communities.empty() && add_large_communities.empty() && drop_attributes.empty();
+           add_communities.empty() && add_large_communities.empty() && drop_attributes.empty() &&
+           next_hop == NextHopChoice::usual;
   }
 };
 
@@ -115,7 +124,8 @@ struct FilterContext {
   bool operator==(const FilterContext&) const = default;
 };
 
-void change(Attributes& route, const Changes& changes, Asn prepended_asn);
+// Updates `next_hop` if the changes have a word on it.
+void change(Attributes& route, const Changes& changes, Asn prepended_asn, NextHopChoice& next_hop);
 
 std::uint64_t fingerprint_of(const Condition::Test& test);
 // A fingerprint of all that the rule does, but for what its prefix lists contain.

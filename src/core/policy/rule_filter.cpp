@@ -69,16 +69,17 @@ class RuleFilter final : public Filter {
     const auto holds = [&](const Condition* condition) {
       return condition->holds_for(attributes, context_.own_asn);
     };
+    NextHopChoice next_hop = NextHopChoice::usual;
     for (const Step& step : steps_) {
       if (!step.test.passes(bits)) continue;
       if (!std::ranges::all_of(step.attribute_conditions, holds)) continue;
       const Rule& rule = *step.rule;
-      if (!rule.changes.empty()) change(attributes, rule.changes, context_.prepended_asn);
+      if (!rule.changes.empty()) change(attributes, rule.changes, context_.prepended_asn, next_hop);
       if (rule.outcome != Outcome::next_rule) {
-        return {rule.outcome == Outcome::accept, rule.description};
+        return {rule.outcome == Outcome::accept, rule.description, next_hop};
       }
     }
-    return {};
+    return {.next_hop = next_hop};
   }
 
  private:

@@ -145,6 +145,9 @@ Rules FilterReader::read_chain(const Section& section, Direction direction,
     if (internal && rule->changes.prepend > 0) {
       chain->fail(rule->description + " prepends, which on an internal session looks like a loop");
     }
+    if (direction == Direction::in && rule->changes.next_hop > NextHopChoice::given) {
+      chain->fail(rule->description + " needs an address in set_next_hop, since it is an import");
+    }
     if (!internal && direction == Direction::out && rule->changes.preference) {
       chain->fail(rule->description + " sets a preference, which is never sent to another AS");
     }

@@ -19,6 +19,7 @@ constexpr auto rule_keys = std::to_array<std::string_view>({
     "set_med",
     "remove_med",
     "prepend",
+    "set_next_hop",
     "remove_communities",
     "add_communities",
     "then",
@@ -91,6 +92,14 @@ Condition::Test read_community_match(const Value& value, const RuleContext& /*co
   return match::HasCommunity{read_community_set(value)};
 }
 
+Condition::Test read_extended_match(const Value& value, const RuleContext& /*context*/) {
+  match::HasExtendedCommunity has;
+  for (const Value& item : some_items(value)) {
+    item.parsed([&](std::string_view text) { parse_extended_pattern(text, has.any_of); });
+  }
+  return has;
+}
+
 struct ConditionSyntax {
   std::string_view key;
   Condition::Test (*read)(const Value&, const RuleContext&);
@@ -107,6 +116,7 @@ constexpr auto condition_syntaxes = std::to_array<ConditionSyntax>({
     {"origin_as", read_asn_match<match::OriginAs>},
     {"path_longer_than", read_path_length},
     {"community", read_community_match},
+    {"extended_community", read_extended_match},
 });
 
 constexpr auto condition_keys = [] {
@@ -133,6 +143,25 @@ std::vector<Condition> read_conditions(const Section& rule, const RuleContext& c
   return conditions;
 }
 
+void read_next_hop(const Value& value, Changes& changes) {
+  const std::string_view word = value.node().is_string() ? value.text() : "";
+  if (is_same_word(word, "self") || is_same_word(word, "unchanged")) {
+    changes.next_hop = is_same_word(word, "self") ? NextHopChoice::self : NextHopChoice::unchanged;
+    return;
+  }
+  changes.next_hop = NextHopChoice::given;
+  for (const Value& item : some_items(value)) {
+    const auto address = Address::parse(item.text());
+    if (!address || address->is_unspecified() || address->is_multicast() ||
+        address->is_link_local()) {
+      item.fail(R"(must be "self", "unchanged", or a router's address that is not link-local)");
+    }
+    if (std::exchange(changes.given_next_hop[address->family()], address)) {
+      item.fail("takes one address of each family");
+    }
+  }
+}
+
 Changes read_changes(const Section& rule, Asn own_asn) {
   Changes changes;
   if (const auto value = rule.find("set_preference")) {
@@ -146,6 +175,7 @@ Changes read_changes(const Section& rule, Asn own_asn) {
   if (const auto value = rule.find("prepend")) {
     changes.prepend = value->number<std::uint8_t>(1, most_prepends);
   }
+  if (const auto value = rule.find("set_next_hop")) read_next_hop(*value, changes);
   if (const auto value = rule.find("remove_communities")) {
     changes.remove_communities = read_community_set(*value);
   }

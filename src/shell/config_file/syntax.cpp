@@ -221,4 +221,41 @@ void parse_community_pattern(std::string_view text, CommunitySet& set) {
   }
 }
 
+void parse_extended_pattern(std::string_view text, std::vector<ExtendedPattern>& patterns) {
+  const auto refuse = [&] {
+    return Error{excerpt(text) + " is not an extended community: write rt:64500:7, " +
+                 "soo:192.0.2.1:7, or 0x and 16 hexadecimal digits"};
+  };
+  if (text.starts_with("0x")) {
+    std::uint64_t value = 0;
+    const auto read = std::from_chars(text.data() + 2, text.data() + text.size(), value, 16);
+    if (text.size() != 18 || read.ptr != text.data() + text.size()) throw refuse();
+    patterns.push_back(ExtendedPattern::exactly(value));
+    return;
+  }
+  if (std::ranges::count(text, ':') != 2) throw refuse();
+  const std::string_view kind = text.substr(0, text.find(':'));
+  const std::string_view owner = text.substr(0, text.rfind(':')).substr(kind.size() + 1);
+  const std::string_view number = text.substr(text.rfind(':') + 1);
+  const bool is_target = is_same_word(kind, "rt");
+  const auto local = number == "*" ? NumberRange{} : parse_range(number, parse_plain_number);
+  if (!local || (!is_target && !is_same_word(kind, "soo") && !is_same_word(kind, "ro")))
+    throw refuse();
+  const std::size_t before = patterns.size();
+  const auto add = [&](ExtendedPattern::Type type, NumberRange global) {
+    const NumberRange& short_field = type == ExtendedPattern::two_byte_as ? global : *local;
+    if (short_field.first <= 0xffff)
+      patterns.push_back({type, is_target ? 2U : 3U, global, *local});
+  };
+  if (const auto address = Address::parse(owner)) {
+    const std::uint32_t value = load_big_u32(address->bytes().data());
+    add(ExtendedPattern::ipv4_address, {value, value});
+  } else if (const auto asns = owner == "*" ? NumberRange{} : parse_range(owner, parse_as_number)) {
+    add(ExtendedPattern::two_byte_as, *asns);
+    add(ExtendedPattern::four_byte_as, *asns);
+    if (owner == "*") add(ExtendedPattern::ipv4_address, *asns);
+  }
+  if (patterns.size() == before) throw refuse();
+}
+
 }  // namespace kestrel::config

@@ -34,5 +34,7 @@ void parse_community(std::string_view text, std::vector<Community>& communities,
                      std::vector<LargeCommunity>& large_communities);
 // The same, where a field may also be "*" or a range.
 void parse_community_pattern(std::string_view text, CommunitySet& set);
+// Adds "rt:64500:7", "soo:192.0.2.1:*" or "0x" and 16 digits. A number may be "*" or a range.
+void parse_extended_pattern(std::string_view text, std::vector<ExtendedPattern>& patterns);
 
 }  // namespace kestrel::config

@@ -1,0 +1,109 @@
+"""Rules that match extended communities, and rules that set the next hop."""
+
+import pytest
+
+from harness import wire
+from harness.control import failure
+from harness.kernel import gateway_to
+from harness.kestrel import Kestrel
+from harness.network import Network
+from harness.peers import Bird
+from harness.speaker import Speaker, start_with
+from harness.waiting import wait_equal
+
+A, B, V6 = "1.0.1.0/24", "1.0.2.0/24", "2a00:1::/32"
+
+
+def test_rules_match_the_extended_communities_that_bird_sets(network: Network) -> None:
+    kestrel, bird = Kestrel(network), Bird(network, 64501)
+    kestrel.add_neighbor(bird, "customer", **{"import": "in"})
+    rule = '[[policy.in]]\nif.extended_community = {}\nthen = "reject"'
+    kestrel.more_config = rule.format(
+        '["rt:64501:5-9", "soo:192.0.2.1:*", "rt:4200000000:7", "0x030b000000000064"]')
+    kestrel.start()
+    bird.start(kestrel)
+    matching = ["rt, 64501, 9", "ro, 192.0.2.1, 3", "rt, 4200000000, 7", "generic, 0x030b0000, 100"]
+    others = ["rt, 64501, 10", "ro, 64501, 9", "rt, 192.0.2.1, 3", "rt, 4200000001, 7"]
+    prefixes = [f"1.0.{number}.0/24" for number in range(8)]
+    for prefix, community in zip(prefixes, matching + others):
+        bird.announce(prefix, f"bgp_ext_community.add((rt, 1, 1)); "
+                              f"bgp_ext_community.add(({community}));")
+    wait_equal(lambda: kestrel.neighbor(bird)["received"], 8)
+    assert set(kestrel.routes()) == set(prefixes[4:])
+    assert "rule in policy.in" in kestrel.ctl("explain", prefixes[0])
+
+    kestrel.more_config = rule.format('"soo:*:*"')
+    kestrel.write_config()
+    assert kestrel.query("plan")[-1] == {"kind": "total", "gained": 3, "lost": 1, "moved": 0}
+    kestrel.reload()
+    wait_equal(lambda: set(kestrel.routes()), set(prefixes) - {prefixes[1], prefixes[5]})
+
+
+def test_an_import_rule_gives_the_kernel_a_next_hop_that_resolves(network: Network) -> None:
+    kestrel = Kestrel(network)
+    sender = Speaker(network, 64501).attach(kestrel, "provider")
+    kestrel.more_config = "[fib]\n"
+    start_with(kestrel, sender)
+    sender.announce(A, more={wire.NEXT_HOP: wire.packed("203.0.113.1")})
+    sender.announce(V6)
+    wait_equal(lambda: set(kestrel.routes()), {V6})
+
+    kestrel.neighbors[0]["import"] = "in"
+    kestrel.more_config += '[[policy.in]]\nset_next_hop = ["10.0.0.77", "fd00::77"]'
+    kestrel.reload()
+    wait_equal(lambda: gateway_to(kestrel.host, "1.0.1.1"), "10.0.0.77")
+    wait_equal(lambda: gateway_to(kestrel.host, "2a00:1::1"), "fd00::77")
+    assert {route["next_hop"] for route in kestrel.query("show", "received", sender.address)} == {
+        "203.0.113.1", sender.host.ipv6}
+
+
+def test_export_rules_set_keep_and_take_the_next_hop(network: Network) -> None:
+    kestrel = Kestrel(network, originate=[B])
+    sender = Speaker(network, 64500).attach(kestrel, None, reflector_client=True)
+    colleague = Speaker(network, 64500).attach(kestrel, None, export="self")
+    keeper = Speaker(network, 64502).attach(kestrel, "customer", export="unchanged")
+    steered = Speaker(network, 64503).attach(kestrel, "customer", export="given")
+    grouped = Kestrel(network, 64504)
+    grouped.add_neighbor(kestrel, "provider")
+    kestrel.add_neighbor(grouped, "customer", export="given")
+    kestrel.more_config = "".join(
+        f'[[policy.{name}]]\nset_next_hop = "{value}"\n' for name, value in (
+            ("self", "self"), ("unchanged", "unchanged"), ("given", "10.0.0.77")))
+    start_with(kestrel, sender, colleague, keeper, steered)
+    grouped.start()
+    for prefix in (A, V6):
+        sender.announce(prefix, path=[7])
+
+    def next_hops(speaker: Speaker) -> list[str]:
+        return [speaker.wait_route(prefix).next_hop for prefix in (A, B, V6)]
+
+    ours, theirs = kestrel.host, sender.host
+    assert next_hops(colleague) == [ours.ipv4, ours.ipv4, ours.ipv6]
+    assert next_hops(keeper) == [theirs.ipv4, ours.ipv4, theirs.ipv6]
+    assert next_hops(steered) == ["10.0.0.77", "10.0.0.77", ours.ipv6]
+    for router, listing in ((grouped, ["routes"]), (kestrel, ["advertised", steered.address])):
+        wait_equal(lambda: {route["prefix"]: route["next_hop"]
+                            for route in router.query("show", *listing)},
+                   {A: "10.0.0.77", B: "10.0.0.77", V6: ours.ipv6})
+
+    kestrel.more_config = kestrel.more_config.replace("10.0.0.77", "10.0.0.78")
+    kestrel.write_config()
+    assert {line["name"]: line["advertised_changed"] for line in kestrel.query("plan")[:-1]} == {
+        steered.address: 2, grouped.address: 2}
+    kestrel.reload()
+    wait_equal(lambda: next_hops(steered), ["10.0.0.78", "10.0.0.78", ours.ipv6])
+
+
+@pytest.mark.parametrize("rule, complaint", [
+    ('set_next_hop = "self"', "needs an address"),
+    ('set_next_hop = "fe80::1"', "not link-local"),
+    ('set_next_hop = ["10.0.0.7", "10.0.0.8"]', "one address of each family"),
+    *((f'if.extended_community = "{text}"\nset_med = 1', "is not an extended community")
+      for text in ("64500:1", "xx:1:1", "rt:70000:70000", "rt:1.2.3.4:70000", "0x12", "rt::"))])
+def test_a_bad_rule_is_refused(network: Network, rule: str, complaint: str) -> None:
+    kestrel = Kestrel(network)
+    kestrel.start()
+    kestrel.neighbors = [{"address": "10.0.0.9", "asn": 7, "relationship": "peer", "import": "in"}]
+    kestrel.more_config = f"[[policy.in]]\n{rule}"
+    kestrel.write_config()
+    assert complaint in failure(kestrel, "reload")
