@@ -49,6 +49,10 @@ struct NeighborConfig {
   // address:port where several neighbors share an address.
   std::string name;
   SessionConfig session;
+  // In a Config, this entry then stands for every neighbor that calls from the range.
+  std::optional<Prefix> range;
+  std::uint16_t most_in_range = 256;
+  bool is_unnumbered = false;  // named by its interface; its address is unspecified until found
   bool is_hold_time_default = false;  // no key sets it
   bool enabled = true;
   bool passive = false;

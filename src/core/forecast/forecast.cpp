@@ -27,12 +27,13 @@ Forecast::Forecast(const Router& router, std::shared_ptr<const Config> candidate
     : router_{router}, settings_{router.settings()}, on_move_{std::move(on_move)} {
   settings_.config = std::move(candidate);
   for (const SessionFate& fate : session_fates(router_, *settings_.config)) {
-    if (fate.neighbor == nullptr) add_newcomer(*fate.successor);
+    if (fate.neighbor == nullptr && fate.successor) add_newcomer(*fate.successor);
   }
 }
 
 Forecast::NeighborTally Forecast::tally(const SessionFate& fate) const {
   if (fate.neighbor == nullptr) {
+    if (!fate.successor) return {};
     return {.advertised = std::ranges::find(newcomers_, fate.name, &Newcomer::name)->advertised};
   }
   const Slot slot = fate.neighbor->slot();

@@ -65,7 +65,7 @@ class Forecast {
   };
   // An added neighbor. It is taken to agree to all that we offer.
   struct Newcomer {
-    std::string_view name;
+    std::string name;
     Recipients alone{bank_of(max_neighbors) + 1};  // in a bank where no route comes from
     Tally advertised;
   };

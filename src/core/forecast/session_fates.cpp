@@ -33,7 +33,7 @@ std::string changed_keys(const Config& running, const Config& candidate, const S
 SessionFate fate_of(const Config& running, const Config& candidate, const Neighbor& neighbor,
                     const NeighborConfig& next) {
   const SessionConfig& old = neighbor.config().session;
-  SessionFate fate{next.name, kept, {}, &neighbor, &next};
+  SessionFate fate{next.name, kept, {}, &neighbor, std::make_shared<NeighborConfig>(next)};
   if (old != next.session || running.asn != candidate.asn || running.id != candidate.id) {
     fate.kind = reset;
     fate.reason = changed_keys(running, candidate, old, next.session);
@@ -50,22 +50,37 @@ SessionFate fate_of(const Config& running, const Config& candidate, const Neighb
   return fate;
 }
 
+// Those that `config` has and `other` lacks.
+void note_ranges(const Config& config, const Config& other, SessionFate::Kind kind,
+                 std::vector<SessionFate>& fates) {
+  for (const NeighborConfig& entry : config.neighbors) {
+    if (entry.range &&
+        std::ranges::count(other.neighbors, entry.range, &NeighborConfig::range) == 0)
+      fates.push_back({entry.name, kind, "a range"});
+  }
+}
+
 }  // namespace
 
 std::vector<SessionFate> session_fates(const Router& router, const Config& candidate) {
-  const std::vector<Neighbor*> predecessors = router.predecessors(candidate);
+  const std::vector<NeighborConfig> wanted = router.roster().wanted_under(candidate);
+  const std::vector<Neighbor*> predecessors = router.roster().predecessors(wanted);
   std::vector<SessionFate> fates;
   for (std::size_t i = 0; i < predecessors.size(); ++i) {
-    const NeighborConfig& next = candidate.neighbors[i];
+    const NeighborConfig& next = wanted[i];
     if (predecessors[i] == nullptr && !next.enabled) continue;
     fates.push_back(predecessors[i] != nullptr
                         ? fate_of(router.config(), candidate, *predecessors[i], next)
-                        : SessionFate{.name = next.name, .kind = added, .successor = &next});
+                        : SessionFate{.name = next.name,
+                                      .kind = added,
+                                      .successor = std::make_shared<NeighborConfig>(next)});
   }
   for (const auto& neighbor : router.neighbors()) {
     if (std::ranges::find(predecessors, neighbor.get()) != predecessors.end()) continue;
     fates.push_back({neighbor->config().name, removed, {}, neighbor.get()});
   }
+  note_ranges(router.config(), candidate, removed, fates);
+  note_ranges(candidate, router.config(), added, fates);
   return fates;
 }
 

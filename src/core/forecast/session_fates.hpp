@@ -11,9 +11,9 @@ struct SessionFate {
   std::string name;
   Kind kind = Kind::kept;
   std::string reason;
-  const Neighbor* neighbor = nullptr;  // null if added
+  const Neighbor* neighbor = nullptr;  // null if added, or a range
   // Null if it would be gone, or another router would be behind it.
-  const NeighborConfig* successor = nullptr;
+  std::shared_ptr<const NeighborConfig> successor;
 };
 
 std::vector<SessionFate> session_fates(const Router& router, const Config& candidate);

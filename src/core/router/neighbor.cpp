@@ -9,8 +9,7 @@ Neighbor::Neighbor(RouterParts& parts, Slot slot, NeighborConfig config, std::ui
     : parts_{parts},
       slot_{slot},
       config_{std::move(config)},
-      session_{
-          parts.settings.self(), config_.session, config_.passive, parts.host, *this, seed, now} {
+      session_{parts.settings.self(), config_.session, is_passive(), parts.host, *this, seed, now} {
   disable_if_told_to(now);
 }
 
@@ -20,7 +19,7 @@ void Neighbor::reconfigure(NeighborConfig config, Instant now) {
                              config_.stays_down_over_limit != before.stays_down_over_limit;
   if (!before.enabled || (is_down_over_limit_ && has_new_limit)) enable(now);
   disable_if_told_to(now);
-  session_.reconfigure(parts_.settings.self(), config_.session, config_.passive, now);
+  session_.reconfigure(parts_.settings.self(), config_.session, is_passive(), now);
   if (has_new_limit) session_.end_back_off(now);
   if (!is_established()) return;
   update_profiles();

@@ -36,6 +36,8 @@ class NeighborObserver {
   virtual void neighbor_down(const Neighbor& neighbor) = 0;
   // Its link has become suspect, or usable again.
   virtual void link_judged(const Neighbor& /*neighbor*/) {}
+  // One has been added or removed, or has new settings.
+  virtual void neighbors_changed() {}
 };
 
 // What all neighbors of a router share.
@@ -116,6 +118,9 @@ class Neighbor : private SessionListener {
 
   std::expected<Update*, Notification> decode(Bytes body, Instant now);
   std::expected<void, Notification> flush_input();
+  [[nodiscard]] bool is_passive() const {
+    return config_.passive || config_.session.address.is_unspecified();
+  }
   void disable_if_told_to(Instant now);
   [[nodiscard]] ExportProfile export_profile(const Connection& connection) const;
   void look_at_link(Connection& connection, Instant now);

@@ -13,13 +13,16 @@ constexpr std::size_t most_unidentified_callers = 256;
 }  // namespace
 
 void Reception::accepted(ConnectionId id, const Link& link, Instant now) {
+  const auto admitted = roster_.admit(link, now);
   const std::vector<Neighbor*> candidates = neighbors_behind(link);
-  if (candidates.empty()) {
+  if (!admitted) {
+    refuse(id, link, admitted.error(), now);
+  } else if (candidates.empty()) {
     refuse(id, link, "no neighbor is configured at that address", now);
   } else if (candidates.size() == 1) {
     if (!candidates[0]->session().accept(id, link, now)) host_.close(id);
   } else {
-    if (callers_.size() >= most_unidentified_callers + neighbors_.size()) {
+    if (callers_.size() >= most_unidentified_callers + roster_.all().size()) {
       refuse_oldest("too many connections have sent no OPEN", now);
     }
     callers_.push_back({id, link, now + caller_wait});
@@ -72,7 +75,7 @@ void Reception::close_all() {
 
 std::vector<Neighbor*> Reception::neighbors_behind(const Link& link) const {
   std::vector<Neighbor*> found;
-  for (const auto& neighbor : neighbors_) {
+  for (const auto& neighbor : roster_.all()) {
     const SessionConfig& session = neighbor->config().session;
     if (session.address == link.remote.address &&
         session.local_address.value_or(link.local.address) == link.local.address &&

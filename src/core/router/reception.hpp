@@ -4,7 +4,7 @@
 #include <memory>
 #include <vector>
 
-#include "core/router/neighbor.hpp"
+#include "core/router/roster.hpp"
 
 namespace kestrel {
 
@@ -12,8 +12,7 @@ namespace kestrel {
 // address that several neighbors share waits here until its OPEN says which it is.
 class Reception {
  public:
-  Reception(Host& host, const std::vector<std::unique_ptr<Neighbor>>& neighbors)
-      : host_{host}, neighbors_{neighbors} {}
+  Reception(Host& host, Roster& roster) : host_{host}, roster_{roster} {}
 
   void accepted(ConnectionId id, const Link& link, Instant now);
   // These two ignore a connection that is not waiting here.
@@ -36,7 +35,7 @@ class Reception {
   void refuse_oldest(std::string_view reason, Instant now);
 
   Host& host_;
-  const std::vector<std::unique_ptr<Neighbor>>& neighbors_;
+  Roster& roster_;
   std::list<Caller> callers_;
   RateLimit refusals_{10, Seconds{10}};
 };

@@ -25,7 +25,7 @@ constexpr Duration survey_interval = Seconds{1};
 }  // namespace
 
 Router::Router(std::shared_ptr<const Config> config, Host& host, std::uint64_t seed, Instant now)
-    : parts_{host, Rib{seed}}, seed_{seed}, reception_{host, neighbors_} {
+    : parts_{host, Rib{seed}}, roster_{parts_, seed}, reception_{host, roster_} {
   reconfigure(std::move(config), now);
 }
 
@@ -33,7 +33,7 @@ void Router::reconfigure(std::shared_ptr<const Config> config, Instant now) {
   set_time(now);
   parts_.settings.config = config;
   parts_.rib.table.sources[local_slot].asn = config->asn;
-  replace_neighbors(*config, now);
+  roster_.reconfigure(now);
   parts_.rib.originator.set_target(std::move(config));
   if (host_view_ != nullptr) follow_host(*host_view_);
 }
@@ -43,26 +43,9 @@ void Router::follow_host(const NetworkView& host) {
   live_routes().set_host_routes(host_routes(config(), host));
 }
 
-std::vector<Neighbor*> Router::predecessors(const Config& config) const {
-  std::vector<Neighbor*> found(config.neighbors.size());
-  std::vector<bool> is_taken(neighbors_.size());
-  const auto match_by = [&](auto key) {
-    for (std::size_t i = 0; i < found.size(); ++i) {
-      for (std::size_t old = 0; old < neighbors_.size() && found[i] == nullptr; ++old) {
-        if (is_taken[old] || neighbors_[old]->config().*key != config.neighbors[i].*key) continue;
-        is_taken[old] = true;
-        found[i] = neighbors_[old].get();
-      }
-    }
-  };
-  match_by(&NeighborConfig::session);
-  match_by(&NeighborConfig::name);
-  return found;
-}
-
 void Router::set_roas(std::shared_ptr<const RoaTable> roas) {
   parts_.settings.roas = std::move(roas);
-  for (const auto& neighbor : neighbors_) neighbor->update_profiles();
+  for (const auto& neighbor : neighbors()) neighbor->update_profiles();
 }
 
 KernelTable& Router::use_kernel_table(const NetworkView& view, const FibConfig& fib) {
@@ -81,19 +64,24 @@ KernelTable& Router::use_kernel_table(const NetworkView& view, const FibConfig& 
 void Router::announce_departure(Instant now) {
   set_time(now);
   parts_.is_departing = true;
-  for (const auto& neighbor : neighbors_) neighbor->update_profiles();
+  for (const auto& neighbor : neighbors()) neighbor->update_profiles();
 }
 
 void Router::shut_down(std::string_view message, Instant now) {
   set_time(now);
   const auto reason = Notification::with_message(ErrorCode::administrative_shutdown, message);
-  for (const auto& neighbor : neighbors_) neighbor->session().disable(reason, now);
+  roster_.shut_down(reason, now);
   reception_.close_all();
 }
 
 void Router::accepted(ConnectionId id, const Link& link, Instant now) {
   set_time(now);
   reception_.accepted(id, link, now);
+}
+
+bool Router::sighted(const std::string& interface, const Address& address, Instant now) {
+  set_time(now);
+  return roster_.sighted(interface, address, now);
 }
 
 void Router::connected(ConnectionId id, const Link& link, Instant now) {
@@ -139,7 +127,8 @@ Instant Router::run(Instant now) {
   for (const Prefix& prefix : live_routes().expire(now)) {
     parts_.host.log(to_string(prefix) + ": withdrawn, as its lease ran out");
   }
-  due_ = std::min(reception_.run_timers(now), live_routes().next_expiry());
+  due_ =
+      std::min({reception_.run_timers(now), roster_.run_timers(now), live_routes().next_expiry()});
   const std::size_t bytes_read = std::exchange(bytes_read_, 0);
   const std::size_t slice =
       std::min(largest_slice, smallest_slice + bytes_read + lag / lag_for_a_row);
@@ -150,7 +139,7 @@ Instant Router::run(Instant now) {
 }
 
 bool Router::is_settled() const {
-  return parts_.rib.is_settled() && std::ranges::all_of(neighbors_, [&](const auto& neighbor) {
+  return parts_.rib.is_settled() && std::ranges::all_of(neighbors(), [&](const auto& neighbor) {
            const Connection* connection = neighbor->session().established();
            if (connection == nullptr) return true;
            // Nothing will pass a cut link, but one that answers again is about to be used.
@@ -163,12 +152,8 @@ bool Router::is_settled() const {
 
 Neighbor* Router::find_neighbor(std::string_view name) const {
   const auto found = std::ranges::find_if(
-      neighbors_, [&](const auto& neighbor) { return neighbor->config().name == name; });
-  return found == neighbors_.end() ? nullptr : found->get();
-}
-
-Neighbor* Router::neighbor_at(Slot slot) const {
-  return slot < by_slot_.size() ? by_slot_[slot] : nullptr;
+      neighbors(), [&](const auto& neighbor) { return neighbor->config().name == name; });
+  return found == neighbors().end() ? nullptr : found->get();
 }
 
 PrefixId Router::reserve_id(const Prefix& prefix) {
@@ -184,48 +169,18 @@ void Router::set_time(Instant now) {
 
 Neighbor* Router::owner_of(ConnectionId id) const {
   const auto owner = parts_.owners.find(id);
-  return owner == parts_.owners.end() ? nullptr : by_slot_[owner->second];
-}
-
-void Router::replace_neighbors(const Config& config, Instant now) {
-  const std::vector<NeighborConfig>& wanted = config.neighbors;
-  const std::vector<Neighbor*> kept = predecessors(config);
-  auto old = std::exchange(neighbors_, std::vector<std::unique_ptr<Neighbor>>(wanted.size()));
-  for (std::size_t i = 0; i < wanted.size(); ++i) {
-    if (kept[i] == nullptr) continue;
-    neighbors_[i] = std::move(*std::ranges::find(old, kept[i], &std::unique_ptr<Neighbor>::get));
-  }
-  for (const std::unique_ptr<Neighbor>& removed : old) {
-    if (!removed) continue;
-    removed->session().disable({ErrorCode::neighbor_removed}, now);
-    by_slot_[removed->slot()] = nullptr;
-    parts_.agenda.set(removed->slot(), never);
-  }
-  for (std::size_t i = 0; i < wanted.size(); ++i) {
-    if (neighbors_[i]) continue;
-    const Slot slot = free_slot();
-    seed_ = seed_ * 6364136223846793005 + 1442695040888963407;  // Knuth's MMIX generator
-    neighbors_[i] = std::make_unique<Neighbor>(parts_, slot, wanted[i], seed_ >> 32, now);
-    by_slot_[slot] = neighbors_[i].get();
-  }
-  for (std::size_t i = 0; i < wanted.size(); ++i) neighbors_[i]->reconfigure(wanted[i], now);
-}
-
-Slot Router::free_slot() {
-  const auto slot = std::find(by_slot_.begin() + 1, by_slot_.end(), nullptr) - by_slot_.begin();
-  by_slot_.resize(std::max<std::size_t>(by_slot_.size(), slot + 1));
-  return static_cast<Slot>(slot);
+  return owner == parts_.owners.end() ? nullptr : roster_.at(owner->second);
 }
 
 void Router::run_timers(Instant now) {
   if (now >= next_survey_) {
     next_survey_ = now + survey_interval;
     worst_round_trip_ = {};
-    for (const auto& neighbor : neighbors_) note_round_trip(*neighbor);
+    for (const auto& neighbor : neighbors()) note_round_trip(*neighbor);
   }
   parts_.agenda.run_due(now, [&](Slot slot) {
-    note_round_trip(*by_slot_[slot]);
-    return by_slot_[slot]->run_timers(now);
+    note_round_trip(*roster_.at(slot));
+    return roster_.at(slot)->run_timers(now);
   });
   parts_.rib.exporter.pacer().note_round_trip(worst_round_trip_);
 }
@@ -255,7 +210,7 @@ bool Router::send_round(bool additions_wait, std::size_t slice, Instant now) {
   Exporter& exporter = parts_.rib.exporter;
   if (!exporter.can_fill()) return false;
   exporter.fill(additions_wait, slice);
-  for (const auto& neighbor : neighbors_) {
+  for (const auto& neighbor : neighbors()) {
     if (Connection* connection = neighbor->session().established()) connection->flush(now);
   }
   return exporter.can_fill();

@@ -18,8 +18,6 @@ class Router {
 
   // Resets only the sessions that must renegotiate, and sends only differences.
   void reconfigure(std::shared_ptr<const Config> config, Instant now);
-  // For each neighbor in `config`, the one of ours that reconfigure() would keep for it, or null.
-  [[nodiscard]] std::vector<Neighbor*> predecessors(const Config& config) const;
   void set_roas(std::shared_ptr<const RoaTable> roas);
   // Call before anything else. The driver moves the table's batches to the kernel and back.
   KernelTable& use_kernel_table(const NetworkView& view, const FibConfig& fib);
@@ -31,6 +29,8 @@ class Router {
   void shut_down(std::string_view message, Instant now);
 
   void accepted(ConnectionId id, const Link& link, Instant now);
+  // A router is at that link-local address. True if that is news of an unnumbered neighbor.
+  bool sighted(const std::string& interface, const Address& address, Instant now);
   void connected(ConnectionId id, const Link& link, Instant now);
   // `more_waiting`: the driver stopped reading before the connection ran dry.
   void received(ConnectionId id, Bytes bytes, bool more_waiting, Instant now);
@@ -64,12 +64,12 @@ class Router {
   // For tests and checkers.
   [[nodiscard]] Rib& rib() { return parts_.rib; }
   [[nodiscard]] const Rib& rib() const { return parts_.rib; }
-  // In the order of the configuration. A reload may destroy any of them.
-  [[nodiscard]] const std::vector<std::unique_ptr<Neighbor>>& neighbors() const {
-    return neighbors_;
-  }
+  // In the order of the configuration. A reload may destroy any of them, and one from a range may
+  // go whenever it is down.
+  [[nodiscard]] const Roster::Neighbors& neighbors() const { return roster_.all(); }
+  [[nodiscard]] const Roster& roster() const { return roster_; }
   [[nodiscard]] Neighbor* find_neighbor(std::string_view name) const;
-  [[nodiscard]] Neighbor* neighbor_at(Slot slot) const;
+  [[nodiscard]] Neighbor* neighbor_at(Slot slot) const { return roster_.at(slot); }
 
   // The time of the latest call; call set_time() before acting on a neighbor directly.
   [[nodiscard]] Instant time() const { return now_; }
@@ -92,8 +92,6 @@ class Router {
   };
 
   [[nodiscard]] Neighbor* owner_of(ConnectionId id) const;
-  void replace_neighbors(const Config& config, Instant now);
-  Slot free_slot();
   void run_timers(Instant now);
   void note_round_trip(const Neighbor& neighbor);
   bool send_output(std::size_t bytes_read, std::size_t slice, Instant now);
@@ -101,9 +99,7 @@ class Router {
   bool should_finish_reading(Instant now);
 
   RouterParts parts_;
-  std::uint64_t seed_;
-  std::vector<std::unique_ptr<Neighbor>> neighbors_;
-  std::vector<Neighbor*> by_slot_{nullptr};
+  Roster roster_;
   Reception reception_;
   const NetworkView* host_view_ = nullptr;
   Instant now_;

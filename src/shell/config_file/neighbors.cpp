@@ -1,23 +1,23 @@
 #include "shell/config_file/neighbors.hpp"
 
 #include <fmt/core.h>
-#include <net/if.h>
-
-#include <map>
 
 #include "shell/config_file/filters.hpp"
+#include "shell/config_file/whereabouts.hpp"
 
 namespace kestrel::config {
 namespace {
 
 // The first `own_key_count` name one neighbor, so a group cannot have them.
-constexpr std::size_t own_key_count = 4;
+constexpr std::size_t own_key_count = 5;
 constexpr auto neighbor_keys = std::to_array<std::string_view>({
     "address",
+    "range",
     "name",
     "id",
     "group",
     "port",
+    "max_neighbors",
     "local_address",
     "interface",
     "asn",
@@ -93,57 +93,8 @@ PerFamily<bool> read_families(const Value& value) {
   return families;
 }
 
-std::string read_text(const Value& value, std::size_t longest) {
-  const std::string_view text = value.text();
-  if (text.empty() || text.size() > longest) {
-    value.fail(fmt::format("must be 1 to {} bytes long", longest));
-  }
-  return std::string{text};
-}
-
-// It has a key of its own, and may also follow a link-local address.
-std::string read_interface(const Section& neighbor) {
-  constexpr std::size_t longest = IF_NAMESIZE - 1;
-  std::string interface;
-  if (const auto value = neighbor.find("interface")) interface = read_text(*value, longest);
-  for (const std::string_view key : {"address", "local_address"}) {
-    const auto value = neighbor.find(key);
-    const auto zone = value ? value->zone() : std::nullopt;
-    if (!zone) continue;
-    if (zone->empty() || zone->size() > longest) {
-      value->fail(fmt::format("an interface's name is 1 to {} bytes long", longest));
-    }
-    if (!interface.empty() && interface != *zone) {
-      value->fail(fmt::format("one session cannot have two interfaces, {} and {}",
-                              excerpt(interface), excerpt(*zone)));
-    }
-    interface = *zone;
-  }
-  return interface;
-}
-
-void read_addresses(const Section& neighbor, SessionConfig& session) {
-  const Value address = neighbor.require("address");
-  session.address = address.address();
-  if (session.address.is_unspecified() || session.address.is_multicast()) {
-    address.fail("must be the address of one router");
-  }
-  if (const auto value = neighbor.find("port")) session.port = value->port();
-  if (const auto value = neighbor.find("local_address")) {
-    session.local_address = value->address();
-    if (session.local_address->family() != session.address.family()) {
-      value->fail("must be of the same family as the neighbor's address");
-    }
-  }
-  session.interface = read_interface(neighbor);
-  if (session.interface.empty() && session.address.is_link_local()) {
-    address.fail("a link-local address needs \"interface\", or the form fe80::2%eth0");
-  }
-}
-
 SessionConfig read_session(const Section& neighbor, Asn own_asn, const SessionConfig& defaults) {
   SessionConfig session = defaults;
-  read_addresses(neighbor, session);
   session.asn = neighbor.require("asn").asn();
   session.relationship = read_relationship(neighbor, session.asn == own_asn);
   if (const auto value = neighbor.find("id")) session.id = value->router_id();
@@ -177,6 +128,7 @@ NeighborConfig read_neighbor(const Section& section, Asn own_asn, const SessionC
   if (const auto value = section.find("name")) neighbor.name = read_name(*value);
   neighbor.enabled = section.flag("enabled", true);
   neighbor.passive = section.flag("passive");
+  read_whereabouts(section, neighbor);
   if (section.find("bfd")) neighbor.bfd = section.flag("bfd") ? BfdUse::on : BfdUse::off;
   if (const auto value = section.find("bfd_port")) neighbor.bfd_port = value->port();
   if (const auto value = section.find("bfd_interval_ms")) {
@@ -200,54 +152,6 @@ NeighborConfig read_neighbor(const Section& section, Asn own_asn, const SessionC
   neighbor.remove_private_as =
       flag_only_for(section, "remove_private_as", !internal, "a neighbor in another AS");
   return neighbor;
-}
-
-// Why two neighbors behind one address cannot both be served, if so.
-std::optional<std::string_view> conflict(const SessionConfig& one, const SessionConfig& other) {
-  if (one.password != other.password) return "the kernel keeps one password for an address";
-  if (one.interface != other.interface) return std::nullopt;
-  if (one.local_address && other.local_address && one.local_address != other.local_address) {
-    return std::nullopt;
-  }
-  if (one.port == other.port) return "they need different ports or local addresses";
-  return std::nullopt;
-}
-
-void name_and_tell_apart(std::vector<NeighborConfig>& neighbors,
-                         const std::vector<Value>& sources) {
-  std::map<Address, std::vector<std::size_t>> by_address;
-  for (std::size_t i = 0; i < neighbors.size(); ++i) {
-    const SessionConfig& session = neighbors[i].session;
-    for (const std::size_t earlier : by_address[session.address]) {
-      if (const auto why = conflict(neighbors[earlier].session, session)) {
-        sources[i].fail(fmt::format("{} is also the neighbor at {}; {}", to_string(session.address),
-                                    sources[earlier].location(), *why));
-      }
-    }
-    by_address[session.address].push_back(i);
-  }
-  std::map<std::string_view, std::size_t> by_name;
-  for (std::size_t i = 0; i < neighbors.size(); ++i) {
-    std::string& name = neighbors[i].name;
-    const SessionConfig& session = neighbors[i].session;
-    if (name.empty()) {
-      const std::vector<std::size_t>& namesakes = by_address[session.address];
-      const auto shares_port = [&](std::size_t other) {
-        return other != i && neighbors[other].session.port == session.port;
-      };
-      name = to_string(session.address);
-      if (!session.interface.empty() && std::ranges::any_of(namesakes, shares_port)) {
-        name += "%" + session.interface;
-      } else if (namesakes.size() > 1) {
-        name = to_string(Endpoint{session.address, session.port});
-      }
-    }
-    if (const auto [entry, is_new] = by_name.emplace(name, i); !is_new) {
-      sources[i].fail(
-          fmt::format("the neighbor at {} is also called {}; give each its own \"name\"",
-                      sources[entry->second].location(), name));
-    }
-  }
 }
 
 }  // namespace

@@ -44,6 +44,7 @@ BfdLink::BfdLink(EventLoop& loop, Router& router, const NetworkView& view)
 
 void BfdLink::configure() {
   is_configure_due_ = false;
+  configure_timer_.set(never);
   const std::vector<bfd::Peer> peers = wanted_peers();
   const Refusals refusals = run(peers);
   running_.clear();
@@ -81,7 +82,7 @@ std::vector<bfd::Peer> BfdLink::wanted_peers() const {
   std::map<decltype(bfd::remote_end({})), int> sharers;
   for (const auto& neighbor : router_.neighbors()) {
     const NeighborConfig& config = neighbor->config();
-    if (config.bfd == BfdUse::off) continue;
+    if (config.bfd == BfdUse::off || config.session.address.is_unspecified()) continue;
     bfd::Peer peer = peer_for(config);
     ++sharers[bfd::remote_end(peer)];
     if (!peer.is_optional || neighbor->history().last_up) peers.push_back(std::move(peer));
@@ -94,6 +95,7 @@ std::vector<bfd::Peer> BfdLink::wanted_peers() const {
 
 void BfdLink::do_without(Neighbor& neighbor, const Refusals& refusals) {
   const NeighborConfig& config = neighbor.config();
+  if (config.session.address.is_unspecified()) return;  // not yet found
   const bool has_tried = config.bfd == BfdUse::on || neighbor.history().last_up;
   if (config.bfd == BfdUse::on && std::string_view{neighbor.bfd_state()} != unavailable) {
     log_line(
@@ -151,9 +153,13 @@ void BfdLink::neighbor_up(const Neighbor& neighbor) {
   // A link that was made anew has another index.
   if (is_known && !peer.address.is_link_local() && running_.contains(peer.name)) {
     service_->follow_session(peer.name, true);
-  } else if (!std::exchange(is_configure_due_, true)) {
-    configure_timer_.set(Clock::now() + gathering_time);
+  } else {
+    configure_soon();
   }
+}
+
+void BfdLink::configure_soon() {
+  if (!std::exchange(is_configure_due_, true)) configure_timer_.set(Clock::now() + gathering_time);
 }
 
 void BfdLink::neighbor_down(const Neighbor& neighbor) {

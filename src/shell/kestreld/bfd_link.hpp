@@ -26,6 +26,8 @@ class BfdLink : private NeighborObserver {
   static void do_without(Neighbor& neighbor, const Refusals& refusals);
   void look_for_rival();
   void changed(const bfd::Change& change);
+  void configure_soon();
+  void neighbors_changed() override { configure_soon(); }
   void neighbor_up(const Neighbor& neighbor) override;
   void neighbor_down(const Neighbor& neighbor) override;
 

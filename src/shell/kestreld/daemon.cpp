@@ -60,6 +60,7 @@ Daemon::Daemon(const std::filesystem::path& config_path, std::shared_ptr<const C
       signal_watch_{loop_, signals_.get(), EPOLLIN, [this](std::uint32_t) { read_signal(); }} {
   host_.serve(router_);
   listeners_.configure(router_.config());
+  discovery_.configure();
   roa_feed_.configure(router_.config().rpki_caches);
   monitors_.serve_metrics(router_.config().metrics_listen);
   monitors_.feed_collectors(router_.config().bmp);
@@ -134,6 +135,7 @@ Reloader::Outcome Daemon::apply(Config config, bool force) {
   try {
     monitors_.serve_metrics(config.metrics_listen);
     kernel_.configure(config);
+    discovery_.prepare(config);
     listeners_.configure(config);
   } catch (const std::system_error& error) {
     listeners_.restore(running);
@@ -143,6 +145,7 @@ Reloader::Outcome Daemon::apply(Config config, bool force) {
   note_absent_addresses(config, view_);
   router_.reconfigure(std::make_shared<const Config>(std::move(config)), Clock::now());
   bfd_.configure();
+  discovery_.configure();
   roa_feed_.configure(router_.config().rpki_caches);
   monitors_.feed_collectors(router_.config().bmp);
   return {};

@@ -7,6 +7,7 @@
 #include "shell/control/socket/server.hpp"
 #include "shell/io/event_loop.hpp"
 #include "shell/kestreld/bfd_link.hpp"
+#include "shell/kestreld/discovery.hpp"
 #include "shell/kestreld/heap.hpp"
 #include "shell/kestreld/kernel_link.hpp"
 #include "shell/kestreld/listeners.hpp"
@@ -50,6 +51,7 @@ class Daemon {
   Router router_;
   KernelLink kernel_{loop_, router_, view_};
   BfdLink bfd_{loop_, router_, view_};
+  Discovery discovery_{loop_, router_};
   rpki::RoaFeed roa_feed_{loop_, [this](auto roas) { router_.set_roas(std::move(roas)); }};
   Listeners listeners_;
   Reloader reloader_;

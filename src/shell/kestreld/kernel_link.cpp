@@ -101,9 +101,9 @@ void KernelLink::warm_up() {
 
 void KernelLink::write() {
   if (table_ == nullptr) return;
-  if (config_ != router_.settings().config) {
-    config_ = router_.settings().config;
-    table_->set_neighbors(config_->neighbors);
+  if (const Roster& roster = router_.roster(); roster_revision_ != roster.revision()) {
+    roster_revision_ = roster.revision();
+    table_->set_neighbors(roster.wanted_under(router_.config()));
   }
   for (KernelBatch batch; !(batch = table_->take_batch()).empty();)
     writer_->submit(std::move(batch));

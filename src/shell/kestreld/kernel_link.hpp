@@ -33,7 +33,7 @@ class KernelLink {
   Router& router_;
   NetworkView& view_;
   KernelTable* table_ = nullptr;
-  std::shared_ptr<const Config> config_;  // whose neighbors the table knows
+  std::uint64_t roster_revision_ = 0;  // whose neighbors the table knows
   std::optional<kernel::Ownership> ownership_;
   std::unique_ptr<kernel::WriterThread> writer_;
   std::unique_ptr<kernel::Watcher> watcher_;

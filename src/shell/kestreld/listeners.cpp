@@ -12,14 +12,14 @@
 namespace kestrel {
 namespace {
 
-using Passwords = std::map<Address, std::string>;
+using Passwords = std::map<Prefix, std::string>;
 
 void set_keys(int socket, Family family, const Passwords& before, const Passwords& after) {
-  for (const auto& [address, password] : before) {
-    if (address.family() == family && !after.contains(address)) set_password(socket, address, {});
+  for (const auto& [callers, password] : before) {
+    if (callers.family() == family && !after.contains(callers)) set_password(socket, callers, {});
   }
-  for (const auto& [address, password] : after) {
-    if (address.family() == family) set_password(socket, address, password);
+  for (const auto& [callers, password] : after) {
+    if (callers.family() == family) set_password(socket, callers, password);
   }
 }
 
@@ -42,7 +42,8 @@ void Listeners::configure(const Config& config) {
   Passwords passwords;
   for (const NeighborConfig& neighbor : config.neighbors) {
     const SessionConfig& session = neighbor.session;
-    if (!session.password.empty()) passwords[session.address] = session.password;
+    if (session.password.empty()) continue;
+    passwords[neighbor.range.value_or(Prefix::host(session.address))] = session.password;
   }
   try {
     listen_on(config.listen);

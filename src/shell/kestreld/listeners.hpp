@@ -22,7 +22,7 @@ class Listeners {
   void close() { listeners_.clear(); }
 
  private:
-  using Passwords = std::map<Address, std::string>;
+  using Passwords = std::map<Prefix, std::string>;
 
   void listen_on(const std::vector<Endpoint>& endpoints);
   void change_keys(const Passwords& before, const Passwords& after);

@@ -94,14 +94,19 @@ bool came_from_next_door(int socket, Family family) {
 }
 
 void set_password(int socket, const Address& neighbor, std::string_view password) {
-  tcp_md5sig key{};
-  const SocketAddress address{Endpoint{neighbor}};
+  set_password(socket, Prefix::host(neighbor), password);
+}
+
+void set_password(int socket, const Prefix& callers, std::string_view password) {
+  tcp_md5sig key{.tcpm_flags = TCP_MD5SIG_FLAG_PREFIX,
+                 .tcpm_prefixlen = static_cast<std::uint8_t>(callers.length())};
+  const SocketAddress address{Endpoint{callers.address()}};
   std::memcpy(&key.tcpm_addr, address.get(), address.size);
   password = password.substr(0, sizeof(key.tcpm_key));
   key.tcpm_keylen = static_cast<std::uint16_t>(password.size());
   std::ranges::copy(password, key.tcpm_key);
   // Removing a key that is not there is no failure.
-  if (set_option(socket, IPPROTO_TCP, TCP_MD5SIG, key) || password.empty()) return;
+  if (set_option(socket, IPPROTO_TCP, TCP_MD5SIG_EXT, key) || password.empty()) return;
   throw_errno(errno == ENOMEM ? "TCP_MD5SIG: net.core.optmem_max is too small for so many keys"
                               : "TCP_MD5SIG");
 }

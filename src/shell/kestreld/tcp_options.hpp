@@ -20,6 +20,8 @@ void set_neighbor_options(int socket, const SessionConfig& neighbor);
 bool came_from_next_door(int socket, Family family);
 // TCP MD5 (RFC 2385), on a listener or before connecting. An empty password removes the key.
 void set_password(int socket, const Address& neighbor, std::string_view password);
+// The same for all who call from a range, unless a narrower one has its own key.
+void set_password(int socket, const Prefix& callers, std::string_view password);
 ConnectionHealth health_of(int socket);
 // Whether the neighbor's TCP owes us nothing, or has acknowledged something that recently.
 bool is_answering(int socket, Duration within);

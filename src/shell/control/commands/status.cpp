@@ -13,11 +13,14 @@ Record text_or_null(const char* text) { return text == nullptr ? Record{} : Reco
 
 Record neighbor_record(const Neighbor& neighbor, const std::vector<std::size_t>& backlogs) {
   const SessionConfig& config = neighbor.config().session;
+  const std::optional<Prefix>& range = neighbor.config().range;
   const NeighborHistory& history = neighbor.history();
   const Session& session = neighbor.session();
   return {
       {"name", neighbor.config().name},
       {"address", to_string(config.address)},
+      {"range", range ? Record(to_string(*range)) : Record{}},
+      {"interface", config.interface.empty() ? Record{} : Record(config.interface)},
       {"port", config.port},
       {"asn", config.asn},
       {"relationship", to_string(config.relationship)},

@@ -1,0 +1,224 @@
+#include "core/router/roster.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+namespace kestrel {
+namespace {
+
+// Longer than any back-off, so that a caller cannot shed one, and a flapping one keeps its counts.
+constexpr Duration longest_absence = Seconds{120};
+constexpr Duration expiry_interval = Seconds{10};
+
+// The narrowest that covers the address, unless a neighbor is configured at that very address.
+const NeighborConfig* range_for(const Config& config, const Address& address) {
+  const NeighborConfig* found = nullptr;
+  for (const NeighborConfig& entry : config.neighbors) {
+    if (!entry.range && entry.session.address == address) return nullptr;
+    if (!entry.range || !entry.range->contains(Prefix::host(address))) continue;
+    if (found == nullptr || entry.range->length() > found->range->length()) found = &entry;
+  }
+  return address.is_link_local() ? nullptr : found;
+}
+
+NeighborConfig member_of(NeighborConfig range, const Address& address) {
+  range.name = to_string(address);
+  range.session.address = address;
+  return range;
+}
+
+// An operator's `disable` would be forgotten with the neighbor.
+bool may_be_forgotten(const Neighbor& neighbor) {
+  return neighbor.config().range && !neighbor.is_established() && neighbor.session().is_enabled();
+}
+
+}  // namespace
+
+void Roster::reconfigure(Instant now) {
+  const std::vector<NeighborConfig> wanted = wanted_under(*parts_.settings.config);
+  const std::vector<Neighbor*> kept = predecessors(wanted);
+  Neighbors old = std::exchange(neighbors_, Neighbors(wanted.size()));
+  for (std::size_t i = 0; i < wanted.size(); ++i) {
+    if (kept[i] == nullptr) continue;
+    neighbors_[i] = std::move(*std::ranges::find(old, kept[i], &std::unique_ptr<Neighbor>::get));
+  }
+  for (const std::unique_ptr<Neighbor>& removed : old) {
+    if (removed) dismiss(*removed, now);
+  }
+  for (std::size_t i = 0; i < wanted.size(); ++i) {
+    if (!neighbors_[i]) neighbors_[i] = make(wanted[i], now);
+  }
+  for (std::size_t i = 0; i < wanted.size(); ++i) {
+    neighbors_[i]->reconfigure(wanted[i], now);
+    if (wanted[i].range) next_expiry_ = now + expiry_interval;
+  }
+  note_change();
+}
+
+std::vector<NeighborConfig> Roster::wanted_under(const Config& config) const {
+  std::vector<NeighborConfig> wanted;
+  for (const NeighborConfig& entry : config.neighbors) {
+    if (entry.range) continue;
+    SessionConfig& session = wanted.emplace_back(entry).session;
+    if (!entry.is_unnumbered) continue;
+    for (const auto& neighbor : neighbors_) {
+      const SessionConfig& known = neighbor->config().session;
+      if (known.interface == session.interface && known.address.is_link_local()) {
+        session.address = known.address;
+      }
+    }
+  }
+  if (wanted.size() == config.neighbors.size()) return wanted;
+  std::map<Prefix, std::size_t> counts;
+  std::set<Address> taken;
+  // Under a lower limit, sessions that are up go last.
+  for (const bool is_up : {true, false}) {
+    for (const auto& neighbor : neighbors_) {
+      if (neighbor->is_established() != is_up || (!is_up && !neighbor->config().range)) continue;
+      const Address& address = neighbor->config().session.address;
+      const NeighborConfig* range = range_for(config, address);
+      if (range == nullptr || !range->enabled || !taken.insert(address).second) continue;
+      if (++counts[*range->range] <= range->most_in_range)
+        wanted.push_back(member_of(*range, address));
+    }
+  }
+  return wanted;
+}
+
+std::vector<Neighbor*> Roster::predecessors(const std::vector<NeighborConfig>& wanted) const {
+  std::vector<Neighbor*> found(wanted.size());
+  std::vector<bool> is_taken(neighbors_.size());
+  const auto match_by = [&](auto key) {
+    for (std::size_t i = 0; i < found.size(); ++i) {
+      for (std::size_t old = 0; old < neighbors_.size() && found[i] == nullptr; ++old) {
+        if (is_taken[old] || neighbors_[old]->config().*key != wanted[i].*key) continue;
+        is_taken[old] = true;
+        found[i] = neighbors_[old].get();
+      }
+    }
+  };
+  match_by(&NeighborConfig::session);
+  match_by(&NeighborConfig::name);
+  return found;
+}
+
+std::expected<void, std::string> Roster::admit(const Link& caller, Instant now) {
+  const Address& address = caller.remote.address;
+  if (is_shut_) return {};
+  sighted(caller.interface, address, now);
+  const NeighborConfig* range = range_for(*parts_.settings.config, address);
+  if (range == nullptr ||
+      range->session.local_address.value_or(caller.local.address) != caller.local.address) {
+    return {};
+  }
+  if (!range->enabled) return std::unexpected(fmt::format("{} is disabled", range->name));
+  const auto known = std::ranges::find_if(neighbors_, [&](const auto& neighbor) {
+    return neighbor->config().session.address == address;
+  });
+  if (known != neighbors_.end()) {
+    last_calls_[(*known)->slot()] = now;
+    return {};
+  }
+  if (!make_room(*range, now)) {
+    return std::unexpected(
+        fmt::format("{} has its max_neighbors of {}", range->name, range->most_in_range));
+  }
+  last_calls_[neighbors_.emplace_back(make(member_of(*range, address), now))->slot()] = now;
+  next_expiry_ = std::min(next_expiry_, now + expiry_interval);
+  note_change();
+  return {};
+}
+
+bool Roster::sighted(const std::string& interface, const Address& address, Instant now) {
+  if (!address.is_link_local()) return false;
+  const auto found = std::ranges::find_if(neighbors_, [&](const auto& neighbor) {
+    return neighbor->config().is_unnumbered && neighbor->config().session.interface == interface;
+  });
+  if (found == neighbors_.end()) return false;
+  NeighborConfig config = (*found)->config();
+  // A second router on the link does not displace one whose OPEN we have accepted.
+  if (config.session.address == address ||
+      (*found)->session().state(now) >= SessionState::open_confirm) {
+    return false;
+  }
+  config.session.address = address;
+  parts_.host.log(fmt::format("neighbor {}: found at {}", config.name, to_string(address)));
+  (*found)->reconfigure(std::move(config), now);
+  note_change();
+  return true;
+}
+
+Instant Roster::run_timers(Instant now) {
+  if (now < next_expiry_) return next_expiry_;
+  next_expiry_ = never;
+  for (std::size_t i = neighbors_.size(); i-- > 0;) {
+    Neighbor& neighbor = *neighbors_[i];
+    if (may_be_forgotten(neighbor) && now >= last_seen(neighbor) + longest_absence) {
+      remove(neighbor, now);
+    } else if (neighbor.config().range) {
+      next_expiry_ = now + expiry_interval;
+    }
+  }
+  return next_expiry_;
+}
+
+void Roster::shut_down(const Notification& reason, Instant now) {
+  is_shut_ = true;
+  for (const auto& neighbor : neighbors_) neighbor->session().disable(reason, now);
+}
+
+Instant Roster::last_seen(const Neighbor& caller) const {
+  const auto call = last_calls_.find(caller.slot());
+  return std::max(call == last_calls_.end() ? Instant{} : call->second,
+                  caller.history().last_down.value_or(Instant{}));
+}
+
+// In a full range, the neighbor that has been away longest gives way.
+bool Roster::make_room(const NeighborConfig& range, Instant now) {
+  std::size_t count = 0;
+  Neighbor* stalest = nullptr;
+  for (const auto& neighbor : neighbors_) {
+    if (neighbor->config().range != range.range) continue;
+    ++count;
+    if (!may_be_forgotten(*neighbor) ||
+        neighbor->session().state(now) == SessionState::open_confirm) {
+      continue;
+    }
+    if (stalest == nullptr || last_seen(*neighbor) < last_seen(*stalest)) stalest = neighbor.get();
+  }
+  if (count < range.most_in_range) return true;
+  if (stalest != nullptr) remove(*stalest, now);
+  return stalest != nullptr;
+}
+
+std::unique_ptr<Neighbor> Roster::make(const NeighborConfig& config, Instant now) {
+  const auto slot = std::find(by_slot_.begin() + 1, by_slot_.end(), nullptr) - by_slot_.begin();
+  by_slot_.resize(std::max<std::size_t>(by_slot_.size(), slot + 1));
+  seed_ = seed_ * 6364136223846793005 + 1442695040888963407;  // Knuth's MMIX generator
+  auto neighbor =
+      std::make_unique<Neighbor>(parts_, static_cast<Slot>(slot), config, seed_ >> 32, now);
+  by_slot_[slot] = neighbor.get();
+  return neighbor;
+}
+
+void Roster::dismiss(Neighbor& neighbor, Instant now) {
+  neighbor.session().disable({ErrorCode::neighbor_removed}, now);
+  by_slot_[neighbor.slot()] = nullptr;
+  last_calls_.erase(neighbor.slot());
+  parts_.agenda.set(neighbor.slot(), never);
+}
+
+void Roster::remove(Neighbor& neighbor, Instant now) {
+  dismiss(neighbor, now);
+  neighbors_.erase(std::ranges::find(neighbors_, &neighbor, &std::unique_ptr<Neighbor>::get));
+  note_change();
+}
+
+void Roster::note_change() {
+  ++revision_;
+  for (NeighborObserver* observer : parts_.observers) observer->neighbors_changed();
+}
+
+}  // namespace kestrel

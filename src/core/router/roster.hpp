@@ -1,0 +1,60 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "core/router/neighbor.hpp"
+
+namespace kestrel {
+
+// A router's neighbors: those that the configuration names, and those that have called from one
+// of its ranges. A neighbor that is named by its interface alone gets its address here.
+class Roster {
+ public:
+  using Neighbors = std::vector<std::unique_ptr<Neighbor>>;
+
+  Roster(RouterParts& parts, std::uint64_t seed) : parts_{parts}, seed_{seed} {}
+
+  // Takes up the configuration in the router's settings.
+  void reconfigure(Instant now);
+  // The neighbors that there would be under `config`, each with its own address where it is known.
+  [[nodiscard]] std::vector<NeighborConfig> wanted_under(const Config& config) const;
+  // For each of `wanted`, the one of ours that would be kept for it, or null.
+  [[nodiscard]] std::vector<Neighbor*> predecessors(
+      const std::vector<NeighborConfig>& wanted) const;
+
+  // Makes the caller a neighbor if the configuration lets it be one. An error says why not.
+  std::expected<void, std::string> admit(const Link& caller, Instant now);
+  // A router is at that link-local address. True if a neighbor has taken the address.
+  bool sighted(const std::string& interface, const Address& address, Instant now);
+  // Forgets callers that have stayed away, and says when to call again.
+  Instant run_timers(Instant now);
+  void shut_down(const Notification& reason, Instant now);
+
+  [[nodiscard]] const Neighbors& all() const { return neighbors_; }
+  [[nodiscard]] Neighbor* at(Slot slot) const {
+    return slot < by_slot_.size() ? by_slot_[slot] : nullptr;
+  }
+  // Changes whenever a neighbor comes or goes, or its settings may have changed.
+  [[nodiscard]] std::uint64_t revision() const { return revision_; }
+
+ private:
+  [[nodiscard]] Instant last_seen(const Neighbor& caller) const;
+  bool make_room(const NeighborConfig& range, Instant now);
+  std::unique_ptr<Neighbor> make(const NeighborConfig& config, Instant now);
+  void dismiss(Neighbor& neighbor, Instant now);
+  void remove(Neighbor& neighbor, Instant now);
+  void note_change();
+
+  RouterParts& parts_;
+  std::uint64_t seed_;
+  Neighbors neighbors_;
+  std::vector<Neighbor*> by_slot_{nullptr};
+  std::map<Slot, Instant> last_calls_;  // of those from a range
+  Instant next_expiry_ = never;
+  std::uint64_t revision_ = 0;
+  bool is_shut_ = false;
+};
+
+}  // namespace kestrel
