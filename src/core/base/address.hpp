@@ -47,6 +47,11 @@ class Address {
   [[nodiscard]] bool is_link_local() const;
   [[nodiscard]] bool is_multicast() const;
   [[nodiscard]] bool is_loopback() const;
+  // It can name one host to others beyond its link.
+  [[nodiscard]] bool is_routable() const {
+    return !is_unspecified() && !is_multicast() && !is_loopback() && !is_link_local() &&
+           *this != ipv4(0xffff'ffff) && unmapped() == *this;
+  }
   [[nodiscard]] Address mapped_to_ipv6() const;  // a.b.c.d becomes ::ffff:a.b.c.d
   [[nodiscard]] Address unmapped() const;        // the reverse; other addresses stay as they are
 

@@ -1,5 +1,6 @@
 #include "core/decision/best_path.hpp"
 
+#include <algorithm>
 #include <tuple>
 
 namespace kestrel {
@@ -49,13 +50,13 @@ template <typename ValueOf>
   return outcome;
 }
 
-// With no interior protocol, every next hop costs the same, so the RFC's step e is left out.
 [[gnu::always_inline]] inline Outcome compare_after_med(Sources sources, Offer one, Offer other) {
   using enum DecisionStep;
   const auto from = [&](Offer it) -> const Source& { return sources[it.source()]; };
   const auto is_internal = [&](Offer it) {
     return it.source() != local_slot && from(it).relationship == Relationship::internal;
   };
+  const auto distance = [&](Offer it) { return from(it).cost_of(it); };
   const auto router = [&](Offer it) { return it.attributes().originator().value_or(from(it).id); };
   const auto clusters = [](Offer it) { return it.attributes().cluster_list_length(); };
   const auto session = [&](Offer it) {  // several may go to one address
@@ -63,6 +64,7 @@ template <typename ValueOf>
   };
 
   Outcome outcome = at_step(external, one, other, is_internal);
+  if (outcome.is_tied()) outcome = at_step(cost, one, other, distance);
   if (outcome.is_tied()) outcome = at_step(identifier, one, other, router);
   if (outcome.is_tied()) outcome = at_step(cluster_list, one, other, clusters);
   if (outcome.is_tied()) outcome = at_step(address, one, other, session);
@@ -93,13 +95,21 @@ struct RowOffers {
   const Table& table;
   const RoutePage& page;
   RowIndex row;
-  Column without = no_column;
 
   [[nodiscard]] Column size() const { return page.column_count(); }
-  [[nodiscard]] bool has(Column column) const {
-    return column != without && page.offer(row, column) != OfferId::none;
-  }
+  [[nodiscard]] bool has(Column column) const { return page.offer(row, column) != OfferId::none; }
   Offer operator[](Column column) const { return table.offers[page.offer(row, column)]; }
+};
+
+struct OtherOffers {
+  RowOffers all;
+  std::span<const Column> without;
+
+  [[nodiscard]] Column size() const { return all.size(); }
+  [[nodiscard]] bool has(Column column) const {
+    return all.has(column) && std::ranges::find(without, column) == without.end();
+  }
+  Offer operator[](Column column) const { return all[column]; }
 };
 
 struct ListedOffers {
@@ -152,18 +162,66 @@ Column best_of(Sources sources, const Offers& offers) {
   return first_among(sources, offers, survives);
 }
 
+// As when two reflectors pass on one route. A link-local address may be on any link.
+bool lead_to_one_router(Sources sources, Offer one, Offer other) {
+  const GivenHop hop = sources[one.source()].next_hop_of(one);
+  return !hop.link_local && !hop.address.is_link_local() &&
+         hop == sources[other.source()].next_hop_of(other);
+}
+
+template <typename Offers>
+Columns sharers_of(Sources sources, const Offers& offers, Column best, unsigned most) {
+  if (best == no_column) return {};
+  Columns sharers{best};
+  if (most == 1 || offers[best].source() == local_slot) return sharers;
+  Columns equals;
+  for (Column column = 0; column < offers.size(); ++column) {
+    if (column == best || !offers.has(column)) continue;
+    const Offer offer = offers[column];
+    // With another reach, traffic that a customer's route draws could leave through a provider.
+    if (is_eligible(sources, offer) &&
+        offer.assessment().reach == offers[best].assessment().reach &&
+        compare(sources, {offer}, {offers[best]}).step > DecisionStep::cost &&
+        !is_beaten_on_med(sources, offers, offer)) {
+      equals.push_back(column);
+    }
+  }
+  std::ranges::sort(equals, [&](Column one, Column other) {
+    return compare_after_med(sources, offers[one], offers[other]).is_won();
+  });
+  for (const Column column : equals) {
+    const auto is_twin = [&](Column sharer) {
+      return lead_to_one_router(sources, offers[sharer], offers[column]);
+    };
+    if (sharers.size() < most && std::ranges::none_of(sharers, is_twin)) sharers.push_back(column);
+  }
+  return sharers;
+}
+
 }  // namespace
 
 const char* to_string(DecisionStep step) {
-  constexpr std::array names{
-      "preference",     "AS path length",      "origin",          "MED", "external over internal",
-      "BGP identifier", "cluster list length", "neighbor address"};
+  constexpr std::array names{"preference",
+                             "AS path length",
+                             "origin",
+                             "MED",
+                             "external over internal",
+                             "cost to the next hop",
+                             "BGP identifier",
+                             "cluster list length",
+                             "neighbor address"};
   return names.at(std::to_underlying(step));
 }
 
-Column choose_best(const Table& table, const RoutePage& page, RowIndex row, Column without) {
+Column choose_best(const Table& table, const RoutePage& page, RowIndex row) {
   table.prefetch_offers(page, row);
-  return best_of(table.sources, RowOffers{table, page, row, without});
+  return best_of(table.sources, RowOffers{table, page, row});
+}
+
+Column choose_best_without(const Table& table, const RoutePage& page, RowIndex row,
+                           std::span<const Column> without) {
+  table.prefetch_offers(page, row);
+  return best_of(table.sources, OtherOffers{{table, page, row}, without});
 }
 
 std::optional<Offer> choose_best(std::span<const Offer> offers, std::span<const Source> sources) {
@@ -200,6 +258,15 @@ Column revise_best(const Table& table, const RoutePage& page, RowIndex row, Colu
     return changed;  // nothing can beat it on MED, and the holder was ahead of all that survive
   }
   return choose_best(table, page, row);
+}
+
+Columns choose_sharers(const Table& table, const RoutePage& page, RowIndex row, unsigned most) {
+  return sharers_of(table.sources, RowOffers{table, page, row}, page.best_column(row), most);
+}
+
+Columns choose_sharers(std::span<const Offer> offers, std::span<const Source> sources, Column best,
+                       unsigned most) {
+  return sharers_of(sources, ListedOffers{offers}, best, most);
 }
 
 DecisionStep step_lost_at(const Table& table, const RoutePage& page, RowIndex row, Column loser) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
+
 #include "core/table/table.hpp"
 
 // The decision of RFC 4271 §9.1.2.2, with RFC 4456 §9. A route's age never counts, so the result
@@ -13,6 +15,7 @@ enum class DecisionStep : std::uint8_t {
   origin,
   med,
   external,
+  cost,
   identifier,
   cluster_list,
   address,
@@ -20,9 +23,11 @@ enum class DecisionStep : std::uint8_t {
 
 const char* to_string(DecisionStep step);
 
-// The row's best eligible offer, or no_column. Without the best, it is the backup.
-Column choose_best(const Table& table, const RoutePage& page, RowIndex row,
-                   Column without = no_column);
+// The row's best eligible offer, or no_column.
+Column choose_best(const Table& table, const RoutePage& page, RowIndex row);
+// The best of its other offers, which is the backup for these.
+Column choose_best_without(const Table& table, const RoutePage& page, RowIndex row,
+                           std::span<const Column> without);
 // The same for offers that are in no table. `sources` are by slot.
 std::optional<Offer> choose_best(std::span<const Offer> offers, std::span<const Source> sources);
 
@@ -30,6 +35,15 @@ std::optional<Offer> choose_best(std::span<const Offer> offers, std::span<const 
 // changed. It usually reads only those two and the installed one.
 Column revise_best(const Table& table, const RoutePage& page, RowIndex row, Column changed,
                    OfferId replaced);
+
+using Columns = boost::container::small_vector<Column, 8>;
+
+// The offers that share the traffic, at most `most`: the installed one, and then those that lose to
+// it on a tie-breaker alone, in the decision's order.
+Columns choose_sharers(const Table& table, const RoutePage& page, RowIndex row, unsigned most);
+// The same for offers that are in no table, by their indexes.
+Columns choose_sharers(std::span<const Offer> offers, std::span<const Source> sources, Column best,
+                       unsigned most);
 
 // The step at which an eligible offer that is not installed lost.
 DecisionStep step_lost_at(const Table& table, const RoutePage& page, RowIndex row, Column loser);

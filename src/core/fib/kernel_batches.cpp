@@ -27,6 +27,7 @@ KernelBatch KernelTable::take_batch() {
     return batch;
   }
   pool_.collect();
+  batch.source = source_;
   Flight flight;
   for (std::size_t groups = 0;
        has_room() && groups < groups_in_a_slice && batch.routes.size() < routes_in_a_batch;
@@ -50,8 +51,8 @@ std::optional<PathId> KernelTable::wanted_path(const Choice& choice) {
   const std::optional<Route> best = choice.installed();
   if (!best) return PathId::none;
   if (best->is_own()) return PathId::unreachable;
-  const auto backup = choice.backup().transform([&](Route route) { return next_hop_of(route); });
-  const PathId path = pool_.path_for(next_hop_of(*best), backup);
+  const auto backup = choice.backup(config_.multipath).transform(next_hop_of);
+  const PathId path = pool_.path_for(wanted_hops(choice), backup);
   return path == PathId::none ? std::nullopt : std::optional{path};
 }
 

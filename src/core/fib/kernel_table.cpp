@@ -20,6 +20,24 @@ KernelTable::KernelTable(const Table& table, const NetworkView& view, const FibC
       resolver_{view},
       pool_{resolver_} {}
 
+void KernelTable::reconfigure(const FibConfig& config) {
+  if (std::exchange(config_, config).multipath != config.multipath) reassess_all();
+  follow_source_addresses();
+}
+
+// Linux refuses a route whose source the host lacks, and a route without one is better than none.
+void KernelTable::follow_source_addresses() {
+  for (const Family family : all_families) {
+    std::optional<Address> usable = config_.source[family];
+    if (usable && !view_.can_send_from(*usable)) usable.reset();
+    const std::optional<Address> before = std::exchange(source_[family], usable);
+    if (before == usable) continue;
+    if (before) events_.log("kernel: routes no longer have the source " + to_string(*before));
+    if (usable) events_.log("kernel: routes now have the source " + to_string(*usable));
+    rewrite_all();
+  }
+}
+
 void KernelTable::set_neighbors(const std::vector<NeighborConfig>& neighbors) {
   neighbors_.clear();
   for (const NeighborConfig& neighbor : neighbors) neighbors_.push_back(neighbor.session.address);
@@ -31,8 +49,9 @@ void KernelTable::hold_announcements(bool holds) {
   for (PageId id = 0; id < pages_.size(); ++id) note_news(id);
 }
 
-void KernelTable::source_up(Slot source, const SessionConfig& neighbor) {
-  resolver_.add_source(source, neighbor.address, neighbor.interface);
+std::shared_ptr<const NextHopCosts> KernelTable::source_up(Slot source,
+                                                           const SessionConfig& neighbor) {
+  return resolver_.add_source(source, neighbor.address, neighbor.interface);
 }
 
 void KernelTable::source_lost(Slot source) {
@@ -52,6 +71,7 @@ bool KernelTable::resolves(Slot source, const Attributes& route) {
 }
 
 void KernelTable::network_changed() {
+  follow_source_addresses();
   survey_own_links();
   follow_resolver();
   probe_refused_gateways();
@@ -93,6 +113,10 @@ void KernelTable::route_disturbed(const Prefix& prefix) {
 void KernelTable::doubt_everything() {
   events_.log("kernel: too many changes to follow; writing every route again");
   pool_.doubt_all();
+  rewrite_all();
+}
+
+void KernelTable::rewrite_all() {
   for (Page& page : pages_) page.doubtful = ~PrefixMask{0};
   reassess_all();
 }
@@ -104,8 +128,13 @@ void KernelTable::route_changed(const RouteChange& change) {
   assess(selection_.choice_for(change.group));
 }
 
-void KernelTable::offer_changed(Slot /*source*/, PrefixGroup group, RowIndex /*row*/) {
+void KernelTable::offer_changed(Slot source, PrefixGroup group, RowIndex /*row*/) {
   Page& page = grow_to(group.page);
+  // An offer that carries a share of the traffic may have gone, though the installed one stays.
+  for (const unsigned place : SetBits{config_.multipath > 1 ? group.prefixes : 0}) {
+    if (pool_.is_shared_with(page.paths.at(place), source))
+      backlog_.add(Chore::correction, {group.page, bit(place)});
+  }
   backlog_.add(Chore::grooming, {group.page, group.prefixes & ~page.stale});
   page.stale |= group.prefixes;
 }
@@ -130,8 +159,14 @@ KernelTable::Page& KernelTable::grow_to(PageId page) {
 }
 
 OfferedHop KernelTable::next_hop_of(Route route) {
-  route.unpack_next_hop(unpacked_);
-  return OfferedHop::of(route.slot(), unpacked_);
+  const GivenHop hop = route.next_hop();
+  return {route.slot(), hop.address, hop.link_local};
+}
+
+OfferedHops KernelTable::wanted_hops(const Choice& choice) const {
+  OfferedHops hops;
+  for (const Route route : choice.sharers(config_.multipath)) hops.push_back(next_hop_of(route));
+  return hops;
 }
 
 void KernelTable::assess(PrefixGroup group) {
@@ -144,7 +179,7 @@ void KernelTable::assess(const Choice& choice) {
   Page& page = grow_to(group.page);
   const std::optional<Route> best = choice.installed();
   const bool is_own = best && best->is_own();
-  const OfferedHop wanted = best && !is_own ? next_hop_of(*best) : OfferedHop{};
+  const OfferedHops wanted = is_own ? OfferedHops{} : wanted_hops(choice);
 
   PrefixMask held = 0;
   PrefixMask right = 0;
@@ -162,7 +197,8 @@ void KernelTable::assess(const Choice& choice) {
   right &= ~page.resting & ~(page.behind & (page.in_flight | page.doubtful));
 
   Overlaps overlaps;
-  if (best) overlaps = find_overlaps(group, is_own ? std::nullopt : std::optional{wanted.address});
+  if (best)
+    overlaps = find_overlaps(group, is_own ? std::nullopt : std::optional{wanted.front().address});
   right = (right & ~overlaps.hijacks) | overlaps.covered;
   page.kept_out = (page.kept_out & ~group.prefixes) | overlaps.covered | overlaps.hijacks;
   page.failing |= overlaps.hijacks;

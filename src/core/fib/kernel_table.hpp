@@ -45,15 +45,21 @@ class KernelTable : public TableObserver {
   void take_ids_from(NexthopRange range) { pool_.take_ids_from(range); }
   // Whether or not their sessions are up. No route may take their traffic off their link.
   void set_neighbors(const std::vector<NeighborConfig>& neighbors);
+  // The table, the protocol and the metric must be as before.
+  void reconfigure(const FibConfig& config);
   // Until it is called again with false, every prefix is reported as behind.
   void hold_announcements(bool holds);
 
-  void source_up(Slot source, const SessionConfig& neighbor);
+  // Returns what `Source::costs` should be.
+  std::shared_ptr<const NextHopCosts> source_up(Slot source, const SessionConfig& neighbor);
   // Moves traffic to the backups with the next batch, ahead of all work on single routes.
   void source_lost(Slot source);
   // The same for as long as the suspicion lasts. The source's next hops go on resolving meanwhile.
   void source_suspect(Slot source, bool is_suspect);
   bool resolves(Slot source, const Attributes& route);
+
+  // The sources whose routes must be decided again. Call it after advance().
+  std::set<Slot> take_changed_costs() { return resolver_.take_changed_costs(); }
 
   void network_changed();
   void carrier_lost(unsigned interface);
@@ -108,7 +114,8 @@ class KernelTable : public TableObserver {
 
   [[nodiscard]] const Page& at(PageId page) const;
   Page& grow_to(PageId page);
-  OfferedHop next_hop_of(Route route);
+  static OfferedHop next_hop_of(Route route);
+  [[nodiscard]] OfferedHops wanted_hops(const Choice& choice) const;
   void assess(PrefixGroup group);
   void assess(const Choice& choice);
   Overlaps find_overlaps(PrefixGroup group, const std::optional<Address>& next_hop);
@@ -118,6 +125,8 @@ class KernelTable : public TableObserver {
   void reassess_all();
   void follow_resolver();
   void survey_own_links();
+  void follow_source_addresses();
+  void rewrite_all();
   void retry_refused(Instant now);
   void probe_refused_gateways();
 
@@ -143,7 +152,7 @@ class KernelTable : public TableObserver {
   std::vector<PageId> pages_with_news_;
   Backlog backlog_;
   std::deque<Flight> flights_;
-  Attributes unpacked_;
+  PerFamily<std::optional<Address>> source_;  // those of the configured ones that the host has
 
   PageWalk walk_;
   unsigned walks_owed_ = 0;

@@ -12,12 +12,6 @@ OtherRoute lowest_at(const Prefix& prefix, std::uint32_t table, std::uint32_t me
   return {.prefix = prefix, .table = table, .metric = metric, .forwards = false};
 }
 
-bool can_be_a_router(const Address& address) {
-  return !address.is_unspecified() && !address.is_multicast() && !address.is_loopback() &&
-         !address.is_link_local() && address != Address::ipv4(0xffff'ffff) &&
-         address.unmapped() == address;
-}
-
 }  // namespace
 
 // The kernel drops nexthops with the carrier, and IPv4 routes with the link, without a word.
@@ -100,6 +94,11 @@ bool NetworkView::has_address(const Address& address) const {
   return found != addresses_.end() && found->local == address;
 }
 
+bool NetworkView::can_send_from(const Address& address) const {
+  const auto found = addresses_.lower_bound({.local = address});
+  return has_address(address) && found->fitness != LinkAddress::Fitness::tentative;
+}
+
 bool NetworkView::has_ipv4_address(unsigned interface) const {
   return std::ranges::any_of(addresses_, [&](const LinkAddress& address) {
     return address.interface == interface && address.local.family() == Family::ipv4;
@@ -171,7 +170,7 @@ std::optional<Gateway> NetworkView::resolve(const Address& next_hop,
 
 std::optional<NetworkView::Match> NetworkView::route_to(const Address& address,
                                                         Defaults defaults) const {
-  if (!can_be_a_router(address) || has_address(address)) return {};
+  if (!address.is_routable() || has_address(address)) return {};
   const unsigned shortest = defaults == Defaults::used ? 0 : 1;
   for (unsigned length = address_bits(address.family()) + 1; length-- > shortest;) {
     const Prefix prefix{address, length};
@@ -183,7 +182,7 @@ std::optional<NetworkView::Match> NetworkView::route_to(const Address& address,
       std::optional<Gateway> gateway = live_gateway(route);
       if (!gateway) continue;
       if (gateway->address.is_unspecified()) gateway->address = address;
-      return Match{prefix, *gateway};
+      return Match{prefix, *gateway, route.metric};
     }
     return {};  // like the kernel, never go past the longest match
   }

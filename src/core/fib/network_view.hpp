@@ -59,6 +59,7 @@ class NetworkView {
   struct Match {
     Prefix prefix;
     Gateway gateway;  // the address itself, if it is on the link
+    std::uint32_t metric = 0;
   };
 
   void set_link(const Interface& link);
@@ -82,6 +83,7 @@ class NetworkView {
   // By a route for exactly this prefix.
   [[nodiscard]] bool forwards(const Prefix& prefix) const;
   [[nodiscard]] bool has_address(const Address& address) const;
+  [[nodiscard]] bool can_send_from(const Address& address) const;
   [[nodiscard]] bool has_ipv4_address(unsigned interface) const;
   // Whether packets for its subnet can go straight onto its link.
   [[nodiscard]] bool is_connected(const LinkAddress& address) const;

@@ -1,15 +1,34 @@
 #include "core/fib/nexthop_pool.hpp"
 
+#include <algorithm>
+#include <ranges>
 #include <utility>
 
 namespace kestrel {
 
 using enum NexthopRequest::Action;
 
-PathId NexthopPool::path_for(const OfferedHop& primary, const std::optional<OfferedHop>& backup) {
-  Pairing hops{hop_for(primary), nullptr};
-  if (!hops.first) return PathId::none;
-  if (backup && !refused_.contains(*backup)) hops.second = hop_for(*backup);
+namespace {
+
+constexpr auto is_alive = [](const auto& hop) { return hop->alive; };
+
+bool is_among(const OfferedHops& hops, const OfferedHop& hop) {
+  return std::ranges::find(hops, hop) != hops.end();
+}
+
+}  // namespace
+
+PathId NexthopPool::path_for(const OfferedHops& sharers, const std::optional<OfferedHop>& backup) {
+  Team hops{{hop_for(sharers.front())}};
+  if (!hops.all.front()) return PathId::none;
+  const auto enlist = [&](const OfferedHop& name) {
+    if (auto hop = refused_.contains(name) ? nullptr : hop_for(name))
+      hops.all.push_back(std::move(hop));
+  };
+  std::for_each(sharers.begin() + 1, sharers.end(), enlist);
+  std::ranges::sort(hops.all, {}, &Hop::name);
+  hops.sharer_count = hops.all.size();
+  if (backup) enlist(*backup);
   const auto [entry, is_new] = path_ids_.try_emplace(hops);
   if (!is_new) return entry->second;
 
@@ -19,12 +38,9 @@ PathId NexthopPool::path_for(const OfferedHop& primary, const std::optional<Offe
   }
   const PathId id = entry->second = free_paths_.back();
   free_paths_.pop_back();
-  at(id) = {.hops = hops, .object = hops.second ? ids_.take() : hops.first->alone};
-  ++hops.first->paths;
-  if (hops.second) {
-    ++hops.second->paths;
-    unwritten_groups_.push_back(id);
-  }
+  at(id) = {.hops = hops, .object = hops.is_group() ? ids_.take() : hops.all.front()->alone};
+  for (const std::shared_ptr<Hop>& hop : hops.all) ++hop->paths;
+  if (hops.is_group()) unwritten_groups_.push_back(id);
   maybe_unused_.push_back(id);
   return id;
 }
@@ -45,25 +61,36 @@ void NexthopPool::release(PathId id) {
 
 bool NexthopPool::holds_routes(PathId id) const {
   if (id <= PathId::unreachable) return id == PathId::unreachable;
-  const auto& [primary, backup] = at(id).hops;
-  return at(id).alive && (primary->alive || (backup && backup->alive));
+  return at(id).alive && std::ranges::any_of(at(id).hops.all, is_alive);
 }
 
-bool NexthopPool::leads_to(PathId id, const OfferedHop& hop) const {
-  const Hop* primary = at(id).hops.first.get();
-  return at(id).alive && primary != nullptr && primary->alive && primary->name == hop;
+bool NexthopPool::leads_to(PathId id, const OfferedHops& wanted) const {
+  const auto is_wanted = [&](const auto& hop) { return hop->alive && is_among(wanted, hop->name); };
+  return id > PathId::unreachable && at(id).alive &&
+         std::ranges::all_of(at(id).hops.sharers(), is_wanted);
 }
 
-bool NexthopPool::fell_back_to(PathId id, const OfferedHop& hop) const {
-  const auto& [primary, backup] = at(id).hops;
-  return at(id).alive && backup && backup->alive && !primary->alive &&
-         !leaving_.contains(primary->member) && backup->name == hop;
+bool NexthopPool::fell_back_to(PathId id, const OfferedHops& wanted) const {
+  const Team& hops = at(id).hops;
+  if (!at(id).alive || std::ranges::all_of(hops.sharers(), is_alive)) return false;
+  const auto is_wanted_or_gone = [&](const auto& hop) {
+    return hop->alive ? is_among(wanted, hop->name) : !leaving_.contains(hop->member);
+  };
+  if (!std::ranges::all_of(hops.sharers(), is_wanted_or_gone)) return false;
+  if (std::ranges::any_of(hops.sharers(), is_alive)) return true;
+  const Hop* backup = hops.backup();
+  return backup != nullptr && backup->alive && is_among(wanted, backup->name);
+}
+
+bool NexthopPool::is_shared_with(PathId id, Slot source) const {
+  const Team& hops = at(id).hops;
+  const auto is_its = [&](const auto& hop) { return hop->alive && hop->name.source == source; };
+  return hops.sharer_count > 1 && std::ranges::any_of(hops.sharers(), is_its);
 }
 
 bool NexthopPool::is_worth_replacing(PathId id) const {
-  const Path& path = at(id);
-  const Hop* primary = path.hops.first.get();
-  return primary != nullptr && !(path.alive && primary->alive);
+  return id > PathId::unreachable &&
+         !(at(id).alive && std::ranges::all_of(at(id).hops.sharers(), is_alive));
 }
 
 void NexthopPool::lose_source(Slot source) {
@@ -103,8 +130,11 @@ bool NexthopPool::note_outcome(const NexthopRequest& request, bool refused) {
   if (request.action == remove) return leaving_.erase(request.id) > 0;
   if (!refused) return false;
   if (const PathId group = group_with(request.id); group != PathId::none) {
-    const auto& [primary, backup] = at(group).hops;
-    if (primary->alive && backup->alive) refused_.insert(backup->name);
+    const Team& hops = at(group).hops;
+    const std::size_t blameless = hops.sharer_count == 1 ? 1 : 0;
+    if (std::ranges::all_of(hops.all, is_alive)) {
+      for (const auto& hop : hops.all | std::views::drop(blameless)) refused_.insert(hop->name);
+    }
   }
   return lose_object(request.id);
 }
@@ -130,12 +160,12 @@ void NexthopPool::drop_path(PathId id) {
   Path& path = at(id);
   if (!std::exchange(path.alive, false)) return;
   path_ids_.erase(path.hops);
-  if (path.hops.second) removals_.push_back(path.object);
+  if (path.hops.is_group()) removals_.push_back(path.object);
 }
 
 PathId NexthopPool::group_with(NexthopId object) const {
   for (const auto& [hops, id] : path_ids_) {
-    if (hops.second && at(id).object == object) return id;
+    if (hops.is_group() && at(id).object == object) return id;
   }
   return PathId::none;
 }
@@ -147,12 +177,12 @@ bool NexthopPool::has_requests() const {
 
 void NexthopPool::collect() {
   for (const PathId id : std::exchange(maybe_unused_, {})) {
-    if (at(id).users > 0 || !at(id).hops.first) continue;
+    if (at(id).users > 0 || at(id).hops.all.empty()) continue;
     drop_path(id);
-    const Pairing hops = std::exchange(at(id), {}).hops;
+    const Team hops = std::exchange(at(id), {}).hops;
     free_paths_.push_back(id);
-    for (Hop* hop : {hops.first.get(), hops.second.get()}) {
-      if (hop == nullptr || --hop->paths > 0 || !std::exchange(hop->alive, false)) continue;
+    for (const std::shared_ptr<Hop>& hop : hops.all) {
+      if (--hop->paths > 0 || !std::exchange(hop->alive, false)) continue;
       removals_.insert(removals_.end(), {hop->member, hop->alone});
       hops_.erase(hop->name);
     }
@@ -176,15 +206,23 @@ std::vector<NexthopRequest> NexthopPool::take_requests() {
     requests.push_back({set_gateway, hop->member, hop->gateway});
   }
   for (const PathId id : std::exchange(unwritten_groups_, {})) {
-    const auto& [primary, backup] = at(id).hops;
-    if (!at(id).alive || !backup || !primary->alive || !backup->alive) continue;
-    requests.push_back({set_group, at(id).object, {}, primary->member, backup->member});
+    const Path& path = at(id);
+    if (path.alive && path.hops.is_group() && std::ranges::all_of(path.hops.all, is_alive))
+      requests.push_back(group_request(path));
   }
   for (const Gateway& gateway : std::exchange(probes_, {})) {
     requests.push_back({set_gateway, ids_.take(), gateway});
     request_removal(requests.back().id, requests);
   }
   return requests;
+}
+
+NexthopRequest NexthopPool::group_request(const Path& path) {
+  NexthopRequest request{set_group, path.object};
+  for (const std::shared_ptr<Hop>& hop : path.hops.sharers())
+    request.sharers.push_back(hop->member);
+  if (const Hop* backup = path.hops.backup()) request.backup = backup->member;
+  return request;
 }
 
 void NexthopPool::request_removal(NexthopId id, std::vector<NexthopRequest>& requests) {

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <functional>
 #include <map>
 #include <memory>
 #include <set>
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -12,32 +14,38 @@
 
 namespace kestrel {
 
-// A primary next hop with its backup, if any: all that a kernel route has to say.
+using OfferedHops = boost::container::small_vector<OfferedHop, 4>;
+
+// The next hops that share the traffic, and their backup: all that a kernel route has to say.
 enum class PathId : std::uint32_t { none, unreachable };
 
 // The kernel nexthop objects that routes share, so that losing a neighbor is a few requests.
 //
-// Each next hop has two objects. One is a member of a group for every pairing that routes use;
-// removing it moves all those groups to their backups at once, without a walk of the table. The
-// other serves the routes without a backup; removing it takes them along, which does take a walk,
-// and so comes second. A next hop that was lost stays lost: if it returns, it gets new objects.
+// Each next hop has two objects. One is a member of a group for every combination that routes use;
+// removing it moves all those groups to their other members at once, without a walk of the table.
+// The other serves the routes without a backup; removing it takes them along, which does take a
+// walk, and so comes second. A next hop that was lost stays lost: if it returns, it gets new
+// objects.
 class NexthopPool {
  public:
   explicit NexthopPool(Resolver& resolver) : resolver_{resolver} {}
 
   void take_ids_from(NexthopRange range) { ids_ = NexthopIds{range}; }
 
-  // `none` if the primary does not resolve. Retain the path before the next collect().
-  PathId path_for(const OfferedHop& primary, const std::optional<OfferedHop>& backup);
+  // `none` if the first does not resolve. Retain the path before the next collect().
+  PathId path_for(const OfferedHops& sharers, const std::optional<OfferedHop>& backup);
   void retain(PathId id) { ++at(id).users; }
   void release(PathId id);
 
   [[nodiscard]] NexthopId object_of(PathId id) const { return at(id).object; }
   // False once a route on this path is gone from the kernel, or will be by the next batch.
   [[nodiscard]] bool holds_routes(PathId id) const;
-  [[nodiscard]] bool leads_to(PathId id, const OfferedHop& hop) const;
-  // Whether the kernel is known to have moved the path's traffic to this backup.
-  [[nodiscard]] bool fell_back_to(PathId id, const OfferedHop& hop) const;
+  // Whether the path is whole, and sends its traffic to none but these.
+  [[nodiscard]] bool leads_to(PathId id, const OfferedHops& wanted) const;
+  // Whether it has lost next hops, and the kernel is known to have moved their traffic to these.
+  [[nodiscard]] bool fell_back_to(PathId id, const OfferedHops& wanted) const;
+  // Whether a next hop of this source carries a part of the path's traffic.
+  [[nodiscard]] bool is_shared_with(PathId id, Slot source) const;
   // Whether a route failed only because its path fell apart, so that another path may do.
   [[nodiscard]] bool is_worth_replacing(PathId id) const;
 
@@ -69,9 +77,25 @@ class NexthopPool {
     std::size_t paths = 0;
     bool alive = true;
   };
-  using Pairing = std::pair<std::shared_ptr<Hop>, std::shared_ptr<Hop>>;
+  struct Team {
+    boost::container::small_vector<std::shared_ptr<Hop>, 2>
+        all;  // the sharers, sorted, then a backup
+    std::size_t sharer_count = 0;
+
+    [[nodiscard]] std::span<const std::shared_ptr<Hop>> sharers() const {
+      return {all.data(), sharer_count};
+    }
+    [[nodiscard]] const Hop* backup() const {
+      return all.size() > sharer_count ? all.back().get() : nullptr;
+    }
+    [[nodiscard]] bool is_group() const { return all.size() > 1; }
+    bool operator<(const Team& other) const {
+      return sharer_count != other.sharer_count ? sharer_count < other.sharer_count
+                                                : all < other.all;
+    }
+  };
   struct Path {
-    Pairing hops;
+    Team hops;
     NexthopId object{};
     std::size_t users = 0;
     bool alive = true;
@@ -83,15 +107,16 @@ class NexthopPool {
   bool lose_hops(const std::function<bool(const Hop&)>& is_lost);
   void request_removal(NexthopId id, std::vector<NexthopRequest>& requests);
   void drop_path(PathId id);
+  [[nodiscard]] static NexthopRequest group_request(const Path& path);
   [[nodiscard]] PathId group_with(NexthopId object) const;
 
   Resolver& resolver_;
   NexthopIds ids_{{}};
   std::map<OfferedHop, std::shared_ptr<Hop>> hops_;
-  std::set<OfferedHop> refused_;  // as backups, lest the group's refusal cost the primary too
+  std::set<OfferedHop> refused_;  // in groups, lest a refusal cost the installed route too
   std::set<Slot> suspects_;
   std::set<NexthopId> leaving_;  // members whose removal the kernel has yet to confirm
-  std::map<Pairing, PathId> path_ids_;
+  std::map<Team, PathId> path_ids_;
   std::vector<Path> paths_{2};
   std::vector<PathId> free_paths_;
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "core/base/address.hpp"
@@ -17,7 +18,7 @@ struct Gateway {
   auto operator<=>(const Gateway&) const = default;
 };
 
-// Names a kernel nexthop object: a gateway, or a group of a primary and a backup.
+// Names a kernel nexthop object: a gateway, or a group of them.
 enum class NexthopId : std::uint32_t {};
 inline constexpr NexthopId no_nexthop{};
 
@@ -27,8 +28,8 @@ struct NexthopRequest {
   Action action = Action::remove;
   NexthopId id{};
   Gateway gateway;
-  NexthopId primary{};
-  NexthopId backup{};
+  std::vector<NexthopId> sharers;  // of a group's traffic, evenly
+  NexthopId backup{};              // if there is one, it takes over when the last of them has gone
 };
 
 struct RouteRequest {
@@ -44,6 +45,7 @@ struct RouteRequest {
 struct KernelBatch {
   std::vector<NexthopRequest> nexthops;
   std::vector<RouteRequest> routes;
+  PerFamily<std::optional<Address>> source;  // for the host's own packets on these routes
 
   [[nodiscard]] bool empty() const { return nexthops.empty() && routes.empty(); }
 };

@@ -4,12 +4,14 @@
 
 namespace kestrel {
 
-void Resolver::add_source(Slot source, const Address& address, const std::string& interface) {
-  sources_[source] = {address, interface};
+std::shared_ptr<const NextHopCosts> Resolver::add_source(Slot source, const Address& address,
+                                                         const std::string& interface) {
+  return (sources_[source] = {address, interface}).costs;
 }
 
 void Resolver::remove_source(Slot source) {
   sources_.erase(source);
+  changed_costs_.erase(source);
   forget_hops(source);
   std::set<Address> still_fallen;
   for (const auto& [hop, resolution] : known_) still_fallen.insert(fallen_.extract(hop.address));
@@ -21,6 +23,10 @@ bool Resolver::forget_surplus(Slot source, std::size_t routes) {
   const auto found = sources_.find(source);
   if (found == sources_.end() || found->second.known_hops <= 2 * routes + spare_hops) return false;
   found->second.known_hops = 0;
+  // The decision needs the costs meanwhile, so they go a round later.
+  std::erase_if(*found->second.costs, [&](const auto& entry) {
+    return !known_.contains({source, entry.first.address, entry.first.link_local});
+  });
   forget_hops(source);
   return true;
 }
@@ -62,6 +68,17 @@ void Resolver::resolve(const OfferedHop& hop, Resolution& resolution) {
   if (!gateway && !fallen_.contains(hop.address))
     gateway = view_.resolve(hop.address, hop.link_local, link, Defaults::used);
   is_usable = gateway && !refused_.contains(*gateway);
+  if (gateway) note_cost(hop, *gateway);
+}
+
+// A next hop on one of our links costs nothing, whatever the metric of the link's subnet.
+void Resolver::note_cost(const OfferedHop& hop, const Gateway& gateway) {
+  const bool is_on_link = gateway.address == hop.address || gateway.address == hop.link_local;
+  const auto route = is_on_link ? std::nullopt : view_.route_to(hop.address, Defaults::used);
+  const std::uint32_t cost = route ? route->metric : 0;
+  NextHopCosts& costs = *sources_.at(hop.source).costs;
+  std::uint32_t& known = costs.try_emplace({hop.address, hop.link_local}, cost).first->second;
+  if (std::exchange(known, cost) != cost) changed_costs_.insert(hop.source);
 }
 
 }  // namespace kestrel

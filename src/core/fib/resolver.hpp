@@ -1,13 +1,15 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "core/base/attributes.hpp"
 #include "core/fib/network_view.hpp"
-#include "core/table/ids.hpp"
+#include "core/table/table.hpp"
 
 namespace kestrel {
 
@@ -31,7 +33,9 @@ class Resolver {
  public:
   explicit Resolver(const NetworkView& view) : view_{view} {}
 
-  void add_source(Slot source, const Address& address, const std::string& interface);
+  // Returns the costs of the source's next hops, which it keeps up to date.
+  std::shared_ptr<const NextHopCosts> add_source(Slot source, const Address& address,
+                                                 const std::string& interface);
   void remove_source(Slot source);
   [[nodiscard]] bool has_source(Slot source) const { return sources_.contains(source); }
 
@@ -40,6 +44,8 @@ class Resolver {
   // Call when the view has changed. Returns the sources with a next hop that has begun or ceased
   // to resolve.
   std::vector<Slot> refresh();
+  // The sources for which a cost has changed since the last call.
+  std::set<Slot> take_changed_costs() { return std::exchange(changed_costs_, {}); }
   // What resolves to a gateway that the kernel has refused does not resolve. Then call refresh().
   bool refuse(const Gateway& gateway) { return refused_.insert(gateway).second; }
   bool accept(const Gateway& gateway) { return refused_.erase(gateway) > 0; }
@@ -52,6 +58,7 @@ class Resolver {
   struct Neighbor {
     Address address;
     std::string interface;
+    std::shared_ptr<NextHopCosts> costs = std::make_shared<NextHopCosts>();
     std::size_t known_hops = 0;
   };
   struct Resolution {
@@ -62,12 +69,14 @@ class Resolver {
 
   void forget_hops(Slot source);
   void resolve(const OfferedHop& hop, Resolution& resolution);
+  void note_cost(const OfferedHop& hop, const Gateway& gateway);
 
   const NetworkView& view_;
   std::map<Slot, Neighbor> sources_;
   std::map<OfferedHop, Resolution> known_;
   std::set<Address> fallen_;  // they have lost a specific route
   std::set<Gateway> refused_;
+  std::set<Slot> changed_costs_;
 };
 
 }  // namespace kestrel

@@ -53,6 +53,10 @@ Instant Rib::run(Instant now, std::size_t rows_in_a_slice) {
   reassess_slice();
   exporter.end_event();
   const Instant kernel_due = kernel ? kernel->advance(now) : never;
+  if (kernel) {
+    for (const Slot slot : kernel->take_changed_costs())
+      sweeper_.change_state(slot, table.sources[slot].state);
+  }
   if (is_settled()) exporter.clear_deadlines();
   const Instant exporter_due = exporter.run(now, rows_in_a_slice);
   if (table.is_about_to_collect(now)) importer.groups().recount_ids_in_use();

@@ -7,6 +7,8 @@
 
 namespace kestrel {
 
+using Routes = boost::container::small_vector<Route, 8>;
+
 // Some prefixes that have the same offers, and what each consumer should hold for them. There may
 // be no offer at all. It is valid until the table changes.
 class Choice {
@@ -16,10 +18,18 @@ class Choice {
   [[nodiscard]] std::optional<Route> installed() const {
     return row_ == no_row ? std::nullopt : route_in(page().best_column(row_));
   }
-  // What would be installed without the installed route.
-  [[nodiscard]] std::optional<Route> backup() const {
+  // The equally good routes that share the traffic, at most `most`. The installed one is first.
+  [[nodiscard]] Routes sharers(unsigned most) const {
+    Routes routes;
+    for (const Column column : sharing_columns(most))
+      routes.emplace_back(*table_, page().offer(row_, column));
+    return routes;
+  }
+  // What would be installed without those.
+  [[nodiscard]] std::optional<Route> backup(unsigned most_sharers = 1) const {
     if (!installed()) return std::nullopt;
-    return route_in(choose_best(*table_, page(), row_, page().best_column(row_)));
+    const Columns taken = sharing_columns(most_sharers);
+    return route_in(choose_best_without(*table_, page(), row_, {taken.data(), taken.size()}));
   }
 
   [[nodiscard]] std::optional<Route> offered_by(Slot source) const {
@@ -69,6 +79,9 @@ class Choice {
     const OfferId offer = page().offer(row_, column);
     if (offer == OfferId::none) return std::nullopt;
     return Route{*table_, offer};
+  }
+  [[nodiscard]] Columns sharing_columns(unsigned most) const {
+    return row_ == no_row ? Columns{} : choose_sharers(*table_, page(), row_, most);
   }
   [[nodiscard]] Delivery delivery(Slot recipient) const {
     return row_ == no_row ? Delivery{} : page().delivery(row_, bank_of(recipient));

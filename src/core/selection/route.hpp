@@ -21,8 +21,9 @@ class Route {
   // By import. Whether it can be installed also depends on its source.
   [[nodiscard]] bool is_accepted() const { return offer().is_eligible(); }
   [[nodiscard]] std::span<const std::uint32_t> path() const { return offer().attributes().path(); }
-  // Sets the next hop and the link-local one. The other attributes are left unspecified.
-  void unpack_next_hop(Attributes& attributes) const { table_->unpack(id_, attributes); }
+  [[nodiscard]] GivenHop next_hop() const { return source().next_hop_of(offer()); }
+  // The metric of the host's route to the next hop.
+  [[nodiscard]] std::uint32_t cost() const { return source().cost_of(offer()); }
 
   // For the stages inside the core, which work on the packed form.
   [[nodiscard]] OfferId id() const { return id_; }

@@ -115,14 +115,27 @@ void PackedAttributes::pack(const Attributes& attributes, const Address& neighbo
   out[start] = summary;
 }
 
+std::size_t PackedAttributes::offset_of_next_hop() const {
+  std::size_t at = offset_of(has_cluster_list);
+  if (has(has_cluster_list)) at += 1 + words_[at];
+  return at + (has(has_local_pref) ? 1 : 0) + (has(has_otc) ? 1 : 0);
+}
+
+GivenHop PackedAttributes::next_hop(const Address& neighbor) const {
+  WordReader reader{words_.subspan(offset_of_next_hop())};
+  GivenHop hop{has(maps_next_hop) ? neighbor.mapped_to_ipv6() : neighbor};
+  if (has(has_ipv4_next_hop)) hop.address = reader.address(Family::ipv4);
+  if (has(has_ipv6_next_hop)) hop.address = reader.address(Family::ipv6);
+  if (has(has_link_local)) hop.link_local = reader.address(Family::ipv6);
+  return hop;
+}
+
 PackedAttributes::Words PackedAttributes::communities() const {
   const auto words_if = [&](std::uint32_t flag, std::size_t count) {
     return has(flag) ? count : 0;
   };
-  std::size_t at = offset_of(has_cluster_list);
-  if (has(has_cluster_list)) at += 1 + words_[at];
-  at += words_if(has_local_pref, 1) + words_if(has_otc, 1) + words_if(has_ipv4_next_hop, 1) +
-        words_if(has_ipv6_next_hop, 4) + words_if(has_link_local, 4);
+  std::size_t at = offset_of_next_hop() + words_if(has_ipv4_next_hop, 1) +
+                   words_if(has_ipv6_next_hop, 4) + words_if(has_link_local, 4);
   if (has(has_large_communities)) at += 1 + words_for(words_[at] * sizeof(LargeCommunity));
   if (has(has_opaque)) at += 1 + words_for(words_[at]);
   return words_.subspan(at);

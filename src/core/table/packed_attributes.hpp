@@ -8,6 +8,14 @@
 
 namespace kestrel {
 
+// A next hop as an offer names it.
+struct GivenHop {
+  Address address;
+  std::optional<Address> link_local;
+
+  auto operator<=>(const GivenHop&) const = default;
+};
+
 // A view of attributes packed into words. On an Internet table they outweigh everything else, so
 // what is absent takes no room, and neither does a next hop that is the neighbor's own address.
 //
@@ -24,6 +32,7 @@ class PackedAttributes {
 
   [[nodiscard]] Words words() const { return words_; }
   [[nodiscard]] Words communities() const;
+  [[nodiscard]] GivenHop next_hop(const Address& neighbor) const;
 
   // What the decision and the choice of recipients need, without unpacking.
   [[nodiscard]] Words path() const { return words_.subspan(1, words_[0] >> path_length_shift); }
@@ -58,6 +67,8 @@ class PackedAttributes {
     return 1 + path().size() + (flag > has_med && has(has_med) ? 1 : 0) +
            (flag > has_originator && has(has_originator) ? 1 : 0);
   }
+
+  [[nodiscard]] std::size_t offset_of_next_hop() const;
 
   Words words_;
 };

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <functional>
+#include <map>
+#include <memory>
 #include <vector>
 
 #include "core/base/time.hpp"
@@ -16,6 +18,9 @@ enum class SourceState : std::uint8_t {
   lost,     // its session has ended. Its offers are ineligible until they are gone
 };
 
+// The metric of the host's route to each next hop that a source has named.
+using NextHopCosts = std::map<GivenHop, std::uint32_t>;
+
 // Who makes the offers of one slot.
 struct Source {
   Address address;
@@ -30,8 +35,20 @@ struct Source {
   Instant last_heard;
   std::size_t received = 0;  // prefixes, before policy
   std::size_t accepted = 0;
+  // Null without [fib]. It is kept apart from the offers, so that a new cost changes no route that
+  // stays the best, and neighbors hear nothing of it.
+  std::shared_ptr<const NextHopCosts> costs;
 
   [[nodiscard]] bool is_usable() const { return state == SourceState::usable; }
+  // These take one of its own offers.
+  [[nodiscard]] GivenHop next_hop_of(Offer offer) const {
+    return offer.attributes().next_hop(address);
+  }
+  [[nodiscard]] std::uint32_t cost_of(Offer offer) const {
+    if (!costs) return 0;
+    const auto found = costs->find(next_hop_of(offer));
+    return found == costs->end() ? 0 : found->second;
+  }
 };
 
 // The state that the three stages share. Import and the decision write offers and the installed

@@ -43,7 +43,8 @@ constexpr auto router_keys = std::to_array<std::string_view>({
 constexpr auto rpki_keys = std::to_array<std::string_view>({"caches"});
 constexpr auto metrics_keys = std::to_array<std::string_view>({"listen"});
 constexpr auto bmp_keys = std::to_array<std::string_view>({"collectors", "after_policy"});
-constexpr auto fib_keys = std::to_array<std::string_view>({"table", "protocol", "metric"});
+constexpr auto fib_keys =
+    std::to_array<std::string_view>({"table", "protocol", "metric", "multipath", "source"});
 
 template <typename Item>
 std::vector<Item> read_distinct(const Value& value, Item (*read)(const Value&)) {
@@ -90,6 +91,18 @@ std::filesystem::path read_socket_path(const Value& value) {
   return path;
 }
 
+PerFamily<std::optional<Address>> read_source_addresses(const Section& fib) {
+  PerFamily<std::optional<Address>> sources;
+  for (const Value& item : fib.items("source")) {
+    const Address address = item.address();
+    if (!address.is_routable())
+      item.fail(to_string(address) + " is not a routable unicast address");
+    if (sources[address.family()]) item.fail("takes one address of each family");
+    sources[address.family()] = address;
+  }
+  return sources;
+}
+
 FibConfig read_fib(const Section& section) {
   // The kernel and `ip route` use the numbers below, and we sweep every route that has ours.
   constexpr std::uint8_t lowest_protocol = 5;
@@ -98,6 +111,9 @@ FibConfig read_fib(const Section& section) {
   if (const auto value = section.find("protocol")) fib.protocol = value->number(lowest_protocol);
   if (const auto value = section.find("metric"))
     fib.metric = value->number<std::uint32_t>(1, 4'000'000'000);
+  if (const auto value = section.find("multipath"))
+    fib.multipath = value->number(1U, FibConfig::widest_multipath);
+  fib.source = read_source_addresses(section);
   return fib;
 }
 

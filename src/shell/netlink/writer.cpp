@@ -3,7 +3,7 @@
 #include <linux/nexthop.h>
 #include <linux/rtnetlink.h>
 
-#include <array>
+#include <algorithm>
 #include <utility>
 
 #include "shell/io/socket_address.hpp"
@@ -28,6 +28,13 @@ rtmsg& start_route(Netlink& netlink, std::uint16_t type, std::uint16_t flags,
   mnl_attr_put_u32(netlink.request(), RTA_TABLE, place.table);
   mnl_attr_put_u32(netlink.request(), RTA_PRIORITY, place.metric);
   return route;
+}
+
+// With 128 or more, a backup beside the last sharer would be due half a bucket, and so get one.
+std::uint16_t buckets_for(std::size_t sharers) {
+  constexpr std::size_t most = 127;
+  static_assert(FibConfig::widest_multipath <= most);
+  return static_cast<std::uint16_t>(sharers == 1 ? 1 : most - most % sharers);
 }
 
 }  // namespace
@@ -56,7 +63,7 @@ KernelOutcome Writer::apply(const KernelBatch& batch) {
       outcome.routes.push_back({index, ENETUNREACH});
       continue;
     }
-    put_route(wanted);
+    put_route(wanted, batch.source[wanted.prefix.family()]);
     netlink_.finish(index);
   }
   for (const Refusal& refusal : netlink_.commit()) {
@@ -69,13 +76,14 @@ KernelOutcome Writer::apply(const KernelBatch& batch) {
 int Writer::apply(const NexthopRequest& wanted) {
   // An object that is gone took its routes along, so it must not come back unnoticed.
   const std::uint16_t flags = created_.contains(wanted.id) ? NLM_F_REPLACE : only_create;
+  const auto is_ours = [&](NexthopId id) { return created_.contains(id); };
   switch (wanted.action) {
     case NexthopRequest::Action::set_gateway:
       put_gateway(wanted, flags);
       break;
     case NexthopRequest::Action::set_group:
-      if (!created_.contains(wanted.primary) || !created_.contains(wanted.backup))
-        return ENETUNREACH;
+      if (!std::ranges::all_of(wanted.sharers, is_ours)) return ENETUNREACH;
+      if (wanted.backup != no_nexthop && !is_ours(wanted.backup)) return ENETUNREACH;
       put_group(wanted, flags);
       break;
     case NexthopRequest::Action::remove:
@@ -102,22 +110,26 @@ void Writer::put_gateway(const NexthopRequest& wanted, std::uint16_t flags) {
   put_address(netlink_.request(), NHA_GATEWAY, wanted.gateway.address);
 }
 
-// A resilient group with one bucket gives all traffic to its heavier member. When that member
-// goes, by our request or with its link's carrier, the kernel moves the bucket to the other.
+// A resilient group deals out its buckets by weight, and the backup is too light to get any. When a
+// member goes, by our request or with its link's carrier, the kernel deals out that one's buckets.
 void Writer::put_group(const NexthopRequest& wanted, std::uint16_t flags) {
   netlink_.start<nhmsg>(RTM_NEWNEXTHOP, flags).nh_protocol = config_.protocol;
   nlmsghdr* request = netlink_.request();
-  const std::array members{nexthop_grp{.id = std::to_underlying(wanted.primary), .weight = 254},
-                           nexthop_grp{.id = std::to_underlying(wanted.backup), .weight = 0}};
+  std::vector<nexthop_grp> members;
+  members.reserve(wanted.sharers.size() + 1);
+  for (const NexthopId id : wanted.sharers)
+    members.push_back({.id = std::to_underlying(id), .weight = 254});
+  if (wanted.backup != no_nexthop)
+    members.push_back({.id = std::to_underlying(wanted.backup), .weight = 0});
   mnl_attr_put_u32(request, NHA_ID, std::to_underlying(wanted.id));
-  mnl_attr_put(request, NHA_GROUP, sizeof(members), members.data());
+  mnl_attr_put(request, NHA_GROUP, members.size() * sizeof(nexthop_grp), members.data());
   mnl_attr_put_u16(request, NHA_GROUP_TYPE, NEXTHOP_GRP_TYPE_RES);
   nlattr* settings = mnl_attr_nest_start(request, NHA_RES_GROUP);
-  mnl_attr_put_u16(request, NHA_RES_GROUP_BUCKETS, 1);
+  mnl_attr_put_u16(request, NHA_RES_GROUP_BUCKETS, buckets_for(wanted.sharers.size()));
   mnl_attr_nest_end(request, settings);
 }
 
-void Writer::put_route(const RouteRequest& wanted) {
+void Writer::put_route(const RouteRequest& wanted, const std::optional<Address>& source) {
   const bool unreachable = wanted.via == no_nexthop;
   FibConfig place = config_;
   place.metric = unreachable ? unreachable_metric : config_.metric_for(wanted.prefix.family());
@@ -129,7 +141,9 @@ void Writer::put_route(const RouteRequest& wanted) {
       wanted.action == RouteRequest::Action::add ? only_create : create_or_replace;
   start_route(netlink_, RTM_NEWROUTE, flags, place, wanted.prefix).rtm_type =
       unreachable ? RTN_UNREACHABLE : RTN_UNICAST;
-  if (!unreachable) mnl_attr_put_u32(netlink_.request(), RTA_NH_ID, std::to_underlying(wanted.via));
+  if (unreachable) return;
+  mnl_attr_put_u32(netlink_.request(), RTA_NH_ID, std::to_underlying(wanted.via));
+  if (source) put_address(netlink_.request(), RTA_PREFSRC, *source);
 }
 
 }  // namespace kestrel::kernel

@@ -24,7 +24,7 @@ class Writer {
   int apply(const NexthopRequest& wanted);
   void put_gateway(const NexthopRequest& wanted, std::uint16_t flags);
   void put_group(const NexthopRequest& wanted, std::uint16_t flags);
-  void put_route(const RouteRequest& wanted);
+  void put_route(const RouteRequest& wanted, const std::optional<Address>& source);
 
   FibConfig config_;
   Netlink netlink_;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <fmt/format.h>
+
 #include <cerrno>
 #include <map>
 #include <set>
@@ -22,12 +24,19 @@ class ModelKernel {
     return outcome;
   }
 
-  // The gateway's address, "unreachable" or "none".
+  // The addresses of the gateways that get traffic, sorted and joined by "+"; "unreachable"; or
+  // "none".
   [[nodiscard]] std::string forwarding(const Prefix& prefix) const {
     const auto route = routes.find(prefix);
     if (route == routes.end()) return unreachable.contains(prefix) ? "unreachable" : "none";
     const auto group = groups.find(route->second);
-    return to_string(gateways.at(group == groups.end() ? route->second : group->second.front()));
+    if (group == groups.end()) return to_string(gateways.at(route->second));
+    std::multiset<std::string> used;
+    for (const NexthopId member : group->second) {
+      if (member != backups_.at(group->first) || group->second.size() == 1)
+        used.insert(to_string(gateways.at(member)));
+    }
+    return fmt::format("{}", fmt::join(used, "+"));
   }
 
   void remove_nexthop(NexthopId id) {
@@ -55,8 +64,12 @@ class ModelKernel {
       if (refused_gateways.contains(request.gateway.address)) return ENETDOWN;
       gateways[request.id] = request.gateway.address;
     } else {
-      if (!gateways.contains(request.primary) || !gateways.contains(request.backup)) return EINVAL;
-      groups[request.id] = {request.primary, request.backup};
+      std::vector<NexthopId> members = request.sharers;
+      if (request.backup != no_nexthop) members.push_back(request.backup);
+      if (!std::ranges::all_of(members, [&](NexthopId id) { return gateways.contains(id); }))
+        return EINVAL;
+      groups[request.id] = members;
+      backups_[request.id] = request.backup;
     }
     return 0;
   }
@@ -79,6 +92,8 @@ class ModelKernel {
     routes[request.prefix] = request.via;
     return 0;
   }
+
+  std::map<NexthopId, NexthopId> backups_;  // by group
 };
 
 }  // namespace kestrel

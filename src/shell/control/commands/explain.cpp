@@ -68,7 +68,18 @@ std::string why_best(const Entry& entry, Route best) {
 std::string outcome_of(const Entry& entry, Route accepted) {
   if (!accepted.source().is_usable()) return "ineligible: its link is suspect";
   if (accepted == entry.installed()) return why_best(entry, accepted);
-  return fmt::format("lost on {}", to_string(entry.step_lost_at(accepted)));
+  const DecisionStep step = entry.step_lost_at(accepted);
+  std::string outcome = fmt::format("lost on {}", to_string(step));
+  if (const auto best = entry.installed(); best && step == DecisionStep::cost) {
+    outcome += fmt::format(", {} against {}", accepted.cost(), best->cost());
+  }
+  return outcome;
+}
+
+// Empty unless several routes share the traffic.
+Routes sharers_of(const Router& router, const Entry& entry) {
+  Routes sharers = entry.sharers(router.config().fib.value_or(FibConfig{}).multipath);
+  return sharers.size() > 1 ? sharers : Routes{};
 }
 
 std::string reason_for(const Router& router, const Entry& entry, Route route) {
@@ -97,16 +108,19 @@ std::string list_offers(const Router& router, const Entry& entry, bool json,
   Attributes attributes;
   std::string best = printer.heading();
   std::string others;
+  const Routes sharers = sharers_of(router, entry);
   entry.for_each_offer([&](Route route) {
     const bool is_best = route == entry.installed();
-    const std::string reason = reason_for(router, entry, route);
+    const bool shares = std::ranges::find(sharers, route) != sharers.end();
+    std::string reason = reason_for(router, entry, route);
+    if (shares) reason += fmt::format("; carries 1/{} of the traffic", sharers.size());
     const Neighbor* neighbor = router.neighbor_at(route.slot());
     const Record name = neighbor != nullptr ? Record(neighbor->config().name) : Record{};
     entry.unpack(route, attributes);
     printer.set_route(shown_offer(route, attributes));
-    printer.annotate(
-        fmt::format(R"(,"name":{},"best":{},"reason":{})", to_json(name), is_best, to_json(reason)),
-        "\n    " + to_text(reason));
+    printer.annotate(fmt::format(R"(,"name":{},"best":{},"shares":{},"cost":{},"reason":{})",
+                                 to_json(name), is_best, shares, route.cost(), to_json(reason)),
+                     "\n    " + to_text(reason));
     printer.print(router.selection().prefixes(), entry.group(), is_best ? best : others);
   });
   return best + others;
