@@ -28,6 +28,13 @@ CommunityRange random_communities(Dice& dice, const Layout& layout) {
                                      {}}});
 }
 
+void change_communities(Dice& dice, const Layout& layout, Rule& rule) {
+  if (dice.one_in(2)) rule.remove_communities = random_communities(dice, layout);
+  if (rule.remove_communities && dice.one_in(2)) return;
+  const std::uint32_t high = dice.pick(std::array{tag_of_a_rule, tag_of_a_set, late_tag_of_a_rule});
+  rule.add_community = dice.one_in(12) ? Community::no_export : community(high, dice.below(3));
+}
+
 class Architect {
  public:
   Architect(SimulatedExchange& net, Groups groups)
@@ -226,11 +233,7 @@ Policy random_policy(Dice& dice, const Layout& layout, Relationship neighbor_is,
     } else if (action >= 6 && !layout.has_reflectors) {
       rule.med = 10 * dice.below(4);
     } else {
-      if (dice.one_in(2)) rule.remove_communities = random_communities(dice, layout);
-      if (rule.remove_communities && dice.one_in(2)) continue;
-      const std::uint32_t high =
-          dice.pick(std::array{tag_of_a_rule, tag_of_a_set, late_tag_of_a_rule});
-      rule.add_community = dice.one_in(12) ? Community::no_export : community(high, dice.below(3));
+      change_communities(dice, layout, rule);
     }
   }
   return policy;
