@@ -1,0 +1,147 @@
+# What the history check allows
+
+## Suspect links
+
+A suspect link's offers are passed over although its session stands, which the check used to call a bug.
+
+| option | for | against |
+| --- | --- | --- |
+| believe the daemon's log | exact times | a daemon that suspects at will excuses itself |
+| excuse any cut or paused link | simple | the daemon never suspects a neighbor whose TCP answers, so this would excuse what cannot happen |
+| **excuse a link only while the relay drops that router's packets, and for 3 s after** | campaigns without `--drop-packets` stay exactly as strict as they were | two kinds of campaign are needed |
+
+The relay used to drop packets only in long two-way cuts, and to limit TCP's back-off by a sysctl. A short cut that
+heals is what suspicion is for, so now every cut drops them. The sysctl went: it would have hidden a daemon that
+does not limit its own back-off.
+
+The rule that a cut link *must* go out of use was tried on a daemon without suspicion first. It failed 47 of 409
+samples, with 60 routers and a hold time of 9 s. In the others the link carried no installed route, or its session had ended.
+
+## Route groups
+
+The decoder turns each message into the UPDATEs that it stands for, so no rule about routes knows about groups.
+Translating in the recorder would have been less code, but then the record would hold an opinion and not the bytes.
+
+## Campaigns on the daemon with storms and head starts
+
+Each campaign has 200 daemons, 600 sessions and overlapping faults, with 10 changes of prefixes a
+second. They ran once each at commit 01d931f, side by side, on a shared AMD EPYC virtual machine at a
+load average of up to about 220. The first three shared 22 cores, and each of the storms had two others.
+Every rule held in all of them.
+
+| | plain | kernel tables and BFD | deep provider chains | storms | storms, second seed | storms with dropped packets |
+| --- | --- | --- | --- | --- | --- | --- |
+| seed | 80 | 81 | 82 | 83 | 73 | 84 |
+| faults | 1,000 | 1,000 | 500 | 400 | 400 | 400 |
+| prefixes | 100,000 | 2,000 | 100,000 | 100,000, in sets of 2 | the same | the same |
+| hold time, and deadline | 3 s, 8 s | 3 s, 8 s | 9 s, 14 s | 9 s, 14 s | 9 s, 14 s | 9 s, 14 s |
+| routes advertised and judged | 812 million | 8.4 million | 1,534 million | 234 million | 252 million | 185 million |
+| whole tables judged | 3,878 | 3,935, and 1,169 kernels' | 3,158 | 1,750 | 1,650 | 1,769 |
+| 1: looped routes offered, and installed | 124, 0 | 176, 0 | 237, 0 | 62, 0 | 106, 0 | 65, 0 |
+| 2: longest from a lost session to the withdrawal | 3.25 s | 2.78 s | 10.82 s | 12.08 s | 11.45 s | 10.99 s |
+| 3: longest from the last change to the last UPDATE | 2.84 s | 11.07 s | 11.57 s | 12.91 s | 10.76 s | 9.56 s |
+| 3: cold start | 0.87 s | 21.93 s | 1.54 s | 16.04 s | 17.62 s | 21.45 s |
+| 3: wrong final tables | 0 | 0 | 0 | 0 | 0 | 0 |
+| 4: exports against the rules | 0 | 0 | 0 | 0 | 0 | 0 |
+| 5: restarts, and routes from before one | 172, 0 | 153, 0 | 84, 0 | 67, 0 | 70, 0 | 60, 0 |
+| sessions ended by a fault, and without cause | 3,039, 0 | 3,232, 0 | 1,348, 0 | 984, 0 | 931, 0 | 1,081, 0 |
+| longest from a cut to the session's close | 3.06 s | 0.91 s | 9.75 s | 10.06 s | 9.42 s | not seen where packets are dropped |
+| longest wait for a session that could be up | 3.06 s | 4.89 s | 12.21 s | 5.34 s | 5.48 s | 5.55 s |
+| routers that logged `swamped` | 2 | 0 | 0 | 199 | 193 | 199 |
+| [head starts](head-start.md) logged | 0 | 0 | 0 | 0 | 0 | 668, by 151 routers |
+| routes withdrawn in spite of a backup | 0 | 39,905 | 194,793 | 245,969 | 1,342,112 | 505,898 |
+| longest until one was back, of 10 s allowed | | 7.33 s | 1.94 s | 5.57 s | 6.27 s | 6.10 s |
+| time to run and check, and size of the record | 4 min, 9 GB | 4 min, 0.2 GB | 8 min, 16 GB | 5 min, 12 GB | 6 min, 13 GB | 4 min, 9 GB |
+
+```sh
+make test-programs
+cd build/bin
+mixed="--routers 200 --ipv6 0.1 --multi-origin 0.02"
+./kestrel-lab generate $mixed --prefixes 100000 --seed 80 /tmp/plain
+./kestrel-history campaign /tmp/plain /tmp/r80 --faults 1000 --faults-per-round 200 --seed 80
+./kestrel-lab generate $mixed --prefixes 2000 --seed 81 /tmp/kernel
+./kestrel-history campaign /tmp/kernel /tmp/r81 --faults 1000 --faults-per-round 200 --seed 81 --fib --bfd
+./kestrel-lab generate $mixed --prefixes 100000 --members 80 --shape chain --seed 82 /tmp/chains
+./kestrel-history campaign /tmp/chains /tmp/r82 --faults 500 --seed 82 --hold 9
+
+printf '#!/bin/sh\nexec nice -n 10 %s/kestreld "$@"\n' "$PWD" > /tmp/niced && chmod +x /tmp/niced
+storms() {
+  ./kestrel-lab generate $mixed --prefixes 100000 --set-size 2 --seed $1 /tmp/storms$1
+  taskset -c 0,1 ./kestrel-history campaign /tmp/storms$1 /tmp/r$1 --faults 400 --faults-per-round 200 \
+      --round 40 --seed $1 --hold 9 --daemon /tmp/niced --threads 2 $2
+}
+storms 83
+storms 73
+storms 84 --drop-packets
+```
+
+In the storms the daemons have a low priority, so that they run late and the relay does not. A head start needs
+[dropped packets](../tests/history/README.md), so only the last campaign can have any. A seed fixes the
+faults but not the timing, and a slower machine makes a harder storm.
+
+The kernel campaign has fewer prefixes because all its routers share one kernel. A router
+[withdraws a route](../docs/forwarding.md) that the kernel has not taken in 2 s, until the kernel has it.
+A second, smaller campaign with kernel tables, run beside these, **broke the 10 s rule** that way: its routes
+waited for the kernel's lock, and stayed withdrawn for up to 13.2 s, and 16.3 s in a repeat. The five promises held there too.
+
+After a power loss the wait for a session can last a hold time: the neighbor has seen no close, and
+refuses the restarted router while the old session stands. It lasts longer if that neighbor is a slow reader
+and still has the old session's bytes to read, as in the 12.21 s above.
+
+### On several machines
+
+One campaign ran at 01d931f with 2,400 daemons and 7,200 sessions, on the 26 two-core machines in four
+sites that [the benchmarks](../docs/benchmarks-machines.md) describe. Every rule held. It had 50,000
+prefixes in sets of 10, so it does not show that they hold with the full exchange's 900,000. Nor does it show
+head starts: each router's TCP ends at a relay on its own machine, which acknowledges during a partition.
+
+Besides 100 seeded faults, four were inflicted from outside: two sites were partitioned in turn for 27 s, one
+machine was paused for 21 s, and one lost power for 17 s. The heartbeats showed just these four, and both
+checkpoints were judged. The mode has [allowances](../tests/history/README.md#several-hosts) of its own.
+
+| | |
+| --- | --- |
+| hold time, and deadline | 9 s, 14 s |
+| routes advertised, and whole tables judged | 1,979 million, 6,454 |
+| 1: looped routes offered, and installed | 252, 0 |
+| 2: longest from a lost session to the withdrawal | 11.26 s |
+| 3: longest from the last change to the last UPDATE, and cold start | 3.05 s, 5.74 s |
+| 3, 4 and 5: wrong final tables, exports against the rules, and routes from before a restart | 0, 0, 0 |
+| restarts | 126 |
+| sessions ended by a fault, and without cause | 3,254, 0 |
+| longest wait for a session that could be up | 5.77 s |
+| routers that logged `swamped` | 819 |
+| routes withdrawn in spite of a backup, and the longest until one was back | 3,099,921, 3.46 s |
+| time to run, time to check on 8 cores, and size of the records | 5 min, 4 min, 33 GB |
+
+```sh
+./kestrel-lab generate --routers 2400 --ipv6 0.1 --multi-origin 0.02 --prefixes 50000 --set-size 10 --seed 85 mesh
+./kestrel-history campaign mesh record --hold 9 --faults 100 --round 150 --seed 85 \
+    --daemon /tmp/niced --hosts LIST --host-index I --start-at T     # on each machine
+./kestrel-history check records
+```
+
+Synchronize the clocks before a run. These were set to within 5 ms of each other, and were 14 ms apart at
+the end. The records were judged as written, with the default allowance of 50 ms.
+
+### Known misses
+
+The deadlines need processor time. A router that gets too little of it can miss them.
+
+| where | what is known |
+| --- | --- |
+| promise 2, when a site is partitioned without BFD | with 2,400 daemons and 900,000 prefixes, it had 3 s to spare at 46 daemons a core. At 92 a core it was **up to 6 s late** in two partitions of six, when the machines were slow. On slower machines an earlier build was 3.5 s late at 46 a core, and the present one is unmeasured: see [the figures](../docs/benchmarks-machines.md) |
+| a backup's return | with `[fib]` and a kernel that others keep busy, a route stayed withdrawn for 16.3 s, as above |
+| healthy sessions | an earlier build reset one, [for no known cause](../docs/benchmarks-exchange.md), in a long run of 2,400 daemons with BFD. It has not recurred. At 270 daemons a core, a cold start can reset one |
+| promise 2, deep chains | not shown to hold at a sustained load average of 400 to 600. There, a build without the present priority for output left 42 of 301 million routes up to 1.14 s too long |
+| start-up | at a load average of 400, one of about 670 restarted daemons took 15 s to begin listening. The cause is not known, and the campaigns above did not show it |
+
+## Bringing it to route groups and suspect links
+
+| what a campaign flagged | what it was |
+| --- | --- |
+| with `[fib]` and a slow kernel, routes withdrawn 3.2 s after their loss, of 8 s | a bug: one loss's deadline was applied to the other waiting routes of its page |
+| a link suspected without a cut, at a load average of 1,100 | real, and a known miss where the neighbor has no BFD |
+| IPv6 routes sent again 2 s after a link bounced | the check's error: it ignored IPv6 next hops, and these had changed |
+| definitions announced 1.1 s later | the check's error: the two messages were adjacent, and the relay ran 1.3 s late. A limit of 1 s gave way to the order in the stream |
+| a paused router that kept its sessions | the campaign's shell had exited, and Linux woke the orphaned process group |
