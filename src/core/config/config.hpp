@@ -29,6 +29,7 @@ struct SessionConfig {
   std::optional<Address> local_address;
   std::string interface;  // needed for a link-local address
   Asn asn{};
+  std::optional<Asn> local_as;  // what we are to this neighbor, if not the router's AS
   // The neighbor's BGP identifier. Checked if given; tells apart neighbors that share an address.
   std::optional<RouterId> id;
   Relationship relationship = Relationship::internal;
@@ -120,6 +121,7 @@ std::optional<std::string> emptied_prefix_list(const PrefixListSizes& running,
 struct Config {
   Asn asn{};
   RouterId id{};
+  std::vector<Asn> other_asns;         // also ours, every local_as among them; sorted
   std::optional<RouterId> cluster_id;  // for reflection; the identifier if absent
   std::vector<Endpoint> listen;
   std::filesystem::path control = "/run/kestrel/kestrel.sock";

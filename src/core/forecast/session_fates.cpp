@@ -20,6 +20,7 @@ std::string changed_keys(const Config& running, const Config& candidate, const S
   compare("local_address", &SessionConfig::local_address);
   compare("interface", &SessionConfig::interface);
   compare("asn", &SessionConfig::asn);
+  compare("local_as", &SessionConfig::local_as);
   compare("id", &SessionConfig::id);
   compare("relationship", &SessionConfig::relationship);
   compare("hold_time", &SessionConfig::hold_time);

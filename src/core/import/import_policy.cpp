@@ -18,6 +18,11 @@ bool has_usable_next_hop(const ImportProfile& profile, const Attributes& route) 
   return !hop.is_multicast() && (hop != profile.local_address || hop == profile.neighbor_address);
 }
 
+bool has_own_as(const ImportProfile& profile, const Attributes& route) {
+  return route.path_contains(profile.own_asn) ||
+         std::ranges::any_of(profile.other_asns, [&](Asn asn) { return route.path_contains(asn); });
+}
+
 // RFC 9234 §5.
 bool is_leak(const ImportProfile& profile, const Attributes& route) {
   return route.only_to_customer &&
@@ -35,7 +40,7 @@ bool has_looped_through_reflectors(const ImportProfile& profile, const Attribute
 Rejection fixed_rejection(const ImportProfile& profile, const Attributes& route, PathFault fault) {
   if (fault == PathFault::as_set) return Rejection::as_set;
   if (fault == PathFault::as_zero) return Rejection::as_zero;
-  if (route.path_contains(profile.own_asn)) return Rejection::own_as;
+  if (has_own_as(profile, route)) return Rejection::own_as;
   // Our colleagues would take it for one of the member's own.
   if (route.path.empty() && profile.relationship != internal) return Rejection::empty_path;
   if (is_leak(profile, route)) return Rejection::route_leak;
@@ -143,7 +148,7 @@ Offer::Words ImportPolicy::judge(const ImportProfile& profile, const Attributes&
     filtered_.local_pref = received.local_pref;
     if (verdict.accepted && filtered_ != received) effective = &filtered_;
     // No installed path has our own AS, whatever a filter does to it.
-    if (effective->path_contains(profile.own_asn)) assessment.rejection = Rejection::own_as;
+    if (has_own_as(profile, *effective)) assessment.rejection = Rejection::own_as;
   }
   if (assessment.rejection == Rejection::none) {
     assessment.rejection = next_hop_rejection(profile, *effective);

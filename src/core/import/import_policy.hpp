@@ -15,6 +15,7 @@ namespace kestrel {
 struct ImportProfile {
   Slot source = local_slot;
   Asn own_asn{};
+  std::vector<Asn> other_asns;  // ours too
   RouterId own_id{};
   RouterId cluster_id{};
   Asn neighbor_asn{};

@@ -25,6 +25,7 @@ std::size_t encoded_size(const std::optional<NextHop>& hop) {
 bool ExportProfile::encodes_like(const ExportProfile& other) const {
   const auto key = [](const ExportProfile& of) {
     return std::tuple{of.own_asn,
+                      of.local_as,
                       of.cluster_id,
                       of.relationship,
                       of.remove_private_as,
@@ -96,11 +97,11 @@ Verdict ExportedRoute::encode(const Table& table, OfferId offer, Family family,
 Verdict ExportedRoute::rewrite_for_outside(const ExportProfile& profile, PrefixClass prefix_class) {
   if (!attributes_.path.empty()) attributes_.med.reset();
   const Verdict verdict = apply_filter(profile, prefix_class);
+  const Asn shown_asn = profile.local_as.value_or(profile.own_asn);
   if (profile.remove_private_as) {
-    std::erase_if(attributes_.path,
-                  [&](Asn asn) { return is_private(asn) && asn != profile.own_asn; });
+    std::erase_if(attributes_.path, [&](Asn asn) { return is_private(asn) && asn != shown_asn; });
   }
-  attributes_.path.insert(attributes_.path.begin(), profile.own_asn);
+  attributes_.path.insert(attributes_.path.begin(), shown_asn);
   attributes_.local_pref.reset();
   attributes_.originator.reset();
   attributes_.cluster_list.clear();
@@ -108,7 +109,7 @@ Verdict ExportedRoute::rewrite_for_outside(const ExportProfile& profile, PrefixC
   set_customer_tag(attributes_, profile.own_asn, false);
   if (!attributes_.only_to_customer &&
       (profile.relationship == customer || profile.relationship == peer)) {
-    attributes_.only_to_customer = profile.own_asn;  // RFC 9234 §5
+    attributes_.only_to_customer = shown_asn;  // RFC 9234 §5
   }
   return verdict;
 }

@@ -30,6 +30,7 @@ struct NextHop {
 // Everything that decides which routes one neighbor gets, and in what bytes.
 struct ExportProfile {
   Asn own_asn{};
+  std::optional<Asn> local_as;  // stands for it in what is sent
   RouterId cluster_id{};
   Asn neighbor_asn{};
   Relationship relationship = Relationship::customer;

@@ -9,7 +9,13 @@ Neighbor::Neighbor(RouterParts& parts, Slot slot, NeighborConfig config, std::ui
     : parts_{parts},
       slot_{slot},
       config_{std::move(config)},
-      session_{parts.settings.self(), config_.session, is_passive(), parts.host, *this, seed, now} {
+      session_{parts.settings.self_towards(config_.session),
+               config_.session,
+               is_passive(),
+               parts.host,
+               *this,
+               seed,
+               now} {
   disable_if_told_to(now);
 }
 
@@ -19,7 +25,8 @@ void Neighbor::reconfigure(NeighborConfig config, Instant now) {
                              config_.stays_down_over_limit != before.stays_down_over_limit;
   if (!before.enabled || (is_down_over_limit_ && has_new_limit)) enable(now);
   disable_if_told_to(now);
-  session_.reconfigure(parts_.settings.self(), config_.session, is_passive(), now);
+  session_.reconfigure(parts_.settings.self_towards(config_.session), config_.session, is_passive(),
+                       now);
   if (has_new_limit) session_.end_back_off(now);
   if (!is_established()) return;
   update_profiles();

@@ -38,6 +38,7 @@ ImportProfile make_import_profile(const RouterSettings& router, const NeighborCo
                                   Slot slot, const Connection& connection, bool draining) {
   return {.source = slot,
           .own_asn = router.config->asn,
+          .other_asns = router.config->other_asns,
           .own_id = router.config->id,
           .cluster_id = router.cluster_id(),
           .neighbor_asn = neighbor.session.asn,
@@ -55,6 +56,7 @@ ImportProfile make_import_profile(const RouterSettings& router, const NeighborCo
 ExportProfile make_export_profile(const RouterSettings& router, const NeighborConfig& neighbor,
                                   const Link& link, const Agreement& agreement, bool draining) {
   return {.own_asn = router.config->asn,
+          .local_as = neighbor.session.local_as,
           .cluster_id = router.cluster_id(),
           .neighbor_asn = neighbor.session.asn,
           .relationship = neighbor.session.relationship,
@@ -81,7 +83,7 @@ bool judge_alike(const ImportProfile& one, const ImportProfile& other) {
                       bool{of.resolves_next_hop},
                       of.filter ? std::optional{of.filter->fingerprint()} : std::nullopt};
   };
-  return key(one) == key(other);
+  return key(one) == key(other) && one.other_asns == other.other_asns;
 }
 
 std::optional<AffectedRoutes> differences(const ImportProfile& before, const ImportProfile& after) {

@@ -16,6 +16,9 @@ struct RouterSettings {
   std::function<bool(Slot, const Attributes&)> resolves_next_hop;
 
   [[nodiscard]] Speaker self() const { return {config->asn, config->id}; }
+  [[nodiscard]] Speaker self_towards(const SessionConfig& neighbor) const {
+    return {neighbor.local_as.value_or(config->asn), config->id};
+  }
   [[nodiscard]] RouterId cluster_id() const { return config->cluster_id.value_or(config->id); }
 };
 

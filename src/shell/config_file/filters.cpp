@@ -213,7 +213,8 @@ void FilterReader::read(const Section& section, NeighborConfig& neighbor) {
   append(exports, read_chain(section, Direction::out, session.relationship));
   neighbor.may_send_default_route = may_send_default_route(section, session.relationship, imports);
   neighbor.import_filter = compile(imports, {config_.asn, session.asn}, section);
-  neighbor.export_filter = compile(exports, {config_.asn, config_.asn}, section);
+  neighbor.export_filter =
+      compile(exports, {config_.asn, session.local_as.value_or(config_.asn)}, section);
 }
 
 }  // namespace kestrel::config

@@ -29,6 +29,7 @@ constexpr auto file_keys = std::to_array<std::string_view>({
 constexpr auto router_keys = std::to_array<std::string_view>({
     "asn",
     "id",
+    "other_asns",
     "cluster_id",
     "listen",
     "control",
@@ -122,6 +123,7 @@ Config read_config(const Section& file) {
   Config config;
   config.asn = router.require("asn").asn();
   config.id = router.require("id").router_id();
+  for (const Value& item : router.items("other_asns")) config.other_asns.push_back(item.asn());
   config.listen = read_listen(router);
   if (const auto value = router.find("cluster_id")) config.cluster_id = value->router_id();
   if (const auto value = router.find("control")) config.control = read_socket_path(*value);

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <set>
+
 #include "shell/config_file/filters.hpp"
 #include "shell/config_file/whereabouts.hpp"
 
@@ -21,6 +23,7 @@ constexpr auto neighbor_keys = std::to_array<std::string_view>({
     "local_address",
     "interface",
     "asn",
+    "local_as",
     "relationship",
     "enabled",
     "passive",
@@ -97,6 +100,10 @@ SessionConfig read_session(const Section& neighbor, Asn own_asn, const SessionCo
   SessionConfig session = defaults;
   session.asn = neighbor.require("asn").asn();
   session.relationship = read_relationship(neighbor, session.asn == own_asn);
+  if (const auto value = neighbor.find("local_as"); value && value->asn() != own_asn) {
+    if (session.asn == own_asn) value->fail("is only for a neighbor in another AS");
+    session.local_as = value->asn();
+  }
   if (const auto value = neighbor.find("id")) session.id = value->router_id();
   if (const auto value = neighbor.find("hold_time")) session.hold_time = read_hold_time(*value);
   if (const auto value = neighbor.find("families")) session.families = read_families(*value);
@@ -154,6 +161,22 @@ NeighborConfig read_neighbor(const Section& section, Asn own_asn, const SessionC
   return neighbor;
 }
 
+void gather_own_asns(const std::vector<NeighborConfig>& neighbors,
+                     const std::vector<Value>& sources, Config& config) {
+  std::set<Asn> own{config.other_asns.begin(), config.other_asns.end()};
+  for (const NeighborConfig& neighbor : neighbors)
+    own.insert(neighbor.session.local_as.value_or(config.asn));
+  own.erase(config.asn);
+  for (std::size_t i = 0; i < neighbors.size(); ++i) {
+    if (!own.contains(neighbors[i].session.asn)) continue;
+    sources[i].fail(
+        fmt::format("{} is ours by local_as or other_asns, but is also the AS of this "
+                    "neighbor, whose every route would look like a loop",
+                    std::to_underlying(neighbors[i].session.asn)));
+  }
+  config.other_asns.assign(own.begin(), own.end());
+}
+
 }  // namespace
 
 std::vector<NeighborConfig> read_neighbors(const Section& file, const Section& router,
@@ -177,6 +200,7 @@ std::vector<NeighborConfig> read_neighbors(const Section& file, const Section& r
     neighbors.back().is_hold_time_default = !section.find("hold_time") && !router.find("hold_time");
   }
   name_and_tell_apart(neighbors, sources);
+  gather_own_asns(neighbors, sources, config);
   FilterReader filters{file, router, config};
   for (std::size_t i = 0; i < neighbors.size(); ++i) filters.read(sections[i], neighbors[i]);
   return neighbors;
