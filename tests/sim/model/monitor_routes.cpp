@@ -8,6 +8,7 @@ namespace {
 
 // A last resort may come this long before promise 2's deadline, to be sure of meeting it.
 constexpr Duration time_for_a_last_resort = Milliseconds{2500};
+constexpr Duration hold_time_of_own_routes = Seconds{9};
 
 }  // namespace
 
@@ -48,7 +49,7 @@ void Monitor::check_last_resort(const LiveSession& session, const Prefix& prefix
 
 // Promise 2 counts from the last word of a neighbor that is lost, and otherwise from the change.
 Instant Monitor::deadline_for(const NeighborPlan* from) {
-  if (from == nullptr) return witness_.world.now() + time_to_repair;
+  if (from == nullptr) return witness_.world.now() + hold_time_of_own_routes + time_to_repair;
   const RouterIndex index = from->who.index;
   return (is_usable(index) ? witness_.world.now() : last_heard_[index]) + from->hold_time +
          time_to_repair;
@@ -61,6 +62,9 @@ void Monitor::set_deadlines(const Prefix& prefix, const NeighborPlan* lost) {
     if (found == told.end()) continue;
     Instant& deadline = deadlines_.try_emplace(prefix, never).first->second;
     deadline = std::min(deadline, deadline_for(lost == nullptr ? found->second.from : lost));
+    // It may be gone again before the kernel has taken it.
+    if (blueprint_.originated.contains(prefix))
+      deadline = std::min(deadline, deadline_for(nullptr));
   }
 }
 

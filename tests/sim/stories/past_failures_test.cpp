@@ -45,5 +45,7 @@ TEST(PastFailures, ACutAfterHalfAMessageBroughtAHeadStartForward) {
 
 TEST(PastFailures, ALateRouterTookOnlySmallSlices) { replay({9200116, 9200271}, Weather::stormy); }
 
+TEST(PastFailures, AStalledKernelMetASecondChange) { replay({11171, 12411, 13435, 31213}); }
+
 }  // namespace
 }  // namespace kestrel::sim
