@@ -14,7 +14,6 @@ void Exporter::add_recipient(Slot slot, Recipient recipient) {
     banks_.emplace_back(table_, static_cast<Bank>(banks_.size()));
   Outbox& outbox = banks_[bank_of(slot)].outbox;
   outbox.add_recipient(position_of(slot), std::move(recipient));
-  note_recipients();
   outbox.begin_joining(mask_of(slot));
   for (const Family family : all_families) resend(slot, family);
 }
@@ -57,7 +56,6 @@ void Exporter::resend(Slot slot, Family family) {
 void Exporter::remove_recipient(Slot slot) {
   BankState& bank = banks_[bank_of(slot)];
   bank.outbox.remove_recipient(position_of(slot));
-  note_recipients();
   bank.removed |= mask_of(slot);
   for (const Family family : all_families) {
     bank.requested.resend[family] &= ~mask_of(slot);
@@ -120,11 +118,6 @@ void Exporter::offer_changed(Slot source, PrefixGroup group, RowIndex row) {
 
 void Exporter::forget_definitions(PrefixGroup group) {
   for (BankState& bank : banks_) bank.outbox.forget_definitions(group);
-}
-
-void Exporter::note_recipients() {
-  has_only_groups_ = std::ranges::all_of(
-      banks_, [](const BankState& bank) { return bank.outbox.has_only_groups(); });
 }
 
 void Exporter::note_in_event(PageId id, RowIndex row) {

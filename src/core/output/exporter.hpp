@@ -62,8 +62,6 @@ class Exporter : public TableObserver {
     deadlines_.clear();
     beaten_.clear();
   }
-  // Every neighbor takes route groups.
-  [[nodiscard]] bool has_only_groups() const { return has_only_groups_; }
   // Some neighbor is waiting for replacements.
   [[nodiscard]] bool has_stale_holders() const;
   // Nothing is pending, for anyone.
@@ -105,7 +103,6 @@ class Exporter : public TableObserver {
 
   [[nodiscard]] bool look_alike_outside(const RouteChange& change);
   [[nodiscard]] static SlotMask ready(const Outbox& outbox);
-  void note_recipients();
   void note_in_event(PageId id, RowIndex row);
   void advance_marking(BankState& bank, std::size_t rows_in_a_slice);
   void mark_page(Outbox& outbox, const Marking& marking, PageId id);
@@ -120,7 +117,6 @@ class Exporter : public TableObserver {
   bool has_kernel_ = false;
   std::vector<SlotMask> beaten_;  // by page: sources, of any bank, whose routes neighbors may hold
   std::vector<PrefixId> changed_in_event_;  // one for each row, up to one too many
-  bool has_only_groups_ = false;
   Instant now_;
   ExportedRoute before_;
   ExportedRoute after_;

@@ -29,7 +29,6 @@ class Outbox {
   void remove_recipient(unsigned position);
   void forget(PageId id, SlotMask gone);
   void forget_definitions(PrefixGroup group) { groups_.forget(group); }
-  [[nodiscard]] bool has_only_groups() const { return groups_.takers() == recipients_.all(); }
 
   // Marks `stale` as out of date on a row that should now be held by exactly `audience`.
   void invalidate(PageId id, RowIndex row, SlotMask stale, SlotMask audience);
