@@ -2,6 +2,8 @@
 
 #include "core/fib/kernel_table.hpp"
 
+#include <fmt/format.h>
+
 namespace kestrel {
 namespace {
 
@@ -28,13 +30,14 @@ void KernelTable::reconfigure(const FibConfig& config) {
 // Linux refuses a route whose source the host lacks, and a route without one is better than none.
 void KernelTable::follow_source_addresses() {
   for (const Family family : all_families) {
-    std::optional<Address> usable = config_.source[family];
-    if (usable && !view_.can_send_from(*usable)) usable.reset();
-    const std::optional<Address> before = std::exchange(source_[family], usable);
-    if (before == usable) continue;
-    if (before) events_.log("kernel: routes no longer have the source " + to_string(*before));
-    if (usable) events_.log("kernel: routes now have the source " + to_string(*usable));
-    rewrite_all();
+    const std::optional<Address>& wanted = config_.source[family];
+    const bool is_lacking = wanted && !view_.can_send_from(*wanted);
+    if (std::exchange(lacks_source_[family], is_lacking) != is_lacking && wanted) {
+      events_.log(fmt::format("kernel: the host {} the source address {}",
+                              is_lacking ? "lacks" : "has", to_string(*wanted)));
+    }
+    const std::optional<Address> usable = is_lacking ? std::nullopt : wanted;
+    if (std::exchange(source_[family], usable) != usable) rewrite_all();
   }
 }
 
@@ -128,13 +131,13 @@ void KernelTable::route_changed(const RouteChange& change) {
   assess(selection_.choice_for(change.group));
 }
 
-void KernelTable::offer_changed(Slot source, PrefixGroup group, RowIndex /*row*/) {
-  Page& page = grow_to(group.page);
+void KernelTable::offer_changed(Slot /*source*/, PrefixGroup group, RowIndex /*row*/) {
   // An offer that carries a share of the traffic may have gone, though the installed one stays.
-  for (const unsigned place : SetBits{config_.multipath > 1 ? group.prefixes : 0}) {
-    if (pool_.is_shared_with(page.paths.at(place), source))
-      backlog_.add(Chore::correction, {group.page, bit(place)});
+  if (config_.multipath > 1) {
+    assess(group);
+    return;
   }
+  Page& page = grow_to(group.page);
   backlog_.add(Chore::grooming, {group.page, group.prefixes & ~page.stale});
   page.stale |= group.prefixes;
 }

@@ -62,6 +62,8 @@ class KernelTable : public TableObserver {
   std::set<Slot> take_changed_costs() { return resolver_.take_changed_costs(); }
 
   void network_changed();
+  // Routes lose their source with the address, even if it is back before network_changed().
+  void follow_source_addresses();
   void carrier_lost(unsigned interface);
   void nexthop_removed(NexthopId id);
   void route_disturbed(const Prefix& prefix);
@@ -125,7 +127,6 @@ class KernelTable : public TableObserver {
   void reassess_all();
   void follow_resolver();
   void survey_own_links();
-  void follow_source_addresses();
   void rewrite_all();
   void retry_refused(Instant now);
   void probe_refused_gateways();
@@ -153,6 +154,7 @@ class KernelTable : public TableObserver {
   Backlog backlog_;
   std::deque<Flight> flights_;
   PerFamily<std::optional<Address>> source_;  // those of the configured ones that the host has
+  PerFamily<bool> lacks_source_;
 
   PageWalk walk_;
   unsigned walks_owed_ = 0;

@@ -82,12 +82,6 @@ bool NexthopPool::fell_back_to(PathId id, const OfferedHops& wanted) const {
   return backup != nullptr && backup->alive && is_among(wanted, backup->name);
 }
 
-bool NexthopPool::is_shared_with(PathId id, Slot source) const {
-  const Team& hops = at(id).hops;
-  const auto is_its = [&](const auto& hop) { return hop->alive && hop->name.source == source; };
-  return hops.sharer_count > 1 && std::ranges::any_of(hops.sharers(), is_its);
-}
-
 bool NexthopPool::is_worth_replacing(PathId id) const {
   return id > PathId::unreachable &&
          !(at(id).alive && std::ranges::all_of(at(id).hops.sharers(), is_alive));

@@ -44,8 +44,6 @@ class NexthopPool {
   [[nodiscard]] bool leads_to(PathId id, const OfferedHops& wanted) const;
   // Whether it has lost next hops, and the kernel is known to have moved their traffic to these.
   [[nodiscard]] bool fell_back_to(PathId id, const OfferedHops& wanted) const;
-  // Whether a next hop of this source carries a part of the path's traffic.
-  [[nodiscard]] bool is_shared_with(PathId id, Slot source) const;
   // Whether a route failed only because its path fell apart, so that another path may do.
   [[nodiscard]] bool is_worth_replacing(PathId id) const;
 

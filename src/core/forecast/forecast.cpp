@@ -17,6 +17,8 @@ std::optional<Route> installed_for(const Forecast::Sample& sample) {
   return sample.live ? sample.live->installed() : std::nullopt;
 }
 
+unsigned multipath_of(const Config& config) { return config.fib ? config.fib->multipath : 1; }
+
 Family family_of(const Forecast::Sample& sample) {
   return sample.prefixes[lowest_bit(sample.wanted)].family();
 }
@@ -157,9 +159,25 @@ const Forecast::Intake* Forecast::decide() {
 void Forecast::count_move(const Sample& sample, PrefixMask prefixes, const Intake* winner) {
   const std::optional<Slot> from = installed_for(sample).transform(&Route::slot);
   const std::optional<Slot> to = winner != nullptr ? std::optional{winner->slot} : std::nullopt;
-  if (from == to) return;
+  if (from == to) {
+    if (to && sample.live) count_sharing(*sample.live, prefixes, *to);
+    return;
+  }
   routes_.count(from.has_value(), to.has_value(), true, prefixes);
   for (const unsigned place : SetBits{prefixes}) on_move_(sample.prefixes[place], from, to);
+}
+
+void Forecast::count_sharing(const Choice& live, PrefixMask prefixes, Slot winner) {
+  const unsigned most_before = multipath_of(router_.config());
+  const unsigned most_after = multipath_of(*settings_.config);
+  if (most_before == 1 && most_after == 1) return;
+  const auto best = std::ranges::find(offers_, winner, &Offer::source) - offers_.begin();
+  const Columns after =
+      choose_sharers(offers_, after_.sources(), static_cast<Column>(best), most_after);
+  const auto source_at = [&](Column column) { return offers_[column].source(); };
+  if (!std::ranges::equal(live.sharers(most_before), after, {}, &Route::slot, source_at)) {
+    shared_differently_ += count_bits(prefixes);
+  }
 }
 
 void Forecast::count_exports(const Sample& sample, PrefixMask prefixes, const Intake* winner) {

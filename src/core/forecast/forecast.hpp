@@ -43,6 +43,8 @@ class Forecast {
   void add(const Sample& sample);
 
   [[nodiscard]] const Tally& routes() const { return routes_; }
+  // Prefixes whose installed route stays with its neighbor, while other sharers come or go.
+  [[nodiscard]] std::size_t shared_differently() const { return shared_differently_; }
   [[nodiscard]] NeighborTally tally(const SessionFate& fate) const;
 
  private:
@@ -77,6 +79,7 @@ class Forecast {
   Intake& add_intake(Slot slot, bool was_accepted);
   const Intake* decide();
   void count_move(const Sample& sample, PrefixMask prefixes, const Intake* winner);
+  void count_sharing(const Choice& live, PrefixMask prefixes, Slot winner);
   void count_exports(const Sample& sample, PrefixMask prefixes, const Intake* winner);
   void count_for_newcomers(const Sample& sample, PrefixMask prefixes);
   void copy_into(LoneRoute& lone, const Sample& sample, std::optional<Route> live);
@@ -104,6 +107,7 @@ class Forecast {
   ExportedRoute sent_after_;
 
   Tally routes_;
+  std::size_t shared_differently_ = 0;
   std::vector<Newcomer> newcomers_;
   std::vector<NeighborTally> tallies_;  // by slot
 };

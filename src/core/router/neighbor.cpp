@@ -129,14 +129,15 @@ std::size_t Neighbor::accepted() const {
 
 void Neighbor::session_established(Instant now) {
   Connection& connection = *session_.established();
-  const Source source{.address = config_.session.address,
-                      .port = config_.session.port,
-                      .asn = config_.session.asn,
-                      .id = connection.agreement.theirs.id,
-                      .relationship = config_.session.relationship,
-                      .reflector_client = config_.reflector_client,
-                      .grace = connection.agreement.hold_time + Seconds{5},
-                      .last_heard = now};
+  Source source{.address = config_.session.address,
+                .port = config_.session.port,
+                .asn = config_.session.asn,
+                .id = connection.agreement.theirs.id,
+                .relationship = config_.session.relationship,
+                .reflector_client = config_.reflector_client,
+                .grace = connection.agreement.hold_time + Seconds{5},
+                .last_heard = now};
+  if (parts_.rib.kernel) source.costs = parts_.rib.kernel->source_up(slot_, config_.session);
   parts_.rib.add_neighbor(
       source, make_import_profile(parts_.settings, config_, slot_, connection, false),
       {export_profile(connection), &connection.output(), &history_.sent,
@@ -144,7 +145,6 @@ void Neighbor::session_established(Instant now) {
   if (const Agreement& agreement = connection.agreement; agreement.route_groups) {
     parts_.rib.importer.groups().add_source(slot_, agreement.ours.group_limit.value_or(0));
   }
-  if (parts_.rib.kernel) parts_.rib.kernel->source_up(slot_, config_.session);
   still_sending_ = connection.agreement.families;
   ++history_.established_count;
   history_.last_up = now;

@@ -33,6 +33,7 @@ void Router::reconfigure(std::shared_ptr<const Config> config, Instant now) {
   set_time(now);
   parts_.settings.config = config;
   parts_.rib.table.sources[local_slot].asn = config->asn;
+  if (parts_.rib.kernel && config->fib) parts_.rib.kernel->reconfigure(*config->fib);
   roster_.reconfigure(now);
   parts_.rib.originator.set_target(std::move(config));
   if (host_view_ != nullptr) follow_host(*host_view_);

@@ -120,7 +120,10 @@ Reloader::Outcome Daemon::check_reload(const Config& config, bool force) const {
   const Config& running = router_.config();
   if (config.control != running.control)
     return std::unexpected("a new router.control needs a restart");
-  if (config.fib != running.fib) return std::unexpected("a change to [fib] needs a restart");
+  if (config.fib && running.fib ? !config.fib->is_placed_like(*running.fib)
+                                : config.fib != running.fib) {
+    return std::unexpected("a change to [fib] needs a restart, except to multipath and source");
+  }
   if (const auto emptied = emptied_prefix_list(running.prefix_list_sizes, config.prefix_list_sizes);
       emptied && !force) {
     return std::unexpected(*emptied + "; `kestrelctl reload --force` allows that");

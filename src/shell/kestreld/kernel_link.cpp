@@ -25,6 +25,7 @@ KernelLink::KernelLink(EventLoop& loop, Router& router, NetworkView& view)
         loop, *fib, [this](const KernelOutcome& outcome) { table_->finish_batch(outcome); });
   }
   configure(router.config());
+  if (table_ != nullptr) table_->follow_source_addresses();
 }
 
 void KernelLink::configure(const Config& config) {
@@ -48,6 +49,7 @@ void KernelLink::configure(const Config& config) {
           .carrier_lost = [this](unsigned interface) { carrier_lost(interface); },
           .addresses_changed = [this] { renew_next_hops(); },
           .changed = [this] { host_changed(); },
+          .address_removed = for_table(&KernelTable::follow_source_addresses),
           .route_disturbed = for_table(&KernelTable::route_disturbed),
           .nexthop_removed = for_table(&KernelTable::nexthop_removed),
           .missed_some = for_table(&KernelTable::doubt_everything)});

@@ -144,6 +144,7 @@ void Watcher::notice(const nlmsghdr& message) {
   if (type == RTM_NEWADDR || type == RTM_DELADDR) notice_address(message);
   record(view_, message, fib_);
   if (!fib_) return;
+  if (type == RTM_DELADDR) events_.address_removed();
   if (is_listing_) {
     const auto* bytes = reinterpret_cast<const std::uint8_t*>(&message);
     since_listing_.emplace_back(bytes, bytes + message.nlmsg_len);

@@ -22,6 +22,7 @@ class Watcher {
     std::function<void()> addresses_changed;
     // The rest happen only while routes are followed.
     std::function<void()> changed;
+    std::function<void()> address_removed;  // at once, unlike the two above
     std::function<void(const Prefix&)>
         route_disturbed;                             // ours was removed, or a rival came or went
     std::function<void(NexthopId)> nexthop_removed;  // or overwritten

@@ -1,5 +1,7 @@
 """The router that tests of the kernel's table start from."""
 
+from collections.abc import Sequence
+
 from . import wire
 from .kernel import gateway_to, kernel_nexthops, kernel_prefixes
 from .kestrel import Kestrel
@@ -50,11 +52,12 @@ def via(address: str) -> dict[int, bytes]:
     return {wire.NEXT_HOP: wire.packed(address)}
 
 
-def announce_via(speaker: Speaker, prefix: str, next_hop: str) -> None:
+def announce_via(speaker: Speaker, prefix: str, next_hop: str,
+                 path: Sequence[int] | None = None) -> None:
     if ip_version(prefix) == 4:
-        speaker.announce(prefix, more=via(next_hop))
+        speaker.announce(prefix, path=path, more=via(next_hop))
         return
-    values = speaker.attributes()
+    values = speaker.attributes(path)
     del values[wire.NEXT_HOP]
     values[wire.MP_REACH] = wire.mp_reach(6, wire.packed(next_hop), wire.nlri([prefix]))
     speaker.send(wire.update(b"".join(wire.attribute(*item) for item in values.items())))

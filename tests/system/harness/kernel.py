@@ -1,5 +1,6 @@
 """What a host's kernel holds, and where it would send a packet."""
 
+import ipaddress
 import json
 from typing import Any
 
@@ -29,10 +30,20 @@ def _route_to(host: Host, address: str) -> dict[str, Any]:
     return dict(json.loads(result.stdout)[0]) if result.returncode == 0 else {}
 
 
-def gateway_to(host: Host, address: str) -> str | None:
-    route = _route_to(host, address)
+def _gateway_of(route: dict[str, Any]) -> str | None:
     gateway: str | None = route.get("gateway") or route.get("via", {}).get("host")
     return gateway
+
+
+def gateway_to(host: Host, address: str) -> str | None:
+    return _gateway_of(_route_to(host, address))
+
+
+def gateways_to(host: Host, prefix: str, count: int = 100) -> list[str | None]:
+    """For each of the prefix's first addresses that has a route."""
+    lookups = [f"route get {ipaddress.ip_network(prefix)[1 + index]}" for index in range(count)]
+    answers = host.attempt("ip", "-json", "-force", "-batch", "-", stdin="\n".join(lookups))
+    return [_gateway_of(json.loads(line)[0]) for line in answers.stdout.splitlines()]
 
 
 def interface_to(host: Host, address: str) -> str | None:

@@ -123,24 +123,50 @@ class Plan {
     return records;
   }
 
+  [[nodiscard]] bool changes_source() const {
+    const auto source_of = [](const Config& config) {
+      return config.fib.value_or(FibConfig{}).source;
+    };
+    return source_of(*running_) != source_of(*candidate_->config);
+  }
+
+  [[nodiscard]] std::string kernel_changes_as_text() const {
+    std::string text;
+    if (const std::size_t count = forecast_->shared_differently(); count > 0) {
+      text = fmt::format("Routes whose traffic would be shared differently: {}.\n", count);
+    }
+    if (changes_source())
+      text += "Kernel routes would be written again, with another source address.\n";
+    return text;
+  }
+
   [[nodiscard]] std::string conclusion_as_json() const {
     const Tally& routes = forecast_->routes();
-    return tabulate(neighbor_records(), {}, true) + json_line({{"kind", "total"},
-                                                               {"gained", routes.gained},
-                                                               {"lost", routes.lost},
-                                                               {"moved", routes.changed}});
+    std::string lines = tabulate(neighbor_records(), {}, true);
+    if (forecast_->shared_differently() > 0 || changes_source()) {
+      lines += json_line({{"kind", "kernel"},
+                          {"shared_differently", forecast_->shared_differently()},
+                          {"source_changes", changes_source()}});
+    }
+    return lines + json_line({{"kind", "total"},
+                              {"gained", routes.gained},
+                              {"lost", routes.lost},
+                              {"moved", routes.changed}});
   }
 
   [[nodiscard]] std::string conclusion_as_text() const {
     const Tally& routes = forecast_->routes();
     const std::vector<Record> records = neighbor_records();
-    if (records.empty() && move_count_ == 0) return "No session or route would change.\n";
+    const std::string in_kernel = kernel_changes_as_text();
+    if (records.empty() && move_count_ == 0)
+      return in_kernel.empty() ? "No session or route would change.\n" : in_kernel;
     std::string text;
     if (move_count_ > routes_shown && !shows_all_) {
       text = fmt::format("... and {} more; --all lists them.\n", move_count_ - routes_shown);
     }
     text += fmt::format("Installed routes: {} gained, {} lost, {} moved to another neighbor.\n",
                         routes.gained, routes.lost, routes.changed);
+    text += in_kernel;
     if (records.empty()) return text;
     return text + '\n' +
            tabulate(records,
