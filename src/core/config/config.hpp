@@ -133,6 +133,7 @@ struct Config {
   std::vector<Server> rpki_caches;
   std::optional<Endpoint> metrics_listen;
   BmpConfig bmp;
+  std::size_t history_bytes = 128 << 10;
   PrefixListSizes prefix_list_sizes;
   std::vector<std::string> warnings;  // of what is valid, but likely a mistake
 };

@@ -49,8 +49,11 @@ Instant Rib::run(Instant now, std::size_t rows_in_a_slice) {
   exporter.end_event();
   if (originator.is_busy()) originator.run_slice();
   exporter.end_event();
+  work_ = Work::sweeping;
   sweeper_.run_slice();
+  work_ = Work::reassessing;
   reassess_slice();
+  work_ = Work::offers;
   exporter.end_event();
   const Instant kernel_due = kernel ? kernel->advance(now) : never;
   if (kernel) {
@@ -62,7 +65,10 @@ Instant Rib::run(Instant now, std::size_t rows_in_a_slice) {
   if (table.is_about_to_collect(now)) importer.groups().recount_ids_in_use();
   const auto ids_in_use = [this](PageId id) {
     exporter.forget_definitions({id, table.page(id).members(no_row)});
-    return installer.ids_in_use(id);
+    const PrefixMask in_use = installer.ids_in_use(id);
+    const PrefixMask freed = table.page(id).members(no_row) & table.prefixes.used(id) & ~in_use;
+    if (freed != 0 && before_freeing) before_freeing({id, freed});
+    return in_use;
   };
   const Instant tidy_due = std::min(table.tidy(now, rows_in_a_slice / 2, ids_in_use),
                                     table.offers.tidy(now, rows_in_a_slice));

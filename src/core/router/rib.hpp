@@ -15,6 +15,9 @@ namespace kestrel {
 // The three stages around their table, and the work on it that takes more than one slice.
 class Rib {
  public:
+  // What is changing the table at this moment.
+  enum class Work : std::uint8_t { offers, sweeping, reassessing };
+
   explicit Rib(std::uint64_t seed) : table{seed} {
     installer.add_observer(exporter);
     exporter.follow_kernel([this](PageId id) { return kernel ? kernel->behind(id) : 0; });
@@ -39,6 +42,7 @@ class Rib {
   // While this holds, some installed routes may be from sources that are no longer usable.
   [[nodiscard]] bool has_dead_routes() const { return sweeper_.is_busy(); }
   [[nodiscard]] bool is_settled() const;
+  [[nodiscard]] Work work() const { return work_; }
 
   Table table;
   Installer installer{table};
@@ -46,7 +50,8 @@ class Rib {
   Importer importer{table, installer};
   Originator originator{table, installer};
   Exporter exporter{table};
-  std::unique_ptr<KernelTable> kernel;  // null without [fib]
+  std::unique_ptr<KernelTable> kernel;              // null without [fib]
+  std::function<void(PrefixGroup)> before_freeing;  // these ids, which others may then get
 
  private:
   void reassess_slice();
@@ -56,6 +61,7 @@ class Rib {
   std::map<Slot, std::optional<AffectedRoutes>> reassessing_;
   std::map<Slot, std::optional<AffectedRoutes>> to_reassess_;  // in the next walk
   PageWalk reassessment_;
+  Work work_ = Work::offers;
 };
 
 }  // namespace kestrel

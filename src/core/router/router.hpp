@@ -3,6 +3,7 @@
 #include <memory>
 #include <vector>
 
+#include "core/router/historian.hpp"
 #include "core/router/neighbor.hpp"
 #include "core/router/reception.hpp"
 #include "core/selection/selection.hpp"
@@ -52,6 +53,7 @@ class Router {
   [[nodiscard]] bool is_table_settled() const { return parts_.rib.is_settled(); }
   [[nodiscard]] std::size_t route_count() const { return parts_.rib.installer.installed_count(); }
   [[nodiscard]] std::uint64_t change_count() const { return parts_.rib.installer.change_count(); }
+  [[nodiscard]] const ChangeLog& change_log() const { return historian_.log(); }
   [[nodiscard]] const ImportProfile& import_profile(Slot slot) const {
     return parts_.rib.import_profile(slot);
   }
@@ -101,6 +103,7 @@ class Router {
   RouterParts parts_;
   Roster roster_;
   Reception reception_;
+  Historian historian_{*this};
   const NetworkView* host_view_ = nullptr;
   Instant now_;
   Instant due_ = never;

@@ -57,6 +57,7 @@ class PrefixIndex {
     return {page.family, load_big_u64(cell + 1), load_big_u64(cell + 9), *cell};
   }
   [[nodiscard]] std::size_t encoded_size_of(PrefixId id) const { return encoded_size(*key(id)); }
+  [[nodiscard]] PrefixMask used(PageId page) const { return pages_[page].used; }
   [[nodiscard]] Family family(PageId page) const { return pages_[page].family; }
   [[nodiscard]] bool has_default_route(PrefixGroup group) const {
     return std::ranges::any_of(all_families, [&](Family family) {

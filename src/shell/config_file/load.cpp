@@ -33,6 +33,7 @@ constexpr auto router_keys = std::to_array<std::string_view>({
     "cluster_id",
     "listen",
     "control",
+    "history_kib",
     "hold_time",
     "route_groups",
     "bfd_port",
@@ -129,6 +130,11 @@ Config read_config(const Section& file) {
   if (const auto value = router.find("control")) config.control = read_socket_path(*value);
   if (const auto value = router.find("bfd_port")) config.bfd_port = value->port();
   if (const auto value = file.find("fib")) config.fib = read_fib(value->section(fib_keys));
+  // A router that forwards is alone on its host, and has a history worth more than the memory.
+  if (config.fib) config.history_bytes = std::size_t{8} << 20U;
+  if (const auto value = router.find("history_kib")) {
+    config.history_bytes = std::size_t{value->number<std::uint32_t>(16, 65536)} << 10U;
+  }
   if (const auto value = file.find("rpki"))
     config.rpki_caches = read_servers(value->section(rpki_keys), "caches", read_cache);
   if (const auto value = file.find("metrics")) {

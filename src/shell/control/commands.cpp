@@ -2,6 +2,7 @@
 
 #include "shell/control/commands/dumps.hpp"
 #include "shell/control/commands/explain.hpp"
+#include "shell/control/commands/history.hpp"
 #include "shell/control/commands/neighbor_actions.hpp"
 #include "shell/control/commands/origination.hpp"
 #include "shell/control/commands/routes.hpp"
@@ -28,6 +29,7 @@ Commands::Commands(Router& router, DaemonHooks daemon)
   add("show received", on_router(show_received));
   add("show advertised", on_router(show_advertised));
   add("explain", on_router(explain));
+  add("history", on_router(history));
   add("watch", on_router(watch));
   add("wait settled", std::bind_front(wait_settled, std::cref(daemon_)));
   add("wait established", on_router(wait_established));

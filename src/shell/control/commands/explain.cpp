@@ -1,6 +1,7 @@
 #include "shell/control/commands/explain.hpp"
 
 #include "core/router/host_routes.hpp"
+#include "shell/control/commands/history.hpp"
 #include "shell/control/commands/origination.hpp"
 #include "shell/control/commands/routes.hpp"
 #include "shell/control/commands/table_walk.hpp"
@@ -118,6 +119,8 @@ std::string list_offers(const Router& router, const Entry& entry, bool json,
     const Record name = neighbor != nullptr ? Record(neighbor->config().name) : Record{};
     entry.unpack(route, attributes);
     printer.set_route(shown_offer(route, attributes));
+    const std::string age = is_best ? age_note(router, entry.id(), json) : "";
+    printer.annotate(age, age);
     printer.annotate(fmt::format(R"(,"name":{},"best":{},"shares":{},"cost":{},"reason":{})",
                                  to_json(name), is_best, shares, route.cost(), to_json(reason)),
                      "\n    " + to_text(reason));

@@ -1,5 +1,6 @@
 #include "shell/control/commands/routes.hpp"
 
+#include "shell/control/commands/history.hpp"
 #include "shell/control/commands/route_filter.hpp"
 #include "shell/control/commands/table_walk.hpp"
 
@@ -13,6 +14,7 @@ struct Listing {
   RoutePrinter printer;
   Attributes attributes;
   ExportedRoute exported;
+  Ages ages;
 };
 
 // Calls `list(listing, choice, out)` for the prefixes that pass the filter.
@@ -57,13 +59,13 @@ ShownRoute shown_offer(Route offer, const Attributes& attributes) {
 }
 
 Answer show_routes(const Router& router, Request& request) {
-  const auto list = [](Listing& listing, const UniformChoice& choice, std::string& out) {
+  const auto list = [&router](Listing& listing, const UniformChoice& choice, std::string& out) {
     const auto route = choice.installed();
     if (!route) return;
     choice.unpack(*route, listing.attributes);
     if (!listing.filter.matches(route->slot(), listing.attributes)) return;
     listing.printer.set_route(shown_offer(*route, listing.attributes));
-    listing.printer.print(listing.selection.prefixes(), choice.group(), out);
+    listing.ages.print(listing.printer, router, choice.group(), out);
   };
   return list_choices(router, request, list);
 }

@@ -5,15 +5,6 @@
 namespace kestrel::control {
 namespace {
 
-std::string age_of(std::int64_t time_ns) {
-  if (time_ns == 0) return "never";
-  const std::int64_t seconds = (unix_ns(Clock::now()) - time_ns) / 1'000'000'000;
-  if (seconds < 60) return fmt::format("{}s ago", seconds);
-  if (seconds < 3600) return fmt::format("{}m{:02}s ago", seconds / 60, seconds % 60);
-  if (seconds < 86400) return fmt::format("{}h{:02}m ago", seconds / 3600, seconds / 60 % 60);
-  return fmt::format("{}d{:02}h ago", seconds / 86400, seconds / 3600 % 24);
-}
-
 std::string text_of(std::string_view field, const Record& value) {
   if (field.ends_with("_ns")) return age_of(value.get<std::int64_t>());
   std::vector<std::string> parts;
@@ -81,6 +72,15 @@ std::string tabulate(std::span<const Record> records, std::initializer_list<Head
     }
   }
   return align(rows);
+}
+
+std::string age_of(std::int64_t time_ns) {
+  if (time_ns == 0) return "never";
+  const std::int64_t seconds = (unix_ns(Clock::now()) - time_ns) / 1'000'000'000;
+  if (seconds < 60) return fmt::format("{}s ago", seconds);
+  if (seconds < 3600) return fmt::format("{}m{:02}s ago", seconds / 60, seconds % 60);
+  if (seconds < 86400) return fmt::format("{}h{:02}m ago", seconds / 3600, seconds / 60 % 60);
+  return fmt::format("{}d{:02}h ago", seconds / 86400, seconds / 3600 % 24);
 }
 
 std::int64_t unix_ns(std::optional<Instant> instant) {

@@ -27,5 +27,6 @@ std::string tabulate(std::span<const Record> records, std::initializer_list<Head
                      bool json);
 // Unix time in nanoseconds, or 0. People are shown the age of any field whose name ends in _ns.
 std::int64_t unix_ns(std::optional<Instant> instant);
+std::string age_of(std::int64_t time_ns);
 
 }  // namespace kestrel::control

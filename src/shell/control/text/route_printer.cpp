@@ -153,10 +153,11 @@ void RoutePrinter::annotate(std::string_view fields, std::string_view note) {
   put(tail_, json_ ? fields : note);
 }
 
-void RoutePrinter::print(const PrefixIndex& prefixes, PrefixGroup group, std::string& out) const {
+void RoutePrinter::print(const PrefixIndex& prefixes, PrefixGroup group, std::string& out,
+                         std::string_view last) const {
   const std::string_view ending = json_ ? "}\n" : "\n";
   const std::size_t longest_line =
-      lead_.size() + room_for_text + prefix_width + tail_.size() + ending.size();
+      lead_.size() + room_for_text + prefix_width + tail_.size() + last.size() + ending.size();
   const std::size_t start = out.size();
   const auto write_lines = [&](char* text, std::size_t /*room*/) {
     char* at = text + start;
@@ -168,7 +169,8 @@ void RoutePrinter::print(const PrefixIndex& prefixes, PrefixGroup group, std::st
         at = std::max(at, column + prefix_width) + 1;
       }
       std::memcpy(at, tail_.bytes().data(), tail_.size());
-      at = std::ranges::copy(ending, at + tail_.size()).out;
+      at = std::ranges::copy(last, at + tail_.size()).out;
+      at = std::ranges::copy(ending, at).out;
     }
     return at - text;
   };

@@ -22,6 +22,7 @@ class RoutePrinter {
  public:
   explicit RoutePrinter(bool json) : json_{json} { set_lead({}); }
 
+  [[nodiscard]] bool is_json() const { return json_; }
   [[nodiscard]] std::string heading() const;
   // What goes before each prefix: JSON members, each before a comma, or text.
   void set_lead(std::string_view lead);
@@ -29,7 +30,9 @@ class RoutePrinter {
   void set_no_route();
   // `fields` is JSON members, each after a comma, and `note` is the same for people.
   void annotate(std::string_view fields, std::string_view note);
-  void print(const PrefixIndex& prefixes, PrefixGroup group, std::string& out) const;
+  // `last` annotates only these prefixes.
+  void print(const PrefixIndex& prefixes, PrefixGroup group, std::string& out,
+             std::string_view last = {}) const;
 
  private:
   bool json_;

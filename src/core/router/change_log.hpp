@@ -1,0 +1,112 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/base/time.hpp"
+#include "core/table/prefix_index.hpp"
+
+namespace kestrel {
+
+enum class Cause : std::uint8_t {
+  announced,
+  updated,
+  withdrawn,
+  rejected,
+  session_lost,
+  link_suspect,
+  reconsidered,  // a link is back in use, or a next hop is nearer or farther
+  reassessed,    // import judged a stored offer anew
+  ids_freed,     // no change of a route: from here on, these ids mean other prefixes
+};
+
+// One thing that happened to the installed routes of any number of prefixes.
+struct Event {
+  enum class Kind : std::uint8_t { came, changed, went };
+
+  Instant time;
+  Instant end;
+  Cause cause{};
+  Kind kind{};
+  bool has_one_outcome = true;      // else `successor` and `path` are not known
+  std::optional<Address> neighbor;  // whose route the cause concerns; nothing for our own
+  std::optional<Address> successor;
+  std::uint32_t prefix_count = 0;
+  std::uint32_t run_count = 0;
+  std::vector<std::uint32_t> path;
+  std::string detail;
+};
+
+// The latest events, within a budget of bytes. Each change is a run of prefix ids that points to
+// its event, so a lost table costs one event, and one run for a page or for many whole ones.
+class ChangeLog {
+ public:
+  using EventId = std::uint32_t;  // wraps around
+
+  struct Past {
+    std::vector<const Event*> events;      // the oldest first
+    std::optional<Instant> unknown_until;  // nothing if no event is missing
+  };
+  // The prefixes of a page that last changed in one event.
+  struct Stamp {
+    PrefixGroup group;
+    Instant time;
+  };
+
+  void set_budget(std::size_t bytes);
+  // Its first group must be added next.
+  EventId open(Event event);
+  // Null once it has been forgotten.
+  [[nodiscard]] Event* find(EventId id) {
+    return id - first_event_ < events_.size() ? &events_[id - first_event_] : nullptr;
+  }
+  void add(EventId id, Event& event, PrefixGroup group);
+  // After add(), for an event that frees ids: keeps their prefixes, unless they are too many.
+  void keep_names(EventId id, PrefixGroup group, const PrefixIndex& prefixes);
+
+  // `id` is the one that the prefix has now, if any.
+  [[nodiscard]] Past past_of(const Prefix& prefix, PrefixId id) const;
+  [[nodiscard]] std::optional<Instant> last_change_of(PrefixId id) const;
+  // By page. A prefix is in one at most.
+  [[nodiscard]] std::vector<Stamp> stamps() const;
+  // Changes up to then may have been forgotten.
+  [[nodiscard]] std::optional<Instant> horizon() const { return horizon_; }
+  [[nodiscard]] std::size_t bytes() const { return bytes_; }
+
+ private:
+  struct Run {
+    PrefixMask prefixes = 0;
+    PageId page : 20 = 0;
+    PageId more_pages : 12 = 0;  // only if `prefixes` is a whole page
+    EventId event = 0;
+
+    [[nodiscard]] bool has(PrefixId id) const {
+      return page_of(id) - page <= more_pages && (prefixes & bit(place_of(id))) != 0;
+    }
+  };
+  static_assert(PrefixIndex::id_bits - 6 <= 20);
+  struct Name {
+    Prefix prefix;
+    PrefixId id = 0;
+    EventId event = 0;
+  };
+
+  [[nodiscard]] const Event& event_of(const Run& run) const {
+    return events_[run.event - first_event_];
+  }
+  bool merge(EventId id, PrefixGroup group);
+  void join_whole_pages(Event& event);
+  void forget_surplus();
+
+  std::size_t budget_ = 0;
+  std::size_t bytes_ = 0;
+  std::deque<Event> events_;
+  EventId first_event_ = 0;
+  std::deque<Run> runs_;  // in the order of the changes, for any one prefix
+  std::deque<Name> names_;
+  std::optional<Instant> horizon_;
+};
+
+}  // namespace kestrel

@@ -1,0 +1,113 @@
+#include "core/router/historian.hpp"
+
+#include "core/router/router.hpp"
+
+namespace kestrel {
+namespace {
+
+constexpr Duration longest_event = Seconds{1};
+constexpr std::size_t longest_path = 64;
+
+bool is_loss(Cause cause) { return cause == Cause::session_lost || cause == Cause::link_suspect; }
+
+}  // namespace
+
+Historian::Historian(Router& router) : router_{router}, rib_{router.rib()} {
+  router.add_table_observer(*this);
+  router.add_observer(*this);
+  router.rib().before_freeing = [this](PrefixGroup group) { ids_freed(group); };
+}
+
+void Historian::neighbors_changed() { log_.set_budget(router_.config().history_bytes); }
+
+void Historian::route_changed(const RouteChange& change) {
+  const Instant now = router_.time();
+  const Key key = key_of(change);
+  const std::size_t hash =
+      key.slot + 7U * std::to_underlying(key.cause) + 21U * std::to_underlying(key.kind);
+  OpenEvent& open = open_.at(hash % open_.size());
+  Event* event = open.key == key && now < open.until ? log_.find(open.id) : nullptr;
+  if (event != nullptr && (event->end != now || open.outcome != change.after)) {
+    if (event->has_one_outcome && !is_loss(key.cause) && details_.allow(now)) {
+      event = nullptr;
+    } else if (open.outcome != change.after) {
+      event->has_one_outcome = false;
+    }
+  }
+  if (event == nullptr) {
+    open = {key, log_.open(describe(key, change.after)), change.after, now + longest_event};
+    event = log_.find(open.id);
+  }
+  event->end = now;
+  log_.add(open.id, *event, change.group);
+}
+
+// Never across a change, by which one of the ids could be given out and freed again.
+void Historian::ids_freed(PrefixGroup group) {
+  const Instant now = router_.time();
+  const bool is_open = now < freeing_.until && changes_at_freeing_ == router_.change_count();
+  if (!is_open || log_.find(freeing_.id) == nullptr) {
+    freeing_.id = log_.open({.time = now, .cause = Cause::ids_freed});
+    freeing_.until = now + longest_event;
+    changes_at_freeing_ = router_.change_count();
+  }
+  Event& event = *log_.find(freeing_.id);
+  event.end = now;
+  log_.add(freeing_.id, event, group);
+  log_.keep_names(freeing_.id, group, rib_.table.prefixes);
+}
+
+Historian::Key Historian::key_of(const RouteChange& change) const {
+  using enum Event::Kind;
+  const Table& table = rib_.table;
+  const bool was_there = change.before != OfferId::none;
+  const bool is_there = change.after != OfferId::none;
+  const Event::Kind unless_new = is_there ? changed : went;
+  const Event::Kind kind = was_there ? unless_new : came;
+  const Slot from = table.offers[was_there ? change.before : change.after].source();
+  if (const SourceState state = table.sources[from].state; state != SourceState::usable) {
+    return {from, state == SourceState::lost ? Cause::session_lost : Cause::link_suspect, kind};
+  }
+  const Slot slot = change.lost || !is_there ? from : table.offers[change.after].source();
+  if (rib_.work() == Rib::Work::sweeping) return {slot, Cause::reconsidered, kind};
+  if (rib_.work() == Rib::Work::reassessing) return {slot, Cause::reassessed, kind};
+  if (!change.lost && is_there) {
+    return {slot, was_there && slot == from ? Cause::updated : Cause::announced, kind};
+  }
+  const RoutePage& page = table.page(change.group.page);
+  const bool is_offered = page.offer(change.row, page.column_of(from)) != OfferId::none;
+  return {from, is_offered ? Cause::rejected : Cause::withdrawn, kind};
+}
+
+Event Historian::describe(Key key, OfferId outcome) const {
+  const Table& table = rib_.table;
+  const auto address_of = [&](Slot slot) {
+    return slot == local_slot ? std::nullopt : std::optional{table.sources[slot].address};
+  };
+  Event event{.time = router_.time(), .cause = key.cause, .kind = key.kind};
+  event.neighbor = address_of(key.slot);
+  if (outcome != OfferId::none) {
+    const Route route{table, outcome};
+    event.successor = address_of(route.slot());
+    event.has_one_outcome = route.path().size() <= longest_path;
+    if (event.has_one_outcome) event.path.assign(route.path().begin(), route.path().end());
+  }
+  if (!is_loss(key.cause)) return event;
+  const Neighbor* neighbor = router_.neighbor_at(key.slot);
+  if (neighbor == nullptr || neighbor->config().session.address != event.neighbor) {
+    event.detail = "the neighbor was removed";
+  } else if (key.cause == Cause::session_lost) {
+    event.detail = neighbor->session().last_error();
+  } else if (neighbor->is_suspect()) {
+    event.detail = neighbor->judge().reason();
+  }
+  return event;
+}
+
+void Historian::close_events_of(const Neighbor& neighbor) {
+  for (OpenEvent& open : open_) {
+    if (open.key.slot == neighbor.slot()) open.until = {};
+  }
+}
+
+}  // namespace kestrel

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <array>
+
+#include "core/router/change_log.hpp"
+#include "core/router/neighbor.hpp"
+
+namespace kestrel {
+
+class Router;
+
+// Notes each change to the installed routes, with its cause. While changes are few, each has an
+// event of its own. In a rush, those of one second with the same cause and neighbor share one.
+class Historian : private TableObserver, private NeighborObserver {
+ public:
+  // For as long as the router lives.
+  explicit Historian(Router& router);
+  Historian(const Historian&) = delete;
+  Historian& operator=(const Historian&) = delete;
+  Historian(Historian&&) = delete;
+  Historian& operator=(Historian&&) = delete;
+  ~Historian() override = default;
+
+  [[nodiscard]] const ChangeLog& log() const { return log_; }
+
+ private:
+  struct Key {
+    Slot slot = 0;
+    Cause cause{};
+    Event::Kind kind{};
+
+    bool operator==(const Key&) const = default;
+  };
+  struct OpenEvent {
+    Key key;
+    ChangeLog::EventId id = 0;
+    OfferId outcome = OfferId::none;
+    Instant until;
+  };
+
+  void route_changed(const RouteChange& change) override;
+  void ids_freed(PrefixGroup group);
+  void neighbor_up(const Neighbor& neighbor) override { close_events_of(neighbor); }
+  void neighbor_down(const Neighbor& neighbor) override { close_events_of(neighbor); }
+  void link_judged(const Neighbor& neighbor) override { close_events_of(neighbor); }
+  void neighbors_changed() override;
+
+  [[nodiscard]] Key key_of(const RouteChange& change) const;
+  [[nodiscard]] Event describe(Key key, OfferId outcome) const;
+  void close_events_of(const Neighbor& neighbor);
+
+  Router& router_;
+  const Rib& rib_;
+  ChangeLog log_;
+  std::array<OpenEvent, 64> open_;  // by a hash of the key
+  OpenEvent freeing_;
+  std::uint64_t changes_at_freeing_ = 0;
+  RateLimit details_{32, Milliseconds{20}};
+};
+
+}  // namespace kestrel

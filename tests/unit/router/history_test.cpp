@@ -1,0 +1,112 @@
+#include <gtest/gtest.h>
+
+#include <map>
+#include <random>
+
+#include "sim/scripted_router.hpp"
+#include "unit/router/customers.hpp"
+
+namespace kestrel::sim {
+namespace {
+
+using namespace std::chrono_literals;
+
+struct Change {
+  Instant time;
+  Event::Kind kind{};
+};
+
+Prefix prefix_number(std::uint32_t number) { return {Address::ipv4((1000 + number) << 8U), 24}; }
+
+// One neighbor announces and withdraws at random, in rushes and lulls, while ids are freed and
+// given to other prefixes. A plain map knows what happened.
+class RandomHistory {
+ public:
+  RandomHistory(unsigned seed, std::size_t budget) : dice_{seed}, rig_{config_with(budget)} {}
+
+  void act() {
+    const std::uint32_t first = era_ * 100 + dice_() % 200;
+    const std::uint32_t count = dice_() % 4 == 0 ? dice_() % 200 : 1;
+    const bool withdraws = dice_() % 2 == 0;
+    for (std::uint32_t number = first; number < first + count; ++number) {
+      withdraws ? withdraw(number) : announce(number);
+    }
+    rig_.advance(dice_() % 30 == 0 ? 40s : Milliseconds{dice_() % 50});
+    if (dice_() % 40 == 0) era_ = dice_() % 8;
+  }
+
+  // Returns how many prefixes have a gap.
+  std::size_t check() const {
+    const ChangeLog& log = rig_.router.change_log();
+    EXPECT_LE(log.bytes(), rig_.router.config().history_bytes);
+    std::size_t gaps = 0;
+    for (const auto& [number, changes] : truth_) {
+      const Prefix prefix = prefix_number(number);
+      const auto past = log.past_of(prefix, rig_.router.selection().prefixes().find(prefix));
+      gaps += past.unknown_until ? 1 : 0;
+      auto change = changes.rbegin();
+      for (auto event = past.events.rbegin(); event != past.events.rend(); ++event, ++change) {
+        if (change == changes.rend()) throw std::logic_error{"an event is made up"};
+        EXPECT_EQ((*event)->kind, change->kind);
+        EXPECT_TRUE((*event)->time <= change->time && change->time < (*event)->time + 1s);
+      }
+      EXPECT_TRUE(change == changes.rend() || change->time <= past.unknown_until) << number;
+    }
+    return gaps;
+  }
+
+  [[nodiscard]] bool has_freed_ids() const {
+    return rig_.router.selection().prefixes().size() < truth_.size();
+  }
+
+ private:
+  static Config config_with(std::size_t budget) {
+    Config config = customers(1);
+    config.neighbors[0].session.hold_time = 0s;
+    config.history_bytes = budget;
+    return config;
+  }
+  bool is_there(std::uint32_t number) {
+    return truth_.contains(number) && truth_[number].back().kind != Event::Kind::went;
+  }
+  void announce(std::uint32_t number) {
+    const Event::Kind kind = is_there(number) ? Event::Kind::changed : Event::Kind::came;
+    truth_[number].push_back({rig_.now, kind});
+    rig_.announce(line_, prefix_number(number),
+                  {.path = {Asn{1}}, .next_hop = Address::ipv4(1), .med = ++version_});
+  }
+  void withdraw(std::uint32_t number) {
+    if (!is_there(number)) return;
+    truth_[number].push_back({rig_.now, Event::Kind::went});
+    Buffer body;
+    body.u16(4);
+    encode(prefix_number(number), body);
+    body.u16(0);
+    rig_.send(line_, MessageType::update, body.bytes());
+  }
+
+  std::mt19937 dice_;
+  ScriptedRouter rig_;
+  ConnectionId line_ = rig_.establish(0);
+  std::map<std::uint32_t, std::vector<Change>> truth_;
+  std::uint32_t era_ = 0;
+  std::uint32_t version_ = 0;
+};
+
+TEST(History, IsTrueAsFarAsItGoesAndAdmitsWhatItLacks) {
+  for (const std::size_t budget : {16 << 10, 64 << 10, 16 << 20}) {
+    RandomHistory history{7, budget};
+    std::size_t gaps = 0;
+    bool has_freed_ids = false;
+    for (unsigned step = 1; step <= 1000; ++step) {
+      history.act();
+      has_freed_ids = has_freed_ids || history.has_freed_ids();
+      if (step % 50 == 0) gaps += history.check();
+    }
+    EXPECT_TRUE(has_freed_ids);
+    EXPECT_EQ(gaps == 0, budget == 16 << 20);
+  }
+}
+
+}  // namespace
+}  // namespace kestrel::sim

@@ -1,0 +1,44 @@
+#include <gtest/gtest.h>
+
+#include "sim/scripted_router.hpp"
+#include "unit/router/customers.hpp"
+
+namespace kestrel::sim {
+namespace {
+
+using namespace std::chrono_literals;
+
+class Range : public testing::Test {
+ protected:
+  static Config config() {
+    Config config = customers(1);
+    config.neighbors[0].session.hold_time = 0s;
+    config.neighbors[0].range = Prefix{Address::ipv4(0), 24};
+    return config;
+  }
+
+  ScriptedRouter rig{config()};
+  ConnectionId line = rig.establish(0);
+};
+
+TEST_F(Range, ForgetsACallerOnlyAfterTwoMinutesAway) {
+  rig.advance(1h);
+  rig.hang_up(line);
+  rig.advance(119s);
+  ASSERT_EQ(rig.router.neighbors().size(), 1);
+  line = rig.establish(0);
+  EXPECT_EQ(rig.router.neighbors()[0]->history().established_count, 2);
+
+  rig.hang_up(line);
+  rig.advance(131s);
+  EXPECT_TRUE(rig.router.neighbors().empty());
+}
+
+TEST_F(Range, KeepsRefusingADisabledCaller) {
+  rig.router.neighbors()[0]->disable({ErrorCode::administrative_shutdown}, rig.now);
+  rig.advance(1h);
+  EXPECT_TRUE(rig.line(rig.call(0)).is_closed);
+}
+
+}  // namespace
+}  // namespace kestrel::sim
