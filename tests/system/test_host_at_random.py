@@ -50,11 +50,11 @@ class Listing:
                     subnet = ipaddress.ip_network(route["dst"].replace("default", default))
                     self.routes.append({**route, "subnet": subnet})
 
-    def gateways(self, next_hop: str) -> set[str]:
-        """Those of the best route. Every next hop but one has had a specific route."""
+    def way_to(self, next_hop: str) -> tuple[int, set[str]]:
+        """The best route's cost and gateways. Every next hop but one has had a specific route."""
         address = ipaddress.ip_address(next_hop)
         if any(own.ip == address for _, own in self.addresses):
-            return set()
+            return 0, set()
         matches = [route for route in self.routes if address in route["subnet"]
                    and (route["subnet"].prefixlen > 0 or next_hop in ONLY_BY_DEFAULT.values())]
         for route in sorted(matches, key=lambda route: route.get("metric", 0)):
@@ -64,8 +64,8 @@ class Listing:
                 break
             if live := {path.get("gateway", next_hop) for path in route.get("nexthops", [route])
                         if path["dev"] in self.working and "dead" not in path["flags"]}:
-                return live
-        return set()
+                return 0 if next_hop in live else route.get("metric", 0), live
+        return 0, set()
 
     def is_connected(self, prefix: str) -> bool:
         return any(str(own.network) == prefix and link in self.working
@@ -179,8 +179,11 @@ class Trial:
                 if (fault := self.fault(prefix, listing, prefix in installed))]
 
     def fault(self, prefix: str, listing: Listing, is_installed: bool) -> str | None:
-        usable = [(provider.asn, gateways) for index, provider in enumerate(self.providers)
-                  if (gateways := listing.gateways(self.offers[prefix, index])) or not self.has_fib]
+        ways = [(provider.asn, *listing.way_to(self.offers[prefix, index]))
+                for index, provider in enumerate(self.providers)]
+        if self.has_fib:
+            ways.sort(key=lambda way: way[1])
+        usable = [(asn, gateways) for asn, _, gateways in ways if gateways or not self.has_fib]
         if is_installed != bool(self.has_fib and usable and not listing.is_connected(prefix)):
             return f"{'in' if is_installed else 'not in'} the kernel, with offers {usable}"
         inside = str(ipaddress.ip_network(prefix)[9])

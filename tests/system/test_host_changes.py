@@ -127,12 +127,12 @@ def test_a_dead_next_hop_does_not_fall_back_on_the_default_route(
                    "route add 172.16.0.1 via 192.168.1.2", "route add fd00:aa::1 via fd00:1::2")
     border.start()
     announce_via(border.first, prefix, next_hop)
-    border.second.announce(prefix)
+    border.second.announce(prefix, path=(64502, 64999))  # nearer, so it must be longer to lose
     wait_offers(border, prefix, 2)
     assert interface_to(border.host, inside) == "cable1"
     border.host.ip(loss)
     border.wait_gateway(inside, border.second.host.address(6 if ":" in prefix else 4))
-    wait_equal(border.customer.routes, {prefix: (64500, 64502)})
+    wait_equal(border.customer.routes, {prefix: (64500, 64502, 64999)})
 
     gateway = "fd00::50" if ":" in prefix else "10.0.0.50"
     border.host.ip(f"route add {next_hop} via {gateway}")
