@@ -36,7 +36,9 @@ void EventLoop::Watch::set_urgent(bool is_urgent) {
 }
 
 void EventLoop::Watch::control(int operation) {
-  epoll_event event{.events = events_, .data = {.u64 = token_ | (is_urgent_ ? urgent_mark : 0)}};
+  // An edge is reported only once, so the look for urgent events must not pass over it.
+  const bool is_marked = is_urgent_ || (events_ & EPOLLET) != 0;
+  epoll_event event{.events = events_, .data = {.u64 = token_ | (is_marked ? urgent_mark : 0)}};
   checked(epoll_ctl(loop_.epoll_.get(), operation, descriptor_, &event), "epoll_ctl");
 }
 
