@@ -60,7 +60,7 @@ class Listing:
         for route in sorted(matches, key=lambda route: route.get("metric", 0)):
             if route["subnet"].prefixlen < max(each["subnet"].prefixlen for each in matches):
                 continue
-            if route.get("type") == "blackhole" or route.get("dev") == "lo":
+            if route.get("type") == "unreachable" or route.get("dev") == "lo":
                 break
             if live := {path.get("gateway", next_hop) for path in route.get("nexthops", [route])
                         if path["dev"] in self.working and "dead" not in path["flags"]}:
@@ -144,7 +144,7 @@ class Trial:
         paths = " ".join(f"nexthop via {on_cable(each, version, 8)}" for each in CABLES)
         self.ip(*self.random.choice([
             [f"route replace {where} via {gateway}"], [f"route replace {where} {paths}"],
-            [f"route replace {where} dev cable{number}"], [f"route replace blackhole {where}"],
+            [f"route replace {where} dev cable{number}"], [f"route replace unreachable {where}"],
             [f"nexthop replace id {object_id} via {gateway} dev cable{number}",
              f"route replace {where} nhid {object_id}"],
             [f"nexthop delete id {object_id}"], [f"route delete {target}"]]))

@@ -3,7 +3,6 @@
 import json
 import signal
 import socket
-import subprocess
 from collections.abc import Iterable
 
 import pytest
@@ -13,6 +12,7 @@ from harness.kestrel import Kestrel, Record
 from harness.network import Network
 from harness.router import ip_version
 from harness.speaker import Speaker, start_with
+from harness.stayrtr import Roa, StayRtr
 from harness.waiting import PATIENCE, wait_equal, wait_for
 
 ORIGIN = 7
@@ -21,32 +21,8 @@ VALID_V6, WRONG_AS_V6 = "2a00:1::/48", "2a00:2::/32"
 ALL = {VALID, WRONG_AS, TOO_LONG, UNKNOWN, VALID_V6, WRONG_AS_V6}
 NOT_INVALID = {VALID, UNKNOWN, VALID_V6}
 
-Roa = tuple[str, int, int]  # prefix, maximum length, AS
 RECORDS: list[Roa] = [("1.0.0.0/16", 24, ORIGIN), ("2.0.0.0/16", 16, 8), ("3.0.0.0/16", 16, ORIGIN),
                       ("2a00:1::/32", 48, ORIGIN), ("2a00:2::/32", 32, 0)]
-
-
-class StayRtr:
-    process: subprocess.Popen[bytes]
-
-    def __init__(self, network: Network, records: Iterable[Roa]) -> None:
-        self.host = network.host()
-        self.endpoint = f"{self.host.ipv4}:323"
-        self.publish(records)
-
-    def publish(self, records: Iterable[Roa]) -> None:
-        roas = [{"prefix": prefix, "maxLength": longest, "asn": asn}
-                for prefix, longest, asn in records]
-        self.host.write("records.json", json.dumps({"roas": roas}))
-
-    def start(self, *options: str) -> None:
-        self.process = self.host.start(
-            ["stayrtr", "-bind", self.endpoint, "-cache", "records.json", "-checktime=false",
-             "-refresh", "1", "-metrics.addr", "", *options])
-
-    def kill(self) -> None:
-        self.process.kill()
-        self.process.wait()
 
 
 class ScriptedCache:

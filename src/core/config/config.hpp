@@ -66,6 +66,7 @@ struct NeighborConfig {
   bool reflector_client = false;
   bool default_route = false;  // send this customer a default route
   PerFamily<bool> may_send_default_route{true, true};
+  bool blackhole = false;  // a customer may ask us to discard; we ask others in turn
   bool remove_private_as = false;
   std::shared_ptr<const Filter> import_filter;  // null accepts everything
   std::shared_ptr<const Filter> export_filter;
@@ -130,6 +131,7 @@ struct Config {
   std::vector<Origination> originations;
   std::vector<NeighborConfig> neighbors;
   std::optional<FibConfig> fib;
+  bool blackholes = false;  // some neighbor has `blackhole`
   std::vector<Server> rpki_caches;
   std::optional<Endpoint> metrics_listen;
   BmpConfig bmp;

@@ -173,13 +173,14 @@ template <typename Offers>
 Columns sharers_of(Sources sources, const Offers& offers, Column best, unsigned most) {
   if (best == no_column) return {};
   Columns sharers{best};
-  if (most == 1 || offers[best].source() == local_slot) return sharers;
+  if (most == 1 || offers[best].source() == local_slot || offers[best].assessment().discards)
+    return sharers;
   Columns equals;
   for (Column column = 0; column < offers.size(); ++column) {
     if (column == best || !offers.has(column)) continue;
     const Offer offer = offers[column];
     // With another reach, traffic that a customer's route draws could leave through a provider.
-    if (is_eligible(sources, offer) &&
+    if (is_eligible(sources, offer) && !offer.assessment().discards &&
         offer.assessment().reach == offers[best].assessment().reach &&
         compare(sources, {offer}, {offers[best]}).step > DecisionStep::cost &&
         !is_beaten_on_med(sources, offers, offer)) {

@@ -51,8 +51,10 @@ std::optional<PathId> KernelTable::wanted_path(const Choice& choice) {
   const std::optional<Route> best = choice.installed();
   if (!best) return PathId::none;
   if (best->is_own()) return PathId::unreachable;
-  const auto backup = choice.backup(config_.multipath).transform(next_hop_of);
-  const PathId path = pool_.path_for(wanted_hops(choice), backup);
+  if (best->discards()) return PathId::discard;
+  std::optional<Route> backup = choice.backup(config_.multipath);
+  if (backup && backup->discards()) backup.reset();
+  const PathId path = pool_.path_for(wanted_hops(choice), backup.transform(next_hop_of));
   return path == PathId::none ? std::nullopt : std::optional{path};
 }
 

@@ -73,6 +73,10 @@ bool KernelTable::resolves(Slot source, const Attributes& route) {
   return resolver_.gateway(OfferedHop::of(source, route)).has_value();
 }
 
+bool KernelTable::discards(Slot source, const Attributes& route) const {
+  return resolver_.discards(OfferedHop::of(source, route));
+}
+
 void KernelTable::network_changed() {
   follow_source_addresses();
   survey_own_links();
@@ -182,7 +186,10 @@ void KernelTable::assess(const Choice& choice) {
   Page& page = grow_to(group.page);
   const std::optional<Route> best = choice.installed();
   const bool is_own = best && best->is_own();
-  const OfferedHops wanted = is_own ? OfferedHops{} : wanted_hops(choice);
+  const bool discards = best && best->discards();
+  const bool is_dead_end = is_own || discards;
+  const PathId dead_end = is_own ? PathId::unreachable : PathId::discard;
+  const OfferedHops wanted = is_dead_end ? OfferedHops{} : wanted_hops(choice);
 
   PrefixMask held = 0;
   PrefixMask right = 0;
@@ -193,15 +200,17 @@ void KernelTable::assess(const Choice& choice) {
       alike |= page.paths.at(place) == path ? bit(place) : 0;
     rest &= ~alike;
     if (pool_.holds_routes(path)) held |= alike;
-    if (is_own ? path == PathId::unreachable : pool_.leads_to(path, wanted)) right |= alike;
+    if (is_dead_end ? path == dead_end : pool_.leads_to(path, wanted)) right |= alike;
     // What is in flight may be the very request that names the backup.
     if (pool_.fell_back_to(path, wanted)) right |= alike & ~page.in_flight;
   }
   right &= ~page.resting & ~(page.behind & (page.in_flight | page.doubtful));
 
   Overlaps overlaps;
-  if (best)
-    overlaps = find_overlaps(group, is_own ? std::nullopt : std::optional{wanted.front().address});
+  if (best) {
+    const Address next_hop = is_dead_end ? Address{} : wanted.front().address;
+    overlaps = find_overlaps(group, is_own ? std::nullopt : std::optional{next_hop});
+  }
   right = (right & ~overlaps.hijacks) | overlaps.covered;
   page.kept_out = (page.kept_out & ~group.prefixes) | overlaps.covered | overlaps.hijacks;
   page.failing |= overlaps.hijacks;

@@ -57,6 +57,8 @@ class KernelTable : public TableObserver {
   // The same for as long as the suspicion lasts. The source's next hops go on resolving meanwhile.
   void source_suspect(Slot source, bool is_suspect);
   bool resolves(Slot source, const Attributes& route);
+  // For a route that has just failed to resolve.
+  [[nodiscard]] bool discards(Slot source, const Attributes& route) const;
 
   // The sources whose routes must be decided again. Call it after advance().
   std::set<Slot> take_changed_costs() { return resolver_.take_changed_costs(); }

@@ -89,6 +89,13 @@ bool NetworkView::forwards(const Prefix& prefix) const {
   return false;
 }
 
+bool NetworkView::discards(const Address& address) const {
+  for (const OtherRoute& route : routes_for(Prefix::host(address))) {
+    if (!route.forwards || is_live(route)) return route.discards && !has_address(address);
+  }
+  return false;
+}
+
 bool NetworkView::has_address(const Address& address) const {
   const auto found = addresses_.lower_bound({.local = address});
   return found != addresses_.end() && found->local == address;

@@ -39,6 +39,7 @@ struct OtherRoute {
   NexthopId nexthop{};   // if set, it stands for `gateway`
   Gateway gateway;       // without an address if the prefix is on the link
   std::uint8_t protocol = 0;
+  bool discards = false;  // a blackhole, and not its like
 
   auto operator<=>(const OtherRoute&) const = default;
 };
@@ -82,6 +83,9 @@ class NetworkView {
   }
   // By a route for exactly this prefix.
   [[nodiscard]] bool forwards(const Prefix& prefix) const;
+  // Only by a route for that one address. A next hop that is left with an aggregate's discard route
+  // is dead, and its routes must give way.
+  [[nodiscard]] bool discards(const Address& address) const;
   [[nodiscard]] bool has_address(const Address& address) const;
   [[nodiscard]] bool can_send_from(const Address& address) const;
   [[nodiscard]] bool has_ipv4_address(unsigned interface) const;

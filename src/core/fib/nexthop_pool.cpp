@@ -60,7 +60,7 @@ void NexthopPool::release(PathId id) {
 }
 
 bool NexthopPool::holds_routes(PathId id) const {
-  if (id <= PathId::unreachable) return id == PathId::unreachable;
+  if (id <= PathId::unreachable) return id != PathId::none;
   return at(id).alive && std::ranges::any_of(at(id).hops.all, is_alive);
 }
 

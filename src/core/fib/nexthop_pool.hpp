@@ -17,7 +17,7 @@ namespace kestrel {
 using OfferedHops = boost::container::small_vector<OfferedHop, 4>;
 
 // The next hops that share the traffic, and their backup: all that a kernel route has to say.
-enum class PathId : std::uint32_t { none, unreachable };
+enum class PathId : std::uint32_t { none, discard, unreachable };
 
 // The kernel nexthop objects that routes share, so that losing a neighbor is a few requests.
 //
@@ -115,7 +115,7 @@ class NexthopPool {
   std::set<Slot> suspects_;
   std::set<NexthopId> leaving_;  // members whose removal the kernel has yet to confirm
   std::map<Team, PathId> path_ids_;
-  std::vector<Path> paths_{2};
+  std::vector<Path> paths_{{}, {.object = discard_nexthop}, {}};
   std::vector<PathId> free_paths_;
 
   std::vector<PathId> maybe_unused_;

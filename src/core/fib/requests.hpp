@@ -21,6 +21,7 @@ struct Gateway {
 // Names a kernel nexthop object: a gateway, or a group of them.
 enum class NexthopId : std::uint32_t {};
 inline constexpr NexthopId no_nexthop{};
+inline constexpr NexthopId discard_nexthop{0xffff'ffff};  // no object: a blackhole route
 
 struct NexthopRequest {
   enum class Action : std::uint8_t { set_gateway, set_group, remove };

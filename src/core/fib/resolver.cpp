@@ -49,11 +49,12 @@ std::vector<Slot> Resolver::refresh() {
   std::vector<Slot> affected;
   std::set<Gateway> still_refused;
   for (auto& [hop, resolution] : known_) {
-    const bool was_usable = resolution.is_usable;
+    const std::pair before{resolution.is_usable, resolution.discards};
     resolve(hop, resolution);
     if (resolution.gateway && !resolution.is_usable) still_refused.insert(*resolution.gateway);
     const bool is_listed = !affected.empty() && affected.back() == hop.source;
-    if (resolution.is_usable != was_usable && !is_listed) affected.push_back(hop.source);
+    if (std::pair{resolution.is_usable, resolution.discards} != before && !is_listed)
+      affected.push_back(hop.source);
   }
   refused_ = std::move(still_refused);
   return affected;
@@ -62,12 +63,13 @@ std::vector<Slot> Resolver::refresh() {
 void Resolver::resolve(const OfferedHop& hop, Resolution& resolution) {
   const Neighbor& neighbor = sources_.at(hop.source);
   const unsigned link = view_.link_of(neighbor.address, neighbor.interface);
-  auto& [gateway, is_specific, is_usable] = resolution;
+  auto& [gateway, is_specific, is_usable, discards] = resolution;
   gateway = view_.resolve(hop.address, hop.link_local, link, Defaults::ignored);
   if (std::exchange(is_specific, gateway.has_value()) && !gateway) fallen_.insert(hop.address);
   if (!gateway && !fallen_.contains(hop.address))
     gateway = view_.resolve(hop.address, hop.link_local, link, Defaults::used);
   is_usable = gateway && !refused_.contains(*gateway);
+  discards = !gateway && view_.discards(hop.address);
   if (gateway) note_cost(hop, *gateway);
 }
 

@@ -41,6 +41,11 @@ class Resolver {
 
   // Nothing if it does not resolve, or if its source is gone.
   std::optional<Gateway> gateway(const OfferedHop& hop);
+  // As of the last call of gateway() or refresh().
+  [[nodiscard]] bool discards(const OfferedHop& hop) const {
+    const auto found = known_.find(hop);
+    return found != known_.end() && found->second.discards;
+  }
   // Call when the view has changed. Returns the sources with a next hop that has begun or ceased
   // to resolve.
   std::vector<Slot> refresh();
@@ -65,6 +70,7 @@ class Resolver {
     std::optional<Gateway> gateway;
     bool is_specific = false;  // it needs no default route
     bool is_usable = false;
+    bool discards = false;
   };
 
   void forget_hops(Slot source);

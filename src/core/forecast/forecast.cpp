@@ -92,6 +92,7 @@ void Forecast::add_future(const Neighbor& neighbor, const NeighborConfig& succes
   future.imports_alike = is_kept && judge_alike(future.import, router_.import_profile(slot));
   future.exports_alike = is_kept && exports.encodes_like(*router_.output().profile(slot)) &&
                          successor.reflector_client == neighbor.config().reflector_client &&
+                         successor.blackhole == neighbor.config().blackhole &&
                          successor.default_route == neighbor.config().default_route;
   after_.sources()[slot].relationship = successor.session.relationship;
   after_.sources()[slot].reflector_client = successor.reflector_client;

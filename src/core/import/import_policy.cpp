@@ -51,10 +51,35 @@ Rejection fixed_rejection(const ImportProfile& profile, const Attributes& route,
 // After the filter, which may have set another.
 Rejection next_hop_rejection(const ImportProfile& profile, const Attributes& route) {
   if (!has_usable_next_hop(profile, route)) return Rejection::bad_next_hop;
-  if (profile.resolves_next_hop && !profile.resolves_next_hop(profile.source, route)) {
-    return Rejection::unresolved_next_hop;
-  }
   return Rejection::none;
+}
+
+bool has_discard_tags(const ImportProfile& profile, const Attributes& route) {
+  return profile.relationship == internal && has_customer_tag(route, profile.own_asn) &&
+         has_tag(route, discard_tag(profile.own_asn));
+}
+
+// RFC 7999 §3.3. A customer's filter has the list of what it may ask for.
+bool is_blackhole_request(const ImportProfile& profile, const Attributes& route) {
+  if (!route.has(Community::blackhole)) [[likely]]
+    return false;
+  return has_discard_tags(profile, route) ||
+         (profile.takes_blackholes && (profile.relationship == customer || route.path.empty()));
+}
+
+// What is discarded needs no next hop.
+void check_next_hop(const ImportProfile& profile, const Attributes& route, Assessment& assessment) {
+  if (!profile.resolves_next_hop || assessment.is_blackhole_request) return;
+  if (profile.resolves_next_hop(profile.source, route)) return;
+  assessment.discards = profile.discards_next_hop(profile.source, route);
+  if (!assessment.discards) assessment.rejection = Rejection::unresolved_next_hop;
+}
+
+// The router that vetted it added NO_EXPORT, for colleagues of other makes. If the request itself
+// is to stay inside, it added NO_EXPORT_SUBCONFED too.
+Reach reach_of_request(const ImportProfile& profile, Attributes route) {
+  if (has_discard_tags(profile, route)) std::erase(route.communities, Community::no_export);
+  return limit_by_communities(Reach::blackhole_takers, route);
 }
 
 // Such a colleague passes on an empty path only as a reflector, and then names the originator.
@@ -100,7 +125,7 @@ const char* to_string(Rejection rejection) {
 }
 
 void strip_foreign_tag(const ImportProfile& profile, Attributes& route) {
-  if (profile.relationship != internal) set_customer_tag(route, profile.own_asn, false);
+  if (profile.relationship != internal) remove_tags(route, profile.own_asn);
 }
 
 PathFault path_fault_of(Offer offer) {
@@ -125,7 +150,9 @@ Offer::Words ImportPolicy::judge(const ImportProfile& profile, const Attributes&
   Assessment assessment{
       .preference = received.local_pref.value_or(default_preference(profile.relationship)),
       .source = profile.source,
-      .rejection = fixed_rejection(profile, received, fault)};
+      .rejection = fixed_rejection(profile, received, fault),
+      .is_blackhole_request = is_blackhole_request(profile, received)};
+  if (assessment.rejection == Rejection::none) check_next_hop(profile, received, assessment);
   const Attributes* effective = &received;
   deciding_rule_ = {};
 
@@ -143,6 +170,9 @@ Offer::Words ImportPolicy::judge(const ImportProfile& profile, const Attributes&
         profile.filter ? profile.filter->apply(filtered_, prefix_class) : Verdict{};
     deciding_rule_ = verdict.reason;
     if (!verdict.accepted) assessment.rejection = Rejection::filter;
+    // A rule may turn a route into a request, but none may turn a request into a usual route.
+    assessment.is_blackhole_request |= is_blackhole_request(profile, filtered_);
+    if (assessment.is_blackhole_request) filtered_.add(Community::blackhole);
     if (profile.draining) filtered_.add(Community::graceful_shutdown);
     assessment.preference = filtered_.local_pref.value_or(assessment.preference);
     filtered_.local_pref = received.local_pref;
@@ -160,6 +190,10 @@ Offer::Words ImportPolicy::judge(const ImportProfile& profile, const Attributes&
   assessment.reach = business_reach(profile, received, prefix_class.default_route_of.has_value());
   if (effective->has(Community::blackhole)) assessment.reach = Reach::internal;  // RFC 7999 §3.2
   assessment.reach = limit_by_communities(assessment.reach, *effective);
+  if (assessment.is_blackhole_request) {
+    assessment.discards = true;
+    assessment.reach = reach_of_request(profile, *effective);
+  }
   Offer::pack(assessment, received, effective == &received ? nullptr : effective,
               profile.neighbor_address, words_);
   return words_;

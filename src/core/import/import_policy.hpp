@@ -23,12 +23,15 @@ struct ImportProfile {
   Address local_address;
   Relationship relationship = Relationship::internal;
   bool draining = false;
+  bool takes_blackholes = false;  // from this customer, or those that this colleague originates
   PerFamily<bool> may_send_default_route{true, true};
   bool is_untagging_kestrel = false;  // version 0.1, which does not tag the routes it originates
   std::shared_ptr<const Filter> filter;
   std::shared_ptr<const RoaTable> roas;  // null unless the filter uses them
   // Empty without a kernel table. Says whether the route's next hop can be forwarded to.
   std::function<bool(Slot, const Attributes&)> resolves_next_hop;
+  // Set with it. Says whether one that cannot has a discard route of its own.
+  std::function<bool(Slot, const Attributes&)> discards_next_hop;
 
   [[nodiscard]] bool depends_on_prefix() const { return filter && filter->depends_on_prefix(); }
   [[nodiscard]] bool reads_labels() const { return filter && filter->touches_communities(); }

@@ -132,13 +132,15 @@ void Originator::enter(Prefixes prefixes, Offer::Words offer) {
 }
 
 void Originator::pack_own(const Attributes& attributes, std::vector<std::uint32_t>& offer) {
+  const Reach widest =
+      attributes.has(Community::blackhole) ? Reach::blackhole_takers : Reach::everyone;
   const Assessment assessment{.preference = std::numeric_limits<std::uint32_t>::max(),
-                              .reach = limit_by_communities(Reach::everyone, attributes)};
+                              .reach = limit_by_communities(widest, attributes)};
   Offer::pack(assessment, attributes, nullptr, {}, offer);
 }
 
 void Originator::pack_default(std::vector<std::uint32_t>& offer) {
-  Offer::pack({.reach = Reach::default_route_takers}, Attributes{}, nullptr, {}, offer);
+  Offer::pack(Assessment{.reach = Reach::default_route_takers}, Attributes{}, nullptr, {}, offer);
 }
 
 bool Originator::wants_default(const Config& config) {

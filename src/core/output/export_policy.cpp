@@ -28,6 +28,7 @@ bool ExportProfile::encodes_like(const ExportProfile& other) const {
                       of.local_as,
                       of.cluster_id,
                       of.relationship,
+                      of.router_blackholes,
                       of.remove_private_as,
                       of.draining,
                       of.four_byte_as,
@@ -58,7 +59,11 @@ Verdict ExportedRoute::rewrite(const Table& table, OfferId offer, Family family,
   choose_next_hop(profile.next_hop[family], is_reflected_);
   // No filter sees a customer tag that came from outside.
   if (profile.filter && source.relationship != internal) {
-    set_customer_tag(attributes_, profile.own_asn, false);
+    remove_tags(attributes_, profile.own_asn);
+  }
+  // If it has NO_EXPORT and yet may go out, that was a colleague's addition.
+  if (profile.relationship != internal && route.assessment().reach == Reach::blackhole_takers) {
+    std::erase(attributes_.communities, Community::no_export);
   }
   const Verdict verdict = profile.relationship != internal
                               ? rewrite_for_outside(profile, prefix_class)
@@ -106,7 +111,7 @@ Verdict ExportedRoute::rewrite_for_outside(const ExportProfile& profile, PrefixC
   attributes_.originator.reset();
   attributes_.cluster_list.clear();
   if (!attributes_.opaque.empty()) strip_leaving_the_as(attributes_);
-  set_customer_tag(attributes_, profile.own_asn, false);
+  remove_tags(attributes_, profile.own_asn);
   if (!attributes_.only_to_customer &&
       (profile.relationship == customer || profile.relationship == peer)) {
     attributes_.only_to_customer = shown_asn;  // RFC 9234 §5
@@ -126,16 +131,25 @@ Verdict ExportedRoute::rewrite_for_colleague(Offer offer, const Source& source,
   if (!is_own || !attributes_.local_pref) {
     attributes_.local_pref = is_own ? own_route_preference : assessment.preference;
   }
+  const bool has_blackhole = attributes_.has(Community::blackhole);
+  const bool is_request =
+      assessment.is_blackhole_request ||
+      (has_blackhole && assessment.source == local_slot && profile.router_blackholes);
   // RFC 7999 §3.2: so that a colleague of any make keeps it in, too.
-  if (source.relationship != internal && attributes_.has(Community::blackhole)) {
+  if (is_request || (has_blackhole && source.relationship != internal)) {
     attributes_.add(Community::no_export);
   }
-  const bool is_tagged = assessment.reach == Reach::everyone || source.relationship == customer ||
-                         assessment.source == local_slot ||
+  if (is_request && assessment.reach == Reach::internal) {
+    attributes_.add(Community::no_export_subconfed);  // which binds a Kestrel as well
+  }
+  const bool is_tagged = is_request || assessment.reach == Reach::everyone ||
+                         source.relationship == customer || assessment.source == local_slot ||
                          (is_reflected_ && has_customer_tag(attributes_, profile.own_asn));
   const Verdict verdict = apply_filter(profile, prefix_class);
   if (profile.draining) attributes_.local_pref = 0;
-  set_customer_tag(attributes_, profile.own_asn, is_tagged);
+  remove_tags(attributes_, profile.own_asn);
+  if (is_tagged) attributes_.add(customer_tag(profile.own_asn));
+  if (is_request) attributes_.add(discard_tag(profile.own_asn));
   return verdict;
 }
 

@@ -41,6 +41,9 @@ void Recipients::index() {
     include_if(profile.relationship == Relationship::customer, masks_.customers);
     include_if(profile.reflector_client, masks_.reflector_clients);
     include_if(profile.takes_default_route, masks_.default_route_takers);
+    include_if(is_internal || profile.takes_blackholes, masks_.blackhole_takers);
+    include_if(is_internal || profile.takes_blackholes || !profile.router_blackholes,
+               masks_.own_blackhole_takers);
     include_if(!is_internal && !profile.filter, masks_.plain_external);
     for (const Family family : all_families) {
       include_if(profile.families[family] && profile.next_hop[family], masks_.families[family]);
@@ -77,9 +80,13 @@ const char* Recipients::why_excluded(const Table& table, OfferId offer, Family f
   }
   if ((within_reach(assessment) & bit(position)) == 0) {
     if (assessment.reach == Reach::internal) return why_only_internal(table, offer);
-    constexpr std::array reasons{"the route carries no-advertise", "",
-                                 "only our own and customers' routes go to peers and providers", "",
-                                 "the neighbor is not configured with default_route"};
+    constexpr std::array reasons{
+        "the route carries no-advertise",
+        "",
+        "only our own and customers' routes go to peers and providers",
+        "",
+        "the neighbor is not configured with default_route",
+        "a blackhole goes only to providers and route servers with blackhole = true"};
     return reasons.at(std::to_underlying(assessment.reach));
   }
   if ((masks_.internal & bit(position)) != 0) {
@@ -98,6 +105,9 @@ SlotMask Recipients::within_reach(Assessment assessment) const {
       return masks_.all;
     case Reach::default_route_takers:  // the default that we make up, or a colleague's
       return masks_.default_route_takers | (assessment.source == local_slot ? 0 : masks_.internal);
+    case Reach::blackhole_takers:
+      return assessment.source == local_slot ? masks_.own_blackhole_takers
+                                             : masks_.blackhole_takers;
     case Reach::nobody:
       break;
   }

@@ -56,6 +56,8 @@ class Recipients {
     SlotMask customers = 0;
     SlotMask reflector_clients = 0;
     SlotMask default_route_takers = 0;
+    SlotMask blackhole_takers = 0;
+    SlotMask own_blackhole_takers = 0;  // everyone, unless the router has `blackhole` somewhere
     SlotMask plain_external = 0;
     PerFamily<SlotMask> families;
     // Few ASes on a path are neighbors, and this rules out most of the others at a glance.

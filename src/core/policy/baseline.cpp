@@ -97,10 +97,11 @@ class Baseline {
 
 }  // namespace
 
-Rules import_baseline(Asn neighbor, Relationship relationship,
+Rules import_baseline(Asn neighbor, Relationship relationship, bool takes_blackholes,
                       std::shared_ptr<const PrefixList> own_prefixes, std::string_view location) {
   Baseline baseline{location};
-  baseline.reject_bad_prefixes();
+  baseline.reject_bad_prefixes(takes_blackholes ? std::vector{asks_to_discard(false)}
+                                                : std::vector<Condition>{});
   baseline.reject("our own prefix", {{match::PrefixIn{std::move(own_prefixes)}}});
   if (relationship != Relationship::route_server) {  // RFC 7947 §2.2.2
     const std::uint32_t number = std::to_underlying(neighbor);
@@ -114,10 +115,9 @@ Rules import_baseline(Asn neighbor, Relationship relationship,
 Rules export_baseline(Relationship relationship, bool removes_private_as,
                       std::string_view location) {
   static const auto default_routes = default_route_list();
-  // A request to discard names single addresses (RFC 7999 §3.3). Only our own get this far.
-  const match::HasCommunity is_blackhole{{.standard = {{{{65535, 65535}, {666, 666}}}}}};
   Baseline baseline{location};
-  baseline.reject_bad_prefixes({{is_blackhole, false}});
+  // A request to discard names single addresses (RFC 7999 §3.3). Only vetted ones get this far.
+  baseline.reject_bad_prefixes({asks_to_discard(false)});
   if (relationship != Relationship::customer) {
     baseline.reject("a default route goes only to customers", {{match::PrefixIn{default_routes}}});
   }

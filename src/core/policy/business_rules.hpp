@@ -20,16 +20,22 @@ constexpr std::uint32_t default_preference(Relationship from) {
 // route without it goes to customers only, or, if its path is empty, to no other AS.
 constexpr LargeCommunity customer_tag(Asn own) { return {std::to_underlying(own), 1, 1}; }
 
-inline bool has_customer_tag(const Attributes& attributes, Asn own) {
-  return std::ranges::binary_search(attributes.large_communities, customer_tag(own));
+// Beside the customer tag, marks a request to discard that one of our routers has vetted.
+constexpr LargeCommunity discard_tag(Asn own) { return {std::to_underlying(own), 1, 666}; }
+
+inline bool has_tag(const Attributes& attributes, LargeCommunity tag) {
+  return std::ranges::binary_search(attributes.large_communities, tag);
 }
 
-inline void set_customer_tag(Attributes& attributes, Asn own, bool tagged) {
-  std::vector<LargeCommunity>& communities = attributes.large_communities;
-  const auto place = std::ranges::lower_bound(communities, customer_tag(own));
-  const bool present = place != communities.end() && *place == customer_tag(own);
-  if (tagged && !present) communities.insert(place, customer_tag(own));
-  if (!tagged && present) communities.erase(place);
+inline bool has_customer_tag(const Attributes& attributes, Asn own) {
+  return has_tag(attributes, customer_tag(own));
+}
+
+// No tag crosses the border of the AS.
+inline void remove_tags(Attributes& attributes, Asn own) {
+  std::erase_if(attributes.large_communities, [&](LargeCommunity community) {
+    return community == customer_tag(own) || community == discard_tag(own);
+  });
 }
 
 }  // namespace kestrel

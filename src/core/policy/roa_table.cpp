@@ -21,12 +21,12 @@ RoaTable::RoaTable(std::span<const Roa> records, const std::shared_ptr<const Roa
 }
 
 // RFC 6811 §2.
-Validity RoaTable::validate(const Prefix& prefix, Asn origin) const {
+Validity RoaTable::validate(const Prefix& prefix, Asn origin, bool at_any_length) const {
   bool covered = false;
   const bool matched = index_.any_covering(prefix, [&](const Grant& grant) {
     covered = true;
     return std::bit_cast<Asn>(grant.asn) == origin && origin != Asn{0} &&
-           prefix.length() <= grant.max_length;
+           (prefix.length() <= grant.max_length || at_any_length);
   });
   if (matched) return Validity::valid;
   return covered ? Validity::invalid : Validity::not_found;

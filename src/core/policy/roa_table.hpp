@@ -31,7 +31,8 @@ class RoaTable {
     return previous_.lock().get() == &earlier ? changes_ : nullptr;
   }
 
-  [[nodiscard]] Validity validate(const Prefix& prefix, Asn origin) const;
+  [[nodiscard]] Validity validate(const Prefix& prefix, Asn origin,
+                                  bool at_any_length = false) const;
   void prefetch(const Prefix& prefix, IndexLevel level) const { index_.prefetch(prefix, level); }
   [[nodiscard]] std::size_t size() const { return index_.size(); }
 

@@ -45,6 +45,10 @@ struct AttributeTests {
 
 }  // namespace
 
+Condition asks_to_discard(bool expected) {
+  return {match::HasCommunity{{.standard = {{{{65535, 65535}, {666, 666}}}}}}, expected};
+}
+
 bool Condition::holds_for(const Attributes& route, Asn own_asn) const {
   return std::visit(AttributeTests{route, own_asn}, test) == expected;
 }

@@ -120,11 +120,16 @@ using Rules = std::vector<std::shared_ptr<const Rule>>;
 struct FilterContext {
   Asn own_asn;        // the origin of an empty path
   Asn prepended_asn;  // ours on export, the neighbor's on import
+  // A request to discard is longer than its ROA allows, so only its origin is validated.
+  bool carries_blackholes = false;
 
   bool operator==(const FilterContext&) const = default;
 };
 
 // Updates `next_hop` if the changes have a word on it.
+// Holds for a route with BLACKHOLE (RFC 7999), or with `false` for one without.
+Condition asks_to_discard(bool expected);
+
 void change(Attributes& route, const Changes& changes, Asn prepended_asn, NextHopChoice& next_hop);
 
 std::uint64_t fingerprint_of(const Condition::Test& test);

@@ -14,7 +14,7 @@ class RuleFilter final : public Filter {
  public:
   RuleFilter(const Rules& rules, FilterContext context) : rules_{rules}, context_{context} {
     Fingerprint hash;
-    hash.add(context.own_asn);
+    hash.add(context.own_asn, context.carries_blackholes);
     for (const auto& rule : rules) {
       hash.add(shape_of(*rule, context.prepended_asn));
       for (const Condition& condition : rule->conditions) {
@@ -47,9 +47,11 @@ class RuleFilter final : public Filter {
     for (const Gate& gate : gates_) {
       if (gate.test.passes(bits)) return PrefixClass{bits & gate.bits_so_far};
     }
-    const Validity validity = uses_rpki_ && roas != nullptr
-                                  ? roas->validate(prefix, attributes.origin_as(context_.own_asn))
-                                  : Validity::not_found;
+    const Validity validity =
+        uses_rpki_ && roas != nullptr
+            ? roas->validate(prefix, attributes.origin_as(context_.own_asn),
+                             context_.carries_blackholes && attributes.has(Community::blackhole))
+            : Validity::not_found;
     return PrefixClass{bits | bits_of_validity_[std::to_underlying(validity)]};
   }
 

@@ -11,6 +11,12 @@ std::shared_ptr<const RoaTable> roas_for(const RouterSettings& router, const Fil
   return filter != nullptr && filter->uses_rpki() ? router.roas : nullptr;
 }
 
+bool takes_blackholes_from(const Config& router, const NeighborConfig& neighbor) {
+  const Relationship relationship = neighbor.session.relationship;
+  if (relationship == Relationship::internal) return router.blackholes;
+  return relationship == Relationship::customer && neighbor.blackhole;
+}
+
 // RFC 8950.
 bool has_extended_next_hop(const Agreement& agreement) {
   return agreement.ours.extended_next_hop && agreement.theirs.extended_next_hop;
@@ -46,11 +52,13 @@ ImportProfile make_import_profile(const RouterSettings& router, const NeighborCo
           .local_address = connection.link.local.address,
           .relationship = neighbor.session.relationship,
           .draining = draining,
+          .takes_blackholes = takes_blackholes_from(*router.config, neighbor),
           .may_send_default_route = neighbor.may_send_default_route,
           .is_untagging_kestrel = opens_like_first_kestrel(connection.agreement.theirs),
           .filter = neighbor.import_filter,
           .roas = roas_for(router, neighbor.import_filter.get()),
-          .resolves_next_hop = router.resolves_next_hop};
+          .resolves_next_hop = router.resolves_next_hop,
+          .discards_next_hop = router.discards_next_hop};
 }
 
 ExportProfile make_export_profile(const RouterSettings& router, const NeighborConfig& neighbor,
@@ -62,6 +70,9 @@ ExportProfile make_export_profile(const RouterSettings& router, const NeighborCo
           .relationship = neighbor.session.relationship,
           .reflector_client = neighbor.reflector_client,
           .takes_default_route = neighbor.default_route,
+          .takes_blackholes =
+              neighbor.blackhole && neighbor.session.relationship != Relationship::customer,
+          .router_blackholes = router.config->blackholes,
           .remove_private_as = neighbor.remove_private_as,
           .draining = draining,
           .four_byte_as = agreement.dialect.four_byte_as,
@@ -78,6 +89,7 @@ bool judge_alike(const ImportProfile& one, const ImportProfile& other) {
   const auto key = [](const ImportProfile& of) {
     return std::tuple{of.cluster_id,
                       of.draining,
+                      of.takes_blackholes,
                       of.may_send_default_route,
                       of.roas.get(),
                       bool{of.resolves_next_hop},

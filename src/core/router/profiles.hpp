@@ -14,6 +14,7 @@ struct RouterSettings {
   std::shared_ptr<const Config> config;
   std::shared_ptr<const RoaTable> roas;
   std::function<bool(Slot, const Attributes&)> resolves_next_hop;
+  std::function<bool(Slot, const Attributes&)> discards_next_hop;
 
   [[nodiscard]] Speaker self() const { return {config->asn, config->id}; }
   [[nodiscard]] Speaker self_towards(const SessionConfig& neighbor) const {

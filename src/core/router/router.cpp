@@ -59,6 +59,7 @@ KernelTable& Router::use_kernel_table(const NetworkView& view, const FibConfig& 
   rib.kernel = std::make_unique<KernelTable>(rib.table, view, fib, std::move(events));
   rib.installer.add_observer(*rib.kernel);
   parts_.settings.resolves_next_hop = std::bind_front(&KernelTable::resolves, rib.kernel.get());
+  parts_.settings.discards_next_hop = std::bind_front(&KernelTable::discards, rib.kernel.get());
   return *rib.kernel;
 }
 

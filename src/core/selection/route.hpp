@@ -18,6 +18,7 @@ class Route {
     return is_own() && assessment().reach == Reach::default_route_takers;
   }
   [[nodiscard]] Assessment assessment() const { return offer().assessment(); }
+  [[nodiscard]] bool discards() const { return assessment().discards; }
   // By import. Whether it can be installed also depends on its source.
   [[nodiscard]] bool is_accepted() const { return offer().is_eligible(); }
   [[nodiscard]] std::span<const std::uint32_t> path() const { return offer().attributes().path(); }

@@ -22,15 +22,24 @@ enum class Rejection : std::uint8_t {
   filter,
 };
 
-// To whom a route may go. Each level includes those before it, except the last.
-enum class Reach : std::uint8_t { nobody, internal, customers, everyone, default_route_takers };
+// To whom a route may go. Each level includes those before it, except the last two.
+enum class Reach : std::uint8_t {
+  nobody,
+  internal,
+  customers,
+  everyone,
+  default_route_takers,
+  blackhole_takers
+};
 
 // What import made of a route.
 struct Assessment {
   std::uint32_t preference = 0;
   Slot source = local_slot;
   Rejection rejection = Rejection::none;
-  Reach reach = Reach::nobody;
+  Reach reach : 6 = Reach::nobody;
+  bool discards : 1 = false;              // its traffic is dropped here
+  bool is_blackhole_request : 1 = false;  // one that we honor, and colleagues should too
 };
 
 // A view of one neighbor's attribute set with its assessment. Any number of prefixes share one.

@@ -72,6 +72,10 @@ PerFamily<bool> may_send_default_route(const Section& neighbor, Relationship rel
   return allowed;
 }
 
+bool may_ask_to_discard(const NeighborConfig& neighbor) {
+  return neighbor.blackhole && neighbor.session.relationship == Relationship::customer;
+}
+
 std::shared_ptr<const Filter> compile(const Rules& rules, FilterContext context,
                                       const Section& neighbor) {
   if (rules.empty()) return nullptr;
@@ -187,8 +191,28 @@ Rules FilterReader::baseline(const Section& section, const NeighborConfig& neigh
   // A customer may announce a part of our space that the operator has listed for it.
   const bool vetted =
       session.relationship == Relationship::customer && section.find("allow_prefixes_file");
-  return import_baseline(session.asn, session.relationship, own_prefixes(!vetted),
-                         value->location());
+  return import_baseline(session.asn, session.relationship, may_ask_to_discard(neighbor),
+                         own_prefixes(!vetted), value->location());
+}
+
+Rules FilterReader::allowed_prefixes(const Value& files, const NeighborConfig& neighbor) {
+  Rules rules;
+  const auto reject = [&](std::string_view what, std::vector<Condition> conditions) {
+    rules.push_back(std::make_shared<const Rule>(
+        Rule{.conditions = std::move(conditions),
+             .outcome = Outcome::reject,
+             .description = fmt::format("allow_prefixes_file ({}): {}", files.location(), what)}));
+  };
+  const SharedPrefixList allowed = lists_.read({}, files.items());
+  config_.prefix_list_sizes["allow_prefixes_file of neighbor " + neighbor.name] = allowed->size();
+  std::vector<Condition> is_unlisted{{match::PrefixIn{allowed}, false}};
+  if (may_ask_to_discard(neighbor)) {
+    is_unlisted.push_back(asks_to_discard(false));
+    reject("a blackhole outside the listed prefixes",
+           {asks_to_discard(true), {match::PrefixIn{lists_.read({}, files.items(), true)}, false}});
+  }
+  reject("prefix not listed", std::move(is_unlisted));
+  return rules;
 }
 
 void FilterReader::read(const Section& section, NeighborConfig& neighbor) {
@@ -199,22 +223,20 @@ void FilterReader::read(const Section& section, NeighborConfig& neighbor) {
   const Rules dropping =
       read_dropped_attributes(dropped ? dropped : router_.find("drop_attributes"));
   if (const auto files = section.find("allow_prefixes_file")) {
-    const SharedPrefixList allowed = lists_.read({}, files->items());
-    config_.prefix_list_sizes["allow_prefixes_file of neighbor " + neighbor.name] = allowed->size();
-    imports.push_back(std::make_shared<const Rule>(
-        Rule{.conditions = {{match::PrefixIn{allowed}, false}},
-             .outcome = Outcome::reject,
-             .description =
-                 fmt::format("allow_prefixes_file ({}): prefix not listed", files->location())}));
+    append(imports, allowed_prefixes(*files, neighbor));
   }
   append(imports, dropping);
   append(imports, read_chain(section, Direction::in, session.relationship));
   append(exports, dropping);
   append(exports, read_chain(section, Direction::out, session.relationship));
   neighbor.may_send_default_route = may_send_default_route(section, session.relationship, imports);
-  neighbor.import_filter = compile(imports, {config_.asn, session.asn}, section);
-  neighbor.export_filter =
-      compile(exports, {config_.asn, session.local_as.value_or(config_.asn)}, section);
+  const bool is_internal = session.relationship == Relationship::internal;
+  neighbor.import_filter = compile(
+      imports, {config_.asn, session.asn, is_internal || may_ask_to_discard(neighbor)}, section);
+  neighbor.export_filter = compile(
+      exports,
+      {config_.asn, session.local_as.value_or(config_.asn), is_internal || neighbor.blackhole},
+      section);
 }
 
 }  // namespace kestrel::config

@@ -39,6 +39,7 @@ constexpr auto neighbor_keys = std::to_array<std::string_view>({
     "max_prefixes",
     "max_prefixes_action",
     "reflector_client",
+    "blackhole",
     "default_route",
     "accept_default_route",
     "drop_attributes",
@@ -156,6 +157,16 @@ NeighborConfig read_neighbor(const Section& section, Asn own_asn, const SessionC
   neighbor.reflector_client =
       flag_only_for(section, "reflector_client", internal, "a neighbor in our own AS");
   neighbor.default_route = flag_only_for(section, "default_route", customer, "a customer");
+  const Relationship relationship = neighbor.session.relationship;
+  neighbor.blackhole =
+      flag_only_for(section, "blackhole",
+                    internal || customer || relationship == Relationship::provider ||
+                        relationship == Relationship::route_server,
+                    "a customer, a provider, a route server or a colleague");
+  if (neighbor.blackhole && customer && !section.find("allow_prefixes_file")) {
+    section.require("blackhole")
+        .fail("needs allow_prefixes_file, which says what this customer may blackhole");
+  }
   neighbor.remove_private_as =
       flag_only_for(section, "remove_private_as", !internal, "a neighbor in another AS");
   return neighbor;
@@ -201,6 +212,7 @@ std::vector<NeighborConfig> read_neighbors(const Section& file, const Section& r
   }
   name_and_tell_apart(neighbors, sources);
   gather_own_asns(neighbors, sources, config);
+  config.blackholes = std::ranges::any_of(neighbors, &NeighborConfig::blackhole);
   FilterReader filters{file, router, config};
   for (std::size_t i = 0; i < neighbors.size(); ++i) filters.read(sections[i], neighbors[i]);
   return neighbors;

@@ -23,13 +23,8 @@ PrefixRange parse_list_line(std::string_view line) {
   return parse_prefix_range(line);
 }
 
-void read_file(const std::filesystem::path& path, PrefixList::Builder& builder) {
-  const auto add = [&](const PrefixRange& range) {
-    if (builder.size() >= max_list_entries) {
-      throw Error{fmt::format("more than {} entries", max_list_entries)};
-    }
-    builder.add(range);
-  };
+template <typename Add>
+void read_file(const std::filesystem::path& path, const Add& add) {
   TextFile file{path};
   if (file.first_character() != '{') {
     file.for_each_line([&](std::string_view line) { add(parse_list_line(line)); });
@@ -63,22 +58,30 @@ SharedPrefixList PrefixLists::define(const Value& definition) {
 }
 
 SharedPrefixList PrefixLists::read(const std::vector<Value>& ranges,
-                                   const std::vector<Value>& files) {
+                                   const std::vector<Value>& files, bool with_parts) {
   std::vector<std::filesystem::path> paths(files.size());
   std::ranges::transform(files, paths.begin(), &Value::path);
-  if (ranges.empty() && by_files_.contains(paths)) return by_files_[paths];
+  if (ranges.empty() && by_files_.contains({paths, with_parts}))
+    return by_files_[{paths, with_parts}];
 
   PrefixList::Builder builder;
-  for (const Value& range : ranges) builder.add(range.parsed(parse_prefix_range));
+  const auto add = [&](PrefixRange range) {
+    if (builder.size() >= max_list_entries) {
+      throw Error{fmt::format("more than {} entries", max_list_entries)};
+    }
+    if (with_parts && range.longest > 0) range.longest = address_bits(range.prefix.family());
+    builder.add(range);
+  };
+  for (const Value& range : ranges) add(range.parsed(parse_prefix_range));
   for (std::size_t i = 0; i < files.size(); ++i) {
     const std::size_t before = builder.size();
-    files[i].blaming([&] { read_file(paths[i], builder); });
+    files[i].blaming([&] { read_file(paths[i], add); });
     sizes_[paths[i].string()] = builder.size() - before;
-    if (builder.size() == before)
+    if (builder.size() == before && !with_parts)
       warnings_.push_back(files[i].remark(paths[i].string() + " is empty"));
   }
   auto list = std::make_shared<const PrefixList>(std::move(builder));
-  if (ranges.empty()) by_files_[paths] = list;
+  if (ranges.empty()) by_files_[{paths, with_parts}] = list;
   return list;
 }
 

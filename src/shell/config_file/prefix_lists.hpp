@@ -21,14 +21,16 @@ class PrefixLists {
     return named_.at(reference);
   }
   // The union of ranges written in the configuration, and of plain or JSON files.
-  SharedPrefixList read(const std::vector<Value>& ranges, const std::vector<Value>& files);
+  // `with_parts` adds every part of what they contain, except of a default route.
+  SharedPrefixList read(const std::vector<Value>& ranges, const std::vector<Value>& files,
+                        bool with_parts = false);
 
  private:
   SharedPrefixList define(const Value& definition);
 
   PrefixListSizes& sizes_;
   std::vector<std::string>& warnings_;
-  std::map<std::vector<std::filesystem::path>, SharedPrefixList> by_files_;
+  std::map<std::pair<std::vector<std::filesystem::path>, bool>, SharedPrefixList> by_files_;
   Named<SharedPrefixList> named_;
 };
 

@@ -186,6 +186,9 @@ Changes read_changes(const Section& rule, Asn own_asn) {
       item.fail(excerpt(item.text()) +
                 " marks our own and customers' routes, and no rule may add it");
     }
+    if (!large.empty() && large.back() == discard_tag(own_asn)) {
+      item.fail(excerpt(item.text()) + " marks vetted blackholes, and no rule may add it");
+    }
   }
   return changes;
 }

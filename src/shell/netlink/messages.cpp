@@ -112,7 +112,8 @@ std::optional<RouteMessage> read_route(const nlmsghdr& message) {
                                 .metric = fields.u32(RTA_PRIORITY),
                                 .forwards = fields->rtm_type == RTN_UNICAST,
                                 .nexthop = NexthopId{fields.u32(RTA_NH_ID)},
-                                .protocol = fields->rtm_protocol},
+                                .protocol = fields->rtm_protocol,
+                                .discards = fields->rtm_type == RTN_BLACKHOLE},
                       .type_of_service = fields->rtm_tos};
 }
 

@@ -18,6 +18,10 @@ void put_address(nlmsghdr* request, std::uint16_t type, const Address& address) 
   mnl_attr_put(request, type, address.bytes().size(), address.bytes().data());
 }
 
+bool has_object(const RouteRequest& route) {
+  return route.via != no_nexthop && route.via != discard_nexthop;
+}
+
 rtmsg& start_route(Netlink& netlink, std::uint16_t type, std::uint16_t flags,
                    const FibConfig& place, const Prefix& prefix) {
   auto& route = netlink.start<rtmsg>(type, flags);
@@ -58,7 +62,7 @@ KernelOutcome Writer::apply(const KernelBatch& batch) {
   }
   for (std::size_t index = 0; index < batch.routes.size(); ++index) {
     const RouteRequest& wanted = batch.routes[index];
-    if (wanted.action != RouteRequest::Action::remove && wanted.via != no_nexthop &&
+    if (wanted.action != RouteRequest::Action::remove && has_object(wanted) &&
         !created_.contains(wanted.via)) {
       outcome.routes.push_back({index, ENETUNREACH});
       continue;
@@ -139,9 +143,12 @@ void Writer::put_route(const RouteRequest& wanted, const std::optional<Address>&
   }
   const std::uint16_t flags =
       wanted.action == RouteRequest::Action::add ? only_create : create_or_replace;
-  start_route(netlink_, RTM_NEWROUTE, flags, place, wanted.prefix).rtm_type =
-      unreachable ? RTN_UNREACHABLE : RTN_UNICAST;
-  if (unreachable) return;
+  rtmsg& route = start_route(netlink_, RTM_NEWROUTE, flags, place, wanted.prefix);
+  if (!has_object(wanted)) {
+    route.rtm_type = unreachable ? RTN_UNREACHABLE : RTN_BLACKHOLE;
+    return;
+  }
+  route.rtm_type = RTN_UNICAST;
   mnl_attr_put_u32(netlink_.request(), RTA_NH_ID, std::to_underlying(wanted.via));
   if (source) put_address(netlink_.request(), RTA_PREFSRC, *source);
 }

@@ -94,6 +94,10 @@ std::string reason_for(const Router& router, const Entry& entry, Route route) {
     const auto cause = cause_of_origination(router, prefix_of(router, entry));
     return cause ? fmt::format("{}: {}", outcome, *cause) : outcome;
   }
+  if (const Assessment assessment = route.assessment(); assessment.discards) {
+    outcome += assessment.is_blackhole_request ? "; a blackhole, which discards"
+                                               : "; its next hop has a discard route";
+  }
   if (const Neighbor* from = router.neighbor_at(route.slot());
       from != nullptr && from->is_suspect()) {
     outcome += fmt::format(" ({})", from->judge().reason());
