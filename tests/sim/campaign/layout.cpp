@@ -120,6 +120,7 @@ class Architect {
     for (RouterIndex& router : routers) {
       router = net_.add_router(asn);
       if (!layout_.has_kernels || dice_.one_in(3)) continue;
+      net_.node(router).edit().multipath = 1 + router % 3;
       // From no delay at all, to three seconds for the table.
       const Duration for_the_table = Milliseconds{dice_.pick(std::array{0, 30, 300, 3000})};
       net_.node(router).temper.kernel_time =

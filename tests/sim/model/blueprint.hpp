@@ -78,6 +78,9 @@ struct Blueprint {
   Identity self;
   std::map<RouterIndex, NeighborPlan> neighbors;
   std::map<Prefix, Communities> originated;
+  // Only for a router with a kernel.
+  unsigned multipath = 1;
+  std::map<Address, std::uint32_t> costs;  // of the next hops that are not on its link
 };
 
 // The rules, as the configuration file has them.

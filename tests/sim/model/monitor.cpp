@@ -106,6 +106,10 @@ std::optional<Route> Monitor::expected(const Prefix& prefix) const {
   if (const auto own = blueprint_.originated.find(prefix); own != blueprint_.originated.end()) {
     return own_route(own->second);
   }
+  return best_of(blueprint_, eligible(prefix));
+}
+
+std::vector<Route> Monitor::eligible(const Prefix& prefix) const {
   std::vector<Route> routes;
   for (const auto& [index, session] : sessions_) {
     const auto& heard = session.socket->in().transcript.heard;
@@ -115,7 +119,7 @@ std::optional<Route> Monitor::expected(const Prefix& prefix) const {
       routes.push_back(std::move(*route));
     }
   }
-  return best_of(std::move(routes));
+  return routes;
 }
 
 void Monitor::when_idle() {
@@ -215,6 +219,7 @@ void Monitor::check_converged() {
     check_prefix(prefix, Duration::max());
     const std::optional<Route> route = expected(prefix);
     check_kernel(prefix, route);
+    if (route && route->from != nullptr) check_sharing(prefix);
     if (route) ++routes;
     if (changed + announcement_deadline > witness_.world.now()) {
       fail(fmt::format("promise 3: still changes its mind about {}", to_string(prefix)));

@@ -89,6 +89,8 @@ class Monitor : private NeighborObserver, private TableObserver {
   void check_last_resort(const LiveSession& session, const Prefix& prefix);
   Instant deadline_for(const NeighborPlan* from);
   void set_deadlines(const Prefix& prefix, const NeighborPlan* lost = nullptr);
+  [[nodiscard]] std::vector<Route> eligible(const Prefix& prefix) const;
+  void check_sharing(const Prefix& prefix) const;
   void check_kernel(const Prefix& prefix, const std::optional<Route>& route) const;
   void check_valley_free(const LiveSession& session, const Attributes& attributes) const;
   void check_silence(const LiveSession& session) const;

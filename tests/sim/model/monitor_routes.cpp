@@ -94,10 +94,29 @@ void Monitor::note_announcement(const LiveSession& session, const Prefix& prefix
 void Monitor::check_kernel(const Prefix& prefix, const std::optional<Route>& route) const {
   if (kernel_ == nullptr) return;
   std::string right = route ? "unreachable" : "none";
-  if (route && route->from != nullptr) right = to_string(route->attributes.next_hop);
+  if (route && route->from != nullptr) right = kernel_->gateway_to(route->attributes.next_hop);
+  const std::string actual = kernel_->forwarding(prefix);
+  if (actual == right) return;
+  // An equal route will do until the kernel has them all.
+  if (const auto choice = router_.selection().find(prefix); choice && blueprint_.multipath > 1) {
+    for (const kestrel::Route sharer : choice->sharers(blueprint_.multipath)) {
+      if (("+" + actual + "+").contains("+" + kernel_->gateway_to(sharer.next_hop().address) + "+"))
+        return;
+    }
+  }
+  fail(fmt::format("promise 3 or 4: its kernel has {} for {} instead of {}", actual,
+                   to_string(prefix), right));
+}
+
+void Monitor::check_sharing(const Prefix& prefix) const {
+  if (kernel_ == nullptr) return;
+  std::set<std::string> gateways;
+  for (const Address& hop : sharers_of(blueprint_, eligible(prefix)))
+    gateways.insert(kernel_->gateway_to(hop));
+  const std::string right = fmt::format("{}", fmt::join(gateways, "+"));
   if (const std::string actual = kernel_->forwarding(prefix); actual != right) {
-    fail(fmt::format("promise 3 or 4: its kernel has {} for {} instead of {}", actual,
-                     to_string(prefix), right));
+    fail(fmt::format("its kernel shares {} among {} instead of {}", to_string(prefix), actual,
+                     right));
   }
 }
 

@@ -68,6 +68,23 @@ void drop_those_beaten_on_med(std::vector<Route>& routes) {
   });
 }
 
+// Leaves those that only tie-breakers tell apart, the best first.
+void keep_equals(const Blueprint& router, std::vector<Route>& routes) {
+  keep_lowest(routes, [](const Route& route) {
+    return std::tuple{~route.preference, route.attributes.path.size(), route.attributes.origin};
+  });
+  drop_those_beaten_on_med(routes);
+  keep_lowest(routes, [&](const Route& route) {
+    const auto cost = router.costs.find(route.attributes.next_hop);
+    return std::pair{is_internal(route), cost == router.costs.end() ? 0 : cost->second};
+  });
+  std::ranges::sort(routes, {}, [](const Route& route) {
+    const Identity& who = route.from->who;
+    return std::tuple{route.attributes.originator.value_or(who.id),
+                      route.attributes.cluster_list.size(), who.address, who.port()};
+  });
+}
+
 bool may_go(Side side, const Prefix& prefix, const Route& route) {
   const NeighborPlan& to = side.neighbor;
   const Attributes& attributes = route.attributes;
@@ -145,20 +162,31 @@ std::optional<Route> imported(Side side, const Prefix& prefix, const Attributes&
   return route;
 }
 
-std::optional<Route> best_of(std::vector<Route> routes) {
+std::optional<Route> best_of(const Blueprint& router, std::vector<Route> routes) {
+  if (routes.size() > 1) keep_equals(router, routes);
   if (routes.empty()) return std::nullopt;
-  keep_lowest(routes, [](const Route& route) {
-    return std::tuple{~route.preference, route.attributes.path.size(), route.attributes.origin};
-  });
-  if (routes.size() > 1) {
-    drop_those_beaten_on_med(routes);
-    keep_lowest(routes, [](const Route& route) {
-      const Identity& who = route.from->who;
-      return std::tuple{is_internal(route), route.attributes.originator.value_or(who.id),
-                        route.attributes.cluster_list.size(), who.address, who.port()};
-    });
-  }
   return std::move(routes.front());
+}
+
+std::vector<Address> sharers_of(const Blueprint& router, std::vector<Route> routes) {
+  const auto audience = [&](const Route& route) {
+    const Attributes& it = route.attributes;
+    if (it.has(Community::no_advertise)) return "nobody";
+    if (it.has(Community::no_export) || it.has(Community::blackhole)) return "colleagues";
+    return is_customers(route, router.self.asn) && !(is_internal(route) && it.only_to_customer)
+               ? "everyone"
+               : "customers";
+  };
+  if (routes.size() > 1) keep_equals(router, routes);
+  std::vector<Address> hops;
+  for (const Route& route : routes) {
+    const bool is_new = std::ranges::count(hops, route.attributes.next_hop) == 0;
+    if (is_new && hops.size() < router.multipath &&
+        std::string_view{audience(route)} == audience(routes.front())) {
+      hops.push_back(route.attributes.next_hop);
+    }
+  }
+  return hops;
 }
 
 std::optional<Attributes> exported(Side side, const Prefix& prefix, const Route& route) {

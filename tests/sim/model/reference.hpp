@@ -30,7 +30,9 @@ inline bool is_bulky(const Attributes& route) { return route.communities.size() 
 
 Route own_route(const Communities& communities);
 std::optional<Route> imported(Side side, const Prefix& prefix, const Attributes& received);
-std::optional<Route> best_of(std::vector<Route> routes);
+std::optional<Route> best_of(const Blueprint& router, std::vector<Route> routes);
+// The next hops that share the traffic.
+std::vector<Address> sharers_of(const Blueprint& router, std::vector<Route> routes);
 std::optional<Attributes> exported(Side side, const Prefix& prefix, const Route& route);
 
 std::string describe(const Attributes* attributes);

@@ -43,7 +43,8 @@ void Node::start() {
       std::make_unique<Router>(make_config(loaded_), host, world_.timing.bits(), world_.now());
   if (temper.kernel_time) {
     kernel_ = std::make_unique<SlowKernel>(world_, loaded_.self);
-    kernel_table_ = &router_->use_kernel_table(kernel_->view, {});
+    kernel_->set_costs(loaded_.costs);
+    kernel_table_ = &router_->use_kernel_table(kernel_->view, {.multipath = loaded_.multipath});
   }
   monitor_ = std::make_unique<Monitor>(witness_, loaded_, *router_, kernel_.get(), tally_);
   resume();
@@ -143,6 +144,11 @@ void Node::reload() {
   for (const auto& [index, plan] : edited_.neighbors) loaded_.neighbors[index] = plan;
   narrate_filters();
   router_->reconfigure(make_config(loaded_), world_.now());
+  if (kernel_) kernel_table_->reconfigure({.multipath = loaded_.multipath = edited_.multipath});
+  if (kernel_ && loaded_.costs != edited_.costs) {
+    kernel_->set_costs(loaded_.costs = edited_.costs);
+    kernel_table_->network_changed();
+  }
   monitor_->after_reconfiguring();
 }
 

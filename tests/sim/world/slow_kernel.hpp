@@ -22,6 +22,22 @@ class SlowKernel {
     }
   }
 
+  // As an interior protocol would. Each of these next hops gets a gateway of its own.
+  void set_costs(const std::map<Address, std::uint32_t>& costs) {
+    for (const OtherRoute& route : std::exchange(interior_, {})) view.remove_route(route);
+    for (const auto& [hop, cost] : costs) {
+      std::array<std::uint8_t, 16> gateway{0xfe, 0x80, static_cast<std::uint8_t>(hop.family())};
+      std::ranges::copy(hop.bytes().last(4), &gateway[12]);
+      interior_.push_back(
+          {.prefix = Prefix::host(hop), .metric = cost, .gateway = {{Family::ipv6, gateway}, 1}});
+      view.add_route(interior_.back());
+    }
+  }
+  [[nodiscard]] std::string gateway_to(const Address& hop) const {
+    const auto route = std::ranges::find(interior_, Prefix::host(hop), &OtherRoute::prefix);
+    return to_string(route == interior_.end() ? hop : route->gateway.address);
+  }
+
   void take_batches(KernelTable& table, Duration time_for_a_route) {
     for (KernelBatch batch; !(batch = table.take_batch()).empty();) {
       const std::size_t requests = batch.routes.size() + batch.nexthops.size();
@@ -58,6 +74,7 @@ class SlowKernel {
 
   World& world_;
   ModelKernel model_;
+  std::vector<OtherRoute> interior_;
   std::deque<Flight> flights_;
   Instant busy_until_;
   Instant finished_at_;

@@ -17,10 +17,12 @@ constexpr Slot neighbors = 3;
 
 Address address_of(Slot slot) { return Address::ipv4(0x0a000000 + slot); }
 
-// Neighbor 1's routes beat neighbor 2's, and so on; our own beat them all.
+// Neighbor 1's routes beat neighbor 2's, and so on, if only on a tie-breaker; our own beat them
+// all.
 class Router {
  public:
-  explicit Router(PrefixId prefix_count) : count{prefix_count} {
+  explicit Router(PrefixId prefix_count, unsigned multipath = 1)
+      : count{prefix_count}, most_sharers{multipath} {
     view.set_link({1, "eth0", true, true});
     view.add_route({.prefix = {address_of(0), 24}, .gateway = {.interface = 1}});
     installer.add_observer(fib);
@@ -42,7 +44,8 @@ class Router {
     const Attributes route{.next_hop = address_of(source)};
     const bool resolves = source == local_slot || fib.resolves(source, route);
     const Rejection rejection = resolves ? Rejection::none : Rejection::unresolved_next_hop;
-    Offer::pack({.preference = 100U - source, .source = source, .rejection = rejection}, route,
+    const std::uint32_t preference = 100 - (most_sharers == 1 ? source : std::min<Slot>(source, 1));
+    Offer::pack({.preference = preference, .source = source, .rejection = rejection}, route,
                 nullptr, table.sources[source].address, words);
     const OfferId id = table.offers.intern(words);
     for (PrefixId each = first; each < std::min(end, count); ++each) {
@@ -98,14 +101,15 @@ class Router {
     return kernel.forwarding(table.prefixes.prefix(id));
   }
   [[nodiscard]] std::string installed(PrefixId id) const {
-    const RoutePage& page = table.page(page_of(id));
-    const RowIndex row = page.row_at(place_of(id));
-    if (row == no_row || page.installed(row) == OfferId::none) return "none";
-    const Slot source = table.offers[page.installed(row)].source();
-    return source == local_slot ? "unreachable" : to_string(address_of(source));
+    std::vector<std::string> hops;
+    for (const Route route : Selection{table}.choice_for(id).sharers(most_sharers)) {
+      hops.push_back(route.is_own() ? "unreachable" : to_string(address_of(route.slot())));
+    }
+    return hops.empty() ? "none" : fmt::format("{}", fmt::join(hops, "+"));
   }
 
   PrefixId count;
+  unsigned most_sharers;
   Instant now;
   Table table{1};
   Installer installer{table};
@@ -113,7 +117,7 @@ class Router {
   std::set<Slot> to_judge;
   KernelTable fib{table,
                   view,
-                  {},
+                  {.multipath = most_sharers},
                   {[](PrefixGroup, Standing) {}, [this](Slot source) { to_judge.insert(source); },
                    [](const std::string&) {}}};
   ModelKernel kernel;
@@ -156,6 +160,38 @@ TEST(KernelTable, LosingANeighborMovesEveryRouteInTwoRequests) {
     ASSERT_EQ(router.forwarding(id), router.installed(id));
     ASSERT_FALSE(router.behind(id));
   }
+}
+
+TEST(KernelTable, LosingASharerMovesItsTrafficInOneRequestAndTheBackupComesLast) {
+  Router router{5000, 2};
+  for (Slot source = 1; source <= neighbors; ++source) router.offer(source, 0, 5000);
+  router.settle();
+  EXPECT_EQ(router.forwarding(0), "10.0.0.1+10.0.0.2");
+  for (const auto& [lost, left] : {std::pair<Slot, std::string>{2, "10.0.0.1"}, {1, "10.0.0.3"}}) {
+    router.lose(lost);
+    router.submit();
+    EXPECT_EQ(router.submitted.front().nexthops.size(), 1);
+    EXPECT_THAT(router.submitted.front().routes, IsEmpty());
+    router.complete();
+    for (int slices = 0; slices < 20; ++slices) router.fib.advance(router.now);
+    for (PrefixId id = 0; id < 5000; ++id) {
+      ASSERT_EQ(router.forwarding(id), left);
+      ASSERT_FALSE(router.behind(id));
+    }
+  }
+}
+
+TEST(KernelTable, AWithdrawnSharerIsCorrectedBeforeNewRoutesAreAdded) {
+  Router router{5000, 2};
+  router.offer(1, 4999, 5000);
+  router.offer(2, 4999, 5000);
+  router.settle();
+  router.offer(1, 0, 4000);
+  router.offer(2, 4999, 5000, false);
+  EXPECT_TRUE(router.behind(4999));
+  router.submit();
+  router.complete();
+  EXPECT_EQ(router.forwarding(4999), "10.0.0.1");
 }
 
 TEST(KernelTable, TrafficLeavesASuspectLinkAndReturnsToIt) {
@@ -314,10 +350,10 @@ void disturb(Router& router, std::mt19937& random) {
 }
 
 TEST(KernelTable, AfterAnyHistoryTheKernelMatchesAndNothingLeaks) {
-  for (unsigned seed = 0; seed < 300; ++seed) {
+  for (unsigned seed = 0; seed < 600; ++seed) {
     SCOPED_TRACE(seed);
     std::mt19937 random{seed};
-    Router router{seed % 10 == 0 ? 1500U : 100U};
+    Router router{seed % 10 == 0 ? 1500U : 100U, seed < 300 ? 1 : 2 + seed % 2};
     for (int step = 0; step < 300; ++step) disturb(router, random);
     router.settle();
     for (PrefixId id = 0; id < router.count; ++id) {
