@@ -21,14 +21,14 @@ void ChangeLog::set_budget(std::size_t bytes) {
   forget_surplus();
 }
 
-ChangeLog::EventId ChangeLog::open(Event event) {
+Event& ChangeLog::open(Event event) {
   bytes_ += size_of(event);
-  events_.push_back(std::move(event));
-  return static_cast<EventId>(first_event_ + events_.size() - 1);
+  event.id = next_event_++;
+  return events_.emplace_back(std::move(event));
 }
 
-void ChangeLog::add(EventId id, Event& event, PrefixGroup group) {
-  event.prefix_count += count_bits(group.prefixes);
+void ChangeLog::add_elsewhere(Event& event, PrefixGroup group) {
+  const EventId id = event.id;
   if (!merge(id, group)) {
     runs_.push_back({group.prefixes, group.page, 0, id});
     ++event.run_count;
@@ -70,10 +70,10 @@ void ChangeLog::join_whole_pages(Event& event) {
 }
 
 void ChangeLog::keep_names(EventId id, PrefixGroup group, const PrefixIndex& prefixes) {
-  Event* event = find(id);
-  if (event == nullptr) return;
-  if (event->prefix_count * sizeof(Name) > budget_ / share_for_names) {
-    event->has_one_outcome = false;
+  if (!holds(id)) return;
+  Event& event = events_[id - first_event_];
+  if (event.prefix_count * sizeof(Name) > budget_ / share_for_names) {
+    event.has_one_outcome = false;
     return;
   }
   for (const unsigned place : SetBits{group.prefixes}) {

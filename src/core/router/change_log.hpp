@@ -22,6 +22,8 @@ enum class Cause : std::uint8_t {
   ids_freed,     // no change of a route: from here on, these ids mean other prefixes
 };
 
+using EventId = std::uint32_t;  // wraps around
+
 // One thing that happened to the installed routes of any number of prefixes.
 struct Event {
   enum class Kind : std::uint8_t { came, changed, went };
@@ -33,6 +35,7 @@ struct Event {
   bool has_one_outcome = true;      // else `successor` and `path` are not known
   std::optional<Address> neighbor;  // whose route the cause concerns; nothing for our own
   std::optional<Address> successor;
+  EventId id = 0;
   std::uint32_t prefix_count = 0;
   std::uint32_t run_count = 0;
   std::vector<std::uint32_t> path;
@@ -43,8 +46,6 @@ struct Event {
 // its event, so a lost table costs one event, and one run for a page or for many whole ones.
 class ChangeLog {
  public:
-  using EventId = std::uint32_t;  // wraps around
-
   struct Past {
     std::vector<const Event*> events;      // the oldest first
     std::optional<Instant> unknown_until;  // nothing if no event is missing
@@ -56,13 +57,22 @@ class ChangeLog {
   };
 
   void set_budget(std::size_t bytes);
-  // Its first group must be added next.
-  EventId open(Event event);
-  // Null once it has been forgotten.
-  [[nodiscard]] Event* find(EventId id) {
-    return id - first_event_ < events_.size() ? &events_[id - first_event_] : nullptr;
+  // Its first group must be added next. The reference is valid while the log holds() its id.
+  Event& open(Event event);
+  [[nodiscard]] bool holds(EventId id) const {
+    return id - first_event_ < next_event_ - first_event_;
   }
-  void add(EventId id, Event& event, PrefixGroup group);
+  void add(Event& event, PrefixGroup group) {
+    event.prefix_count += count_bits(group.prefixes);
+    // Most changes follow another in the same page.
+    Run* last = event.run_count > 0 ? &runs_.back() : nullptr;
+    if (last != nullptr && last->event == event.id && last->page == group.page &&
+        (last->prefixes & group.prefixes) == 0 && ~(last->prefixes | group.prefixes) != 0) {
+      last->prefixes |= group.prefixes;
+    } else {
+      add_elsewhere(event, group);
+    }
+  }
   // After add(), for an event that frees ids: keeps their prefixes, unless they are too many.
   void keep_names(EventId id, PrefixGroup group, const PrefixIndex& prefixes);
 
@@ -96,6 +106,7 @@ class ChangeLog {
   [[nodiscard]] const Event& event_of(const Run& run) const {
     return events_[run.event - first_event_];
   }
+  void add_elsewhere(Event& event, PrefixGroup group);
   bool merge(EventId id, PrefixGroup group);
   void join_whole_pages(Event& event);
   void forget_surplus();
@@ -104,6 +115,7 @@ class ChangeLog {
   std::size_t bytes_ = 0;
   std::deque<Event> events_;
   EventId first_event_ = 0;
+  EventId next_event_ = 0;
   std::deque<Run> runs_;  // in the order of the changes, for any one prefix
   std::deque<Name> names_;
   std::optional<Instant> horizon_;

@@ -26,38 +26,41 @@ void Historian::route_changed(const RouteChange& change) {
   const std::size_t hash =
       key.slot + 7U * std::to_underlying(key.cause) + 21U * std::to_underlying(key.kind);
   OpenEvent& open = open_.at(hash % open_.size());
-  Event* event = open.key == key && now < open.until ? log_.find(open.id) : nullptr;
-  if (event != nullptr && (event->end != now || open.outcome != change.after)) {
-    if (event->has_one_outcome && !is_loss(key.cause) && details_.allow(now)) {
-      event = nullptr;
-    } else if (open.outcome != change.after) {
-      event->has_one_outcome = false;
+  const bool is_same_outcome = open.outcome == change.after;
+  if (open.key != key || !is_open(open)) {
+    begin(open, key, change.after);
+  } else if (open.event->has_one_outcome && (open.event->end != now || !is_same_outcome)) {
+    if (!is_loss(key.cause) && details_.allow(now)) {
+      begin(open, key, change.after);
+    } else {
+      open.event->has_one_outcome = is_same_outcome;
     }
   }
-  if (event == nullptr) {
-    open = {key, log_.open(describe(key, change.after)), change.after, now + longest_event};
-    event = log_.find(open.id);
-  }
-  event->end = now;
-  log_.add(open.id, *event, change.group);
+  open.event->end = now;
+  log_.add(*open.event, change.group);
 }
 
 // Never across a change, by which one of the ids could be given out and freed again.
 void Historian::ids_freed(PrefixGroup group) {
-  const Instant now = router_.time();
-  const bool is_open = now < freeing_.until && changes_at_freeing_ == router_.change_count();
-  if (!is_open || log_.find(freeing_.id) == nullptr) {
-    freeing_.id = log_.open({.time = now, .cause = Cause::ids_freed});
-    freeing_.until = now + longest_event;
-    changes_at_freeing_ = router_.change_count();
+  const std::uint64_t changes = router_.change_count();
+  if (std::exchange(changes_at_freeing_, changes) != changes || !is_open(freeing_)) {
+    begin(freeing_, {.cause = Cause::ids_freed}, OfferId::none);
   }
-  Event& event = *log_.find(freeing_.id);
-  event.end = now;
-  log_.add(freeing_.id, event, group);
+  freeing_.event->end = router_.time();
+  log_.add(*freeing_.event, group);
   log_.keep_names(freeing_.id, group, rib_.table.prefixes);
 }
 
-Historian::Key Historian::key_of(const RouteChange& change) const {
+bool Historian::is_open(const OpenEvent& open) const {
+  return router_.time() < open.until && log_.holds(open.id);
+}
+
+[[gnu::noinline]] void Historian::begin(OpenEvent& open, Key key, OfferId outcome) {
+  Event& event = log_.open(describe(key, outcome));
+  open = {key, event.id, &event, outcome, event.time + longest_event};
+}
+
+[[gnu::always_inline]] inline Historian::Key Historian::key_of(const RouteChange& change) const {
   using enum Event::Kind;
   const Table& table = rib_.table;
   const bool was_there = change.before != OfferId::none;

@@ -33,7 +33,8 @@ class Historian : private TableObserver, private NeighborObserver {
   };
   struct OpenEvent {
     Key key;
-    ChangeLog::EventId id = 0;
+    EventId id = 0;
+    Event* event = nullptr;
     OfferId outcome = OfferId::none;
     Instant until;
   };
@@ -45,6 +46,8 @@ class Historian : private TableObserver, private NeighborObserver {
   void link_judged(const Neighbor& neighbor) override { close_events_of(neighbor); }
   void neighbors_changed() override;
 
+  [[nodiscard]] bool is_open(const OpenEvent& open) const;
+  void begin(OpenEvent& open, Key key, OfferId outcome);
   [[nodiscard]] Key key_of(const RouteChange& change) const;
   [[nodiscard]] Event describe(Key key, OfferId outcome) const;
   void close_events_of(const Neighbor& neighbor);
