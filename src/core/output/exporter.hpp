@@ -17,8 +17,9 @@ namespace kestrel {
 //
 // When a route changes, a neighbor that holds the old one is dealt with by one rule. If it may have
 // no route now, it gets a withdrawal at once. Otherwise it gets the replacement, which after a loss
-// waits for the Pacer's hold. If that has not left by the row's deadline, it gets a withdrawal as a
-// last resort. The Outbox decides only the order.
+// waits for the Pacer's hold. If that has not left by the row's deadline, it goes out of turn, or,
+// where that would take too long, a withdrawal does as a last resort. The Outbox decides only the
+// order.
 class Exporter : public TableObserver {
  public:
   explicit Exporter(Table& table) : table_{table} {}

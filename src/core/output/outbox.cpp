@@ -154,13 +154,16 @@ void Outbox::send_lone_changes(SlotMask ready) {
 }
 
 // A route from a source that has just become unusable waits for the sweep to replace it.
+bool Outbox::can_send(const RoutePage& page, RowIndex row) const {
+  if (page.is_held(row)) return false;
+  const Column best = page.best_column(row);
+  return best == no_column || table_.sources[page.source_of(best)].is_usable();
+}
+
 void Outbox::send_row(PageId id, RowIndex row, SlotMask recipients) {
   const RoutePage& page = table_.page(id);
   const SlotMask targets = deliveries_.of(page, row).dirty & recipients;
-  if (targets == 0 || page.is_held(row)) return;
-  const Column best = page.best_column(row);
-  if (best != no_column && !table_.sources[page.source_of(best)].is_usable()) return;
-  writer_.announce(id, row, targets);
+  if (targets != 0 && can_send(page, row)) writer_.announce(id, row, targets);
 }
 
 SlotMask Outbox::pending() const {
@@ -200,10 +203,15 @@ void Outbox::withdraw_page(PageId id, SlotMask ready) {
     const SlotMask audience =
         recipients_.audience(table_, page.installed(row), table_.prefixes.family(id));
     SlotMask targets = stale & ~may_keep(page, row, audience);
+    SlotMask replaced = 0;
     if (page.deadline(row) != 0) {
       const bool is_failing = page.standing(row) == Standing::failing;
       const SlotMask late = Deadlines::has_passed(page, row) ? overdue & ~targets : 0;
-      const SlotMask last_resort = stale & audience & (is_failing ? targets : late);
+      // With route groups, a replacement out of turn costs little more than a withdrawal.
+      if (page.standing(row) == Standing::taken && can_send(page, row)) {
+        replaced = stale & late & groups_.takers();
+      }
+      const SlotMask last_resort = stale & audience & (is_failing ? targets : late & ~replaced);
       if (last_resort != 0) {
         last_resort_withdrawals_ +=
             std::uint64_t{count_bits(last_resort)} * count_bits(page.members(row));
@@ -214,6 +222,7 @@ void Outbox::withdraw_page(PageId id, SlotMask ready) {
     if ((targets & audience) != 0) schedule(id, row);  // the replacement is now an addition
     const SlotMask doubtful = stale & ~targets & filtered_while_held(page, row);
     if (doubtful != 0) writer_.withdraw_if_refused(id, row, doubtful);
+    if (replaced != 0) send_row(id, row, replaced);
   }
 }
 

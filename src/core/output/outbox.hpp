@@ -77,6 +77,7 @@ class Outbox {
   };
 
   void send_lone_changes(SlotMask ready);
+  [[nodiscard]] bool can_send(const RoutePage& page, RowIndex row) const;
   void send_row(PageId id, RowIndex row, SlotMask recipients);
   void send_withdrawals(SlotMask ready);
   void withdraw_page(PageId id, SlotMask ready);
