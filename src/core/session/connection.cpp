@@ -16,8 +16,11 @@ const char* to_string(SessionState state) {
 }
 
 // Generous, since a busy neighbor that leaves a socket unread for a while is not a stuck one.
-Duration send_hold_time(Duration hold_time) {
-  return std::max<Duration>(Seconds{60}, hold_time + Seconds{10});
+// A Kestrel that hangs falls silent, so one that talks is only starved, and gets RFC 9687's
+// default.
+Duration Connection::send_hold_time() const {
+  const Seconds least = agreement.route_groups ? Seconds{480} : Seconds{60};
+  return std::max<Duration>(least, hold_time_ + Seconds{10});
 }
 
 bool Connection::flush(Instant now) {
@@ -84,7 +87,7 @@ Instant Connection::next_hold_check() const { return std::min(hold_check_, send_
 
 Instant Connection::send_hold_deadline() const {
   if (hold_time_ == Duration::zero() || blocked_since_ == never) return never;
-  return blocked_since_ + send_hold_time(hold_time_);
+  return blocked_since_ + send_hold_time();
 }
 
 }  // namespace kestrel

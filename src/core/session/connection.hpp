@@ -59,6 +59,8 @@ class Connection {
   // The timer that has expired, if any.
   std::optional<ErrorCode> check_hold_timers(Instant now);
   [[nodiscard]] Instant next_hold_check() const;
+  // How long the neighbor may take none of our bytes (RFC 9687).
+  [[nodiscard]] Duration send_hold_time() const;
   [[nodiscard]] Duration round_trip() const { return round_trip_; }
 
   const ConnectionId id;
@@ -90,9 +92,6 @@ class Connection {
   Instant excused_until_;
   Instant blocked_since_ = never;
 };
-
-// How long a neighbor may take none of our bytes (RFC 9687).
-Duration send_hold_time(Duration hold_time);
 
 template <typename Handle>
 std::expected<void, Notification> Connection::read_messages(Bytes bytes, Instant now,

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <net/if.h>
 #include <netinet/in.h>
+#include <netinet/tcp.h>
 
 #include "shell/io/log.hpp"
 #include "shell/io/system_error.hpp"
@@ -108,6 +109,11 @@ std::size_t TcpHost::write(ConnectionId connection, Bytes bytes) {
 void TcpHost::cover_keepalives(ConnectionId connection, Duration hold_time) {
   Socket& socket = *find(connection);
   socket.covered.emplace(stand_in_, socket.descriptor.get(), hold_time);
+}
+
+void TcpHost::set_send_hold_time(ConnectionId connection, Duration time) {
+  set_option(find(connection)->descriptor.get(), IPPROTO_TCP, TCP_USER_TIMEOUT,
+             static_cast<int>(time / Milliseconds{1}));
 }
 
 void TcpHost::write_last(ConnectionId connection, Bytes bytes) {

@@ -28,6 +28,7 @@ class TcpHost : public Host {
   bool adopt(ConnectionId connection, const SessionConfig& neighbor) override;
   std::size_t write(ConnectionId connection, Bytes bytes) override;
   void cover_keepalives(ConnectionId connection, Duration hold_time) override;
+  void set_send_hold_time(ConnectionId connection, Duration time) override;
   void write_last(ConnectionId connection, Bytes bytes) override;
   void close(ConnectionId connection) override;
   ConnectionHealth health(ConnectionId connection) override;

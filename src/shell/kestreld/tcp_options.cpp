@@ -9,7 +9,6 @@
 #include <cstring>
 #include <utility>
 
-#include "core/session/connection.hpp"
 #include "shell/io/system_error.hpp"
 #include "shell/io/tcp.hpp"
 
@@ -69,10 +68,7 @@ void set_neighbor_options(int socket, const SessionConfig& neighbor) {
   } else if (neighbor.ttl_security) {
     require_option(socket, IPPROTO_IPV6, IPV6_MINHOPCOUNT, highest_ttl, "IPV6_MINHOPCOUNT");
   }
-  // The send hold timer, for bytes that the kernel has taken but the neighbor never does.
   if (neighbor.hold_time == Seconds{0}) return;
-  const auto timeout = static_cast<unsigned>(send_hold_time(neighbor.hold_time) / Milliseconds{1});
-  require_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, timeout, "TCP_USER_TIMEOUT");
   // After a short cut, TCP's back-off would keep the link out of use for as long again.
   set_option(socket, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
   set_option(socket, IPPROTO_TCP, tcp_rto_max_ms, 1000);

@@ -95,6 +95,18 @@ TEST_F(Transit, ANeighborThatTalksButDoesNotListenIsClosedAfterTheSendHoldTime) 
   EXPECT_FALSE(stage.line(source).is_closed);
 }
 
+TEST_F(Transit, AKestrelThatTalksMayBeStarvedOfReadingForEightMinutes) {
+  stage.hang_up(sink);
+  sink = stage.establish(1, stage.open_with_groups(1));
+  stage.make_room(sink, 0);
+  announce("192.0.2.0/24");
+
+  keep_talking(479s, 0);
+  EXPECT_FALSE(stage.line(sink).is_closed);
+  keep_talking(2s, 0);
+  EXPECT_TRUE(stage.line(sink).is_closed);
+}
+
 TEST_F(Transit, ANeighborThatReadsAByteASecondIsNotClosed) {
   stage.make_room(sink, 0);
   announce("192.0.2.0/24", 500);
