@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "core/wire/message.hpp"
+#include "shell/io/main_thread.hpp"
 #include "shell/io/scheduling.hpp"
 #include "shell/kestreld/tcp_options.hpp"
 
@@ -15,6 +16,8 @@ namespace {
 
 constexpr Duration retry_interval = Milliseconds{250};
 constexpr int hold_times_covered = 3;
+// A thread that has had this much of a processor, and is still late, is not starved.
+constexpr Duration most_work_covered = Milliseconds{500};
 
 // The rest of a KEEPALIVE whose first bytes have been sent, and then those bytes again.
 std::array<std::uint8_t, header_size> keepalive_after(std::size_t marker_sent) {
@@ -29,11 +32,13 @@ std::array<std::uint8_t, header_size> keepalive_after(std::size_t marker_sent) {
 }  // namespace
 
 StandIn::Line::Line(StandIn& stand_in, int socket, Duration hold_time) : stand_in_{stand_in} {
+  const Duration work = main_thread_times().running;
   const std::scoped_lock lock{stand_in.listing_};
   state_ = stand_in.lines_.emplace(stand_in.lines_.end());
   state_->socket = socket;
   state_->hold_time = hold_time;
   state_->last_write = Clock::now();
+  state_->work_when_punctual = work;
   if (const Instant due = state_->last_write + hold_time / 2; due < stand_in.next_look_) {
     stand_in.next_look_ = due;
     stand_in.changed_.notify_one();
@@ -71,18 +76,21 @@ void StandIn::run(const std::stop_token& stop) {
     const Instant now = Clock::now();
     if (now < next_look_) continue;
     next_look_ = never;
-    for (State& line : lines_) next_look_ = std::min(next_look_, look_after(line, now));
+    const Duration work = main_thread_times().running;
+    for (State& line : lines_) next_look_ = std::min(next_look_, look_after(line, work, now));
   }
 }
 
 // Returns when to look again.
-Instant StandIn::look_after(State& line, Instant now) {
+Instant StandIn::look_after(State& line, Duration work, Instant now) {
   const std::unique_lock lock{line.writing, std::try_to_lock};
   if (!lock) return now + retry_interval;
   const Instant due = std::max(line.last_write, line.last_keepalive) + line.hold_time / 2;
+  if (now < line.last_write + line.hold_time / 2) line.work_when_punctual = work;
   if (now < due) return due;
   if (line.is_mid_message || now - line.last_write > hold_times_covered * line.hold_time ||
-      health_of(line.socket).has_unsent) {
+      work - line.work_when_punctual > most_work_covered || health_of(line.socket).has_unsent ||
+      is_main_thread_asleep()) {
     return now + retry_interval;
   }
   const auto keepalive = keepalive_after(line.marker_sent);

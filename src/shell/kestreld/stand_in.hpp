@@ -12,8 +12,8 @@ namespace kestrel {
 
 // A thread that sends the KEEPALIVEs for which the main thread is late. On a crowded host, a few
 // milliseconds of work can cost that thread a hold time of waiting, while this one has used none of
-// its share (journal/crowded-hosts.md). It gives up after three hold times, so a hung daemon's
-// sessions still end.
+// its share (journal/crowded-hosts.md). A thread that is stuck in a loop or a call is not covered,
+// and no other for more than three hold times, so a hung daemon's sessions still end.
 class StandIn {
   struct State {
     int socket = -1;
@@ -21,6 +21,7 @@ class StandIn {
     std::mutex writing;
     Instant last_write;  // by the main thread
     Instant last_keepalive;
+    Duration work_when_punctual{};  // the main thread's processor time
     bool is_mid_message = false;
     std::size_t marker_sent = 0;  // by Connection::probe()
   };
@@ -47,7 +48,7 @@ class StandIn {
 
  private:
   void run(const std::stop_token& stop);
-  static Instant look_after(State& line, Instant now);
+  static Instant look_after(State& line, Duration work, Instant now);
 
   std::mutex listing_;
   std::condition_variable_any changed_;
