@@ -12,7 +12,7 @@ namespace kestrel::bfd {
 namespace {
 
 // How long packets may wait unread. With many of them it is less, since a socket holds about 250.
-constexpr Duration longest_nap = Milliseconds{300};
+constexpr Duration longest_nap = Seconds{1};
 
 Duration next_nap(Duration nap, std::size_t packets_read) {
   constexpr std::int64_t comfortable = 64;
@@ -98,8 +98,10 @@ void Service::run() {
     // off the processor, and wherever, a packet that came in time is then never overlooked.
     const Instant now = Clock::now();
     nap = next_nap(nap, setup_->sockets.drain(deliver, std::exchange(last_drain, now)));
+    speaker_.set_resting(is_resting_);
     const Instant deadline = speaker_.advance(now);
-    const bool is_quiet = nap == longest_nap && deadline > now + longest_nap;
+    // While no session is up, a packet is rare, and begins a handshake.
+    const bool is_quiet = nap == longest_nap && !speaker_.is_any_up();
     if (std::exchange(wakes_for_packets_, is_quiet) != is_quiet) watch_sockets();
     loop_.run_once(is_quiet ? deadline : std::min(deadline, now + nap));
   }

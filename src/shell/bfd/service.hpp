@@ -34,6 +34,8 @@ class Service {
   [[nodiscard]] const Sockets& sockets() const { return latest_->sockets; }
   // Says that the peer's BGP session has come up or has ended.
   void follow_session(std::string_view name, bool is_established);
+  // Slows the sessions that nobody asked for, from their next packet on.
+  void set_resting(bool is_resting) { is_resting_ = is_resting; }
 
  private:
   // All that the two threads tell each other about one peer.
@@ -64,6 +66,7 @@ class Service {
 
   Speaker::Report report_;
   std::shared_ptr<const Setup> latest_ = std::make_shared<Setup>();
+  std::atomic<bool> is_resting_ = false;
   FileDescriptor news_bell_;
   FileDescriptor request_bell_;
   EventLoop::Watch news_watch_;

@@ -15,7 +15,10 @@ constexpr Duration overdue_slack = Milliseconds{170};
 void Session::receive(const Packet& packet, Instant arrival) {
   if (state_ == State::admin_down) return;
   remote_ = packet;
-  if (packet.final) polling_ = false;
+  if (packet.final) {
+    polling_ = false;
+    agreed_interval_ = interval_;
+  }
   if (packet.poll) owes_final_ = true;
   overdue_at_ = arrival + receive_interval();
   is_overdue_ = false;
@@ -64,24 +67,37 @@ void Session::enter(State state, Diagnostic diagnostic) {
   state_ = state;
   diagnostic_ = diagnostic;
   has_news_ = true;
-  polling_ = state == State::up && timing_.interval < slow_interval;
+  polling_ = state == State::up && interval_ < slow_interval;
+  agreed_interval_ = interval_;
+}
+
+// RFC 5880 §6.8.3: one Poll sequence at a time, and the old interval counts until it has ended.
+void Session::change_pace() {
+  if (polling_) return;
+  interval_ =
+      std::max<Microseconds>(timing_.interval, wants_rest_ ? slow_interval : Microseconds{});
+  if (state_ != State::up) agreed_interval_ = interval_;
+  polling_ = interval_ != agreed_interval_;
 }
 
 std::optional<Packet> Session::poll_transmit(Instant now) {
-  Packet packet = describe();
   if (std::exchange(owes_final_, false)) {
+    Packet packet = describe();
     packet.final = true;
     return packet;
   }
   if (!has_news_ && now < transmit_time(0)) return {};
   has_news_ = false;
   last_sent_ = now;
+  change_pace();
+  Packet packet = describe();
   packet.poll = polling_;
   return packet;
 }
 
 Instant Session::next_silence_check() const {
-  return overdue_at_ == never ? silent_at_ : std::min(overdue_at_ + overdue_slack, silent_at_);
+  const Duration slack = receive_interval() < slow_interval ? overdue_slack : slow_interval;
+  return overdue_at_ == never ? silent_at_ : std::min(overdue_at_ + slack, silent_at_);
 }
 
 Heartbeat Session::heartbeat() const {
@@ -90,16 +106,17 @@ Heartbeat Session::heartbeat() const {
 }
 
 Microseconds Session::desired_transmit() const {
-  const Microseconds wanted = timing_.interval;
-  return state_ == State::up ? wanted : std::max(wanted, slow_interval);
+  return state_ == State::up ? interval_ : std::max(interval_, slow_interval);
 }
 
 Microseconds Session::transmit_interval() const {
-  return std::max(desired_transmit(), remote_.required_receive);
+  const Microseconds ours =
+      state_ == State::up ? std::min(interval_, agreed_interval_) : desired_transmit();
+  return std::max(ours, remote_.required_receive);
 }
 
 Microseconds Session::receive_interval() const {
-  return std::max<Microseconds>(timing_.interval, remote_.desired_transmit);
+  return std::max({interval_, agreed_interval_, remote_.desired_transmit});
 }
 
 // RFC 5880 §6.8.7: after 75% to 90% of the interval, which suits every multiplier.
@@ -118,7 +135,7 @@ Packet Session::describe() const {
           .my_discriminator = discriminator_,
           .your_discriminator = remote_.my_discriminator,
           .desired_transmit = desired_transmit(),
-          .required_receive = timing_.interval};
+          .required_receive = interval_};
 }
 
 }  // namespace kestrel::bfd

@@ -27,6 +27,8 @@ class Session {
   void check_silence(Instant now);
   // Sends at once if the session is not up, for when the path is known to work again.
   void hail() { has_news_ |= state_ != State::up; }
+  // Slows both directions to a packet a second, or ends that.
+  void set_resting(bool is_resting) { wants_rest_ = is_resting; }
   // Tells the neighbor that we stop on purpose, so that it keeps its BGP session.
   void shut_down();
 
@@ -46,12 +48,15 @@ class Session {
  private:
   void follow(State remote);
   void enter(State state, Diagnostic diagnostic);
+  void change_pace();
   [[nodiscard]] Microseconds desired_transmit() const;
   [[nodiscard]] Microseconds transmit_interval() const;
   [[nodiscard]] Microseconds receive_interval() const;
   [[nodiscard]] Packet describe() const;
 
   Timing timing_;
+  Microseconds interval_ = timing_.interval;  // as we now ask for it
+  Microseconds agreed_interval_ = interval_;  // the same, once the neighbor has answered our Poll
   std::uint32_t discriminator_;
   State state_ = State::down;
   Diagnostic diagnostic_ = Diagnostic::none;
@@ -59,6 +64,7 @@ class Session {
   Instant last_sent_;
   Instant overdue_at_ = never;
   Instant silent_at_ = never;
+  bool wants_rest_ = false;
   bool is_overdue_ = false;
   bool has_news_ = true;
   bool polling_ = false;

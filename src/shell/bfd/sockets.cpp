@@ -5,7 +5,6 @@
 
 #include <algorithm>
 #include <cstring>
-#include <ranges>
 #include <utility>
 
 #include "shell/io/socket_address.hpp"
@@ -188,10 +187,6 @@ FileDescriptor Sockets::open(const Key& key, const Sockets& earlier) const {
     throw std::system_error{error, std::generic_category(), "BFD cannot use " + to_string(local)};
   }
   return socket;
-}
-
-bool Sockets::can_yield() const {
-  return std::ranges::any_of(sockets_ | std::views::values, &Socket::can_yield);
 }
 
 // A second socket of ours can join the first, unless a stranger has.

@@ -24,7 +24,6 @@ class Sockets {
 
   // Why a peer has no sockets, by its name.
   [[nodiscard]] const std::map<std::string, std::string>& refusals() const { return refusals_; }
-  [[nodiscard]] bool can_yield() const;
   [[nodiscard]] bool has_rival() const;
   [[nodiscard]] std::vector<int> receiving_descriptors() const;
   // Returns how many packets there were. None can have arrived before `last_drain`.

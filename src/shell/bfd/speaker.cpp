@@ -93,6 +93,11 @@ void Speaker::report_all() {
   }
 }
 
+bool Speaker::is_any_up() const {
+  return std::ranges::any_of(entries_,
+                             [](const Entry& entry) { return entry.session.state() == State::up; });
+}
+
 void Speaker::hail(std::string_view name) {
   for (Entry& entry : entries_) {
     if (entry.peer.name != name) continue;
@@ -164,6 +169,7 @@ std::uint32_t Speaker::unused_discriminator() { return static_cast<std::uint32_t
 
 void Speaker::transmit(Entry& entry, Instant now) {
   if (!entry.is_running()) return;
+  entry.session.set_resting(is_resting_ && entry.peer.is_optional);
   const std::uint16_t standard_port = entry.single_hop ? single_hop_port : multihop_port;
   while (const std::optional<Packet> packet = entry.session.poll_transmit(now)) {
     send_(entry.peer, entry.peer.port != 0 ? entry.peer.port : standard_port, *packet);

@@ -73,6 +73,9 @@ class Speaker {
   // For when it has come up.
   void hail(std::string_view name);
   void report_all();
+  // While set, the sessions that nobody asked for run slowly.
+  void set_resting(bool is_resting) { is_resting_ = is_resting; }
+  [[nodiscard]] bool is_any_up() const;
   void receive(const Envelope& envelope, Bytes bytes, Instant arrival);
   // Judges silences, sends what is due, and returns when to call again. Every session whose
   // sending window is open goes along, so one wake-up serves them all.
@@ -103,6 +106,7 @@ class Speaker {
   std::vector<Entry> entries_;
   boost::unordered_flat_map<std::uint32_t, std::size_t> by_discriminator_;
   double jitter_ = 0;
+  bool is_resting_ = false;
 };
 
 }  // namespace kestrel::bfd

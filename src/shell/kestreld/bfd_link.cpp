@@ -6,12 +6,12 @@
 #include <utility>
 
 #include "shell/io/log.hpp"
+#include "shell/io/main_thread.hpp"
 
 namespace kestrel {
 namespace {
 
 constexpr Duration gathering_time = Milliseconds{50};  // sessions come up in crowds
-constexpr Duration rival_interval = Seconds{2};
 constexpr const char* unavailable = "unavailable";
 
 bfd::Timing timing_for(const NeighborConfig& neighbor) {
@@ -72,7 +72,8 @@ BfdLink::Refusals BfdLink::run(const std::vector<bfd::Peer>& peers) {
     return refusals;
   }
   service_->configure(peers, router_.config().bfd_port);
-  rival_timer_.set(service_->sockets().can_yield() ? Clock::now() + rival_interval : never);
+  const bool is_any_optional = std::ranges::any_of(peers, &bfd::Peer::is_optional);
+  patrol_timer_.set(is_any_optional ? starvation_.next_sample() : never);
   return service_->sockets().refusals();
 }
 
@@ -105,8 +106,11 @@ void BfdLink::do_without(Neighbor& neighbor, const Refusals& refusals) {
   neighbor.set_heartbeat(Heartbeat::absent, Clock::now());
 }
 
-void BfdLink::look_for_rival() {
-  rival_timer_.set(Clock::now() + rival_interval);
+// Default BFD gives way to the routing, and to another daemon that wants its port.
+void BfdLink::patrol() {
+  starvation_.sample(main_thread_times().waiting, Clock::now());
+  service_->set_resting(starvation_.is_starved());
+  patrol_timer_.set(starvation_.next_sample());
   if (service_->sockets().has_rival()) configure();
 }
 

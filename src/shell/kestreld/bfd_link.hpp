@@ -6,6 +6,7 @@
 #include "core/fib/network_view.hpp"
 #include "core/router/router.hpp"
 #include "shell/bfd/service.hpp"
+#include "shell/bfd/starvation.hpp"
 
 namespace kestrel {
 
@@ -24,7 +25,7 @@ class BfdLink : private NeighborObserver {
   [[nodiscard]] bfd::Peer peer_for(const NeighborConfig& neighbor) const;
   Refusals run(const std::vector<bfd::Peer>& peers);
   static void do_without(Neighbor& neighbor, const Refusals& refusals);
-  void look_for_rival();
+  void patrol();
   void changed(const bfd::Change& change);
   void configure_soon();
   void neighbors_changed() override { configure_soon(); }
@@ -39,7 +40,8 @@ class BfdLink : private NeighborObserver {
   std::unique_ptr<bfd::Service> service_;
   EventLoop::Timer configure_timer_{loop_, [this] { configure(); }};
   bool is_configure_due_ = false;
-  EventLoop::Timer rival_timer_{loop_, [this] { look_for_rival(); }};
+  bfd::Starvation starvation_{Clock::now()};
+  EventLoop::Timer patrol_timer_{loop_, [this] { patrol(); }};
 };
 
 }  // namespace kestrel

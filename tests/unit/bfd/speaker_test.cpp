@@ -266,6 +266,52 @@ TEST_F(TwoSpeakers, AnOptionalSessionRunsOnlyBesideBgp) {
   EXPECT_THAT(west.failures, IsEmpty());
 }
 
+class DefaultSpeakers : public TwoSpeakers {
+ public:
+  DefaultSpeakers() {
+    to_west.timing = to_east.timing = {170ms, 3, 900ms};
+    to_west.is_optional = true;
+    start();
+    east.speaker.hail("west");
+    run(2s);
+  }
+
+  std::pair<std::size_t, std::size_t> packets_in_ten_seconds() {
+    run(2s);
+    east.sent.clear();
+    west.sent.clear();
+    run(10s);
+    return {east.sent.size(), west.sent.size()};
+  }
+};
+
+TEST_F(DefaultSpeakers, OneEndSlowsBothDirectionsAndSpeedsThemUpWithoutAFailure) {
+  east.speaker.set_resting(true);
+  EXPECT_THAT(packets_in_ten_seconds(), testing::Pair(Le(14), Le(14)));
+  EXPECT_THAT((std::array{east.heartbeat, west.heartbeat}), Each(Heartbeat::heard));
+
+  east.speaker.set_resting(false);
+  EXPECT_THAT(packets_in_ten_seconds(), testing::Pair(Ge(58), Ge(58)));
+  EXPECT_THAT((std::array{east.heartbeat, west.heartbeat}), Each(Heartbeat::heard));
+  EXPECT_THAT((std::array{east.failures, west.failures}), Each(IsEmpty()));
+}
+
+TEST_F(DefaultSpeakers, APaceChangesSafelyThoughItsFirstPollsAreLost) {
+  for (const bool is_resting : {true, false}) {
+    east.speaker.set_resting(is_resting);
+    east.audible = false;
+    run(is_resting ? 400ms : 1s);
+    east.audible = true;
+    run(5s);
+  }
+  EXPECT_THAT((std::array{east.failures, west.failures}), Each(IsEmpty()));
+}
+
+TEST_F(DefaultSpeakers, ASessionThatWasAskedForNeverRests) {
+  west.speaker.set_resting(true);
+  EXPECT_THAT(packets_in_ten_seconds(), testing::Pair(Ge(58), Ge(58)));
+}
+
 TEST_F(TwoSpeakers, OurOwnPacketsBringNothingUp) {
   east.source = west.source;
   east.speaker.configure({to_west}, now);
