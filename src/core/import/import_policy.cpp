@@ -150,8 +150,8 @@ Offer::Words ImportPolicy::judge(const ImportProfile& profile, const Attributes&
   Assessment assessment{
       .preference = received.local_pref.value_or(default_preference(profile.relationship)),
       .source = profile.source,
-      .rejection = fixed_rejection(profile, received, fault),
-      .is_blackhole_request = is_blackhole_request(profile, received)};
+      .is_blackhole_request = is_blackhole_request(profile, received),
+      .rejection = fixed_rejection(profile, received, fault)};
   if (assessment.rejection == Rejection::none) check_next_hop(profile, received, assessment);
   const Attributes* effective = &received;
   deciding_rule_ = {};

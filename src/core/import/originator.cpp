@@ -140,7 +140,7 @@ void Originator::pack_own(const Attributes& attributes, std::vector<std::uint32_
 }
 
 void Originator::pack_default(std::vector<std::uint32_t>& offer) {
-  Offer::pack(Assessment{.reach = Reach::default_route_takers}, Attributes{}, nullptr, {}, offer);
+  Offer::pack({.reach = Reach::default_route_takers}, Attributes{}, nullptr, {}, offer);
 }
 
 bool Originator::wants_default(const Config& config) {

@@ -35,11 +35,11 @@ enum class Reach : std::uint8_t {
 // What import made of a route.
 struct Assessment {
   std::uint32_t preference = 0;
-  Slot source = local_slot;
-  Rejection rejection = Rejection::none;
-  Reach reach : 6 = Reach::nobody;
+  Slot source : 14 = local_slot;
   bool discards : 1 = false;              // its traffic is dropped here
   bool is_blackhole_request : 1 = false;  // one that we honor, and colleagues should too
+  Rejection rejection = Rejection::none;
+  Reach reach = Reach::nobody;
 };
 
 // A view of one neighbor's attribute set with its assessment. Any number of prefixes share one.
