@@ -19,7 +19,7 @@ endforeach()
 install(FILES ../README.md ../CHANGELOG.md TYPE DOC)
 install(FILES ../LICENSE TYPE DOC RENAME copyright)
 install(DIRECTORY ../examples ../docs TYPE DOC)
-install(DIRECTORY ../scenarios wireshark DESTINATION ${CMAKE_INSTALL_DATADIR}/kestrel)
+install(DIRECTORY ../scenarios monitoring wireshark DESTINATION ${CMAKE_INSTALL_DATADIR}/kestrel)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_DIRECTORY ${CMAKE_BINARY_DIR})

@@ -34,6 +34,7 @@ struct SessionConfig {
   std::optional<RouterId> id;
   Relationship relationship = Relationship::internal;
   Seconds hold_time{9};
+  std::optional<Seconds> send_hold_time;  // RFC 9687; else it follows from the hold time
   PerFamily<bool> families{true, true};
   std::string password;       // TCP MD5; never shown or logged
   bool ttl_security = false;  // RFC 5082
@@ -49,6 +50,7 @@ struct NeighborConfig {
   // Unique; used in logs and by kestrelctl. The `name` key, or else the address, or else
   // address:port where several neighbors share an address.
   std::string name;
+  std::string description;
   SessionConfig session;
   // In a Config, this entry then stands for every neighbor that calls from the range.
   std::optional<Prefix> range;
@@ -62,6 +64,7 @@ struct NeighborConfig {
   std::optional<Milliseconds> bfd_interval;
   std::uint8_t bfd_multiplier = 3;
   std::optional<std::uint32_t> max_prefixes;
+  PerFamily<std::optional<std::uint32_t>> max_prefixes_of;
   bool stays_down_over_limit = false;
   bool reflector_client = false;
   bool default_route = false;  // send this customer a default route
@@ -126,6 +129,7 @@ struct Config {
   std::optional<RouterId> cluster_id;  // for reflection; the identifier if absent
   std::vector<Endpoint> listen;
   std::filesystem::path control = "/run/kestrel/kestrel.sock";
+  std::filesystem::path read_only_control;  // empty for none
   std::uint16_t bfd_port = 0;               // ours, if not the standard one
   std::vector<OriginatedGroup> originated;  // sorted by communities, then large communities
   std::vector<Origination> originations;

@@ -28,6 +28,10 @@ void Installer::set_offer(Slot source, PrefixGroup group, OfferId offer) {
                          (offer == OfferId::none || !table_.offers[offer].is_eligible());
     page.set_offer(row, column, offer);
     count_in(offer, prefix_count);
+    if (replaced == OfferId::none || offer == OfferId::none) {
+      std::uint32_t& count = table_.sources[source].received_of[table_.prefixes.family(group.page)];
+      count = offer == OfferId::none ? count - prefix_count : count + prefix_count;
+    }
     install(part, row, before, is_gone,
             is_sweeping_ ? choose_best(table_, page, row)
                          : revise_best(table_, page, row, column, replaced));

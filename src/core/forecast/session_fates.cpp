@@ -24,6 +24,7 @@ std::string changed_keys(const Config& running, const Config& candidate, const S
   compare("id", &SessionConfig::id);
   compare("relationship", &SessionConfig::relationship);
   compare("hold_time", &SessionConfig::hold_time);
+  compare("send_hold_time", &SessionConfig::send_hold_time);
   compare("families", &SessionConfig::families);
   compare("password", &SessionConfig::password);
   compare("ttl_security", &SessionConfig::ttl_security);
@@ -44,9 +45,10 @@ SessionFate fate_of(const Config& running, const Config& candidate, const Neighb
     if (!neighbor.session().is_enabled()) return {next.name, kept, {}, &neighbor};
     return {next.name, closed, "enabled = false", &neighbor};
   }
-  if (fate.successor != nullptr && neighbor.received() > prefix_limit(next)) {
+  if (const LimitUse use = neighbor.tightest_limit(next); fate.successor && use.is_exceeded()) {
+    const std::string suffix = use.family ? fmt::format("_{}", to_string(*use.family)) : "";
     return {next.name, closed,
-            fmt::format("its {} prefixes exceed max_prefixes", neighbor.received()), &neighbor};
+            fmt::format("its {} prefixes exceed max_prefixes{}", use.received, suffix), &neighbor};
   }
   return fate;
 }

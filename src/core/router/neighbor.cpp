@@ -22,6 +22,7 @@ Neighbor::Neighbor(RouterParts& parts, Slot slot, NeighborConfig config, std::ui
 void Neighbor::reconfigure(NeighborConfig config, Instant now) {
   const NeighborConfig before = std::exchange(config_, std::move(config));
   const bool has_new_limit = config_.max_prefixes != before.max_prefixes ||
+                             config_.max_prefixes_of != before.max_prefixes_of ||
                              config_.stays_down_over_limit != before.stays_down_over_limit;
   if (!before.enabled || (is_down_over_limit_ && has_new_limit)) enable(now);
   disable_if_told_to(now);
@@ -123,6 +124,21 @@ std::size_t Neighbor::received() const {
   return is_established() ? parts_.rib.table.sources[slot_].received : 0;
 }
 
+std::size_t Neighbor::received_of(Family family) const {
+  return is_established() ? parts_.rib.table.sources[slot_].received_of[family] : 0;
+}
+
+LimitUse Neighbor::tightest_limit(const NeighborConfig& config) const {
+  LimitUse tightest{received(), prefix_limit(config)};
+  for (const Family family : all_families) {
+    const std::optional<std::uint32_t> limit = config.max_prefixes_of[family];
+    if (!limit) continue;
+    const LimitUse use{received_of(family), *limit, family};
+    if (use.share() > tightest.share()) tightest = use;
+  }
+  return tightest;
+}
+
 std::size_t Neighbor::accepted() const {
   return is_established() ? parts_.rib.table.sources[slot_].accepted : 0;
 }
@@ -215,11 +231,13 @@ void Neighbor::refresh_requested(Family family) { parts_.rib.exporter.resend(slo
 // Rejected routes are stored too, so they count towards the limit.
 std::expected<void, Notification> Neighbor::flush_input() {
   if (!parts_.rib.importer.flush(slot_)) return table_is_full();
-  const std::uint32_t limit = prefix_limit(config_);
-  if (received() <= limit) return {};
+  const LimitUse use = tightest_limit(config_);
+  if (!use.is_exceeded()) return {};
   is_down_over_limit_ = config_.stays_down_over_limit;
   return std::unexpected(
-      Notification{ErrorCode::prefix_limit_reached, fmt::format("more than {} prefixes", limit)});
+      Notification{ErrorCode::prefix_limit_reached,
+                   fmt::format("more than {} {}prefixes", use.limit,
+                               use.family ? fmt::format("{} ", to_string(*use.family)) : "")});
 }
 
 // RFC 7606 §6.

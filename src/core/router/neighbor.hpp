@@ -20,6 +20,15 @@ inline std::uint32_t prefix_limit(const NeighborConfig& config) {
   return config.max_prefixes.value_or(default_max_prefixes);
 }
 
+struct LimitUse {
+  std::size_t received = 0;
+  std::uint32_t limit = 0;
+  std::optional<Family> family;  // nothing for the limit on both together
+
+  [[nodiscard]] double share() const { return static_cast<double>(received) / limit; }
+  [[nodiscard]] bool is_exceeded() const { return received > limit; }
+};
+
 class Neighbor;
 
 // Hears when sessions come and go. The connection can be read during both calls.
@@ -97,6 +106,9 @@ class Neighbor : private SessionListener {
     return config_.bfd != BfdUse::off ? bfd_state_ : nullptr;
   }
   [[nodiscard]] std::size_t received() const;
+  [[nodiscard]] std::size_t received_of(Family family) const;
+  // Of the prefix limits in `config`, the one that it has used the most of.
+  [[nodiscard]] LimitUse tightest_limit(const NeighborConfig& config) const;
   [[nodiscard]] std::size_t accepted() const;
   [[nodiscard]] std::size_t advertised() const { return parts_.rib.exporter.advertised(slot_); }
 

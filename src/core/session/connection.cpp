@@ -19,6 +19,7 @@ const char* to_string(SessionState state) {
 // A Kestrel that hangs falls silent, so one that talks is only starved, and gets RFC 9687's
 // default.
 Duration Connection::send_hold_time() const {
+  if (configured_send_hold_time > hold_time_) return *configured_send_hold_time;
   const Seconds least = agreement.route_groups ? Seconds{480} : Seconds{60};
   return std::max<Duration>(least, hold_time_ + Seconds{10});
 }

@@ -70,6 +70,7 @@ class Connection {
   std::vector<std::uint8_t> their_open;  // its body as received, for BMP
   Instant opened_at;                     // when our OPEN was sent
   Instant keepalive_due = never;
+  std::optional<Seconds> configured_send_hold_time;
   // While set, we hold back our first KEEPALIVE, as a collision may yet go the other way or
   // the session's owner is not ready.
   Instant confirm_at = never;

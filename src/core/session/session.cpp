@@ -207,6 +207,7 @@ void Session::send_open(Connection& connection, const Link& link, Instant now) {
   connection.state = open_sent;
   connection.link = link;
   connection.opened_at = now;
+  connection.configured_send_hold_time = config_.send_hold_time;
   listener_.timers_changed();
   connection.agreement.ours = make_open(self_, terms(), link, listener_.group_limit());
   connection.start_hold_timers(std::max<Duration>(shortest_open_wait, config_.hold_time), now);

@@ -35,6 +35,7 @@ struct Source {
   Instant last_heard;
   std::size_t received = 0;  // prefixes, before policy
   std::size_t accepted = 0;
+  PerFamily<std::uint32_t> received_of;  // not kept up once it is lost
   // Null without [fib]. It is kept apart from the offers, so that a new cost changes no route that
   // stays the best, and neighbors hear nothing of it.
   std::shared_ptr<const NextHopCosts> costs;

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <sys/un.h>
 
+#include "shell/config_file/includes.hpp"
 #include "shell/config_file/neighbors.hpp"
 #include "shell/config_file/originated.hpp"
 #include "shell/config_file/section.hpp"
@@ -33,6 +34,8 @@ constexpr auto router_keys = std::to_array<std::string_view>({
     "cluster_id",
     "listen",
     "control",
+    "read_only_control",
+    "include",
     "history_kib",
     "hold_time",
     "route_groups",
@@ -128,6 +131,12 @@ Config read_config(const Section& file) {
   config.listen = read_listen(router);
   if (const auto value = router.find("cluster_id")) config.cluster_id = value->router_id();
   if (const auto value = router.find("control")) config.control = read_socket_path(*value);
+  if (const auto value = router.find("read_only_control")) {
+    config.read_only_control = read_socket_path(*value);
+    if (config.read_only_control.lexically_normal() == config.control.lexically_normal()) {
+      value->fail("must differ from control");
+    }
+  }
   if (const auto value = router.find("bfd_port")) config.bfd_port = value->port();
   if (const auto value = file.find("fib")) config.fib = read_fib(value->section(fib_keys));
   // A router that forwards is alone on its host, and has a history worth more than the memory.
@@ -156,7 +165,8 @@ Config read_config(const Section& file) {
 std::expected<Config, std::string> parse_config(std::string_view text,
                                                 const std::filesystem::path& path) {
   try {
-    const toml::table root = config::parse_toml(text, path);
+    toml::table root = config::parse_toml(text, path);
+    config::take_in_includes(root, config::largest_file);
     return config::read_config(config::Value{root, ""}.section(config::file_keys));
   } catch (const config::Error& error) {
     return std::unexpected{error.what()};

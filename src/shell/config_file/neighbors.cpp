@@ -18,6 +18,7 @@ constexpr auto neighbor_keys = std::to_array<std::string_view>({
     "name",
     "id",
     "group",
+    "description",
     "port",
     "max_neighbors",
     "local_address",
@@ -28,6 +29,7 @@ constexpr auto neighbor_keys = std::to_array<std::string_view>({
     "enabled",
     "passive",
     "hold_time",
+    "send_hold_time",
     "families",
     "password",
     "ttl_security",
@@ -37,6 +39,8 @@ constexpr auto neighbor_keys = std::to_array<std::string_view>({
     "bfd_interval_ms",
     "bfd_multiplier",
     "max_prefixes",
+    "max_prefixes_ipv4",
+    "max_prefixes_ipv6",
     "max_prefixes_action",
     "reflector_client",
     "blackhole",
@@ -52,6 +56,7 @@ constexpr auto neighbor_keys = std::to_array<std::string_view>({
 
 constexpr std::size_t longest_password = 80;  // Linux's TCP_MD5SIG_MAXKEYLEN
 constexpr std::size_t longest_name = 64;
+constexpr std::size_t longest_description = 255;
 
 // RFC 4271 §4.2.
 Seconds read_hold_time(const Value& value) {
@@ -107,6 +112,14 @@ SessionConfig read_session(const Section& neighbor, Asn own_asn, const SessionCo
   }
   if (const auto value = neighbor.find("id")) session.id = value->router_id();
   if (const auto value = neighbor.find("hold_time")) session.hold_time = read_hold_time(*value);
+  if (const auto value = neighbor.find("send_hold_time")) {
+    session.send_hold_time = Seconds{value->number<std::uint32_t>(1, 86'400)};
+    if (session.hold_time == Seconds{0}) value->fail("has no effect with a hold time of 0");
+    if (session.send_hold_time <= session.hold_time) {  // RFC 9687 §4.4
+      value->fail(
+          fmt::format("must be more than the hold time of {} s", session.hold_time.count()));
+    }
+  }
   if (const auto value = neighbor.find("families")) session.families = read_families(*value);
   if (const auto value = neighbor.find("password")) {
     session.password = read_text(*value, longest_password);
@@ -134,6 +147,9 @@ std::string read_name(const Value& value) {
 NeighborConfig read_neighbor(const Section& section, Asn own_asn, const SessionConfig& defaults) {
   NeighborConfig neighbor{.session = read_session(section, own_asn, defaults)};
   if (const auto value = section.find("name")) neighbor.name = read_name(*value);
+  if (const auto value = section.find("description")) {
+    neighbor.description = read_text(*value, longest_description);
+  }
   neighbor.enabled = section.flag("enabled", true);
   neighbor.passive = section.flag("passive");
   read_whereabouts(section, neighbor);
@@ -147,6 +163,11 @@ NeighborConfig read_neighbor(const Section& section, Asn own_asn, const SessionC
   }
   if (const auto value = section.find("max_prefixes")) {
     neighbor.max_prefixes = value->number<std::uint32_t>(1);
+  }
+  for (const Family family : all_families) {
+    if (const auto value = section.find(fmt::format("max_prefixes_{}", to_string(family)))) {
+      neighbor.max_prefixes_of[family] = value->number<std::uint32_t>(1);
+    }
   }
   if (const auto value = section.find("max_prefixes_action")) {
     neighbor.stays_down_over_limit =

@@ -64,6 +64,16 @@ Answer Commands::answer(Request& request) {
   throw CommandError{"unknown command {}; see kestrelctl --help", quote(request.rest())};
 }
 
+Answer Commands::answer_read_only(Request& request) {
+  constexpr auto verbs =
+      std::to_array<std::string_view>({"show", "explain", "history", "watch", "wait", "dump"});
+  const std::string words = request.rest();
+  if (std::ranges::count(verbs, words.substr(0, words.find(' '))) == 0) {
+    throw CommandError{"this socket is read-only, and takes only: {}", fmt::join(verbs, ", ")};
+  }
+  return answer(request);
+}
+
 Answer Commands::reload(Request& request) const {
   const bool force = request.take_flag("--force");
   request.expect_end();

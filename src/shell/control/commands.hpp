@@ -18,6 +18,8 @@ class Commands {
   // For commands about the daemon's other parts. The name must be in `usages`.
   void add(std::string_view name, Handler handler);
   Answer answer(Request& request);
+  // Refuses all that changes the daemon, or has it read a file.
+  Answer answer_read_only(Request& request);
 
  private:
   Answer reload(Request& request) const;

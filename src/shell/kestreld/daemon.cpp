@@ -61,6 +61,7 @@ Daemon::Daemon(const std::filesystem::path& config_path, std::shared_ptr<const C
   host_.serve(router_);
   listeners_.configure(router_.config());
   discovery_.configure();
+  read_only_server_ = serve_read_only(router_.config());
   roa_feed_.configure(router_.config().rpki_caches);
   monitors_.serve_metrics(router_.config().metrics_listen);
   monitors_.feed_collectors(router_.config().bmp);
@@ -131,20 +132,32 @@ Reloader::Outcome Daemon::check_reload(const Config& config, bool force) const {
   return {};
 }
 
+std::unique_ptr<control::Server> Daemon::serve_read_only(const Config& config) {
+  if (config.read_only_control.empty()) return nullptr;
+  return std::make_unique<control::Server>(
+      loop_, config.read_only_control,
+      std::bind_front(&control::Commands::answer_read_only, &commands_),
+      control::Access::read_only);
+}
+
 // Whatever can fail comes first, so that a reload is all or nothing.
 Reloader::Outcome Daemon::apply(Config config, bool force) {
   if (auto checked = check_reload(config, force); !checked) return checked;
   const Config& running = router_.config();
+  const bool moves_read_only = config.read_only_control != running.read_only_control;
+  std::unique_ptr<control::Server> read_only_server;
   try {
+    if (moves_read_only) read_only_server = serve_read_only(config);
     monitors_.serve_metrics(config.metrics_listen);
     kernel_.configure(config);
     discovery_.prepare(config);
     listeners_.configure(config);
-  } catch (const std::system_error& error) {
+  } catch (const std::runtime_error& error) {
     listeners_.restore(running);
     monitors_.restore_metrics(running.metrics_listen);
     return std::unexpected(error.what());
   }
+  if (moves_read_only) read_only_server_ = std::move(read_only_server);
   note_absent_addresses(config, view_);
   router_.reconfigure(std::make_shared<const Config>(std::move(config)), Clock::now());
   bfd_.configure();

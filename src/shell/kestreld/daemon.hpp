@@ -39,6 +39,7 @@ class Daemon {
   [[nodiscard]] std::string metrics() const;
   [[nodiscard]] Reloader::Outcome check_reload(const Config& config, bool force) const;
   Reloader::Outcome apply(Config config, bool force);
+  [[nodiscard]] std::unique_ptr<control::Server> serve_read_only(const Config& config);
   void take_turn(Instant latest);
   [[nodiscard]] bool drain();
   void shut_down();
@@ -63,6 +64,7 @@ class Daemon {
                                .is_settled = std::bind_front(&Daemon::is_settled, this)}};
   control::Server control_server_{loop_, router_.config().control,
                                   std::bind_front(&control::Commands::answer, &commands_)};
+  std::unique_ptr<control::Server> read_only_server_;
   FileDescriptor signals_;
   EventLoop::Watch signal_watch_;
   unsigned stop_signals_ = 0;

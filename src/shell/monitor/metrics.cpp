@@ -90,6 +90,8 @@ void add_prefixes(const std::vector<std::size_t>& backlogs, Exposition& out) {
   out.add_each("neighbor_accepted_prefixes", "Those that pass import.", &Neighbor::accepted);
   out.add_each("neighbor_prefix_limit", "The most that it may offer.",
                [](const Neighbor& of) { return prefix_limit(of.config()); });
+  out.add_each("neighbor_prefix_limit_used_ratio", "How much of its tightest limit it has used.",
+               [](const Neighbor& of) { return of.tightest_limit(of.config()).share(); });
   out.add_each("neighbor_advertised_prefixes", "Prefixes that it holds from us.",
                &Neighbor::advertised);
   out.add_each("neighbor_backlog_prefixes", "Prefixes on which it is out of date.",

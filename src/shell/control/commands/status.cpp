@@ -18,6 +18,7 @@ Record neighbor_record(const Neighbor& neighbor, const std::vector<std::size_t>&
   const Session& session = neighbor.session();
   return {
       {"name", neighbor.config().name},
+      {"description", neighbor.config().description},
       {"address", to_string(config.address)},
       {"range", range ? Record(to_string(*range)) : Record{}},
       {"interface", config.interface.empty() ? Record{} : Record(config.interface)},
@@ -113,6 +114,9 @@ Answer show_neighbors(const Router& router, Request& request) {
     Record& record = records.emplace_back(neighbor_record(*neighbor, backlogs));
     if (request.json) continue;
     record["since_ns"] = std::max(record["last_up_ns"], record["last_down_ns"]).get<std::int64_t>();
+    if (const NeighborConfig& config = neighbor->config(); !config.description.empty()) {
+      record["name"] = fmt::format("{} ({})", config.name, config.description);
+    }
     if (neighbor->is_draining()) record["state"] = "draining";
     if (neighbor->is_suspect()) {
       record["state"] = "suspect";
@@ -141,6 +145,12 @@ Answer show_neighbor(const Router& router, Request& request) {
   request.expect_end();
   Record record = neighbor_record(neighbor, router.output().backlogs());
   record["max_prefixes"] = prefix_limit(neighbor.config());
+  for (const Family family : all_families) {
+    record[fmt::format("received_{}", to_string(family))] = neighbor.received_of(family);
+    if (const auto limit = neighbor.config().max_prefixes_of[family]) {
+      record[fmt::format("max_prefixes_{}", to_string(family))] = *limit;
+    }
+  }
   if (const Connection* connection = neighbor.session().established()) {
     record.update(connection_record(*connection));
   }

@@ -2,10 +2,10 @@
 
 namespace kestrel::control {
 
-Server::Server(EventLoop& loop, const std::filesystem::path& path, Handler handler)
+Server::Server(EventLoop& loop, const std::filesystem::path& path, Handler handler, Access access)
     : loop_{loop},
       handler_{std::move(handler)},
-      file_{path},
+      file_{path, access},
       acceptor_{loop, file_.take_listener(),
                 [this](FileDescriptor socket) { accept(std::move(socket)); }} {}
 

@@ -13,7 +13,8 @@ inline constexpr std::size_t most_clients = 64;
 // The control socket.
 class Server {
  public:
-  Server(EventLoop& loop, const std::filesystem::path& path, Handler handler);
+  Server(EventLoop& loop, const std::filesystem::path& path, Handler handler,
+         Access access = Access::full);
 
  private:
   void accept(FileDescriptor socket);

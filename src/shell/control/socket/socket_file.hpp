@@ -6,11 +6,16 @@
 
 namespace kestrel::control {
 
-// A listening Unix socket's name in the file system, for its owner and group only.
+enum class Access : std::uint8_t {
+  full,       // for its owner and group only
+  read_only,  // for whoever can enter its folder
+};
+
+// A listening Unix socket's name in the file system.
 class SocketFile {
  public:
   // Replaces a dead daemon's socket. Throws if the path is in use or out of reach.
-  explicit SocketFile(std::filesystem::path path);
+  SocketFile(std::filesystem::path path, Access access);
   SocketFile(const SocketFile&) = delete;
   SocketFile& operator=(const SocketFile&) = delete;
   SocketFile(SocketFile&&) = delete;
@@ -20,7 +25,12 @@ class SocketFile {
   FileDescriptor take_listener() { return std::move(listener_); }
 
  private:
+  [[noreturn]] void refuse(std::string_view reason) const;
+  [[noreturn]] void refuse(std::error_code error) const;
+  void remove_if_stale() const;
+
   std::filesystem::path path_;
+  Access access_;
   FileDescriptor listener_;
   ino_t inode_ = 0;
 };
