@@ -29,8 +29,8 @@ class Deadlines {
     walk_ = {};
   }
 
-  // Does a slice of the search if it is due, and calls `overdue(page, row)` for each row found.
-  // Says when to call again.
+  // Does a slice of the search if it is due, and calls `overdue(page, row, again)` for each row
+  // found. Says when to call again.
   template <typename Overdue>
   Instant run(Table& table, Instant now, std::size_t rows_in_a_slice, const Overdue& overdue) {
     if (!walk_.has_started()) {
@@ -45,8 +45,9 @@ class Deadlines {
         const Second due = read(page.deadline(row), now);
         next_ = std::min<Instant>(next_, std::max(due, next_second));
         if (due > now) continue;
+        const bool again = has_passed(page, row);
         page.set_deadline(row, passed);
-        overdue(id, row);
+        overdue(id, row, again);
       }
     };
     return walk_.advance(table, search, rows_in_a_slice) ? next_ : now;

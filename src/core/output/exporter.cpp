@@ -82,6 +82,10 @@ void Exporter::route_changed(const RouteChange& change) {
   RoutePage& page = table_.page(id);
   // Holds that followed each other could keep a dead route at a slow neighbor for ever.
   if (change.lost && page.deadline(change.row) == 0) pacer_.hold(table_, id, change.row, now_);
+  // An excused reader now waits for the kernel too, and that wait must have an end.
+  if (has_kernel_ && has_excused_readers_ && waits_only_for_readers(page, change.row)) {
+    deadlines_.set(page, change.row, table_.sources[local_slot], now_);
+  }
   const Family family = table_.prefixes.family(id);
   for (BankState& bank : banks_) {
     const Recipients& recipients = bank.outbox.recipients();
@@ -177,10 +181,8 @@ Instant Exporter::run(Instant now, std::size_t rows_in_a_slice) {
     for (BankState& bank : banks_) bank.outbox.schedule(id, row);
     note_in_event(id, row);
   };
-  const auto mark_overdue = [&](PageId id, RowIndex row) {
-    for (BankState& bank : banks_) bank.outbox.mark_overdue(id, row);
-  };
-  const Instant next_deadline = deadlines_.run(table_, now, 8 * rows_in_a_slice, mark_overdue);
+  const Instant next_deadline = deadlines_.run(table_, now, 8 * rows_in_a_slice,
+                                               std::bind_front(&Exporter::note_overdue, this));
   pacer_.run(table_, now, release);
   end_event();
   for (BankState& bank : banks_) advance_marking(bank, rows_in_a_slice);
@@ -189,6 +191,33 @@ Instant Exporter::run(Instant now, std::size_t rows_in_a_slice) {
     if (revision.advance(table_, banks_[revision.bank()].outbox)) revisions_.pop_front();
   }
   return is_marking() ? now : std::min(pacer_.next_release(now), next_deadline);
+}
+
+// A slow reader is owed its replacement only as fast as it reads. If its deadline stayed on the
+// row, it would count against the others when they are next out of date.
+void Exporter::note_overdue(PageId id, RowIndex row, bool again) {
+  RoutePage& page = table_.page(id);
+  if (again && page.standing(row) == Standing::taken && waits_only_for_readers(page, row)) {
+    page.set_deadline(row, 0);
+    has_excused_readers_ = true;
+    return;
+  }
+  for (BankState& bank : banks_) bank.outbox.mark_overdue(id, row);
+}
+
+bool Exporter::waits_only_for_readers(const RoutePage& page, RowIndex row) const {
+  return page.has_stale_holders(row) && std::ranges::all_of(banks_, [&](const BankState& bank) {
+           return bank.outbox.waits_only_for_readers(page, row);
+         });
+}
+
+// A neighbor behind a suspect link may still be owed something.
+void Exporter::clear_deadlines() {
+  const auto is_owed = [](const BankState& bank) { return bank.outbox.pending() != 0; };
+  if (std::ranges::any_of(banks_, is_owed)) return;
+  deadlines_.clear();
+  beaten_.clear();
+  has_excused_readers_ = false;
 }
 
 void Exporter::advance_marking(BankState& bank, std::size_t rows_in_a_slice) {
@@ -229,13 +258,7 @@ bool Exporter::is_marking() const {
   });
 }
 
-SlotMask Exporter::ready(const Outbox& outbox) {
-  SlotMask mask = 0;
-  for (const unsigned position : SetBits{outbox.pending()}) {
-    if (outbox.recipients()[position].out->empty()) mask |= bit(position);
-  }
-  return mask;
-}
+SlotMask Exporter::ready(const Outbox& outbox) { return outbox.with_room(outbox.pending()); }
 
 void Exporter::fill(bool additions_wait, std::size_t rows_in_a_slice) {
   for (BankState& bank : banks_) {

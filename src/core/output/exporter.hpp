@@ -59,10 +59,7 @@ class Exporter : public TableObserver {
   void fill(bool additions_wait, std::size_t rows_in_a_slice);
   [[nodiscard]] bool can_fill() const;
   // Call when nothing is pending here or in the kernel.
-  void clear_deadlines() {
-    deadlines_.clear();
-    beaten_.clear();
-  }
+  void clear_deadlines();
   // Some neighbor is waiting for replacements.
   [[nodiscard]] bool has_stale_holders() const;
   // Nothing is pending, for anyone.
@@ -105,6 +102,8 @@ class Exporter : public TableObserver {
   [[nodiscard]] bool look_alike_outside(const RouteChange& change);
   [[nodiscard]] static SlotMask ready(const Outbox& outbox);
   void note_in_event(PageId id, RowIndex row);
+  void note_overdue(PageId id, RowIndex row, bool again);
+  [[nodiscard]] bool waits_only_for_readers(const RoutePage& page, RowIndex row) const;
   void advance_marking(BankState& bank, std::size_t rows_in_a_slice);
   void mark_page(Outbox& outbox, const Marking& marking, PageId id);
   [[nodiscard]] bool is_marking() const;
@@ -116,6 +115,7 @@ class Exporter : public TableObserver {
   Pacer pacer_;
   Deadlines deadlines_;
   bool has_kernel_ = false;
+  bool has_excused_readers_ = false;
   std::vector<SlotMask> beaten_;  // by page: sources, of any bank, whose routes neighbors may hold
   std::vector<PrefixId> changed_in_event_;  // one for each row, up to one too many
   Instant now_;

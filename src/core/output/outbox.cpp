@@ -74,16 +74,23 @@ void Outbox::mark_overdue(PageId id, RowIndex row) {
   const RoutePage& page = table_.page(id);
   const Delivery delivery = deliveries_.of(page, row);
   SlotMask late = delivery.advertised & delivery.dirty & recipients_.all();
-  if (page.standing(row) == Standing::taken) {
-    late &= behind_;
-    for (const unsigned position : SetBits{late}) {
-      if (!recipients_[position].out->empty()) late &= ~bit(position);
-    }
-  }
+  if (page.standing(row) == Standing::taken) late = with_room(late & behind_);
   if (late == 0) return;
   if (id >= overdue_.size()) overdue_.resize(table_.page_count());
   overdue_[id] |= late;
   withdrawals_.mark(id, late);
+}
+
+bool Outbox::waits_only_for_readers(const RoutePage& page, RowIndex row) const {
+  const Delivery delivery = deliveries_.of(page, row);
+  return with_room(delivery.advertised & delivery.dirty & recipients_.all()) == 0;
+}
+
+SlotMask Outbox::with_room(SlotMask recipients) const {
+  for (const unsigned position : SetBits{recipients}) {
+    if (!recipients_[position].out->empty()) recipients &= ~bit(position);
+  }
+  return recipients;
 }
 
 void Outbox::hurry(PrefixId id) {

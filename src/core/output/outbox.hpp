@@ -36,6 +36,8 @@ class Outbox {
   void add_dirty(PageId id, RowIndex row, SlotMask stale);
   // The row's deadline has come: its stale holders get a withdrawal, if nothing else is in time.
   void mark_overdue(PageId id, RowIndex row);
+  // Every stale holder has yet to read what it was sent before.
+  [[nodiscard]] bool waits_only_for_readers(const RoutePage& page, RowIndex row) const;
   // The prefix's row goes ahead of the next round.
   void hurry(PrefixId id);
   // Notes the row's pending announcements, unless it is held.
@@ -51,6 +53,7 @@ class Outbox {
   // Those for whom fill() may have something.
   [[nodiscard]] SlotMask pending() const;
 
+  [[nodiscard]] SlotMask with_room(SlotMask recipients) const;
   [[nodiscard]] bool has_stale_holders() const;
 
   [[nodiscard]] const Deliveries& deliveries() const { return deliveries_; }
