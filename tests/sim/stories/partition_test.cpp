@@ -67,5 +67,10 @@ TEST_F(PartitionedSite, DoesNotDelayANewRoute) {
   heal();
 }
 
+TEST_F(PartitionedSite, DelaysItAtLateRoutersByNoMoreThanAFewTurns) {
+  EXPECT_LT(partition(200ms), 1s);
+  heal();
+}
+
 }  // namespace
 }  // namespace kestrel::sim
