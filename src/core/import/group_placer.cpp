@@ -6,6 +6,13 @@ namespace {
 // Fewer would leave most of the page empty.
 constexpr unsigned fewest_prefixes_for_a_page = 24;
 
+// The rest of such a page may never be filled, and all neighbors draw on the same pages.
+bool can_spare_a_page(const PrefixIndex& index) {
+  constexpr std::size_t few_pages = 1024;
+  return index.pages_in_use() < std::min<std::size_t>(few_pages + index.size() / (page_size / 4),
+                                                      page_of(PrefixIndex::absent) / 4);
+}
+
 }  // namespace
 
 // Each load needs the one before it, so all the definitions take each step together.
@@ -92,7 +99,8 @@ PrefixId GroupPlacer::find_or_insert(PrefixMask places, const std::uint8_t* enco
     const std::uint32_t next_hash = hashes_[lowest_bit(places & (places - 1))];
     return index_.find(family_, encoded + encoded_size(*encoded), next_hash) == PrefixIndex::absent;
   };
-  if (main_ == Track{} && count_bits(places) >= fewest_prefixes_for_a_page && next_is_new()) {
+  if (main_ == Track{} && count_bits(places) >= fewest_prefixes_for_a_page &&
+      can_spare_a_page(index_) && next_is_new()) {
     main_ = {index_.add_page_for(family_, encoded)};
     if (index_.insert_at(main_.id_for(place), family_, encoded, hash)) return main_.id_for(place);
   }

@@ -211,7 +211,8 @@ void UpdateWriter::encode(SlotMask kind, Encoding& encoding, PrefixGroup& group)
   const bool is_awkward = is_accepted && (encoding.route.room() < ample_room ||
                                           (encoding.route.attributes().partial &
                                            rule_for(AttributeType::communities).partial_bit) != 0);
-  if (is_awkward || encoding.is_for_one_label) without_groups_ |= kind;
+  const bool is_bulky = is_accepted && encoding.route.message().size() > largest_specimen;
+  if (is_awkward || is_bulky || encoding.is_for_one_label) without_groups_ |= kind;
   if (is_awkward && is_labelled_ && !std::exchange(encoding.is_for_one_label, true)) {
     encode(kind, encoding, group);
   }

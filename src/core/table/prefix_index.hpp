@@ -85,6 +85,7 @@ class PrefixIndex {
 
   [[nodiscard]] std::size_t size() const { return size_; }
   [[nodiscard]] PageId page_count() const { return static_cast<PageId>(pages_.size()); }
+  [[nodiscard]] std::size_t pages_in_use() const { return pages_.size() - vacant_pages_.size(); }
 
  private:
   struct Page {

@@ -100,6 +100,7 @@ std::expected<Specimen, Notification> read_specimen(Reader& reader) {
   const std::uint8_t flags = reader.u8();
   const Bytes update = reader.take(reader.u16());
   if (!reader.ok()) return malformed_groups("a specimen is cut short");
+  if (update.size() > largest_specimen) return malformed_groups("a specimen is too long");
   if ((flags & ~labelled_flag) != 0) return malformed_groups("an announcement has unknown flags");
   return Specimen{update, flags == labelled_flag};
 }

@@ -45,6 +45,9 @@ struct Definition {
   }
 };
 
+// The receiver may have to copy a specimen for each place, so a few bytes could cost it gigabytes.
+inline constexpr std::size_t largest_specimen = 1024;
+
 // What precedes the references in an ANNOUNCE.
 struct Specimen {
   Bytes update;

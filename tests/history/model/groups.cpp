@@ -129,7 +129,9 @@ std::uint32_t RouteDecoder::read_label(Reader& body) {
 void RouteDecoder::announce(Reader& body, const Prefixes& prefixes, Meaning& meaning) {
   const auto flags = body.big(1);
   require(flags <= use_labels, "an ANNOUNCE has an unknown flag");
-  const UpdateFields specimen = split_update(body.take(body.big(2)));
+  const auto specimen_size = body.big(2);
+  require(specimen_size <= 1024, "a specimen is too long");
+  const UpdateFields specimen = split_update(body.take(specimen_size));
   require(specimen.withdrawn.empty() && specimen.announced.size() == 1 &&
               std::ranges::equal(specimen.announced[0].bytes, Bytes{0}),
           "a specimen is not just the announcement of a default route");

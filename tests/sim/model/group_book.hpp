@@ -115,7 +115,8 @@ class GroupBook {
   Breach read_specimen(Reader& reader, const Terms& terms) {
     const std::uint8_t flags = reader.u8();
     const Bytes body = reader.take(reader.u16());
-    if (!reader.ok() || flags > 1) return "the flags or the specimen's length";
+    if (!reader.ok() || flags > 1 || body.size() > 1024)
+      return "the flags or the specimen's length";
     const auto decoded = decoder_.decode(body, terms.dialect);
     if (!decoded) return "the specimen is malformed";
     const Update& update = **decoded;

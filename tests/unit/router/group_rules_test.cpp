@@ -210,6 +210,26 @@ TEST_F(Groups, AreOfAFamilyThatTheSessionCarries) {
   expect_closed_with(ErrorCode::malformed_attribute_list);
 }
 
+// Each brings two new prefixes. At a page each, a million prefixes would fill the table.
+TEST(NearlyEmptyGroups, DoNotUseUpThePagesThatOthersNeed) {
+  ScriptedRouter stage{customers(2)};
+  const ConnectionId line = stage.establish(0, stage.open_with_groups(0));
+  Definition next = run_of(0, 0, 24);
+  std::vector<Definition> definitions;
+  constexpr std::uint32_t groups = 16'384;
+  for (std::uint32_t group = 0; group < groups; ++group) {
+    next.places.group = group;
+    for (const std::uint32_t place : {0, 1})
+      next.prefixes[place] = numbered(24 + 2 * group + place);
+    definitions.push_back(next);
+    if (definitions.size() == 256) {
+      stage.send(line, group_message_type, sim::define(std::exchange(definitions, {})));
+    }
+  }
+  ASSERT_TRUE(stage.router.neighbors()[0]->is_established());
+  EXPECT_LT(stage.router.selection().page_count(), groups / 4);
+}
+
 struct Breach {
   const char* name;
   Body body;
@@ -251,6 +271,7 @@ std::vector<Breach> breaches() {
       {"WellKnownInALabel", labeled(1, {{red, Community::graceful_shutdown}})},
       {"UnknownFlag", announce_groups(2, specimen(route()), {{7, 1}})},
       {"SpecimenCutShort", resized(announced(specimen(route())), -13)},
+      {"SpecimenTooLong", announced(specimen(route(Communities(256, red))))},
       {"SpecimenEmpty", announced({})},
       {"SpecimenIsEndOfRib", announced({0, 0, 0, 0})},
       {"SpecimenWithdraws", announced(withdrawing)},
