@@ -5,7 +5,7 @@ import itertools
 
 from harness.network import Network, enter_user_namespace
 
-from . import bfd_load, failover, install, withdrawal
+from . import bfd_load, failover, install, paths, withdrawal
 from .subjects import BirdSubject, FrrSubject, KestrelSubject, Subject
 from .testbed import Table, Testbed, logs_only_on_failure, set_sysctl
 
@@ -41,6 +41,14 @@ def run_install(options: argparse.Namespace) -> None:
         with logs_only_on_failure():
             bare, kestrel = install.bare_seconds(table), install.kestrel_seconds(table)
         print(f"bare {bare:.2f} s, kestrel {kestrel:.2f} s, ratio {kestrel / bare:.2f}", flush=True)
+
+
+def run_paths(options: argparse.Namespace) -> None:
+    for name, _ in itertools.product(options.routers, range(options.runs)):
+        with logs_only_on_failure(), Network() as network:
+            subject = KestrelSubject(network) if name == "kestrel" else BirdSubject(network, name)
+            result = options.measure(network, subject, options.routes)
+        print(name, result, flush=True)
 
 
 def run_bfd(options: argparse.Namespace) -> None:
@@ -79,6 +87,13 @@ def main() -> None:
     command = commands.add_parser("withdrawal", help=withdrawal.__doc__)
     command.set_defaults(run=run_withdrawal)
     command.add_argument("--routes", type=int, default=900_000)
+
+    for name, measure in (("multipath", paths.multipath), ("cost", paths.cost_change)):
+        command = commands.add_parser(name, help=measure.__doc__)
+        command.set_defaults(run=run_paths, measure=measure)
+        command.add_argument("--routes", type=int, default=900_000)
+        command.add_argument("--routers", nargs="+", default=["kestrel", "bird"],
+                             help="kestrel, or the name or path of a BIRD")
 
     command = commands.add_parser("bfd", help=bfd_load.__doc__)
     command.set_defaults(run=run_bfd)

@@ -85,9 +85,8 @@ def load(subject: Subject, testbed: Testbed, table: Table) -> None:
     wait_until_idle(subject.host)
 
 
-def measure(testbed: Testbed, table: Table, fault: str) -> Loss:
-    """`fault` is "silence" or "carrier"."""
-    addresses = spread(table.backed, BACKED_PROBES) + spread(table.unbacked, UNBACKED_PROBES)
+def fail_primary(testbed: Testbed, addresses: list[str], fault: str) -> list[float]:
+    """`fault` is "silence" or "carrier". Gives ms since detection, for the primary's addresses."""
     listener = BfdListener(testbed.router)
     probe = testbed.probe(addresses, testbed.backup, QUIET_SECONDS, patience=600)
     time.sleep(1)
@@ -100,7 +99,12 @@ def measure(testbed: Testbed, table: Table, fault: str) -> Loss:
         detected_ns = listener.arrivals_ns(testbed.primary.address)[-1] + BFD_DETECTION_NS
     lines = [line.split() for line in probe.communicate()[0].splitlines()]
     assert probe.returncode == 0, "traffic never recovered"
-    assert all(int(before) > 0 for _, before in lines), "the primary was not in use"
-    repaired_ms = [max(0, int(repaired) - detected_ns) / 1e6 for repaired, _ in lines]
+    return [(int(repaired) - detected_ns) / 1e6 for repaired, before in lines if int(before)]
+
+
+def measure(testbed: Testbed, table: Table, fault: str) -> Loss:
+    addresses = spread(table.backed, BACKED_PROBES) + spread(table.unbacked, UNBACKED_PROBES)
+    repaired_ms = fail_primary(testbed, addresses, fault)
+    assert len(repaired_ms) == len(addresses), "the primary was not in use"
     testbed.check_all_reach(table.all(), testbed.backup)
-    return Loss(max(repaired_ms[:BACKED_PROBES]), max(repaired_ms[BACKED_PROBES:]))
+    return Loss(max(0, *repaired_ms[:BACKED_PROBES]), max(0, *repaired_ms[BACKED_PROBES:]))

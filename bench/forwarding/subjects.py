@@ -2,6 +2,7 @@
 
 from abc import ABC, abstractmethod
 from collections.abc import Sequence
+from pathlib import Path
 
 from harness.kestrel import Kestrel
 from harness.network import Host, Network
@@ -10,8 +11,13 @@ from harness.peers.frr_suite import start_frr_suite
 from .testbed import OWN_ASN, Provider
 
 
+def loopback_of(provider: Provider) -> str:
+    return f"172.16.0.{provider.daemon.asn - OWN_ASN}"
+
+
 class Subject(ABC):
     host: Host
+    shares = False  # traffic among equal routes
 
     @abstractmethod
     def start(self, providers: Sequence[Provider]) -> None:
@@ -22,35 +28,60 @@ class KestrelSubject(Subject):
     def __init__(self, network: Network) -> None:
         self.daemon = Kestrel(network, OWN_ASN, hold_time=180)
         self.host = self.daemon.host
+        self.costs: dict[Provider, int] = {}
 
     def start(self, providers: Sequence[Provider]) -> None:
-        self.daemon.more_config = "[fib]"
+        self.daemon.more_config = f"[fib]\nmultipath = {2 if self.shares else 1}"
         self.daemon.neighbors = [{"address": provider.address, "asn": provider.daemon.asn,
                                   "relationship": "provider", "bfd": True}
                                  for provider in providers]
         self.daemon.start()
+
+    def set_cost(self, provider: Provider, cost: int) -> None:
+        route = f"{loopback_of(provider)} via {provider.address} metric"
+        before, self.costs[provider] = self.costs.get(provider), cost
+        self.host.ip(f"route add {route} {cost}",
+                     f"route delete {route} {before}" if before else "")
 
 
 class BirdSubject(Subject):
     def __init__(self, network: Network, program: str) -> None:
         self.host = network.host()
         self.program = program
+        self.costs: dict[Provider, int] = {}
+        self.providers: Sequence[Provider] = ()
 
     def start(self, providers: Sequence[Provider]) -> None:
+        self.providers = providers
+        self.host.start([self.program, "-f", "-c", self._write_config(), "-s", "control"])
+
+    def set_cost(self, provider: Provider, cost: int) -> None:
+        """BIRD takes costs from its own table."""
+        self.costs[provider] = cost
+        if self.providers:
+            self._write_config()
+            self.host.run("birdc", "-s", self.host.folder / "control", "configure")
+
+    def _write_config(self) -> Path:
+        loopbacks = "".join(
+            f"route {loopback_of(provider)}/32 via {provider.address} {{ igp_metric = {cost}; }};"
+            for provider, cost in self.costs.items())
         sessions = "".join(f"""
             protocol bgp {{
                 local as {OWN_ASN}; neighbor {provider.address} as {provider.daemon.asn};
                 bfd on; connect delay time 1; connect retry time 2;
+                {f"multihop; source address {provider.cable.near.ipv4};" if self.costs else ""}
                 ipv4 {{ import all; export none; }};
-            }}""" for provider in providers)
-        config = self.host.write("bird.conf", f"""
+            }}""" for provider in self.providers)
+        merging = "merge paths;" if self.shares else ""
+        return self.host.write("bird.conf", f"""
             log stderr {{ warning, error, fatal }};
             router id {self.host.ipv4};
             protocol device {{}}
-            protocol kernel {{ scan time 3600; ipv4 {{ export all; }}; }}
+            protocol kernel {{ scan time 3600; {merging} ipv4 {{ export all; }}; }}
             protocol bfd {{ interface "*" {{ interval 300 ms; multiplier 3; }}; }}
+            protocol static {{ ipv4; {loopbacks} }}
             {sessions}""")
-        self.host.start([self.program, "-f", "-c", config, "-s", "control"])
 
 
 class FrrSubject(Subject):

@@ -1,0 +1,185 @@
+"""The three borders of examples/isp, among BIRD and FRR.
+
+    transit A (BIRD) --4-- border 1 --1-- border 2 --5-- transit B (FRR)
+                            |   \\2         /3
+                            6    border 3 ---- exchange: a route server (BIRD) and a member
+                            |     |7
+                          customer (BIRD)
+
+Debian's BIRD 2.0.12 keeps the kernel route with the old metric when a cost changes. So costs only
+fall here, and no core link fails. test_paths.py has costs that rise.
+"""
+
+import shutil
+from collections.abc import Mapping
+
+from harness.cable import Cable
+from harness.examples import EXAMPLES, example_text, start_example
+from harness.kernel import gateway_to, kernel_routes
+from harness.kestrel import Kestrel
+from harness.network import Host, Network
+from harness.peers.frr_suite import start_frr_suite
+from harness.traffic import doors_taken, make_router
+from harness.waiting import wait_equal, wait_for
+
+INTERNET = ("203.0.113.0/24", "2001:db8:f000::/36")  # behind both transits
+MEMBER = ("198.18.0.0/24", "2001:db8:e000::/36")
+CUSTOMER = ("198.51.100.0/24", "2001:db8:1000::/36")
+VICTIMS = ("198.51.100.7", "2001:db8:1000::7")
+ROUTE_SERVER = "10.0.0.250"
+CORE = {"core12": "cable1", "core13": "cable2", "core23": "cable3"}
+
+Doors = Mapping[str, tuple[Host, str]]
+
+
+def start_bird(host: Host, config: str) -> None:
+    host.start(["bird", "-f", "-s", "bird.ctl", "-c", host.write("bird.conf", config)])
+
+
+def birdc(host: Host, command: str) -> str:
+    return host.run("birdc", "-s", host.folder / "bird.ctl", command)
+
+
+def bird_session(asn: int, neighbor: str, options: str = "", channel: str = "") -> str:
+    return f"""protocol bgp {{
+        local as {asn}; neighbor {neighbor} external; {options}
+        connect delay time 1; connect retry time 2; error wait time 1, 2;
+        ipv4 {{ import all; {channel or "export all;"} }};
+        ipv6 {{ import all; {channel or "export all;"} }}; }}
+        """
+
+
+def bird_router(host: Host, prefixes: tuple[str, str]) -> str:
+    return f"log stderr all; router id {host.ipv4}; protocol device {{}}\n" + "".join(f"""
+        protocol static {{ ipv{version}; route {prefix} unreachable; }}
+        protocol kernel {{ ipv{version} {{ export where source = RTS_BGP; }}; }}
+        """ for version, prefix in zip((4, 6), prefixes))
+
+
+class Isp:
+    def __init__(self, network: Network) -> None:
+        self.borders = [Kestrel(network) for _ in range(3)]
+        one, two, three = (border.host for border in self.borders)
+        self.transit_a, self.transit_b, self.customer, self.server = (
+            network.host() for _ in range(4))
+        self.member = Kestrel(network, 64520, originate=MEMBER)
+        self.cables = {number: Cable(number, *ends) for number, ends in enumerate(
+            [(one, two), (one, three), (two, three), (one, self.transit_a), (two, self.transit_b),
+             (one, self.customer), (three, self.customer)], 1)}
+        for number, border in enumerate(self.borders, 1):
+            border.host.ip(f"address add 10.255.0.{number} dev lo",
+                           f"address add fd00:ff::{number} dev lo")
+            make_router(border.host)
+            start_bird(border.host, example_text("isp/ospf.conf", CORE))
+            shutil.copy(EXAMPLES / "isp" / "customer-prefixes.txt", border.host.folder)
+            start_example(border, f"isp/border{number}.toml", {})
+        self._start_transits()
+        self._start_exchange()
+        self._start_customer()
+
+    def _start_transits(self) -> None:
+        make_router(self.transit_a, *INTERNET)
+        start_bird(self.transit_a,
+                   bird_router(self.transit_a, INTERNET) + bird_session(64501, "192.168.4.1"))
+        make_router(self.transit_b, *INTERNET)
+        start_frr_suite(self.transit_b, f"""
+            router bgp 64502
+              bgp router-id {self.transit_b.ipv4}
+              no bgp ebgp-requires-policy
+              no bgp network import-check
+              neighbor 192.168.5.1 remote-as 64500
+              neighbor 192.168.5.1 timers connect 1
+              address-family ipv4 unicast
+                network {INTERNET[0]}
+              exit-address-family
+              address-family ipv6 unicast
+                neighbor 192.168.5.1 activate
+                network {INTERNET[1]}
+              exit-address-family
+            """)
+
+    def _start_exchange(self) -> None:
+        self.server.ip(f"address add {ROUTE_SERVER}/24 dev eth0")
+        start_bird(self.server, f"router id {ROUTE_SERVER}; protocol device {{}}\n" + "".join(
+            bird_session(64505, client.address, f"rs client; source address {ROUTE_SERVER};")
+            for client in (self.borders[2], self.member)))
+        make_router(self.member.host, *MEMBER)
+        self.member.more_config = "[fib]"
+        self.member.neighbors = [
+            {"address": ROUTE_SERVER, "asn": 64505, "relationship": "route-server"}]
+        self.member.start()
+
+    def _start_customer(self) -> None:
+        """It sends through border 3 while it can."""
+        make_router(self.customer, *CUSTOMER)
+        own = "export where source = RTS_STATIC;"
+        start_bird(self.customer, bird_router(self.customer, CUSTOMER) + "".join(f"""
+            protocol static victim{version} {{ disabled; ipv{version};
+                route {victim}/{length} blackhole {{ bgp_community.add((65535, 666)); }}; }}
+            """ for version, length, victim in zip((4, 6), (32, 128), VICTIMS))
+            + bird_session(64510, "192.168.6.1", "default bgp_local_pref 50;", own)
+            + bird_session(64510, "192.168.7.1", "", own))
+
+    def set_cost_from_border3_to_border1(self, cost: int) -> None:
+        host = self.borders[2].host
+        host.write("bird.conf", example_text("isp/ospf.conf", {**CORE, "cost 20": f"cost {cost}"}))
+        assert "Reconfigured" in birdc(host, "configure")
+
+    def wait_outbound(self, prefixes: tuple[str, str], *exits: str) -> None:
+        doors = {"a": (self.transit_a, "cable4"), "b": (self.transit_b, "cable5"),
+                 "member": (self.member.host, "eth0")}
+        wait_traffic(self.customer, CUSTOMER, prefixes, doors, exits)
+
+    def wait_inbound(self, sender: Host, sources: tuple[str, str], door: str,
+                     lost: int = 0) -> None:
+        doors = {"border1": (self.customer, "cable6"), "border3": (self.customer, "cable7")}
+        wait_traffic(sender, sources, CUSTOMER, doors, (door,), lost)
+
+
+def wait_traffic(sender: Host, sources: tuple[str, str], prefixes: tuple[str, str], doors: Doors,
+                 expected: tuple[str, ...], lost: int = 0) -> None:
+    for own, prefix in zip(sources, prefixes):
+        source = own.split("/")[0].removesuffix("0") + "200"
+        wait_equal(lambda: doors_taken(sender, prefix, doors, source), (set(expected), lost))
+
+
+def advertised(border: Kestrel, neighbor: str) -> set[str]:
+    return set(border.paths("advertised", neighbor))
+
+
+def test_an_isp_carries_its_customer(network: Network) -> None:
+    isp = Isp(network)
+    one, two, three = isp.borders
+    isp.wait_outbound(INTERNET, "b")  # at cost 10, though border 1 would win a tie
+    isp.wait_outbound(MEMBER, "member")
+    assert gateway_to(three.host, "198.18.0.1") == isp.member.address
+    isp.wait_inbound(isp.transit_a, INTERNET, "border1")
+    isp.wait_inbound(isp.transit_b, INTERNET, "border3")
+    isp.wait_inbound(isp.member.host, MEMBER, "border3")
+    outside = [(one, "transit-a"), (two, "transit-b"), (three, "exchange")]
+    ours = {"192.0.2.0/24", "2001:db8::/36", *CUSTOMER}
+    wait_equal(lambda: [advertised(*each) for each in outside], [ours] * 3)
+
+    isp.set_cost_from_border3_to_border1(10)
+    isp.wait_outbound(INTERNET, "a", "b")
+    isp.set_cost_from_border3_to_border1(5)
+    isp.wait_outbound(INTERNET, "a")
+
+    birdc(isp.customer, 'enable "victim*"')
+    for border in isp.borders:
+        wait_equal(lambda: {route["dst"] for route in kernel_routes(border.host)
+                            if route.get("type") == "6"}, set(VICTIMS))  # RTN_BLACKHOLE
+    isp.wait_inbound(isp.transit_b, INTERNET, "border3", lost=1)
+    isp.wait_inbound(isp.member.host, MEMBER, "border3", lost=1)
+    for victim in VICTIMS:
+        wait_for(lambda: "(65535,666)" in birdc(isp.transit_a, f"show route all for {victim}"),
+                 "the transit that takes blackholes to have this one")
+    assert [advertised(*each) for each in outside[1:]] == [ours] * 2
+    birdc(isp.customer, 'disable "victim*"')
+    isp.wait_inbound(isp.transit_b, INTERNET, "border3")
+
+    isp.cables[4].far.set_up(False)
+    isp.wait_outbound(INTERNET, "b")
+    isp.cables[7].far.set_up(False)
+    isp.wait_outbound(MEMBER, "member")
+    isp.wait_inbound(isp.member.host, MEMBER, "border1")
