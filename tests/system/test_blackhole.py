@@ -3,7 +3,7 @@
 import pytest
 
 from harness import wire
-from harness.border import INSIDE, INSIDE6, PREFIX, PREFIX6, Border, announce_via
+from harness.border import INSIDE, INSIDE6, OTHER, PREFIX, PREFIX6, Border, announce_via
 from harness.control import failure
 from harness.examples import start_example
 from harness.kernel import kernel_routes
@@ -14,7 +14,7 @@ from harness.peers.bird import Bird
 from harness.peers.frr import Frr
 from harness.speaker import Speaker
 from harness.stayrtr import StayRtr
-from harness.waiting import wait_equal, wait_for
+from harness.waiting import wait_equal
 
 BLACKHOLE = {wire.COMMUNITIES: wire.u16(65535, 666)}
 SPACE, TARGET, BYSTANDER = "11.0.0.0/24", "11.0.0.7", "11.0.0.8"
@@ -57,7 +57,8 @@ def test_the_example_stops_an_attack(network: Network, make: type[Bird] | type[F
     customer.announce(SPACE)
     customer.announce(SPACE6)
     wait_equal(answers, [True] * 6)
-    wait_for(lambda: edge.query("show", "rpki")[0]["records"], "the RPKI records")
+    wait_equal(lambda: edge.query("show", "rpki")[0]["records"], 3)
+    edge.wait_settled()
 
     refused = {"11.0.1.7/32": "outside the listed prefixes", "12.0.0.7/32": "no-invalids"}
     requests = [f"{TARGET}/32", f"{TARGET6}/128"]
@@ -172,6 +173,17 @@ def test_a_next_hop_with_a_discard_route_of_its_own_discards(
     wait_equal(lambda: discarded(border.host), {prefix})
     border.host.ip(f"route delete {next_hop}")
     border.wait_gateway(inside, border.second.host.address(version))
+
+
+def test_the_next_hop_that_counts_is_the_one_that_a_rule_sets(network: Network) -> None:
+    border = Border(network)
+    border.host.ip("route add blackhole 172.16.0.1")
+    border.kestrel.neighbors[0]["import"] = "discard"
+    border.kestrel.more_config += "[[policy.discard]]\nset_next_hop = '172.16.0.1'\n"
+    border.start()
+    border.first.announce(PREFIX)
+    announce_via(border.first, OTHER, "172.17.0.1")
+    wait_equal(lambda: discarded(border.host), {PREFIX, OTHER})
 
 
 def test_the_key_is_refused_where_it_cannot_be_safe(network: Network) -> None:

@@ -71,7 +71,7 @@ def test_a_number_that_cannot_work_is_refused(network: Network) -> None:
     kestrel.start()
     for keys, complaint in [({"local_as": 64501}, "is also the AS of"),
                             ({"local_as": 0}, "local_as"),
-                            ({"local_as": OLD_ASN, "asn": 64500}, "only for a neighbor in another")]:
+                            ({"local_as": OLD_ASN, "asn": 64500}, "in another AS")]:
         kestrel.neighbors.clear()
         kestrel.add_neighbor(other, None if "asn" in keys else "peer", **keys)
         kestrel.write_config()

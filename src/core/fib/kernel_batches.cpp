@@ -50,8 +50,7 @@ KernelBatch KernelTable::take_batch() {
 std::optional<PathId> KernelTable::wanted_path(const Choice& choice) {
   const std::optional<Route> best = choice.installed();
   if (!best) return PathId::none;
-  if (best->is_own()) return PathId::unreachable;
-  if (best->discards()) return PathId::discard;
+  if (const PathId dead_end = dead_end_of(*best); dead_end != PathId::none) return dead_end;
   std::optional<Route> backup = choice.backup(config_.multipath);
   if (backup && backup->discards()) backup.reset();
   const PathId path = pool_.path_for(wanted_hops(choice), backup.transform(next_hop_of));

@@ -180,15 +180,18 @@ void KernelTable::assess(PrefixGroup group) {
   selection_.for_each_choice(group, [&](const Choice& choice) { assess(choice); });
 }
 
+PathId KernelTable::dead_end_of(Route route) {
+  if (route.is_own()) return PathId::unreachable;
+  return route.discards() ? PathId::discard : PathId::none;
+}
+
 // Compares the kernel with the installed route, and queues the work by how much it matters.
 void KernelTable::assess(const Choice& choice) {
   const PrefixGroup group = choice.group();
   Page& page = grow_to(group.page);
   const std::optional<Route> best = choice.installed();
-  const bool is_own = best && best->is_own();
-  const bool discards = best && best->discards();
-  const bool is_dead_end = is_own || discards;
-  const PathId dead_end = is_own ? PathId::unreachable : PathId::discard;
+  const PathId dead_end = best ? dead_end_of(*best) : PathId::none;
+  const bool is_dead_end = dead_end != PathId::none;
   const OfferedHops wanted = is_dead_end ? OfferedHops{} : wanted_hops(choice);
 
   PrefixMask held = 0;
@@ -209,7 +212,7 @@ void KernelTable::assess(const Choice& choice) {
   Overlaps overlaps;
   if (best) {
     const Address next_hop = is_dead_end ? Address{} : wanted.front().address;
-    overlaps = find_overlaps(group, is_own ? std::nullopt : std::optional{next_hop});
+    overlaps = find_overlaps(group, best->is_own() ? std::nullopt : std::optional{next_hop});
   }
   right = (right & ~overlaps.hijacks) | overlaps.covered;
   page.kept_out = (page.kept_out & ~group.prefixes) | overlaps.covered | overlaps.hijacks;

@@ -120,6 +120,7 @@ class KernelTable : public TableObserver {
   Page& grow_to(PageId page);
   static OfferedHop next_hop_of(Route route);
   [[nodiscard]] OfferedHops wanted_hops(const Choice& choice) const;
+  static PathId dead_end_of(Route route);  // `none` if it leads somewhere
   void assess(PrefixGroup group);
   void assess(const Choice& choice);
   Overlaps find_overlaps(PrefixGroup group, const std::optional<Address>& next_hop);

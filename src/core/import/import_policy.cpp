@@ -48,12 +48,6 @@ Rejection fixed_rejection(const ImportProfile& profile, const Attributes& route,
   return Rejection::none;
 }
 
-// After the filter, which may have set another.
-Rejection next_hop_rejection(const ImportProfile& profile, const Attributes& route) {
-  if (!has_usable_next_hop(profile, route)) return Rejection::bad_next_hop;
-  return Rejection::none;
-}
-
 bool has_discard_tags(const ImportProfile& profile, const Attributes& route) {
   return profile.relationship == internal && has_customer_tag(route, profile.own_asn) &&
          has_tag(route, discard_tag(profile.own_asn));
@@ -67,12 +61,21 @@ bool is_blackhole_request(const ImportProfile& profile, const Attributes& route)
          (profile.takes_blackholes && (profile.relationship == customer || route.path.empty()));
 }
 
-// What is discarded needs no next hop.
+// After the filter, which may have set another. What is discarded anyway need not resolve.
 void check_next_hop(const ImportProfile& profile, const Attributes& route, Assessment& assessment) {
-  if (!profile.resolves_next_hop || assessment.is_blackhole_request) return;
-  if (profile.resolves_next_hop(profile.source, route)) return;
-  assessment.discards = profile.discards_next_hop(profile.source, route);
-  if (!assessment.discards) assessment.rejection = Rejection::unresolved_next_hop;
+  if (!has_usable_next_hop(profile, route)) {
+    assessment.rejection = Rejection::bad_next_hop;
+  } else if (assessment.is_blackhole_request) {
+    assessment.discards = true;
+  } else if (profile.resolves_next_hop && !profile.resolves_next_hop(profile.source, route)) {
+    assessment.discards = profile.discards_next_hop(profile.source, route);
+    if (!assessment.discards) assessment.rejection = Rejection::unresolved_next_hop;
+  }
+}
+
+// RFC 7999 §3.2: a blackhole that we do not honor stays inside.
+Reach narrowed(Reach reach, const Attributes& route) {
+  return limit_by_communities(route.has(Community::blackhole) ? Reach::internal : reach, route);
 }
 
 // The router that vetted it added NO_EXPORT, for colleagues of other makes. If the request itself
@@ -152,7 +155,6 @@ Offer::Words ImportPolicy::judge(const ImportProfile& profile, const Attributes&
       .source = profile.source,
       .is_blackhole_request = is_blackhole_request(profile, received),
       .rejection = fixed_rejection(profile, received, fault)};
-  if (assessment.rejection == Rejection::none) check_next_hop(profile, received, assessment);
   const Attributes* effective = &received;
   deciding_rule_ = {};
 
@@ -181,19 +183,15 @@ Offer::Words ImportPolicy::judge(const ImportProfile& profile, const Attributes&
     if (has_own_as(profile, *effective)) assessment.rejection = Rejection::own_as;
   }
   if (assessment.rejection == Rejection::none) {
-    assessment.rejection = next_hop_rejection(profile, *effective);
+    check_next_hop(profile, *effective, assessment);
     if (assessment.rejection != Rejection::none) deciding_rule_ = {};
   }
 
   if (received.path.empty()) assessment.preference = lift_own_route(assessment.preference);
   if (effective->has(Community::graceful_shutdown)) assessment.preference = 0;  // RFC 8326 §4
-  assessment.reach = business_reach(profile, received, prefix_class.default_route_of.has_value());
-  if (effective->has(Community::blackhole)) assessment.reach = Reach::internal;  // RFC 7999 §3.2
-  assessment.reach = limit_by_communities(assessment.reach, *effective);
-  if (assessment.is_blackhole_request) {
-    assessment.discards = true;
-    assessment.reach = reach_of_request(profile, *effective);
-  }
+  const Reach usual = business_reach(profile, received, prefix_class.default_route_of.has_value());
+  assessment.reach = assessment.is_blackhole_request ? reach_of_request(profile, *effective)
+                                                     : narrowed(usual, *effective);
   Offer::pack(assessment, received, effective == &received ? nullptr : effective,
               profile.neighbor_address, words_);
   return words_;

@@ -79,6 +79,7 @@ std::vector<std::string> conditions_for(const Config& config, const Prefix& pref
   for (const Origination& rule : config.originations) {
     if (std::ranges::count(rule.prefixes, prefix, &ConditionalPrefix::prefix) == 0) continue;
     std::vector<std::string> witnesses;
+    witnesses.reserve(rule.witnesses.size());
     for (const Prefix& witness : rule.witnesses) witnesses.push_back(to_string(witness));
     if (witnesses.empty()) witnesses.push_back(to_string(prefix));
     conditions.push_back(fmt::format("the host has no working route or address for {} ({})",

@@ -66,7 +66,7 @@ TEST_F(Anycast, AnyOrderOfReloadsAnnouncementsAndHostChangesLeavesTheRightRoute)
   std::array<bool, 4> state{};
   const auto& [is_listed, is_conditional, is_announced, has_address] = state;
   for (int round = 0; round < 200; ++round) {
-    for (bool& each : state) each ^= dice() % 3 == 0;
+    for (bool& each : state) each = each != (dice() % 3 == 0);
     has_address ? host.add_address(address) : host.remove_address(address);
     net[near].follow_host(host);
     LiveRoutes& live = net[near].live_routes();

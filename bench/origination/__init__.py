@@ -1,0 +1,1 @@
+"""Times origination, blackholing and local_as beside a full table."""
