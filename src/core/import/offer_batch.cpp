@@ -126,6 +126,18 @@ void OfferBatch::list_lookups() {
   }
 }
 
+// The block's runs begin at `first_run`.
+inline void OfferBatch::add_run(const Block& block, std::size_t first_run, Run run) {
+  if (runs_.size() > first_run && place_of(run.first) != 0 && run.first != PrefixIndex::absent &&
+      runs_.back().first + runs_.back().count == run.first) {
+    runs_.back().count += run.count;
+    return;
+  }
+  runs_.push_back(run);
+  table_.prefetch_page(run.first);
+  if (block.offer_size != 0) table_.prefixes.prefetch_labels(page_of(run.first));
+}
+
 void OfferBatch::find_the_rest() {
   constexpr std::size_t lead = 12;
   PrefixIndex& index = table_.prefixes;
@@ -133,23 +145,14 @@ void OfferBatch::find_the_rest() {
   std::size_t next = 0;
   for (Block& block : blocks_) {
     const std::size_t first_run = runs_.size();
-    const auto add = [&](PrefixId first, unsigned count) {
-      if (runs_.size() > first_run && place_of(first) != 0 && first != PrefixIndex::absent &&
-          runs_.back().first + runs_.back().count == first) {
-        runs_.back().count += count;
-        return;
-      }
-      runs_.push_back({first, count});
-      table_.prefetch_page(first);
-      if (block.offer_size != 0) index.prefetch_labels(page_of(first));
-    };
     for (; next < block.lookups_end; ++next) {
       if (was_known && next + lead < lookups_.size() && lookups_[next + lead].run.prefixes == 0) {
         index.prefetch_run(index.guess_id(lookups_[next + lead].hash), 0);
       }
       const Lookup& lookup = lookups_[next];
       if (const PrefixGroup run = lookup.run; run.prefixes != 0) {
-        add(prefix_id(run.page, lowest_bit(run.prefixes)), count_bits(run.prefixes));
+        add_run(block, first_run,
+                {prefix_id(run.page, lowest_bit(run.prefixes)), count_bits(run.prefixes)});
         continue;
       }
       const std::uint8_t* encoded = nlri_.data() + lookup.nlri_offset;
@@ -159,7 +162,7 @@ void OfferBatch::find_the_rest() {
         id = index.insert(block.family, encoded, lookup.hash);
         if (id == PrefixIndex::absent) had_room_ = false;
       }
-      add(id, 1);
+      add_run(block, first_run, {id, 1});
     }
     block.runs_end = static_cast<std::uint32_t>(runs_.size());
   }

@@ -71,6 +71,7 @@ class OfferBatch {
   [[nodiscard]] bool continues_last_block(Family family, Offer::Words offer);
   std::size_t append_prefixes(Bytes prefixes);
   void list_lookups();
+  void add_run(const Block& block, std::size_t first_run, Run run);
   void find_the_rest();
   void enter(const Block& block, std::span<const Run> runs, bool adds_labels);
   OfferId offer_for(const Block& block, std::size_t set, Label label, Made& made);

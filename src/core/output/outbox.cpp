@@ -205,32 +205,35 @@ void Outbox::withdraw_page(PageId id, SlotMask ready) {
     if (stale_on(row) != 0) table_.offers.prefetch_whole(page.installed(row));
   }
   for (RowIndex row = 0; row < page.row_count(); ++row) {
-    const SlotMask stale = stale_on(row);
-    if (stale == 0) continue;
-    const SlotMask audience =
-        recipients_.audience(table_, page.installed(row), table_.prefixes.family(id));
-    SlotMask targets = stale & ~may_keep(page, row, audience);
-    SlotMask replaced = 0;
-    if (page.deadline(row) != 0) {
-      const bool is_failing = page.standing(row) == Standing::failing;
-      const SlotMask late = Deadlines::has_passed(page, row) ? overdue & ~targets : 0;
-      // With route groups, a replacement out of turn costs little more than a withdrawal.
-      if (page.standing(row) == Standing::taken && can_send(page, row)) {
-        replaced = stale & late & groups_.takers();
-      }
-      const SlotMask last_resort = stale & audience & (is_failing ? targets : late & ~replaced);
-      if (last_resort != 0) {
-        last_resort_withdrawals_ +=
-            std::uint64_t{count_bits(last_resort)} * count_bits(page.members(row));
-      }
-      targets |= last_resort;
-    }
-    if (targets != 0) writer_.withdraw(id, row, targets, audience);
-    if ((targets & audience) != 0) schedule(id, row);  // the replacement is now an addition
-    const SlotMask doubtful = stale & ~targets & filtered_while_held(page, row);
-    if (doubtful != 0) writer_.withdraw_if_refused(id, row, doubtful);
-    if (replaced != 0) send_row(id, row, replaced);
+    if (const SlotMask stale = stale_on(row); stale != 0) withdraw_row(id, row, stale, overdue);
   }
+}
+
+void Outbox::withdraw_row(PageId id, RowIndex row, SlotMask stale, SlotMask overdue) {
+  const RoutePage& page = table_.page(id);
+  const SlotMask audience =
+      recipients_.audience(table_, page.installed(row), table_.prefixes.family(id));
+  SlotMask targets = stale & ~may_keep(page, row, audience);
+  SlotMask replaced = 0;
+  if (page.deadline(row) != 0) {
+    const bool is_failing = page.standing(row) == Standing::failing;
+    const SlotMask late = Deadlines::has_passed(page, row) ? overdue & ~targets : 0;
+    // With route groups, a replacement out of turn costs little more than a withdrawal.
+    if (page.standing(row) == Standing::taken && can_send(page, row)) {
+      replaced = stale & late & groups_.takers();
+    }
+    const SlotMask last_resort = stale & audience & (is_failing ? targets : late & ~replaced);
+    if (last_resort != 0) {
+      last_resort_withdrawals_ +=
+          std::uint64_t{count_bits(last_resort)} * count_bits(page.members(row));
+    }
+    targets |= last_resort;
+  }
+  if (targets != 0) writer_.withdraw(id, row, targets, audience);
+  if ((targets & audience) != 0) schedule(id, row);  // the replacement is now an addition
+  const SlotMask doubtful = stale & ~targets & filtered_while_held(page, row);
+  if (doubtful != 0) writer_.withdraw_if_refused(id, row, doubtful);
+  if (replaced != 0) send_row(id, row, replaced);
 }
 
 // After a loss a colleague must not keep a route that may now lead back to it.

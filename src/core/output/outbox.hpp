@@ -84,6 +84,7 @@ class Outbox {
   void send_row(PageId id, RowIndex row, SlotMask recipients);
   void send_withdrawals(SlotMask ready);
   void withdraw_page(PageId id, SlotMask ready);
+  void withdraw_row(PageId id, RowIndex row, SlotMask stale, SlotMask overdue);
   [[nodiscard]] SlotMask may_keep(const RoutePage& page, RowIndex row, SlotMask audience) const;
   [[nodiscard]] SlotMask filtered_while_held(const RoutePage& page, RowIndex row) const;
   void send_announcements(Lane& lane, SlotMask ready);

@@ -30,7 +30,6 @@ struct Source {
   Relationship relationship = Relationship::internal;
   bool reflector_client = false;
   SourceState state = SourceState::usable;
-  bool is_given_up = false;
   Duration grace = Seconds{14};  // promise 2: how long a route of its may outlive a cut
   Instant last_heard;
   std::size_t received = 0;  // prefixes, before policy

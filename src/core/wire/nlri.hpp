@@ -56,7 +56,8 @@ inline std::size_t count_prefixes(Bytes prefixes) {
   for (std::size_t at = 0; at < prefixes.size(); at += encoded_size(prefixes[at]), ++count) {
     const std::size_t past_quartets = skip_quartets(prefixes, at, prefixes.size());
     count += (past_quartets - at) / 4;
-    if ((at = past_quartets) == prefixes.size()) break;
+    at = past_quartets;
+    if (at == prefixes.size()) break;
   }
   return count;
 }
