@@ -2,18 +2,18 @@
 
 namespace kestrel {
 
-OfferId Assignments::hold(Offer::Words words) {
+OfferId Assignments::keep(Offer::Words words) {
   const bool is_the_last =
-      !held_.empty() && std::ranges::equal(table_.offers[held_.back()].words(), words);
-  return is_the_last ? held_.back() : hold(words, table_.offers.hash(words));
+      !kept_.empty() && std::ranges::equal(table_.offers[kept_.back()].words(), words);
+  return is_the_last ? kept_.back() : keep(words, table_.offers.hash(words));
 }
 
-OfferId Assignments::hold(Offer::Words words, std::uint32_t hash) {
+OfferId Assignments::keep(Offer::Words words, std::uint32_t hash) {
   const OfferId offer = table_.offers.intern(words, hash);
   if (offer == OfferId::none) {
     had_room_ = false;
   } else {
-    held_.push_back(offer);
+    kept_.push_back(offer);
   }
   return offer;
 }
@@ -38,8 +38,8 @@ bool Assignments::install(Slot source) {
     install_parts(source);
     pending_.clear();
   }
-  for (const OfferId offer : held_) table_.offers.release(offer);
-  held_.clear();
+  for (const OfferId offer : kept_) table_.offers.release(offer);
+  kept_.clear();
   return std::exchange(had_room_, true);
 }
 

@@ -14,8 +14,8 @@ class Assignments {
 
   // The offer, kept alive until install(). It is `none` if there is no room for it, and so still
   // removes the route that it replaces.
-  OfferId hold(Offer::Words words);
-  OfferId hold(Offer::Words words, std::uint32_t hash);
+  OfferId keep(Offer::Words words);
+  OfferId keep(Offer::Words words, std::uint32_t hash);
   // `none` withdraws.
   void add(PrefixGroup group, OfferId offer);
 
@@ -34,7 +34,7 @@ class Assignments {
 
   Table& table_;
   Installer& installer_;
-  std::vector<OfferId> held_;
+  std::vector<OfferId> kept_;
   std::vector<Assignment> pending_;
   std::vector<Assignment> parts_;  // the same, each within one row
   bool had_room_ = true;

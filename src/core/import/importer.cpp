@@ -40,10 +40,10 @@ bool Importer::try_add_alike(const ImportProfile& profile, Bytes body) {
 }
 
 GroupImporter* Importer::groups_after_updates(Slot source) {
-  return batch_.is_empty() || flush(source) ? &groups_ : nullptr;
+  return batch_.is_empty() || commit(source) ? &groups_ : nullptr;
 }
 
-bool Importer::flush(Slot source) {
+bool Importer::commit(Slot source) {
   series_.end();
   const bool had_room = assignments_.install(source);
   return batch_.apply(source) && had_room;

@@ -15,18 +15,18 @@ class Importer {
         assignments_{table, installer},
         groups_{table, installer, assignments_} {}
 
-  // Routes reach the table by the next flush() at the latest, which must come before another
+  // Routes reach the table by the next commit() at the latest, which must come before another
   // neighbor's are added. Prefixes of other families than `families` are ignored.
   void add(const ImportProfile& profile, Update& update, Bytes body, PerFamily<bool> families);
   // The same without decoding, if the UPDATE differs from the last only in its prefixes and label.
   bool try_add_alike(const ImportProfile& profile, Bytes body);
-  // Its routes come after all that were added, and also reach the table by the next flush(). Null
+  // Its routes come after all that were added, and also reach the table by the next commit(). Null
   // if the table had no room for those.
   GroupImporter* groups_after_updates(Slot source);
   GroupImporter& groups() { return groups_; }
-  [[nodiscard]] bool wants_flush() const { return batch_.is_full(); }
+  [[nodiscard]] bool wants_commit() const { return batch_.is_full(); }
   // False if the table had no room for something.
-  bool flush(Slot source);
+  bool commit(Slot source);
 
   // Runs the neighbor's offers in one page through its policy again.
   void reassess(const ImportProfile& profile, PageId id,

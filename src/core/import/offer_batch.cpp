@@ -220,7 +220,7 @@ OfferId OfferBatch::offer_for(const Block& block, std::size_t set, Label label, 
   const Label lead = lead_of(set);
   const auto with_lead = [&](Bytes communities, bool is_labelled) {
     const std::size_t count = sets_[block.first_set].lead_size / community_size;
-    return assignments_.hold(
+    return assignments_.keep(
         Offer{offer_of(block)}.replace_lead(count, communities, is_labelled, scratch_));
   };
   if (!label.empty() && starts_with(lead, label)) {
@@ -232,7 +232,7 @@ OfferId OfferBatch::offer_for(const Block& block, std::size_t set, Label label, 
     return *made.labelled;
   }
   if (set != block.first_set) return with_lead(lead, false);
-  if (!made.whole) made.whole = assignments_.hold(offer_of(block), block.offer_hash);
+  if (!made.whole) made.whole = assignments_.keep(offer_of(block), block.offer_hash);
   return *made.whole;
 }
 

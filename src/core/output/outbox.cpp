@@ -10,10 +10,10 @@ constexpr std::size_t effort_of_sending = 2;
 constexpr unsigned most_rounds_without_additions = 3;
 constexpr std::size_t rows_in_a_hurried_round = 512;
 constexpr std::size_t most_lone_changes = 64;
-// Plans pack well when they are large. These bound the memory of one, and of all.
-constexpr std::size_t smallest_plan_limit = 1U << 14;
-constexpr std::size_t largest_plan_limit = 1U << 21;
-constexpr std::size_t planned_rows_limit = 1U << 22;
+// Worklists pack well when they are large. These bound the memory of one, and of all.
+constexpr std::size_t smallest_worklist_limit = 1U << 14;
+constexpr std::size_t largest_worklist_limit = 1U << 21;
+constexpr std::size_t listed_rows_limit = 1U << 22;
 
 }  // namespace
 
@@ -30,7 +30,7 @@ void Outbox::remove_recipient(unsigned position) {
   recipients_.remove(position);
   groups_.remove_recipient(position);
   for (Lane* lane : {&replacements_, &additions_}) {
-    lane->planned &= ~bit(position);
+    lane->listed &= ~bit(position);
     lane->progress[position] = {};
   }
   for (SlotMask* mask : {&joining_, &in_first_transfer_, &owed_end_of_rib_})
@@ -138,7 +138,7 @@ void Outbox::fill(SlotMask ready, bool additions_wait, std::size_t rows_in_a_sli
   if (additions_first) send_announcements(replacements_, ready);
   writer_.finish();
   send_end_of_rib(adding);
-  behind_ = replacements_.pending.any() | replacements_.planned;
+  behind_ = replacements_.pending.any() | replacements_.listed;
 }
 
 bool Outbox::has_stale_holders() const { return (behind_ & pending()) != 0; }
@@ -174,8 +174,8 @@ void Outbox::send_row(PageId id, RowIndex row, SlotMask recipients) {
 }
 
 SlotMask Outbox::pending() const {
-  const SlotMask replacements = replacements_.pending.any() | replacements_.planned;
-  const SlotMask additions = (additions_.pending.any() | additions_.planned) & ~joining_;
+  const SlotMask replacements = replacements_.pending.any() | replacements_.listed;
+  const SlotMask additions = (additions_.pending.any() | additions_.listed) & ~joining_;
   return recipients_.all() & (withdrawals_.any() | replacements | additions | in_first_transfer_ |
                               owed_end_of_rib_ | groups_.has_messages());
 }
@@ -249,78 +249,83 @@ SlotMask Outbox::filtered_while_held(const RoutePage& page, RowIndex row) const 
 
 void Outbox::send_announcements(Lane& lane, SlotMask ready) {
   while (!is_round_over()) {
-    const SlotMask unplanned = ready & lane.pending.any() & ~lane.planned;
-    if (unplanned != 0) start_plan(lane, unplanned);
-    if ((ready & lane.planned) == 0) return;
-    advance_plan(lane, ready & lane.planned);
+    const SlotMask unlisted = ready & lane.pending.any() & ~lane.listed;
+    if (unlisted != 0) start_worklist(lane, unlisted);
+    if ((ready & lane.listed) == 0) return;
+    advance_worklist(lane, ready & lane.listed);
   }
 }
 
-void Outbox::start_plan(Lane& lane, SlotMask recipients) {
-  const auto plan =
-      std::make_shared<Plan>(recipients, lane.progress[lowest_bit(recipients)].next_lap);
-  for (const unsigned position : SetBits{recipients}) lane.progress[position] = {.plan = plan};
-  lane.planned |= recipients;
+void Outbox::start_worklist(Lane& lane, SlotMask recipients) {
+  const auto worklist =
+      std::make_shared<Worklist>(recipients, lane.progress[lowest_bit(recipients)].next_lap);
+  for (const unsigned position : SetBits{recipients})
+    lane.progress[position] = {.worklist = worklist};
+  lane.listed |= recipients;
 }
 
-// A page stays marked until a plan finds nothing in it, so a row that splits meanwhile is not lost.
-void Outbox::gather(Lane& lane, Plan& plan) {
+// A page stays marked until a worklist finds nothing in it, so a row that splits meanwhile is not
+// lost.
+void Outbox::gather(Lane& lane, Worklist& worklist) {
   const auto gather_page = [&](PageId id) {
     const RoutePage& page = table_.page(id);
     rows_this_round_ += 1 + page.row_count();
     SlotMask in_page = 0;
     for (RowIndex row = 0; row < page.row_count(); ++row) {
       const Delivery delivery = page.delivery(row, recipients_.bank());
-      const SlotMask owed = plan.recipients & delivery.dirty &
+      const SlotMask owed = worklist.recipients & delivery.dirty &
                             (lane.replaces ? delivery.advertised : ~delivery.advertised);
       if (owed == 0 || page.is_held(row)) continue;
       in_page |= owed;
-      plan.add(page.installed(row), prefix_id(id, lowest_bit(page.members(row))), owed);
+      worklist.add(page.installed(row), prefix_id(id, lowest_bit(page.members(row))), owed);
     }
     return in_page;
   };
   const auto is_full = [&] {
-    return plan.size() >= smallest_plan_limit && plan.size() >= plan_limit();
+    return worklist.size() >= smallest_worklist_limit && worklist.size() >= worklist_limit();
   };
-  plan.covers_all = lane.pending.scan(table_, plan.recipients, plan.lap, gather_page,
-                                      [&] { return !is_round_over(); });
-  plan.end_gathering_slice(plan.covers_all || is_full());
+  worklist.covers_all = lane.pending.scan(table_, worklist.recipients, worklist.lap, gather_page,
+                                          [&] { return !is_round_over(); });
+  worklist.end_gathering_slice(worklist.covers_all || is_full());
 }
 
-std::size_t Outbox::plan_limit() const {
-  std::size_t planned = 0;
+std::size_t Outbox::worklist_limit() const {
+  std::size_t listed = 0;
   for (const Lane* lane : {&replacements_, &additions_}) {
-    for (const unsigned position : SetBits{lane->planned}) {
-      const std::shared_ptr<Plan>& plan = lane->progress[position].plan;
-      planned += plan->size() / plan.use_count();
+    for (const unsigned position : SetBits{lane->listed}) {
+      const std::shared_ptr<Worklist>& worklist = lane->progress[position].worklist;
+      listed += worklist->size() / worklist.use_count();
     }
   }
-  return std::min(largest_plan_limit, planned_rows_limit - std::min(planned, planned_rows_limit));
+  return std::min(largest_worklist_limit, listed_rows_limit - std::min(listed, listed_rows_limit));
 }
 
-// Recipients lead in turn, and the leader's plan is the one that moves on.
-void Outbox::advance_plan(Lane& lane, SlotMask candidates) {
+// Recipients lead in turn, and the leader's worklist is the one that moves on.
+void Outbox::advance_worklist(Lane& lane, SlotMask candidates) {
   if ((candidates & lane.yet_to_lead) == 0) lane.yet_to_lead = ~SlotMask{0};
-  const std::shared_ptr<Plan> plan = lane.progress[lowest_bit(candidates & lane.yet_to_lead)].plan;
+  const std::shared_ptr<Worklist> worklist =
+      lane.progress[lowest_bit(candidates & lane.yet_to_lead)].worklist;
   SlotMask followers = 0;
-  for (const unsigned position : SetBits{plan->recipients}) {
-    if (lane.progress[position].plan == plan) followers |= bit(position);
+  for (const unsigned position : SetBits{worklist->recipients}) {
+    if (lane.progress[position].worklist == worklist) followers |= bit(position);
   }
   lane.yet_to_lead &= ~(followers & candidates);
 
-  if (plan->stage() == Plan::Stage::gathering) {
-    gather(lane, *plan);
-    if (plan->stage() == Plan::Stage::gathering) return;
-    leave_plan(lane, followers & ~plan->owed_to());
-    followers &= plan->owed_to();
+  if (worklist->stage() == Worklist::Stage::gathering) {
+    gather(lane, *worklist);
+    if (worklist->stage() == Worklist::Stage::gathering) return;
+    leave_worklist(lane, followers & ~worklist->owed_to());
+    followers &= worklist->owed_to();
   }
-  if (plan->stage() == Plan::Stage::sorting) rows_this_round_ += plan->sort_slice(rows_in_a_round_);
-  if (plan->stage() == Plan::Stage::ready) follow_plan(lane, *plan, followers & candidates);
+  if (worklist->stage() == Worklist::Stage::sorting)
+    rows_this_round_ += worklist->sort_slice(rows_in_a_round_);
+  if (worklist->stage() == Worklist::Stage::ready)
+    follow_worklist(lane, *worklist, followers & candidates);
 }
 
 // Those furthest behind go first, so that they catch up and share encodings again.
-void Outbox::follow_plan(Lane& lane, const Plan& plan, SlotMask followers) {
-  std::size_t start = plan.size();
+void Outbox::follow_worklist(Lane& lane, const Worklist& worklist, SlotMask followers) {
+  std::size_t start = worklist.size();
   std::size_t end = start;
   SlotMask group = 0;
   for (const unsigned position : SetBits{followers}) {
@@ -336,20 +341,20 @@ void Outbox::follow_plan(Lane& lane, const Plan& plan, SlotMask followers) {
     }
   }
 
-  const std::size_t reached = start + send_rows(plan.rows().subspan(start, end - start), group);
+  const std::size_t reached = start + send_rows(worklist.rows().subspan(start, end - start), group);
   for (const unsigned position : SetBits{group}) lane.progress[position].position = reached;
-  if (reached < plan.size()) return;
+  if (reached < worklist.size()) return;
   // Under churn there may never be a moment with nothing to send.
-  if (!lane.replaces && plan.covers_all) owed_end_of_rib_ |= group & in_first_transfer_;
-  leave_plan(lane, group);
+  if (!lane.replaces && worklist.covers_all) owed_end_of_rib_ |= group & in_first_transfer_;
+  leave_worklist(lane, group);
 }
 
-void Outbox::leave_plan(Lane& lane, SlotMask recipients) {
+void Outbox::leave_worklist(Lane& lane, SlotMask recipients) {
   for (const unsigned position : SetBits{recipients}) {
     Progress& progress = lane.progress[position];
-    progress = {.next_lap = lane.pending.after(progress.plan->lap)};
+    progress = {.next_lap = lane.pending.after(progress.worklist->lap)};
   }
-  lane.planned &= ~recipients;
+  lane.listed &= ~recipients;
 }
 
 // Returns how many rows were dealt with.

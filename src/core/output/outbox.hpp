@@ -4,8 +4,8 @@
 #include <memory>
 #include <vector>
 
-#include "core/output/plan.hpp"
 #include "core/output/update_writer.hpp"
+#include "core/output/worklist.hpp"
 
 namespace kestrel {
 
@@ -62,14 +62,14 @@ class Outbox {
 
  private:
   struct Progress {
-    std::shared_ptr<Plan> plan;
+    std::shared_ptr<Worklist> worklist;
     std::size_t position = 0;
     PendingPages::Lap next_lap;
   };
   struct Lane {
     bool replaces = false;
     PendingPages pending;
-    SlotMask planned = 0;
+    SlotMask listed = 0;
     SlotMask yet_to_lead = 0;
     std::array<Progress, bank_size> progress;
   };
@@ -88,12 +88,12 @@ class Outbox {
   [[nodiscard]] SlotMask may_keep(const RoutePage& page, RowIndex row, SlotMask audience) const;
   [[nodiscard]] SlotMask filtered_while_held(const RoutePage& page, RowIndex row) const;
   void send_announcements(Lane& lane, SlotMask ready);
-  static void start_plan(Lane& lane, SlotMask recipients);
-  void gather(Lane& lane, Plan& plan);
-  [[nodiscard]] std::size_t plan_limit() const;
-  void advance_plan(Lane& lane, SlotMask candidates);
-  void follow_plan(Lane& lane, const Plan& plan, SlotMask followers);
-  static void leave_plan(Lane& lane, SlotMask recipients);
+  static void start_worklist(Lane& lane, SlotMask recipients);
+  void gather(Lane& lane, Worklist& worklist);
+  [[nodiscard]] std::size_t worklist_limit() const;
+  void advance_worklist(Lane& lane, SlotMask candidates);
+  void follow_worklist(Lane& lane, const Worklist& worklist, SlotMask followers);
+  static void leave_worklist(Lane& lane, SlotMask recipients);
   std::size_t send_rows(std::span<const PrefixId> rows, SlotMask group);
   void send_end_of_rib(SlotMask ready);
   [[nodiscard]] bool is_round_over() const;

@@ -31,7 +31,7 @@ void Neighbor::reconfigure(NeighborConfig config, Instant now) {
   if (has_new_limit) session_.end_back_off(now);
   if (!is_established()) return;
   update_profiles();
-  if (const auto within_limit = flush_input(); !within_limit)
+  if (const auto within_limit = commit_input(); !within_limit)
     session_.reset(within_limit.error(), now);
   disable_if_told_to(now);
 }
@@ -82,7 +82,7 @@ void Neighbor::receive(ConnectionId id, Bytes bytes, Instant now) {
   session_.received(id, bytes, now);
   if (is_established()) {
     parts_.rib.table.sources[slot_].last_heard = now;
-    if (const auto flushed = flush_input(); !flushed) session_.reset(flushed.error(), now);
+    if (const auto committed = commit_input(); !committed) session_.reset(committed.error(), now);
     parts_.rib.exporter.end_event();
   }
   disable_if_told_to(now);
@@ -191,7 +191,7 @@ std::expected<void, Notification> Neighbor::update_received(Bytes body, Instant 
     rib.importer.add(rib.import_profile(slot_), **update, body,
                      session_.established()->agreement.families);
   }
-  if (rib.importer.wants_flush()) return flush_input();
+  if (rib.importer.wants_commit()) return commit_input();
   return {};
 }
 
@@ -229,8 +229,8 @@ std::expected<Update*, Notification> Neighbor::decode(Bytes body, Instant now) {
 void Neighbor::refresh_requested(Family family) { parts_.rib.exporter.resend(slot_, family); }
 
 // Rejected routes are stored too, so they count towards the limit.
-std::expected<void, Notification> Neighbor::flush_input() {
-  if (!parts_.rib.importer.flush(slot_)) return table_is_full();
+std::expected<void, Notification> Neighbor::commit_input() {
+  if (!parts_.rib.importer.commit(slot_)) return table_is_full();
   const LimitUse use = tightest_limit(config_);
   if (!use.is_exceeded()) return {};
   is_down_over_limit_ = config_.stays_down_over_limit;

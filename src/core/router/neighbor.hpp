@@ -129,7 +129,7 @@ class Neighbor : private SessionListener {
   }
 
   std::expected<Update*, Notification> decode(Bytes body, Instant now);
-  std::expected<void, Notification> flush_input();
+  std::expected<void, Notification> commit_input();
   [[nodiscard]] bool is_passive() const {
     return config_.passive || config_.session.address.is_unspecified();
   }

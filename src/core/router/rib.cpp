@@ -15,7 +15,7 @@ void Rib::add_neighbor(const Source& source, ImportProfile import_profile, Recip
 }
 
 void Rib::remove_neighbor(Slot slot) {
-  importer.flush(slot);
+  importer.commit(slot);
   importer.groups().remove_source(slot);
   exporter.remove_recipient(slot);
   if (kernel) kernel->source_lost(slot);

@@ -11,12 +11,13 @@ namespace kestrel {
 // Dirty rows, each named by one of its prefixes and sorted by route, so that a route needs one
 // message. It is only a hint: each row is looked at again when its turn comes.
 //
-// A plan may cover the whole table, so it is gathered and then sorted in slices.
-class Plan {
+// A worklist may cover the whole table, so it is gathered and then sorted in slices.
+class Worklist {
  public:
   enum class Stage : std::uint8_t { gathering, sorting, ready };
 
-  Plan(SlotMask for_recipients, PendingPages::Lap from) : recipients{for_recipients}, lap{from} {}
+  Worklist(SlotMask for_recipients, PendingPages::Lap from)
+      : recipients{for_recipients}, lap{from} {}
 
   void add(OfferId route, PrefixId prefix, SlotMask owed) {
     fresh_.push_back(std::uint64_t{std::to_underlying(route)} << 32 | prefix);

@@ -1,4 +1,4 @@
-#include "core/output/plan.hpp"
+#include "core/output/worklist.hpp"
 
 #include <boost/sort/pdqsort/pdqsort.hpp>
 
@@ -10,7 +10,7 @@ constexpr std::size_t most_rows_in_one_bucket = 2048;
 
 }  // namespace
 
-void Plan::end_gathering_slice(bool was_last) {
+void Worklist::end_gathering_slice(bool was_last) {
   if (size_ > most_rows_in_one_bucket) {
     for (const std::uint64_t entry : fresh_) {
       const std::size_t bucket = entry >> bucket_shift;
@@ -25,7 +25,7 @@ void Plan::end_gathering_slice(bool was_last) {
   stage_ = Stage::sorting;
 }
 
-std::size_t Plan::sort_slice(std::size_t rows) {
+std::size_t Worklist::sort_slice(std::size_t rows) {
   const std::size_t before = rows_.size();
   for (; next_bucket_ < buckets_.size() && rows_.size() - before < rows; ++next_bucket_) {
     Entries bucket = std::move(buckets_[next_bucket_]);
