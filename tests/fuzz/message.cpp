@@ -50,7 +50,7 @@ class Conversation {
   }
 
  private:
-  const Table& table() const { return stage_.router.rib().table; }
+  const Table& table() const { return stage_.router.rib().table(); }
 
   void check_output(std::size_t neighbor) {
     const Connection* connection = stage_.router.neighbors()[neighbor]->session().established();

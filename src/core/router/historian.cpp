@@ -15,7 +15,7 @@ bool is_loss(Cause cause) { return cause == Cause::session_lost || cause == Caus
 Historian::Historian(Router& router) : router_{router}, rib_{router.rib()} {
   router.add_table_observer(*this);
   router.add_observer(*this);
-  router.rib().before_freeing = [this](PrefixGroup group) { ids_freed(group); };
+  router.rib().call_before_freeing([this](PrefixGroup group) { ids_freed(group); });
 }
 
 void Historian::neighbors_changed() { log_.set_budget(router_.config().history_bytes); }
@@ -48,7 +48,7 @@ void Historian::ids_freed(PrefixGroup group) {
   }
   freeing_.event->end = router_.time();
   log_.add(*freeing_.event, group);
-  log_.keep_names(freeing_.id, group, rib_.table.prefixes);
+  log_.keep_names(freeing_.id, group, rib_.table().prefixes);
 }
 
 bool Historian::is_open(const OpenEvent& open) const {
@@ -62,7 +62,7 @@ bool Historian::is_open(const OpenEvent& open) const {
 
 [[gnu::always_inline]] inline Historian::Key Historian::key_of(const RouteChange& change) const {
   using enum Event::Kind;
-  const Table& table = rib_.table;
+  const Table& table = rib_.table();
   const bool was_there = change.before != OfferId::none;
   const bool is_there = change.after != OfferId::none;
   const Event::Kind unless_new = is_there ? changed : went;
@@ -83,7 +83,7 @@ bool Historian::is_open(const OpenEvent& open) const {
 }
 
 Event Historian::describe(Key key, OfferId outcome) const {
-  const Table& table = rib_.table;
+  const Table& table = rib_.table();
   const auto address_of = [&](Slot slot) {
     return slot == local_slot ? std::nullopt : std::optional{table.sources[slot].address};
   };

@@ -56,14 +56,14 @@ void Neighbor::update_profiles() {
   const Connection* connection = session_.established();
   if (connection == nullptr) return;
   Rib& rib = parts_.rib;
-  rib.table.sources[slot_].reflector_client = config_.reflector_client;
+  rib.set_reflector_client(slot_, config_.reflector_client);
   ImportProfile profile =
       make_import_profile(parts_.settings, config_, slot_, *connection, draining_);
   if (const ImportProfile& before = rib.import_profile(slot_); !judge_alike(profile, before)) {
     rib.reassess(slot_, differences(before, profile));
   }
   rib.change_import_profile(std::move(profile));
-  rib.exporter.change_profile(slot_, export_profile(*connection));
+  rib.exporter().change_profile(slot_, export_profile(*connection));
 }
 
 // A departing router's own choices stay as they are. With every preference at zero, a peer's route
@@ -81,9 +81,9 @@ void Neighbor::set_draining(bool draining) {
 void Neighbor::receive(ConnectionId id, Bytes bytes, Instant now) {
   session_.received(id, bytes, now);
   if (is_established()) {
-    parts_.rib.table.sources[slot_].last_heard = now;
+    parts_.rib.note_heard(slot_, now);
     if (const auto committed = commit_input(); !committed) session_.reset(committed.error(), now);
-    parts_.rib.exporter.end_event();
+    parts_.rib.exporter().end_event();
   }
   disable_if_told_to(now);
 }
@@ -121,11 +121,11 @@ void Neighbor::look_at_link(Connection& connection, Instant now) {
 }
 
 std::size_t Neighbor::received() const {
-  return is_established() ? parts_.rib.table.sources[slot_].received : 0;
+  return is_established() ? parts_.rib.table().sources[slot_].received : 0;
 }
 
 std::size_t Neighbor::received_of(Family family) const {
-  return is_established() ? parts_.rib.table.sources[slot_].received_of[family] : 0;
+  return is_established() ? parts_.rib.table().sources[slot_].received_of[family] : 0;
 }
 
 LimitUse Neighbor::tightest_limit(const NeighborConfig& config) const {
@@ -140,7 +140,7 @@ LimitUse Neighbor::tightest_limit(const NeighborConfig& config) const {
 }
 
 std::size_t Neighbor::accepted() const {
-  return is_established() ? parts_.rib.table.sources[slot_].accepted : 0;
+  return is_established() ? parts_.rib.table().sources[slot_].accepted : 0;
 }
 
 void Neighbor::session_established(Instant now) {
@@ -153,13 +153,13 @@ void Neighbor::session_established(Instant now) {
                 .reflector_client = config_.reflector_client,
                 .grace = connection.agreement.hold_time + Seconds{5},
                 .last_heard = now};
-  if (parts_.rib.kernel) source.costs = parts_.rib.kernel->source_up(slot_, config_.session);
+  if (parts_.rib.kernel()) source.costs = parts_.rib.kernel()->source_up(slot_, config_.session);
   parts_.rib.add_neighbor(
       source, make_import_profile(parts_.settings, config_, slot_, connection, false),
       {export_profile(connection), &connection.output(), &history_.sent,
        connection.agreement.route_groups ? connection.agreement.theirs.group_limit : std::nullopt});
   if (const Agreement& agreement = connection.agreement; agreement.route_groups) {
-    parts_.rib.importer.groups().add_source(slot_, agreement.ours.group_limit.value_or(0));
+    parts_.rib.importer().groups().add_source(slot_, agreement.ours.group_limit.value_or(0));
   }
   still_sending_ = connection.agreement.families;
   ++history_.established_count;
@@ -184,19 +184,19 @@ void Neighbor::attempt_failed(Instant now) {
 std::expected<void, Notification> Neighbor::update_received(Bytes body, Instant now) {
   ++history_.updates_received;
   Rib& rib = parts_.rib;
-  if (!rib.importer.try_add_alike(rib.import_profile(slot_), body)) {
+  if (!rib.importer().try_add_alike(rib.import_profile(slot_), body)) {
     const auto update = decode(body, now);
     if (!update) return std::unexpected(update.error());
     if (const auto family = (*update)->end_of_rib) still_sending_[*family] = false;
-    rib.importer.add(rib.import_profile(slot_), **update, body,
-                     session_.established()->agreement.families);
+    rib.importer().add(rib.import_profile(slot_), **update, body,
+                       session_.established()->agreement.families);
   }
-  if (rib.importer.wants_commit()) return commit_input();
+  if (rib.importer().wants_commit()) return commit_input();
   return {};
 }
 
 std::expected<void, Notification> Neighbor::groups_received(Bytes body, Instant now) {
-  GroupImporter* groups = parts_.rib.importer.groups_after_updates(slot_);
+  GroupImporter* groups = parts_.rib.importer().groups_after_updates(slot_);
   if (groups == nullptr) return table_is_full();
   Reader reader{body};
   switch (GroupMessage{reader.u8()}) {
@@ -221,16 +221,16 @@ std::expected<void, Notification> Neighbor::groups_received(Bytes body, Instant 
 }
 
 std::expected<Update*, Notification> Neighbor::decode(Bytes body, Instant now) {
-  auto update = parts_.rib.decoder.decode(body, session_.established()->agreement.dialect);
+  auto update = parts_.decoder.decode(body, session_.established()->agreement.dialect);
   if (update && !(*update)->fault.empty() && complaints_.allow(now)) log_malformed(**update, body);
   return update;
 }
 
-void Neighbor::refresh_requested(Family family) { parts_.rib.exporter.resend(slot_, family); }
+void Neighbor::refresh_requested(Family family) { parts_.rib.exporter().resend(slot_, family); }
 
 // Rejected routes are stored too, so they count towards the limit.
 std::expected<void, Notification> Neighbor::commit_input() {
-  if (!parts_.rib.importer.commit(slot_)) return table_is_full();
+  if (!parts_.rib.importer().commit(slot_)) return table_is_full();
   const LimitUse use = tightest_limit(config_);
   if (!use.is_exceeded()) return {};
   is_down_over_limit_ = config_.stays_down_over_limit;

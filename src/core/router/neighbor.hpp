@@ -53,6 +53,7 @@ class NeighborObserver {
 struct RouterParts {
   Host& host;
   Rib rib;
+  UpdateDecoder decoder;
   RouterSettings settings;
   std::vector<NeighborObserver*> observers;
   Agenda agenda;
@@ -110,7 +111,7 @@ class Neighbor : private SessionListener {
   // Of the prefix limits in `config`, the one that it has used the most of.
   [[nodiscard]] LimitUse tightest_limit(const NeighborConfig& config) const;
   [[nodiscard]] std::size_t accepted() const;
-  [[nodiscard]] std::size_t advertised() const { return parts_.rib.exporter.advertised(slot_); }
+  [[nodiscard]] std::size_t advertised() const { return parts_.rib.exporter().advertised(slot_); }
 
  private:
   void timers_changed() override { parts_.agenda.wake(slot_); }

@@ -4,21 +4,48 @@
 
 namespace kestrel {
 
+Rib::Rib(std::uint64_t seed) : table_{seed} {
+  installer_.add_observer(exporter_);
+  exporter_.follow_kernel([this](PageId id) { return kernel_ ? kernel_->behind(id) : 0; });
+  installer_.add_observer(importer_.groups());
+}
+
+KernelTable& Rib::use_kernel_table(const NetworkView& view, const FibConfig& fib,
+                                   std::function<void(const std::string&)> log) {
+  KernelTable::Events events{.standing = std::bind_front(&Exporter::set_standing, &exporter_),
+                             .resolution_changed = [this](Slot slot) { reassess(slot); },
+                             .log = std::move(log)};
+  kernel_ = std::make_unique<KernelTable>(table_, view, fib, std::move(events));
+  installer_.add_observer(*kernel_);
+  return *kernel_;
+}
+
+void Rib::reconfigure(const Config& config) {
+  table_.sources[local_slot].asn = config.asn;
+  if (kernel_ && config.fib) kernel_->reconfigure(*config.fib);
+}
+
+PrefixId Rib::reserve_id(const Prefix& prefix) {
+  const PrefixId id = table_.prefixes.find_or_insert(prefix);
+  table_.add_pages();
+  return id;
+}
+
 void Rib::add_neighbor(const Source& source, ImportProfile import_profile, Recipient recipient) {
   const Slot slot = import_profile.source;
   assert(is_vacant(slot));  // old and new offers must never mix
-  table.sources.resize(std::max<std::size_t>(table.sources.size(), slot + 1));
-  import_profiles_.resize(table.sources.size());
-  table.sources[slot] = source;
+  table_.sources.resize(std::max<std::size_t>(table_.sources.size(), slot + 1));
+  import_profiles_.resize(table_.sources.size());
+  table_.sources[slot] = source;
   import_profiles_[slot] = std::move(import_profile);
-  exporter.add_recipient(slot, std::move(recipient));
+  exporter_.add_recipient(slot, std::move(recipient));
 }
 
 void Rib::remove_neighbor(Slot slot) {
-  importer.commit(slot);
-  importer.groups().remove_source(slot);
-  exporter.remove_recipient(slot);
-  if (kernel) kernel->source_lost(slot);
+  importer_.commit(slot);
+  importer_.groups().remove_source(slot);
+  exporter_.remove_recipient(slot);
+  if (kernel_) kernel_->source_lost(slot);
   import_profiles_[slot] = {};
   reassessing_.erase(slot);
   to_reassess_.erase(slot);
@@ -27,10 +54,10 @@ void Rib::remove_neighbor(Slot slot) {
 }
 
 void Rib::set_suspect(Slot slot, bool is_suspect) {
-  const SourceState state = table.sources[slot].state;
+  const SourceState state = table_.sources[slot].state;
   const SourceState wanted = is_suspect ? SourceState::suspect : SourceState::usable;
   if (state == SourceState::lost || state == wanted) return;
-  if (kernel) kernel->source_suspect(slot, is_suspect);
+  if (kernel_) kernel_->source_suspect(slot, is_suspect);
   sweeper_.change_state(slot, wanted);
 }
 
@@ -46,40 +73,40 @@ void Rib::reassess(Slot slot, std::optional<AffectedRoutes> affected) {
 }
 
 Instant Rib::run(Instant now, std::size_t rows_in_a_slice) {
-  exporter.end_event();
-  if (originator.is_busy()) originator.run_slice();
-  exporter.end_event();
+  exporter_.end_event();
+  if (originator_.is_busy()) originator_.run_slice();
+  exporter_.end_event();
   work_ = Work::sweeping;
   sweeper_.run_slice();
   work_ = Work::reassessing;
   reassess_slice();
   work_ = Work::offers;
-  exporter.end_event();
-  const Instant kernel_due = kernel ? kernel->advance(now) : never;
-  if (kernel) {
-    for (const Slot slot : kernel->take_changed_costs())
-      sweeper_.change_state(slot, table.sources[slot].state);
+  exporter_.end_event();
+  const Instant kernel_due = kernel_ ? kernel_->advance(now) : never;
+  if (kernel_) {
+    for (const Slot slot : kernel_->take_changed_costs())
+      sweeper_.change_state(slot, table_.sources[slot].state);
   }
-  if (is_settled()) exporter.clear_deadlines();
-  const Instant exporter_due = exporter.run(now, rows_in_a_slice);
-  if (table.is_about_to_collect(now)) importer.groups().recount_ids_in_use();
+  if (is_settled()) exporter_.clear_deadlines();
+  const Instant exporter_due = exporter_.run(now, rows_in_a_slice);
+  if (table_.is_about_to_collect(now)) importer_.groups().recount_ids_in_use();
   const auto ids_in_use = [this](PageId id) {
-    exporter.forget_definitions({id, table.page(id).members(no_row)});
-    const PrefixMask in_use = installer.ids_in_use(id);
-    const PrefixMask freed = table.page(id).members(no_row) & table.prefixes.used(id) & ~in_use;
-    if (freed != 0 && before_freeing) before_freeing({id, freed});
+    exporter_.forget_definitions({id, table_.page(id).members(no_row)});
+    const PrefixMask in_use = installer_.ids_in_use(id);
+    const PrefixMask freed = table_.page(id).members(no_row) & table_.prefixes.used(id) & ~in_use;
+    if (freed != 0 && before_freeing_) before_freeing_({id, freed});
     return in_use;
   };
-  const Instant tidy_due = std::min(table.tidy(now, rows_in_a_slice / 2, ids_in_use),
-                                    table.offers.tidy(now, rows_in_a_slice));
+  const Instant tidy_due = std::min(table_.tidy(now, rows_in_a_slice / 2, ids_in_use),
+                                    table_.offers.tidy(now, rows_in_a_slice));
   const bool is_busy =
-      sweeper_.is_busy() || originator.is_busy() || !reassessing_.empty() || !to_reassess_.empty();
+      sweeper_.is_busy() || originator_.is_busy() || !reassessing_.empty() || !to_reassess_.empty();
   return is_busy ? now : std::min({kernel_due, exporter_due, tidy_due});
 }
 
 bool Rib::is_settled() const {
-  return !sweeper_.is_busy() && !originator.is_busy() && reassessing_.empty() &&
-         to_reassess_.empty() && exporter.is_settled() && (!kernel || kernel->is_settled());
+  return !sweeper_.is_busy() && !originator_.is_busy() && reassessing_.empty() &&
+         to_reassess_.empty() && exporter_.is_settled() && (!kernel_ || kernel_->is_settled());
 }
 
 void Rib::reassess_slice() {
@@ -87,10 +114,10 @@ void Rib::reassess_slice() {
   if (reassessing_.empty()) return;
   const auto reassess_page = [&](PageId id) {
     for (const auto& [slot, affected] : reassessing_) {
-      importer.reassess(import_profiles_[slot], id, affected);
+      importer_.reassess(import_profiles_[slot], id, affected);
     }
   };
-  if (reassessment_.advance(table, reassess_page, 1 + 4096 / reassessing_.size()))
+  if (reassessment_.advance(table_, reassess_page, 1 + 4096 / reassessing_.size()))
     reassessing_.clear();
 }
 

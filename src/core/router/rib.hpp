@@ -18,14 +18,18 @@ class Rib {
   // What is changing the table at this moment.
   enum class Work : std::uint8_t { offers, sweeping, reassessing };
 
-  explicit Rib(std::uint64_t seed) : table{seed} {
-    installer.add_observer(exporter);
-    exporter.follow_kernel([this](PageId id) { return kernel ? kernel->behind(id) : 0; });
-    installer.add_observer(importer.groups());
-  }
+  explicit Rib(std::uint64_t seed);
+
+  KernelTable& use_kernel_table(const NetworkView& view, const FibConfig& fib,
+                                std::function<void(const std::string&)> log);
+  void reconfigure(const Config& config);
 
   void add_neighbor(const Source& source, ImportProfile import_profile, Recipient recipient);
   void remove_neighbor(Slot slot);
+  void note_heard(Slot slot, Instant now) { table_.sources[slot].last_heard = now; }
+  void set_reflector_client(Slot slot, bool is_client) {
+    table_.sources[slot].reflector_client = is_client;
+  }
   // A suspect neighbor's offers are ineligible from this moment, but are kept.
   void set_suspect(Slot slot, bool is_suspect);
   // False while the offers of the slot's last session are being removed.
@@ -44,20 +48,37 @@ class Rib {
   [[nodiscard]] bool is_settled() const;
   [[nodiscard]] Work work() const { return work_; }
 
-  Table table;
-  Installer installer{table};
-  UpdateDecoder decoder;
-  Importer importer{table, installer};
-  Originator originator{table, installer};
-  Exporter exporter{table};
-  std::unique_ptr<KernelTable> kernel;              // null without [fib]
-  std::function<void(PrefixGroup)> before_freeing;  // these ids, which others may then get
+  PrefixId reserve_id(const Prefix& prefix);
+  void add_observer(TableObserver& observer) { installer_.add_observer(observer); }
+  void remove_observer(TableObserver& observer) { installer_.remove_observer(observer); }
+  // It is told of ids just before others may get them.
+  void call_before_freeing(std::function<void(PrefixGroup)> listener) {
+    before_freeing_ = std::move(listener);
+  }
+
+  // Only the stages write the table, and only import and the sweep drive the installer.
+  [[nodiscard]] const Table& table() const { return table_; }
+  [[nodiscard]] const Installer& installer() const { return installer_; }
+  [[nodiscard]] Importer& importer() { return importer_; }
+  [[nodiscard]] Originator& originator() { return originator_; }
+  [[nodiscard]] const Originator& originator() const { return originator_; }
+  [[nodiscard]] Exporter& exporter() { return exporter_; }
+  [[nodiscard]] const Exporter& exporter() const { return exporter_; }
+  // Null without [fib].
+  [[nodiscard]] KernelTable* kernel() const { return kernel_.get(); }
 
  private:
   void reassess_slice();
 
+  Table table_;
+  Installer installer_{table_};
+  Importer importer_{table_, installer_};
+  Originator originator_{table_, installer_};
+  Exporter exporter_{table_};
+  std::unique_ptr<KernelTable> kernel_;
+  std::function<void(PrefixGroup)> before_freeing_;
   std::vector<ImportProfile> import_profiles_;  // by slot
-  Sweeper sweeper_{table, installer, exporter};
+  Sweeper sweeper_{table_, installer_, exporter_};
   std::map<Slot, std::optional<AffectedRoutes>> reassessing_;
   std::map<Slot, std::optional<AffectedRoutes>> to_reassess_;  // in the next walk
   PageWalk reassessment_;

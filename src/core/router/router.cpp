@@ -32,10 +32,9 @@ Router::Router(std::shared_ptr<const Config> config, Host& host, std::uint64_t s
 void Router::reconfigure(std::shared_ptr<const Config> config, Instant now) {
   set_time(now);
   parts_.settings.config = config;
-  parts_.rib.table.sources[local_slot].asn = config->asn;
-  if (parts_.rib.kernel && config->fib) parts_.rib.kernel->reconfigure(*config->fib);
+  parts_.rib.reconfigure(*config);
   roster_.reconfigure(now);
-  parts_.rib.originator.set_target(std::move(config));
+  parts_.rib.originator().set_target(std::move(config));
   if (host_view_ != nullptr) follow_host(*host_view_);
 }
 
@@ -50,17 +49,11 @@ void Router::set_roas(std::shared_ptr<const RoaTable> roas) {
 }
 
 KernelTable& Router::use_kernel_table(const NetworkView& view, const FibConfig& fib) {
-  Rib& rib = parts_.rib;
-  KernelTable::Events events{
-      .standing = [&rib](PrefixGroup group,
-                         Standing standing) { rib.exporter.set_standing(group, standing); },
-      .resolution_changed = [&rib](Slot slot) { rib.reassess(slot); },
-      .log = [this](const std::string& line) { parts_.host.log(line); }};
-  rib.kernel = std::make_unique<KernelTable>(rib.table, view, fib, std::move(events));
-  rib.installer.add_observer(*rib.kernel);
-  parts_.settings.resolves_next_hop = std::bind_front(&KernelTable::resolves, rib.kernel.get());
-  parts_.settings.discards_next_hop = std::bind_front(&KernelTable::discards, rib.kernel.get());
-  return *rib.kernel;
+  KernelTable& kernel = parts_.rib.use_kernel_table(
+      view, fib, [this](const std::string& line) { parts_.host.log(line); });
+  parts_.settings.resolves_next_hop = std::bind_front(&KernelTable::resolves, &kernel);
+  parts_.settings.discards_next_hop = std::bind_front(&KernelTable::discards, &kernel);
+  return kernel;
 }
 
 void Router::announce_departure(Instant now) {
@@ -122,7 +115,7 @@ void Router::closed(ConnectionId id, std::string_view reason, Instant now) {
 Instant Router::run(Instant now) {
   set_time(now);
   Rib& rib = parts_.rib;
-  Pacer& pacer = rib.exporter.pacer();
+  Pacer& pacer = rib.exporter().pacer();
   const Duration lag = now - std::min(due_, now);
   if (now >= due_) pacer.note_lag(lag, now);
   run_timers(now);
@@ -158,15 +151,9 @@ Neighbor* Router::find_neighbor(std::string_view name) const {
   return found == neighbors().end() ? nullptr : found->get();
 }
 
-PrefixId Router::reserve_id(const Prefix& prefix) {
-  const PrefixId id = parts_.rib.table.prefixes.find_or_insert(prefix);
-  parts_.rib.table.add_pages();
-  return id;
-}
-
 void Router::set_time(Instant now) {
   now_ = now;
-  parts_.rib.exporter.set_time(now);
+  parts_.rib.exporter().set_time(now);
 }
 
 Neighbor* Router::owner_of(ConnectionId id) const {
@@ -184,7 +171,7 @@ void Router::run_timers(Instant now) {
     note_round_trip(*roster_.at(slot));
     return roster_.at(slot)->run_timers(now);
   });
-  parts_.rib.exporter.pacer().note_round_trip(worst_round_trip_);
+  parts_.rib.exporter().pacer().note_round_trip(worst_round_trip_);
 }
 
 void Router::note_round_trip(const Neighbor& neighbor) {
@@ -199,7 +186,7 @@ bool Router::send_output(std::size_t bytes_read, std::size_t slice, Instant now)
   const std::size_t extra_rounds =
       std::min(bytes_read / bytes_for_a_repair_round, most_repair_rounds);
   for (std::size_t round = 0; round <= extra_rounds; ++round) {
-    if (round > 0 && !parts_.rib.exporter.has_stale_holders()) break;
+    if (round > 0 && !parts_.rib.exporter().has_stale_holders()) break;
     if (send_round(additions_wait, slice, now)) continue;
     reading_ = {};
     return false;
@@ -209,7 +196,7 @@ bool Router::send_output(std::size_t bytes_read, std::size_t slice, Instant now)
 
 // Returns whether another round could send more.
 bool Router::send_round(bool additions_wait, std::size_t slice, Instant now) {
-  Exporter& exporter = parts_.rib.exporter;
+  Exporter& exporter = parts_.rib.exporter();
   if (!exporter.can_fill()) return false;
   exporter.fill(additions_wait, slice);
   for (const auto& neighbor : neighbors()) {

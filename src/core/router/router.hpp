@@ -46,23 +46,23 @@ class Router {
   [[nodiscard]] bool is_settled() const;
   [[nodiscard]] const Config& config() const { return *parts_.settings.config; }
   [[nodiscard]] const RouterSettings& settings() const { return parts_.settings; }
-  [[nodiscard]] Selection selection() const { return Selection{parts_.rib.table}; }
+  [[nodiscard]] Selection selection() const { return Selection{parts_.rib.table()}; }
   // Until this is false, the selection shows routes of a lost neighbor.
   [[nodiscard]] bool has_dead_routes() const { return parts_.rib.has_dead_routes(); }
   // Like is_settled(), but whatever the sockets hold.
   [[nodiscard]] bool is_table_settled() const { return parts_.rib.is_settled(); }
-  [[nodiscard]] std::size_t route_count() const { return parts_.rib.installer.installed_count(); }
-  [[nodiscard]] std::uint64_t change_count() const { return parts_.rib.installer.change_count(); }
+  [[nodiscard]] std::size_t route_count() const { return parts_.rib.installer().installed_count(); }
+  [[nodiscard]] std::uint64_t change_count() const { return parts_.rib.installer().change_count(); }
   [[nodiscard]] const ChangeLog& change_log() const { return historian_.log(); }
   [[nodiscard]] const ImportProfile& import_profile(Slot slot) const {
     return parts_.rib.import_profile(slot);
   }
-  [[nodiscard]] const Exporter& output() const { return parts_.rib.exporter; }
-  [[nodiscard]] const Originator& originator() const { return parts_.rib.originator; }
-  [[nodiscard]] LiveRoutes& live_routes() { return parts_.rib.originator.live(); }
+  [[nodiscard]] const Exporter& output() const { return parts_.rib.exporter(); }
+  [[nodiscard]] const Originator& originator() const { return parts_.rib.originator(); }
+  [[nodiscard]] LiveRoutes& live_routes() { return parts_.rib.originator().live(); }
   // Null without [fib].
-  [[nodiscard]] const KernelTable* kernel() const { return parts_.rib.kernel.get(); }
-  void resend(Slot slot, Family family) { parts_.rib.exporter.resend(slot, family); }
+  [[nodiscard]] const KernelTable* kernel() const { return parts_.rib.kernel(); }
+  void resend(Slot slot, Family family) { parts_.rib.exporter().resend(slot, family); }
   // For tests and checkers.
   [[nodiscard]] Rib& rib() { return parts_.rib; }
   [[nodiscard]] const Rib& rib() const { return parts_.rib; }
@@ -80,11 +80,9 @@ class Router {
   void remove_observer(NeighborObserver& observer) { std::erase(parts_.observers, &observer); }
   // Gives the prefix an id, even if nobody offers it, which an observer can then keep in use.
   // `PrefixIndex::absent` if the table is full.
-  PrefixId reserve_id(const Prefix& prefix);
-  void add_table_observer(TableObserver& observer) { parts_.rib.installer.add_observer(observer); }
-  void remove_table_observer(TableObserver& observer) {
-    parts_.rib.installer.remove_observer(observer);
-  }
+  PrefixId reserve_id(const Prefix& prefix) { return parts_.rib.reserve_id(prefix); }
+  void add_table_observer(TableObserver& observer) { parts_.rib.add_observer(observer); }
+  void remove_table_observer(TableObserver& observer) { parts_.rib.remove_observer(observer); }
 
  private:
   // The input that has gone ahead of waiting additions.

@@ -19,7 +19,7 @@ WarmUp::WarmUp(const Router& router, KernelTable& kernel, Instant now)
 }
 
 Instant WarmUp::advance(Instant now) {
-  bool waits = router_.rib().originator.is_busy() || !kernel_.has_caught_up();
+  bool waits = router_.originator().is_busy() || !kernel_.has_caught_up();
   for (const auto& neighbor : router_.neighbors()) waits |= awaits(*neighbor, now);
   if (waits && now < started_ + longest_warm_up) return now + check_interval;
   kernel_.hold_announcements(false);

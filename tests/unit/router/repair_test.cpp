@@ -76,7 +76,7 @@ TEST(Repair, HoldsLongOnlyWhileTheRouterStillRunsLate) {
 // Freeing ids is slow, and would take its time out of the repair.
 TEST(Repair, KeepsTheIdsOfLostPrefixesUntilOthersNeedThem) {
   ScriptedRouter stage{customers(2)};
-  const PrefixIndex& prefixes = stage.router.rib().table.prefixes;
+  const PrefixIndex& prefixes = stage.router.rib().table().prefixes;
   const ConnectionId first = stage.establish(0);
   stage.send(first, updates_from(1, route_count).bytes());
   stage.advance(3s);
@@ -87,7 +87,7 @@ TEST(Repair, KeepsTheIdsOfLostPrefixesUntilOthersNeedThem) {
   stage.send(stage.establish(1), updates_from(2, route_count, route_count).bytes());
   stage.advance(3s);
   EXPECT_EQ(prefixes.size(), route_count);
-  EXPECT_EQ(stage.router.rib().installer.installed_count(), route_count);
+  EXPECT_EQ(stage.router.route_count(), route_count);
 }
 
 TEST(Repair, EndlessNewPrefixesThatComeAndGoReuseIds) {
@@ -97,11 +97,11 @@ TEST(Repair, EndlessNewPrefixesThatComeAndGoReuseIds) {
     for (; first < 100'000; first += count) {
       const ConnectionId line = stage.establish(0);
       stage.send(line, updates_from(1, count, first).bytes());
-      ASSERT_EQ(stage.router.rib().installer.installed_count(), count);
+      ASSERT_EQ(stage.router.route_count(), count);
       stage.hang_up(line);
       stage.advance(pause);
     }
-    EXPECT_LT(stage.router.rib().table.page_count() * page_size, first / 4) << count;
+    EXPECT_LT(stage.router.rib().table().page_count() * page_size, first / 4) << count;
   }
 }
 
