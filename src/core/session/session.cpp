@@ -224,7 +224,9 @@ void Session::send_keepalive(Connection& connection, Instant now) {
   listener_.timers_changed();
   const Duration hold_time = connection.agreement.hold_time;
   if (hold_time == Duration::zero()) return;
-  connection.keepalive_due = now + std::max<Duration>(jittered(hold_time / 3), Seconds{1});
+  // On whole seconds of the host's clock, so that one wake-up serves many neighbors.
+  connection.keepalive_due =
+      std::max<Instant>(std::chrono::floor<Seconds>(now + hold_time / 3), now + Seconds{1});
 }
 
 std::expected<void, Notification> Session::handle(Connection& connection, Message message,
@@ -342,6 +344,10 @@ void Session::establish(Connection& connection, Instant now) {
 }
 
 void Session::run_timers(Connection& connection, Instant now) {
+  if (now >= connection.keepalive_due &&
+      connection.next_hold_check() < now + connection.agreement.hold_time / 2) {
+    connection.check_hold_timer_soon(now);  // which spares it a wake-up of its own
+  }
   if (const auto expired = connection.check_hold_timers(now)) {
     fail(connection, Notification{*expired}, now);
   } else if (connection.confirm_at != never) {

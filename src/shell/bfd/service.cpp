@@ -43,7 +43,9 @@ Service::Service(EventLoop& owner, Speaker::Report report)
                  setup_->sockets.send(peer, port, packet);
                },
                [this](const Change& change) { tell(change); }},
-      thread_{[this] { run(); }} {}
+      thread_{[this] { run(); }} {
+  news_watch_.set_urgent(true);  // or a long round of reads would act on a stale alarm
+}
 
 Service::~Service() {
   loop_.post([this] {
@@ -111,10 +113,11 @@ void Service::use(std::shared_ptr<const Setup> setup) {
   speaker_.configure(setup->peers, Clock::now());  // farewells leave by the old sockets
   watches_.clear();
   setup_ = std::move(setup);
-  for (const int descriptor : setup_->sockets.receiving_descriptors()) {
-    watches_.emplace_back(loop_, descriptor, 0, [](std::uint32_t) {});
-  }
   watch_sockets();
+  Duration shortest = longest_nap;
+  for (const Peer& peer : setup_->peers)
+    shortest = std::min<Duration>(shortest, peer.timing.interval);
+  allow_late_wakeups(shortest / 32);  // well within the tenth that sending leaves to spare
   // Among a hundred busy threads, an equal share is less than forty sessions need. But only a
   // session that BFD can end is worth taking time from the routing for.
   if (!std::ranges::all_of(setup_->peers, &Peer::is_optional) &&
@@ -125,8 +128,13 @@ void Service::use(std::shared_ptr<const Setup> setup) {
   speaker_.report_all();
 }
 
+// Even a watch for nothing costs each packet some time.
 void Service::watch_sockets() {
-  for (EventLoop::Watch& watch : watches_) watch.set_events(wakes_for_packets_ ? EPOLLIN : 0U);
+  watches_.clear();
+  if (!wakes_for_packets_) return;
+  for (const int descriptor : setup_->sockets.receiving_descriptors()) {
+    watches_.emplace_back(loop_, descriptor, EPOLLIN, [](std::uint32_t) {});
+  }
 }
 
 void Service::read_requests() {

@@ -14,7 +14,8 @@ namespace kestrel::bfd {
 // Runs BFD on a thread of its own, so that no amount of table work can make it late.
 //
 // On a busy host the owner's thread may be off the processor for seconds, holding any lock, the
-// allocator's included. So unless its peers change, our thread takes no lock and allocates nothing.
+// allocator's included. So while a session is up and the peers stay the same, our thread takes no
+// lock and allocates nothing.
 //
 // A wake-up costs more than a packet, so packets wake nobody. They wait in the socket, with the
 // time of their arrival, until it is time to send.

@@ -14,6 +14,9 @@ constexpr Duration overdue_slack = Milliseconds{170};
 
 void Session::receive(const Packet& packet, Instant arrival) {
   if (state_ == State::admin_down) return;
+  // A Poll that brings a new interval does not say that the neighbor misses our packets.
+  is_remote_changing_pace_ = packet.desired_transmit != remote_.desired_transmit ||
+                             (is_remote_changing_pace_ && (packet.poll || packet.final));
   remote_ = packet;
   if (packet.final) {
     polling_ = false;
@@ -102,7 +105,8 @@ Instant Session::next_silence_check() const {
 
 Heartbeat Session::heartbeat() const {
   if (state_ != State::up || receive_interval() > slow_interval) return Heartbeat::absent;
-  return is_overdue_ || remote_.poll ? Heartbeat::missed : Heartbeat::heard;
+  const bool is_unheard = remote_.poll && !is_remote_changing_pace_;
+  return is_overdue_ || is_unheard ? Heartbeat::missed : Heartbeat::heard;
 }
 
 Microseconds Session::desired_transmit() const {

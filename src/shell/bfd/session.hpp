@@ -65,6 +65,7 @@ class Session {
   Instant overdue_at_ = never;
   Instant silent_at_ = never;
   bool wants_rest_ = false;
+  bool is_remote_changing_pace_ = false;
   bool is_overdue_ = false;
   bool has_news_ = true;
   bool polling_ = false;

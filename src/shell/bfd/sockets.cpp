@@ -32,6 +32,7 @@ FileDescriptor udp_socket(Family family) {
     set_option(descriptor, IPPROTO_IP, IP_TTL, full_ttl);
     set_option(descriptor, IPPROTO_IP, IP_RECVTTL, 1);
     set_option(descriptor, IPPROTO_IP, IP_TOS, network_control);
+    set_option(descriptor, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO);  // needs no identifier
   } else {
     set_option(descriptor, IPPROTO_IPV6, IPV6_V6ONLY, 1);
     set_option(descriptor, IPPROTO_IPV6, IPV6_UNICAST_HOPS, full_ttl);

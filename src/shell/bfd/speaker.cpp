@@ -173,7 +173,7 @@ void Speaker::transmit(Entry& entry, Instant now) {
   const std::uint16_t standard_port = entry.single_hop ? single_hop_port : multihop_port;
   while (const std::optional<Packet> packet = entry.session.poll_transmit(now)) {
     send_(entry.peer, entry.peer.port != 0 ? entry.peer.port : standard_port, *packet);
-    jitter_ = std::uniform_real_distribution{}(random_);
+    jitter_ = std::uniform_real_distribution{0.7, 1.0}(random_);  // late, for fewer packets
   }
 }
 

@@ -19,7 +19,8 @@ class Starvation {
   }
   [[nodiscard]] bool is_starved() const { return sampled_at_ - fed_at_ >= longer_than_a_repair; }
   [[nodiscard]] Instant next_sample() const {
-    return sampled_at_ + (fed_at_ == sampled_at_ ? Milliseconds{2000} : Milliseconds{500});
+    if (fed_at_ != sampled_at_) return sampled_at_ + Milliseconds{500};
+    return std::chrono::floor<Seconds>(sampled_at_) + Seconds{2};  // along with the keepalives
   }
 
  private:

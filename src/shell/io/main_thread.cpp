@@ -1,6 +1,7 @@
 #include "shell/io/main_thread.hpp"
 
 #include <fcntl.h>
+#include <pthread.h>
 
 #include <array>
 #include <charconv>
@@ -13,29 +14,40 @@ namespace {
 
 using Text = std::array<char, 64>;
 
-std::string_view read_start(const char* path, Text& text) {
-  const FileDescriptor file{open(path, O_RDONLY | O_CLOEXEC)};
-  const ssize_t size = file ? read(file.get(), text.data(), text.size()) : 0;
-  return {text.data(), size < 0 ? 0 : static_cast<std::size_t>(size)};
+const pthread_t main_thread = pthread_self();  // which is where statics are made
+
+FileDescriptor open_to_read(const char* path) {
+  return FileDescriptor{open(path, O_RDONLY | O_CLOEXEC)};
 }
 
-Duration leading_nanoseconds(std::string_view text) {
-  std::int64_t count = 0;
-  std::from_chars(text.begin(), text.end(), count);
-  return std::chrono::nanoseconds{count};
+std::string_view read_start(const FileDescriptor& file, Text& text) {
+  const ssize_t size = pread(file.get(), text.data(), text.size(), 0);
+  return {text.data(), size < 0 ? 0 : static_cast<std::size_t>(size)};
 }
 
 }  // namespace
 
-ThreadTimes main_thread_times() {
+Duration main_thread_waited() {
+  static const FileDescriptor file = open_to_read("/proc/self/schedstat");
   Text text{};
-  const std::string_view fields = read_start("/proc/self/schedstat", text);
-  return {leading_nanoseconds(fields), leading_nanoseconds(fields.substr(fields.find(' ') + 1))};
+  const std::string_view fields = read_start(file, text);
+  const std::string_view from_second = fields.substr(fields.find(' ') + 1);
+  std::int64_t nanoseconds = 0;
+  std::from_chars(from_second.begin(), from_second.end(), nanoseconds);
+  return std::chrono::nanoseconds{nanoseconds};
+}
+
+Duration main_thread_worked() {
+  clockid_t clock{};
+  pthread_getcpuclockid(main_thread, &clock);
+  timespec time{};
+  clock_gettime(clock, &time);
+  return Seconds{time.tv_sec} + std::chrono::nanoseconds{time.tv_nsec};
 }
 
 bool is_main_thread_asleep() {
   Text text{};
-  const std::string_view fields = read_start("/proc/self/stat", text);
+  const std::string_view fields = read_start(open_to_read("/proc/self/stat"), text);
   return fields.substr(fields.rfind(')') + 1).starts_with(" S");
 }
 

@@ -1,6 +1,7 @@
 #include "shell/io/scheduling.hpp"
 
 #include <sched.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -34,6 +35,8 @@ void ask_for(std::uint32_t policy, std::chrono::nanoseconds slice) {
 }  // namespace
 
 void ask_for_prompt_wakeups() { ask_for(SCHED_OTHER, std::chrono::microseconds{100}); }
+
+void allow_late_wakeups(std::chrono::nanoseconds slack) { prctl(PR_SET_TIMERSLACK, slack.count()); }
 
 void outrank_main_thread() {
   constexpr int highest = -20;

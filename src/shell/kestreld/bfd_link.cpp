@@ -108,7 +108,7 @@ void BfdLink::do_without(Neighbor& neighbor, const Refusals& refusals) {
 
 // Default BFD gives way to the routing, and to another daemon that wants its port.
 void BfdLink::patrol() {
-  starvation_.sample(main_thread_times().waiting, Clock::now());
+  starvation_.sample(main_thread_waited(), Clock::now());
   service_->set_resting(starvation_.is_starved());
   patrol_timer_.set(starvation_.next_sample());
   if (service_->sockets().has_rival()) configure();

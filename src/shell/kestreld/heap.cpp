@@ -39,7 +39,7 @@ Heap::Heap(EventLoop& loop) : timer_{loop, [this] { give_back(); }} {
 
 // Some waste cannot be given back, so only a rise counts.
 void Heap::give_back() {
-  timer_.set(Clock::now() + look_interval);
+  timer_.set(std::chrono::floor<Seconds>(Clock::now()) + look_interval);  // with the keepalives
   if (std::clock() - processor_time_ < least_work) return;
   const auto heap = mallinfo2();
   const auto in_use = static_cast<std::int64_t>(heap.uordblks + heap.hblkhd);

@@ -32,7 +32,7 @@ std::array<std::uint8_t, header_size> keepalive_after(std::size_t marker_sent) {
 }  // namespace
 
 StandIn::Line::Line(StandIn& stand_in, int socket, Duration hold_time) : stand_in_{stand_in} {
-  const Duration work = main_thread_times().running;
+  const Duration work = main_thread_worked();
   const std::scoped_lock lock{stand_in.listing_};
   state_ = stand_in.lines_.emplace(stand_in.lines_.end());
   state_->socket = socket;
@@ -76,7 +76,7 @@ void StandIn::run(const std::stop_token& stop) {
     const Instant now = Clock::now();
     if (now < next_look_) continue;
     next_look_ = never;
-    const Duration work = main_thread_times().running;
+    const Duration work = main_thread_worked();
     for (State& line : lines_) next_look_ = std::min(next_look_, look_after(line, work, now));
   }
 }

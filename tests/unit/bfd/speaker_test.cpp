@@ -34,6 +34,7 @@ struct Side {
                 [this, &now](const Change& change) {
                   state = change.state;
                   heartbeat = change.heartbeat;
+                  alarms += heartbeat == Heartbeat::missed ? 1 : 0;
                   if (change.failure == Failure::none) return;
                   failures.push_back(change.failure);
                   failed_at = now;
@@ -45,6 +46,7 @@ struct Side {
   int ttl = full_ttl;
   State state = State::down;
   Heartbeat heartbeat = Heartbeat::absent;
+  int alarms = 0;
   std::vector<Sent> sent;
   std::deque<Sent> outbox;
   std::vector<Failure> failures;
@@ -285,7 +287,7 @@ class DefaultSpeakers : public TwoSpeakers {
   }
 };
 
-TEST_F(DefaultSpeakers, OneEndSlowsBothDirectionsAndSpeedsThemUpWithoutAFailure) {
+TEST_F(DefaultSpeakers, OneEndSlowsBothDirectionsAndSpeedsThemUpWithoutAnAlarm) {
   east.speaker.set_resting(true);
   EXPECT_THAT(packets_in_ten_seconds(), testing::Pair(Le(14), Le(14)));
   EXPECT_THAT((std::array{east.heartbeat, west.heartbeat}), Each(Heartbeat::heard));
@@ -293,7 +295,7 @@ TEST_F(DefaultSpeakers, OneEndSlowsBothDirectionsAndSpeedsThemUpWithoutAFailure)
   east.speaker.set_resting(false);
   EXPECT_THAT(packets_in_ten_seconds(), testing::Pair(Ge(58), Ge(58)));
   EXPECT_THAT((std::array{east.heartbeat, west.heartbeat}), Each(Heartbeat::heard));
-  EXPECT_THAT((std::array{east.failures, west.failures}), Each(IsEmpty()));
+  EXPECT_EQ(east.alarms + west.alarms, 0);
 }
 
 TEST_F(DefaultSpeakers, APaceChangesSafelyThoughItsFirstPollsAreLost) {

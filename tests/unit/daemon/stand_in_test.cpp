@@ -72,8 +72,8 @@ TEST_F(AStandIn, DoesNotHideAThreadThatIsBlocked) {
 
 TEST_F(AStandIn, DoesNotHideAThreadThatLoops) {
   const StandIn::Line line{stand_in, ours.get(), 2s};
-  const Duration work = main_thread_times().running;
-  spin_until([&] { return main_thread_times().running > work + 600ms; }, 10s);
+  const Duration work = main_thread_worked();
+  spin_until([&] { return main_thread_worked() > work + 600ms; }, 10s);
   const std::size_t before = total_heard();
   spin_until([&] { return total_heard() > before; }, 1s);
   EXPECT_EQ(total_heard(), before);

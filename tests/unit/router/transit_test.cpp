@@ -60,6 +60,15 @@ struct Transit : testing::Test {
     }
   }
 
+  void expect_a_deaf_sink_to_last(Seconds span) {
+    stage.make_room(sink, 0);
+    announce("192.0.2.0/24");
+    keep_talking(span - 1s, 0);
+    EXPECT_FALSE(stage.line(sink).is_closed);
+    keep_talking(2s, 0);
+    EXPECT_TRUE(stage.line(sink).is_closed);
+  }
+
   ScriptedRouter stage{two_customers()};
   ConnectionId source = stage.establish(0);
   ConnectionId sink = stage.establish(1);
@@ -85,26 +94,14 @@ TEST_F(Transit, WhetherARouteFitsCanDependOnItsPrefix) {
 }
 
 TEST_F(Transit, ANeighborThatTalksButDoesNotListenIsClosedAfterTheSendHoldTime) {
-  stage.make_room(sink, 0);
-  announce("192.0.2.0/24");
-
-  keep_talking(59s, 0);
-  EXPECT_FALSE(stage.line(sink).is_closed);
-  keep_talking(2s, 0);
-  EXPECT_TRUE(stage.line(sink).is_closed);
+  expect_a_deaf_sink_to_last(60s);
   EXPECT_FALSE(stage.line(source).is_closed);
 }
 
 TEST_F(Transit, AKestrelThatTalksMayBeStarvedOfReadingForEightMinutes) {
   stage.hang_up(sink);
   sink = stage.establish(1, stage.open_with_groups(1));
-  stage.make_room(sink, 0);
-  announce("192.0.2.0/24");
-
-  keep_talking(479s, 0);
-  EXPECT_FALSE(stage.line(sink).is_closed);
-  keep_talking(2s, 0);
-  EXPECT_TRUE(stage.line(sink).is_closed);
+  expect_a_deaf_sink_to_last(480s);
 }
 
 TEST_F(Transit, ANeighborThatReadsAByteASecondIsNotClosed) {

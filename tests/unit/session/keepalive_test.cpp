@@ -31,5 +31,22 @@ TEST(ABusyRouter, SendsTheNextKeepaliveSoonerAfterALateOne) {
   EXPECT_GT(script.session.established()->keepalive_due, script.now + 2s);
 }
 
+TEST(AnIdleSession, WakesTheRouterOnlyOnEveryThirdWholeSecond) {
+  ScriptedSession script;
+  script.now += 300ms;
+  const ConnectionId id = script.call();
+  script.greet(id);
+  Buffer keepalive;
+  encode_keepalive(keepalive);
+  Instant expected = std::chrono::floor<Seconds>(script.now);
+  for (int round = 0; round < 10; ++round) {
+    expected += 3s;
+    ASSERT_EQ(script.session.run_timers(script.now), expected);
+    script.now = expected - 500ms;
+    script.send(id, keepalive);
+    script.now = expected;
+  }
+}
+
 }  // namespace
 }  // namespace kestrel
