@@ -1,6 +1,7 @@
 """What became of a prefix, how old routes are, and how often sessions fell."""
 
 import time
+from collections.abc import Callable
 
 from harness import tables
 from harness.control import failure
@@ -28,7 +29,7 @@ def test_history_tells_each_change_with_its_time_and_cause(network: Network) -> 
         kestrel.more_config = '[[policy.none]]\nthen = "reject"'
         kestrel.reload()
 
-    steps = [
+    steps: list[tuple[Callable[[], None], str, str, Speaker, list[int] | None]] = [
         (lambda: carrier.announce(A), "came", "announced", carrier, [64501]),
         (lambda: carrier.announce(A, path=[64501, 7]), "changed", "updated", carrier, [64501, 7]),
         (lambda: shop.announce(A), "changed", "announced", shop, [64502]),
@@ -87,6 +88,7 @@ def test_a_lost_table_is_one_entry_and_a_small_history_admits_its_gaps(network: 
     kestrel.reload()
     carrier.connect(kestrel)
     carrier.send((carrier.announcement([B]) + carrier.announcement([B], [64501, 7])) * 2000)
-    wait_equal(lambda: story(kestrel, A), [("", "forgotten")])
+    wait_equal(lambda: story(kestrel, A)[0], ("", "forgotten"))
+    kestrel.wait_settled()
     own = kestrel.query("show", "route", A)[0]
     assert "changed_ns" not in own and own["unchanged_since_ns"] > 0

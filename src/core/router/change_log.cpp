@@ -1,6 +1,7 @@
 #include "core/router/change_log.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 namespace kestrel {
 namespace {
@@ -32,6 +33,7 @@ void ChangeLog::add_elsewhere(Event& event, PrefixGroup group) {
   if (!merge(id, group)) {
     runs_.push_back({group.prefixes, group.page, 0, id});
     ++event.run_count;
+    ++runs_this_second_;
     bytes_ += sizeof(Run);
   }
   if (runs_.back().prefixes == whole_page && runs_.back().event == id) join_whole_pages(event);
@@ -65,6 +67,7 @@ void ChangeLog::join_whole_pages(Event& event) {
   }
   ++before.more_pages;
   runs_.pop_back();
+  --runs_this_second_;
   --event.run_count;
   bytes_ -= sizeof(Run);
 }
@@ -106,14 +109,14 @@ ChangeLog::Past ChangeLog::past_of(const Prefix& prefix, PrefixId id) const {
   std::ranges::copy_if(names_, std::back_inserter(former_ids),
                        [&](const Name& name) { return name.prefix == prefix; });
   Past past{.unknown_until = horizon_};
-  for (auto run = runs_.rbegin(); run != runs_.rend(); ++run) {
-    const Event& event = event_of(*run);
-    const bool is_concerned = id != PrefixIndex::absent && run->has(id);
+  for (const Run& run : runs_ | std::views::reverse) {
+    const Event& event = event_of(run);
+    const bool is_concerned = id != PrefixIndex::absent && run.has(id);
     if (event.cause != Cause::ids_freed) {
       if (is_concerned) past.events.push_back(&event);
       continue;
     }
-    const auto former = std::ranges::find(former_ids, run->event, &Name::event);
+    const auto former = std::ranges::find(former_ids, run.event, &Name::event);
     if (former != former_ids.end()) {
       id = former->id;
     } else if (!event.has_one_outcome &&
@@ -133,19 +136,21 @@ ChangeLog::Past ChangeLog::past_of(const Prefix& prefix, PrefixId id) const {
 std::optional<Instant> ChangeLog::last_change_of(PrefixId id) const {
   const auto last =
       std::find_if(runs_.rbegin(), runs_.rend(), [&](const Run& run) { return run.has(id); });
-  return last == runs_.rend() ? std::nullopt : std::optional{event_of(*last).time};
+  if (last == runs_.rend() || event_of(*last).end < last_skip_) return std::nullopt;
+  return event_of(*last).time;
 }
 
 std::vector<ChangeLog::Stamp> ChangeLog::stamps() const {
   std::vector<PrefixMask> stamped;
   std::vector<Stamp> stamps;
-  for (auto run = runs_.rbegin(); run != runs_.rend(); ++run) {
-    const PageId end = run->page + run->more_pages + 1;
+  for (const Run& run : runs_ | std::views::reverse) {
+    const PageId end = run.page + run.more_pages + 1;
     stamped.resize(std::max<std::size_t>(stamped.size(), end));
-    for (PageId page = run->page; page < end; ++page) {
-      const PrefixMask fresh = run->prefixes & ~stamped[page];
+    for (PageId page = run.page; page < end; ++page) {
+      const PrefixMask fresh = run.prefixes & ~stamped[page];
       stamped[page] |= fresh;
-      if (fresh != 0) stamps.push_back({{page, fresh}, event_of(*run).time});
+      if (fresh != 0 && event_of(run).end >= last_skip_)
+        stamps.push_back({{page, fresh}, event_of(run).time});
     }
   }
   std::ranges::sort(stamps, {}, [](const Stamp& stamp) { return stamp.group.page; });

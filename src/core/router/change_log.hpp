@@ -73,6 +73,16 @@ class ChangeLog {
       add_elsewhere(event, group);
     }
   }
+  // Whether this second's changes have taken their share. More would only push out all the others.
+  bool is_flooded(Instant now) {
+    if (now >= second_ends_) {
+      second_ends_ = now + Seconds{1};
+      runs_this_second_ = 0;
+    }
+    return runs_this_second_ > static_cast<std::ptrdiff_t>(budget_ / 4 / sizeof(Run));
+  }
+  // In place of add().
+  void skip(Instant now) { horizon_ = last_skip_ = now; }
   // After add(), for an event that frees ids: keeps their prefixes, unless they are too many.
   void keep_names(EventId id, PrefixGroup group, const PrefixIndex& prefixes);
 
@@ -119,6 +129,9 @@ class ChangeLog {
   std::deque<Run> runs_;  // in the order of the changes, for any one prefix
   std::deque<Name> names_;
   std::optional<Instant> horizon_;
+  std::optional<Instant> last_skip_;
+  Instant second_ends_;
+  std::ptrdiff_t runs_this_second_ = 0;
 };
 
 }  // namespace kestrel

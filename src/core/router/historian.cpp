@@ -22,6 +22,12 @@ void Historian::neighbors_changed() { log_.set_budget(router_.config().history_b
 
 void Historian::route_changed(const RouteChange& change) {
   const Instant now = router_.time();
+  // A sweep goes in the order of the pages, so it is cheap to note, and it is what operators ask
+  // for.
+  if (log_.is_flooded(now) && rib_.work() != Rib::Work::sweeping) {
+    log_.skip(now);
+    return;
+  }
   const Key key = key_of(change);
   const std::size_t hash =
       key.slot + 7U * std::to_underlying(key.cause) + 21U * std::to_underlying(key.kind);

@@ -70,7 +70,11 @@ std::vector<NeighborConfig> Roster::wanted_under(const Config& config) const {
       }
     }
   }
-  if (wanted.size() == config.neighbors.size()) return wanted;
+  if (wanted.size() < config.neighbors.size()) add_callers(config, wanted);
+  return wanted;
+}
+
+void Roster::add_callers(const Config& config, std::vector<NeighborConfig>& wanted) const {
   std::map<Prefix, std::size_t> counts;
   std::set<Address> taken;
   // Under a lower limit, sessions that are up go last.
@@ -84,7 +88,6 @@ std::vector<NeighborConfig> Roster::wanted_under(const Config& config) const {
         wanted.push_back(member_of(*range, address));
     }
   }
-  return wanted;
 }
 
 std::vector<Neighbor*> Roster::predecessors(const std::vector<NeighborConfig>& wanted) const {

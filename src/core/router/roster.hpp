@@ -40,6 +40,7 @@ class Roster {
   [[nodiscard]] std::uint64_t revision() const { return revision_; }
 
  private:
+  void add_callers(const Config& config, std::vector<NeighborConfig>& wanted) const;
   [[nodiscard]] Instant last_seen(const Neighbor& caller) const;
   bool make_room(const NeighborConfig& range, Instant now);
   std::unique_ptr<Neighbor> make(const NeighborConfig& config, Instant now);

@@ -67,7 +67,7 @@ void read_range(const Section& section, const Value& value, NeighborConfig& neig
 void read_unnumbered(const Section& section, NeighborConfig& neighbor) {
   if (!section.find("interface")) {
     section.value().fail(
-        "\"address\" is required, or else \"range\", or \"interface\" for an unnumbered link");
+        R"("address" is required, or else "range", or "interface" for an unnumbered link)");
   }
   for (const std::string_view key : {"password", "local_address"}) {
     forbid(section, key, "needs the neighbor's \"address\", which may be link-local");
@@ -107,7 +107,8 @@ void check_ranges(const std::vector<NeighborConfig>& neighbors, const std::vecto
   std::size_t total = neighbors.size();
   for (std::size_t i = 0; i < neighbors.size(); ++i) {
     if (!neighbors[i].range) continue;
-    if ((total += neighbors[i].most_in_range - 1) > max_neighbors) {
+    total += neighbors[i].most_in_range - 1;
+    if (total > max_neighbors) {
       sources[i].fail(fmt::format("with its max_neighbors of {}, there could be over {} neighbors",
                                   neighbors[i].most_in_range, max_neighbors));
     }

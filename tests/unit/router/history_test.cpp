@@ -2,6 +2,7 @@
 
 #include <map>
 #include <random>
+#include <ranges>
 
 #include "sim/scripted_router.hpp"
 #include "unit/router/customers.hpp"
@@ -25,7 +26,7 @@ class RandomHistory {
   RandomHistory(unsigned seed, std::size_t budget) : dice_{seed}, rig_{config_with(budget)} {}
 
   void act() {
-    const std::uint32_t first = era_ * 100 + dice_() % 200;
+    const std::uint32_t first = era_ * 100UL + dice_() % 200;
     const std::uint32_t count = dice_() % 4 == 0 ? dice_() % 200 : 1;
     const bool withdraws = dice_() % 2 == 0;
     for (std::uint32_t number = first; number < first + count; ++number) {
@@ -44,13 +45,20 @@ class RandomHistory {
       const Prefix prefix = prefix_number(number);
       const auto past = log.past_of(prefix, rig_.router.selection().prefixes().find(prefix));
       gaps += past.unknown_until ? 1 : 0;
+      // Each event is a true change, in order, and those passed over are admitted to.
       auto change = changes.rbegin();
-      for (auto event = past.events.rbegin(); event != past.events.rend(); ++event, ++change) {
+      const auto pass_over = [&] { EXPECT_TRUE(change++->time <= past.unknown_until) << number; };
+      for (const Event* event : past.events | std::views::reverse) {
+        const auto fits = [&] {
+          return event->kind == change->kind && event->time <= change->time &&
+                 change->time <= event->end;
+        };
+        while (change != changes.rend() && !fits()) pass_over();
         if (change == changes.rend()) throw std::logic_error{"an event is made up"};
-        EXPECT_EQ((*event)->kind, change->kind);
-        EXPECT_TRUE((*event)->time <= change->time && change->time < (*event)->time + 1s);
+        EXPECT_LT(event->end - event->time, 1s);
+        ++change;
       }
-      EXPECT_TRUE(change == changes.rend() || change->time <= past.unknown_until) << number;
+      while (change != changes.rend()) pass_over();
     }
     return gaps;
   }

@@ -137,7 +137,8 @@ void Ages::print(const RoutePrinter& printer, const Router& router, PrefixGroup 
   for (const auto& stamp : std::ranges::equal_range(stamps_, group.page, {}, page_in)) {
     const PrefixMask part = stamp.group.prefixes & group.prefixes;
     if (part != 0) print_part(printer, router, {group.page, part}, stamp.time, out);
-    if ((group.prefixes &= ~part) == 0) return;
+    group.prefixes &= ~part;
+    if (group.prefixes == 0) return;
   }
   print_part(printer, router, group, std::nullopt, out);
 }

@@ -1,0 +1,27 @@
+# Remembering what happened to a prefix
+
+An operator wants a prefix's past, and each route's age. In the exchange a daemon has 14 MiB, and a
+repair changes 20,000 rows in 3 ms, so neither may cost memory or time for each prefix.
+
+| option | cost | verdict |
+| --- | --- | --- |
+| a time for each prefix | 3.6 MB for 900,000, and a write for each prefix of a row | too dear, and gives no past |
+| a time in each row or offer | equal rows no longer merge; an offer's time is wrong for a prefix that joins it later | not built |
+| a ring of whole changes | 900,000 entries for one lost session | not built |
+| runs of ids that point to shared events | 16 bytes for a page, or for many whole pages | chosen |
+
+The order of the runs, not of the events, is a prefix's order, since events overlap in time. Ages are
+read from the same runs, so a route older than the history has only a lower bound.
+
+Ids are reused. Keeping them while the history mentions them would keep a lost table's memory. So
+freeing ids is an event too, which keeps the prefixes if they are few, and else ends what is known.
+
+Cost was measured with 20,000 rows of 8 prefixes, by adding four more observers and taking the least of 30
+runs. The first version took 14 ns a row for a lost session and 24 ns for announcements; it looked up the
+event in a deque for each. A pointer to the open event, and a test for "the same page again", made both 8 ns.
+That flattered it. In a repair among 600 daemons, rows come from many neighbors in scattered pages, so each
+added a run and pushed one out, for 5% of the processor time and a history of only that repair. Now a second
+may fill a quarter of the history, and the rest of it is only marked as missing.
+
+The default is 128 KiB, under 1% of such a daemon, which holds under a thousand lone changes. A
+router with `[fib]` has its host to itself and gets 8 MiB.
