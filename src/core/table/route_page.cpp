@@ -10,18 +10,20 @@
 namespace kestrel {
 namespace {
 
-constexpr unsigned grown(unsigned capacity) { return capacity + 1 + capacity / 4; }
+constexpr unsigned first_row_capacity = 3;
+constexpr unsigned first_column_capacity = 2;
+
+constexpr unsigned grown(unsigned capacity, unsigned first) {
+  return std::max(first, capacity + 1 + capacity / 4);
+}
 
 }  // namespace
 
 RowIndex RoutePage::split(PrefixMask part) {
   assert(rows_ < page_size);
   if (rows_ == row_capacity_) {
-    if (fits_inline(rows_ + 1, columns_)) {
-      reshape(rows_ + 1, columns_, banks_);
-    } else {
-      reshape(std::min(page_size, grown(row_capacity_)), column_capacity_, banks_);
-    }
+    reshape(std::min(page_size, grown(row_capacity_, first_row_capacity)), column_capacity_,
+            banks_);
   }
   const RowIndex origin = row_at_[lowest_bit(part)];
   const RowIndex row = rows_++;
@@ -37,11 +39,8 @@ RowIndex RoutePage::split(PrefixMask part) {
 
 Column RoutePage::add_column(Slot source) {
   if (columns_ == column_capacity_) {
-    if (fits_inline(rows_, columns_ + 1)) {
-      reshape(rows_, columns_ + 1, banks_);
-    } else {
-      reshape(row_capacity_, grown(column_capacity_), banks_);
-    }
+    reshape(std::max<unsigned>(row_capacity_, first_row_capacity),
+            grown(column_capacity_, first_column_capacity), banks_);
   }
   cells_[columns_] = source;
   return columns_++;
@@ -49,20 +48,16 @@ Column RoutePage::add_column(Slot source) {
 
 void RoutePage::reshape(unsigned row_capacity, unsigned column_capacity, unsigned banks) {
   RoutePage old;
-  old.inline_cells_ = std::exchange(inline_cells_, {});
-  if (!is_inline()) old.cells_ = cells_;
+  old.cells_ = std::move(cells_);
   old.column_capacity_ = std::exchange(column_capacity_, static_cast<Column>(column_capacity));
   old.banks_ = std::exchange(banks_, static_cast<std::uint8_t>(banks));
   row_capacity_ = static_cast<RowIndex>(row_capacity);
-  cells_ = inline_cells_.data();
-  if (!fits_inline(row_capacity, column_capacity)) {
-    cells_ = new std::uint32_t[cell_count(row_capacity, column_capacity, banks)]{};
-  }
-  if (old.column_capacity_ == column_capacity_ && old.banks_ == banks_) {
-    std::copy_n(old.cells_, column_capacity + rows_ * stride(), cells_);
+  cells_ = std::make_unique<std::uint32_t[]>(column_capacity + row_capacity * stride());
+  if (old.column_capacity_ == column_capacity_ && old.banks_ == banks_ && old.cells_) {
+    std::copy_n(old.cells_.get(), column_capacity + rows_ * stride(), cells_.get());
     return;
   }
-  std::copy_n(old.cells_, columns_, cells_);
+  std::copy_n(old.cells_.get(), columns_, cells_.get());
   for (RowIndex row = 0; row < rows_; ++row) {
     std::copy_n(old.cells(row), old.first_offer(), cells(row));
     std::copy_n(old.cells(row) + old.first_offer(), columns_, cells(row) + first_offer());
@@ -72,8 +67,10 @@ void RoutePage::reshape(unsigned row_capacity, unsigned column_capacity, unsigne
 bool RoutePage::tidy() {
   merge_equal_rows();
   drop_empty_columns();
-  if (rows_ == 0 || (!is_inline() && (fits_inline(rows_, columns_) || rows_ * 2 < row_capacity_))) {
-    reshape(rows_, columns_, rows_ == 0 ? 1 : banks_);
+  if (rows_ == 0) {
+    *this = {};
+  } else if (rows_ * 2 < row_capacity_ && row_capacity_ > first_row_capacity) {
+    reshape(rows_, columns_, banks_);
   }
   for (RowIndex row = 0; row < rows_; ++row) {
     if (has_pending_output(row)) return true;

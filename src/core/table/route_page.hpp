@@ -43,19 +43,9 @@ struct Delivery {
 // prefixes that travels together is stored, decided and sent once. A row splits when part of it
 // changes, and tidy() merges rows that have become equal. A prefix without state has no row.
 //
-// Only neighbors that offer something in this page have a column in it. A few rows and columns fit
-// inside the page itself, so that a run of such pages is one stretch of memory.
-class alignas(64) RoutePage {
+// Only neighbors that offer something in this page have a column in it.
+class RoutePage {
  public:
-  RoutePage() = default;
-  RoutePage(const RoutePage&) = delete;
-  RoutePage& operator=(const RoutePage&) = delete;
-  RoutePage(RoutePage&&) = delete;
-  RoutePage& operator=(RoutePage&&) = delete;
-  ~RoutePage() {
-    if (!is_inline()) delete[] cells_;
-  }
-
   [[nodiscard]] RowIndex row_count() const { return rows_; }
   [[nodiscard]] RowIndex row_at(unsigned place) const { return row_at_[place]; }
   // With no_row, the places that have none.
@@ -66,7 +56,7 @@ class alignas(64) RoutePage {
   [[nodiscard]] Column column_count() const { return columns_; }
   [[nodiscard]] Slot source_of(Column column) const { return static_cast<Slot>(cells_[column]); }
   [[nodiscard]] Column column_of(Slot source) const {
-    const std::span sources{cells_, columns_};
+    const std::span sources{cells_.get(), columns_};
     const auto found = std::ranges::find(sources, source);
     return found == sources.end() ? no_column : static_cast<Column>(found - sources.begin());
   }
@@ -128,13 +118,13 @@ class alignas(64) RoutePage {
   bool tidy();
 
   void prefetch_row(RowIndex row) const {
-    if (row != no_row && !is_inline()) prefetch_cells(cells(row), stride(), 64);
+    if (row != no_row) prefetch_cells(cells(row), stride(), 64);
   }
   void prefetch_rows() const {
-    if (!is_inline()) prefetch_cells(cells(0), rows_ * stride(), 512);
+    if (rows_ > 0) prefetch_cells(cells(0), rows_ * stride(), 512);
   }
   void prefetch_columns() const {
-    if (!is_inline()) prefetch_cells(cells_, columns_, 64);
+    if (columns_ > 0) prefetch_cells(cells_.get(), columns_, 64);
   }
 
  private:
@@ -144,8 +134,6 @@ class alignas(64) RoutePage {
   static constexpr std::uint32_t deadline_field = last_deadline << (column_bits + hold_bits);
   static constexpr std::uint32_t standing_field = ~(best_field | hold_field | deadline_field);
   static constexpr std::size_t cells_per_bank = sizeof(Delivery) / sizeof(std::uint32_t);
-
-  static constexpr std::size_t inline_cell_count = 28;  // which makes a page three cache lines
 
   // The cells are each column's source, and then the rows: a head, deliveries, and offers.
   [[nodiscard]] std::size_t first_offer() const { return 1 + cells_per_bank * banks_; }
@@ -166,26 +154,18 @@ class alignas(64) RoutePage {
   static void prefetch_cells(const std::uint32_t* first, std::size_t count, std::size_t most) {
     prefetch_bytes(first, std::min(count, most) * sizeof(*first));
   }
-  [[nodiscard]] bool is_inline() const { return cells_ == inline_cells_.data(); }
-  static constexpr std::size_t cell_count(unsigned rows, unsigned columns, unsigned banks) {
-    return columns + rows * (1 + cells_per_bank * banks + columns);
-  }
-  [[nodiscard]] bool fits_inline(unsigned rows, unsigned columns) const {
-    return cell_count(rows, columns, banks_) <= inline_cell_count;
-  }
   void reshape(unsigned row_capacity, unsigned column_capacity, unsigned banks);
   void merge_equal_rows();
   void drop_empty_columns();
   [[nodiscard]] bool is_blank(RowIndex row) const;
   [[nodiscard]] bool has_pending_output(RowIndex row) const;
 
-  std::uint32_t* cells_ = inline_cells_.data();  // or an array of its own
+  std::unique_ptr<std::uint32_t[]> cells_;
   Column columns_ = 0;
   Column column_capacity_ = 0;
   RowIndex rows_ = 0;
   RowIndex row_capacity_ = 0;
   std::uint8_t banks_ = 1;
-  std::array<std::uint32_t, inline_cell_count> inline_cells_{};
   std::array<RowIndex, page_size> row_at_ = [] {
     std::array<RowIndex, page_size> none{};
     none.fill(no_row);

@@ -15,15 +15,12 @@ constexpr PageId pages_collected_in_a_slice = 128;
 }  // namespace
 
 void Table::add_pages() {
-  page_count_ = prefixes.page_count();
-  while (pages_.size() * chunk_size < page_count_) {
-    pages_.push_back(std::make_unique<std::array<RoutePage, chunk_size>>());
-  }
+  pages_.resize(prefixes.page_count());
   is_untidy_.resize(prefixes.page_count());
 }
 
 RowIndex Table::isolate(PrefixGroup group) {
-  RoutePage& routes = page(group.page);
+  RoutePage& routes = pages_[group.page];
   const RowIndex row = routes.row_at(lowest_bit(group.prefixes));
   if (row == no_row) {
     prefixes_in_rows_ += count_bits(group.prefixes);
@@ -57,7 +54,7 @@ Instant Table::tidy(Instant now, std::size_t rows_in_a_slice,
     const PageId id = tidying_.back();
     tidying_.pop_back();
     is_untidy_[id] = false;
-    RoutePage& routes = page(id);
+    RoutePage& routes = pages_[id];
     rows += 1 + routes.row_count();
     const PrefixMask without_row = routes.members(no_row);
     if (routes.tidy()) mark_untidy(id);
@@ -89,8 +86,7 @@ void Table::plan_collection(Instant now) {
     return;
   }
   const bool others_came = prefixes.size() > ids_when_few_were_dead_ + few_ids;
-  collect_at_ =
-      std::min(collect_at_, others_came || has_waited ? now : now + longest_wait_to_collect);
+  collect_at_ = std::min(collect_at_, others_came || has_waited ? now : now + longest_wait_to_collect);
 }
 
 void Table::collect_slice(Instant now, const std::function<PrefixMask(PageId)>& in_use) {
@@ -100,7 +96,7 @@ void Table::collect_slice(Instant now, const std::function<PrefixMask(PageId)>& 
   }
   for (PageId done = 0; done < pages_collected_in_a_slice && pages_to_collect_ > 0; ++done) {
     const PageId id = --pages_to_collect_;
-    prefixes.release({id, page(id).members(no_row) & ~in_use(id)});
+    prefixes.release({id, pages_[id].members(no_row) & ~in_use(id)});
     ids_when_few_were_dead_ = prefixes.size();
   }
 }

@@ -57,19 +57,19 @@ class Table {
  public:
   explicit Table(std::uint64_t seed) : prefixes{seed}, offers{seed}, sources(1) {}
 
-  [[nodiscard]] PageId page_count() const { return page_count_; }
-  [[nodiscard]] const RoutePage& page(PageId id) const {
-    return (*pages_[id / chunk_size])[id % chunk_size];
-  }
-  [[nodiscard]] RoutePage& page(PageId id) { return (*pages_[id / chunk_size])[id % chunk_size]; }
+  [[nodiscard]] PageId page_count() const { return static_cast<PageId>(pages_.size()); }
+  [[nodiscard]] const RoutePage& page(PageId id) const { return pages_[id]; }
+  [[nodiscard]] RoutePage& page(PageId id) { return pages_[id]; }
   [[nodiscard]] OfferId installed(PrefixId id) const {
-    const RoutePage& routes = page(page_of(id));
+    const RoutePage& routes = pages_[page_of(id)];
     const RowIndex row = routes.row_at(place_of(id));
     return row == no_row ? OfferId::none : routes.installed(row);
   }
   void prefetch_page(PrefixId id) const {
     if (page_of(id) >= page_count()) return;
-    prefetch_bytes(&page(page_of(id)), sizeof(RoutePage));
+    const auto* start = reinterpret_cast<const char*>(&pages_[page_of(id)]);
+    prefetch_line(start);
+    prefetch_line(start + sizeof(RoutePage) - 1);
   }
   void prefetch_offers(const RoutePage& routes, RowIndex row) const {
     for (Column column = 0; column < routes.column_count(); ++column) {
@@ -112,10 +112,7 @@ class Table {
   void plan_collection(Instant now);
   void collect_slice(Instant now, const std::function<PrefixMask(PageId)>& in_use);
 
-  static constexpr PageId chunk_size = 128;
-
-  std::vector<std::unique_ptr<std::array<RoutePage, chunk_size>>> pages_;
-  PageId page_count_ = 0;
+  std::vector<RoutePage> pages_;
   std::size_t prefixes_in_rows_ = 0;
   std::vector<bool> is_untidy_;
   std::vector<PageId> untidy_;
