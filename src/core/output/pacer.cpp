@@ -9,6 +9,7 @@ constexpr Duration shortest_hold = Milliseconds{100};
 constexpr Duration longest_hold = Milliseconds{900};
 constexpr int busy_hops = 8;  // a withdrawal may have to cross this many routers as late as we are
 constexpr Duration ordinary_lag = Milliseconds{15};  // our own slices, which say nothing of others
+constexpr Duration time_for_a_byte = std::chrono::microseconds{1};  // of withdrawals
 constexpr Duration tick = Milliseconds{10};
 constexpr Duration lag_memory = Seconds{3};
 // The last holds of a repair should end once the mesh is quiet again. So a router that is holding
@@ -29,11 +30,18 @@ void Pacer::note_lag(Duration lag, Instant now) {
   worst_lag_until_ = now + lag_memory;
 }
 
+void Pacer::note_withdrawals(std::size_t bytes, Instant now) {
+  const Duration work = static_cast<Duration::rep>(bytes) * time_for_a_byte;
+  withdrawals_passed_ = std::min(std::max(withdrawals_passed_, now) + work, now + longest_hold);
+}
+
 Instant Pacer::end_of_first_hold(Instant now) const {
   const Duration lag = now < worst_lag_until_ ? worst_lag_ : Duration{};
   const Duration for_withdrawals =
       3 * worst_round_trip_ + busy_hops * std::max(lag - ordinary_lag, Duration{});
-  return holds_.front().since + std::clamp(for_withdrawals, shortest_hold, longest_hold);
+  const Instant since = holds_.front().since;
+  return since + std::clamp(std::max(for_withdrawals, withdrawals_passed_ - since), shortest_hold,
+                            longest_hold);
 }
 
 Instant Pacer::next_release(Instant now) const {

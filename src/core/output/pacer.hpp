@@ -17,6 +17,8 @@ namespace kestrel {
 class Pacer {
  public:
   void note_round_trip(Duration round_trip) { worst_round_trip_ = round_trip; }
+  // So many bytes of withdrawals have arrived. Our other neighbors have as many to get through.
+  void note_withdrawals(std::size_t bytes, Instant now);
   // How late the router got to run.
   void note_lag(Duration lag, Instant now);
 
@@ -54,6 +56,7 @@ class Pacer {
   std::deque<Hold> holds_;
   unsigned last_number_ = 0;
   Duration worst_round_trip_{};
+  Instant withdrawals_passed_;
   Duration worst_lag_{};
   Instant worst_lag_until_;
   Instant next_probe_;

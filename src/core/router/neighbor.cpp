@@ -187,6 +187,10 @@ std::expected<void, Notification> Neighbor::update_received(Bytes body, Instant 
   if (!rib.importer().try_add_alike(rib.import_profile(slot_), body)) {
     const auto update = decode(body, now);
     if (!update) return std::unexpected(update.error());
+    for (const Nlri withdrawn : (*update)->withdrawn) {
+      if (!withdrawn.bytes.empty())
+        rib.exporter().pacer().note_withdrawals(withdrawn.bytes.size(), now);
+    }
     if (const auto family = (*update)->end_of_rib) still_sending_[*family] = false;
     rib.importer().add(rib.import_profile(slot_), **update, body,
                        session_.established()->agreement.families);
@@ -213,6 +217,7 @@ std::expected<void, Notification> Neighbor::groups_received(Bytes body, Instant 
     }
     case GroupMessage::withdraw:
       ++history_.updates_received;
+      parts_.rib.exporter().pacer().note_withdrawals(body.size(), now);
       return groups->withdraw(slot_, reader);
     case GroupMessage::forget:
       return groups->forget(slot_, reader);
