@@ -14,11 +14,19 @@ each unless a row lists more, so the times are rough.
 | BFD by default; timers after every 16 KiB read; a late keepalive hastens the next | 2 and 8, all in handshakes | |
 | handshakes go ahead of a round of reads | 0, 0, 3 and about 9 | 4.6 in the first two |
 | a second thread sends late keepalives | 11 and 16: handshakes of large originators, and the send hold timer | |
-| **4,096 own prefixes to a slice, not 32,768** | **1, 0 and 0** | 15.5, 8.2 and 5.7, by the main thread |
+| 4,096 own prefixes to a slice, not 32,768 | 1, 0 and 0 | 15.5, 8.2 and 5.7, by the main thread |
+| BFD rests; a Kestrel has 8 min to read; overdue replacements go out of turn | 0; then 0, 0 and 0 side by side | 3.9 to 4.7 |
+| **keepalives on whole seconds** | **0, 0 and 0** | 4.7 to 4.8 |
 
-So the aim of three clean runs was missed. The one reset was by the send hold timer, presumably because a
-starved neighbor made no room for 60 s. Those cold starts took 238, 207 and 128 s, against 100 s for 0.1.0 and
-114 to 120 s before BFD ran by default. In an earlier run, BFD's threads took 43% of the core at nice -20.
+| build | cold start, s | withdrawals of last resort | BFD's share of the core |
+| --- | --- | --- | --- |
+| 0.1.0 | 100; 83, with 19 resets | | |
+| before BFD rested | 238, 207, 128; 100 beside that 83 | 3,748 to 67,483 | 26% (43% at nice -20) |
+| BFD rests | 50; 75, 71, 72 | 0 | 8 to 10% |
+| **the last** | **50, 56, 61** | **0** | 7% |
+| BFD rests, `--plain` | 116, with no reset | 8,014 | |
+
+No link was suspected. The lab fails the runs over 60 s for promise 3.
 
 **A wrong guess:** that the long time slices were the cause. What counts is the processor time between two
 looks at the timers, since the scheduler makes a thread wait about a second for each millisecond. One read of
@@ -27,8 +35,42 @@ KEEPALIVE. And a socket that had been full was not tried again until the round w
 
 Short steps were not enough. Any step, even the smallest slice, now and then took 10 ms, probably in the
 hypervisor's page faults. Only a thread with its own share is safe from that, so one stands in for the main
-thread's keepalives. It costs 1.2% of that core. It stops after three hold times, since a hung daemon must
-lose its sessions.
+thread's keepalives. It costs 0.8% of that core. A hung daemon must lose its sessions, so it does not cover a
+thread that sleeps or has used 0.5 s of processor time, and stops after three hold times in any case. A thread that
+is stopped by itself, as by a debugger, or waits for a disk, does keep its routes at its neighbors for that much longer.
+
+**The send hold timer** caused one reset: a starved reader made no room for 60 s. The timer is for a neighbor that
+talks but is stuck, and a stuck Kestrel stops talking. So one that takes route groups gets the RFC's 8 minutes.
+
+**The last resort** in a cold start was by the rule: a neighbor withdraws a route as it finds a better one, and a router with
+1 ms a second has not replaced it 12 s later. With route groups, the replacement now goes where the withdrawal did.
+In standard BGP that would be a message for each row, so there the withdrawal stays.
+
+## When BFD rests
+
+| option | |
+| --- | --- |
+| no BFD until the tables are exchanged | not built. Without BFD, TCP is asked every second, and a starved neighbor's may not answer |
+| slow until the router is first calm | not built. Small routers are calm early, and it does nothing for later overloads |
+| **a packet a second, after 3 s of waiting for a processor** | chosen. Either end slows both directions by a Poll sequence, and an ordinary repair is over sooner |
+
+Median detection in nine cuts at 75 daemons a core, side by side: 0.44 s with resting against 0.46 s without, and
+on a busier machine 0.50 s against 0.66 s. A second cut during a repair of more than 3 s takes about 2 s to notice, by
+the intervals; that was not measured.
+
+A false suspicion needs an alarm while the neighbor's kernel cannot acknowledge. Two sources of needless alarms
+were found by reading: a Poll that only changes the interval, and BFD's all-clear waiting behind a long round of reads.
+
+## The idle cost
+
+Microseconds a second for one of 75 daemons on a core, with six neighbors, in two runs.
+
+| | routing (wake-ups) | BFD | late keepalives |
+| --- | --- | --- | --- |
+| before | 349, 374 (6) | 763, 798 | 32, 35 |
+| timers on whole seconds; BFD with timer slack, and its sockets unwatched | 120, 116 (2) | 726, 584 | 15, 13 |
+
+Since then BFD also sends late in its window, for about 5% fewer packets. Three fifths of its time is the kernel's sending.
 
 ## Huge pages
 
