@@ -12,9 +12,10 @@ PREFIX = "192.0.2.0/24"
 OTHER = "198.51.100.0/24"
 
 
-def pass_through(network: Network) -> tuple[Kestrel, Speaker, Speaker]:
+def pass_through(network: Network, **sender_keys: object) -> tuple[Kestrel, Speaker, Speaker]:
     kestrel = Kestrel(network, 64500)
-    sender = Speaker(network, 64501, extended_messages=True).attach(kestrel, "customer")
+    sender = Speaker(network, 64501, extended_messages=True)
+    sender.attach(kestrel, "customer", **sender_keys)
     listener = Speaker(network, 64502).attach(kestrel, "customer")
     start_with(kestrel, sender, listener)
     return kestrel, sender, listener
@@ -111,7 +112,7 @@ def test_a_looped_replacement_removes_the_route_that_it_replaces(network: Networ
 
 
 def test_bits_past_a_prefixs_length_are_ignored(network: Network) -> None:
-    _, sender, listener = pass_through(network)
+    _, sender, listener = pass_through(network, accept_default_route=True)
     sender.announce("192.0.3.0/23", "0.0.0.0/0")
     wait_equal(lambda: set(listener.routes()), {"192.0.2.0/23", "0.0.0.0/0"})
     sender.withdraw("192.0.2.0/23", "0.0.0.0/0")
