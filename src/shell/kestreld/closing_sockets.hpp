@@ -12,7 +12,8 @@ namespace kestrel {
 // would answer the neighbor's next bytes with a reset, which overtakes whatever is still unsent.
 class ClosingSockets {
  public:
-  explicit ClosingSockets(EventLoop& loop) : loop_{loop}, timer_{loop, [this] { give_up_some(); }} {}
+  explicit ClosingSockets(EventLoop& loop)
+      : loop_{loop}, timer_{loop, [this] { give_up_some(); }} {}
 
   // Sends `last_bytes`, and waits for the neighbor to close for as long as its TCP answers, but not
   // beyond `patience`. With more than `most` sockets, the oldest is reset.

@@ -10,7 +10,7 @@ namespace kestrel {
 // The process's memory, in bytes.
 struct MemoryUse {
   std::size_t address_space = 0;
-  std::size_t data = 0;  // its private and writable part
+  std::size_t data = 0;      // its private and writable part
   std::size_t resident = 0;  // without files, such as the program
 };
 
@@ -30,7 +30,7 @@ class Heap {
 
   EventLoop::Timer timer_;
   std::clock_t processor_time_ = 0;  // at the last look
-  std::int64_t least_waste_ = 0;      // since memory was last given back
+  std::int64_t least_waste_ = 0;     // since memory was last given back
 };
 
 }  // namespace kestrel

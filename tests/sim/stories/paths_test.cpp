@@ -10,7 +10,7 @@ using testing::ElementsAre;
 // monitor compares its kernel's gateways with the reference's.
 struct TwoExits : testing::Test {
   TwoExits() {
-    for (const auto [border, provider] : {std::pair{east, north}, {west, south}}) {
+    for (const auto& [border, provider] : {std::pair{east, north}, {west, south}}) {
       net.join(core, border);
       net.sell_transit(provider, border);
       net.originate(provider, prefix);
