@@ -78,6 +78,30 @@ TEST_F(SlowNorth, PromiseTwoHoldsForARouteThatIsBeatenAndLostInOneTurn) {
   EXPECT_FALSE(net.route(reader, prefix));
 }
 
+TEST_F(SlowNorth, ACustomerThatReadNothingUntilAfterTheDeadlineDoesNotWaitForTheKernelToo) {
+  stall_and_accept_the_backup(0s);
+  net.kill(reader);
+  net.edit(reader, north).route_groups = false;
+  net.restart(reader);
+  net.settle();
+  net.set_read_rate(reader, north, 0);
+  for (std::uint32_t number = 0; number < 6000; ++number) {
+    const Prefix own{Address::ipv4(0x0b000000 + (number << 8U)), 24};
+    net.node(north).edit().originated[own] = {community(2, number)};
+  }
+  net.advance(3s);
+  net.set_configured(north, shop, false);
+  net.advance(9s + 5s + 2s);
+  ASSERT_THAT(net.path(reader, prefix), ElementsAre(Asn{100}, Asn{300}));
+
+  net.node(north).stall_kernel(30s);
+  net.originate(north, prefix);
+  net.advance(9s + 5s);
+  net.set_read_rate(reader, north, unlimited);
+  net.advance(1s);
+  EXPECT_FALSE(net.route(reader, prefix));
+}
+
 TEST_F(SlowNorth, AReplacementThatTheFilterRefusesDoesNotDelayTheWithdrawal) {
   net.edit(north, reader).exports = {{.path_contains = Asn{200}, .reject = true}};
   net.settle();
