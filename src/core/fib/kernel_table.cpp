@@ -47,8 +47,8 @@ void KernelTable::set_neighbors(const std::vector<NeighborConfig>& neighbors) {
   survey_own_links();
 }
 
-void KernelTable::hold_announcements(bool holds) {
-  holds_announcements_ = holds;
+void KernelTable::postpone_announcements(bool postpones) {
+  postpones_announcements_ = postpones;
   for (PageId id = 0; id < pages_.size(); ++id) note_news(id);
 }
 
@@ -226,7 +226,7 @@ void KernelTable::assess(const Choice& choice) {
   backlog_.add(Chore::addition, {group.page, wrong & ~held});
   backlog_.add(Chore::grooming, {group.page, group.prefixes & ~wrong & ~unwanted});
   page.behind |= wrong;
-  if (wrong != 0 || holds_announcements_) note_news(group.page);
+  if (wrong != 0 || postpones_announcements_) note_news(group.page);
   // What is in flight stays behind, even if nothing is wanted now: the same route may come back.
   catch_up({group.page, group.prefixes & ~wrong & ~page.in_flight});
 }
@@ -273,7 +273,7 @@ void KernelTable::report_standings() {
   for (const PageId id : pages_with_news_) {
     Page& page = pages_[id];
     page.has_news = false;
-    const PrefixMask behind = holds_announcements_ ? ~PrefixMask{0} : page.behind;
+    const PrefixMask behind = postpones_announcements_ ? ~PrefixMask{0} : page.behind;
     events_.standing({id, ~behind}, Standing::taken);
     events_.standing({id, behind & ~page.failing}, Standing::behind);
     events_.standing({id, page.failing}, Standing::failing);
@@ -317,7 +317,7 @@ void KernelTable::probe_refused_gateways() {
 
 bool KernelTable::is_settled() const {
   return walks_owed_ == 0 && pages_with_news_.empty() && backlog_.empty() && flights_.empty() &&
-         !pool_.has_requests() && !holds_announcements_;
+         !pool_.has_requests() && !postpones_announcements_;
 }
 
 bool KernelTable::has_caught_up() const {

@@ -48,7 +48,7 @@ class KernelTable : public TableObserver {
   // The table, the protocol and the metric must be as before.
   void reconfigure(const FibConfig& config);
   // Until it is called again with false, every prefix is reported as behind.
-  void hold_announcements(bool holds);
+  void postpone_announcements(bool postpones);
 
   // Returns what `Source::costs` should be.
   std::shared_ptr<const NextHopCosts> source_up(Slot source, const SessionConfig& neighbor);
@@ -161,7 +161,7 @@ class KernelTable : public TableObserver {
 
   PageWalk walk_;
   unsigned walks_owed_ = 0;
-  bool holds_announcements_ = false;
+  bool postpones_announcements_ = false;
   bool has_new_refusal_ = false;
   Instant retry_at_ = never;
   Duration retry_interval_{};

@@ -15,14 +15,14 @@ constexpr Duration check_interval = Milliseconds{20};
 
 WarmUp::WarmUp(const Router& router, KernelTable& kernel, Instant now)
     : router_{router}, kernel_{kernel}, started_{now} {
-  kernel_.hold_announcements(true);
+  kernel_.postpone_announcements(true);
 }
 
 Instant WarmUp::advance(Instant now) {
   bool waits = router_.originator().is_busy() || !kernel_.has_caught_up();
   for (const auto& neighbor : router_.neighbors()) waits |= awaits(*neighbor, now);
   if (waits && now < started_ + longest_warm_up) return now + check_interval;
-  kernel_.hold_announcements(false);
+  kernel_.postpone_announcements(false);
   return never;
 }
 
