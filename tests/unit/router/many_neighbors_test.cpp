@@ -34,19 +34,25 @@ class Crowd {
     const std::size_t source = dice_.pick(sources);
     switch (dice_.below(10)) {
       case 0:
-        return reconnect(dice_.one_in(2) ? any : source);
+        reconnect(dice_.one_in(2) ? any : source);
+        break;
       case 1:
-        return stage_.make_room(played_.at(any).line, dice_.below(2000));
+        stage_.make_room(played_.at(any).line, dice_.below(2000));
+        break;
       case 2:
         stage_.now += Seconds{dice_.below(200)};  // a pause
-        return stage_.run();
+        stage_.run();
+        break;
       case 3:
-        return stage_.advance(Milliseconds{dice_.below(dice_.one_in(2) ? 200 : 40'000)});
+        stage_.advance(Milliseconds{dice_.below(dice_.one_in(2) ? 200 : 40'000)});
+        break;
       case 4:
         stage_.router.rib().set_suspect(slot_of(source), dice_.one_in(2));
-        return stage_.run();
+        stage_.run();
+        break;
       default:
-        return offer(source);
+        offer(source);
+        break;
     }
   }
 
