@@ -88,7 +88,7 @@ void Assessor::assign(PrefixGroup group, Offer::Words offer) {
   if (current_ != OfferId::none && std::ranges::equal(offer, table_.offers[current_].words())) {
     return;
   }
-  assignments_.add(group, assignments_.keep(offer));
+  assignments_.add(group, assignments_.ticket_for(offer));
 }
 
 }  // namespace kestrel

@@ -2,50 +2,65 @@
 
 namespace kestrel {
 
-OfferId Assignments::keep(Offer::Words words) {
-  const bool is_the_last =
-      !kept_.empty() && std::ranges::equal(table_.offers[kept_.back()].words(), words);
-  return is_the_last ? kept_.back() : keep(words, table_.offers.hash(words));
-}
-
-OfferId Assignments::keep(Offer::Words words, std::uint32_t hash) {
-  const OfferId offer = table_.offers.intern(words, hash);
-  if (offer == OfferId::none) {
-    had_room_ = false;
-  } else {
-    kept_.push_back(offer);
+Assignments::Ticket Assignments::ticket_for(Offer::Words words) {
+  if (std::ranges::equal(words_of(wanted_.back()), words)) {
+    return static_cast<Ticket>(wanted_.size() - 1);
   }
-  return offer;
+  const std::uint32_t hash = table_.offers.hash(words);
+  table_.offers.prefetch_index(hash);
+  return ticket_for(words, hash);
 }
 
-void Assignments::add(PrefixGroup group, OfferId offer) {
+Assignments::Ticket Assignments::ticket_for(Offer::Words words, std::uint32_t hash) {
+  wanted_.push_back(
+      {static_cast<std::uint32_t>(words_.size()), static_cast<std::uint32_t>(words.size()), hash});
+  words_.insert(words_.end(), words.begin(), words.end());
+  return static_cast<Ticket>(wanted_.size() - 1);
+}
+
+void Assignments::add(PrefixGroup group, Ticket ticket) {
   // A group that arrives shuffled goes back and forth between its few pages.
   constexpr std::size_t look_back = 3;
   for (std::size_t back = 1; back <= std::min(look_back, pending_.size()); ++back) {
-    Assignment& earlier = pending_[pending_.size() - back];
-    if (earlier.offer != offer) break;
+    Pending& earlier = pending_[pending_.size() - back];
+    if (earlier.ticket != ticket) break;
     if (earlier.group.page != group.page) continue;
     earlier.group.prefixes |= group.prefixes;
     return;
   }
   table_.prefetch_page(prefix_id(group.page, 0));
-  pending_.push_back({group, offer});
+  pending_.push_back({group, ticket});
 }
 
 bool Assignments::install(Slot source) {
-  if (!pending_.empty()) {
-    divide_by_row();
-    install_parts(source);
-    pending_.clear();
+  if (pending_.empty()) return true;
+  const bool had_room = intern_offers();
+  divide_by_row();
+  install_parts(source);
+  for (const Wanted& wanted : wanted_) {
+    if (wanted.offer != OfferId::none) table_.offers.release(wanted.offer);
   }
-  for (const OfferId offer : kept_) table_.offers.release(offer);
-  kept_.clear();
-  return std::exchange(had_room_, true);
+  pending_.clear();
+  wanted_.resize(1);
+  words_.clear();
+  return had_room;
+}
+
+bool Assignments::intern_offers() {
+  const std::span offers = std::span{wanted_}.subspan(1);
+  for (const Wanted& wanted : offers) table_.offers.prefetch_twin(wanted.hash);
+  bool had_room = true;
+  for (Wanted& wanted : offers) {
+    wanted.offer = table_.offers.intern(words_of(wanted), wanted.hash);
+    had_room &= wanted.offer != OfferId::none;
+  }
+  return had_room;
 }
 
 // With many feeds, a group lies in nearly as many rows as it has prefixes, each with its own waits.
 void Assignments::divide_by_row() {
-  for (const auto& [group, offer] : pending_) {
+  for (const auto& [group, ticket] : pending_) {
+    const OfferId offer = wanted_[std::to_underlying(ticket)].offer;
     const RoutePage& page = table_.page(group.page);
     page.prefetch_columns();
     for (PrefixMask rest = group.prefixes; rest != 0; rest &= ~parts_.back().group.prefixes) {

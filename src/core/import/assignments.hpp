@@ -12,32 +12,47 @@ class Assignments {
  public:
   Assignments(Table& table, Installer& installer) : table_{table}, installer_{installer} {}
 
-  // The offer, kept alive until install(). It is `none` if there is no room for it, and so still
-  // removes the route that it replaces.
-  OfferId keep(Offer::Words words);
-  OfferId keep(Offer::Words words, std::uint32_t hash);
-  // `none` withdraws.
-  void add(PrefixGroup group, OfferId offer);
+  // Stands for an offer until install().
+  enum class Ticket : std::uint32_t { withdrawal };
+
+  // An offer for which there is then no room still removes the route that it replaces.
+  Ticket ticket_for(Offer::Words words);
+  Ticket ticket_for(Offer::Words words, std::uint32_t hash);
+  void add(PrefixGroup group, Ticket ticket);
 
   [[nodiscard]] bool is_full() const { return pending_.size() >= 256; }
   // False if there was no room for some offer.
   bool install(Slot source);
 
  private:
+  struct Wanted {
+    std::uint32_t start = 0;
+    std::uint32_t size = 0;
+    std::uint32_t hash = 0;
+    OfferId offer = OfferId::none;
+  };
+  struct Pending {
+    PrefixGroup group;
+    Ticket ticket = Ticket::withdrawal;
+  };
   struct Assignment {
     PrefixGroup group;
     OfferId offer = OfferId::none;
   };
 
+  [[nodiscard]] Offer::Words words_of(const Wanted& wanted) const {
+    return Offer::Words{words_}.subspan(wanted.start, wanted.size);
+  }
+  bool intern_offers();
   void divide_by_row();
   void install_parts(Slot source);
 
   Table& table_;
   Installer& installer_;
-  std::vector<OfferId> kept_;
-  std::vector<Assignment> pending_;
+  std::vector<std::uint32_t> words_;
+  std::vector<Wanted> wanted_{1};  // by ticket
+  std::vector<Pending> pending_;
   std::vector<Assignment> parts_;  // the same, each within one row
-  bool had_room_ = true;
 };
 
 }  // namespace kestrel

@@ -8,6 +8,14 @@ namespace {
 using Labelling = Definitions::Labelling;
 using Segment = Definitions::Segment;
 
+constexpr std::size_t lead = 8;  // references
+
+// `group_count` past the end.
+std::uint32_t group_at(Bytes references, std::size_t index) {
+  const bool is_there = (index + 1) * reference_size <= references.size();
+  return is_there ? load_big_u32(&references[index * reference_size]) : group_count;
+}
+
 // The specimen's one announcement, if it has nothing else and that is of a default route.
 const Announcement* stand_in(const Update& specimen) {
   const auto& [classic, multiprotocol] = specimen.announced;
@@ -23,6 +31,19 @@ const Announcement* stand_in(const Update& specimen) {
 void GroupImporter::remove_source(Slot source) {
   // Tidying any page leads to a look at whether ids should be collected.
   if (sources_.erase(source) != 0 && table_.page_count() > 0) table_.mark_untidy(0);
+}
+
+void GroupImporter::prefetch(Slot source, Bytes input) const {
+  const Definitions& known = sources_.at(source);
+  const Bytes next = peek_at_references(input);
+  const Bytes after_next = peek_at_references(input);
+  for (std::size_t ahead = 0; ahead < lead && group_at(next, ahead) < group_count; ++ahead) {
+    known.prefetch_others(group_at(next, ahead));
+  }
+  for (std::size_t ahead = 0; ahead < 2 * lead && group_at(after_next, ahead) < group_count;
+       ++ahead) {
+    known.prefetch(group_at(after_next, ahead));
+  }
 }
 
 GroupImporter::Outcome GroupImporter::define(Slot source, Reader& reader,
@@ -129,18 +150,10 @@ void GroupImporter::add_segments(Definitions& known, const Definition& definitio
 template <typename Visit>
 GroupImporter::Outcome GroupImporter::for_each_segment(Slot source, Reader& reader,
                                                        const Visit& visit) {
-  constexpr std::size_t lead = 8;
   const Definitions& known = sources_.at(source);
-  const auto group_at = [&](std::size_t ahead) {
-    const Bytes rest = reader.rest();
-    return (ahead + 1) * reference_size > rest.size() ? group_count
-                                                      : load_big_u32(&rest[ahead * reference_size]);
-  };
-  for (std::size_t ahead = 0; ahead < 2 * lead; ++ahead) known.prefetch(group_at(ahead));
-  for (std::size_t ahead = 0; ahead < lead; ++ahead) known.prefetch_others(group_at(ahead));
   while (true) {
-    known.prefetch(group_at(2 * lead));
-    known.prefetch_others(group_at(lead));
+    known.prefetch(group_at(reader.rest(), 2 * lead));
+    known.prefetch_others(group_at(reader.rest(), lead));
     const auto reference = read_reference(reader);
     if (!reference) return std::unexpected(reference.error());
     const PrefixMask undefined =
@@ -166,7 +179,7 @@ GroupImporter::Outcome GroupImporter::announce(const ImportProfile& profile, Upd
   const auto assess = [&](std::uint32_t group, const Segment& segment, PrefixMask places) {
     is_one_family &= segment.family == announcement->nlri.family;
     if (specimen.treat_as_withdraw || !is_one_family) {
-      assignments_.add(segment.ours(places), OfferId::none);
+      assignments_.add(segment.ours(places), Assignments::Ticket::withdrawal);
     } else if (is_labelled && segment.labelling == Labelling::different) {
       for (const unsigned place : SetBits{places}) {
         assessor_.assess_with(segment.ours(bit(place)), known.label_of(group, place));
@@ -184,7 +197,7 @@ GroupImporter::Outcome GroupImporter::announce(const ImportProfile& profile, Upd
 GroupImporter::Outcome GroupImporter::withdraw(Slot source, Reader& reader) {
   return for_each_segment(source, reader,
                           [&](std::uint32_t, const Segment& segment, PrefixMask places) {
-                            assignments_.add(segment.ours(places), OfferId::none);
+                            assignments_.add(segment.ours(places), Assignments::Ticket::withdrawal);
                           });
 }
 

@@ -24,6 +24,9 @@ class GroupImporter : public TableObserver {
   void add_source(Slot source, std::uint32_t limit) { sources_.try_emplace(source, limit); }
   void remove_source(Slot source);
 
+  // Starts loading the definitions that the messages at the start of `input` refer to. One for a
+  // few prefixes has too little work of its own to hide that wait behind.
+  void prefetch(Slot source, Bytes input) const;
   // Each reads the rest of its message.
   Outcome define(Slot source, Reader& reader, PerFamily<bool> families);
   Outcome announce(const ImportProfile& profile, Update& specimen, bool is_labelled,

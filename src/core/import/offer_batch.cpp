@@ -189,7 +189,8 @@ void OfferBatch::enter(const Block& block, std::span<const Run> runs, bool adds_
     }
     const PageId page = page_of(run.first);
     if (block.offer_size == 0) {
-      assignments_.add({page, bit_run(place_of(run.first), run.count)}, OfferId::none);
+      assignments_.add({page, bit_run(place_of(run.first), run.count)},
+                       Assignments::Ticket::withdrawal);
       continue;
     }
     const PageLabels& labels = table_.prefixes.labels(page);
@@ -216,11 +217,12 @@ void OfferBatch::enter(const Block& block, std::span<const Run> runs, bool adds_
   }
 }
 
-OfferId OfferBatch::offer_for(const Block& block, std::size_t set, Label label, Made& made) {
+Assignments::Ticket OfferBatch::offer_for(const Block& block, std::size_t set, Label label,
+                                          Made& made) {
   const Label lead = lead_of(set);
   const auto with_lead = [&](Bytes communities, bool is_labelled) {
     const std::size_t count = sets_[block.first_set].lead_size / community_size;
-    return assignments_.keep(
+    return assignments_.ticket_for(
         Offer{offer_of(block)}.replace_lead(count, communities, is_labelled, scratch_));
   };
   if (!label.empty() && starts_with(lead, label)) {
@@ -232,7 +234,7 @@ OfferId OfferBatch::offer_for(const Block& block, std::size_t set, Label label, 
     return *made.labelled;
   }
   if (set != block.first_set) return with_lead(lead, false);
-  if (!made.whole) made.whole = assignments_.keep(offer_of(block), block.offer_hash);
+  if (!made.whole) made.whole = assignments_.ticket_for(offer_of(block), block.offer_hash);
   return *made.whole;
 }
 

@@ -61,8 +61,8 @@ class OfferBatch {
   };
   // The offers that have been made for the block being entered.
   struct Made {
-    std::optional<OfferId> whole;  // for its first set
-    std::optional<OfferId> labelled;
+    std::optional<Assignments::Ticket> whole;  // for its first set
+    std::optional<Assignments::Ticket> labelled;
     Bytes after_label;
   };
 
@@ -74,7 +74,7 @@ class OfferBatch {
   void add_run(const Block& block, std::size_t first_run, Run run);
   void find_the_rest();
   void enter(const Block& block, std::span<const Run> runs, bool adds_labels);
-  OfferId offer_for(const Block& block, std::size_t set, Label label, Made& made);
+  Assignments::Ticket offer_for(const Block& block, std::size_t set, Label label, Made& made);
 
   Table& table_;
   Installer& installer_;

@@ -163,8 +163,8 @@ void Outbox::send_lone_changes(SlotMask ready) {
 // A route from a source that has just become unusable waits for the sweep to replace it.
 bool Outbox::can_send(const RoutePage& page, RowIndex row) const {
   if (page.is_held(row)) return false;
-  const Column best = page.best_column(row);
-  return best == no_column || table_.sources[page.source_of(best)].is_usable();
+  const OfferId best = page.installed(row);
+  return best == OfferId::none || table_.sources[table_.offers[best].source()].is_usable();
 }
 
 void Outbox::send_row(PageId id, RowIndex row, SlotMask recipients) {

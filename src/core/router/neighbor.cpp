@@ -79,7 +79,9 @@ void Neighbor::set_draining(bool draining) {
 }
 
 void Neighbor::receive(ConnectionId id, Bytes bytes, Instant now) {
+  arriving_ = bytes;
   session_.received(id, bytes, now);
+  arriving_ = {};
   if (is_established()) {
     parts_.rib.note_heard(slot_, now);
     if (const auto committed = commit_input(); !committed) session_.reset(committed.error(), now);
@@ -202,6 +204,11 @@ std::expected<void, Notification> Neighbor::update_received(Bytes body, Instant 
 std::expected<void, Notification> Neighbor::groups_received(Bytes body, Instant now) {
   GroupImporter* groups = parts_.rib.importer().groups_after_updates(slot_);
   if (groups == nullptr) return table_is_full();
+  // A message that came in two reads has been put together elsewhere.
+  if (std::less_equal{}(arriving_.data(), body.data()) &&
+      std::less{}(body.data(), std::to_address(arriving_.end()))) {
+    groups->prefetch(slot_, arriving_.subspan(body.data() - arriving_.data() + body.size()));
+  }
   Reader reader{body};
   switch (GroupMessage{reader.u8()}) {
     case GroupMessage::define:

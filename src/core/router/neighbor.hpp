@@ -147,6 +147,7 @@ class Neighbor : private SessionListener {
   LinkJudge judge_;
   Instant noted_keepalive_;
   NeighborHistory history_;
+  Bytes arriving_;  // during receive()
   bool draining_ = false;
   bool is_down_over_limit_ = false;
   PerFamily<bool> still_sending_;

@@ -22,6 +22,11 @@ class OfferStore {
 
   [[nodiscard]] std::uint32_t hash(Offer::Words words) const;
   void prefetch_index(std::uint32_t hash) const { ids_.prefetch(hash); }
+  // After that: what intern() will probably compare the words with.
+  void prefetch_twin(std::uint32_t hash) const {
+    if (const std::uint32_t id = ids_.guess(hash); id != decltype(ids_)::absent)
+      prefetch_whole(OfferId{id});
+  }
   // The caller owns one reference. `none` if the store is full.
   OfferId intern(Offer::Words words, std::uint32_t hash);
   OfferId intern(Offer::Words words) { return intern(words, hash(words)); }

@@ -105,6 +105,22 @@ std::expected<Specimen, Notification> read_specimen(Reader& reader) {
   return Specimen{update, flags == labelled_flag};
 }
 
+Bytes peek_at_references(Bytes& input) {
+  Reader reader{input};
+  reader.take(marker_size);
+  const std::size_t length = std::max<std::size_t>(reader.u16(), header_size);
+  const MessageType type{reader.u8()};
+  Reader body{reader.take(length - header_size)};
+  input = reader.rest();
+  const GroupMessage kind{body.u8()};
+  if (type != MessageType::route_groups) return {};
+  if (kind == GroupMessage::announce) {
+    body.u8();
+    body.take(body.u16());
+  }
+  return kind == GroupMessage::announce || kind == GroupMessage::withdraw ? body.rest() : Bytes{};
+}
+
 std::size_t begin_message(GroupMessage kind, Buffer& out) {
   const std::size_t start = begin_message(MessageType::route_groups, out);
   out.u8(std::to_underlying(kind));

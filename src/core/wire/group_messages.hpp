@@ -60,6 +60,10 @@ std::expected<Reference, Notification> read_reference(Reader& reader);
 std::expected<Definition, Notification> read_definition(Reader& reader);
 std::expected<Specimen, Notification> read_specimen(Reader& reader);
 
+// Takes the first message off `input`, and gives its references, unchecked, if it is a whole
+// ANNOUNCE or WITHDRAW.
+Bytes peek_at_references(Bytes& input);
+
 // Returns the offset that finish_message() needs.
 std::size_t begin_message(GroupMessage kind, Buffer& out);
 void encode(const Definition& definition, Buffer& out);
