@@ -1,5 +1,7 @@
 # A head start on a cut link
 
+Head starts and storms have since given way to [deadlines](schedule.md).
+
 A partition of the whole exchange without BFD needs some 130 million withdrawals of a row, and promise 2
 gives them 5 s. [Holding announcements back](pacing.md#when-a-storm-ends) left under a second to spare on
 small machines, and one slow machine missed by 3.5 s.

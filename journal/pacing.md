@@ -1,5 +1,7 @@
 # Pacing: when to announce a backup
 
+The hold still stands. Storms, and the withdrawal between one hold and the next, have given way to [deadlines](schedule.md).
+
 When a prefix dies, each router that loses it falls back on routes that are dead too, and announces
 them. Sent at once, one withdrawal at the edge of 1,000 daemons cost 8.5 to 9.0 times the *floor* of
 one UPDATE on each session that carried the route. The aim was 1.2, with a backup announced within
