@@ -7,8 +7,19 @@
 namespace kestrel::bench {
 namespace {
 
-// False if the route is one to leave out: it has an empty path, an AS_SET, AS 0, our AS or a
-// well-known community.
+// Not empty, and without an AS_SET, AS 0 or our AS.
+bool is_plain_path(Reader path) {
+  if (path.empty()) return false;
+  while (!path.empty()) {
+    if (path.u8() != 2) return false;
+    for (unsigned count = path.u8(); count > 0; --count) {
+      if (const std::uint32_t asn = path.u32(); asn == 0 || asn == router_asn) return false;
+    }
+  }
+  return true;
+}
+
+// False if the route is one to leave out, for its path or for a well-known community.
 bool localize(Stream& message, Host next_hop) {
   Reader body{Bytes{message}.subspan(header_size)};
   body.take(body.u16());
@@ -22,13 +33,7 @@ bool localize(Stream& message, Host next_hop) {
     while (attribute.type == AttributeType::communities && !value.empty()) {
       if (value.u32() >> 16U == 0xffff) return false;
     }
-    if (attribute.type == AttributeType::path && value.empty()) return false;
-    while (attribute.type == AttributeType::path && !value.empty()) {
-      if (value.u8() != 2) return false;
-      for (unsigned count = value.u8(); count > 0; --count) {
-        if (const std::uint32_t asn = value.u32(); asn == 0 || asn == router_asn) return false;
-      }
-    }
+    if (attribute.type == AttributeType::path && !is_plain_path(value)) return false;
   }
   return true;
 }
