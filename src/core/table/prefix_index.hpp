@@ -79,6 +79,7 @@ class PrefixIndex {
   void prefetch_run(PrefixId first, std::size_t bytes) const {
     if (page_of(first) >= page_count()) return;
     const std::size_t cell_size = pages_[page_of(first)].cell_size;
+    if (cell_size == 0) return;
     prefetch_bytes(key(first),
                    std::clamp(bytes, cell_size, (page_size - place_of(first)) * cell_size));
   }
