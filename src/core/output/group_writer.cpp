@@ -13,7 +13,7 @@ void GroupWriter::Taker::toggle(PrefixGroup group) {
 }
 
 void GroupWriter::Taker::end_definitions() {
-  if (open_definitions) finish_message(*open_definitions, messages);
+  if (open_definitions) finish_message(*open_definitions, definitions);
   open_definitions.reset();
 }
 
@@ -64,7 +64,6 @@ void GroupWriter::end_route(const ExportedRoute& route, Family family, bool is_l
       hop->write_to(specimen_.data() + route.message().next_hop_offset());
     }
     Taker& taker = by_position_[position];
-    taker.end_definitions();
     recipient.counters->updates += encode_announcements(
         {specimen_.bytes().subspan(header_size), is_labelled}, taker.announced, taker.messages);
     taker.announced.clear();
@@ -87,11 +86,15 @@ void GroupWriter::finish() {
     const Recipient& recipient = recipients_[position];
     recipient.counters->updates +=
         encode_references(GroupMessage::withdraw, taker.withdrawn, taker.messages);
-    Buffer messages = std::move(taker.messages);
-    if (recipient.out->empty()) {
-      *recipient.out = std::move(messages);
-    } else {
-      recipient.out->append(messages.bytes());
+    write_definition(taker);
+    taker.end_definitions();
+    for (Buffer* part : {&taker.definitions, &taker.messages}) {
+      Buffer messages = std::move(*part);
+      if (recipient.out->empty()) {
+        *recipient.out = std::move(messages);
+      } else {
+        recipient.out->append(messages.bytes());
+      }
     }
     taker.announced = std::vector<Reference>{};
     taker.withdrawn = std::vector<Reference>{};
@@ -110,12 +113,21 @@ void GroupWriter::forget(PrefixGroup group) {
     if ((gone.places & ~table_.page(group.page).members(no_row)) != 0)
       note_placeless(bit(position));
     taker.room += count_bits(gone.places);
-    encode_references(GroupMessage::forget, {&gone, 1}, taker.messages);
+    encode_references(GroupMessage::forget, {&gone, 1}, taker.definitions);
     has_messages_ |= bit(position);
   }
 }
 
 void GroupWriter::define(PrefixGroup group, Taker& taker) {
+  if (group.page != taker.to_define.page) write_definition(taker);
+  taker.to_define = {group.page, taker.to_define.prefixes | group.prefixes};
+  taker.toggle(group);
+  taker.room -= count_bits(group.prefixes);
+}
+
+void GroupWriter::write_definition(Taker& taker) {
+  const PrefixGroup group = std::exchange(taker.to_define, {});
+  if (group.prefixes == 0) return;
   if (group.page != last_defined_.page || group.prefixes != last_defined_.prefixes) {
     last_defined_ = group;
     for (Buffer* buffer : {&definition_, &nlri_, &labels_}) buffer->clear();
@@ -128,16 +140,14 @@ void GroupWriter::define(PrefixGroup group, Taker& taker) {
            definition_);
   }
   if (taker.open_definitions &&
-      taker.messages.size() - *taker.open_definitions + definition_.size() >
+      taker.definitions.size() - *taker.open_definitions + definition_.size() >
           classic_message_limit) {
     taker.end_definitions();
   }
   if (!taker.open_definitions) {
-    taker.open_definitions = begin_message(GroupMessage::define, taker.messages);
+    taker.open_definitions = begin_message(GroupMessage::define, taker.definitions);
   }
-  taker.messages.append(definition_.bytes());
-  taker.toggle(group);
-  taker.room -= count_bits(group.prefixes);
+  taker.definitions.append(definition_.bytes());
 }
 
 void GroupWriter::refer_to(PrefixGroup group, unsigned count, unsigned position,
@@ -148,8 +158,9 @@ void GroupWriter::refer_to(PrefixGroup group, unsigned count, unsigned position,
   references.back().places |= group.prefixes;
   recipients_[position].counters->prefixes += count;
   has_messages_ |= bit(position);
-  fullest_ = std::max(fullest_,
-                      by_position_[position].messages.size() + references.size() * reference_size);
+  const Taker& taker = by_position_[position];
+  fullest_ = std::max(fullest_, taker.definitions.size() + taker.messages.size() +
+                                    references.size() * reference_size);
 }
 
 }  // namespace kestrel

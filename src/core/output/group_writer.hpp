@@ -59,11 +59,15 @@ class GroupWriter {
     std::size_t room = 0;  // for more places
     std::vector<Reference> announced;
     std::vector<Reference> withdrawn;
+    // They all go first, so that the recipient can take in many together.
+    Buffer definitions;
+    PrefixGroup to_define;  // rows of one page make one definition
     Buffer messages;
     std::optional<std::size_t> open_definitions;  // where that message starts
   };
 
   void define(PrefixGroup group, Taker& taker);
+  void write_definition(Taker& taker);
   void refer_to(PrefixGroup group, unsigned count, unsigned position,
                 std::vector<Reference>& references);
 
