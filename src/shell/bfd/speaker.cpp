@@ -129,7 +129,9 @@ Instant Speaker::advance(Instant now) {
   for (Entry& entry : entries_) {
     const State before = entry.session.state();
     entry.session.check_silence(now);
-    if (is_time_to_send || entry.session.has_urgent_packet()) transmit(entry, now);
+    // Silence ends the neighbor's wish for fewer packets, so one may have just become due.
+    const bool is_due = is_time_to_send || now >= entry.session.transmit_time(jitter_);
+    if (is_due || entry.session.has_urgent_packet()) transmit(entry, now);
     report_change(entry, before, now);
     next_check = std::min(next_check, entry.session.next_silence_check());
   }
