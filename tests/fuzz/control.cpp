@@ -1,5 +1,5 @@
 // A control request to a router with sessions and routes. It is refused with a message, or
-// answered; and with --json, answered in JSON Lines.
+// answered both as text and in JSON Lines.
 
 #include <nlohmann/json.hpp>
 #include <ranges>
@@ -13,7 +13,9 @@
 namespace kestrel::fuzz {
 namespace {
 
-std::string answer(control::Request& request) {
+std::string answer(std::string_view line, bool json) {
+  control::Request request{line};
+  request.json = json;
   sim::ScriptedRouter stage{busy_config()};
   for (const std::size_t neighbor : {0, 1, 3}) {
     stage.announce(stage.establish(neighbor), Prefix{Address::ipv4(0xc6336400), 24},
@@ -34,10 +36,9 @@ std::string answer(control::Request& request) {
 }  // namespace
 
 void try_input(Bytes input) try {
-  control::Request request{as_text(input)};
-  const bool is_binary = request.rest().starts_with("dump");
-  const std::string out = answer(request);
-  if (!request.json || is_binary) return;
+  answer(as_text(input), false);
+  if (control::Request{as_text(input)}.rest().starts_with("dump")) return;  // binary
+  const std::string out = answer(as_text(input), true);
   for (const auto line : std::views::split(out, '\n')) {
     require(line.empty() || nlohmann::json::accept(line.begin(), line.end()), "each line is JSON");
   }

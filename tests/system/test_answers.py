@@ -80,6 +80,12 @@ def test_status_tells_of_last_resorts_and_route_groups(network: Network) -> None
     assert kestrel.query("show", "neighbor", "shop")[0]["route_groups"] is False
 
 
+def test_one_neighbor_is_shown_as_text(network: Network) -> None:
+    kestrel, *_ = border(network)
+    lines = [line.split() for line in kestrel.ctl("show", "neighbor", "shop").splitlines()]
+    assert ["state", "established"] in lines and ["last", "suspect", "never"] in lines
+
+
 def explained(kestrel: Kestrel, subject: str, kind: str) -> dict[tuple[str, str], str]:
     return {(line["prefix"], line["name"]): line["reason"]
             for line in kestrel.query("explain", subject) if line["kind"] == kind}

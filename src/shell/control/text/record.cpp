@@ -6,7 +6,7 @@ namespace kestrel::control {
 namespace {
 
 std::string text_of(std::string_view field, const Record& value) {
-  if (field.ends_with("_ns")) return age_of(value.get<std::int64_t>());
+  if (field.ends_with("_ns")) return age_of(value.is_null() ? 0 : value.get<std::int64_t>());
   std::vector<std::string> parts;
   for (const Record& part : value) parts.push_back(to_text(part));
   const std::string text = fmt::to_string(fmt::join(parts, " "));
