@@ -2,9 +2,12 @@
 
 #include <fmt/format.h>
 #include <sys/wait.h>
+#include <unistd.h>
 
+#include <algorithm>
 #include <fstream>
 #include <future>
+#include <thread>
 
 namespace history {
 namespace {
@@ -13,14 +16,15 @@ int run(const std::string& command) { return WEXITSTATUS(std::system(command.c_s
 
 }  // namespace
 
-void Campaigns::SetUp() {
+void Campaigns::play() {
   std::string name = std::filesystem::temp_directory_path() / "history-XXXXXX";
-  ASSERT_NE(mkdtemp(name.data()), nullptr);
+  if (mkdtemp(name.data()) == nullptr) throw std::runtime_error{"cannot create " + name};
   folder = name;
-  ASSERT_EQ(run(fmt::format(
-                "'{}/kestrel-lab' generate {} '{}/scenario'", PROGRAMS,
-                "--routers 24 --members 12 --prefixes 5000 --ipv6 0.1 --multi-origin 0.05", name)),
-            0);
+  if (run(fmt::format("'{}/kestrel-lab' generate {} '{}/scenario'", PROGRAMS,
+                      "--routers 24 --members 12 --prefixes 5000 --ipv6 0.1 --multi-origin 0.05",
+                      name)) != 0) {
+    throw std::runtime_error{"cannot generate the scenario"};
+  }
   const std::string one_host = "'" PROGRAMS "/kestrel-history' campaign --round 15 --threads 2";
   const std::string three_hosts = "'" SCRIPTS "/three_hosts.sh' '" PROGRAMS "/kestrel-history'";
   const std::map<std::string, std::string> commands{
@@ -40,10 +44,6 @@ void Campaigns::SetUp() {
   for (auto& [campaign, result] : runs) exit_codes[campaign] = result.get();
 }
 
-void Campaigns::TearDown() {
-  if (testing::UnitTest::GetInstance()->Passed()) std::filesystem::remove_all(folder);
-}
-
 std::string Campaigns::output(const std::string& campaign) {
   std::ifstream file{folder / (campaign + ".txt")};
   return (folder / campaign).string() + "\n" + std::string{std::istreambuf_iterator{file}, {}};
@@ -51,8 +51,23 @@ std::string Campaigns::output(const std::string& campaign) {
 
 }  // namespace history
 
-int main(int argc, char** argv) {
+// Each test checks a whole record, which takes seconds under the sanitizers, so several processes
+// share the tests.
+int main(int argc, char** argv) try {
   testing::InitGoogleTest(&argc, argv);
-  testing::AddGlobalTestEnvironment(new history::Campaigns);
-  return RUN_ALL_TESTS();
+  if (GTEST_FLAG_GET(list_tests)) return RUN_ALL_TESTS();
+  history::Campaigns::play();
+  const unsigned shards = std::clamp(std::thread::hardware_concurrency() / 2, 1U, 6U);
+  setenv("GTEST_TOTAL_SHARDS", std::to_string(shards).c_str(), 1);
+  for (unsigned shard = 0; shard < shards; ++shard) {
+    setenv("GTEST_SHARD_INDEX", std::to_string(shard).c_str(), 1);
+    if (fork() == 0) return RUN_ALL_TESTS();
+  }
+  unsigned passed = 0;
+  for (int status = 0; wait(&status) > 0;) passed += status == 0 ? 1 : 0;
+  if (passed != shards) return 1;
+  std::filesystem::remove_all(history::Campaigns::folder);
+} catch (const std::exception& error) {
+  fmt::print(stderr, "history_test: {}\n", error.what());
+  return 1;
 }

@@ -8,13 +8,11 @@
 namespace history {
 
 // The short campaigns on real daemons, which run once and side by side before all tests.
-class Campaigns : public testing::Environment {
- public:
+struct Campaigns {
   static inline std::filesystem::path folder;
   static inline std::map<std::string, int> exit_codes;
 
-  void SetUp() override;
-  void TearDown() override;
+  static void play();
   static std::string output(const std::string& campaign);
 };
 

@@ -1,5 +1,7 @@
 #include "planted/forgery.hpp"
 
+#include <unistd.h>
+
 #include "check/check.hpp"
 
 namespace history {
@@ -84,7 +86,7 @@ void Forgery::shift_clock(HostId host, Millis by) {
 }
 
 Findings Forgery::check() const {
-  const auto folder = original_.parent_path() / "forged";
+  const auto folder = original_.parent_path() / ("forged-" + std::to_string(getpid()));
   std::filesystem::remove_all(folder);
   begin_record(folder, original_.parent_path() / "scenario", record_.settings);
   {
