@@ -58,6 +58,27 @@ machine, and such machines differ by up to 1.5 times, so trust the UPDATEs more 
 300 ms because they cost a lone change nothing, nor a router that loses its own session. They also scale by themselves with route
 groups, whose withdrawals are a twentieth the size.
 
+### A partition on the real table
+
+That was not enough where every set has its own path. Among 600 daemons on 8 cores, a partition then **broke promise 2**, which
+10b4496 keeps. Deleting the storm's wait along with its withdrawals had been a mistake. One run a row, `--plain`:
+
+| | million UPDATEs | CPU s | clean, s | last resorts | promise 2 |
+| --- | --- | --- | --- | --- | --- |
+| 10b4496, with BFD | 18 | 55 | 9.2 | | held |
+| the hold by bytes (three runs) | 35 to 39 | 127 to 164 | 17 to 22 | 0.5 to 3.8 million | broken |
+| the same, up to 2 s; up to 3 s | 31; 34 | 113; 144 | 15; 19 | 0.4; 1.5 million | broken |
+| **0.2 ms a lost path on a late router, until 2 s after the losses** | 16 | 72 | 10.0 | 0 | held |
+| and replaced routes are held too | 15 | 70 | 10.2 | 0 | held |
+| and holds may follow each other | 15 | 60 | 9.2 | 0 | held |
+| and beaten routes are held | 15 | 61 | 9.2 | 0 | held |
+| as two rows up, but until 1 s after (a slow machine) | 15 | 92 | 12.9 | 141,384 | held |
+
+[lost-paths.patch](experiments/pacing/lost-paths.patch) has the variants. The simplest got all of the gain in UPDATEs, and withdraws
+nothing. Labelled rows do not count, since many share a message, so the realistic table's cuts do not wait. The shipped form also counts
+the bytes, and ends a second before the next deadline. Two old tests showed what else it needed: steady small losses must not keep it going, and
+the loss of our own session, for which promise 2 may leave only 5 s, does not count.
+
 ## Shorter holds for route groups
 
 The prototype suggested 20 ms. In the simulator a chain of 12 then sent 260 messages where the floor is 121. On the

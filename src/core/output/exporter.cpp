@@ -80,6 +80,11 @@ void Exporter::end_forgetting(Slot slot) {
 void Exporter::route_changed(const RouteChange& change) {
   const PageId id = change.group.page;
   RoutePage& page = table_.page(id);
+  if (change.lost) {
+    const Offer lost = table_.offers[change.before];
+    if (!lost.is_labelled() && table_.sources[lost.source()].is_usable())
+      pacer_.note_lost_path(now_);
+  }
   // Holds that followed each other could keep a dead route at a slow neighbor for ever.
   if (change.lost && page.deadline(change.row) == 0) pacer_.hold(table_, id, change.row, now_);
   // An excused reader now waits for the kernel too, and that wait must have an end.
@@ -183,6 +188,7 @@ Instant Exporter::run(Instant now, std::size_t rows_in_a_slice) {
   };
   const Instant next_deadline = deadlines_.run(table_, now, 8 * rows_in_a_slice,
                                                std::bind_front(&Exporter::note_overdue, this));
+  pacer_.note_next_deadline(next_deadline);
   pacer_.run(table_, now, release);
   end_event();
   for (BankState& bank : banks_) advance_marking(bank, rows_in_a_slice);

@@ -19,6 +19,10 @@ class Pacer {
   void note_round_trip(Duration round_trip) { worst_round_trip_ = round_trip; }
   // So many bytes of withdrawals have arrived. Our other neighbors have as many to get through.
   void note_withdrawals(std::size_t bytes, Instant now);
+  // A neighbor has taken back a row's route, whose replacement will be a message of its own.
+  void note_lost_path(Instant now);
+  // No hold is drawn out towards this.
+  void note_next_deadline(Instant deadline) { next_deadline_ = deadline; }
   // How late the router got to run.
   void note_lag(Duration lag, Instant now);
 
@@ -51,12 +55,17 @@ class Pacer {
     std::vector<PageId> pages;
   };
 
+  void add_losses(Duration work, Instant now);
   [[nodiscard]] Instant end_of_first_hold(Instant now) const;
 
   std::deque<Hold> holds_;
   unsigned last_number_ = 0;
   Duration worst_round_trip_{};
   Instant withdrawals_passed_;
+  Instant losses_passed_;  // as it would be on a busy host
+  Instant flood_passed_;   // the same, when that was last further off than an ordinary hold
+  Instant is_busy_until_;
+  Instant next_deadline_ = never;
   Duration worst_lag_{};
   Instant worst_lag_until_;
   Instant next_probe_;

@@ -86,6 +86,7 @@ void Daemon::run() {
 }
 
 void Daemon::take_turn(Instant latest) {
+  heap_.follow_growth();
   kernel_.write();  // first, so that a failover waits for no table work
   loop_.run_once(std::min(latest, router_.run(Clock::now())));
 }

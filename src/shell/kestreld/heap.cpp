@@ -1,10 +1,12 @@
 #include "shell/kestreld/heap.hpp"
 
 #include <malloc.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <fstream>
+#include <utility>
 
 namespace kestrel {
 namespace {
@@ -13,6 +15,12 @@ constexpr Duration look_interval = Seconds{5};
 // Freeing a megabyte takes longer, so a daemon that has worked less has nothing to look for.
 constexpr std::clock_t least_work = CLOCKS_PER_SEC / 100;
 constexpr std::int64_t least_worth_giving_back = 2 << 20;
+// Past the exchange's daemons, which are many to a host and for which each megabyte counts.
+constexpr std::ptrdiff_t large_heap = 24 << 20;
+// Untouched, so it costs no memory. Only what is advised before its first use gets huge pages.
+constexpr int large_growth_step = 16 << 20;
+
+char* heap_end() { return static_cast<char*>(sbrk(0)); }
 
 }  // namespace
 
@@ -29,12 +37,19 @@ MemoryUse memory_use() {
 
 std::size_t spare_heap_bytes() { return mallinfo2().fordblks; }
 
-Heap::Heap(EventLoop& loop) : timer_{loop, [this] { give_back(); }} {
+Heap::Heap(EventLoop& loop) : timer_{loop, [this] { give_back(); }}, start_{heap_end()} {
   // NOLINTBEGIN(concurrency-mt-unsafe): no other thread exists yet
   mallopt(M_TOP_PAD, 1 << 20);
   mallopt(M_MMAP_THRESHOLD, 1 << 20);
   // NOLINTEND(concurrency-mt-unsafe)
   timer_.set(Clock::now() + look_interval);
+}
+
+void Heap::follow_growth() {
+  const char* old_end = std::exchange(end_, heap_end());
+  if (end_ <= old_end || end_ - start_ < large_heap) return;
+  mallopt(M_TOP_PAD, large_growth_step);  // NOLINT(concurrency-mt-unsafe): glibc locks its heap
+  madvise(start_, end_ - start_, MADV_HUGEPAGE);
 }
 
 // Some waste cannot be given back, so only a rise counts.

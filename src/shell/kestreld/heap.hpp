@@ -19,16 +19,21 @@ MemoryUse memory_use();
 std::size_t spare_heap_bytes();
 
 // Sets the allocator up, and gives the system back what routes, lists or ROAs have left behind.
-// The heap stays on small pages (journal/crowded-hosts.md).
+// Only a large heap gets huge pages (journal/crowded-hosts.md).
 class Heap {
  public:
   // Before any other thread exists.
   explicit Heap(EventLoop& loop);
 
+  // Call after each turn.
+  void follow_growth();
+
  private:
   void give_back();
 
   EventLoop::Timer timer_;
+  char* start_;
+  char* end_ = nullptr;
   std::clock_t processor_time_ = 0;  // at the last look
   std::int64_t least_waste_ = 0;     // since memory was last given back
 };
