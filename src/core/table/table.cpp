@@ -86,7 +86,8 @@ void Table::plan_collection(Instant now) {
     return;
   }
   const bool others_came = prefixes.size() > ids_when_few_were_dead_ + few_ids;
-  collect_at_ = std::min(collect_at_, others_came || has_waited ? now : now + longest_wait_to_collect);
+  collect_at_ =
+      std::min(collect_at_, others_came || has_waited ? now : now + longest_wait_to_collect);
 }
 
 void Table::collect_slice(Instant now, const std::function<PrefixMask(PageId)>& in_use) {
