@@ -44,6 +44,9 @@ So the comparison is by counting, not by running both. Without second origins, t
 Labels and the recognition of UPDATEs were built together, and not timed apart. [The benchmarks](../docs/benchmarks-exchange.md)
 have the alternating runs.
 
+Groups recover. Among 100 daemons, three resets of the carrier took 1.5, 2.7 and 1.9 CPU s when fresh. After 36,000 changes, which is an
+hour's at 10 a second, a partition and a heal, they took 1.6, 1.4 and 1.5.
+
 ## Why standard BGP gained so little
 
 The aim was 6 times for the carrier, and bare TCP needs 1.6 to 2.4 CPU s for the fewest bytes, on other machines. The estimate was

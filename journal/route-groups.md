@@ -35,6 +35,10 @@ best next step for heals and for dense meshes, where a router gets many full tab
 | groups, over labels alone | the carrier 29 to 8.3; the cold start 390 to 252 |
 | labels compared in one pass, the loads of a message's definitions overlapped, and no look-up for routes that a neighbor holds | the cold start 252 to 219, and the carrier 7.6 to 7.3 (one run each; not timed apart) |
 | loading the next messages' definitions ahead, and interning offers together | with 450 members, four cuts took 31, 31, 25 and 23, against 42, 26, 26 and 37 on the same machines. That includes a cheaper idle loop and history, and is within the noise |
+| a round's definitions go together, one for each page | 240 daemons, the real table: the cold start 192 (one run) to 160, 162 and 172. Standard BGP takes 130 to 140 |
+
+On the real table an ANNOUNCE is for six prefixes, as an UPDATE is, and the definitions are extra. So groups gain nothing there, and cost
+a fifth more in a cold start and 2.6 MiB. A gain needs the part of the path that lies behind the origin to be in the label too.
 
 ## What is left between it and the roofline
 
