@@ -145,3 +145,57 @@ The deadlines need processor time. A router that gets too little of it can miss 
 | IPv6 routes sent again 2 s after a link bounced | the check's error: it ignored IPv6 next hops, and these had changed |
 | definitions announced 1.1 s later | the check's error: the two messages were adjacent, and the relay ran 1.3 s late. A limit of 1 s gave way to the order in the stream |
 | a paused router that kept its sessions | the campaign's shell had exited, and Linux woke the orphaned process group |
+
+## The first campaigns with route groups and suspect links
+
+Their seeds were 121 to 125, with the commands of [docs/promises.md](../docs/promises.md#figures).
+
+Each campaign has 400 overlapping faults and 10 changes of prefixes a second, on the realistic table. They ran once
+each, two at a time, on six cores of a shared AMD EPYC virtual machine at a load average of 30 to 450. Every rule held.
+
+| | route groups | found by the hold timer | plain BGP | mixed | kernel tables |
+| --- | --- | --- | --- | --- | --- |
+| daemons, and prefixes | 200, 30,000 | the same | the same | the same | 100, 2,000 |
+| hold time, and deadline | 9 s, 14 s | 3 s, 8 s | 9 s, 14 s | 9 s, 14 s | 9 s, 14 s |
+| routes advertised and judged | 54 million | 102 million | 58 million | 70 million | 1.1 million |
+| of those, by group | all | all | none | 5 million | all |
+| whole tables judged | 2,829 | 1,705 | 2,861 | 2,862 | 2,468, and 280 kernels' |
+| 1: looped routes offered, and installed | 51, 0 | 86, 0 | 44, 0 | 62, 0 | 25, 0 |
+| 2: longest from a lost session to the withdrawal | 9.09 s | 3.12 s | 9.00 s | 9.12 s | 9.00 s |
+| 3: longest from the last change to the last UPDATE | 6.44 s | 2.62 s | 9.16 s | 9.27 s | 9.33 s |
+| 3: cold start | 0.61 s | 0.72 s | 2.32 s | 1.73 s | 4.10 s |
+| 3 and 4: wrong final tables, and exports against the rules | 0, 0 | 0, 0 | 0, 0 | 0, 0 | 0, 0 |
+| 5: restarts, and routes from before one | 64, 0 | 66, 0 | 64, 0 | 66, 0 | 52, 0 |
+| sessions ended by a fault, and without cause | 891, 0 | 1,142, 0 | 847, 0 | 924, 0 | 547, 0 |
+| samples of a cut link, all out of use, and false suspicions | 5,485, 0 | none may be, 0 | 4,295, 0 | 3,733, 0 | 9,177, 0 |
+| withdrawals of last resort | 0 | 0 | 0 | 0 | 0 |
+| longest that a colleague waited for a backup | 0.12 s | 0.16 s | 0.14 s | 0.16 s | none waited |
+| time to run and check, and size of the record | 2.5 min, 0.5 GB | 2.5 min, 0.7 GB | 2 min, 1.6 GB | 2 min, 1.9 GB | 2 min, 0.04 GB |
+
+## The larger campaigns
+
+These and the five in [docs/promises.md](../docs/promises.md#figures) ran at c2ffeeb. Every scenario has
+`--ipv6 0.2 --multi-origin 0.02`, and the seed of its campaign. *Real* is `--set-size 6.5 --heavy-tail`, and *starved* is
+`--round 40` with a `--daemon` script that runs `taskset -c 0,1 nice -n 10 kestreld`. Each campaign has two rounds, and
+`--hold 9 --drop-packets` unless it gives a hold time.
+
+| seed | `generate` | `campaign` |
+| --- | --- | --- |
+| 216 | `--set-size 2 --routers 200 --prefixes 100000` | `--faults 400`, starved, with the relay on the same two cores |
+| 220 | real, `--routers 200 --members 80 --shape chain --prefixes 100000` | `--faults 400` |
+| 221 | real, `--routers 40 --prefixes 900000` | `--faults 100` |
+| 222 | real, `--routers 24 --prefixes 900000` | `--faults 100 --plain 33 --released 33` |
+| 223 | real, `--routers 1000 --prefixes 30000` | `--faults 400` |
+| 224 | real, `--routers 200 --prefixes 2000` | `--faults 400 --hold 3 --fib --bfd` |
+| 225 | `--set-size 2 --routers 200 --prefixes 100000` | `--faults 400 --plain 100`, starved |
+| 226 | `--set-size 2 --routers 40 --prefixes 900000` | `--faults 100`, starved |
+| 230 | real, `--routers 500 --prefixes 100000` | one round on 12 machines, at nice 10. Their clocks were set to within 2 ms, and ended 14 ms apart |
+
+| seed | what was flagged | the evidence |
+| --- | --- | --- |
+| 223 | no convergence, at a load average of 900 and 96% system time | 97% of the main threads' samples were in `bind` and `close` under `bfd::Sockets::has_rival`, and the kernel spun on a lock in `udp_lib_get_port`. Each BFD port had 6,100 sockets. With `--faults 0`, the first checkpoint came after 20 s with 500 daemons, 32 s with 750, and 34 s with 1,000 of Kestrel 0.1 |
+| 225 | two needless withdrawals of one prefix | the first source was last heard at 96.75 s and closed at about 107.7 s. The backup was announced at 109.06 and 109.91 s, and lost at 110.52 s. The withdrawals came at 111.0 s, which fits only the first loss |
+| 225 | a cut link in use, in four samples | six other links of that router, cut at the same moment, became suspect. The relay had been full 0.09 s before the cut. Its filter drops only segments with data, so it answers a window probe, where a real cut would not. The record does not show the window |
+| 226 | promise 2, 5,567 times at a neighbor and 145 in a table; promise 4, 46 times | own prefixes, removed from the file and not yet reloaded. One was removed at 24.49 s and announced to colleagues at 38.62 s, just before that reload ended. Colleagues had offered the same route, so the check took it for theirs, passed on |
+
+No rule was changed for these. The hold on loss can now last 5 s, and a colleague's limit stays at 5.9 s.
