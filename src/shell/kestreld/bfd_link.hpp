@@ -26,6 +26,7 @@ class BfdLink : private NeighborObserver {
   Refusals run(const std::vector<bfd::Peer>& peers);
   static void do_without(Neighbor& neighbor, const Refusals& refusals);
   void patrol();
+  void look_for_rivals();
   void changed(const bfd::Change& change);
   void configure_soon();
   void neighbors_changed() override { configure_soon(); }
@@ -41,6 +42,7 @@ class BfdLink : private NeighborObserver {
   EventLoop::Timer configure_timer_{loop_, [this] { configure(); }};
   bool is_configure_due_ = false;
   bfd::Starvation starvation_{Clock::now()};
+  Instant next_look_for_rivals_;
   EventLoop::Timer patrol_timer_{loop_, [this] { patrol(); }};
 };
 
