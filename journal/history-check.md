@@ -174,7 +174,7 @@ each, two at a time, on six cores of a shared AMD EPYC virtual machine at a load
 
 ## The larger campaigns
 
-These and the five in [docs/promises.md](../docs/promises.md#figures) ran at c2ffeeb. Every scenario has
+These and the five in [docs/promises.md](../docs/promises.md#figures) ran at c2ffeeb, and 223 again after its fix, 1f2a533. Every scenario has
 `--ipv6 0.2 --multi-origin 0.02`, and the seed of its campaign. *Real* is `--set-size 6.5 --heavy-tail`, and *starved* is
 `--round 40` with a `--daemon` script that runs `taskset -c 0,1 nice -n 10 kestreld`. Each campaign has two rounds, and
 `--hold 9 --drop-packets` unless it gives a hold time.
@@ -196,6 +196,11 @@ These and the five in [docs/promises.md](../docs/promises.md#figures) ran at c2f
 | 223 | no convergence, at a load average of 900 and 96% system time | 97% of the main threads' samples were in `bind` and `close` under `bfd::Sockets::has_rival`, and the kernel spun on a lock in `udp_lib_get_port`. Each BFD port had 6,100 sockets. With `--faults 0`, the first checkpoint came after 20 s with 500 daemons, 32 s with 750, and 34 s with 1,000 of Kestrel 0.1 |
 | 225 | two needless withdrawals of one prefix | the first source was last heard at 96.75 s and closed at about 107.7 s. The backup was announced at 109.06 and 109.91 s, and lost at 110.52 s. The withdrawals came at 111.0 s, which fits only the first loss |
 | 225 | a cut link in use, in four samples | six other links of that router, cut at the same moment, became suspect. The relay had been full 0.09 s before the cut. Its filter drops only segments with data, so it answers a window probe, where a real cut would not. The record does not show the window |
-| 226 | promise 2, 5,567 times at a neighbor and 145 in a table; promise 4, 46 times | own prefixes, removed from the file and not yet reloaded. One was removed at 24.49 s and announced to colleagues at 38.62 s, just before that reload ended. Colleagues had offered the same route, so the check took it for theirs, passed on |
+| 226 | promise 2, 5,567 times at a neighbor and 145 in a table; promise 4, 46 times | in every example that the check keeps, own prefixes, removed from the file and not yet reloaded. One was removed at 24.49 s and announced to colleagues at 38.62 s, just before that reload ended. Colleagues had offered the same route, so the check took it for theirs, passed on |
+
+The collapse of 223 was a bug. With the look for another BFD daemon given a thousandth of the time, the same seed reached its
+first checkpoint after 28 s, not 169 s, and every rule held. The five usual campaigns were then repeated with seeds 241 to 245, each on
+8 cores of its own. Four held. In 243, plain BGP, a one-way cut began 12 ms after a session was established, and the log shows the
+link suspect 3.26 s later, where the check allows 3 s.
 
 No rule was changed for these. The hold on loss can now last 5 s, and a colleague's limit stays at 5.9 s.
