@@ -20,8 +20,11 @@ def test_routes_can_be_checked_while_the_cut_sessions_are_only_suspect(tmp_path:
 
 def test_a_link_that_is_suspected_without_an_event_fails_the_run(tmp_path: Path) -> None:
     ask = f"{BIN}/kestrelctl --socket {tmp_path}/work/shop.sock --json"
+    # The drop awaits the first event, since an earlier suspicion would belong to none.
+    still_originated = ask.replace("shop.sock", "north1.sock") + " show routes --origin-as 64500"
     daemon = daemon_after(tmp_path, f"""case $2 in */shop.conf) (
         until {ask} show neighbors | grep -c '"bfd":"up"' | grep -q 2; do sleep 0.1; done
+        until {still_originated} | wc -l | grep -qx 1; do sleep 0.1; done
         /usr/sbin/nft 'table ip t {{ chain c {{
             type filter hook input priority 0; ip daddr 127.1.0.11 drop; }}; }}'
         while {ask} show summary | grep -q '"suspicions":0'; do sleep 0.1; done
