@@ -132,7 +132,7 @@ The deadlines need processor time. A router that gets too little of it can miss 
 | --- | --- |
 | promise 2, when a site is partitioned without BFD | with 2,400 daemons and 900,000 prefixes, it had 3 s to spare at 46 daemons a core. At 92 a core it was **up to 6 s late** in two partitions of six, when the machines were slow. On slower machines an earlier build was 3.5 s late at 46 a core, and the present one is unmeasured: see [the figures](../docs/benchmarks-machines.md) |
 | a backup's return | with `[fib]` and a kernel that others keep busy, a route stayed withdrawn for 16.3 s, as above |
-| healthy sessions | an earlier build reset one, [for no known cause](../docs/benchmarks-exchange.md), in a long run of 2,400 daemons with BFD. It has not recurred. At 270 daemons a core, a cold start can reset one |
+| healthy sessions | an earlier build reset one, [for no known cause](past-figures.md), in a long run of 2,400 daemons with BFD. It has not recurred. At 270 daemons a core, a cold start can reset one |
 | promise 2, deep chains | not shown to hold at a sustained load average of 400 to 600. There, a build without the present priority for output left 42 of 301 million routes up to 1.14 s too long |
 | start-up | at a load average of 400, one of about 670 restarted daemons took 15 s to begin listening. The cause is not known, and the campaigns above did not show it |
 
