@@ -7,7 +7,7 @@ gives them 5 s. [Holding announcements back](pacing.md#when-a-storm-ends) left u
 small machines, and one slow machine missed by 3.5 s.
 
 **Shipped:** a router that runs late withdraws a session's routes in the last quarter of its hold time, if TCP
-confirms that the link is cut. [docs/limits.md](../docs/limits.md#storms) has the exact rule.
+confirms that the link is cut. docs/limits.md has the exact rule.
 
 ## How the problem showed
 
@@ -41,7 +41,7 @@ describes it. That matters, because the head start has a price: a single-homed c
 and later an announcement, where it would have kept a route whose packets follow the backup.
 
 The counters on 26 machines, with the head start switched on and off in turn at 3b9a9fe, are in
-[docs/benchmarks-machines.md](../docs/benchmarks-machines.md#promise-2-under-a-partition).
+docs/benchmarks-machines.md.
 
 Two other forms were not built:
 
