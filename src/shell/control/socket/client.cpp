@@ -3,6 +3,7 @@
 #include <sys/socket.h>
 
 #include <boost/endian/conversion.hpp>
+#include <nlohmann/json.hpp>
 
 namespace kestrel::control {
 namespace {
@@ -44,12 +45,17 @@ void Client::take_turn(std::uint32_t events) {
 
 bool Client::advance() {
   const Instant now = Clock::now();
+  const auto fail = [this](const std::exception& error) {
+    output_.clear();
+    end_with(FrameKind::failure, error.what());
+  };
   try {
     if (!answer_ && !has_ended_ && !read_request(now)) return false;
     if (answer_ && output_.empty()) produce(now);
   } catch (const std::runtime_error& error) {
-    output_.clear();
-    end_with(FrameKind::failure, error.what());
+    fail(error);
+  } catch (const nlohmann::json::exception& error) {
+    fail(error);  // a fault in wording an answer must not cost the sessions
   }
   return (!answer_ && !has_ended_) || send(now);
 }
