@@ -160,5 +160,5 @@ class Network(contextlib.ExitStack):
         self.switch.ip(f"link add port{self._hosts} up master switch type veth peer name eth0 "
                        f"netns /proc/{os.getpid()}/fd/{host.descriptor}")
         host.ip("link set lo up", "link set eth0 up", f"address add {host.ipv4}/24 dev eth0",
-                f"address add {host.ipv6}/64 dev eth0")
+                f"address add {host.ipv6}/64 dev eth0 nodad")
         return host
