@@ -34,7 +34,6 @@ class LiveRoutes {
 
   [[nodiscard]] const LiveRoute* find(const Prefix& prefix) const;
   [[nodiscard]] bool empty() const { return from_host_.empty() && announced_.empty(); }
-  [[nodiscard]] const LiveRouteMap& from_host() const { return from_host_; }
   [[nodiscard]] const LiveRouteMap& announced() const { return announced_; }
 
   // The prefixes for which the table has yet to be brought up to date.
