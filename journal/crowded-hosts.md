@@ -111,3 +111,9 @@ distant neighbors on a crowded host is bounded only by the kernel's own limits, 
 `drain` lowers the preference of a neighbor's routes too. Done to all neighbors at once, that would make all
 preferences equal, so a peer's shorter path would displace a customer's, and providers would be sent
 withdrawals. A stop therefore tags only what it sends.
+
+## A repeat that failed
+
+Seeds 1 to 3 on the code of `1dc8ca6`, one core each, beside two other labs that filled 26 cores, took 103, 95 and 96 s.
+The latest keepalives were 15.6, 18.5 and 8.2 s. With seed 1, three neighbors of one router reached their hold time within
+0.3 s of each other. Earlier builds took 50 to 61 s with no reset. Whether the code or the busier machine made the difference is open.
