@@ -86,8 +86,9 @@ a heap past 24 MiB gets them again, which leaves out most of the exchange's daem
 ## Receive buffers
 
 A fixed buffer turns Linux's tuning off, and `net.core.rmem_max` keeps a fixed one small. So the buffer is
-fixed only once the handshake has shown a round trip under 1 ms, which is where crowded hosts have their
-sessions. Seconds to load 50 MB, from `test_resources.py --full-size`:
+fixed only once TCP has seen a round trip under 1 ms, which is where crowded hosts have their sessions.
+Judging by the handshake alone failed: a busy host inflated that one sample, and a near neighbor got 4 MB.
+So the least round trip is read again before each read, until the buffer is fixed. Seconds to load 50 MB, from `test_resources.py --full-size`:
 
 | round trip | 1 ms | 10 ms | 40 ms | 200 ms |
 | --- | --- | --- | --- | --- |

@@ -21,6 +21,7 @@ from harness.speaker import BGP_PORT, Connection, Speaker, start_with
 from harness.waiting import PATIENCE, wait_equal, wait_for
 
 MIB = 1 << 20
+BOUNDED = 2 * (192 << 10)  # Linux doubles what it is asked for
 LAST = "192.0.2.0/24"
 unless_sanitized = pytest.mark.skipif(SANITIZED, reason="the sanitizers have their own allocator")
 with_long_lines = pytest.mark.skipif(not os.access("/dev/net/tun", os.W_OK),
@@ -45,6 +46,24 @@ def test_only_a_distant_neighbor_gets_a_large_receive_buffer(network: Network) -
 
     assert receive_buffer(kestrel, near) < MIB / 2
     assert receive_buffer(kestrel, far) > MIB
+
+
+@with_long_lines
+def test_a_near_neighbor_whose_handshake_was_slow_gets_a_small_buffer(network: Network) -> None:
+    kestrel = Kestrel(network)
+    near = Speaker(network, 64501).attach(kestrel, "peer")
+    LongLine(kestrel.host, near.host, round_trip=0.1)
+    start_with(kestrel, near)
+    assert receive_buffer(kestrel, near) != BOUNDED
+
+    kestrel.host.ip(f"route delete {near.address}")
+    near.host.ip(f"route delete {kestrel.address}")
+
+    wait_equal(lambda: receive_buffer(kestrel, near), BOUNDED)
+    near.send(tables.announcements(near, range(1000), per_set=1) * 150)
+    near.announce(tables.prefix(1000))
+    wait_equal(lambda: kestrel.neighbor(near)["received"], 1001)
+    assert receive_buffer(kestrel, near) == BOUNDED
 
 
 def seconds_to_load(speaker: Speaker, megabytes: int,

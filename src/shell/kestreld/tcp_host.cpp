@@ -56,7 +56,6 @@ void TcpHost::accepted(FileDescriptor descriptor) {
   Link link;
   try {
     link = link_of(descriptor.get(), view_, router_->config().fib.has_value());
-    bound_buffer_if_near(descriptor.get());
     add(id, std::move(descriptor), Phase::open);
   } catch (const std::system_error& error) {
     if (error.code() != std::errc::not_connected) log(fmt::format("accept: {}", error.what()));
@@ -184,7 +183,6 @@ void TcpHost::finish_connecting(ConnectionId id, Socket& socket) {
     getsockopt(socket.descriptor.get(), SOL_SOCKET, SO_ERROR, &error, &size);
     if (error != 0) throw std::system_error{error, std::generic_category(), "connect"};
     link = link_of(socket.descriptor.get(), view_, router_->config().fib.has_value());
-    bound_buffer_if_near(socket.descriptor.get());
   } catch (const std::system_error& error) {
     router_->closed(id, error.what(), Clock::now());
     return;
@@ -198,6 +196,8 @@ void TcpHost::finish_connecting(ConnectionId id, Socket& socket) {
 void TcpHost::read(ConnectionId id) {
   Socket* socket = find(id);
   if (socket == nullptr) return;
+  if (!socket->has_bounded_buffer)
+    socket->has_bounded_buffer = bound_buffer_if_near(socket->descriptor.get());
   const ssize_t count = recv(socket->descriptor.get(), input_.get(), bytes_in_a_read, 0);
   if (count < 0 && errno == EAGAIN) return;
   if (count > 0) {

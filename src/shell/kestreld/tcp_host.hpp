@@ -42,6 +42,7 @@ class TcpHost : public Host {
     std::optional<StandIn::Line> covered;
     Phase phase = Phase::open;
     bool has_written = false;
+    bool has_bounded_buffer = false;
     Buffer last_bytes;
     int write_error = 0;  // the kernel reports an error once, so a later read sees only the end
   };

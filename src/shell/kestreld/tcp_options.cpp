@@ -56,10 +56,10 @@ FileDescriptor open_bgp_socket(Family family) {
   return socket;
 }
 
-void bound_buffer_if_near(int socket) {
-  if (std::chrono::microseconds{info_of(socket).tcpi_min_rtt} > near_round_trip) return;
-  require_option(socket, SOL_SOCKET, SO_RCVBUF, receive_buffer_bytes, "SO_RCVBUF");
-  require_option(socket, IPPROTO_TCP, TCP_WINDOW_CLAMP, receive_buffer_bytes, "TCP_WINDOW_CLAMP");
+bool bound_buffer_if_near(int socket) {
+  return std::chrono::microseconds{info_of(socket).tcpi_min_rtt} <= near_round_trip &&
+         set_option(socket, SOL_SOCKET, SO_RCVBUF, receive_buffer_bytes) &&
+         set_option(socket, IPPROTO_TCP, TCP_WINDOW_CLAMP, receive_buffer_bytes);
 }
 
 void set_neighbor_options(int socket, const SessionConfig& neighbor) {

@@ -12,7 +12,8 @@ namespace kestrel {
 FileDescriptor open_bgp_socket(Family family);
 // For a connected socket. Linux would grow the receive buffer of a busy reader, which gains nothing
 // on a short round trip. A distant neighbor's is left to Linux, and grows with what we read.
-void bound_buffer_if_near(int socket);
+// A busy host inflates single round trips, so ask again before each read until this returns true.
+bool bound_buffer_if_near(int socket);
 // What depends on the neighbor, except the password.
 void set_neighbor_options(int socket, const SessionConfig& neighbor);
 // Whether an accepted connection's handshake passed TTL security. A listener serves all neighbors
