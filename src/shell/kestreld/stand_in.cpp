@@ -3,11 +3,8 @@
 #include <sys/socket.h>
 
 #include <algorithm>
-#include <array>
 #include <utility>
 
-#include "core/wire/message.hpp"
-#include "shell/io/main_thread.hpp"
 #include "shell/io/scheduling.hpp"
 #include "shell/kestreld/tcp_options.hpp"
 
@@ -19,86 +16,116 @@ constexpr int hold_times_covered = 3;
 // A thread that has had this much of a processor, and is still late, is not starved.
 constexpr Duration most_work_covered = Milliseconds{500};
 
-// The rest of a KEEPALIVE whose first bytes have been sent, and then those bytes again.
-std::array<std::uint8_t, header_size> keepalive_after(std::size_t marker_sent) {
-  std::array<std::uint8_t, header_size> bytes{};
-  bytes.fill(0xff);
-  store_big_u16(&bytes[marker_size], header_size);
-  bytes.back() = std::to_underlying(MessageType::keepalive);
-  std::ranges::rotate(bytes, bytes.begin() + marker_sent);
-  return bytes;
-}
-
 }  // namespace
 
+void StandIn::State::end_call(std::size_t taken) {
+  if (in_call.empty()) return;
+  stream.note_write(std::exchange(in_call, {}), taken);
+  written += taken;
+}
+
 StandIn::Line::Line(StandIn& stand_in, int socket, Duration hold_time) : stand_in_{stand_in} {
-  const Duration work = main_thread_worked();
-  const std::scoped_lock lock{stand_in.listing_};
-  state_ = stand_in.lines_.emplace(stand_in.lines_.end());
+  std::list<State> added(1);
+  state_ = added.begin();
   state_->socket = socket;
   state_->hold_time = hold_time;
   state_->last_write = Clock::now();
-  state_->work_when_punctual = work;
-  if (const Instant due = state_->last_write + hold_time / 2; due < stand_in.next_look_) {
+  state_->work_when_punctual = stand_in.main_.worked();
+  state_->written = bytes_written(socket);
+  const Instant due = state_->last_write + hold_time / 2;
+  {
+    const std::scoped_lock lock{stand_in.listing_};
+    stand_in.lines_.splice(stand_in.lines_.end(), added);
+    if (due >= stand_in.next_look_) return;
     stand_in.next_look_ = due;
-    stand_in.changed_.notify_one();
   }
+  stand_in.changed_.notify_one();
 }
 
 StandIn::Line::~Line() {
+  std::list<State> removed;
   const std::scoped_lock lock{stand_in_.listing_};
-  stand_in_.lines_.erase(state_);
+  removed.splice(removed.end(), stand_in_.lines_, state_);
 }
 
 ssize_t StandIn::Line::send(Bytes bytes) {
   State& line = *state_;
-  const std::scoped_lock lock{line.writing};
+  const Instant now = Clock::now();
+  std::unique_lock lock{line.writing};
+  const auto lead = static_cast<ssize_t>(line.stream.take_lead());
+  if (bytes.size() > 1) line.last_write = now;  // a probe restarts no hold timer
+  bytes = line.in_call = bytes.subspan(lead);
+  if (bytes.empty()) return lead;
+  lock.unlock();
   const ssize_t sent = ::send(line.socket, bytes.data(), bytes.size(), MSG_NOSIGNAL);
-  const bool is_probe = bytes.size() == 1 && !line.is_mid_message;
-  if (!is_probe) {
-    line.last_write = Clock::now();
-    line.marker_sent = 0;
-    line.is_mid_message = std::cmp_less(sent, bytes.size());
-  } else if (sent == 1) {
-    ++line.marker_sent;
-  }
-  return sent;
+  const int error = errno;
+  lock.lock();
+  line.end_call(std::max<ssize_t>(sent, 0));
+  errno = error;
+  return sent < 0 && lead > 0 ? lead : lead + sent;
 }
 
-void StandIn::run(const std::stop_token& stop) {
+std::size_t StandIn::Line::end_cover() {
+  const std::scoped_lock lock{state_->writing};
+  state_->is_covered = false;
+  return state_->stream.take_lead();
+}
+
+StandIn::~StandIn() {
+  const std::scoped_lock lock{listing_};
+  is_running_ = false;
+  changed_.notify_one();
+}
+
+void StandIn::run() {
   pthread_setname_np(pthread_self(), "keepalives");
   ask_for_prompt_wakeups();
   std::unique_lock lock{listing_};
-  while (!stop.stop_requested()) {
-    const Instant planned = next_look_;
-    const Instant wake = std::min(planned, Clock::now() + std::chrono::hours{1});
-    changed_.wait_until(lock, stop, wake, [&] { return next_look_ != planned; });
+  while (is_running_) {
     const Instant now = Clock::now();
-    if (now < next_look_) continue;
+    if (now < next_look_) {
+      const Instant wake = std::min(next_look_, now + std::chrono::hours{1});
+      changed_.wait_until(lock, wake);
+      continue;
+    }
     next_look_ = never;
-    const Duration work = main_thread_worked();
+    const Duration work = main_.worked();
     for (State& line : lines_) next_look_ = std::min(next_look_, look_after(line, work, now));
   }
 }
 
 // Returns when to look again.
-Instant StandIn::look_after(State& line, Duration work, Instant now) {
+Instant StandIn::look_after(State& line, Duration work, Instant now) const {
   const std::unique_lock lock{line.writing, std::try_to_lock};
   if (!lock) return now + retry_interval;
-  const Instant due = std::max(line.last_write, line.last_keepalive) + line.hold_time / 2;
+  if (!line.is_covered) return never;
+  const Instant due = std::max(line.last_write, line.last_sign_of_life) + line.hold_time / 2;
   if (now < line.last_write + line.hold_time / 2) line.work_when_punctual = work;
   if (now < due) return due;
-  if (line.is_mid_message || now - line.last_write > hold_times_covered * line.hold_time ||
-      work - line.work_when_punctual > most_work_covered || health_of(line.socket).has_unsent ||
-      is_main_thread_asleep()) {
+  if (now - line.last_write > hold_times_covered * line.hold_time ||
+      work - line.work_when_punctual > most_work_covered || !is_free_to_write(line) ||
+      main_.is_asleep()) {
     return now + retry_interval;
   }
-  const auto keepalive = keepalive_after(line.marker_sent);
-  const ssize_t sent = ::send(line.socket, keepalive.data(), keepalive.size(), MSG_NOSIGNAL);
-  // With nothing unsent, only a kernel that is out of memory takes a part, and spoils the stream.
-  if (sent > 0 && std::cmp_less(sent, keepalive.size())) shutdown(line.socket, SHUT_RDWR);
-  line.last_keepalive = now;
+  const Bytes sign = line.stream.sign_of_life();
+  const ssize_t sent = ::send(line.socket, sign.data(), sign.size(), MSG_NOSIGNAL);
+  if (sent <= 0) return now + retry_interval;
+  line.written += sent;
+  // With nothing unsent, only a kernel that is out of memory takes a part of a KEEPALIVE.
+  if (!line.stream.note_sign_of_life(sent)) shutdown(line.socket, SHUT_RDWR);
+  if (std::cmp_less(sent, sign.size())) return now + retry_interval;
+  line.last_sign_of_life = now;
   return now + line.hold_time / 2;
+}
+
+// The kernel knows how a call went before the thread that made it does. One that has taken nothing
+// may be yet to begin.
+bool StandIn::is_free_to_write(State& line) {
+  if (line.in_call.empty()) return !health_of(line.socket).has_unsent;
+  const std::optional<std::uint64_t> written = bytes_written_if_delivered(line.socket);
+  if (!written || *written <= line.written) return false;
+  line.end_call(std::min<std::uint64_t>(*written - line.written, line.in_call.size()));
+  return true;
 }
 
 }  // namespace kestrel

@@ -7,6 +7,8 @@
 
 #include "core/base/bytes.hpp"
 #include "core/base/time.hpp"
+#include "shell/io/main_thread.hpp"
+#include "shell/kestreld/message_stream.hpp"
 
 namespace kestrel {
 
@@ -14,20 +16,27 @@ namespace kestrel {
 // milliseconds of work can cost that thread a hold time of waiting, while this one has used none of
 // its share (journal/crowded-hosts.md). A thread that is stuck in a loop or a call is not covered,
 // and no other for more than three hold times, so a hung daemon's sessions still end.
+//
+// The main thread often loses the processor as a system call returns, so it makes none while it
+// holds a lock of ours.
 class StandIn {
   struct State {
     int socket = -1;
     Duration hold_time{};
     std::mutex writing;
     Instant last_write;  // by the main thread
-    Instant last_keepalive;
+    Instant last_sign_of_life;
     Duration work_when_punctual{};  // the main thread's processor time
-    bool is_mid_message = false;
-    std::size_t marker_sent = 0;  // by Connection::probe()
+    MessageStream stream;
+    std::uint64_t written = 0;  // as the kernel counts
+    Bytes in_call;              // the main thread is sending these, and has not said how it went
+    bool is_covered = true;
+
+    void end_call(std::size_t taken);
   };
 
  public:
-  // A socket that is looked after. Destroy it before the descriptor.
+  // A TCP socket that is looked after. Destroy it before the descriptor.
   class Line {
    public:
     // Everything written so far must be whole messages.
@@ -40,21 +49,38 @@ class StandIn {
 
     // Like send(2). The bytes end with a whole message, or are one probe.
     ssize_t send(Bytes bytes);
+    // Ends the cover. Returns how many of the bytes that send() has not taken have gone anyway.
+    std::size_t end_cover();
 
    private:
     StandIn& stand_in_;
     std::list<State>::iterator state_;
   };
 
- private:
-  void run(const std::stop_token& stop);
-  static Instant look_after(State& line, Duration work, Instant now);
+  struct MainThread {
+    Duration (*worked)();
+    bool (*is_asleep)();
+  };
 
+  explicit StandIn(MainThread main = {main_thread_worked, is_main_thread_asleep}) : main_{main} {}
+  StandIn(const StandIn&) = delete;
+  StandIn& operator=(const StandIn&) = delete;
+  StandIn(StandIn&&) = delete;
+  StandIn& operator=(StandIn&&) = delete;
+  ~StandIn();
+
+ private:
+  void run();
+  Instant look_after(State& line, Duration work, Instant now) const;
+  static bool is_free_to_write(State& line);
+
+  MainThread main_;
   std::mutex listing_;
-  std::condition_variable_any changed_;
+  std::condition_variable changed_;
   std::list<State> lines_;
   Instant next_look_ = never;
-  std::jthread thread_{[this](const std::stop_token& stop) { run(stop); }};
+  bool is_running_ = true;
+  std::jthread thread_{[this] { run(); }};
 };
 
 }  // namespace kestrel

@@ -116,7 +116,8 @@ void TcpHost::set_send_hold_time(ConnectionId connection, Duration time) {
 }
 
 void TcpHost::write_last(ConnectionId connection, Bytes bytes) {
-  find(connection)->last_bytes.append(bytes);
+  Socket& socket = *find(connection);
+  socket.last_bytes.append(bytes.subspan(socket.covered ? socket.covered->end_cover() : 0));
 }
 
 void TcpHost::close(ConnectionId connection) {

@@ -132,6 +132,22 @@ ConnectionHealth health_of(int socket) {
           .is_backed_up = std::cmp_greater_equal(unread, least_backlog)};
 }
 
+std::uint64_t bytes_written(int socket) {
+  // The two counts fit together unless an acknowledgement came between them.
+  for (std::uint64_t acknowledged = info_of(socket).tcpi_bytes_acked;;) {
+    int queued = 0;
+    ioctl(socket, SIOCOUTQ, &queued);
+    const std::uint64_t before = std::exchange(acknowledged, info_of(socket).tcpi_bytes_acked);
+    if (acknowledged == before) return acknowledged + queued;
+  }
+}
+
+std::optional<std::uint64_t> bytes_written_if_delivered(int socket) {
+  const tcp_info info = info_of(socket);
+  if (info.tcpi_unacked > 0 || info.tcpi_notsent_bytes > 0) return std::nullopt;
+  return info.tcpi_bytes_acked;
+}
+
 bool is_answering(int socket, Duration within) {
   return !health_of(socket).is_awaiting_ack ||
          Milliseconds{info_of(socket).tcpi_last_ack_recv} < within;

@@ -24,6 +24,10 @@ void set_password(int socket, const Address& neighbor, std::string_view password
 // The same for all who call from a range, unless a narrower one has its own key.
 void set_password(int socket, const Prefix& callers, std::string_view password);
 ConnectionHealth health_of(int socket);
+// All that the socket has ever taken, and perhaps one for its SYN. No other thread may be writing.
+std::uint64_t bytes_written(int socket);
+// The same, if it has all been acknowledged. Another thread's write counts wholly or not at all.
+std::optional<std::uint64_t> bytes_written_if_delivered(int socket);
 // Whether the neighbor's TCP owes us nothing, or has acknowledged something that recently.
 bool is_answering(int socket, Duration within);
 

@@ -1,25 +1,37 @@
 #include "shell/kestreld/stand_in.hpp"
 
+#include <fcntl.h>
 #include <gtest/gtest.h>
+#include <netinet/in.h>
+#include <poll.h>
 #include <sys/socket.h>
+
+#include <csignal>
+#include <functional>
 
 #include "core/base/buffer.hpp"
 #include "core/base/file_descriptor.hpp"
 #include "core/wire/message.hpp"
 #include "shell/io/main_thread.hpp"
+#include "shell/io/tcp.hpp"
+#include "shell/kestreld/tcp_options.hpp"
 
 namespace kestrel {
 namespace {
 
 using namespace std::chrono_literals;
 
-// The test's thread plays the router's. Spinning for a moment looks like waiting for a processor.
+// The test's thread plays the router's.
 struct AStandIn : testing::Test {
   AStandIn() {
-    std::array<int, 2> ends{};
-    socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, ends.data());
-    ours = FileDescriptor{ends[0]};
-    theirs = FileDescriptor{ends[1]};
+    const FileDescriptor listener = open_tcp_socket(Family::ipv4);
+    begin_listen(listener, {Address::ipv4(INADDR_LOOPBACK)});
+    SocketAddress address;
+    getsockname(listener.get(), address.get(), &address.size);
+    begin_connect(ours, address);
+    pollfd caller{.fd = listener.get(), .events = POLLIN};
+    poll(&caller, 1, -1);
+    theirs = FileDescriptor{accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK)};
     encode_keepalive(keepalive);
   }
 
@@ -36,20 +48,62 @@ struct AStandIn : testing::Test {
     }
   }
 
-  FileDescriptor ours;
+  // More than a socket takes.
+  static Buffer flood() {
+    Buffer messages;
+    for (std::size_t filler = 1000; messages.size() < (4 << 20); ++filler) {
+      const std::size_t start = begin_message(MessageType::update, messages);
+      std::fill_n(messages.extend(filler), filler, filler % 200);
+      finish_message(start, messages);
+    }
+    return messages;
+  }
+  // The whole messages heard, without the KEEPALIVEs, which are counted.
+  Buffer updates_heard() {
+    total_heard();
+    keepalives_heard = 0;
+    Buffer updates;
+    for (Bytes rest = heard.bytes(); const auto message = frame_message(rest).value();) {
+      if (message->type == MessageType::keepalive) ++keepalives_heard;
+      if (message->type == MessageType::update) updates.append(rest.first(message->size()));
+      rest = rest.subspan(message->size());
+    }
+    return updates;
+  }
+  void stall_until_keepalive() {
+    for (const Instant end = Clock::now() + 30s; keepalives_heard == 0 && Clock::now() < end;) {
+      std::this_thread::sleep_for(10ms);
+      updates_heard();
+    }
+  }
+  void expect_the_rest_to_arrive(StandIn::Line& line, Bytes all, std::size_t sent) {
+    while (sent < all.size()) {
+      sent += std::max<ssize_t>(line.send(all.subspan(sent)), 0);
+      total_heard();
+    }
+    spin_until([&] { return updates_heard().size() >= all.size(); }, 30s);
+    EXPECT_TRUE(std::ranges::equal(updates_heard().bytes(), all));
+  }
+
+  FileDescriptor ours = open_bgp_socket(Family::ipv4);
+  std::size_t keepalives_heard = 0;
   FileDescriptor theirs;
   Buffer keepalive;
   Buffer heard;
   StandIn stand_in;
+  StandIn for_the_starved{{.worked = [] { return Duration{}; }, .is_asleep = [] { return false; }}};
 };
 
 TEST_F(AStandIn, LeavesTheStreamWholeAroundProbes) {
   {
-    StandIn::Line line{stand_in, ours.get(), 400ms};
+    StandIn::Line line{for_the_starved, ours.get(), 2s};
     for (std::size_t at = 0; at < 5; ++at) line.send(keepalive.bytes().subspan(at, 1));
     spin_until([&] { return total_heard() > 5; }, 10s);
     line.send(keepalive.bytes().subspan(5));
   }
+  shutdown(ours.get(), SHUT_WR);
+  char next = 0;
+  spin_until([&] { return total_heard() > 0 && recv(theirs.get(), &next, 1, MSG_PEEK) == 0; }, 30s);
   ASSERT_GE(total_heard(), 2 * header_size);
   for (std::size_t at = 0; at < heard.size(); ++at) {
     ASSERT_EQ(heard.bytes()[at], keepalive.bytes()[at % header_size]) << at;
@@ -57,11 +111,41 @@ TEST_F(AStandIn, LeavesTheStreamWholeAroundProbes) {
   EXPECT_EQ(heard.size() % header_size, 0);
 }
 
-TEST_F(AStandIn, PutsNothingIntoAHalfWrittenMessage) {
-  StandIn::Line line{stand_in, ours.get(), 200ms};
-  const auto sent = line.send(std::vector<std::uint8_t>(16 << 20));
-  spin_until([&] { return std::cmp_greater(total_heard(), sent); }, 300ms);
-  EXPECT_EQ(total_heard(), sent);
+TEST_F(AStandIn, FinishesAHalfWrittenMessageAndGoesOn) {
+  const Buffer updates = flood();
+  StandIn::Line line{for_the_starved, ours.get(), 2s};
+  const std::size_t sent = line.send(updates.bytes());
+  ASSERT_LT(sent, updates.size());
+  stall_until_keepalive();
+  EXPECT_GT(keepalives_heard, 0);
+  expect_the_rest_to_arrive(line, updates.bytes(), sent);
+}
+
+TEST_F(AStandIn, SaysWhatItHasSentOfTheLastBytes) {
+  const Buffer updates = flood();
+  StandIn::Line line{for_the_starved, ours.get(), 2s};
+  const std::size_t sent = line.send(updates.bytes());
+  stall_until_keepalive();
+  EXPECT_EQ(sent + line.end_cover(), updates_heard().size());
+}
+
+// The arrival of the bytes raises a signal, whose handler runs before send(2) returns.
+TEST_F(AStandIn, CoversAThreadThatStallsAsItsWriteReturns) {
+  static std::function<void()> on_arrival;
+  on_arrival = [this] { stall_until_keepalive(); };
+  const Buffer updates = flood();
+  StandIn::Line line{for_the_starved, ours.get(), 2s};
+  std::ignore = std::signal(SIGIO, [](int) {
+    if (on_arrival) std::exchange(on_arrival, {})();
+  });
+  const f_owner_ex owner{F_OWNER_TID, gettid()};
+  fcntl(theirs.get(), F_SETOWN_EX, &owner);
+  fcntl(theirs.get(), F_SETFL, O_NONBLOCK | O_ASYNC);
+  const std::size_t sent = line.send(updates.bytes());
+  spin_until([] { return !on_arrival; }, 30s);
+  fcntl(theirs.get(), F_SETFL, O_NONBLOCK);
+  EXPECT_GT(keepalives_heard, 0);
+  expect_the_rest_to_arrive(line, updates.bytes(), sent);
 }
 
 TEST_F(AStandIn, DoesNotHideAThreadThatIsBlocked) {
