@@ -45,7 +45,7 @@ struct Source {
     return offer.attributes().next_hop(address);
   }
   [[nodiscard]] std::uint32_t cost_of(Offer offer) const {
-    if (!costs) return 0;
+    if (!costs || offer.assessment().discards) return 0;  // it goes to no next hop
     const auto found = costs->find(next_hop_of(offer));
     return found == costs->end() ? 0 : found->second;
   }
