@@ -13,7 +13,8 @@ from harness.paths import REPOSITORY
 
 def pytest_addoption(parser: pytest.Parser) -> None:
     parser.addoption("--full-size", action="store_true",
-                     help="run the load tests at full size, which takes many cores and minutes")
+                     help="run the load tests at full size, and the timed ones, which takes "
+                          "many quiet cores and minutes")
     parser.addoption("--routing-data", type=Path, default=REPOSITORY.parent / "shared" / "data",
                      help="the folder with mrt/ and pcap/; tests that need it skip without it")
 
@@ -24,6 +25,11 @@ def pytest_configure(config: pytest.Config) -> None:
         enter_user_namespace()
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+
+
+def pytest_runtest_setup(item: pytest.Item) -> None:
+    if item.get_closest_marker("timed") and not item.config.getoption("--full-size"):
+        pytest.skip("compares times, which needs a quiet machine (see --full-size)")
 
 
 @pytest.fixture

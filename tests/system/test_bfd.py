@@ -4,7 +4,6 @@ import signal
 import time
 from collections.abc import Callable
 from operator import itemgetter
-from pathlib import Path
 
 import pytest
 
@@ -76,15 +75,13 @@ def test_a_daemon_may_start_while_its_address_is_tentative(network: Network) -> 
     near, far, cable = cabled_pair(network, "ipv6", bfd=True)
     address = f"{cable.near.ipv6}/64 dev {cable.near.name}"
     near.neighbors[0]["local_address"] = cable.near.ipv6
-    with near.host.entered():
-        for key, value in (("accept_dad", "1"), ("dad_transmits", "600")):
-            Path("/proc/sys/net/ipv6/conf", cable.near.name, key).write_text(value)
-    near.host.ip(f"address delete {address}", f"address add {address}")
+    near.host.ip(f"address delete {address}")
+    near.host.add_tentative_address(f"{cable.near.ipv6}/64", cable.near.name)
     near.start()
     far.start()
     assert cable.near.ipv6 in near.host.run("ip", "address", "show", "tentative")
 
-    near.host.ip(f"address delete {address}", f"address add {address} nodad")
+    near.host.ip(f"address delete {address}", f"address add {address}")
 
     wait_protected(near)
 

@@ -68,7 +68,9 @@ def test_the_example_stops_an_attack(network: Network, make: type[Bird] | type[F
     wait_equal(answers, [False, False, True] * 2)
     wait_equal(lambda: set(transit.routes()), {SPACE, SPACE6, *requests})
     wait_equal(lambda: set(deaf.routes()), {SPACE, SPACE6})
-    assert discarded(edge.host) == discarded(colleague.host) == {TARGET, TARGET6}
+    for router in (edge, colleague):
+        wait_equal(lambda: discarded(router.host), {TARGET, TARGET6})
+    wait_equal(lambda: edge.neighbor(customer)["received"], 7)
     for prefix, reason in {**refused, "11.0.0.9/32": "longer than /24"}.items():
         assert reason in edge.query("show", "route", prefix)[0]["reason"]
     explanation = colleague.ctl("explain", TARGET)

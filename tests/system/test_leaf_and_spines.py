@@ -71,6 +71,8 @@ def test_both_spines_carry_both_families_and_either_may_fail(network: Network) -
     for prefix, loopback in FAR_RACK.items():
         assert set(arrivals(near.host, prefix, doors)) == {("frr", loopback), ("bird", loopback)}
         assert near.ctl("explain", prefix).count("carries 1/2 of the traffic") == 2
+    wait_equal(lambda: len(far.routes()), 8)
+    near.wait_settled()
     assert len(near.query("show", "advertised", "cable1")) == 4  # its own, and no other leaf's
 
     cables[2].far.set_silent(True)

@@ -45,11 +45,12 @@ def test_a_silent_caller_does_not_keep_the_daemon_from_stopping(network: Network
 def test_a_reload_refused_for_its_listener_leaves_bfd_alone(network: Network) -> None:
     near, far = Kestrel(network, 64500), Kestrel(network, 64501)
     keys = near.add_neighbor(far, "peer", bfd=True)
-    far.add_neighbor(near, "peer", bfd=True)
-    near.start()
+    far.add_neighbor(near, "peer", bfd=True, passive=True)
     far.start()
+    near.start()
+    near.wait_established(far)
     wait_equal(lambda: near.neighbor(far)["bfd"], "up")
-    sockets = {os.readlink(each) for each in near.descriptors()}
+    sockets = set(near.descriptors())
 
     keys["bfd"] = False
     with near.host.entered():
@@ -59,7 +60,7 @@ def test_a_reload_refused_for_its_listener_leaves_bfd_alone(network: Network) ->
     for _ in range(20):
         assert "cannot listen" in near.attempt("reload").stderr
     assert near.neighbor(far)["bfd"] == "up"
-    assert len(sockets - {os.readlink(each) for each in near.descriptors()}) <= 1  # kestrelctl's
+    assert len(sockets - set(near.descriptors())) <= 1  # kestrelctl's
     near.assert_never_reset(far)
 
 
@@ -202,13 +203,6 @@ def test_one_link_local_address_cannot_have_two_passwords(network: Network) -> N
     kestrel.host.run(KESTRELD, "--check", "--config", kestrel.write_config())
 
 
-def detect_duplicates(kestrel: Kestrel, interface: str, seconds: int) -> None:
-    """The harness's own addresses skip duplicate address detection."""
-    with kestrel.host.entered():
-        for key, value in (("accept_dad", 1), ("dad_transmits", seconds)):
-            Path("/proc/sys/net/ipv6/conf", interface, key).write_text(str(value))
-
-
 def test_a_listening_address_may_be_tentative_or_come_later(network: Network) -> None:
     """As at boot."""
     kestrel = Kestrel(network, 64500, listen=["10.0.0.77:179", "[fd00::77]:179"])
@@ -217,15 +211,14 @@ def test_a_listening_address_may_be_tentative_or_come_later(network: Network) ->
     callers[1].address = callers[1].host.ipv6
     for caller in callers:
         caller.attach(kestrel, "peer")
-    detect_duplicates(kestrel, "eth0", 600)
-    kestrel.host.ip("address add fd00::77/64 dev eth0")
+    kestrel.host.add_tentative_address("fd00::77/64", "eth0")
     kestrel.start()
     assert "fd00::77" in kestrel.host.run("ip", "address", "show", "tentative")
     for absent in ("10.0.0.77:179", "[fd00::78]:9179"):
         assert f"listening on {absent}, which is not yet an address of this host" in kestrel.log()
 
     kestrel.host.ip("address add 10.0.0.77/24 dev eth0", "address delete fd00::77/64 dev eth0",
-                    *(f"address add fd00::{last}/64 dev eth0 nodad" for last in (77, 78)))
+                    *(f"address add fd00::{last}/64 dev eth0" for last in (77, 78)))
 
     for caller, address in zip(callers, ("10.0.0.77", "fd00::77")):
         with caller.host.entered():
@@ -241,8 +234,7 @@ def test_an_address_that_another_host_has_is_not_our_next_hop(network: Network) 
     cable = Cable(1, near.host, far.host)
     near.add_neighbor(far, "peer", address=cable.far.ipv4)
     far.add_neighbor(near, "peer", address=cable.near.ipv4)
-    detect_duplicates(far, cable.far.name, 600)
-    far.host.ip(f"address add {cable.near.ipv6}/64 dev {cable.far.name}")
+    far.host.add_tentative_address(f"{cable.near.ipv6}/64", cable.far.name)
     wait_for(lambda: cable.near.ipv6 in far.host.run("ip", "address", "show", "dadfailed"),
              "the duplicate to be found")
     near.start()

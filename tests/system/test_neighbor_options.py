@@ -66,7 +66,8 @@ def test_a_default_route_goes_to_that_customer_alone(network: Network) -> None:
     bird.start(kestrel)
     defaults = {"0.0.0.0/0": (64500,), "::/0": (64500,)}
     wait_equal(bird.routes, {A: (64500,), **defaults})
-    assert set(other.routes()) == set(provider.routes()) == {A}
+    for speaker in (other, provider):
+        wait_equal(lambda: set(speaker.routes()), {A})
 
     # A provider's default route that comes and goes does not take ours with it.
     provider.announce("0.0.0.0/0")

@@ -225,19 +225,18 @@ def test_routes_have_the_source_address_while_the_host_has_it(network: Network, 
     border = Border(network)
     host, kestrel = border.host, border.kestrel
     one, other = ("10.255.0.1", "10.255.0.2") if version == 4 else ("fd00:ff::1", "fd00:ff::2")
-    at_once = " nodad" if version == 6 else ""  # a tentative address is no source
 
     def wait_source(address: str | None) -> None:
         wait_equal(lambda: [route.get("prefsrc") for route in kernel_routes(host)], [address])
         assert source_of_packets(host, inside) == (address or host.address(version))
-    host.ip(f"address add {one} dev lo{at_once}")
+    host.ip(f"address add {one} dev lo")
     kestrel.more_config = f'[fib]\nsource = "{one}"'
     border.start()
     border.first.announce(prefix)
     wait_source(one)
 
     kestrel.process.send_signal(signal.SIGSTOP)
-    host.ip(f"address delete {one} dev lo", f"address add {one} dev lo{at_once}")
+    host.ip(f"address delete {one} dev lo", f"address add {one} dev lo")
     kestrel.process.send_signal(signal.SIGCONT)
     wait_source(one)
 
@@ -247,7 +246,7 @@ def test_routes_have_the_source_address_while_the_host_has_it(network: Network, 
     kestrel.reload()
     wait_source(None)
     assert f"the host lacks the source address {other}" in kestrel.log()
-    host.ip(f"address add {other} dev lo{at_once}")
+    host.ip(f"address add {other} dev lo")
     wait_source(other)
     host.ip(f"address delete {other} dev lo")
     wait_source(None)

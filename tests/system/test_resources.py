@@ -14,14 +14,16 @@ import pytest
 from harness import tables, wire
 from harness.kestrel import Kestrel
 from harness.long_line import LongLine
-from harness.network import Command, Network
+from harness.network import Command, Network, small_pages
 from harness.paths import REPOSITORY, SANITIZED
 from harness.peers import Bird
 from harness.speaker import BGP_PORT, Connection, Speaker, start_with
+from harness.threads import is_asleep
 from harness.waiting import PATIENCE, wait_equal, wait_for
 
 MIB = 1 << 20
 BOUNDED = 2 * (192 << 10)  # Linux doubles what it is asked for
+KEEPALIVE = wire.message(wire.KEEPALIVE)
 LAST = "192.0.2.0/24"
 unless_sanitized = pytest.mark.skipif(SANITIZED, reason="the sanitizers have their own allocator")
 with_long_lines = pytest.mark.skipif(not os.access("/dev/net/tun", os.W_OK),
@@ -77,11 +79,24 @@ def seconds_to_load(speaker: Speaker, megabytes: int,
 
 
 @with_long_lines
-@unless_sanitized
-def test_a_distant_neighbor_loads_about_as_fast_as_into_bird(network: Network,
-                                                             full_size: bool) -> None:
-    megabytes, round_trips = (50, (0.001, 0.01, 0.04, 0.2)) if full_size else (15, (0.2,))
-    for round_trip in round_trips:
+def test_a_distant_neighbor_is_offered_a_window_of_megabytes(network: Network) -> None:
+    kestrel = Kestrel(network)
+    far = Speaker(network, 64501).attach(kestrel, "peer")
+    LongLine(kestrel.host, far.host, round_trip=0.2)
+    start_with(kestrel, far)
+    updates = tables.announcements(far, range(6000), per_set=6) * 50
+
+    def window_after_more_routes() -> int:
+        far.send(updates)
+        return max(map(int, re.findall(r"snd_wnd:(\d+)", far.host.run("ss", "-Hti"))), default=0)
+    wait_for(lambda: window_after_more_routes() > 2 * MIB, "the window to grow")
+
+
+@with_long_lines
+@pytest.mark.timed
+def test_a_distant_neighbor_loads_about_as_fast_as_into_bird(network: Network) -> None:
+    megabytes = 50
+    for round_trip in (0.001, 0.01, 0.04, 0.2):
         kestrel, bird = Kestrel(network), Bird(network, 64500, options="multihop; passive;")
         ours, theirs = Speaker(network, 64501).attach(kestrel, "peer"), Speaker(network, 64501)
         LongLine(kestrel.host, ours.host, round_trip)
@@ -173,31 +188,57 @@ def test_the_packaged_unit_allows_the_priority_that_bfd_takes() -> None:
     assert unit["Service"].get("LimitNICE") == "-20"
 
 
-def cost_of_keepalives(network: Network, neighbors: int) -> float:
-    """Of receiving them. With a hold time of zero, the daemon sends none of its own."""
+def with_idle_neighbors(network: Network, neighbors: int,
+                        **keys: object) -> tuple[Kestrel, Connection]:
+    """With a hold time of zero, the daemon sends no keepalives of its own."""
     kestrel = Kestrel(network)
     addresses = [f"127.1.{index // 250}.{1 + index % 250}" for index in range(neighbors)]
     kestrel.neighbors = [{"address": address, "asn": 64501, "relationship": "peer", "passive": True,
-                          "hold_time": 0} for address in addresses]
-    kestrel.start()
-    keepalive = wire.message(wire.KEEPALIVE)
+                          "hold_time": 0, **keys} for address in addresses]
+    with small_pages():
+        kestrel.start()
     with kestrel.host.entered():
         for address in addresses:
             tcp = socket.create_connection(("127.0.0.1", BGP_PORT), source_address=(address, 0))
             connection = Connection(tcp, kestrel.host)
-            connection.send(wire.open_message(64501, 0, address, b"") + keepalive)
+            connection.send(wire.open_message(64501, 0, address, b"") + KEEPALIVE)
     wait_equal(lambda: [each["state"] for each in kestrel.query("show", "neighbors")],
                ["established"] * neighbors)
     kestrel.wait_settled()
+    return kestrel, connection
 
+
+def kib_touched_by_a_keepalive(kestrel: Kestrel, connection: Connection) -> int:
+    process = Path(f"/proc/{kestrel.process.pid}")
+    wait_for(lambda: is_asleep(kestrel.process.pid), "the daemon to rest")
+    for order in "24":  # 2 clears the marks, and 4 the TLB, whose entries would spare setting them
+        (process / "clear_refs").write_text(order)
+    before = kestrel.cpu_seconds()
+    connection.send(KEEPALIVE)
+    wait_for(lambda: kestrel.cpu_seconds() > before and is_asleep(kestrel.process.pid), "its turn")
+    heap = (process / "smaps").read_text().partition("[heap]")[2]
+    return int(re.findall(r"Referenced: *(\d+)", heap)[0])
+
+
+@unless_sanitized
+def test_a_keepalive_does_not_visit_thousands_of_other_neighbors(network: Network) -> None:
+    kestrel, connection = with_idle_neighbors(network, 4000, bfd=False)  # it would share the heap
+    touched = [kib_touched_by_a_keepalive(kestrel, connection) for _ in range(20)]
+    print(f"KiB of the heap that each keepalive touched: {touched}")
+    # Timers run in some of the turns. A turn that visits each neighbor touches about 6 MiB.
+    assert min(touched) < 2048
+
+
+def cost_of_keepalives(network: Network, neighbors: int) -> float:
+    kestrel, connection = with_idle_neighbors(network, neighbors)
     before = kestrel.cpu_seconds()
     for _ in range(1000):
-        connection.send(keepalive)
+        connection.send(KEEPALIVE)
         time.sleep(0.001)
     return kestrel.cpu_seconds() - before
 
 
-@unless_sanitized
+@pytest.mark.timed
 def test_a_keepalive_costs_about_the_same_among_thousands_of_neighbors(network: Network) -> None:
     few, many = (cost_of_keepalives(network, neighbors) for neighbors in (10, 4000))
     print(f"a keepalive costs {few * 1000:.1f} us among 10, and {many * 1000:.1f} us among 4,000")

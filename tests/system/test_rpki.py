@@ -19,7 +19,9 @@ ORIGIN = 7
 VALID, WRONG_AS, TOO_LONG, UNKNOWN = "1.0.1.0/24", "2.0.0.0/16", "3.0.0.0/17", "4.0.0.0/8"
 VALID_V6, WRONG_AS_V6 = "2a00:1::/48", "2a00:2::/32"
 ALL = {VALID, WRONG_AS, TOO_LONG, UNKNOWN, VALID_V6, WRONG_AS_V6}
-NOT_INVALID = {VALID, UNKNOWN, VALID_V6}
+PLAIN, MARKED = (64500, 64501, ORIGIN), (64500, 64501, 64501, ORIGIN)
+VALIDATED = {VALID: MARKED, VALID_V6: MARKED, UNKNOWN: PLAIN}
+NOT_INVALID = set(VALIDATED)
 
 RECORDS: list[Roa] = [("1.0.0.0/16", 24, ORIGIN), ("2.0.0.0/16", 16, 8), ("3.0.0.0/16", 16, ORIGIN),
                       ("2a00:1::/32", 48, ORIGIN), ("2a00:2::/32", 32, 0)]
@@ -62,6 +64,7 @@ class Validator:
         start_with(self.kestrel, provider, self.customer)
         for prefix in ALL:
             provider.announce(prefix, path=[64501, ORIGIN])
+        wait_equal(lambda: self.kestrel.neighbor(provider)["received"], len(ALL))
 
     def use(self, *caches: StayRtr | ScriptedCache) -> None:
         self.kestrel.more_config = f"""
@@ -88,13 +91,12 @@ def test_routes_follow_the_records(network: Network, protocol: str) -> None:
     validator.wait_passing(ALL)
 
     cache.start("-protocol", protocol)
-    plain, marked = (64500, 64501, ORIGIN), (64500, 64501, 64501, ORIGIN)
-    wait_equal(validator.customer.routes, {VALID: marked, VALID_V6: marked, UNKNOWN: plain})
+    wait_equal(validator.customer.routes, VALIDATED)
     assert (validator.cache()["state"], validator.cache()["records"]) == ("synchronized", 5)
     assert "policy.rpki" in validator.kestrel.query("show", "route", WRONG_AS)[0]["reason"]
 
     cache.publish([*RECORDS[1:], ("2.0.0.0/8", 16, ORIGIN), ("4.0.0.0/8", 8, 9)])
-    wait_equal(validator.customer.routes, {VALID: plain, VALID_V6: marked, WRONG_AS: marked})
+    wait_equal(validator.customer.routes, {VALID: PLAIN, VALID_V6: MARKED, WRONG_AS: MARKED})
     assert validator.kestrel.log().count("received 5 records") == 1
     assert "received 6 records" not in validator.kestrel.log()
     assert cache.endpoint in validator.kestrel.ctl("show", "rpki")
@@ -104,7 +106,7 @@ def test_records_outlive_their_cache_and_its_restart(network: Network) -> None:
     cache = StayRtr(network, RECORDS)
     cache.start()
     validator = Validator(network, cache)
-    validator.wait_passing(NOT_INVALID)
+    wait_equal(validator.customer.routes, VALIDATED)
 
     cache.kill()
     wait_for(lambda: "refused" in validator.cache()["last_error"], "a redial to fail")
@@ -201,7 +203,6 @@ def test_exchanging_the_only_cache_lets_no_invalid_route_in(network: Network) ->
     first.start()
     validator = Validator(network, first)
     wait_equal(lambda: validator.cache()["records"], len(RECORDS))
-    wait_equal(lambda: validator.kestrel.query("show", "neighbors")[0]["received"], len(ALL))
     validator.kestrel.wait_settled()
     changes = validator.kestrel.summary()["changes"]
 

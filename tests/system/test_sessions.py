@@ -198,8 +198,8 @@ def test_redialling_never_gives_up_and_is_jittered(network: Network) -> None:
     kestrel.start()
     dialled = []
     for _ in range(7):
-        listener.accept()[0].close()
-        dialled.append(time.monotonic())
+        with listener.accept()[0]:
+            dialled.append(time.monotonic())  # before the close, from which the daemon waits
     gaps = [later - earlier for earlier, later in zip(dialled[1:], dialled[2:])]
     assert len({round(gap, 2) for gap in gaps}) > 1 and min(gaps) > 0.01, gaps
 

@@ -27,10 +27,9 @@ class End:
             flags = IFF_UP_AND_MULTICAST if up else 0
             fcntl.ioctl(handle, SIOCSIFFLAGS, struct.pack("16sH22x", self.name.encode(), flags))
         if up:
-            # Without nodad an address is briefly tentative, and BIRD's BFD tries to bind only once.
             self.host.ip(f"address replace {self.ipv4}/24 dev {self.name}",
-                         f"address replace {self.ipv6}/64 dev {self.name} nodad",
-                         f"address replace {self.link_local}/64 dev {self.name} nodad")
+                         f"address replace {self.ipv6}/64 dev {self.name}",
+                         f"address replace {self.link_local}/64 dev {self.name}")
 
     def set_silent(self, silent: bool) -> None:
         """Drops every packet, both ways, and keeps the carrier."""

@@ -1,6 +1,8 @@
 """A kestreld, configured through its file and observed through kestrelctl."""
 
+import contextlib
 import json
+import os
 import re
 import signal
 import subprocess
@@ -127,5 +129,10 @@ class Kestrel(Router):
         nanoseconds = Path(f"/proc/{self.process.pid}/schedstat").read_text().split()[0]
         return int(nanoseconds) / 1e9
 
-    def descriptors(self) -> list[Path]:
-        return list(Path(f"/proc/{self.process.pid}/fd").iterdir())
+    def descriptors(self) -> list[str]:
+        """What each of them is open on."""
+        targets = []
+        for descriptor in Path(f"/proc/{self.process.pid}/fd").iterdir():
+            with contextlib.suppress(FileNotFoundError):  # it has just been closed
+                targets.append(os.readlink(descriptor))
+        return targets

@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -11,11 +12,13 @@ from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
-from .waiting import PATIENCE
+from .waiting import PATIENCE, wait_for
 
 CLONE_NEWUSER = 0x10000000
 CLONE_NEWNET = 0x40000000
 PR_SET_THP_DISABLE = 41
+IFA_F_TENTATIVE = 0x40
+RTF_LOCAL = 0x80000000
 LIBC = ctypes.CDLL(None, use_errno=True)
 
 Command = Sequence[str | Path]
@@ -71,7 +74,33 @@ class Namespace:
         return result.stdout
 
     def ip(self, *commands: str) -> None:
-        self.run("ip", "-batch", "-", stdin="\n".join(commands))
+        """The IPv6 addresses that it adds skip duplicate detection, and work when it returns."""
+        script, added = re.subn(r"(?m)^address (add|replace) \S*:.*", r"\g<0> nodad",
+                                "\n".join(commands))
+        self.run("ip", "-batch", "-", stdin=script)
+        if added:
+            wait_for(self._addresses_have_routes, "Linux to finish adding an address")
+
+    def add_tentative_address(self, address: str, interface: str) -> None:
+        """Duplicate detection goes on for ten minutes."""
+        with self.entered():
+            for key, value in (("accept_dad", "1"), ("dad_transmits", "600")):
+                Path("/proc/sys/net/ipv6/conf", interface, key).write_text(value)
+        self.run("ip", "address", "add", address, "dev", interface)
+
+    def _ipv6_addresses(self) -> set[str]:
+        """In hexadecimal, without the tentative ones."""
+        return {fields[0] for fields in self._table("if_inet6")
+                if not int(fields[4], 16) & IFA_F_TENTATIVE}
+
+    def _addresses_have_routes(self) -> bool:
+        return self._ipv6_addresses() <= {fields[0] for fields in self._table("ipv6_route")
+                                          if int(fields[8], 16) & RTF_LOCAL}
+
+    def _table(self, name: str) -> list[list[str]]:
+        with self.entered():
+            text = Path("/proc/thread-self/net", name).read_text()
+        return [line.split() for line in text.splitlines()]
 
 
 def _open_current_namespace() -> int:
@@ -104,6 +133,10 @@ class Host(Namespace):
 
     def address(self, version: int) -> str:
         return self.ipv4 if version == 4 else self.ipv6
+
+    def has_link_local_address(self) -> bool:
+        return (any(address.startswith("fe80") for address in self._ipv6_addresses())
+                and self._addresses_have_routes())
 
     def write(self, name: str, text: str) -> Path:
         """Replaces a file in one step, so that a daemon never reads half of it."""
@@ -160,5 +193,6 @@ class Network(contextlib.ExitStack):
         self.switch.ip(f"link add port{self._hosts} up master switch type veth peer name eth0 "
                        f"netns /proc/{os.getpid()}/fd/{host.descriptor}")
         host.ip("link set lo up", "link set eth0 up", f"address add {host.ipv4}/24 dev eth0",
-                f"address add {host.ipv6}/64 dev eth0 nodad")
+                f"address add {host.ipv6}/64 dev eth0")
+        wait_for(host.has_link_local_address, "Linux to finish bringing the link up")
         return host

@@ -28,7 +28,7 @@ def forward_packets(host: Host) -> None:
 
 def serve(host: Host, address: str, name: str) -> None:
     """Puts the address on the host's loopback, and answers every packet for it with `name`."""
-    host.ip(f"address add {address} dev lo{' nodad' if ip_version(address) == 6 else ''}")
+    host.ip(f"address add {address} dev lo")
     server = host.cleanup.enter_context(_udp(host, address))
     server.setsockopt(socket.SOL_IP, 15, 1)  # IP_FREEBIND
     server.bind((address, PORT))

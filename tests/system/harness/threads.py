@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from .network import LIBC
+from .waiting import wait_for
 
 PTRACE_DETACH = 17
 PTRACE_SEIZE = 0x4206
@@ -22,8 +23,15 @@ def threads_named(process: int, name: str) -> set[int]:
     return found
 
 
+def is_asleep(thread: int) -> bool:
+    return "\nState:\tS" in Path(f"/proc/{thread}/status").read_text()
+
+
 def frozen_thread(process: int, name: str) -> contextlib.AbstractContextManager[None]:
-    return frozen_task(min(threads_named(process, name)))
+    """It is stopped while it sleeps, and so holds no lock that the others need."""
+    thread = min(threads_named(process, name))
+    wait_for(lambda: is_asleep(thread), f"the thread {name} to sleep")
+    return frozen_task(thread)
 
 
 @contextlib.contextmanager
