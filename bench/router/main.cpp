@@ -35,6 +35,7 @@ struct Options {
   std::uint64_t seed = std::random_device{}();
   unsigned runs = 1;
   unsigned limit = 300;
+  double gibibytes = 24;
   double scale = 1;
   bool ceiling = false;
 };
@@ -74,6 +75,9 @@ class Benchmark {
     for (const Family family : all_families) {
       shape.prefixes[family] = std::ceil(shape.prefixes[family] * options_.scale);
     }
+    if (shape.clients != Shape::Clients::none) {
+      shape.feeds = std::ceil(shape.feeds * std::sqrt(options_.scale));
+    }
     const Workload workload = real ? replay(options_.real_table) : synthesize(shape, seed);
     if (options_.ceiling && workload.families.ipv4 && !workload.feeds.empty()) {
       record_ceiling(scenario, workload);
@@ -90,6 +94,7 @@ class Benchmark {
                           workload,
                           seed,
                           std::chrono::seconds{options_.limit},
+                          options_.gibibytes,
                           [&](const std::string& figure, double value) {
                             record(scenario.name + ": " + figure, name, value);
                           }};
@@ -97,18 +102,23 @@ class Benchmark {
       scenario.run(context, {.peers = customers(scenario.receivers)});
     } catch (const std::runtime_error& error) {
       note(fmt::format("{}, {}, seed {}: {}", scenario.name, name, seed, error.what()));
-      if (name == subject || dynamic_cast<const TooSlow*>(&error) == nullptr) passed_ = false;
+      if (name == subject || dynamic_cast<const OverLimit*>(&error) == nullptr) passed_ = false;
     }
   }
 
   void record_ceiling(const Scenario& scenario, const Workload& workload) {
-    for (const bool checked : {false, true}) {
-      record(scenario.name + (checked ? ": with every route checked, s" : ": bare sockets, s"),
-             "no router", measure_ceiling(link_, workload, scenario.receivers, checked));
+    const auto measure = [&](const char* figure, Relaying relaying) {
+      record(fmt::format("{}: {}, s", scenario.name, figure), "no router",
+             measure_ceiling(link_, workload, scenario.receivers, relaying));
+    };
+    measure("bare sockets", {.checked = false});
+    measure("with every route checked", {});
+    if (workload.has_clients()) {
+      measure("checked, and written on every core", {.threads = link_.router_cores()});
     }
-    const Feed& feed = workload.feeds.front();
-    fmt::print(stderr, "{}: the first feed has {} bytes and {} attribute sets\n", scenario.name,
-               feed.stream.size(), feed.attribute_sets);
+    const Feed& table = workload.relayed();
+    fmt::print(stderr, "{}: the relayed table has {} bytes and {} attribute sets\n", scenario.name,
+               table.stream.size(), table.attribute_sets);
   }
 
   void record(const std::string& row, const std::string& router, double value) {
@@ -150,6 +160,7 @@ int run(int count, char** words) {
   app.option_defaults()->always_capture_default();
   app.add_option("--runs", options.runs, "Each has the next seed")->check(CLI::Range(1, 100));
   app.add_option("--limit", options.limit, "Seconds for a step")->check(CLI::Range(1, 86'400));
+  app.add_option("--memory", options.gibibytes, "GiB for a router")->check(CLI::PositiveNumber);
   app.add_option("--scale", options.scale, "Shrinks the tables")->check(CLI::Range(0.001, 1.0));
   CLI11_PARSE(app, count, words);
   if (!options.real_table.empty()) options.real_table = fs::absolute(options.real_table);

@@ -32,20 +32,21 @@ void Crowd::close(std::size_t index) {
   });
 }
 
-void Crowd::expect(const std::function<Fingerprint(PrefixId)>& route) {
+void Crowd::expect(const std::function<Fingerprint(PrefixId)>& route,
+                   std::vector<Exceptions> exceptions) {
   // Only this thread writes the expectation, so it may read it while the others work.
-  std::vector<std::pair<PrefixId, Fingerprint>> changed;
+  std::vector<Revision> revisions;
   for (PrefixId id = 0; id < expectation_.size(); ++id) {
-    const Fingerprint wanted = route(id);
-    if (wanted != expectation_[id]) changed.emplace_back(id, wanted);
+    if (route(id) != expectation_[id]) revisions.emplace_back(id, expectation_[id]);
   }
   std::vector<std::unique_lock<std::mutex>> locks;
   locks.reserve(workers_.size());
   for (Worker& worker : workers_) locks.emplace_back(worker.mutex);
-  for (const auto& [id, wanted] : changed) expectation_.set(id, wanted);
-  for (Speaker& speaker : speakers_) {
-    if (auto& ledger = speaker.ledger()) {
-      for (const auto& change : changed) ledger->reconsider(change.first);
+  for (const auto& [id, before] : revisions) expectation_.set(id, route(id));
+  exceptions.resize(size());
+  for (std::size_t index = 0; index < size(); ++index) {
+    if (auto& ledger = speakers_[index].ledger()) {
+      ledger->reconsider(revisions, std::move(exceptions[index]));
     }
   }
 }
@@ -57,23 +58,39 @@ void Crowd::Worker::watch(Speaker& speaker) const {
             &event);
 }
 
+// False, and the tape is cleared, once none is left.
+bool Crowd::Worker::check_one_backlog(std::vector<Change>& changes) {
+  const auto found = std::ranges::find_if(open, &Speaker::has_backlog);
+  if (found == open.end()) {
+    tape.clear();
+    return false;
+  }
+  (*found)->check_backlog(tape, changes);
+  return true;
+}
+
 void Crowd::Worker::run(const std::stop_token& stop) {
   Stream scratch(std::size_t{256} * 1024);
   std::vector<Change> changes;
   std::array<epoll_event, 64> events{};
   Time next_tick;
+  bool checking = false;
   while (!stop.stop_requested()) {
-    const int count =
-        epoll_wait(epoll.get(), events.data(), events.size(), sleeps ? tick.count() : 0);
+    const int count = epoll_wait(epoll.get(), events.data(), events.size(),
+                                 sleeps && !checking ? tick.count() : 0);
     if (count == 0) std::this_thread::yield();
     const std::scoped_lock lock{mutex};
     for (const epoll_event& event : std::span{events}.first(std::max(count, 0))) {
       auto* speaker = static_cast<Speaker*>(event.data.ptr);
       if (std::ranges::find(open, speaker) == open.end()) continue;  // closed meanwhile
-      speaker->read(scratch, changes);
+      speaker->read(scratch, changes, tape);
       if (!speaker->wants_input()) watch(*speaker);
     }
     const Time now = Clock::now();
+    // Checking waits until the router pauses, and gives way as soon as it goes on.
+    while (tape.is_full() && check_one_backlog(changes)) {
+    }
+    checking = !tape.empty() && now > tape.last_used() + tick && check_one_backlog(changes);
     if (now < next_tick) continue;
     next_tick = now + tick;
     for (Speaker* speaker : open) {

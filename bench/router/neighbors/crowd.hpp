@@ -29,8 +29,9 @@ class Crowd {
   void stay_awake() {
     for (Worker& worker : workers_) worker.sleeps = false;
   }
-  // From now on, receivers should hold `route(id)` for each prefix.
-  void expect(const std::function<Fingerprint(PrefixId)>& route);
+  // From now on, receivers should hold `route(id)` for each prefix, but for their `exceptions`.
+  void expect(const std::function<Fingerprint(PrefixId)>& route,
+              std::vector<Exceptions> exceptions = {});
 
   // Runs `use` on a speaker while its thread waits.
   template <typename Use>
@@ -45,10 +46,12 @@ class Crowd {
     std::atomic<bool> sleeps = true;
     FileDescriptor epoll;
     std::vector<Speaker*> open;
+    Tape tape;
     std::jthread thread;
 
     void run(const std::stop_token& stop);
     void watch(Speaker& speaker) const;
+    bool check_one_backlog(std::vector<Change>& changes);
   };
 
   Worker& worker_of(std::size_t index) { return workers_[index % workers_.size()]; }

@@ -39,6 +39,7 @@ const Expectation::Entry& Expectation::find(Key key) const {
 
 Ledger::Ledger(const Expectation& expectation)
     : expectation_{&expectation},
+      excepted_(expectation.size()),
       wrong_(expectation.size()),
       watched_((expectation.size() / watch_stride) + 1) {
   for (PrefixId id = 0; id < expectation.size(); ++id) {
@@ -55,7 +56,7 @@ void Ledger::receive(std::span<const Change> changes, Time now) {
     const bool watched = is_watched(expected.id);
     if (watched) watched_[expected.id / watch_stride] = fingerprint;
     if (watched && logs(expected.id)) log_.push_back({now, expected.id, fingerprint});
-    const bool wrong = fingerprint != expected.fingerprint;
+    const bool wrong = fingerprint != wanted(expected.id, expected.fingerprint);
     if (wrong && fingerprint == no_route) ++needless_;
     if (wrong == wrong_[expected.id]) continue;
     mark(expected.id, wrong);
@@ -64,8 +65,23 @@ void Ledger::receive(std::span<const Change> changes, Time now) {
   }
 }
 
-void Ledger::reconsider(PrefixId id) {
-  mark(id, !is_watched(id) || watched_[id / watch_stride] != (*expectation_)[id]);
+void Ledger::reconsider(std::span<const Revision> revisions, Exceptions exceptions) {
+  const Exceptions earlier = std::exchange(exceptions_, std::move(exceptions));
+  const std::vector<bool> was_excepted =
+      std::exchange(excepted_, std::vector<bool>(excepted_.size()));
+  for (const auto& exception : exceptions_) excepted_[exception.first] = true;
+  const auto compare = [&](PrefixId id, Fingerprint before) {
+    const Fingerprint now = wanted(id, (*expectation_)[id]);
+    if (now != before) mark(id, !is_watched(id) || watched_[id / watch_stride] != now);
+  };
+  for (const auto& [id, before] : earlier) compare(id, before);
+  for (const auto& [id, before] : revisions) {
+    if (!was_excepted[id]) compare(id, before);
+  }
+  for (const auto& [id, now] : exceptions_) {
+    const bool revised = std::ranges::binary_search(revisions, id, {}, &Revision::first);
+    if (!was_excepted[id] && !revised) compare(id, (*expectation_)[id]);
+  }
 }
 
 void Ledger::mark(PrefixId id, bool wrong) {

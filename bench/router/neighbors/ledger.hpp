@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -50,6 +51,12 @@ struct Sighting {
   Fingerprint fingerprint = no_route;
 };
 
+// The prefixes for which one receiver should hold another route than the rest.
+using Exceptions = boost::unordered_flat_map<PrefixId, Fingerprint>;
+
+// A prefix whose expectation has changed, and what it was. A list of them is in order.
+using Revision = std::pair<PrefixId, Fingerprint>;
+
 // Which of a receiver's routes are wrong, in a bit a prefix.
 class Ledger {
  public:
@@ -57,9 +64,9 @@ class Ledger {
   explicit Ledger(const Expectation& expectation);
 
   void receive(std::span<const Change> changes, Time now);
-  // To be called when the expectation for a prefix has changed. An unwatched one must have been
-  // right until then, since what the receiver holds for it is not remembered.
-  void reconsider(PrefixId id);
+  // To be called when the expectation has changed. An unwatched prefix must have been right until
+  // then, since what the receiver holds for it is not remembered.
+  void reconsider(std::span<const Revision> revisions, Exceptions exceptions);
 
   [[nodiscard]] std::size_t wrong() const { return wrong_count_; }
   [[nodiscard]] std::size_t wrong_unwatched() const { return wrong_unwatched_; }
@@ -79,8 +86,13 @@ class Ledger {
 
  private:
   void mark(PrefixId id, bool wrong);
+  [[nodiscard]] Fingerprint wanted(PrefixId id, Fingerprint common) const {
+    return excepted_[id] ? exceptions_.at(id) : common;
+  }
 
   const Expectation* expectation_;
+  Exceptions exceptions_;
+  std::vector<bool> excepted_;  // spares most look-ups
   std::vector<bool> wrong_;
   std::vector<Fingerprint> watched_;
   std::size_t wrong_count_ = 0;

@@ -19,6 +19,27 @@ bool receive_all(int socket, std::span<std::uint8_t> bytes) {
          recv(socket, bytes.data(), bytes.size(), MSG_WAITALL) == std::ssize(bytes);
 }
 
+// Returns the start of a message that is not complete yet.
+template <typename Use>
+Bytes for_each_update(Bytes input, const Use& use) {
+  while (input.size() >= header_size) {
+    const std::size_t size = message_size(input);
+    if (size < header_size || size > max_message_size) {
+      throw std::runtime_error{fmt::format("the router sent a message of {} bytes", size)};
+    }
+    if (size > input.size()) break;
+    if (message_type(input) == MessageType::update) {
+      use(input.first(size));
+    } else if (message_type(input) == MessageType::notification) {
+      const Bytes codes = input.first(size).subspan(header_size);
+      throw std::runtime_error{
+          fmt::format("the router sent NOTIFICATION {}", fmt::join(codes, "/"))};
+    }
+    input = input.subspan(size);
+  }
+  return input;
+}
+
 }  // namespace
 
 bool send_all(int socket, Bytes bytes) {
@@ -62,7 +83,7 @@ bool Speaker::open(const Expectation& expectation) {
   Reader fields{open};
   fields.take(header_size + 3);
   keepalive_interval_ = std::chrono::milliseconds{std::min(fields.u16(), offered_hold_time) * 334};
-  if (!peer_.feeds) ledger_.emplace(expectation);
+  if (peer_.receives()) ledger_.emplace(expectation);
   const Time now = Clock::now();
   tally_ = {.established = now, .last_heard = now};
   next_keepalive_ = now + keepalive_interval_;
@@ -75,6 +96,7 @@ void Speaker::close() {
   const std::scoped_lock lock{sending_};
   socket_ = {};
   partial_.clear();
+  backlog_.clear();
   ledger_.reset();
 }
 
@@ -92,7 +114,7 @@ void Speaker::tick(Time now) {
   next_keepalive_ = now + keepalive_interval_;
 }
 
-void Speaker::read(Stream& scratch, std::vector<Change>& changes) {
+void Speaker::read(Stream& scratch, std::vector<Change>& changes, Tape& tape) {
   const std::size_t kept = partial_.size();
   std::ranges::copy(partial_, scratch.begin());
   const ssize_t size =
@@ -111,7 +133,14 @@ void Speaker::read(Stream& scratch, std::vector<Change>& changes) {
   if (!checks_) return;
   try {
     changes.clear();
-    const Bytes rest = parse(Bytes{scratch}.first(kept + size), changes);
+    const Bytes rest = for_each_update(Bytes{scratch}.first(kept + size), [&](Bytes update) {
+      ++tally_.updates;
+      if (peer_.client) {
+        tape.record(update, now, backlog_);
+      } else {
+        decode_update(update, additions(), changes);
+      }
+    });
     partial_.assign(rest.begin(), rest.end());
     if (ledger_) {
       ledger_->receive(changes, now);
@@ -123,25 +152,22 @@ void Speaker::read(Stream& scratch, std::vector<Change>& changes) {
   }
 }
 
-Bytes Speaker::parse(Bytes input, std::vector<Change>& changes) {
-  const Additions additions{.own_as = !peer_.internal(), .tag = peer_.tag};
-  while (input.size() >= header_size) {
-    const std::size_t size = message_size(input);
-    if (size < header_size || size > max_message_size) {
-      throw std::runtime_error{fmt::format("the router sent a message of {} bytes", size)};
+void Speaker::check_backlog(const Tape& tape, std::vector<Change>& changes) {
+  try {
+    for (const Tape::Stretch& stretch : std::exchange(backlog_, {})) {
+      changes.clear();
+      for_each_update(tape.play(stretch),
+                      [&](Bytes update) { decode_update(update, additions(), changes); });
+      if (ledger_) ledger_->receive(changes, stretch.time);
     }
-    if (size > input.size()) break;
-    if (message_type(input) == MessageType::update) {
-      ++tally_.updates;
-      decode_update(input.first(size), additions, changes);
-    } else if (message_type(input) == MessageType::notification) {
-      const Bytes codes = input.first(size).subspan(header_size);
-      throw std::runtime_error{
-          fmt::format("the router sent NOTIFICATION {}", fmt::join(codes, "/"))};
-    }
-    input = input.subspan(size);
+  } catch (const std::runtime_error& error) {
+    tally_.fault = error.what();
   }
-  return input;
+}
+
+Additions Speaker::additions() const {
+  if (peer_.client) return {.client_asn = peer_.asn};
+  return {.own_as = !peer_.internal(), .tag = peer_.tag};
 }
 
 }  // namespace kestrel::bench

@@ -6,6 +6,7 @@
 
 #include "core/base/file_descriptor.hpp"
 #include "neighbors/ledger.hpp"
+#include "neighbors/tape.hpp"
 
 namespace kestrel::bench {
 
@@ -33,8 +34,11 @@ class Speaker {
   bool open(const Expectation& expectation);
   void close();
   void send(Bytes messages);
-  // Reads once and checks what came. `scratch` is the calling thread's own.
-  void read(Stream& scratch, std::vector<Change>& changes);
+  // Reads once and checks what came, but a route server's client leaves its UPDATEs on the tape.
+  // The arguments are the calling thread's own.
+  void read(Stream& scratch, std::vector<Change>& changes, Tape& tape);
+  // Checks those UPDATEs, as of the times at which they came.
+  void check_backlog(const Tape& tape, std::vector<Change>& changes);
   // Sends a keepalive if one is due, and renews a slow reader's allowance.
   void tick(Time now);
 
@@ -43,6 +47,7 @@ class Speaker {
   void count_bytes_only() { checks_ = false; }
 
   [[nodiscard]] bool is_open() const { return static_cast<bool>(socket_); }
+  [[nodiscard]] bool has_backlog() const { return !backlog_.empty(); }
   [[nodiscard]] bool is_slow() const { return bytes_a_tick_ != unlimited; }
   [[nodiscard]] bool wants_input() const { return tally_.fault.empty() && allowance_ > 0; }
   [[nodiscard]] int socket() const { return socket_.get(); }
@@ -53,8 +58,7 @@ class Speaker {
  private:
   bool dial();
   bool await(MessageType type, Stream& message) const;
-  // Returns the start of a message that is not complete yet.
-  Bytes parse(Bytes input, std::vector<Change>& changes);
+  [[nodiscard]] Additions additions() const;
 
   Peer peer_;
   PerFamily<bool> families_;
@@ -63,6 +67,7 @@ class Speaker {
   Clock::duration keepalive_interval_{};
   Time next_keepalive_;
   Stream partial_;
+  std::vector<Tape::Stretch> backlog_;
   std::size_t bytes_a_tick_ = unlimited;
   std::size_t allowance_ = unlimited;
   bool checks_ = true;

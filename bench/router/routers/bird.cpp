@@ -6,13 +6,16 @@
 namespace kestrel::bench {
 namespace {
 
+void write_list(fmt::ostream& out, const std::string& name, const std::vector<Key>& keys) {
+  out.print("define {} = [\n", name);
+  for (const Key& key : keys) out.print("{}{}\n", to_string(key), &key == &keys.back() ? "" : ",");
+  out.print("];\n");
+}
+
 void write_filter(fmt::ostream& out, const Setup& setup) {
   out.print("roa4 table roas;\nprotocol rpki {{ roa4 {{ table roas; }}; remote {} port {}; }}\n",
             cache_host.text(Family::ipv4), rtr_port);
-  out.print("define allowed = [\n");
-  for (const Key& key : setup.allowed) {
-    out.print("{}{}\n", to_string(key), &key == &setup.allowed.back() ? "];" : ",");
-  }
+  write_list(out, "allowed", setup.allowed);
   out.print(R"(filter inbound {{
   if net.len > {} || net ~ [{}+] then reject;
   if bgp_path.len > {} || bgp_path ~ [0, 23456, 64496..131071, 4200000000..4294967295] then reject;
@@ -23,7 +26,34 @@ void write_filter(fmt::ostream& out, const Setup& setup) {
             longest_baseline_prefix, fmt::join(bogon_prefixes, "+, "), longest_baseline_path);
 }
 
+void write_client_filters(fmt::ostream& out, const Setup& setup) {
+  for (std::size_t index = 0; index < setup.peers.size(); ++index) {
+    write_list(out, fmt::format("list{}", setup.peers[index].asn), setup.client_lists[index]);
+  }
+  out.print(R"(function steer(int peer) {{
+  if (0, peer) ~ bgp_community || ({0}, 0, peer) ~ bgp_large_community then return false;
+  if (0, {0}) ~ bgp_community || ({0}, 0, 0) ~ bgp_large_community then {{
+    if ({0}, peer) !~ bgp_community && ({0}, 1, peer) !~ bgp_large_community then return false;
+  }}
+  if bgp_large_community ~ [({0}, *, *)] then {{
+    if ({0}, 101, peer) ~ bgp_large_community then {1}
+    if ({0}, 102, peer) ~ bgp_large_community then {{ {1} {1} }}
+    if ({0}, 103, peer) ~ bgp_large_community then {{ {1} {1} {1} }}
+    bgp_large_community.delete([({0}, *, *)]);
+  }}
+  if bgp_community ~ [(0, *), ({0}, *)] then bgp_community.delete([(0, *), ({0}, *)]);
+  return true;
+}}
+)",
+            router_asn, "bgp_path.prepend(bgp_path.first);");
+}
+
 std::string channel_rules(const Setup& setup, const Peer& peer) {
+  if (setup.filters_clients()) {
+    return fmt::format(
+        "secondary; import table; import where net ~ list{0}; export where steer({0});", peer.asn);
+  }
+  if (peer.client) return "secondary; import all; export all;";
   // A reload is applied to the stored offers, as in the other makes, and needs no refresh.
   if (peer.feeds && setup.filtered()) return "import filter inbound; import table; export none;";
   if (peer.feeds) return "import all; export none;";
@@ -37,6 +67,7 @@ void write_neighbor(fmt::ostream& out, const Setup& setup, const Peer& peer) {
             router_host.text(setup.transport()), router_asn, peer.host.text(setup.transport()),
             peer.asn);
   out.print("  direct; passive; connect delay time 1; error wait time 1, 2;\n");
+  if (peer.client) out.print("  rs client;\n");
   if (setup.filtered()) out.print("  enforce first as;\n");
   for (const Family family : all_families) {
     if (!setup.families[family]) continue;
@@ -56,6 +87,8 @@ class Bird : public Router {
               router_host.text(Family::ipv4));
     if (threaded_) out.print("threads {};\n", std::min(setup.cores, 8U));
     if (setup.filtered()) write_filter(out, setup);
+    if (setup.serves_routes()) out.print("ipv4 table master4 sorted;\n");
+    if (setup.filters_clients()) write_client_filters(out, setup);
     if (!setup.originated.empty()) {
       out.print("protocol static {{\n");
       out.print("ipv4 {{ import filter {{ bgp_origin = ORIGIN_IGP; accept; }}; }};\n");

@@ -5,9 +5,25 @@
 namespace kestrel::bench {
 namespace {
 
-void write_prefixes(const char* name, const std::vector<Key>& keys) {
+void write_prefixes(const std::string& name, const std::vector<Key>& keys) {
   auto out = fmt::output_file(name);
   for (const Key key : keys) out.print("{}\n", to_string(key));
+}
+
+void write_neighbor(fmt::ostream& out, const Setup& setup, const Peer& peer) {
+  out.print("[[neighbor]]\naddress = '{}'\nasn = {}\npassive = true\n",
+            peer.host.text(setup.transport()), peer.asn);
+}
+
+void write_clients(fmt::ostream& out, const Setup& setup) {
+  for (std::size_t index = 0; index < setup.peers.size(); ++index) {
+    write_neighbor(out, setup, setup.peers[index]);
+    out.print("relationship = 'route-server-client'\n");
+    if (!setup.filters_clients()) continue;
+    const std::string list = fmt::format("list{}.txt", index);
+    write_prefixes(list, setup.client_lists[index]);
+    out.print("allow_prefixes_file = '{}'\n", list);
+  }
 }
 
 class Kestrel : public Router {
@@ -25,9 +41,12 @@ class Kestrel : public Router {
       out.print("[rpki]\ncaches = ['{}:{}']\n", cache_host.text(Family::ipv4), rtr_port);
       out.print("[[policy.valid]]\nif.rpki = 'invalid'\nthen = 'reject'\n");
     }
+    if (setup.serves_routes()) {
+      write_clients(out, setup);
+      return;
+    }
     for (const Peer& peer : setup.peers) {
-      out.print("[[neighbor]]\naddress = '{}'\nasn = {}\npassive = true\n",
-                peer.host.text(setup.transport()), peer.asn);
+      write_neighbor(out, setup, peer);
       if (!peer.internal())
         out.print("relationship = '{}'\n", peer.feeds ? "provider" : "customer");
       if (peer.feeds && setup.filtered()) {

@@ -19,10 +19,22 @@ struct Setup {
   // If not empty, feeds are filtered: by this IPv4 prefix list, by the Internet baseline, and by
   // the RPKI cache's records.
   std::vector<Key> allowed;
+  // For a route server: each client's prefix list, if they have lists. Control communities are
+  // then acted on, too.
+  std::vector<std::vector<Key>> client_lists;
   unsigned cores = 1;
 
+  [[nodiscard]] bool serves_routes() const { return peers.front().client; }
+  [[nodiscard]] bool filters_clients() const { return !client_lists.empty(); }
   [[nodiscard]] bool filtered() const { return !allowed.empty(); }
   [[nodiscard]] Family transport() const { return bench::transport(families); }
+};
+
+// When a route server sends a client nothing although there is a route that it may have.
+enum class PathHiding : std::uint8_t {
+  never,
+  behind_own_route,  // the search ends at a route of the client's own that the filters pass
+  behind_any_route,  // it gets the best route or none
 };
 
 // How to drive one make of router. All paths are in the folder that it runs in.
@@ -42,6 +54,7 @@ class Router {
   }
   // Lists every best route with its path, or else the offers for one prefix.
   [[nodiscard]] virtual Command show(std::optional<Key> key) const = 0;
+  [[nodiscard]] virtual PathHiding path_hiding() const { return PathHiding::never; }
 
  protected:
   [[nodiscard]] const std::filesystem::path& program() const { return program_; }

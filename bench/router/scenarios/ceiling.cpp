@@ -19,32 +19,43 @@ std::vector<FileDescriptor> accept_sessions(int listener, std::size_t count) {
   return sessions;
 }
 
-void relay(const Workload& workload, std::span<const FileDescriptor> sessions) {
+void read_feeds(const Workload& workload, std::span<const FileDescriptor> sessions) {
   Stream block(block_size);
   for (std::size_t index = 0; index < workload.feeds.size(); ++index) {
     for (ssize_t left = std::ssize(workload.feeds[index].stream); left > 0;) {
       left -= checked(recv(sessions[index].get(), block.data(), block.size(), 0), "recv");
     }
   }
-  for (Reader table{workload.feeds.front().stream}; !table.empty();) {
-    const Bytes part = table.take(std::min(block_size, table.rest().size()));
-    for (const auto& session : sessions.subspan(workload.feeds.size())) {
-      send_all(session.get(), part);
-    }
+}
+
+void write_table(Bytes stream, std::span<const FileDescriptor> sessions, unsigned threads) {
+  std::vector<std::jthread> writers;
+  writers.reserve(threads);
+  for (unsigned first = 0; first < threads; ++first) {
+    writers.emplace_back([=] {
+      for (Reader table{stream}; !table.empty();) {
+        const Bytes part = table.take(std::min(block_size, table.rest().size()));
+        for (std::size_t index = first; index < sessions.size(); index += threads) {
+          send_all(sessions[index].get(), part);
+        }
+      }
+    });
   }
 }
 
 // When a receiver has read all that was relayed to it.
 Time wait_for(Crowd& crowd, std::size_t index, std::size_t bytes, bool checked) {
-  while (true) {
-    const Tally tally = crowd.with(index, [](Speaker& speaker) { return speaker.tally(); });
+  const auto finished = [&](Speaker& speaker) -> std::optional<Time> {
+    const Tally& tally = speaker.tally();
     if (!tally.fault.empty()) throw std::runtime_error{tally.fault};
-    if (tally.bytes >= bytes) {
-      const auto wrong =
-          crowd.with(index, [](Speaker& speaker) { return speaker.ledger()->wrong(); });
-      if (checked && wrong > 0) throw std::runtime_error{"a relayed table came out wrong"};
-      return tally.last_heard;
+    if (tally.bytes < bytes || speaker.has_backlog()) return std::nullopt;
+    if (checked && speaker.ledger()->wrong() > 0) {
+      throw std::runtime_error{"a relayed table came out wrong"};
     }
+    return tally.last_heard;
+  };
+  while (true) {
+    if (const auto time = crowd.with(index, finished)) return *time;
     std::this_thread::sleep_for(std::chrono::milliseconds{5});
   }
 }
@@ -52,33 +63,33 @@ Time wait_for(Crowd& crowd, std::size_t index, std::size_t bytes, bool checked) 
 }  // namespace
 
 double measure_ceiling(const Link& link, const Workload& workload, std::uint32_t receivers,
-                       bool checked) {
-  std::vector<Peer> internal = customers(receivers);
-  for (Peer& peer : internal) peer.asn = router_asn;  // so that paths pass unchanged
-  const std::vector<Peer> peers = workload.feeds_then(internal);
+                       Relaying relaying) {
+  std::vector<Peer> peers = workload.feeds_then(customers(receivers));
+  for (Peer& peer : peers) peer.asn = router_asn;  // so that paths pass unchanged
+  const std::size_t first_receiver = workload.has_clients() ? 0 : workload.feeds.size();
+  const Feed& table = workload.relayed();
   Crowd crowd{workload, peers, link.neighbor_cores()};
-  crowd.expect([&](PrefixId id) { return workload.feeds.front().offers[id].fingerprint; });
+  crowd.expect([&](PrefixId id) { return table.offers[id].fingerprint; });
 
   auto router = std::async(std::launch::async, [&] {
     link.enter_router_side();
     auto sessions = accept_sessions(listen_on(router_host, bgp_port).get(), peers.size());
-    relay(workload, sessions);
+    read_feeds(workload, sessions);
+    write_table(table.stream, std::span{sessions}.subspan(first_receiver), relaying.threads);
     return sessions;
   });
   for (std::size_t index = 0; index < peers.size(); ++index) {
-    if (!checked) crowd.with(index, [](Speaker& speaker) { speaker.count_bytes_only(); });
+    if (!relaying.checked) crowd.with(index, [](Speaker& speaker) { speaker.count_bytes_only(); });
     while (!crowd.open(index)) std::this_thread::yield();
   }
+  Senders senders;
+  const auto send = senders.prepare(crowd, workload);
   const Time start = Clock::now();
-  std::vector<std::jthread> senders;
-  senders.reserve(workload.feeds.size());
-  for (std::size_t index = 0; index < workload.feeds.size(); ++index) {
-    senders.emplace_back([&, index] { crowd.send(index, workload.feeds[index].stream); });
-  }
+  send();
   const std::vector<FileDescriptor> sessions = router.get();
   Time end = start;
-  for (std::size_t index = workload.feeds.size(); index < peers.size(); ++index) {
-    end = std::max(end, wait_for(crowd, index, workload.feeds.front().stream.size(), checked));
+  for (std::size_t index = first_receiver; index < peers.size(); ++index) {
+    end = std::max(end, wait_for(crowd, index, table.stream.size(), relaying.checked));
   }
   return seconds(end - start);
 }

@@ -83,13 +83,7 @@ void run_filtered(const Context& context, Setup setup) {
   context.record("policy reload, s", trial.reload(changed).seconds);
 
   // The feeds are sent nothing else, so they see every keepalive.
-  Clock::duration lateness{};
-  for (std::size_t index = 0; index < context.workload.feeds.size(); ++index) {
-    trial.crowd().with(index, [&](Speaker& speaker) {
-      lateness = std::max(lateness, speaker.tally().worst_lateness);
-    });
-  }
-  context.record("latest keepalive, ms", 1000 * seconds(lateness));
+  context.record("latest keepalive, ms", 1000 * trial.take_lateness(context.workload.feeds.size()));
 }
 
 }  // namespace kestrel::bench

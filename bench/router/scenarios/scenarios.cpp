@@ -102,6 +102,11 @@ void run_originated(const Context& context, Setup setup) {
   context.record("reload of one prefix, s", trial.reload(changed).seconds);
 }
 
+Shape with_control_communities(Shape shape) {
+  shape.control_communities = true;
+  return shape;
+}
+
 }  // namespace
 
 void load_and_record(Trial& trial) {
@@ -127,6 +132,10 @@ std::pair<Time, Time> resend(Trial& trial, std::size_t index) {
 
 const std::vector<Scenario>& all_scenarios() {
   constexpr PerFamily<std::uint32_t> full{.ipv4 = 900'000};
+  constexpr Shape overlapping{
+      .feeds = 600, .prefixes = {.ipv4 = 200'000}, .clients = Shape::Clients::overlapping};
+  constexpr Shape equal{
+      .feeds = 700, .prefixes = {.ipv4 = 400'400}, .clients = Shape::Clients::equal};
   static const std::vector<Scenario> scenarios{
       {"transfer", {.prefixes = full}, 1, run_load},
       {"border", {.feeds = 4, .prefixes = full}, 36, run_border},
@@ -150,6 +159,10 @@ const std::vector<Scenario>& all_scenarios() {
       {"huge", {.prefixes = {.ipv4 = 9'000'000}}, 1, run_load},
       {"originated", {.feeds = 0, .prefixes = full}, 1, run_originated},
       {"queries", {.prefixes = full}, 1, run_queries},
+      {"route-server", overlapping, 0, run_route_server_and_drop},
+      {"route-server-equal", equal, 0, run_route_server},
+      {"route-server-filtered", with_control_communities(overlapping), 0,
+       run_route_server_filtered},
   };
   return scenarios;
 }

@@ -23,11 +23,18 @@ void run_backups(const Context& context, Setup setup);
 void run_jobs(const Context& context, Setup setup);
 void run_churn(const Context& context, Setup setup);
 void run_filtered(const Context& context, Setup setup);
+void run_route_server(const Context& context, Setup setup);
+void run_route_server_and_drop(const Context& context, Setup setup);
+void run_route_server_filtered(const Context& context, Setup setup);
 
-// The seconds that the feeds and receivers take with no router between them, only one thread that
-// reads all the feeds and writes the first to every receiver. Unless `checked`, bytes are only
-// counted, which gives the time of bare sockets.
+struct Relaying {
+  bool checked = true;  // if not, bytes are only counted, which gives the time of bare sockets
+  unsigned threads = 1;
+};
+
+// The seconds that the feeds and receivers take with no router between them, only a relay that
+// reads all the feeds and writes one table to every receiver.
 double measure_ceiling(const Link& link, const Workload& workload, std::uint32_t receivers,
-                       bool checked);
+                       Relaying relaying);
 
 }  // namespace kestrel::bench

@@ -78,14 +78,7 @@ Cost Trial::time(const std::function<void()>& action) {
   return {seconds(end - start), process_->cpu_seconds() - cpu_before};
 }
 
-Cost Trial::load() {
-  return time([this] {
-    for (std::size_t index = 0; index < context_.workload.feeds.size(); ++index) {
-      senders_.emplace_back(
-          [this, index] { crowd_.send(index, context_.workload.feeds[index].stream); });
-    }
-  });
-}
+Cost Trial::load() { return time(senders_.prepare(crowd_, context_.workload)); }
 
 Cost Trial::reload(const Setup& setup) { return time(prepare_reload(setup)); }
 
@@ -113,15 +106,32 @@ std::pair<double, std::string> Trial::ask(const Command& command) {
   return result;
 }
 
+double Trial::take_lateness(std::size_t count) {
+  Clock::duration worst{};
+  for (std::size_t index = 0; index < count; ++index) {
+    crowd_.with(index, [&](Speaker& speaker) {
+      worst = std::max(worst, std::exchange(speaker.tally().worst_lateness, {}));
+    });
+  }
+  return seconds(worst);
+}
+
 void Trial::wait_until(const std::function<bool()>& done) {
   constexpr auto patience = 20s;
   const Time deadline = Clock::now() + context_.limit;
   Time last_busy = Clock::now();
+  Time next_weighing = last_busy + 200ms;
   double cpu = process_->cpu_seconds();
   while (!done()) {
     check_health();
     const Time now = Clock::now();
-    if (now > deadline) throw TooSlow{fmt::format("over {} s", context_.limit.count())};
+    if (now > deadline) throw OverLimit{fmt::format("over {} s", context_.limit.count())};
+    if (now > next_weighing) {
+      next_weighing = now + 200ms;
+      if (process_->peak_mebibytes() > 1024 * context_.gibibytes) {
+        throw OverLimit{fmt::format("over {} GiB", context_.gibibytes)};
+      }
+    }
     if (now > last_busy + (patience / 2)) process_->find_children();
     if (process_->cpu_seconds() > cpu + 0.2) {
       cpu = process_->cpu_seconds();
@@ -165,7 +175,7 @@ void Trial::check_health() {
 bool Trial::all_right() {
   const auto right = [](Speaker& speaker) {
     const auto& ledger = speaker.ledger();
-    return !ledger || ledger->wrong() == 0 || speaker.is_slow();
+    return !ledger || (ledger->wrong() == 0 && !speaker.has_backlog()) || speaker.is_slow();
   };
   for (std::size_t index = 0; index < crowd_.size(); ++index) {
     if (!crowd_.with(index, right)) return false;

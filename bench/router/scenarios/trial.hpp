@@ -2,12 +2,13 @@
 
 #include "host/link.hpp"
 #include "neighbors/crowd.hpp"
+#include "neighbors/senders.hpp"
 #include "routers/router.hpp"
 
 namespace kestrel::bench {
 
-// The router was still at work when the time ran out. Any other error is a wrong answer.
-struct TooSlow : std::runtime_error {
+// The router was still at work when its time or memory ran out. Any other error is a wrong answer.
+struct OverLimit : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
@@ -18,6 +19,7 @@ struct Context {
   const Workload& workload;
   std::uint64_t seed = 0;
   std::chrono::seconds limit{};  // for each step
+  double gibibytes = 0;          // the most that the router may hold
   // Takes a figure. Its name ends with its unit.
   std::function<void(const std::string& name, double value)> record;
 };
@@ -49,6 +51,9 @@ class Trial {
   std::function<void()> prepare_reload(const Setup& setup);
   // Runs the router's client, and returns the seconds that it took and its output.
   std::pair<double, std::string> ask(const Command& command);
+  // The seconds by which the router was most overdue at the first `count` neighbors, since the last
+  // call.
+  double take_lateness(std::size_t count);
 
   // Throws once the router has failed, or gone idle for long, or passed the limit.
   void wait_until(const std::function<bool()>& done);
@@ -68,7 +73,7 @@ class Trial {
   const Context& context_;
   Setup setup_;
   Crowd crowd_;
-  std::vector<std::jthread> senders_;  // after the router dies, they cannot be blocked
+  Senders senders_;  // after the router dies, they cannot be blocked
   std::unique_ptr<Process> process_;
   std::optional<Process> reloader_;
 };

@@ -1,5 +1,6 @@
 #include "workload/codec.hpp"
 
+#include <ranges>
 #include <stdexcept>
 #include <utility>
 
@@ -19,6 +20,12 @@ class Hasher {
   void add_origin(std::uint8_t origin) { unordered_ += mix(std::uint64_t{origin + 1U} << 32U); }
   void add_as(std::uint32_t asn) { ordered_ = mix(ordered_ + asn); }
   void add_community(std::uint32_t community) { unordered_ += mix(community); }
+  void add_community(const LargeCommunity& parts) {
+    unordered_ += mix(mix(mix(parts[0]) + parts[1]) + parts[2]);
+  }
+  void add_value(AttributeType type, std::uint32_t value) {
+    unordered_ += mix((static_cast<std::uint64_t>(type) << 40U) | value);
+  }
   void remove_community(std::uint32_t community) { unordered_ -= mix(community); }
   [[nodiscard]] Fingerprint result() const { return (mix(ordered_ ^ unordered_) >> 32U) | 1U; }
 
@@ -74,6 +81,11 @@ Stream encode_attributes(const Route& route, Host next_hop, Family family) {
     put_attribute_header(out, optional_transitive, AttributeType::communities,
                          4 * route.communities.size());
     for (const std::uint32_t community : route.communities) put32(out, community);
+  }
+  if (!route.large_communities.empty()) {
+    put_attribute_header(out, optional_transitive, AttributeType::large_communities,
+                         12 * route.large_communities.size());
+    for (const std::uint32_t part : std::views::join(route.large_communities)) put32(out, part);
   }
   return out;
 }
@@ -138,11 +150,17 @@ Family take_family(Reader& reader) {
 
 }  // namespace
 
-Fingerprint fingerprint(const Route& route) {
+Fingerprint fingerprint(const Route& route, std::optional<Host> next_hop) {
   Hasher hasher;
   hasher.add_origin(route.origin);
   for (const std::uint32_t asn : route.path) hasher.add_as(asn);
   for (const std::uint32_t community : route.communities) hasher.add_community(community);
+  for (const LargeCommunity& community : route.large_communities) hasher.add_community(community);
+  if (next_hop) {
+    hasher.add_value(AttributeType::next_hop,
+                     load_big_u32(next_hop->address(Family::ipv4).bytes().data()));
+    if (route.med != 0) hasher.add_value(AttributeType::med, route.med);
+  }
   return hasher.result();
 }
 
@@ -230,6 +248,7 @@ void decode_update(Bytes message, Additions additions, std::vector<Change>& chan
   Reader attributes{body.take(body.u16())};
   Hasher hasher;
   Bytes reach;
+  bool looped = false;
   while (!attributes.empty()) {
     const Attribute attribute = take_attribute(attributes);
     Reader value{attribute.value};
@@ -237,6 +256,12 @@ void decode_update(Bytes message, Additions additions, std::vector<Change>& chan
       hasher.add_origin(value.u8());
     } else if (attribute.type == AttributeType::path) {
       hash_path(attribute.value, additions.own_as, hasher);
+      value.u16();
+      looped = additions.client_asn != 0 && value.u32() == additions.client_asn;
+    } else if (attribute.type == AttributeType::next_hop || attribute.type == AttributeType::med) {
+      if (additions.client_asn != 0) hasher.add_value(attribute.type, value.u32());
+    } else if (attribute.type == AttributeType::large_communities) {
+      while (!value.empty()) hasher.add_community({value.u32(), value.u32(), value.u32()});
     } else if (attribute.type == AttributeType::communities) {
       while (!value.empty()) hasher.add_community(value.u32());
     } else if (attribute.type == AttributeType::reach) {
@@ -248,12 +273,13 @@ void decode_update(Bytes message, Additions additions, std::vector<Change>& chan
   }
   require(body.ok() && attributes.ok(), "an UPDATE whose lengths do not add up");
   if (additions.tag != 0) hasher.remove_community((router_asn << 16U) | additions.tag);
-  decode_prefixes(body.rest(), Family::ipv4, hasher.result(), changes);
+  const Fingerprint route = looped ? no_route : hasher.result();
+  decode_prefixes(body.rest(), Family::ipv4, route, changes);
   if (!reach.empty()) {
     Reader value{reach};
     const Family family = take_family(value);
     value.take(value.u8() + 1U);
-    decode_prefixes(value.rest(), family, hasher.result(), changes);
+    decode_prefixes(value.rest(), family, route, changes);
   }
 }
 

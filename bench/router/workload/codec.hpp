@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -23,14 +24,18 @@ inline MessageType message_type(Bytes header) { return MessageType{header[18]}; 
 using Fingerprint = std::uint32_t;
 inline constexpr Fingerprint no_route = 0;
 
+using LargeCommunity = std::array<std::uint32_t, 3>;
+
 struct Route {
   std::uint8_t origin = 0;
   std::vector<std::uint32_t> path;
   std::vector<std::uint32_t> communities;
+  std::vector<LargeCommunity> large_communities;
   std::uint32_t med = 0;  // sent unless zero
 };
 
-Fingerprint fingerprint(const Route& route);
+// With `next_hop`, the hash also covers that and the MED, which a route server leaves alone.
+Fingerprint fingerprint(const Route& route, std::optional<Host> next_hop = std::nullopt);
 
 void put16(Stream& out, std::size_t value);
 void put32(Stream& out, std::uint32_t value);
@@ -53,6 +58,9 @@ struct Change {
 struct Additions {
   bool own_as = false;
   std::uint16_t tag = 0;
+  // If set, the router is a route server, and the receiver has this AS. It drops routes that start
+  // with it, as a real one would.
+  std::uint32_t client_asn = 0;
 };
 
 // Appends an UPDATE's changes in order. Throws if it is malformed.
@@ -67,6 +75,7 @@ enum class AttributeType : std::uint8_t {
   communities = 8,
   reach = 14,
   unreach = 15,
+  large_communities = 32,
 };
 
 struct Attribute {

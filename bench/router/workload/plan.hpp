@@ -47,13 +47,20 @@ struct Peer {
   std::uint32_t asn = 0;
   bool feeds = false;
   std::uint16_t tag = 0;  // if set, the router adds the community router_asn:tag for it alone
+  bool client = false;    // of the router as a route server: it feeds, and receives too
 
+  [[nodiscard]] bool receives() const { return client || !feeds; }
   [[nodiscard]] bool internal() const { return asn == router_asn; }
 };
 
 // Earlier feeds have lower identifiers, so they win ties.
 inline Peer provider(std::uint32_t index) {
   return {.host = {0x10001 + index}, .asn = 1000 + index, .feeds = true};
+}
+inline Peer server_client(std::uint32_t index) {
+  Peer peer = provider(index);
+  peer.client = true;
+  return peer;
 }
 inline Peer customer(std::uint32_t index) {
   return {.host = {0x11001 + index}, .asn = 4'000'000 + index};

@@ -33,11 +33,36 @@ struct Feed {
   std::size_t attribute_sets = 0;
 };
 
+// What a route server's client offers for some prefixes, and what its control communities ask.
+struct ClientRoute {
+  std::uint32_t client = 0;
+  Offer offer;                       // without those communities
+  std::vector<std::uint32_t> named;  // the clients that they name
+  Fingerprint for_named = no_route;  // no_route: not to those
+  Fingerprint for_others = no_route;
+};
+
+// One prefix of such a route.
+struct ClientOffer {
+  std::uint32_t route = 0;  // an index into Workload::client_routes
+  std::uint32_t place = 0;  // among its client's prefixes
+};
+
 struct Workload {
   std::vector<Key> keys;
   std::vector<std::uint32_t> origin_asns;  // by prefix; only where the feeds agree on them
   std::vector<Feed> feeds;
   PerFamily<bool> families{};
+  // If the feeds are a route server's clients, these take the place of their `offers`.
+  std::vector<ClientRoute> client_routes;
+  std::vector<std::vector<ClientOffer>> client_offers;  // by prefix, the best first
+  Feed best_of_clients;  // each prefix's best route, without control communities
+
+  [[nodiscard]] bool has_clients() const { return !client_routes.empty(); }
+  // A whole table, for timing the benchmark with no router.
+  [[nodiscard]] const Feed& relayed() const {
+    return has_clients() ? best_of_clients : feeds.front();
+  }
 
   [[nodiscard]] std::vector<Peer> feeds_then(std::vector<Peer> receivers) const {
     std::ranges::transform(feeds, std::inserter(receivers, receivers.begin()), &Feed::peer);
@@ -64,6 +89,10 @@ struct Shape {
   bool first_feed_wins = false;
   bool watched_apart =
       false;  // the first feed has only the watched prefixes, and no other has them
+  // The feeds are a route server's clients. Each has an equal share of the prefixes to itself, or
+  // the shares are heavy-tailed and overlap.
+  enum class Clients : std::uint8_t { none, equal, overlapping } clients = Clients::none;
+  bool control_communities = false;  // on a tenth of the clients' routes
 
   bool operator==(const Shape&) const = default;
 };
