@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <ctime>
 #include <system_error>
 #include <utility>
 
@@ -112,17 +111,8 @@ void BfdLink::patrol() {
   starvation_.sample(main_thread_waited(), Clock::now());
   service_->set_resting(starvation_.is_starved());
   patrol_timer_.set(starvation_.next_sample());
-  if (Clock::now() >= next_look_for_rivals_) look_for_rivals();
-}
-
-// A look walks every socket of the host on BFD's ports, under one lock. Among thousands, looks at
-// a fixed rate would take all cores, so they get a thousandth of our time.
-void BfdLink::look_for_rivals() {
-  using ProcessorTicks = std::chrono::duration<std::clock_t, std::ratio<1, CLOCKS_PER_SEC>>;
-  const std::clock_t before = std::clock();
-  const bool has_rival = service_->sockets().has_rival();
-  next_look_for_rivals_ = Clock::now() + 1000 * ProcessorTicks{std::clock() - before};
-  if (has_rival) configure();
+  if (lookout_.sees_rival(Clock::now(), [&] { return service_->sockets().has_rival(); }))
+    configure();
 }
 
 bfd::Peer BfdLink::peer_for(const NeighborConfig& neighbor) const {

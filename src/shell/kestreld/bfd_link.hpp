@@ -5,6 +5,7 @@
 
 #include "core/fib/network_view.hpp"
 #include "core/router/router.hpp"
+#include "shell/bfd/rival_lookout.hpp"
 #include "shell/bfd/service.hpp"
 #include "shell/bfd/starvation.hpp"
 
@@ -26,7 +27,6 @@ class BfdLink : private NeighborObserver {
   Refusals run(const std::vector<bfd::Peer>& peers);
   static void do_without(Neighbor& neighbor, const Refusals& refusals);
   void patrol();
-  void look_for_rivals();
   void changed(const bfd::Change& change);
   void configure_soon();
   void neighbors_changed() override { configure_soon(); }
@@ -42,7 +42,7 @@ class BfdLink : private NeighborObserver {
   EventLoop::Timer configure_timer_{loop_, [this] { configure(); }};
   bool is_configure_due_ = false;
   bfd::Starvation starvation_{Clock::now()};
-  Instant next_look_for_rivals_;
+  bfd::RivalLookout lookout_;
   EventLoop::Timer patrol_timer_{loop_, [this] { patrol(); }};
 };
 
