@@ -14,9 +14,11 @@ constexpr Duration overdue_slack = Milliseconds{170};
 
 void Session::receive(const Packet& packet, Instant arrival) {
   if (state_ == State::admin_down) return;
-  // A Poll that brings a new interval does not say that the neighbor misses our packets.
-  is_remote_changing_pace_ = packet.desired_transmit != remote_.desired_transmit ||
-                             (is_remote_changing_pace_ && (packet.poll || packet.final));
+  // A Poll that brings a new interval does not say that the neighbor misses our packets, until it
+  // is repeated after two answers. One may have crossed it.
+  if (!packet.poll && !packet.final) finals_for_new_pace_ = 0;
+  if (packet.desired_transmit != remote_.desired_transmit) finals_for_new_pace_ = 2;
+  is_unheard_ = packet.poll && finals_for_new_pace_ == 0;
   remote_ = packet;
   if (packet.final) {
     polling_ = false;
@@ -87,6 +89,7 @@ std::optional<Packet> Session::poll_transmit(Instant now) {
   if (std::exchange(owes_final_, false)) {
     Packet packet = describe();
     packet.final = true;
+    finals_for_new_pace_ = std::max(finals_for_new_pace_ - 1, 0);
     return packet;
   }
   if (!has_news_ && now < transmit_time(0)) return {};
@@ -104,9 +107,11 @@ Instant Session::next_silence_check() const {
 }
 
 Heartbeat Session::heartbeat() const {
-  if (state_ != State::up || receive_interval() > slow_interval) return Heartbeat::absent;
-  const bool is_unheard = remote_.poll && !is_remote_changing_pace_;
-  return is_overdue_ || is_unheard ? Heartbeat::missed : Heartbeat::heard;
+  // A neighbor that is not yet up may never have heard our answer.
+  if (state_ != State::up || remote_.state != State::up || receive_interval() > slow_interval) {
+    return Heartbeat::absent;
+  }
+  return is_overdue_ || is_unheard_ ? Heartbeat::missed : Heartbeat::heard;
 }
 
 Microseconds Session::desired_transmit() const {

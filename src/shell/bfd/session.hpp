@@ -64,8 +64,9 @@ class Session {
   Instant last_sent_;
   Instant overdue_at_ = never;
   Instant silent_at_ = never;
+  int finals_for_new_pace_ = 0;  // that the neighbor may yet need before its Poll is an alarm
   bool wants_rest_ = false;
-  bool is_remote_changing_pace_ = false;
+  bool is_unheard_ = false;
   bool is_overdue_ = false;
   bool has_news_ = true;
   bool polling_ = false;

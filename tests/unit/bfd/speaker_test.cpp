@@ -29,7 +29,7 @@ struct Side {
         speaker{seed,
                 [this, &now](const Peer&, std::uint16_t port, const Packet& packet) {
                   sent.push_back({now, port, packet});
-                  if (audible) outbox.push_back(sent.back());
+                  if (audible && sent.size() <= audible_packets) outbox.push_back(sent.back());
                 },
                 [this, &now](const Change& change) {
                   state = change.state;
@@ -43,6 +43,7 @@ struct Side {
   Endpoint source;
   Speaker speaker;
   bool audible = true;
+  std::size_t audible_packets = SIZE_MAX;
   int ttl = full_ttl;
   State state = State::down;
   Heartbeat heartbeat = Heartbeat::absent;
@@ -240,6 +241,32 @@ TEST_F(TwoSpeakers, BothEndsMissTheHeartbeatWhenOneDirectionIsCut) {
   run(2s);
   EXPECT_EQ(east.heartbeat, Heartbeat::heard);
   EXPECT_EQ(west.heartbeat, Heartbeat::heard);
+}
+
+// While it is heard, nobody asks TCP.
+TEST(AOneWayCutInTheHandshake, LeavesNoHeartbeatHeardAtTheOtherEnd) {
+  struct Pair : TwoSpeakers {
+    void TestBody() override {}
+  };
+  for (const bool west_is_first : {false, true}) {
+    for (std::size_t packets = 1; packets <= 6; ++packets) {
+      Pair pair;
+      pair.to_east.timing = pair.to_west.timing = {170ms, 3, 900ms};
+      pair.to_east.is_optional = pair.to_west.is_optional = true;
+      pair.start();
+      pair.west.audible_packets = packets;
+      if (west_is_first) pair.west.speaker.hail("east");
+      pair.run(1ms);
+      pair.east.speaker.hail("west");
+      pair.run(1ms);
+      pair.west.speaker.hail("east");
+      while (pair.west.sent.size() <= packets) pair.run(1ms);
+      pair.run(800ms);
+      for (int step = 0; step < 40; ++step, pair.run(100ms)) {
+        ASSERT_NE(pair.west.heartbeat, Heartbeat::heard) << packets << " packets, step " << step;
+      }
+    }
+  }
 }
 
 TEST_F(TwoSpeakers, AQuickSessionWakesOnlyToSend) {
