@@ -113,19 +113,24 @@ ConnectionHealth health_of(int socket) {
   ioctl(socket, SIOCINQ, &unread);
   // Linux gives up after 15 unanswered window probes, which must not come before a long hold time.
   if (info.tcpi_probes >= 8) set_option(socket, IPPROTO_TCP, tcp_rto_max_ms, 120'000);
-  // Bytes that fit the window and are still unsent were refused by our own host's route or filter.
-  const bool is_under_way = info.tcpi_unacked > 0 || info.tcpi_notsent_bytes > 0;
   const std::uint32_t next_segment =
       std::max(1U, std::min(info.tcpi_notsent_bytes, info.tcpi_snd_mss));
   const bool has_window = info.tcpi_snd_wnd >= next_segment;
-  // Linux may leave the first two window probes unanswered, being rate-limited.
-  const bool is_probing_in_vain = info.tcpi_probes >= 3;
+  // Bytes that fit the window and are still unsent were refused by our own host's route or filter.
+  const bool is_under_way =
+      info.tcpi_unacked > 0 ? info.tcpi_snd_wnd > 0 : info.tcpi_notsent_bytes > 0 && has_window;
+  // Linux may leave the first two window probes unanswered, being rate-limited. If the window
+  // closed on bytes in flight, their resending serves for probes, and is not counted.
+  const bool is_probing_in_vain =
+      info.tcpi_probes >= 3 ||
+      (info.tcpi_unacked > 0 &&
+       Milliseconds{info.tcpi_last_ack_recv} > 3 * std::chrono::microseconds{info.tcpi_rto});
   // The least round trip, since on a quiet session the average is mostly delayed acknowledgements.
   return {.silence = Milliseconds{info.tcpi_last_data_recv},
           .round_trip = std::chrono::microseconds{std::min(info.tcpi_min_rtt, info.tcpi_rtt)},
           .slow_round_trip = std::chrono::microseconds{info.tcpi_rtt + 4 * info.tcpi_rttvar},
           .delivered = info.tcpi_delivered,
-          .is_awaiting_ack = (is_under_way && has_window) || is_probing_in_vain,
+          .is_awaiting_ack = is_under_way || is_probing_in_vain,
           .is_send_limited = info.tcpi_notsent_bytes > 0 && (info.tcpi_unacked > 0 || !has_window),
           .has_unread = unread > 0,
           .has_unsent = info.tcpi_notsent_bytes > 0,

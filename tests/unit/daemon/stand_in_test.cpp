@@ -2,19 +2,15 @@
 
 #include <fcntl.h>
 #include <gtest/gtest.h>
-#include <netinet/in.h>
-#include <poll.h>
 #include <sys/socket.h>
 
 #include <csignal>
 #include <functional>
 
 #include "core/base/buffer.hpp"
-#include "core/base/file_descriptor.hpp"
 #include "core/wire/message.hpp"
 #include "shell/io/main_thread.hpp"
-#include "shell/io/tcp.hpp"
-#include "shell/kestreld/tcp_options.hpp"
+#include "unit/daemon/tcp_pair.hpp"
 
 namespace kestrel {
 namespace {
@@ -22,18 +18,8 @@ namespace {
 using namespace std::chrono_literals;
 
 // The test's thread plays the router's.
-struct AStandIn : testing::Test {
-  AStandIn() {
-    const FileDescriptor listener = open_tcp_socket(Family::ipv4);
-    begin_listen(listener, {Address::ipv4(INADDR_LOOPBACK)});
-    SocketAddress address;
-    getsockname(listener.get(), address.get(), &address.size);
-    begin_connect(ours, address);
-    pollfd caller{.fd = listener.get(), .events = POLLIN};
-    poll(&caller, 1, -1);
-    theirs = FileDescriptor{accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK)};
-    encode_keepalive(keepalive);
-  }
+struct AStandIn : testing::Test, TcpPair {
+  AStandIn() { encode_keepalive(keepalive); }
 
   std::size_t total_heard() {
     std::array<std::uint8_t, 4096> bytes{};
@@ -85,9 +71,7 @@ struct AStandIn : testing::Test {
     EXPECT_TRUE(std::ranges::equal(updates_heard().bytes(), all));
   }
 
-  FileDescriptor ours = open_bgp_socket(Family::ipv4);
   std::size_t keepalives_heard = 0;
-  FileDescriptor theirs;
   Buffer keepalive;
   Buffer heard;
   StandIn stand_in;
@@ -149,9 +133,13 @@ TEST_F(AStandIn, CoversAThreadThatStallsAsItsWriteReturns) {
 }
 
 TEST_F(AStandIn, DoesNotHideAThreadThatIsBlocked) {
-  const StandIn::Line line{stand_in, ours.get(), 1s};
-  std::this_thread::sleep_for(600ms);
-  EXPECT_EQ(total_heard(), 0);
+  const StandIn::Line line{stand_in, ours.get(), 2s};
+  std::size_t heard_meanwhile = 1;
+  std::jthread{[&] {
+    std::this_thread::sleep_for(1200ms);
+    heard_meanwhile = total_heard();
+  }}.join();
+  EXPECT_EQ(heard_meanwhile, 0);
 }
 
 TEST_F(AStandIn, DoesNotHideAThreadThatLoops) {
