@@ -3,6 +3,7 @@
 #include <boost/endian/conversion.hpp>
 #include <cstddef>
 #include <cstdint>
+#include <cstring>
 #include <span>
 
 namespace kestrel {
@@ -15,6 +16,12 @@ using boost::endian::load_big_u64;
 using boost::endian::store_big_u16;
 using boost::endian::store_big_u32;
 using boost::endian::store_big_u64;
+
+// Returns the end of the copy. g++ 12 makes std::ranges::copy of a span a loop over single bytes.
+inline std::uint8_t* put(Bytes bytes, std::uint8_t* out) {
+  if (!bytes.empty()) std::memcpy(out, bytes.data(), bytes.size());
+  return out + bytes.size();
+}
 
 // The one way to read untrusted bytes. Reading past the end yields zeros or an empty span and
 // clears ok(), so a parser can read a whole structure and check once.

@@ -8,10 +8,6 @@ Assignments::Ticket Assignments::ticket_for(Offer::Words words) {
   }
   const std::uint32_t hash = table_.offers.hash(words);
   table_.offers.prefetch_index(hash);
-  return ticket_for(words, hash);
-}
-
-Assignments::Ticket Assignments::ticket_for(Offer::Words words, std::uint32_t hash) {
   wanted_.push_back(
       {static_cast<std::uint32_t>(words_.size()), static_cast<std::uint32_t>(words.size()), hash});
   words_.insert(words_.end(), words.begin(), words.end());
@@ -29,11 +25,12 @@ void Assignments::add(PrefixGroup group, Ticket ticket) {
     return;
   }
   table_.prefetch_page(prefix_id(group.page, 0));
+  wanted_[std::to_underlying(ticket)].is_used = true;
   pending_.push_back({group, ticket});
 }
 
 bool Assignments::install(Slot source) {
-  if (pending_.empty()) return true;
+  if (pending_.empty() && words_.empty()) return true;
   const bool had_room = intern_offers();
   divide_by_row();
   install_parts(source);
@@ -48,9 +45,12 @@ bool Assignments::install(Slot source) {
 
 bool Assignments::intern_offers() {
   const std::span offers = std::span{wanted_}.subspan(1);
-  for (const Wanted& wanted : offers) table_.offers.prefetch_twin(wanted.hash);
+  for (const Wanted& wanted : offers) {
+    if (wanted.is_used) table_.offers.prefetch_twin(wanted.hash);
+  }
   bool had_room = true;
   for (Wanted& wanted : offers) {
+    if (!wanted.is_used) continue;
     wanted.offer = table_.offers.intern(words_of(wanted), wanted.hash);
     had_room &= wanted.offer != OfferId::none;
   }

@@ -17,7 +17,10 @@ class Assignments {
 
   // An offer for which there is then no room still removes the route that it replaces.
   Ticket ticket_for(Offer::Words words);
-  Ticket ticket_for(Offer::Words words, std::uint32_t hash);
+  // Valid until the next ticket.
+  [[nodiscard]] Offer::Words words_of(Ticket ticket) const {
+    return words_of(wanted_[std::to_underlying(ticket)]);
+  }
   void add(PrefixGroup group, Ticket ticket);
 
   [[nodiscard]] bool is_full() const { return pending_.size() >= 256; }
@@ -29,6 +32,7 @@ class Assignments {
     std::uint32_t start = 0;
     std::uint32_t size = 0;
     std::uint32_t hash = 0;
+    bool is_used = false;
     OfferId offer = OfferId::none;
   };
   struct Pending {

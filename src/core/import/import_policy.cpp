@@ -150,10 +150,12 @@ Reach limit_by_communities(Reach reach, const Attributes& attributes) {
 
 Offer::Words ImportPolicy::judge(const ImportProfile& profile, const Attributes& received,
                                  PathFault fault, PrefixClass prefix_class) {
+  // Most routes have none, and one search spares the four that follow.
+  bool has_well_known = std::ranges::any_of(received.communities, is_well_known);
   Assessment assessment{
       .preference = received.local_pref.value_or(default_preference(profile.relationship)),
       .source = profile.source,
-      .is_blackhole_request = is_blackhole_request(profile, received),
+      .is_blackhole_request = has_well_known && is_blackhole_request(profile, received),
       .rejection = fixed_rejection(profile, received, fault)};
   const Attributes* effective = &received;
   deciding_rule_ = {};
@@ -179,6 +181,7 @@ Offer::Words ImportPolicy::judge(const ImportProfile& profile, const Attributes&
     assessment.preference = filtered_.local_pref.value_or(assessment.preference);
     filtered_.local_pref = received.local_pref;
     if (verdict.accepted && filtered_ != received) effective = &filtered_;
+    has_well_known = std::ranges::any_of(effective->communities, is_well_known);
     // No installed path has our own AS, whatever a filter does to it.
     if (has_own_as(profile, *effective)) assessment.rejection = Rejection::own_as;
   }
@@ -188,13 +191,14 @@ Offer::Words ImportPolicy::judge(const ImportProfile& profile, const Attributes&
   }
 
   if (received.path.empty()) assessment.preference = lift_own_route(assessment.preference);
-  if (effective->has(Community::graceful_shutdown)) assessment.preference = 0;  // RFC 8326 §4
+  if (has_well_known && effective->has(Community::graceful_shutdown)) {
+    assessment.preference = 0;  // RFC 8326 §4
+  }
   const Reach usual = business_reach(profile, received, prefix_class.default_route_of.has_value());
-  assessment.reach = assessment.is_blackhole_request ? reach_of_request(profile, *effective)
-                                                     : narrowed(usual, *effective);
-  Offer::pack(assessment, received, effective == &received ? nullptr : effective,
-              profile.neighbor_address, words_);
-  return words_;
+  assessment.reach = has_well_known ? narrowed(usual, *effective) : usual;
+  if (assessment.is_blackhole_request) assessment.reach = reach_of_request(profile, *effective);
+  return Offer::pack_into(assessment, received, effective == &received ? nullptr : effective,
+                          profile.neighbor_address, words_);
 }
 
 }  // namespace kestrel

@@ -35,10 +35,6 @@ struct ImportProfile {
 
   [[nodiscard]] bool depends_on_prefix() const { return filter && filter->depends_on_prefix(); }
   [[nodiscard]] bool reads_labels() const { return filter && filter->touches_communities(); }
-  // Whether the prefixes need classify(). A default route has a class of its own under any filter.
-  [[nodiscard]] bool tells_apart(Nlri nlri) const {
-    return depends_on_prefix() || has_default_route(nlri);
-  }
   void prefetch(std::span<const Prefix> prefixes) const {
     if (filter) filter->prefetch(prefixes, roas.get());
   }

@@ -18,25 +18,28 @@ void Importer::add(const ImportProfile& profile, Update& update, Bytes body,
     update.attributes.link_local_next_hop = announcement.link_local_next_hop;
     if (update.treat_as_withdraw) {
       batch_.withdraw(nlri);
-    } else if (profile.tells_apart(nlri)) {
+    } else if (profile.depends_on_prefix() || announcement.has_default_route) {
       announce_by_class(profile, update, nlri);
     } else {
       const Offer offer{policy_.judge(profile, update.attributes, update.path_fault, {})};
-      if (batch_.announce(nlri, offer.words()) && update.fault.empty() &&
-          offer.lead().size() == update.attributes.communities.size() && !profile.reads_labels()) {
-        series_.begin(body, nlri.family);
-      }
+      const OfferBatch::Likeness likeness = batch_.announce(nlri, offer.words());
+      if (likeness == OfferBatch::Likeness::none || !update.fault.empty()) continue;
+      series_.begin(body, nlri.family,
+                    likeness == OfferBatch::Likeness::but_for_lead && !profile.reads_labels() &&
+                        offer.lead().size() == update.attributes.communities.size());
     }
   }
 }
 
-bool Importer::try_add_alike(const ImportProfile& profile, Bytes body) {
-  const auto member = series_.match(body);
-  if (!member || !can_be_label(member->communities) || profile.tells_apart(member->nlri)) {
-    return false;
+std::size_t Importer::add_alike(Bytes& input) {
+  std::size_t count = 0;
+  for (; series_.is_open() && !batch_.is_full(); ++count) {
+    const UpdateSeries::Member member = series_.match(input);
+    if (member.message_size == 0) break;
+    batch_.announce_alike(member.prefixes, member.prefix_count, member.communities);
+    input = input.subspan(member.message_size);
   }
-  batch_.announce_alike(member->nlri.bytes, member->communities);
-  return true;
+  return count;
 }
 
 GroupImporter* Importer::groups_after_updates(Slot source) {

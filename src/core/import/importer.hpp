@@ -18,8 +18,9 @@ class Importer {
   // Routes reach the table by the next commit() at the latest, which must come before another
   // neighbor's are added. Prefixes of other families than `families` are ignored.
   void add(const ImportProfile& profile, Update& update, Bytes body, PerFamily<bool> families);
-  // The same without decoding, if the UPDATE differs from the last only in its prefixes and label.
-  bool try_add_alike(const ImportProfile& profile, Bytes body);
+  // The same without decoding, for the UPDATEs at the front of `input` that differ from the last
+  // only in their prefixes and label. Takes them off, and returns how many they were.
+  std::size_t add_alike(Bytes& input);
   // Its routes come after all that were added, and also reach the table by the next commit(). Null
   // if the table had no room for those.
   GroupImporter* groups_after_updates(Slot source);

@@ -1,106 +1,79 @@
 #include "core/import/offer_batch.hpp"
 
 namespace kestrel {
-namespace {
 
-// Enough to overlap the waits, and little enough that what was prefetched stays in the cache.
-constexpr std::size_t blocks_in_a_batch = 48;
-constexpr std::size_t nlri_bytes_in_a_batch = 8000;
-
-}  // namespace
-
-bool OfferBatch::announce(Nlri nlri, Offer::Words offer) {
-  if (nlri.bytes.empty()) return false;
-  const auto lead_start = static_cast<std::uint32_t>(leads_.size());
-  if (!offer.empty()) {
-    for (const std::uint32_t community : Offer{offer}.lead()) leads_.u32(community);
+OfferBatch::Likeness OfferBatch::announce(Nlri nlri, Offer::Words offer) {
+  if (nlri.bytes.empty()) return Likeness::none;
+  const Likeness likeness = compare_with_last(nlri.family, offer);
+  if (likeness == Likeness::none) {
+    blocks_.push_back(
+        {.family = nlri.family,
+         .ticket = offer.empty() ? Ticket::withdrawal : assignments_.ticket_for(offer),
+         .nlri_start = static_cast<std::uint32_t>(nlri_.size())});
+  } else if (likeness == Likeness::but_for_lead) {
+    add_first_set(blocks_.back());
+    add_set(blocks_.back(), nlri.bytes, Offer{offer});
   }
-  const auto start = static_cast<std::uint32_t>(append_prefixes(nlri.bytes));
-  const bool continues = continues_last_block(nlri.family, offer);
-  sets_.push_back({start, lead_start, static_cast<std::uint32_t>(leads_.size()) - lead_start});
-  if (continues) {
-    finder_.extend({nlri.family, nlri_.bytes()});
-    blocks_.back().stretches_end = static_cast<std::uint32_t>(finder_.stretches().size());
-    const bool is_new_set = !is_same_label(lead_of(sets_.size() - 1), lead_of(sets_.size() - 2));
-    if (is_new_set) {
-      ++blocks_.back().set_count;
-    } else {  // some routers send a set in one UPDATE for each prefix
-      sets_.pop_back();
-    }
-    return is_new_set;
-  }
-  finder_.add({nlri.family, nlri_.bytes()}, start);
-  Block& block = blocks_.emplace_back();
-  block.family = nlri.family;
-  block.stretches_end = static_cast<std::uint32_t>(finder_.stretches().size());
-  block.offer_start = static_cast<std::uint32_t>(offer_words_.size());
-  block.offer_size = static_cast<std::uint32_t>(offer.size());
-  block.first_set = static_cast<std::uint32_t>(sets_.size() - 1);
-  block.set_count = 1;
-  if (offer.empty()) return false;
-  offer_words_.insert(offer_words_.end(), offer.begin(), offer.end());
-  block.offer_hash = table_.offers.hash(offer);
-  table_.offers.prefetch_index(block.offer_hash);
-  return false;
+  nlri_.append(nlri.bytes);
+  blocks_.back().nlri_end = static_cast<std::uint32_t>(nlri_.size());
+  return likeness;
 }
 
-void OfferBatch::announce_alike(Bytes prefixes, Label lead) {
-  sets_.push_back({static_cast<std::uint32_t>(append_prefixes(prefixes)),
+// Once a block has sets, its offer is only that of the first.
+OfferBatch::Likeness OfferBatch::compare_with_last(Family family, Offer::Words offer) const {
+  if (blocks_.empty() || blocks_.back().family != family) return Likeness::none;
+  const Offer::Words last = assignments_.words_of(blocks_.back().ticket);
+  if (offer.empty() || last.empty()) {
+    return offer.size() == last.size() ? Likeness::same : Likeness::none;
+  }
+  const Offer::Words path = Offer{offer}.attributes().path();
+  const Offer::Words last_path = Offer{last}.attributes().path();
+  if (path.size() != last_path.size() || (!path.empty() && path.back() != last_path.back())) {
+    return Likeness::none;
+  }
+  if (blocks_.back().set_count == 0 && std::ranges::equal(offer, last)) return Likeness::same;
+  return Offer{offer}.is_alike_but_for_lead(Offer{last}) ? Likeness::but_for_lead : Likeness::none;
+}
+
+void OfferBatch::add_set(Block& block, Bytes prefixes, Offer offer) {
+  const Offer::Words lead = offer.lead();
+  sets_.push_back({static_cast<std::uint32_t>(count_prefixes(prefixes)),
                    static_cast<std::uint32_t>(leads_.size()),
-                   static_cast<std::uint32_t>(lead.size())});
-  leads_.append(lead);
-  Block& block = blocks_.back();
-  finder_.extend({block.family, nlri_.bytes()});
-  block.stretches_end = static_cast<std::uint32_t>(finder_.stretches().size());
+                   static_cast<std::uint32_t>(lead.size_bytes())});
+  for (const std::uint32_t community : lead) leads_.u32(community);
   ++block.set_count;
 }
 
-// Returns where they start.
-std::size_t OfferBatch::append_prefixes(Bytes prefixes) {
-  nlri_.append(prefixes);
-  std::fill_n(nlri_.prepare(PrefixIndex::overread), PrefixIndex::overread, 0);
-  return nlri_.size() - prefixes.size();
-}
-
-Offer::Words OfferBatch::offer_of(const Block& block) const {
-  return Offer::Words{offer_words_}.subspan(block.offer_start, block.offer_size);
-}
-
-Label OfferBatch::lead_of(std::size_t set) const {
-  return leads_.bytes().subspan(sets_[set].lead_start, sets_[set].lead_size);
-}
-
-bool OfferBatch::continues_last_block(Family family, Offer::Words offer) {
-  if (blocks_.empty() || blocks_.back().family != family) return false;
-  const Offer::Words last = offer_of(blocks_.back());
-  if (offer.empty() || last.empty()) return offer.size() == last.size();
-  const Offer next{offer};
-  return std::ranges::equal(next.attributes().path(), Offer{last}.attributes().path()) &&
-         std::ranges::equal(
-             last, next.replace_lead(next.lead().size(), lead_of(blocks_.back().first_set), false,
-                                     scratch_));
-}
-
-bool OfferBatch::is_full() const {
-  return blocks_.size() >= blocks_in_a_batch || nlri_.size() >= nlri_bytes_in_a_batch;
+void OfferBatch::add_first_set(Block& block) {
+  if (block.set_count != 0 || block.ticket == Ticket::withdrawal) return;
+  block.first_set = static_cast<std::uint32_t>(sets_.size());
+  add_set(block, nlri_.bytes().first(block.nlri_end).subspan(block.nlri_start),
+          Offer{assignments_.words_of(block.ticket)});
 }
 
 bool OfferBatch::apply(Slot source) {
   if (blocks_.empty()) return true;
   had_room_ = true;
-  finder_.find(nlri_.bytes());
+  std::fill_n(nlri_.prepare(PrefixIndex::overread), PrefixIndex::overread, 0);
+  if (source == local_slot) {
+    for (Block& block : blocks_) add_first_set(block);
+  }
+  expects_runs_ |= std::exchange(last_source_, source) != source;
+  if (expects_runs_) find_runs();
   list_lookups();
   find_the_rest();
   std::size_t next = 0;
   for (const Block& block : blocks_) {
-    enter(block, std::span{runs_}.subspan(next, block.runs_end - next),
-          block.set_count > 1 || source == local_slot);
-    next = block.runs_end;
+    if (block.set_count == 0) {
+      for (; next < block.runs_end; ++next) enter(block, runs_[next]);
+      continue;
+    }
+    Progress progress{block, &sets_[block.first_set], sets_[block.first_set].prefix_count};
+    for (; next < block.runs_end; ++next) enter_sets(progress, runs_[next]);
   }
   had_room_ &= assignments_.install(source);
   nlri_.clear();
   finder_.clear();
-  offer_words_.clear();
   leads_.clear();
   blocks_.clear();
   sets_.clear();
@@ -109,133 +82,175 @@ bool OfferBatch::apply(Slot source) {
   return had_room_;
 }
 
+void OfferBatch::find_runs() {
+  for (Block& block : blocks_) {
+    finder_.add({block.family, nlri_.bytes().first(block.nlri_end)}, block.nlri_start);
+    block.stretches_end = static_cast<std::uint32_t>(finder_.stretches().size());
+  }
+  finder_.find(nlri_.bytes());
+}
+
 void OfferBatch::list_lookups() {
-  const PrefixIndex& index = table_.prefixes;
   std::size_t next = 0;
   for (Block& block : blocks_) {
+    if (!expects_runs_) list_each(block.family, block.nlri_start, block.nlri_end);
     for (; next < block.stretches_end; ++next) {
-      for (const PrefixGroup run : finder_.runs(next)) lookups_.push_back({.run = run});
-      const RunFinder::Stretch& rest = finder_.stretches()[next];
-      for (std::uint32_t at = rest.at; at < rest.end; at += encoded_size(nlri_.data()[at])) {
-        const std::uint32_t hash = index.hash(block.family, nlri_.data() + at);
-        index.prefetch(hash);
-        lookups_.push_back({.nlri_offset = at, .hash = hash});
+      for (const PrefixGroup run : finder_.runs(next)) {
+        lookups_.push_back(
+            {prefix_id(run.page, lowest_bit(run.prefixes)), count_bits(run.prefixes)});
       }
+      list_each(block.family, finder_.stretches()[next].at, finder_.stretches()[next].end);
     }
     block.lookups_end = static_cast<std::uint32_t>(lookups_.size());
   }
 }
 
-// The block's runs begin at `first_run`.
-inline void OfferBatch::add_run(const Block& block, std::size_t first_run, Run run) {
-  if (runs_.size() > first_run && place_of(run.first) != 0 && run.first != PrefixIndex::absent &&
-      runs_.back().first + runs_.back().count == run.first) {
-    runs_.back().count += run.count;
-    return;
+[[gnu::flatten]] void OfferBatch::list_each(Family family, std::uint32_t at, std::uint32_t end) {
+  const PrefixIndex& index = table_.prefixes;
+  for (const std::uint8_t* nlri = nlri_.data(); at < end; at += encoded_size(nlri[at])) {
+    const std::uint32_t hash = index.hash(family, nlri + at);
+    index.prefetch(hash);
+    lookups_.push_back({hash, 0, at});
   }
-  runs_.push_back(run);
-  table_.prefetch_page(run.first);
-  if (block.offer_size != 0) table_.prefixes.prefetch_labels(page_of(run.first));
 }
 
 void OfferBatch::find_the_rest() {
   constexpr std::size_t lead = 12;
   PrefixIndex& index = table_.prefixes;
-  bool was_known = true;  // new prefixes come in long series, and have no keys to load
+  const std::span<const Lookup> lookups = lookups_;
+  bool is_new = false;  // new prefixes come in long series, and have no keys to load
+  std::ptrdiff_t in_order = 0;
   std::size_t next = 0;
   for (Block& block : blocks_) {
-    const std::size_t first_run = runs_.size();
-    for (; next < block.lookups_end; ++next) {
-      if (was_known && next + lead < lookups_.size() && lookups_[next + lead].run.prefixes == 0) {
-        index.prefetch_run(index.guess_id(lookups_[next + lead].hash), 0);
+    const bool announces = block.ticket != Ticket::withdrawal;
+    Run* run = nullptr;
+    for (PrefixId expected = PrefixIndex::absent; next < block.lookups_end; ++next) {
+      if (!is_new && next + lead < lookups.size() && lookups[next + lead].count == 0) {
+        index.prefetch_run(index.guess_id(lookups[next + lead].hash_or_id), 0);
       }
-      const Lookup& lookup = lookups_[next];
-      if (const PrefixGroup run = lookup.run; run.prefixes != 0) {
-        add_run(block, first_run,
-                {prefix_id(run.page, lowest_bit(run.prefixes)), count_bits(run.prefixes)});
-        continue;
+      auto [id, count, offset] = lookups[next];
+      is_new = false;
+      if (count == 0) {
+        const std::uint32_t hash = id;
+        count = 1;
+        id = index.find(block.family, nlri_.data() + offset, hash);
+        is_new = id == PrefixIndex::absent;
+        if (is_new && announces) id = index.insert(block.family, nlri_.data() + offset, hash);
+        if (id == PrefixIndex::absent) {
+          had_room_ &= !announces;
+          if (block.set_count != 0) run = &runs_.emplace_back(Run{page_of(id), 1});
+          continue;
+        }
       }
-      const std::uint8_t* encoded = nlri_.data() + lookup.nlri_offset;
-      PrefixId id = index.find(block.family, encoded, lookup.hash);
-      was_known = id != PrefixIndex::absent;
-      if (!was_known && block.offer_size != 0) {
-        id = index.insert(block.family, encoded, lookup.hash);
-        if (id == PrefixIndex::absent) had_room_ = false;
+      const bool follows = std::exchange(expected, id + count) == id;
+      in_order += 2 * std::ptrdiff_t{count - 1} + (follows && !is_new ? 2 : -1);
+      if (run == nullptr || run->page != page_of(id) || (block.set_count != 0 && !follows)) {
+        run = &runs_.emplace_back(Run{page_of(id)});
+        table_.prefetch_page(id);
+        if (announces) index.prefetch_labels(page_of(id));
       }
-      add_run(block, first_run, {id, 1});
+      run->prefixes |= bit_run(place_of(id), count);
+      if (is_new) run->new_prefixes |= bit(place_of(id));
     }
     block.runs_end = static_cast<std::uint32_t>(runs_.size());
   }
+  expects_runs_ = in_order >= 0;
   table_.add_pages();
-  for (const Run run : runs_) {
-    if (run.first != PrefixIndex::absent) index.labels(page_of(run.first)).prefetch();
+  if (sets_.empty()) return;
+  for (const Run& run : runs_) {
+    if (run.page != page_of(PrefixIndex::absent)) index.labels(run.page).prefetch();
   }
 }
 
-void OfferBatch::enter(const Block& block, std::span<const Run> runs, bool adds_labels) {
-  const auto prefixes_in = [&](std::size_t set) {
-    if (set + 1 == block.first_set + block.set_count) return nlri_.size();  // all that are left
-    const std::size_t start = sets_[set].nlri_start;
-    return count_prefixes(nlri_.bytes().subspan(start, sets_[set + 1].nlri_start - start));
-  };
-  Made made;
-  std::size_t set = block.first_set;
-  std::size_t left_in_set = prefixes_in(set);
-  for (Run run : runs) {
-    if (run.first == PrefixIndex::absent) {
-      if (left_in_set == 0) left_in_set = prefixes_in(++set);
-      --left_in_set;
-      continue;
-    }
-    const PageId page = page_of(run.first);
-    if (block.offer_size == 0) {
-      assignments_.add({page, bit_run(place_of(run.first), run.count)},
-                       Assignments::Ticket::withdrawal);
-      continue;
-    }
-    const PageLabels& labels = table_.prefixes.labels(page);
-    for (PageLabels::Cursor cursor{labels}; run.count > 0;) {
-      if (left_in_set == 0) left_in_set = prefixes_in(++set);
-      const auto count = static_cast<unsigned>(std::min<std::size_t>(run.count, left_in_set));
-      PrefixMask rest = bit_run(place_of(run.first), count);
-      run = {run.first + count, run.count - count};
-      left_in_set -= count;
-      if (const PrefixMask bare = rest & ~labels.labelled();
-          bare != 0 && adds_labels && sets_[set].lead_size != 0) {
-        installer_.add_label({page, bare}, lead_of(set));
-        assignments_.add({page, bare}, offer_for(block, set, lead_of(set), made));
-        cursor = PageLabels::Cursor{labels};
-        rest &= ~bare;
-      }
-      while (rest != 0) {
-        PrefixMask part = rest;
-        const Label label = cursor.narrow(part);
-        assignments_.add({page, part}, offer_for(block, set, label, made));
-        rest &= ~part;
-      }
-    }
+inline void OfferBatch::enter(const Block& block, const Run& run) {
+  const PageLabels& labels = table_.prefixes.labels(run.page);
+  if (block.ticket == Ticket::withdrawal || (labels.labelled() & run.prefixes) == 0) {
+    assignments_.add({run.page, run.prefixes}, block.ticket);
+    return;
   }
+  labels.for_each(run.prefixes, [&](PrefixMask part, Label label) {
+    const Offer fitted{Offer{assignments_.words_of(block.ticket)}.fitted_to(label, scratch_)};
+    assignments_.add({run.page, part},
+                     fitted.is_labelled() ? assignments_.ticket_for(fitted.words()) : block.ticket);
+  });
 }
 
-Assignments::Ticket OfferBatch::offer_for(const Block& block, std::size_t set, Label label,
-                                          Made& made) {
-  const Label lead = lead_of(set);
-  const auto with_lead = [&](Bytes communities, bool is_labelled) {
-    const std::size_t count = sets_[block.first_set].lead_size / community_size;
-    return assignments_.ticket_for(
-        Offer{offer_of(block)}.replace_lead(count, communities, is_labelled, scratch_));
+void OfferBatch::enter_sets(Progress& progress, const Run& run) {
+  const auto take_from_set = [&](unsigned most) {
+    if (progress.left_in_set == 0) progress.left_in_set = (++progress.set)->prefix_count;
+    const unsigned count = std::min(most, progress.left_in_set);
+    progress.left_in_set -= count;
+    return count;
   };
-  if (!label.empty() && starts_with(lead, label)) {
-    const Bytes after_label = lead.subspan(label.size());
-    if (!made.labelled || !is_same_label(after_label, made.after_label)) {
-      made.labelled = with_lead(after_label, true);
-      made.after_label = after_label;
-    }
-    return *made.labelled;
+  if (run.page == page_of(PrefixIndex::absent)) {
+    take_from_set(1);
+    return;
   }
-  if (set != block.first_set) return with_lead(lead, false);
-  if (!made.whole) made.whole = assignments_.ticket_for(offer_of(block), block.offer_hash);
-  return *made.whole;
+  if (run.new_prefixes == run.prefixes) reserve_labels(progress, run);
+  const PageLabels& labels = table_.prefixes.labels(run.page);
+  PageLabels::Cursor cursor{labels};
+  PrefixMask usual = 0;  // their lead is their label
+  const unsigned end = std::bit_width(run.prefixes);
+  for (unsigned place = lowest_bit(run.prefixes); place < end;) {
+    const unsigned count = take_from_set(end - place);
+    PrefixMask rest = bit_run(std::exchange(place, place + count), count);
+    const Label lead = lead_of(*progress.set);
+    if (const PrefixMask bare = rest & ~labels.labelled(); bare != 0 && !lead.empty()) {
+      if ((bare & ~run.new_prefixes) == 0) {
+        table_.prefixes.add_label({run.page, bare}, lead);  // nothing refers to them yet
+      } else {
+        installer_.add_label({run.page, bare}, lead);
+      }
+      cursor = PageLabels::Cursor{labels};
+      usual |= bare;
+      rest &= ~bare;
+    }
+    while (rest != 0) {
+      PrefixMask part = rest;
+      const Label label = cursor.narrow(part);
+      rest &= ~part;
+      if (!label.empty() && is_same_label(lead, label)) [[likely]] {
+        usual |= part;
+      } else {
+        assignments_.add({run.page, part}, offer_for(progress, lead, label));
+      }
+    }
+  }
+  if (usual == 0) return;
+  if (!progress.labelled || !progress.after_label.empty()) label_offer(progress, {});
+  assignments_.add({run.page, usual}, *progress.labelled);
+}
+
+// At once, or they would be moved for each set.
+void OfferBatch::reserve_labels(const Progress& progress, const Run& run) {
+  const Set* set = progress.set;
+  std::size_t bytes = progress.left_in_set == 0 || set->lead_size == 0 ? 0 : 1 + set->lead_size;
+  const unsigned count = count_bits(run.prefixes);
+  for (std::size_t covered = progress.left_in_set; covered < count; covered += set->prefix_count) {
+    if ((++set)->lead_size != 0) bytes += 1 + set->lead_size;
+  }
+  table_.prefixes.reserve_labels(run.page, bytes);
+}
+
+// For prefixes whose label, if they have one, is not the whole of their set's lead.
+OfferBatch::Ticket OfferBatch::offer_for(Progress& progress, Label lead, Label label) {
+  if (label.empty() || !starts_with(lead, label)) return with_lead(progress.block, lead, false);
+  const Bytes after_label = lead.subspan(label.size());
+  if (!progress.labelled || !is_same_label(after_label, progress.after_label)) {
+    label_offer(progress, after_label);
+  }
+  return *progress.labelled;
+}
+
+void OfferBatch::label_offer(Progress& progress, Bytes after_label) {
+  progress.labelled = with_lead(progress.block, after_label, true);
+  progress.after_label = after_label;
+}
+
+OfferBatch::Ticket OfferBatch::with_lead(const Block& block, Bytes communities, bool is_labelled) {
+  const std::size_t count = sets_[block.first_set].lead_size / community_size;
+  return assignments_.ticket_for(Offer{assignments_.words_of(block.ticket)}.replace_lead(
+      count, communities, is_labelled, scratch_));
 }
 
 }  // namespace kestrel

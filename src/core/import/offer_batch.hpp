@@ -19,76 +19,109 @@ class OfferBatch {
   OfferBatch(Table& table, Installer& installer)
       : table_{table}, installer_{installer}, assignments_{table, installer}, finder_{table} {}
 
-  // The offer must not be labelled. True if it differs from the last one in its lead alone.
-  bool announce(Nlri nlri, Offer::Words offer);
-  // With the last offer, but for its lead. The batch must not be empty.
-  void announce_alike(Bytes prefixes, Label lead);
+  // How an offer compares with the one announced before it.
+  enum class Likeness : std::uint8_t { none, but_for_lead, same };
+
+  // The offer must not be labelled.
+  Likeness announce(Nlri nlri, Offer::Words offer);
+  // With the last offer. Only if that differed in its lead from the one before it may this have
+  // another lead; an empty one means the same.
+  void announce_alike(Bytes prefixes, std::uint32_t count, Label lead);
   void withdraw(Nlri nlri) { announce(nlri, {}); }
   [[nodiscard]] bool is_empty() const { return blocks_.empty(); }
-  [[nodiscard]] bool is_full() const;
+  // Enough to overlap the waits, and little enough that what was prefetched stays in the cache.
+  [[nodiscard]] bool is_full() const { return blocks_.size() >= 48 || nlri_.size() >= 8000; }
   // False if the table had no room for something.
   bool apply(Slot source);
 
  private:
+  using Ticket = Assignments::Ticket;
+
   // The prefixes that get one offer, but for its lead.
   struct Block {
     Family family = Family::ipv4;
-    std::uint32_t stretches_end = 0;
-    std::uint32_t offer_start = 0;  // that of its first set
-    std::uint32_t offer_size = 0;
-    std::uint32_t offer_hash = 0;
+    Ticket ticket = Ticket::withdrawal;  // for its first set
+    std::uint32_t nlri_start = 0;
+    std::uint32_t nlri_end = 0;
     std::uint32_t first_set = 0;
-    std::uint32_t set_count = 0;
+    std::uint32_t set_count = 0;  // zero while there is one lead, and no label is to be added
+    std::uint32_t stretches_end = 0;
     std::uint32_t lookups_end = 0;
     std::uint32_t runs_end = 0;
   };
   // Those of them that have one lead.
   struct Set {
-    std::uint32_t nlri_start = 0;
+    std::uint32_t prefix_count = 0;
     std::uint32_t lead_start = 0;
     std::uint32_t lead_size = 0;
   };
   // A run that has been found, or one prefix that has yet to be.
   struct Lookup {
-    PrefixGroup run;
+    std::uint32_t hash_or_id = 0;
+    std::uint32_t count = 0;  // zero if it has yet to be
     std::uint32_t nlri_offset = 0;
-    std::uint32_t hash = 0;
   };
-  // Prefixes that came one after another, and have such ids.
+  // Prefixes of one page that came one after another. In a block with sets, so do their ids.
   struct Run {
-    PrefixId first = 0;  // `absent` for one that has none
-    std::uint32_t count = 0;
+    PageId page = 0;  // that of `absent` for one prefix that has no id
+    PrefixMask prefixes = 0;
+    PrefixMask new_prefixes = 0;
   };
-  // The offers that have been made for the block being entered.
-  struct Made {
-    std::optional<Assignments::Ticket> whole;  // for its first set
-    std::optional<Assignments::Ticket> labelled;
-    Bytes after_label;
+  // How far a block with sets has been entered.
+  struct Progress {
+    const Block& block;
+    const Set* set = nullptr;
+    std::uint32_t left_in_set = 0;
+    std::optional<Ticket> labelled;  // the last such offer
+    Bytes after_label;               // in that
   };
 
-  [[nodiscard]] Offer::Words offer_of(const Block& block) const;
-  [[nodiscard]] Label lead_of(std::size_t set) const;
-  [[nodiscard]] bool continues_last_block(Family family, Offer::Words offer);
-  std::size_t append_prefixes(Bytes prefixes);
+  [[nodiscard]] Label lead_of(const Set& set) const {
+    return leads_.bytes().subspan(set.lead_start, set.lead_size);
+  }
+  [[nodiscard]] Likeness compare_with_last(Family family, Offer::Words offer) const;
+  void add_set(Block& block, Bytes prefixes, Offer offer);
+  void add_first_set(Block& block);
+  void find_runs();
   void list_lookups();
-  void add_run(const Block& block, std::size_t first_run, Run run);
+  void list_each(Family family, std::uint32_t at, std::uint32_t end);
   void find_the_rest();
-  void enter(const Block& block, std::span<const Run> runs, bool adds_labels);
-  Assignments::Ticket offer_for(const Block& block, std::size_t set, Label label, Made& made);
+  void enter(const Block& block, const Run& run);
+  void enter_sets(Progress& progress, const Run& run);
+  void reserve_labels(const Progress& progress, const Run& run);
+  Ticket offer_for(Progress& progress, Label lead, Label label);
+  void label_offer(Progress& progress, Bytes after_label);
+  Ticket with_lead(const Block& block, Bytes communities, bool is_labelled);
 
   Table& table_;
   Installer& installer_;
   Assignments assignments_;
   Buffer nlri_;
   RunFinder finder_;
-  std::vector<std::uint32_t> offer_words_;
   std::vector<std::uint32_t> scratch_;
   Buffer leads_;
   std::vector<Block> blocks_;
   std::vector<Set> sets_;
   std::vector<Lookup> lookups_;
   std::vector<Run> runs_;
+  Slot last_source_ = local_slot;
+  bool expects_runs_ = true;  // the last batch had many: they were neither new nor shuffled
   bool had_room_ = true;
 };
+
+inline void OfferBatch::announce_alike(Bytes prefixes, std::uint32_t count, Label lead) {
+  Block& block = blocks_.back();
+  nlri_.append(prefixes);
+  block.nlri_end = static_cast<std::uint32_t>(nlri_.size());
+  if (block.set_count == 0) return;
+  if (lead.empty()) {
+    sets_.back().prefix_count += count;
+    return;
+  }
+  sets_.push_back(
+      {count, static_cast<std::uint32_t>(leads_.size()), static_cast<std::uint32_t>(lead.size())});
+  leads_.append(lead);
+  ++block.set_count;
+}
 
 }  // namespace kestrel

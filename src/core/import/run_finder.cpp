@@ -24,15 +24,6 @@ void RunFinder::add(Nlri input, std::size_t start) {
   }
 }
 
-void RunFinder::extend(Nlri input) {
-  Stretch& last = stretches_.back();
-  if (input.bytes.size() - last.at <= bytes_in_a_stretch) {
-    last.end = static_cast<std::uint32_t>(input.bytes.size());
-  } else {
-    add(input, last.end);
-  }
-}
-
 void RunFinder::find(Bytes input) {
   const PrefixIndex& index = table_.prefixes;
   if (runs_.size() < stretches_.size()) runs_.resize(stretches_.size());

@@ -32,8 +32,6 @@ class RunFinder {
 
   // Adds the input from `start` to its end, which PrefixIndex::overread bytes must follow.
   void add(Nlri input, std::size_t start);
-  // Lets the last stretch reach to the input's end, or adds more.
-  void extend(Nlri input);
   void find(Bytes input);
   void clear() { stretches_.clear(); }
 

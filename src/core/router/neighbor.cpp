@@ -186,19 +186,21 @@ void Neighbor::attempt_failed(Instant now) {
 std::expected<void, Notification> Neighbor::update_received(Bytes body, Instant now) {
   ++history_.updates_received;
   Rib& rib = parts_.rib;
-  if (!rib.importer().try_add_alike(rib.import_profile(slot_), body)) {
-    const auto update = decode(body, now);
-    if (!update) return std::unexpected(update.error());
-    for (const Nlri withdrawn : (*update)->withdrawn) {
-      if (!withdrawn.bytes.empty())
-        rib.exporter().pacer().note_withdrawals(withdrawn.bytes.size(), now);
-    }
-    if (const auto family = (*update)->end_of_rib) still_sending_[*family] = false;
-    rib.importer().add(rib.import_profile(slot_), **update, body,
-                       session_.established()->agreement.families);
+  const auto update = decode(body, now);
+  if (!update) return std::unexpected(update.error());
+  for (const Nlri withdrawn : (*update)->withdrawn) {
+    if (!withdrawn.bytes.empty())
+      rib.exporter().pacer().note_withdrawals(withdrawn.bytes.size(), now);
   }
+  if (const auto family = (*update)->end_of_rib) still_sending_[*family] = false;
+  rib.importer().add(rib.import_profile(slot_), **update, body,
+                     session_.established()->agreement.families);
   if (rib.importer().wants_commit()) return commit_input();
   return {};
+}
+
+void Neighbor::take_more_updates(Bytes& input) {
+  history_.updates_received += parts_.rib.importer().add_alike(input);
 }
 
 std::expected<void, Notification> Neighbor::groups_received(Bytes body, Instant now) {

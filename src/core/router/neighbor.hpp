@@ -122,6 +122,7 @@ class Neighbor : private SessionListener {
   void attempt_failed(Instant now) override;
   std::expected<void, Notification> update_received(Bytes body, Instant now) override;
   std::expected<void, Notification> groups_received(Bytes body, Instant now) override;
+  void take_more_updates(Bytes& input) override;
   void refresh_requested(Family family) override;
   [[nodiscard]] bool may_establish() const override { return parts_.rib.is_vacant(slot_); }
   [[nodiscard]] std::uint32_t group_limit() const override { return prefix_limit(config_); }

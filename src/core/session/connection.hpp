@@ -32,7 +32,8 @@ class Connection {
 
   Connection(Host& host, ConnectionId connection_id) : id{connection_id}, host_{host} {}
 
-  // Calls `handle` with each whole message until it returns false, and keeps the rest.
+  // Calls `handle(message, following)` with each whole message until it returns false, and keeps
+  // the rest. It may take whole messages off the bytes that follow.
   template <typename Handle>
   std::expected<void, Notification> read_messages(Bytes bytes, Instant now, const Handle& handle);
 
@@ -117,7 +118,7 @@ std::expected<void, Notification> Connection::read_messages(Bytes bytes, Instant
     }
     if (input_.empty()) bytes = bytes.subspan(message->size());
     last_message_ = now;
-    if (!handle(*message)) break;
+    if (!handle(*message, bytes)) break;
     input_.clear();
   }
   return {};

@@ -66,9 +66,11 @@ void Session::received(ConnectionId id, Bytes bytes, Instant now) {
   Connection* connection = find(id);
   if (connection == nullptr) return;
   if (connection != established_) listener_.timers_changed();
-  const auto framing = connection->read_messages(bytes, now, [&](Message message) {
+  const auto framing = connection->read_messages(bytes, now, [&](Message message, Bytes& rest) {
     if (const auto handled = handle(*connection, message, now); !handled) {
       fail(*connection, handled.error(), now);
+    } else if (message.type == MessageType::update) {
+      listener_.take_more_updates(rest);
     }
     return connection->state != idle;
   });

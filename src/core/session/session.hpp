@@ -30,6 +30,8 @@ class SessionListener {
   // For these two, an error resets the session.
   virtual std::expected<void, Notification> update_received(Bytes body, Instant now) = 0;
   virtual std::expected<void, Notification> groups_received(Bytes body, Instant now) = 0;
+  // After an UPDATE, the listener may take more whole ones off the input that follows it.
+  virtual void take_more_updates(Bytes& /*input*/) {}
   virtual void refresh_requested(Family family) = 0;
   // While false, which should be briefly, the session neither dials nor sends its first KEEPALIVE.
   [[nodiscard]] virtual bool may_establish() const = 0;

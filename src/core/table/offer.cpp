@@ -4,13 +4,23 @@ namespace kestrel {
 
 void Offer::pack(Assessment assessment, const Attributes& received, const Attributes* filtered,
                  const Address& neighbor, std::vector<std::uint32_t>& out) {
+  out.resize(pack_into(assessment, received, filtered, neighbor, out).size());
+}
+
+Offer::Words Offer::pack_into(Assessment assessment, const Attributes& received,
+                              const Attributes* filtered, const Address& neighbor,
+                              std::vector<std::uint32_t>& room) {
   const Attributes& effective = filtered != nullptr ? *filtered : received;
-  out.resize(header_words);
-  std::memcpy(out.data(), &assessment, sizeof(assessment));
-  PackedAttributes::pack(effective, neighbor, out);
-  out[2] = static_cast<std::uint32_t>((out.size() - header_words) << size_shift) |
+  const std::size_t most = header_words + PackedAttributes::most_words(received) +
+                           (filtered != nullptr ? PackedAttributes::most_words(*filtered) : 0);
+  if (room.size() < most) room.resize(most);
+  std::uint32_t* const out = room.data();
+  std::memcpy(out, &assessment, sizeof(assessment));
+  std::uint32_t* end = PackedAttributes::pack(effective, neighbor, out + header_words);
+  out[2] = static_cast<std::uint32_t>((end - out - header_words) << size_shift) |
            static_cast<std::uint32_t>(effective.origin);
-  if (filtered != nullptr) PackedAttributes::pack(received, neighbor, out);
+  if (filtered != nullptr) end = PackedAttributes::pack(received, neighbor, end);
+  return {out, end};
 }
 
 Offer::Words Offer::lead() const {
@@ -42,6 +52,19 @@ Offer::Words Offer::replace_lead(std::size_t count, Bytes communities, bool is_l
            (is_labelled ? labelled_flag : 0) | static_cast<std::uint32_t>(origin());
   if (was_changed_by_filter()) append_replaced(received());
   return out;
+}
+
+bool Offer::is_alike_but_for_lead(Offer other) const {
+  const auto is_alike = [&](PackedAttributes one, PackedAttributes two) {
+    const Words ours = one.communities();
+    const Words theirs = two.communities();
+    return std::equal(one.words().data(), ours.data(), two.words().data(), theirs.data()) &&
+           std::ranges::equal(ours.subspan(lead().size()), theirs.subspan(other.lead().size()));
+  };
+  return std::ranges::equal(words_.first(2), other.words_.first(2)) &&
+         was_changed_by_filter() == other.was_changed_by_filter() &&
+         is_alike(attributes(), other.attributes()) &&
+         (!was_changed_by_filter() || is_alike(received(), other.received()));
 }
 
 Offer::Words Offer::fitted_to(Label label, std::vector<std::uint32_t>& out) const {

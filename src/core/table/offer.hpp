@@ -55,6 +55,10 @@ class Offer {
   // `filtered` is null if no filter changed the attributes.
   static void pack(Assessment assessment, const Attributes& received, const Attributes* filtered,
                    const Address& neighbor, std::vector<std::uint32_t>& out);
+  // The same into the start of `room`, which only ever grows.
+  static Words pack_into(Assessment assessment, const Attributes& received,
+                         const Attributes* filtered, const Address& neighbor,
+                         std::vector<std::uint32_t>& room);
 
   [[nodiscard]] Words words() const { return words_; }
   [[nodiscard]] Assessment assessment() const {
@@ -74,6 +78,8 @@ class Offer {
   // The offer, written to `out`, with others in place of the first `count` communities of its lead.
   Words replace_lead(std::size_t count, Bytes communities, bool is_labelled,
                      std::vector<std::uint32_t>& out) const;
+  // Whether the two differ in nothing but their leads. Neither may be labelled.
+  [[nodiscard]] bool is_alike_but_for_lead(Offer other) const;
   // The form that the table has for a prefix with this label. It may be written to `out`.
   Words fitted_to(Label label, std::vector<std::uint32_t>& out) const;
 

@@ -55,7 +55,7 @@ OfferId OfferStore::intern(Offer::Words words, std::uint32_t hash) {
   std::uint32_t* stored = record(id);
   stored[references] = 1;
   stored[length] = static_cast<std::uint32_t>(words.size());
-  std::ranges::copy(words, stored + header_words);
+  std::copy_n(words.data(), words.size(), stored + header_words);
   ids_.insert(hash, std::to_underlying(id), unneeded);
   ++records_by_chunk_[chunk_of(id)];
   ++unerased_;

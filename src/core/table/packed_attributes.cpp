@@ -12,28 +12,28 @@ constexpr std::size_t words_for(std::size_t bytes) { return (bytes + 3) / 4; }
 
 class WordWriter {
  public:
-  explicit WordWriter(std::vector<std::uint32_t>& out) : out_{out} {}
+  explicit WordWriter(std::uint32_t* out) : at_{out} {}
 
   template <typename Items>
   void items(const Items& values) {
     if (values.empty()) return;
     const std::size_t bytes = values.size() * sizeof(values[0]);
-    const std::size_t start = out_.size();
-    out_.resize(start + words_for(bytes));
-    std::memcpy(&out_[start], values.data(), bytes);
+    if (sizeof(values[0]) % sizeof(*at_) != 0) at_[words_for(bytes) - 1] = 0;
+    std::memcpy(at_, values.data(), bytes);
+    at_ += words_for(bytes);
   }
 
   // These return the flag if they wrote the field.
   template <typename Number>
   std::uint32_t number(std::uint32_t flag, const std::optional<Number>& value) {
     if (!value) return 0;
-    out_.push_back(static_cast<std::uint32_t>(*value));
+    *at_++ = static_cast<std::uint32_t>(*value);
     return flag;
   }
   template <typename Item>
   std::uint32_t list(std::uint32_t flag, const std::vector<Item>& values) {
     if (values.empty()) return 0;
-    out_.push_back(static_cast<std::uint32_t>(values.size()));
+    *at_++ = static_cast<std::uint32_t>(values.size());
     items(values);
     return flag;
   }
@@ -41,9 +41,10 @@ class WordWriter {
     items(value.bytes());
     return flag;
   }
+  [[nodiscard]] std::uint32_t* end() const { return at_; }
 
  private:
-  std::vector<std::uint32_t>& out_;
+  std::uint32_t* at_;
 };
 
 class WordReader {
@@ -52,9 +53,8 @@ class WordReader {
 
   template <typename Item>
   void items(std::size_t count, std::vector<Item>& values) {
-    values.resize(count);
-    if (count == 0) return;
-    std::memcpy(static_cast<void*>(values.data()), rest_.data(), count * sizeof(Item));
+    const auto* first = reinterpret_cast<const Item*>(rest_.data());
+    values.assign(first, first + count);
     rest_ = rest_.subspan(words_for(count * sizeof(Item)));
   }
   template <typename Number>
@@ -63,7 +63,11 @@ class WordReader {
   }
   template <typename Item>
   void list(bool present, std::vector<Item>& values) {
-    items(present ? word() : 0, values);
+    if (present) {
+      items(word(), values);
+    } else {
+      values.clear();
+    }
   }
   Address address(Family family) {
     const Bytes bytes{reinterpret_cast<const std::uint8_t*>(rest_.data()), address_size(family)};
@@ -87,12 +91,19 @@ class WordReader {
 static_assert(std::ranges::max(attribute_rules, {}, &AttributeRule::partial_bit).partial_bit < 8,
               "the summary has room for three partial bits");
 
-void PackedAttributes::pack(const Attributes& attributes, const Address& neighbor,
-                            std::vector<std::uint32_t>& out) {
+std::size_t PackedAttributes::most_words(const Attributes& attributes) {
+  constexpr std::size_t in_other_fields = 16;
+  return in_other_fields + attributes.path.size() + attributes.cluster_list.size() +
+         words_for(attributes.large_communities.size() * sizeof(LargeCommunity) +
+                   attributes.opaque.size()) +
+         attributes.communities.size();
+}
+
+[[gnu::flatten]] std::uint32_t* PackedAttributes::pack(const Attributes& attributes,
+                                                       const Address& neighbor,
+                                                       std::uint32_t* out) {
   assert(attributes.path.size() <= 0xffff);
-  const std::size_t start = out.size();
-  out.push_back(0);
-  WordWriter writer{out};
+  WordWriter writer{out + 1};
   auto summary = static_cast<std::uint32_t>(attributes.path.size() << path_length_shift);
   summary |= static_cast<std::uint32_t>(attributes.origin) << origin_shift;
   summary |= std::uint32_t{attributes.partial} << partial_shift;
@@ -112,7 +123,8 @@ void PackedAttributes::pack(const Attributes& attributes, const Address& neighbo
   summary |= writer.list(has_large_communities, attributes.large_communities);
   summary |= writer.list(has_opaque, attributes.opaque);
   writer.items(attributes.communities);
-  out[start] = summary;
+  *out = summary;
+  return writer.end();
 }
 
 std::size_t PackedAttributes::offset_of_next_hop() const {
@@ -141,7 +153,8 @@ PackedAttributes::Words PackedAttributes::communities() const {
   return words_.subspan(at);
 }
 
-void PackedAttributes::unpack(const Address& neighbor, Attributes& attributes) const {
+[[gnu::flatten]] void PackedAttributes::unpack(const Address& neighbor,
+                                               Attributes& attributes) const {
   WordReader reader{words_.subspan(1)};
   attributes.origin = static_cast<Origin>(words_[0] >> origin_shift & 3);
   attributes.partial = words_[0] >> partial_shift & 7;

@@ -26,8 +26,10 @@ class PackedAttributes {
   using Words = std::span<const std::uint32_t>;
 
   explicit PackedAttributes(Words words) : words_{words} {}
-  static void pack(const Attributes& attributes, const Address& neighbor,
-                   std::vector<std::uint32_t>& out);
+  [[nodiscard]] static std::size_t most_words(const Attributes& attributes);
+  // `out` must have room for that many. Returns the end of those written.
+  static std::uint32_t* pack(const Attributes& attributes, const Address& neighbor,
+                             std::uint32_t* out);
   void unpack(const Address& neighbor, Attributes& attributes) const;
 
   [[nodiscard]] Words words() const { return words_; }

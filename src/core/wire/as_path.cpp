@@ -27,10 +27,13 @@ std::optional<PathOddities> decode_as_path(Bytes value, bool four_byte_as, std::
       oddities.has_confederation = true;
       continue;
     }
-    for (std::size_t at = 0; at < members.size(); at += width(four_byte_as)) {
-      const Asn asn{four_byte_as ? load_big_u32(&members[at]) : load_big_u16(&members[at])};
-      if (asn == Asn{0}) oddities.has_zero = true;
-      path.push_back(asn);
+    if (four_byte_as) [[likely]] {
+      oddities.has_zero |= append_numbers(members, path) == 0;
+      continue;
+    }
+    for (std::size_t at = 0; at < members.size(); at += 2) {
+      path.push_back(Asn{load_big_u16(&members[at])});
+      oddities.has_zero |= path.back() == Asn{0};
     }
   }
   return oddities;

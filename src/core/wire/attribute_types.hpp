@@ -1,9 +1,11 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <string_view>
 #include <utility>
+#include <vector>
 
 #include "core/base/bytes.hpp"
 
@@ -91,10 +93,27 @@ struct RawAttribute {
 };
 
 inline RawAttribute read_attribute(Reader& reader) {
+  if (const Bytes head = reader.rest();
+      head.size() >= 3 && (head[0] & attribute_flag::long_length) == 0) [[likely]] {
+    reader.take(3);
+    return {head[0], AttributeType{head[1]}, reader.take(head[2])};
+  }
   const std::uint8_t flags = reader.u8();
   const AttributeType type{reader.u8()};
   const bool is_long = (flags & attribute_flag::long_length) != 0;
   return {flags, type, reader.take(is_long ? reader.u16() : reader.u8())};
+}
+
+// Reads a value that is a list of four-byte numbers, and returns the least.
+template <typename Number>
+std::uint32_t append_numbers(Bytes value, std::vector<Number>& numbers) {
+  std::uint32_t least = 0xffffffff;
+  for (std::size_t at = 0; at < value.size(); at += 4) {
+    const std::uint32_t number = load_big_u32(&value[at]);
+    least = std::min(least, number);
+    numbers.push_back(Number{number});
+  }
+  return least;
 }
 
 }  // namespace kestrel

@@ -1,18 +1,10 @@
 #include "core/wire/message.hpp"
 
-#include <array>
 #include <cassert>
-#include <cstring>
 #include <utility>
 
 namespace kestrel {
 namespace {
-
-constexpr auto marker = [] {
-  std::array<std::uint8_t, marker_size> ones{};
-  ones.fill(0xff);
-  return ones;
-}();
 
 // RFC 4271 §6.1, RFC 2918 §3, RFC 8654 §4.
 bool length_suits(MessageType type, std::size_t length) {
@@ -36,7 +28,7 @@ bool length_suits(MessageType type, std::size_t length) {
 
 std::expected<std::optional<Message>, Notification> frame_message(Bytes input) {
   if (input.size() < header_size) return std::nullopt;
-  if (std::memcmp(input.data(), marker.data(), marker_size) != 0) {
+  if (!starts_with_marker(input.data())) {
     return std::unexpected(Notification{ErrorCode::connection_not_synchronized});
   }
   const std::size_t length = load_big_u16(&input[marker_size]);
@@ -59,9 +51,7 @@ Notification bad_message_type(MessageType type) {
 
 std::size_t begin_message(MessageType type, Buffer& out) {
   const std::size_t start = out.size();
-  std::uint8_t* header = out.extend(header_size);
-  std::memcpy(header, marker.data(), marker_size);
-  header[marker_size + 2] = std::to_underlying(type);
+  write_header(type, 0, out.extend(header_size));
   return start;
 }
 

@@ -22,6 +22,7 @@ enum class MessageType : std::uint8_t {
 
 inline constexpr std::size_t marker_size = 16;
 inline constexpr std::size_t header_size = 19;
+inline constexpr std::size_t empty_update_size = header_size + 4;
 inline constexpr std::size_t classic_message_limit = 4096;
 inline constexpr std::size_t extended_message_limit = 65535;  // RFC 8654
 inline constexpr std::uint8_t unicast_safi = 1;
@@ -37,8 +38,30 @@ struct Message {
 // extended messages, so it always accepts them.
 std::expected<std::optional<Message>, Notification> frame_message(Bytes input);
 
+inline bool starts_with_marker(const std::uint8_t* header) {
+  return (load_big_u64(header) & load_big_u64(header + 8)) == ~std::uint64_t{0};
+}
+
+// The body of the message at the front of `input`, if that is a whole UPDATE with a sound header.
+inline Bytes whole_update(Bytes input) {
+  if (input.size() < header_size || !starts_with_marker(input.data()) ||
+      MessageType{input[marker_size + 2]} != MessageType::update) {
+    return {};
+  }
+  const std::size_t length = load_big_u16(&input[marker_size]);
+  if (length < empty_update_size || length > input.size()) return {};
+  return input.subspan(header_size, length - header_size);
+}
+
 Notification bad_message_type(MessageType type);
 
+// Returns its end.
+inline std::uint8_t* write_header(MessageType type, std::size_t length, std::uint8_t* out) {
+  std::memset(out, 0xff, marker_size);
+  store_big_u16(out + marker_size, static_cast<std::uint16_t>(length));
+  out[marker_size + 2] = std::to_underlying(type);
+  return out + header_size;
+}
 // Writes a header, and returns the offset that finish_message() needs to fill in the length.
 std::size_t begin_message(MessageType type, Buffer& out);
 void finish_message(std::size_t start, Buffer& out);

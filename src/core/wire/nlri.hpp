@@ -33,17 +33,34 @@ inline std::size_t skip_quartets(Bytes prefixes, std::size_t offset, std::size_t
   return offset;
 }
 
-inline bool is_well_formed(Nlri nlri) {
-  const unsigned longest = address_bits(nlri.family);
+struct NlriSurvey {
+  std::uint32_t prefix_count = 0;
+  bool is_well_formed = false;  // if not, the rest means nothing
+  bool has_default_route = false;
+};
+
+inline NlriSurvey survey(Nlri nlri) {
   const std::size_t size = nlri.bytes.size();
-  std::size_t offset = 0;
-  while ((offset = skip_quartets(nlri.bytes, offset, size)) < size) {
-    const unsigned length = nlri.bytes[offset];
-    if (length > longest) return false;
-    offset += encoded_size(length);
+  std::size_t at = 0;
+  std::size_t count = 0;
+  unsigned shortest = 1;
+  unsigned longest = 0;
+  for (; at < size; ++count) {
+    // In a short list, a wrong guess at a quartet costs more than the right ones save.
+    if (size - at > 3 * quartet_size) {
+      const std::size_t start = std::exchange(at, skip_quartets(nlri.bytes, at, size - 1));
+      count += (at - start) / 4;
+    }
+    const unsigned length = nlri.bytes[at];
+    shortest = std::min(shortest, length);
+    longest = std::max(longest, length);
+    at += encoded_size(length);
   }
-  return offset == size;
+  return {static_cast<std::uint32_t>(count), at == size && longest <= address_bits(nlri.family),
+          shortest == 0};
 }
+
+inline bool is_well_formed(Nlri nlri) { return survey(nlri).is_well_formed; }
 
 // The functions below take only well-formed input.
 
@@ -52,24 +69,10 @@ inline Prefix decode_prefix(Family family, const std::uint8_t* encoded) {
 }
 
 inline std::size_t count_prefixes(Bytes prefixes) {
-  std::size_t count = 0;
-  for (std::size_t at = 0; at < prefixes.size(); at += encoded_size(prefixes[at]), ++count) {
-    const std::size_t past_quartets = skip_quartets(prefixes, at, prefixes.size());
-    count += (past_quartets - at) / 4;
-    at = past_quartets;
-    if (at == prefixes.size()) break;
-  }
-  return count;
+  return survey({Family::ipv6, prefixes}).prefix_count;
 }
 
-inline bool has_default_route(Nlri nlri) {
-  const std::size_t size = nlri.bytes.size();
-  for (std::size_t at = 0; (at = skip_quartets(nlri.bytes, at, size)) < size;
-       at += encoded_size(nlri.bytes[at])) {
-    if (nlri.bytes[at] == 0) return true;
-  }
-  return false;
-}
+inline bool has_default_route(Nlri nlri) { return survey(nlri).has_default_route; }
 
 inline void encode(const Prefix& prefix, Buffer& out) {
   out.u8(static_cast<std::uint8_t>(prefix.length()));

@@ -16,7 +16,8 @@ namespace {
 
 using enum AttributeType;
 
-std::unexpected<Notification> reset(ErrorCode code, std::string detail, Bytes data = {}) {
+[[gnu::noinline]] std::unexpected<Notification> reset(ErrorCode code, std::string detail,
+                                                      Bytes data = {}) {
   return std::unexpected(Notification{code, std::move(detail), {data.begin(), data.end()}});
 }
 
@@ -34,20 +35,31 @@ bool read_number(Bytes value, std::optional<Number>& number) {
 template <typename Number>
 bool read_numbers(Bytes value, std::vector<Number>& numbers) {
   if (!is_list_of(value, 4)) return false;
-  for (std::size_t at = 0; at < value.size(); at += 4) {
-    numbers.push_back(Number{load_big_u32(&value[at])});
-  }
+  append_numbers(value, numbers);
   return true;
 }
 
-bool read_large_communities(Bytes value, std::vector<LargeCommunity>& found) {
+[[gnu::noinline]] bool read_large_communities(Bytes value, std::vector<LargeCommunity>& found) {
   if (!is_list_of(value, 12)) return false;
   for (Reader reader{value}; !reader.empty();) {
     found.push_back({reader.u32(), reader.u32(), reader.u32()});
   }
+  if (found.size() == 1) return true;
   std::ranges::sort(found);
   found.erase(std::ranges::unique(found).begin(), found.end());  // RFC 8092 §3
   return true;
+}
+
+// False if they are malformed.
+bool take_prefixes(Nlri nlri, Announcement& announcement) {
+  const NlriSurvey found = survey(nlri);
+  announcement.nlri = nlri;
+  announcement.has_default_route = found.has_default_route;
+  return found.is_well_formed;
+}
+
+bool has_right_flags(const RawAttribute& attribute) {
+  return (attribute.flags & attribute_flag::optional_transitive) == rule_for(attribute.type).flags;
 }
 
 template <typename Element>
@@ -57,7 +69,9 @@ void overlay_tail(const std::vector<Element>& tail, std::vector<Element>& path) 
 
 }  // namespace
 
-std::expected<Update*, Notification> UpdateDecoder::decode(Bytes body, UpdateDialect dialect) {
+// Flattened, but for what is rare: the calls cost as much as the work.
+[[gnu::flatten]] std::expected<Update*, Notification> UpdateDecoder::decode(Bytes body,
+                                                                            UpdateDialect dialect) {
   start(dialect);
   Reader reader{body};
   update_.withdrawn[0].bytes = reader.take(reader.u16());
@@ -65,8 +79,8 @@ std::expected<Update*, Notification> UpdateDecoder::decode(Bytes body, UpdateDia
   if (!reader.ok()) {
     return reset(ErrorCode::malformed_attribute_list, "the lengths overrun the message");
   }
-  update_.announced[0].nlri.bytes = reader.rest();
-  if (!is_well_formed(update_.withdrawn[0]) || !is_well_formed(update_.announced[0].nlri)) {
+  if (!is_well_formed(update_.withdrawn[0]) ||
+      !take_prefixes({Family::ipv4, reader.rest()}, update_.announced[0])) {
     return reset(ErrorCode::invalid_network_field, "a prefix is too long or cut short");
   }
   if (auto read = read_attributes(attributes); !read) return std::unexpected(read.error());
@@ -77,7 +91,9 @@ std::expected<Update*, Notification> UpdateDecoder::decode(Bytes body, UpdateDia
     if (body.size() == 4) update_.end_of_rib = Family::ipv4;
     return &update_;
   }
-  check_mandatory_attributes();
+  if (!seen(origin)) require(origin);
+  if (!seen(as_path)) require(as_path);
+  if (!seen(next_hop) && !update_.announced[0].nlri.bytes.empty()) require(next_hop);
   if (!dialect.four_byte_as) merge_as4_attributes();
   if (update_.path_fault != PathFault::none && !update_.treat_as_withdraw) keep_path_sets();
   if (!opaque_.empty()) pack_opaque_attributes();
@@ -122,35 +138,44 @@ UpdateDecoder::Outcome UpdateDecoder::read_attributes(Bytes block) {
     }
     seen_[std::to_underlying(attribute.type)] = true;
     const Bytes whole = from_here.first(from_here.size() - reader.rest().size());
-    if (auto read = read_checked(attribute, whole); !read) return read;
+    const AttributeRule& rule = rule_for(attribute.type);
+    if (rule.name.empty()) [[unlikely]] {
+      if (auto read = read_unknown(attribute, whole); !read) return read;
+    } else if (is_ignored(attribute.type)) [[unlikely]] {
+      continue;
+    } else if (!has_right_flags(attribute) || !read_value(attribute)) [[unlikely]] {
+      if (auto read = remedy(attribute, whole); !read) return read;
+    } else if ((attribute.flags & attribute_flag::partial) != 0) {
+      update_.attributes.partial |= rule.partial_bit;
+    }
   }
   return {};
 }
 
-UpdateDecoder::Outcome UpdateDecoder::read_checked(const RawAttribute& attribute, Bytes whole) {
-  using namespace attribute_flag;
-  const AttributeRule& rule = rule_for(attribute.type);
-  if (rule.name.empty()) {  // RFC 4271 §5
-    if ((attribute.flags & optional) == 0) {
-      return reset(ErrorCode::unrecognized_well_known_attribute,
-                   fmt::format("type {}", std::to_underlying(attribute.type)), whole);
-    }
-    if ((attribute.flags & transitive) != 0) {
-      opaque_.push_back({optional_transitive | partial, attribute.type, attribute.value});
-    }
-    return {};
-  }
-  const bool is_ignored =
-      (rule.internal_only && !dialect_.internal) ||
-      (dialect_.four_byte_as && (attribute.type == as4_path || attribute.type == as4_aggregator)) ||
-      (attribute.type == next_hop && update_.announced[0].nlri.bytes.empty());
-  if (is_ignored) return {};
+bool UpdateDecoder::is_ignored(AttributeType type) const {
+  return (rule_for(type).internal_only && !dialect_.internal) ||
+         ((type == as4_path || type == as4_aggregator) && dialect_.four_byte_as) ||
+         (type == next_hop && update_.announced[0].nlri.bytes.empty());
+}
 
-  const bool flags_match = (attribute.flags & optional_transitive) == rule.flags;
-  if (flags_match && read_value(attribute)) {
-    if ((attribute.flags & partial) != 0) update_.attributes.partial |= rule.partial_bit;
-    return {};
+// RFC 4271 §5.
+[[gnu::noinline]] UpdateDecoder::Outcome UpdateDecoder::read_unknown(const RawAttribute& attribute,
+                                                                     Bytes whole) {
+  using namespace attribute_flag;
+  if ((attribute.flags & optional) == 0) {
+    return reset(ErrorCode::unrecognized_well_known_attribute,
+                 fmt::format("type {}", std::to_underlying(attribute.type)), whole);
   }
+  if ((attribute.flags & transitive) != 0) {
+    opaque_.push_back({optional_transitive | partial, attribute.type, attribute.value});
+  }
+  return {};
+}
+
+[[gnu::noinline]] UpdateDecoder::Outcome UpdateDecoder::remedy(const RawAttribute& attribute,
+                                                               Bytes whole) {
+  const AttributeRule& rule = rule_for(attribute.type);
+  const bool flags_match = has_right_flags(attribute);
   std::string fault =
       fmt::format("{} {}", rule.name, flags_match ? "is malformed" : "has bad flags");
   if (rule.remedy == Remedy::reset_session) {
@@ -218,7 +243,7 @@ bool UpdateDecoder::read_value(const RawAttribute& attribute) {
   return false;
 }
 
-bool UpdateDecoder::read_aggregator(const RawAttribute& attribute) {
+[[gnu::noinline]] bool UpdateDecoder::read_aggregator(const RawAttribute& attribute) {
   Reader reader{attribute.value};
   const std::uint32_t asn = dialect_.four_byte_as ? reader.u32() : reader.u16();
   const std::uint32_t address = reader.u32();
@@ -230,7 +255,7 @@ bool UpdateDecoder::read_aggregator(const RawAttribute& attribute) {
   return true;
 }
 
-bool UpdateDecoder::read_mp_reach(Bytes value) {
+[[gnu::noinline]] bool UpdateDecoder::read_mp_reach(Bytes value) {
   Reader reader{value};
   const std::uint16_t afi = reader.u16();
   const std::optional<Family> family = family_of(afi, reader.u8());
@@ -241,7 +266,6 @@ bool UpdateDecoder::read_mp_reach(Bytes value) {
   if (!family) return true;
 
   Announcement& announcement = update_.announced[1];
-  announcement.nlri = {*family, reader.rest()};
   const bool may_be_ipv6 = *family == Family::ipv6 || dialect_.extended_next_hop;
   if (*family == Family::ipv4 && hops.size() == 4) {
     announcement.next_hop = Address{Family::ipv4, hops};
@@ -251,10 +275,10 @@ bool UpdateDecoder::read_mp_reach(Bytes value) {
   } else {
     return false;
   }
-  return is_well_formed(announcement.nlri);
+  return take_prefixes({*family, reader.rest()}, announcement);
 }
 
-bool UpdateDecoder::read_mp_unreach(Bytes value) {
+[[gnu::noinline]] bool UpdateDecoder::read_mp_unreach(Bytes value) {
   Reader reader{value};
   const std::uint16_t afi = reader.u16();
   const std::optional<Family> family = family_of(afi, reader.u8());
@@ -265,17 +289,12 @@ bool UpdateDecoder::read_mp_unreach(Bytes value) {
   return is_well_formed(update_.withdrawn[1]);
 }
 
-void UpdateDecoder::check_mandatory_attributes() {
-  const auto require = [&](AttributeType type) {
-    if (!seen(type)) note_fault(fmt::format("{} is missing", rule_for(type).name), true);
-  };
-  require(origin);
-  require(as_path);
-  if (!update_.announced[0].nlri.bytes.empty()) require(next_hop);
+[[gnu::noinline]] void UpdateDecoder::require(AttributeType type) {
+  note_fault(fmt::format("{} is missing", rule_for(type).name), true);
 }
 
 // RFC 6793 §4.2.3. Afterwards `as4_path_` is empty unless it counts.
-void UpdateDecoder::merge_as4_attributes() {
+[[gnu::noinline]] void UpdateDecoder::merge_as4_attributes() {
   const Bytes offered = std::exchange(as4_path_, {});
   if (has_aggregator_ && !as4_aggregator_.empty()) {
     if (Asn{load_big_u32(aggregator_.data())} != as_trans) return;
@@ -293,7 +312,7 @@ void UpdateDecoder::merge_as4_attributes() {
 }
 
 // The path is read again, since a set counts as one AS when AS4_PATH is merged.
-void UpdateDecoder::keep_path_sets() {
+[[gnu::noinline]] void UpdateDecoder::keep_path_sets() {
   std::vector<PathElement> path = decode_path_elements(as_path_, dialect_.four_byte_as);
   overlay_tail(decode_path_elements(as4_path_, true), path);
   path_with_sets_.clear();
@@ -308,7 +327,7 @@ void UpdateDecoder::keep_path_sets() {
   }
 }
 
-void UpdateDecoder::pack_opaque_attributes() {
+[[gnu::noinline]] void UpdateDecoder::pack_opaque_attributes() {
   std::ranges::sort(opaque_, {}, &RawAttribute::type);
   scratch_.clear();
   for (const RawAttribute& attribute : opaque_) encode(attribute, scratch_);
@@ -317,7 +336,7 @@ void UpdateDecoder::pack_opaque_attributes() {
 }
 
 // With several faults the harshest wins (RFC 7606 §3h).
-void UpdateDecoder::note_fault(std::string fault, bool withdraw) {
+[[gnu::noinline]] void UpdateDecoder::note_fault(std::string fault, bool withdraw) {
   if (update_.treat_as_withdraw) return;
   update_.fault = std::move(fault);
   update_.treat_as_withdraw = withdraw;

@@ -27,6 +27,7 @@ struct Announcement {
   Nlri nlri;
   Address next_hop;
   std::optional<Address> link_local_next_hop;
+  bool has_default_route = false;
 };
 
 // The prefixes point into the message. Of each pair, the first is the classic IPv4 field and the
@@ -52,12 +53,14 @@ class UpdateDecoder {
 
   void start(UpdateDialect dialect);
   Outcome read_attributes(Bytes block);
-  Outcome read_checked(const RawAttribute& attribute, Bytes whole);
+  [[nodiscard]] bool is_ignored(AttributeType type) const;
+  Outcome read_unknown(const RawAttribute& attribute, Bytes whole);
+  Outcome remedy(const RawAttribute& attribute, Bytes whole);
   bool read_value(const RawAttribute& attribute);
   bool read_aggregator(const RawAttribute& attribute);
   bool read_mp_reach(Bytes value);
   bool read_mp_unreach(Bytes value);
-  void check_mandatory_attributes();
+  void require(AttributeType type);
   void merge_as4_attributes();
   void keep_path_sets();
   void pack_opaque_attributes();

@@ -9,25 +9,27 @@
 namespace kestrel {
 namespace {
 
-constexpr std::size_t empty_update_size = header_size + 4;
 constexpr std::size_t mp_header_size = 4;
 constexpr std::size_t mp_family_size = 3;
 
 void write_length(std::size_t length, Buffer& out) { out.u16(static_cast<std::uint16_t>(length)); }
 
+std::uint8_t* write_length(std::size_t length, std::uint8_t* out) {
+  store_big_u16(out, static_cast<std::uint16_t>(length));
+  return out + 2;
+}
+
 // Always with a two-byte length, so that the next hop has a fixed offset.
-void write_mp_header(AttributeType type, std::size_t length, Buffer& out) {
-  out.u8(attribute_flag::optional | attribute_flag::long_length);
-  out.u8(std::to_underlying(type));
-  write_length(length, out);
+std::uint8_t* write_mp_header(AttributeType type, std::size_t length, std::uint8_t* out) {
+  *out++ = attribute_flag::optional | attribute_flag::long_length;
+  *out++ = std::to_underlying(type);
+  return write_length(length, out);
 }
 
 void write_family(Family family, Buffer& out) {
   out.u16(afi_of(family));
   out.u8(unicast_safi);
 }
-
-std::uint8_t* put(Bytes bytes, std::uint8_t* out) { return std::ranges::copy(bytes, out).out; }
 
 void write_withdrawal(Nlri nlri, Buffer& out) {
   const std::size_t start = begin_message(MessageType::update, out);
@@ -38,7 +40,8 @@ void write_withdrawal(Nlri nlri, Buffer& out) {
   } else {
     write_length(0, out);
     write_length(mp_header_size + mp_family_size + nlri.bytes.size(), out);
-    write_mp_header(AttributeType::mp_unreach, mp_family_size + nlri.bytes.size(), out);
+    write_mp_header(AttributeType::mp_unreach, mp_family_size + nlri.bytes.size(),
+                    out.extend(mp_header_size));
     write_family(nlri.family, out);
     out.append(nlri.bytes);
   }
@@ -64,8 +67,7 @@ void UpdateTemplate::set(const Attributes& attributes, Family family, bool four_
   size_ += mp_header_size + mp_reach_lead_.size();
 }
 
-const UpdateTemplate::Gap& UpdateTemplate::gap() const {
-  if (gap_) return *gap_;
+[[gnu::noinline]] const UpdateTemplate::Gap& UpdateTemplate::find_gap() const {
   Gap& gap = gap_.emplace(Gap{});
   for (Reader reader{attributes_.bytes()}; !reader.empty();) {
     const RawAttribute attribute = read_attribute(reader);
@@ -99,8 +101,8 @@ std::uint8_t* UpdateTemplate::write_attributes(Label label, std::uint8_t* out) c
   return put(attributes_.bytes().subspan(at.value), put(label, out));
 }
 
-std::size_t UpdateTemplate::write(Bytes prefixes, std::size_t message_limit, Buffer& out,
-                                  Label label) const {
+[[gnu::flatten]] std::size_t UpdateTemplate::write(Bytes prefixes, std::size_t message_limit,
+                                                   Buffer& out, Label label) const {
   const std::size_t attributes = attributes_size(label);
   const std::size_t size = size_ - attributes_.size() + attributes;
   // A hold timer restarts only on a whole message, so on a slow link small ones are safer.
@@ -111,18 +113,17 @@ std::size_t UpdateTemplate::write(Bytes prefixes, std::size_t message_limit, Buf
     const Bytes part = leading_prefixes(prefixes, room);
     assert(!part.empty());
     prefixes = prefixes.subspan(part.size());
-    const std::size_t start = begin_message(MessageType::update, out);
-    write_length(0, out);
+    const std::size_t length = size + part.size();
+    assert(length <= extended_message_limit);
+    std::uint8_t* at =
+        write_length(0, write_header(MessageType::update, length, out.extend(length)));
     if (mp_reach_lead_.empty()) {
-      write_length(attributes, out);
-      put(part, write_attributes(label, out.extend(attributes + part.size())));
+      put(part, write_attributes(label, write_length(attributes, at)));
     } else {  // RFC 7606 §5.1: the multiprotocol attribute comes first
-      write_length(size - empty_update_size + part.size(), out);
-      write_mp_header(AttributeType::mp_reach, mp_reach_lead_.size() + part.size(), out);
-      std::uint8_t* rest = out.extend(mp_reach_lead_.size() + part.size() + attributes);
-      write_attributes(label, put(part, put(mp_reach_lead_.bytes(), rest)));
+      at = write_length(length - empty_update_size, at);
+      at = write_mp_header(AttributeType::mp_reach, mp_reach_lead_.size() + part.size(), at);
+      write_attributes(label, put(part, put(mp_reach_lead_.bytes(), at)));
     }
-    finish_message(start, out);
   }
   return count;
 }

@@ -36,7 +36,8 @@ class UpdateTemplate {
     std::uint8_t flags = attribute_flag::optional_transitive;
   };
 
-  [[nodiscard]] const Gap& gap() const;
+  [[nodiscard]] const Gap& gap() const { return gap_ ? *gap_ : find_gap(); }
+  const Gap& find_gap() const;
   [[nodiscard]] std::size_t attributes_size(Label label) const;
   std::uint8_t* write_attributes(Label label, std::uint8_t* out) const;
 

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "core/base/buffer.hpp"
+#include "core/base/label.hpp"
 #include "core/wire/nlri.hpp"
 
 namespace kestrel {
@@ -12,24 +13,24 @@ namespace kestrel {
 class UpdateSeries {
  public:
   struct Member {
-    Nlri nlri;  // well-formed, and not empty
-    Bytes communities;
+    std::size_t message_size = 0;  // zero if there is no member
+    Bytes prefixes;                // well-formed, not empty, and without a default route
+    std::uint32_t prefix_count = 0;
+    Label communities;  // empty unless they may vary
   };
 
-  // `body` must have decoded without a fault. If it is not a plain announcement with communities,
-  // nothing will match.
-  void begin(Bytes body, Family family);
+  // `body` must have decoded without a fault. If it is not a plain announcement, nothing will
+  // match.
+  void begin(Bytes body, Family family, bool communities_may_vary);
   void end() { is_open_ = false; }
-  [[nodiscard]] std::optional<Member> match(Bytes body) const {
-    return is_open_ ? compare(body) : std::nullopt;
-  }
+  [[nodiscard]] bool is_open() const { return is_open_; }
+  // The message at the front of `input`, if it is whole. The series must be open.
+  [[nodiscard]] Member match(Bytes input) const;
 
  private:
-  [[nodiscard]] std::optional<Member> compare(Bytes body) const;
-
   bool is_open_ = false;
   Family family_ = Family::ipv4;
-  std::uint8_t communities_flags_ = 0;
+  std::optional<std::uint8_t> communities_flags_;  // if they may vary
   Buffer mp_reach_lead_;  // the attribute's value up to its prefixes; empty in the classic form
   Buffer before_communities_;
   Buffer after_communities_;

@@ -57,7 +57,7 @@ TEST(RunFinder, ItsRunsAndWhatItLeavesSpellTheInput) {
       input.resize(size + PrefixIndex::overread, 0xff);
       input.shrink_to_fit();
       const Nlri nlri{family, Bytes{input}.first(size)};
-      start == 0 || dice.one_in(4) ? finder.add(nlri, start) : finder.extend(nlri);
+      finder.add(nlri, start);
     }
     const Bytes bytes = Bytes{input}.first(size);
     finder.find(bytes);

@@ -12,8 +12,8 @@ TEST(PackedAttributes, UnpackToWhatWasPacked) {
     const Address neighbor = random_address(dice, dice.pick(all_families));
     Attributes route = random_attributes(dice, dice.pick(all_families));
     if (dice.one_in(2)) route.next_hop = dice.one_in(2) ? neighbor : neighbor.mapped_to_ipv6();
-    std::vector<std::uint32_t> words;
-    PackedAttributes::pack(route, neighbor, words);
+    std::vector<std::uint32_t> words(PackedAttributes::most_words(route), 0xffffffff);
+    words.resize(PackedAttributes::pack(route, neighbor, words.data()) - words.data());
 
     const PackedAttributes packed{words};
     packed.unpack(neighbor, unpacked);
