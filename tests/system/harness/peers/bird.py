@@ -23,6 +23,9 @@ class Bird(Peer):
                              for prefix, actions in self._originated.items()
                              if ip_version(prefix) == version)
             statics += f"protocol static own{version} {{ ipv{version}; {routes} }}\n"
+            if self.writes_kernel:
+                statics += (f"protocol kernel {{ ipv{version} {{ "
+                            "export where source = RTS_BGP; }; }\n")
             channels += (f"ipv{version} {{ import all; export all; "
                          f"next hop address {self.host.address(version)}; }};\n")
         return self.host.write("bird.conf", f"""

@@ -14,7 +14,7 @@ class OpenBgpd(Peer):
             AS {self.asn}
             router-id {self.id}
             socket "{self.host.folder}/control"
-            fib-update no
+            fib-update {"yes" if self.writes_kernel else "no"}
             connect-retry 1
             neighbor {self.neighbor_address} {{
                 remote-as {self.neighbor.asn}
