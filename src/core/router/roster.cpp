@@ -80,7 +80,9 @@ void Roster::add_callers(const Config& config, std::vector<NeighborConfig>& want
   // Under a lower limit, sessions that are up go last.
   for (const bool is_up : {true, false}) {
     for (const auto& neighbor : neighbors_) {
-      if (neighbor->is_established() != is_up || (!is_up && !neighbor->config().range)) continue;
+      // Once we have accepted its OPEN, the other end may already be established.
+      const bool has_session = neighbor->session().state(never) >= SessionState::open_confirm;
+      if (has_session != is_up || (!is_up && !neighbor->config().range)) continue;
       const Address& address = neighbor->config().session.address;
       const NeighborConfig* range = range_for(config, address);
       if (range == nullptr || !range->enabled || !taken.insert(address).second) continue;

@@ -40,5 +40,22 @@ TEST_F(Range, KeepsRefusingADisabledCaller) {
   EXPECT_TRUE(rig.line(rig.call(0)).is_closed);
 }
 
+TEST(RangeByReload, KeepsANeighborWhoseOpenHasBeenAccepted) {
+  Config config = customers(1);
+  ScriptedRouter rig{config};
+  const ConnectionId line = rig.call(0);
+  Buffer open;
+  encode(rig.usual_open(0), open);
+  rig.send(line, open.bytes());
+
+  config.neighbors[0].range = Prefix{Address::ipv4(0), 24};
+  config.neighbors[0].name = "0.0.0.0/24";
+  rig.router.reconfigure(std::make_shared<const Config>(config), rig.now);
+  rig.send(line, MessageType::keepalive, {});
+
+  ASSERT_EQ(rig.router.neighbors().size(), 1);
+  EXPECT_TRUE(rig.router.neighbors()[0]->is_established());
+}
+
 }  // namespace
 }  // namespace kestrel::sim
