@@ -29,7 +29,7 @@ def run_failover(options: argparse.Namespace) -> None:
                 set_sysctl(subject.host, "net.ipv4.nexthop_compat_mode", mode)
                 testbed = Testbed(network, subject.host, table)
                 failover.load(subject, testbed, table)
-                losses.append(failover.measure(testbed, table, fault))
+                losses.append(failover.measure(subject, testbed, table, fault))
         backed = ", ".join(f"{loss.backed_ms:.0f}" for loss in losses)
         unbacked = ", ".join(f"{loss.unbacked_ms:.0f}" for loss in losses)
         print(f"| {size} | {fault} | {mode} | {name} | {backed} | {unbacked} |", flush=True)
@@ -44,7 +44,7 @@ def run_install(options: argparse.Namespace) -> None:
 
 
 def run_paths(options: argparse.Namespace) -> None:
-    for name, _ in itertools.product(options.routers, range(options.runs)):
+    for _, name in itertools.product(range(options.runs), options.routers):
         with logs_only_on_failure(), Network() as network:
             subject = KestrelSubject(network) if name == "kestrel" else BirdSubject(network, name)
             result = options.measure(network, subject, options.routes)

@@ -12,7 +12,6 @@ from harness.waiting import wait_equal, wait_for
 from .subjects import Subject
 from .testbed import Table, Testbed, kernel_route_count
 
-BFD_DETECTION_NS = 900_000_000
 SO_TIMESTAMPNS = 35
 BACKED_PROBES = 400
 UNBACKED_PROBES = 100
@@ -85,26 +84,28 @@ def load(subject: Subject, testbed: Testbed, table: Table) -> None:
     wait_until_idle(subject.host)
 
 
-def fail_primary(testbed: Testbed, addresses: list[str], fault: str) -> list[float]:
-    """`fault` is "silence" or "carrier". Gives ms since detection, for the primary's addresses."""
+def fail_primary(testbed: Testbed, addresses: list[str], fault: str) -> tuple[int, list[int]]:
+    """`fault` is "silence" or "carrier". Gives the time of the last BFD packet or of the loss of
+    carrier, and when each of the primary's addresses was repaired."""
     listener = BfdListener(testbed.router)
     probe = testbed.probe(addresses, testbed.backup, QUIET_SECONDS, patience=600)
     time.sleep(1)
-    detected_ns = time.time_ns()
+    failed_ns = time.time_ns()
     if fault == "carrier":
         testbed.primary.cable.far.set_up(False)
     else:
         testbed.primary.cable.far.set_silent(True)
-        # The earliest moment that BFD allows, so a late timer counts as repair.
-        detected_ns = listener.arrivals_ns(testbed.primary.address)[-1] + BFD_DETECTION_NS
+        failed_ns = listener.arrivals_ns(testbed.primary.address)[-1]
     lines = [line.split() for line in probe.communicate()[0].splitlines()]
     assert probe.returncode == 0, "traffic never recovered"
-    return [(int(repaired) - detected_ns) / 1e6 for repaired, before in lines if int(before)]
+    return failed_ns, [int(repaired) for repaired, before in lines if int(before)]
 
 
-def measure(testbed: Testbed, table: Table, fault: str) -> Loss:
+def measure(subject: Subject, testbed: Testbed, table: Table, fault: str) -> Loss:
     addresses = spread(table.backed, BACKED_PROBES) + spread(table.unbacked, UNBACKED_PROBES)
-    repaired_ms = fail_primary(testbed, addresses, fault)
+    failed_ns, repaired_ns = fail_primary(testbed, addresses, fault)
+    detected_ns = failed_ns if fault == "carrier" else subject.noticed_silence_ns(failed_ns)
+    repaired_ms = [(each - detected_ns) / 1e6 for each in repaired_ns]
     assert len(repaired_ms) == len(addresses), "the primary was not in use"
     testbed.check_all_reach(table.all(), testbed.backup)
-    return Loss(max(0, *repaired_ms[:BACKED_PROBES]), max(0, *repaired_ms[BACKED_PROBES:]))
+    return Loss(max(repaired_ms[:BACKED_PROBES]), max(repaired_ms[BACKED_PROBES:]))

@@ -6,7 +6,7 @@ import time
 from harness.network import Host, Network
 from harness.waiting import wait_for
 
-from .failover import BFD_DETECTION_NS, fail_primary, spread, wait_until_idle
+from .failover import fail_primary, spread, wait_until_idle
 from .subjects import BirdSubject, KestrelSubject, loopback_of
 from .testbed import Table, Testbed, kernel_route_count
 
@@ -41,11 +41,11 @@ def multipath(network: Network, subject: KestrelSubject | BirdSubject, size: int
     up_ns = max(each.daemon.query("show", "neighbors")[0]["last_up_ns"]
                 for each in testbed.providers)
     wait_until_idle(subject.host)
-    losses_ms = fail_primary(testbed, addresses, "silence")
-    assert PROBES / 3 < len(losses_ms) < 2 * PROBES / 3, "the traffic was not shared"
+    failed_ns, repaired_ns = fail_primary(testbed, addresses, "silence")
+    assert PROBES / 3 < len(repaired_ns) < 2 * PROBES / 3, "the traffic was not shared"
     testbed.check_all_reach(table.all(), testbed.backup)
     return (f"install {(done_ns - up_ns) / 1e9:.1f} s, failover "
-            f"{max(losses_ms) + BFD_DETECTION_NS / 1e6:.0f} ms after the last BFD packet")
+            f"{(max(repaired_ns) - failed_ns) / 1e6:.0f} ms after the last BFD packet")
 
 
 def cost_change(network: Network, subject: KestrelSubject | BirdSubject, size: int) -> str:

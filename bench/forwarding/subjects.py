@@ -10,6 +10,8 @@ from harness.peers.frr_suite import start_frr_suite
 
 from .testbed import OWN_ASN, Provider
 
+BFD_DETECTION_NS = 900_000_000
+
 
 def loopback_of(provider: Provider) -> str:
     return f"172.16.0.{provider.daemon.asn - OWN_ASN}"
@@ -22,6 +24,10 @@ class Subject(ABC):
     @abstractmethod
     def start(self, providers: Sequence[Provider]) -> None:
         ...
+
+    def noticed_silence_ns(self, last_packet_ns: int) -> int:
+        """The earliest moment that BFD allows, so a late timer counts as repair."""
+        return last_packet_ns + BFD_DETECTION_NS
 
 
 class KestrelSubject(Subject):
@@ -36,6 +42,10 @@ class KestrelSubject(Subject):
                                   "relationship": "provider", "bfd": True}
                                  for provider in providers]
         self.daemon.start()
+
+    def noticed_silence_ns(self, last_packet_ns: int) -> int:
+        """It acts sooner, when the link becomes suspect."""
+        return int(self.daemon.query("show", "neighbors")[0]["last_suspect_ns"])
 
     def set_cost(self, provider: Provider, cost: int) -> None:
         route = f"{loopback_of(provider)} via {provider.address} metric"
