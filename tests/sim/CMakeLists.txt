@@ -13,6 +13,10 @@ endforeach()
 foreach(first RANGE 1 8 2)
   add_test(NAME sim_storms_${first} COMMAND kestrel-sim campaign --storms --first ${first} --seeds 2)
 endforeach()
+foreach(first RANGE 1 200 50)
+  add_test(NAME sim_features_${first}
+           COMMAND kestrel-sim campaign --features --first ${first} --seeds 50)
+endforeach()
 add_test(NAME sim_study COMMAND kestrel-sim study --routers 100 --trials 3)
 
 file(GLOB stories CONFIGURE_DEPENDS stories/*.cpp)

@@ -58,10 +58,30 @@ void SimulatedExchange::withdraw(RouterIndex router, std::string_view prefix) {
 void SimulatedExchange::set_configured(RouterIndex router, RouterIndex neighbor,
                                        bool is_configured) {
   narrate(world_, "r{} {} r{}", router, is_configured ? "adds" : "removes", neighbor);
-  if (!is_configured) {
-    excuse(router, neighbor, std::max(paused_until_[router], world_.now()) - world_.now());
-  }
+  if (!is_configured) expect_reset(router, neighbor);
   edit(router, neighbor).is_configured = is_configured;
+}
+
+void SimulatedExchange::give_second_number(Asn member, Asn second) {
+  witness_.second_numbers[second] = member;
+  for (Node& each : nodes_) {
+    if (each.blueprint().self.asn == member) each.edit().second_number = second;
+  }
+}
+
+void SimulatedExchange::set_local_as(RouterIndex router, RouterIndex neighbor,
+                                     std::optional<Asn> local_as) {
+  const Asn shown = local_as.value_or(node(router).blueprint().self.asn);
+  narrate(world_, "r{} is AS {} to r{}", router, std::to_underlying(shown), neighbor);
+  edit(router, neighbor).local_as = local_as;
+  edit(neighbor, router).who.asn = shown;
+  if (started_ == 0) return;
+  expect_reset(router, neighbor);
+  expect_reset(neighbor, router);
+}
+
+void SimulatedExchange::expect_reset(RouterIndex router, RouterIndex neighbor, Duration span) {
+  excuse(router, neighbor, std::max(paused_until_[router], world_.now()) - world_.now() + span);
 }
 
 void SimulatedExchange::reset_session(RouterIndex router, RouterIndex neighbor) {

@@ -43,6 +43,12 @@ class SimulatedExchange {
     return node(router).edit().neighbors.at(neighbor);
   }
   void set_configured(RouterIndex router, RouterIndex neighbor, bool is_configured);
+  // Before time first passes. Every router of the member is told of it.
+  void give_second_number(Asn member, Asn second);
+  // At both ends.
+  void set_local_as(RouterIndex router, RouterIndex neighbor, std::optional<Asn> local_as);
+  // An edit at `router` may end that session, for `span` from when it is taken up.
+  void expect_reset(RouterIndex router, RouterIndex neighbor, Duration span = {});
   void reset_session(RouterIndex router, RouterIndex neighbor);
   void request_refresh(RouterIndex router, RouterIndex neighbor);
   void set_draining(RouterIndex router, RouterIndex neighbor, bool is_draining);

@@ -15,6 +15,7 @@ struct CampaignOptions {
   std::uint64_t first = 1;
   std::uint64_t seeds = 1;
   bool has_storms = false;
+  bool has_features = false;
   bool compares = false;
   bool is_narrated = false;
 };
@@ -32,6 +33,7 @@ void report_crash(int signal) {
 Tally run_seed(Seed seed, const CampaignOptions& options) {
   CampaignSettings settings{.weather = options.has_storms ? Weather::stormy : Weather::ordinary,
                             .groups = options.compares ? Groups::all : Groups::mixed,
+                            .has_features = options.has_features,
                             .is_narrated = options.is_narrated,
                             .records_tables = options.compares};
   const Outcome outcome = run_campaign(seed, settings);
@@ -48,8 +50,9 @@ int run_campaigns(const CampaignOptions& options) {
   std::uint64_t failures = 0;
   Tally total;
   for (std::uint64_t seed = options.first; seed < options.first + options.seeds; ++seed) {
-    replay_hint = fmt::format("  replay: kestrel-sim campaign{}{} --first {} --narrate\n",
+    replay_hint = fmt::format("  replay: kestrel-sim campaign{}{}{} --first {} --narrate\n",
                               options.has_storms ? " --storms" : "",
+                              options.has_features ? " --features" : "",
                               options.compares ? " --compare" : "", seed);
     try {
       total += run_seed(Seed{seed}, options);
@@ -63,6 +66,8 @@ int run_campaigns(const CampaignOptions& options) {
              total.announced, total.announced_by_name, total.labels, total.forgotten);
   fmt::print("{} routes withdrawn, {} of them as a last resort; {} suspicions\n", total.withdrawn,
              total.last_resorts, total.suspicions);
+  fmt::print("{} blackhole requests passed on; {} routes shared; {} leases ended\n",
+             total.blackholes, total.shared, total.leases_ended);
   fmt::print("{} of {} seeds failed\n", failures, options.seeds);
   return failures == 0 ? 0 : 1;
 }
@@ -97,6 +102,7 @@ int main(int argc, char** argv) try {
   campaign->add_option("--first", options.first, "the first seed");
   campaign->add_option("--seeds", options.seeds, "how many seeds");
   campaign->add_flag("--storms", options.has_storms, "give late routers heavy losses");
+  campaign->add_flag("--features", options.has_features, "use and change the optional keys too");
   campaign->add_flag("--compare", options.compares, "the tables with route groups and without");
   campaign->add_flag("--narrate", options.is_narrated, "print the faults and the routers' logs");
   StudyOptions study;

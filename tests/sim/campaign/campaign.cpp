@@ -1,6 +1,6 @@
 #include "sim/campaign/campaign.hpp"
 
-#include "sim/campaign/origins.hpp"
+#include "sim/campaign/features.hpp"
 #include "sim/campaign/storm.hpp"
 #include "sim/world/narration.hpp"
 
@@ -13,6 +13,9 @@ class Campaign {
       : net_{seed}, dice_{net_.world().dice}, settings_{settings} {}
 
   Outcome run() {
+    if (settings_.has_features) {
+      features_.emplace(net_, layout_, origins_, std::bind_front(&Campaign::undo_later, this));
+    }
     for (unsigned origins = dice_.between(1, 4); origins > 0; --origins)
       origins_.announce(any_router());
     net_.advance({});
@@ -24,9 +27,7 @@ class Campaign {
     if (!lasting_.empty()) settle();
     reload_in_peace();
 
-    for (RouterIndex router = 0; router < net_.size(); ++router) {
-      net_.node(router).edit().originated.clear();
-    }
+    for (RouterIndex router = 0; router < net_.size(); ++router) withdraw_everything(router);
     net_.settle();
     net_.check_nothing_leaked();
     return {net_.total(), std::move(routes_)};
@@ -35,7 +36,14 @@ class Campaign {
  private:
   Layout lay_out() {
     net_.world().is_narrated = settings_.is_narrated;
-    return sim::lay_out(net_, settings_.weather, settings_.groups);
+    return sim::lay_out(net_, settings_);
+  }
+
+  void withdraw_everything(RouterIndex router) {
+    Blueprint& blueprint = net_.node(router).edit();
+    blueprint.originated.clear();
+    blueprint.host.has_carrier = false;
+    net_.node(router).withdraw_all();
   }
 
   void settle() {
@@ -88,10 +96,11 @@ class Campaign {
     return dice_.up_to(dice_.pick(scales));
   }
 
-  void undo_later(std::function<void()> undo) {
+  Instant undo_later(std::function<void()> undo) {
     const Instant when = now() + short_or_long();
     last_undo_ = std::max(last_undo_, when);
     net_.world().at(when, std::move(undo));
+    return when;
   }
   void undo_later_or_leave(std::function<void()> undo) {
     if (dice_.one_in(4)) {
@@ -102,6 +111,11 @@ class Campaign {
   }
 
   void strike() {
+    for (unsigned changes = features_ ? dice_.below(3) : 0; changes > 0; --changes) {
+      const auto [router, neighbor] = any_link();
+      features_->change(router, neighbor);
+      net_.advance(dice_.one_in(2) ? Duration{} : dice_.up_to(Milliseconds{200}));
+    }
     if (layout_.has_kernels && dice_.one_in(3)) stall_kernel(any_router());
     const unsigned kind = dice_.below(10);
     if (kind < 3) {
@@ -214,6 +228,7 @@ class Campaign {
   CampaignSettings settings_;
   Layout layout_ = lay_out();
   Origins origins_{net_, layout_};
+  std::optional<Features> features_;
   Instant last_undo_;
   std::vector<std::function<void()>> lasting_;
   std::vector<std::string> routes_;

@@ -11,6 +11,7 @@ enum class Groups : std::uint8_t { mixed, all, none };
 struct CampaignSettings {
   Weather weather = Weather::ordinary;
   Groups groups = Groups::mixed;
+  bool has_features = false;  // see features.hpp
   bool is_narrated = false;
   bool records_tables = false;
 };

@@ -37,8 +37,11 @@ void change_communities(Dice& dice, const Layout& layout, Rule& rule) {
 
 class Architect {
  public:
-  Architect(SimulatedExchange& net, Groups groups)
-      : net_{net}, dice_{net.world().dice}, groups_{groups} {}
+  Architect(SimulatedExchange& net, const CampaignSettings& settings)
+      : net_{net},
+        dice_{net.world().dice},
+        groups_{settings.groups},
+        odds_of_kernels_{settings.has_features ? 2U : 4U} {}
 
   Layout build() {
     const bool is_huge = dice_.one_in(100);  // enough rows that table work comes in slices
@@ -82,7 +85,7 @@ class Architect {
     if (layout_.has_turnover) layout_.prefixes = dice_.between(1000, 3000);
     if (is_huge || layout_.has_turnover) smallest_buffer_ = 65536;
     // Neighbors that share an address with the router cannot be gateways.
-    layout_.has_kernels = defaults.routers_at_an_address == 1 && dice_.one_in(4);
+    layout_.has_kernels = defaults.routers_at_an_address == 1 && dice_.one_in(odds_of_kernels_);
     odds_of_no_bfd_ = dice_.pick(std::array{1, 3, 1000, 1000});
     odds_of_no_groups_ = dice_.pick(std::array{3, 10, 1000});
   }
@@ -185,6 +188,7 @@ class Architect {
   SimulatedExchange& net_;
   Dice& dice_;
   Groups groups_;
+  unsigned odds_of_kernels_;
   unsigned odds_of_no_groups_ = 0;
   unsigned odds_of_no_bfd_ = 0;
   Layout layout_;
@@ -195,9 +199,9 @@ class Architect {
 
 }  // namespace
 
-Layout lay_out(SimulatedExchange& net, Weather weather, Groups groups) {
-  Architect architect{net, groups};
-  return weather == Weather::stormy ? architect.build_for_storms() : architect.build();
+Layout lay_out(SimulatedExchange& net, const CampaignSettings& settings) {
+  Architect architect{net, settings};
+  return settings.weather == Weather::stormy ? architect.build_for_storms() : architect.build();
 }
 
 Prefix numbered_prefix(std::uint32_t number) {
@@ -206,12 +210,16 @@ Prefix numbered_prefix(std::uint32_t number) {
   std::array<std::uint8_t, 4> bytes{};
   store_big_u32(bytes.data(), number / ranges << 8);
   bytes[0] = range(number % ranges, family).address().bytes()[0];
-  const unsigned usual = family == Family::ipv4 ? 24 : 48;
-  return {Address{family, bytes}, is_long ? address_bits(family) - 3 : usual};
+  return {Address{family, bytes}, is_long ? address_bits(family) - 3 : usual_length(family)};
 }
 
 Prefix prefix_in(const Layout& layout, std::uint32_t number) {
   return numbered_prefix(layout.max_prefixes ? number % *layout.max_prefixes : number);
+}
+
+Prefix any_range(Dice& dice) {
+  const Family family = dice.pick(all_families);
+  return range(dice.below(ranges), family);
 }
 
 Policy random_policy(Dice& dice, const Layout& layout, Relationship neighbor_is, bool is_import) {
@@ -224,8 +232,7 @@ Policy random_policy(Dice& dice, const Layout& layout, Relationship neighbor_is,
     } else if (dice.one_in(3)) {
       rule.has_community = random_communities(dice, layout);
     } else if (rule.reject || dice.one_in(2)) {
-      const Family family = dice.pick(all_families);
-      rule.within = range(dice.below(ranges), family);
+      rule.within = any_range(dice);
     }
     if (action == 1) {
       rule.prepend = dice.between(1, 2);

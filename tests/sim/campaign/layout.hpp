@@ -33,11 +33,13 @@ struct Layout {
   Site site;
 };
 
-Layout lay_out(SimulatedExchange& net, Weather weather, Groups groups);
+Layout lay_out(SimulatedExchange& net, const CampaignSettings& settings);
 
 // Both families and every size of key, interleaved so that a range splits any group.
 Prefix numbered_prefix(std::uint32_t number);
 Prefix prefix_in(const Layout& layout, std::uint32_t number);
+// One of the eight that hold them all.
+Prefix any_range(Dice& dice);
 
 // Policies that keep customers above the rest, so that a stable state exists.
 Policy random_policy(Dice& dice, const Layout& layout, Relationship neighbor_is, bool is_import);

@@ -16,6 +16,10 @@ class Origins {
   void churn(RouterIndex router);
   // Gives up all its prefixes for ones that nobody has seen.
   void renumber(RouterIndex router);
+  // Of those in use.
+  [[nodiscard]] Prefix prefix_at(std::uint32_t place) const {
+    return prefix_in(layout_, first_prefix_ + place % layout_.prefixes);
+  }
 
  private:
   enum class Style : std::uint8_t {

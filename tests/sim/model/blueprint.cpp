@@ -1,13 +1,21 @@
 #include "sim/model/blueprint.hpp"
 
 #include <fmt/format.h>
+#include <sys/mman.h>
+#include <unistd.h>
 
 #include <stdexcept>
 
+#include "core/base/file_descriptor.hpp"
 #include "shell/config_file/load.hpp"
 
 namespace kestrel::sim {
 namespace {
+
+std::string to_text(Community one) {
+  const auto value = std::to_underlying(one);
+  return fmt::format("{}:{}", value >> 16, value & 0xffff);
+}
 
 std::string to_toml(CommunityRange range) {
   const auto first = std::to_underlying(range.first);
@@ -15,8 +23,8 @@ std::string to_toml(CommunityRange range) {
   return fmt::format("'{}-{}:{}-{}'", first >> 16, last >> 16, first & 0xffff, last & 0xffff);
 }
 
-std::string to_toml(const Rule& rule, std::string_view direction) {
-  std::string text = fmt::format("[[neighbor.{}]]\n", direction);
+std::string to_toml(const Rule& rule, std::string_view table) {
+  std::string text = fmt::format("[[{}]]\n", table);
   if (rule.within) {
     text += fmt::format("if.prefix = '{} le {}'\n", to_string(*rule.within),
                         address_bits(rule.within->family()));
@@ -33,24 +41,44 @@ std::string to_toml(const Rule& rule, std::string_view direction) {
     text += fmt::format("remove_communities = {}\n", to_toml(*rule.remove_communities));
   }
   if (rule.add_community) {
-    const auto value = std::to_underlying(*rule.add_community);
-    text += fmt::format("add_communities = '{}:{}'\n", value >> 16, value & 0xffff);
+    text += fmt::format("add_communities = '{}'\n", to_text(*rule.add_community));
   }
-  return text;
+  return rule.keeps_next_hop ? text + "set_next_hop = 'unchanged'\n" : text;
 }
 
-// The rules go through the real parser, so that the router runs its real filters.
+// Rules go through the real parser, so that the router runs its real filters.
+Config parsed(const Identity& self, const std::string& tables) {
+  auto config = parse_config(
+      fmt::format("[router]\nasn = {}\nid = '10.0.0.1'\n{}", std::to_underlying(self.asn), tables),
+      "simulated.toml");
+  if (!config) throw std::invalid_argument{config.error()};
+  return std::move(*config);
+}
+
+FileDescriptor list_file_of(const std::set<Prefix>& allowed) {
+  std::string list;
+  for (const Prefix& prefix : allowed) {
+    list += fmt::format("{} le {}\n", to_string(prefix), usual_length(prefix.family()));
+  }
+  FileDescriptor file{memfd_create("allowed", MFD_CLOEXEC)};
+  if (write(file.get(), list.data(), list.size()) != std::ssize(list)) {
+    throw std::runtime_error{"cannot write a prefix list"};
+  }
+  return file;
+}
+
 NeighborConfig with_filters(const Identity& self, const NeighborPlan& plan) {
-  if (plan.imports.empty() && plan.exports.empty()) return {};
-  std::string text = fmt::format(
-      "[router]\nasn = {}\nid = '10.0.0.1'\n[[neighbor]]\naddress = '10.0.0.2'\nasn = {}\n",
-      std::to_underlying(self.asn), std::to_underlying(plan.who.asn));
+  if (plan.imports.empty() && plan.exports.empty() && plan.allowed.empty()) return {};
+  std::string text = fmt::format("[[neighbor]]\naddress = '10.0.0.2'\nasn = {}\n",
+                                 std::to_underlying(plan.who.asn));
   if (plan.relationship != Relationship::internal) {
     text += fmt::format("relationship = '{}'\n", to_string(plan.relationship));
   }
-  const auto config = parse_config(text + filters_as_toml(plan), "simulated.toml");
-  if (!config) throw std::invalid_argument{config.error()};
-  return config->neighbors.front();
+  if (plan.local_as) text += fmt::format("local_as = {}\n", std::to_underlying(*plan.local_as));
+  if (plan.blackhole) text += "blackhole = true\n";
+  const FileDescriptor list = plan.allowed.empty() ? FileDescriptor{} : list_file_of(plan.allowed);
+  if (list) text += fmt::format("allow_prefixes_file = '/proc/self/fd/{}'\n", list.get());
+  return parsed(self, text + filters_as_toml(plan)).neighbors.front();
 }
 
 NeighborConfig make_neighbor(const Identity& self, const NeighborPlan& plan) {
@@ -64,23 +92,59 @@ NeighborConfig make_neighbor(const Identity& self, const NeighborPlan& plan) {
                       .hold_time = plan.hold_time,
                       .families = plan.families,
                       .route_groups = plan.route_groups};
-  neighbor.passive = plan.passive;
+  neighbor.session.local_as = plan.local_as;
+  neighbor.range = plan.range;
+  neighbor.blackhole = plan.blackhole;
+  neighbor.max_prefixes_of = plan.max_prefixes_of;
+  neighbor.passive = plan.passive || plan.range;
   neighbor.reflector_client = plan.reflector_client;
   neighbor.max_prefixes = plan.max_prefixes;
   return neighbor;
+}
+
+std::vector<Origination> make_originations(const Blueprint& blueprint) {
+  std::string text;
+  for (const auto& [prefixes, witnesses] : blueprint.conditional) {
+    text += "[[originate]]\nprefixes = [";
+    for (const auto& [prefix, communities] : prefixes) {
+      text += "'" + to_string(prefix);
+      for (const Community one : communities) text += " " + to_text(one);
+      text += "', ";
+    }
+    text += witnesses.empty() ? "" : "]\nwhile_host_has = [";
+    for (const Prefix& witness : witnesses) text += fmt::format("'{}', ", to_string(witness));
+    text += "]\n";
+  }
+  if (blueprint.host_policy) {
+    text += "[[originate]]\nfrom = ['connected', 'static']\npolicy = 'host'\n";
+    for (const Rule& rule : *blueprint.host_policy) text += to_toml(rule, "policy.host");
+  }
+  return text.empty() ? std::vector<Origination>{} : parsed(blueprint.self, text).originations;
 }
 
 }  // namespace
 
 std::string filters_as_toml(const NeighborPlan& plan) {
   std::string text;
-  for (const Rule& rule : plan.imports) text += to_toml(rule, "import");
-  for (const Rule& rule : plan.exports) text += to_toml(rule, "export");
+  for (const Rule& rule : plan.imports) text += to_toml(rule, "neighbor.import");
+  for (const Rule& rule : plan.exports) text += to_toml(rule, "neighbor.export");
   return text;
 }
 
+FibConfig fib_of(const Blueprint& blueprint) {
+  FibConfig fib{.multipath = blueprint.multipath};
+  for (const Family family : all_families) {
+    if (blueprint.has_source) fib.source[family] = blueprint.self.next_hop(family);
+  }
+  return fib;
+}
+
 std::shared_ptr<const Config> make_config(const Blueprint& blueprint) {
-  Config config{.asn = blueprint.self.asn, .id = blueprint.self.id};
+  Config config{.asn = blueprint.self.asn,
+                .id = blueprint.self.id,
+                .originations = make_originations(blueprint),
+                .blackholes = blueprint.blackholes()};
+  if (blueprint.second_number) config.other_asns = {*blueprint.second_number};
   for (const auto& [index, plan] : blueprint.neighbors) {
     if (plan.is_configured) config.neighbors.push_back(make_neighbor(blueprint.self, plan));
   }

@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -40,6 +41,7 @@ struct Rule {
   unsigned prepend = 0;
   std::optional<CommunityRange> remove_communities;
   std::optional<Community> add_community;
+  bool keeps_next_hop = false;
 };
 using Policy = std::vector<Rule>;
 
@@ -70,21 +72,71 @@ struct NeighborPlan {
   bool reflector_client = false;
   bool route_groups = true;
   std::optional<std::uint32_t> max_prefixes;
+  PerFamily<std::optional<std::uint32_t>> max_prefixes_of;
+  std::optional<Asn> local_as;
+  std::optional<Prefix> range;  // in place of its address
+  bool blackhole = false;
+  std::set<Prefix> allowed;  // down to /24 or /48; if there are none, everything is
   Policy imports;
   Policy exports;
+};
+
+enum class DeadEnd : std::uint8_t { unreachable, blackhole };
+
+struct HostState {
+  std::map<Address, std::uint32_t> costs;  // of the next hops that are behind gateway_to()
+  std::map<Address, DeadEnd> dead_ends;    // routes for single next hops
+  // The rest is on a link without neighbors.
+  bool has_carrier = true;
+  std::set<Prefix> subnets;
+  std::set<Prefix> statics;
+
+  bool operator==(const HostState&) const = default;
+};
+
+inline Address gateway_to(const Address& hop) {
+  std::array<std::uint8_t, 16> gateway{0xfe, 0x80, static_cast<std::uint8_t>(hop.family())};
+  std::ranges::copy(hop.bytes().last(4), &gateway[12]);
+  return {Family::ipv6, gateway};
+}
+
+// An [[originate]] with prefixes.
+struct Conditional {
+  std::map<Prefix, Communities> prefixes;
+  std::set<Prefix> witnesses;
+};
+
+// What `kestrelctl announce` has said.
+struct Announced {
+  Communities communities;
+  Instant lease_ends = never;
 };
 
 struct Blueprint {
   Identity self;
   std::map<RouterIndex, NeighborPlan> neighbors;
   std::map<Prefix, Communities> originated;
+  std::optional<Asn> second_number;  // of its member
+  std::vector<Conditional> conditional;
+  std::optional<Policy> host_policy;  // originates connected and static routes
+  std::map<Prefix, Announced> announced;
+  HostState host;
   // Only for a router with a kernel.
   unsigned multipath = 1;
-  std::map<Address, std::uint32_t> costs;  // of the next hops that are not on its link
+  bool has_source = false;
+
+  [[nodiscard]] bool blackholes() const {
+    return std::ranges::any_of(neighbors, [](const auto& entry) {
+      return entry.second.is_configured && entry.second.blackhole;
+    });
+  }
 };
+
+inline unsigned usual_length(Family family) { return family == Family::ipv4 ? 24 : 48; }
 
 // The rules, as the configuration file has them.
 std::string filters_as_toml(const NeighborPlan& plan);
+FibConfig fib_of(const Blueprint& blueprint);
 std::shared_ptr<const Config> make_config(const Blueprint& blueprint);
 
 }  // namespace kestrel::sim

@@ -8,6 +8,8 @@ namespace {
 // Longer than any pacing.
 constexpr Duration announcement_deadline = Seconds{2};
 constexpr Duration review_interval = Milliseconds{500};
+// Each takes a pass over the whole history.
+constexpr std::size_t most_histories = 1000;
 
 }  // namespace
 
@@ -15,7 +17,8 @@ Tally& Tally::operator+=(const Tally& other) {
   for (const auto counter :
        {&Tally::messages, &Tally::announced, &Tally::withdrawn, &Tally::repeated,
         &Tally::sessions_lost, &Tally::held, &Tally::announced_by_name, &Tally::labels,
-        &Tally::forgotten, &Tally::last_resorts, &Tally::suspicions}) {
+        &Tally::forgotten, &Tally::last_resorts, &Tally::suspicions, &Tally::blackholes,
+        &Tally::shared, &Tally::leases_ended}) {
     this->*counter += other.*counter;
   }
   return *this;
@@ -44,7 +47,9 @@ void Monitor::neighbor_up(const Neighbor& neighbor) {
 }
 
 void Monitor::neighbor_down(const Neighbor& neighbor) {
-  const RouterIndex index = index_of(neighbor.config().session.port);
+  // A reload may already have given it a range's port.
+  const auto is_it = [&](const auto& entry) { return entry.second.neighbor == &neighbor; };
+  const RouterIndex index = std::ranges::find_if(sessions_, is_it)->first;
   const Socket& socket = *sessions_.at(index).socket;
   sessions_.erase(index);
   ++tally_.sessions_lost;
@@ -78,7 +83,10 @@ void Monitor::reconsider_offers(const Socket& socket) {
 void Monitor::route_changed(const RouteChange& change) {
   const Selection selection = router_.selection();
   const auto route = selection.choice_for(change.group).installed();
-  if (route && std::ranges::count(route->path(), std::to_underlying(blueprint_.self.asn)) > 0) {
+  const auto is_ours = [&](std::uint32_t asn) {
+    return witness_.member_of(Asn{asn}) == blueprint_.self.asn;
+  };
+  if (route && std::ranges::any_of(route->path(), is_ours)) {
     fail("promise 1: installed a path with its own AS");
   }
   for (const unsigned place : SetBits{change.group.prefixes}) {
@@ -95,7 +103,9 @@ std::optional<Route> Monitor::installed(const Prefix& prefix) const {
   const std::optional<UniformChoice> choice = router_.selection().find(prefix);
   const auto best = choice ? choice->installed() : std::nullopt;
   if (!best) return std::nullopt;
-  Route route{.preference = best->assessment().preference};
+  Route route{.preference = best->assessment().preference,
+              .is_request = best->assessment().is_blackhole_request,
+              .discards = best->discards()};
   if (!best->is_own()) route.from = &blueprint_.neighbors.at(index_of(best->source().port));
   choice->unpack(*best, route.attributes);
   if (route.from == nullptr) route.attributes.next_hop = {};
@@ -103,9 +113,7 @@ std::optional<Route> Monitor::installed(const Prefix& prefix) const {
 }
 
 std::optional<Route> Monitor::expected(const Prefix& prefix) const {
-  if (const auto own = blueprint_.originated.find(prefix); own != blueprint_.originated.end()) {
-    return own_route(own->second);
-  }
+  if (auto own = own_route(blueprint_, prefix)) return own;
   return best_of(blueprint_, eligible(prefix));
 }
 
@@ -127,12 +135,14 @@ void Monitor::when_idle() {
   const bool is_audit = now >= audit_at_;
   if (std::exchange(has_all_changed_, false) || is_audit) {
     for (const auto& [prefix, tags] : blueprint_.originated) changed_at_.try_emplace(prefix);
+    for (const Prefix& prefix : live_prefixes(blueprint_)) changed_at_.try_emplace(prefix);
     for (const auto& [prefix, changed] : changed_at_) {
       check_prefix(prefix, is_audit ? now - changed : Duration{});
     }
   } else {
     for (const auto& [prefix, is_touched] : touched_) check_prefix(prefix, {});
   }
+  for (const auto& [index, session] : sessions_) check_limits(session);
   if (!touched_.empty()) touched_ = {};
   if (is_audit) audit_at_ = never;
   if (now >= review_at_) review_changes();
@@ -219,7 +229,8 @@ void Monitor::check_converged() {
     check_prefix(prefix, Duration::max());
     const std::optional<Route> route = expected(prefix);
     check_kernel(prefix, route);
-    if (route && route->from != nullptr) check_sharing(prefix);
+    if (route && route->from != nullptr && !route->discards) check_sharing(prefix);
+    if (changed_at_.size() <= most_histories) check_history(prefix, route);
     if (route) ++routes;
     if (changed + announcement_deadline > witness_.world.now()) {
       fail(fmt::format("promise 3: still changes its mind about {}", to_string(prefix)));
@@ -283,7 +294,7 @@ bool Monitor::is_usable(RouterIndex neighbor) const {
 }
 
 Side Monitor::side_of(const LiveSession& session) const {
-  return {blueprint_.self, *session.plan, session.neighbor->is_draining(),
+  return {blueprint_, *session.plan, session.neighbor->is_draining(),
           session.socket->cable->traits.is_antique};
 }
 

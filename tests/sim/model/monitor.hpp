@@ -19,6 +19,9 @@ struct Tally {
   std::uint64_t forgotten = 0;
   std::uint64_t last_resorts = 0;
   std::uint64_t suspicions = 0;
+  std::uint64_t blackholes = 0;  // requests passed on
+  std::uint64_t shared = 0;      // routes found right with several next hops
+  std::uint64_t leases_ended = 0;
 
   Tally& operator+=(const Tally& other);
 };
@@ -32,6 +35,12 @@ struct Witness {
   // From then on, a route that has not changed must not be sent again.
   Instant repeats_forbidden_since = never;
   std::function<void(RouterIndex)> on_route_change;
+  std::map<Asn, Asn> second_numbers;  // to the first
+
+  [[nodiscard]] Asn member_of(Asn number) const {
+    const auto first = second_numbers.find(number);
+    return first == second_numbers.end() ? number : first->second;
+  }
 };
 
 // Holds one run of one router against the reference. All that it takes from the router is the
@@ -90,6 +99,9 @@ class Monitor : private NeighborObserver, private TableObserver {
   Instant deadline_for(const NeighborPlan* from);
   void set_deadlines(const Prefix& prefix, const NeighborPlan* lost = nullptr);
   [[nodiscard]] std::vector<Route> eligible(const Prefix& prefix) const;
+  [[nodiscard]] std::string gateway_of(const Address& hop) const;
+  void check_limits(const LiveSession& session) const;
+  void check_history(const Prefix& prefix, const std::optional<Route>& route) const;
   void check_sharing(const Prefix& prefix) const;
   void check_kernel(const Prefix& prefix, const std::optional<Route>& route) const;
   void check_valley_free(const LiveSession& session, const Attributes& attributes) const;

@@ -140,7 +140,11 @@ void Monitor::before_reading(Socket& socket, std::size_t count) {
     for (const Prefix& prefix : statement.prefixes) {
       touched_[prefix] = true;
       changed_at_.try_emplace(prefix);
-      if (kernel_ != nullptr) set_deadlines(prefix);
+      if (kernel_ != nullptr) {
+        set_deadlines(prefix);
+        // As for a lost session: this route may have replaced an own one, which has longer.
+        set_deadlines(prefix, &blueprint_.neighbors.at(socket.cable->to));
+      }
       if (statement.attributes) {
         transcript.heard[prefix] = statement.attributes;
       } else {

@@ -63,8 +63,7 @@ void Monitor::set_deadlines(const Prefix& prefix, const NeighborPlan* lost) {
     Instant& deadline = deadlines_.try_emplace(prefix, never).first->second;
     deadline = std::min(deadline, deadline_for(lost == nullptr ? found->second.from : lost));
     // It may be gone again before the kernel has taken it.
-    if (blueprint_.originated.contains(prefix))
-      deadline = std::min(deadline, deadline_for(nullptr));
+    if (own_route(blueprint_, prefix)) deadline = std::min(deadline, deadline_for(nullptr));
   }
 }
 
@@ -79,6 +78,7 @@ void Monitor::note_announcement(const LiveSession& session, const Prefix& prefix
     return;
   }
   check_kernel(prefix, route);
+  if (route->is_request) ++tally_.blackholes;
   Transcript::Told& told = session.socket->out.transcript.told[prefix];
   if (told.attributes && !told.is_owed_again && *told.attributes == *attributes) {
     ++tally_.repeated;
@@ -91,41 +91,13 @@ void Monitor::note_announcement(const LiveSession& session, const Prefix& prefix
   told = {attributes, route->from};
 }
 
-void Monitor::check_kernel(const Prefix& prefix, const std::optional<Route>& route) const {
-  if (kernel_ == nullptr) return;
-  std::string right = route ? "unreachable" : "none";
-  if (route && route->from != nullptr) right = kernel_->gateway_to(route->attributes.next_hop);
-  const std::string actual = kernel_->forwarding(prefix);
-  if (actual == right) return;
-  // An equal route will do until the kernel has them all.
-  if (const auto choice = router_.selection().find(prefix); choice && blueprint_.multipath > 1) {
-    for (const kestrel::Route sharer : choice->sharers(blueprint_.multipath)) {
-      if (("+" + actual + "+").contains("+" + kernel_->gateway_to(sharer.next_hop().address) + "+"))
-        return;
-    }
-  }
-  fail(fmt::format("promise 3 or 4: its kernel has {} for {} instead of {}", actual,
-                   to_string(prefix), right));
-}
-
-void Monitor::check_sharing(const Prefix& prefix) const {
-  if (kernel_ == nullptr) return;
-  std::set<std::string> gateways;
-  for (const Address& hop : sharers_of(blueprint_, eligible(prefix)))
-    gateways.insert(kernel_->gateway_to(hop));
-  const std::string right = fmt::format("{}", fmt::join(gateways, "+"));
-  if (const std::string actual = kernel_->forwarding(prefix); actual != right) {
-    fail(fmt::format("its kernel shares {} among {} instead of {}", to_string(prefix), actual,
-                     right));
-  }
-}
-
 // From the contracts between the members alone: once a route has gone to a peer or a customer, it
 // only goes to customers.
 void Monitor::check_valley_free(const LiveSession& session, const Attributes& attributes) const {
-  Asn receiver = session.plan->who.asn;
+  Asn receiver = witness_.member_of(session.plan->who.asn);
   bool must_have_climbed = false;
-  for (const Asn sender : attributes.path) {
+  for (const Asn number : attributes.path) {
+    const Asn sender = witness_.member_of(number);
     if (sender == receiver) continue;
     const auto contract = witness_.relationships.find({sender, receiver});
     if (contract == witness_.relationships.end() ||

@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <limits>
-
 #include "core/wire/message.hpp"
 #include "core/wire/update_encoder.hpp"
 
@@ -13,27 +11,10 @@ namespace {
 using enum Relationship;
 
 LargeCommunity tag_of(Asn asn) { return {std::to_underlying(asn), 1, 1}; }
+LargeCommunity discard_tag_of(Asn asn) { return {std::to_underlying(asn), 1, 666}; }
 
 void add(Attributes& route, Community community) {
   if (!route.has(community)) route.communities.push_back(community);
-}
-
-bool passes(const Policy& policy, const Prefix& prefix, Asn prepended, Attributes& route) {
-  for (const Rule& rule : policy) {
-    if (rule.within && !rule.within->contains(prefix)) continue;
-    if (rule.path_contains && !route.path_contains(*rule.path_contains)) continue;
-    const auto is_asked_for = [&](Community one) { return rule.has_community->contains(one); };
-    if (rule.has_community && std::ranges::none_of(route.communities, is_asked_for)) continue;
-    if (rule.reject) return false;
-    if (rule.preference) route.local_pref = rule.preference;
-    if (rule.med) route.med = rule.med;
-    route.path.insert(route.path.begin(), rule.prepend, prepended);
-    std::erase_if(route.communities, [&](Community one) {
-      return rule.remove_communities && rule.remove_communities->contains(one);
-    });
-    if (rule.add_community) add(route, *rule.add_community);
-  }
-  return true;
 }
 
 bool is_internal(const Route& route) {
@@ -45,6 +26,43 @@ bool is_customers(const Route& route, Asn own) {
     return std::ranges::count(route.attributes.large_communities, tag_of(own)) > 0;
   }
   return route.from != nullptr && route.from->relationship == customer;
+}
+
+bool is_vetted(const Attributes& route, Asn own) {
+  return route.large_communities == std::vector{tag_of(own), discard_tag_of(own)};
+}
+
+bool asks_to_discard(Side side, const Attributes& route) {
+  if (!route.has(Community::blackhole)) return false;
+  const NeighborPlan& from = side.neighbor;
+  if (from.relationship != internal) return from.relationship == customer && from.blackhole;
+  return is_vetted(route, side.router.self.asn) || (route.path.empty() && side.router.blackholes());
+}
+
+bool is_allowed(Side side, const Prefix& prefix, const Attributes& route) {
+  const auto covers = [&](const Prefix& entry) { return entry.contains(prefix); };
+  const std::set<Prefix>& allowed = side.neighbor.allowed;
+  return allowed.empty() ||
+         (std::ranges::any_of(allowed, covers) &&
+          (prefix.length() <= usual_length(prefix.family()) || asks_to_discard(side, route)));
+}
+
+bool is_request(const Blueprint& router, const Route& route) {
+  return route.is_request || (route.from == nullptr && route.attributes.has(Community::blackhole) &&
+                              router.blackholes());
+}
+
+// On a vetted request, NO_EXPORT is only meant for colleagues of other makes.
+bool stays_inside(const Blueprint& router, const Route& route) {
+  const Attributes& it = route.attributes;
+  return it.has(Community::no_export_subconfed) ||
+         (it.has(Community::no_export) && !(route.is_request && is_vetted(it, router.self.asn)));
+}
+
+bool keeps_next_hop(const Policy& policy, const Prefix& prefix) {
+  return std::ranges::any_of(policy, [&](const Rule& rule) {
+    return rule.keeps_next_hop && (!rule.within || rule.within->contains(prefix));
+  });
 }
 
 template <typename Key>
@@ -75,8 +93,9 @@ void keep_equals(const Blueprint& router, std::vector<Route>& routes) {
   });
   drop_those_beaten_on_med(routes);
   keep_lowest(routes, [&](const Route& route) {
-    const auto cost = router.costs.find(route.attributes.next_hop);
-    return std::pair{is_internal(route), cost == router.costs.end() ? 0 : cost->second};
+    const Address& hop = route.attributes.next_hop;
+    const bool has_cost = router.host.costs.contains(hop) && !route.discards;
+    return std::pair{is_internal(route), has_cost ? router.host.costs.at(hop) : 0};
   });
   std::ranges::sort(routes, {}, [](const Route& route) {
     const Identity& who = route.from->who;
@@ -93,17 +112,18 @@ bool may_go(Side side, const Prefix& prefix, const Route& route) {
   if (to.relationship == internal) {
     return !is_internal(route) || route.from->reflector_client || to.reflector_client;
   }
-  if (attributes.has(Community::no_export) || attributes.path_contains(to.who.asn)) return false;
+  if (stays_inside(side.router, route) || attributes.path_contains(to.who.asn)) return false;
+  if (is_request(side.router, route)) return to.blackhole && to.relationship != customer;
   if (route.from != nullptr && attributes.has(Community::blackhole)) return false;
   return to.relationship == customer || attributes.path.empty() ||
-         is_customers(route, side.self.asn);
+         is_customers(route, side.router.self.asn);
 }
 
 void rewrite_for_colleague(Side side, const Route& route, Attributes& sent) {
   if (is_internal(route)) {
     sent.next_hop = route.attributes.next_hop;
     sent.originator = sent.originator.value_or(route.from->who.id);
-    sent.cluster_list.insert(sent.cluster_list.begin(), side.self.id);
+    sent.cluster_list.insert(sent.cluster_list.begin(), side.router.self.id);
   }
   sent.local_pref = sent.path.empty() ? sent.local_pref.value_or(400) : route.preference;
   // The tag says that a route may go up, so a reflector drops it from one that may not go out.
@@ -111,9 +131,13 @@ void rewrite_for_colleague(Side side, const Route& route, Attributes& sent) {
   if (route.from != nullptr && !is_internal(route) && sent.has(Community::blackhole)) {
     add(sent, Community::no_export);
   }
-  if (route.from == nullptr || is_customers(route, side.self.asn)) {
-    sent.large_communities = {tag_of(side.self.asn)};
+  if (route.from == nullptr || is_customers(route, side.router.self.asn)) {
+    sent.large_communities = {tag_of(side.router.self.asn)};
   }
+  if (!is_request(side.router, route)) return;
+  add(sent, Community::no_export);
+  if (stays_inside(side.router, route)) add(sent, Community::no_export_subconfed);
+  sent.large_communities = {tag_of(side.router.self.asn), discard_tag_of(side.router.self.asn)};
 }
 
 // Route groups must make no difference to this.
@@ -139,20 +163,44 @@ std::string numbers(const Enums& values) {
 
 }  // namespace
 
-Route own_route(const Communities& communities) {
-  return {.preference = std::numeric_limits<std::uint32_t>::max(),
-          .attributes = {.communities = communities}};
+bool passes(const Policy& policy, const Prefix& prefix, Asn prepended, Attributes& route) {
+  for (const Rule& rule : policy) {
+    if (rule.within && !rule.within->contains(prefix)) continue;
+    if (rule.path_contains && !route.path_contains(*rule.path_contains)) continue;
+    const auto is_asked_for = [&](Community one) { return rule.has_community->contains(one); };
+    if (rule.has_community && std::ranges::none_of(route.communities, is_asked_for)) continue;
+    if (rule.reject) return false;
+    if (rule.preference) route.local_pref = rule.preference;
+    if (rule.med) route.med = rule.med;
+    route.path.insert(route.path.begin(), rule.prepend, prepended);
+    std::erase_if(route.communities, [&](Community one) {
+      return rule.remove_communities && rule.remove_communities->contains(one);
+    });
+    if (rule.add_community) add(route, *rule.add_community);
+  }
+  return true;
 }
 
 std::optional<Route> imported(Side side, const Prefix& prefix, const Attributes& received) {
-  if (received.path_contains(side.self.asn) || received.originator == side.self.id ||
-      std::ranges::count(received.cluster_list, side.self.id) > 0) {
+  if (received.path_contains(side.router.self.asn) || received.originator == side.router.self.id ||
+      std::ranges::count(received.cluster_list, side.router.self.id) > 0) {
     return std::nullopt;
   }
+  if (const auto second = side.router.second_number; second && received.path_contains(*second)) {
+    return std::nullopt;
+  }
+  if (!is_allowed(side, prefix, received)) return std::nullopt;
   constexpr std::array<std::uint32_t, 4> usual_preference{100, 300, 200, 100};
   Route route{.from = &side.neighbor, .attributes = received};
   Attributes& attributes = route.attributes;
   if (!passes(side.neighbor.imports, prefix, side.neighbor.who.asn, attributes)) return {};
+  route.is_request = route.discards = asks_to_discard(side, received);
+  if (route.is_request) add(attributes, Community::blackhole);
+  const auto& dead_ends = side.router.host.dead_ends;
+  if (const auto end = dead_ends.find(received.next_hop); end != dead_ends.end()) {
+    route.discards |= end->second == DeadEnd::blackhole;
+    if (!route.discards) return std::nullopt;
+  }
   if (side.is_draining) add(attributes, Community::graceful_shutdown);
   route.preference = attributes.local_pref.value_or(
       usual_preference.at(std::to_underlying(side.neighbor.relationship)));
@@ -181,7 +229,7 @@ std::vector<Address> sharers_of(const Blueprint& router, std::vector<Route> rout
   std::vector<Address> hops;
   for (const Route& route : routes) {
     const bool is_new = std::ranges::count(hops, route.attributes.next_hop) == 0;
-    if (is_new && hops.size() < router.multipath &&
+    if (is_new && !route.discards && hops.size() < router.multipath &&
         std::string_view{audience(route)} == audience(routes.front())) {
       hops.push_back(route.attributes.next_hop);
     }
@@ -192,8 +240,9 @@ std::vector<Address> sharers_of(const Blueprint& router, std::vector<Route> rout
 std::optional<Attributes> exported(Side side, const Prefix& prefix, const Route& route) {
   if (!may_go(side, prefix, route)) return std::nullopt;
   const Relationship to = side.neighbor.relationship;
+  const Asn shown = side.neighbor.local_as.value_or(side.router.self.asn);
   Attributes sent = route.attributes;
-  sent.next_hop = side.self.next_hop(prefix.family());
+  sent.next_hop = side.router.self.next_hop(prefix.family());
   if (route.from != nullptr && !is_internal(route) && route.from->relationship != customer) {
     sent.only_to_customer = sent.only_to_customer.value_or(route.from->who.asn);
   }
@@ -205,10 +254,14 @@ std::optional<Attributes> exported(Side side, const Prefix& prefix, const Route&
             .next_hop = sent.next_hop,
             .only_to_customer = sent.only_to_customer,
             .communities = std::move(sent.communities)};
-    if (to != provider) sent.only_to_customer = sent.only_to_customer.value_or(side.self.asn);
+    if (to != provider) sent.only_to_customer = sent.only_to_customer.value_or(shown);
+    if (route.is_request) std::erase(sent.communities, Community::no_export);
   }
-  if (!passes(side.neighbor.exports, prefix, side.self.asn, sent)) return std::nullopt;
-  if (to != internal) sent.path.insert(sent.path.begin(), side.self.asn);
+  if (!passes(side.neighbor.exports, prefix, shown, sent)) return std::nullopt;
+  if (route.from != nullptr && keeps_next_hop(side.neighbor.exports, prefix)) {
+    sent.next_hop = route.attributes.next_hop;
+  }
+  if (to != internal) sent.path.insert(sent.path.begin(), shown);
   if (side.is_draining) add(sent, Community::graceful_shutdown);
   if (side.is_draining && to == internal) sent.local_pref = 0;
   if (!fits_in_an_update(side, prefix, sent)) return std::nullopt;
@@ -229,8 +282,9 @@ std::string describe(const Attributes* attributes) {
 std::string describe(const std::optional<Route>& route) {
   if (!route) return "nothing";
   if (route->from == nullptr) return "its own " + describe(&route->attributes);
-  return fmt::format("{} from r{} at preference {}", describe(&route->attributes),
-                     route->from->who.index, route->preference);
+  return fmt::format("{} from r{} at preference {}{}", describe(&route->attributes),
+                     route->from->who.index, route->preference,
+                     route->discards ? ", discarding" : "");
 }
 
 }  // namespace kestrel::sim

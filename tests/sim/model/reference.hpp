@@ -13,13 +13,15 @@ struct Route {
   const NeighborPlan* from = nullptr;  // null for the router's own
   std::uint32_t preference = 0;
   Attributes attributes;
+  bool is_request = false;  // for a blackhole, and honored
+  bool discards = false;
 
   bool operator==(const Route&) const = default;
 };
 
 // One router's side of a session.
 struct Side {
-  const Identity& self;
+  const Blueprint& router;
   const NeighborPlan& neighbor;
   bool is_draining = false;
   bool is_antique = false;  // with two-byte ASes, and messages of 4,096 bytes
@@ -28,7 +30,10 @@ struct Side {
 // It may not fit in every UPDATE.
 inline bool is_bulky(const Attributes& route) { return route.communities.size() > 500; }
 
-Route own_route(const Communities& communities);
+bool passes(const Policy& policy, const Prefix& prefix, Asn prepended, Attributes& route);
+std::optional<Route> own_route(const Blueprint& router, const Prefix& prefix);
+// Those that it may originate, other than by its list.
+std::vector<Prefix> live_prefixes(const Blueprint& router);
 std::optional<Route> imported(Side side, const Prefix& prefix, const Attributes& received);
 std::optional<Route> best_of(const Blueprint& router, std::vector<Route> routes);
 // The next hops that share the traffic.

@@ -23,8 +23,8 @@ struct TwoExits : testing::Test {
   }
 
   void set_costs(std::uint32_t to_east, std::uint32_t to_west) {
-    net.node(core).edit().costs = {{net.node(east).blueprint().self.address, to_east},
-                                   {net.node(west).blueprint().self.address, to_west}};
+    net.node(core).edit().host.costs = {{net.node(east).blueprint().self.address, to_east},
+                                        {net.node(west).blueprint().self.address, to_west}};
   }
 
   SimulatedExchange net{Seed{7}, {.hold_time = 9s}};

@@ -38,14 +38,16 @@ void Node::start() {
   is_edited_ = false;
   witness_.network.restore_power(loaded_.self.index);
   machine_.listening_since = world_.now();
+  host_.set(loaded_.host);
   Host& host = *this;
   router_ =
       std::make_unique<Router>(make_config(loaded_), host, world_.timing.bits(), world_.now());
   if (temper.kernel_time) {
-    kernel_ = std::make_unique<SlowKernel>(world_, loaded_.self);
-    kernel_->set_costs(loaded_.costs);
-    kernel_table_ = &router_->use_kernel_table(kernel_->view, {.multipath = loaded_.multipath});
+    kernel_ = std::make_unique<SlowKernel>(world_);
+    kernel_table_ = &router_->use_kernel_table(host_.view(), fib_of(loaded_));
+    kernel_table_->follow_source_addresses();
   }
+  router_->follow_host(host_.view());
   monitor_ = std::make_unique<Monitor>(witness_, loaded_, *router_, kernel_.get(), tally_);
   resume();
 }
@@ -74,9 +76,36 @@ void Node::stall_kernel(Duration span) {
 void Node::operate(RouterIndex neighbor, const std::function<void(Neighbor&)>& action) {
   if (!has_run_for({}) || monitor_->session_with(neighbor) == nullptr) return;
   router_->set_time(world_.now());
-  action(*router_->find_neighbor(fmt::format("r{}", neighbor)));
+  const NeighborPlan& plan = loaded_.neighbors.at(neighbor);
+  action(*router_->find_neighbor(plan.range ? to_string(plan.who.address)
+                                            : fmt::format("r{}", neighbor)));
   monitor_->after_reconfiguring();
   wake(world_.now());
+}
+
+void Node::announce(const Prefix& prefix, const Communities& communities, Duration lease) {
+  if (!has_run_for({})) return;
+  const Instant ends = lease == Duration{} ? never : world_.now() + lease;
+  loaded_.announced[prefix] = {communities, ends};
+  router_->live_routes().announce(prefix, {.communities = communities}, ends);
+  monitor_->after_reconfiguring();
+  wake(world_.now());
+}
+
+void Node::withdraw(const Prefix& prefix) {
+  if (!has_run_for({})) return;
+  loaded_.announced.erase(prefix);
+  router_->live_routes().withdraw(prefix);
+  monitor_->after_reconfiguring();
+  wake(world_.now());
+}
+
+void Node::end_leases() {
+  const std::size_t ended = std::erase_if(loaded_.announced, [&](const auto& entry) {
+    return entry.second.lease_ends <= world_.now();
+  });
+  tally_.leases_ended += ended;
+  if (ended > 0) monitor_->after_reconfiguring();
 }
 
 // A turn that is already on its way is not hastened by more input.
@@ -106,7 +135,12 @@ void Node::take_turn() {
     had_input = had_input || kernel_->next_outcome() <= now;
     kernel_->finish_batches(*kernel_table_);
   }
+  end_leases();
   Instant due = router_->run(now);
+  for (const auto& [prefix, announced] : loaded_.announced) {
+    if (announced.lease_ends < due)
+      world_.fail(fmt::format("r{} sleeps past a lease", loaded_.self.index));
+  }
   if (kernel_) kernel_->take_batches(*kernel_table_, temper.kernel_time.value_or(Duration{}));
   turns_without_rest_ = had_input || due > now ? 0 : turns_without_rest_ + 1;
   if (turns_without_rest_ > most_turns_without_rest) {
@@ -141,13 +175,18 @@ void Node::patrol() const {
 // The monitor points at the neighbors' plans, so they are replaced in place.
 void Node::reload() {
   loaded_.originated = edited_.originated;
+  loaded_.conditional = edited_.conditional;
+  loaded_.host_policy = edited_.host_policy;
+  loaded_.multipath = edited_.multipath;
+  loaded_.has_source = edited_.has_source;
   for (const auto& [index, plan] : edited_.neighbors) loaded_.neighbors[index] = plan;
   narrate_filters();
   router_->reconfigure(make_config(loaded_), world_.now());
-  if (kernel_) kernel_table_->reconfigure({.multipath = loaded_.multipath = edited_.multipath});
-  if (kernel_ && loaded_.costs != edited_.costs) {
-    kernel_->set_costs(loaded_.costs = edited_.costs);
-    kernel_table_->network_changed();
+  if (kernel_) kernel_table_->reconfigure(fib_of(loaded_));
+  if (loaded_.host != edited_.host) {
+    host_.set(loaded_.host = edited_.host);
+    if (kernel_) kernel_table_->network_changed();
+    router_->follow_host(host_.view());
   }
   monitor_->after_reconfiguring();
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "sim/model/monitor.hpp"
+#include "sim/world/host_network.hpp"
 
 namespace kestrel::sim {
 
@@ -29,6 +30,12 @@ class Node : private Host {
   void poke() { wake(world_.now()); }
   // Acts as kestrelctl would, if the session is established.
   void operate(RouterIndex neighbor, const std::function<void(Neighbor&)>& action);
+  // So do these, if the router runs. A lease of zero is none.
+  void announce(const Prefix& prefix, const Communities& communities, Duration lease);
+  void withdraw(const Prefix& prefix);
+  void withdraw_all() {
+    for (const auto& [prefix, announced] : std::map{loaded_.announced}) withdraw(prefix);
+  }
 
   // The checks that do not wait for the router to be idle.
   void patrol() const;
@@ -55,6 +62,7 @@ class Node : private Host {
   void take_turn();
   void report_heartbeats();
   void reload();
+  void end_leases();
   void narrate_filters() const;
   bool serve(Socket& socket);
   bool read(Socket& socket);
@@ -67,6 +75,7 @@ class Node : private Host {
   Blueprint edited_;
   Blueprint loaded_;
   bool is_edited_ = false;
+  HostNetwork host_{edited_.self};
   std::unique_ptr<SlowKernel> kernel_;
   KernelTable* kernel_table_ = nullptr;
   std::unique_ptr<Router> router_;

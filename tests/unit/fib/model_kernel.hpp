@@ -19,16 +19,22 @@ class ModelKernel {
       if (const int error = apply(batch.nexthops[i])) outcome.nexthops.push_back({i, error});
     }
     for (std::size_t i = 0; i < batch.routes.size(); ++i) {
-      if (const int error = apply(batch.routes[i])) outcome.routes.push_back({i, error});
+      const RouteRequest& request = batch.routes[i];
+      if (const int error = apply(request)) {
+        outcome.routes.push_back({i, error});
+      } else if (request.via != no_nexthop) {
+        sources[request.prefix] = batch.source[request.prefix.family()];
+      }
     }
     return outcome;
   }
 
-  // The addresses of the gateways that get traffic, sorted and joined by "+"; "unreachable"; or
-  // "none".
+  // The addresses of the gateways that get traffic, sorted and joined by "+"; "unreachable";
+  // "blackhole"; or "none".
   [[nodiscard]] std::string forwarding(const Prefix& prefix) const {
     const auto route = routes.find(prefix);
     if (route == routes.end()) return unreachable.contains(prefix) ? "unreachable" : "none";
+    if (route->second == discard_nexthop) return "blackhole";
     const auto group = groups.find(route->second);
     if (group == groups.end()) return to_string(gateways.at(route->second));
     std::multiset<std::string> used;
@@ -52,6 +58,7 @@ class ModelKernel {
   std::map<NexthopId, Address> gateways;
   std::map<NexthopId, std::vector<NexthopId>> groups;
   std::map<Prefix, NexthopId> routes;
+  std::map<Prefix, std::optional<Address>> sources;  // as last written
   std::set<Prefix> unreachable;
   std::set<Prefix> refused_prefixes;
   std::set<Address> refused_gateways;
@@ -88,7 +95,9 @@ class ModelKernel {
       unreachable.insert(request.prefix);
       return 0;
     }
-    if (!gateways.contains(request.via) && !groups.contains(request.via)) return EINVAL;
+    if (request.via != discard_nexthop && !gateways.contains(request.via) &&
+        !groups.contains(request.via))
+      return EINVAL;
     routes[request.prefix] = request.via;
     return 0;
   }
