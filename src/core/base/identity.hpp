@@ -8,7 +8,14 @@ enum class Asn : std::uint32_t {};
 enum class RouterId : std::uint32_t {};  // host order, so that identifiers compare as numbers
 
 // What a neighbor is to us.
-enum class Relationship : std::uint8_t { internal, customer, peer, provider, route_server };
+enum class Relationship : std::uint8_t {
+  internal,
+  customer,
+  peer,
+  provider,
+  route_server,
+  route_server_client
+};
 
 constexpr const char* to_string(Relationship relationship) {
   switch (relationship) {
@@ -20,6 +27,8 @@ constexpr const char* to_string(Relationship relationship) {
       return "provider";
     case Relationship::route_server:
       return "route-server";
+    case Relationship::route_server_client:
+      return "route-server-client";
     case Relationship::internal:
       break;
   }

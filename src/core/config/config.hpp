@@ -12,6 +12,7 @@
 #include "core/base/time.hpp"
 #include "core/config/origination.hpp"
 #include "core/config/server.hpp"
+#include "core/policy/control_communities.hpp"
 #include "core/policy/filter.hpp"
 
 // A router's effective settings: groups resolved, defaults filled in, named files read.
@@ -71,8 +72,14 @@ struct NeighborConfig {
   PerFamily<bool> may_send_default_route{true, true};
   bool blackhole = false;  // a customer may ask us to discard; we ask others in turn
   bool remove_private_as = false;
+  std::vector<Address> next_hops;  // that a route server's client may give, besides its address
   std::shared_ptr<const Filter> import_filter;  // null accepts everything
   std::shared_ptr<const Filter> export_filter;
+
+  [[nodiscard]] bool may_ask_to_discard() const {
+    return blackhole && (session.relationship == Relationship::customer ||
+                         session.relationship == Relationship::route_server_client);
+  }
 };
 
 // Our own prefixes that carry the same communities. No prefix is in two groups.
@@ -135,7 +142,8 @@ struct Config {
   std::vector<Origination> originations;
   std::vector<NeighborConfig> neighbors;
   std::optional<FibConfig> fib;
-  bool blackholes = false;  // some neighbor has `blackhole`
+  bool blackholes = false;                     // some neighbor has `blackhole`
+  std::shared_ptr<const ServerPolicy> server;  // set if some neighbor is a route-server client
   std::vector<Server> rpki_caches;
   std::optional<Endpoint> metrics_listen;
   BmpConfig bmp;

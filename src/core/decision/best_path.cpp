@@ -37,6 +37,9 @@ template <typename ValueOf>
   using enum DecisionStep;
   const auto dislike = [](Offer it) -> std::int64_t {
     const Assessment assessment = it.assessment();
+    // A client's route carries no traffic of ours, so it must not displace one that does.
+    if (assessment.is_served) [[unlikely]]
+      return (std::int64_t{1} << 33) - assessment.preference;
     if (assessment.preference != 0) [[likely]]
       return -std::int64_t{assessment.preference};
     return assessment.source == local_slot ? 1 : 0;  // our made-up default is last
@@ -110,6 +113,12 @@ struct OtherOffers {
     return all.has(column) && std::ranges::find(without, column) == without.end();
   }
   Offer operator[](Column column) const { return all[column]; }
+};
+
+struct OtherServedOffers : OtherOffers {
+  [[nodiscard]] bool has(Column column) const {
+    return OtherOffers::has(column) && all[column].assessment().is_served;
+  }
 };
 
 struct ListedOffers {
@@ -223,6 +232,37 @@ Column choose_best_without(const Table& table, const RoutePage& page, RowIndex r
                            std::span<const Column> without) {
   table.prefetch_offers(page, row);
   return best_of(table.sources, OtherOffers{{table, page, row}, without});
+}
+
+Column choose_served_without(const Table& table, const RoutePage& page, RowIndex row,
+                             std::span<const Column> without) {
+  return best_of(table.sources, OtherServedOffers{{{table, page, row}, without}});
+}
+
+Precedence precedence_of(const Table& table, const RoutePage& page, RowIndex row, Offer offer) {
+  const Sources sources = table.sources;
+  const RowOffers offers{table, page, row};
+  Precedence precedence;
+  std::size_t ahead_of_ties = 0;
+  for (Column column = 0; column < offers.size(); ++column) {
+    if (!offers.has(column) || page.source_of(column) == offer.source()) continue;
+    const Offer other = offers[column];
+    const bool is_listed = other.assessment().is_served || column == page.best_column(row);
+    if (!is_listed || !is_eligible(sources, other)) continue;
+    const Outcome early = compare_before_med(other, offer);
+    if (early.is_won()) {
+      precedence.surely_ahead.insert(precedence.surely_ahead.begin(), page.offer(row, column));
+      ++ahead_of_ties;
+    } else if (early.is_tied()) {
+      precedence.sways_others |= beats_on_med(offer, other);
+      if (compare_after_med(sources, other, offer).is_won() &&
+          !is_beaten_on_med(sources, offers, other)) {
+        precedence.surely_ahead.push_back(page.offer(row, column));
+      }
+    }
+  }
+  if (precedence.sways_others) precedence.surely_ahead.resize(ahead_of_ties);
+  return precedence;
 }
 
 std::optional<Offer> choose_best(std::span<const Offer> offers, std::span<const Source> sources) {

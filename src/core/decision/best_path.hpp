@@ -28,6 +28,9 @@ Column choose_best(const Table& table, const RoutePage& page, RowIndex row);
 // The best of its other offers, which is the backup for these.
 Column choose_best_without(const Table& table, const RoutePage& page, RowIndex row,
                            std::span<const Column> without);
+// The same among the offers of a route server's clients.
+Column choose_served_without(const Table& table, const RoutePage& page, RowIndex row,
+                             std::span<const Column> without);
 // The same for offers that are in no table. `sources` are by slot.
 std::optional<Offer> choose_best(std::span<const Offer> offers, std::span<const Source> sources);
 
@@ -44,6 +47,15 @@ Columns choose_sharers(const Table& table, const RoutePage& page, RowIndex row, 
 // The same for offers that are in no table, by their indexes.
 Columns choose_sharers(std::span<const Offer> offers, std::span<const Source> sources, Column best,
                        unsigned most);
+
+// Where an offer stands in what a route server's clients choose from: the installed route, and
+// then choose_served_without() again and again.
+struct Precedence {
+  boost::container::small_vector<OfferId, 8> surely_ahead;  // with that offer, and without it
+  bool sways_others = false;                                // it may change their order, by its MED
+};
+// The offer need not be in the row. Its source's other offer is left out.
+Precedence precedence_of(const Table& table, const RoutePage& page, RowIndex row, Offer offer);
 
 // The step at which an eligible offer that is not installed lost.
 DecisionStep step_lost_at(const Table& table, const RoutePage& page, RowIndex row, Column loser);

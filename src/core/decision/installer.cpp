@@ -35,7 +35,8 @@ void Installer::set_offer(Slot source, PrefixGroup group, OfferId offer) {
     install(part, row, before, is_gone,
             is_sweeping_ ? choose_best(table_, page, row)
                          : revise_best(table_, page, row, column, replaced));
-    for (TableObserver* observer : observers_) observer->offer_changed(source, part, row);
+    for (TableObserver* observer : observers_)
+      observer->offer_changed({source, part, row, replaced});
     count_out(replaced, prefix_count);
   }
 }
@@ -98,7 +99,8 @@ void Installer::sweep(PageId id) {
       const Slot source = page.source_of(column);
       const bool is_lost = table_.sources[source].state == SourceState::lost;
       if (is_lost) page.set_offer(row, column, OfferId::none);
-      for (TableObserver* observer : observers_) observer->offer_changed(source, group, row);
+      for (TableObserver* observer : observers_)
+        observer->offer_changed({source, group, row, offer});
       if (is_lost) count_out(offer, count_bits(group.prefixes));
     }
   }

@@ -13,6 +13,14 @@ struct RouteChange {
   bool lost = false;  // `before` disappeared or became ineligible, and was not replaced or beaten
 };
 
+// A source's offer in a row has changed, or the source has changed its state.
+struct OfferChange {
+  Slot source = local_slot;
+  PrefixGroup group;
+  RowIndex row = no_row;
+  OfferId before = OfferId::none;  // it can still be read
+};
+
 // Hears of each change to the table as it is made. It must not split rows or change offers.
 class TableObserver {
  public:
@@ -25,7 +33,7 @@ class TableObserver {
 
   virtual void route_changed(const RouteChange& /*change*/) {}
   // After route_changed(), if that is called too.
-  virtual void offer_changed(Slot /*source*/, PrefixGroup /*group*/, RowIndex /*row*/) {}
+  virtual void offer_changed(const OfferChange& /*change*/) {}
   virtual void label_added(PrefixGroup /*group*/) {}
   // The prefixes whose ids this observer still holds, so that they are not given to others.
   [[nodiscard]] virtual PrefixMask ids_in_use(PageId /*page*/) const { return 0; }

@@ -48,11 +48,11 @@ KernelBatch KernelTable::take_batch() {
 // Nothing if the installed route is about to be replaced, since its next hop is gone. What the
 // kernel holds, perhaps a working backup, is then best left alone.
 std::optional<PathId> KernelTable::wanted_path(const Choice& choice) {
-  const std::optional<Route> best = choice.installed();
+  const std::optional<Route> best = choice.forwarded();
   if (!best) return PathId::none;
   if (const PathId dead_end = dead_end_of(*best); dead_end != PathId::none) return dead_end;
   std::optional<Route> backup = choice.backup(config_.multipath);
-  if (backup && backup->discards()) backup.reset();
+  if (backup && (backup->discards() || backup->is_served())) backup.reset();
   const PathId path = pool_.path_for(wanted_hops(choice), backup.transform(next_hop_of));
   return path == PathId::none ? std::nullopt : std::optional{path};
 }

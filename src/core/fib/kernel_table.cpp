@@ -131,11 +131,16 @@ void KernelTable::rewrite_all() {
 void KernelTable::route_changed(const RouteChange& change) {
   Page& page = grow_to(change.group.page);
   page.resting &= ~change.group.prefixes;
-  if (change.before == OfferId::none) page.located &= ~change.group.prefixes;  // ids are reused
-  assess(selection_.choice_for(change.group));
+  const Choice choice = selection_.choice_for(change.group);
+  const std::optional<Route> before = selection_.route_before(change);
+  if (!before) page.located &= ~change.group.prefixes;  // ids are reused
+  if (before && before->is_served()) served_ -= count_bits(change.group.prefixes);
+  if (choice.installed() && !choice.forwarded()) served_ += count_bits(change.group.prefixes);
+  assess(choice);
 }
 
-void KernelTable::offer_changed(Slot /*source*/, PrefixGroup group, RowIndex /*row*/) {
+void KernelTable::offer_changed(const OfferChange& change) {
+  const PrefixGroup group = change.group;
   // An offer that carries a share of the traffic may have gone, though the installed one stays.
   if (config_.multipath > 1) {
     assess(group);
@@ -189,10 +194,10 @@ PathId KernelTable::dead_end_of(Route route) {
 void KernelTable::assess(const Choice& choice) {
   const PrefixGroup group = choice.group();
   Page& page = grow_to(group.page);
-  const std::optional<Route> best = choice.installed();
+  const std::optional<Route> best = choice.forwarded();
   const PathId dead_end = best ? dead_end_of(*best) : PathId::none;
   const bool is_dead_end = dead_end != PathId::none;
-  const OfferedHops wanted = is_dead_end ? OfferedHops{} : wanted_hops(choice);
+  const OfferedHops wanted = is_dead_end || !best ? OfferedHops{} : wanted_hops(choice);
 
   PrefixMask held = 0;
   PrefixMask right = 0;
@@ -330,7 +335,7 @@ KernelTable::Counts KernelTable::counts(std::size_t installed) const {
     counts.behind += count_bits(page.behind);
     counts.refused += count_bits(page.failing);
   }
-  counts.routes = installed - std::min(installed, counts.behind);
+  counts.routes = installed - std::min(installed, served_ + counts.behind);
   return counts;
 }
 

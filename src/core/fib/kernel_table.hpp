@@ -84,7 +84,7 @@ class KernelTable : public TableObserver {
   [[nodiscard]] Counts counts(std::size_t installed) const;
 
   void route_changed(const RouteChange& change) override;
-  void offer_changed(Slot source, PrefixGroup group, RowIndex row) override;
+  void offer_changed(const OfferChange& change) override;
   [[nodiscard]] PrefixMask ids_in_use(PageId page) const override;
 
  private:
@@ -161,6 +161,7 @@ class KernelTable : public TableObserver {
 
   PageWalk walk_;
   unsigned walks_owed_ = 0;
+  std::size_t served_ = 0;  // installed routes that are only for a route server's clients
   bool postpones_announcements_ = false;
   bool has_new_refusal_ = false;
   Instant retry_at_ = never;

@@ -26,7 +26,7 @@ bool has_own_as(const ImportProfile& profile, const Attributes& route) {
 // RFC 9234 §5.
 bool is_leak(const ImportProfile& profile, const Attributes& route) {
   return route.only_to_customer &&
-         (profile.relationship == customer ||
+         (profile.relationship == customer || profile.relationship == route_server_client ||
           (profile.relationship == peer && route.only_to_customer != profile.neighbor_asn));
 }
 
@@ -34,6 +34,17 @@ bool is_leak(const ImportProfile& profile, const Attributes& route) {
 bool has_looped_through_reflectors(const ImportProfile& profile, const Attributes& route) {
   return route.originator == profile.own_id ||
          std::ranges::find(route.cluster_list, profile.cluster_id) != route.cluster_list.end();
+}
+
+// RFC 7948 §4.8. Other members would send their traffic wherever the route says.
+Rejection rejection_of_client(const ImportProfile& profile, const Attributes& route) {
+  if (route.path.front() != profile.neighbor_asn) return Rejection::foreign_first_as;
+  const Address hop = route.next_hop.is_unspecified()
+                          ? route.link_local_next_hop.value_or(route.next_hop)
+                          : route.next_hop.unmapped();
+  const bool is_own =
+      hop == profile.neighbor_address || std::ranges::count(profile.next_hops, hop) != 0;
+  return is_own ? Rejection::none : Rejection::foreign_next_hop;
 }
 
 // The rules that no filter can override.
@@ -45,7 +56,7 @@ Rejection fixed_rejection(const ImportProfile& profile, const Attributes& route,
   if (route.path.empty() && profile.relationship != internal) return Rejection::empty_path;
   if (is_leak(profile, route)) return Rejection::route_leak;
   if (has_looped_through_reflectors(profile, route)) return Rejection::reflection_loop;
-  return Rejection::none;
+  return profile.server ? rejection_of_client(profile, route) : Rejection::none;
 }
 
 bool has_discard_tags(const ImportProfile& profile, const Attributes& route) {
@@ -58,7 +69,7 @@ bool is_blackhole_request(const ImportProfile& profile, const Attributes& route)
   if (!route.has(Community::blackhole)) [[likely]]
     return false;
   return has_discard_tags(profile, route) ||
-         (profile.takes_blackholes && (profile.relationship == customer || route.path.empty()));
+         (profile.takes_blackholes && (profile.relationship != internal || route.path.empty()));
 }
 
 // After the filter, which may have set another. What is discarded anyway need not resolve.
@@ -83,6 +94,14 @@ Reach narrowed(Reach reach, const Attributes& route) {
 Reach reach_of_request(const ImportProfile& profile, Attributes route) {
   if (has_discard_tags(profile, route)) std::erase(route.communities, Community::no_export);
   return limit_by_communities(Reach::blackhole_takers, route);
+}
+
+Reach reach_among_clients(const ServerPolicy& server, const Attributes& route, bool is_request) {
+  if (route.has(Community::blackhole) && !is_request) return Reach::nobody;
+  const Reach wanted = server.controls.are_on(route) ? Reach::chosen_clients : Reach::clients;
+  const Reach reach = limit_by_communities(wanted, route);
+  if (reach != Reach::internal) return reach;
+  return server.passes_no_export ? wanted : Reach::nobody;
 }
 
 // Such a colleague passes on an empty path only as a reflector, and then names the originator.
@@ -123,12 +142,14 @@ const char* to_string(Rejection rejection) {
       "a route leak: its only-to-customer attribute forbids this direction",
       "it has been reflected back to us",
       "import policy",
+      "the first AS is not the client's",
+      "the next hop is not an address of the client's AS",
   };
   return reasons.at(std::to_underlying(rejection));
 }
 
 void strip_foreign_tag(const ImportProfile& profile, Attributes& route) {
-  if (profile.relationship != internal) remove_tags(route, profile.own_asn);
+  if (profile.relationship != internal && !profile.server) remove_tags(route, profile.own_asn);
 }
 
 PathFault path_fault_of(Offer offer) {
@@ -197,6 +218,11 @@ Offer::Words ImportPolicy::judge(const ImportProfile& profile, const Attributes&
   const Reach usual = business_reach(profile, received, prefix_class.default_route_of.has_value());
   assessment.reach = has_well_known ? narrowed(usual, *effective) : usual;
   if (assessment.is_blackhole_request) assessment.reach = reach_of_request(profile, *effective);
+  if (profile.server) {
+    assessment.is_served = true;
+    assessment.reach =
+        reach_among_clients(*profile.server, *effective, assessment.is_blackhole_request);
+  }
   return Offer::pack_into(assessment, received, effective == &received ? nullptr : effective,
                           profile.neighbor_address, words_);
 }

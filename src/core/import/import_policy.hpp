@@ -5,6 +5,7 @@
 #include <string_view>
 #include <vector>
 
+#include "core/policy/control_communities.hpp"
 #include "core/policy/filter.hpp"
 #include "core/table/offer.hpp"
 #include "core/wire/update_decoder.hpp"
@@ -28,13 +29,18 @@ struct ImportProfile {
   bool is_untagging_kestrel = false;  // version 0.1, which does not tag the routes it originates
   std::shared_ptr<const Filter> filter;
   std::shared_ptr<const RoaTable> roas;  // null unless the filter uses them
+  // These two are for a route server's client.
+  std::shared_ptr<const ServerPolicy> server;
+  std::vector<Address> next_hops;  // besides its address
   // Empty without a kernel table. Says whether the route's next hop can be forwarded to.
   std::function<bool(Slot, const Attributes&)> resolves_next_hop;
   // Set with it. Says whether one that cannot has a discard route of its own.
   std::function<bool(Slot, const Attributes&)> discards_next_hop;
 
   [[nodiscard]] bool depends_on_prefix() const { return filter && filter->depends_on_prefix(); }
-  [[nodiscard]] bool reads_labels() const { return filter && filter->touches_communities(); }
+  [[nodiscard]] bool reads_labels() const {
+    return server || (filter && filter->touches_communities());
+  }
   void prefetch(std::span<const Prefix> prefixes) const {
     if (filter) filter->prefetch(prefixes, roas.get());
   }

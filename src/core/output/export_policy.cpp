@@ -20,6 +20,20 @@ std::size_t encoded_size(const std::optional<NextHop>& hop) {
   return hop ? hop->address.bytes().size() + (hop->link_local ? address_size(Family::ipv6) : 0) : 0;
 }
 
+// Those that it had in the table. What an export rule has added is a message to the client.
+void remove_controls(PackedAttributes stored, const ControlCommunities& controls,
+                     Attributes& route) {
+  const PackedAttributes::Words standard = stored.communities();
+  std::erase_if(route.communities, [&](Community community) {
+    return controls.read(community) &&
+           std::ranges::find(standard, std::to_underlying(community)) != standard.end();
+  });
+  for (auto rest = stored.large_communities(); !rest.empty(); rest = rest.subspan(3)) {
+    const LargeCommunity community{rest[0], rest[1], rest[2]};
+    if (controls.read(community)) std::erase(route.large_communities, community);
+  }
+}
+
 }  // namespace
 
 bool ExportProfile::encodes_like(const ExportProfile& other) const {
@@ -39,15 +53,20 @@ bool ExportProfile::encodes_like(const ExportProfile& other) const {
                       of.filter ? std::optional{of.filter->fingerprint()} : std::nullopt,
                       of.roas.get()};
   };
-  return key(*this) == key(other);
+  return key(*this) == key(other) && are_equal(server, other.server);
 }
 
 Verdict ExportedRoute::rewrite(const Table& table, OfferId offer, Family family,
-                               const ExportProfile& profile, PrefixClass prefix_class,
-                               Label label) {
+                               const ExportProfile& profile, PrefixClass prefix_class, Label label,
+                               unsigned prepends) {
   const Offer route = table.offers[offer];
   const Source& source = table.sources[route.source()];
   table.unpack(offer, attributes_, label);
+  received_next_hop_ = attributes_.next_hop;
+  if (route.assessment().is_served) [[unlikely]] {
+    return finish_next_hop(rewrite_for_client(route, profile, prefix_class, prepends), family,
+                           profile);
+  }
   // RFC 9234 §5 adds this on arrival. Adding it here spares storing it.
   if (!attributes_.only_to_customer && source.relationship != internal &&
       source.relationship != customer) {
@@ -55,7 +74,6 @@ Verdict ExportedRoute::rewrite(const Table& table, OfferId offer, Family family,
   }
   is_reflected_ = profile.relationship == internal && source.relationship == internal &&
                   route.source() != local_slot;
-  received_next_hop_ = attributes_.next_hop;
   choose_next_hop(profile.next_hop[family], is_reflected_);
   // No filter sees a customer tag that came from outside.
   if (profile.filter && source.relationship != internal) {
@@ -68,6 +86,11 @@ Verdict ExportedRoute::rewrite(const Table& table, OfferId offer, Family family,
   const Verdict verdict = profile.relationship != internal
                               ? rewrite_for_outside(profile, prefix_class)
                               : rewrite_for_colleague(route, source, profile, prefix_class);
+  return finish_next_hop(verdict, family, profile);
+}
+
+inline Verdict ExportedRoute::finish_next_hop(Verdict verdict, Family family,
+                                              const ExportProfile& profile) {
   if (verdict.next_hop == NextHopChoice::given) {
     keeps_next_hop_ = true;
   } else if (verdict.next_hop != NextHopChoice::usual) {
@@ -88,8 +111,9 @@ void ExportedRoute::choose_next_hop(const std::optional<NextHop>& ours, bool pre
 }
 
 Verdict ExportedRoute::encode(const Table& table, OfferId offer, Family family,
-                              const ExportProfile& profile, PrefixClass prefix_class, Label label) {
-  const Verdict verdict = rewrite(table, offer, family, profile, prefix_class, label);
+                              const ExportProfile& profile, PrefixClass prefix_class, Label label,
+                              unsigned prepends) {
+  const Verdict verdict = rewrite(table, offer, family, profile, prefix_class, label, prepends);
   room_ = 0;
   if (verdict.accepted) {
     message_.set(attributes_, family, profile.four_byte_as);
@@ -113,9 +137,23 @@ Verdict ExportedRoute::rewrite_for_outside(const ExportProfile& profile, PrefixC
   if (!attributes_.opaque.empty()) strip_leaving_the_as(attributes_);
   remove_tags(attributes_, profile.own_asn);
   if (!attributes_.only_to_customer &&
-      (profile.relationship == customer || profile.relationship == peer)) {
+      (profile.relationship == customer || profile.relationship == peer || profile.server)) {
     attributes_.only_to_customer = shown_asn;  // RFC 9234 §5
   }
+  return verdict;
+}
+
+// RFC 7947 §2.2.
+Verdict ExportedRoute::rewrite_for_client(Offer offer, const ExportProfile& profile,
+                                          PrefixClass prefix_class, unsigned prepends) {
+  keeps_next_hop_ = true;
+  const Verdict verdict = apply_filter(profile, prefix_class);
+  if (offer.assessment().is_steered()) {
+    remove_controls(offer.attributes(), profile.server->controls, attributes_);
+    attributes_.path.insert(attributes_.path.begin(), prepends, Asn{attributes_.path.front()});
+  }
+  if (offer.assessment().is_blackhole_request) attributes_.add(Community::no_export);  // RFC 7999
+  attributes_.only_to_customer = profile.local_as.value_or(profile.own_asn);  // RFC 9234 §5
   return verdict;
 }
 

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string_view>
 
+#include "core/policy/control_communities.hpp"
 #include "core/policy/filter.hpp"
 #include "core/table/table.hpp"
 #include "core/wire/message.hpp"
@@ -46,7 +47,8 @@ struct ExportProfile {
   PerFamily<bool> families;                    // as negotiated
   PerFamily<std::optional<NextHop>> next_hop;  // a family without one is not sent
   std::shared_ptr<const Filter> filter;
-  std::shared_ptr<const RoaTable> roas;  // null unless the filter uses them
+  std::shared_ptr<const RoaTable> roas;        // null unless the filter uses them
+  std::shared_ptr<const ServerPolicy> server;  // set for a route server's client
 
   [[nodiscard]] bool depends_on_prefix() const { return filter && filter->depends_on_prefix(); }
   [[nodiscard]] bool reads_labels() const { return filter && filter->touches_communities(); }
@@ -62,12 +64,12 @@ struct ExportProfile {
 class ExportedRoute {
  public:
   // Sets the attributes, or says why the filter refuses. The label may be left out, to be added
-  // later, unless the profile reads labels.
+  // later, unless the profile reads labels. `prepends` are those that a client's route asks for.
   Verdict rewrite(const Table& table, OfferId offer, Family family, const ExportProfile& profile,
-                  PrefixClass prefix_class, Label label = {});
+                  PrefixClass prefix_class, Label label = {}, unsigned prepends = 0);
   // The same, and encodes them too.
   Verdict encode(const Table& table, OfferId offer, Family family, const ExportProfile& profile,
-                 PrefixClass prefix_class, Label label = {});
+                 PrefixClass prefix_class, Label label = {}, unsigned prepends = 0);
 
   [[nodiscard]] const Attributes& attributes() const { return attributes_; }
   [[nodiscard]] const UpdateTemplate& message() const { return message_; }
@@ -79,6 +81,9 @@ class ExportedRoute {
 
  private:
   Verdict rewrite_for_outside(const ExportProfile& profile, PrefixClass prefix_class);
+  Verdict rewrite_for_client(Offer offer, const ExportProfile& profile, PrefixClass prefix_class,
+                             unsigned prepends);
+  Verdict finish_next_hop(Verdict verdict, Family family, const ExportProfile& profile);
   Verdict rewrite_for_colleague(Offer offer, const Source& source, const ExportProfile& profile,
                                 PrefixClass prefix_class);
   void choose_next_hop(const std::optional<NextHop>& ours, bool prefers_received);

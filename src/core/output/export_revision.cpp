@@ -22,9 +22,13 @@ bool ExportRevision::advance(Table& table, Outbox& outbox) {
     const RowIndex rows = page.row_count();  // rows split off below are already done
     for (RowIndex row = 0; row < rows; ++row) table.offers.prefetch(page.installed(row));
     for (RowIndex row = 0; row < rows; ++row) {
+      if (after_.server) {
+        revise_for_clients(table, outbox, id, row);
+        continue;
+      }
       const OfferId offer = page.installed(row);
       const SlotMask audience =
-          outbox.recipients().audience(table, offer, table.prefixes.family(id));
+          outbox.recipients().audience(table, page, row, table.prefixes.family(id));
       const SlotMask due_soon = page.hold(row) == 0 ? page.delivery(row, bank_).dirty : 0;
       if ((recipients_ & audience & ~due_soon) == 0) continue;
       const PrefixMask changed = changed_prefixes(table, {id, page.members(row)}, offer);
@@ -32,6 +36,27 @@ bool ExportRevision::advance(Table& table, Outbox& outbox) {
     }
   };
   return recipients_ == 0 || walk_.advance(table, revise_page, 2048);
+}
+
+// A route server's client may hold any of the row's routes.
+void ExportRevision::revise_for_clients(Table& table, Outbox& outbox, PageId id, RowIndex row) {
+  const RoutePage& page = table.page(id);
+  const Recipients& bank = outbox.recipients();
+  const Family family = table.prefixes.family(id);
+  const PrefixGroup group{id, page.members(row)};
+  for (Column column = 0; column < page.column_count(); ++column) {
+    const OfferId offer = page.offer(page.row_at(lowest_bit(group.prefixes)), column);
+    if (offer == OfferId::none || !table.offers[offer].is_eligible()) continue;
+    const SlotMask audience = recipients_ & bank.audience(table, offer, family);
+    const PrefixMask changed = audience == 0 ? 0 : changed_prefixes(table, group, offer);
+    for_each_row(table, {id, changed}, [&](PrefixGroup part, RowIndex part_row) {
+      ClientRoutes clients{table};
+      clients.consider(part, offer);
+      const SlotMask stale = clients.affected(bank, audience);
+      const SlotMask owed = bank.audience(table, page, part_row, family);
+      if (stale != 0) outbox.invalidate(id, table.isolate(part), stale, owed);
+    });
+  }
 }
 
 PrefixMask ExportRevision::changed_prefixes(const Table& table, PrefixGroup group, OfferId offer) {

@@ -23,6 +23,7 @@ class ExportRevision {
   [[nodiscard]] Bank bank() const { return bank_; }
 
  private:
+  void revise_for_clients(Table& table, Outbox& outbox, PageId id, RowIndex row);
   PrefixMask changed_prefixes(const Table& table, PrefixGroup group, OfferId offer);
   PrefixMask changed_prefixes(const Table& table, PrefixGroup group, OfferId offer, Label label);
   bool differs(const Table& table, OfferId offer, Family family, Label label, PrefixClass old_class,

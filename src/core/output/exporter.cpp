@@ -1,5 +1,7 @@
 #include "core/output/exporter.hpp"
 
+#include "core/output/steering.hpp"
+
 #include <algorithm>
 
 namespace kestrel {
@@ -36,9 +38,11 @@ void Exporter::change_profile(Slot slot, const ExportProfile& profile) {
     }
   }
   if (before.encodes_like(profile)) return;
+  const bool obeys_others = !are_equal(before.server, profile.server);
 
   // Halfway through an earlier change, it holds a mixture that no one profile describes.
-  if (std::ranges::any_of(revisions_, [&](auto& revision) { return revision.exclude(slot); })) {
+  if (std::ranges::any_of(revisions_, [&](auto& revision) { return revision.exclude(slot); }) ||
+      obeys_others) {
     for (const Family family : all_families) resend(slot, family);
     return;
   }
@@ -80,13 +84,15 @@ void Exporter::end_forgetting(Slot slot) {
 void Exporter::route_changed(const RouteChange& change) {
   const PageId id = change.group.page;
   RoutePage& page = table_.page(id);
-  if (change.lost) {
+  // A route server passes on what its clients say at once. Each of them has a hold of its own.
+  const bool needs_hold = change.lost && !table_.offers[change.before].assessment().is_served;
+  if (needs_hold) {
     const Offer lost = table_.offers[change.before];
     if (!lost.is_labelled() && table_.sources[lost.source()].is_usable())
       pacer_.note_lost_path(now_);
   }
   // Holds that followed each other could keep a dead route at a slow neighbor for ever.
-  if (change.lost && page.deadline(change.row) == 0) pacer_.hold(table_, id, change.row, now_);
+  if (needs_hold && page.deadline(change.row) == 0) pacer_.hold(table_, id, change.row, now_);
   // An excused reader now waits for the kernel too, and that wait must have an end.
   if (has_kernel_ && has_excused_readers_ && waits_only_for_readers(page, change.row)) {
     deadlines_.set(page, change.row, table_.sources[local_slot], now_);
@@ -94,13 +100,19 @@ void Exporter::route_changed(const RouteChange& change) {
   const Family family = table_.prefixes.family(id);
   for (BankState& bank : banks_) {
     const Recipients& recipients = bank.outbox.recipients();
-    const SlotMask audience = recipients.audience(table_, change.after, family);
+    SlotMask heeding = ~recipients.clients();
+    if (recipients.clients() != 0) {
+      heeding |= clients_of(recipients, change.before, family) |
+                 clients_of(recipients, change.after, family);
+      if ((heeding & recipients.all()) == 0) continue;
+    }
+    const SlotMask audience = recipients.audience(table_, page, change.row, family);
     // RFC 4271 §9.2: no repeats. The same path often moves from one of our routers to another.
     const Delivery delivery = page.delivery(change.row, recipients.bank());
     SlotMask unaffected =
         audience & recipients.plain_external() & delivery.advertised & ~delivery.dirty;
     if (unaffected != 0 && !look_alike_outside(change)) unaffected = 0;
-    bank.outbox.invalidate(id, change.row, ~unaffected, audience);
+    bank.outbox.invalidate(id, change.row, heeding & ~unaffected, audience);
   }
   if ((change.lost || has_kernel_) && change.before != OfferId::none &&
       page.has_stale_holders(change.row)) {
@@ -115,8 +127,46 @@ void Exporter::route_changed(const RouteChange& change) {
   note_in_event(id, change.row);
 }
 
+// Those who hear of an installed route from route_changed(). Clients' offers go to mark_clients().
+SlotMask Exporter::clients_of(const Recipients& bank, OfferId offer, Family family) const {
+  if (offer == OfferId::none || table_.offers[offer].assessment().is_served) return 0;
+  return bank.audience(table_, offer, family);
+}
+
+// Any offer of a client may be what some other holds, installed or not.
+void Exporter::mark_clients(Slot source, PrefixGroup group, RowIndex row, OfferId before) {
+  RoutePage& page = table_.page(group.page);
+  const Family family = table_.prefixes.family(group.page);
+  const OfferId after = page.offer(row, page.column_of(source));
+  const auto counts = [&](OfferId id) {
+    return id != OfferId::none && table_.offers[id].is_eligible();
+  };
+  bool has_marked = false;
+  const auto mark_for = [&](OfferId offer) {
+    clients_.consider(group, offer);
+    for (BankState& bank : banks_) {
+      const Recipients& recipients = bank.outbox.recipients();
+      const SlotMask stale = clients_.affected(recipients, recipients.clients());
+      if (stale == 0) continue;
+      bank.outbox.invalidate(group.page, row, stale,
+                             recipients.audience(table_, page, row, family));
+      has_marked = true;
+    }
+  };
+  if (counts(before)) mark_for(before);
+  if (has_marked && !(counts(after) && table_.sources[source].is_usable()) &&
+      page.has_stale_holders(row)) {
+    deadlines_.set(page, row, table_.sources[source], now_);
+  }
+  if (after != before && counts(after)) mark_for(after);
+  if (has_marked) note_in_event(group.page, row);
+}
+
 // A route that was only beaten, and that the kernel has yet to replace, may die at any time.
-void Exporter::offer_changed(Slot source, PrefixGroup group, RowIndex row) {
+void Exporter::offer_changed(const OfferChange& change) {
+  const auto [source, group, row, before] = change;
+  if (table_.sources[source].relationship == Relationship::route_server_client)
+    mark_clients(source, group, row, before);
   if (group.page >= beaten_.size() || (beaten_[group.page] & mask_of(source)) == 0) return;
   if ((behind_in_kernel_(group.page) & group.prefixes) == 0) return;
   RoutePage& page = table_.page(group.page);
@@ -133,7 +183,9 @@ void Exporter::forget_definitions(PrefixGroup group) {
 
 void Exporter::note_in_event(PageId id, RowIndex row) {
   if (changed_in_event_.size() > most_rows_in_a_lone_change) return;
-  changed_in_event_.push_back(prefix_id(id, lowest_bit(table_.page(id).members(row))));
+  const PrefixId first = prefix_id(id, lowest_bit(table_.page(id).members(row)));
+  if (changed_in_event_.empty() || changed_in_event_.back() != first)
+    changed_in_event_.push_back(first);
 }
 
 void Exporter::end_event() {
@@ -159,15 +211,15 @@ void Exporter::set_standing(PrefixGroup group, Standing standing) {
       }
       // A row that now waits is looked at again, in case a filter refuses its route.
       const SlotMask stale = standing == Standing::failing ? ~SlotMask{0} : 0;
-      const SlotMask audience = bank.outbox.recipients().audience(
-          table_, page.installed(row), table_.prefixes.family(group.page));
+      const SlotMask audience =
+          bank.outbox.recipients().audience(table_, page, row, table_.prefixes.family(group.page));
       bank.outbox.invalidate(group.page, row, stale, audience);
     }
   });
 }
 
 bool Exporter::look_alike_outside(const RouteChange& change) {
-  if (change.before == OfferId::none ||
+  if (change.before == OfferId::none || table_.offers[change.before].assessment().is_served ||
       table_.offers[change.before].is_labelled() != table_.offers[change.after].is_labelled() ||
       !std::ranges::equal(table_.offers[change.before].attributes().path(),
                           table_.offers[change.after].attributes().path())) {
@@ -242,7 +294,7 @@ void Exporter::mark_page(Outbox& outbox, const Marking& marking, PageId id) {
   // Customers get nearly everything, so it is cheaper to leave the exceptions to the writer, which
   // must read each route anyway.
   const SlotMask asking = marking.resend[family];
-  if (!marking.recheck_audience && (asking & ~recipients.customers(family)) == 0) {
+  if (!marking.recheck_audience && (asking & ~recipients.customers_and_clients(family)) == 0) {
     for (RowIndex row = 0; row < page.row_count(); ++row) {
       if (page.installed(row) != OfferId::none) outbox.add_dirty(id, row, asking);
     }
@@ -250,7 +302,7 @@ void Exporter::mark_page(Outbox& outbox, const Marking& marking, PageId id) {
   }
   for (RowIndex row = 0; row < page.row_count(); ++row) table_.offers.prefetch(page.installed(row));
   for (RowIndex row = 0; row < page.row_count(); ++row) {
-    const SlotMask audience = recipients.audience(table_, page.installed(row), family);
+    const SlotMask audience = recipients.audience(table_, page, row, family);
     SlotMask stale = marking.resend[family];
     if (marking.recheck_audience)
       stale |= audience ^ page.delivery(row, recipients.bank()).advertised;
@@ -318,11 +370,12 @@ std::uint64_t Exporter::last_resort_withdrawals() const {
 }
 
 std::expected<const Attributes*, std::string_view> Exporter::preview(Slot slot, PrefixId id,
+                                                                     std::optional<OfferId> route,
                                                                      ExportedRoute& scratch) const {
+  const OfferId offer = route.value_or(OfferId::none);
   const ExportProfile* export_profile = profile(slot);
   if (export_profile == nullptr) return std::unexpected("the session is not established");
   const Recipients& bank = recipients(bank_of(slot));
-  const OfferId offer = table_.installed(id);
   const Family family = table_.prefixes.family(page_of(id));
   if ((bank.audience(table_, offer, family) & mask_of(slot)) == 0) {
     return std::unexpected(bank.why_excluded(table_, offer, family, position_of(slot)));
@@ -335,7 +388,8 @@ std::expected<const Attributes*, std::string_view> Exporter::preview(Slot slot, 
     prefix_class = export_profile->classify(table_.prefixes.prefix(id), unfiltered);
   }
   const Verdict verdict =
-      scratch.encode(table_, offer, family, *export_profile, prefix_class, label);
+      scratch.encode(table_, offer, family, *export_profile, prefix_class, label,
+                     Steering{bank, table_.offers[offer]}.prepends_for(position_of(slot)));
   if (!verdict.accepted) return std::unexpected(verdict.reason);
   if (scratch.room() < table_.prefixes.encoded_size_of(id)) {
     return std::unexpected("the attributes do not fit in a message");

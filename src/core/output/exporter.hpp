@@ -39,7 +39,7 @@ class Exporter : public TableObserver {
   // Holds count from here.
   void set_time(Instant now) { now_ = now; }
   void route_changed(const RouteChange& change) override;
-  void offer_changed(Slot source, PrefixGroup group, RowIndex row) override;
+  void offer_changed(const OfferChange& change) override;
   void label_added(PrefixGroup group) override { forget_definitions(group); }
   // Call before the prefixes' ids may be given to others.
   void forget_definitions(PrefixGroup group);
@@ -71,9 +71,10 @@ class Exporter : public TableObserver {
   [[nodiscard]] std::vector<std::size_t> backlogs() const;
   // Prefixes withdrawn in spite of a backup, for promise 2's sake, once for each neighbor.
   [[nodiscard]] std::uint64_t last_resort_withdrawals() const;
-  // The installed route as this recipient gets it, or why it does not. Valid until `scratch`
-  // changes.
+  // One of the prefix's routes as this recipient would get it, or why it would not. Valid until
+  // `scratch` changes.
   std::expected<const Attributes*, std::string_view> preview(Slot slot, PrefixId id,
+                                                             std::optional<OfferId> route,
                                                              ExportedRoute& scratch) const;
   // Null unless the neighbor is a recipient.
   [[nodiscard]] const ExportProfile* profile(Slot slot) const;
@@ -101,6 +102,8 @@ class Exporter : public TableObserver {
 
   [[nodiscard]] bool look_alike_outside(const RouteChange& change);
   [[nodiscard]] static SlotMask ready(const Outbox& outbox);
+  [[nodiscard]] SlotMask clients_of(const Recipients& bank, OfferId offer, Family family) const;
+  void mark_clients(Slot source, PrefixGroup group, RowIndex row, OfferId before);
   void note_in_event(PageId id, RowIndex row);
   void note_overdue(PageId id, RowIndex row, bool again);
   [[nodiscard]] bool waits_only_for_readers(const RoutePage& page, RowIndex row) const;
@@ -112,6 +115,7 @@ class Exporter : public TableObserver {
   std::deque<BankState> banks_;
   std::list<ExportRevision> revisions_;
   std::function<PrefixMask(PageId)> behind_in_kernel_ = [](PageId) { return PrefixMask{0}; };
+  ClientRoutes clients_{table_};
   Pacer pacer_;
   Deadlines deadlines_;
   bool has_kernel_ = false;

@@ -211,8 +211,7 @@ void Outbox::withdraw_page(PageId id, SlotMask ready) {
 
 void Outbox::withdraw_row(PageId id, RowIndex row, SlotMask stale, SlotMask overdue) {
   const RoutePage& page = table_.page(id);
-  const SlotMask audience =
-      recipients_.audience(table_, page.installed(row), table_.prefixes.family(id));
+  const SlotMask audience = recipients_.audience(table_, page, row, table_.prefixes.family(id));
   SlotMask targets = stale & ~may_keep(page, row, audience);
   SlotMask replaced = 0;
   if (page.deadline(row) != 0) {
@@ -243,8 +242,9 @@ SlotMask Outbox::may_keep(const RoutePage& page, RowIndex row, SlotMask audience
 }
 
 // Their filters may refuse the new route, and that withdrawal must not wait for the hold to end.
+// A route server's client may have another then.
 SlotMask Outbox::filtered_while_held(const RoutePage& page, RowIndex row) const {
-  return !page.is_held(row) ? 0 : ~recipients_.plain_external();
+  return !page.is_held(row) ? 0 : ~(recipients_.plain_external() | recipients_.clients());
 }
 
 void Outbox::send_announcements(Lane& lane, SlotMask ready) {

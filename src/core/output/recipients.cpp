@@ -1,5 +1,7 @@
 #include "core/output/recipients.hpp"
 
+#include "core/output/steering.hpp"
+
 namespace kestrel {
 namespace {
 
@@ -13,6 +15,15 @@ const char* why_only_internal(const Table& table, OfferId offer) {
   }
   if (route.has(Community::blackhole)) return "a learned blackhole route stays in our AS";
   return "an internal route with an empty path stays in our AS unless it carries OUR_ASN:1:1";
+}
+
+const char* why_not_served(const Table& table, OfferId offer) {
+  Attributes route;
+  table.unpack(offer, route);
+  if (route.has(Community::no_advertise)) return "the route carries no-advertise";
+  if (route.has(Community::blackhole) && !table.offers[offer].assessment().is_blackhole_request)
+    return "the route carries blackhole, and its sender lacks blackhole = true";
+  return "the route carries no-export, and pass_no_export is off";
 }
 
 }  // namespace
@@ -44,9 +55,13 @@ void Recipients::index() {
     include_if(is_internal || profile.takes_blackholes, masks_.blackhole_takers);
     include_if(is_internal || profile.takes_blackholes || !profile.router_blackholes,
                masks_.own_blackhole_takers);
-    include_if(!is_internal && !profile.filter, masks_.plain_external);
+    const bool is_client = profile.server != nullptr;
+    include_if(is_client, masks_.clients);
+    include_if(is_client && profile.filter, masks_.filtered_clients);
+    include_if(!is_internal && !is_client && !profile.filter, masks_.plain_external);
     for (const Family family : all_families) {
       include_if(profile.families[family] && profile.next_hop[family], masks_.families[family]);
+      include_if(profile.families[family] && is_client, masks_.clients_by_family[family]);
     }
     if (!is_internal) {
       external_by_asn_[std::to_underlying(profile.neighbor_asn)] |= bit(position);
@@ -63,6 +78,7 @@ SlotMask Recipients::audience(const Table& table, OfferId offer, Family family) 
   if (offer == OfferId::none) return 0;
   const Offer route = table.offers[offer];
   const Assessment assessment = route.assessment();
+  if (assessment.is_served) return audience_among_clients(route, family);
   SlotMask audience = masks_.families[family] & within_reach(assessment) &
                       ~kept_from_colleagues(table, assessment.source);
   if (bank_of(assessment.source) == bank_) audience &= ~mask_of(assessment.source);
@@ -70,11 +86,46 @@ SlotMask Recipients::audience(const Table& table, OfferId offer, Family family) 
   return audience;
 }
 
+SlotMask Recipients::audience_among_clients(Offer offer, Family family) const {
+  const Assessment assessment = offer.assessment();
+  if (assessment.reach == Reach::nobody) return 0;
+  SlotMask audience = masks_.clients_by_family[family] & ~on_path(offer);
+  if (assessment.is_steered()) audience &= Steering{*this, offer}.allowed();
+  return audience;
+}
+
+bool Recipients::has_second_choice(const Table& table, const RoutePage& page, RowIndex row) {
+  for (Column column = 0; column < page.column_count(); ++column) {
+    const OfferId offer = page.offer(row, column);
+    if (offer == OfferId::none || column == page.best_column(row)) continue;
+    const Assessment assessment = table.offers[offer].assessment();
+    if (assessment.is_served && assessment.rejection == Rejection::none &&
+        table.sources[assessment.source].is_usable()) {
+      return true;
+    }
+  }
+  return false;
+}
+
+const char* Recipients::why_kept_from_client(const Table& table, OfferId offer, Family family,
+                                             unsigned position) const {
+  const Offer route = table.offers[offer];
+  if ((masks_.clients & bit(position)) == 0) return "a client's route goes only to other clients";
+  if (!recipients_[position].profile.families[family])
+    return "the session does not carry this family";
+  if (route.assessment().reach == Reach::nobody) return why_not_served(table, offer);
+  if ((on_path(route) & bit(position)) != 0) return "the neighbor's AS is in the path";
+  return (Steering{*this, route}.barred() & bit(position)) != 0
+             ? "a control community says not to this client"
+             : "a control community says to nobody else, and none names this client";
+}
+
 const char* Recipients::why_excluded(const Table& table, OfferId offer, Family family,
                                      unsigned position) const {
   if (offer == OfferId::none) return "no route is installed";
   const Assessment assessment = table.offers[offer].assessment();
   if (assessment.source == slot_at(bank_, position)) return "the route came from this neighbor";
+  if (assessment.is_served) return why_kept_from_client(table, offer, family, position);
   if ((masks_.families[family] & bit(position)) == 0) {
     return "the session does not carry this family, or we have no next hop for it";
   }
@@ -109,6 +160,8 @@ SlotMask Recipients::within_reach(Assessment assessment) const {
       return assessment.source == local_slot ? masks_.own_blackhole_takers
                                              : masks_.blackhole_takers;
     case Reach::nobody:
+    case Reach::clients:
+    case Reach::chosen_clients:
       break;
   }
   return 0;
@@ -124,12 +177,14 @@ SlotMask Recipients::kept_from_colleagues(const Table& table, Slot source) const
 
 SlotMask Recipients::on_path(Offer offer) const {
   SlotMask mask = 0;
-  for (const std::uint32_t asn : offer.attributes().path()) {
-    if (!masks_.asn_hashes[short_hash(asn)]) continue;
-    const auto found = external_by_asn_.find(asn);
-    if (found != external_by_asn_.end()) mask |= found->second;
-  }
+  for (const std::uint32_t asn : offer.attributes().path()) mask |= in_as(Asn{asn});
   return mask;
+}
+
+SlotMask Recipients::in_as(Asn asn) const {
+  if (!masks_.asn_hashes[short_hash(std::to_underlying(asn))]) return 0;
+  const auto found = external_by_asn_.find(std::to_underlying(asn));
+  return found == external_by_asn_.end() ? 0 : found->second;
 }
 
 }  // namespace kestrel

@@ -34,6 +34,14 @@ class Recipients {
 
   // The business rules, the well-known communities and loop avoidance.
   [[nodiscard]] SlotMask audience(const Table& table, OfferId offer, Family family) const;
+  // Those who may be owed a route for the row. A route server's clients can have another than the
+  // installed one, so this may name too many of them.
+  [[nodiscard]] SlotMask audience(const Table& table, const RoutePage& page, RowIndex row,
+                                  Family family) const {
+    const SlotMask usual = audience(table, page.installed(row), family);
+    const SlotMask left = masks_.clients_by_family[family] & ~usual;
+    return left != 0 && has_second_choice(table, page, row) ? usual | left : usual;
+  }
   // Why the recipient is not in that audience.
   [[nodiscard]] const char* why_excluded(const Table& table, OfferId offer, Family family,
                                          unsigned position) const;
@@ -41,10 +49,15 @@ class Recipients {
   [[nodiscard]] Bank bank() const { return bank_; }
   [[nodiscard]] SlotMask all() const { return masks_.all; }
   [[nodiscard]] SlotMask internal() const { return masks_.internal; }
-  [[nodiscard]] SlotMask customers(Family family) const {
-    return masks_.customers & masks_.families[family];
+  // Those who get nearly every route.
+  [[nodiscard]] SlotMask customers_and_clients(Family family) const {
+    return (masks_.customers & masks_.families[family]) | masks_.clients_by_family[family];
   }
-  // External, and without an export filter.
+  // Of a route server.
+  [[nodiscard]] SlotMask clients() const { return masks_.clients; }
+  [[nodiscard]] SlotMask filtered_clients() const { return masks_.filtered_clients; }
+  [[nodiscard]] SlotMask in_as(Asn asn) const;
+  // External, no client, and without an export filter.
   [[nodiscard]] SlotMask plain_external() const { return masks_.plain_external; }
   // The recipients that can share an encoding.
   [[nodiscard]] const std::vector<SlotMask>& kinds() const { return kinds_; }
@@ -60,6 +73,9 @@ class Recipients {
     SlotMask own_blackhole_takers = 0;  // everyone, unless the router has `blackhole` somewhere
     SlotMask plain_external = 0;
     PerFamily<SlotMask> families;
+    SlotMask clients = 0;
+    SlotMask filtered_clients = 0;
+    PerFamily<SlotMask> clients_by_family;  // we need no next hop of our own for them
     // Few ASes on a path are neighbors, and this rules out most of the others at a glance.
     std::bitset<2048> asn_hashes;
   };
@@ -67,6 +83,11 @@ class Recipients {
   void index();
   [[nodiscard]] SlotMask within_reach(Assessment assessment) const;
   [[nodiscard]] SlotMask kept_from_colleagues(const Table& table, Slot source) const;
+  [[nodiscard]] SlotMask audience_among_clients(Offer offer, Family family) const;
+  [[nodiscard]] const char* why_kept_from_client(const Table& table, OfferId offer, Family family,
+                                                 unsigned position) const;
+  [[nodiscard]] static bool has_second_choice(const Table& table, const RoutePage& page,
+                                              RowIndex row);
   [[nodiscard]] SlotMask on_path(Offer offer) const;
 
   Bank bank_;

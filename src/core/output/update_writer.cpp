@@ -1,5 +1,7 @@
 #include "core/output/update_writer.hpp"
 
+#include "core/output/steering.hpp"
+
 #include <cstring>
 
 namespace kestrel {
@@ -15,6 +17,13 @@ constexpr std::size_t ample_room = UpdateTemplate::room_for_a_label + largest_en
 void UpdateWriter::announce(PageId id, RowIndex row, SlotMask targets) {
   const RoutePage& page = table_.page(id);
   start_route(page.installed(row), table_.prefixes.family(id));
+  announce_route(id, row, targets, recipients_.clients());
+}
+
+// Another route is looked for, for those of the `choosers` who do not take this one.
+inline void UpdateWriter::announce_route(PageId id, RowIndex row, SlotMask targets,
+                                         SlotMask choosers) {
+  const RoutePage& page = table_.page(id);
   const PrefixMask members = page.members(row);
   const SlotMask holders = deliveries_.of(page, row).advertised;
   Rows alike{{id, 0}};
@@ -23,7 +32,7 @@ void UpdateWriter::announce(PageId id, RowIndex row, SlotMask targets) {
     PrefixGroup group{id, rest};
     const SlotMask accepted = encode_for(targets & audience_, group);
     if (accepted != alike.recipients && alike.group.prefixes != 0) {
-      record(alike.group, table_.isolate(alike.group), targets, alike.recipients);
+      record(alike.group, table_.isolate(alike.group), targets, alike.recipients, choosers);
       alike.group.prefixes = 0;
     }
     alike = {{id, alike.group.prefixes | group.prefixes}, accepted};
@@ -35,12 +44,15 @@ void UpdateWriter::announce(PageId id, RowIndex row, SlotMask targets) {
     announced_rows_ = {{id, announced_rows_.group.prefixes | group.prefixes}, accepted};
     holders_ &= holders;
   }
-  record(alike.group, row, targets, alike.recipients);
+  record(alike.group, row, targets, alike.recipients, choosers);
 }
 
-void UpdateWriter::record(PrefixGroup group, RowIndex row, SlotMask targets, SlotMask accepted) {
+void UpdateWriter::record(PrefixGroup group, RowIndex row, SlotMask targets, SlotMask accepted,
+                          SlotMask choosers) {
   RoutePage& page = table_.page(group.page);
-  const SlotMask refused = targets & ~accepted & deliveries_.of(page, row).advertised;
+  if (const SlotMask choosing = targets & ~accepted & choosers; choosing != 0)
+    clients_.choose(recipients_, group, choosing, client_routes_);
+  const SlotMask refused = targets & ~accepted & ~choosers & deliveries_.of(page, row).advertised;
   if (refused != 0) withdraw(group.page, row, refused, 0);
   const Delivery before = deliveries_.of(page, row);
   deliveries_.set(page, row, group.prefixes,
@@ -112,7 +124,28 @@ void UpdateWriter::withdraw_if_refused(PageId id, RowIndex row, SlotMask targets
   }
 }
 
+void UpdateWriter::write_client_routes() {
+  std::ranges::sort(client_routes_, {}, [](const ClientRoute& route) {
+    return std::tuple{route.offer, route.prepends, route.clients, route.group.page,
+                      lowest_bit(route.group.prefixes)};
+  });
+  for (const ClientRoute& route : client_routes_) {
+    const PageId id = route.group.page;
+    for_each_row(table_, route.group, [&](PrefixGroup part, RowIndex row) {
+      const SlotMask holders = route.clients & deliveries_.of(table_.page(id), row).advertised;
+      if (route.offer != OfferId::none) {
+        start_route(route.offer, table_.prefixes.family(id), route.prepends);
+        announce_route(id, table_.isolate(part), route.clients, 0);
+      } else if (holders != 0) {
+        withdraw(id, table_.isolate(part), holders, 0);
+      }
+    });
+  }
+  client_routes_.clear();
+}
+
 void UpdateWriter::finish() {
+  write_client_routes();
   start_route(OfferId::none, Family::ipv4);
   for (Encoding& encoding : encodings_) share(encoding.block);
   list_withdrawn_rows();
@@ -145,12 +178,15 @@ std::size_t UpdateWriter::unwritten_size() const {
   return announcing_.nlri.size() + sets_.size() * typical_update;
 }
 
-void UpdateWriter::start_route(OfferId offer, Family family) {
-  if (offer == offer_ && family == announcing_.family) return;
+void UpdateWriter::start_route(OfferId offer, Family family, unsigned prepends) {
+  if (offer == offer_ && family == announcing_.family && prepends == prepends_) return;
   flush_announcements();
   offer_ = offer;
+  prepends_ = prepends;
   announcing_.family = family;
   audience_ = recipients_.audience(table_, offer, family);
+  if (offer != OfferId::none && table_.offers[offer].assessment().is_steered())
+    audience_ &= Steering{recipients_, table_.offers[offer]}.with_prepends(prepends);
   is_labelled_ = offer != OfferId::none && table_.offers[offer].is_labelled();
   encoded_ = without_groups_ = 0;
   if (encodings_.size() < recipients_.kinds().size()) encodings_.resize(recipients_.kinds().size());
@@ -202,7 +238,8 @@ void UpdateWriter::encode(SlotMask kind, Encoding& encoding, PrefixGroup& group)
     flush_announcements();
   }
   const bool is_accepted =
-      encoding.route.encode(table_, offer_, announcing_.family, profile, prefix_class, label)
+      encoding.route
+          .encode(table_, offer_, announcing_.family, profile, prefix_class, label, prepends_)
           .accepted;
   encoding.prefix_class = prefix_class;
   encoding.label = label;

@@ -3,6 +3,7 @@
 #include <array>
 #include <vector>
 
+#include "core/output/client_routes.hpp"
 #include "core/output/deliveries.hpp"
 #include "core/output/group_writer.hpp"
 
@@ -69,10 +70,13 @@ class UpdateWriter {
   };
 
   [[nodiscard]] std::size_t unwritten_size() const;
-  void start_route(OfferId offer, Family family);
+  void start_route(OfferId offer, Family family, unsigned prepends = 0);
+  void announce_route(PageId id, RowIndex row, SlotMask targets, SlotMask choosers);
+  void write_client_routes();
   SlotMask encode_for(SlotMask targets, PrefixGroup& group);
   void encode(SlotMask kind, Encoding& encoding, PrefixGroup& group);
-  void record(PrefixGroup group, RowIndex row, SlotMask targets, SlotMask accepted);
+  void record(PrefixGroup group, RowIndex row, SlotMask targets, SlotMask accepted,
+              SlotMask choosers);
   void list_announced_rows();
   void flush_announcements();
   void flush_updates();
@@ -87,6 +91,7 @@ class UpdateWriter {
   GroupWriter& groups_;
 
   OfferId offer_ = OfferId::none;
+  unsigned prepends_ = 0;
   SlotMask audience_ = 0;
   SlotMask encoded_ = 0;  // the kinds whose encoding is that of offer_
   std::vector<Encoding> encodings_;
@@ -98,6 +103,10 @@ class UpdateWriter {
   Run announcing_;
   std::vector<Set> sets_;
 
+  // What clients get in place of an installed route. These wait for finish(), so that they break
+  // up neither the others' messages nor their own.
+  ClientRoutes clients_{table_};
+  std::vector<ClientRoute> client_routes_;
   Rows withdrawn_rows_;
   Run withdrawing_;
   std::vector<PerFamily<Buffer>> withdrawn_;  // by position

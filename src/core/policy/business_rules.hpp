@@ -13,7 +13,7 @@ inline constexpr std::uint32_t own_route_preference = 400;
 
 constexpr std::uint32_t default_preference(Relationship from) {
   if (from == Relationship::customer) return 300;
-  return from == Relationship::peer || from == Relationship::route_server ? 200 : 100;
+  return from == Relationship::provider || from == Relationship::internal ? 100 : 200;
 }
 
 // Marks our own and customers' routes on internal sessions. Exports fail closed: a colleague's

@@ -11,10 +11,16 @@ std::shared_ptr<const RoaTable> roas_for(const RouterSettings& router, const Fil
   return filter != nullptr && filter->uses_rpki() ? router.roas : nullptr;
 }
 
+std::shared_ptr<const ServerPolicy> server_for(const Config& router,
+                                               const NeighborConfig& neighbor) {
+  return neighbor.session.relationship == Relationship::route_server_client ? router.server
+                                                                            : nullptr;
+}
+
 bool takes_blackholes_from(const Config& router, const NeighborConfig& neighbor) {
   const Relationship relationship = neighbor.session.relationship;
   if (relationship == Relationship::internal) return router.blackholes;
-  return relationship == Relationship::customer && neighbor.blackhole;
+  return neighbor.may_ask_to_discard();
 }
 
 // RFC 8950.
@@ -42,6 +48,7 @@ PerFamily<std::optional<NextHop>> own_next_hops(const Link& link, const Agreemen
 
 ImportProfile make_import_profile(const RouterSettings& router, const NeighborConfig& neighbor,
                                   Slot slot, const Connection& connection, bool draining) {
+  const auto server = server_for(*router.config, neighbor);
   return {.source = slot,
           .own_asn = router.config->asn,
           .other_asns = router.config->other_asns,
@@ -57,7 +64,9 @@ ImportProfile make_import_profile(const RouterSettings& router, const NeighborCo
           .is_untagging_kestrel = opens_like_first_kestrel(connection.agreement.theirs),
           .filter = neighbor.import_filter,
           .roas = roas_for(router, neighbor.import_filter.get()),
-          .resolves_next_hop = router.resolves_next_hop,
+          .server = server,
+          .next_hops = neighbor.next_hops,
+          .resolves_next_hop = server ? nullptr : router.resolves_next_hop,
           .discards_next_hop = router.discards_next_hop};
 }
 
@@ -70,8 +79,7 @@ ExportProfile make_export_profile(const RouterSettings& router, const NeighborCo
           .relationship = neighbor.session.relationship,
           .reflector_client = neighbor.reflector_client,
           .takes_default_route = neighbor.default_route,
-          .takes_blackholes =
-              neighbor.blackhole && neighbor.session.relationship != Relationship::customer,
+          .takes_blackholes = neighbor.blackhole && !neighbor.may_ask_to_discard(),
           .router_blackholes = router.config->blackholes,
           .remove_private_as = neighbor.remove_private_as,
           .draining = draining,
@@ -82,7 +90,8 @@ ExportProfile make_export_profile(const RouterSettings& router, const NeighborCo
           .families = agreement.families,
           .next_hop = own_next_hops(link, agreement, router.config->fib.has_value()),
           .filter = neighbor.export_filter,
-          .roas = roas_for(router, neighbor.export_filter.get())};
+          .roas = roas_for(router, neighbor.export_filter.get()),
+          .server = server_for(*router.config, neighbor)};
 }
 
 bool judge_alike(const ImportProfile& one, const ImportProfile& other) {
@@ -95,7 +104,8 @@ bool judge_alike(const ImportProfile& one, const ImportProfile& other) {
                       bool{of.resolves_next_hop},
                       of.filter ? std::optional{of.filter->fingerprint()} : std::nullopt};
   };
-  return key(one) == key(other) && one.other_asns == other.other_asns;
+  return key(one) == key(other) && one.other_asns == other.other_asns &&
+         one.next_hops == other.next_hops && are_equal(one.server, other.server);
 }
 
 std::optional<AffectedRoutes> differences(const ImportProfile& before, const ImportProfile& after) {

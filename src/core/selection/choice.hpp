@@ -18,6 +18,23 @@ class Choice {
   [[nodiscard]] std::optional<Route> installed() const {
     return row_ == no_row ? std::nullopt : route_in(page().best_column(row_));
   }
+  // The installed route, unless it is only passed between a route server's clients.
+  [[nodiscard]] std::optional<Route> forwarded() const {
+    const std::optional<Route> route = installed();
+    return route && !route->is_served() ? route : std::nullopt;
+  }
+  // What a route server's clients choose from, the best first. Each gets the first that it may
+  // have.
+  [[nodiscard]] Routes ranking() const {
+    Routes routes;
+    Columns taken;
+    for (Column next = row_ == no_row ? no_column : page().best_column(row_); next != no_column;
+         next = choose_served_without(*table_, page(), row_, {taken.data(), taken.size()})) {
+      routes.emplace_back(*table_, page().offer(row_, next));
+      taken.push_back(next);
+    }
+    return routes;
+  }
   // The equally good routes that share the traffic, at most `most`. The installed one is first.
   [[nodiscard]] Routes sharers(unsigned most) const {
     Routes routes;

@@ -18,6 +18,8 @@ class Route {
     return is_own() && assessment().reach == Reach::default_route_takers;
   }
   [[nodiscard]] Assessment assessment() const { return offer().assessment(); }
+  // From a route server's client.
+  [[nodiscard]] bool is_served() const { return assessment().is_served; }
   [[nodiscard]] bool discards() const { return assessment().discards; }
   // By import. Whether it can be installed also depends on its source.
   [[nodiscard]] bool is_accepted() const { return offer().is_eligible(); }

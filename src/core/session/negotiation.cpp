@@ -23,6 +23,8 @@ std::optional<Roles> roles_for(Relationship relationship) {
       return Roles{Role::customer, Role::provider};
     case Relationship::route_server:
       return Roles{Role::route_server_client, Role::route_server};
+    case Relationship::route_server_client:
+      return Roles{Role::route_server, Role::route_server_client};
     case Relationship::internal:
       break;
   }
@@ -53,8 +55,9 @@ Open make_open(Speaker self, const SessionConfig& neighbor, const Link& link,
             .four_byte_as = true,
             .route_refresh = true,
             .extended_messages = true};
+  const bool forwards = neighbor.relationship != Relationship::route_server_client;
   for (const Family family : all_families) {
-    open.families[family] = neighbor.families[family] && link.can_forward[family];
+    open.families[family] = neighbor.families[family] && (link.can_forward[family] || !forwards);
   }
   open.extended_next_hop = open.families.ipv4 && neighbor.address.family() == Family::ipv6;
   if (const auto roles = roles_for(neighbor.relationship)) open.role = roles->ours;
@@ -105,7 +108,8 @@ std::expected<Agreement, Notification> negotiate(const Open& ours, const Open& t
                    theirs,
                    Seconds{std::min(ours.hold_time, theirs.hold_time)},
                    families,
-                   UpdateDialect{theirs.four_byte_as, internal, ours.extended_next_hop},
+                   UpdateDialect{theirs.four_byte_as, internal, ours.extended_next_hop,
+                                 neighbor.relationship == Relationship::route_server_client},
                    offers_groups(ours) && offers_groups(theirs)};
 }
 

@@ -24,6 +24,7 @@ Offer::Words Offer::pack_into(Assessment assessment, const Attributes& received,
 }
 
 Offer::Words Offer::lead() const {
+  if (assessment().is_steered()) return {};
   const Words effective = attributes().communities();
   const Words original = was_changed_by_filter() ? received().communities() : effective;
   const std::size_t most =

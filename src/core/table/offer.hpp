@@ -20,26 +20,33 @@ enum class Rejection : std::uint8_t {
   route_leak,
   reflection_loop,
   filter,
+  foreign_first_as,
+  foreign_next_hop,
 };
 
-// To whom a route may go. Each level includes those before it, except the last two.
+// To whom a route may go. Each level includes those before it, except the last four.
 enum class Reach : std::uint8_t {
   nobody,
   internal,
   customers,
   everyone,
   default_route_takers,
-  blackhole_takers
+  blackhole_takers,
+  clients,        // of a route server
+  chosen_clients  // as the route's control communities say
 };
 
 // What import made of a route.
 struct Assessment {
   std::uint32_t preference = 0;
-  Slot source : 14 = local_slot;
+  Slot source : 13 = local_slot;
+  bool is_served : 1 = false;             // from a route server's client, so only for other clients
   bool discards : 1 = false;              // its traffic is dropped here
   bool is_blackhole_request : 1 = false;  // one that we honor, and colleagues should too
   Rejection rejection = Rejection::none;
   Reach reach = Reach::nobody;
+
+  [[nodiscard]] bool is_steered() const { return reach == Reach::chosen_clients; }
 };
 
 // A view of one neighbor's attribute set with its assessment. Any number of prefixes share one.
@@ -73,7 +80,7 @@ class Offer {
   // Each prefix's label comes before the communities that the offer lists. The table has the
   // labelled form of an offer wherever a prefix allows it, so equal routes have equal ids.
   [[nodiscard]] bool is_labelled() const { return (words_[2] & labelled_flag) != 0; }
-  // The leading communities that could be a label.
+  // The leading communities that could be a label. Those that say who gets the route never are.
   [[nodiscard]] Words lead() const;
   // The offer, written to `out`, with others in place of the first `count` communities of its lead.
   Words replace_lead(std::size_t count, Bytes communities, bool is_labelled,

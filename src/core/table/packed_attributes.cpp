@@ -142,12 +142,22 @@ GivenHop PackedAttributes::next_hop(const Address& neighbor) const {
   return hop;
 }
 
-PackedAttributes::Words PackedAttributes::communities() const {
+std::size_t PackedAttributes::offset_of_large_communities() const {
   const auto words_if = [&](std::uint32_t flag, std::size_t count) {
     return has(flag) ? count : 0;
   };
-  std::size_t at = offset_of_next_hop() + words_if(has_ipv4_next_hop, 1) +
-                   words_if(has_ipv6_next_hop, 4) + words_if(has_link_local, 4);
+  return offset_of_next_hop() + words_if(has_ipv4_next_hop, 1) + words_if(has_ipv6_next_hop, 4) +
+         words_if(has_link_local, 4);
+}
+
+PackedAttributes::Words PackedAttributes::large_communities() const {
+  if (!has(has_large_communities)) return {};
+  const std::size_t at = offset_of_large_communities();
+  return words_.subspan(at + 1, words_for(words_[at] * sizeof(LargeCommunity)));
+}
+
+PackedAttributes::Words PackedAttributes::communities() const {
+  std::size_t at = offset_of_large_communities();
   if (has(has_large_communities)) at += 1 + words_for(words_[at] * sizeof(LargeCommunity));
   if (has(has_opaque)) at += 1 + words_for(words_[at]);
   return words_.subspan(at);

@@ -34,6 +34,7 @@ class PackedAttributes {
 
   [[nodiscard]] Words words() const { return words_; }
   [[nodiscard]] Words communities() const;
+  [[nodiscard]] Words large_communities() const;  // three words each
   [[nodiscard]] GivenHop next_hop(const Address& neighbor) const;
 
   // What the decision and the choice of recipients need, without unpacking.
@@ -71,6 +72,7 @@ class PackedAttributes {
   }
 
   [[nodiscard]] std::size_t offset_of_next_hop() const;
+  [[nodiscard]] std::size_t offset_of_large_communities() const;
 
   Words words_;
 };

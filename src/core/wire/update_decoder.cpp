@@ -166,7 +166,9 @@ bool UpdateDecoder::is_ignored(AttributeType type) const {
     return reset(ErrorCode::unrecognized_well_known_attribute,
                  fmt::format("type {}", std::to_underlying(attribute.type)), whole);
   }
-  if ((attribute.flags & transitive) != 0) {
+  if (dialect_.is_transparent) {  // RFC 7947 §2.2
+    opaque_.push_back(attribute);
+  } else if ((attribute.flags & transitive) != 0) {
     opaque_.push_back({optional_transitive | partial, attribute.type, attribute.value});
   }
   return {};

@@ -18,6 +18,7 @@ struct UpdateDialect {
   bool four_byte_as = true;
   bool internal = false;
   bool extended_next_hop = false;
+  bool is_transparent = false;  // a route server passes unknown attributes on as they came
 };
 
 // A well-formed path that must not be used (RFC 9774, RFC 7607).

@@ -120,6 +120,7 @@ std::string_view role(Relationship neighbor) {
     case Relationship::provider:
       return "local role customer;";
     case Relationship::route_server:
+    case Relationship::route_server_client:
     case Relationship::internal:
       break;
   }

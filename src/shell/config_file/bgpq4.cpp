@@ -103,4 +103,19 @@ void parse_bgpq4(std::string_view text, const std::function<void(const PrefixRan
   }
 }
 
+void parse_bgpq4_asns(std::string_view text, const std::function<void(std::uint32_t)>& visit) {
+  const auto expect = [](bool well_formed) {
+    if (!well_formed) throw Error{"this is not a list of AS numbers as `bgpq4 -j -t` prints it"};
+  };
+  const json lists = json::parse(text, nullptr, false);
+  expect(lists.is_object());
+  for (const json& list : lists) {
+    expect(list.is_array());
+    for (const json& asn : list) {
+      expect(asn.is_number_unsigned() && std::in_range<std::uint32_t>(asn.get<std::uint64_t>()));
+      visit(asn.get<std::uint32_t>());
+    }
+  }
+}
+
 }  // namespace kestrel::config

@@ -4,6 +4,7 @@
 
 #include "core/policy/baseline.hpp"
 #include "core/policy/rule_filter.hpp"
+#include "shell/config_file/origin_lists.hpp"
 #include "shell/config_file/originated.hpp"
 
 namespace kestrel::config {
@@ -70,10 +71,6 @@ PerFamily<bool> may_send_default_route(const Section& neighbor, Relationship rel
     allowed[family] = neighbor.flag("accept_default_route", is_usual || is_named);
   }
   return allowed;
-}
-
-bool may_ask_to_discard(const NeighborConfig& neighbor) {
-  return neighbor.blackhole && neighbor.session.relationship == Relationship::customer;
 }
 
 std::shared_ptr<const Filter> compile(const Rules& rules, FilterContext context,
@@ -149,6 +146,10 @@ Rules FilterReader::read_chain(const Section& section, Direction direction,
     if (internal && rule->changes.prepend > 0) {
       chain->fail(rule->description + " prepends, which on an internal session looks like a loop");
     }
+    if (relationship == Relationship::route_server_client && direction == Direction::out &&
+        rule->changes.prepend > 0) {
+      chain->fail(rule->description + " prepends, but a route server's AS is in no path");
+    }
     if (direction == Direction::in && rule->changes.next_hop > NextHopChoice::given) {
       chain->fail(rule->description + " needs an address in set_next_hop, since it is an import");
     }
@@ -191,7 +192,7 @@ Rules FilterReader::baseline(const Section& section, const NeighborConfig& neigh
   // A customer may announce a part of our space that the operator has listed for it.
   const bool vetted =
       session.relationship == Relationship::customer && section.find("allow_prefixes_file");
-  return import_baseline(session.asn, session.relationship, may_ask_to_discard(neighbor),
+  return import_baseline(session.asn, session.relationship, neighbor.may_ask_to_discard(),
                          own_prefixes(!vetted), value->location());
 }
 
@@ -206,7 +207,7 @@ Rules FilterReader::allowed_prefixes(const Value& files, const NeighborConfig& n
   const SharedPrefixList allowed = lists_.read({}, files.items());
   config_.prefix_list_sizes["allow_prefixes_file of neighbor " + neighbor.name] = allowed->size();
   std::vector<Condition> is_unlisted{{match::PrefixIn{allowed}, false}};
-  if (may_ask_to_discard(neighbor)) {
+  if (neighbor.may_ask_to_discard()) {
     is_unlisted.push_back(asks_to_discard(false));
     reject("a blackhole outside the listed prefixes",
            {asks_to_discard(true), {match::PrefixIn{lists_.read({}, files.items(), true)}, false}});
@@ -225,6 +226,7 @@ void FilterReader::read(const Section& section, NeighborConfig& neighbor) {
   if (const auto files = section.find("allow_prefixes_file")) {
     append(imports, allowed_prefixes(*files, neighbor));
   }
+  append(imports, read_allowed_origins(section, config_));
   append(imports, dropping);
   append(imports, read_chain(section, Direction::in, session.relationship));
   append(exports, dropping);
@@ -232,11 +234,12 @@ void FilterReader::read(const Section& section, NeighborConfig& neighbor) {
   neighbor.may_send_default_route = may_send_default_route(section, session.relationship, imports);
   const bool is_internal = session.relationship == Relationship::internal;
   neighbor.import_filter = compile(
-      imports, {config_.asn, session.asn, is_internal || may_ask_to_discard(neighbor)}, section);
-  neighbor.export_filter = compile(
-      exports,
-      {config_.asn, session.local_as.value_or(config_.asn), is_internal || neighbor.blackhole},
-      section);
+      imports, {config_.asn, session.asn, is_internal || neighbor.may_ask_to_discard()}, section);
+  neighbor.export_filter = compile(exports,
+                                   {config_.asn, session.local_as.value_or(config_.asn),
+                                    is_internal || neighbor.blackhole ||
+                                        session.relationship == Relationship::route_server_client},
+                                   section);
 }
 
 }  // namespace kestrel::config

@@ -26,6 +26,7 @@ constexpr auto file_keys = std::to_array<std::string_view>({
     "fib",
     "metrics",
     "bmp",
+    "route_server",
 });
 constexpr auto router_keys = std::to_array<std::string_view>({
     "asn",

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "shell/config_file/filters.hpp"
+#include "shell/config_file/route_server.hpp"
 #include "shell/config_file/whereabouts.hpp"
 
 namespace kestrel::config {
@@ -49,6 +50,9 @@ constexpr auto neighbor_keys = std::to_array<std::string_view>({
     "drop_attributes",
     "remove_private_as",
     "allow_prefixes_file",
+    "allow_origins",
+    "allow_origins_file",
+    "next_hops",
     "internet_baseline",
     "import",
     "export",
@@ -83,13 +87,13 @@ Relationship read_relationship(const Section& neighbor, bool internal) {
   }
   if (!value) {
     neighbor.value().fail(
-        "\"relationship\" is required for a neighbor in another AS: customer, peer, provider or "
-        "route-server");
+        "\"relationship\" is required for a neighbor in another AS: customer, peer, provider, "
+        "route-server or route-server-client");
   }
   constexpr std::array kinds{Relationship::customer, Relationship::peer, Relationship::provider,
-                             Relationship::route_server};
-  return kinds.at(value->one_of(
-      std::to_array<std::string_view>({"customer", "peer", "provider", "route-server"})));
+                             Relationship::route_server, Relationship::route_server_client};
+  return kinds.at(value->one_of(std::to_array<std::string_view>(
+      {"customer", "peer", "provider", "route-server", "route-server-client"})));
 }
 
 PerFamily<bool> read_families(const Value& value) {
@@ -180,16 +184,17 @@ NeighborConfig read_neighbor(const Section& section, Asn own_asn, const SessionC
   neighbor.default_route = flag_only_for(section, "default_route", customer, "a customer");
   const Relationship relationship = neighbor.session.relationship;
   neighbor.blackhole =
-      flag_only_for(section, "blackhole",
-                    internal || customer || relationship == Relationship::provider ||
-                        relationship == Relationship::route_server,
-                    "a customer, a provider, a route server or a colleague");
-  if (neighbor.blackhole && customer && !section.find("allow_prefixes_file")) {
+      flag_only_for(section, "blackhole", relationship != Relationship::peer,
+                    "a customer, a provider, a route server or its client, or a colleague");
+  if (neighbor.may_ask_to_discard() && !section.find("allow_prefixes_file")) {
     section.require("blackhole")
-        .fail("needs allow_prefixes_file, which says what this customer may blackhole");
+        .fail("needs allow_prefixes_file, which says what this neighbor may blackhole");
   }
   neighbor.remove_private_as =
       flag_only_for(section, "remove_private_as", !internal, "a neighbor in another AS");
+  if (neighbor.remove_private_as && relationship == Relationship::route_server_client) {
+    section.require("remove_private_as").fail("a route server passes paths on unchanged");
+  }
   return neighbor;
 }
 
@@ -234,6 +239,7 @@ std::vector<NeighborConfig> read_neighbors(const Section& file, const Section& r
   name_and_tell_apart(neighbors, sources);
   gather_own_asns(neighbors, sources, config);
   config.blackholes = std::ranges::any_of(neighbors, &NeighborConfig::blackhole);
+  read_route_server(file, sections, neighbors, config);
   FilterReader filters{file, router, config};
   for (std::size_t i = 0; i < neighbors.size(); ++i) filters.read(sections[i], neighbors[i]);
   return neighbors;

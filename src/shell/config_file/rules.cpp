@@ -36,19 +36,6 @@ std::vector<Value> some_items(const Value& value) {
   return items;
 }
 
-AsnSet read_asns(const Value& value) {
-  std::vector<NumberRange> ranges;
-  for (const Value& item : some_items(value)) {
-    if (item.node().is_string()) {
-      ranges.push_back(item.parsed(parse_asn_range));
-    } else {
-      const std::uint32_t number = std::to_underlying(item.asn());
-      ranges.push_back({number, number});
-    }
-  }
-  return AsnSet{std::move(ranges)};
-}
-
 CommunitySet read_community_set(const Value& value) {
   CommunitySet set;
   for (const Value& item : some_items(value)) {
@@ -194,6 +181,19 @@ Changes read_changes(const Section& rule, Asn own_asn) {
 }
 
 }  // namespace
+
+AsnSet read_asns(const Value& value) {
+  std::vector<NumberRange> ranges;
+  for (const Value& item : some_items(value)) {
+    if (item.node().is_string()) {
+      ranges.push_back(item.parsed(parse_asn_range));
+    } else {
+      const std::uint32_t number = std::to_underlying(item.asn());
+      ranges.push_back({number, number});
+    }
+  }
+  return AsnSet{std::move(ranges)};
+}
 
 std::shared_ptr<const Rule> read_rule(const Value& value, const RuleContext& context) {
   const Section section = value.section(rule_keys);

@@ -10,6 +10,9 @@ struct RuleContext {
   const Config& config;
 };
 
+// AS numbers, and ranges of them.
+AsnSet read_asns(const Value& value);
+
 // Reads one table of `if.*` and `unless.*` conditions, changes, and `then`.
 std::shared_ptr<const Rule> read_rule(const Value& value, const RuleContext& context);
 

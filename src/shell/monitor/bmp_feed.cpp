@@ -45,7 +45,9 @@ void Feed::neighbor_down(const Neighbor& neighbor) {
   have_news();
 }
 
-void Feed::offer_changed(Slot source, PrefixGroup group, RowIndex /*row*/) {
+void Feed::offer_changed(const OfferChange& change) {
+  const Slot source = change.source;
+  const PrefixGroup group = change.group;
   const auto found = peers_.find(source);
   if (found == peers_.end()) return;
   Peer& peer = found->second;

@@ -32,7 +32,7 @@ class Feed : private Subscriber {
 
   void neighbor_up(const Neighbor& neighbor) override;
   void neighbor_down(const Neighbor& neighbor) override;
-  void offer_changed(Slot source, PrefixGroup group, RowIndex row) override;
+  void offer_changed(const OfferChange& change) override;
   [[nodiscard]] PrefixMask unreported(PageId page) const override;
 
   bool advance(Slot slot, Peer& peer, Instant now);

@@ -1,8 +1,10 @@
 #include "shell/control/commands/explain.hpp"
 
 #include "core/router/host_routes.hpp"
+#include "shell/control/commands/deciding_rule.hpp"
 #include "shell/control/commands/history.hpp"
 #include "shell/control/commands/origination.hpp"
+#include "shell/control/commands/owed_route.hpp"
 #include "shell/control/commands/routes.hpp"
 #include "shell/control/commands/table_walk.hpp"
 #include "shell/control/text/record.hpp"
@@ -42,18 +44,6 @@ Prefix prefix_of(const Router& router, const Entry& entry) {
   return router.selection().prefixes().prefix(entry.id());
 }
 
-// Offers do not store which rule decided, so the policy runs again.
-std::string deciding_rule(const Router& router, const Entry& entry, Route route) {
-  if (route.is_own()) return {};
-  const ImportProfile& profile = router.import_profile(route.slot());
-  Attributes received;
-  entry.unpack_received(route, received);
-  ImportPolicy policy;
-  policy.judge(profile, received, path_fault_of(route.offer()),
-               profile.classify(prefix_of(router, entry), received));
-  return std::string{policy.deciding_rule()};
-}
-
 // The winner is explained by the latest step that it needed.
 std::string why_best(const Entry& entry, Route best) {
   if (best.is_own()) return "best: originated by this router";
@@ -69,6 +59,7 @@ std::string why_best(const Entry& entry, Route best) {
 std::string outcome_of(const Entry& entry, Route accepted) {
   if (!accepted.source().is_usable()) return "ineligible: its link is suspect";
   if (accepted == entry.installed()) return why_best(entry, accepted);
+  if (accepted.is_served() && entry.forwarded()) return "lost: a client's route ranks below others";
   const DecisionStep step = entry.step_lost_at(accepted);
   std::string outcome = fmt::format("lost on {}", to_string(step));
   if (const auto best = entry.installed(); best && step == DecisionStep::cost) {
@@ -79,16 +70,16 @@ std::string outcome_of(const Entry& entry, Route accepted) {
 
 // Empty unless several routes share the traffic.
 Routes sharers_of(const Router& router, const Entry& entry) {
+  if (!entry.forwarded()) return {};
   Routes sharers = entry.sharers(router.config().fib.value_or(FibConfig{}).multipath);
   return sharers.size() > 1 ? sharers : Routes{};
 }
 
 std::string reason_for(const Router& router, const Entry& entry, Route route) {
-  const Rejection rejection = route.assessment().rejection;
-  const std::string rule = deciding_rule(router, entry, route);
-  if (rejection != Rejection::none) {
-    return fmt::format("rejected: {}{}{}", to_string(rejection), rule.empty() ? "" : ", ", rule);
-  }
+  Attributes received;
+  entry.unpack_received(route, received);
+  const std::string_view rule = deciding_rule(router, route, received, prefix_of(router, entry));
+  if (!route.is_accepted()) return "rejected: " + why_rejected(route, rule);
   std::string outcome = outcome_of(entry, route);
   if (route.is_own()) {
     const auto cause = cause_of_origination(router, prefix_of(router, entry));
@@ -143,18 +134,33 @@ std::optional<Entry> longest_match(const Router& router, const Prefix& prefix,
   return std::nullopt;
 }
 
+// Each is named by its sender, unless the installed route is all there is to speak of.
+std::string refusals_in(const Router& router, const OwedRoute& owed) {
+  if (!owed.route && owed.refusals.size() == 1) return std::string{owed.refusals.front().reason};
+  std::vector<std::string> reasons;
+  for (const auto& [route, reason] : owed.refusals) {
+    const Neighbor* sender = router.neighbor_at(route->slot());
+    reasons.push_back(fmt::format("not the route from {}: {}",
+                                  sender != nullptr ? sender->config().name : "this router",
+                                  reason));
+  }
+  return fmt::to_string(fmt::join(reasons, "; "));
+}
+
 std::string export_reason(const Router& router, const Entry& entry, Slot slot, bool is_sent) {
   ExportedRoute scratch;
-  const auto route = router.output().preview(slot, entry.id(), scratch);
-  if (!route) {
-    return fmt::format("{}: {}", is_sent ? "about to be withdrawn" : "not sent", route.error());
+  const OwedRoute owed = owed_route(router.output(), entry, entry.id(), slot, scratch);
+  if (!owed.route) {
+    return fmt::format("{}: {}", is_sent ? "about to be withdrawn" : "not sent",
+                       refusals_in(router, owed));
   }
   if (entry.waits_for_kernel()) return "held back: the kernel has not taken the route";
   if (entry.is_held_after_loss()) return "held back briefly, since its last route was lost";
   if (!is_sent || entry.is_owed_to(slot)) return "about to be sent";
   std::string reason = "sent with path";
-  for (const Asn asn : (*route)->path) reason += fmt::format(" {}", std::to_underlying(asn));
-  return (*route)->path.empty() ? "sent with an empty path" : reason;
+  for (const Asn asn : owed.attributes->path) reason += fmt::format(" {}", std::to_underlying(asn));
+  if (!owed.refusals.empty()) reason += "; " + refusals_in(router, owed);
+  return owed.attributes->path.empty() ? "sent with an empty path" : reason;
 }
 
 std::string list_exports(const Router& router, const Entry& entry, bool json) {

@@ -1,8 +1,11 @@
 #include "shell/control/commands/routes.hpp"
 
+#include "shell/control/commands/deciding_rule.hpp"
 #include "shell/control/commands/history.hpp"
+#include "shell/control/commands/owed_route.hpp"
 #include "shell/control/commands/route_filter.hpp"
 #include "shell/control/commands/table_walk.hpp"
+#include "shell/control/text/record.hpp"
 
 namespace kestrel::control {
 namespace {
@@ -33,22 +36,45 @@ Answer list_choices(const Router& router, Request& request, const List& list) {
   return walk_table(router, std::move(heading), std::move(visit));
 }
 
-void list_advertised(Listing& listing, const Exporter& output, Slot slot, Route installed,
+void list_advertised(Listing& listing, const Exporter& output, Slot slot, const Choice& choice,
                      PrefixGroup group, std::string& out) {
   const PrefixId first = prefix_id(group.page, lowest_bit(group.prefixes));
-  const auto sent = output.preview(slot, first, listing.exported);
-  if (!sent) return;  // its withdrawal is on the way
-  Attributes& attributes = listing.attributes = **sent;
-  if (!listing.filter.matches(installed.slot(), attributes)) return;
+  const OwedRoute owed = owed_route(output, choice, first, slot, listing.exported);
+  if (!owed.route) return;  // its withdrawal is on the way
+  Attributes& attributes = listing.attributes = *owed.attributes;
+  if (!listing.filter.matches(owed.route->slot(), attributes)) return;
   const PrefixIndex& prefixes = listing.selection.prefixes();
   if (listing.exported.has_our_next_hop()) {
     attributes.next_hop = output.profile(slot)->next_hop[prefixes.family(group.page)]->address;
   }
-  ShownRoute route = shown_offer(installed, attributes);
+  ShownRoute route = shown_offer(*owed.route, attributes);
   route.preference = attributes.local_pref;
   route.has_next_hop = true;
   listing.printer.set_route(route);
   listing.printer.print(prefixes, group, out);
+}
+
+// Different rules may have rejected the prefixes of one offer.
+void list_rejected(Listing& listing, const Router& router, const ShownRoute& shown, Route offer,
+                   PrefixGroup group, std::string& out) {
+  const PrefixIndex& prefixes = listing.selection.prefixes();
+  const auto prefix_at = [&](unsigned place) {
+    return prefixes.prefix(prefix_id(group.page, place));
+  };
+  for (PrefixMask rest = group.prefixes; rest != 0;) {
+    PrefixMask alike = rest;
+    keep_alike(alike, [&](unsigned place) {
+      return router.import_profile(offer.slot()).classify(prefix_at(place), listing.attributes);
+    });
+    rest &= ~alike;
+    const std::string reason = why_rejected(
+        offer, deciding_rule(router, offer, listing.attributes, prefix_at(lowest_bit(alike))));
+    listing.printer.set_route(shown);
+    listing.printer.annotate(
+        fmt::format(R"(,"accepted":false,"reason":{})", to_json("rejected: " + reason)),
+        "  (rejected) " + to_text(reason));
+    listing.printer.print(prefixes, {group.page, alike}, out);
+  }
 }
 
 }  // namespace
@@ -72,7 +98,8 @@ Answer show_routes(const Router& router, Request& request) {
 
 Answer show_received(const Router& router, Request& request) {
   const NeighborRef sender{router, neighbor_in(router, request.take("NEIGHBOR"))};
-  const auto list = [sender](Listing& listing, const UniformChoice& choice, std::string& out) {
+  const auto list = [sender, &router](Listing& listing, const UniformChoice& choice,
+                                      std::string& out) {
     const auto offer = choice.offered_by(sender->slot());
     if (!offer) return;
     choice.unpack_received(*offer, listing.attributes);
@@ -80,11 +107,11 @@ Answer show_received(const Router& router, Request& request) {
     ShownRoute route = shown_offer(*offer, listing.attributes);
     route.preference = listing.attributes.local_pref;
     listing.printer.set_route(route);
-    if (offer->is_accepted()) {
-      listing.printer.annotate(R"(,"accepted":true)", "");
-    } else {
-      listing.printer.annotate(R"(,"accepted":false)", "  (rejected)");
+    if (!offer->is_accepted()) {
+      list_rejected(listing, router, route, *offer, choice.group(), out);
+      return;
     }
+    listing.printer.annotate(R"(,"accepted":true)", "");
     listing.printer.print(listing.selection.prefixes(), choice.group(), out);
   };
   return list_choices(router, request, list);
@@ -96,15 +123,14 @@ Answer show_advertised(const Router& router, Request& request) {
                         Listing& listing, const UniformChoice& choice, std::string& out) {
     const Slot slot = recipient->slot();
     const ExportProfile* profile = output.profile(slot);
-    const auto route = choice.installed();
-    if (profile == nullptr || !route || !choice.is_advertised_to(slot)) return;
+    if (profile == nullptr || !choice.is_advertised_to(slot)) return;
     const PrefixGroup group = choice.group();
     if (!profile->depends_on_prefix()) {
-      list_advertised(listing, output, slot, *route, group, out);
+      list_advertised(listing, output, slot, choice, group, out);
       return;
     }
     for (const unsigned place : SetBits{group.prefixes}) {
-      list_advertised(listing, output, slot, *route, {group.page, bit(place)}, out);
+      list_advertised(listing, output, slot, choice, {group.page, bit(place)}, out);
     }
   };
   return list_choices(router, request, list);

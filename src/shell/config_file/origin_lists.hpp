@@ -1,0 +1,13 @@
+#pragma once
+
+#include "core/config/config.hpp"
+#include "core/policy/rule.hpp"
+#include "shell/config_file/section.hpp"
+
+namespace kestrel::config {
+
+// The rule for `allow_origins` and `allow_origins_file`, if the neighbor has either. `config` gains
+// the files' sizes, and warnings of empty ones.
+Rules read_allowed_origins(const Section& neighbor, Config& config);
+
+}  // namespace kestrel::config

@@ -1,0 +1,130 @@
+#include "shell/config_file/route_server.hpp"
+
+#include <fmt/core.h>
+
+#include <charconv>
+#include <ranges>
+
+#include "shell/config_file/syntax.hpp"
+
+namespace kestrel::config {
+namespace {
+
+// They begin in the order of Control.
+constexpr auto server_keys = std::to_array<std::string_view>({
+    "not_to",
+    "to",
+    "to_nobody_else",
+    "prepend_once",
+    "prepend_twice",
+    "prepend_thrice",
+    "pass_no_export",
+});
+constexpr auto usual_forms = std::to_array<std::pair<Control, std::string_view>>({
+    {Control::not_to, "0:PEER"},
+    {Control::not_to, "RS:0:PEER"},
+    {Control::to, "RS:PEER"},
+    {Control::to, "RS:1:PEER"},
+    {Control::to_nobody_else, "0:RS"},
+    {Control::to_nobody_else, "RS:0:0"},
+    {Control::prepend_once, "RS:101:PEER"},
+    {Control::prepend_twice, "RS:102:PEER"},
+    {Control::prepend_thrice, "RS:103:PEER"},
+});
+
+// Nothing for PEER.
+std::optional<std::uint32_t> parse_field(std::string_view word, Asn own) {
+  if (is_same_word(word, "peer")) return std::nullopt;
+  if (is_same_word(word, "rs")) return std::to_underlying(own);
+  std::uint32_t number = 0;
+  const auto [end, error] = std::from_chars(word.begin(), word.end(), number);
+  if (error != std::errc{} || end != word.end())
+    throw Error{excerpt(word) + " is not a number, RS or PEER"};
+  return number;
+}
+
+ControlForm parse_form(std::string_view text, Control control, Asn own) {
+  std::vector<std::optional<std::uint32_t>> fields;
+  for (const auto word : std::views::split(text, ':'))
+    fields.push_back(parse_field(std::string_view{word}, own));
+  if (fields.size() != 2 && fields.size() != 3)
+    throw Error{excerpt(text) + " is not a community such as 0:PEER or RS:0:PEER"};
+  if (!fields[0] || !fields[fields.size() - 2]) throw Error{"PEER can only be the last field"};
+  if (fields.back().has_value() != (control == Control::to_nobody_else))
+    throw Error{excerpt(text) + (fields.back() ? " must end with PEER" : " must not have PEER")};
+  return {control, *fields[0], fields.size() == 3 ? fields[1] : std::nullopt, fields.back()};
+}
+
+// The well-known communities, 65535:x, keep their meaning.
+bool fits(const ControlForm& form) {
+  return form.middle || (form.first < 0xffff && form.last.value_or(0) <= 0xffff);
+}
+
+std::vector<ControlForm> read_forms(const std::optional<Section>& section, Asn own) {
+  const auto given = [&](Control control) {
+    return section ? section->find(server_keys.at(std::to_underlying(control))) : std::nullopt;
+  };
+  std::vector<ControlForm> forms;
+  for (const auto& [control, text] : usual_forms) {
+    const ControlForm form = parse_form(text, control, own);
+    if (!given(control) && fits(form)) forms.push_back(form);
+  }
+  for (std::uint8_t index = 0; index <= std::to_underlying(Control::prepend_thrice); ++index) {
+    const Control control{index};
+    for (const Value& item :
+         given(control).transform(&Value::items).value_or(std::vector<Value>{})) {
+      const ControlForm form =
+          item.parsed([&](std::string_view text) { return parse_form(text, control, own); });
+      if (!fits(form)) item.fail("does not fit a standard community, or is a well-known one");
+      const auto twin = std::ranges::find_if(forms, [&](const ControlForm& other) {
+        return other.first == form.first && other.middle == form.middle && other.last == form.last;
+      });
+      if (twin != forms.end()) {
+        item.fail(fmt::format("{} already means {}", excerpt(item.text()),
+                              server_keys.at(std::to_underlying(twin->control))));
+      }
+      forms.push_back(form);
+    }
+  }
+  return forms;
+}
+
+bool is_client(const NeighborConfig& neighbor) {
+  return neighbor.session.relationship == Relationship::route_server_client;
+}
+
+// RFC 7948 §4.8.
+void pool_next_hops(const std::vector<Section>& sections, std::vector<NeighborConfig>& neighbors) {
+  std::map<Asn, std::vector<Address>> by_asn;
+  for (std::size_t i = 0; i < neighbors.size(); ++i) {
+    const NeighborConfig& neighbor = neighbors[i];
+    if (!is_client(neighbor)) {
+      if (const auto value = sections[i].find("next_hops"))
+        value->fail("is only for a route-server-client");
+      continue;
+    }
+    std::vector<Address>& hops = by_asn[neighbor.session.asn];
+    if (!neighbor.range && !neighbor.is_unnumbered) hops.push_back(neighbor.session.address);
+    for (const Value& item : sections[i].items("next_hops"))
+      hops.push_back(item.address().unmapped());
+  }
+  for (NeighborConfig& neighbor : neighbors) {
+    if (is_client(neighbor)) neighbor.next_hops = by_asn[neighbor.session.asn];
+  }
+}
+
+}  // namespace
+
+void read_route_server(const Section& file, const std::vector<Section>& sections,
+                       std::vector<NeighborConfig>& neighbors, Config& config) {
+  const auto section = file.find("route_server").transform([](const Value& value) {
+    return value.section(server_keys);
+  });
+  pool_next_hops(sections, neighbors);
+  if (!section && std::ranges::none_of(neighbors, is_client)) return;
+  config.server = std::make_shared<const ServerPolicy>(
+      ServerPolicy{ControlCommunities{read_forms(section, config.asn)},
+                   section && section->flag("pass_no_export")});
+}
+
+}  // namespace kestrel::config
