@@ -38,7 +38,7 @@ void GroupPlacer::prefetch(std::span<const Definition> definitions) {
   }
 }
 
-bool GroupPlacer::place(const Definition& definition, Track expected) {
+[[gnu::flatten]] bool GroupPlacer::place(const Definition& definition, Track expected) {
   nlri_.clear();
   nlri_.append(definition.nlri.bytes);
   std::fill_n(nlri_.prepare(PrefixIndex::overread), PrefixIndex::overread, 0);
@@ -91,20 +91,22 @@ void GroupPlacer::hash_the_rest(PrefixMask places, const std::uint8_t* encoded) 
 PrefixId GroupPlacer::find_or_insert(PrefixMask places, const std::uint8_t* encoded) {
   const unsigned place = lowest_bit(places);
   const std::uint32_t hash = has_hashes_ ? hashes_[place] : index_.hash(family_, encoded);
-  if (const PrefixId id = index_.find(family_, encoded, hash); id != PrefixIndex::absent) return id;
+  const PrefixIndex::Search search = index_.search(family_, encoded, hash);
+  if (search.id != PrefixIndex::absent) return search.id;
   if (!has_hashes_) hash_the_rest(places, encoded);
-  if (index_.insert_at(main_.id_for(place), family_, encoded, hash)) return main_.id_for(place);
+  if (index_.insert_at(main_.id_for(place), search)) return main_.id_for(place);
 
   const auto next_is_new = [&] {
     const std::uint32_t next_hash = hashes_[lowest_bit(places & (places - 1))];
-    return index_.find(family_, encoded + encoded_size(*encoded), next_hash) == PrefixIndex::absent;
+    return index_.search(family_, encoded + encoded_size(*encoded), next_hash).id ==
+           PrefixIndex::absent;
   };
   if (main_ == Track{} && count_bits(places) >= fewest_prefixes_for_a_page &&
       can_spare_a_page(index_) && next_is_new()) {
     main_ = {index_.add_page_for(family_, encoded)};
-    if (index_.insert_at(main_.id_for(place), family_, encoded, hash)) return main_.id_for(place);
+    if (index_.insert_at(main_.id_for(place), search)) return main_.id_for(place);
   }
-  return index_.insert(family_, encoded, hash);
+  return index_.insert(search);
 }
 
 void GroupPlacer::note(Track track, PrefixMask places, bool are_new) {

@@ -1,6 +1,11 @@
 #include "core/import/offer_batch.hpp"
 
 namespace kestrel {
+namespace {
+
+constexpr std::size_t lookups_ahead = 10;
+
+}  // namespace
 
 OfferBatch::Likeness OfferBatch::announce(Nlri nlri, Offer::Words offer) {
   if (nlri.bytes.empty()) return Likeness::none;
@@ -105,37 +110,47 @@ void OfferBatch::list_lookups() {
   }
 }
 
-[[gnu::flatten]] void OfferBatch::list_each(Family family, std::uint32_t at, std::uint32_t end) {
-  const PrefixIndex& index = table_.prefixes;
+void OfferBatch::list_each(Family family, std::uint32_t at, std::uint32_t end) {
   for (const std::uint8_t* nlri = nlri_.data(); at < end; at += encoded_size(nlri[at])) {
-    const std::uint32_t hash = index.hash(family, nlri + at);
-    index.prefetch(hash);
-    lookups_.push_back({hash, 0, at});
+    lookups_.push_back({table_.prefixes.hash(family, nlri + at), 0, at});
   }
 }
 
-void OfferBatch::find_the_rest() {
-  constexpr std::size_t lead = 12;
+// The loads are spread among the work, since a burst of them stalls once a dozen are on their way.
+// New prefixes come in long series, and have no keys to load.
+inline void OfferBatch::prefetch_ahead(const Lookup* next, bool is_new) const {
+  const PrefixIndex& index = table_.prefixes;
+  if (next[3 * lookups_ahead].count == 0) index.prefetch(next[3 * lookups_ahead].hash_or_id);
+  if (next[lookups_ahead].count != 0) return;
+  if (is_new) {
+    index.prefetch_spill(next[lookups_ahead].hash_or_id);
+  } else {
+    index.prefetch_run(index.guess_id(next[lookups_ahead].hash_or_id), 0);
+  }
+}
+
+[[gnu::flatten]] void OfferBatch::find_the_rest() {
   PrefixIndex& index = table_.prefixes;
+  lookups_.insert(lookups_.end(), 3 * lookups_ahead, Lookup{.count = 1});
   const std::span<const Lookup> lookups = lookups_;
-  bool is_new = false;  // new prefixes come in long series, and have no keys to load
+  for (const Lookup& lookup : lookups.first(3 * lookups_ahead)) {
+    if (lookup.count == 0) index.prefetch(lookup.hash_or_id);
+  }
+  bool is_new = false;
   std::ptrdiff_t in_order = 0;
   std::size_t next = 0;
   for (Block& block : blocks_) {
     const bool announces = block.ticket != Ticket::withdrawal;
     Run* run = nullptr;
     for (PrefixId expected = PrefixIndex::absent; next < block.lookups_end; ++next) {
-      if (!is_new && next + lead < lookups.size() && lookups[next + lead].count == 0) {
-        index.prefetch_run(index.guess_id(lookups[next + lead].hash_or_id), 0);
-      }
+      prefetch_ahead(&lookups[next], is_new);
       auto [id, count, offset] = lookups[next];
       is_new = false;
       if (count == 0) {
-        const std::uint32_t hash = id;
+        const PrefixIndex::Search search = index.search(block.family, nlri_.data() + offset, id);
+        is_new = search.id == PrefixIndex::absent;
+        id = is_new && announces ? index.insert(search) : search.id;
         count = 1;
-        id = index.find(block.family, nlri_.data() + offset, hash);
-        is_new = id == PrefixIndex::absent;
-        if (is_new && announces) id = index.insert(block.family, nlri_.data() + offset, hash);
         if (id == PrefixIndex::absent) {
           had_room_ &= !announces;
           if (block.set_count != 0) run = &runs_.emplace_back(Run{page_of(id), 1});

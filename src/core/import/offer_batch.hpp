@@ -85,6 +85,7 @@ class OfferBatch {
   void find_runs();
   void list_lookups();
   void list_each(Family family, std::uint32_t at, std::uint32_t end);
+  void prefetch_ahead(const Lookup* next, bool is_new) const;
   void find_the_rest();
   void enter(const Block& block, const Run& run);
   void enter_sets(Progress& progress, const Run& run);

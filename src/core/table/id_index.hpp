@@ -5,8 +5,9 @@
 #include <cassert>
 #include <cstdint>
 #include <limits>
+#include <memory>
+#include <span>
 #include <utility>
-#include <vector>
 
 #ifdef __SSE2__
 #include <emmintrin.h>
@@ -29,29 +30,48 @@ class IdIndex {
  public:
   static constexpr std::uint32_t absent = 0xffffffff >> (32 - id_bits);
 
+  // The end of a search. Without an id, it is valid until the index changes.
+  struct Probe {
+    std::uint32_t hash = 0;
+    std::uint32_t id = absent;
+    Word* vacancy = nullptr;
+  };
+
   void prefetch(std::uint32_t hash) const {
     const Shard& shard = shard_for(hash);
     const std::size_t home = shard.home(hash);
-    prefetch_line(shard.buckets.data() + home);
+    prefetch_line(shard.buckets.get() + home);
     // These buckets hold half as many entries, and so are often full.
-    if constexpr (keeps_hashes) prefetch_line(shard.buckets.data() + shard.after(home));
+    if constexpr (keeps_hashes) prefetch_line(shard.buckets.get() + shard.after(home));
+  }
+  // Some time after that, for an entry that is probably new: the next bucket, if its own looks
+  // full.
+  void prefetch_spill(std::uint32_t hash) const {
+    const Shard& shard = shard_for(hash);
+    if (shard.size == 0) return;
+    const Bucket* home = &shard.buckets[shard.home(hash)];
+    prefetch_line(home + (home->words.back() != vacant ? 1 : 0));
   }
 
-  // The first id with this hash for which `matches(id)` holds, or `absent`.
+  // Looks for the first id with this hash for which `matches(id)` holds.
   template <typename Matches>
-  [[nodiscard]] std::uint32_t find(std::uint32_t hash, const Matches& matches) const {
+  [[nodiscard]] Probe probe(std::uint32_t hash, const Matches& matches) const {
     const Shard& shard = shard_for(hash);
-    if (shard.buckets.empty()) return absent;
+    if (shard.size == 0) return {hash};
     for (std::size_t at = shard.home(hash);; at = shard.after(at)) {
-      const Bucket& bucket = shard.buckets[at];
+      Bucket& bucket = shard.buckets[at];
       const unsigned vacancies = bucket.vacancies();
       for (const unsigned place :
            SetBits{bucket.matching(~shard.id_mask, shard.tag(hash)) & ~vacancies}) {
         const std::uint32_t id = bucket.words[place] & shard.id_mask;
-        if (matches(id)) return id;
+        if (matches(id)) return {hash, id};
       }
-      if (vacancies != 0) return absent;
+      if (vacancies != 0) return {hash, absent, &bucket.words[lowest_bit(vacancies)]};
     }
+  }
+  template <typename Matches>
+  [[nodiscard]] std::uint32_t find(std::uint32_t hash, const Matches& matches) const {
+    return probe(hash, matches).id;
   }
 
   // Probably the id that find() would give, without reading any key. For prefetching.
@@ -60,12 +80,22 @@ class IdIndex {
   }
 
   template <typename Keys>
-  void insert(std::uint32_t hash, std::uint32_t id, const Keys& keys) {
+  [[gnu::noinline]] void insert(std::uint32_t hash, std::uint32_t id, const Keys& keys) {
     Shard& shard = shards_[hash >> shard_shift];
-    if (++shard.count > room_in(hash >> shard_shift))
-      resize(shard, grown_size(shard.buckets.size()), keys);
+    if (++shard.count > shard.room) resize(shard, grown_size(shard.size), keys);
     while (id >= shard.id_mask) shard.widen_ids();
     shard.place(hash, shard.tag(hash) | id);
+  }
+  // The same without a second search. The probe must have found nothing.
+  template <typename Keys>
+  void insert(const Probe& probe, std::uint32_t id, const Keys& keys) {
+    Shard& shard = shards_[probe.hash >> shard_shift];
+    if (shard.count >= shard.room || id >= shard.id_mask) [[unlikely]] {
+      insert(probe.hash, id, keys);
+      return;
+    }
+    ++shard.count;
+    *probe.vacancy = shard.tag(probe.hash) | id;
   }
 
   template <typename Keys>
@@ -92,7 +122,7 @@ class IdIndex {
       }
     }
     *hole = vacant;
-    const std::size_t size = shard.buckets.size();
+    const std::size_t size = shard.size;
     if (--shard.count < size * bucket_size / 16 && size > fewest_buckets)
       resize(shard, size / 4, keys);
   }
@@ -114,32 +144,38 @@ class IdIndex {
     [[nodiscard]] unsigned matching(Word mask, Word value) const {
 #ifdef __SSE2__
       // NOLINTBEGIN(portability-simd-intrinsics): the portable form follows
-      if constexpr (sizeof(Word) == 4) {
-        const auto quarter = [&](unsigned first) {
-          const __m128i four = _mm_load_si128(reinterpret_cast<const __m128i*>(&words[first]));
-          return _mm_cmpeq_epi32(_mm_and_si128(four, _mm_set1_epi32(static_cast<int>(mask))),
-                                 _mm_set1_epi32(static_cast<int>(value)));
-        };
-        return _mm_movemask_epi8(_mm_packs_epi16(_mm_packs_epi32(quarter(0), quarter(4)),
-                                                 _mm_packs_epi32(quarter(8), quarter(12))));
-      }
+      const auto every = [](Word word) {
+        return sizeof(Word) == 4 ? _mm_set1_epi32(static_cast<int>(word))
+                                 : _mm_set1_epi64x(static_cast<long long>(word));
+      };
+      const auto quarter = [&](unsigned number) {
+        const __m128i bits = _mm_load_si128(reinterpret_cast<const __m128i*>(&words) + number);
+        return _mm_cmpeq_epi32(_mm_and_si128(bits, every(mask)), every(value));
+      };
+      const __m128i by_four_bytes = _mm_packs_epi16(_mm_packs_epi32(quarter(0), quarter(1)),
+                                                    _mm_packs_epi32(quarter(2), quarter(3)));
+      if constexpr (sizeof(Word) == 4) return _mm_movemask_epi8(by_four_bytes);
+      const __m128i by_word = _mm_cmpeq_epi16(by_four_bytes, _mm_set1_epi8(-1));
+      return _mm_movemask_epi8(_mm_packs_epi16(by_word, _mm_setzero_si128()));
       // NOLINTEND(portability-simd-intrinsics)
-#endif
+#else
       unsigned places = 0;
-#pragma GCC unroll 16
       for (unsigned place = 0; place < bucket_size; ++place) {
         places |= unsigned{(words[place] & mask) == value} << place;
       }
       return places;
+#endif
     }
     [[nodiscard]] unsigned vacancies() const { return matching(vacant, vacant); }
 
     std::array<Word, bucket_size> words;
   };
 
-  struct Shard {
-    std::vector<Bucket> buckets;
+  struct alignas(32) Shard {
+    std::unique_ptr<Bucket[]> buckets;
+    std::uint32_t size = 0;  // in buckets
     std::uint32_t count = 0;
+    std::uint32_t room = 0;
     Word id_mask = bit_run(0, fewest_id_bits);
 
     [[nodiscard]] Word tag(std::uint32_t hash) const {
@@ -156,16 +192,14 @@ class IdIndex {
     void widen_ids() {
       const Word taken = id_mask + 1;
       id_mask |= taken;
-      for (Bucket& bucket : buckets) {
+      for (Bucket& bucket : std::span{buckets.get(), size}) {
         for (Word& word : bucket.words) word = word == vacant ? vacant : word & ~taken;
       }
     }
     [[nodiscard]] std::size_t home(std::uint32_t hash) const {
-      return std::uint64_t{hash << shard_bits} * buckets.size() >> 32;
+      return std::uint64_t{hash << shard_bits} * size >> 32;
     }
-    [[nodiscard]] std::size_t after(std::size_t at) const {
-      return at + 1 >= buckets.size() ? 0 : at + 1;
-    }
+    [[nodiscard]] std::size_t after(std::size_t at) const { return at + 1 >= size ? 0 : at + 1; }
     void place(std::uint32_t hash, Word word) {
       std::size_t at = home(hash);
       while (buckets[at].vacancies() == 0) at = after(at);
@@ -186,17 +220,17 @@ class IdIndex {
   }
 
   // Shards fill evenly, so with equal limits they would all grow within one read.
-  [[nodiscard]] std::size_t room_in(unsigned shard) const {
-    const std::size_t size = shards_[shard].buckets.size();
+  static constexpr std::size_t room_in(unsigned shard, std::size_t size) {
     const unsigned stagger = takes_long_stride(size) ? 8 * shard : shard;
     return size * bucket_size * (416 - stagger) / 512;
   }
 
   template <typename Keys>
-  [[gnu::noinline]] static void resize(Shard& shard, std::size_t new_size, const Keys& keys) {
-    const std::size_t size = shard.buckets.size();
-    const std::vector<Bucket> old =
-        std::exchange(shard.buckets, std::vector<Bucket>(std::max(fewest_buckets, new_size)));
+  [[gnu::noinline, gnu::flatten]] void resize(Shard& shard, std::size_t new_size,
+                                              const Keys& keys) {
+    const std::size_t size = std::exchange(shard.size, std::max(fewest_buckets, new_size));
+    const auto old = std::exchange(shard.buckets, std::make_unique<Bucket[]>(shard.size));
+    shard.room = room_in(&shard - shards_.data(), shard.size);
     const auto for_each_word = [&](std::size_t at, const auto& visit) {
       if (at >= size) return;
       const unsigned used = ~old[at].vacancies() & bit_run(0, bucket_size);

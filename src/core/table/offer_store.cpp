@@ -33,11 +33,12 @@ std::uint32_t OfferStore::hash(Offer::Words words) const {
 }
 
 OfferId OfferStore::intern(Offer::Words words, std::uint32_t hash) {
-  const std::uint32_t found = ids_.find(hash, [&](std::uint32_t id) {
+  const auto probe = ids_.probe(hash, [&](std::uint32_t id) {
     const std::uint32_t* stored = record(OfferId{id});
     return std::ranges::equal(Offer::Words{stored + header_words, stored[length] & ~unused_flag},
                               words);
   });
+  const std::uint32_t found = probe.id;
   if (found != decltype(ids_)::absent) {
     if ((record(OfferId{found})[length] & unused_flag) == 0) {
       retain(OfferId{found});
@@ -48,15 +49,22 @@ OfferId OfferStore::intern(Offer::Words words, std::uint32_t hash) {
     record(OfferId{found})[length] |= unindexed_flag;
   }
   // Two for one, since the room of the first may be of another size.
-  erase_one_unused();
-  erase_one_unused();
+  const bool index_changes = unused_ != OfferId::none || found != decltype(ids_)::absent;
+  if (index_changes) {
+    erase_one_unused();
+    erase_one_unused();
+  }
   const OfferId id = allocate(header_words + words.size());
   if (id == OfferId::none) return id;
   std::uint32_t* stored = record(id);
   stored[references] = 1;
   stored[length] = static_cast<std::uint32_t>(words.size());
   std::copy_n(words.data(), words.size(), stored + header_words);
-  ids_.insert(hash, std::to_underlying(id), unneeded);
+  if (index_changes) {
+    ids_.insert(hash, std::to_underlying(id), unneeded);
+  } else {
+    ids_.insert(probe, std::to_underlying(id), unneeded);
+  }
   ++records_by_chunk_[chunk_of(id)];
   ++unerased_;
   ++size_;

@@ -8,35 +8,45 @@
 #include "core/table/id_index.hpp"
 #include "core/table/ids.hpp"
 #include "core/table/page_labels.hpp"
-#include "core/wire/nlri.hpp"
+#include "core/table/prefix_keys.hpp"
 
 namespace kestrel {
 
-// Gives each prefix a dense id. Prefixes are stored as they are on the wire, in cells of 4, 8 or 24
-// bytes, so reading and writing an UPDATE are little more than comparing and copying.
+// Gives each prefix a dense id. Prefixes are stored as they are on the wire, so reading and writing
+// an UPDATE are little more than comparing and copying.
 //
 // A `const std::uint8_t* encoded` is one well-formed prefix in wire form, with at least `overread`
 // readable bytes from its start.
 class PrefixIndex {
  public:
   static constexpr unsigned id_bits = 25;
-  static constexpr PrefixId absent = IdIndex<std::uint32_t, id_bits>::absent;
-  static constexpr std::size_t overread = 24;
+  using Ids = IdIndex<std::uint32_t, id_bits>;
+  static constexpr PrefixId absent = Ids::absent;
+  static constexpr std::size_t overread = sizeof(prefix_keys::WideKey);
+
+  // A prefix that has been looked for. If its id is `absent`, it can be inserted before any other.
+  struct Search : Ids::Probe {
+    Family family = Family::ipv4;
+    const std::uint8_t* encoded = nullptr;
+  };
 
   // Neighbors choose the keys, so the seed must be secret.
-  explicit PrefixIndex(std::uint64_t seed) : seed_{seed} {}
+  explicit PrefixIndex(std::uint64_t seed);
 
   [[nodiscard]] std::uint32_t hash(Family family, const std::uint8_t* encoded) const;
-  [[nodiscard]] std::uint32_t hash_of(PrefixId id) const;
+  [[nodiscard]] std::uint32_t hash_of(PrefixId id) const {
+    return hash(family(page_of(id)), key(id));
+  }
   void prefetch(std::uint32_t hash) const { ids_.prefetch(hash); }
+  void prefetch_spill(std::uint32_t hash) const { ids_.prefetch_spill(hash); }
   // Probably the id with this hash, or `absent`.
   [[nodiscard]] PrefixId guess_id(std::uint32_t hash) const { return ids_.guess(hash); }
-  [[nodiscard]] PrefixId find(Family family, const std::uint8_t* encoded, std::uint32_t hash) const;
+  [[nodiscard]] Search search(Family family, const std::uint8_t* encoded, std::uint32_t hash) const;
   [[nodiscard]] PrefixId find(const Prefix& prefix) const;
-  // The prefix must be new. `absent` if the index is full.
-  PrefixId insert(Family family, const std::uint8_t* encoded, std::uint32_t hash);
+  // `absent` if the index is full.
+  PrefixId insert(const Search& failed);
   // The same with a given id. False unless that is free, and in a page for such prefixes.
-  bool insert_at(PrefixId id, Family family, const std::uint8_t* encoded, std::uint32_t hash);
+  bool insert_at(PrefixId id, const Search& failed);
   // An empty page for prefixes like this one, which only insert_at() fills. It is that of `absent`
   // if the index is full.
   PageId add_page_for(Family family, const std::uint8_t* encoded);
@@ -95,6 +105,10 @@ class PrefixIndex {
     std::uint8_t cell_size = 0;  // zero while it is vacant
     Family family = Family::ipv4;
     bool is_open = false;  // to insert(), and so listed in `pages_with_room_`
+
+    [[nodiscard]] bool has_room_for(Family wanted_family, std::size_t wanted_cell) const {
+      return is_open && family == wanted_family && cell_size == wanted_cell;
+    }
   };
 
   [[nodiscard]] const std::uint8_t* key(PrefixId id) const {
@@ -103,8 +117,13 @@ class PrefixIndex {
   }
   std::vector<PageId>& pages_with_room(Family family, std::size_t cell_size);
 
-  std::uint64_t seed_;
-  IdIndex<std::uint32_t, id_bits> ids_;
+  PageId open_page_for(Family family, const std::uint8_t* encoded);
+  void fill(PrefixId id, const Search& failed);
+  [[nodiscard]] std::uint32_t wide_hash(const std::uint8_t* encoded) const;
+
+  std::array<std::uint64_t, 4> secrets_;
+  Ids ids_;
+  PageId last_opened_ = page_of(absent);
   std::vector<Page> pages_;
   std::vector<PageLabels> labels_;                                 // by page
   PerFamily<std::array<std::vector<PageId>, 2>> pages_with_room_;  // and some that had it
@@ -112,5 +131,59 @@ class PrefixIndex {
   PerFamily<PrefixId> default_routes_{absent, absent};
   std::size_t size_ = 0;
 };
+
+// Two rounds of a folded multiplication, since one leaves patterns in neighboring prefixes.
+inline std::uint32_t PrefixIndex::hash(Family family, const std::uint8_t* encoded) const {
+  if (*encoded > prefix_keys::longest_in_a_word) [[unlikely]]
+    return wide_hash(encoded);
+  const auto fold = [](std::uint64_t one, std::uint64_t other) {
+    const __uint128_t product = __uint128_t{one} * other;
+    return static_cast<std::uint64_t>(product >> 64 ^ product);
+  };
+  const std::uint64_t key = prefix_keys::word_key(encoded) ^ secrets_[std::to_underlying(family)];
+  return static_cast<std::uint32_t>(fold(fold(key, secrets_[2]), secrets_[3]));
+}
+
+inline PrefixIndex::Search PrefixIndex::search(Family family, const std::uint8_t* encoded,
+                                               std::uint32_t hash) const {
+  const auto matches = [&](PrefixId id) {
+    return pages_[page_of(id)].family == family && prefix_keys::is_same(key(id), encoded);
+  };
+  return {ids_.probe(hash, matches), family, encoded};
+}
+
+inline PrefixId PrefixIndex::insert(const Search& failed) {
+  const std::size_t cell_size = prefix_keys::cell_for(failed.family, failed.encoded);
+  if (last_opened_ == page_of(absent) ||
+      !pages_[last_opened_].has_room_for(failed.family, cell_size)) {
+    last_opened_ = open_page_for(failed.family, failed.encoded);
+    if (last_opened_ == page_of(absent)) return absent;
+  }
+  const PrefixId id = prefix_id(last_opened_, lowest_bit(~pages_[last_opened_].used));
+  fill(id, failed);
+  return id;
+}
+
+inline bool PrefixIndex::insert_at(PrefixId id, const Search& failed) {
+  if (page_of(id) >= page_count()) return false;
+  const Page& page = pages_[page_of(id)];
+  if (page.family != failed.family || (page.used & bit(place_of(id))) != 0 ||
+      page.cell_size != prefix_keys::cell_for(failed.family, failed.encoded)) {
+    return false;
+  }
+  fill(id, failed);
+  return true;
+}
+
+inline void PrefixIndex::fill(PrefixId id, const Search& failed) {
+  Page& page = pages_[page_of(id)];
+  page.used |= bit(place_of(id));
+  if (page.used == ~PrefixMask{0}) page.is_open = false;
+  if (*failed.encoded == 0) default_routes_[failed.family] = id;
+  ++size_;
+  prefix_keys::store(failed.encoded, page.cell_size,
+                     &page.keys[std::size_t{place_of(id)} * page.cell_size]);
+  ids_.insert(failed, id, *this);
+}
 
 }  // namespace kestrel

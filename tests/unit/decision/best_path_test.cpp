@@ -30,8 +30,7 @@ class Contest {
            .relationship = slot < first_internal ? Relationship::peer : Relationship::internal});
     }
     const std::array<std::uint8_t, PrefixIndex::overread> everything{};
-    table_.prefixes.insert(Family::ipv4, everything.data(),
-                           table_.prefixes.hash(Family::ipv4, everything.data()));
+    table_.prefixes.find_or_insert(decode_prefix(Family::ipv4, everything.data()));
     table_.add_pages();
   }
 

@@ -33,8 +33,7 @@ class Router {
     for (PrefixId id = 0; id < count; ++id) {
       const std::array<std::uint8_t, PrefixIndex::overread> wire{
           24, 20, static_cast<std::uint8_t>(id >> 8), static_cast<std::uint8_t>(id)};
-      table.prefixes.insert(Family::ipv4, wire.data(),
-                            table.prefixes.hash(Family::ipv4, wire.data()));
+      table.prefixes.find_or_insert(decode_prefix(Family::ipv4, wire.data()));
     }
     table.add_pages();
   }
