@@ -125,7 +125,10 @@ void Trial::wait_until(const std::function<bool()>& done) {
   while (!done()) {
     check_health();
     const Time now = Clock::now();
-    if (now > deadline) throw OverLimit{fmt::format("over {} s", context_.limit.count())};
+    if (now > deadline) {
+      throw OverLimit{fmt::format("over {} s, with {:.0f} MiB by then", context_.limit.count(),
+                                  process_->peak_mebibytes())};
+    }
     if (now > next_weighing) {
       next_weighing = now + 200ms;
       if (process_->peak_mebibytes() > 1024 * context_.gibibytes) {
