@@ -22,7 +22,8 @@ PYTHON := /usr/bin/python3
 CONFIGURE := cmake -B $(BUILD) -G Ninja --log-level=WARNING $(CMAKE_OPTIONS)
 sources = $(wildcard $(shell git ls-files --cached --others --exclude-standard -- $(1) ':!journal'))
 
-.PHONY: all demo install package test test-programs test-sanitized fuzz lint format clean
+.PHONY: all demo install package test test-programs test-sanitized test-programs-sanitized \
+  fuzzers fuzz lint format clean
 .NOTPARALLEL:
 
 all:
@@ -49,15 +50,17 @@ test: test-programs
 	ctest --test-dir $(BUILD) --parallel $(JOBS) --output-on-failure --no-tests=error
 	KESTREL_BUILD=$(abspath $(BUILD)) $(PYTHON) -m pytest --numprocesses $(JOBS) tests/system
 
-test-sanitized:
-	$(MAKE) test BUILD=$(BUILD)-sanitized CMAKE_OPTIONS='$(CMAKE_OPTIONS) -DKESTREL_SANITIZE=ON'
+test-sanitized test-programs-sanitized: %-sanitized:
+	$(MAKE) $* BUILD=$(BUILD)-sanitized CMAKE_OPTIONS='$(CMAKE_OPTIONS) -DKESTREL_SANITIZE=ON'
 
-fuzz:
+fuzzers:
 	@$(NEED) build test lint
 	@cmake -B $(BUILD)-fuzz -G Ninja --log-level=WARNING $(CMAKE_OPTIONS) -DKESTREL_SANITIZE=ON \
 	  -DCMAKE_CXX_COMPILER=clang++-19 -DCMAKE_CXX_FLAGS=-fsanitize=fuzzer-no-link \
 	  -DKESTREL_FUZZ=ON -DKESTREL_FUZZ_SECONDS=$(FUZZ_SECONDS)
 	cmake --build $(BUILD)-fuzz --parallel $(JOBS) --target fuzzers
+
+fuzz: fuzzers
 	ctest --test-dir $(BUILD)-fuzz/tests/fuzz --parallel $(JOBS) --output-on-failure
 
 lint:
