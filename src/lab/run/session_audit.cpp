@@ -65,14 +65,18 @@ const SessionStatus* SessionAudit::status_at(RouterIndex end, SessionIndex sessi
   return nullptr;
 }
 
-// When both ends dial at once, BIRD may establish the connection that then loses.
+// When both ends dial at once, BIRD may establish the connection that then loses. It ends the
+// other one too, with a Cease that gives no reason.
 bool SessionAudit::is_birds_collision(SessionIndex session, const SessionStatuses& statuses) const {
   bool has_bird = false;
   bool collided = false;
   for (const RouterIndex end : {scenario_.sessions[session].a, scenario_.sessions[session].b}) {
     has_bird |= fleet_.has(end) && fleet_.make(end).name() == "bird";
     const SessionStatus* status = status_at(end, session, statuses);
-    collided |= status != nullptr && status->last_error.contains("ollision");
+    if (status == nullptr) continue;
+    const std::string_view error = status->last_error;
+    collided |=
+        error.contains("ollision") || error.ends_with("Received: Cease") || error.contains("(6/0)");
   }
   return has_bird && collided;
 }
