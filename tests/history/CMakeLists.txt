@@ -15,3 +15,6 @@ target_compile_definitions(history_test PRIVATE
   SCRIPTS="${CMAKE_CURRENT_SOURCE_DIR}/planted")
 add_dependencies(history_test kestreld kestrel-lab kestrel-history)
 add_test(NAME history COMMAND history_test)
+# Its daemons have deadlines, so it keeps cores for them. It also keeps away the lab's tests, since
+# all network namespaces share one lock of the kernel's.
+set_tests_properties(history PROPERTIES PROCESSORS 12 RESOURCE_LOCK kernel_routes TIMEOUT 3600)

@@ -1,18 +1,26 @@
 #include "planted/campaigns.hpp"
 
 #include <fmt/format.h>
+#include <sched.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <deque>
 #include <fstream>
 #include <future>
-#include <thread>
 
 namespace history {
 namespace {
 
 int run(const std::string& command) { return WEXITSTATUS(std::system(command.c_str())); }
+
+// A campaign needs two cores to keep its deadlines under the sanitizers, and a check uses two.
+unsigned jobs_at_once() {
+  cpu_set_t cores{};
+  sched_getaffinity(0, sizeof(cores), &cores);
+  return std::max(CPU_COUNT(&cores) / 2, 1);
+}
 
 }  // namespace
 
@@ -34,14 +42,21 @@ void Campaigns::play() {
       {"suspect", one_host + " --seed 5 --faults 20 --drop-packets --hold 9 --plain 25"},
       {"forgetful", one_host + " --faults 1 --daemon '" SCRIPTS "/forgetful_daemon.sh'"},
       {"hosts", three_hosts + " --seed 3 --faults 20"}};
-  std::map<std::string, std::future<int>> runs;
+  std::deque<std::pair<std::string, std::future<int>>> runs;
+  const auto finish_oldest = [&] {
+    exit_codes[runs.front().first] = runs.front().second.get();
+    runs.pop_front();
+  };
   for (const auto& [campaign, command] : commands) {
-    runs[campaign] = std::async(
-        std::launch::async, run,
-        fmt::format("KESTRELD='{0}/kestreld' {3} '{1}/scenario' '{1}/{2}' > '{1}/{2}.txt' 2>&1",
-                    PROGRAMS, name, campaign, command));
+    if (runs.size() == jobs_at_once()) finish_oldest();
+    runs.emplace_back(
+        campaign,
+        std::async(
+            std::launch::async, run,
+            fmt::format("KESTRELD='{0}/kestreld' {3} '{1}/scenario' '{1}/{2}' > '{1}/{2}.txt' 2>&1",
+                        PROGRAMS, name, campaign, command)));
   }
-  for (auto& [campaign, result] : runs) exit_codes[campaign] = result.get();
+  while (!runs.empty()) finish_oldest();
 }
 
 std::string Campaigns::output(const std::string& campaign) {
@@ -57,7 +72,7 @@ int main(int argc, char** argv) try {
   testing::InitGoogleTest(&argc, argv);
   if (GTEST_FLAG_GET(list_tests)) return RUN_ALL_TESTS();
   history::Campaigns::play();
-  const unsigned shards = std::clamp(std::thread::hardware_concurrency() / 2, 1U, 6U);
+  const unsigned shards = std::min(history::jobs_at_once(), 12U);
   setenv("GTEST_TOTAL_SHARDS", std::to_string(shards).c_str(), 1);
   for (unsigned shard = 0; shard < shards; ++shard) {
     setenv("GTEST_SHARD_INDEX", std::to_string(shard).c_str(), 1);

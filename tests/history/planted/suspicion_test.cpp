@@ -17,10 +17,15 @@ TEST(Campaign, KeepsEveryPromiseWithSuspectLinksAndSomeRoutersWithoutGroups) {
 
 class PlantedSuspicion : public PlantedBug {
  protected:
-  PlantedSuspicion() : PlantedBug{"suspect"} { forget_real_cuts(); }
+  PlantedSuspicion() : PlantedBug{"suspect"} { forget_later_samples(); }
 
-  Forgery::Spot busiest_link_to_a_provider() const {
-    return std::ranges::max(calm_spots(Relation::provider, 15'000), {}, [&](const auto& each) {
+  Forgery::Spot busiest_uncut_link_to_a_provider() const {
+    auto spots = calm_spots(Relation::provider, 15'000);
+    std::erase_if(spots, [&](const Forgery::Spot& each) {
+      return std::ranges::count(record.by_session[each.link.session], Kind::cut, &Event::kind) > 0;
+    });
+    if (spots.empty()) throw std::runtime_error("every link to a provider was cut");
+    return std::ranges::max(spots, {}, [&](const auto& each) {
       return std::ranges::count_if(table_of(each.router), [&](const TableGroup& group) {
         return group.learned_from == bgp_identifier(each.link.neighbor);
       });
@@ -42,12 +47,15 @@ class PlantedSuspicion : public PlantedBug {
     forgery.hear(before(spot, 15'000), {.announced = {scenario.bait}, .path = {stranger}});
   }
 
-  void forget_real_cuts() {
-    forgery.remove(
-        [&](const Event& e) { return e.kind == Kind::cut && e.subject == spot.link.session; });
+  // They would be past the limits that the tests stay just within.
+  void forget_later_samples() {
+    const auto asked = last_table(spot.router)->value;
+    forgery.remove([&](const Event& e) {
+      return e.kind == Kind::table && TableKind{e.side} == TableKind::sample && e.value > asked;
+    });
   }
 
-  Forgery::Spot spot = busiest_link_to_a_provider();
+  Forgery::Spot spot = busiest_uncut_link_to_a_provider();
 };
 
 TEST_F(PlantedSuspicion, WithoutACause) {

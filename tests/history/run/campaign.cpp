@@ -39,10 +39,13 @@ std::optional<std::string> objection_of(const Exchange& exchange, RouterId route
 
 void record_objections(Exchange& exchange) {
   for (RouterId router = 0; router < exchange.scenario.routers.size(); ++router) {
-    // It may be busy with a keepalive, so only an objection that is repeated counts.
-    if (!objection_of(exchange, router)) continue;
-    wait_until(exchange, millis_now() + 50);
-    if (const auto objection = objection_of(exchange, router)) {
+    // It may be busy with a keepalive or the bait, so only an objection that lasts counts.
+    auto objection = objection_of(exchange, router);
+    for (int asked = 1; objection && asked < 6; ++asked) {
+      wait_until(exchange, millis_now() + 70);
+      objection = objection_of(exchange, router);
+    }
+    if (objection) {
       exchange.record.write({.kind = Kind::unsettled, .subject = router},
                             std::as_bytes(std::span{*objection}));
     }
