@@ -17,6 +17,10 @@ foreach(first RANGE 1 200 50)
   add_test(NAME sim_features_${first}
            COMMAND kestrel-sim campaign --features --first ${first} --seeds 50)
 endforeach()
+foreach(first RANGE 1 120 30)
+  add_test(NAME sim_route_server_${first}
+           COMMAND kestrel-sim campaign --route-server --first ${first} --seeds 30)
+endforeach()
 add_test(NAME sim_study COMMAND kestrel-sim study --routers 100 --trials 3)
 
 file(GLOB stories CONFIGURE_DEPENDS stories/*.cpp)

@@ -10,6 +10,7 @@ using enum Relationship;
 
 Relationship reverse(Relationship relationship) {
   if (relationship == customer) return provider;
+  if (relationship == route_server_client) return route_server;
   return relationship == provider ? customer : relationship;
 }
 
@@ -41,6 +42,8 @@ void SimulatedExchange::connect(RouterIndex router, RouterIndex neighbor,
     witness_.relationships[{blueprint.self.asn, who.asn}] = relationship;
   };
   narrate(world_, "r{} has r{} as {}", router, neighbor, to_string(neighbor_is));
+  if (neighbor_is == route_server_client)
+    witness_.clients.insert(node(neighbor).blueprint().self.asn);
   introduce(router, neighbor, neighbor_is);
   introduce(neighbor, router, reverse(neighbor_is));
   network_.lay_cable(router, neighbor, defaults.cable);
@@ -251,6 +254,11 @@ void SimulatedExchange::check_forwarding(RouterIndex router, const Prefix& prefi
     if (!route && hops > 0) break;
     if (!route || route->from == nullptr) return;
     at = route->from->who.index;
+    if (route->from->relationship != route_server) continue;
+    const auto is_next_hop = [&](const Node& other) {
+      return other.blueprint().self.next_hop(prefix.family()) == route->attributes.next_hop;
+    };
+    at = std::ranges::find_if(nodes_, is_next_hop)->blueprint().self.index;
   }
   world_.fail(fmt::format("promise 3: r{}'s route to {} loops or ends at r{}", router,
                           to_string(prefix), at));

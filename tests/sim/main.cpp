@@ -16,6 +16,7 @@ struct CampaignOptions {
   std::uint64_t seeds = 1;
   bool has_storms = false;
   bool has_features = false;
+  bool has_route_server = false;
   bool compares = false;
   bool is_narrated = false;
 };
@@ -34,6 +35,7 @@ Tally run_seed(Seed seed, const CampaignOptions& options) {
   CampaignSettings settings{.weather = options.has_storms ? Weather::stormy : Weather::ordinary,
                             .groups = options.compares ? Groups::all : Groups::mixed,
                             .has_features = options.has_features,
+                            .has_route_server = options.has_route_server,
                             .is_narrated = options.is_narrated,
                             .records_tables = options.compares};
   const Outcome outcome = run_campaign(seed, settings);
@@ -50,9 +52,10 @@ int run_campaigns(const CampaignOptions& options) {
   std::uint64_t failures = 0;
   Tally total;
   for (std::uint64_t seed = options.first; seed < options.first + options.seeds; ++seed) {
-    replay_hint = fmt::format("  replay: kestrel-sim campaign{}{}{} --first {} --narrate\n",
+    replay_hint = fmt::format("  replay: kestrel-sim campaign{}{}{}{} --first {} --narrate\n",
                               options.has_storms ? " --storms" : "",
                               options.has_features ? " --features" : "",
+                              options.has_route_server ? " --route-server" : "",
                               options.compares ? " --compare" : "", seed);
     try {
       total += run_seed(Seed{seed}, options);
@@ -68,6 +71,7 @@ int run_campaigns(const CampaignOptions& options) {
              total.last_resorts, total.suspicions);
   fmt::print("{} blackhole requests passed on; {} routes shared; {} leases ended\n",
              total.blackholes, total.shared, total.leases_ended);
+  fmt::print("{} second choices sent to a route server's clients\n", total.second_choices);
   fmt::print("{} of {} seeds failed\n", failures, options.seeds);
   return failures == 0 ? 0 : 1;
 }
@@ -103,6 +107,9 @@ int main(int argc, char** argv) try {
   campaign->add_option("--seeds", options.seeds, "how many seeds");
   campaign->add_flag("--storms", options.has_storms, "give late routers heavy losses");
   campaign->add_flag("--features", options.has_features, "use and change the optional keys too");
+  campaign
+      ->add_flag("--route-server", options.has_route_server, "add one, with control communities")
+      ->excludes("--features");
   campaign->add_flag("--compare", options.compares, "the tables with route groups and without");
   campaign->add_flag("--narrate", options.is_narrated, "print the faults and the routers' logs");
   StudyOptions study;

@@ -242,9 +242,8 @@ SlotMask Outbox::may_keep(const RoutePage& page, RowIndex row, SlotMask audience
 }
 
 // Their filters may refuse the new route, and that withdrawal must not wait for the hold to end.
-// A route server's client may have another then.
 SlotMask Outbox::filtered_while_held(const RoutePage& page, RowIndex row) const {
-  return !page.is_held(row) ? 0 : ~(recipients_.plain_external() | recipients_.clients());
+  return !page.is_held(row) ? 0 : ~recipients_.plain_external();
 }
 
 void Outbox::send_announcements(Lane& lane, SlotMask ready) {

@@ -115,6 +115,15 @@ void UpdateWriter::list_withdrawn_rows() {
 
 void UpdateWriter::withdraw_if_refused(PageId id, RowIndex row, SlotMask targets) {
   const RoutePage& page = table_.page(id);
+  if (const SlotMask choosers = targets & recipients_.clients(); choosers != 0) {
+    const auto earlier = std::ssize(client_routes_);
+    clients_.choose(recipients_, {id, page.members(row)}, choosers, client_routes_);
+    const auto is_route = [](const ClientRoute& owed) { return owed.offer != OfferId::none; };
+    client_routes_.erase(
+        std::remove_if(client_routes_.begin() + earlier, client_routes_.end(), is_route),
+        client_routes_.end());
+    targets &= ~choosers;
+  }
   start_route(page.installed(row), table_.prefixes.family(id));
   for (PrefixMask rest = page.members(row); rest != 0;) {
     PrefixGroup group{id, rest};

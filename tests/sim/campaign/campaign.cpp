@@ -203,6 +203,8 @@ class Campaign {
       net_.set_configured(router, neighbor, false);
       undo_later_or_leave([=, this] { net_.set_configured(router, neighbor, true); });
     } else {
+      if (router == layout_.route_server && dice_.one_in(4))
+        net_.node(router).edit().passes_no_export ^= true;
       change_policy(router, neighbor);
     }
   }

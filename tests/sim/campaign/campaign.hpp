@@ -12,6 +12,7 @@ struct CampaignSettings {
   Weather weather = Weather::ordinary;
   Groups groups = Groups::mixed;
   bool has_features = false;  // see features.hpp
+  bool has_route_server = false;
   bool is_narrated = false;
   bool records_tables = false;
 };

@@ -41,6 +41,7 @@ class Architect {
       : net_{net},
         dice_{net.world().dice},
         groups_{settings.groups},
+        has_route_server_{settings.has_route_server},
         odds_of_kernels_{settings.has_features ? 2U : 4U} {}
 
   Layout build() {
@@ -55,6 +56,7 @@ class Architect {
       add_member(1);
       connect(0, routers_.back().front(), dice_.pick(std::array{customer, peer, provider}));
     }
+    if (has_route_server_) add_route_server();
     return layout_;
   }
 
@@ -65,6 +67,7 @@ class Architect {
                                            Duration{net_.defaults.hold_time} / 15);
     add_members(dice_.between(2, 5), 3);
     add_site();
+    if (has_route_server_) add_route_server();
     return layout_;
   }
 
@@ -78,7 +81,8 @@ class Architect {
     longest_delay_ = std::chrono::microseconds{dice_.pick(std::array{0, 200, 5000, 60'000})};
     layout_.has_policy = !dice_.one_in(3);
     layout_.has_reflectors = dice_.one_in(4);
-    if (!layout_.has_reflectors && dice_.one_in(6)) defaults.routers_at_an_address = 3;
+    if (!layout_.has_reflectors && !has_route_server_ && dice_.one_in(6))
+      defaults.routers_at_an_address = 3;
     layout_.prefixes = has_hub ? 12 : dice_.pick(std::array{3, 3, 20, 20, 70, 300});
     layout_.group_size = dice_.pick(std::array{1, 5, 50});
     if (is_huge) layout_.prefixes = dice_.between(5000, 40'000);
@@ -93,6 +97,24 @@ class Architect {
   void add_members(unsigned members, unsigned most_routers) {
     for (unsigned member = 0; member < members; ++member) add_member(most_routers);
     for (unsigned member = 1; member < members; ++member) add_contracts(member);
+  }
+
+  // Most routers are its clients, so several of one member often are. It may have transit to buy
+  // and sell.
+  void add_route_server() {
+    const RouterIndex others = net_.size();
+    add_member(1, true);
+    const RouterIndex server = layout_.route_server.emplace(routers_.back().front());
+    net_.node(server).edit().passes_no_export = dice_.one_in(2);
+    for (RouterIndex router = 0; router < others; ++router) {
+      if (router == 0 || !dice_.one_in(4)) connect(server, router, route_server_client);
+    }
+    for (const Relationship other : {customer, provider}) {
+      if (!dice_.one_in(3)) continue;
+      add_member(1);
+      connect(server, routers_.back().front(), other);
+      connect(0, routers_.back().front(), customer);
+    }
   }
 
   void add_site() {
@@ -115,9 +137,9 @@ class Architect {
     }
   }
 
-  void add_member(unsigned most_routers) {
+  void add_member(unsigned most_routers, bool needs_two_bytes = false) {
     const auto number = static_cast<std::uint32_t>(layout_.members.size());
-    const Asn asn{(dice_.one_in(3) ? 400'000 : 100) + number};
+    const Asn asn{(dice_.one_in(3) && !needs_two_bytes ? 400'000 : 100) + number};
     layout_.members.push_back(asn);
     Routers& routers = routers_.emplace_back(dice_.between(1, most_routers));
     for (RouterIndex& router : routers) {
@@ -188,6 +210,7 @@ class Architect {
   SimulatedExchange& net_;
   Dice& dice_;
   Groups groups_;
+  bool has_route_server_;
   unsigned odds_of_kernels_;
   unsigned odds_of_no_groups_ = 0;
   unsigned odds_of_no_bfd_ = 0;
@@ -234,7 +257,8 @@ Policy random_policy(Dice& dice, const Layout& layout, Relationship neighbor_is,
     } else if (rule.reject || dice.one_in(2)) {
       rule.within = any_range(dice);
     }
-    if (action == 1) {
+    // Either would put the route server's AS in a path.
+    if (action == 1 && neighbor_is != (is_import ? route_server : route_server_client)) {
       rule.prepend = dice.between(1, 2);
     } else if (action == 2 && is_import) {
       rule.preference = (neighbor_is == customer ? 290 : 190) + 10 * dice.below(3);

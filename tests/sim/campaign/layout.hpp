@@ -30,6 +30,7 @@ struct Layout {
   bool has_policy = false;
   bool has_reflectors = false;  // then MED could oscillate (RFC 3345)
   Duration worst_lag{};
+  std::optional<RouterIndex> route_server;
   Site site;
 };
 

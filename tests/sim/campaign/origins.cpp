@@ -87,8 +87,23 @@ Communities Origins::communities_of(std::uint32_t set, Style style) const {
     // A rule that removed it would put a provider's route above a customer's.
     if (set % 10 == 8 && !layout_.has_policy) communities.push_back(Community::graceful_shutdown);
   }
+  if (layout_.route_server) steer(set, communities);
   std::ranges::sort(communities);
   return communities;
+}
+
+// Control communities, whose choice follows from the set's number.
+void Origins::steer(std::uint32_t set, Communities& communities) const {
+  Dice dice{Seed{set + first_prefix_ + communities.size() * layout_.links.size()}};
+  const auto server = std::to_underlying(net_.node(*layout_.route_server).blueprint().self.asn);
+  for (unsigned count = dice.below(4); count > 0; --count) {
+    const std::uint32_t client =
+        dice.one_in(8) ? 0 : std::to_underlying(dice.pick(layout_.members));
+    const Community control = dice.pick(
+        std::array{community(0, client), community(0, client), community(0, server),
+                   community(server, client), community(no_prepends + dice.between(1, 3), client)});
+    if (std::ranges::count(communities, control) == 0) communities.push_back(control);
+  }
 }
 
 }  // namespace kestrel::sim

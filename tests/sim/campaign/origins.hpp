@@ -38,6 +38,8 @@ class Origins {
   void retag(RouterIndex router);
   [[nodiscard]] Communities communities_of(std::uint32_t set, Style style) const;
 
+  void steer(std::uint32_t set, Communities& communities) const;
+
   SimulatedExchange& net_;
   Dice& dice_;
   const Layout& layout_;

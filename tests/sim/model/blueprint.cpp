@@ -102,6 +102,21 @@ NeighborConfig make_neighbor(const Identity& self, const NeighborPlan& plan) {
   return neighbor;
 }
 
+void add_route_server(const Blueprint& blueprint, Config& config) {
+  for (NeighborConfig& client : config.neighbors) {
+    if (client.session.relationship != Relationship::route_server_client) continue;
+    client.next_hops = {Identity{.address = client.session.address}.next_hop(Family::ipv6)};
+    if (config.server) continue;
+    config.server =
+        parsed(blueprint.self,
+               fmt::format("[route_server]\nprepend_once = '{}:PEER'\nprepend_twice = '{}:PEER'\n"
+                           "prepend_thrice = '{}:PEER'\npass_no_export = {}\n",
+                           no_prepends + 1, no_prepends + 2, no_prepends + 3,
+                           blueprint.passes_no_export))
+            .server;
+  }
+}
+
 std::vector<Origination> make_originations(const Blueprint& blueprint) {
   std::string text;
   for (const auto& [prefixes, witnesses] : blueprint.conditional) {
@@ -148,6 +163,7 @@ std::shared_ptr<const Config> make_config(const Blueprint& blueprint) {
   for (const auto& [index, plan] : blueprint.neighbors) {
     if (plan.is_configured) config.neighbors.push_back(make_neighbor(blueprint.self, plan));
   }
+  add_route_server(blueprint, config);
   std::map<Communities, std::vector<Prefix>> groups;
   for (const auto& [prefix, tags] : blueprint.originated) groups[tags].push_back(prefix);
   for (auto& [communities, prefixes] : groups) {

@@ -124,6 +124,7 @@ struct Blueprint {
   // Only for a router with a kernel.
   unsigned multipath = 1;
   bool has_source = false;
+  bool passes_no_export = false;  // as a route server
 
   [[nodiscard]] bool blackholes() const {
     return std::ranges::any_of(neighbors, [](const auto& entry) {
@@ -131,6 +132,9 @@ struct Blueprint {
     });
   }
 };
+
+// The simulation has only standard communities, so N more prepends are asked for by 10+N:PEER.
+inline constexpr std::uint32_t no_prepends = 10;
 
 inline unsigned usual_length(Family family) { return family == Family::ipv4 ? 24 : 48; }
 

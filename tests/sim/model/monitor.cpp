@@ -18,7 +18,7 @@ Tally& Tally::operator+=(const Tally& other) {
        {&Tally::messages, &Tally::announced, &Tally::withdrawn, &Tally::repeated,
         &Tally::sessions_lost, &Tally::held, &Tally::announced_by_name, &Tally::labels,
         &Tally::forgotten, &Tally::last_resorts, &Tally::suspicions, &Tally::blackholes,
-        &Tally::shared, &Tally::leases_ended}) {
+        &Tally::shared, &Tally::leases_ended, &Tally::second_choices}) {
     this->*counter += other.*counter;
   }
   return *this;
@@ -90,26 +90,62 @@ void Monitor::route_changed(const RouteChange& change) {
     fail("promise 1: installed a path with its own AS");
   }
   for (const unsigned place : SetBits{change.group.prefixes}) {
-    const Prefix prefix = selection.prefixes().prefix(prefix_id(change.group.page, place));
+    installed_at_[selection.prefixes().prefix(prefix_id(change.group.page, place))] =
+        witness_.world.now();
+  }
+  note_change(change.group);
+  if (witness_.on_route_change) witness_.on_route_change(blueprint_.self.index);
+}
+
+void Monitor::offer_changed(const OfferChange& change) {
+  const Source& source = router_.selection().sources()[change.source];
+  if (source.relationship == Relationship::route_server_client) note_change(change.group);
+}
+
+void Monitor::note_change(PrefixGroup group) {
+  for (const unsigned place : SetBits{group.prefixes}) {
+    const Prefix prefix = router_.selection().prefixes().prefix(prefix_id(group.page, place));
     touched_[prefix] = true;
     unreviewed_[prefix] = true;
     changed_at_[prefix] = witness_.world.now();
     set_deadlines(prefix);
   }
-  if (witness_.on_route_change) witness_.on_route_change(blueprint_.self.index);
 }
 
 std::optional<Route> Monitor::installed(const Prefix& prefix) const {
   const std::optional<UniformChoice> choice = router_.selection().find(prefix);
   const auto best = choice ? choice->installed() : std::nullopt;
   if (!best) return std::nullopt;
-  Route route{.preference = best->assessment().preference,
-              .is_request = best->assessment().is_blackhole_request,
-              .discards = best->discards()};
-  if (!best->is_own()) route.from = &blueprint_.neighbors.at(index_of(best->source().port));
-  choice->unpack(*best, route.attributes);
+  return read(*choice, *best);
+}
+
+Route Monitor::read(const UniformChoice& choice, kestrel::Route offer) const {
+  Route route{.preference = offer.assessment().preference,
+              .is_request = offer.assessment().is_blackhole_request,
+              .discards = offer.discards()};
+  if (!offer.is_own()) route.from = &blueprint_.neighbors.at(index_of(offer.source().port));
+  choice.unpack(offer, route.attributes);
   if (route.from == nullptr) route.attributes.next_hop = {};
   return route;
+}
+
+std::optional<Route> Monitor::installed_for(const LiveSession& session,
+                                            const Prefix& prefix) const {
+  const std::optional<UniformChoice> choice = router_.selection().find(prefix);
+  if (!choice || session.plan->relationship != Relationship::route_server_client)
+    return installed(prefix);
+  std::vector<Route> offers;
+  choice->for_each_offer([&](kestrel::Route offer) {
+    if (offer.is_served() && offer.is_accepted() && is_usable(index_of(offer.source().port)))
+      offers.push_back(read(*choice, offer));
+  });
+  return best_for_client(side_of(session), prefix, installed(prefix), std::move(offers));
+}
+
+std::optional<Route> Monitor::expected_for(const LiveSession& session, const Prefix& prefix,
+                                           std::optional<Route> best) const {
+  if (session.plan->relationship != Relationship::route_server_client) return best;
+  return best_for_client(side_of(session), prefix, std::move(best), eligible(prefix));
 }
 
 std::optional<Route> Monitor::expected(const Prefix& prefix) const {
@@ -176,7 +212,7 @@ bool Monitor::check_prefix(const Prefix& prefix, Duration age) {
 
 // A neighbor without room in its socket is left out: it is told as fast as it reads.
 bool Monitor::check_neighbor(const LiveSession& session, const Prefix& prefix,
-                             const std::optional<Route>& route, Duration age) {
+                             const std::optional<Route>& best, Duration age) {
   Stream& stream = session.socket->out;
   const auto found = stream.transcript.told.find(prefix);
   Transcript::Told nothing;
@@ -186,6 +222,7 @@ bool Monitor::check_neighbor(const LiveSession& session, const Prefix& prefix,
   const Instant stale_since = std::min(std::exchange(told.stale_since, never), now);
   if (stream.is_blocked || (held == nullptr && age < announcement_deadline)) return false;
 
+  const std::optional<Route> route = expected_for(session, prefix, best);
   const auto due = route ? exported(side_of(session), prefix, *route) : std::nullopt;
   const bool is_stale = held != nullptr && due != *held;
   if (held != nullptr && !is_stale) {
@@ -199,7 +236,7 @@ bool Monitor::check_neighbor(const LiveSession& session, const Prefix& prefix,
   // Routes wait for the kernel, but only for as long as promise 2 allows.
   if (kernel_ != nullptr && now < told.must_go_by) wait = std::min(wait, kernel_->idle_for());
   // That a replacement is too long for the neighbor shows only when it is encoded.
-  const bool may_wait = due || (route && is_bulky(route->attributes));
+  const bool may_wait = due || (best && is_bulky(best->attributes));
   if (!may_wait || wait >= announcement_deadline) {
     fail(fmt::format("promise 2 or 3: for {} left r{} with {} instead of sending {}, having {}",
                      to_string(prefix), session.plan->who.index, describe(held),
@@ -216,7 +253,7 @@ void Monitor::check_lost_routes() const {
     if (stream.is_blocked || now - stream.blocked_at < announcement_deadline) continue;
     for (const auto& [prefix, told] : stream.transcript.told) {
       if (told.must_go_by > now) continue;
-      const std::optional<Route> route = expected(prefix);
+      const std::optional<Route> route = expected_for(session, prefix, expected(prefix));
       if (route && exported(side_of(session), prefix, *route) == *told.attributes) continue;
       fail(fmt::format("promise 2: left r{} with the lost route to {}", index, to_string(prefix)));
     }
@@ -228,8 +265,9 @@ void Monitor::check_converged() {
   for (const auto& [prefix, changed] : changed_at_) {
     check_prefix(prefix, Duration::max());
     const std::optional<Route> route = expected(prefix);
-    check_kernel(prefix, route);
-    if (route && route->from != nullptr && !route->discards) check_sharing(prefix);
+    const std::optional<Route> forwarded = route && route->is_served() ? std::nullopt : route;
+    check_kernel(prefix, forwarded);
+    if (forwarded && route->from != nullptr && !route->discards) check_sharing(prefix);
     if (changed_at_.size() <= most_histories) check_history(prefix, route);
     if (route) ++routes;
     if (changed + announcement_deadline > witness_.world.now()) {

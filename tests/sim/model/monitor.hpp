@@ -22,6 +22,7 @@ struct Tally {
   std::uint64_t blackholes = 0;  // requests passed on
   std::uint64_t shared = 0;      // routes found right with several next hops
   std::uint64_t leases_ended = 0;
+  std::uint64_t second_choices = 0;  // sent to a route server's client in place of the best
 
   Tally& operator+=(const Tally& other);
 };
@@ -36,6 +37,7 @@ struct Witness {
   Instant repeats_forbidden_since = never;
   std::function<void(RouterIndex)> on_route_change;
   std::map<Asn, Asn> second_numbers;  // to the first
+  std::set<Asn> clients;              // of the route server, which makes them peers
 
   [[nodiscard]] Asn member_of(Asn number) const {
     const auto first = second_numbers.find(number);
@@ -84,6 +86,8 @@ class Monitor : private NeighborObserver, private TableObserver {
   void neighbor_down(const Neighbor& neighbor) override;
   void link_judged(const Neighbor& neighbor) override;
   void route_changed(const RouteChange& change) override;
+  void offer_changed(const OfferChange& change) override;
+  void note_change(PrefixGroup group);
 
   void note_update(const LiveSession& session, Bytes body);
   void note_group_message(const LiveSession& session, Bytes body, std::vector<Place>& defined);
@@ -110,9 +114,15 @@ class Monitor : private NeighborObserver, private TableObserver {
   void review_changes();
   bool check_prefix(const Prefix& prefix, Duration age);
   bool check_neighbor(const LiveSession& session, const Prefix& prefix,
-                      const std::optional<Route>& route, Duration age);
+                      const std::optional<Route>& best, Duration age);
   void check_counters(const LiveSession& session) const;
   [[nodiscard]] std::optional<Route> expected(const Prefix& prefix) const;
+  [[nodiscard]] Route read(const UniformChoice& choice, kestrel::Route offer) const;
+  // These two are the same but for a route server's client, which may have a second choice.
+  [[nodiscard]] std::optional<Route> installed_for(const LiveSession& session,
+                                                   const Prefix& prefix) const;
+  [[nodiscard]] std::optional<Route> expected_for(const LiveSession& session, const Prefix& prefix,
+                                                  std::optional<Route> best) const;
   [[nodiscard]] bool is_usable(RouterIndex neighbor) const;
   [[nodiscard]] Side side_of(const LiveSession& session) const;
   void fail(const std::string& what) const;
@@ -126,7 +136,8 @@ class Monitor : private NeighborObserver, private TableObserver {
   std::map<RouterIndex, Instant> last_heard_;
   UpdateDecoder decoder_;
   std::map<RouterIndex, LiveSession> sessions_;
-  ByPrefix<Instant> changed_at_;  // of every prefix that the router has met
+  ByPrefix<Instant> changed_at_;    // of every prefix that the router has met
+  ByPrefix<Instant> installed_at_;  // the same, but for changes to a route server's second choices
   // The earliest of promise 2, until every neighbor is up to date. Routers keep only one too.
   ByPrefix<Instant> deadlines_;
   ByPrefix<bool> touched_;

@@ -60,7 +60,7 @@ void Monitor::check_limits(const LiveSession& session) const {
 void Monitor::check_history(const Prefix& prefix, const std::optional<Route>& route) const {
   const PrefixId id = router_.selection().prefixes().find(prefix);
   const auto [events, unknown_until] = router_.change_log().past_of(prefix, id);
-  const Instant changed = changed_at_.at(prefix);
+  const Instant changed = installed_at_.contains(prefix) ? installed_at_.at(prefix) : Instant{};
   if (unknown_until && changed <= *unknown_until) return;
   if (events.empty()
           ? changed != Instant{}

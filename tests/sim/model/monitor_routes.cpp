@@ -32,8 +32,9 @@ bool Monitor::is_needless_to_withdraw(const LiveSession& session, const Prefix& 
   const auto may_go = [&](const std::optional<Route>& route) {
     return route && exported(side_of(session), prefix, *route);
   };
-  return session.plan->relationship != Relationship::internal && may_go(installed(prefix)) &&
-         may_go(expected(prefix));
+  return session.plan->relationship != Relationship::internal &&
+         may_go(installed_for(session, prefix)) &&
+         may_go(expected_for(session, prefix, expected(prefix)));
 }
 
 void Monitor::check_last_resort(const LiveSession& session, const Prefix& prefix) {
@@ -70,14 +71,15 @@ void Monitor::set_deadlines(const Prefix& prefix, const NeighborPlan* lost) {
 void Monitor::note_announcement(const LiveSession& session, const Prefix& prefix,
                                 const Transcript::SharedAttributes& attributes) {
   ++tally_.announced;
-  const std::optional<Route> route = installed(prefix);
+  const std::optional<Route> route = installed_for(session, prefix);
   const bool is_dead = route && route->from != nullptr && !is_usable(route->from->who.index);
   if (!route || is_dead || exported(side_of(session), prefix, *route) != *attributes) {
     fail(fmt::format("promise 4: announced {} {} to r{}, having installed {}", to_string(prefix),
                      describe(attributes.get()), session.plan->who.index, describe(route)));
     return;
   }
-  check_kernel(prefix, route);
+  if (!route->is_served()) check_kernel(prefix, route);
+  if (route->is_served() && route != installed(prefix)) ++tally_.second_choices;
   if (route->is_request) ++tally_.blackholes;
   Transcript::Told& told = session.socket->out.transcript.told[prefix];
   if (told.attributes && !told.is_owed_again && *told.attributes == *attributes) {
@@ -100,6 +102,13 @@ void Monitor::check_valley_free(const LiveSession& session, const Attributes& at
     const Asn sender = witness_.member_of(number);
     if (sender == receiver) continue;
     const auto contract = witness_.relationships.find({sender, receiver});
+    const bool are_clients =
+        witness_.clients.contains(sender) && witness_.clients.contains(receiver);
+    if (contract == witness_.relationships.end() && are_clients && !must_have_climbed) {
+      must_have_climbed = true;
+      receiver = sender;
+      continue;
+    }
     if (contract == witness_.relationships.end() ||
         (must_have_climbed && contract->second != Relationship::provider)) {
       fail(fmt::format("promise 4: leaked {} to r{}", describe(&attributes),

@@ -89,7 +89,8 @@ void drop_those_beaten_on_med(std::vector<Route>& routes) {
 // Leaves those that only tie-breakers tell apart, the best first.
 void keep_equals(const Blueprint& router, std::vector<Route>& routes) {
   keep_lowest(routes, [](const Route& route) {
-    return std::tuple{~route.preference, route.attributes.path.size(), route.attributes.origin};
+    return std::tuple{route.is_served(), ~route.preference, route.attributes.path.size(),
+                      route.attributes.origin};
   });
   drop_those_beaten_on_med(routes);
   keep_lowest(routes, [&](const Route& route) {
@@ -190,7 +191,7 @@ std::optional<Route> imported(Side side, const Prefix& prefix, const Attributes&
     return std::nullopt;
   }
   if (!is_allowed(side, prefix, received)) return std::nullopt;
-  constexpr std::array<std::uint32_t, 4> usual_preference{100, 300, 200, 100};
+  constexpr std::array<std::uint32_t, 6> usual_preference{100, 300, 200, 100, 200, 200};
   Route route{.from = &side.neighbor, .attributes = received};
   Attributes& attributes = route.attributes;
   if (!passes(side.neighbor.imports, prefix, side.neighbor.who.asn, attributes)) return {};
@@ -238,6 +239,10 @@ std::vector<Address> sharers_of(const Blueprint& router, std::vector<Route> rout
 }
 
 std::optional<Attributes> exported(Side side, const Prefix& prefix, const Route& route) {
+  if (route.is_served()) {
+    const std::optional<Attributes> sent = served(side, prefix, route);
+    return sent && fits_in_an_update(side, prefix, *sent) ? sent : std::nullopt;
+  }
   if (!may_go(side, prefix, route)) return std::nullopt;
   const Relationship to = side.neighbor.relationship;
   const Asn shown = side.neighbor.local_as.value_or(side.router.self.asn);
@@ -254,7 +259,8 @@ std::optional<Attributes> exported(Side side, const Prefix& prefix, const Route&
             .next_hop = sent.next_hop,
             .only_to_customer = sent.only_to_customer,
             .communities = std::move(sent.communities)};
-    if (to != provider) sent.only_to_customer = sent.only_to_customer.value_or(shown);
+    if (to != provider && to != route_server)
+      sent.only_to_customer = sent.only_to_customer.value_or(shown);
     if (route.is_request) std::erase(sent.communities, Community::no_export);
   }
   if (!passes(side.neighbor.exports, prefix, shown, sent)) return std::nullopt;

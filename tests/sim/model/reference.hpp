@@ -16,6 +16,9 @@ struct Route {
   bool is_request = false;  // for a blackhole, and honored
   bool discards = false;
 
+  [[nodiscard]] bool is_served() const {
+    return from != nullptr && from->relationship == Relationship::route_server_client;
+  }
   bool operator==(const Route&) const = default;
 };
 
@@ -39,6 +42,12 @@ std::optional<Route> best_of(const Blueprint& router, std::vector<Route> routes)
 // The next hops that share the traffic.
 std::vector<Address> sharers_of(const Blueprint& router, std::vector<Route> routes);
 std::optional<Attributes> exported(Side side, const Prefix& prefix, const Route& route);
+
+// For a route server: a client's route as another neighbor gets it, whatever its size.
+std::optional<Attributes> served(Side side, const Prefix& prefix, const Route& route);
+// What stands in for the installed route towards a client, given all eligible offers.
+std::optional<Route> best_for_client(Side side, const Prefix& prefix,
+                                     std::optional<Route> installed, std::vector<Route> offers);
 
 std::string describe(const Attributes* attributes);
 std::string describe(const std::optional<Route>& route);
