@@ -139,6 +139,23 @@ def test_a_dead_next_hop_does_not_fall_back_on_the_default_route(
     border.wait_gateway(inside, gateway)
 
 
+@BOTH_FAMILIES
+def test_a_route_whose_source_leaves_the_loopback_is_followed(border: Border, prefix: str,
+                                                              inside: str, version: int) -> None:
+    source, next_hop, gateway = (("192.0.2.53", "172.16.0.1", "10.0.0.50") if version == 4
+                                 else ("fd00:53::53", "fd00:aa::1", "fd00::50"))
+    border.host.ip(f"address add {source} dev lo" + (" nodad" if version == 6 else ""))
+    wait_for(lambda: border.host.attempt(
+        "ip", "route", "add", next_hop, "via", gateway, "src", source).returncode == 0, "a source")
+    border.start()
+    announce_via(border.first, prefix, next_hop)
+    border.wait_gateway(inside, gateway)
+    border.host.ip(f"address delete {source}/{32 if version == 4 else 128} dev lo")
+    if version == 6:  # an IPv4 route has gone along, without a notification
+        border.host.ip(f"route delete {next_hop}")
+    border.wait_gateway(inside, None)
+
+
 def test_a_next_hop_that_only_the_default_route_ever_reached_follows_it(border: Border) -> None:
     border.host.ip("route add default via 10.0.0.98")
     border.start()

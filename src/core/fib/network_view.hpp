@@ -40,6 +40,7 @@ struct OtherRoute {
   Gateway gateway;       // without an address if the prefix is on the link
   std::uint8_t protocol = 0;
   bool discards = false;  // a blackhole, and not its like
+  Address source;         // an IPv4 route's, with which Linux removes it
 
   auto operator<=>(const OtherRoute&) const = default;
 };

@@ -107,13 +107,16 @@ std::optional<RouteMessage> read_route(const nlmsghdr& message) {
   const Fields<rtmsg> fields{payload_of(message)};
   const std::optional<Family> family = family_of(fields->rtm_family);
   if (!family || fields->rtm_src_len != 0 || (fields->rtm_flags & RTM_F_CLONED) != 0) return {};
+  // An IPv6 route outlives its source, and would then seem to be another.
+  const Bytes source = family == Family::ipv4 ? fields[RTA_PREFSRC] : Bytes{};
   return RouteMessage{.route = {.prefix = {Address{*family, fields[RTA_DST]}, fields->rtm_dst_len},
                                 .table = fields.u32(RTA_TABLE),
                                 .metric = fields.u32(RTA_PRIORITY),
                                 .forwards = fields->rtm_type == RTN_UNICAST,
                                 .nexthop = NexthopId{fields.u32(RTA_NH_ID)},
                                 .protocol = fields->rtm_protocol,
-                                .discards = fields->rtm_type == RTN_BLACKHOLE},
+                                .discards = fields->rtm_type == RTN_BLACKHOLE,
+                                .source = address_in(source)},
                       .type_of_service = fields->rtm_tos};
 }
 

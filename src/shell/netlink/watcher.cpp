@@ -17,6 +17,7 @@
 namespace kestrel::kernel {
 namespace {
 
+constexpr unsigned loopback_index = 1;
 constexpr int reads_per_turn = 256;
 constexpr int receive_buffer = 4 << 20;  // a limit, not an allocation
 
@@ -169,13 +170,24 @@ void Watcher::notice_link(const nlmsghdr& message) {
   if (exists && link->carrier && !view_.has_carrier(link->index)) routes_are_doubtful_ = true;
 }
 
-// IPv4 routes that depend on an address go without a word. A link's first address revives paths.
+// IPv4 routes go without a word with their source or their link's last address, and a link's first
+// address revives paths. An anycast address on the loopback does neither, and may change often.
 void Watcher::notice_address(const nlmsghdr& message) {
   addresses_have_changed_ = true;
   const std::optional<LinkAddress> address = read_address(message);
   if (!address || address->local.family() != Family::ipv4) return;
+  const bool is_on_loopback = address->interface == loopback_index;  // which keeps 127.0.0.1
+  if (message.nlmsg_type == RTM_NEWADDR) {
+    routes_are_doubtful_ |= !is_on_loopback && !view_.has_ipv4_address(address->interface);
+    return;
+  }
+  // The address's own route is removed with a notification.
+  const auto depends_on_it = [&](const OtherRoute& route) {
+    return route.source == address->local &&
+           (route.table != local_table || route.prefix != Prefix::host(address->local));
+  };
   routes_are_doubtful_ |=
-      message.nlmsg_type == RTM_DELADDR || !view_.has_ipv4_address(address->interface);
+      !is_on_loopback || is_listing_ || std::ranges::any_of(view_.routes(), depends_on_it);
 }
 
 void Watcher::relist_links() {
