@@ -1,1 +1,1 @@
-"""Ranges, route ages and history under a full table, beside BIRD where it has the same."""
+"""Ranges, history and the daily settings under a full table, beside BIRD where it has the same."""

@@ -2,9 +2,9 @@
 
 import argparse
 import contextlib
-import statistics
+import itertools
+import os
 import time
-from collections.abc import Callable
 
 from forwarding.testbed import kernel_route_count, logs_only_on_failure
 from harness import tables, wire
@@ -12,25 +12,9 @@ from harness.border import end_table
 from harness.network import Network, enter_user_namespace
 from harness.waiting import PATIENCE, wait_for
 
+from . import floor
+from .stopwatch import Act, address_changer, milliseconds_to_follow, run_program
 from .subjects import ADDRESS, SERVICE, TARGET, BirdSubject, KestrelSubject, Subject
-
-TRIALS = 9
-PAUSE = 0.3
-
-
-def milliseconds_to_follow(subject: Subject, prefix: str,
-                           act: Callable[[bool], None]) -> list[float]:
-    """Medians, from the act until the provider gains the prefix, and until it loses it."""
-    times: dict[bool, list[float]] = {True: [], False: []}
-    for is_wanted in [True, False] * TRIALS:
-        time.sleep(PAUSE)
-        started = time.monotonic()
-        act(is_wanted)
-        while (prefix in subject.provider.session.routes) != is_wanted:
-            assert time.monotonic() < started + PATIENCE, f"{prefix} did not follow"
-            time.sleep(0.00005)
-        times[is_wanted].append(1000 * (time.monotonic() - started))
-    return [statistics.median(each) for each in times.values()]
 
 
 def milliseconds_to_send_table(subject: Subject, routes: int) -> float:
@@ -61,36 +45,41 @@ def measure(subject: Subject, routes: int) -> list[float]:
     wait_for(lambda: kernel_route_count(host) >= routes, "the kernel to fill", 5 * PATIENCE)
     time.sleep(5)
 
-    def set_address(is_wanted: bool) -> None:
-        host.ip(f"address {'add' if is_wanted else 'delete'} {ADDRESS} dev lo")
+    def follow(prefix: str, act: Act) -> list[float]:
+        def check(is_wanted: bool) -> None:
+            wait_for(lambda: (prefix in provider.session.routes) == is_wanted, "it to follow")
+        return milliseconds_to_follow(provider.host, prefix, act, check)
 
-    def set_blackhole(is_wanted: bool) -> None:
-        if is_wanted:
-            victim.announce(TARGET, more={wire.COMMUNITIES: wire.u16(65535, 666)})
-        else:
-            victim.withdraw(TARGET)
-
-    blackhole = milliseconds_to_follow(subject, TARGET, set_blackhole)
-    command = milliseconds_to_follow(subject, SERVICE, subject.set_service)
-    table = milliseconds_to_send_table(subject, routes)
-    return [*blackhole, *command, *milliseconds_to_follow(subject, ADDRESS, set_address), table]
+    values = victim.attributes() | {wire.COMMUNITIES: wire.u16(65535, 666)}
+    attributes = b"".join(wire.attribute(*item) for item in values.items())
+    updates = {True: wire.update(attributes, wire.nlri([TARGET])), False: wire.withdrawal([TARGET])}
+    blackhole = follow(TARGET, lambda is_wanted: victim.send(updates[is_wanted]))
+    with open(os.devnull, "w") as nowhere:
+        command = follow(SERVICE, lambda is_wanted: run_program(
+            subject.health_check_command(is_wanted), nowhere.fileno()))
+    address = follow(ADDRESS, address_changer(host, ADDRESS))
+    return [*blackhole, *command, *address, milliseconds_to_send_table(subject, routes)]
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(prog="origination")
     parser.add_argument("--routes", type=int, default=900_000)
     parser.add_argument("--core", type=int, default=0, help="the one that each router runs on")
-    parser.add_argument("--routers", nargs="+", default=["kestrel", "bird"],
-                        help="kestrel, or the name or path of a BIRD")
+    parser.add_argument("--routers", nargs="+", default=["floor", "kestrel", "/usr/sbin/bird"],
+                        help="floor, kestrel, or the path of a BIRD")
+    parser.add_argument("--runs", type=int, default=3)
     options = parser.parse_args()
     enter_user_namespace()
     print("| ms | blackhole | lifted | announce | withdraw | address added | removed | local_as |")
-    for name in options.routers:
+    pinned = ["taskset", "--cpu-list", str(options.core)]
+    for _, name in itertools.product(range(options.runs), options.routers):
         with logs_only_on_failure(), Network() as network:
-            subject = (KestrelSubject(network, options.core) if name == "kestrel"
-                       else BirdSubject(network, options.core, name))
-            times = measure(subject, options.routes)
-        print("|", " | ".join([name, *(f"{each:.1f}" for each in times)]), "|", flush=True)
+            if name == "floor":
+                times = floor.measure(network, pinned)
+            else:
+                times = measure(KestrelSubject(network, pinned) if name == "kestrel"
+                                else BirdSubject(network, pinned, name), options.routes)
+        print("|", " | ".join([name, *(f"{each:.2f}" for each in times)]), "|", flush=True)
 
 
 main()

@@ -1,7 +1,7 @@
 """The routers compared, each on one core, with the same three sessions and a kernel table."""
 
-import subprocess
 from abc import ABC, abstractmethod
+from pathlib import Path
 
 from harness.kestrel import Kestrel
 from harness.network import Network
@@ -20,8 +20,8 @@ class Subject(ABC):
 
     router: Router
 
-    def __init__(self, network: Network, core: int) -> None:
-        self.pinned = ["taskset", "--cpu-list", str(core)]
+    def __init__(self, network: Network, pinned: list[str]) -> None:
+        self.pinned = pinned
         self.provider, self.victim, self.reader = (
             Speaker(network, asn, hold_time=240) for asn in (64501, 64502, 64503))
 
@@ -30,13 +30,13 @@ class Subject(ABC):
         ...
 
     @abstractmethod
-    def set_service(self, is_announced: bool) -> None:
-        """Runs the command that a health check would."""
+    def health_check_command(self, is_announced: bool) -> list[str | Path]:
+        ...
 
 
 class KestrelSubject(Subject):
-    def __init__(self, network: Network, core: int) -> None:
-        super().__init__(network, core)
+    def __init__(self, network: Network, pinned: list[str]) -> None:
+        super().__init__(network, pinned)
         self.router = self.daemon = Kestrel(network, OWN_ASN, hold_time=240)
 
     def start(self) -> None:
@@ -53,15 +53,14 @@ class KestrelSubject(Subject):
             """
         self.daemon.start(self.pinned)
 
-    def set_service(self, is_announced: bool) -> None:
-        subprocess.run([KESTRELCTL, "--socket", self.daemon.socket,
-                        "announce" if is_announced else "withdraw", SERVICE],
-                       check=True, stdout=subprocess.DEVNULL)
+    def health_check_command(self, is_announced: bool) -> list[str | Path]:
+        return [KESTRELCTL, "--socket", self.daemon.socket,
+                "announce" if is_announced else "withdraw", SERVICE]
 
 
 class BirdSubject(Subject):
-    def __init__(self, network: Network, core: int, program: str) -> None:
-        super().__init__(network, core)
+    def __init__(self, network: Network, pinned: list[str], program: str) -> None:
+        super().__init__(network, pinned)
         self.router = Router(network, OWN_ASN)
         self.program = program
 
@@ -85,7 +84,6 @@ class BirdSubject(Subject):
         host.start([*self.pinned, self.program, "-f", "-c", config, "-s", "control"])
         wait_for(lambda: ":179" in host.run("ss", "-ltn"), "BIRD to listen")
 
-    def set_service(self, is_announced: bool) -> None:
-        subprocess.run(["birdc", "-s", self.router.host.folder / "control",
-                        "enable" if is_announced else "disable", "service"],
-                       check=True, stdout=subprocess.DEVNULL)
+    def health_check_command(self, is_announced: bool) -> list[str | Path]:
+        return [Path(self.program).with_name("birdc"), "-s", self.router.host.folder / "control",
+                "enable" if is_announced else "disable", "service"]
