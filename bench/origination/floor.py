@@ -24,7 +24,7 @@ def measure(network: Network, pinned: list[str]) -> list[float]:
     for end in ends:
         network.enter_context(end).setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     _, to_provider, victims_end, from_victim = ends
-    commands_end, from_command = map(network.enter_context, socket.socketpair())
+    commands_end, from_command = (network.enter_context(end) for end in socket.socketpair())
     for source in (from_victim, from_command, addresses):
         relay = subprocess.Popen([*pinned, "cat"], stdin=source.fileno(),
                                  stdout=to_provider.fileno())
