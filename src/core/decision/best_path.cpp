@@ -8,6 +8,8 @@ namespace {
 
 using Sources = std::span<const Source>;
 
+constexpr Column few_offers = 8;  // whose loads overlap without help
+
 enum class OnMed : std::uint8_t { survives, beaten };
 
 struct Contender {
@@ -95,13 +97,15 @@ std::uint32_t neighboring_as(Offer offer) {
 
 // A row's offers, by column.
 struct RowOffers {
-  const Table& table;
-  const RoutePage& page;
-  RowIndex row;
+  RowOffers(const Table& table, const RoutePage& page, RowIndex row)
+      : store{table.offers}, ids{page.offers(row)} {}
 
-  [[nodiscard]] Column size() const { return page.column_count(); }
-  [[nodiscard]] bool has(Column column) const { return page.offer(row, column) != OfferId::none; }
-  Offer operator[](Column column) const { return table.offers[page.offer(row, column)]; }
+  [[nodiscard]] Column size() const { return static_cast<Column>(ids.size()); }
+  [[nodiscard]] bool has(Column column) const { return OfferId{ids[column]} != OfferId::none; }
+  Offer operator[](Column column) const { return store[OfferId{ids[column]}]; }
+
+  const OfferStore& store;
+  std::span<const std::uint32_t> ids;
 };
 
 struct OtherOffers {
@@ -224,7 +228,7 @@ const char* to_string(DecisionStep step) {
 }
 
 Column choose_best(const Table& table, const RoutePage& page, RowIndex row) {
-  table.prefetch_offers(page, row);
+  if (page.column_count() > few_offers) table.prefetch_offers(page, row);
   return best_of(table.sources, RowOffers{table, page, row});
 }
 

@@ -1,43 +1,70 @@
 #include "core/decision/installer.hpp"
 
-#include <boost/container/small_vector.hpp>
-
 #include "core/decision/best_path.hpp"
 
 namespace kestrel {
 
-void Installer::set_offer(Slot source, PrefixGroup group, OfferId offer) {
+// An offer has one reference for each prefix, so splitting and merging rows never touches it.
+inline void Installer::count_in(Source& source, OfferId offer, unsigned prefix_count) {
+  source.received += prefix_count;
+  if (table_.offers[offer].is_eligible()) source.accepted += prefix_count;
+  table_.offers.retain(offer, prefix_count);
+}
+
+inline void Installer::count_out(Source& source, OfferId offer, unsigned prefix_count) {
+  source.received -= prefix_count;
+  if (table_.offers[offer].is_eligible()) source.accepted -= prefix_count;
+  table_.offers.release(offer, prefix_count);
+}
+
+[[gnu::always_inline]] inline void Installer::install(RoutePage& page, RouteChange change,
+                                                      unsigned prefix_count, Column best) {
+  if (is_sweeping_ && change.had_route()) {
+    const Slot source = page.source_of(page.best_column(change.row));
+    change.lost = change.lost || !table_.sources[source].is_usable();
+  }
+  page.set_best_column(change.row, best);
+  change.after = page.offer(change.row, best);
+  if (change.after == change.before) return;
+  if (!change.had_route()) installed_ += prefix_count;
+  if (!change.has_route()) installed_ -= prefix_count;
+  changes_ += prefix_count;
+  for (TableObserver* observer : observers_) observer->route_changed(change);
+}
+
+void Installer::set_offer(Slot slot, PrefixGroup group, OfferId offer) {
   RoutePage& page = table_.page(group.page);
-  Column column = last_column_ = page.column_of(source, last_column_);
+  Column column = last_column_ = page.column_of(slot, last_column_);
   if (column == no_column) {
     if (offer == OfferId::none) return;
-    column = page.add_column(source);
+    column = page.add_column(slot);
   }
+  Source& source = table_.sources[slot];
+  const bool is_eligible = offer != OfferId::none && table_.offers[offer].is_eligible();
   for (PrefixMask rest = group.prefixes; rest != 0;) {
     RowIndex row = page.row_at(lowest_bit(rest));
-    const PrefixGroup part{group.page, page.members(row) & rest};
-    rest &= ~part.prefixes;
+    const PrefixMask members = page.members(row);
+    const PrefixGroup part{group.page, members & rest};
+    rest &= ~members;
     const OfferId replaced = row == no_row ? OfferId::none : page.offer(row, column);
     if (replaced == offer) continue;
 
-    row = table_.isolate(part);
+    if (row == no_row || part.prefixes != members) row = table_.isolate(part);
     table_.mark_untidy(group.page);
     const unsigned prefix_count = count_bits(part.prefixes);
-    const OfferId before = page.installed(row);
-    const bool is_gone = page.best_column(row) == column &&
-                         (offer == OfferId::none || !table_.offers[offer].is_eligible());
+    const Column old_best = page.best_column(row);
+    const RouteChange change{part, row, page.offer(row, old_best), OfferId::none,
+                             old_best == column && !is_eligible};
     page.set_offer(row, column, offer);
-    count_in(offer, prefix_count);
-    if (replaced == OfferId::none || offer == OfferId::none) {
-      std::uint32_t& count = table_.sources[source].received_of[table_.prefixes.family(group.page)];
-      count = offer == OfferId::none ? count - prefix_count : count + prefix_count;
-    }
-    install(part, row, before, is_gone,
+    if (offer != OfferId::none) count_in(source, offer, prefix_count);
+    if (replaced == OfferId::none) source.received_of[page.family()] += prefix_count;
+    if (offer == OfferId::none) source.received_of[page.family()] -= prefix_count;
+    install(page, change, prefix_count,
             is_sweeping_ ? choose_best(table_, page, row)
                          : revise_best(table_, page, row, column, replaced));
-    for (TableObserver* observer : observers_)
-      observer->offer_changed({source, part, row, replaced});
-    count_out(replaced, prefix_count);
+    const OfferChange offer_change{slot, part, row, replaced};
+    for (TableObserver* observer : observers_) observer->offer_changed(offer_change);
+    if (replaced != OfferId::none) count_out(source, replaced, prefix_count);
   }
 }
 
@@ -80,29 +107,34 @@ void Installer::end_sweep(Slot source) {
 void Installer::sweep(PageId id) {
   is_being_swept_.resize(table_.sources.size());
   RoutePage& page = table_.page(id);
-  boost::container::small_vector<Column, 8> columns;
+  swept_columns_.clear();
   for (Column column = 0; column < page.column_count(); ++column) {
-    if (is_being_swept_[page.source_of(column)]) columns.push_back(column);
+    if (is_being_swept_[page.source_of(column)]) swept_columns_.push_back(column);
   }
-  if (columns.empty()) return;
+  if (swept_columns_.empty()) return;
   table_.mark_untidy(id);
-  for (RowIndex row = 0; row < page.row_count(); ++row) table_.prefetch_offers(page, row);
+  // A page with one row mostly has the offers of the page before.
+  for (RowIndex row = 1; row < page.row_count(); ++row) table_.prefetch_offers(page, row);
+  for (RowIndex row = 0; row < page.row_count(); ++row) sweep_row(id, row);
+}
 
-  for (RowIndex row = 0; row < page.row_count(); ++row) {
-    const auto is_offered = [&](Column column) { return page.offer(row, column) != OfferId::none; };
-    if (std::ranges::none_of(columns, is_offered)) continue;
-    const PrefixGroup group{id, page.members(row)};
-    install(group, row, page.installed(row), false, choose_best(table_, page, row));
-    for (const Column column : columns) {
-      const OfferId offer = page.offer(row, column);
-      if (offer == OfferId::none) continue;
-      const Slot source = page.source_of(column);
-      const bool is_lost = table_.sources[source].state == SourceState::lost;
-      if (is_lost) page.set_offer(row, column, OfferId::none);
-      for (TableObserver* observer : observers_)
-        observer->offer_changed({source, group, row, offer});
-      if (is_lost) count_out(offer, count_bits(group.prefixes));
-    }
+inline void Installer::sweep_row(PageId id, RowIndex row) {
+  RoutePage& page = table_.page(id);
+  auto column = swept_columns_.begin();
+  while (page.offer(row, *column) == OfferId::none) {
+    if (++column == swept_columns_.end()) return;
+  }
+  const PrefixGroup group{id, page.members(row)};
+  const unsigned prefix_count = count_bits(group.prefixes);
+  install(page, {group, row, page.installed(row)}, prefix_count, choose_best(table_, page, row));
+  for (; column != swept_columns_.end(); ++column) {
+    const OfferChange change{page.source_of(*column), group, row, page.offer(row, *column)};
+    if (change.before == OfferId::none) continue;
+    Source& source = table_.sources[change.source];
+    const bool is_lost = source.state == SourceState::lost;
+    if (is_lost) page.set_offer(row, *column, OfferId::none);
+    for (TableObserver* observer : observers_) observer->offer_changed(change);
+    if (is_lost) count_out(source, change.before, prefix_count);
   }
 }
 
@@ -110,41 +142,6 @@ PrefixMask Installer::ids_in_use(PageId page) const {
   PrefixMask in_use = 0;
   for (const TableObserver* observer : observers_) in_use |= observer->ids_in_use(page);
   return in_use;
-}
-
-void Installer::install(PrefixGroup group, RowIndex row, OfferId before, bool is_gone,
-                        Column best) {
-  RoutePage& page = table_.page(group.page);
-  if (is_sweeping_ && before != OfferId::none) {
-    is_gone = is_gone || !table_.sources[page.source_of(page.best_column(row))].is_usable();
-  }
-  page.set_best_column(row, best);
-  const RouteChange change{group, row, before, page.offer(row, best), is_gone};
-  if (change.after == before) return;
-  const unsigned prefix_count = count_bits(group.prefixes);
-  if (before == OfferId::none) installed_ += prefix_count;
-  if (change.after == OfferId::none) installed_ -= prefix_count;
-  changes_ += prefix_count;
-  for (TableObserver* observer : observers_) observer->route_changed(change);
-}
-
-// An offer has one reference for each prefix, so splitting and merging rows never touches it.
-void Installer::count_in(OfferId offer, unsigned prefix_count) {
-  if (offer == OfferId::none) return;
-  const Assessment assessment = table_.offers[offer].assessment();
-  Source& source = table_.sources[assessment.source];
-  source.received += prefix_count;
-  if (assessment.rejection == Rejection::none) source.accepted += prefix_count;
-  table_.offers.retain(offer, prefix_count);
-}
-
-void Installer::count_out(OfferId offer, unsigned prefix_count) {
-  if (offer == OfferId::none) return;
-  const Assessment assessment = table_.offers[offer].assessment();
-  Source& source = table_.sources[assessment.source];
-  source.received -= prefix_count;
-  if (assessment.rejection == Rejection::none) source.accepted -= prefix_count;
-  table_.offers.release(offer, prefix_count);
 }
 
 }  // namespace kestrel

@@ -14,7 +14,7 @@ class Installer {
   explicit Installer(Table& table) : table_{table} {}
 
   // Makes `offer` what the source offers for these prefixes; `none` withdraws them.
-  void set_offer(Slot source, PrefixGroup group, OfferId offer);
+  void set_offer(Slot slot, PrefixGroup group, OfferId offer);
   // For prefixes that have no label. Their routes do not change, though their offers' ids may.
   void add_label(PrefixGroup group, Label label);
   // The state counts in every decision from now on. Then sweep() must visit each page, and
@@ -32,15 +32,18 @@ class Installer {
   [[nodiscard]] std::uint64_t change_count() const { return changes_; }
 
  private:
-  // `is_gone`: the route that was installed is no longer an eligible offer, nor has a successor.
-  void install(PrefixGroup group, RowIndex row, OfferId before, bool is_gone, Column best);
+  // Completes the change, and makes it. It is `lost` so far if the route that was installed is no
+  // longer an eligible offer, nor has a successor.
+  void install(RoutePage& page, RouteChange change, unsigned prefix_count, Column best);
+  void sweep_row(PageId id, RowIndex row);
   void fit_offers(PrefixGroup group, RowIndex row, Label label);
-  void count_in(OfferId offer, unsigned prefix_count);
-  void count_out(OfferId offer, unsigned prefix_count);
+  void count_in(Source& source, OfferId offer, unsigned prefix_count);
+  void count_out(Source& source, OfferId offer, unsigned prefix_count);
 
   Table& table_;
   std::vector<TableObserver*> observers_;
   std::vector<std::uint32_t> fitted_;
+  std::vector<Column> swept_columns_;
   Column last_column_ = no_column;    // only a guess at the next one
   std::vector<bool> is_being_swept_;  // by slot
   bool is_sweeping_ = false;          // so a row's installed route is no guide to its next

@@ -11,6 +11,9 @@ struct RouteChange {
   OfferId before = OfferId::none;
   OfferId after = OfferId::none;
   bool lost = false;  // `before` disappeared or became ineligible, and was not replaced or beaten
+
+  [[nodiscard]] bool had_route() const { return before != OfferId::none; }
+  [[nodiscard]] bool has_route() const { return after != OfferId::none; }
 };
 
 // A source's offer in a row has changed, or the source has changed its state.

@@ -13,6 +13,7 @@ void Assessor::begin(const ImportProfile& profile, const Attributes& received, P
   depends_on_prefix_ = profile.depends_on_prefix();
   reads_labels_ = profile.reads_labels();
   judged_class_.reset();
+  usual_batch_.reset();
 }
 
 template <typename Visit>
@@ -36,7 +37,7 @@ void Assessor::for_each_class(PrefixGroup group, const Attributes& attributes,
   }
 }
 
-void Assessor::assess(PrefixGroup group, bool is_labelled) {
+void Assessor::assess_by_class(PrefixGroup group, bool is_labelled) {
   if (is_labelled && reads_labels_) {
     table_.prefixes.labels(group.page).for_each(group.prefixes, [&](PrefixMask part, Label label) {
       assess_with({group.page, part}, label);
@@ -50,7 +51,13 @@ void Assessor::assess(PrefixGroup group, bool is_labelled) {
       return;
     }
     if (labelled_.empty()) Offer{judged_}.replace_lead(0, {}, true, labelled_);
-    assign(part, labelled_);
+    if (depends_on_prefix_ || current_ != OfferId::none || prefix_class != PrefixClass{}) {
+      assign(part, labelled_);
+      return;
+    }
+    usual_ = assignments_.ticket_for(labelled_);
+    usual_batch_ = assignments_.batch();
+    assignments_.add(part, usual_);
   });
 }
 

@@ -17,13 +17,25 @@ class Assessor {
   void begin(const ImportProfile& profile, const Attributes& received, PathFault fault,
              OfferId current = OfferId::none);
   // With `is_labelled`, each prefix has a label, which comes before the route's communities.
-  void assess(PrefixGroup group, bool is_labelled);
+  void assess(PrefixGroup group, bool is_labelled) {
+    if (is_labelled && usual_batch_ == assignments_.batch() &&
+        !table_.prefixes.has_default_route(group)) {
+      assignments_.add(group, usual_);
+    } else {
+      assess_by_class(group, is_labelled);
+    }
+  }
   // These communities come before the route's.
   void assess_with(PrefixGroup group, Label label);
   // Starts loading what the policy will read about these prefixes.
+  void prefetch(PrefixGroup group) {
+    if (depends_on_prefix_) prefetch(*profile_, group);
+  }
+  // The same before begin().
   void prefetch(const ImportProfile& profile, PrefixGroup group);
 
  private:
+  void assess_by_class(PrefixGroup group, bool is_labelled);
   template <typename Visit>
   void for_each_class(PrefixGroup group, const Attributes& attributes, const Visit& visit) const;
   void judge(PrefixClass prefix_class);
@@ -42,6 +54,8 @@ class Assessor {
   std::optional<PrefixClass> judged_class_;  // what the two below are for
   Offer::Words judged_;
   std::vector<std::uint32_t> labelled_;
+  Assignments::Ticket usual_{};  // for `labelled_`, if the policy treats all prefixes alike
+  std::optional<std::uint64_t> usual_batch_;
   std::vector<std::uint32_t> fitted_;
   std::vector<Prefix> prefixes_;
   Attributes whole_;

@@ -1,6 +1,11 @@
 #include "core/import/assignments.hpp"
 
 namespace kestrel {
+namespace {
+
+constexpr RowIndex rows_loaded_whole = 3;
+
+}  // namespace
 
 Assignments::Ticket Assignments::ticket_for(Offer::Words words) {
   if (std::ranges::equal(words_of(wanted_.back()), words)) {
@@ -14,21 +19,6 @@ Assignments::Ticket Assignments::ticket_for(Offer::Words words) {
   return static_cast<Ticket>(wanted_.size() - 1);
 }
 
-void Assignments::add(PrefixGroup group, Ticket ticket) {
-  // A group that arrives shuffled goes back and forth between its few pages.
-  constexpr std::size_t look_back = 3;
-  for (std::size_t back = 1; back <= std::min(look_back, pending_.size()); ++back) {
-    Pending& earlier = pending_[pending_.size() - back];
-    if (earlier.ticket != ticket) break;
-    if (earlier.group.page != group.page) continue;
-    earlier.group.prefixes |= group.prefixes;
-    return;
-  }
-  table_.prefetch_page(prefix_id(group.page, 0));
-  wanted_[std::to_underlying(ticket)].is_used = true;
-  pending_.push_back({group, ticket});
-}
-
 bool Assignments::install(Slot source) {
   if (pending_.empty() && words_.empty()) return true;
   const bool had_room = intern_offers();
@@ -40,6 +30,7 @@ bool Assignments::install(Slot source) {
   pending_.clear();
   wanted_.resize(1);
   words_.clear();
+  ++batch_;
   return had_room;
 }
 
@@ -59,12 +50,19 @@ bool Assignments::intern_offers() {
 
 // With many feeds, a group lies in nearly as many rows as it has prefixes, each with its own waits.
 void Assignments::divide_by_row() {
-  for (const auto& [group, ticket] : pending_) {
+  for (const auto& [prefixes, id, ticket] : pending_) {
     const OfferId offer = wanted_[std::to_underlying(ticket)].offer;
-    const RoutePage& page = table_.page(group.page);
+    const RoutePage& page = table_.page(id);
+    if (page.row_count() <= rows_loaded_whole) {
+      page.prefetch_rows();
+      parts_.push_back({prefixes, id, offer});
+      continue;
+    }
     page.prefetch_columns();
-    for (PrefixMask rest = group.prefixes; rest != 0; rest &= ~parts_.back().group.prefixes) {
-      parts_.push_back({{group.page, rest & page.members(page.row_at(lowest_bit(rest)))}, offer});
+    for (PrefixMask rest = prefixes; rest != 0; rest &= ~parts_.back().prefixes) {
+      const RowIndex row = page.row_at(lowest_bit(rest));
+      page.prefetch_row(row);
+      parts_.push_back({std::has_single_bit(rest) ? rest : rest & page.members(row), id, offer});
     }
   }
 }
@@ -73,29 +71,28 @@ void Assignments::install_parts(Slot source) {
   constexpr std::size_t lead = 10;
   const std::size_t count = parts_.size();
   Column column = no_column;
-  for (std::size_t step = 0; step < count + 2 * lead; ++step) {
-    if (step < count) {
-      const PrefixGroup group = parts_[step].group;
-      const RoutePage& page = table_.page(group.page);
-      page.prefetch_row(page.row_at(lowest_bit(group.prefixes)));
+  OfferId last_replaced = OfferId::none;
+  const auto prefetch_offers = [&](const Assignment& part) {
+    const RoutePage& page = table_.page(part.page);
+    const RowIndex row = page.row_at(lowest_bit(part.prefixes));
+    if (row == no_row) return;
+    column = page.column_of(source, column);
+    const OfferId replaced = page.offer(row, column);
+    // An origin's pages come one after another, and have the same offers.
+    const bool is_whole_page = page.row_count() == 1;
+    if (std::exchange(last_replaced, replaced) == replaced && is_whole_page) return;
+    if (column != no_column && column == page.best_column(row)) {
+      table_.prefetch_offers(page, row);
+    } else {
+      table_.offers.prefetch(replaced);
+      table_.offers.prefetch(page.installed(row));
     }
-    if (step >= lead && step - lead < count) {
-      const PrefixGroup group = parts_[step - lead].group;
-      const RoutePage& page = table_.page(group.page);
-      if (const RowIndex row = page.row_at(lowest_bit(group.prefixes)); row != no_row) {
-        column = page.column_of(source, column);
-        if (column != no_column && column == page.best_column(row)) {
-          table_.prefetch_offers(page, row);
-        } else {
-          table_.offers.prefetch(page.offer(row, column));
-          table_.offers.prefetch(page.installed(row));
-        }
-      }
-    }
-    if (step >= 2 * lead) {
-      const Assignment& part = parts_[step - 2 * lead];
-      installer_.set_offer(source, part.group, part.offer);
-    }
+  };
+  for (std::size_t step = 0; step < count + lead; ++step) {
+    if (step < count) prefetch_offers(parts_[step]);
+    if (step < lead) continue;
+    const Assignment& part = parts_[step - lead];
+    installer_.set_offer(source, {part.page, part.prefixes}, part.offer);
   }
   parts_.clear();
 }

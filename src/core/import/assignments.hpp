@@ -21,7 +21,21 @@ class Assignments {
   [[nodiscard]] Offer::Words words_of(Ticket ticket) const {
     return words_of(wanted_[std::to_underlying(ticket)]);
   }
-  void add(PrefixGroup group, Ticket ticket);
+  // Changes when the tickets cease to be valid.
+  [[nodiscard]] std::uint64_t batch() const { return batch_; }
+  void add(PrefixGroup group, Ticket ticket) {
+    // A group that arrives shuffled goes back and forth between its few pages.
+    constexpr std::ptrdiff_t look_back = 3;
+    const auto oldest = pending_.end() - std::min(look_back, std::ssize(pending_));
+    for (auto earlier = pending_.end(); earlier != oldest && (--earlier)->ticket == ticket;) {
+      if (earlier->page != group.page) continue;
+      earlier->prefixes |= group.prefixes;
+      return;
+    }
+    table_.prefetch_page(prefix_id(group.page, 0));
+    wanted_[std::to_underlying(ticket)].is_used = true;
+    pending_.push_back({group.prefixes, group.page, ticket});
+  }
 
   [[nodiscard]] bool is_full() const { return pending_.size() >= 256; }
   // False if there was no room for some offer.
@@ -36,11 +50,13 @@ class Assignments {
     OfferId offer = OfferId::none;
   };
   struct Pending {
-    PrefixGroup group;
+    PrefixMask prefixes = 0;
+    PageId page = 0;
     Ticket ticket = Ticket::withdrawal;
   };
   struct Assignment {
-    PrefixGroup group;
+    PrefixMask prefixes = 0;
+    PageId page = 0;
     OfferId offer = OfferId::none;
   };
 
@@ -56,7 +72,8 @@ class Assignments {
   std::vector<std::uint32_t> words_;
   std::vector<Wanted> wanted_{1};  // by ticket
   std::vector<Pending> pending_;
-  std::vector<Assignment> parts_;  // the same, each within one row
+  std::vector<Assignment> parts_;  // the same, divided by row in pages that have many
+  std::uint64_t batch_ = 0;
 };
 
 }  // namespace kestrel

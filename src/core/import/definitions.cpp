@@ -2,36 +2,40 @@
 
 namespace kestrel {
 
-void Definitions::add(std::uint32_t group, Segment segment, Label label) {
-  count_ += count_bits(segment.places);
-  if (segment.labelling == Labelling::different) {
-    for (const unsigned place : SetBits{segment.places}) {
+void Definitions::add(Reference reference, Home home, Label label) {
+  const auto [group, places] = reference;
+  count_ += count_bits(places);
+  if (home.labelling == Labelling::different) {
+    for (const unsigned place : SetBits{places}) {
       labels_[prefix_id(group, place)].assign(label.begin(), label.end());
     }
   }
   const std::size_t chunk = group / chunk_size;
-  if (chunk >= firsts_.size()) firsts_.resize(chunk + 1);
-  if (!firsts_[chunk]) firsts_[chunk] = std::make_unique<Chunk>();
+  if (chunk >= groups_.size()) groups_.resize(chunk + 1);
+  if (!groups_[chunk]) groups_[chunk] = std::make_unique<std::array<Group, chunk_size>>();
 
-  Segment& first = *first_of(group);
-  const auto is_alike = [&](const Segment& one) {
-    return one.page == segment.page && one.rotation == segment.rotation &&
-           one.labelling == segment.labelling;
-  };
-  Segment* home = &first;
-  while (home != nullptr && home->places != 0 && !is_alike(*home)) home = after(*home);
-  if (home == nullptr) {
-    const std::uint32_t number = allocate();
-    home = &other(number);
-    *home = Segment{};
-    home->next = std::exchange(first.next, number);
+  auto& [first, strays] = *find(group);
+  Segment* segment = &first;
+  while (segment != nullptr && segment->places != 0 && segment->home != home) {
+    segment = after(*segment);
   }
-  segment.places |= home->places;
-  segment.next = home->next;
-  *home = segment;
-  if (home != &first && count_bits(home->places) > count_bits(first.places)) {
-    std::swap(first, *home);
-    std::swap(first.next, home->next);
+  if (segment == nullptr && std::has_single_bit(places)) {
+    strays.add(lowest_bit(places), home);
+    return;
+  }
+  if (segment == nullptr && std::has_single_bit(first.places)) {
+    strays.add(lowest_bit(std::exchange(first.places, 0)), first.home);
+    segment = &first;
+  } else if (segment == nullptr) {
+    const std::uint32_t number = allocate();
+    segment = &other(number);
+    *segment = {.next = std::exchange(first.next, number)};
+  }
+  segment->places |= places;
+  segment->home = home;
+  if (count_bits(segment->places) > count_bits(first.places)) {
+    std::swap(first.places, segment->places);
+    std::swap(first.home, segment->home);
   }
 }
 
@@ -42,7 +46,9 @@ void Definitions::remove(Reference reference) {
       labels_.erase(prefix_id(reference.group, place));
     }
   }
-  Segment* last_kept = first_of(reference.group);
+  Group& known = *find(reference.group);
+  known.strays.remove(reference.places);
+  Segment* last_kept = &known.first;
   last_kept->places &= ~reference.places;
   while (Segment* segment = after(*last_kept)) {
     segment->places &= ~reference.places;
@@ -56,19 +62,19 @@ void Definitions::remove(Reference reference) {
 }
 
 void Definitions::mark(std::vector<PrefixMask>& in_use) const {
-  for (const auto* chunks : {&firsts_, &others_}) {
-    for (const std::unique_ptr<Chunk>& chunk : *chunks) {
-      if (!chunk) continue;
-      for (const Segment& segment : *chunk) {
-        if (segment.places != 0) in_use[segment.page] |= segment.ours(segment.places).prefixes;
-      }
-    }
+  const auto mark = [&](Home home, PrefixMask places) {
+    in_use[home.page] |= home.ours(places).prefixes;
+  };
+  for (std::uint32_t group = 0; group < groups_.size() * chunk_size; ++group) {
+    for_each({group, ~PrefixMask{0}}, mark);
   }
 }
 
 std::uint32_t Definitions::allocate() {
   if (first_free_ != 0) return std::exchange(first_free_, other(first_free_).next);
-  if (others_used_ % chunk_size == 0) others_.push_back(std::make_unique<Chunk>());
+  if (others_used_ % chunk_size == 0) {
+    others_.push_back(std::make_unique<std::array<Segment, chunk_size>>());
+  }
   return ++others_used_;
 }
 

@@ -5,15 +5,12 @@
 namespace kestrel {
 namespace {
 
-using Labelling = Definitions::Labelling;
-using Segment = Definitions::Segment;
-
 constexpr std::size_t lead = 8;  // references
 
-// `group_count` past the end.
-std::uint32_t group_at(Bytes references, std::size_t index) {
-  const bool is_there = (index + 1) * reference_size <= references.size();
-  return is_there ? load_big_u32(&references[index * reference_size]) : group_count;
+// Unchecked. Its group is `group_count` past the end.
+Reference reference_at(Bytes references, std::size_t index) {
+  if ((index + 1) * reference_size > references.size()) return {group_count};
+  return decode_reference(&references[index * reference_size]);
 }
 
 // The specimen's one announcement, if it has nothing else and that is of a default route.
@@ -37,12 +34,11 @@ void GroupImporter::prefetch(Slot source, Bytes input) const {
   const Definitions& known = sources_.at(source);
   const Bytes next = peek_at_references(input);
   const Bytes after_next = peek_at_references(input);
-  for (std::size_t ahead = 0; ahead < lead && group_at(next, ahead) < group_count; ++ahead) {
-    known.prefetch_others(group_at(next, ahead));
+  for (std::size_t at = 0; at < std::min(lead, next.size() / reference_size); ++at) {
+    known.prefetch_others(reference_at(next, at));
   }
-  for (std::size_t ahead = 0; ahead < 2 * lead && group_at(after_next, ahead) < group_count;
-       ++ahead) {
-    known.prefetch(group_at(after_next, ahead));
+  for (std::size_t at = 0; at < std::min(2 * lead, after_next.size() / reference_size); ++at) {
+    known.prefetch(reference_at(after_next, at).group);
   }
 }
 
@@ -72,17 +68,16 @@ GroupImporter::Outcome GroupImporter::define(Slot source, Reader& reader,
 
 GroupImporter::Outcome GroupImporter::define(Definitions& known, const Definition& definition) {
   const Reference reference = definition.reference;
-  if (known.for_each(reference, [](const Segment&, PrefixMask) {}) != reference.places) {
+  if (known.for_each(reference, [](Home, PrefixMask) {}) != reference.places) {
     return malformed_groups("a place is defined twice");
   }
   if (!known.has_room_for(reference.places)) {
     return std::unexpected(Notification{ErrorCode::prefix_limit_reached,
                                         fmt::format("more than {} places defined", known.limit())});
   }
-  const Segment main = known.main_segment(reference.group);
-  const bool had_room =
-      placer_.place(definition, main.places == 0 ? GroupPlacer::Track{}
-                                                 : GroupPlacer::Track{main.page, main.rotation});
+  const std::optional<Home> main = known.main_home(reference.group);
+  const bool had_room = placer_.place(
+      definition, main ? GroupPlacer::Track{main->page, main->rotation} : GroupPlacer::Track{});
   table_.add_pages();
   if (!had_room) return table_is_full();
   in_use_.resize(table_.page_count());
@@ -97,15 +92,11 @@ GroupImporter::Outcome GroupImporter::define(Definitions& known, const Definitio
 // A prefix without a label takes the neighbor's.
 void GroupImporter::add_segments(Definitions& known, const Definition& definition,
                                  const GroupPlacer::Part& part) {
-  const Segment all{.places = part.places,
-                    .page = part.track.page,
-                    .rotation = part.track.rotation,
-                    .family = definition.nlri.family};
+  const Home all{part.track.page, part.track.rotation, Labelling::empty, definition.nlri.family};
   const auto add = [&](PrefixMask places, Labelling labelling, Label label) {
-    Segment segment = all;
-    segment.places = places;
-    segment.labelling = labelling;
-    if (places != 0) known.add(definition.reference.group, segment, label);
+    Home home = all;
+    home.labelling = labelling;
+    if (places != 0) known.add({definition.reference.group, places}, home, label);
   };
   const PageId page = all.page;
   const PageLabels& labels = table_.prefixes.labels(page);
@@ -146,24 +137,26 @@ void GroupImporter::add_segments(Definitions& known, const Definition& definitio
   add(bare, Labelling::empty, {});
 }
 
-// Calls `visit(group, segment, places)` for all the references that are left in the message.
+// Calls `visit(group, home, places)` for all the references that are left in the message.
 template <typename Visit>
-GroupImporter::Outcome GroupImporter::for_each_segment(Slot source, Reader& reader,
-                                                       const Visit& visit) {
+GroupImporter::Outcome GroupImporter::for_each_part(Slot source, Reader& reader,
+                                                    const Visit& visit) {
   const Definitions& known = sources_.at(source);
-  while (true) {
-    known.prefetch(group_at(reader.rest(), 2 * lead));
-    known.prefetch_others(group_at(reader.rest(), lead));
-    const auto reference = read_reference(reader);
-    if (!reference) return std::unexpected(reference.error());
-    const PrefixMask undefined =
-        known.for_each(*reference, [&](const Segment& segment, PrefixMask places) {
-          visit(reference->group, segment, places);
-        });
+  const Bytes references = reader.take_rest();
+  for (std::size_t at = 0; at == 0 || at * reference_size < references.size(); ++at) {
+    known.prefetch(reference_at(references, at + 2 * lead).group);
+    known.prefetch_others(reference_at(references, at + lead));
+    const Reference reference = reference_at(references, at);
+    if (!reference.is_valid()) [[unlikely]] {
+      Reader faulty{references.subspan(at * reference_size)};
+      return std::unexpected(read_reference(faulty).error());
+    }
+    const PrefixMask undefined = known.for_each(
+        reference, [&](Home home, PrefixMask places) { visit(reference.group, home, places); });
     if (undefined != 0) return malformed_groups("a place is not defined");
     if (assignments_.is_full() && !assignments_.install(source)) return table_is_full();
-    if (reader.empty()) return {};
   }
+  return {};
 }
 
 GroupImporter::Outcome GroupImporter::announce(const ImportProfile& profile, Update& specimen,
@@ -176,29 +169,28 @@ GroupImporter::Outcome GroupImporter::announce(const ImportProfile& profile, Upd
 
   const Definitions& known = sources_.at(profile.source);
   bool is_one_family = true;
-  const auto assess = [&](std::uint32_t group, const Segment& segment, PrefixMask places) {
-    is_one_family &= segment.family == announcement->nlri.family;
+  const auto assess = [&](std::uint32_t group, Home home, PrefixMask places) {
+    is_one_family &= home.family == announcement->nlri.family;
     if (specimen.treat_as_withdraw || !is_one_family) {
-      assignments_.add(segment.ours(places), Assignments::Ticket::withdrawal);
-    } else if (is_labelled && segment.labelling == Labelling::different) {
+      assignments_.add(home.ours(places), Assignments::Ticket::withdrawal);
+    } else if (is_labelled && home.labelling == Labelling::different) {
       for (const unsigned place : SetBits{places}) {
-        assessor_.assess_with(segment.ours(bit(place)), known.label_of(group, place));
+        assessor_.assess_with(home.ours(bit(place)), known.label_of(group, place));
       }
     } else {
-      assessor_.prefetch(profile, segment.ours(places));
-      assessor_.assess(segment.ours(places), is_labelled && segment.labelling == Labelling::same);
+      assessor_.prefetch(home.ours(places));
+      assessor_.assess(home.ours(places), is_labelled && home.labelling == Labelling::same);
     }
   };
-  Outcome outcome = for_each_segment(profile.source, reader, assess);
+  Outcome outcome = for_each_part(profile.source, reader, assess);
   if (!is_one_family) return malformed_groups("a place is not of its specimen's family");
   return outcome;
 }
 
 GroupImporter::Outcome GroupImporter::withdraw(Slot source, Reader& reader) {
-  return for_each_segment(source, reader,
-                          [&](std::uint32_t, const Segment& segment, PrefixMask places) {
-                            assignments_.add(segment.ours(places), Assignments::Ticket::withdrawal);
-                          });
+  return for_each_part(source, reader, [&](std::uint32_t, Home home, PrefixMask places) {
+    assignments_.add(home.ours(places), Assignments::Ticket::withdrawal);
+  });
 }
 
 GroupImporter::Outcome GroupImporter::forget(Slot source, Reader& reader) {
@@ -207,8 +199,7 @@ GroupImporter::Outcome GroupImporter::forget(Slot source, Reader& reader) {
     const auto reference = read_reference(reader);
     if (!reference) return std::unexpected(reference.error());
     const PrefixMask undefined = known.for_each(
-        *reference,
-        [&](const Segment& segment, PrefixMask) { table_.note_forgotten(segment.page); });
+        *reference, [&](Home home, PrefixMask) { table_.note_forgotten(home.page); });
     if (undefined != 0) return malformed_groups("a place is not defined");
     known.remove(*reference);
     if (reader.empty()) return {};

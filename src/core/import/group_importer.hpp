@@ -46,7 +46,7 @@ class GroupImporter : public TableObserver {
   void add_segments(Definitions& known, const Definition& definition,
                     const GroupPlacer::Part& part);
   template <typename Visit>
-  Outcome for_each_segment(Slot source, Reader& reader, const Visit& visit);
+  Outcome for_each_part(Slot source, Reader& reader, const Visit& visit);
 
   Table& table_;
   Installer& installer_;

@@ -97,7 +97,7 @@ void Exporter::route_changed(const RouteChange& change) {
   if (has_kernel_ && has_excused_readers_ && waits_only_for_readers(page, change.row)) {
     deadlines_.set(page, change.row, table_.sources[local_slot], now_);
   }
-  const Family family = table_.prefixes.family(id);
+  const Family family = page.family();
   for (BankState& bank : banks_) {
     const Recipients& recipients = bank.outbox.recipients();
     SlotMask heeding = ~recipients.clients();

@@ -71,16 +71,9 @@ Instant Pacer::next_release(Instant now) const {
   return worst_lag_ > ordinary_lag ? std::min(end, next_probe_) : end;
 }
 
-void Pacer::hold(Table& table, PageId id, RowIndex row, Instant now) {
-  RoutePage& page = table.page(id);
-  if (page.hold(row) != 0) return;
-  if (holds_.empty() || holds_.back().since < now) {
-    last_number_ = last_number_ % last_hold + 1;
-    holds_.push_back({now + tick, last_number_});
-  }
-  Hold& current = holds_.back();
-  page.set_hold(row, current.number);
-  if (current.pages.empty() || current.pages.back() != id) current.pages.push_back(id);
+void Pacer::begin_hold(Instant now) {
+  last_number_ = last_number_ % last_hold + 1;
+  holds_.push_back({now + tick, last_number_});
 }
 
 }  // namespace kestrel

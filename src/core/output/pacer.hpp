@@ -27,7 +27,14 @@ class Pacer {
   void note_lag(Duration lag, Instant now);
 
   // A hold that is running is not restarted.
-  void hold(Table& table, PageId id, RowIndex row, Instant now);
+  void hold(Table& table, PageId id, RowIndex row, Instant now) {
+    RoutePage& page = table.page(id);
+    if (page.hold(row) != 0) return;
+    if (holds_.empty() || holds_.back().since < now) begin_hold(now);
+    Hold& current = holds_.back();
+    page.set_hold(row, current.number);
+    if (current.pages.empty() || current.pages.back() != id) current.pages.push_back(id);
+  }
 
   // Calls `released(page, row)` for each row whose hold has ended.
   template <typename Released>
@@ -55,6 +62,7 @@ class Pacer {
     std::vector<PageId> pages;
   };
 
+  void begin_hold(Instant now);
   void add_losses(Duration work, Instant now);
   [[nodiscard]] Instant end_of_first_hold(Instant now) const;
 

@@ -12,6 +12,7 @@ namespace {
 
 constexpr unsigned first_row_capacity = 3;
 constexpr unsigned first_column_capacity = 2;
+constexpr unsigned few_rows = 4;  // quicker to compare than to hash
 
 constexpr unsigned grown(unsigned capacity, unsigned first) {
   return std::max(first, capacity + 1 + capacity / 4);
@@ -86,7 +87,8 @@ void RoutePage::merge_equal_rows() {
   for (RowIndex row = 0; row < rows_; ++row) {
     renumbered[row] = no_row;
     if (is_blank(row)) continue;
-    const auto hash = static_cast<std::uint32_t>(XXH3_64bits(cells(row), row_bytes));
+    const auto hash =
+        rows_ <= few_rows ? 0 : static_cast<std::uint32_t>(XXH3_64bits(cells(row), row_bytes));
     RowIndex twin = 0;
     while (twin < kept &&
            (hashes[twin] != hash || std::memcmp(cells(twin), cells(row), row_bytes) != 0)) {

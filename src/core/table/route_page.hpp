@@ -10,6 +10,7 @@
 #include <emmintrin.h>
 #endif
 
+#include "core/base/address.hpp"
 #include "core/table/ids.hpp"
 
 namespace kestrel {
@@ -53,6 +54,13 @@ class RoutePage {
   // Gives `part`, which lies within one row or has no row, a row of its own with the same state.
   RowIndex split(PrefixMask part);
 
+  // These two are here, as whoever changes a row has this line in the cache. The family is that of
+  // the prefixes, while there are rows.
+  [[nodiscard]] Family family() const { return family_; }
+  void set_family(Family family) { family_ = family; }
+  [[nodiscard]] bool is_untidy() const { return is_untidy_; }
+  void set_untidy(bool is_untidy) { is_untidy_ = is_untidy; }
+
   [[nodiscard]] Column column_count() const { return columns_; }
   [[nodiscard]] Slot source_of(Column column) const { return static_cast<Slot>(cells_[column]); }
   [[nodiscard]] Column column_of(Slot source) const {
@@ -68,6 +76,10 @@ class RoutePage {
 
   [[nodiscard]] OfferId offer(RowIndex row, Column column) const {
     return column == no_column ? OfferId::none : OfferId{cells(row)[first_offer() + column]};
+  }
+  // Their ids, by column.
+  [[nodiscard]] std::span<const std::uint32_t> offers(RowIndex row) const {
+    return {cells(row) + first_offer(), columns_};
   }
   void set_offer(RowIndex row, Column column, OfferId offer) {
     cells(row)[first_offer() + column] = static_cast<std::uint32_t>(offer);
@@ -121,7 +133,7 @@ class RoutePage {
     if (row != no_row) prefetch_cells(cells(row), stride(), 64);
   }
   void prefetch_rows() const {
-    if (rows_ > 0) prefetch_cells(cells(0), rows_ * stride(), 512);
+    if (rows_ > 0) prefetch_cells(cells_.get(), column_capacity_ + rows_ * stride(), 512);
   }
   void prefetch_columns() const {
     if (columns_ > 0) prefetch_cells(cells_.get(), columns_, 64);
@@ -166,6 +178,8 @@ class RoutePage {
   RowIndex rows_ = 0;
   RowIndex row_capacity_ = 0;
   std::uint8_t banks_ = 1;
+  Family family_ : 1 = Family::ipv4;
+  bool is_untidy_ : 1 = false;
   std::array<RowIndex, page_size> row_at_ = [] {
     std::array<RowIndex, page_size> none{};
     none.fill(no_row);

@@ -10,20 +10,19 @@ constexpr Duration tidy_interval_after_splits = Seconds{2};
 constexpr std::size_t many_splits = 4096;
 constexpr std::size_t few_ids = 4096;
 constexpr Duration longest_wait_to_collect = Seconds{25};
+constexpr std::size_t lead = 6;  // pages
 constexpr PageId pages_collected_in_a_slice = 128;
 
 }  // namespace
 
-void Table::add_pages() {
-  pages_.resize(prefixes.page_count());
-  is_untidy_.resize(prefixes.page_count());
-}
+void Table::add_pages() { pages_.resize(prefixes.page_count()); }
 
 RowIndex Table::isolate(PrefixGroup group) {
   RoutePage& routes = pages_[group.page];
   const RowIndex row = routes.row_at(lowest_bit(group.prefixes));
   if (row == no_row) {
     prefixes_in_rows_ += count_bits(group.prefixes);
+    if (routes.row_count() == 0) routes.set_family(prefixes.family(group.page));
   } else if (routes.members(row) == group.prefixes) {
     return row;
   }
@@ -51,14 +50,12 @@ Instant Table::tidy(Instant now, std::size_t rows_in_a_slice,
   }
   const bool was_tidying = !tidying_.empty();
   for (std::size_t rows = 0; rows < rows_in_a_slice && !tidying_.empty();) {
-    const PageId id = tidying_.back();
+    const std::size_t left = tidying_.size();
+    if (left > 2 * lead) prefetch_page(prefix_id(tidying_[left - 1 - 2 * lead], 0));
+    if (left > lead) pages_[tidying_[left - 1 - lead]].prefetch_rows();
+    rows += 1 + pages_[tidying_.back()].row_count();
+    tidy_page(tidying_.back());
     tidying_.pop_back();
-    is_untidy_[id] = false;
-    RoutePage& routes = pages_[id];
-    rows += 1 + routes.row_count();
-    const PrefixMask without_row = routes.members(no_row);
-    if (routes.tidy()) mark_untidy(id);
-    prefixes_in_rows_ -= count_bits(routes.members(no_row) & ~without_row);
   }
 
   collect_slice(now, in_use);
@@ -67,6 +64,14 @@ Instant Table::tidy(Instant now, std::size_t rows_in_a_slice,
   if (!tidying_.empty() || pages_to_collect_ > 0) return now;
   if (untidy_since_ == never && !untidy_.empty()) untidy_since_ = now;
   return std::min(next_tidy(), collect_at_);
+}
+
+void Table::tidy_page(PageId id) {
+  RoutePage& routes = pages_[id];
+  routes.set_untidy(false);
+  const PrefixMask without_row = routes.members(no_row);
+  if (routes.tidy()) mark_untidy(id);
+  prefixes_in_rows_ -= count_bits(routes.members(no_row) & ~without_row);
 }
 
 Instant Table::next_tidy() const {

@@ -72,9 +72,7 @@ class Table {
     prefetch_line(start + sizeof(RoutePage) - 1);
   }
   void prefetch_offers(const RoutePage& routes, RowIndex row) const {
-    for (Column column = 0; column < routes.column_count(); ++column) {
-      offers.prefetch(routes.offer(row, column));
-    }
+    for (const std::uint32_t offer : routes.offers(row)) offers.prefetch(OfferId{offer});
   }
   // Call after inserting prefixes.
   void add_pages();
@@ -88,8 +86,9 @@ class Table {
 
   // The page may have rows to merge or drop.
   void mark_untidy(PageId id) {
-    if (!is_untidy_[id]) untidy_.push_back(id);
-    is_untidy_[id] = true;
+    if (pages_[id].is_untidy()) return;
+    pages_[id].set_untidy(true);
+    untidy_.push_back(id);
   }
   // A neighbor has given up the page's prefixes, after waiting for their return as we would.
   void note_forgotten(PageId id) {
@@ -109,12 +108,12 @@ class Table {
 
  private:
   [[nodiscard]] Instant next_tidy() const;
+  void tidy_page(PageId id);
   void plan_collection(Instant now);
   void collect_slice(Instant now, const std::function<PrefixMask(PageId)>& in_use);
 
   std::vector<RoutePage> pages_;
   std::size_t prefixes_in_rows_ = 0;
-  std::vector<bool> is_untidy_;
   std::vector<PageId> untidy_;
   std::vector<PageId> tidying_;
   Instant untidy_since_ = never;
@@ -159,7 +158,7 @@ class PageWalk {
   bool advance(const Table& table, const Visit& visit, std::size_t rows_in_a_slice = 8192) {
     for (std::size_t rows = 0; next_ < table.page_count(); ++next_) {
       if (rows >= rows_in_a_slice) return false;
-      if (next_ + 2 < table.page_count()) table.page(next_ + 2).prefetch_rows();
+      if (next_ + lead < table.page_count()) table.page(next_ + lead).prefetch_rows();
       rows += 1 + table.page(next_).row_count();
       visit(next_);
     }
@@ -170,6 +169,8 @@ class PageWalk {
   [[nodiscard]] PageId next() const { return next_; }
 
  private:
+  static constexpr PageId lead = 6;
+
   PageId next_ = 0;
 };
 

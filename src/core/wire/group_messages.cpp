@@ -58,12 +58,12 @@ std::unexpected<Notification> malformed_groups(std::string_view why) {
 }
 
 std::expected<Reference, Notification> read_reference(Reader& reader) {
-  const std::uint32_t group = reader.u32();
-  const Reference reference{group, read_mask(reader)};
+  const Bytes bytes = reader.take(reference_size);
   if (!reader.ok()) return malformed_groups("a reference is cut short");
-  if (group >= group_count) return malformed_groups("a group's number is too high");
-  if (reference.places == 0) return malformed_groups("a mask is zero");
-  return reference;
+  const Reference reference = decode_reference(bytes.data());
+  if (reference.is_valid()) return reference;
+  return malformed_groups(reference.group >= group_count ? "a group's number is too high"
+                                                         : "a mask is zero");
 }
 
 std::expected<Definition, Notification> read_definition(Reader& reader) {

@@ -19,8 +19,15 @@ inline constexpr std::uint32_t group_count = 1U << 19;
 struct Reference {
   std::uint32_t group = 0;
   std::uint64_t places = 0;
+
+  [[nodiscard]] bool is_valid() const { return group < group_count && places != 0; }
 };
 inline constexpr std::size_t reference_size = 12;
+
+// From `reference_size` bytes. It may not be valid.
+inline Reference decode_reference(const std::uint8_t* bytes) {
+  return {load_big_u32(bytes), load_big_u64(bytes + 4)};
+}
 
 // All of it is well-formed, and points into the message.
 struct Definition {

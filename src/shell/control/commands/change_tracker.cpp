@@ -90,11 +90,9 @@ PrefixMask ChangeTracker::ids_in_use(PageId page) const {
 void ChangeTracker::route_changed(const RouteChange& change) {
   const Instant now = router_.time();
   last_change_ = now;
-  const Selection selection = router_.selection();
-  const std::optional<Route> before = selection.route_before(change);
-  const bool has_route = details_ && selection.choice_for(change.group).installed();
-  if (details_ && before) note_departure(*before);
-  const bool is_for_gaps = details_ && before.has_value() != has_route;
+  if (details_) note_departure(change);
+  const bool has_route = change.has_route();
+  const bool is_for_gaps = details_ && change.had_route() != has_route;
   if (last_tracked_change_ == now && !is_for_gaps) return;
 
   const PageId page = change.group.page;
@@ -104,14 +102,15 @@ void ChangeTracker::route_changed(const RouteChange& change) {
   if (is_for_gaps) details_->gaps.note({page, tracked}, has_route, now);
 }
 
-void ChangeTracker::note_departure(Route route) {
-  const auto path = route.path();
+// A route cannot leave twice in a row with different contents, since it must come in between.
+void ChangeTracker::note_departure(const RouteChange& change) {
+  const std::pair departure{router_.selection().route_before(change), router_.time()};
+  if (std::exchange(details_->latest_departure, departure) == departure || !departure.first) return;
+  const auto path = departure.first->path();
   const std::uint32_t first = path.empty() ? 0 : path.front();
   const auto second = std::ranges::find_if(path, [&](std::uint32_t asn) { return asn != first; });
-  const std::pair departure{Way{route.source().id, first, second == path.end() ? 0 : *second},
-                            router_.time()};
-  if (std::exchange(details_->latest_departure, departure) == departure) return;
-  details_->departures[departure.first] = departure.second;
+  const Way way{departure.first->source().id, first, second == path.end() ? 0 : *second};
+  details_->departures[way] = departure.second;
 }
 
 }  // namespace kestrel::control

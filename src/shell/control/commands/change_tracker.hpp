@@ -31,8 +31,8 @@ class ChangeTracker : private TableObserver {
   using Way = std::tuple<RouterId, std::uint32_t, std::uint32_t>;
   struct Details {
     GapLog gaps;
-    boost::unordered_flat_map<Way, Instant> departures;  // the latest of each
-    std::pair<Way, Instant> latest_departure;            // spares most look-ups
+    boost::unordered_flat_map<Way, Instant> departures;         // the latest of each
+    std::pair<std::optional<Route>, Instant> latest_departure;  // spares most look-ups
   };
 
   void route_changed(const RouteChange& change) override;
@@ -41,7 +41,7 @@ class ChangeTracker : private TableObserver {
     return page < excepted_.size() ? excepted_[page] : 0;
   }
   void set_exceptions(std::span<const Prefix> prefixes);
-  void note_departure(Route route);
+  void note_departure(const RouteChange& change);
   void require_details() const;
 
   Router& router_;
