@@ -63,6 +63,6 @@ def address_changer(host: Host, prefix: str) -> Act:
 
 def run_program(command: Sequence[str | Path], output: int) -> None:
     """With less ado than `subprocess`, whose own work would be a third of the time."""
-    process = os.posix_spawn(command[0], list(command), os.environ,
+    process = os.posix_spawn(command[0], tuple(command), os.environ,
                              file_actions=[(os.POSIX_SPAWN_DUP2, output, 1)])
     assert os.waitpid(process, 0)[1] == 0, f"{command} failed"

@@ -34,7 +34,7 @@ constexpr auto foreign_keys = std::to_array<ForeignKey>({
     {"descr", R"(Kestrel calls it "description")"},
     {"listen_range neighbor_range dynamic_neighbors", R"(give a [[neighbor]] a "range" in place of its "address")"},
     {"as remote_as peer_as", R"(Kestrel calls it "asn")"},
-    {"local_as", R"(the "asn" in [router] is ours on every session)"},
+    {"local_as", R"(our number is the "asn" in [router]; a [[neighbor]] may have another as its "local_as")"},
     {"router_id", R"(Kestrel calls it "id")"},
     {"update_source source_address", R"(Kestrel calls it "local_address")"},
     {"shutdown disable disabled admin_down", "write enabled = false"},
