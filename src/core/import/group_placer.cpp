@@ -64,7 +64,7 @@ void GroupPlacer::prefetch(std::span<const Definition> definitions) {
       continue;
     }
     // New prefixes come in long series, for which looking on the tracks is of no use.
-    for (bool is_new = true; is_new && places != 0; places &= places - 1) {
+    for (bool is_new = true; is_new && places != 0;) {
       const std::size_t known = index_.size();
       const PrefixId id = find_or_insert(places, rest.bytes.data());
       if (id == PrefixIndex::absent) return false;
@@ -73,9 +73,23 @@ void GroupPlacer::prefetch(std::span<const Definition> definitions) {
       latest = {page_of(id), (place_of(id) - lowest_bit(places)) % page_size};
       note(latest, places & -places, is_new);
       rest.bytes = rest.bytes.subspan(encoded_size(rest.bytes[0]));
+      places &= places - 1;
+      if (is_new && places != 0 && latest == main_) places &= ~insert_run(places, rest);
     }
   }
   return true;
+}
+
+// Returns those of the lowest adjacent places that went to new prefixes on the main track.
+PrefixMask GroupPlacer::insert_run(PrefixMask places, Nlri& rest) {
+  if (main_.rotation != 0) return 0;
+  const unsigned place = lowest_bit(places);
+  const unsigned count = std::countr_one((places & ~index_.used(main_.page)) >> place);
+  if (count == 0) return 0;
+  const PrefixMask added =
+      index_.insert_run({main_.page, bit_run(place, count)}, rest, &hashes_[place]).prefixes;
+  note(main_, added, true);
+  return added;
 }
 
 void GroupPlacer::hash_the_rest(PrefixMask places, const std::uint8_t* encoded) {

@@ -43,6 +43,7 @@ class GroupPlacer {
  private:
   void hash_the_rest(PrefixMask places, const std::uint8_t* encoded);
   PrefixId find_or_insert(PrefixMask places, const std::uint8_t* encoded);
+  PrefixMask insert_run(PrefixMask places, Nlri& rest);
   void note(Track track, PrefixMask places, bool are_new);
 
   PrefixIndex& index_;
@@ -50,7 +51,7 @@ class GroupPlacer {
   Family family_ = Family::ipv4;
   Track main_;
   bool has_hashes_ = false;
-  std::array<std::uint32_t, page_size> hashes_{};
+  std::array<std::uint32_t, page_size + PrefixIndex::hashes_read_ahead> hashes_{};  // by place
   std::vector<Part> parts_;
   std::vector<std::uint32_t> guesses_;  // hashes, and then ids
 };

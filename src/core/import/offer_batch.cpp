@@ -1,32 +1,27 @@
 #include "core/import/offer_batch.hpp"
 
 namespace kestrel {
-namespace {
-
-constexpr std::size_t lookups_ahead = 10;
-
-}  // namespace
 
 OfferBatch::Likeness OfferBatch::announce(Nlri nlri, Offer::Words offer) {
   if (nlri.bytes.empty()) return Likeness::none;
   const Likeness likeness = compare_with_last(nlri.family, offer);
   if (likeness == Likeness::none) {
-    blocks_.push_back(
-        {.family = nlri.family,
-         .ticket = offer.empty() ? Ticket::withdrawal : assignments_.ticket_for(offer),
-         .nlri_start = static_cast<std::uint32_t>(nlri_.size())});
+    blocks_.push_back({offer.empty() ? Ticket::withdrawal : assignments_.ticket_for(offer)});
+    lists_.push_back({.family = nlri.family,
+                      .inserts = !offer.empty(),
+                      .start = static_cast<std::uint32_t>(nlri_.size())});
   } else if (likeness == Likeness::but_for_lead) {
-    add_first_set(blocks_.back());
+    add_first_set(blocks_.size() - 1);
     add_set(blocks_.back(), nlri.bytes, Offer{offer});
   }
   nlri_.append(nlri.bytes);
-  blocks_.back().nlri_end = static_cast<std::uint32_t>(nlri_.size());
+  lists_.back().end = static_cast<std::uint32_t>(nlri_.size());
   return likeness;
 }
 
 // Once a block has sets, its offer is only that of the first.
 OfferBatch::Likeness OfferBatch::compare_with_last(Family family, Offer::Words offer) const {
-  if (blocks_.empty() || blocks_.back().family != family) return Likeness::none;
+  if (blocks_.empty() || lists_.back().family != family) return Likeness::none;
   const Offer::Words last = assignments_.words_of(blocks_.back().ticket);
   if (offer.empty() || last.empty()) {
     return offer.size() == last.size() ? Likeness::same : Likeness::none;
@@ -49,132 +44,42 @@ void OfferBatch::add_set(Block& block, Bytes prefixes, Offer offer) {
   ++block.set_count;
 }
 
-void OfferBatch::add_first_set(Block& block) {
+void OfferBatch::add_first_set(std::size_t number) {
+  Block& block = blocks_[number];
+  PrefixFinder::List& list = lists_[number];
   if (block.set_count != 0 || block.ticket == Ticket::withdrawal) return;
+  list.keeps_order = true;
   block.first_set = static_cast<std::uint32_t>(sets_.size());
-  add_set(block, nlri_.bytes().first(block.nlri_end).subspan(block.nlri_start),
+  add_set(block, nlri_.bytes().first(list.end).subspan(list.start),
           Offer{assignments_.words_of(block.ticket)});
 }
 
 bool OfferBatch::apply(Slot source) {
   if (blocks_.empty()) return true;
-  had_room_ = true;
   std::fill_n(nlri_.prepare(PrefixIndex::overread), PrefixIndex::overread, 0);
-  if (source == local_slot) {
-    for (Block& block : blocks_) add_first_set(block);
+  for (std::size_t number = 0; source == local_slot && number < blocks_.size(); ++number) {
+    add_first_set(number);
   }
-  expects_runs_ |= std::exchange(last_source_, source) != source;
-  if (expects_runs_) find_runs();
-  list_lookups();
-  find_the_rest();
-  std::size_t next = 0;
-  for (const Block& block : blocks_) {
+  const bool had_room = finder_.find(source, nlri_.bytes(), lists_);
+  const std::span<const Run> runs = finder_.runs();
+  for (const Run& run : sets_.empty() ? std::span<const Run>{} : runs) {
+    if (run.page != PrefixFinder::no_page) table_.prefixes.labels(run.page).prefetch();
+  }
+  for (std::size_t number = 0, next = 0; number < blocks_.size(); ++number) {
+    const Block& block = blocks_[number];
     if (block.set_count == 0) {
-      for (; next < block.runs_end; ++next) enter(block, runs_[next]);
+      for (; next < lists_[number].runs_end; ++next) enter(block, runs[next]);
       continue;
     }
     Progress progress{block, &sets_[block.first_set], sets_[block.first_set].prefix_count};
-    for (; next < block.runs_end; ++next) enter_sets(progress, runs_[next]);
+    for (; next < lists_[number].runs_end; ++next) enter_sets(progress, runs[next]);
   }
-  had_room_ &= assignments_.install(source);
   nlri_.clear();
-  finder_.clear();
   leads_.clear();
   blocks_.clear();
   sets_.clear();
-  lookups_.clear();
-  runs_.clear();
-  return had_room_;
-}
-
-void OfferBatch::find_runs() {
-  for (Block& block : blocks_) {
-    finder_.add({block.family, nlri_.bytes().first(block.nlri_end)}, block.nlri_start);
-    block.stretches_end = static_cast<std::uint32_t>(finder_.stretches().size());
-  }
-  finder_.find(nlri_.bytes());
-}
-
-void OfferBatch::list_lookups() {
-  std::size_t next = 0;
-  for (Block& block : blocks_) {
-    if (!expects_runs_) list_each(block.family, block.nlri_start, block.nlri_end);
-    for (; next < block.stretches_end; ++next) {
-      for (const PrefixGroup run : finder_.runs(next)) {
-        lookups_.push_back(
-            {prefix_id(run.page, lowest_bit(run.prefixes)), count_bits(run.prefixes)});
-      }
-      list_each(block.family, finder_.stretches()[next].at, finder_.stretches()[next].end);
-    }
-    block.lookups_end = static_cast<std::uint32_t>(lookups_.size());
-  }
-}
-
-void OfferBatch::list_each(Family family, std::uint32_t at, std::uint32_t end) {
-  for (const std::uint8_t* nlri = nlri_.data(); at < end; at += encoded_size(nlri[at])) {
-    lookups_.push_back({table_.prefixes.hash(family, nlri + at), 0, at});
-  }
-}
-
-// The loads are spread among the work, since a burst of them stalls once a dozen are on their way.
-// New prefixes come in long series, and have no keys to load.
-inline void OfferBatch::prefetch_ahead(const Lookup* next, bool is_new) const {
-  const PrefixIndex& index = table_.prefixes;
-  if (next[3 * lookups_ahead].count == 0) index.prefetch(next[3 * lookups_ahead].hash_or_id);
-  if (next[lookups_ahead].count != 0) return;
-  if (is_new) {
-    index.prefetch_spill(next[lookups_ahead].hash_or_id);
-  } else {
-    index.prefetch_run(index.guess_id(next[lookups_ahead].hash_or_id), 0);
-  }
-}
-
-[[gnu::flatten]] void OfferBatch::find_the_rest() {
-  PrefixIndex& index = table_.prefixes;
-  lookups_.insert(lookups_.end(), 3 * lookups_ahead, Lookup{.count = 1});
-  const std::span<const Lookup> lookups = lookups_;
-  for (const Lookup& lookup : lookups.first(3 * lookups_ahead)) {
-    if (lookup.count == 0) index.prefetch(lookup.hash_or_id);
-  }
-  bool is_new = false;
-  std::ptrdiff_t in_order = 0;
-  std::size_t next = 0;
-  for (Block& block : blocks_) {
-    const bool announces = block.ticket != Ticket::withdrawal;
-    Run* run = nullptr;
-    for (PrefixId expected = PrefixIndex::absent; next < block.lookups_end; ++next) {
-      prefetch_ahead(&lookups[next], is_new);
-      auto [id, count, offset] = lookups[next];
-      is_new = false;
-      if (count == 0) {
-        const PrefixIndex::Search search = index.search(block.family, nlri_.data() + offset, id);
-        is_new = search.id == PrefixIndex::absent;
-        id = is_new && announces ? index.insert(search) : search.id;
-        count = 1;
-        if (id == PrefixIndex::absent) {
-          had_room_ &= !announces;
-          if (block.set_count != 0) run = &runs_.emplace_back(Run{page_of(id), 1});
-          continue;
-        }
-      }
-      const bool follows = std::exchange(expected, id + count) == id;
-      in_order += 2 * std::ptrdiff_t{count - 1} + (follows && !is_new ? 2 : -1);
-      if (run == nullptr || run->page != page_of(id) || (block.set_count != 0 && !follows)) {
-        run = &runs_.emplace_back(Run{page_of(id)});
-        table_.prefetch_page(id);
-        if (announces) index.prefetch_labels(page_of(id));
-      }
-      run->prefixes |= bit_run(place_of(id), count);
-      if (is_new) run->new_prefixes |= bit(place_of(id));
-    }
-    block.runs_end = static_cast<std::uint32_t>(runs_.size());
-  }
-  expects_runs_ = in_order >= 0;
-  table_.add_pages();
-  if (sets_.empty()) return;
-  for (const Run& run : runs_) {
-    if (run.page != page_of(PrefixIndex::absent)) index.labels(run.page).prefetch();
-  }
+  lists_.clear();
+  return assignments_.install(source) && had_room;
 }
 
 inline void OfferBatch::enter(const Block& block, const Run& run) {
@@ -197,7 +102,7 @@ void OfferBatch::enter_sets(Progress& progress, const Run& run) {
     progress.left_in_set -= count;
     return count;
   };
-  if (run.page == page_of(PrefixIndex::absent)) {
+  if (run.page == PrefixFinder::no_page) {
     take_from_set(1);
     return;
   }

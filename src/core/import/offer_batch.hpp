@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "core/import/assignments.hpp"
-#include "core/import/run_finder.hpp"
+#include "core/import/prefix_finder.hpp"
 
 namespace kestrel {
 
@@ -37,35 +37,19 @@ class OfferBatch {
  private:
   using Ticket = Assignments::Ticket;
 
-  // The prefixes that get one offer, but for its lead.
+  using Run = PrefixFinder::Run;
+
+  // The prefixes that get one offer, but for its lead. Each has a list for the finder.
   struct Block {
-    Family family = Family::ipv4;
     Ticket ticket = Ticket::withdrawal;  // for its first set
-    std::uint32_t nlri_start = 0;
-    std::uint32_t nlri_end = 0;
     std::uint32_t first_set = 0;
     std::uint32_t set_count = 0;  // zero while there is one lead, and no label is to be added
-    std::uint32_t stretches_end = 0;
-    std::uint32_t lookups_end = 0;
-    std::uint32_t runs_end = 0;
   };
   // Those of them that have one lead.
   struct Set {
     std::uint32_t prefix_count = 0;
     std::uint32_t lead_start = 0;
     std::uint32_t lead_size = 0;
-  };
-  // A run that has been found, or one prefix that has yet to be.
-  struct Lookup {
-    std::uint32_t hash_or_id = 0;
-    std::uint32_t count = 0;  // zero if it has yet to be
-    std::uint32_t nlri_offset = 0;
-  };
-  // Prefixes of one page that came one after another. In a block with sets, so do their ids.
-  struct Run {
-    PageId page = 0;  // that of `absent` for one prefix that has no id
-    PrefixMask prefixes = 0;
-    PrefixMask new_prefixes = 0;
   };
   // How far a block with sets has been entered.
   struct Progress {
@@ -81,12 +65,7 @@ class OfferBatch {
   }
   [[nodiscard]] Likeness compare_with_last(Family family, Offer::Words offer) const;
   void add_set(Block& block, Bytes prefixes, Offer offer);
-  void add_first_set(Block& block);
-  void find_runs();
-  void list_lookups();
-  void list_each(Family family, std::uint32_t at, std::uint32_t end);
-  void prefetch_ahead(const Lookup* next, bool is_new) const;
-  void find_the_rest();
+  void add_first_set(std::size_t number);
   void enter(const Block& block, const Run& run);
   void enter_sets(Progress& progress, const Run& run);
   void reserve_labels(const Progress& progress, const Run& run);
@@ -98,22 +77,18 @@ class OfferBatch {
   Installer& installer_;
   Assignments assignments_;
   Buffer nlri_;
-  RunFinder finder_;
+  PrefixFinder finder_;
   std::vector<std::uint32_t> scratch_;
   Buffer leads_;
   std::vector<Block> blocks_;
   std::vector<Set> sets_;
-  std::vector<Lookup> lookups_;
-  std::vector<Run> runs_;
-  Slot last_source_ = local_slot;
-  bool expects_runs_ = true;  // the last batch had many: they were neither new nor shuffled
-  bool had_room_ = true;
+  std::vector<PrefixFinder::List> lists_;  // by block
 };
 
 inline void OfferBatch::announce_alike(Bytes prefixes, std::uint32_t count, Label lead) {
   Block& block = blocks_.back();
   nlri_.append(prefixes);
-  block.nlri_end = static_cast<std::uint32_t>(nlri_.size());
+  lists_.back().end = static_cast<std::uint32_t>(nlri_.size());
   if (block.set_count == 0) return;
   if (lead.empty()) {
     sets_.back().prefix_count += count;

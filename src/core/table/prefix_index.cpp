@@ -61,6 +61,42 @@ PrefixId PrefixIndex::find_or_insert(const Prefix& prefix) {
   return found.id != absent ? found.id : insert(found);
 }
 
+// Wide prefixes and default routes are rare, and left to insert().
+[[gnu::noinline, gnu::flatten]] PrefixGroup PrefixIndex::insert_run(PrefixGroup vacant, Nlri& nlri,
+                                                                    const std::uint32_t* hashes) {
+  if (vacant.prefixes == 0) return {};
+  Page& page = pages_[vacant.page];
+  if (page.family != nlri.family || page.cell_size != narrow_cell(nlri.family)) return {};
+  const PrefixMask taken = nlri.family == Family::ipv4
+                               ? insert_narrow<Family::ipv4>(vacant, nlri.bytes, hashes)
+                               : insert_narrow<Family::ipv6>(vacant, nlri.bytes, hashes);
+  page.take(taken);
+  size_ += count_bits(taken);
+  return {vacant.page, taken};
+}
+
+template <Family family>
+PrefixMask PrefixIndex::insert_narrow(PrefixGroup vacant, Bytes& prefixes,
+                                      const std::uint32_t* hashes) {
+  std::uint8_t* const keys = pages_[vacant.page].keys.get();
+  const std::uint8_t* const end = std::to_address(prefixes.end());
+  const std::uint8_t* encoded = prefixes.data();
+  PrefixMask left = vacant.prefixes;
+  for (; left != 0 && encoded != end && *encoded != 0 && is_narrow(family, encoded); ++hashes) {
+    ids_.prefetch(hashes[hashes_read_ahead]);
+    ids_.prefetch_spill(hashes[hashes_read_ahead / 4]);
+    const Search found = search(family, encoded, *hashes);
+    if (found.id != absent) break;
+    const std::size_t place = lowest_bit(left);
+    store(std::exchange(encoded, encoded + encoded_size(*encoded)), narrow_cell(family),
+          keys + place * narrow_cell(family));
+    ids_.insert(found, prefix_id(vacant.page, place), *this);
+    left &= left - 1;
+  }
+  prefixes = {encoded, end};
+  return vacant.prefixes & ~left;
+}
+
 // That of `absent` if the index is full.
 PageId PrefixIndex::open_page_for(Family family, const std::uint8_t* encoded) {
   const std::size_t cell_size = cell_for(family, encoded);

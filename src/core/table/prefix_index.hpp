@@ -23,6 +23,7 @@ class PrefixIndex {
   using Ids = IdIndex<std::uint32_t, id_bits>;
   static constexpr PrefixId absent = Ids::absent;
   static constexpr std::size_t overread = sizeof(prefix_keys::WideKey);
+  static constexpr std::size_t hashes_read_ahead = 32;
 
   // A prefix that has been looked for. If its id is `absent`, it can be inserted before any other.
   struct Search : Ids::Probe {
@@ -38,15 +39,24 @@ class PrefixIndex {
     return hash(family(page_of(id)), key(id));
   }
   void prefetch(std::uint32_t hash) const { ids_.prefetch(hash); }
-  void prefetch_spill(std::uint32_t hash) const { ids_.prefetch_spill(hash); }
   // Probably the id with this hash, or `absent`.
   [[nodiscard]] PrefixId guess_id(std::uint32_t hash) const { return ids_.guess(hash); }
+  // The id must be in use.
+  [[nodiscard]] bool is_id_of(PrefixId id, Family family, const std::uint8_t* encoded) const {
+    return pages_[page_of(id)].family == family && prefix_keys::is_same(key(id), encoded);
+  }
   [[nodiscard]] Search search(Family family, const std::uint8_t* encoded, std::uint32_t hash) const;
   [[nodiscard]] PrefixId find(const Prefix& prefix) const;
   // `absent` if the index is full.
   PrefixId insert(const Search& failed);
   // The same with a given id. False unless that is free, and in a page for such prefixes.
   bool insert_at(PrefixId id, const Search& failed);
+  // Takes prefixes off the front of `nlri` for as long as they are new and suit the page, gives
+  // them the `vacant` places from the lowest up, and returns those. `hashes` has theirs and some
+  // more.
+  PrefixGroup insert_run(PrefixGroup vacant, Nlri& nlri, const std::uint32_t* hashes);
+  // Those adjacent ones that insert() is likely to give out next, if any.
+  [[nodiscard]] PrefixGroup next_places() const;
   // An empty page for prefixes like this one, which only insert_at() fills. It is that of `absent`
   // if the index is full.
   PageId add_page_for(Family family, const std::uint8_t* encoded);
@@ -106,6 +116,10 @@ class PrefixIndex {
     Family family = Family::ipv4;
     bool is_open = false;  // to insert(), and so listed in `pages_with_room_`
 
+    void take(PrefixMask places) {
+      used |= places;
+      if (used == ~PrefixMask{0}) is_open = false;
+    }
     [[nodiscard]] bool has_room_for(Family wanted_family, std::size_t wanted_cell) const {
       return is_open && family == wanted_family && cell_size == wanted_cell;
     }
@@ -118,6 +132,8 @@ class PrefixIndex {
   std::vector<PageId>& pages_with_room(Family family, std::size_t cell_size);
 
   PageId open_page_for(Family family, const std::uint8_t* encoded);
+  template <Family family>
+  PrefixMask insert_narrow(PrefixGroup vacant, Bytes& prefixes, const std::uint32_t* hashes);
   void fill(PrefixId id, const Search& failed);
   [[nodiscard]] std::uint32_t wide_hash(const std::uint8_t* encoded) const;
 
@@ -146,9 +162,7 @@ inline std::uint32_t PrefixIndex::hash(Family family, const std::uint8_t* encode
 
 inline PrefixIndex::Search PrefixIndex::search(Family family, const std::uint8_t* encoded,
                                                std::uint32_t hash) const {
-  const auto matches = [&](PrefixId id) {
-    return pages_[page_of(id)].family == family && prefix_keys::is_same(key(id), encoded);
-  };
+  const auto matches = [&](PrefixId id) { return is_id_of(id, family, encoded); };
   return {ids_.probe(hash, matches), family, encoded};
 }
 
@@ -175,10 +189,15 @@ inline bool PrefixIndex::insert_at(PrefixId id, const Search& failed) {
   return true;
 }
 
+inline PrefixGroup PrefixIndex::next_places() const {
+  if (last_opened_ == page_of(absent) || !pages_[last_opened_].is_open) return {};
+  const PrefixMask vacant = ~pages_[last_opened_].used;
+  return {last_opened_, vacant & ~(vacant + (vacant & -vacant))};
+}
+
 inline void PrefixIndex::fill(PrefixId id, const Search& failed) {
   Page& page = pages_[page_of(id)];
-  page.used |= bit(place_of(id));
-  if (page.used == ~PrefixMask{0}) page.is_open = false;
+  page.take(bit(place_of(id)));
   if (*failed.encoded == 0) default_routes_[failed.family] = id;
   ++size_;
   prefix_keys::store(failed.encoded, page.cell_size,

@@ -121,7 +121,10 @@ void UpdateDecoder::start(UpdateDialect dialect) {
 }
 
 UpdateDecoder::Outcome UpdateDecoder::read_attributes(Bytes block) {
-  for (Reader reader{block}; !reader.empty();) {
+  for (Reader reader{block};;) {
+    read_while_usual<origin, as_path, next_hop, med, local_pref, communities, large_communities,
+                     only_to_customer>(reader);
+    if (reader.empty()) break;
     const Bytes from_here = reader.rest();
     const RawAttribute attribute = read_attribute(reader);
     const bool holds_prefixes = attribute.type == mp_reach || attribute.type == mp_unreach;
@@ -150,6 +153,22 @@ UpdateDecoder::Outcome UpdateDecoder::read_attributes(Bytes block) {
     }
   }
   return {};
+}
+
+// Nearly all attributes are sound, and come in the order of their types. With the type a constant,
+// little is left of the checks. What is not taken here takes the general way.
+template <AttributeType... types>
+void UpdateDecoder::read_while_usual(Reader& reader) {
+  const auto read_if_next = [&](AttributeType type) {
+    Reader rest = reader;
+    const Bytes head = rest.take(3);
+    if (head.empty() || AttributeType{head[1]} != type || head[0] != rule_for(type).flags) return;
+    const Bytes value = rest.take(head[2]);
+    if (!rest.ok() || seen(type) || is_ignored(type) || !read_value({head[0], type, value})) return;
+    seen_[std::to_underlying(type)] = true;
+    reader = rest;
+  };
+  (read_if_next(types), ...);
 }
 
 bool UpdateDecoder::is_ignored(AttributeType type) const {

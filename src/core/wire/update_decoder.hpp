@@ -54,6 +54,8 @@ class UpdateDecoder {
 
   void start(UpdateDialect dialect);
   Outcome read_attributes(Bytes block);
+  template <AttributeType... types>
+  void read_while_usual(Reader& reader);
   [[nodiscard]] bool is_ignored(AttributeType type) const;
   Outcome read_unknown(const RawAttribute& attribute, Bytes whole);
   Outcome remedy(const RawAttribute& attribute, Bytes whole);

@@ -6,11 +6,15 @@
 #include <algorithm>
 #include <filesystem>
 #include <fstream>
+#include <utility>
 
 namespace kestrel {
 namespace {
 
-constexpr std::size_t bytes_between_looks = 128 << 10;
+// A look takes as long as reading tens of kilobytes, so it is rarer while there is much room.
+constexpr std::int64_t fewest_bytes_between_looks = 128 << 10;
+constexpr std::int64_t most_bytes_between_looks = 2 << 20;
+constexpr std::int64_t room_for_a_byte = 1024;
 constexpr std::size_t least_margin = 8 << 20;
 
 std::size_t resource_limit(__rlimit_resource resource) {
@@ -49,7 +53,11 @@ MemoryGuard::MemoryGuard()
 // A sample of the reads: each connection is charged in proportion to what it brings.
 void MemoryGuard::note_input(Router& router, ConnectionId connection, std::size_t bytes) {
   bytes_since_look_ += bytes;
-  if (bytes_since_look_ < bytes_between_looks) return;
+  if (std::cmp_less(bytes_since_look_,
+                    std::clamp(last_room_ / room_for_a_byte, fewest_bytes_between_looks,
+                               most_bytes_between_looks))) {
+    return;
+  }
   bytes_since_look_ = 0;
   const std::int64_t left = room();
   charge(connection, std::exchange(last_room_, left) - left);
