@@ -102,8 +102,8 @@ void run_originated(const Context& context, Setup setup) {
   context.record("reload of one prefix, s", trial.reload(changed).seconds);
 }
 
-Shape with_control_communities(Shape shape) {
-  shape.control_communities = true;
+Shape with(bool Shape::* feature, Shape shape) {
+  shape.*feature = true;
   return shape;
 }
 
@@ -161,7 +161,8 @@ const std::vector<Scenario>& all_scenarios() {
       {"queries", {.prefixes = full}, 1, run_queries},
       {"route-server", overlapping, 0, run_route_server_and_drop},
       {"route-server-equal", equal, 0, run_route_server},
-      {"route-server-filtered", with_control_communities(overlapping), 0,
+      {"route-server-uniform", with(&Shape::one_set_a_client, equal), 0, run_route_server},
+      {"route-server-filtered", with(&Shape::control_communities, overlapping), 0,
        run_route_server_filtered},
   };
   return scenarios;

@@ -159,6 +159,10 @@ Workload synthesize_clients(Shape shape, Random& random) {
   PrefixId closing = placement.size();
   for (const std::vector<Origin>& share : shares) {
     std::vector<Group> groups = make_groups(share, placement, random);
+    while (shape.one_set_a_client && groups.size() > 1) {
+      std::ranges::copy(groups.back().ids, std::back_inserter(groups.front().ids));
+      groups.pop_back();
+    }
     groups.push_back({&origins.front(), {closing++}});
     tables.add(groups, random);
   }

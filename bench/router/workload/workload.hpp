@@ -92,6 +92,7 @@ struct Shape {
   // The feeds are a route server's clients. Each has an equal share of the prefixes to itself, or
   // the shares are heavy-tailed and overlap.
   enum class Clients : std::uint8_t { none, equal, overlapping } clients = Clients::none;
+  bool one_set_a_client = false;     // all of a client's prefixes have the same attributes
   bool control_communities = false;  // on a tenth of the clients' routes
 
   bool operator==(const Shape&) const = default;
