@@ -2,6 +2,8 @@
 include(GNUInstallDirs)
 
 install(TARGETS kestreld kestrelctl kestrel-lab)
+configure_file(../tools/kestrel_members.py ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/kestrel-members COPYONLY)
+install(PROGRAMS ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/kestrel-members TYPE BIN)
 install(FILES systemd/kestrel.service DESTINATION lib/systemd/system)
 install(FILES systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME kestrel.conf)
 
@@ -34,7 +36,7 @@ set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION net)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS "iproute2, nftables, systemd | systemd-sysusers")
-set(CPACK_DEBIAN_PACKAGE_SUGGESTS "bird2")
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS "bgpq4, bird2, python3")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
 file(GLOB CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA CONFIGURE_DEPENDS debian/*)
 include(CPack)

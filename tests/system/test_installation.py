@@ -22,7 +22,8 @@ def test_an_installation_runs_an_exchange_and_has_its_manual(network: Network) -
              "share/kestrel/scenarios/demo")
 
     for page, word in {"man8/kestreld.8": "--clean-kernel", "man1/kestrelctl.1": "show advertised",
-                       "man1/kestrel-lab.1": "--bfd", "man5/kestrel.toml.5": "hold_time"}.items():
+                       "man1/kestrel-lab.1": "--bfd", "man5/kestrel.toml.5": "hold_time",
+                       "man1/kestrel-members.1": "--vlan"}.items():
         text = gzip.decompress((prefix / "share" / "man" / f"{page}.gz").read_bytes()).decode()
         assert word in text.replace("\\-", "-")
     assert (prefix / "share" / "kestrel" / "wireshark" / "route-groups.lua").is_file()

@@ -14,7 +14,7 @@ class OpenBgpd(Peer):
             AS {self.asn}
             router-id {self.id}
             socket "{self.host.folder}/control"
-            fib-update {"yes" if self.writes_kernel else "no"}
+            fib-update no
             connect-retry 1
             neighbor {self.neighbor_address} {{
                 remote-as {self.neighbor.asn}
@@ -37,6 +37,14 @@ class OpenBgpd(Peer):
     def withdraw(self, prefix: str) -> None:
         self.command("network", "delete", prefix)
 
-    def routes(self) -> dict[str, AsPath]:
+    def _received(self) -> list[dict[str, str]]:
         answer = json.loads(self.command("-j", "show", "rib", "neighbor", self.neighbor_address))
-        return {route["prefix"]: parse_path(route["aspath"]) for route in answer.get("rib", [])}
+        return list(answer.get("rib", []))
+
+    def routes(self) -> dict[str, AsPath]:
+        return {route["prefix"]: parse_path(route["aspath"]) for route in self._received()}
+
+    def copy_to_kernel(self) -> None:
+        """Debian builds it without the code that would."""
+        self.host.ip(*(f"route replace {route['prefix']} via {route['exit_nexthop']} dev eth0"
+                       for route in self._received()))

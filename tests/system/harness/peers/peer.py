@@ -15,7 +15,7 @@ class Peer(Router, ABC):
     """A daemon with one session, which carries both families and filters nothing."""
 
     neighbor: Router
-    writes_kernel = False  # for BIRD and OpenBGPD; FRR always does
+    writes_kernel = False  # for BIRD. FRR always does, and the others never
 
     def __init__(self, network: Network, asn: int, transport: int = 4, options: str = "") -> None:
         """`transport` is the session's IP version; `options` are in the daemon's own language."""
