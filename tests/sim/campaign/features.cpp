@@ -88,14 +88,18 @@ void Features::set_exact_limits() {
   }
 }
 
-void Features::change_paths(RouterIndex router, RouterIndex /*neighbor*/) {
-  narrate(net_.world(), "r{} gets other costs, multipath and source", router);
-  Blueprint& blueprint = net_.node(router).edit();
-  for (auto& [hop, cost] : blueprint.host.costs) {
-    if (dice_.one_in(3)) cost = dice_.between(1, 2);
+// Everywhere at once, since few routers have routes that tie.
+void Features::change_paths(RouterIndex /*router*/, RouterIndex /*neighbor*/) {
+  narrate(net_.world(), "costs, multipath and source addresses change");
+  for (RouterIndex router = 0; router < net_.size(); ++router) {
+    if (!has_kernel(router)) continue;
+    Blueprint& blueprint = net_.node(router).edit();
+    for (auto& [hop, cost] : blueprint.host.costs) {
+      if (dice_.one_in(2)) cost = dice_.between(1, 2);
+    }
+    if (dice_.one_in(3)) blueprint.multipath = dice_.pick(std::array{1, 2, 3, 64});
+    if (dice_.one_in(4)) blueprint.has_source = !blueprint.has_source;
   }
-  if (dice_.one_in(2)) blueprint.multipath = dice_.pick(std::array{1, 2, 3, 64});
-  if (dice_.one_in(3)) blueprint.has_source = !blueprint.has_source;
 }
 
 void Features::lose_next_hop(RouterIndex router, RouterIndex neighbor) {
