@@ -11,19 +11,13 @@ namespace kestrel {
 namespace {
 
 constexpr std::size_t prefixes_in_a_step = 512;
-constexpr std::size_t prefixes_in_a_slice = 4096;
+constexpr std::size_t changes_in_a_slice = 4096;
+// Comparing is far less work than changing, and most of a reload.
+constexpr std::size_t comparisons_for_a_row = 8;
 
 using Prefixes = std::span<const Prefix>;
 
-// The prefixes that `config` originates with the same communities as `group`.
-Prefixes counterpart(const Config& config, const OriginatedGroup& group) {
-  const auto key = [](const OriginatedGroup& of) {
-    return std::tie(of.communities, of.large_communities);
-  };
-  const auto found = std::ranges::lower_bound(config.originated, key(group), std::less{}, key);
-  if (found == config.originated.end() || key(*found) != key(group)) return {};
-  return found->prefixes;
-}
+auto key(const OriginatedGroup& of) { return std::tie(of.communities, of.large_communities); }
 
 void subtract(Prefixes some, Prefixes others, std::vector<Prefix>& difference) {
   difference.clear();
@@ -35,8 +29,14 @@ void subtract(Prefixes some, Prefixes others, std::vector<Prefix>& difference) {
 
 }  // namespace
 
-void Originator::run_slice() {
-  for (std::size_t done = 0; done < prefixes_in_a_slice && is_walking();) done += 1 + step();
+void Originator::run_slice(std::size_t rows_in_a_slice) {
+  const std::size_t most_compared = comparisons_for_a_row * rows_in_a_slice;
+  for (std::size_t compared = 0, changed = 0;
+       compared < most_compared && changed < changes_in_a_slice && is_walking();) {
+    difference_.clear();
+    compared += 1 + step();
+    if (!difference_.empty()) changed += 1 + difference_.size();
+  }
   batch_.apply(local_slot);
   if (!is_walking() && live_.has_changes()) follow_live_routes();
 }
@@ -79,7 +79,7 @@ std::size_t Originator::step() {
   const Config& walked = is_withdrawing_ ? *applied_ : *target_;
   if (group_ == walked.originated.size()) {
     batch_.apply(local_slot);
-    group_ = 0;
+    group_ = counterpart_ = 0;
     if (is_withdrawing_) {
       offer_default_routes();
       applied_ = std::exchange(target_, nullptr);
@@ -107,6 +107,18 @@ std::size_t Originator::step() {
     ++group_;
   }
   return count;
+}
+
+// The prefixes that `config` originates with the same communities as `group`. Groups must be asked
+// for in their order.
+Prefixes Originator::counterpart(const Config& config, const OriginatedGroup& group) {
+  for (; counterpart_ < config.originated.size(); ++counterpart_) {
+    const OriginatedGroup& other = config.originated[counterpart_];
+    const auto order = key(other) <=> key(group);
+    if (order == 0) return other.prefixes;
+    if (order > 0) break;
+  }
+  return {};
 }
 
 // Only installed routes are advertised, so it is a real one; but it loses to any learned default.

@@ -17,7 +17,7 @@ class Originator {
 
   void set_target(std::shared_ptr<const Config> config) { next_ = std::move(config); }
   [[nodiscard]] bool is_busy() const { return is_walking() || live_.has_changes(); }
-  void run_slice();
+  void run_slice(std::size_t rows_in_a_slice);
 
   [[nodiscard]] LiveRoutes& live() { return live_; }
   [[nodiscard]] const LiveRoutes& live() const { return live_; }
@@ -31,6 +31,7 @@ class Originator {
  private:
   [[nodiscard]] bool is_walking() const { return target_ || next_; }
   std::size_t step();
+  std::span<const Prefix> counterpart(const Config& config, const OriginatedGroup& group);
   bool hand_over(const Prefix& prefix);
   void follow_live_routes();
   void offer_default_routes();
@@ -46,6 +47,7 @@ class Originator {
   std::shared_ptr<const Config> next_;  // waits until the target has been reached
   bool is_withdrawing_ = false;
   std::size_t group_ = 0;
+  std::size_t counterpart_ = 0;  // how far the other configuration's groups have been passed
   std::size_t position_ = 0;
   std::vector<std::uint32_t> offer_words_;
   Buffer nlri_;

@@ -74,7 +74,7 @@ void Rib::reassess(Slot slot, std::optional<AffectedRoutes> affected) {
 
 Instant Rib::run(Instant now, std::size_t rows_in_a_slice) {
   exporter_.end_event();
-  if (originator_.is_busy()) originator_.run_slice();
+  if (originator_.is_busy()) originator_.run_slice(rows_in_a_slice);
   exporter_.end_event();
   work_ = Work::sweeping;
   sweeper_.run_slice();

@@ -4,7 +4,6 @@
 
 #include <boost/sort/spreadsort/integer_sort.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <numeric>
 #include <set>
 
 #include "shell/config_file/syntax.hpp"
@@ -30,12 +29,9 @@ void sort_unique(std::vector<T>& values) {
   values.erase(std::unique(values.begin(), values.end()), values.end());
 }
 
-auto communities_of(const OriginatedGroup& group) {
-  return std::tie(group.communities, group.large_communities);
-}
-
-OriginatedGroup parse_group(std::string_view text) {
-  OriginatedGroup group;
+void parse_group(std::string_view text, OriginatedGroup& group) {
+  group.communities.clear();
+  group.large_communities.clear();
   while (!text.empty()) {
     parse_community(take_word(text), group.communities, group.large_communities);
   }
@@ -46,9 +42,10 @@ OriginatedGroup parse_group(std::string_view text) {
     throw Error{fmt::format("the communities take {} bytes, and at most {} fit an UPDATE", bytes,
                             most_community_bytes)};
   }
-  return group;
 }
 
+// A large list's lines name their groups in any order, so each stage is arranged to wait for memory
+// as little as it can. A starved router's withdrawals wait for all this.
 class Collector {
  public:
   [[nodiscard]] std::size_t size() const { return ipv4_.size() + ipv6_.size(); }
@@ -68,48 +65,103 @@ class Collector {
   }
 
   std::vector<OriginatedGroup> finish() && {
-    spellings_ = {};
+    numbers_ = {};
     boost::sort::spreadsort::integer_sort(ipv4_.begin(), ipv4_.end());
     std::ranges::sort(ipv6_);
-    merge_equal_groups();
+    const std::vector<std::uint32_t> group_of_spelling = make_groups();
     std::vector<std::uint32_t> sizes(groups_.size());
-    for (const std::uint64_t word : ipv4_) ++sizes[group_of_spelling_[word & group_mask]];
-    for (const auto& entry : ipv6_) ++sizes[group_of_spelling_[entry.second]];
+    for (std::uint64_t& word : ipv4_) {
+      word = (word & ~group_mask) | group_of_spelling[word & group_mask];
+      ++sizes[word & group_mask];
+    }
+    for (auto& entry : ipv6_) ++sizes[entry.second = group_of_spelling[entry.second]];
     for (std::size_t i = 0; i < sizes.size(); ++i) groups_[i].prefixes.reserve(sizes[i]);
-    for (const std::uint64_t word : ipv4_) {
+    constexpr std::size_t lead = 8;
+    for (std::size_t at = 0; at < ipv4_.size(); ++at) {
+      if (at + 2 * lead < ipv4_.size()) {
+        __builtin_prefetch(&groups_[ipv4_[at + 2 * lead] & group_mask].prefixes);
+        __builtin_prefetch(groups_[ipv4_[at + lead] & group_mask].prefixes.data());
+      }
+      const std::uint64_t word = ipv4_[at];
       const unsigned length = static_cast<std::uint32_t>(word) >> group_bits;
       place(Prefix{Address::ipv4(word >> 32U), length}, word & group_mask);
     }
-    for (const auto& [prefix, spelling] : ipv6_) place(prefix, spelling);
+    for (const auto& [prefix, group] : ipv6_) place(prefix, group);
     return std::move(groups_);
   }
 
  private:
+  // One way of writing a group's communities, as ranges of the two pools.
+  struct Spelling {
+    std::uint64_t leading = 0;  // its first two communities, which decide most comparisons
+    std::uint32_t number = 0;
+    std::uint16_t count = 0;
+    std::uint16_t large_count = 0;
+    std::size_t start = 0;
+    std::size_t large_start = 0;
+  };
+
   // Each distinct text of communities is parsed once.
   std::uint32_t spelling_of(std::string_view text) {
-    if (!groups_.empty() && text == last_text_) return last_spelling_;
+    if (!spellings_.empty() && text == last_text_) return last_spelling_;
     last_text_ = text;
-    const auto [entry, is_new] = spellings_.try_emplace(last_text_, groups_.size());
-    if (is_new) groups_.push_back(parse_group(text));
+    const auto [entry, is_new] = numbers_.try_emplace(last_text_, spellings_.size());
+    if (is_new) add_spelling(text);
     return last_spelling_ = entry->second;
   }
 
-  void merge_equal_groups() {
-    std::vector<std::uint32_t> order(groups_.size());
-    std::iota(order.begin(), order.end(), 0U);
-    std::ranges::sort(order, {}, [&](std::uint32_t i) { return communities_of(groups_[i]); });
-    std::vector<OriginatedGroup> merged;
-    merged.reserve(groups_.size());
-    group_of_spelling_.resize(groups_.size());
-    for (const std::uint32_t i : order) {
-      if (merged.empty() || merged.back() != groups_[i]) merged.push_back(std::move(groups_[i]));
-      group_of_spelling_[i] = merged.size() - 1;
-    }
-    groups_ = std::move(merged);
+  void add_spelling(std::string_view text) {
+    parse_group(text, parsed_);
+    const auto number = static_cast<std::uint32_t>(spellings_.size());
+    const auto community = [&](std::size_t at) -> std::uint64_t {
+      return at < parsed_.communities.size() ? std::to_underlying(parsed_.communities[at]) : 0;
+    };
+    spellings_.push_back({community(0) << 32U | community(1), number,
+                          static_cast<std::uint16_t>(parsed_.communities.size()),
+                          static_cast<std::uint16_t>(parsed_.large_communities.size()),
+                          pool_.size(), large_pool_.size()});
+    std::ranges::copy(parsed_.communities, std::back_inserter(pool_));
+    std::ranges::copy(parsed_.large_communities, std::back_inserter(large_pool_));
   }
 
-  void place(const Prefix& prefix, std::uint32_t spelling) {
-    const std::uint32_t group = group_of_spelling_[spelling];
+  [[nodiscard]] std::span<const Community> communities(const Spelling& of) const {
+    return std::span{pool_}.subspan(of.start, of.count);
+  }
+  [[nodiscard]] std::span<const LargeCommunity> large_communities(const Spelling& of) const {
+    return std::span{large_pool_}.subspan(of.large_start, of.large_count);
+  }
+  [[nodiscard]] std::strong_ordering compare(const Spelling& one, const Spelling& other) const {
+    if (one.leading != other.leading) return one.leading <=> other.leading;
+    const auto by = [](auto left, auto right) {
+      return std::lexicographical_compare_three_way(left.begin(), left.end(), right.begin(),
+                                                    right.end());
+    };
+    const auto order = by(communities(one), communities(other));
+    return order != 0 ? order : by(large_communities(one), large_communities(other));
+  }
+
+  // Returns each spelling's group.
+  std::vector<std::uint32_t> make_groups() {
+    std::ranges::sort(spellings_, [this](const Spelling& one, const Spelling& other) {
+      return compare(one, other) < 0;
+    });
+    std::vector<std::uint32_t> group_of_spelling(spellings_.size());
+    std::vector<const Spelling*> distinct;
+    for (const Spelling& spelling : spellings_) {
+      if (distinct.empty() || compare(*distinct.back(), spelling) != 0)
+        distinct.push_back(&spelling);
+      group_of_spelling[spelling.number] = distinct.size() - 1;
+    }
+    groups_.reserve(distinct.size());
+    for (const Spelling* spelling : distinct) {
+      const auto plain = communities(*spelling);
+      const auto large = large_communities(*spelling);
+      groups_.push_back({{plain.begin(), plain.end()}, {large.begin(), large.end()}});
+    }
+    return group_of_spelling;
+  }
+
+  void place(const Prefix& prefix, std::uint32_t group) {
     if (last_placed_ && last_placed_->first == prefix) {
       if (last_placed_->second == group) return;
       throw Error{to_string(prefix) + " is listed twice, with different communities"};
@@ -120,11 +172,14 @@ class Collector {
 
   std::vector<std::uint64_t> ipv4_;
   std::vector<std::pair<Prefix, std::uint32_t>> ipv6_;
-  boost::unordered_flat_map<std::string, std::uint32_t> spellings_;
+  boost::unordered_flat_map<std::string, std::uint32_t> numbers_;  // of spellings
   std::string last_text_;
   std::uint32_t last_spelling_ = 0;
-  std::vector<OriginatedGroup> groups_;  // one for each spelling, until merged
-  std::vector<std::uint32_t> group_of_spelling_;
+  OriginatedGroup parsed_;
+  std::vector<Spelling> spellings_;
+  std::vector<Community> pool_;
+  std::vector<LargeCommunity> large_pool_;
+  std::vector<OriginatedGroup> groups_;
   std::optional<std::pair<Prefix, std::uint32_t>> last_placed_;
 };
 
@@ -171,7 +226,11 @@ Origination read_origination(const Value& value) {
 
 }  // namespace
 
-Attributes parse_own_attributes(std::string_view text) { return parse_group(text).attributes(); }
+Attributes parse_own_attributes(std::string_view text) {
+  OriginatedGroup group;
+  parse_group(text, group);
+  return group.attributes();
+}
 
 Section origination_section(const Value& value) { return value.section(origination_keys); }
 

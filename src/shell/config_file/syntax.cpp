@@ -16,7 +16,9 @@ namespace {
 
 std::string_view without_as(std::string_view text) {
   text = trimmed(text);
-  return boost::istarts_with(text, "AS") ? trimmed(text.substr(2)) : text;
+  const bool has_as =
+      text.size() >= 2 && (text[0] == 'A' || text[0] == 'a') && (text[1] == 'S' || text[1] == 's');
+  return has_as ? trimmed(text.substr(2)) : text;
 }
 
 // RFC 5396. It reads too much like a decimal fraction to be taken.
