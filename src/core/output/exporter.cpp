@@ -127,41 +127,6 @@ void Exporter::route_changed(const RouteChange& change) {
   note_in_event(id, change.row);
 }
 
-// Those who hear of an installed route from route_changed(). Clients' offers go to mark_clients().
-SlotMask Exporter::clients_of(const Recipients& bank, OfferId offer, Family family) const {
-  if (offer == OfferId::none || table_.offers[offer].assessment().is_served) return 0;
-  return bank.audience(table_, offer, family);
-}
-
-// Any offer of a client may be what some other holds, installed or not.
-void Exporter::mark_clients(Slot source, PrefixGroup group, RowIndex row, OfferId before) {
-  RoutePage& page = table_.page(group.page);
-  const Family family = table_.prefixes.family(group.page);
-  const OfferId after = page.offer(row, page.column_of(source));
-  const auto counts = [&](OfferId id) {
-    return id != OfferId::none && table_.offers[id].is_eligible();
-  };
-  bool has_marked = false;
-  const auto mark_for = [&](OfferId offer) {
-    clients_.consider(group, offer);
-    for (BankState& bank : banks_) {
-      const Recipients& recipients = bank.outbox.recipients();
-      const SlotMask stale = clients_.affected(recipients, recipients.clients());
-      if (stale == 0) continue;
-      bank.outbox.invalidate(group.page, row, stale,
-                             recipients.audience(table_, page, row, family));
-      has_marked = true;
-    }
-  };
-  if (counts(before)) mark_for(before);
-  if (has_marked && !(counts(after) && table_.sources[source].is_usable()) &&
-      page.has_stale_holders(row)) {
-    deadlines_.set(page, row, table_.sources[source], now_);
-  }
-  if (after != before && counts(after)) mark_for(after);
-  if (has_marked) note_in_event(group.page, row);
-}
-
 // A route that was only beaten, and that the kernel has yet to replace, may die at any time.
 void Exporter::offer_changed(const OfferChange& change) {
   const auto [source, group, row, before] = change;
@@ -318,10 +283,13 @@ bool Exporter::is_marking() const {
 
 SlotMask Exporter::ready(const Outbox& outbox) { return outbox.with_room(outbox.pending()); }
 
-void Exporter::fill(bool additions_wait, std::size_t rows_in_a_slice) {
+void Exporter::fill(bool additions_wait, std::size_t rows_in_a_slice,
+                    const std::function<void(const Outbox&, SlotMask)>& filled) {
   for (BankState& bank : banks_) {
-    if (const SlotMask mask = ready(bank.outbox); mask != 0)
-      bank.outbox.fill(mask, additions_wait, rows_in_a_slice);
+    const SlotMask mask = ready(bank.outbox);
+    if (mask == 0) continue;
+    bank.outbox.fill(mask, additions_wait, rows_in_a_slice);
+    filled(bank.outbox, mask);
   }
 }
 

@@ -56,7 +56,9 @@ class Exporter : public TableObserver {
   // Does one slice of marking and ends the holds that are due. Says when to call again.
   Instant run(Instant now, std::size_t rows_in_a_slice);
   // Appends one round of messages for each recipient whose buffer is empty.
-  void fill(bool additions_wait, std::size_t rows_in_a_slice);
+  // `filled` hears of each bank in turn, and must send its shared messages before the next call.
+  void fill(bool additions_wait, std::size_t rows_in_a_slice,
+            const std::function<void(const Outbox&, SlotMask)>& filled);
   [[nodiscard]] bool can_fill() const;
   // Call when nothing is pending here or in the kernel.
   void clear_deadlines();

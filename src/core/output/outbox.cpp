@@ -112,6 +112,7 @@ void Outbox::end_joining(SlotMask recipients) {
 }
 
 void Outbox::fill(SlotMask ready, bool additions_wait, std::size_t rows_in_a_slice) {
+  writer_.shared().clear();
   rows_in_a_round_ = rows_in_a_slice;
   rows_this_round_ = 0;
   const SlotMask caught_up = ready & ~additions_.pending.any();
@@ -389,9 +390,13 @@ void Outbox::send_end_of_rib(SlotMask ready) {
       ready & (owed_end_of_rib_ | (in_first_transfer_ & ~additions_.pending.any()));
   for (const unsigned position : SetBits{due}) {
     const Recipient& recipient = recipients_[position];
+    SharedMessages& shared = writer_.shared();
+    const bool is_client = (recipients_.clients() & bit(position)) != 0;
     for (const Family family : all_families) {
-      if (recipient.profile.families[family]) encode_end_of_rib(family, *recipient.out);
+      if (recipient.profile.families[family])
+        encode_end_of_rib(family, is_client ? shared.bytes() : *recipient.out);
     }
+    if (is_client) shared.address(bit(position));
   }
   in_first_transfer_ &= ~due;
   owed_end_of_rib_ &= ~due;

@@ -50,6 +50,8 @@ class Outbox {
 
   // Appends one round of messages for those in `ready`.
   void fill(SlotMask ready, bool additions_wait, std::size_t rows_in_a_slice);
+  // Until the next fill(), the rest of the round for a route server's clients.
+  [[nodiscard]] const SharedMessages& shared() const { return writer_.shared(); }
   // Those for whom fill() may have something.
   [[nodiscard]] SlotMask pending() const;
 

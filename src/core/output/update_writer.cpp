@@ -51,7 +51,7 @@ void UpdateWriter::record(PrefixGroup group, RowIndex row, SlotMask targets, Slo
                           SlotMask choosers) {
   RoutePage& page = table_.page(group.page);
   if (const SlotMask choosing = targets & ~accepted & choosers; choosing != 0)
-    clients_.choose(recipients_, group, choosing, client_routes_);
+    choose_for(choosing, group);
   const SlotMask refused = targets & ~accepted & ~choosers & deliveries_.of(page, row).advertised;
   if (refused != 0) withdraw(group.page, row, refused, 0);
   const Delivery before = deliveries_.of(page, row);
@@ -133,6 +133,21 @@ void UpdateWriter::withdraw_if_refused(PageId id, RowIndex row, SlotMask targets
   }
 }
 
+void UpdateWriter::choose_for(SlotMask clients, PrefixGroup group) {
+  const std::size_t earlier = client_routes_.size();
+  clients_.choose(recipients_, group, clients, client_routes_);
+  client_route_bytes_.resize(bank_size);
+  for (const ClientRoute& route : std::span{client_routes_}.subspan(earlier)) {
+    if (route.offer == OfferId::none) continue;
+    const std::size_t bytes = table_.offers[route.offer].words().size_bytes() +
+                              std::size_t{4} * count_bits(route.group.prefixes);
+    for (const unsigned position : SetBits{route.clients}) {
+      most_client_route_bytes_ =
+          std::max(most_client_route_bytes_, client_route_bytes_[position] += bytes);
+    }
+  }
+}
+
 void UpdateWriter::write_client_routes() {
   std::ranges::sort(client_routes_, {}, [](const ClientRoute& route) {
     return std::tuple{route.offer, route.prepends, route.clients, route.group.page,
@@ -151,12 +166,15 @@ void UpdateWriter::write_client_routes() {
     });
   }
   client_routes_.clear();
+  client_route_bytes_.clear();
+  most_client_route_bytes_ = 0;
 }
 
 void UpdateWriter::finish() {
   write_client_routes();
   start_route(OfferId::none, Family::ipv4);
   for (Encoding& encoding : encodings_) share(encoding.block);
+  count_shared();
   list_withdrawn_rows();
   flush_withdrawals();
   groups_.finish();
@@ -171,8 +189,8 @@ void UpdateWriter::finish() {
 }
 
 bool UpdateWriter::has_written_enough() const {
-  const std::size_t in_updates =
-      fullest_ + unwritten_size() + withdrawn_bytes_ + withdrawing_.nlri.size();
+  const std::size_t in_updates = fullest_ + unwritten_size() + withdrawn_bytes_ +
+                                 withdrawing_.nlri.size() + most_client_route_bytes_;
   return std::max(in_updates, groups_.fullest()) >= bytes_in_a_round;
 }
 
@@ -288,8 +306,31 @@ void UpdateWriter::flush_updates() {
   announcing_.prefix_count = 0;
 }
 
+// Returns how many messages that took.
+inline std::size_t UpdateWriter::write_sets(const Encoding& encoding, std::size_t message_limit,
+                                            Buffer& out) const {
+  std::size_t count = 0;
+  std::size_t start = 0;
+  for (const Set& set : sets_) {
+    count += encoding.route.message().write(
+        announcing_.nlri.bytes().subspan(start, set.nlri_end - start), message_limit, out,
+        encoding.is_for_one_label ? Label{} : set.label);
+    start = set.nlri_end;
+  }
+  return count;
+}
+
 void UpdateWriter::write_messages(Encoding& encoding, SlotMask recipients) {
   const Recipient& first = recipients_[lowest_bit(recipients)];
+  if (!encoding.route.has_our_next_hop() && (recipients & ~recipients_.clients()) == 0) {
+    if (recipients != shared_with_) count_shared();
+    shared_with_ = recipients;
+    shared_counters_.updates += write_sets(encoding, first.profile.message_limit, shared_.bytes());
+    shared_counters_.prefixes += announcing_.prefix_count;
+    shared_.address(recipients);
+    fullest_ = std::max(fullest_, shared_.bytes().size());
+    return;
+  }
   Buffer& out = *first.out;
   Block& block = encoding.block;
   if (block.recipients != recipients || block.family != announcing_.family) {
@@ -304,13 +345,7 @@ void UpdateWriter::write_messages(Encoding& encoding, SlotMask recipients) {
   }
   const UpdateTemplate& message = encoding.route.message();
   std::size_t at = out.size();
-  std::size_t start = 0;
-  for (const Set& set : sets_) {
-    block.counters.updates += message.write(
-        announcing_.nlri.bytes().subspan(start, set.nlri_end - start), first.profile.message_limit,
-        out, encoding.is_for_one_label ? Label{} : set.label);
-    start = set.nlri_end;
-  }
+  block.counters.updates += write_sets(encoding, first.profile.message_limit, out);
   block.counters.prefixes += announcing_.prefix_count;
   fullest_ = std::max(fullest_, block.fullest_before + out.size() - block.start);
   if (!encoding.route.has_our_next_hop()) return;
@@ -318,6 +353,14 @@ void UpdateWriter::write_messages(Encoding& encoding, SlotMask recipients) {
     block.next_hops.push_back(
         static_cast<std::uint32_t>(at - block.start + message.next_hop_offset()));
   }
+}
+
+void UpdateWriter::count_shared() {
+  for (const unsigned position : SetBits{std::exchange(shared_with_, 0)}) {
+    recipients_[position].counters->updates += shared_counters_.updates;
+    recipients_[position].counters->prefixes += shared_counters_.prefixes;
+  }
+  shared_counters_ = {};
 }
 
 void UpdateWriter::share(Block& block) {

@@ -6,6 +6,7 @@
 #include "core/output/client_routes.hpp"
 #include "core/output/deliveries.hpp"
 #include "core/output/group_writer.hpp"
+#include "core/output/shared_messages.hpp"
 
 namespace kestrel {
 
@@ -25,6 +26,9 @@ class UpdateWriter {
   // Withdraws from those targets that would not take the installed route, and announces nothing.
   void withdraw_if_refused(PageId id, RowIndex row, SlotMask targets);
   void finish();
+  // Clients' routes are written here, and not to the recipients.
+  [[nodiscard]] SharedMessages& shared() { return shared_; }
+  [[nodiscard]] const SharedMessages& shared() const { return shared_; }
 
   // Whether some recipient has been given about as much as a socket should queue.
   [[nodiscard]] bool has_written_enough() const;
@@ -73,6 +77,9 @@ class UpdateWriter {
   void start_route(OfferId offer, Family family, unsigned prepends = 0);
   void announce_route(PageId id, RowIndex row, SlotMask targets, SlotMask choosers);
   void write_client_routes();
+  void choose_for(SlotMask clients, PrefixGroup group);
+  void count_shared();
+  std::size_t write_sets(const Encoding& encoding, std::size_t message_limit, Buffer& out) const;
   SlotMask encode_for(SlotMask targets, PrefixGroup& group);
   void encode(SlotMask kind, Encoding& encoding, PrefixGroup& group);
   void record(PrefixGroup group, RowIndex row, SlotMask targets, SlotMask accepted,
@@ -107,6 +114,11 @@ class UpdateWriter {
   // up neither the others' messages nor their own.
   ClientRoutes clients_{table_};
   std::vector<ClientRoute> client_routes_;
+  std::vector<std::size_t> client_route_bytes_;  // by position, about
+  std::size_t most_client_route_bytes_ = 0;
+  SharedMessages shared_;
+  SlotMask shared_with_ = 0;  // who has yet to be counted these
+  OutputCounters shared_counters_;
   Rows withdrawn_rows_;
   Run withdrawing_;
   std::vector<PerFamily<Buffer>> withdrawn_;  // by position

@@ -20,6 +20,7 @@ constexpr Duration lag_for_a_row = std::chrono::microseconds{16};
 // Promise 2. While neighbors wait for replacements, output outruns input.
 constexpr std::size_t bytes_for_a_repair_round = 8 << 10;
 constexpr std::size_t most_repair_rounds = 32;
+constexpr unsigned clients_in_a_job = 8;
 constexpr Duration survey_interval = Seconds{1};
 
 }  // namespace
@@ -198,11 +199,29 @@ bool Router::send_output(std::size_t bytes_read, std::size_t slice, Instant now)
 bool Router::send_round(bool additions_wait, std::size_t slice, Instant now) {
   Exporter& exporter = parts_.rib.exporter();
   if (!exporter.can_fill()) return false;
-  exporter.fill(additions_wait, slice);
+  exporter.fill(additions_wait, slice, [this](const Outbox& outbox, SlotMask filled) {
+    send_to_clients(outbox.recipients().bank(), filled & outbox.recipients().clients(),
+                    outbox.shared());
+  });
+  parts_.host.finish_jobs();
   for (const auto& neighbor : neighbors()) {
     if (Connection* connection = neighbor->session().established()) connection->flush(now);
   }
   return exporter.can_fill();
+}
+
+// The host may write these while the next bank is filled.
+void Router::send_to_clients(Bank bank, SlotMask clients, const SharedMessages& shared) {
+  for (unsigned first = 0; first < bank_size; first += clients_in_a_job) {
+    const SlotMask some = clients & bit_run(first, clients_in_a_job);
+    if (some == 0) continue;
+    parts_.host.start_job([this, bank, some, &shared](Buffer& scratch) {
+      for (const unsigned position : SetBits{some}) {
+        Connection& connection = *roster_.at(slot_at(bank, position))->session().established();
+        connection.flush(shared.gather(position, connection.output().bytes(), scratch), now_);
+      }
+    });
+  }
 }
 
 bool Router::should_finish_reading(Instant now) {

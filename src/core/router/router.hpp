@@ -96,6 +96,7 @@ class Router {
   void note_round_trip(const Neighbor& neighbor);
   bool send_output(std::size_t bytes_read, std::size_t slice, Instant now);
   bool send_round(bool additions_wait, std::size_t slice, Instant now);
+  void send_to_clients(Bank bank, SlotMask clients, const SharedMessages& shared);
   bool should_finish_reading(Instant now);
 
   RouterParts parts_;

@@ -26,13 +26,26 @@ Duration Connection::send_hold_time() const {
 
 bool Connection::flush(Instant now) {
   if (output_.empty() || blocked_) return false;
-  output_.drop_front(std::exchange(marker_sent_, 0));
-  const std::size_t written = host_.write(id, output_.bytes());
-  output_.drop_front(written);
-  blocked_ = !output_.empty();
+  const std::size_t probed = marker_sent_;
+  const std::size_t gone = write(output_.bytes(), now);
+  output_.drop_front(gone);
+  return gone > probed;
+}
+
+void Connection::flush(Bytes messages, Instant now) {
+  if (!messages.empty() && !blocked_) messages = messages.subspan(write(messages, now));
+  output_.clear();
+  output_.append(messages);
+}
+
+// Returns how many of the bytes have gone, with those that went ahead as probes.
+std::size_t Connection::write(Bytes messages, Instant now) {
+  const std::size_t probed = std::exchange(marker_sent_, 0);
+  const std::size_t written = host_.write(id, messages.subspan(probed));
+  blocked_ = probed + written < messages.size();
   if (written > 0) blocked_since_ = never;
   if (blocked_) blocked_since_ = std::min(blocked_since_, now);
-  return written > 0;
+  return probed + written;
 }
 
 void Connection::probe() {

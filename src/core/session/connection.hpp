@@ -41,6 +41,9 @@ class Connection {
   Buffer& output() { return output_; }
   // True if the connection took bytes.
   bool flush(Instant now);
+  // The same for messages that stand in for output(), and begin with all of it. Only what the
+  // connection does not take is copied.
+  void flush(Bytes messages, Instant now);
   // Gives the neighbor's TCP something to acknowledge, though a KEEPALIVE may go only once a second
   // (RFC 4271 §4.4): one byte of the marker with which the next message is sure to begin.
   void probe();
@@ -80,6 +83,7 @@ class Connection {
 
  private:
   [[nodiscard]] Instant send_hold_deadline() const;
+  std::size_t write(Bytes messages, Instant now);
   void excuse_silence(Instant now);
 
   Host& host_;

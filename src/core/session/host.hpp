@@ -1,10 +1,12 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
 
 #include "core/base/address.hpp"
+#include "core/base/buffer.hpp"
 #include "core/base/time.hpp"
 #include "core/config/config.hpp"
 
@@ -39,6 +41,9 @@ struct ConnectionHealth {
   bool is_backed_up = false;  // so much is unread that the neighbor may be unable to send
 };
 
+// It touches a few connections, which nothing else does meanwhile, and calls only Host::write().
+using WriteJob = std::function<void(Buffer& scratch)>;
+
 // All that the core asks of the world. The daemon implements it with sockets, and the simulator
 // with queues. No member calls back into the router.
 class Host {
@@ -57,6 +62,12 @@ class Host {
   // Returns how many bytes were taken. After a short write, Router::writable() follows once there
   // is room again.
   virtual std::size_t write(ConnectionId connection, Bytes bytes) = 0;
+  // A host may run these beside each other and the caller, until finish_jobs() returns.
+  virtual void start_job(WriteJob job) {  // NOLINT(performance-unnecessary-value-param)
+    Buffer scratch;
+    job(scratch);
+  }
+  virtual void finish_jobs() {}
   // From now on, a host that can should send a KEEPALIVE between messages when the router is late.
   virtual void cover_keepalives(ConnectionId /*connection*/, Duration /*hold_time*/) {}
   // How long the neighbor may take none of the bytes that write() has taken.

@@ -105,6 +105,15 @@ std::size_t TcpHost::write(ConnectionId connection, Bytes bytes) {
   return written;
 }
 
+void TcpHost::start_job(WriteJob job) {
+  if (!writers_) writers_ = std::make_unique<Writers>();
+  writers_->start(std::move(job));
+}
+
+void TcpHost::finish_jobs() {
+  if (writers_) writers_->finish();
+}
+
 void TcpHost::cover_keepalives(ConnectionId connection, Duration hold_time) {
   Socket& socket = *find(connection);
   socket.covered.emplace(stand_in_, socket.descriptor.get(), hold_time);

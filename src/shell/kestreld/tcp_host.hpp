@@ -11,6 +11,7 @@
 #include "shell/kestreld/closing_sockets.hpp"
 #include "shell/kestreld/memory_guard.hpp"
 #include "shell/kestreld/stand_in.hpp"
+#include "shell/kestreld/writers.hpp"
 
 namespace kestrel {
 
@@ -27,6 +28,8 @@ class TcpHost : public Host {
   ConnectionId dial(const SessionConfig& neighbor) override;
   bool adopt(ConnectionId connection, const SessionConfig& neighbor) override;
   std::size_t write(ConnectionId connection, Bytes bytes) override;
+  void start_job(WriteJob job) override;
+  void finish_jobs() override;
   void cover_keepalives(ConnectionId connection, Duration hold_time) override;
   void set_send_hold_time(ConnectionId connection, Duration time) override;
   void write_last(ConnectionId connection, Bytes bytes) override;
@@ -64,6 +67,7 @@ class TcpHost : public Host {
   MemoryGuard memory_guard_;
   RateLimit log_limit_{max_neighbors, Milliseconds{10}};
   std::size_t lines_dropped_ = 0;
+  std::unique_ptr<Writers> writers_;  // from the first job
 };
 
 }  // namespace kestrel
