@@ -8,6 +8,7 @@ from pathlib import Path
 
 from harness.kestrel import Kestrel
 from harness.paths import KESTRELCTL
+from harness.peers.bird_daemon import ONLY_TROUBLE, bird_config, bird_socket, start_bird
 from harness.waiting import wait_for
 from origination.stopwatch import run_program
 
@@ -33,8 +34,6 @@ def kestrel_control(subject: Kestrel) -> Control:
 
 
 def bird_control(program: Path, place: Kestrel, protocols: str) -> Control:
-    config = place.host.write("bird.conf",
-                              f"router id {place.id}; protocol device {{}}\n{protocols}")
-    place.host.start([program, "-f", "-c", config, "-s", "control"])
+    start_bird(place.host, bird_config(place.host, protocols, ONLY_TROUBLE), [program])
     wait_for(lambda: ":179" in place.host.run("ss", "-ltn"), "BIRD to listen")
-    return [program.with_name("birdc"), "-s", place.socket]
+    return [program.with_name("birdc"), "-s", bird_socket(place.host)]

@@ -2,10 +2,10 @@
 
 from abc import ABC, abstractmethod
 from collections.abc import Sequence
-from pathlib import Path
 
 from harness.kestrel import Kestrel
 from harness.network import Host, Network
+from harness.peers.bird_daemon import ONLY_TROUBLE, bird_config, reconfigure_bird, start_bird
 from harness.peers.frr_suite import start_frr_suite
 
 from .testbed import OWN_ASN, Provider
@@ -63,16 +63,15 @@ class BirdSubject(Subject):
 
     def start(self, providers: Sequence[Provider]) -> None:
         self.providers = providers
-        self.host.start([self.program, "-f", "-c", self._write_config(), "-s", "control"])
+        start_bird(self.host, self._config(), [self.program])
 
     def set_cost(self, provider: Provider, cost: int) -> None:
         """BIRD takes costs from its own table."""
         self.costs[provider] = cost
         if self.providers:
-            self._write_config()
-            self.host.run("birdc", "-s", self.host.folder / "control", "configure")
+            reconfigure_bird(self.host, self._config())
 
-    def _write_config(self) -> Path:
+    def _config(self) -> str:
         loopbacks = "".join(
             f"route {loopback_of(provider)}/32 via {provider.address} {{ igp_metric = {cost}; }};"
             for provider, cost in self.costs.items())
@@ -84,14 +83,11 @@ class BirdSubject(Subject):
                 ipv4 {{ import all; export none; }};
             }}""" for provider in self.providers)
         merging = "merge paths;" if self.shares else ""
-        return self.host.write("bird.conf", f"""
-            log stderr {{ warning, error, fatal }};
-            router id {self.host.ipv4};
-            protocol device {{}}
+        return bird_config(self.host, f"""
             protocol kernel {{ scan time 3600; {merging} ipv4 {{ export all; }}; }}
             protocol bfd {{ interface "*" {{ interval 300 ms; multiplier 3; }}; }}
             protocol static {{ ipv4; {loopbacks} }}
-            {sessions}""")
+            {sessions}""", ONLY_TROUBLE)
 
 
 class FrrSubject(Subject):

@@ -6,6 +6,7 @@ from pathlib import Path
 from harness.kestrel import Kestrel
 from harness.network import Network
 from harness.paths import KESTRELCTL
+from harness.peers.bird_daemon import ONLY_TROUBLE, bird_config, bird_socket, start_bird
 from harness.router import Router
 from harness.speaker import Speaker
 from harness.waiting import wait_for
@@ -71,19 +72,16 @@ class BirdSubject(Subject):
         blackhole = f"""import filter {{ if net !~ [{CUSTOMERS}+] then reject;
             if (65535, 666) ~ bgp_community then dest = RTD_BLACKHOLE; accept; }}; export none;"""
         host = self.router.host
-        config = host.write("bird.conf", f"""
-            log stderr {{ warning, error, fatal }};
-            router id {host.ipv4};
-            protocol device {{}}
+        config = bird_config(host, f"""
             protocol direct {{ interface "lo"; ipv4; }}
             protocol static service {{ disabled; ipv4; route {SERVICE} unreachable; }}
             protocol kernel {{ scan time 3600; ipv4 {{ export all; }}; }}
             {session(self.provider, OWN_ASN, "import all; export all;")}
             {session(self.victim, OWN_ASN, blackhole)}
-            {session(self.reader, OLD_ASN, "import none; export all;")}""")
-        host.start([*self.pinned, self.program, "-f", "-c", config, "-s", "control"])
+            {session(self.reader, OLD_ASN, "import none; export all;")}""", ONLY_TROUBLE)
+        start_bird(host, config, [*self.pinned, self.program])
         wait_for(lambda: ":179" in host.run("ss", "-ltn"), "BIRD to listen")
 
     def health_check_command(self, is_announced: bool) -> list[str | Path]:
-        return [Path(self.program).with_name("birdc"), "-s", self.router.host.folder / "control",
+        return [Path(self.program).with_name("birdc"), "-s", bird_socket(self.router.host),
                 "enable" if is_announced else "disable", "service"]

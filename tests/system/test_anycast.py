@@ -10,6 +10,7 @@ from harness.kestrel import Kestrel
 from harness.network import Network
 from harness.packets import forward_packets, serve, who_answers
 from harness.paths import KESTRELCTL
+from harness.peers.bird_daemon import bird_config, start_bird
 from harness.peers.frr_suite import start_frr_suite
 from harness.router import Router
 from harness.waiting import wait_equal
@@ -17,19 +18,18 @@ from harness.waiting import wait_equal
 SERVICE, SERVICE6 = "192.0.2.53", "2001:db8:53::53"
 
 
-def start_bird(switch: Router, sites: list[Kestrel]) -> None:
+def start_bird_switch(switch: Router, sites: list[Kestrel]) -> None:
     sessions = "".join(f"""protocol bgp {{
         local as {switch.asn}; neighbor {site.address} as {site.asn}; passive;
         ipv4 {{ import all; export none; }}; ipv6 {{ import all; export none; }}; }}
         """ for site in sites)
-    switch.host.start(["bird", "-f", "-s", "control", "-c", switch.host.write("bird.conf", f"""
-        log stderr all; router id {switch.id}; protocol device {{}}
+    start_bird(switch.host, bird_config(switch.host, f"""
         protocol kernel {{ ipv4 {{ export all; }}; }}
         protocol kernel {{ ipv6 {{ export all; }}; }}
-        {sessions}""")])
+        {sessions}"""))
 
 
-def start_frr(switch: Router, sites: list[Kestrel]) -> None:
+def start_frr_switch(switch: Router, sites: list[Kestrel]) -> None:
     def for_each_site(line: str) -> str:
         return "\n".join(f"neighbor {site.address} {line.format(site.asn)}" for site in sites)
     start_frr_suite(switch.host, f"""
@@ -52,7 +52,7 @@ def test_traffic_leaves_a_site_whose_health_check_fails(network: Network, make: 
     forward_packets(switch.host)
     client.ip(f"route add default via {switch.host.ipv4}",
               f"route add default via {switch.host.ipv6}")
-    {"bird": start_bird, "frr": start_frr}[make](switch, [near, far])
+    {"bird": start_bird_switch, "frr": start_frr_switch}[make](switch, [near, far])
     checkers = []
     for name, site in [("near", near), ("far", far)]:
         serve(site.host, SERVICE, name)

@@ -11,6 +11,7 @@ from harness.cable import Cable
 from harness.kestrel import Kestrel
 from harness.network import Host, Network
 from harness.paths import KESTRELD
+from harness.peers.bird_daemon import bird_config, start_bird
 from harness.peers.frr_suite import start_frr_suite
 from harness.threads import frozen_thread
 from harness.waiting import wait_equal, wait_for
@@ -160,19 +161,16 @@ def test_neighbors_behind_one_address_are_watched_separately(network: Network) -
     wait_equal(states, [(True, "up"), (False, "down")])
 
 
-def start_bird(host: Host, local: str, neighbor: str, multihop: bool) -> None:
-    config = host.write("bird.conf", f"""
-        log stderr all; router id {host.ipv4};
-        protocol device {{}}
+def bird_with_bfd(host: Host, local: str, neighbor: str, multihop: bool) -> None:
+    start_bird(host, bird_config(host, f"""
         protocol bfd {{ interface "*" {{ interval 300 ms; }}; multihop {{ interval 300 ms; }}; }}
         protocol bgp {{
             local {local} as 64501; neighbor {neighbor} as 64500; hold time {NEVER}; bfd on;
             {"multihop" if multihop else "direct"}; ipv4 {{ import all; export none; }};
-        }}""")
-    host.start(["bird", "-f", "-c", config, "-s", "control"])
+        }}"""))
 
 
-def start_frr(host: Host, local: str, neighbor: str, multihop: bool) -> None:
+def frr_with_bfd(host: Host, local: str, neighbor: str, multihop: bool) -> None:
     start_frr_suite(host, f"""
         router bgp 64501
           bgp router-id {host.ipv4}
@@ -186,7 +184,7 @@ def start_frr(host: Host, local: str, neighbor: str, multihop: bool) -> None:
 
 @pytest.mark.parametrize("address", ["ipv4", "ipv6"])
 @pytest.mark.parametrize("multihop", [False, True], ids=["single-hop", "multihop"])
-@pytest.mark.parametrize("start", [start_bird, start_frr])
+@pytest.mark.parametrize("start", [bird_with_bfd, frr_with_bfd])
 def test_other_makes(network: Network, start: Callable[[Host, str, str, bool], None],
                      multihop: bool, address: str) -> None:
     kestrel, other = Kestrel(network, 64500, hold_time=NEVER), network.host()

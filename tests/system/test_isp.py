@@ -18,6 +18,7 @@ from harness.examples import EXAMPLES, example_text, start_example
 from harness.kernel import gateway_to, kernel_routes
 from harness.kestrel import Kestrel
 from harness.network import Host, Network
+from harness.peers.bird_daemon import bird_config, birdc, reconfigure_bird, start_bird
 from harness.peers.frr_suite import start_frr_suite
 from harness.traffic import doors_taken, make_router
 from harness.waiting import wait_equal, wait_for
@@ -32,14 +33,6 @@ CORE = {"core12": "cable1", "core13": "cable2", "core23": "cable3"}
 Doors = Mapping[str, tuple[Host, str]]
 
 
-def start_bird(host: Host, config: str) -> None:
-    host.start(["bird", "-f", "-s", "bird.ctl", "-c", host.write("bird.conf", config)])
-
-
-def birdc(host: Host, command: str) -> str:
-    return host.run("birdc", "-s", host.folder / "bird.ctl", command)
-
-
 def bird_session(asn: int, neighbor: str, options: str = "", channel: str = "") -> str:
     return f"""protocol bgp {{
         local as {asn}; neighbor {neighbor} external; {options}
@@ -50,10 +43,10 @@ def bird_session(asn: int, neighbor: str, options: str = "", channel: str = "") 
 
 
 def bird_router(host: Host, prefixes: tuple[str, str]) -> str:
-    return f"log stderr all; router id {host.ipv4}; protocol device {{}}\n" + "".join(f"""
+    return bird_config(host, "".join(f"""
         protocol static {{ ipv{version}; route {prefix} unreachable; }}
         protocol kernel {{ ipv{version} {{ export where source = RTS_BGP; }}; }}
-        """ for version, prefix in zip((4, 6), prefixes))
+        """ for version, prefix in zip((4, 6), prefixes)))
 
 
 class Isp:
@@ -100,9 +93,9 @@ class Isp:
 
     def _start_exchange(self) -> None:
         self.server.ip(f"address add {ROUTE_SERVER}/24 dev eth0")
-        start_bird(self.server, f"router id {ROUTE_SERVER}; protocol device {{}}\n" + "".join(
+        start_bird(self.server, bird_config(self.server, "".join(
             bird_session(64505, client.address, f"rs client; source address {ROUTE_SERVER};")
-            for client in (self.borders[2], self.member)))
+            for client in (self.borders[2], self.member))))
         make_router(self.member.host, *MEMBER)
         self.member.more_config = "[fib]"
         self.member.neighbors = [
@@ -121,9 +114,8 @@ class Isp:
             + bird_session(64510, "192.168.7.1", "", own))
 
     def set_cost_from_border3_to_border1(self, cost: int) -> None:
-        host = self.borders[2].host
-        host.write("bird.conf", example_text("isp/ospf.conf", {**CORE, "cost 20": f"cost {cost}"}))
-        assert "Reconfigured" in birdc(host, "configure")
+        reconfigure_bird(self.borders[2].host,
+                         example_text("isp/ospf.conf", {**CORE, "cost 20": f"cost {cost}"}))
 
     def wait_outbound(self, prefixes: tuple[str, str], *exits: str) -> None:
         doors = {"a": (self.transit_a, "cable4"), "b": (self.transit_b, "cable5"),

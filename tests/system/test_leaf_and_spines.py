@@ -4,6 +4,7 @@ from harness.cable import Cable
 from harness.examples import start_example
 from harness.kestrel import Kestrel
 from harness.network import Host, Network
+from harness.peers.bird_daemon import bird_config, start_bird
 from harness.peers.frr_suite import start_frr_suite
 from harness.traffic import arrivals, doors_taken, make_router
 from harness.waiting import wait_equal
@@ -35,11 +36,10 @@ def start_bird_spine(host: Host, *links: str) -> None:
             ipv4 {{ import all; export all; extended next hop; }};
             ipv6 {{ import all; export all; }};
         }}""" for link in links)
-    host.start(["bird", "-f", "-s", "control", "-c", host.write("bird.conf", f"""
-        log stderr all; router id {host.ipv4}; protocol device {{}}
+    start_bird(host, bird_config(host, f"""
         protocol kernel {{ ipv4 {{ export all; }}; }}
         protocol kernel {{ ipv6 {{ export all; }}; }}
-        {sessions}""")])
+        {sessions}"""))
 
 
 def test_both_spines_carry_both_families_and_either_may_fail(network: Network) -> None:

@@ -6,6 +6,7 @@ from harness import wire
 from harness.kestrel import Kestrel, Record
 from harness.network import Network
 from harness.peers import Bird
+from harness.peers.bird_daemon import bird_config, start_bird
 from harness.speaker import Speaker, start_with
 from harness.waiting import wait_equal, wait_for
 
@@ -264,9 +265,7 @@ def start_route_server(network: Network, role: str, *clients: Kestrel) -> None:
             local {host.ipv4} as 64999; neighbor {client.address} as {client.asn};
             rs client; passive; {role} ipv4 {{ import all; export all; }};
         }}""" for client in clients)
-    host.start(["bird", "-f", "-s", "control", "-c", host.write(
-        "bird.conf", f"log stderr all; router id {host.ipv4}; protocol device {{}} {sessions}")])
-    wait_for((host.folder / "control").exists, "BIRD to start")
+    start_bird(host, bird_config(host, sessions))
     for client in clients:
         client.neighbors.append({"address": host.ipv4, "asn": 64999, "name": "server",
                                  "relationship": "route-server"})

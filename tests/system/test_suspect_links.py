@@ -13,6 +13,7 @@ from harness.kestrel import Kestrel, Record
 from harness.network import Host, Network
 from harness.paths import KESTRELCTL
 from harness.peers.bird import Bird
+from harness.peers.bird_daemon import bird_config, birdc, start_bird
 from harness.peers.frr import Frr
 from harness.peers.frr_suite import start_frr_suite
 from harness.peers.peer import Peer
@@ -181,15 +182,11 @@ def test_other_makes(network: Network, make: type[Peer], options: str, bfd: str)
 
 
 def start_birds_own_bfd(host: Host, neighbor: Host) -> None:
-    config = host.write("bird.conf", f"""
-        log stderr all; router id {host.ipv4}; protocol device {{}}
-        protocol bfd {{ neighbor {neighbor.ipv4}; }}""")
-    host.start(["bird", "-f", "-c", config, "-s", "bird"])
-    wait_for((host.folder / "bird").exists, "BIRD to start")
+    start_bird(host, bird_config(host, f"protocol bfd {{ neighbor {neighbor.ipv4}; }}"))
 
 
 def birds_bfd_is_up(host: Host) -> bool:
-    return " Up " in host.run("birdc", "-s", host.folder / "bird", "show bfd sessions")
+    return " Up " in birdc(host, "show bfd sessions")
 
 
 @pytest.mark.parametrize("keys", [{}, {"bfd": True}], ids=["default", "asked for"])

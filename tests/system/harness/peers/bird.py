@@ -1,9 +1,8 @@
 import re
-from pathlib import Path
 
 from ..network import Network
 from ..router import AsPath, ip_version
-from ..waiting import wait_for
+from .bird_daemon import bird_config, birdc, reconfigure_bird, start_bird
 from .peer import Peer, parse_path
 
 
@@ -13,10 +12,9 @@ class Bird(Peer):
         self._originated: dict[str, str] = {}
 
     def _launch(self) -> None:
-        self.host.start(["bird", "-f", "-c", self._write_config(), "-s", "control"])
-        wait_for((self.host.folder / "control").exists, "BIRD to start")
+        start_bird(self.host, self._config())
 
-    def _write_config(self) -> Path:
+    def _config(self) -> str:
         statics = channels = ""
         for version in (4, 6):
             routes = "".join(f"route {prefix} blackhole {{ {actions} }};\n"
@@ -28,10 +26,7 @@ class Bird(Peer):
                             "export where source = RTS_BGP; }; }\n")
             channels += (f"ipv{version} {{ import all; export all; "
                          f"next hop address {self.host.address(version)}; }};\n")
-        return self.host.write("bird.conf", f"""
-            log stderr all;
-            router id {self.id};
-            protocol device {{}}
+        return bird_config(self.host, f"""
             {"protocol bfd {}" if "bfd on" in self.options else ""}
             {statics}
             protocol bgp session {{
@@ -43,21 +38,16 @@ class Bird(Peer):
             }}""")
 
     def command(self, text: str) -> str:
-        return self.host.run("birdc", "-s", self.host.folder / "control", text)
-
-    def _reconfigure(self) -> None:
-        self._write_config()
-        answer = self.command("configure")
-        assert "Reconfigur" in answer, answer
+        return birdc(self.host, text)
 
     def announce(self, prefix: str, actions: str = "") -> None:
         """`actions` are filter statements that set the route's attributes."""
         self._originated[prefix] = actions
-        self._reconfigure()
+        reconfigure_bird(self.host, self._config())
 
     def withdraw(self, prefix: str) -> None:
         del self._originated[prefix]
-        self._reconfigure()
+        reconfigure_bird(self.host, self._config())
 
     def attributes(self) -> dict[str, dict[str, str]]:
         """For each prefix, BIRD's text for each of its BGP attributes."""
