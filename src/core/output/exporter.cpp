@@ -93,9 +93,12 @@ void Exporter::route_changed(const RouteChange& change) {
   }
   // Holds that followed each other could keep a dead route at a slow neighbor for ever.
   if (needs_hold && page.deadline(change.row) == 0) pacer_.hold(table_, id, change.row, now_);
+  if (page.deadline(change.row) != 0 && change.before != OfferId::none) {
+    reprieve_the_punctual(id, change.row, table_.offers[change.before].source());
+  }
   // An excused reader now waits for the kernel too, and that wait must have an end.
   if (has_kernel_ && has_excused_readers_ && waits_only_for_readers(page, change.row)) {
-    deadlines_.set(page, change.row, table_.sources[local_slot], now_);
+    set_deadline(id, change.row, local_slot);
   }
   const Family family = page.family();
   for (BankState& bank : banks_) {
@@ -118,13 +121,31 @@ void Exporter::route_changed(const RouteChange& change) {
       page.has_stale_holders(change.row)) {
     const Slot source = table_.offers[change.before].source();
     if (change.lost) {
-      deadlines_.set(page, change.row, table_.sources[source], now_);
+      set_deadline(id, change.row, source);
     } else {
       if (id >= beaten_.size()) beaten_.resize(id + 1);
       beaten_[id] |= mask_of(source);
     }
   }
   note_in_event(id, change.row);
+}
+
+void Exporter::set_deadline(PageId id, RowIndex row, Slot lost_from) {
+  RoutePage& page = table_.page(id);
+  const Deadlines::Second due = Deadlines::for_loss(table_.sources[lost_from], now_);
+  deadlines_.set(page, row, due, now_);
+  for (BankState& bank : banks_) bank.outbox.reprieves().limit({id, page.members(row)}, due);
+}
+
+void Exporter::reprieve_the_punctual(PageId id, RowIndex row, Slot source) {
+  const RoutePage& page = table_.page(id);
+  for (BankState& bank : banks_) {
+    const Delivery delivery = bank.outbox.deliveries().of(page, row);
+    Reprieves& reprieves = bank.outbox.reprieves();
+    reprieves.expire(id, now_);
+    reprieves.grant({id, page.members(row)}, delivery.advertised & ~delivery.dirty,
+                    Deadlines::for_loss(table_.sources[source], now_));
+  }
 }
 
 // A route that was only beaten, and that the kernel has yet to replace, may die at any time.
@@ -138,7 +159,7 @@ void Exporter::offer_changed(const OfferChange& change) {
   if (!page.has_stale_holders(row)) return;
   const Column best = page.best_column(row);
   if (best != no_column && page.source_of(best) != source) {
-    deadlines_.set(page, row, table_.sources[source], now_);
+    set_deadline(group.page, row, source);
   }
 }
 
@@ -225,7 +246,10 @@ void Exporter::note_overdue(PageId id, RowIndex row, bool again) {
     has_excused_readers_ = true;
     return;
   }
-  for (BankState& bank : banks_) bank.outbox.mark_overdue(id, row);
+  for (BankState& bank : banks_) {
+    bank.outbox.reprieves().expire(id, now_);
+    bank.outbox.mark_overdue(id, row);
+  }
 }
 
 bool Exporter::waits_only_for_readers(const RoutePage& page, RowIndex row) const {
@@ -239,6 +263,7 @@ void Exporter::clear_deadlines() {
   const auto is_owed = [](const BankState& bank) { return bank.outbox.pending() != 0; };
   if (std::ranges::any_of(banks_, is_owed)) return;
   deadlines_.clear();
+  for (BankState& bank : banks_) bank.outbox.reprieves().clear();
   beaten_.clear();
   has_excused_readers_ = false;
 }

@@ -107,6 +107,8 @@ class Exporter : public TableObserver {
   [[nodiscard]] SlotMask clients_of(const Recipients& bank, OfferId offer, Family family) const;
   void mark_clients(Slot source, PrefixGroup group, RowIndex row, OfferId before);
   void note_in_event(PageId id, RowIndex row);
+  void set_deadline(PageId id, RowIndex row, Slot lost_from);
+  void reprieve_the_punctual(PageId id, RowIndex row, Slot source);
   void note_overdue(PageId id, RowIndex row, bool again);
   [[nodiscard]] bool waits_only_for_readers(const RoutePage& page, RowIndex row) const;
   void advance_marking(BankState& bank, std::size_t rows_in_a_slice);

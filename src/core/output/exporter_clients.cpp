@@ -20,6 +20,7 @@ void Exporter::mark_clients(Slot source, PrefixGroup group, RowIndex row, OfferI
   const auto counts = [&](OfferId id) {
     return id != OfferId::none && table_.offers[id].is_eligible();
   };
+  if (page.deadline(row) != 0) reprieve_the_punctual(group.page, row, source);
   bool has_marked = false;
   const auto mark_for = [&](OfferId offer) {
     clients_.consider(group, offer);
@@ -38,7 +39,7 @@ void Exporter::mark_clients(Slot source, PrefixGroup group, RowIndex row, OfferI
   if (counts(before)) mark_for(before);
   if (has_marked && !(counts(after) && table_.sources[source].is_usable()) &&
       page.has_stale_holders(row)) {
-    deadlines_.set(page, row, table_.sources[source], now_);
+    set_deadline(group.page, row, source);
   }
   if (after != before && counts(after)) mark_for(after);
   if (has_marked) note_in_event(group.page, row);

@@ -217,7 +217,8 @@ void Outbox::withdraw_row(PageId id, RowIndex row, SlotMask stale, SlotMask over
   SlotMask replaced = 0;
   if (page.deadline(row) != 0) {
     const bool is_failing = page.standing(row) == Standing::failing;
-    const SlotMask late = Deadlines::has_passed(page, row) ? overdue & ~targets : 0;
+    SlotMask late = Deadlines::has_passed(page, row) ? overdue & ~targets : 0;
+    if (late != 0) late &= ~reprieves_.holders({id, page.members(row)});
     // With route groups, a replacement out of turn costs little more than a withdrawal.
     if (page.standing(row) == Standing::taken && can_send(page, row)) {
       replaced = stale & late & groups_.takers();

@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "core/output/reprieves.hpp"
 #include "core/output/update_writer.hpp"
 #include "core/output/worklist.hpp"
 
@@ -36,6 +37,7 @@ class Outbox {
   void add_dirty(PageId id, RowIndex row, SlotMask stale);
   // The row's deadline has come: its stale holders get a withdrawal, if nothing else is in time.
   void mark_overdue(PageId id, RowIndex row);
+  [[nodiscard]] Reprieves& reprieves() { return reprieves_; }
   // Every stale holder has yet to read what it was sent before.
   [[nodiscard]] bool waits_only_for_readers(const RoutePage& page, RowIndex row) const;
   // The prefix's row goes ahead of the next round.
@@ -108,6 +110,7 @@ class Outbox {
   std::vector<LoneChange> lone_changes_;
   PendingPages withdrawals_;
   std::vector<SlotMask> overdue_;  // by page
+  Reprieves reprieves_;
   std::uint64_t last_resort_withdrawals_ = 0;
   SlotMask behind_ = 0;  // who still lacked replacements after the last round
   Lane replacements_{.replaces = true};
