@@ -8,6 +8,7 @@ namespace kestrel {
 namespace {
 
 constexpr std::size_t bytes_in_a_round = 60'000;
+constexpr std::size_t withdrawals_worth_a_message = 256;  // in bytes
 
 // With less room, a route is encoded for each label, and is not sent in a route group.
 constexpr std::size_t ample_room = UpdateTemplate::room_for_a_label + largest_encoded_prefix;
@@ -90,6 +91,7 @@ void UpdateWriter::withdraw(PageId id, RowIndex row, SlotMask targets, SlotMask 
   const PrefixMask members = page.members(row);
   deliveries_.set(page, row, members,
                   {before.advertised & ~targets, before.dirty & ~(targets & ~still_owed)});
+  owed_after_withdrawal_ |= targets & still_owed;
   if (withdrawn_rows_.group.page != id || withdrawn_rows_.recipients != targets) {
     list_withdrawn_rows();
   }
@@ -174,9 +176,10 @@ void UpdateWriter::finish() {
   write_client_routes();
   start_route(OfferId::none, Family::ipv4);
   for (Encoding& encoding : encodings_) share(encoding.block);
-  count_shared();
   list_withdrawn_rows();
   flush_withdrawals();
+  count_shared();
+  owed_after_withdrawal_ = 0;
   groups_.finish();
   for (const unsigned position : SetBits{std::exchange(has_withdrawn_, 0)}) {
     const Recipient& recipient = recipients_[position];
@@ -323,12 +326,8 @@ inline std::size_t UpdateWriter::write_sets(const Encoding& encoding, std::size_
 void UpdateWriter::write_messages(Encoding& encoding, SlotMask recipients) {
   const Recipient& first = recipients_[lowest_bit(recipients)];
   if (!encoding.route.has_our_next_hop() && (recipients & ~recipients_.clients()) == 0) {
-    if (recipients != shared_with_) count_shared();
-    shared_with_ = recipients;
-    shared_counters_.updates += write_sets(encoding, first.profile.message_limit, shared_.bytes());
-    shared_counters_.prefixes += announcing_.prefix_count;
-    shared_.address(recipients);
-    fullest_ = std::max(fullest_, shared_.bytes().size());
+    share_with(recipients, {write_sets(encoding, first.profile.message_limit, shared_.bytes()),
+                            announcing_.prefix_count});
     return;
   }
   Buffer& out = *first.out;
@@ -353,6 +352,15 @@ void UpdateWriter::write_messages(Encoding& encoding, SlotMask recipients) {
     block.next_hops.push_back(
         static_cast<std::uint32_t>(at - block.start + message.next_hop_offset()));
   }
+}
+
+void UpdateWriter::share_with(SlotMask clients, OutputCounters written) {
+  if (clients != shared_with_) count_shared();
+  shared_with_ = clients;
+  shared_counters_.updates += written.updates;
+  shared_counters_.prefixes += written.prefixes;
+  shared_.address(clients);
+  fullest_ = std::max(fullest_, shared_.bytes().size());
 }
 
 void UpdateWriter::count_shared() {
@@ -385,6 +393,14 @@ void UpdateWriter::share(Block& block) {
 
 void UpdateWriter::flush_withdrawals() {
   if (withdrawing_.nlri.empty()) return;
+  const SlotMask sharing =
+      withdrawing_.recipients & recipients_.clients() & ~owed_after_withdrawal_;
+  if (sharing != 0 && withdrawing_.nlri.size() >= withdrawals_worth_a_message) {
+    share_with(sharing, {encode_withdrawals({withdrawing_.family, withdrawing_.nlri.bytes()},
+                                            shared_.bytes()),
+                         withdrawing_.prefix_count});
+    withdrawing_.recipients &= ~sharing;
+  }
   withdrawn_.resize(
       std::max<std::size_t>(withdrawn_.size(), std::bit_width(withdrawing_.recipients)));
   for (const unsigned position : SetBits{withdrawing_.recipients}) {
@@ -392,7 +408,7 @@ void UpdateWriter::flush_withdrawals() {
     recipients_[position].counters->prefixes += withdrawing_.prefix_count;
   }
   has_withdrawn_ |= withdrawing_.recipients;
-  withdrawn_bytes_ += withdrawing_.nlri.size();
+  if (withdrawing_.recipients != 0) withdrawn_bytes_ += withdrawing_.nlri.size();
   withdrawing_.nlri.clear();
   withdrawing_.prefix_count = 0;
 }

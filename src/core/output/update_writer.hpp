@@ -79,6 +79,7 @@ class UpdateWriter {
   void write_client_routes();
   void choose_for(SlotMask clients, PrefixGroup group);
   void count_shared();
+  void share_with(SlotMask clients, OutputCounters written);
   std::size_t write_sets(const Encoding& encoding, std::size_t message_limit, Buffer& out) const;
   SlotMask encode_for(SlotMask targets, PrefixGroup& group);
   void encode(SlotMask kind, Encoding& encoding, PrefixGroup& group);
@@ -123,6 +124,7 @@ class UpdateWriter {
   Run withdrawing_;
   std::vector<PerFamily<Buffer>> withdrawn_;  // by position
   SlotMask has_withdrawn_ = 0;
+  SlotMask owed_after_withdrawal_ = 0;  // an announcement may follow, so theirs are not shared
   std::size_t withdrawn_bytes_ = 0;
 
   std::size_t fullest_ = 0;

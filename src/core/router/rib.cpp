@@ -112,13 +112,21 @@ bool Rib::is_settled() const {
 void Rib::reassess_slice() {
   if (reassessing_.empty()) reassessing_.swap(to_reassess_);
   if (reassessing_.empty()) return;
+  std::size_t rows = 0;  // once for each neighbor. Of many neighbors, few offer in one page
   const auto reassess_page = [&](PageId id) {
-    for (const auto& [slot, affected] : reassessing_) {
-      importer_.reassess(import_profiles_[slot], id, affected);
+    const RoutePage& page = table_.page(id);
+    std::size_t neighbors = 0;
+    for (Column column = 0; column < page.column_count(); ++column) {
+      const auto found = reassessing_.find(page.source_of(column));
+      if (found == reassessing_.end()) continue;
+      importer_.reassess(import_profiles_[found->first], id, found->second);
+      ++neighbors;
     }
+    rows += 1 + page.row_count() * std::max<std::size_t>(neighbors, 1);
   };
-  if (reassessment_.advance(table_, reassess_page, 1 + 4096 / reassessing_.size()))
-    reassessing_.clear();
+  while (rows < 4096 && !reassessing_.empty()) {
+    if (reassessment_.advance(table_, reassess_page, 1)) reassessing_.clear();
+  }
 }
 
 }  // namespace kestrel

@@ -45,6 +45,8 @@ class Rib {
   Instant run(Instant now, std::size_t rows_in_a_slice);
   // While this holds, some installed routes may be from sources that are no longer usable.
   [[nodiscard]] bool has_dead_routes() const { return sweeper_.is_busy(); }
+  // A walk over the table is changing offers or routes.
+  [[nodiscard]] bool is_revising() const { return sweeper_.is_busy() || !reassessing_.empty(); }
   [[nodiscard]] bool is_settled() const;
   [[nodiscard]] Work work() const { return work_; }
 

@@ -21,6 +21,11 @@ constexpr Duration lag_for_a_row = std::chrono::microseconds{16};
 constexpr std::size_t bytes_for_a_repair_round = 8 << 10;
 constexpr std::size_t most_repair_rounds = 32;
 constexpr unsigned clients_in_a_job = 8;
+// A round costs a route server a write for each client, however little it holds. So while changes
+// pour in, it pauses between rounds for long enough to fill them.
+constexpr Duration gathering_for_a_neighbor = std::chrono::microseconds{200};
+constexpr Duration longest_gathering = Milliseconds{200};
+constexpr std::size_t bytes_of_pouring_input = 4096;
 constexpr Duration survey_interval = Seconds{1};
 
 }  // namespace
@@ -181,8 +186,16 @@ void Router::note_round_trip(const Neighbor& neighbor) {
   }
 }
 
+bool Router::should_gather_changes(std::size_t bytes_read, Instant now) const {
+  if (!config().server || (bytes_read < bytes_of_pouring_input && !parts_.rib.is_revising()))
+    return false;
+  return now < caught_up_at_ +
+                   std::min(longest_gathering, gathering_for_a_neighbor * std::ssize(neighbors()));
+}
+
 // Returns whether more could be sent.
 bool Router::send_output(std::size_t bytes_read, std::size_t slice, Instant now) {
+  if (should_gather_changes(bytes_read, now)) return true;
   const bool additions_wait = should_finish_reading(now);
   const std::size_t extra_rounds =
       std::min(bytes_read / bytes_for_a_repair_round, most_repair_rounds);
@@ -207,7 +220,9 @@ bool Router::send_round(bool additions_wait, std::size_t slice, Instant now) {
   for (const auto& neighbor : neighbors()) {
     if (Connection* connection = neighbor->session().established()) connection->flush(now);
   }
-  return exporter.can_fill();
+  if (exporter.can_fill()) return true;
+  caught_up_at_ = now;
+  return false;
 }
 
 // The host may write these while the next bank is filled.

@@ -94,6 +94,7 @@ class Router {
   [[nodiscard]] Neighbor* owner_of(ConnectionId id) const;
   void run_timers(Instant now);
   void note_round_trip(const Neighbor& neighbor);
+  [[nodiscard]] bool should_gather_changes(std::size_t bytes_read, Instant now) const;
   bool send_output(std::size_t bytes_read, std::size_t slice, Instant now);
   bool send_round(bool additions_wait, std::size_t slice, Instant now);
   void send_to_clients(Bank bank, SlotMask clients, const SharedMessages& shared);
@@ -107,7 +108,8 @@ class Router {
   Instant now_;
   Instant due_ = never;
   Duration worst_round_trip_{};
-  Instant next_survey_;  // of all round trips, so that the worst can fall
+  Instant next_survey_;   // of all round trips, so that the worst can fall
+  Instant caught_up_at_;  // when a round last left nothing to send
   bool is_input_waiting_ = false;
   Reading reading_;
   std::size_t bytes_read_ = 0;  // since the last run()
