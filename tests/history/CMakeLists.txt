@@ -1,7 +1,7 @@
-# The history check links nothing from src/, and does not have it on its include path.
+# The history check links nothing from src/, and includes only the lab's making of namespaces.
 file(GLOB sources CONFIGURE_DEPENDS model/*.cpp run/*.cpp check/*.cpp)
 add_library(history STATIC ${sources})
-target_include_directories(history PUBLIC .)
+target_include_directories(history PUBLIC . ${PROJECT_SOURCE_DIR}/src/lab/namespaces)
 target_link_libraries(history PUBLIC Boost::headers fmt::fmt Threads::Threads mnl nftables)
 
 add_executable(kestrel-history main.cpp)

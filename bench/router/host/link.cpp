@@ -1,30 +1,18 @@
 #include "host/link.hpp"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/mount.h>
 #include <sys/resource.h>
 
 #include <filesystem>
-#include <fstream>
 
 #include "host/process.hpp"
+#include "lab/namespaces/namespaces.hpp"
 #include "shell/io/socket_address.hpp"
 #include "shell/io/system_error.hpp"
 
 namespace kestrel::bench {
 namespace {
-
-// Root stays itself, since OpenBGPD must change to a user that a new namespace would not have.
-void become_root() {
-  const uid_t user = geteuid();
-  const gid_t group = getegid();
-  if (user == 0) return;
-  checked(unshare(CLONE_NEWUSER), "cannot make a user namespace");
-  std::ofstream{"/proc/self/setgroups"} << "deny";
-  std::ofstream{"/proc/self/uid_map"} << fmt::format("0 {} 1", user);
-  std::ofstream{"/proc/self/gid_map"} << fmt::format("0 {} 1", group);
-}
 
 // The routers keep sockets under /run, where they would meet those of the machine's own.
 void hide_run_folder() {
@@ -35,8 +23,8 @@ void hide_run_folder() {
 }
 
 FileDescriptor enter_new_network() {
-  checked(unshare(CLONE_NEWNET), "cannot make a network namespace");
-  return FileDescriptor{checked(open("/proc/self/ns/net", O_RDONLY | O_CLOEXEC), "open")};
+  namespaces::enter_new_network();
+  return FileDescriptor{namespaces::open_present_network()};
 }
 
 void configure(const std::string& commands) {
@@ -54,7 +42,8 @@ void allow_many_sockets() {
 }  // namespace
 
 Link::Link() {
-  become_root();
+  // Root stays itself, since OpenBGPD must change to a user that a new namespace would not have.
+  if (geteuid() != 0) namespaces::become_root();
   hide_run_folder();
   allow_many_sockets();
   divide_cores();
@@ -71,7 +60,7 @@ Link::Link() {
   enter_router_side();
   configure(fmt::format("{}address add {}/8 dev wire\naddress add {}/64 dev wire nodad", up,
                         router_host.text(Family::ipv4), router_host.text(Family::ipv6)));
-  checked(setns(neighbor_namespace.get(), CLONE_NEWNET), "setns");
+  namespaces::enter_network(neighbor_namespace.get());
   checked(sched_setaffinity(0, sizeof(cpu_set_t), &neighbor_cores_), "sched_setaffinity");
 }
 
@@ -87,7 +76,7 @@ void Link::divide_cores() {
 }
 
 void Link::enter_router_side() const {
-  checked(setns(router_namespace_.get(), CLONE_NEWNET), "setns");
+  namespaces::enter_network(router_namespace_.get());
   checked(sched_setaffinity(0, sizeof(cpu_set_t), &router_cores_), "sched_setaffinity");
 }
 

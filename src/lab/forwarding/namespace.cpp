@@ -1,20 +1,14 @@
 #include "lab/forwarding/namespace.hpp"
 
-#include <fcntl.h>
 #include <sched.h>
 
+#include "lab/namespaces/namespaces.hpp"
 #include "lab/routers/process.hpp"
 #include "lab/support/refusal.hpp"
 #include "lab/support/text.hpp"
-#include "shell/io/system_error.hpp"
 
 namespace kestrel::lab {
 namespace {
-
-FileDescriptor current_namespace() {
-  return FileDescriptor{checked(open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC),
-                                "opening a network namespace")};
-}
 
 // Brings the thread back to the namespace that it is in now.
 class WayHome {
@@ -27,15 +21,15 @@ class WayHome {
   ~WayHome() { setns(home_.get(), CLONE_NEWNET); }
 
  private:
-  FileDescriptor home_ = current_namespace();
+  FileDescriptor home_{namespaces::open_present_network()};
 };
 
 }  // namespace
 
 Namespace::Namespace() {
   const WayHome way_home;
-  if (unshare(CLONE_NEWNET) != 0) refuse("cannot make another network namespace: {}", error_text());
-  descriptor_ = current_namespace();
+  namespaces::enter_new_network();
+  descriptor_ = FileDescriptor{namespaces::open_present_network()};
 }
 
 std::string Namespace::path() const {
@@ -44,7 +38,7 @@ std::string Namespace::path() const {
 
 void Namespace::within(const std::function<void()>& task) const {
   const WayHome way_home;
-  checked(setns(descriptor(), CLONE_NEWNET), "entering a network namespace");
+  namespaces::enter_network(descriptor());
   task();
 }
 

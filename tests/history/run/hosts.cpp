@@ -1,7 +1,6 @@
 #include "run/hosts.hpp"
 
 #include <netdb.h>
-#include <sched.h>
 
 namespace history {
 namespace {
@@ -39,9 +38,9 @@ std::uint32_t Hosts::address_of(SessionId session, Side side) const {
 
 Descriptor Hosts::socket(int type) const {
   const Descriptor private_network = present_network();
-  must(setns(real_network.get(), CLONE_NEWNET), "setns");
+  namespaces::enter_network(real_network.get());
   Descriptor socket = open_socket(type);
-  must(setns(private_network.get(), CLONE_NEWNET), "setns");
+  namespaces::enter_network(private_network.get());
   return socket;
 }
 

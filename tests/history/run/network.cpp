@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 #include <net/if.h>
-#include <sched.h>
 #include <sys/ioctl.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
@@ -24,15 +23,6 @@ void run_ip(const std::filesystem::path& folder, const std::string& commands) {
   if (status != 0) throw std::runtime_error("ip failed on " + script.string());
 }
 
-void enter_as_new_user() {
-  const auto user = getuid();
-  const auto group = getgid();
-  must(unshare(CLONE_NEWUSER | CLONE_NEWNET), "cannot make a user and network namespace");
-  write_file("/proc/self/setgroups", "deny");
-  write_file("/proc/self/uid_map", fmt::format("0 {} 1", user));
-  write_file("/proc/self/gid_map", fmt::format("0 {} 1", group));
-}
-
 }  // namespace
 
 void enter_private_network(Hosts& hosts) {
@@ -40,7 +30,8 @@ void enter_private_network(Hosts& hosts) {
     hosts.real_network = present_network();
     must(unshare(CLONE_NEWNET), "on several hosts, a network namespace must be made as root");
   } else {
-    enter_as_new_user();
+    namespaces::become_root();
+    namespaces::enter_new_network();
   }
   rlimit files{};
   must(getrlimit(RLIMIT_NOFILE, &files), "getrlimit");
@@ -55,7 +46,7 @@ Network::Network(const Scenario& scenario, const std::filesystem::path& folder, 
     return;
   }
   while (namespaces_.size() < scenario.routers.size()) {
-    must(unshare(CLONE_NEWNET), "cannot make a network namespace");
+    namespaces::enter_new_network();
     namespaces_.push_back(present_network());
   }
   wire_up(folder);
@@ -86,7 +77,7 @@ void Network::wire_up(const std::filesystem::path& folder) const {
 }
 
 void Network::enter(RouterId router) const {
-  if (!namespaces_.empty()) must(setns(namespaces_[router].get(), CLONE_NEWNET), "setns");
+  if (!namespaces_.empty()) namespaces::enter_network(namespaces_[router].get());
 }
 
 Descriptor Network::bound_socket(SessionId session, Side side, int type, std::uint16_t port) const {

@@ -1,6 +1,5 @@
 #include "run/sockets.hpp"
 
-#include <fcntl.h>
 #include <linux/filter.h>
 #include <netinet/tcp.h>
 
@@ -8,9 +7,7 @@
 
 namespace history {
 
-Descriptor present_network() {
-  return Descriptor{must(open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC), "open")};
-}
+Descriptor present_network() { return Descriptor{namespaces::open_present_network()}; }
 
 Descriptor open_socket(int type) {
   return Descriptor{must(socket(AF_INET, type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket")};

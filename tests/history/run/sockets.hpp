@@ -3,8 +3,11 @@
 #include <netinet/in.h>
 
 #include "model/system.hpp"
+#include "namespaces.hpp"
 
 namespace history {
+
+namespace namespaces = kestrel::namespaces;
 
 Descriptor present_network();      // the calling thread's namespace
 Descriptor open_socket(int type);  // IPv4, and non-blocking
