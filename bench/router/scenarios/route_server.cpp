@@ -70,7 +70,10 @@ std::vector<std::vector<Key>> client_lists(const Workload& workload, const Stage
 }
 
 void load(Trial& trial, const Stage& stage) {
+  const Time start = Clock::now();
   trial.bring_up();
+  // Some makes need longer to read the lists than to use them.
+  if (stage.first_unlisted) trial.context().record("start-up, s", seconds(Clock::now() - start));
   expect(trial, stage);
   load_and_record(trial);
   double bytes = 0;
