@@ -204,7 +204,8 @@ class Campaign {
       undo_later_or_leave([=, this] { net_.set_configured(router, neighbor, true); });
     } else {
       if (router == layout_.route_server && dice_.one_in(4))
-        net_.node(router).edit().passes_no_export ^= true;
+        bool& passes = net_.node(router).edit().passes_no_export;
+      passes = !passes;
       change_policy(router, neighbor);
     }
   }

@@ -21,7 +21,8 @@ Features::Features(SimulatedExchange& net, const Layout& layout, Origins& origin
       origins_{origins},
       undo_later_{std::move(undo_later)} {
   // `at_first` also changes about half of the sessions before anything starts.
-  const auto use = [&](bool is_possible, std::vector<Change> at_first, std::vector<Change> later) {
+  const auto use = [&](bool is_possible, std::initializer_list<Change> at_first,
+                       std::initializer_list<Change> later) {
     if (!is_possible || dice_.one_in(2)) return;
     for (const Change kind : at_first) {
       for (const auto& [one, other] : layout_.links) {
