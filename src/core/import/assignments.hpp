@@ -26,8 +26,8 @@ class Assignments {
   void add(PrefixGroup group, Ticket ticket) {
     // A group that arrives shuffled goes back and forth between its few pages.
     constexpr std::ptrdiff_t look_back = 3;
-    const auto oldest = pending_.end() - std::min(look_back, std::ssize(pending_));
-    for (auto earlier = pending_.end(); earlier != oldest && (--earlier)->ticket == ticket;) {
+    const auto end = pending_.rbegin() + std::min(look_back, std::ssize(pending_));
+    for (auto earlier = pending_.rbegin(); earlier != end && earlier->ticket == ticket; ++earlier) {
       if (earlier->page != group.page) continue;
       earlier->prefixes |= group.prefixes;
       return;
