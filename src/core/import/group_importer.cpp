@@ -143,6 +143,9 @@ GroupImporter::Outcome GroupImporter::for_each_part(Slot source, Reader& reader,
                                                     const Visit& visit) {
   const Definitions& known = sources_.at(source);
   const Bytes references = reader.take_rest();
+  if (references.size() > references_in_a_message * reference_size) {
+    return malformed_groups("a message has too many references");
+  }
   for (std::size_t at = 0; at == 0 || at * reference_size < references.size(); ++at) {
     known.prefetch(reference_at(references, at + 2 * lead).group);
     known.prefetch_others(reference_at(references, at + lead));

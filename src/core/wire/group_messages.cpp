@@ -8,8 +8,6 @@ namespace kestrel {
 namespace {
 
 constexpr std::uint8_t labelled_flag = 1;
-// A hold timer restarts only on a whole message, so on a slow link small ones are safer.
-constexpr std::size_t references_in_a_message = 320;
 
 std::uint64_t read_mask(Reader& reader) {
   const std::uint64_t high = reader.u32();

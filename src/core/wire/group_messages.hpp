@@ -23,6 +23,9 @@ struct Reference {
   [[nodiscard]] bool is_valid() const { return group < group_count && places != 0; }
 };
 inline constexpr std::size_t reference_size = 12;
+// A message is acted on in one go. And a hold timer restarts only on a whole one, so on a slow link
+// small ones are safer.
+inline constexpr std::size_t references_in_a_message = 320;
 
 // From `reference_size` bytes. It may not be valid.
 inline Reference decode_reference(const std::uint8_t* bytes) {

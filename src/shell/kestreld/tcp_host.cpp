@@ -6,6 +6,7 @@
 #include <netinet/tcp.h>
 
 #include "shell/io/log.hpp"
+#include "shell/io/main_thread.hpp"
 #include "shell/io/system_error.hpp"
 #include "shell/io/tcp.hpp"
 #include "shell/kestreld/link_lookup.hpp"
@@ -18,7 +19,28 @@ namespace {
 constexpr std::size_t bytes_in_a_read = 64 << 10;
 // Timers run between steps. On a crowded host, the work of a whole read can outlast a hold time.
 constexpr std::size_t bytes_in_a_step = 16 << 10;
+// With route groups, even this much can stand for 20,000 routes.
+constexpr std::size_t bytes_in_a_step_of_groups = 4 << 10;
+constexpr Duration most_work_in_a_read = Milliseconds{10};
 constexpr Duration time_to_read_a_notification = Seconds{60};
+
+// Processor time, since on a crowded host the clock runs on while other daemons work. Asking for it
+// takes a system call, which most reads are spared.
+class WorkAllowance {
+ public:
+  void start() {
+    if (not_before_ != never) return;
+    not_before_ = Clock::now() + most_work_in_a_read;
+    end_ = main_thread_worked() + most_work_in_a_read;
+  }
+  [[nodiscard]] bool is_spent() const {
+    return not_before_ != never && Clock::now() >= not_before_ && main_thread_worked() >= end_;
+  }
+
+ private:
+  Instant not_before_ = never;
+  Duration end_{};
+};
 
 FileDescriptor start_connecting(const SessionConfig& neighbor) {
   FileDescriptor socket = open_bgp_socket(neighbor.address.family());
@@ -208,20 +230,35 @@ void TcpHost::read(ConnectionId id) {
   if (socket == nullptr) return;
   if (!socket->has_bounded_buffer)
     socket->has_bounded_buffer = bound_buffer_if_near(socket->descriptor.get());
-  const ssize_t count = recv(socket->descriptor.get(), input_.get(), bytes_in_a_read, 0);
-  if (count < 0 && errno == EAGAIN) return;
-  if (count > 0) {
-    socket->watch->set_urgent(false);
-    const Bytes bytes{input_.get(), static_cast<std::size_t>(count)};
+  WorkAllowance allowance;
+  for (std::size_t left = bytes_in_a_read; left > 0 && !allowance.is_spent();) {
+    const std::size_t most = socket->is_read_in_bulk ? left : bytes_in_a_step_of_groups;
+    const Bytes bytes = receive(id, *socket, most);
+    if (bytes.empty()) return;
+    if (bytes.size() == most && most < left) allowance.start();
     for (std::size_t at = 0; at < bytes.size(); at += bytes_in_a_step) {
       const Bytes step = bytes.subspan(at, std::min(bytes_in_a_step, bytes.size() - at));
-      router_->received(id, step, bytes.size() == bytes_in_a_read, Clock::now());
+      router_->received(id, step, false, Clock::now());
     }
     memory_guard_.note_input(*router_, id, bytes.size());
-    return;
+    socket = find(id);
+    if (socket == nullptr || bytes.size() < most) return;
+    left -= most;
   }
-  router_->closed(id, cause_of_end(count < 0 ? errno : socket->write_error), Clock::now());
+  router_->received(id, {}, true, Clock::now());  // the turn has ended before the input
+}
+
+// Empty if nothing has arrived, or if the connection has ended.
+Bytes TcpHost::receive(ConnectionId id, Socket& socket, std::size_t most) {
+  const ssize_t count = recv(socket.descriptor.get(), input_.get(), most, 0);
+  if (count > 0) {
+    socket.watch->set_urgent(false);
+    return {input_.get(), static_cast<std::size_t>(count)};
+  }
+  if (count < 0 && errno == EAGAIN) return {};
+  router_->closed(id, cause_of_end(count < 0 ? errno : socket.write_error), Clock::now());
   sockets_.erase(id);
+  return {};
 }
 
 }  // namespace kestrel

@@ -282,6 +282,8 @@ std::vector<Breach> breaches() {
       {"AnnouncingNoPlace", announce_groups(0, specimen(route()), {{7, 0}})},
       {"AnnouncingAnUndefinedPlace", announce_groups(0, specimen(route()), {{7, 0b11111}})},
       {"AnnouncingAnUnknownGroup", announce_groups(0, specimen(route()), {{7, 1}, {9, 1}})},
+      {"Announcing321References", announce_groups(0, specimen(route()), {321, {7, 1}})},
+      {"Withdrawing321References", refer(withdraw, {321, {7, 1}})},
       {"WithdrawingNothing", refer(withdraw, {})},
       {"WithdrawingNoPlace", refer(withdraw, {{7, 0}})},
       {"WithdrawingAnUndefinedPlace", refer(withdraw, {{7, bit(63)}})},
