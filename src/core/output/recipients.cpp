@@ -74,7 +74,8 @@ void Recipients::index() {
   }
 }
 
-SlotMask Recipients::audience(const Table& table, OfferId offer, Family family) const {
+[[gnu::flatten]] SlotMask Recipients::audience(const Table& table, OfferId offer,
+                                               Family family) const {
   if (offer == OfferId::none) return 0;
   const Offer route = table.offers[offer];
   const Assessment assessment = route.assessment();

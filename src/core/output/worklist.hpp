@@ -8,8 +8,10 @@
 
 namespace kestrel {
 
-// Dirty rows, each named by one of its prefixes and sorted by route, so that a route needs one
-// message. It is only a hint: each row is looked at again when its turn comes.
+// Dirty rows, each named by one of its prefixes. A route's rows lie together, so that it needs one
+// message, and the routes are in the order of their first prefixes, so that both we and a Kestrel
+// that gets them go through memory in order. It is only a hint: each row is looked at again when
+// its turn comes.
 //
 // A worklist may cover the whole table, so it is gathered and then sorted in slices.
 class Worklist {
@@ -20,7 +22,7 @@ class Worklist {
       : recipients{for_recipients}, lap{from} {}
 
   void add(OfferId route, PrefixId prefix, SlotMask owed) {
-    fresh_.push_back(std::uint64_t{std::to_underlying(route)} << 32 | prefix);
+    fresh_.push_back(entry(std::to_underlying(route), prefix));
     owed_to_ |= owed;
     ++size_;
   }
@@ -38,12 +40,27 @@ class Worklist {
   bool covers_all = false;
 
  private:
-  using Entries = std::vector<std::uint64_t>;  // the route, then the prefix
+  using Entries = std::vector<std::uint64_t>;
+
+  // Entries by the upper bits of their keys, to be sorted a bucket at a time.
+  struct Buckets {
+    void add(std::span<const std::uint64_t> entries, bool are_few);
+    [[nodiscard]] bool is_done() const { return next == buckets.size(); }
+    Entries take_sorted();
+
+    std::vector<Entries> buckets;
+    std::size_t next = 0;
+  };
+
+  static std::uint64_t entry(std::uint32_t key, PrefixId prefix) {
+    return std::uint64_t{key} << 32 | prefix;
+  }
+  [[nodiscard]] bool is_small() const;
 
   Stage stage_ = Stage::gathering;
   Entries fresh_;
-  std::vector<Entries> buckets_;  // by the route's upper bits
-  std::size_t next_bucket_ = 0;
+  Buckets by_route_;
+  Buckets by_first_prefix_;
   std::vector<PrefixId> rows_;
   std::size_t size_ = 0;
   SlotMask owed_to_ = 0;

@@ -33,27 +33,14 @@ std::uint32_t OfferStore::hash(Offer::Words words) const {
 }
 
 OfferId OfferStore::intern(Offer::Words words, std::uint32_t hash) {
-  const auto probe = ids_.probe(hash, [&](std::uint32_t id) {
-    const std::uint32_t* stored = record(OfferId{id});
-    return std::ranges::equal(Offer::Words{stored + header_words, stored[length] & ~unused_flag},
-                              words);
-  });
-  const std::uint32_t found = probe.id;
-  if (found != decltype(ids_)::absent) {
-    if ((record(OfferId{found})[length] & unused_flag) == 0) {
-      retain(OfferId{found});
-      return OfferId{found};
-    }
-    // An unused twin leaves the index now, or a flapping route would pile them up under one hash.
-    ids_.erase(hash, found, unneeded);
-    record(OfferId{found})[length] |= unindexed_flag;
+  const auto probe = ids_.probe(
+      hash, [&](std::uint32_t id) { return std::ranges::equal(words_of(OfferId{id}), words); });
+  if (probe.id != decltype(ids_)::absent) {
+    if (record(OfferId{probe.id})[references]++ == listed_flag) ++size_;
+    return OfferId{probe.id};
   }
-  // Two for one, since the room of the first may be of another size.
-  const bool index_changes = unused_ != OfferId::none || found != decltype(ids_)::absent;
-  if (index_changes) {
-    erase_one_unused();
-    erase_one_unused();
-  }
+  const bool index_changes = !unused_.empty();
+  if (index_changes) make_room();
   const OfferId id = allocate(header_words + words.size());
   if (id == OfferId::none) return id;
   std::uint32_t* stored = record(id);
@@ -105,10 +92,10 @@ bool OfferStore::open_chunk() {
 Instant OfferStore::tidy(Instant now, std::size_t offers_in_a_slice) {
   if (tidy_at_ == never && unerased_ - size_ > few_unused + size_ / 2) tidy_at_ = now + tidy_delay;
   if (now < tidy_at_) return tidy_at_;
-  for (std::size_t done = 0; done < offers_in_a_slice && unused_ != OfferId::none; ++done) {
-    erase_one_unused();
+  for (std::size_t done = 0; done < offers_in_a_slice && !unused_.empty(); ++done) {
+    erase_latest_unused();
   }
-  if (unused_ != OfferId::none) return now;
+  if (!unused_.empty()) return now;
   for (Erased& erased : erased_) recycle(std::exchange(erased, {}));
   free_empty_chunks();
   return tidy_at_ = never;
@@ -126,34 +113,39 @@ void OfferStore::free_empty_chunks() {
   }
 }
 
-void OfferStore::free_room(OfferId id, std::size_t size_class) {
-  free_by_size_class_[size_class].push_back(id);
-  --records_by_chunk_[chunk_of(id)];
+// Several, since their room may be of other sizes.
+void OfferStore::make_room() {
+  constexpr int wanted = 2;
+  constexpr int most_looks = 8;
+  for (int erased = 0, looks = 0; erased < wanted && looks < most_looks && !unused_.empty();
+       ++looks) {
+    erased += erase_latest_unused() ? 1 : 0;
+  }
 }
 
-void OfferStore::erase_one_unused() {
-  if (unused_ == OfferId::none) return;
-  const OfferId id = std::exchange(unused_, OfferId{record(unused_)[next_unused]});
-  prefetch_whole(unused_);
+// False if it is in use again.
+bool OfferStore::erase_latest_unused() {
+  constexpr std::ptrdiff_t lead = 12;
+  if (unused_.size() > lead) prefetch_whole(unused_.end()[-1 - lead]);
+  const OfferId id = unused_.back();
+  unused_.pop_back();
+  std::uint32_t* stored = record(id);
+  stored[references] &= ~listed_flag;
+  if (stored[references] != 0) return false;
   --unerased_;
-  const bool is_indexed = (record(id)[length] & unindexed_flag) == 0;
-  record(id)[length] &= ~(unused_flag | unindexed_flag);
   const Offer::Words words = words_of(id);
-  const std::size_t size = size_class(header_words + words.size()).number;
-  if (!is_indexed) {
-    free_room(id, size);
-    return;
-  }
-  const Erased erased{id, hash(words), size};
+  const Erased erased{id, hash(words), size_class(header_words + words.size()).number};
   ids_.prefetch(erased.hash);
-  record(id)[length] = 0;
+  stored[length] = 0;
   recycle(std::exchange(erased_[erased_count_++ % erased_.size()], erased));
+  return true;
 }
 
 void OfferStore::recycle(const Erased& erased) {
   if (erased.id == OfferId::none) return;
   ids_.erase(erased.hash, std::to_underlying(erased.id), unneeded);
-  free_room(erased.id, erased.size_class);
+  free_by_size_class_[erased.size_class].push_back(erased.id);
+  --records_by_chunk_[chunk_of(erased.id)];
 }
 
 }  // namespace kestrel

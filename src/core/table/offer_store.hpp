@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <memory>
 #include <utility>
 #include <vector>
@@ -14,8 +15,9 @@ namespace kestrel {
 // Keeps one copy of each offer for as long as something refers to it. An id is the offer's position
 // in an arena, and offers never move.
 //
-// An unused offer is erased only when others come, so that a withdrawal neither waits for the index
-// nor takes new memory; or once many have been unused for a while, so that their memory is freed.
+// An unused offer is erased only when new ones come, so that a withdrawal does not wait for the
+// index, and a route that returns finds its offer; or once many have been unused for a while, so
+// that their memory is freed.
 class OfferStore {
  public:
   explicit OfferStore(std::uint64_t seed) : seed_{seed} {}
@@ -35,9 +37,8 @@ class OfferStore {
   void release(OfferId id, std::uint32_t count = 1) {
     std::uint32_t* stored = record(id);
     stored[references] -= count;
-    if (stored[references] != 0) return;
-    stored[next_unused] = std::to_underlying(std::exchange(unused_, id));
-    stored[length] |= unused_flag;
+    if ((stored[references] & ~listed_flag) != 0) return;
+    if (std::exchange(stored[references], listed_flag) == 0) unused_.push_back(id);
     --size_;
   }
 
@@ -63,9 +64,7 @@ class OfferStore {
   static constexpr std::size_t references = 0;
   static constexpr std::size_t length = 1;
   static constexpr std::size_t header_words = 2;
-  static constexpr std::size_t next_unused = references;
-  static constexpr std::uint32_t unused_flag = 1U << 31;  // both are in the length
-  static constexpr std::uint32_t unindexed_flag = 1U << 30;
+  static constexpr std::uint32_t listed_flag = 1U << 31;  // in the references: it is in `unused_`
 
   // An unused offer that leaves the index once its bucket has been loaded.
   struct Erased {
@@ -85,9 +84,9 @@ class OfferStore {
   static std::uint32_t chunk_of(OfferId id) { return std::to_underlying(id) >> chunk_bits; }
   OfferId allocate(std::size_t words);
   bool open_chunk();
-  void erase_one_unused();
+  void make_room();
+  bool erase_latest_unused();
   void recycle(const Erased& erased);
-  void free_room(OfferId id, std::size_t size_class);
   void free_empty_chunks();
 
   std::uint64_t seed_;
@@ -98,7 +97,7 @@ class OfferStore {
   std::uint32_t open_chunk_ = 0;
   std::uint32_t used_in_open_chunk_ = chunk_words;
   std::vector<std::vector<OfferId>> free_by_size_class_;
-  OfferId unused_ = OfferId::none;  // the latest
+  std::deque<OfferId> unused_;  // the latest last. Some are in use again
   std::array<Erased, 32> erased_;
   std::size_t erased_count_ = 0;
   std::size_t size_ = 0;

@@ -1,8 +1,5 @@
 #include "core/table/route_page.hpp"
 
-#define XXH_INLINE_ALL
-#include <xxhash.h>
-
 #include <cassert>
 #include <functional>
 #include <utility>
@@ -16,6 +13,12 @@ constexpr unsigned few_rows = 4;  // quicker to compare than to hash
 
 constexpr unsigned grown(unsigned capacity, unsigned first) {
   return std::max(first, capacity + 1 + capacity / 4);
+}
+
+std::uint8_t short_hash(std::span<const std::uint32_t> cells) {
+  std::uint32_t hash = 0;
+  for (const std::uint32_t cell : cells) hash = hash * 33 + cell;
+  return hash * 0x9e3779b1U >> 24;
 }
 
 }  // namespace
@@ -81,23 +84,20 @@ bool RoutePage::tidy() {
 
 void RoutePage::merge_equal_rows() {
   std::array<RowIndex, page_size> renumbered{};
-  std::array<std::uint32_t, page_size> hashes{};
+  std::array<RowIndex, 4 * page_size> by_hash{};  // one more than the row
   const std::size_t row_bytes = stride() * sizeof(std::uint32_t);
   RowIndex kept = 0;
   for (RowIndex row = 0; row < rows_; ++row) {
     renumbered[row] = no_row;
     if (is_blank(row)) continue;
-    const auto hash =
-        rows_ <= few_rows ? 0 : static_cast<std::uint32_t>(XXH3_64bits(cells(row), row_bytes));
-    RowIndex twin = 0;
-    while (twin < kept &&
-           (hashes[twin] != hash || std::memcmp(cells(twin), cells(row), row_bytes) != 0)) {
-      ++twin;
+    auto at = rows_ <= few_rows ? std::uint8_t{0} : short_hash({cells(row), stride()});
+    while (by_hash[at] != 0 && std::memcmp(cells(by_hash[at] - 1), cells(row), row_bytes) != 0)
+      ++at;
+    if (by_hash[at] == 0) {
+      if (kept != row) std::memcpy(cells(kept), cells(row), row_bytes);
+      by_hash[at] = ++kept;
     }
-    renumbered[row] = twin;
-    if (twin < kept) continue;
-    if (kept != row) std::memcpy(cells(kept), cells(row), row_bytes);
-    hashes[kept++] = hash;
+    renumbered[row] = by_hash[at] - 1;
   }
   if (std::exchange(rows_, kept) == kept) return;
   for (RowIndex& row : row_at_) {

@@ -90,18 +90,23 @@ TEST(OfferStore, FreesTheChunksOfOffersThatStayUnusedAndKeepsTheOthers) {
   }
 }
 
-// Twins that stayed would pile up under one hash, and make a flapping route quadratic. It shows
-// from outside because room is given away at once only if its offer is no longer in the index.
-TEST(OfferStore, AnUnusedOfferLeavesTheIndexWhenItsTwinComesHoweverDeepItLies) {
+// A second copy would pile up twins under one hash, and make a flapping route quadratic.
+TEST(OfferStore, AnUnusedOfferReturnsToUseHoweverDeepItLiesAndIsThenNotErased) {
   OfferStore store{1};
   const auto intern = [&](std::uint32_t word) { return store.intern(std::vector(4, word)); };
   const std::array unused{intern(1), intern(2), intern(3)};
   for (const OfferId id : unused) store.release(id);
 
-  const OfferId twin = intern(1);  // erases the two that lie above the first
+  for (int flap = 0; flap < 3; ++flap) {
+    EXPECT_EQ(intern(1), unused[0]);
+    store.release(unused[0]);
+  }
+  EXPECT_EQ(intern(1), unused[0]);
+  for (std::uint32_t word = 4; word < 200; ++word) store.release(intern(word));
 
-  EXPECT_EQ(intern(4), unused[0]);
-  EXPECT_EQ(intern(1), twin);
+  EXPECT_EQ(store.size(), 1);
+  EXPECT_TRUE(std::ranges::equal(store[unused[0]].words(), std::vector(4, 1U)));
+  EXPECT_EQ(intern(1), unused[0]);
 }
 
 }  // namespace
