@@ -203,9 +203,10 @@ class Campaign {
       net_.set_configured(router, neighbor, false);
       undo_later_or_leave([=, this] { net_.set_configured(router, neighbor, true); });
     } else {
-      if (router == layout_.route_server && dice_.one_in(4))
-        bool& passes = net_.node(router).edit().passes_no_export;
-      passes = !passes;
+      if (router == layout_.route_server && dice_.one_in(4)) {
+        Blueprint& server = net_.node(router).edit();
+        server.passes_no_export = !server.passes_no_export;
+      }
       change_policy(router, neighbor);
     }
   }
