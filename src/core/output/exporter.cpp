@@ -234,6 +234,9 @@ Instant Exporter::run(Instant now, std::size_t rows_in_a_slice) {
     ExportRevision& revision = revisions_.front();
     if (revision.advance(table_, banks_[revision.bank()].outbox)) revisions_.pop_front();
   }
+  for (BankState& bank : banks_) {
+    if (bank.outbox.take_met_holds()) pacer_.note_awaited();
+  }
   return is_marking() ? now : std::min(pacer_.next_release(now), next_deadline);
 }
 

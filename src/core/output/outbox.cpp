@@ -100,6 +100,7 @@ void Outbox::hurry(PrefixId id) {
 
 void Outbox::schedule(PageId id, RowIndex row) {
   const RoutePage& page = table_.page(id);
+  has_met_a_hold_ |= page.hold(row) != 0;
   if (page.is_held(row)) return;
   const Delivery delivery = page.delivery(row, recipients_.bank());
   replacements_.pending.mark(id, delivery.dirty & delivery.advertised);

@@ -44,6 +44,8 @@ class Outbox {
   void hurry(PrefixId id);
   // Notes the row's pending announcements, unless it is held.
   void schedule(PageId id, RowIndex row);
+  // Whether the pacer has held back such a row since the last call.
+  bool take_met_holds() { return std::exchange(has_met_a_hold_, false); }
 
   // A joining recipient gets nothing new until the whole table is marked for it, so that its routes
   // can be packed by attribute set; and then an End-of-RIB.
@@ -115,6 +117,7 @@ class Outbox {
   SlotMask behind_ = 0;  // who still lacked replacements after the last round
   Lane replacements_{.replaces = true};
   Lane additions_;
+  bool has_met_a_hold_ = false;
   SlotMask joining_ = 0;
   SlotMask in_first_transfer_ = 0;
   SlotMask owed_end_of_rib_ = 0;

@@ -68,6 +68,7 @@ Instant Pacer::end_of_first_hold(Instant now) const {
 Instant Pacer::next_release(Instant now) const {
   if (holds_.empty()) return never;
   const Instant end = end_of_first_hold(now);
+  if (awaited_ == 0) return std::max(end, holds_.front().since + longest_hold);
   return worst_lag_ > ordinary_lag ? std::min(end, next_probe_) : end;
 }
 

@@ -36,10 +36,14 @@ class Pacer {
     if (current.pages.empty() || current.pages.back() != id) current.pages.push_back(id);
   }
 
+  // Some neighbor is owed a route that is held. Until then no hold is worth waking up for.
+  void note_awaited() { awaited_ = holds_.size(); }
+
   // Calls `released(page, row)` for each row whose hold has ended.
   template <typename Released>
   void run(Table& table, Instant now, const Released& released) {
     for (; !holds_.empty() && end_of_first_hold(now) <= now; holds_.pop_front()) {
+      if (awaited_ > 0) --awaited_;
       for_each_page(table, holds_.front().pages, [&](PageId id) {
         RoutePage& page = table.page(id);
         for (RowIndex row = 0; row < page.row_count(); ++row) {
@@ -67,6 +71,7 @@ class Pacer {
   [[nodiscard]] Instant end_of_first_hold(Instant now) const;
 
   std::deque<Hold> holds_;
+  std::size_t awaited_ = 0;  // so many of the first
   unsigned last_number_ = 0;
   Duration worst_round_trip_{};
   Instant withdrawals_passed_;
