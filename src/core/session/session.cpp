@@ -290,7 +290,11 @@ std::expected<void, Notification> Session::handle_open(Connection& connection, B
   const bool ours_survives = std::tie(self_.id, self_.asn) > std::tie(open->id, open->asn);
   const bool survives = ours_survives == (&connection == outbound_.get());
   const Connection* rival = rival_of(connection);
-  if (survives || rival == nullptr || rival->state == connect) {
+  if (survives && rival != nullptr && rival->state == open_confirm && rival->confirm_at == never &&
+      host_.health(rival->id).has_unread) {
+    // We are late, and the neighbor may have tired of waiting and established on the loser.
+    connection.confirm_at = now + time_to_read;
+  } else if (survives || rival == nullptr || rival->state == connect) {
     confirm(connection, now);
   } else if (rival->state == open_confirm) {
     return std::unexpected(collision());

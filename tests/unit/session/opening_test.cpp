@@ -78,5 +78,27 @@ TEST(AnOwnerThatIsNotReady, DelaysDialling) {
   EXPECT_EQ(script.lines.size(), 1);
 }
 
+// We were slow to answer the call that would have won, and the neighbor has given up on it.
+TEST(ACollision, IsDecidedOnlyOnceTheAnswerToOurKeepaliveIsRead) {
+  ScriptedSession script{ScriptedSession::usual_config(), false};
+  script.advance({});
+  const ConnectionId loser{0};
+  script.session.connected(loser, {}, script.now);
+  Buffer open;
+  encode(ScriptedSession::usual_open(), open);
+  script.send(loser, open);
+  const ConnectionId winner = script.call();
+
+  script.stated.has_unread = true;
+  script.send(winner, open);
+  script.stated.has_unread = false;
+  Buffer keepalive;
+  encode_keepalive(keepalive);
+  script.send(loser, keepalive);
+
+  ASSERT_NE(script.session.established(), nullptr);
+  EXPECT_EQ(script.session.established()->id, loser);
+}
+
 }  // namespace
 }  // namespace kestrel
