@@ -8,7 +8,8 @@ namespace kestrel {
 enum class Heartbeat : std::uint8_t {
   absent,  // it is not up, or too slow to be of use
   heard,
-  missed,  // one end or the other is waiting for a packet that is overdue
+  missed,          // one end or the other is waiting for a packet that is overdue
+  missed_at_rest,  // the same, while an end lacks processor time and has slowed it down
 };
 
 }  // namespace kestrel

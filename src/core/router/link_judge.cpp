@@ -11,6 +11,13 @@ namespace {
 // the odds of a false suspicion.
 constexpr Duration patience_when_alarmed = Milliseconds{160};
 constexpr Duration patience_without_bfd = Milliseconds{650};
+// Hosts in a flood fill a long path's queues faster than a quiet session's TCP learns of it.
+constexpr int round_trips_queued_at_rest = 24;
+constexpr Duration longest_queue = Seconds{1};
+// A congested path loses packets too, and TCP then has only one try in a slow round trip.
+constexpr int waits_for_queueing = 8;
+constexpr Duration longest_wait_for_queueing = Seconds{2};
+constexpr Duration memory_of_a_false_alarm = Seconds{5};
 constexpr int looks_in_a_wait = 6;
 constexpr Duration alarm_interval = Milliseconds{200};
 constexpr Duration suspect_look_interval = Milliseconds{100};
@@ -25,10 +32,7 @@ constexpr Duration time_to_forgive_one = Seconds{15};
 void LinkJudge::set_heartbeat(Heartbeat heartbeat, Instant now) {
   const Heartbeat before = std::exchange(heartbeat_, heartbeat);
   if (heartbeat == before) return;
-  if (heartbeat == Heartbeat::heard) {
-    is_alarmed_ = false;
-    question_.reset();
-  }
+  if (heartbeat == Heartbeat::heard) end_alarm(now);
   alarm_at_ = heartbeat == Heartbeat::heard ? never : now;
   due_ = now;
 }
@@ -52,7 +56,9 @@ bool LinkJudge::look(const ConnectionHealth& health, Instant now) {
     question_->waited += std::min(now - std::exchange(question_->looked_at, now), limit / 2);
     if (question_->waited >= limit) suspect(now);
   } else if (!is_given_up && (is_alarmed_ || (health.is_awaiting_ack && wants_keepalives()))) {
-    question_ = Question{.looked_at = now, .is_queued = health.is_send_limited};
+    question_ = Question{.looked_at = now,
+                         .is_queued = health.is_send_limited,
+                         .follows_false_alarm = now < false_alarm_until_};
   }
   const bool is_in_doubt = is_alarmed_ || (is_follow_up && question_);
   if (now >= usable_at_ && !is_in_doubt) {
@@ -71,16 +77,36 @@ const char* LinkJudge::reason() const {
 
 Duration LinkJudge::patience(const ConnectionHealth& health) const {
   const Duration base = is_alarmed_ ? patience_when_alarmed : patience_without_bfd;
-  const Duration patience = std::max(base + 3 * health.round_trip, health.slow_round_trip);
+  Duration patience = base + 3 * health.round_trip;
+  if (heartbeat_ == Heartbeat::missed_at_rest) {
+    patience += std::min(round_trips_queued_at_rest * health.round_trip, longest_queue);
+  }
+  patience += allowance_for_congestion(health);
+  patience = std::max(patience, health.slow_round_trip);
   // With only TCP's own resending to go by, give it more tries.
   return question_ && question_->is_queued ? 2 * patience : patience;
 }
 
-void LinkJudge::answered(Instant now) {
+// TCP's estimate may date from the last flood, and must not slow the verdict on a plain cut. So it
+// takes a second sign: the neighbor is still heard, or another alarm has just proved false.
+Duration LinkJudge::allowance_for_congestion(const ConnectionHealth& health) const {
+  if (!question_ || (health.silence >= question_->waited && !question_->follows_false_alarm)) {
+    return {};
+  }
+  const Duration usual = patience_when_alarmed + 3 * health.round_trip;
+  return std::clamp(waits_for_queueing * (health.slow_round_trip - usual), Duration{},
+                    longest_wait_for_queueing);
+}
+
+void LinkJudge::end_alarm(Instant now) {
+  if (std::exchange(is_alarmed_, false)) false_alarm_until_ = now + memory_of_a_false_alarm;
   question_.reset();
-  is_alarmed_ = false;
+}
+
+void LinkJudge::answered(Instant now) {
+  end_alarm(now);
   // The link may be cut just after this answer, and BFD would have nothing new to say.
-  if (heartbeat_ == Heartbeat::missed) alarm_at_ = std::min(alarm_at_, now + alarm_interval);
+  if (heartbeat_ >= Heartbeat::missed) alarm_at_ = std::min(alarm_at_, now + alarm_interval);
   if (is_suspect() && !is_on_probation()) usable_at_ = now + probation_;
 }
 

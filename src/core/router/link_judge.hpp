@@ -38,9 +38,12 @@ class LinkJudge {
     Instant looked_at;
     Duration waited{};
     bool is_queued = false;  // behind others, so that probes cannot leave
+    bool follows_false_alarm = false;
   };
 
   [[nodiscard]] Duration patience(const ConnectionHealth& health) const;
+  [[nodiscard]] Duration allowance_for_congestion(const ConnectionHealth& health) const;
+  void end_alarm(Instant now);
   void answered(Instant now);
   void suspect(Instant now);
   void schedule(const ConnectionHealth& health, Instant now);
@@ -48,6 +51,7 @@ class LinkJudge {
   Heartbeat heartbeat_ = Heartbeat::absent;
   bool is_alarmed_ = false;  // the heartbeat faltered, and TCP has not answered since
   Instant alarm_at_ = never;
+  Instant false_alarm_until_;
   std::optional<Question> question_;
   std::uint32_t delivered_ = 0;
   Instant due_ = never;

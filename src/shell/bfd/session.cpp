@@ -7,8 +7,8 @@ namespace kestrel::bfd {
 namespace {
 
 constexpr Microseconds slow_interval = Seconds{1};  // RFC 5880 §6.8.3: until the session is up
-// An overdue packet is noticed this late at most, so that the wake-up to send can do it.
-constexpr Duration overdue_slack = Milliseconds{170};
+// An overdue packet is noticed this late at most. With less, most intervals take a second wake-up.
+constexpr Duration overdue_slack = Milliseconds{60};
 
 }  // namespace
 
@@ -111,7 +111,8 @@ Heartbeat Session::heartbeat() const {
   if (state_ != State::up || remote_.state != State::up || receive_interval() > slow_interval) {
     return Heartbeat::absent;
   }
-  return is_overdue_ || is_unheard_ ? Heartbeat::missed : Heartbeat::heard;
+  if (!is_overdue_ && !is_unheard_) return Heartbeat::heard;
+  return receive_interval() == slow_interval ? Heartbeat::missed_at_rest : Heartbeat::missed;
 }
 
 Microseconds Session::desired_transmit() const {

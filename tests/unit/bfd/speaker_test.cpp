@@ -34,7 +34,7 @@ struct Side {
                 [this, &now](const Change& change) {
                   state = change.state;
                   heartbeat = change.heartbeat;
-                  alarms += heartbeat == Heartbeat::missed ? 1 : 0;
+                  alarms += heartbeat >= Heartbeat::missed ? 1 : 0;
                   if (change.failure == Failure::none) return;
                   failures.push_back(change.failure);
                   failed_at = now;
@@ -323,6 +323,15 @@ TEST_F(DefaultSpeakers, OneEndSlowsBothDirectionsAndSpeedsThemUpWithoutAnAlarm) 
   EXPECT_THAT(packets_in_ten_seconds(), testing::Pair(Ge(58), Ge(58)));
   EXPECT_THAT((std::array{east.heartbeat, west.heartbeat}), Each(Heartbeat::heard));
   EXPECT_EQ(east.alarms + west.alarms, 0);
+}
+
+TEST_F(DefaultSpeakers, APacketThatIsMissedAtRestIsToldApart) {
+  east.speaker.set_resting(true);
+  run(3s);
+  while (west.sent.back().when < now - 1ms) run(1ms);
+  west.audible = false;
+  run(2100ms);
+  EXPECT_EQ(east.heartbeat, Heartbeat::missed_at_rest);
 }
 
 TEST_F(DefaultSpeakers, APaceChangesSafelyThoughItsFirstPollsAreLost) {

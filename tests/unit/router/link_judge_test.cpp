@@ -66,6 +66,52 @@ TEST_F(JudgedLink, AMissedHeartbeatAndUnansweredProbesMakeItSuspect) {
   EXPECT_STREQ(judge.reason(), "BFD missed a packet, and TCP gets no acknowledgement");
 }
 
+// A round trip of 40 ms, on which the neighbor's TCP gets no answer through for 1.1 s.
+class CongestedLink : public JudgedLink {
+ public:
+  CongestedLink() {
+    health.round_trip = 40ms;
+    health.silence = 3s;
+    bfd_is(Heartbeat::heard);
+    run(10s);
+  }
+
+  bool survives_a_stall(Heartbeat alarm) {
+    is_cut = true;
+    bfd_is(alarm);
+    run(1100ms);
+    return !judge.is_suspect();
+  }
+};
+
+TEST_F(CongestedLink, GetsTimeForItsQueuesWhileAnEndIsStarved) {
+  EXPECT_TRUE(survives_a_stall(Heartbeat::missed_at_rest));
+  EXPECT_LE(time_until_suspect_is(true), 200ms);
+}
+
+TEST_F(CongestedLink, GetsSeveralSlowRoundTripsWhileTheNeighborIsHeard) {
+  health.slow_round_trip = 450ms;
+  health.silence = 100ms;
+  EXPECT_TRUE(survives_a_stall(Heartbeat::missed));
+  EXPECT_LE(time_until_suspect_is(true), 600ms);
+}
+
+TEST_F(CongestedLink, GetsThemAfterAFalseAlarm) {
+  health.slow_round_trip = 450ms;
+  bfd_is(Heartbeat::missed);
+  run(10ms);
+  bfd_is(Heartbeat::heard);
+  run(1s);
+  EXPECT_TRUE(survives_a_stall(Heartbeat::missed));
+}
+
+TEST_F(CongestedLink, IsFoundCutInOneSlowRoundTripOnceItIsCalm) {
+  health.slow_round_trip = 450ms;
+  is_cut = true;
+  bfd_is(Heartbeat::missed);
+  EXPECT_LE(time_until_suspect_is(true), 455ms);
+}
+
 TEST_F(JudgedLink, FilteredBfdCostsNothing) {
   for (const Heartbeat heartbeat : {Heartbeat::heard, Heartbeat::missed, Heartbeat::absent}) {
     bfd_is(heartbeat);
