@@ -133,7 +133,7 @@ void describe(CLI::App& command, RunOptions& options) {
       .add_option("--timeout", options.timeout, "Seconds to wait for a mesh that is still at work")
       ->check(CLI::Range(60.0, 1e6));
 
-  auto* hosts = describe_hosts(command, options)->excludes(bird, delay);
+  auto* hosts = describe_hosts(command, options)->excludes(delay);
   command
       .add_flag("--forwarding", options.forwarding,
                 "A network namespace for each router, kernel routes, and real packets")

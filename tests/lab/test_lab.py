@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pytest
 
-from lab_runs import BIN, LAB, ROOT, daemon_after, demo_with, generated, lab, run, wait_for
+from lab_runs import BIN, LAB, ROOT, Report, daemon_after, demo_with, generated, lab, run, wait_for
 
 
 def test_the_demo_heals(tmp_path: Path) -> None:
@@ -207,22 +207,36 @@ def test_refusals_name_the_cause(tmp_path: Path) -> None:
     assert huge.returncode == 2 and "too big for this machine" in huge.stderr
 
 
-def test_three_hosts_and_their_merged_record(tmp_path: Path) -> None:
-    scenario = demo_with(tmp_path, "0 reset-member 64500\n0 kill shop\n")
+def run_on_three_hosts(scenario: Path, options: str = "") -> Report:
     start = time.time() + 3
     script = f"""
         ip link set lo up
         for host in 0 1 2; do
           {LAB} run {scenario} --hosts 127.0.0.2,127.0.0.3,127.0.0.4 --host-index $host \\
             --start-at {start} --start-window 20 --check-window 10 \\
-            --record {tmp_path}/records &
+            --record {scenario}/records {options} &
         done
         wait"""
     subprocess.run(["unshare", "-Urn", "sh", "-c", script], check=True, timeout=300)
     assert time.time() >= start + 30, "no host may leave while another could still be checking"
-    merged = lab("merge", tmp_path / "records", "--json")
+    merged = lab("merge", scenario / "records", "--json")
     assert merged.returncode == 0, merged.stdout
-    report = json.loads(merged.stdout)
+    report: Report = json.loads(merged.stdout)
+    return report
+
+
+def test_bird_on_three_hosts(tmp_path: Path) -> None:
+    scenario = demo_with(tmp_path, "0 reset-member 64500\n5 check\n")
+    refused = lab("run", scenario, "--bird", 0.5, "--bfd", "--hosts", "127.0.0.2",
+                  "--host-index", 0, "--start-at", 1, "--record", tmp_path / "records")
+    assert refused.returncode == 2 and "one host only" in refused.stderr
+    report = run_on_three_hosts(scenario, "--bird 0.5")
+    assert [check["routers"] for check in report["checks"]] == [11, 11]
+    assert 0 < report["events"][1]["harm_routers"] < 11, "only the Kestrels can tell"
+
+
+def test_three_hosts_and_their_merged_record(tmp_path: Path) -> None:
+    report = run_on_three_hosts(demo_with(tmp_path, "0 reset-member 64500\n0 kill shop\n"))
     assert [check["routers"] for check in report["checks"]] == [11, 10]
     assert report["bytes_between_hosts"] > 0
 

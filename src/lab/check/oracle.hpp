@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "lab/scenario/conditions.hpp"
+#include "lab/check/solver.hpp"
 
 namespace kestrel::lab {
 
@@ -20,13 +20,14 @@ class Oracle {
   static constexpr OriginClass without_origin = 0;
 
   explicit Oracle(const Conditions& conditions);
+  // Knows only the routes of `routers`, and those along their paths.
+  Oracle(const Conditions& conditions, std::vector<RouterIndex> routers);
 
+  [[nodiscard]] const std::vector<RouterIndex>& routers() const { return routers_; }
   [[nodiscard]] const Conditions& conditions() const { return conditions_; }
   [[nodiscard]] OriginClass class_of(PrefixIndex prefix) const { return class_of_[prefix]; }
   // The neighbor that the route comes from, `router` itself for its own, or no_route.
-  [[nodiscard]] RouterIndex next_hop(OriginClass origins, RouterIndex router) const {
-    return classes_[origins].next_hop[router];
-  }
+  [[nodiscard]] RouterIndex next_hop(OriginClass origins, RouterIndex router) const;
   // The same as a router reports it: 0 for its own route, and nothing if it has none.
   [[nodiscard]] std::optional<RouterId> neighbor_id(OriginClass origins, RouterIndex router) const;
   // How often the next hop's ASN stands in front of that router's path. There must be a route.
@@ -38,28 +39,27 @@ class Oracle {
   // least that many UPDATEs.
   [[nodiscard]] std::size_t advertisements(OriginClass origins) const;
 
-  struct Source {
-    MemberIndex member = 0;
-    bool exported = true;
-    bool is_fed = false;
-    Marks marks = 0;
+ private:
+  // There are tens of millions of next hops.
+  using Short = std::uint16_t;
+  static constexpr Short absent = std::numeric_limits<Short>::max();
+  static_assert(max_routers < absent);
+  using Hop = std::pair<Short, Short>;  // a router and its next hop
 
-    auto operator<=>(const Source&) const = default;
-  };
   struct Solution {
     std::vector<Source> sources;
     std::size_t prefixes = 0;
-    std::vector<RouterIndex> next_hop;
-
-    // A prefix with any has one source.
-    [[nodiscard]] Marks marks() const { return sources.empty() ? 0 : sources.front().marks; }
+    std::vector<Short> next_hops;  // by place in the solver's scope
+    std::vector<Hop> outside;      // in order: those beyond it with their own or a customer's route
   };
 
- private:
   void classify();
+  void solve(Solver& solver, Solution& solution) const;
 
   Conditions conditions_;
-  std::vector<bool> usable_;
+  std::vector<RouterIndex> routers_;
+  std::vector<Short> places_;  // by router
+  Short scope_size_ = 0;
   std::vector<OriginClass> class_of_;
   std::vector<Solution> classes_;
   std::vector<std::size_t> route_counts_;

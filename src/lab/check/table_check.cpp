@@ -12,6 +12,8 @@ TableCheck::TableCheck(const Oracle& oracle, const PathRules& rules, RouterIndex
       seen_(scenario_.prefixes.size()) {}
 
 void TableCheck::add(const RouteGroup& routes) {
+  verdict_.reset();
+  flaw_.reset();
   for_each_prefix(routes.family, routes.prefixes, [&](unsigned length, Bytes address) {
     add(Prefix{Address{routes.family, address}, length}, routes);
   });
@@ -30,12 +32,14 @@ void TableCheck::add(const Prefix& prefix, const RouteGroup& routes) {
     seen_[known->second] = true;
   }
   const auto expected = oracle_.neighbor_id(origins, router_);
-  if (!is_repeat && expected == routes.neighbor &&
-      std::ranges::equal(routes.path, expected_path(origins, tail))) {
-    return;
+  if (!verdict_ || verdict_->origins != origins || verdict_->tail != tail) {
+    verdict_ = {origins, tail,
+                expected == routes.neighbor &&
+                    std::ranges::equal(routes.path, expected_path(origins, tail))};
   }
-  const Flaw flaw = rules_.diagnose(router_, routes);
-  findings_.add(flaw == Flaw::wrong_best_path && !expected ? Flaw::stale_route : flaw, [&] {
+  if (!is_repeat && verdict_->is_right) return;
+  if (!flaw_) flaw_ = rules_.diagnose(router_, routes);
+  findings_.add(flaw_ == Flaw::wrong_best_path && !expected ? Flaw::stale_route : *flaw_, [&] {
     return fmt::format("{} has {} for {}{}; expected {}", scenario_.routers[router_].name,
                        describe_route(scenario_, routes.neighbor, routes.path), to_string(prefix),
                        is_repeat ? " as a second route" : "", describe_expected(origins, tail));

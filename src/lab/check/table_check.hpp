@@ -16,6 +16,12 @@ class TableCheck {
   [[nodiscard]] std::uint64_t routes_seen() const { return routes_seen_; }
 
  private:
+  struct Verdict {
+    OriginClass origins = 0;
+    TailIndex tail = 0;
+    bool is_right = false;
+  };
+
   void add(const Prefix& prefix, const RouteGroup& routes);
   [[nodiscard]] std::vector<Asn> expected_path(OriginClass origins, TailIndex tail) const;
   [[nodiscard]] std::string describe_expected(OriginClass origins, TailIndex tail) const;
@@ -27,6 +33,9 @@ class TableCheck {
   std::vector<bool> seen_;
   std::uint64_t routes_seen_ = 0;
   Findings findings_;
+  // Of the group at hand, whose prefixes are mostly alike.
+  std::optional<Verdict> verdict_;
+  std::optional<Flaw> flaw_;
 };
 
 }  // namespace kestrel::lab

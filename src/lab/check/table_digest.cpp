@@ -37,8 +37,10 @@ TableDigests::TableDigests(const Oracle& oracle) : seed_{std::random_device{}()}
   std::vector<std::vector<std::uint64_t>> parts(usable_cores());
   parallel_for(parts.size(), [&](std::size_t part) {
     parts[part].resize(scenario.routers.size());
+    std::vector<KnownPath> paths(scenario.routers.size());
     for (OriginClass origins = part; origins < prefix_sums.size(); origins += parts.size()) {
-      if (prefix_sums[origins] != 0) add_class(oracle, origins, prefix_sums[origins], parts[part]);
+      if (prefix_sums[origins] != 0)
+        add_class(oracle, origins, prefix_sums[origins], paths, parts[part]);
     }
   });
   expected_.resize(scenario.routers.size());
@@ -48,18 +50,19 @@ TableDigests::TableDigests(const Oracle& oracle) : seed_{std::random_device{}()}
 
 // A router's path is its next hop's with a little in front, so each takes one step.
 void TableDigests::add_class(const Oracle& oracle, OriginClass origins, std::uint64_t prefix_sum,
+                             std::vector<KnownPath>& paths,
                              std::vector<std::uint64_t>& digests) const {
   const auto& routers = oracle.conditions().scenario().routers;
-  std::vector<std::optional<std::uint64_t>> paths(routers.size());
   const auto path_of = [&](const auto& self, RouterIndex router) -> std::uint64_t {
-    if (const auto known = paths[router]) return *known;
+    if (paths[router].origins == origins) return paths[router].hash;
     const RouterIndex next = oracle.next_hop(origins, router);
     std::uint64_t path = next == router ? seed_ : self(self, next);
     for (unsigned copy = oracle.copies(origins, router); copy > 0; --copy)
       path = mix(path, std::to_underlying(routers[next].asn));
-    return paths[router].emplace(path);
+    paths[router] = {origins, path};
+    return path;
   };
-  for (RouterIndex router = 0; router < routers.size(); ++router) {
+  for (const RouterIndex router : oracle.routers()) {
     if (const auto neighbor = oracle.neighbor_id(origins, router)) {
       digests[router] += prefix_sum * factor(*neighbor, path_of(path_of, router));
     }

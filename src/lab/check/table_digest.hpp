@@ -19,10 +19,16 @@ class TableDigests {
   [[nodiscard]] std::uint64_t expected(RouterIndex router) const { return expected_[router]; }
 
  private:
+  // A router's path for the class that last needed it.
+  struct KnownPath {
+    OriginClass origins = Oracle::without_origin;
+    std::uint64_t hash = 0;
+  };
+
   [[nodiscard]] std::uint64_t hash(Family family, unsigned length, Bytes address) const;
   [[nodiscard]] std::uint64_t hash(std::span<const Asn> path) const;
   void add_class(const Oracle& oracle, OriginClass origins, std::uint64_t prefix_sum,
-                 std::vector<std::uint64_t>& digests) const;
+                 std::vector<KnownPath>& paths, std::vector<std::uint64_t>& digests) const;
 
   std::uint64_t seed_;
   std::vector<std::uint64_t> expected_;  // by router

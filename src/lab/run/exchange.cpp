@@ -207,7 +207,7 @@ void Exchange::meanwhile(const std::function<void()>& task) {
 
 Oracle Exchange::solve() {
   std::optional<Oracle> oracle;
-  meanwhile([&] { oracle.emplace(conditions_); });
+  meanwhile([&] { oracle.emplace(conditions_, fleet_.routers()); });
   return std::move(*oracle);
 }
 

@@ -38,7 +38,7 @@ class Exchange {
   void inspect(const std::vector<RouterIndex>& routers,
                const std::function<void(RouterIndex)>& inspect, unsigned at_once = usable_cores());
   void meanwhile(const std::function<void()>& task);
-  // The routes that the present conditions call for.
+  // The routes that the present conditions call for on this host.
   Oracle solve();
 
   [[nodiscard]] const Scenario& scenario() const { return conditions_.scenario(); }

@@ -155,13 +155,12 @@ void Player::converge(Verification& verification) {
   }
 }
 
-// Other hosts may still be at work when ours is quiet, so no table is read early.
+// Other hosts may still be at work when ours is quiet, so nothing is solved or read early.
 void Player::converge_by_the_clock(Verification& verification, UnixTime begins, UnixTime ends) {
   const double window = ends - begins;
   const UnixTime last_round = ends - window * (1 - settling_share) / 2;
-  wait([&] { return verification.looks_final(); }, begins + window * settling_share / 2);
-  verification.solve();
   wait_until(begins + window * settling_share);
+  verification.solve();
   while (true) {
     wait([&] { return verification.looks_final(); }, last_round);
     if (verification.round() || unix_now() >= last_round) break;

@@ -20,6 +20,9 @@ void check_hosts(const Scenario& scenario, const RunOptions& options) {
   if (options.by_the_clock() && options.fleet.host >= hosts) {
     refuse("--host-index must be below the number of hosts, {}", hosts);
   }
+  if (options.by_the_clock() && options.bfd && options.fleet.bird_share > 0) {
+    refuse("--bfd with --bird works on one host only, since BIRD's BFD has a fixed port");
+  }
   for (const Event& event : scenario.events) {
     if (event.concerns_hosts() && (hosts == 0 || std::ranges::any_of(event.group, [&](auto host) {
                                      return host >= hosts;

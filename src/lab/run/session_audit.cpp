@@ -71,7 +71,7 @@ bool SessionAudit::is_birds_collision(SessionIndex session, const SessionStatuse
   bool has_bird = false;
   bool collided = false;
   for (const RouterIndex end : {scenario_.sessions[session].a, scenario_.sessions[session].b}) {
-    has_bird |= fleet_.has(end) && fleet_.make(end).name() == "bird";
+    has_bird |= fleet_.make(end).name() == "bird";
     const SessionStatus* status = status_at(end, session, statuses);
     if (status == nullptr) continue;
     const std::string_view error = status->last_error;

@@ -76,7 +76,7 @@ bool Verification::is_right(RouterIndex router) const {
 
 void Verification::solve() {
   exchange_.meanwhile([&] {
-    oracle_.emplace(exchange_.conditions());
+    oracle_.emplace(exchange_.conditions(), exchange_.fleet().routers());
     digests_.emplace(*oracle_);
   });
 }

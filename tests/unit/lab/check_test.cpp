@@ -1,6 +1,7 @@
 #include "lab/check/nlri.hpp"
 #include "lab/check/table_check.hpp"
 #include "lab/check/table_digest.hpp"
+#include "lab/generate/recipe.hpp"
 #include "unit/lab/fixtures.hpp"
 
 namespace kestrel::lab {
@@ -190,6 +191,41 @@ TEST(Oracle, NoExportKeepsARouteAtHome) {
   const Solved solved{text};
   EXPECT_EQ(solved.next_hop(shop, shops_prefix), shop);
   EXPECT_EQ(solved.next_hop(south, shops_prefix), Oracle::no_route);
+}
+
+void expect_same_routes(const Oracle& part, const Oracle& whole) {
+  for (const RouterIndex router : part.routers()) {
+    ASSERT_EQ(part.route_count(router), whole.route_count(router));
+    for (PrefixIndex prefix = 0; prefix < whole.conditions().scenario().prefixes.size(); ++prefix) {
+      const OriginClass origins = whole.class_of(prefix);
+      ASSERT_EQ(part.next_hop(origins, router), whole.next_hop(origins, router));
+      ASSERT_EQ(part.path(origins, router), whole.path(origins, router));
+    }
+  }
+}
+
+TEST(Oracle, SolvingForOneHostGivesItsRoutersTheSameRoutes) {
+  constexpr HostIndex hosts = 12;
+  for (const Shape shape : {Shape::tiered, Shape::dense, Shape::chain}) {
+    const Scenario scenario = parse_scenario(generate({.routers = 160,
+                                                       .shape = shape,
+                                                       .prefixes = 60,
+                                                       .multi_origin_share = 0.3,
+                                                       .cuts = {Victim::carrier, Victim::partition},
+                                                       .random_faults = 15}));
+    Conditions conditions{scenario, hosts};
+    HostIndex host = 0;
+    for (const Event& event : scenario.events) {
+      conditions.apply(event);
+      std::vector<RouterIndex> routers;
+      for (RouterIndex router = 0; router < scenario.routers.size(); ++router) {
+        if (conditions.host_of(router) == host) routers.push_back(router);
+      }
+      ASSERT_NO_FATAL_FAILURE(expect_same_routes({conditions, routers}, Oracle{conditions}))
+          << "after " << event.text;
+      host = (host + 1) % hosts;
+    }
+  }
 }
 
 TEST(Oracle, CountsTheSessionsThatCarryARoute) {
