@@ -144,9 +144,8 @@ def test_a_route_whose_source_leaves_the_loopback_is_followed(border: Border, pr
                                                               inside: str, version: int) -> None:
     source, next_hop, gateway = (("192.0.2.53", "172.16.0.1", "10.0.0.50") if version == 4
                                  else ("fd00:53::53", "fd00:aa::1", "fd00::50"))
-    border.host.ip(f"address add {source} dev lo" + (" nodad" if version == 6 else ""))
-    wait_for(lambda: border.host.attempt(
-        "ip", "route", "add", next_hop, "via", gateway, "src", source).returncode == 0, "a source")
+    border.host.ip(f"address add {source} dev lo")
+    border.host.ip(f"route add {next_hop} via {gateway} src {source}")
     border.start()
     announce_via(border.first, prefix, next_hop)
     border.wait_gateway(inside, gateway)

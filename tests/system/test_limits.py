@@ -113,14 +113,14 @@ def test_running_out_of_descriptors_neither_spins_nor_crashes(network: Network,
 
 def test_idle_control_clients_are_bounded_and_lock_nobody_out(scene: Bystanders) -> None:
     scene.start()
-    wait_for(lambda: len(scene.kestrel.host.run("ss", "-Hlun").splitlines()) == 3, "BFD's sockets")
-    before = len(scene.kestrel.descriptors())
-    clients = [control_client(scene.kestrel) for _ in range(200)]
+    with scene.kestrel.host.entered():  # where `ss` sees them
+        clients = [control_client(scene.kestrel) for _ in range(200)]
     scene.assert_unharmed()
 
     wait_for(scene.kestrel.answers, "an idle client to make way")
 
-    assert len(scene.kestrel.descriptors()) <= before + 64
+    held = scene.kestrel.host.run("ss", "-Hx", "state", "established", "src", scene.kestrel.socket)
+    assert 0 < len(held.splitlines()) <= 64
     answers = b""
     for client in clients:
         client.setblocking(False)
