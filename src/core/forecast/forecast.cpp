@@ -1,6 +1,7 @@
 #include "core/forecast/forecast.hpp"
 
 #include "core/decision/best_path.hpp"
+#include "core/output/steering.hpp"
 
 namespace kestrel {
 namespace {
@@ -153,6 +154,10 @@ const Forecast::Intake* Forecast::decide() {
   for (const Intake& intake : std::span{intakes_}.first(intake_count_)) {
     if (intake.exists()) offers_.push_back(intake.offer());
   }
+  return best_of_offers();
+}
+
+const Forecast::Intake* Forecast::best_of_offers() {
   const std::optional<Offer> best = choose_best(offers_, after_.sources());
   return best ? &*std::ranges::find(intakes_, best->source(), &Intake::slot) : nullptr;
 }
@@ -186,14 +191,10 @@ void Forecast::count_exports(const Sample& sample, PrefixMask prefixes, const In
   if (!before && winner == nullptr) return;
   const bool is_same_route = before && winner != nullptr &&
                              (before->is_own() || futures_[before->slot()].exports_alike) &&
-                             std::ranges::equal(before->offer().words(), winner->offer().words());
+                             std::ranges::equal(before->offer().words(), winner->offer().words()) &&
+                             has_same_second_choices(sample);
   if (is_same_route && all_export_alike_ && newcomers_.empty()) return;
-  copy_into(before_, sample, before);
-  if (winner == nullptr || winner->unchanged) {
-    copy_into(after_, sample, winner != nullptr ? winner->unchanged : std::nullopt);
-  } else {
-    after_.set(winner->words);
-  }
+  rank(sample, winner);
   count_for_newcomers(sample, prefixes);
   for (const auto& neighbor : router_.neighbors()) {
     const Slot slot = neighbor->slot();
@@ -222,24 +223,49 @@ void Forecast::count_for_newcomers(const Sample& sample, PrefixMask prefixes) {
   }
 }
 
-void Forecast::copy_into(LoneRoute& lone, const Sample& sample, std::optional<Route> live) {
-  words_.clear();
-  if (live) sample.live->copy(*live, attributes_, words_);
-  lone.set(words_);
+// Whether each of the clients' offers stays as it is.
+bool Forecast::has_same_second_choices(const Sample& sample) const {
+  if (!sample.live || (!settings_.config->server && !router_.config().server)) return true;
+  return std::ranges::all_of(std::span{intakes_}.first(intake_count_), [&](const Intake& intake) {
+    const std::optional<Route> live = sample.live->offered_by(intake.slot);
+    return intake.unchanged || !live ||
+           (!live->is_served() && !(intake.exists() && intake.offer().assessment().is_served)) ||
+           std::ranges::equal(live->offer().words(), intake.words);
+  });
 }
 
-bool Forecast::would_send(const LoneRoute& route, const Recipients& bank, unsigned position,
-                          const Sample& sample, PrefixMask& alike, ExportedRoute& sent) {
-  const Table& table = route.table();
-  const Family family = family_of(sample);
-  if ((bank.audience(table, route.id(), family) & bit(position)) == 0) return false;
-  const ExportProfile& profile = bank[position].profile;
-  PrefixClass prefix_class;
-  if (profile.depends_on_prefix()) {
-    table.unpack(route.id(), attributes_);
-    prefix_class = narrow(profile, attributes_, sample.prefixes, alike);
+void Forecast::rank(const Sample& sample, const Intake* winner) {
+  const auto add_live = [&](RankedRoutes& routes, Route live) {
+    sample.live->copy(live, attributes_, words_);
+    routes.add(words_);
+  };
+  before_.clear();
+  for (const Route live : sample.live ? sample.live->ranking() : Routes{}) add_live(before_, live);
+  after_.clear();
+  for (const Intake* next = winner; next != nullptr; next = best_of_offers()) {
+    next->unchanged ? add_live(after_, *next->unchanged) : after_.add(next->words);
+    std::erase_if(offers_, [&](Offer offer) {
+      return offer.source() == next->slot || !offer.assessment().is_served;
+    });
   }
-  return sent.rewrite(table, route.id(), family, profile, prefix_class).accepted;
+}
+
+bool Forecast::would_send(const RankedRoutes& routes, const Recipients& bank, unsigned position,
+                          const Sample& sample, PrefixMask& alike, ExportedRoute& sent) {
+  const Table& table = routes.table();
+  const Family family = family_of(sample);
+  // Only a client is in the audience of any but the first.
+  return std::ranges::any_of(routes.ids(), [&](OfferId id) {
+    if ((bank.audience(table, id, family) & bit(position)) == 0) return false;
+    const ExportProfile& profile = bank[position].profile;
+    PrefixClass prefix_class;
+    if (profile.depends_on_prefix()) {
+      table.unpack(id, attributes_);
+      prefix_class = narrow(profile, attributes_, sample.prefixes, alike);
+    }
+    const unsigned prepends = Steering{bank, table.offers[id]}.prepends_for(position);
+    return sent.rewrite(table, id, family, profile, prefix_class, {}, prepends).accepted;
+  });
 }
 
 }  // namespace kestrel

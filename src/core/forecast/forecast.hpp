@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/forecast/lone_route.hpp"
+#include "core/forecast/ranked_routes.hpp"
 #include "core/forecast/session_fates.hpp"
 #include "core/router/router.hpp"
 
@@ -78,12 +78,14 @@ class Forecast {
   void import_offer(const Sample& sample, Route live, PrefixMask& alike);
   Intake& add_intake(Slot slot, bool was_accepted);
   const Intake* decide();
+  const Intake* best_of_offers();
   void count_move(const Sample& sample, PrefixMask prefixes, const Intake* winner);
   void count_sharing(const Choice& live, PrefixMask prefixes, Slot winner);
   void count_exports(const Sample& sample, PrefixMask prefixes, const Intake* winner);
   void count_for_newcomers(const Sample& sample, PrefixMask prefixes);
-  void copy_into(LoneRoute& lone, const Sample& sample, std::optional<Route> live);
-  bool would_send(const LoneRoute& route, const Recipients& bank, unsigned position,
+  [[nodiscard]] bool has_same_second_choices(const Sample& sample) const;
+  void rank(const Sample& sample, const Intake* winner);
+  bool would_send(const RankedRoutes& routes, const Recipients& bank, unsigned position,
                   const Sample& sample, PrefixMask& alike, ExportedRoute& sent);
 
   const Router& router_;
@@ -91,8 +93,8 @@ class Forecast {
   OnMove on_move_;
   std::vector<std::uint64_t> sessions_seen_;
 
-  LoneRoute before_;
-  LoneRoute after_;
+  RankedRoutes before_;
+  RankedRoutes after_;
   std::vector<Future> futures_;         // by slot
   std::vector<Recipients> recipients_;  // by bank
   bool all_export_alike_ = true;
