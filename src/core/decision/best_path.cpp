@@ -259,8 +259,9 @@ Precedence precedence_of(const Table& table, const RoutePage& page, RowIndex row
       ++ahead_of_ties;
     } else if (early.is_tied()) {
       precedence.sways_others |= beats_on_med(offer, other);
-      if (compare_after_med(sources, other, offer).is_won() &&
-          !is_beaten_on_med(sources, offers, other)) {
+      const bool is_beaten = is_beaten_on_med(sources, offers, other);
+      precedence.is_exact &= !is_beaten && !precedence.sways_others && !beats_on_med(other, offer);
+      if (!is_beaten && compare_after_med(sources, other, offer).is_won()) {
         precedence.surely_ahead.push_back(page.offer(row, column));
       }
     }

@@ -36,28 +36,78 @@ void ClientRoutes::choose(const Recipients& bank, PrefixGroup group, SlotMask cl
   }
 }
 
-void ClientRoutes::consider(PrefixGroup group, OfferId offer) {
+void ClientRoutes::consider(PrefixGroup group, OfferId offer, OfferId other) {
   considered_group_ = group;
   considered_ = offer;
+  twin_ = OfferId::none;
   const RoutePage& page = table_.page(group.page);
-  precedence_ =
-      precedence_of(table_, page, page.row_at(lowest_bit(group.prefixes)), table_.offers[offer]);
+  const RowIndex row = page.row_at(lowest_bit(group.prefixes));
+  precedence_ = precedence_of(table_, page, row, table_.offers[offer]);
+  if (other == OfferId::none || !precedence_.is_exact ||
+      table_.offers[offer].attributes().path().back() !=
+          table_.offers[other].attributes().path().back()) {
+    return;
+  }
+  const Precedence others = precedence_of(table_, page, row, table_.offers[other]);
+  if (others.is_exact && others.surely_ahead.size() == precedence_.surely_ahead.size())
+    twin_ = other;
 }
 
-SlotMask ClientRoutes::affected(const Recipients& bank, SlotMask clients) {
-  const PageId page = considered_group_.page;
-  if (!precedence_.sways_others)
-    clients &= bank.audience(table_, considered_, table_.prefixes.family(page));
-  for (const OfferId ahead : precedence_.surely_ahead) {
-    SlotMask content = clients;
-    for (PrefixMask rest = considered_group_.prefixes; rest != 0 && content != 0;) {
-      PrefixGroup alike{page, rest};
-      content = takers(bank, ahead, alike, content);
-      rest &= ~alike.prefixes;
-    }
-    clients &= ~content;
+// `keep(group, clients)` returns those that stay, and may narrow the group.
+template <typename Keep>
+void ClientRoutes::narrow_affected(const Keep& keep) {
+  for (std::size_t at = 0; at < affected_.size(); ++at) {
+    const ClientPrefixes whole = affected_[at];
+    if (whole.clients == 0) continue;
+    PrefixGroup alike{considered_group_.page, whole.prefixes};
+    const SlotMask kept = keep(alike, whole.clients);
+    affected_[at] = {kept, alike.prefixes};
+    if (alike.prefixes != whole.prefixes)
+      affected_.push_back({whole.clients, whole.prefixes & ~alike.prefixes});
   }
-  return clients;
+}
+
+std::span<const ClientPrefixes> ClientRoutes::affected(const Recipients& bank, SlotMask clients,
+                                                       bool is_revised) {
+  if (!precedence_.sways_others) {
+    clients &= bank.audience(table_, considered_, table_.prefixes.family(considered_group_.page));
+  }
+  if (clients == 0) return {};
+  affected_.assign({{clients, considered_group_.prefixes}});
+  for (const OfferId ahead : precedence_.surely_ahead) {
+    narrow_affected([&](PrefixGroup& group, SlotMask some) {
+      return some & ~takers(bank, ahead, group, some);
+    });
+  }
+  if (!precedence_.sways_others && !is_revised) {
+    narrow_affected([&](PrefixGroup& group, SlotMask some) {
+      some = takers(bank, considered_, group, some);
+      return twin_ == OfferId::none ? some : some & ~indifferent(bank, group, some);
+    });
+  }
+  return affected_;
+}
+
+// RFC 4271 §9.2: no repeats. A member may have changed only what its route says to another.
+SlotMask ClientRoutes::indifferent(const Recipients& bank, PrefixGroup& group, SlotMask clients) {
+  const Steering one{bank, table_.offers[considered_]};
+  const Steering other{bank, table_.offers[twin_]};
+  SlotMask found = 0;
+  for (SlotMask rest = takers(bank, twin_, group, clients); rest != 0;) {
+    const unsigned first = lowest_bit(rest);
+    const unsigned prepends = one.prepends_for(first);
+    const unsigned other_prepends = other.prepends_for(first);
+    const auto kind = std::ranges::find_if(
+        bank.kinds(), [&](SlotMask members) { return (members & bit(first)) != 0; });
+    const SlotMask alike =
+        rest & *kind & one.with_prepends(prepends) & other.with_prepends(other_prepends);
+    rest &= ~alike;
+    takes(bank[first].profile, considered_, prepends, group);
+    sent_ = exported_.attributes();
+    takes(bank[first].profile, twin_, other_prepends, group);
+    if (sent_ == exported_.attributes()) found |= alike;
+  }
+  return found;
 }
 
 // Those of the clients that may have the route, having narrowed `group` to prefixes that each of

@@ -19,6 +19,11 @@ struct ClientRoute {
   PrefixGroup group;
 };
 
+struct ClientPrefixes {
+  SlotMask clients = 0;
+  PrefixMask prefixes = 0;
+};
+
 // It reuses its memory from one row to the next.
 class ClientRoutes {
  public:
@@ -30,10 +35,13 @@ class ClientRoutes {
               std::vector<ClientRoute>& out);
 
   // Turns to an offer that has just come to the row or gone from it, or whose source has changed
-  // its state. It lasts until the table changes.
-  void consider(PrefixGroup group, OfferId offer);
-  // Those of the clients for whom that may change anything. It may name too many, never too few.
-  SlotMask affected(const Recipients& bank, SlotMask clients);
+  // its state. It lasts until the table changes. `other` took its place, or gave it up.
+  void consider(PrefixGroup group, OfferId offer, OfferId other = OfferId::none);
+  // For which clients that may change anything, and on which prefixes. It errs only towards too
+  // many: where MEDs reorder the ranking, and with `is_revised`, which says that they may hold what
+  // their filters now refuse. Valid until the next call.
+  std::span<const ClientPrefixes> affected(const Recipients& bank, SlotMask clients,
+                                           bool is_revised);
 
  private:
   // Clients that have refused the first `rank` routes.
@@ -44,16 +52,22 @@ class ClientRoutes {
   };
 
   SlotMask takers(const Recipients& bank, OfferId offer, PrefixGroup& group, SlotMask clients);
+  template <typename Keep>
+  void narrow_affected(const Keep& keep);
+  SlotMask indifferent(const Recipients& bank, PrefixGroup& group, SlotMask clients);
   [[nodiscard]] bool fits_any_session(Offer offer, Family family) const;
   bool takes(const ExportProfile& profile, OfferId offer, unsigned prepends, PrefixGroup& group);
 
   const Table& table_;
   std::vector<Waiting> waiting_;
+  std::vector<ClientPrefixes> affected_;
   PrefixGroup considered_group_;
   OfferId considered_ = OfferId::none;
+  OfferId twin_ = OfferId::none;  // the other offer, if some may be unable to tell the two apart
   Precedence precedence_;
   Attributes unfiltered_;
   ExportedRoute exported_;
+  Attributes sent_;
 };
 
 }  // namespace kestrel

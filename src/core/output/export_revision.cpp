@@ -2,6 +2,16 @@
 
 namespace kestrel {
 
+void put_out_of_date(Table& table, Outbox& outbox, PrefixGroup group, SlotMask recipients) {
+  if (recipients == 0) return;
+  for_each_row(table, group, [&](PrefixGroup part, RowIndex /*row*/) {
+    const RowIndex row = table.isolate(part);
+    const SlotMask audience = outbox.recipients().audience(table, table.page(group.page), row,
+                                                           table.prefixes.family(group.page));
+    outbox.invalidate(group.page, row, recipients, audience);
+  });
+}
+
 bool ExportRevision::try_include(Slot slot, const ExportProfile& before,
                                  const ExportProfile& after) {
   const bool is_alike = bank_of(slot) == bank_ && !walk_.has_started() &&
@@ -49,13 +59,12 @@ void ExportRevision::revise_for_clients(Table& table, Outbox& outbox, PageId id,
     if (offer == OfferId::none || !table.offers[offer].is_eligible()) continue;
     const SlotMask audience = recipients_ & bank.audience(table, offer, family);
     const PrefixMask changed = audience == 0 ? 0 : changed_prefixes(table, group, offer);
-    for_each_row(table, {id, changed}, [&](PrefixGroup part, RowIndex part_row) {
-      ClientRoutes clients{table};
-      clients.consider(part, offer);
-      const SlotMask stale = clients.affected(bank, audience);
-      const SlotMask owed = bank.audience(table, page, part_row, family);
-      if (stale != 0) outbox.invalidate(id, table.isolate(part), stale, owed);
-    });
+    if (changed == 0) continue;
+    ClientRoutes clients{table};
+    clients.consider({id, changed}, offer);
+    for (const ClientPrefixes stale : clients.affected(bank, audience, true)) {
+      put_out_of_date(table, outbox, {id, stale.prefixes}, stale.clients);
+    }
   }
 }
 

@@ -175,6 +175,7 @@ void Exporter::note_in_event(PageId id, RowIndex row) {
 }
 
 void Exporter::end_event() {
+  if (!stale_parts_.empty()) mark_stale_parts();
   if (changed_in_event_.size() <= most_rows_in_a_lone_change) {
     for (BankState& bank : banks_) {
       for (const PrefixId id : changed_in_event_) bank.outbox.hurry(id);

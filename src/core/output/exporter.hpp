@@ -44,7 +44,7 @@ class Exporter : public TableObserver {
   // Call before the prefixes' ids may be given to others.
   void forget_definitions(PrefixGroup group);
   // Call after each event that may have changed routes. If they were few, they wait for no long
-  // job.
+  // job. It may split rows.
   void end_event();
   // Only what the kernel forwards may be advertised. It may split rows.
   void set_standing(PrefixGroup group, Standing standing);
@@ -92,6 +92,13 @@ class Exporter : public TableObserver {
 
     bool operator==(const Marking&) const = default;
   };
+  // Some of a row's prefixes, on which clients are out of date. An observer may not split the row.
+  struct StalePart {
+    PrefixGroup group;
+    Bank bank = 0;
+    SlotMask clients = 0;
+    std::optional<Slot> lost_from;
+  };
   struct BankState {
     BankState(Table& table, Bank bank) : outbox{table, bank} {}
 
@@ -106,6 +113,7 @@ class Exporter : public TableObserver {
   [[nodiscard]] static SlotMask ready(const Outbox& outbox);
   [[nodiscard]] SlotMask clients_of(const Recipients& bank, OfferId offer, Family family) const;
   void mark_clients(Slot source, PrefixGroup group, RowIndex row, OfferId before);
+  void mark_stale_parts();
   void note_in_event(PageId id, RowIndex row);
   void set_deadline(PageId id, RowIndex row, Slot lost_from);
   void reprieve_the_punctual(PageId id, RowIndex row, Slot source);
@@ -120,6 +128,7 @@ class Exporter : public TableObserver {
   std::list<ExportRevision> revisions_;
   std::function<PrefixMask(PageId)> behind_in_kernel_ = [](PageId) { return PrefixMask{0}; };
   ClientRoutes clients_{table_};
+  std::vector<StalePart> stale_parts_;  // until the event ends
   Pacer pacer_;
   Deadlines deadlines_;
   bool has_kernel_ = false;

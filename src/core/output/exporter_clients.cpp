@@ -21,28 +21,49 @@ void Exporter::mark_clients(Slot source, PrefixGroup group, RowIndex row, OfferI
     return id != OfferId::none && table_.offers[id].is_eligible();
   };
   if (page.deadline(row) != 0) reprieve_the_punctual(group.page, row, source);
-  bool has_marked = false;
-  const auto mark_for = [&](OfferId offer) {
-    clients_.consider(group, offer);
+  const auto mark_for = [&](OfferId offer, OfferId other, bool is_lost) {
+    clients_.consider(group, offer, counts(other) && other != offer ? other : OfferId::none);
+    bool has_marked = false;
     // The last first, so that the page makes room for all banks at once.
     for (BankState& bank : std::views::reverse(banks_)) {
       const Recipients& recipients = bank.outbox.recipients();
       const Delivery delivery = page.delivery(row, recipients.bank());
       const SlotMask unscheduled = recipients.clients() & ~(delivery.dirty & ~delivery.advertised);
-      const SlotMask stale = unscheduled == 0 ? 0 : clients_.affected(recipients, unscheduled);
-      if (stale == 0) continue;
-      bank.outbox.invalidate(group.page, row, stale,
-                             recipients.audience(table_, page, row, family));
-      has_marked = true;
+      if (unscheduled == 0) continue;
+      for (const auto [stale, prefixes] :
+           clients_.affected(recipients, unscheduled, !revisions_.empty())) {
+        if (stale == 0) continue;
+        if (prefixes != group.prefixes) {
+          stale_parts_.push_back({{group.page, prefixes},
+                                  recipients.bank(),
+                                  stale,
+                                  is_lost ? std::optional{source} : std::nullopt});
+          continue;
+        }
+        bank.outbox.invalidate(group.page, row, stale,
+                               recipients.audience(table_, page, row, family));
+        has_marked = true;
+      }
     }
+    if (!has_marked) return;
+    if (is_lost && page.has_stale_holders(row)) set_deadline(group.page, row, source);
+    note_in_event(group.page, row);
   };
-  if (counts(before)) mark_for(before);
-  if (has_marked && !(counts(after) && table_.sources[source].is_usable()) &&
-      page.has_stale_holders(row)) {
-    set_deadline(group.page, row, source);
+  if (counts(before))
+    mark_for(before, after, !counts(after) || !table_.sources[source].is_usable());
+  if (after != before && counts(after)) mark_for(after, before, false);
+}
+
+void Exporter::mark_stale_parts() {
+  for (const auto& [group, bank, clients, lost_from] : std::exchange(stale_parts_, {})) {
+    Outbox& outbox = banks_[bank].outbox;
+    put_out_of_date(table_, outbox, group, clients & outbox.recipients().clients());
+    for_each_row(table_, group,
+                 [&, id = group.page, lost = lost_from](PrefixGroup /*part*/, RowIndex row) {
+                   if (lost && table_.page(id).has_stale_holders(row)) set_deadline(id, row, *lost);
+                   note_in_event(id, row);
+                 });
   }
-  if (after != before && counts(after)) mark_for(after);
-  if (has_marked) note_in_event(group.page, row);
 }
 
 }  // namespace kestrel

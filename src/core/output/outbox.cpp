@@ -232,7 +232,8 @@ void Outbox::withdraw_row(PageId id, RowIndex row, SlotMask stale, SlotMask over
     targets |= last_resort;
   }
   if (targets != 0) writer_.withdraw(id, row, targets, audience);
-  if ((targets & audience) != 0) schedule(id, row);  // the replacement is now an addition
+  // The replacement is now an addition. Or a client's second choice has come since it was marked.
+  if (((targets & audience) | (stale & ~targets & recipients_.clients())) != 0) schedule(id, row);
   const SlotMask doubtful = stale & ~targets & filtered_while_held(page, row);
   if (doubtful != 0) writer_.withdraw_if_refused(id, row, doubtful);
   if (replaced != 0) send_row(id, row, replaced);
