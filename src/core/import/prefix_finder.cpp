@@ -17,6 +17,63 @@ Nlri part_of(Bytes input, Family family, std::size_t start, std::size_t end) {
 
 bool PrefixFinder::find(Slot source, Bytes input, std::span<List> lists) {
   expects_runs_ |= std::exchange(last_source_, source) != source;
+  if (joins_lists_ && expects_runs_) {
+    find_joined(input, lists);
+  } else {
+    find_lists(input, lists);
+  }
+  if (lists.size() > 1) joins_lists_ = do_most_follow_on(lists);
+  expects_runs_ = evidence_of_runs_ >= 0;
+  table_.add_pages();
+  return had_room_;
+}
+
+// Only the first prefix of many UPDATEs is then hashed.
+void PrefixFinder::find_joined(Bytes input, std::span<List> lists) {
+  joined_lists_.clear();
+  for (const List& list : lists) {
+    if (joined_lists_.empty() || joined_lists_.back().family != list.family ||
+        joined_lists_.back().inserts != list.inserts) {
+      joined_lists_.push_back({list.family, list.inserts, true, list.start});
+    }
+    joined_lists_.back().end = list.end;
+  }
+  find_lists(input, joined_lists_);
+  joined_runs_.swap(runs_);
+  runs_.clear();
+  auto run = joined_runs_.begin();
+  for (List& list : lists) {
+    std::size_t left = count_prefixes(input.first(list.end).subspan(list.start));
+    while (left > 0) {
+      const unsigned first = lowest_bit(run->prefixes);
+      const auto count = std::min<std::size_t>(left, std::bit_width(run->prefixes) - first);
+      const PrefixMask part = bit_run(first, count);
+      if (run->page != no_page || list.keeps_order) {
+        runs_.push_back({run->page, part, run->new_prefixes & part});
+      }
+      left -= count;
+      run->prefixes &= ~part;
+      if (run->prefixes == 0) ++run;
+    }
+    list.runs_end = static_cast<std::uint32_t>(runs_.size());
+  }
+}
+
+bool PrefixFinder::do_most_follow_on(std::span<const List> lists) const {
+  std::size_t following = 0;
+  for (const List& list : lists) {
+    if (list.runs_end == 0 || list.runs_end == runs_.size()) continue;
+    const Run& last = runs_[list.runs_end - 1];
+    const Run& next = runs_[list.runs_end];
+    following += prefix_id(last.page, std::bit_width(last.prefixes)) ==
+                         prefix_id(next.page, lowest_bit(next.prefixes))
+                     ? 1
+                     : 0;
+  }
+  return 2 * following >= lists.size();
+}
+
+void PrefixFinder::find_lists(Bytes input, std::span<List> lists) {
   run_finder_.clear();
   runs_.clear();
   hash_count_ = next_ = next_guess_ = 0;
@@ -50,9 +107,6 @@ bool PrefixFinder::find(Slot source, Bytes input, std::span<List> lists) {
     }
     list.runs_end = static_cast<std::uint32_t>(runs_.size());
   }
-  expects_runs_ = evidence_of_runs_ >= 0;
-  table_.add_pages();
-  return had_room_;
 }
 
 inline void PrefixFinder::hash_each(Nlri nlri) {

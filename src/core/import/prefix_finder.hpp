@@ -36,6 +36,9 @@ class PrefixFinder {
   [[nodiscard]] std::span<const Run> runs() const { return runs_; }
 
  private:
+  void find_lists(Bytes input, std::span<List> lists);
+  void find_joined(Bytes input, std::span<List> lists);
+  [[nodiscard]] bool do_most_follow_on(std::span<const List> lists) const;
   void hash_each(Nlri nlri);
   void find_each(const List& list, Nlri nlri);
   bool insert_new(const List& list, Nlri& nlri);
@@ -47,6 +50,8 @@ class PrefixFinder {
   PrefixIndex& index_;
   RunFinder run_finder_;
   std::vector<Run> runs_;
+  std::vector<List> joined_lists_;
+  std::vector<Run> joined_runs_;
   std::size_t first_run_ = 0;  // of the list
 
   // For the prefixes that are in no run.
@@ -58,6 +63,7 @@ class PrefixFinder {
 
   Slot last_source_ = local_slot;
   bool expects_runs_ = true;
+  bool joins_lists_ = false;  // since one tends to go on where the last one ended
   bool expects_new_ = false;
   std::ptrdiff_t evidence_of_runs_ = 0;
   bool had_room_ = true;

@@ -7,8 +7,10 @@ namespace {
 
 // Shorter stretches overlap more waits, but cut more runs in two.
 constexpr std::size_t bytes_in_a_stretch = 384;
-// After these, the rest is probably in no useful order either.
-constexpr unsigned most_lone_prefixes = 2;
+// After so many lone prefixes, the rest is probably in no useful order either. Long runs earn more.
+constexpr std::uint8_t first_patience = 2;
+constexpr unsigned most_patience = 6;
+constexpr unsigned prefixes_for_more_patience = 4;
 
 }  // namespace
 
@@ -17,6 +19,7 @@ void RunFinder::add(Nlri input, std::size_t start) {
     const std::size_t size =
         leading_prefixes(input.bytes.subspan(start), bytes_in_a_stretch).size();
     stretches_.push_back({.family = input.family,
+                          .patience = first_patience,
                           .at = static_cast<std::uint32_t>(start),
                           .end = static_cast<std::uint32_t>(start + size)});
     start_lookup(stretches_.back(), input.bytes);
@@ -24,7 +27,7 @@ void RunFinder::add(Nlri input, std::size_t start) {
   }
 }
 
-void RunFinder::find(Bytes input) {
+[[gnu::flatten]] void RunFinder::find(Bytes input) {
   const PrefixIndex& index = table_.prefixes;
   if (runs_.size() < stretches_.size()) runs_.resize(stretches_.size());
   unfinished_.resize(stretches_.size());
@@ -50,7 +53,7 @@ void RunFinder::start_lookup(Stretch& stretch, Bytes input) const {
 }
 
 // Returns whether to look for another.
-bool RunFinder::take_run(std::size_t number, Bytes input) {
+inline bool RunFinder::take_run(std::size_t number, Bytes input) {
   Stretch& stretch = stretches_[number];
   Nlri rest{stretch.family, input.subspan(stretch.at, stretch.end - stretch.at)};
   const PrefixMask run = table_.prefixes.take_run(stretch.id, rest);
@@ -62,13 +65,19 @@ bool RunFinder::take_run(std::size_t number, Bytes input) {
   table_.prefetch_page(stretch.id);
   runs_[number][stretch.run_count++] = {page_of(stretch.id), run};
   stretch.at = stretch.end - static_cast<std::uint32_t>(rest.bytes.size());
-  stretch.lone_prefixes = std::has_single_bit(run) ? stretch.lone_prefixes + 1 : 0;
-  if (rest.bytes.empty() || stretch.run_count == most_runs ||
-      stretch.lone_prefixes == most_lone_prefixes) {
-    return false;
-  }
-  stretch.id += count_bits(run);
-  stretch.follows_on = place_of(stretch.id) == 0;
+  const unsigned count = count_bits(run);
+  stretch.patience =
+      count == 1 ? stretch.patience - 1
+                 : std::clamp<unsigned>(stretch.patience + count / prefixes_for_more_patience,
+                                        first_patience, most_patience);
+  if (rest.bytes.empty() || stretch.run_count == most_runs || stretch.patience == 0) return false;
+  // A prefix with two origins lies in another page at some routers, and the run goes on after it.
+  const PrefixId next = stretch.id + count;
+  const PrefixId earlier = std::exchange(stretch.interrupted, next);
+  const bool was_stray = count == 1 && earlier != PrefixIndex::absent &&
+                         page_of(earlier) != page_of(next) && !stretch.follows_on;
+  stretch.id = was_stray ? earlier : next;
+  stretch.follows_on = was_stray || place_of(next) == 0;
   if (!stretch.follows_on) start_lookup(stretch, input);
   return true;
 }

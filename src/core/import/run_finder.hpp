@@ -14,18 +14,19 @@ namespace kestrel {
 // next begins. So the input is cut into stretches, which take each step together.
 class RunFinder {
  public:
-  static constexpr std::size_t most_runs = 8;
+  static constexpr std::size_t most_runs = 16;
 
   // Part of the input, by offsets. What lies between `at` and `end` has not been found.
   struct Stretch {
     Family family = Family::ipv4;
     std::uint8_t run_count = 0;
-    std::uint8_t lone_prefixes = 0;  // runs of one, in a row
-    bool follows_on = false;         // `id` is the one after the last run, and was not looked up
+    std::uint8_t patience = 0;  // how many more runs of one prefix it will take
+    bool follows_on = false;    // `id` is the one after an earlier run, and was not looked up
     std::uint32_t at = 0;
     std::uint32_t end = 0;
     std::uint32_t hash = 0;
     PrefixId id = 0;
+    PrefixId interrupted = PrefixIndex::absent;  // where the run before the last would have gone on
   };
 
   explicit RunFinder(const Table& table) : table_{table} {}

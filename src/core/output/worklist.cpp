@@ -10,12 +10,10 @@ constexpr std::size_t most_rows_in_one_bucket = 2048;
 
 }  // namespace
 
-void Worklist::Buckets::add(std::span<const std::uint64_t> entries, bool are_few) {
-  for (const std::uint64_t entry : entries) {
-    const std::size_t bucket = are_few ? 0 : entry >> bucket_shift;
-    if (bucket >= buckets.size()) buckets.resize(bucket + 1);
-    buckets[bucket].push_back(entry);
-  }
+inline void Worklist::Buckets::add(std::uint64_t entry, bool are_few) {
+  const std::size_t bucket = are_few ? 0 : entry >> bucket_shift;
+  if (bucket >= buckets.size()) buckets.resize(bucket + 1);
+  buckets[bucket].push_back(entry);
 }
 
 Worklist::Entries Worklist::Buckets::take_sorted() {
@@ -29,34 +27,62 @@ bool Worklist::is_small() const { return size_ <= most_rows_in_one_bucket; }
 
 void Worklist::end_gathering_slice(bool was_last) {
   if (!is_small()) {
-    by_route_.add(fresh_, false);
+    for (const std::uint64_t row : fresh_) by_route_.add(row, false);
     fresh_.clear();
   }
   if (!was_last) return;
   by_route_.buckets.push_back(std::move(fresh_));
-  rows_.reserve(size_);
+  grouped_.reserve(size_);
+  starts_route_.resize(size_ + 1);
+  starts_route_.back() = true;
   stage_ = Stage::sorting;
 }
 
 std::size_t Worklist::sort_slice(std::size_t rows) {
   std::size_t done = 0;
-  while (done < rows && !by_route_.is_done()) {
-    Entries bucket = by_route_.take_sorted();
-    std::uint64_t first = ~std::uint64_t{0};  // of the route
-    for (std::uint64_t& row : bucket) {
-      if (row >> 32 != first >> 32) first = row;
-      row = entry(static_cast<PrefixId>(first), static_cast<PrefixId>(row));
-    }
-    by_first_prefix_.add(bucket, is_small());
-    done += bucket.size();
+  while (done < rows && !by_route_.is_done()) done += group_next_bucket();
+  if (!by_route_.is_done()) return done;
+  if (2 * route_count_ <= size_) {
+    rows_ = std::move(grouped_);
+    by_first_prefix_ = {};
   }
+  rows_.reserve(size_);
   while ((done < rows || is_small()) && !by_first_prefix_.is_done()) {
-    const Entries bucket = by_first_prefix_.take_sorted();
-    rows_.insert(rows_.end(), bucket.begin(), bucket.end());
-    done += is_small() ? 0 : bucket.size();
+    const std::size_t ordered = order_next_bucket();
+    if (!is_small()) done += ordered;
   }
-  if (by_route_.is_done() && by_first_prefix_.is_done()) stage_ = Stage::ready;
+  if (!by_first_prefix_.is_done()) return done;
+  grouped_ = std::vector<PrefixId>{};
+  starts_route_ = std::vector<bool>{};
+  stage_ = Stage::ready;
   return done;
+}
+
+// These two return how many entries they dealt with.
+std::size_t Worklist::group_next_bucket() {
+  const Entries bucket = by_route_.take_sorted();
+  std::uint64_t route = ~std::uint64_t{0};
+  for (const std::uint64_t row : bucket) {
+    const auto prefix = static_cast<PrefixId>(row);
+    if (std::exchange(route, row >> 32) != row >> 32) {
+      by_first_prefix_.add(entry(prefix, static_cast<std::uint32_t>(grouped_.size())), is_small());
+      starts_route_[grouped_.size()] = true;
+      ++route_count_;
+    }
+    grouped_.push_back(prefix);
+  }
+  return bucket.size();
+}
+
+std::size_t Worklist::order_next_bucket() {
+  const Entries bucket = by_first_prefix_.take_sorted();
+  for (const std::uint64_t route : bucket) {
+    rows_.push_back(static_cast<PrefixId>(route >> 32));
+    for (std::size_t at = static_cast<std::uint32_t>(route) + 1; !starts_route_[at]; ++at) {
+      rows_.push_back(grouped_[at]);
+    }
+  }
+  return bucket.size();
 }
 
 }  // namespace kestrel

@@ -9,9 +9,9 @@
 namespace kestrel {
 
 // Dirty rows, each named by one of its prefixes. A route's rows lie together, so that it needs one
-// message, and the routes are in the order of their first prefixes, so that both we and a Kestrel
-// that gets them go through memory in order. It is only a hint: each row is looked at again when
-// its turn comes.
+// message. Where most routes have one row, they are in the order of their first prefixes, so that
+// both we and a Kestrel that gets them go through memory in order. It is only a hint: each row is
+// looked at again when its turn comes.
 //
 // A worklist may cover the whole table, so it is gathered and then sorted in slices.
 class Worklist {
@@ -44,7 +44,7 @@ class Worklist {
 
   // Entries by the upper bits of their keys, to be sorted a bucket at a time.
   struct Buckets {
-    void add(std::span<const std::uint64_t> entries, bool are_few);
+    void add(std::uint64_t entry, bool are_few);
     [[nodiscard]] bool is_done() const { return next == buckets.size(); }
     Entries take_sorted();
 
@@ -52,15 +52,20 @@ class Worklist {
     std::size_t next = 0;
   };
 
-  static std::uint64_t entry(std::uint32_t key, PrefixId prefix) {
-    return std::uint64_t{key} << 32 | prefix;
+  static std::uint64_t entry(std::uint32_t key, std::uint32_t value) {
+    return std::uint64_t{key} << 32 | value;
   }
   [[nodiscard]] bool is_small() const;
+  std::size_t group_next_bucket();
+  std::size_t order_next_bucket();
 
   Stage stage_ = Stage::gathering;
   Entries fresh_;
   Buckets by_route_;
-  Buckets by_first_prefix_;
+  std::vector<PrefixId> grouped_;   // by route
+  std::vector<bool> starts_route_;  // in that
+  std::size_t route_count_ = 0;
+  Buckets by_first_prefix_;  // where each route starts
   std::vector<PrefixId> rows_;
   std::size_t size_ = 0;
   SlotMask owed_to_ = 0;

@@ -16,7 +16,7 @@ constexpr Duration look_interval = Seconds{5};
 constexpr std::clock_t least_work = CLOCKS_PER_SEC / 100;
 constexpr std::int64_t least_worth_giving_back = 2 << 20;
 // Past the exchange's daemons, which are many to a host and for which each megabyte counts.
-constexpr std::ptrdiff_t large_heap = 24 << 20;
+constexpr std::ptrdiff_t large_heap = 48 << 20;
 // Untouched, so it costs no memory. Only what is advised before its first use gets huge pages.
 constexpr int large_growth_step = 16 << 20;
 

@@ -26,12 +26,14 @@ class Twins {
     for (unsigned updates = dice_.between(1, 6); updates > 0; --updates) {
       const Family family = dice_.pick(all_families);
       const std::vector<Prefix> prefixes = some_of(pool_[family]);
-      const std::uint32_t preference = dice_.one_in(3) ? 0 : dice_.between(1, 4) * sources + source;
-      std::vector<std::uint32_t> words;
-      if (preference != 0) Offer::pack({preference, source}, {}, nullptr, {}, words);
-      batch_.announce({family, with_stray_bits(prefixes).bytes()}, words);
-      EXPECT_TRUE(!batch_.is_full() || batch_.apply(source));
-      for (const Prefix& prefix : prefixes) model_[prefix][source] = preference;
+      // As one UPDATE, or as a real table has them: many, each of which goes on from the last.
+      const std::size_t longest = dice_.one_in(3) ? 12 : prefixes.size();
+      for (std::span rest{prefixes}; !rest.empty();) {
+        const std::size_t count =
+            longest == prefixes.size() ? longest : dice_.between(1, std::min(longest, rest.size()));
+        send_update(source, rest.first(count));
+        rest = rest.subspan(count);
+      }
     }
     EXPECT_TRUE(batch_.apply(source));
   }
@@ -73,6 +75,15 @@ class Twins {
 
  private:
   using Offers = std::array<std::uint32_t, sources>;
+
+  void send_update(Slot source, std::span<const Prefix> prefixes) {
+    const std::uint32_t preference = dice_.one_in(3) ? 0 : dice_.between(1, 4) * sources + source;
+    std::vector<std::uint32_t> words;
+    if (preference != 0) Offer::pack({preference, source}, {}, nullptr, {}, words);
+    batch_.announce({prefixes[0].family(), with_stray_bits(prefixes).bytes()}, words);
+    EXPECT_TRUE(!batch_.is_full() || batch_.apply(source));
+    for (const Prefix& prefix : prefixes) model_[prefix][source] = preference;
+  }
 
   // In the order first seen, which has a fast path, or scattered and with repeats.
   std::vector<Prefix> some_of(const std::vector<Prefix>& pool) {
