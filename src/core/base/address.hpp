@@ -111,6 +111,7 @@ class Prefix {
 
 // These need `room_for_text` bytes at `out`, and return the end of the text.
 inline constexpr std::size_t room_for_text = 48;
+char* write_text(std::uint32_t number, char* out);
 char* write_text(const Address& address, char* out);
 char* write_text(const Prefix& prefix, char* out);
 

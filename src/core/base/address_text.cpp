@@ -1,3 +1,4 @@
+#include <bit>
 #include <charconv>
 #include <cstring>
 #include <utility>
@@ -72,6 +73,20 @@ std::string text_of(const Value& value) {
 }
 
 }  // namespace
+
+// Up to eight digits at once, each in a byte of one word, so that their count needs no branch.
+char* write_text(std::uint32_t number, char* out) {
+  if (number >= 100'000'000) return std::to_chars(out, out + room_for_text, number).ptr;
+  const std::uint64_t fours = number / 10'000 | std::uint64_t{number % 10'000} << 32;
+  const std::uint64_t hundreds = fours * 10'486 >> 20 & 0x7f'0000'007f;
+  const std::uint64_t pairs = hundreds | (fours - 100 * hundreds) << 16;
+  const std::uint64_t tens = pairs * 103 >> 10 & 0xf'000f'000f'000f;
+  const std::uint64_t digits = tens | (pairs - 10 * tens) << 8;
+  const unsigned leading_zeros = std::countr_zero(digits | std::uint64_t{1} << 56) / 8;
+  boost::endian::store_little_u64(reinterpret_cast<std::uint8_t*>(out),
+                                  (digits + 0x3030'3030'3030'3030) >> 8 * leading_zeros);
+  return out + 8 - leading_zeros;
+}
 
 char* write_text(const Address& address, char* out) {
   if (address.family() == Family::ipv4) return write_dotted(address.bytes().first<4>(), out);

@@ -23,6 +23,16 @@ TEST(AddressText, EveryPatternOfZeroGroupsReadsAsTheSystemWritesIt) {
   }
 }
 
+TEST(AddressText, NumbersReadAsTheLibraryWritesThem) {
+  for (std::uint32_t step = 0; step <= 20'000; ++step) {
+    for (const std::uint32_t number :
+         {step, step * 9'999, step * 10'000, 100'010'000 - step, 0xffff'ffff - step}) {
+      std::array<char, room_for_text> text{};
+      ASSERT_EQ(std::string(text.data(), write_text(number, text.data())), std::to_string(number));
+    }
+  }
+}
+
 TEST(AddressText, PrefixesComeOutAsTheyWentIn) {
   for (const char* text : {"0.0.0.0/0", "9.10.99.100/32", "255.255.255.0/24", "::/0",
                            "::ffff:1.2.3.0/120", "ffff:ffff:ffff:ffff:ffff:ffff:ffff:ffff/128"}) {

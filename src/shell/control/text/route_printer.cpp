@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <charconv>
-
 #include "core/wire/attribute_types.hpp"
 #include "core/wire/path_sets.hpp"
 
@@ -21,12 +19,19 @@ void put_written(Buffer& out, const Write& write) {
   out.commit(write(start) - start);
 }
 
+char* copy(std::string_view text, char* out) { return std::copy_n(text.data(), text.size(), out); }
+
 [[gnu::always_inline]] inline void put(Buffer& out, std::string_view text) {
-  std::ranges::copy(text, reinterpret_cast<char*>(out.extend(text.size())));
+  char* room = reinterpret_cast<char*>(out.extend(text.size()));
+  if (text.size() == 1) {
+    *room = text[0];
+  } else {
+    copy(text, room);
+  }
 }
 
 void put(Buffer& out, std::uint32_t number) {
-  put_written(out, [&](char* at) { return std::to_chars(at, at + room_for_text, number).ptr; });
+  put_written(out, [&](char* at) { return write_text(number, at); });
 }
 
 void put(Buffer& out, const Address& address) {
@@ -114,7 +119,7 @@ void put_json(Buffer& out, const ShownRoute& route) {
   put_list(out, R"(,"unknown_attributes":[)", unknown_types(attributes), ",", "]");
 }
 
-void put_columns(Buffer& out, const ShownRoute& route) {
+[[gnu::flatten]] void put_columns(Buffer& out, const ShownRoute& route) {
   const Attributes& attributes = route.attributes;
   put_column(out, route.neighbor, "(our own)", address_width);
   put_column(out, route.has_next_hop ? &attributes.next_hop : nullptr, "-", address_width);
@@ -155,22 +160,23 @@ void RoutePrinter::annotate(std::string_view fields, std::string_view note) {
 
 void RoutePrinter::print(const PrefixIndex& prefixes, PrefixGroup group, std::string& out,
                          std::string_view last) const {
-  const std::string_view ending = json_ ? "}\n" : "\n";
+  constexpr std::size_t longest_ending = 2;
   const std::size_t longest_line =
-      lead_.size() + room_for_text + prefix_width + tail_.size() + last.size() + ending.size();
+      lead_.size() + room_for_text + prefix_width + tail_.size() + last.size() + longest_ending;
   const std::size_t start = out.size();
   const auto write_lines = [&](char* text, std::size_t /*room*/) {
     char* at = text + start;
     for (const unsigned place : SetBits{group.prefixes}) {
-      char* column = std::ranges::copy(lead_, at).out;
+      char* column = copy(lead_, at);
       at = write_text(prefixes.prefix(prefix_id(group.page, place)), column);
       if (!json_) {
         std::fill_n(at, prefix_width, ' ');
         at = std::max(at, column + prefix_width) + 1;
       }
       std::memcpy(at, tail_.bytes().data(), tail_.size());
-      at = std::ranges::copy(last, at + tail_.size()).out;
-      at = std::ranges::copy(ending, at).out;
+      at = copy(last, at + tail_.size());
+      if (json_) *at++ = '}';
+      *at++ = '\n';
     }
     return at - text;
   };
