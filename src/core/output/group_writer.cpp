@@ -1,8 +1,29 @@
 #include "core/output/group_writer.hpp"
 
 namespace kestrel {
+namespace {
 
 static_assert(page_of(PrefixIndex::absent) < group_count);
+
+// Most rounds are small, and allocating is then a good part of one. A large round keeps nothing.
+constexpr std::size_t bytes_kept = 2048;
+
+void hand_over(Buffer& messages, Buffer& out) {
+  if (messages.size() > bytes_kept && out.empty()) {
+    out = std::move(messages);
+    return;
+  }
+  out.append(messages.bytes());
+  if (messages.size() > bytes_kept) messages = {};
+  messages.clear();
+}
+
+void clear(std::vector<Reference>& references) {
+  references.clear();
+  if (references.capacity() * sizeof(Reference) > bytes_kept) references.shrink_to_fit();
+}
+
+}  // namespace
 
 void GroupWriter::Taker::toggle(PrefixGroup group) {
   const std::size_t chunk = group.page / pages_in_a_chunk;
@@ -53,6 +74,13 @@ SlotMask GroupWriter::announce(PrefixGroup group, bool is_labelled, SlotMask tak
   return takers;
 }
 
+void GroupWriter::prefetch(PageId page, SlotMask takers) const {
+  table_.prefixes.prefetch_labels(page);
+  for (const unsigned position : SetBits{takers}) {
+    if (const PrefixMask* defined = by_position_[position].find(page)) prefetch_line(defined);
+  }
+}
+
 void GroupWriter::end_route(const ExportedRoute& route, Family family, bool is_labelled,
                             SlotMask takers) {
   constexpr std::array<std::uint8_t, 1> default_route{0};
@@ -88,16 +116,10 @@ void GroupWriter::finish() {
         encode_references(GroupMessage::withdraw, taker.withdrawn, taker.messages);
     write_definition(taker);
     taker.end_definitions();
-    for (Buffer* part : {&taker.definitions, &taker.messages}) {
-      Buffer messages = std::move(*part);
-      if (recipient.out->empty()) {
-        *recipient.out = std::move(messages);
-      } else {
-        recipient.out->append(messages.bytes());
-      }
-    }
-    taker.announced = std::vector<Reference>{};
-    taker.withdrawn = std::vector<Reference>{};
+    hand_over(taker.definitions, *recipient.out);
+    hand_over(taker.messages, *recipient.out);
+    clear(taker.announced);
+    clear(taker.withdrawn);
   }
   fullest_ = 0;
   last_defined_ = {};

@@ -25,6 +25,8 @@ class GroupWriter {
   // Adds prefixes to the route being announced. Returns the takers for whom it could. `holders`
   // have routes for all of them.
   SlotMask announce(PrefixGroup group, bool is_labelled, SlotMask takers, SlotMask holders);
+  // Starts loading what announce() reads for takers that hold no route.
+  void prefetch(PageId page, SlotMask takers) const;
   // They may now hold routes for prefixes that have no place.
   void note_placeless(SlotMask takers) { holding_only_places_ &= ~takers; }
   // Those for whom it has prefixes.
@@ -47,10 +49,14 @@ class GroupWriter {
   static constexpr std::size_t pages_in_a_chunk = 64;
 
   struct Taker {
-    [[nodiscard]] PrefixMask defined_in(PageId page) const {
+    [[nodiscard]] const PrefixMask* find(PageId page) const {
       const std::size_t chunk = page / pages_in_a_chunk;
-      if (chunk >= defined.size() || !defined[chunk]) return 0;
-      return (*defined[chunk])[page % pages_in_a_chunk];
+      if (chunk >= defined.size() || !defined[chunk]) return nullptr;
+      return &(*defined[chunk])[page % pages_in_a_chunk];
+    }
+    [[nodiscard]] PrefixMask defined_in(PageId page) const {
+      const PrefixMask* found = find(page);
+      return found == nullptr ? 0 : *found;
     }
     void toggle(PrefixGroup group);
     void end_definitions();

@@ -202,7 +202,9 @@ void Outbox::withdraw_page(PageId id, SlotMask ready) {
     return delivery.advertised & delivery.dirty & ready;
   };
   rows_this_round_ += page.row_count();
-  table_.prefixes.prefetch_run(prefix_id(id, 0), std::size_t{page_size} * 4);
+  if ((ready & ~groups_.takers()) != 0) {
+    table_.prefixes.prefetch_run(prefix_id(id, 0), std::size_t{page_size} * 4);
+  }
   for (RowIndex row = 0; row < page.row_count(); ++row) {
     if (stale_on(row) != 0) table_.offers.prefetch_whole(page.installed(row));
   }
@@ -213,7 +215,7 @@ void Outbox::withdraw_page(PageId id, SlotMask ready) {
 
 void Outbox::withdraw_row(PageId id, RowIndex row, SlotMask stale, SlotMask overdue) {
   const RoutePage& page = table_.page(id);
-  const SlotMask audience = recipients_.audience(table_, page, row, table_.prefixes.family(id));
+  const SlotMask audience = recipients_.audience(table_, page, row, page.family());
   SlotMask targets = stale & ~may_keep(page, row, audience);
   SlotMask replaced = 0;
   if (page.deadline(row) != 0) {
@@ -344,7 +346,8 @@ void Outbox::follow_worklist(Lane& lane, const Worklist& worklist, SlotMask foll
     }
   }
 
-  const std::size_t reached = start + send_rows(worklist.rows().subspan(start, end - start), group);
+  const std::size_t reached =
+      start + send_rows(lane, worklist.rows().subspan(start, end - start), group);
   for (const unsigned position : SetBits{group}) lane.progress[position].position = reached;
   if (reached < worklist.size()) return;
   // Under churn there may never be a moment with nothing to send.
@@ -361,19 +364,22 @@ void Outbox::leave_worklist(Lane& lane, SlotMask recipients) {
 }
 
 // Returns how many rows were dealt with.
-std::size_t Outbox::send_rows(std::span<const PrefixId> rows, SlotMask group) {
+std::size_t Outbox::send_rows(const Lane& lane, std::span<const PrefixId> rows, SlotMask group) {
   constexpr std::size_t lead = 8;
   constexpr std::size_t typical_row_bytes = 96;
+  const SlotMask to_define = lane.replaces ? 0 : group & groups_.takers();
+  const bool spells_out = !lane.replaces || (group & ~groups_.takers()) != 0;
   for (std::size_t at = 0; at < rows.size(); ++at) {
     if (at + 3 * lead < rows.size()) {
       table_.prefetch_page(rows[at + 3 * lead]);
-      table_.prefixes.prefetch_page(page_of(rows[at + 3 * lead]));
+      if (spells_out) table_.prefixes.prefetch_page(page_of(rows[at + 3 * lead]));
     }
     if (at + 2 * lead < rows.size()) {
       const PrefixId soon = rows[at + 2 * lead];
       const RoutePage& page = table_.page(page_of(soon));
       page.prefetch_row(page.row_at(place_of(soon)));
-      table_.prefixes.prefetch_run(soon, typical_row_bytes);
+      if (spells_out) table_.prefixes.prefetch_run(soon, typical_row_bytes);
+      if (to_define != 0) groups_.prefetch(page_of(soon), to_define);
     }
     if (at + lead < rows.size()) table_.offers.prefetch_whole(table_.installed(rows[at + lead]));
 

@@ -100,7 +100,7 @@ class Outbox {
   void advance_worklist(Lane& lane, SlotMask candidates);
   void follow_worklist(Lane& lane, const Worklist& worklist, SlotMask followers);
   static void leave_worklist(Lane& lane, SlotMask recipients);
-  std::size_t send_rows(std::span<const PrefixId> rows, SlotMask group);
+  std::size_t send_rows(const Lane& lane, std::span<const PrefixId> rows, SlotMask group);
   void send_end_of_rib(SlotMask ready);
   [[nodiscard]] bool is_round_over() const;
 
