@@ -22,28 +22,34 @@ void Exporter::mark_clients(Slot source, PrefixGroup group, RowIndex row, OfferI
   };
   if (page.deadline(row) != 0) reprieve_the_punctual(group.page, row, source);
   const auto mark_for = [&](OfferId offer, OfferId other, bool is_lost) {
-    clients_.consider(group, offer, counts(other) && other != offer ? other : OfferId::none);
+    bool is_considered = false;
     bool has_marked = false;
     // The last first, so that the page makes room for all banks at once.
     for (BankState& bank : std::views::reverse(banks_)) {
       const Recipients& recipients = bank.outbox.recipients();
       const Delivery delivery = page.delivery(row, recipients.bank());
-      const SlotMask unscheduled = recipients.clients() & ~(delivery.dirty & ~delivery.advertised);
-      if (unscheduled == 0) continue;
-      for (const auto [stale, prefixes] :
-           clients_.affected(recipients, unscheduled, !revisions_.empty())) {
-        if (stale == 0) continue;
-        if (prefixes != group.prefixes) {
-          stale_parts_.push_back({{group.page, prefixes},
-                                  recipients.bank(),
-                                  stale,
-                                  is_lost ? std::optional{source} : std::nullopt});
-          continue;
+      // Who holds nothing can be sent no repeat, so the writer may find out what it is owed.
+      SlotMask stale = is_lost ? 0 : recipients.clients() & ~delivery.advertised & ~delivery.dirty;
+      if (stale != 0) stale &= recipients.audience(table_, offer, family);
+      if (const SlotMask holders = recipients.clients() & delivery.advertised; holders != 0) {
+        if (!std::exchange(is_considered, true))
+          clients_.consider(group, offer, counts(other) && other != offer ? other : OfferId::none);
+        for (const auto [clients, prefixes] :
+             clients_.affected(recipients, holders, !revisions_.empty())) {
+          if (prefixes == group.prefixes) {
+            stale |= clients;
+          } else if (clients != 0) {
+            stale_parts_.push_back({{group.page, prefixes},
+                                    recipients.bank(),
+                                    clients,
+                                    is_lost ? std::optional{source} : std::nullopt});
+          }
         }
-        bank.outbox.invalidate(group.page, row, stale,
-                               recipients.audience(table_, page, row, family));
-        has_marked = true;
       }
+      if (stale == 0) continue;
+      bank.outbox.invalidate(group.page, row, stale,
+                             recipients.audience(table_, page, row, family));
+      has_marked = true;
     }
     if (!has_marked) return;
     if (is_lost && page.has_stale_holders(row)) set_deadline(group.page, row, source);

@@ -109,12 +109,17 @@ TEST_F(RouteServer, EachClientInEachBankGetsTheBestRouteThatItMayHave) {
 }
 
 TEST_F(RouteServer, AWithdrawalIsNotLostWhenARouteForOthersComesBeforeItIsSent) {
-  announce(5, 1);
-  announce(6, 2);
-  ASSERT_EQ(held_by(5), 6);
-  withdraw(6);
-  announce(7, 2, {community(0, 5)});
-  EXPECT_EQ(held_by(5), 0);
+  // Too many rows to go ahead as lone changes.
+  std::vector<Prefix> prefixes;
+  for (std::uint32_t number = 0; number < 40; ++number) {
+    prefixes.emplace_back(Address::ipv4((1000 + number) << 8), 24);
+    announce(6, 2 + number, {}, {prefixes.back()});
+  }
+  announce(5, 1, {}, prefixes);
+  ASSERT_EQ(held_by(5, prefixes.back()), 6);
+  withdraw(6, prefixes);
+  announce(7, 2, {community(0, 5)}, prefixes);
+  for (const Prefix& one : prefixes) EXPECT_EQ(held_by(5, one), 0);
 }
 
 TEST_F(RouteServer, AnOfferThatAClientsFilterRefusesIsNoNewsToIt) {
