@@ -78,6 +78,7 @@ class UpdateWriter {
   void announce_route(PageId id, RowIndex row, SlotMask targets, SlotMask choosers);
   void write_client_routes();
   void choose_for(SlotMask clients, PrefixGroup group);
+  void choose_no_route_for(SlotMask clients, PrefixGroup group);
   void count_shared();
   void share_with(SlotMask clients, OutputCounters written);
   std::size_t write_sets(const Encoding& encoding, std::size_t message_limit, Buffer& out) const;
