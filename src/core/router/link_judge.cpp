@@ -16,6 +16,7 @@ constexpr int round_trips_queued_at_rest = 24;
 constexpr Duration longest_queue = Seconds{1};
 // A congested path loses packets too, and TCP then has only one try in a slow round trip.
 constexpr int waits_for_queueing = 8;
+constexpr Duration slowest_delayed_ack = Milliseconds{160};  // as it shows in TCP's estimate
 constexpr Duration longest_wait_for_queueing = Seconds{2};
 constexpr Duration memory_of_a_false_alarm = Seconds{5};
 constexpr int looks_in_a_wait = 6;
@@ -93,7 +94,7 @@ Duration LinkJudge::allowance_for_congestion(const ConnectionHealth& health) con
   if (!question_ || (health.silence >= question_->waited && !question_->follows_false_alarm)) {
     return {};
   }
-  const Duration usual = patience_when_alarmed + 3 * health.round_trip;
+  const Duration usual = std::max(slowest_delayed_ack, 4 * health.round_trip);
   return std::clamp(waits_for_queueing * (health.slow_round_trip - usual), Duration{},
                     longest_wait_for_queueing);
 }

@@ -93,7 +93,7 @@ TEST_F(CongestedLink, GetsSeveralSlowRoundTripsWhileTheNeighborIsHeard) {
   health.slow_round_trip = 450ms;
   health.silence = 100ms;
   EXPECT_TRUE(survives_a_stall(Heartbeat::missed));
-  EXPECT_LE(time_until_suspect_is(true), 600ms);
+  EXPECT_LE(time_until_suspect_is(true), 1200ms);
 }
 
 TEST_F(CongestedLink, GetsThemAfterAFalseAlarm) {
