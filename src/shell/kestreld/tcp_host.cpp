@@ -231,21 +231,32 @@ void TcpHost::read(ConnectionId id) {
   if (!socket->has_bounded_buffer)
     socket->has_bounded_buffer = bound_buffer_if_near(socket->descriptor.get());
   WorkAllowance allowance;
-  for (std::size_t left = bytes_in_a_read; left > 0 && !allowance.is_spent();) {
-    const std::size_t most = socket->is_read_in_bulk ? left : bytes_in_a_step_of_groups;
+  const std::size_t most = socket->is_read_in_bulk ? bytes_in_a_read : bytes_in_a_step_of_groups;
+  for (std::size_t left = bytes_in_a_read;;) {
     const Bytes bytes = receive(id, *socket, most);
-    if (bytes.empty()) return;
-    if (bytes.size() == most && most < left) allowance.start();
-    for (std::size_t at = 0; at < bytes.size(); at += bytes_in_a_step) {
-      const Bytes step = bytes.subspan(at, std::min(bytes_in_a_step, bytes.size() - at));
-      router_->received(id, step, false, Clock::now());
+    if (bytes.empty() && left == bytes_in_a_read) return;
+    left -= bytes.size();
+    const bool is_full = bytes.size() == most;
+    const bool goes_on = is_full && left > 0;
+    if (goes_on) {
+      allowance.start();
+      router_->received_part(id, bytes, Clock::now());
+    } else {
+      hand_over(id, bytes, is_full);
     }
     memory_guard_.note_input(*router_, id, bytes.size());
+    if (!goes_on) return;
     socket = find(id);
-    if (socket == nullptr || bytes.size() < most) return;
-    left -= most;
+    if (socket == nullptr || allowance.is_spent()) break;
   }
-  router_->received(id, {}, true, Clock::now());  // the turn has ended before the input
+  hand_over(id, {}, true);
+}
+
+void TcpHost::hand_over(ConnectionId id, Bytes bytes, bool more_waiting) {
+  for (; bytes.size() > bytes_in_a_step; bytes = bytes.subspan(bytes_in_a_step)) {
+    router_->received(id, bytes.first(bytes_in_a_step), more_waiting, Clock::now());
+  }
+  router_->received(id, bytes, more_waiting, Clock::now());
 }
 
 // Empty if nothing has arrived, or if the connection has ended.

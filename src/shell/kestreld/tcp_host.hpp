@@ -58,6 +58,7 @@ class TcpHost : public Host {
   void finish_connecting(ConnectionId id, Socket& socket);
   void read(ConnectionId id);
   Bytes receive(ConnectionId id, Socket& socket, std::size_t most);
+  void hand_over(ConnectionId id, Bytes bytes, bool more_waiting);
 
   EventLoop& loop_;
   const NetworkView& view_;
