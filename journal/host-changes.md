@@ -41,6 +41,11 @@ global scope.
 Linux drops some IPv4 routes without a notification, so an address's removal still starts a listing. Notifications are now
 applied meanwhile, and again to its result. Two sockets, one for links and one for routes, would lose the order between them.
 
+An address on the loopback starts none, unless a route has it as its source. Each flip of an anycast address had read the
+whole table again, beside the routing thread. With the router on one core, following it took 8 ms, against BIRD's 4.5,
+of which about 4 were the benchmark's own: it started `ip`, and polled. It now takes 0.6 ms. An address on a dummy link still starts a
+listing, since a link's first and last address change multipath routes in ways that the view cannot see.
+
 With 900,000 kernel routes and a listing under way, a lost carrier reached a customer as a withdrawal after 1,441, 220, 105,
 99 and 109 ms. 0.1.0 took 2,896, 1,214, 1,172, 1,051 and 1,511 ms. The load was 300 to 700.
 

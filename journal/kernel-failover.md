@@ -59,3 +59,29 @@ what the kernel does by itself on a lost carrier, so both faults take one path. 
   switch. It now counts to the first packet that reaches the backup.
 - `ip route flush` fails on routes with nexthop objects in compat mode, so a test that relied on it
   removed nothing.
+
+## The lab's shared kernel
+
+In the 100-router forwarding lab, a cut of the largest carrier stops other members' flows for 2 to 3.3 s. The same cut without
+kernels is clean in 0.55 s. To see what fills the rest, `Writer::apply` was made to log each batch with its times and its chores. One cut
+on 8 quiet cores, with an outage of 2.56 s, summed over all routers:
+
+| half second | route writes | of those: removals | corrections and additions | new backups | routers inside the kernel's call, on average |
+| --- | --- | --- | --- | --- | --- |
+| 1, from the detection | 31,338 | 7,838 | 12,720 | 10,780 | 16 |
+| 2 | 107,419 | 21,225 | 49,839 | 36,355 | 100 |
+| 3 | 97,681 | 55,250 | 22,169 | 20,262 | 90 |
+| 4 | 101,021 | 64,216 | 23,280 | 13,525 | 90 |
+| 5 | 101,869 | 47,744 | 39,704 | 14,421 | 66 |
+| 6 | 108,790 | 34,561 | 57,359 | 16,870 | 58 |
+| 7 | 93,918 | 16,615 | 45,608 | 31,695 | 32 |
+
+- From the first write to the last, 3.213 s, some router was in the call for 3.212 s. The kernel never waited for a daemon.
+- The rate stays at 200,000 a second whether 100 routers write or 32. One bare writer alone reaches 130,000 with a full table.
+- The busiest router wrote 12,203 routes, which is 0.09 s at that writer's rate.
+- With a tenth of the prefixes, the outage is 0.6 to 0.7 s.
+
+A wrong guess: that deleting nexthop objects was the cost. They took under 1% of the time in the kernel.
+
+Putting off new backups would spare 22% of the writes, which is not enough for 2 s. It was not built: a real router would be without a
+backup for longer, only to suit the lab.

@@ -1,6 +1,6 @@
 # Multipath and the nearest exit
 
-The figures are in [docs/paths.md](../docs/paths.md#measurements). The options that lost were reasoned about, and not built.
+The figures are in [docs/benchmarks-features.md](../docs/benchmarks-features.md). The options that lost were reasoned about, and not built.
 
 ## What a shared route points at
 
@@ -27,6 +27,9 @@ So with `multipath` above 1, every changed offer has its prefixes compared with 
 | --- | --- |
 | in the offer, set by import | A word more for each offer. Worse, a new cost makes a new offer, so each change in the interior protocol would announce that neighbor's whole table again, though no route moved |
 | in a map beside the source, read when offers tie | chosen. Without `[fib]` it is a test of a null pointer, and only on a tie. A change reuses the sweep for suspect sources |
+
+A route that discards has no cost. At first it had its next hop's, which was known only if another route had
+named that next hop, so the choice depended on the order of events. The simulation found that in about one seed of ten.
 
 The sweep has a price: a BMP collector is sent the source's offers again.
 
