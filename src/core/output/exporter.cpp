@@ -81,7 +81,7 @@ void Exporter::end_forgetting(Slot slot) {
   if (bank_of(slot) < banks_.size()) banks_[bank_of(slot)].removed &= ~mask_of(slot);
 }
 
-void Exporter::route_changed(const RouteChange& change) {
+inline void Exporter::begin_waits(const RouteChange& change) {
   const PageId id = change.group.page;
   RoutePage& page = table_.page(id);
   // A route server passes on what its clients say at once. Each of them has a hold of its own.
@@ -100,6 +100,12 @@ void Exporter::route_changed(const RouteChange& change) {
   if (has_kernel_ && has_excused_readers_ && waits_only_for_readers(page, change.row)) {
     set_deadline(id, change.row, local_slot);
   }
+}
+
+void Exporter::route_changed(const RouteChange& change) {
+  const PageId id = change.group.page;
+  RoutePage& page = table_.page(id);
+  begin_waits(change);
   const Family family = page.family();
   for (BankState& bank : banks_) {
     const Recipients& recipients = bank.outbox.recipients();

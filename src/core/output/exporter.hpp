@@ -113,6 +113,7 @@ class Exporter : public TableObserver {
   [[nodiscard]] static SlotMask ready(const Outbox& outbox);
   [[nodiscard]] SlotMask clients_of(const Recipients& bank, OfferId offer, Family family) const;
   void mark_clients(Slot source, PrefixGroup group, RowIndex row, OfferId before);
+  void begin_waits(const RouteChange& change);
   void mark_stale_parts();
   void note_in_event(PageId id, RowIndex row);
   void set_deadline(PageId id, RowIndex row, Slot lost_from);

@@ -22,8 +22,7 @@ void UpdateWriter::announce(PageId id, RowIndex row, SlotMask targets) {
 }
 
 // Another route is looked for, for those of the `choosers` who do not take this one.
-inline void UpdateWriter::announce_route(PageId id, RowIndex row, SlotMask targets,
-                                         SlotMask choosers) {
+void UpdateWriter::announce_route(PageId id, RowIndex row, SlotMask targets, SlotMask choosers) {
   const RoutePage& page = table_.page(id);
   const PrefixMask members = page.members(row);
   const SlotMask holders = deliveries_.of(page, row).advertised;
@@ -118,12 +117,7 @@ void UpdateWriter::list_withdrawn_rows() {
 void UpdateWriter::withdraw_if_refused(PageId id, RowIndex row, SlotMask targets) {
   const RoutePage& page = table_.page(id);
   if (const SlotMask choosers = targets & recipients_.clients(); choosers != 0) {
-    const auto earlier = std::ssize(client_routes_);
-    clients_.choose(recipients_, {id, page.members(row)}, choosers, client_routes_);
-    const auto is_route = [](const ClientRoute& owed) { return owed.offer != OfferId::none; };
-    client_routes_.erase(
-        std::remove_if(client_routes_.begin() + earlier, client_routes_.end(), is_route),
-        client_routes_.end());
+    choose_no_route_for(choosers, {id, page.members(row)});
     targets &= ~choosers;
   }
   start_route(page.installed(row), table_.prefixes.family(id));
@@ -133,43 +127,6 @@ void UpdateWriter::withdraw_if_refused(PageId id, RowIndex row, SlotMask targets
     rest &= ~group.prefixes;
     if (refused != 0) withdraw(id, table_.isolate(group), refused, 0);
   }
-}
-
-void UpdateWriter::choose_for(SlotMask clients, PrefixGroup group) {
-  const std::size_t earlier = client_routes_.size();
-  clients_.choose(recipients_, group, clients, client_routes_);
-  client_route_bytes_.resize(bank_size);
-  for (const ClientRoute& route : std::span{client_routes_}.subspan(earlier)) {
-    if (route.offer == OfferId::none) continue;
-    const std::size_t bytes = table_.offers[route.offer].words().size_bytes() +
-                              std::size_t{4} * count_bits(route.group.prefixes);
-    for (const unsigned position : SetBits{route.clients}) {
-      most_client_route_bytes_ =
-          std::max(most_client_route_bytes_, client_route_bytes_[position] += bytes);
-    }
-  }
-}
-
-void UpdateWriter::write_client_routes() {
-  std::ranges::sort(client_routes_, {}, [](const ClientRoute& route) {
-    return std::tuple{route.offer, route.prepends, route.clients, route.group.page,
-                      lowest_bit(route.group.prefixes)};
-  });
-  for (const ClientRoute& route : client_routes_) {
-    const PageId id = route.group.page;
-    for_each_row(table_, route.group, [&](PrefixGroup part, RowIndex row) {
-      const SlotMask holders = route.clients & deliveries_.of(table_.page(id), row).advertised;
-      if (route.offer != OfferId::none) {
-        start_route(route.offer, table_.prefixes.family(id), route.prepends);
-        announce_route(id, table_.isolate(part), route.clients, 0);
-      } else if (holders != 0) {
-        withdraw(id, table_.isolate(part), holders, 0);
-      }
-    });
-  }
-  client_routes_.clear();
-  client_route_bytes_.clear();
-  most_client_route_bytes_ = 0;
 }
 
 void UpdateWriter::finish() {
@@ -352,23 +309,6 @@ void UpdateWriter::write_messages(Encoding& encoding, SlotMask recipients) {
     block.next_hops.push_back(
         static_cast<std::uint32_t>(at - block.start + message.next_hop_offset()));
   }
-}
-
-void UpdateWriter::share_with(SlotMask clients, OutputCounters written) {
-  if (clients != shared_with_) count_shared();
-  shared_with_ = clients;
-  shared_counters_.updates += written.updates;
-  shared_counters_.prefixes += written.prefixes;
-  shared_.address(clients);
-  fullest_ = std::max(fullest_, shared_.bytes().size());
-}
-
-void UpdateWriter::count_shared() {
-  for (const unsigned position : SetBits{std::exchange(shared_with_, 0)}) {
-    recipients_[position].counters->updates += shared_counters_.updates;
-    recipients_[position].counters->prefixes += shared_counters_.prefixes;
-  }
-  shared_counters_ = {};
 }
 
 void UpdateWriter::share(Block& block) {
