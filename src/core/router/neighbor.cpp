@@ -85,6 +85,7 @@ void Neighbor::receive(ConnectionId id, Bytes bytes, Instant now) {
   if (is_established()) {
     parts_.rib.note_heard(slot_, now);
     if (const auto committed = commit_input(); !committed) session_.reset(committed.error(), now);
+    parts_.rib.exporter().end_event();
   }
   disable_if_told_to(now);
 }

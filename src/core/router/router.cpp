@@ -91,13 +91,8 @@ void Router::connected(ConnectionId id, const Link& link, Instant now) {
 }
 
 void Router::received(ConnectionId id, Bytes bytes, bool more_waiting, Instant now) {
-  is_input_waiting_ = is_input_waiting_ || more_waiting;
-  received_part(id, bytes, now);
-  parts_.rib.exporter().end_event();
-}
-
-void Router::received_part(ConnectionId id, Bytes bytes, Instant now) {
   set_time(now);
+  is_input_waiting_ = is_input_waiting_ || more_waiting;
   reading_.bytes += bytes.size();
   bytes_read_ += bytes.size();
   if (Neighbor* neighbor = owner_of(id)) {

@@ -35,8 +35,6 @@ class Router {
   void connected(ConnectionId id, const Link& link, Instant now);
   // `more_waiting`: the driver stopped reading before the connection ran dry.
   void received(ConnectionId id, Bytes bytes, bool more_waiting, Instant now);
-  // For what precedes such a call in one read. Its changes and those that follow are one event.
-  void received_part(ConnectionId id, Bytes bytes, Instant now);
   void writable(ConnectionId id, Instant now);
   void closed(ConnectionId id, std::string_view reason, Instant now);
 

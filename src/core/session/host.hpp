@@ -70,9 +70,6 @@ class Host {
   virtual void finish_jobs() {}
   // From now on, a host that can should send a KEEPALIVE between messages when the router is late.
   virtual void cover_keepalives(ConnectionId /*connection*/, Duration /*hold_time*/) {}
-  // The connection carries no route groups, so its work is in proportion to its bytes. Until this
-  // call, a host that reads in turns should hand over little at a time.
-  virtual void read_in_bulk(ConnectionId /*connection*/) {}
   // How long the neighbor may take none of the bytes that write() has taken.
   virtual void set_send_hold_time(ConnectionId /*connection*/, Duration /*time*/) {}
   // For the bytes that end with a NOTIFICATION, just before close(). A host that can should keep

@@ -329,7 +329,6 @@ void Session::confirm(Connection& connection, Instant now) {
     return;
   }
   connection.confirm_at = never;
-  if (!connection.agreement.route_groups) host_.read_in_bulk(connection.id);
   // Covered first, since we may lose the processor as the KEEPALIVE leaves.
   if (const Duration hold_time = connection.agreement.hold_time; hold_time != Duration::zero()) {
     host_.set_send_hold_time(connection.id, connection.send_hold_time());

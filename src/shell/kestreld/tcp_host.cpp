@@ -19,28 +19,10 @@ namespace {
 constexpr std::size_t bytes_in_a_read = 64 << 10;
 // Timers run between steps. On a crowded host, the work of a whole read can outlast a hold time.
 constexpr std::size_t bytes_in_a_step = 16 << 10;
-// With route groups, even this much can stand for 20,000 routes.
-constexpr std::size_t bytes_in_a_step_of_groups = 4 << 10;
+// With route groups, a read can stand for 350,000 routes. In processor time, since on a crowded
+// host the clock runs on while other daemons work.
 constexpr Duration most_work_in_a_read = Milliseconds{10};
 constexpr Duration time_to_read_a_notification = Seconds{60};
-
-// Processor time, since on a crowded host the clock runs on while other daemons work. Asking for it
-// takes a system call, which most reads are spared.
-class WorkAllowance {
- public:
-  void start() {
-    if (not_before_ != never) return;
-    not_before_ = Clock::now() + most_work_in_a_read;
-    end_ = main_thread_worked() + most_work_in_a_read;
-  }
-  [[nodiscard]] bool is_spent() const {
-    return not_before_ != never && Clock::now() >= not_before_ && main_thread_worked() >= end_;
-  }
-
- private:
-  Instant not_before_ = never;
-  Duration end_{};
-};
 
 FileDescriptor start_connecting(const SessionConfig& neighbor) {
   FileDescriptor socket = open_bgp_socket(neighbor.address.family());
@@ -165,7 +147,10 @@ void TcpHost::close(ConnectionId connection) {
 }
 
 ConnectionHealth TcpHost::health(ConnectionId connection) {
-  return health_of(find(connection)->descriptor.get());
+  const Socket& socket = *find(connection);
+  ConnectionHealth health = health_of(socket.descriptor.get());
+  if (!socket.put_off.empty()) health.has_unread = health.is_backed_up = true;
+  return health;
 }
 
 void TcpHost::log(std::string_view line) {
@@ -224,52 +209,48 @@ void TcpHost::finish_connecting(ConnectionId id, Socket& socket) {
   router_->connected(id, link, Clock::now());
 }
 
-// The router may close the socket in any call.
 void TcpHost::read(ConnectionId id) {
   Socket* socket = find(id);
-  if (socket == nullptr) return;
+  if (socket == nullptr || !socket->put_off.empty()) return;
   if (!socket->has_bounded_buffer)
     socket->has_bounded_buffer = bound_buffer_if_near(socket->descriptor.get());
-  WorkAllowance allowance;
-  const std::size_t most = socket->is_read_in_bulk ? bytes_in_a_read : bytes_in_a_step_of_groups;
-  for (std::size_t left = bytes_in_a_read;;) {
-    const Bytes bytes = receive(id, *socket, most);
-    if (bytes.empty() && left == bytes_in_a_read) return;
-    left -= bytes.size();
-    const bool is_full = bytes.size() == most;
-    const bool goes_on = is_full && left > 0;
-    if (goes_on) {
-      allowance.start();
-      router_->received_part(id, bytes, Clock::now());
-    } else {
-      hand_over(id, bytes, is_full);
-    }
-    memory_guard_.note_input(*router_, id, bytes.size());
-    if (!goes_on) return;
-    socket = find(id);
-    if (socket == nullptr || allowance.is_spent()) break;
-  }
-  hand_over(id, {}, true);
-}
-
-void TcpHost::hand_over(ConnectionId id, Bytes bytes, bool more_waiting) {
-  for (; bytes.size() > bytes_in_a_step; bytes = bytes.subspan(bytes_in_a_step)) {
-    router_->received(id, bytes.first(bytes_in_a_step), more_waiting, Clock::now());
-  }
-  router_->received(id, bytes, more_waiting, Clock::now());
-}
-
-// Empty if nothing has arrived, or if the connection has ended.
-Bytes TcpHost::receive(ConnectionId id, Socket& socket, std::size_t most) {
-  const ssize_t count = recv(socket.descriptor.get(), input_.get(), most, 0);
+  const ssize_t count = recv(socket->descriptor.get(), input_.get(), bytes_in_a_read, 0);
+  if (count < 0 && errno == EAGAIN) return;
   if (count > 0) {
-    socket.watch->set_urgent(false);
-    return {input_.get(), static_cast<std::size_t>(count)};
+    socket->watch->set_urgent(false);
+    const Bytes bytes{input_.get(), static_cast<std::size_t>(count)};
+    hand_over(id, bytes, bytes.size() == bytes_in_a_read);
+    return;
   }
-  if (count < 0 && errno == EAGAIN) return {};
-  router_->closed(id, cause_of_end(count < 0 ? errno : socket.write_error), Clock::now());
+  router_->closed(id, cause_of_end(count < 0 ? errno : socket->write_error), Clock::now());
   sockets_.erase(id);
-  return {};
+}
+
+// The router may close the socket in any call.
+void TcpHost::hand_over(ConnectionId id, Bytes bytes, bool more_waiting) {
+  const bool has_steps = bytes.size() > bytes_in_a_step;
+  const Duration enough = has_steps ? main_thread_worked() + most_work_in_a_read : Duration{};
+  const Instant began = Clock::now();
+  for (Instant now = began; !bytes.empty(); now = Clock::now()) {
+    if (now - began >= most_work_in_a_read && main_thread_worked() >= enough) {
+      put_off(id, bytes);
+      return;
+    }
+    const Bytes step = bytes.first(std::min(bytes_in_a_step, bytes.size()));
+    bytes = bytes.subspan(step.size());
+    router_->received(id, step, more_waiting, now);
+    memory_guard_.note_input(*router_, id, step.size());
+  }
+}
+
+void TcpHost::put_off(ConnectionId id, Bytes bytes) {
+  Socket* socket = find(id);
+  if (socket == nullptr) return;
+  socket->put_off.append(bytes);
+  loop_.post([this, id] {
+    if (Socket* waiting = find(id))
+      hand_over(id, Buffer{std::move(waiting->put_off)}.bytes(), true);
+  });
 }
 
 }  // namespace kestrel

@@ -31,7 +31,6 @@ class TcpHost : public Host {
   void start_job(WriteJob job) override;
   void finish_jobs() override;
   void cover_keepalives(ConnectionId connection, Duration hold_time) override;
-  void read_in_bulk(ConnectionId connection) override { find(connection)->is_read_in_bulk = true; }
   void set_send_hold_time(ConnectionId connection, Duration time) override;
   void write_last(ConnectionId connection, Bytes bytes) override;
   void close(ConnectionId connection) override;
@@ -47,7 +46,7 @@ class TcpHost : public Host {
     Phase phase = Phase::open;
     bool has_written = false;
     bool has_bounded_buffer = false;
-    bool is_read_in_bulk = false;
+    Buffer put_off;  // read, but left for the next turn
     Buffer last_bytes;
     int write_error = 0;  // the kernel reports an error once, so a later read sees only the end
   };
@@ -57,8 +56,8 @@ class TcpHost : public Host {
   void handle(ConnectionId id, std::uint32_t events);
   void finish_connecting(ConnectionId id, Socket& socket);
   void read(ConnectionId id);
-  Bytes receive(ConnectionId id, Socket& socket, std::size_t most);
   void hand_over(ConnectionId id, Bytes bytes, bool more_waiting);
+  void put_off(ConnectionId id, Bytes bytes);
 
   EventLoop& loop_;
   const NetworkView& view_;
