@@ -18,6 +18,29 @@ struct TraceRequest {
   int until_seconds = 1'000'000;
 };
 
+void add_feature_options(CLI::App& command, Features& features, CLI::Option* fib,
+                         CLI::Option* released) {
+  command
+      .add_option("--route-servers", features.route_servers,
+                  "to add, each with up to about 60 clients")
+      ->check(CLI::Range(0, 100))
+      ->excludes(fib, released);
+  command
+      .add_option("--local-as", features.local_as_percent,
+                  "percent of members with a second AS number")
+      ->check(CLI::Range(0, 100))
+      ->excludes(released);
+  auto* commands =
+      command.add_flag("--commands", features.commands, "announce and withdraw, with leases")
+          ->excludes(released);
+  command.add_flag("--blackholing", features.blackholing, "some announcements ask for it")
+      ->needs(commands);
+  command.add_option("--multipath", features.multipath, "routes that may share the traffic")
+      ->check(CLI::Range(1, 64))
+      ->needs(fib)
+      ->excludes(released);
+}
+
 void add_campaign_options(CLI::App& command, Campaign& campaign) {
   campaign.programs.daemon =
       std::filesystem::read_symlink("/proc/self/exe").replace_filename("kestreld");
@@ -50,6 +73,7 @@ void add_campaign_options(CLI::App& command, Campaign& campaign) {
   released->needs(
       command.add_option("--released-daemon", campaign.programs.released, "that program")
           ->needs(released));
+  add_feature_options(command, campaign.settings.features, fib, released);
   auto* hosts = command.add_option("--hosts", campaign.hosts, "record a share, and do not check")
                     ->delimiter(',')
                     ->expected(2, 1'000)
@@ -67,13 +91,18 @@ void add_campaign_options(CLI::App& command, Campaign& campaign) {
 int check(const Record& record, unsigned threads, std::size_t examples) {
   const Settings& settings = record.settings;
   fmt::print("{} routers, {} sessions, {} prefixes; seed {}, hold time {} s{}{}{}; {:.0f} s\n",
-             record.scenario.routers.size(), record.scenario.sessions.size(),
-             record.scenario.prefixes.size() - 1, settings.seed, settings.hold_seconds,
-             settings.bfd ? ", BFD" : "", settings.fib ? ", kernel tables" : "",
+             record.scenario.routers.size(), record.scenario.sessions.size(), record.scenario.bait,
+             settings.seed, settings.hold_seconds, settings.bfd ? ", BFD" : "",
+             settings.fib ? ", kernel tables" : "",
              settings.drop_packets ? ", dropped packets" : "", to_seconds(record.end));
   if (settings.plain_percent + settings.released_percent != 0) {
     fmt::print("{}% of the routers without groups, and {}% on the released daemon\n",
                settings.plain_percent, settings.released_percent);
+  }
+  if (const Features& features = settings.features; features != Features{}) {
+    fmt::print("{} route servers, {}% of the members with local_as, multipath {}{}{}\n",
+               features.route_servers, features.local_as_percent, features.multipath,
+               features.commands ? ", commands" : "", features.blackholing ? ", blackholing" : "");
   }
   fmt::print("{}", describe_hosts(record));
   const Findings findings = check_record(record, threads);

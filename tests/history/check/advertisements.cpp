@@ -41,28 +41,35 @@ void RouterReplay::announce(std::uint32_t feed, Update update) {
                          neighbor_name(link), why);
     });
   };
-  if (const char* fault = fault_in_attributes(record_, id_, self_.links[link], update)) {
+  const Link& to = self_.links[link];
+  if (self_.is_route_server) findings_.count(Tally::served, update.announced.size());
+  if (carries(update.communities, blackhole_community)) {
+    findings_.count(Tally::blackholes_sent, update.announced.size());
+  }
+  if (const char* fault = fault_in_attributes(record_, id_, to, update)) {
     complain(Rule::wrong_attributes, fault);
   }
-  if (self_.links[link].relation != Relation::colleague) {
-    if (update.path.empty() || update.path[0] != self_.asn) {
-      complain(Rule::malformed, "the path does not start with its AS");
-      return;
-    }
-    if (std::ranges::count(update.path, scenario_.routers[self_.links[link].neighbor].asn) > 0) {
-      complain(Rule::forbidden_export, "that neighbor is in the path");
-    }
-    if (std::ranges::count(update.communities, Community{self_.asn, 1, 1}) > 0) {
-      complain(Rule::forbidden_export, "the member's internal tag is still on it");
-    }
-    update.path.erase(update.path.begin());
+  const bool is_inside = to.relation == Relation::colleague;
+  const bool adds_its_as = !is_inside && !self_.is_route_server;
+  if (adds_its_as && (update.path.empty() || update.path[0] != to.own_asn)) {
+    complain(Rule::malformed, "the path does not start with its AS");
+    return;
   }
-  if (std::ranges::count(update.path, self_.asn) > 0) {
+  if (!is_inside && std::ranges::count(update.path, to.neighbor_asn) > 0) {
+    complain(Rule::forbidden_export, "that neighbor is in the path");
+  }
+  if (!is_inside && carries(update.communities, member_tag(self_.asn))) {
+    complain(Rule::forbidden_export, "the member's internal tag is still on it");
+  }
+  if (adds_its_as) update.path.erase(update.path.begin());
+  if (is_looped(update.path)) {
     complain(Rule::own_network_in_path, "its own AS was in the path already");
     return;
   }
-  const Advertisement sent{.route = route_of(update.path, update.communities),
-                           .next_hop_digest = update.next_hop_digest};
+  const Advertisement sent{
+      .route = route_of(update.path, update.communities, update.next_hop),
+      .source = is_inside ? source_at_colleague(scenario_, id_, update) : Source{},
+      .next_hop_digest = update.next_hop_digest};
   const Window window = window_of(feed, now_);
   for (const PrefixId prefix : update.announced) judge_announcement(feed, prefix, sent, window);
 }
@@ -72,8 +79,9 @@ void RouterReplay::judge_announcement(std::uint32_t feed, PrefixId prefix, Adver
   const std::size_t link = feeds_[feed].link;
   const RouteId route = sent.route;
   const Backing backing = find_backing(
-      prefix, window, [&](const Offer& offer) { return offer.route == route; },
-      [&](const Offer& offer) { return may_export(self_, offer.rank, self_.links[link]); });
+      prefix, window, [&](const Offer& offer) { return backs(offer, sent, link); },
+      [&](const Offer& offer) { return may_send(offer, link); },
+      [&](const Offer& offer) { return competes(offer, link); });
   const auto complain = [&](Rule rule, const char* why, const Offer* offer) {
     findings_.broke(rule, now_, [&] {
       return fmt::format("{} passes on {} {} to {}: {} {}", self_.name,
@@ -82,19 +90,20 @@ void RouterReplay::judge_announcement(std::uint32_t feed, PrefixId prefix, Adver
     });
   };
   if (!backing.offered) {
-    complain(predates_crash(prefix, routes_.path_id_of(route)) ? Rule::route_from_before_crash
-                                                               : Rule::not_installed,
-             "it has no such offer; its best is", best_standing(offers_[prefix]));
+    complain(rule_against(prefix, route), "it has no such offer; its best is",
+             best_standing(offers_[prefix]));
   } else if (backing.best == nullptr) {
     complain(Rule::forbidden_export, "not for that neighbor; its best is",
              best_standing(offers_[prefix]));
   } else if (backing.better != nullptr) {
-    complain(Rule::not_installed, "it must have installed", backing.better);
+    complain(self_.is_route_server ? Rule::path_hidden : Rule::not_installed,
+             "it must have preferred", backing.better);
   }
   if (feed_of_link_[link] != feed) return;
   Advertisement& held = advertisement(prefix, link);
   if (held.route == route && held.next_hop_digest == sent.next_hop_digest &&
-      backing.best != nullptr && !is_released() && was_unrivalled(prefix, *backing.best, window)) {
+      backing.best != nullptr && !is_released() &&
+      was_unrivalled(prefix, *backing.best, link, window)) {
     complain(Rule::needless_repeat, "it has sent that already, and always had", backing.best);
   }
   judge_gap(prefix, link);
@@ -106,30 +115,45 @@ void RouterReplay::judge_announcement(std::uint32_t feed, PrefixId prefix, Adver
   held.by_loss = source != nullptr && source->lost == backing.latest->until;
 }
 
-bool RouterReplay::was_unrivalled(PrefixId prefix, const Offer& offer, Window window) const {
+// What a server has altered still begins and ends like the offer that it was made from.
+Rule RouterReplay::rule_against(PrefixId prefix, RouteId unoffered) const {
+  if (predates_crash(prefix, routes_.path_id_of(unoffered))) return Rule::route_from_before_crash;
+  const auto is_altered = [&](const Offer& offer) {
+    const Path& sent = routes_.path_of(unoffered);
+    const Path& heard = routes_.path_of(offer.route);
+    return offer.stands() && !sent.empty() && !heard.empty() && sent.front() == heard.front() &&
+           sent.back() == heard.back();
+  };
+  return self_.is_route_server && std::ranges::any_of(offers_[prefix], is_altered)
+             ? Rule::not_transparent
+             : Rule::not_installed;
+}
+
+bool RouterReplay::was_unrivalled(PrefixId prefix, const Offer& offer, std::size_t link,
+                                  Window window) const {
   window.links_since = window.since;
   return stood_throughout(offer, window) &&
          std::ranges::none_of(offers_[prefix], [&](const Offer& rival) {
-           return rival.rank < offer.rank && rival.until >= window.since;
+           return rival.rank < offer.rank && rival.until >= window.since && competes(rival, link);
          });
 }
 
-void RouterReplay::orphan_advertisements(PrefixId prefix, RouteId route, bool by_loss) {
+void RouterReplay::orphan_advertisements(PrefixId prefix, const Offer& ended, bool by_loss) {
   for (std::size_t link = 0; link < self_.links.size(); ++link) {
     Advertisement& held = advertisement(prefix, link);
-    if (held.route != route || held.orphaned != forever) continue;
+    if (!backs(ended, held, link) || held.orphaned != forever) continue;
     const bool still_backed = std::ranges::any_of(offers_[prefix], [&](const Offer& offer) {
-      return offer.route == route && offer.stands() &&
-             may_export(self_, offer.rank, self_.links[link]);
+      return offer.stands() && backs(offer, held, link) && may_send(offer, link);
     });
-    if (!still_backed) held = {route, now_, by_loss, held.next_hop_digest};
+    if (still_backed) continue;
+    held.orphaned = now_;
+    held.by_loss = by_loss;
   }
 }
 
 void RouterReplay::adopt_advertisements(PrefixId prefix, const Offer& offer) {
   for (std::size_t link = 0; link < self_.links.size(); ++link) {
-    if (advertisement(prefix, link).route == offer.route &&
-        may_export(self_, offer.rank, self_.links[link])) {
+    if (backs(offer, advertisement(prefix, link), link) && may_send(offer, link)) {
       stop_clock(prefix, link);
     }
   }
@@ -158,6 +182,7 @@ void RouterReplay::stop_clock(PrefixId prefix, std::size_t link) {
 void RouterReplay::withdraw(PrefixId prefix, std::size_t link) {
   if (advertisement(prefix, link).route == 0) return;
   judge_withdrawal(prefix, link);
+  if (scenario_.is_commanded(prefix)) judge_commanded_withdrawal(prefix, link);
   retire(prefix, link);
   advertisement(prefix, link).withdrawn = now_;
 }

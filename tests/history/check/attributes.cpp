@@ -7,13 +7,11 @@
 namespace history {
 namespace {
 
-constexpr std::array preference_by_source{400U, 300U, 200U, 100U};
-
 const char* fault_inside_member(Source source, Asn own, Build build, const Update& update) {
-  if (update.preference != preference_by_source.at(std::to_underlying(source))) {
+  if (update.preference != preference_of(source)) {
     return "its LOCAL_PREF is not that of its source";
   }
-  const bool tagged = std::ranges::count(update.communities, Community{own, 1, 1}) > 0;
+  const bool tagged = carries(update.communities, member_tag(own));
   const bool owes_tag =
       source == Source::own_member ? build != Build::released : source == Source::customer;
   if (tagged != owes_tag) return "the tag is for own and customers' routes, and for all of them";
@@ -24,14 +22,28 @@ const char* fault_inside_member(Source source, Asn own, Build build, const Updat
   return nullptr;
 }
 
-const char* fault_outside_member(Relation to, Asn own, const Update& update) {
+const char* fault_in_blackhole_marks(bool is_request, Asn own, Relation to, const Update& update) {
+  const bool has_blackhole = carries(update.communities, blackhole_community);
+  if (carries(update.communities, request_tag(own)) !=
+      (has_blackhole && is_request && to == Relation::colleague)) {
+    return "the tag for requests is for those between colleagues, and for all of them";
+  }
+  const bool goes_no_further = to == Relation::colleague || to == Relation::client;
+  if (carries(update.communities, no_export) != (has_blackhole && goes_no_further)) {
+    return "NO_EXPORT is for BLACKHOLE routes to colleagues and clients, and for all of them";
+  }
+  return nullptr;
+}
+
+const char* fault_outside_member(const Link& to, const Update& update) {
   if (update.preference) return "LOCAL_PREF leaves the member";
-  if (to == Relation::provider) {
-    return update.only_to_customer ? "only-to-customer goes to a provider" : nullptr;
+  if (to.is_upstream()) {
+    return update.only_to_customer ? "only-to-customer goes to a provider or route server"
+                                   : nullptr;
   }
   if (!update.only_to_customer) return "only-to-customer is missing";
-  if (to == Relation::peer && update.only_to_customer != own) {
-    return "another network's only-to-customer goes to a peer";
+  if (to.relation != Relation::customer && update.only_to_customer != to.own_asn) {
+    return "another network's only-to-customer goes to a peer or client";
   }
   return nullptr;
 }
@@ -40,14 +52,21 @@ const char* fault_outside_member(Relation to, Asn own, const Update& update) {
 
 const char* fault_in_attributes(const Record& record, RouterId router, const Link& to,
                                 const Update& update) {
-  if (update.next_hop && update.next_hop != address_of(to.session, to.side)) {
+  // A route server passes on the next hop, which is then part of the route.
+  if (to.relation != Relation::client && update.next_hop &&
+      update.next_hop != address_of(to.session, to.side)) {
     return "the next hop is not its address on that session";
   }
   const Scenario& scenario = record.scenario;
   const Asn own = scenario.routers[router].asn;
-  if (to.relation != Relation::colleague) return fault_outside_member(to.relation, own, update);
-  return fault_inside_member(source_at_colleague(scenario, router, update.path), own,
-                             record.settings.build_of(router), update);
+  const bool is_inside = to.relation == Relation::colleague;
+  const Source source =
+      is_inside ? source_at_colleague(scenario, router, update) : Source::provider;
+  const bool is_request = may_request(scenario, scenario.routers[router], source);
+  if (const char* fault = fault_in_blackhole_marks(is_request, own, to.relation, update))
+    return fault;
+  return is_inside ? fault_inside_member(source, own, record.settings.build_of(router), update)
+                   : fault_outside_member(to, update);
 }
 
 }  // namespace history

@@ -17,6 +17,10 @@ constexpr std::array rule_names{
     "promise 4: only installed routes are advertised",
     "promise 4: no export against the rules",
     "promise 5: no route from before a crash",
+    "a route server's client gets the best route that it may have",
+    "it gets it unchanged, but for what control communities ask",
+    "an announced prefix stays until it is withdrawn or its lease ends",
+    "it is gone 5 s after that, and after a restart",
     "no offer is passed over for long, unless its link is cut or just back",
     "a route with a backup is withdrawn only as a last resort",
     "a route withdrawn in spite of a backup is back within 10 s",
@@ -60,9 +64,19 @@ constexpr std::array tally_names{
     "of those, for over a second",
     "such gaps at colleagues",
     "looped routes offered",
+    "of those, looped by a second AS number alone",
+    "routes advertised by route servers",
+    "clients' final routes that are not the server's best",
+    "commands to announce or withdraw",
+    "of those, renewals",
+    "leases that ran out before the next command or crash",
+    "announcements ended by a crash",
+    "routes advertised with BLACKHOLE",
     "tables sampled during faults",
     "final tables",
     "kernel tables",
+    "routes in them that share their traffic",
+    "routes in them that discard",
     "routes in all those tables",
     "restarts",
     "sessions established",
@@ -93,6 +107,9 @@ void Findings::merge(const Findings& other) {
 
 bool Findings::was_exercised(Rule rule) const {
   if (rule == Rule::wrong_kernel_table) return tally(Tally::kernel_tables) != 0;
+  if (rule == Rule::path_hidden || rule == Rule::not_transparent) return tally(Tally::served) != 0;
+  if (rule == Rule::command_ignored || rule == Rule::announcement_outlasts)
+    return tally(Tally::commands) != 0;
   if (rule == Rule::slow_detection) return tally(Tally::cuts_with_bfd) != 0;
   if (rule == Rule::slow_suspicion) return tally(Tally::cut_links_sampled) != 0;
   if (rule == Rule::needless_definition || rule == Rule::label_leak)

@@ -37,7 +37,7 @@ Millis RouterReplay::out_of_date_since(PrefixId prefix, std::size_t link, Window
   const Millis unheard = record_.settings.hold() / 3;
   Millis earliest = std::min(held.orphaned - (held.by_loss ? unheard : 0), now_);
   for (const Offer& offer : offers_[prefix]) {
-    if (offer.route != held.route || offer.until < window.since) continue;
+    if (!backs(offer, held, link) || offer.until < window.since) continue;
     const Feed& feed = feeds_[offer.feed];
     earliest = std::min(earliest, feed.surely_up_until);
     const auto doubt = feed.doubts.last_begun_by(now_);
@@ -71,16 +71,12 @@ void RouterReplay::judge_gap(PrefixId prefix, std::size_t link) {
 bool RouterReplay::was_owed_throughout(PrefixId prefix, std::size_t link, Window window) const {
   const OfferList& offers = offers_[prefix];
   return std::ranges::any_of(offers, [&](const Offer& backup) {
-    return stood_throughout(backup, window) && std::ranges::all_of(offers, [&](const Offer& offer) {
-             return offer.until < window.since || backup.rank < offer.rank ||
-                    is_for(offer, self_.links[link]);
+    return stood_throughout(backup, window) && competes(backup, link) &&
+           std::ranges::all_of(offers, [&](const Offer& offer) {
+             return offer.until < window.since || backup.rank < offer.rank || is_for(offer, link) ||
+                    !competes(offer, link);
            });
   });
-}
-
-bool RouterReplay::is_for(const Offer& offer, const Link& to) const {
-  return may_export(self_, offer.rank, to) &&
-         std::ranges::count(routes_.path_of(offer.route), scenario_.routers[to.neighbor].asn) == 0;
 }
 
 }  // namespace history

@@ -9,17 +9,33 @@ namespace {
 
 Source source_of(Relation relation) {
   if (relation == Relation::customer) return Source::customer;
-  return relation == Relation::peer ? Source::peer : Source::provider;
+  return relation == Relation::provider ? Source::provider : Source::peer;
+}
+
+bool is_client(const Router& server, Asn asn) {
+  return std::ranges::count(server.links, asn, &Link::neighbor_asn) > 0;
 }
 
 }  // namespace
 
-Source source_at_colleague(const Scenario& scenario, RouterId colleague, const Path& path) {
-  if (path.empty()) return Source::own_member;
+Source source_at_colleague(const Scenario& scenario, RouterId colleague, const Update& update) {
+  if (update.path.empty()) return Source::own_member;
+  std::optional<Source> direct;
+  bool by_server = false;
   for (const Link& link : scenario.routers[colleague].links) {
-    if (scenario.routers[link.neighbor].asn == path.front()) return source_of(link.relation);
+    if (!direct && link.neighbor_asn == update.path[0]) direct = source_of(link.relation);
+    by_server |= link.relation == Relation::route_server &&
+                 is_client(scenario.routers[link.neighbor], update.path[0]);
   }
-  return Source::provider;
+  if (by_server && (!direct || update.preference == preference_of(Source::peer)))
+    return Source::peer;
+  return direct.value_or(Source::provider);
+}
+
+bool may_request(const Scenario& scenario, const Router& router, Source source) {
+  const bool is_downstream = source == Source::customer || router.is_route_server;
+  return source == Source::own_member ||
+         (is_downstream && scenario.members[router.member].takes_requests);
 }
 
 PathId Routes::path_id(const Path& path) {
@@ -28,13 +44,18 @@ PathId Routes::path_id(const Path& path) {
   return entry->second;
 }
 
-RouteId Routes::route_id(const Path& path, std::vector<Community> communities) {
+RouteId Routes::route_id(const Path& path, std::vector<Community> communities,
+                         std::uint32_t next_hop) {
   std::ranges::sort(communities);
   communities.erase(std::ranges::unique(communities).begin(), communities.end());
   const PathId id = path_id(path);
+  const bool has_blackhole = carries(communities, blackhole_community);
   const auto [entry, is_new] =
-      route_ids_.try_emplace(std::pair{id, std::move(communities)}, route_paths_.size());
-  if (is_new) route_paths_.push_back(id);
+      route_ids_.try_emplace(std::tuple{id, next_hop, std::move(communities)}, route_paths_.size());
+  if (is_new) {
+    route_paths_.push_back(id);
+    blackholes_.push_back(has_blackhole);
+  }
   return entry->second;
 }
 
@@ -42,27 +63,21 @@ std::string Routes::describe(RouteId route) const {
   return route == 0 ? "nothing" : fmt::format("[{}]", fmt::join(path_of(route), " "));
 }
 
-Rank rank_of(const Scenario& scenario, const Router& router, std::size_t link, const Path& path) {
+Rank rank_of(const Scenario& scenario, const Router& router, std::size_t link,
+             const Update& update) {
   const Link& from = router.links[link];
-  return {from.relation == Relation::colleague ? source_at_colleague(scenario, from.neighbor, path)
-                                               : source_of(from.relation),
-          static_cast<std::uint8_t>(std::min<std::size_t>(path.size(), 255)),
+  return {from.relation == Relation::colleague
+              ? source_at_colleague(scenario, from.neighbor, update)
+              : source_of(from.relation),
+          static_cast<std::uint8_t>(std::min<std::size_t>(update.path.size(), 255)),
           static_cast<std::uint16_t>(link + 1)};
-}
-
-const Offer* best_standing(const OfferList& offers) {
-  const Offer* best = nullptr;
-  for (const Offer& offer : offers) {
-    if (offer.stands() && (best == nullptr || offer.rank < best->rank)) best = &offer;
-  }
-  return best;
 }
 
 bool may_export(const Router& router, Rank rank, const Link& to) {
   if (to.relation == Relation::colleague) {
     return rank.link == 0 || router.links[rank.link - 1].relation != Relation::colleague;
   }
-  return to.relation == Relation::customer || rank.source <= Source::customer;
+  return to.is_downstream() || rank.source <= Source::customer;
 }
 
 }  // namespace history

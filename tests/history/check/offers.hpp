@@ -6,27 +6,36 @@
 
 namespace history {
 
-// A path as received, with the communities that go with it. 0 is no route.
+// A path as received, with the communities that go with it, and at a route server the next
+// hop. 0 is no route.
 using RouteId = std::uint32_t;
 using PathId = std::uint32_t;
 
 class Routes {
  public:
   PathId path_id(const Path& path);
-  RouteId route_id(const Path& path, std::vector<Community> communities);
+  RouteId route_id(const Path& path, std::vector<Community> communities,
+                   std::uint32_t next_hop = 0);
+  [[nodiscard]] bool has_blackhole(RouteId route) const { return blackholes_[route]; }
   [[nodiscard]] PathId path_id_of(RouteId route) const { return route_paths_[route]; }
   [[nodiscard]] const Path& path_of(RouteId route) const { return paths_[route_paths_[route]]; }
   [[nodiscard]] std::string describe(RouteId route) const;
 
  private:
   boost::unordered_flat_map<Path, PathId> path_ids_;
-  boost::unordered_flat_map<std::pair<PathId, std::vector<Community>>, RouteId> route_ids_;
+  boost::unordered_flat_map<std::tuple<PathId, std::uint32_t, std::vector<Community>>, RouteId>
+      route_ids_;
   std::vector<Path> paths_;
   std::vector<PathId> route_paths_{0};
+  std::vector<bool> blackholes_{false};
 };
 
 // Best first.
 enum class Source : std::uint8_t { own_member, customer, peer, provider };
+
+constexpr std::uint32_t preference_of(Source source) {
+  return 400 - (100 * std::to_underlying(source));
+}
 
 // Lower is better. Links are numbered from 1 in the order that breaks ties; 0 is the router itself.
 struct Rank {
@@ -48,9 +57,25 @@ struct Offer {
 using OfferList = std::vector<Offer>;
 
 // A colleague's route is judged by the scenario, not by the marks that the colleague put on it.
-Source source_at_colleague(const Scenario& scenario, RouterId colleague, const Path& path);
-Rank rank_of(const Scenario& scenario, const Router& router, std::size_t link, const Path& path);
-const Offer* best_standing(const OfferList& offers);
+// Only where it could also have come through a route server does its LOCAL_PREF decide.
+Source source_at_colleague(const Scenario& scenario, RouterId colleague, const Update& update);
+Rank rank_of(const Scenario& scenario, const Router& router, std::size_t link,
+             const Update& update);
+// Whether a route with BLACKHOLE is a request, if it came to that router's member from there.
+bool may_request(const Scenario& scenario, const Router& router, Source source);
+
+const Offer* best_standing(const OfferList& offers, const auto& counts) {
+  const Offer* best = nullptr;
+  for (const Offer& offer : offers) {
+    if (offer.stands() && (best == nullptr || offer.rank < best->rank) && counts(offer))
+      best = &offer;
+  }
+  return best;
+}
+inline const Offer* best_standing(const OfferList& offers) {
+  return best_standing(offers, [](const Offer&) { return true; });
+}
+
 // The customer, peer and provider rules, and the full mesh's. The path is judged apart.
 bool may_export(const Router& router, Rank rank, const Link& to);
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "check/attributes.hpp"
 #include "check/sessions.hpp"
 #include "check/suspicion.hpp"
 
@@ -18,6 +19,8 @@ RouterReplay::RouterReplay(const Record& record, const Timeline& timeline, Route
       timeline_{timeline},
       id_{router},
       self_{scenario_.routers[router]},
+      is_client_{std::ranges::count(self_.links, Relation::route_server, &Link::relation) > 0},
+      announcements_{trace_announcements(record, router, findings_)},
       feed_of_link_(self_.links.size()),
       withdrawn_originations_(scenario_.members[self_.member].originations.size()),
       offers_(scenario_.prefixes.size()),
@@ -44,12 +47,19 @@ std::vector<RouterReplay::Step> RouterReplay::gather_steps() {
   for (const Events* events :
        {&record_.by_router[id_], &record_.by_member[self_.member], &record_.general}) {
     for (const Event* event : *events) {
-      if (event->kind >= Kind::fault && event->subject != record_.host_of(id_)) continue;
+      if (subject_of(event->kind) == Subject::host && event->subject != record_.host_of(id_))
+        continue;
       steps.push_back({event->time, event});
     }
   }
   for (std::size_t index = 0; index < self_.links.size(); ++index) gather_link(index, steps);
-  std::ranges::sort(steps, {}, [](const Step& step) { return std::pair{step.time, step.event}; });
+  for (const Announcement& announcement : announcements_) {
+    steps.push_back({Nanos{announcement.from} * 1'000'000, nullptr, 0, false, &announcement});
+    if (announcement.until > record_.end) continue;
+    steps.push_back({Nanos{announcement.until} * 1'000'000, nullptr, 0, true, &announcement});
+  }
+  std::ranges::stable_sort(steps, {},
+                           [](const Step& step) { return std::pair{step.time, step.event}; });
   return steps;
 }
 
@@ -81,7 +91,9 @@ void RouterReplay::gather_link(std::size_t index, std::vector<Step>& steps) {
 
 void RouterReplay::take(const Step& step) {
   Feed& feed = feeds_[step.feed];
-  if (step.feed == 0) {
+  if (step.announcement != nullptr) {
+    follow(*step.announcement, !step.is_loss);
+  } else if (step.feed == 0) {
     take(*step.event);
   } else if (step.is_loss) {
     for (PrefixId prefix = 0; prefix < offers_.size(); ++prefix) end_offer(prefix, step.feed, true);
@@ -128,7 +140,8 @@ void RouterReplay::take(const Event& event) {
   const TableKind kind{event.side};
   if (kind != TableKind::kernel) judge_sample(table, static_cast<Millis>(event.value));
   if (kind == TableKind::sample) findings_.count(Tally::sampled_tables);
-  if (kind != TableKind::sample) judge_final(table, kind);
+  if (kind == TableKind::final) judge_final(table);
+  if (kind == TableKind::kernel) judge_kernel(table);
 }
 
 // Nothing that the router was offered before now can explain what it says from here on.
@@ -146,11 +159,12 @@ void RouterReplay::originate(std::uint32_t index, bool wanted) {
   const Origination& origination = scenario_.members[self_.member].originations.at(index);
   withdrawn_originations_[index] = !wanted;
   end_offer(origination.prefix, 0, false);
-  if (!wanted) return;
-  std::vector<Community> communities;
-  std::ranges::transform(origination.communities, std::back_inserter(communities), parse_community);
-  begin_offer(origination.prefix,
-              {route_of({}, std::move(communities)), 0, {Source::own_member, 0, 0}, now_});
+  if (wanted) begin_own_offer(origination.prefix, parse_communities(origination.communities));
+}
+
+void RouterReplay::begin_own_offer(PrefixId prefix, std::vector<Community> communities) {
+  begin_offer(prefix,
+              {route_of({}, std::move(communities), {}), 0, {Source::own_member, 0, 0}, now_});
 }
 
 void RouterReplay::deliver(std::uint32_t feed, std::int64_t offset) {
@@ -171,10 +185,13 @@ void RouterReplay::receive(std::uint32_t feed, const Update& update) {
   last_update_ = now_;
   for (const PrefixId prefix : update.withdrawn) end_offer(prefix, feed, false);
   if (update.announced.empty()) return;
-  const bool looped = std::ranges::count(update.path, self_.asn) > 0;
+  const bool looped = is_looped(update.path);
+  if (looped && std::ranges::count(update.path, self_.asn) == 0) {
+    findings_.count(Tally::looped_by_second_number, update.announced.size());
+  }
   if (looped) findings_.count(Tally::looped_offers, update.announced.size());
-  const Offer offer{route_of(update.path, update.communities), feed,
-                    rank_of(scenario_, self_, feeds_[feed].link, update.path), now_};
+  const Offer offer{admit(self_.links[feeds_[feed].link], update), feed,
+                    rank_of(scenario_, self_, feeds_[feed].link, update), now_};
   for (const PrefixId prefix : update.announced) {
     end_offer(prefix, feed, false);
     if (!looped) begin_offer(prefix, offer);
@@ -191,7 +208,7 @@ void RouterReplay::end_offer(PrefixId prefix, std::uint32_t feed, bool by_loss) 
   for (Offer& offer : offers_[prefix]) {
     if (offer.feed != feed || !offer.stands()) continue;
     offer.until = now_;
-    orphan_advertisements(prefix, offer.route, by_loss);
+    orphan_advertisements(prefix, offer, by_loss);
     return;
   }
 }
@@ -222,10 +239,19 @@ void RouterReplay::move_horizon() {
   }
 }
 
-// The tag on own and customers' routes stays inside a member, and is no part of the route.
-RouteId RouterReplay::route_of(const Path& path, std::vector<Community> communities) {
-  std::erase(communities, Community{self_.asn, 1, 1});
-  return routes_.route_id(path, std::move(communities));
+// The marks that a router adds are no part of the route, and are judged with its attributes.
+RouteId RouterReplay::route_of(const Path& path, std::vector<Community> communities,
+                               std::optional<std::uint32_t> next_hop) {
+  std::erase_if(communities, [&](const Community& mark) {
+    return mark == member_tag(self_.asn) || mark == request_tag(self_.asn) || mark == no_export;
+  });
+  return routes_.route_id(path, std::move(communities),
+                          self_.is_route_server ? next_hop.value_or(0) : 0);
+}
+
+bool RouterReplay::is_looped(const Path& path) const {
+  return std::ranges::any_of(
+      path, [&](Asn asn) { return scenario_.members[self_.member].has_number(asn); });
 }
 
 RouterReplay::Window RouterReplay::window_of(std::uint32_t feed, Millis sent) const {

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "check/announcements.hpp"
 #include "check/findings.hpp"
 #include "check/offers.hpp"
 #include "check/timeline.hpp"
@@ -10,8 +11,9 @@
 namespace history {
 
 // Replays all that one router heard and said, and judges each thing it said or showed against
-// what it had been offered by then. replay.cpp follows the input, advertisements.cpp judges the
-// output, gaps.cpp what is missing from it, and tables.cpp the tables.
+// what it had been offered by then. replay.cpp follows the input, exports.cpp says what a neighbor
+// may have, advertisements.cpp judges the output, gaps.cpp what is missing from it, tables.cpp and
+// kernel.cpp the tables, and commands.cpp the leases.
 class RouterReplay {
  public:
   RouterReplay(const Record& record, const Timeline& timeline, RouterId router);
@@ -33,12 +35,14 @@ class RouterReplay {
     const Event* event;  // none: the feed is lost, or its connection ends
     std::uint32_t feed = 0;
     bool is_loss = false;
+    const Announcement* announcement = nullptr;  // with neither: it begins, or is lost
   };
   // What a neighbor holds from this router.
   struct Advertisement {
     RouteId route = 0;
     Millis orphaned = forever;  // when the last offer behind it ended
     bool by_loss = false;
+    Source source{};  // as a colleague was told
     std::uint16_t next_hop_digest = 0;
     Millis withdrawn = forever;  // if it holds nothing, since when
   };
@@ -55,6 +59,13 @@ class RouterReplay {
     const Offer* better = nullptr;  // one that the router has long had to prefer
   };
 
+  // What a route server makes of a route for one client.
+  struct Served {
+    RouteId route = 0;
+    bool is_allowed = false;
+  };
+  using Exits = std::vector<std::uint32_t>;  // as in a kernel table
+
   // replay.cpp
   std::vector<Step> gather_steps();
   void gather_link(std::size_t index, std::vector<Step>& steps);
@@ -62,15 +73,18 @@ class RouterReplay {
   void take(const Event& event);
   void start();
   void originate(std::uint32_t index, bool wanted);
+  void begin_own_offer(PrefixId prefix, std::vector<Community> communities);
   void deliver(std::uint32_t feed, std::int64_t offset);
   void receive(std::uint32_t feed, const Update& update);
   void begin_offer(PrefixId prefix, const Offer& offer);
   void end_offer(PrefixId prefix, std::uint32_t feed, bool by_loss);
   void move_horizon();
   std::vector<Update> decode(std::optional<RouteDecoder>& decoder, ByteView message);
-  RouteId route_of(const Path& path, std::vector<Community> communities);
+  RouteId route_of(const Path& path, std::vector<Community> communities,
+                   std::optional<std::uint32_t> next_hop);
+  [[nodiscard]] bool is_looped(const Path& path) const;
   [[nodiscard]] Backing find_backing(PrefixId prefix, Window window, const auto& matches,
-                                     const auto& allowed) const;
+                                     const auto& allowed, const auto& competes) const;
   [[nodiscard]] Window window_of(std::uint32_t feed, Millis sent) const;  // which ends now
   [[nodiscard]] bool is_released() const {
     return record_.settings.build_of(id_) == Build::released;
@@ -79,12 +93,29 @@ class RouterReplay {
   [[nodiscard]] std::string describe(const Offer* offer) const;
   [[nodiscard]] std::string neighbor_name(std::size_t link) const;
 
+  // exports.cpp
+  RouteId admit(const Link& from, const Update& update);
+  [[nodiscard]] bool backs(const Offer& offer, const Advertisement& sent, std::size_t link) const;
+  [[nodiscard]] bool is_request(const Offer& offer) const;
+  [[nodiscard]] bool may_send(const Offer& offer, std::size_t link) const;  // but for its path
+  [[nodiscard]] bool is_for(const Offer& offer, std::size_t link) const;
+  // A better offer keeps a neighbor from getting a worse one, unless the router is a route server.
+  [[nodiscard]] bool competes(const Offer& offer, std::size_t link) const {
+    return !self_.is_route_server || is_for(offer, link);
+  }
+  [[nodiscard]] const Offer* owed_to(PrefixId prefix, std::size_t link) const;
+  [[nodiscard]] const Served& served(const Offer& offer, std::size_t link) const {
+    return served_[(offer.route * self_.links.size()) + link];
+  }
+
   // advertisements.cpp
   void send(std::uint32_t feed, const Event& event);
   void announce(std::uint32_t feed, Update update);
   void judge_announcement(std::uint32_t feed, PrefixId prefix, Advertisement sent, Window window);
-  [[nodiscard]] bool was_unrivalled(PrefixId prefix, const Offer& offer, Window window) const;
-  void orphan_advertisements(PrefixId prefix, RouteId route, bool by_loss);
+  [[nodiscard]] Rule rule_against(PrefixId prefix, RouteId unoffered) const;
+  [[nodiscard]] bool was_unrivalled(PrefixId prefix, const Offer& offer, std::size_t link,
+                                    Window window) const;
+  void orphan_advertisements(PrefixId prefix, const Offer& ended, bool by_loss);
   void adopt_advertisements(PrefixId prefix, const Offer& offer);
   void stop_clock(PrefixId prefix, std::size_t link);
   void withdraw(PrefixId prefix, std::size_t link);
@@ -99,7 +130,6 @@ class RouterReplay {
   Millis out_of_date_since(PrefixId prefix, std::size_t link, Window window);
   void judge_gap(PrefixId prefix, std::size_t link);
   [[nodiscard]] bool was_owed_throughout(PrefixId prefix, std::size_t link, Window window) const;
-  [[nodiscard]] bool is_for(const Offer& offer, const Link& to) const;
   [[nodiscard]] bool stood_throughout(const Offer& offer, Window window) const {
     const Feed& feed = feeds_[offer.feed];
     return offer.from < window.since && offer.until > window.until &&
@@ -111,17 +141,28 @@ class RouterReplay {
   void judge_sample(const std::vector<TableGroup>& table, Millis began);
   void judge_absences(const std::vector<TableGroup>& table, Window window);
   void judge_suspicion(const std::vector<TableGroup>& table, Millis began);
-  void judge_final(const std::vector<TableGroup>& table, TableKind kind);
+  void judge_final(const std::vector<TableGroup>& table);
   void judge_final_advertisements(std::size_t link);
   void judge_convergence(const Event& checkpoint);
   [[nodiscard]] std::uint32_t identifier_of(Rank rank) const;
+
+  // kernel.cpp
+  void judge_kernel(const std::vector<TableGroup>& table);
+  [[nodiscard]] Exits exits_for(PrefixId prefix) const;
+
+  // commands.cpp
+  void follow(const Announcement& announcement, bool begins);
+  void judge_commanded_routes(const std::vector<TableGroup>& table, Millis began);
+  void judge_commanded_withdrawal(PrefixId prefix, std::size_t link);
 
   const Record& record_;
   const Scenario& scenario_;
   const Timeline& timeline_;
   RouterId id_;
   const Router& self_;
+  bool is_client_;  // of a route server
   Findings findings_;
+  std::vector<Announcement> announcements_;
 
   Millis now_ = 0;
   Millis started_ = -1;
@@ -130,6 +171,7 @@ class RouterReplay {
   Millis horizon_ = 0;  // an offer that ended earlier can explain nothing any more
   Millis horizon_moved_ = 0;
   Routes routes_;
+  std::vector<Served> served_;  // by route and link
   std::vector<Feed> feeds_{1};
   std::vector<std::uint32_t> feed_of_link_;  // the one that its advertisements went out on
   std::vector<bool> withdrawn_originations_;
@@ -139,11 +181,12 @@ class RouterReplay {
 };
 
 RouterReplay::Backing RouterReplay::find_backing(PrefixId prefix, Window window,
-                                                 const auto& matches, const auto& allowed) const {
+                                                 const auto& matches, const auto& allowed,
+                                                 const auto& competes) const {
   Backing backing;
   const Offer* best_throughout = nullptr;
   for (const Offer& offer : offers_[prefix]) {
-    if (stood_throughout(offer, window) &&
+    if (stood_throughout(offer, window) && competes(offer) &&
         (best_throughout == nullptr || offer.rank < best_throughout->rank)) {
       best_throughout = &offer;
     }

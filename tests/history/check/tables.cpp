@@ -16,16 +16,17 @@ void RouterReplay::judge_sample(const std::vector<TableGroup>& table, Millis beg
   const Window window{since, began, now_};
   judge_absences(table, window);
   judge_suspicion(table, began);
+  judge_commanded_routes(table, began);
+  const auto any = [](const Offer&) { return true; };
   for (const TableGroup& group : table) {
     const PathId path = routes_.path_id(group.path);
-    const bool looped = std::ranges::count(group.path, self_.asn) > 0;
+    const bool looped = is_looped(group.path);
     const auto matches = [&](const Offer& offer) {
       return routes_.path_id_of(offer.route) == path &&
              identifier_of(offer.rank) == group.learned_from;
     };
     for (const PrefixId prefix : group.prefixes) {
-      const Backing backing =
-          find_backing(prefix, window, matches, [](const Offer&) { return true; });
+      const Backing backing = find_backing(prefix, window, matches, any, any);
       if (backing.offered && backing.better == nullptr) continue;
       Rule rule = backing.offered ? Rule::worse_route_installed : Rule::route_outlives_offer;
       if (predates_crash(prefix, path)) rule = Rule::route_from_before_crash;
@@ -70,9 +71,8 @@ void RouterReplay::judge_suspicion(const std::vector<TableGroup>& table, Millis 
   }
 }
 
-void RouterReplay::judge_final(const std::vector<TableGroup>& table, TableKind kind) {
-  const bool kernel = kind == TableKind::kernel;
-  findings_.count(kernel ? Tally::kernel_tables : Tally::final_tables);
+void RouterReplay::judge_final(const std::vector<TableGroup>& table) {
+  findings_.count(Tally::final_tables);
   std::vector<const TableGroup*> shown(offers_.size());
   for (const TableGroup& group : table) {
     for (const PrefixId prefix : group.prefixes) {
@@ -82,15 +82,14 @@ void RouterReplay::judge_final(const std::vector<TableGroup>& table, TableKind k
   }
   const auto is_right = [&](const TableGroup* group, const Offer* best) {
     if (best == nullptr) return group == nullptr;
-    if (kernel && best->rank.link == 0) return group != nullptr && group->learned_from == nowhere;
     return group != nullptr && group->learned_from == identifier_of(best->rank) &&
-           (kernel || group->path == routes_.path_of(best->route));
+           group->path == routes_.path_of(best->route);
   };
   for (PrefixId prefix = 0; prefix < offers_.size(); ++prefix) {
     const TableGroup* group = shown[prefix];
     const Offer* best = best_standing(offers_[prefix]);
     if (is_right(group, best)) continue;
-    findings_.broke(kernel ? Rule::wrong_kernel_table : Rule::wrong_final_table, now_, [&] {
+    findings_.broke(Rule::wrong_final_table, now_, [&] {
       return fmt::format("{} has for {} {}, not {}", self_.name, scenario_.prefixes.text(prefix),
                          group == nullptr ? "nothing"
                                           : fmt::format("[{}] from {}", fmt::join(group->path, " "),
@@ -98,7 +97,6 @@ void RouterReplay::judge_final(const std::vector<TableGroup>& table, TableKind k
                          describe(best));
     });
   }
-  if (kernel) return;
   last_final_table_ = now_;
   for (std::size_t link = 0; link < self_.links.size(); ++link) judge_final_advertisements(link);
 }
@@ -116,14 +114,17 @@ void RouterReplay::judge_final_advertisements(std::size_t link) {
   }
   for (PrefixId prefix = 0; prefix < offers_.size(); ++prefix) {
     const Offer* best = best_standing(offers_[prefix]);
-    const bool owed = best != nullptr && is_for(*best, to);
-    const RouteId held = advertisement(prefix, link).route;
-    if (held == (owed ? best->route : 0)) continue;
-    findings_.broke(Rule::wrong_final_advertisement, now_, [&] {
-      return fmt::format("{} has left {} with {} for {}; its best is {}", self_.name,
-                         neighbor_name(link), routes_.describe(held),
-                         scenario_.prefixes.text(prefix), describe(best));
-    });
+    const Offer* owed = owed_to(prefix, link);
+    const bool is_second_best = owed != nullptr && owed != best;
+    if (is_second_best) findings_.count(Tally::served_in_place_of_best);
+    const Advertisement& held = advertisement(prefix, link);
+    if (owed == nullptr ? held.route == 0 : backs(*owed, held, link)) continue;
+    findings_.broke(
+        is_second_best ? Rule::path_hidden : Rule::wrong_final_advertisement, now_, [&] {
+          return fmt::format("{} has left {} with {} for {}; it owes {}, and its best is {}",
+                             self_.name, neighbor_name(link), routes_.describe(held.route),
+                             scenario_.prefixes.text(prefix), describe(owed), describe(best));
+        });
   }
 }
 

@@ -2,6 +2,7 @@
 #include <map>
 
 #include "check/check.hpp"
+#include "model/command.hpp"
 #include "model/groups.hpp"
 
 namespace history {
@@ -39,6 +40,13 @@ std::string describe_messages(ByteView stream, RouteDecoder& decoder, const Pref
 // Empty for an event that does not bear on the prefix.
 std::string describe(const Scenario& scenario, const Event& event, PrefixId prefix,
                      Decoders& decoders) {
+  if (event.kind == Kind::answered) return {};
+  if (event.kind == Kind::commanded) {
+    const Command command = read_command(event);
+    if (command.prefix != prefix) return {};
+    return fmt::format("{} is told: {}", scenario.routers[event.subject].name,
+                       fmt::join(command.words(scenario.prefixes), " "));
+  }
   std::string what = kind_names.at(std::to_underlying(event.kind));
   if (event.kind == Kind::delivered || event.kind == Kind::table) return {};
   if (event.kind >= Kind::originated) {

@@ -6,9 +6,9 @@
 namespace history {
 namespace {
 
-constexpr std::uint64_t classic_marker = ~std::uint64_t{0};
 constexpr std::uint8_t as_sequence = 2;
 constexpr std::uint8_t transitive = 0x40;
+constexpr std::uint8_t optional = 0x80;
 constexpr std::uint8_t long_length = 0x10;
 enum Attribute : std::uint8_t {
   origin = 1,
@@ -72,6 +72,23 @@ void read_attribute(std::uint32_t type, Reader value, UpdateFields& fields) {
   add_run(type == mp_reach ? fields.announced : fields.withdrawn, family, value.rest());
 }
 
+void append_communities(Bytes& attributes, const std::vector<Community>& all) {
+  for (const Attribute type : {communities, large_communities}) {
+    const bool is_classic = type == communities;
+    Bytes value;
+    for (const Community& community : all) {
+      if (is_classic != (community[2] == classic_marker)) continue;
+      for (const std::uint64_t field : std::span{community}.first(is_classic ? 2 : 3)) {
+        put_big(value, field, is_classic ? 2 : 4);
+      }
+    }
+    if (value.empty()) continue;
+    append(attributes, Bytes{optional | transitive | long_length, type});
+    put_big(attributes, value.size(), 2);
+    append(attributes, value);
+  }
+}
+
 }  // namespace
 
 Community parse_community(const std::string& text) {
@@ -81,6 +98,12 @@ Community parse_community(const std::string& text) {
     community.at(index++) = std::stoul(std::string{part.begin(), part.end()});
   }
   return community;
+}
+
+std::vector<Community> parse_communities(const std::vector<std::string>& texts) {
+  std::vector<Community> all;
+  std::ranges::transform(texts, std::back_inserter(all), parse_community);
+  return all;
 }
 
 ByteView take_message(ByteView& stream) {
@@ -148,11 +171,12 @@ Bytes encode_update_body(ByteView withdrawn, ByteView attributes, ByteView annou
 }
 
 Bytes encode_update(const Update& update, const Prefixes& prefixes, std::uint32_t next_hop) {
+  Bytes attributes = encode_attributes(update.path, update.next_hop.value_or(next_hop));
+  append_communities(attributes, update.communities);
   return frame(MessageType::update,
-               encode_update_body(
-                   encode_prefixes(update.withdrawn, Family::ipv4, prefixes),
-                   update.announced.empty() ? Bytes{} : encode_attributes(update.path, next_hop),
-                   encode_prefixes(update.announced, Family::ipv4, prefixes)));
+               encode_update_body(encode_prefixes(update.withdrawn, Family::ipv4, prefixes),
+                                  update.announced.empty() ? Bytes{} : attributes,
+                                  encode_prefixes(update.announced, Family::ipv4, prefixes)));
 }
 
 std::vector<TableGroup> decode_table(ByteView dump, const Prefixes& prefixes) {

@@ -21,7 +21,14 @@ constexpr std::size_t header_size = 19;
 using Path = std::vector<Asn>;
 // Three numbers for a large community; two and a marker for a classic one.
 using Community = std::array<std::uint64_t, 3>;
+constexpr std::uint64_t classic_marker = ~std::uint64_t{0};
+constexpr Community blackhole_community{65'535, 666, classic_marker};
+constexpr Community no_export{65'535, 65'281, classic_marker};
+inline bool carries(const std::vector<Community>& communities, const Community& community) {
+  return std::ranges::count(communities, community) > 0;
+}
 Community parse_community(const std::string& text);
+std::vector<Community> parse_communities(const std::vector<std::string>& texts);
 Community read_classic_community(Reader& from);
 
 struct Update {
@@ -53,10 +60,12 @@ Update decode_update(ByteView message, const Prefixes& prefixes);
 Bytes frame(MessageType type, ByteView body);
 Bytes encode_attributes(const Path& path, std::uint32_t next_hop);
 Bytes encode_update_body(ByteView withdrawn, ByteView attributes, ByteView announced);
-// Writes IPv4 prefixes and the path only.
+// Writes IPv4 prefixes, the path and the communities only. The update may have a next hop of its
+// own.
 Bytes encode_update(const Update& update, const Prefixes& prefixes, std::uint32_t next_hop);
 
-constexpr std::uint32_t nowhere = 0xffffffff;  // in a kernel table: leads to no neighbor
+constexpr std::uint32_t nowhere = 0xffffffff;    // in a kernel table: leads to no neighbor
+constexpr std::uint32_t discarded = 0xfffffffe;  // the same, and drops packets silently
 struct TableGroup {
   std::uint32_t learned_from;  // a BGP identifier; 0 for the router's own
   Path path;

@@ -38,11 +38,11 @@ void require_one_campaign(const Folders& parts) {
 }
 
 void add(Record& record, const Event& event) {
-  if (event.kind < Kind::started) {
+  if (subject_of(event.kind) == Subject::session) {
     record.by_session.at(event.subject).push_back(&event);
-  } else if (event.kind < Kind::originated) {
+  } else if (subject_of(event.kind) == Subject::router) {
     record.by_router.at(event.subject).push_back(&event);
-  } else if (event.kind < Kind::fault) {
+  } else if (subject_of(event.kind) == Subject::member) {
     record.by_member.at(event.subject).push_back(&event);
   } else {
     record.general.push_back(&event);
@@ -166,8 +166,8 @@ void drop_disturbed_checkpoints(Record& record, HostId host) {
 }  // namespace
 
 Record::Record(const std::filesystem::path& folder, Millis between_hosts)
-    : scenario{parts_of(folder)[0]},
-      settings{read_settings(parts_of(folder)[0])},
+    : settings{read_settings(parts_of(folder)[0])},
+      scenario{parts_of(folder)[0], settings.features, settings.seed},
       clock_error{settings.host_count > 1 ? between_hosts : 0},
       by_session(scenario.sessions.size()),
       by_router(scenario.routers.size()),

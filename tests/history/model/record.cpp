@@ -6,8 +6,10 @@
 
 namespace history {
 
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Features, route_servers, local_as_percent, commands, blackholing,
+                                   multipath)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Settings, seed, hold_seconds, bfd, fib, drop_packets,
-                                   plain_percent, released_percent, host_count, start_at)
+                                   plain_percent, released_percent, host_count, start_at, features)
 
 namespace {
 
@@ -77,7 +79,8 @@ void begin_record(const std::filesystem::path& folder, const std::filesystem::pa
 
 Settings read_settings(const std::filesystem::path& folder) {
   // The released recorder knew only its own daemon.
-  nlohmann::json settings{{"plain_percent", 0}, {"released_percent", 100}};
+  nlohmann::json settings{
+      {"plain_percent", 0}, {"released_percent", 100}, {"features", Features{}}};
   settings.update(nlohmann::json::parse(std::ifstream{folder / "settings.json"}));
   return settings.get<Settings>();
 }

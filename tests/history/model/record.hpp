@@ -64,7 +64,16 @@ enum class Kind : std::uint8_t {
   deaf_to,  // value: another host
   hears,
   vanished,  // never written: the recorder's last sign of life, if it did not finish
+  // The subject is a router. New kinds go last, so that old records keep their meaning.
+  commanded,  // the payload is a Command
+  answered,   // value: 1 for success
 };
+enum class Subject : std::uint8_t { session, router, member, host };
+constexpr Subject subject_of(Kind kind) {
+  if (kind < Kind::started) return Subject::session;
+  if (kind < Kind::originated || kind >= Kind::commanded) return Subject::router;
+  return kind < Kind::fault ? Subject::member : Subject::host;
+}
 enum class Closer : std::uint8_t { router, relay, fault };
 enum class TableKind : std::uint8_t { sample, final, kernel, neighbors };
 constexpr std::int64_t never_delivered = -1;
@@ -119,6 +128,7 @@ struct Settings {
   int released_percent = 0;
   HostId host_count = 1;
   std::int64_t start_at = 0;  // on several hosts: the Unix time at which all begin
+  Features features;
 
   bool operator==(const Settings&) const = default;
   [[nodiscard]] HostId host_of(MemberId member) const { return member % host_count; }
@@ -142,8 +152,8 @@ struct Record {
     return settings.host_of(scenario.routers[router].member);
   }
 
-  Scenario scenario;
   Settings settings;
+  Scenario scenario;
   Millis clock_error;  // the most by which two hosts' clocks differ; 0 on one host
   // Each in order of time, and without what followed `finished`.
   std::vector<Events> by_session, by_router, by_member;

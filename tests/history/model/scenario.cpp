@@ -41,7 +41,8 @@ std::array<Relation, 2> relations_of(const std::string& kind) {
 
 }  // namespace
 
-Scenario::Scenario(const std::filesystem::path& folder) {
+Scenario::Scenario(const std::filesystem::path& folder, const Features& features,
+                   std::uint64_t seed) {
   boost::unordered_flat_map<Asn, MemberId> member_ids;
   read_lines(folder / "routers", 2, [&](const Fields& fields) {
     const auto asn = static_cast<Asn>(std::stoul(fields[1]));
@@ -51,13 +52,7 @@ Scenario::Scenario(const std::filesystem::path& folder) {
     routers.push_back({.name = fields[0], .asn = asn, .member = entry->second});
   });
   read_lines(folder / "sessions", 3, [&](const Fields& fields) {
-    const std::array ends{router_named(fields[0]), router_named(fields[1])};
-    const auto relations = relations_of(fields[2]);
-    for (const Side side : both_sides) {
-      routers[ends.at(side)].links.push_back({static_cast<SessionId>(sessions.size()), side,
-                                              ends.at(other(side)), relations.at(side)});
-    }
-    sessions.push_back({ends, relations[0] == Relation::colleague});
+    connect({router_named(fields[0]), router_named(fields[1])}, relations_of(fields[2]));
   });
   // Prefixes that share their attributes travel together, so they get adjacent numbers.
   std::map<Fields, Fields> prefixes_by_attributes;
@@ -77,12 +72,23 @@ Scenario::Scenario(const std::filesystem::path& folder) {
     throw std::runtime_error(folder.string() + " needs a session and a prefix at least");
   }
   bait = prefixes.add("198.18.255.248/29");
+  add_features(*this, features, seed);
   for (Router& router : routers) {
     std::ranges::sort(router.links, {}, [](const Link& link) {
       return std::tuple{link.relation == Relation::colleague, bgp_identifier(link.neighbor),
                         link.session};
     });
   }
+}
+
+void Scenario::connect(std::array<RouterId, 2> ends, std::array<Relation, 2> relations) {
+  for (const Side side : both_sides) {
+    Router& router = routers[ends.at(side)];
+    const RouterId neighbor = ends.at(other(side));
+    router.links.push_back({static_cast<SessionId>(sessions.size()), side, neighbor,
+                            relations.at(side), router.asn, routers[neighbor].asn});
+  }
+  sessions.push_back({ends, relations[0] == Relation::colleague});
 }
 
 RouterId Scenario::router_named(const std::string& name) const {
@@ -97,7 +103,9 @@ std::string Scenario::session_name(SessionId session) const {
 }
 
 const char* name_of(Relation relation) {
-  return std::array{"customer", "peer", "provider", "colleague"}.at(std::to_underlying(relation));
+  return std::array{"customer",  "peer",         "provider",
+                    "colleague", "route-server", "route-server-client"}
+      .at(std::to_underlying(relation));
 }
 
 std::string dotted(std::uint32_t address) {

@@ -3,6 +3,7 @@
 #include <array>
 #include <filesystem>
 
+#include "model/features.hpp"
 #include "model/prefixes.hpp"
 
 namespace history {
@@ -17,7 +18,7 @@ constexpr std::array<Side, 2> both_sides{0, 1};
 constexpr Side other(Side side) { return side == 0 ? 1 : 0; }
 
 // What a neighbor is to a router. Routes from the first three are preferred in this order.
-enum class Relation : std::uint8_t { customer, peer, provider, colleague };
+enum class Relation : std::uint8_t { customer, peer, provider, colleague, route_server, client };
 const char* name_of(Relation relation);
 
 // A session as one of its routers sees it.
@@ -26,6 +27,19 @@ struct Link {
   Side side;
   RouterId neighbor;
   Relation relation;
+  Asn own_asn = 0;  // each may be a second number of its member
+  Asn neighbor_asn = 0;
+  bool blackhole = false;  // the key of that name
+  // Rules of a route server.
+  std::vector<std::string> added_on_import;
+  bool is_filtered = false;
+
+  [[nodiscard]] bool is_upstream() const {
+    return relation == Relation::provider || relation == Relation::route_server;
+  }
+  [[nodiscard]] bool is_downstream() const {
+    return relation == Relation::customer || relation == Relation::client;
+  }
 };
 
 struct Router {
@@ -33,6 +47,7 @@ struct Router {
   Asn asn;
   MemberId member;
   std::vector<Link> links;  // in the order that breaks ties: external first, then by identifier
+  bool is_route_server = false;
 };
 
 struct Origination {
@@ -44,6 +59,10 @@ struct Member {
   Asn asn;
   std::vector<RouterId> routers;
   std::vector<Origination> originations;
+  std::optional<Asn> second_asn;
+  bool takes_requests = false;  // for blackholes, from all its customers or clients
+
+  [[nodiscard]] bool has_number(Asn number) const { return number == asn || number == second_asn; }
 };
 
 struct Session {
@@ -53,7 +72,10 @@ struct Session {
 
 // The routers, sessions and prefixes of a scenario folder. Its events are not used.
 struct Scenario {
-  explicit Scenario(const std::filesystem::path& folder);
+  explicit Scenario(const std::filesystem::path& folder, const Features& features = {},
+                    std::uint64_t seed = 0);
+  void connect(std::array<RouterId, 2> ends, std::array<Relation, 2> relations);
+  [[nodiscard]] bool is_commanded(PrefixId prefix) const { return prefix > bait; }
   [[nodiscard]] std::string session_name(SessionId session) const;
   [[nodiscard]] RouterId router_named(const std::string& name) const;
 
@@ -62,6 +84,8 @@ struct Scenario {
   std::vector<Session> sessions;
   Prefixes prefixes;
   PrefixId bait = 0;  // nobody originates it; it is only ever offered with a loop in its path
+  // Any router may be told to announce these, the second kind with BLACKHOLE.
+  std::vector<PrefixId> anycast, attacked;
 };
 
 inline constexpr std::array scenario_files{"routers", "sessions", "prefixes"};

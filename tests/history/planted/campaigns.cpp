@@ -15,6 +15,15 @@ namespace {
 
 int run(const std::string& command) { return WEXITSTATUS(std::system(command.c_str())); }
 
+// For the campaigns whose records are in that folder.
+void generate(const std::filesystem::path& folder, const char* size) {
+  std::filesystem::create_directory(folder);
+  if (run(fmt::format("'{}/kestrel-lab' generate {} --ipv6 0.1 --multi-origin 0.05 '{}/scenario'",
+                      PROGRAMS, size, folder.string())) != 0) {
+    throw std::runtime_error{"cannot generate the scenario"};
+  }
+}
+
 // A campaign needs two cores to keep its deadlines under the sanitizers, and a check uses two.
 unsigned jobs_at_once() {
   cpu_set_t cores{};
@@ -28,18 +37,19 @@ void Campaigns::play() {
   std::string name = std::filesystem::temp_directory_path() / "history-XXXXXX";
   if (mkdtemp(name.data()) == nullptr) throw std::runtime_error{"cannot create " + name};
   folder = name;
-  if (run(fmt::format("'{}/kestrel-lab' generate {} '{}/scenario'", PROGRAMS,
-                      "--routers 24 --members 12 --prefixes 5000 --ipv6 0.1 --multi-origin 0.05",
-                      name)) != 0) {
-    throw std::runtime_error{"cannot generate the scenario"};
-  }
+  generate(folder, "--routers 24 --members 12 --prefixes 5000");
+  generate(folder / "small", "--routers 20 --members 12 --prefixes 400 --set-size 4 --shape chain");
   const std::string one_host = "'" PROGRAMS "/kestrel-history' campaign --round 15 --threads 2";
   const std::string three_hosts = "'" SCRIPTS "/three_hosts.sh' '" PROGRAMS "/kestrel-history'";
+  const std::string with_features =
+      one_host + " --faults 20 --local-as 50 --commands --blackholing";
   const std::map<std::string, std::string> commands{
       {"plain", one_host + " --seed 1 --faults 20"},
       {"kernel", one_host + " --seed 2 --faults 20 --fib"},
       {"dropped", one_host + " --seed 4 --faults 20 --drop-packets"},
       {"suspect", one_host + " --seed 5 --faults 20 --drop-packets --hold 9 --plain 25"},
+      {"small/exchange", with_features + " --seed 6 --route-servers 2 --plain 25"},
+      {"small/kernel", with_features + " --seed 7 --fib --multipath 2"},
       {"forgetful", one_host + " --faults 1 --daemon '" SCRIPTS "/forgetful_daemon.sh'"},
       {"hosts", three_hosts + " --seed 3 --faults 20"}};
   std::deque<std::pair<std::string, std::future<int>>> runs;
@@ -49,12 +59,12 @@ void Campaigns::play() {
   };
   for (const auto& [campaign, command] : commands) {
     if (runs.size() == jobs_at_once()) finish_oldest();
+    const auto record = folder / campaign;
     runs.emplace_back(
         campaign,
-        std::async(
-            std::launch::async, run,
-            fmt::format("KESTRELD='{0}/kestreld' {3} '{1}/scenario' '{1}/{2}' > '{1}/{2}.txt' 2>&1",
-                        PROGRAMS, name, campaign, command)));
+        std::async(std::launch::async, run,
+                   fmt::format("KESTRELD='{0}/kestreld' {3} '{1}/scenario' '{2}' > '{2}.txt' 2>&1",
+                               PROGRAMS, record.parent_path().string(), record.string(), command)));
   }
   while (!runs.empty()) finish_oldest();
 }

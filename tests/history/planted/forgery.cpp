@@ -72,9 +72,10 @@ void Forgery::remove(const std::function<bool(const Event&)>& unwanted) {
 
 void Forgery::shift_clock(HostId host, Millis by) {
   const auto writer_of = [&](const Event& event) {
-    if (event.kind >= Kind::fault) return event.subject;
-    if (event.kind >= Kind::originated) return record_.settings.host_of(event.subject);
-    if (event.kind >= Kind::started) return record_.host_of(event.subject);
+    const Subject subject = subject_of(event.kind);
+    if (subject == Subject::host) return event.subject;
+    if (subject == Subject::member) return record_.settings.host_of(event.subject);
+    if (subject == Subject::router) return record_.host_of(event.subject);
     const Side side = event.kind == Kind::delivered ? other(event.side) : event.side;
     return record_.host_of(record_.scenario.sessions[event.subject].routers.at(side));
   };

@@ -173,7 +173,7 @@ TEST_F(PlantedBug, EachAttributeWrongInTurn) {
   const Path customers{asn_of(to_customer.link.neighbor)};
   const std::vector<Community> tag{{own, 1, 1}};
   const auto is_right = [&](Relation to, const Update& update) {
-    return fault_in_attributes(record, culprit, {0, 0, 0, to}, update) == nullptr;
+    return fault_in_attributes(record, culprit, {0, 0, 0, to, own}, update) == nullptr;
   };
   using enum Relation;
   EXPECT_TRUE(is_right(provider, {.next_hop = address_of(0, 0)}));

@@ -23,7 +23,7 @@ void wait_until(Exchange& exchange, Millis time) {
 // What the router says, unless that is "settled, and every possible session is up".
 std::optional<std::string> objection_of(const Exchange& exchange, RouterId router) {
   if (!exchange.routers.is_running(router)) return std::nullopt;
-  const auto answer = exchange.routers.ask(router, "show", "summary");
+  const auto answer = exchange.routers.ask(router, {"show", "summary"});
   if (!answer) return "nothing";
   const auto summary = nlohmann::json::parse(*answer);
   const auto possible =
@@ -153,7 +153,7 @@ void record_share(const Campaign& campaign, const Scenario& scenario, Hosts& hos
 }  // namespace
 
 void record_campaign(const Campaign& campaign) {
-  const Scenario scenario{campaign.scenario};
+  const Scenario scenario{campaign.scenario, campaign.settings.features, campaign.settings.seed};
   Hosts hosts{scenario, campaign.settings, campaign.hosts, campaign.host_index};
   if (hosts.are_several()) {
     record_share(campaign, scenario, hosts);

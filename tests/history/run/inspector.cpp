@@ -29,7 +29,7 @@ void Inspector::record_answer(RouterId router, TableKind kind, const char* verb,
                               const char* object) {
   if (!routers_.is_running(router)) return;
   const Millis began = millis_now();
-  const auto answer = routers_.ask(router, verb, object);
+  const auto answer = routers_.ask(router, {verb, object});
   if (!answer || millis_now() - began > longest_dump) return;
   record_.write(
       {.kind = Kind::table, .side = std::to_underlying(kind), .subject = router, .value = began},

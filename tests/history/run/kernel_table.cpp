@@ -8,6 +8,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 
 #include "model/bgp.hpp"
 
@@ -62,14 +63,18 @@ std::map<std::uint32_t, std::uint32_t> neighbors_by_interface(const Scenario& sc
   return neighbors;
 }
 
-// The interface that each nexthop object sends to; 0 if it has none, or spreads over several.
-std::map<std::uint32_t, std::uint32_t> interfaces_by_nexthop() {
-  std::map<std::uint32_t, std::uint32_t> interfaces;
+using Interfaces = std::set<std::uint32_t>;
+constexpr std::uint32_t no_interface = 0;
+
+// The interfaces over which each nexthop object spreads its packets.
+std::map<std::uint32_t, Interfaces> interfaces_by_nexthop() {
+  std::map<std::uint32_t, std::uint32_t> interface_of;
   std::map<std::uint32_t, std::vector<std::uint32_t>> in_use;
   dump(RTM_GETNEXTHOP, sizeof(nhmsg), [&](const nlmsghdr&, const Attributes& attributes) {
     const auto id = mnl_attr_get_u32(attributes[NHA_ID]);
     if (attributes[NHA_OIF] != nullptr && attributes[NHA_GATEWAY] != nullptr) {
-      interfaces[id] = mnl_attr_get_u32(attributes[NHA_OIF]);
+      interface_of[id] = mnl_attr_get_u32(attributes[NHA_OIF]);
+      in_use[id].push_back(id);
     }
     if (attributes[NHA_GROUP] == nullptr || attributes[NHA_RES_GROUP] != nullptr) return;
     const std::span members{
@@ -83,10 +88,9 @@ std::map<std::uint32_t, std::uint32_t> interfaces_by_nexthop() {
     in_use[mnl_attr_get_u32(attributes[NHA_ID])].push_back(
         mnl_attr_get_u32(bucket[NHA_RES_BUCKET_NH_ID]));
   });
-  for (const auto& [group, members] : in_use) {
-    if (std::ranges::count(members, members[0]) == std::ssize(members)) {
-      interfaces[group] = interfaces[members[0]];
-    }
+  std::map<std::uint32_t, Interfaces> interfaces;
+  for (const auto& [id, members] : in_use) {
+    for (const std::uint32_t member : members) interfaces[id].insert(interface_of[member]);
   }
   return interfaces;
 }
@@ -111,15 +115,19 @@ Bytes read_kernel_table(const Scenario& scenario, const Network& network, Router
   dump(RTM_GETROUTE, sizeof(rtmsg), [&](const nlmsghdr& message, const Attributes& attributes) {
     const auto& route = *static_cast<const rtmsg*>(mnl_nlmsg_get_payload(&message));
     if (route.rtm_protocol != RTPROT_BGP) return;
-    std::uint32_t interface = 0;
+    Interfaces used;
     if (attributes[RTA_NH_ID] != nullptr) {
-      interface = interfaces[mnl_attr_get_u32(attributes[RTA_NH_ID])];
+      used = interfaces[mnl_attr_get_u32(attributes[RTA_NH_ID])];
     } else if (attributes[RTA_OIF] != nullptr) {
-      interface = mnl_attr_get_u32(attributes[RTA_OIF]);
+      used = {mnl_attr_get_u32(attributes[RTA_OIF])};
     }
-    const auto neighbor = neighbors.find(interface);
-    by_neighbor[neighbor == neighbors.end() ? nowhere : neighbor->second].push_back(
-        destination_of(route, attributes[RTA_DST], scenario.prefixes));
+    if (used.empty() || route.rtm_type != RTN_UNICAST) used = {no_interface};
+    const std::uint32_t otherwise = route.rtm_type == RTN_BLACKHOLE ? discarded : nowhere;
+    for (const std::uint32_t interface : used) {
+      const auto neighbor = neighbors.find(interface);
+      by_neighbor[neighbor == neighbors.end() ? otherwise : neighbor->second].push_back(
+          destination_of(route, attributes[RTA_DST], scenario.prefixes));
+    }
   });
   std::vector<TableGroup> groups;
   groups.reserve(by_neighbor.size());

@@ -9,6 +9,7 @@ namespace {
 
 constexpr std::size_t most_witnesses = 2;
 constexpr Millis looped_route_interval = 500;
+constexpr Millis command_interval = 100;
 
 Action in_turn(Action first, Action second) {
   return [first = std::move(first), second = std::move(second)] {
@@ -43,6 +44,7 @@ Plan Planner::next_round(Millis length, int faults, int changes_per_second) {
   for (Millis time = 0; time < length; time += looped_route_interval) {
     plan.emplace(time, draw_looped_route(time % (2 * looped_route_interval) != 0));
   }
+  if (exchange_.settings.features.commands) plan_commands(length, plan);
   for (auto* reservations : {&router_reserved_until_, &session_reserved_until_}) {
     for (Millis& until : *reservations) until = std::max(until - length, 0);
   }
@@ -109,6 +111,39 @@ Action Planner::draw_change() {
   return [=, &routers = exchange_.routers] { routers.flip(member, first, count); };
 }
 
+// Most commands are about a recent announcement: they renew, change or withdraw it.
+void Planner::plan_commands(Millis length, Plan& plan) {
+  constexpr std::size_t recent = 24;
+  constexpr int longest_lease = 86'400;
+  std::vector<std::pair<RouterId, Command>> drawn;
+  for (Millis time = 0; time < length; time += command_interval) {
+    const bool is_new = drawn.empty() || below(3) == 0;
+    if (is_new) drawn.push_back(draw_announcement());
+    auto& [router, command] =
+        drawn[drawn.size() - 1 - (is_new ? 0 : below(std::min(drawn.size(), recent)))];
+    command.withdraws = !is_new && below(4) == 0;
+    if (below(6) == 0) command.communities.back() = fmt::format("64998:{}", below(3));
+    command.lease_seconds = below(5) == 0 ? 0 : between(1, 16);
+    // The end of a lease is a change, and none may come after the round.
+    if (time + (command.lease_seconds * 1000) > length) command.lease_seconds = longest_lease;
+    plan.emplace(time, [router, command, &routers = exchange_.routers] {
+      routers.command(router, command);
+    });
+  }
+}
+
+std::pair<RouterId, Command> Planner::draw_announcement() {
+  RouterId router = below(scenario_.routers.size());
+  while (scenario_.routers[router].is_route_server) router = below(scenario_.routers.size());
+  // On a router that has the key nowhere, BLACKHOLE asks for nothing.
+  const bool is_request =
+      std::ranges::any_of(scenario_.routers[router].links, &Link::blackhole) && below(2) == 0;
+  const auto& pool = is_request ? scenario_.attacked : scenario_.anycast;
+  Command command{.prefix = pool[below(pool.size())], .communities = {"64998:0"}};
+  if (is_request) command.communities.insert(command.communities.begin(), "65535:666");
+  return {router, command};
+}
+
 // Kestrel sends no route to a network that is in its path, but other makes do. Without these,
 // promise 1 would never be put to the test.
 Action Planner::draw_looped_route(bool by_group) {
@@ -118,8 +153,11 @@ Action Planner::draw_looped_route(bool by_group) {
   const auto from = static_cast<Side>(below(2));
   const auto& ends = scenario_.sessions[session].routers;
   constexpr Asn stranger = 4'199'999'999;
-  Path path{scenario_.routers[ends.at(from)].asn, stranger};
-  path.insert(path.begin() + 1 + below(2), scenario_.routers[ends.at(other(from))].asn);
+  const Router& target = scenario_.routers[ends.at(other(from))];
+  const auto second_asn = scenario_.members[target.member].second_asn;
+  const Asn looped = second_asn && below(2) == 0 ? *second_asn : target.asn;
+  Path path{std::ranges::find(target.links, session, &Link::session)->neighbor_asn, stranger};
+  path.insert(path.begin() + 1 + below(2), looped);
   const Update update{.announced = {scenario_.bait}, .path = path};
   const std::uint32_t next_hop = address_of(session, from);
   const Bytes plain = encode_update(update, scenario_.prefixes, next_hop);

@@ -31,6 +31,8 @@ class Planner {
   std::optional<Fault> draw_fault();
   void schedule(const Fault& fault, Millis round_length, Plan& plan);
   Action draw_change();
+  void plan_commands(Millis length, Plan& plan);
+  std::pair<RouterId, Command> draw_announcement();
   Action draw_looped_route(bool by_group);
 
   std::optional<Fault> kill();

@@ -7,7 +7,10 @@
 #include <sys/wait.h>
 
 #include <csignal>
+#include <nlohmann/json.hpp>
 #include <numeric>
+
+#include "run/configuration.hpp"
 
 namespace history {
 namespace {
@@ -25,8 +28,13 @@ bool handles_hangup(pid_t process) {
 }
 
 bool receive_exactly(const Descriptor& socket, std::span<std::uint8_t> into) {
-  return into.empty() ||
-         recv(socket.get(), into.data(), into.size(), MSG_WAITALL) == std::ssize(into);
+  while (!into.empty()) {
+    // A pause of the whole host interrupts a call that has a timeout.
+    const auto size = recv(socket.get(), into.data(), into.size(), MSG_WAITALL);
+    if (size == 0 || (size < 0 && errno != EINTR)) return false;
+    if (size > 0) into = into.subspan(size);
+  }
+  return true;
 }
 
 std::optional<Bytes> read_frames(const Descriptor& socket) {
@@ -39,6 +47,12 @@ std::optional<Bytes> read_frames(const Descriptor& socket) {
     if (!receive_exactly(socket, std::span{answer}.last(size))) return std::nullopt;
   }
   return header[0] == 'K' ? std::optional{std::move(answer)} : std::nullopt;
+}
+
+std::optional<Bytes> request(const Descriptor& socket, const std::vector<std::string>& words) {
+  const std::string line = nlohmann::json{{"words", words}, {"json", true}}.dump() + "\n";
+  const bool sent = send(socket.get(), line.data(), line.size(), MSG_NOSIGNAL) == std::ssize(line);
+  return sent ? read_frames(socket) : std::nullopt;
 }
 
 }  // namespace
@@ -62,6 +76,7 @@ Routers::Routers(const Scenario& scenario, const Settings& settings, const Netwo
     throw std::runtime_error(folder_.string() + " is too long a path for control sockets");
   }
   std::filesystem::create_directory(folder_);
+  write_file(folder_ / allowed_file, allowed_prefixes);
   for (MemberId member = 0; member < scenario.members.size(); ++member) {
     withdrawn_.emplace_back(scenario.members[member].originations.size());
     if (hosts.has_member(member)) begin_originating(member);
@@ -70,7 +85,10 @@ Routers::Routers(const Scenario& scenario, const Settings& settings, const Netwo
 
 void Routers::begin_originating(MemberId member) {
   write_originations(member);
-  for (const RouterId router : scenario_.members[member].routers) write_config(router);
+  for (const RouterId router : scenario_.members[member].routers) {
+    write_file(file_of(router, "toml"),
+               configuration_of(scenario_, settings_, router, file_of(router, "sock")));
+  }
   if (hosts_.earlier_runs == 0) return;
   // What an earlier run withdrew is back, until this one has caught up with the plan.
   std::vector<std::uint32_t> all(withdrawn_[member].size());
@@ -164,47 +182,32 @@ void Routers::tend() {
   });
 }
 
-std::optional<Bytes> Routers::ask(RouterId router, const std::string& verb,
-                                  const std::string& object) const {
-  const Descriptor socket{must(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0), "socket")};
-  const timeval patience{.tv_sec = longest_dump / 1000};
+void Routers::command(RouterId router, const Command& command) {
+  if (!is_running(router)) return;
+  const Event asked{.kind = Kind::commanded, .subject = router};
+  const Descriptor socket = call(router, convergence_deadline);
+  if (!socket.is_open()) return;
+  record_.write(asked, payload_of(command));
+  const bool succeeded = request(socket, command.words(scenario_.prefixes)).has_value();
+  record_.write({.kind = Kind::answered, .subject = router, .value = succeeded ? 1 : 0});
+}
+
+std::optional<Bytes> Routers::ask(RouterId router, const std::vector<std::string>& words) const {
+  const Descriptor socket = call(router, longest_dump);
+  return socket.is_open() ? request(socket, words) : std::nullopt;
+}
+
+Descriptor Routers::call(RouterId router, Millis patience) const {
+  Descriptor socket{must(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0), "socket")};
+  const timeval timeout{.tv_sec = patience / 1000};
   for (const int option : {SO_RCVTIMEO, SO_SNDTIMEO}) {
-    must(setsockopt(socket.get(), SOL_SOCKET, option, &patience, sizeof patience), "setsockopt");
+    must(setsockopt(socket.get(), SOL_SOCKET, option, &timeout, sizeof timeout), "setsockopt");
   }
   sockaddr_un address{.sun_family = AF_UNIX};
   file_of(router, "sock").string().copy(std::data(address.sun_path), sizeof address.sun_path - 1);
-  const auto request = fmt::format("{{\"words\":[\"{}\",\"{}\"],\"json\":true}}\n", verb, object);
-  if (connect(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0 ||
-      send(socket.get(), request.data(), request.size(), MSG_NOSIGNAL) != std::ssize(request)) {
-    return std::nullopt;
-  }
-  return read_frames(socket);
-}
-
-void Routers::write_config(RouterId router) const {
-  const Router& self = scenario_.routers[router];
-  std::string listen;
-  std::string neighbors;
-  for (const Link& link : self.links) {
-    const auto local = dotted(address_of(link.session, link.side));
-    listen += fmt::format("\"{}:{}\", ", local, bgp_port);
-    neighbors += fmt::format(
-        "\n[[neighbor]]\nname = \"{}\"\naddress = \"{}\"\nport = {}\nlocal_address = \"{}\"\n"
-        "asn = {}\n",
-        scenario_.routers[link.neighbor].name, dotted(address_of(link.session, other(link.side))),
-        bgp_relay_port, local, scenario_.routers[link.neighbor].asn);
-    if (link.relation != Relation::colleague) {
-      neighbors += fmt::format("relationship = \"{}\"\n", name_of(link.relation));
-    }
-    if (settings_.bfd) neighbors += "bfd = true\n";
-  }
-  write_file(file_of(router, "toml"),
-             fmt::format("# {}\n[router]\nasn = {}\nid = \"{}\"\nlisten = [{}]\ncontrol = \"{}\"\n"
-                         "hold_time = {}\noriginate_file = \"as{}.txt\"\n{}{}{}",
-                         self.name, self.asn, dotted(bgp_identifier(router)), listen,
-                         file_of(router, "sock").string(), settings_.hold_seconds, self.asn,
-                         settings_.build_of(router) == Build::plain ? "route_groups = false\n" : "",
-                         settings_.fib ? "\n[fib]\n" : "", neighbors));
+  const bool is_connected =
+      connect(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
+  return is_connected ? std::move(socket) : Descriptor{};
 }
 
 void Routers::write_originations(MemberId member) const {
@@ -218,7 +221,7 @@ void Routers::write_originations(MemberId member) const {
   }
   write_file(folder_ / "next.txt", text);
   std::filesystem::rename(folder_ / "next.txt",
-                          folder_ / fmt::format("as{}.txt", scenario_.members[member].asn));
+                          folder_ / originations_file(scenario_.members[member].asn));
 }
 
 void Routers::signal(RouterId router, int number) const {

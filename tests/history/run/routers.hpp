@@ -4,6 +4,7 @@
 #include <optional>
 #include <set>
 
+#include "model/command.hpp"
 #include "run/network.hpp"
 
 namespace history {
@@ -32,14 +33,16 @@ class Routers {
   void resume(RouterId router);
   // Withdraws a range of the member's prefixes, or announces it if its first one is withdrawn.
   void flip(MemberId member, std::uint32_t first, std::uint32_t count);
+  // Waits for the answer. A router that is away, or not yet listening, is passed over.
+  void command(RouterId router, const Command& command);
   // Sends the reloads that are owed, and records daemons that ended by themselves.
   void tend();
 
   // These two may be called from any thread.
   [[nodiscard]] bool is_running(RouterId router) const { return processes_[router].running; }
   // Gives nothing if the router is away, refuses, or takes too long.
-  [[nodiscard]] std::optional<Bytes> ask(RouterId router, const std::string& verb,
-                                         const std::string& object) const;
+  [[nodiscard]] std::optional<Bytes> ask(RouterId router,
+                                         const std::vector<std::string>& words) const;
 
  private:
   struct Process {
@@ -47,7 +50,7 @@ class Routers {
     std::atomic<bool> running{false};
   };
   void begin_originating(MemberId member);
-  void write_config(RouterId router) const;
+  [[nodiscard]] Descriptor call(RouterId router, Millis patience) const;  // closed if it is away
   void write_originations(MemberId member) const;
   void signal(RouterId router, int number) const;
   [[nodiscard]] const std::filesystem::path& program_of(RouterId router) const;

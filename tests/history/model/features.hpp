@@ -1,0 +1,25 @@
+// What a campaign adds to a scenario folder, which knows only routers, sessions and prefixes.
+#pragma once
+
+#include <cstdint>
+
+namespace history {
+
+struct Features {
+  int route_servers = 0;
+  int local_as_percent = 0;  // of the members
+  bool commands = false;     // `announce` and `withdraw`
+  bool blackholing = false;
+  int multipath = 1;
+
+  bool operator==(const Features&) const = default;
+};
+
+// Some originations carry it, and a route server's export rule keeps it from some clients.
+constexpr const char* filtered_community = "64999:7";
+
+struct Scenario;
+// The recorder and the checker both call this, so it depends on nothing but its arguments.
+void add_features(Scenario& scenario, const Features& features, std::uint64_t seed);
+
+}  // namespace history

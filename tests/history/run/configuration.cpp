@@ -1,0 +1,73 @@
+#include "run/configuration.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "run/network.hpp"
+
+namespace history {
+namespace {
+
+std::string policy_of(const Link& link) {
+  std::string text;
+  if (link.blackhole) text += "blackhole = true\n";
+  if (link.blackhole && link.is_downstream()) {
+    text += fmt::format("allow_prefixes_file = \"{}\"\n", allowed_file);
+  }
+  if (!link.added_on_import.empty()) {
+    text += fmt::format("[[neighbor.import]]\nadd_communities = [\"{}\"]\n",
+                        fmt::join(link.added_on_import, "\", \""));
+  }
+  if (link.is_filtered) {
+    text += fmt::format("[[neighbor.export]]\nif.community = \"{}\"\nthen = \"reject\"\n",
+                        filtered_community);
+  }
+  return text;
+}
+
+std::string neighbor_of(const Scenario& scenario, const Settings& settings, const Router& self,
+                        const Link& link) {
+  std::string text = fmt::format(
+      "\n[[neighbor]]\nname = \"{}\"\naddress = \"{}\"\nport = {}\nlocal_address = \"{}\"\n"
+      "asn = {}\n",
+      scenario.routers[link.neighbor].name, dotted(address_of(link.session, other(link.side))),
+      bgp_relay_port, dotted(address_of(link.session, link.side)), link.neighbor_asn);
+  if (link.relation != Relation::colleague) {
+    text += fmt::format("relationship = \"{}\"\n", name_of(link.relation));
+  }
+  if (link.own_asn != self.asn) text += fmt::format("local_as = {}\n", link.own_asn);
+  if (settings.bfd) text += "bfd = true\n";
+  return text + policy_of(link);
+}
+
+}  // namespace
+
+std::string originations_file(Asn member) { return fmt::format("as{}.txt", member); }
+
+std::string configuration_of(const Scenario& scenario, const Settings& settings, RouterId router,
+                             const std::filesystem::path& control_socket) {
+  const Router& self = scenario.routers[router];
+  std::string listen;
+  for (const Link& link : self.links) {
+    listen += fmt::format("\"{}:{}\", ", dotted(address_of(link.session, link.side)), bgp_port);
+  }
+  std::string text = fmt::format(
+      "# {}\n[router]\nasn = {}\nid = \"{}\"\nlisten = [{}]\ncontrol = \"{}\"\nhold_time = {}\n"
+      "originate_file = \"{}\"\n",
+      self.name, self.asn, dotted(bgp_identifier(router)), listen, control_socket.string(),
+      settings.hold_seconds, originations_file(self.asn));
+  if (settings.build_of(router) == Build::plain) text += "route_groups = false\n";
+  const auto second_asn = scenario.members[self.member].second_asn;
+  if (second_asn && std::ranges::count(self.links, *second_asn, &Link::own_asn) == 0) {
+    text += fmt::format("other_asns = [{}]\n", *second_asn);
+  }
+  if (settings.fib) text += "\n[fib]\n";
+  if (settings.features.multipath > 1) {
+    text += fmt::format("multipath = {}\n", settings.features.multipath);
+  }
+  for (const Link& link : self.links) text += neighbor_of(scenario, settings, self, link);
+  return text;
+}
+
+}  // namespace history
