@@ -78,7 +78,9 @@ class Furnisher {
       add_to(scenario_.attacked, fmt::format("198.18.253.{}/32", i));
       add_to(scenario_.attacked, fmt::format("2001:db8:666::{}/128", i));
     }
-    for (Member& member : scenario_.members) member.takes_requests = !one_in(4);
+    for (MemberId member = 0; member < scenario_.members.size(); ++member) {
+      scenario_.members[member].takes_requests = member % 3 != 1;
+    }
     for (Router& router : scenario_.routers) {
       for (Link& link : router.links) {
         link.blackhole = link.is_downstream() ? scenario_.members[router.member].takes_requests
