@@ -6,12 +6,13 @@
 namespace history {
 namespace {
 
+std::string describe_exit(std::uint32_t exit) {
+  if (exit == nowhere) return "nowhere";
+  return exit == discarded ? "discarded" : dotted(exit);
+}
+
 std::string describe_exits(const std::vector<std::uint32_t>& exits) {
-  std::vector<std::string> names;
-  for (const std::uint32_t exit : exits) {
-    names.push_back(exit == nowhere ? "nowhere" : exit == discarded ? "discarded" : dotted(exit));
-  }
-  return fmt::format("{{{}}}", fmt::join(names, ", "));
+  return fmt::format("{{{}}}", fmt::join(exits | std::views::transform(describe_exit), ", "));
 }
 
 }  // namespace

@@ -83,9 +83,10 @@ class Furnisher {
     }
     for (Router& router : scenario_.routers) {
       for (Link& link : router.links) {
-        link.blackhole = link.is_downstream() ? scenario_.members[router.member].takes_requests
-                         : link.is_upstream() ? !one_in(4)
-                                              : link.relation == Relation::colleague;
+        link.blackhole =
+            link.relation == Relation::colleague ||
+            (link.is_downstream() && scenario_.members[router.member].takes_requests) ||
+            (link.is_upstream() && !one_in(4));
       }
     }
   }

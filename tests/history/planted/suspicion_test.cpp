@@ -41,6 +41,19 @@ class PlantedSuspicion : public PlantedBug {
     if (until) forgery.add(event, asked - *until);
   }
 
+  // The session ends 6 s after a cut began, and the router's TCP has yet to resend.
+  void expire_after_a_cut_of(Millis length) {
+    cut(6'000, 6'000 - length);
+    Event event{.kind = Kind::lagging,
+                .side = spot.link.side,
+                .subject = spot.link.session,
+                .connection = spot.connection};
+    const auto asked = static_cast<Millis>(last_table(spot.router)->value);
+    forgery.add(event, asked - 6'000);
+    event.kind = Kind::closed;
+    forgery.add(event, asked);
+  }
+
   // The link has long offered a route that the table lacks.
   void take_out_of_use() {
     forgery.remove([](const Event& e) { return e.kind == Kind::injected; });
@@ -120,6 +133,23 @@ TEST_F(PlantedSuspicion, RouteSentAgainAfterTheLinkReturned) {
   expect_held({Rule::needless_repeat});
   forgery.say(to, announcement);
   expect_caught({Rule::needless_repeat});
+}
+
+TEST_F(PlantedSuspicion, SessionEndsWhileTcpBacksOff) {
+  expire_after_a_cut_of(4'000);
+  expect_caught({Rule::healthy_session_reset});
+}
+
+TEST_F(PlantedSuspicion, NoneIfThatTcpIsTheReleasedDaemons) {
+  forgery.claimed_settings().released_percent = 100;
+  expire_after_a_cut_of(4'000);
+  expect_held({Rule::healthy_session_reset});
+}
+
+TEST_F(PlantedSuspicion, ReleasedDaemonsSessionEndsAfterAShortCut) {
+  forgery.claimed_settings().released_percent = 100;
+  expire_after_a_cut_of(3'000);
+  expect_caught({Rule::healthy_session_reset});
 }
 
 }  // namespace
