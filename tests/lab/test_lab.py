@@ -86,6 +86,15 @@ def test_a_daemon_that_breaks_a_promise_fails_the_run(
     assert finding in [entry["kind"] for entry in report["findings"]]
 
 
+def test_wrong_tables_too_many_to_compare_are_all_counted(tmp_path: Path) -> None:
+    daemon = daemon_after(tmp_path, 'sed -i /originate_file/d "$2"')
+    scenario = generated(tmp_path / "mesh", "--routers 24 --prefixes 100000 --rounds 0")
+    report = run(scenario, "--kestreld", daemon, "--deadline", 10, passes=False)
+    counts = {entry["kind"]: entry["count"] for entry in report["findings"]}
+    assert (counts["missing route"], counts["further wrong table"]) == (20 * 100_000, 4)
+    assert report["promises"]["3"] == "broken"
+
+
 def test_two_builds_of_which_one_knows_no_route_groups(tmp_path: Path) -> None:
     old = tmp_path / "old"
     old.write_text(f'#!/bin/sh\ngrep route_groups "$2" && exit 1\nexec {BIN}/kestreld "$@"\n')

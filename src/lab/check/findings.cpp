@@ -14,6 +14,8 @@ FlawMeaning meaning_of(Flaw flaw) {
       return {"missing route", 3};
     case Flaw::wrong_best_path:
       return {"wrong best path", 3};
+    case Flaw::wrong_table:
+      return {"further wrong table", 3};
     case Flaw::wrong_session:
       return {"session in the wrong state", 3};
     case Flaw::slow_convergence:

@@ -24,6 +24,7 @@ enum class Flaw : std::uint8_t {
   healthy_reset,
   unchecked,
   false_suspicion,
+  wrong_table,
 };
 
 struct FlawMeaning {

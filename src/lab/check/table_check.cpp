@@ -70,4 +70,13 @@ std::string TableCheck::describe_expected(OriginClass origins, TailIndex tail) c
   return neighbor ? describe_route(scenario_, *neighbor, expected_path(origins, tail)) : "none";
 }
 
+void PathCheck::add(const RouteGroup& routes) {
+  path_.assign(routes.path.begin(), routes.path.end());
+  if (!seen_.insert(path_).second) return;
+  const Flaw flaw = rules_.diagnose(router_, routes);
+  if (flaw != Flaw::loop && flaw != Flaw::leak) return;
+  findings_.note(flaw, fmt::format("{} has {}", scenario_.routers[router_].name,
+                                   describe_route(scenario_, routes.neighbor, routes.path)));
+}
+
 }  // namespace kestrel::lab

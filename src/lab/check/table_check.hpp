@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_set.hpp>
+
 #include "lab/check/oracle.hpp"
 #include "lab/check/path_rules.hpp"
 
@@ -36,6 +38,25 @@ class TableCheck {
   // Of the group at hand, whose prefixes are mostly alike.
   std::optional<Verdict> verdict_;
   std::optional<Flaw> flaw_;
+};
+
+// Finds only the loops and leaks in a table, which takes no look-up of its prefixes.
+class PathCheck {
+ public:
+  PathCheck(const PathRules& rules, const Scenario& scenario, RouterIndex router)
+      : rules_{rules}, scenario_{scenario}, router_{router} {}
+
+  void add(const RouteGroup& routes);
+  // Each path counts once.
+  [[nodiscard]] const Findings& findings() const { return findings_; }
+
+ private:
+  const PathRules& rules_;
+  const Scenario& scenario_;
+  RouterIndex router_;
+  boost::unordered_flat_set<std::vector<Asn>> seen_;
+  std::vector<Asn> path_;
+  Findings findings_;
 };
 
 }  // namespace kestrel::lab

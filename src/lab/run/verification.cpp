@@ -3,6 +3,13 @@
 #include "lab/support/refusal.hpp"
 
 namespace kestrel::lab {
+namespace {
+
+// Comparing route by route takes up to a second for a full table, and a late mesh has hundreds of
+// wrong ones. In each round, it stops after this many routes.
+constexpr std::size_t most_routes_compared = 2'000'000;
+
+}  // namespace
 
 Verification::Verification(Exchange& exchange, UnixTime since, bool awaits_expiry)
     : exchange_{exchange},
@@ -88,6 +95,7 @@ bool Verification::round() {
   for (const RouterIndex router : doubtful) {
     results_[router] = {.changes = monitor_.view(router).status.changes};
   }
+  routes_compared_ = 0;
   exchange_.inspect(doubtful, [&](RouterIndex router) { read_table(router); });
   for (const RouterIndex router : doubtful) {
     for (const auto& [flaw, entry] : results_[router].findings.entries) {
@@ -117,6 +125,13 @@ void Verification::read_table(RouterIndex router) {
     result.routes = oracle_->route_count(router);
     if (digest == digests_->expected(router)) return;
 
+    if (routes_compared_.fetch_add(scenario_.prefixes.size()) >= most_routes_compared) {
+      PathCheck check{rules_, scenario_, router};
+      make.read_table(router, [&](const RouteGroup& routes) { check.add(routes); });
+      result.findings = check.findings();
+      result.findings.note(Flaw::wrong_table, scenario_.routers[router].name + "'s digest differs");
+      return;
+    }
     TableCheck check{*oracle_, rules_, router};
     make.read_table(router, [&](const RouteGroup& routes) { check.add(routes); });
     result.findings = check.finish();

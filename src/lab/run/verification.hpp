@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+
 #include "lab/check/table_check.hpp"
 #include "lab/check/table_digest.hpp"
 #include "lab/run/session_audit.hpp"
@@ -59,6 +61,7 @@ class Verification {
   std::vector<RouterIndex> routers_;
   std::vector<std::size_t> usable_sessions_;  // of each router
   std::vector<Result> results_;
+  std::atomic<std::size_t> routes_compared_ = 0;  // one by one, in this round
   Findings forbidden_;
   ForwardingResult forwarding_;
   SessionStatuses sessions_;

@@ -27,6 +27,7 @@ Findings check(const ScenarioText& text, RouterIndex router, const std::vector<R
   const PathRules rules{conditions};
   const TableDigests digests{oracle};
   TableCheck checker{oracle, rules, router};
+  PathCheck paths{rules, scenario, router};
   std::uint64_t digest = 0;
   for (const Route& route : table) {
     const Prefix prefix = *Prefix::parse(route.prefix);
@@ -38,10 +39,13 @@ Findings check(const ScenarioText& text, RouterIndex router, const std::vector<R
     const RouteGroup group{prefix.family(), route.from ? router_id(*route.from) : RouterId{}, path,
                            nlri};
     checker.add(group);
+    paths.add(group);
     digest += digests.of(group);
   }
   Findings findings = checker.finish();
   EXPECT_EQ(digest == digests.expected(router), findings.empty()) << "the digest must agree";
+  for (const Flaw flaw : {Flaw::loop, Flaw::leak})
+    EXPECT_EQ(paths.findings().count(flaw), findings.count(flaw)) << "the paths must agree";
   return findings;
 }
 
