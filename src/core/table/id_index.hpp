@@ -24,7 +24,7 @@ namespace kestrel {
 // It resizes one shard at a time, so it never stalls the router.
 //
 // If a word has no room for the whole hash, moving an entry needs `keys.hash_of(id)`, which
-// `keys.prefetch_key(id)` prepares.
+// `keys.prefetch_place(id)` and then `keys.prefetch_key(id)` prepare.
 template <typename Word, unsigned id_bits>
 class IdIndex {
  public:
@@ -238,6 +238,7 @@ class IdIndex {
     };
     for (std::size_t at = 0; at < size; ++at) {
       if constexpr (!keeps_hashes) {
+        for_each_word(at + 4, [&](Word word) { keys.prefetch_place(word & shard.id_mask); });
         for_each_word(at + 2, [&](Word word) { keys.prefetch_key(word & shard.id_mask); });
       }
       for_each_word(at, [&](Word word) { shard.place(shard.hash_in(word, keys), word); });

@@ -94,6 +94,7 @@ class PrefixIndex {
   void prefetch_labels(PageId page) const {
     if (page < page_count()) prefetch_line(&labels_[page]);
   }
+  void prefetch_place(PrefixId id) const { prefetch_page(page_of(id)); }
   void prefetch_key(PrefixId id) const { prefetch_line(key(id)); }
   // About `bytes` of keys from `first` on, within its page. The id need not exist.
   void prefetch_run(PrefixId first, std::size_t bytes) const {

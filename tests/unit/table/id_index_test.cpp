@@ -7,6 +7,7 @@ namespace {
 
 struct Keys {
   [[nodiscard]] std::uint32_t hash_of(std::uint32_t id) const { return hashes[id]; }
+  void prefetch_place(std::uint32_t /*id*/) const {}
   void prefetch_key(std::uint32_t /*id*/) const {}
 
   std::vector<std::uint32_t> hashes;
