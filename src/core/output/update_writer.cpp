@@ -132,10 +132,12 @@ void UpdateWriter::withdraw_if_refused(PageId id, RowIndex row, SlotMask targets
 void UpdateWriter::finish() {
   write_client_routes();
   start_route(OfferId::none, Family::ipv4);
-  for (Encoding& encoding : encodings_) share(encoding.block);
+  for (Encoding& encoding : encodings_) {
+    share(encoding.block);
+    encoding.block.shared_before = 0;
+  }
   list_withdrawn_rows();
   flush_withdrawals();
-  count_shared();
   owed_after_withdrawal_ = 0;
   groups_.finish();
   for (const unsigned position : SetBits{std::exchange(has_withdrawn_, 0)}) {
@@ -282,11 +284,6 @@ inline std::size_t UpdateWriter::write_sets(const Encoding& encoding, std::size_
 
 void UpdateWriter::write_messages(Encoding& encoding, SlotMask recipients) {
   const Recipient& first = recipients_[lowest_bit(recipients)];
-  if (!encoding.route.has_our_next_hop() && (recipients & ~recipients_.clients()) == 0) {
-    share_with(recipients, {write_sets(encoding, first.profile.message_limit, shared_.bytes()),
-                            announcing_.prefix_count});
-    return;
-  }
   Buffer& out = *first.out;
   Block& block = encoding.block;
   if (block.recipients != recipients || block.family != announcing_.family) {
@@ -298,6 +295,7 @@ void UpdateWriter::write_messages(Encoding& encoding, SlotMask recipients) {
     for (const unsigned position : SetBits{recipients}) {
       block.fullest_before = std::max(block.fullest_before, recipients_[position].out->size());
     }
+    block.fullest_before += block.shared_before;
   }
   const UpdateTemplate& message = encoding.route.message();
   std::size_t at = out.size();
@@ -312,7 +310,7 @@ void UpdateWriter::write_messages(Encoding& encoding, SlotMask recipients) {
 }
 
 void UpdateWriter::share(Block& block) {
-  if (block.recipients == 0) return;
+  if (block.recipients == 0 || try_share_with_clients(block)) return;
   const Recipient& first = recipients_[lowest_bit(block.recipients)];
   const Bytes messages = first.out->bytes().subspan(block.start);
   for (const unsigned position : SetBits{std::exchange(block.recipients, 0)}) {
@@ -336,9 +334,9 @@ void UpdateWriter::flush_withdrawals() {
   const SlotMask sharing =
       withdrawing_.recipients & recipients_.clients() & ~owed_after_withdrawal_;
   if (sharing != 0 && withdrawing_.nlri.size() >= withdrawals_worth_a_message) {
-    share_with(sharing, {encode_withdrawals({withdrawing_.family, withdrawing_.nlri.bytes()},
-                                            shared_.bytes()),
-                         withdrawing_.prefix_count});
+    address_shared(sharing, {encode_withdrawals({withdrawing_.family, withdrawing_.nlri.bytes()},
+                                                shared_.bytes()),
+                             withdrawing_.prefix_count});
     withdrawing_.recipients &= ~sharing;
   }
   withdrawn_.resize(
@@ -348,7 +346,7 @@ void UpdateWriter::flush_withdrawals() {
     recipients_[position].counters->prefixes += withdrawing_.prefix_count;
   }
   has_withdrawn_ |= withdrawing_.recipients;
-  if (withdrawing_.recipients != 0) withdrawn_bytes_ += withdrawing_.nlri.size();
+  withdrawn_bytes_ += withdrawing_.nlri.size();
   withdrawing_.nlri.clear();
   withdrawing_.prefix_count = 0;
 }

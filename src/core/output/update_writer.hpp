@@ -43,6 +43,7 @@ class UpdateWriter {
     Family family = Family::ipv4;
     std::size_t start = 0;
     std::size_t fullest_before = 0;
+    std::size_t shared_before = 0;  // bytes of this kind that have gone to the shared messages
     std::vector<std::uint32_t> next_hops;  // where they are, from the start
     OutputCounters counters;
   };
@@ -79,8 +80,8 @@ class UpdateWriter {
   void write_client_routes();
   void choose_for(SlotMask clients, PrefixGroup group);
   void choose_no_route_for(SlotMask clients, PrefixGroup group);
-  void count_shared();
-  void share_with(SlotMask clients, OutputCounters written);
+  bool try_share_with_clients(Block& block);
+  void address_shared(SlotMask clients, OutputCounters written);
   std::size_t write_sets(const Encoding& encoding, std::size_t message_limit, Buffer& out) const;
   SlotMask encode_for(SlotMask targets, PrefixGroup& group);
   void encode(SlotMask kind, Encoding& encoding, PrefixGroup& group);
@@ -119,8 +120,6 @@ class UpdateWriter {
   std::vector<std::size_t> client_route_bytes_;  // by position, about
   std::size_t most_client_route_bytes_ = 0;
   SharedMessages shared_;
-  SlotMask shared_with_ = 0;  // who has yet to be counted these
-  OutputCounters shared_counters_;
   Rows withdrawn_rows_;
   Run withdrawing_;
   std::vector<PerFamily<Buffer>> withdrawn_;  // by position

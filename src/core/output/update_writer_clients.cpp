@@ -41,21 +41,26 @@ void UpdateWriter::write_client_routes() {
   most_client_route_bytes_ = 0;
 }
 
-void UpdateWriter::share_with(SlotMask clients, OutputCounters written) {
-  if (clients != shared_with_) count_shared();
-  shared_with_ = clients;
-  shared_counters_.updates += written.updates;
-  shared_counters_.prefixes += written.prefixes;
-  shared_.address(clients);
-  fullest_ = std::max(fullest_, shared_.bytes().size());
+// Moves the block from its first recipient's buffer to the shared messages, if all get it as it is.
+bool UpdateWriter::try_share_with_clients(Block& block) {
+  if ((block.recipients & ~recipients_.clients()) != 0 || !block.next_hops.empty() ||
+      std::has_single_bit(block.recipients)) {
+    return false;
+  }
+  Buffer& first = *recipients_[lowest_bit(block.recipients)].out;
+  shared_.bytes().append(first.bytes().subspan(block.start));
+  block.shared_before += first.size() - block.start;
+  first.truncate(block.start);
+  address_shared(std::exchange(block.recipients, 0), std::exchange(block.counters, {}));
+  return true;
 }
 
-void UpdateWriter::count_shared() {
-  for (const unsigned position : SetBits{std::exchange(shared_with_, 0)}) {
-    recipients_[position].counters->updates += shared_counters_.updates;
-    recipients_[position].counters->prefixes += shared_counters_.prefixes;
+void UpdateWriter::address_shared(SlotMask clients, OutputCounters written) {
+  shared_.address(clients);
+  for (const unsigned position : SetBits{clients}) {
+    recipients_[position].counters->updates += written.updates;
+    recipients_[position].counters->prefixes += written.prefixes;
   }
-  shared_counters_ = {};
 }
 
 // Only their withdrawals are written.
