@@ -22,6 +22,22 @@ samples, with 60 routers and a hold time of 9 s. In the others the link carried 
 The decoder turns each message into the UPDATEs that it stands for, so no rule about routes knows about groups.
 Translating in the recorder would have been less code, but then the record would hold an opinion and not the bytes.
 
+## Route servers, second AS numbers, leases, blackholes and multipath
+
+| question | chosen | instead of | why |
+| --- | --- | --- | --- |
+| where do they come from? | options, which add to any scenario by the seed | new words in scenario folders | the lab reads the same folders, and the released records must still open |
+| how is a server judged? | the same replay, which asks in one place what a neighbor would get of an offer, and which offers compete for it | a replay of its own | deadlines, gaps, repeats and promise 5 then hold for clients with no more code |
+| what makes a path worth hiding? | import rules of the server too | only communities set at the origin | all paths to a prefix carry the origin's, so they leave no second best |
+| did a colleague hear a route directly, or through a server? | its LOCAL_PREF decides, and its own replay must find an offer from that source | clients that have no other session with each other | that would leave out the carriers, whose routes overlap |
+| how are leases timed? | rules of their own, with 5 s | promise 2's deadline alone | it is longer than most leases, so one that ended at once would pass |
+
+| seed | what was flagged | what it was |
+| --- | --- | --- |
+| 301, 305, 308 | a server sent clients routes that they already held, whenever another offer for the prefix changed | a bug, since fixed |
+| 301 | a server with a four-byte AS obeyed `0:PEER` | the page's error: it said that only the large forms are on |
+| 306 | a session with Kestrel 0.1 expired 2.1 s after a cut of 4.9 s had healed | the check's error. That daemon does not limit its TCP's back-off, and had yet to resend. The promise covers cuts of up to a third of the hold time, which still excuse nothing |
+
 ## Campaigns on the daemon with storms and head starts
 
 Each campaign has 200 daemons, 600 sessions and overlapping faults, with 10 changes of prefixes a
