@@ -115,6 +115,44 @@ withdrawals. A stop therefore tags only what it sends.
 
 ## A repeat that failed
 
-Seeds 1 to 3 on the code of `1dc8ca6`, one core each, beside two other labs that filled 26 cores, took 103, 95 and 96 s.
-The latest keepalives were 15.6, 18.5 and 8.2 s. With seed 1, three neighbors of one router reached their hold time within
-0.3 s of each other. Earlier builds took 50 to 61 s with no reset. Whether the code or the busier machine made the difference is open.
+Seeds 1 to 3, beside two other labs that filled 26 cores, took 95 to 103 s, and with seed 1 three neighbors of one router
+reached their hold time.
+
+**The time was the machine's.** On an 8-core virtual machine, the build that had taken 50 to 61 s ran side by side with the new one:
+
+| cold start, s | seed 1 | seed 2 | seed 3 |
+| --- | --- | --- | --- |
+| the earlier build, with two to four cores busy | 65, 80 | 75 | 72 |
+| the later one, beside it | 74 (under `perf`), 83 | 72 | 81 |
+| the later one, with seven cores busy | 114 | 121 | 114 |
+| after the changes below, three side by side | 79 | 80 | 80 |
+
+The core stores 360 million prefixes, and over a quarter of its time is hashing them, which waits for memory that other cores share.
+A difference of a few percent between the builds is within this noise. So huge pages were a wrong guess: the median daemon has 15 MiB.
+
+**The resets were the code's.** A build that logged each look at a line silent for 7 s found two holes in the second thread's cover.
+
+| the main thread was stopped | looks, beside two busy loops at nice -20 | now |
+| --- | --- | --- |
+| after a short write, in the middle of a message | 223 | the second thread keeps the rest of that message, and sends it |
+| as `send` returned, holding the line's lock | 118 | no lock is held in a call. The kernel's count of bytes tells how the call went |
+| in all, after those changes | 9, none with the lock held or in a call | |
+
+Neither of those two runs reset a session, so the reset itself was not reproduced. But its router had a table to send to just those
+three neighbors, which fits the first hole. A call that has taken no byte stays uncovered, as it may be yet to begin.
+
+A mark in BFD's packets that excuses a starved neighbor was not built. It would cover a held socket lock too. But it needs BFD to be up, which
+in a cold start comes after the first flood, and it helps no other make.
+
+## Reloads of a starved router
+
+With 20 daemons a core, a removed own prefix stayed for 20.7 s, and 17.2 s in a repeat. Reading 170,000 prefixes in 85,000 sets took 0.23 s of
+processor time, which was 5 to 7 s of waiting, and a request waits for the reload before it. Comparing the lists then took 125 turns, and up to 3 s.
+Reading now takes 0.6 times as long, and a late router compares more in a turn. The same campaign's longest wait fell to 8.6 s.
+
+Parsing every line's communities, to do without the table of spellings, was a little quicker there. With 40 prefixes to a set it took twice as long.
+
+## Costly input
+
+A crafted read of route groups took 0.4 s. Reading such sessions 4 KiB at a time bounded that well, but cost a dense cold start 8 to 13% of its
+processor time, and at first a third more messages, as each piece passed for a lone change. So reads stay whole, and what is left after 10 ms is put off.

@@ -51,6 +51,34 @@ The second was meant to wake once an interval. But with several neighbors, one o
 - **Short time slices for the main thread while it probes** ([the patch](experiments/prompt-probes.patch)). At 75 daemons a core the median detection of a carrier's
   cut went from 0.50 to 0.46 s. At 100 it went from 0.52 to 0.50 s, and cut-to-clean was no better. The machine was noisy.
 
+## Cuts that were missed
+
+| the history check saw | the cause |
+| --- | --- |
+| a link in use for a whole hold time, cut in a flood | with less than a segment of window left, bytes in flight passed for a closed window. TCP resends those, and sends no window probe. A first guess had blamed the check's relay |
+| 3.3 s for a one-way cut, 12 ms after the session opened | BFD was up at one end only, or its first Poll was never answered. Either way the heartbeat counted as heard until the deaf end timed out |
+
+Both were found by reading and reproduced in unit tests. The records did not show the window or BFD's state.
+
+## Congested paths
+
+A dense cold start on 12 small machines drew 410 false suspicions. To reproduce that, two labs with `--hosts` ran in two namespaces on two cores each, with 170
+daemons in the dense shape and the realistic table. A tunnel joined them: 40 ms, 0.1% loss, 400 Mbit/s, 400 ms of queue, and TCP with BBR. With packets
+of 60 KB it dropped up to a quarter of them for 15 to 20 s. With 9 KB the queue filled, and in the run whose counts were read nothing was dropped.
+
+| the wait, each including the last | false suspicions at 60 KB | at 9 KB |
+| --- | --- | --- |
+| one slow round trip | 177, 125 | 14 |
+| more while BFD rests, or while the neighbor is heard | 30 | |
+| more after a false alarm | 3, 2 | 12, 2 |
+| **congestion counts from 0.16 s, not 0.28 s** | **4** | **4** |
+
+Two thirds had come while BFD rested, when one late packet is an alarm for a second. What remains is a queue that grows before TCP has timed it.
+Only a longer wait on every distant link would remove that, and would triple the time to notice a plain cut.
+
+In two of the last three runs at 60 KB, 14 and 17 sessions reached their hold time, all in the flooded direction; in the three before, none did. Hundreds of
+connections that each resend 60 KB a second fill such a tunnel by themselves. Whether the longer waits, which let the flood run on, made it worse is open.
+
 ## The return
 
 BFD's return says nothing of the withdrawals that wait in the neighbor's TCP, so a link returns a second after *TCP* answers, and
