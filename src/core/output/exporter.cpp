@@ -332,6 +332,11 @@ bool Exporter::can_fill() const {
   return std::ranges::any_of(banks_, [](const BankState& bank) { return ready(bank.outbox) != 0; });
 }
 
+bool Exporter::has_urgent_news() const {
+  return std::ranges::any_of(banks_,
+                             [](const BankState& bank) { return bank.outbox.has_urgent_news(); });
+}
+
 bool Exporter::has_stale_holders() const {
   return std::ranges::any_of(banks_,
                              [](const BankState& bank) { return bank.outbox.has_stale_holders(); });

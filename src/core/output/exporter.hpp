@@ -64,6 +64,8 @@ class Exporter : public TableObserver {
   void clear_deadlines();
   // Some neighbor is waiting for replacements.
   [[nodiscard]] bool has_stale_holders() const;
+  // Some neighbor that has room may be owed a withdrawal or a lone change.
+  [[nodiscard]] bool has_urgent_news() const;
   // Nothing is pending, for anyone.
   [[nodiscard]] bool is_settled() const;
 

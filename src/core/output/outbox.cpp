@@ -145,6 +145,12 @@ void Outbox::fill(SlotMask ready, bool additions_wait, std::size_t rows_in_a_sli
 
 bool Outbox::has_stale_holders() const { return (behind_ & pending()) != 0; }
 
+bool Outbox::has_urgent_news() const {
+  SlotMask owed = withdrawals_.any();
+  for (const LoneChange& change : lone_changes_) owed |= change.owed_to;
+  return with_room(owed & pending()) != 0;
+}
+
 void Outbox::send_lone_changes(SlotMask ready) {
   if (lone_changes_.empty()) return;
   const SlotMask served = ready & ~joining_;

@@ -61,6 +61,7 @@ class Outbox {
 
   [[nodiscard]] SlotMask with_room(SlotMask recipients) const;
   [[nodiscard]] bool has_stale_holders() const;
+  [[nodiscard]] bool has_urgent_news() const;
 
   [[nodiscard]] const Deliveries& deliveries() const { return deliveries_; }
   // Prefixes, once for each recipient.

@@ -21,8 +21,9 @@ constexpr Duration lag_for_a_row = std::chrono::microseconds{16};
 constexpr std::size_t bytes_for_a_repair_round = 8 << 10;
 constexpr std::size_t most_repair_rounds = 32;
 constexpr unsigned clients_in_a_job = 8;
-// A round costs a route server a write for each client, however little it holds. So while changes
-// pour in, it pauses between rounds for long enough to fill them.
+// A round costs a write for each neighbor, however little it holds. So while changes pour in,
+// output pauses between rounds for long enough to fill them. Only at a route server do withdrawals
+// and lone changes wait for that.
 constexpr Duration gathering_for_a_neighbor = std::chrono::microseconds{200};
 constexpr Duration longest_gathering = Milliseconds{200};
 constexpr std::size_t bytes_of_pouring_input = 4096;
@@ -187,8 +188,10 @@ void Router::note_round_trip(const Neighbor& neighbor) {
 }
 
 bool Router::should_gather_changes(std::size_t bytes_read, Instant now) const {
-  if (!config().server || (bytes_read < bytes_of_pouring_input && !parts_.rib.is_revising()))
-    return false;
+  const bool is_pouring = bytes_read >= bytes_of_pouring_input;
+  const bool may_gather = config().server ? is_pouring || parts_.rib.is_revising()
+                                          : is_pouring && !parts_.rib.exporter().has_urgent_news();
+  if (!may_gather) return false;
   return now < caught_up_at_ +
                    std::min(longest_gathering, gathering_for_a_neighbor * std::ssize(neighbors()));
 }

@@ -49,6 +49,24 @@ struct LongJob : testing::Test, BusyRouter {
   std::uint32_t changes_ = 0;
 };
 
+TEST_F(LongJob, ChangesThatPourInShareARoundUnlessAWithdrawalComesOrTheyStop) {
+  constexpr std::uint32_t count = 200;
+  std::uint32_t next = unrelated + 100;
+  const auto pour = [&] {
+    announce(bystander, std::exchange(next, next + count), count, 1);
+    take_turn(1us);
+    return take_news();
+  };
+  stage.now += 1s;
+  EXPECT_EQ(pour().announced.size(), count);
+  EXPECT_EQ(pour().announced.size(), 0);
+  take_turn(1us);
+  EXPECT_EQ(take_news().announced.size(), count);
+
+  withdraw(bystander, unrelated, 1);
+  EXPECT_EQ(pour().withdrawn, 1);
+}
+
 TEST_F(LongJob, APurgeAndFurtherLossesHoldUpNothingElse) {
   for (const std::size_t provider : {preferred, backup}) {
     lose(provider);
