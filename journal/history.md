@@ -25,3 +25,24 @@ may fill a quarter of the history, and the rest of it is only marked as missing.
 
 The default is 128 KiB, under 1% of such a daemon, which holds under a thousand lone changes. A
 router with `[fib]` has its host to itself and gets 8 MiB.
+
+## What the optional features cost an exchange that uses none
+
+The history is the only one that is always on. The features landed between other changes, so two builds were made from a202c2d: one with
+origination taken out, and one with only the features' commits added, up to 9c22ce1. They took turns on 8 quiet cores:
+
+```sh
+kestrel-lab generate mesh --routers 300 --prefixes 900000 --set-size 6.5 --heavy-tail --ipv6 0.2 \
+    --multi-origin 0.02 --cut small,carrier,large --rounds 2 --reset
+kestrel-lab run mesh --kestreld BUILD
+```
+
+| | without | with |
+| --- | --- | --- |
+| twelve cuts and returns, summed seconds until clean (3 runs) | 8.16, 7.59, 6.66 | 8.05, 6.81, 7.85 |
+| cold start alone, s (median of 18, and range) | 9.7 (8.1 to 13.1) | 10.4 (8.5 to 14.9) |
+| peak memory, MiB (median of 18) | 5,624 | 5,688 |
+
+Memory grows by 1.1%, within the 3% allowed, and repairs take as long. **The cold start is probably a few percent slower**, which misses
+"no worse": pair by pair, the median is 2.7% and the mean 5.0%, with a standard error of 2.6, and 13 of 18 pairs were slower. In a profile, the
+features' own functions take 1.1%, nearly all of it the history's, and `Installer::set_offer`, which calls the observers, 0.7% more.
