@@ -15,7 +15,7 @@ constexpr std::size_t ample_room = UpdateTemplate::room_for_a_label + largest_en
 
 }  // namespace
 
-[[gnu::flatten]] void UpdateWriter::announce(PageId id, RowIndex row, SlotMask targets) {
+void UpdateWriter::announce(PageId id, RowIndex row, SlotMask targets) {
   const RoutePage& page = table_.page(id);
   start_route(page.installed(row), page.family());
   announce_route(id, row, targets, recipients_.clients());
