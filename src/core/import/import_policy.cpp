@@ -104,6 +104,14 @@ Reach reach_among_clients(const ServerPolicy& server, const Attributes& route, b
   return server.passes_no_export ? wanted : Reach::nobody;
 }
 
+// `usual` is what the business rules allow.
+Reach reach_of(const ImportProfile& profile, Reach usual, const Attributes& route,
+               bool has_well_known, bool is_request) {
+  if (profile.server) return reach_among_clients(*profile.server, route, is_request);
+  if (is_request) return reach_of_request(profile, route);
+  return has_well_known ? narrowed(usual, route) : usual;
+}
+
 // Such a colleague passes on an empty path only as a reflector, and then names the originator.
 bool is_untagged_origination(const ImportProfile& profile, const Attributes& route) {
   return profile.is_untagging_kestrel && route.path.empty() && !route.originator &&
@@ -216,13 +224,9 @@ Offer::Words ImportPolicy::judge(const ImportProfile& profile, const Attributes&
     assessment.preference = 0;  // RFC 8326 §4
   }
   const Reach usual = business_reach(profile, received, prefix_class.default_route_of.has_value());
-  assessment.reach = has_well_known ? narrowed(usual, *effective) : usual;
-  if (assessment.is_blackhole_request) assessment.reach = reach_of_request(profile, *effective);
-  if (profile.server) {
-    assessment.is_served = true;
-    assessment.reach =
-        reach_among_clients(*profile.server, *effective, assessment.is_blackhole_request);
-  }
+  assessment.reach =
+      reach_of(profile, usual, *effective, has_well_known, assessment.is_blackhole_request);
+  assessment.is_served = profile.server != nullptr;
   return Offer::pack_into(assessment, received, effective == &received ? nullptr : effective,
                           profile.neighbor_address, words_);
 }

@@ -116,7 +116,11 @@ class Exporter : public TableObserver {
   [[nodiscard]] SlotMask clients_of(const Recipients& bank, OfferId offer, Family family) const;
   void mark_clients(Slot source, PrefixGroup group, RowIndex row, OfferId before);
   void begin_waits(const RouteChange& change);
+  void mark_for_offer(PrefixGroup group, OfferId offer, OfferId other,
+                      std::optional<Slot> lost_from);
+  SlotMask stale_on_whole_row(const StalePart& holders);
   void mark_stale_parts();
+  void note_marked(PageId id, RowIndex row, std::optional<Slot> lost_from);
   void note_in_event(PageId id, RowIndex row);
   void set_deadline(PageId id, RowIndex row, Slot lost_from);
   void reprieve_the_punctual(PageId id, RowIndex row, Slot source);

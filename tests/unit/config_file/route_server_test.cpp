@@ -42,8 +42,9 @@ TEST_F(RouteServerKeys, MistakesAreNamed) {
       {"export = [{prepend = 1}]", "is in no path"},
       {"blackhole = true", "needs allow_prefixes_file"},
       {"allow_origins = []", "must not be empty"}};
+  const std::string server = router + client;
   for (const auto& [keys, complaint] : mistakes) {
-    EXPECT_THAT(error(router + client + keys), HasSubstr(complaint));
+    EXPECT_THAT(error(server + keys), HasSubstr(complaint));
   }
   EXPECT_THAT(error(router + customer + "next_hops = '10.0.0.9'"), HasSubstr("is only for"));
 }
@@ -64,7 +65,7 @@ TEST_F(RouteServerKeys, OriginListsArePooledFromTheKeyLinesAndBgpq4) {
   write("bgpq4", "{\"NN\": []}");
   EXPECT_TRUE(emptied_prefix_list(config.prefix_list_sizes, load(text).prefix_list_sizes));
   for (const char* wrong :
-       {"{\"NN\": [4294967296]}", "{\"NN\": [{\"prefix\": 1}]}", "{\"NN\": [1"}) {
+       {"{\"NN\": [4294967296]}", R"({"NN": [{"prefix": 1}]})", "{\"NN\": [1"}) {
     write("bgpq4", wrong);
     EXPECT_THAT(error(text), HasSubstr("bgpq4 -j -t"));
   }
