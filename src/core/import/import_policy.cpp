@@ -59,6 +59,11 @@ Rejection fixed_rejection(const ImportProfile& profile, const Attributes& route,
   return profile.server ? rejection_of_client(profile, route) : Rejection::none;
 }
 
+bool is_unwanted_default(const ImportProfile& profile, PrefixClass prefix_class) {
+  const std::optional<Family> family = prefix_class.default_route_of;
+  return family && !profile.may_send_default_route[*family];
+}
+
 bool has_discard_tags(const ImportProfile& profile, const Attributes& route) {
   return profile.relationship == internal && has_customer_tag(route, profile.own_asn) &&
          has_tag(route, discard_tag(profile.own_asn));
@@ -72,8 +77,9 @@ bool is_blackhole_request(const ImportProfile& profile, const Attributes& route)
          (profile.takes_blackholes && (profile.relationship != internal || route.path.empty()));
 }
 
-// After the filter, which may have set another. What is discarded anyway need not resolve.
-void check_next_hop(const ImportProfile& profile, const Attributes& route, Assessment& assessment) {
+// After the filter, which may have set another. What is discarded anyway need not resolve. False if
+// it rejects the route.
+bool check_next_hop(const ImportProfile& profile, const Attributes& route, Assessment& assessment) {
   if (!has_usable_next_hop(profile, route)) {
     assessment.rejection = Rejection::bad_next_hop;
   } else if (assessment.is_blackhole_request) {
@@ -82,6 +88,7 @@ void check_next_hop(const ImportProfile& profile, const Attributes& route, Asses
     assessment.discards = profile.discards_next_hop(profile.source, route);
     if (!assessment.discards) assessment.rejection = Rejection::unresolved_next_hop;
   }
+  return assessment.rejection == Rejection::none;
 }
 
 // RFC 7999 §3.2: a blackhole that we do not honor stays inside.
@@ -189,9 +196,7 @@ Offer::Words ImportPolicy::judge(const ImportProfile& profile, const Attributes&
   const Attributes* effective = &received;
   deciding_rule_ = {};
 
-  if (const auto family = prefix_class.default_route_of; family &&
-                                                         !profile.may_send_default_route[*family] &&
-                                                         assessment.rejection == Rejection::none) {
+  if (assessment.rejection == Rejection::none && is_unwanted_default(profile, prefix_class)) {
     assessment.rejection = Rejection::filter;
     deciding_rule_ = "a default route needs accept_default_route, or a prefix list that names it";
   }
@@ -214,9 +219,8 @@ Offer::Words ImportPolicy::judge(const ImportProfile& profile, const Attributes&
     // No installed path has our own AS, whatever a filter does to it.
     if (has_own_as(profile, *effective)) assessment.rejection = Rejection::own_as;
   }
-  if (assessment.rejection == Rejection::none) {
-    check_next_hop(profile, *effective, assessment);
-    if (assessment.rejection != Rejection::none) deciding_rule_ = {};
+  if (assessment.rejection == Rejection::none && !check_next_hop(profile, *effective, assessment)) {
+    deciding_rule_ = {};
   }
 
   if (received.path.empty()) assessment.preference = lift_own_route(assessment.preference);
