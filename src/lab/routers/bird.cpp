@@ -14,7 +14,8 @@ namespace {
 using LineReader = std::function<void(std::string_view)>;
 
 // A line of an answer is a four-digit code and a sign before its text, or else a space. The
-// greeting and the answer to each command end with a line whose code starts with 0.
+// greeting and the answer to each command end with a line whose code starts with 0, and
+// whose sign is no dash.
 class AnswerReader {
  public:
   AnswerReader(std::size_t commands, LineReader read)
@@ -25,7 +26,7 @@ class AnswerReader {
     const std::size_t whole = pending_.rfind('\n') + 1;
     for (const auto line : split(std::string_view{pending_}.substr(0, whole), "\n")) {
       if (line[0] == '8' || line[0] == '9') refuse("BIRD answered {:?}", line);
-      if (line[0] == '0') {
+      if (line[0] == '0' && !line.substr(std::min(4UZ, line.size())).starts_with('-')) {
         --ends_left_;
       } else {
         read_(line.substr(line[0] == ' ' ? 1 : std::min<std::size_t>(5, line.size())));
@@ -132,6 +133,11 @@ class Bird : public Make {
   }
 
   [[nodiscard]] std::optional<Query> tracking_query() const override { return std::nullopt; }
+
+  // BIRD loses a SIGHUP that comes while it is reloading.
+  [[nodiscard]] std::optional<Query> reload_query() const override {
+    return query("configure\n", [](std::string_view) {});
+  }
 
   [[nodiscard]] Query status_query(Status& status) const override {
     status = {.tracked_changes = 0};

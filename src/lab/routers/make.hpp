@@ -95,6 +95,8 @@ class Make {
 
   // What a started daemon must be told, to track all but the churning prefixes.
   [[nodiscard]] virtual std::optional<Query> tracking_query() const = 0;
+  // Makes the daemon read its files again. Without one, SIGHUP does.
+  [[nodiscard]] virtual std::optional<Query> reload_query() const { return std::nullopt; }
   [[nodiscard]] virtual Query status_query(Status& status) const = 0;
 
   // These wait for the answer, and may run on any thread.

@@ -33,7 +33,7 @@ void Monitor::forget(RouterIndex router) {
 
 void Monitor::reload(RouterIndex router) {
   Daemon& daemon = daemons_[router];
-  daemon.owes_reload = daemon.view.asked == 0;
+  daemon.owes_reload = daemon.view.asked == 0 || fleet_.make(router).reload_query();
   if (!daemon.owes_reload) fleet_.process(router)->signal(SIGHUP);
 }
 
@@ -62,7 +62,11 @@ void Monitor::ask(RouterIndex router) {
   }
   const Make& make = fleet_.make(router);
   auto query = tracking_ && !daemon.is_tracking ? make.tracking_query() : std::nullopt;
-  daemon.call_is_status = !query;
+  daemon.purpose = query ? Purpose::tracking : Purpose::status;
+  if (!query && daemon.owes_reload && daemon.view.asked != 0) {
+    query = make.reload_query();
+    if (query) daemon.purpose = Purpose::reload;
+  }
   daemon.call_began = unix_now();
   try {
     daemon.call.emplace(fleet_.setup().file(router, ".sock"),
@@ -71,6 +75,7 @@ void Monitor::ask(RouterIndex router) {
     end_call(daemon, interval(daemon));
     return;
   }
+  if (daemon.purpose == Purpose::reload) daemon.owes_reload = false;
   daemon.watch.emplace(loop_, daemon.call->descriptor(), EPOLLIN | EPOLLOUT | EPOLLET,
                        [this, router](std::uint32_t) { advance(router); });
 }
@@ -84,10 +89,10 @@ void Monitor::advance(RouterIndex router) {
     return;
   }
   const Status before = daemon.view.status;
-  if (daemon.call_is_status) {
+  if (daemon.purpose == Purpose::status) {
     accept_status(daemon);
     if (daemon.owes_reload) reload(router);
-  } else {
+  } else if (daemon.purpose == Purpose::tracking) {
     daemon.is_tracking = true;
   }
   end_call(daemon, daemon.view.asked < hurried_ ? Duration{} : pause_after_status(daemon, before));

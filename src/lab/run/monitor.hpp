@@ -30,7 +30,7 @@ class Monitor {
   // Begins with a daemon that has just been started.
   void watch(RouterIndex router);
   void forget(RouterIndex router);
-  // Sends SIGHUP, but not before the daemon has shown that it can take it.
+  // Has the daemon read its files again, but not before it has shown that it can take that.
   void reload(RouterIndex router);
   // From now on, every daemon is told which prefixes churn.
   void start_tracking();
@@ -48,12 +48,13 @@ class Monitor {
   [[nodiscard]] const Totals& totals() const { return totals_; }
 
  private:
+  enum class Purpose : std::uint8_t { status, tracking, reload };
   struct Daemon {
     View view;
     Status incoming;
     UnixTime call_began = 0;
     bool is_tracking = false;
-    bool call_is_status = false;
+    Purpose purpose = Purpose::status;  // of the call
     bool owes_reload = false;
     bool was_absent = false;
     bool is_confirming = false;
