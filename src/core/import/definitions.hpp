@@ -82,7 +82,8 @@ class Definitions {
     Segment first;
     Strays strays;
   };
-  static constexpr std::size_t chunk_size = 128;
+  // Small, since a peer's few groups lie all over its numbers.
+  static constexpr std::size_t chunk_size = 32;
 
   [[nodiscard]] Group* find(std::uint32_t group) const {
     const std::size_t chunk = group / chunk_size;
