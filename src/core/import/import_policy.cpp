@@ -184,6 +184,29 @@ Reach limit_by_communities(Reach reach, const Attributes& attributes) {
   return reach;
 }
 
+// Returns `received` itself unless the filter changed it.
+const Attributes& ImportPolicy::apply_filter(const ImportProfile& profile,
+                                             const Attributes& received, PrefixClass prefix_class,
+                                             Assessment& assessment) {
+  filtered_ = received;
+  filtered_.local_pref = assessment.preference;
+  strip_foreign_tag(profile, filtered_);
+  const Verdict verdict =
+      profile.filter ? profile.filter->apply(filtered_, prefix_class) : Verdict{};
+  deciding_rule_ = verdict.reason;
+  if (!verdict.accepted) assessment.rejection = Rejection::filter;
+  // A rule may turn a route into a request, but none may turn a request into a usual route.
+  assessment.is_blackhole_request |= is_blackhole_request(profile, filtered_);
+  if (assessment.is_blackhole_request) filtered_.add(Community::blackhole);
+  if (profile.draining) filtered_.add(Community::graceful_shutdown);
+  assessment.preference = filtered_.local_pref.value_or(assessment.preference);
+  filtered_.local_pref = received.local_pref;
+  const Attributes& effective = verdict.accepted && filtered_ != received ? filtered_ : received;
+  // No installed path has our own AS, whatever a filter does to it.
+  if (has_own_as(profile, effective)) assessment.rejection = Rejection::own_as;
+  return effective;
+}
+
 Offer::Words ImportPolicy::judge(const ImportProfile& profile, const Attributes& received,
                                  PathFault fault, PrefixClass prefix_class) {
   // Most routes have none, and one search spares the four that follow.
@@ -201,23 +224,8 @@ Offer::Words ImportPolicy::judge(const ImportProfile& profile, const Attributes&
     deciding_rule_ = "a default route needs accept_default_route, or a prefix list that names it";
   }
   if (assessment.rejection == Rejection::none && (profile.filter || profile.draining)) {
-    filtered_ = received;
-    filtered_.local_pref = assessment.preference;
-    strip_foreign_tag(profile, filtered_);
-    const Verdict verdict =
-        profile.filter ? profile.filter->apply(filtered_, prefix_class) : Verdict{};
-    deciding_rule_ = verdict.reason;
-    if (!verdict.accepted) assessment.rejection = Rejection::filter;
-    // A rule may turn a route into a request, but none may turn a request into a usual route.
-    assessment.is_blackhole_request |= is_blackhole_request(profile, filtered_);
-    if (assessment.is_blackhole_request) filtered_.add(Community::blackhole);
-    if (profile.draining) filtered_.add(Community::graceful_shutdown);
-    assessment.preference = filtered_.local_pref.value_or(assessment.preference);
-    filtered_.local_pref = received.local_pref;
-    if (verdict.accepted && filtered_ != received) effective = &filtered_;
+    effective = &apply_filter(profile, received, prefix_class, assessment);
     has_well_known = std::ranges::any_of(effective->communities, is_well_known);
-    // No installed path has our own AS, whatever a filter does to it.
-    if (has_own_as(profile, *effective)) assessment.rejection = Rejection::own_as;
   }
   if (assessment.rejection == Rejection::none && !check_next_hop(profile, *effective, assessment)) {
     deciding_rule_ = {};

@@ -68,6 +68,9 @@ class ImportPolicy {
   [[nodiscard]] std::string_view deciding_rule() const { return deciding_rule_; }
 
  private:
+  const Attributes& apply_filter(const ImportProfile& profile, const Attributes& received,
+                                 PrefixClass prefix_class, Assessment& assessment);
+
   Attributes filtered_;
   std::vector<std::uint32_t> words_;
   std::string_view deciding_rule_;

@@ -101,7 +101,7 @@ void PrefixFinder::find_lists(Bytes input, std::span<List> lists) {
     for (; next < list.stretches_end; ++next) {
       for (const PrefixGroup run : run_finder_.runs(next)) {
         add_run(list, run, false);
-        evidence_of_runs_ += 2 * (count_bits(run.prefixes) - 1);
+        evidence_of_runs_ += 2 * std::ptrdiff_t{count_bits(run.prefixes) - 1};
       }
       find_each(list, part_of(input, list.family, stretches[next].at, stretches[next].end));
     }

@@ -39,7 +39,7 @@ void append_cells(const std::uint8_t* keys, PrefixMask prefixes, Buffer& out) {
 
 }  // namespace
 
-PrefixIndex::PrefixIndex(std::uint64_t seed) : secrets_{} {
+PrefixIndex::PrefixIndex(std::uint64_t seed) {
   for (std::uint64_t& secret : secrets_) {
     secret = XXH3_64bits_withSeed(secrets_.data(), sizeof(secrets_), seed) | 1;
   }

@@ -138,7 +138,7 @@ class PrefixIndex {
   void fill(PrefixId id, const Search& failed);
   [[nodiscard]] std::uint32_t wide_hash(const std::uint8_t* encoded) const;
 
-  std::array<std::uint64_t, 4> secrets_;
+  std::array<std::uint64_t, 4> secrets_{};
   Ids ids_;
   PageId last_opened_ = page_of(absent);
   std::vector<Page> pages_;

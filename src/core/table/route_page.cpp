@@ -84,7 +84,7 @@ bool RoutePage::tidy() {
 
 void RoutePage::merge_equal_rows() {
   std::array<RowIndex, page_size> renumbered{};
-  std::array<RowIndex, 4 * page_size> by_hash{};  // one more than the row
+  std::array<RowIndex, 256> by_hash{};  // one more than the row
   const std::size_t row_bytes = stride() * sizeof(std::uint32_t);
   RowIndex kept = 0;
   for (RowIndex row = 0; row < rows_; ++row) {

@@ -141,17 +141,18 @@ UpdateDecoder::Outcome UpdateDecoder::read_attributes(Bytes block) {
     }
     seen_[std::to_underlying(attribute.type)] = true;
     const Bytes whole = from_here.first(from_here.size() - reader.rest().size());
-    const AttributeRule& rule = rule_for(attribute.type);
-    if (rule.name.empty()) [[unlikely]] {
-      if (auto read = read_unknown(attribute, whole); !read) return read;
-    } else if (is_ignored(attribute.type)) [[unlikely]] {
-      continue;
-    } else if (!has_right_flags(attribute) || !read_value(attribute)) [[unlikely]] {
-      if (auto read = remedy(attribute, whole); !read) return read;
-    } else if ((attribute.flags & attribute_flag::partial) != 0) {
-      update_.attributes.partial |= rule.partial_bit;
-    }
+    if (auto read = read_checked(attribute, whole); !read) return read;
   }
+  return {};
+}
+
+UpdateDecoder::Outcome UpdateDecoder::read_checked(const RawAttribute& attribute, Bytes whole) {
+  const AttributeRule& rule = rule_for(attribute.type);
+  if (rule.name.empty()) return read_unknown(attribute, whole);
+  if (is_ignored(attribute.type)) return {};
+  if (!has_right_flags(attribute) || !read_value(attribute)) return remedy(attribute, whole);
+  if ((attribute.flags & attribute_flag::partial) != 0)
+    update_.attributes.partial |= rule.partial_bit;
   return {};
 }
 

@@ -57,6 +57,7 @@ class UpdateDecoder {
   template <AttributeType... types>
   void read_while_usual(Reader& reader);
   [[nodiscard]] bool is_ignored(AttributeType type) const;
+  Outcome read_checked(const RawAttribute& attribute, Bytes whole);
   Outcome read_unknown(const RawAttribute& attribute, Bytes whole);
   Outcome remedy(const RawAttribute& attribute, Bytes whole);
   bool read_value(const RawAttribute& attribute);
