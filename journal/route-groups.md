@@ -42,6 +42,8 @@ a fifth more in a cold start and 2.6 MiB. A gain needs the part of the path that
 
 ## What is left between it and the roofline
 
+[A later round of work](repair-cost.md) has a newer profile, and what else was tried.
+
 The prototype took 0.6 to 0.8 CPU s for the carrier, with 51,000 messages. Here, for each daemon: 12,900 changes of an offer, 2,600 rows swept,
 3,900 rows sent and 1,450 definitions, in 13 ms.
 

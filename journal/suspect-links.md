@@ -42,6 +42,8 @@ three packets, so `sendmmsg` would save little, and was not built. Processor tim
 
 The second was meant to wake once an interval. But with several neighbors, one of them is always nearly due.
 
+The notice was later brought forward by a second wake-up, [at most 60 ms after a packet is overdue](repair-cost.md#what-each-change-gained).
+
 ## What failed
 
 - **Suspecting a silent TCP even while BFD is heard,** after 2 s. A starved process that holds its socket's lock keeps the kernel from
