@@ -70,16 +70,19 @@ of 60 KB it dropped up to a quarter of them for 15 to 20 s. With 9 KB the queue 
 
 | the wait, each including the last | false suspicions at 60 KB | at 9 KB |
 | --- | --- | --- |
-| one slow round trip | 177, 125 | 14 |
+| one slow round trip | 177, 124; 146, 173, 323 | 14 |
 | more while BFD rests, or while the neighbor is heard | 30 | |
 | more after a false alarm | 3, 2 | 12, 2 |
-| **congestion counts from 0.16 s, not 0.28 s** | **4** | **4** |
+| **congestion counts from 0.16 s, not 0.28 s** | **4; 3, 6, 9** | **4** |
 
 Two thirds had come while BFD rested, when one late packet is an alarm for a second. What remains is a queue that grows before TCP has timed it.
 Only a longer wait on every distant link would remove that, and would triple the time to notice a plain cut.
 
-In two of the last three runs at 60 KB, 14 and 17 sessions reached their hold time, all in the flooded direction; in the three before, none did. Hundreds of
-connections that each resend 60 KB a second fill such a tunnel by themselves. Whether the longer waits, which let the flood run on, made it worse is open.
+On the 12 machines, a dense cold start went from 135 false suspicions to 1, and reset no session.
+
+At 60 KB sessions also reach their hold time, in the flooded direction. In the three side-by-side pairs, after the semicolons above, 10, 9 and 1 fell with the old wait, and 22, 15
+and 14 with the new. So the longer wait makes that worse, probably since false suspicions had thinned the flood. Hundreds of connections that each resend 60 KB a second
+nearly fill such a tunnel by themselves. At 9 KB no session fell in four runs. `TCP_MAXSEG` could impose that size, at the price of more packets on such tunnels; it was not built.
 
 ## The return
 
