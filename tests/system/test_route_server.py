@@ -6,6 +6,7 @@ import pytest
 
 from harness import wire
 from harness.border import OTHER, PREFIX, PREFIX6, end_table
+from harness.examples import example_text
 from harness.kernel import kernel_prefixes
 from harness.kestrel import Kestrel
 from harness.network import Network
@@ -101,6 +102,20 @@ def test_attributes_pass_unchanged_and_gain_only_to_customer(network: Network) -
             wire.parse_attributes(sent + wire.attribute(wire.OTC, wire.u32(RS)))
         assert member.wait_route(PREFIX6).next_hop == a.host.ipv6
     exchange.expect({B: (A, FAR), C: (A, FAR), D: (A, FAR)})
+
+
+def test_an_interior_metric_is_not_passed_on_nor_a_partial_bit_that_cannot_be(
+        network: Network) -> None:
+    exchange = Exchange(network)
+    exchange.start()
+    aigp, unknown = 26, 201
+    usual = b"".join(wire.attribute(*item) for item in exchange.a.attributes([A]).items())
+    exchange.a.send(wire.update(
+        usual + wire.attribute(aigp, b"\1\0\x0b" + bytes(8), wire.OPTIONAL)
+        + wire.attribute(unknown, b"any", wire.OPTIONAL | wire.PARTIAL), wire.nlri([PREFIX])))
+    assert exchange.b.wait_route(PREFIX).attributes == wire.parse_attributes(
+        usual + wire.attribute(wire.OTC, wire.u32(RS))
+        + wire.attribute(unknown, b"any", wire.OPTIONAL))
 
 
 def test_it_states_the_role_and_refuses_a_client_with_another(network: Network) -> None:
@@ -234,6 +249,20 @@ def test_a_blackhole_reaches_the_others_only_from_who_may_ask(network: Network) 
     exchange.server.wait_settled()
     assert [set(exchange.server.paths("advertised", member.address))
             for member in exchange.members] == [set(), set(), {"11.0.0.7/32"}, {"11.0.0.7/32"}]
+
+
+def test_the_example_checks_a_blackhole_s_origin_but_not_its_length(network: Network) -> None:
+    cache = StayRtr(network, [("11.0.0.0/24", 24, A), ("11.0.1.0/24", 24, FAR)])
+    cache.start()
+    _, heading, rules = example_text("route-server/kestrel.toml", {}).partition("[[policy")
+    exchange = Exchange(network, f"[rpki]\ncaches = '{cache.endpoint}'\n{heading}{rules}")
+    (exchange.server.host.folder / "a.txt").write_text("11.0.0.0/23\n")
+    exchange.keys(exchange.a).update(
+        {"allow_prefixes_file": "a.txt", "blackhole": True, "import": "from-members"})
+    exchange.start()
+    exchange.a.announce("11.0.0.7/32", "11.0.1.7/32", more=tagged(BLACKHOLE))
+    wait_equal(lambda: set(exchange.refusals(exchange.a)), {"11.0.1.7/32"})
+    wait_equal(lambda: set(exchange.b.routes()), {"11.0.0.7/32"})
 
 
 def test_clients_routes_reach_neither_the_kernel_nor_other_neighbors(network: Network) -> None:

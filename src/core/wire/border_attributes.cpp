@@ -5,9 +5,11 @@
 namespace kestrel {
 namespace {
 
-// Their transitive bit would carry them through every router that does not know them.
+// Their transitive bit would carry them through every router that does not know them. A route
+// server would pass them on even without it.
 constexpr std::array confined_attributes{
     AttributeType{23},  // Tunnel Encapsulation, RFC 9012 §11
+    AttributeType{26},  // AIGP, RFC 7311 §3.3
     AttributeType{28},  // Entropy Label Capability, RFC 7447
     AttributeType{40},  // Prefix-SID, RFC 8669 §4
     AttributeType{41},  // BIER, RFC 9793

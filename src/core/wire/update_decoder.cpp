@@ -186,9 +186,12 @@ bool UpdateDecoder::is_ignored(AttributeType type) const {
     return reset(ErrorCode::unrecognized_well_known_attribute,
                  fmt::format("type {}", std::to_underlying(attribute.type)), whole);
   }
-  if (dialect_.is_transparent) {  // RFC 7947 §2.2
+  // RFC 7947 §2.2, and RFC 4271 §4.3: only a transitive attribute can be partial.
+  if ((attribute.flags & transitive) == 0) {
+    if (dialect_.is_transparent) opaque_.push_back({optional, attribute.type, attribute.value});
+  } else if (dialect_.is_transparent) {
     opaque_.push_back(attribute);
-  } else if ((attribute.flags & transitive) != 0) {
+  } else {
     opaque_.push_back({optional_transitive | partial, attribute.type, attribute.value});
   }
   return {};

@@ -142,13 +142,18 @@ Rules FilterReader::read_chain(const Section& section, Direction direction,
   if (!chain) return {};
   Rules rules = read_rules(*chain);
   const bool internal = relationship == Relationship::internal;
+  const bool to_client =
+      relationship == Relationship::route_server_client && direction == Direction::out;
   for (const auto& rule : rules) {
     if (internal && rule->changes.prepend > 0) {
       chain->fail(rule->description + " prepends, which on an internal session looks like a loop");
     }
-    if (relationship == Relationship::route_server_client && direction == Direction::out &&
-        rule->changes.prepend > 0) {
+    if (to_client && rule->changes.prepend > 0) {
       chain->fail(rule->description + " prepends, but a route server's AS is in no path");
+    }
+    if (to_client && rule->changes.next_hop > NextHopChoice::given) {  // RFC 7947 §2.2.1
+      chain->fail(rule->description +
+                  " needs an address in set_next_hop, since a route server forwards nothing");
     }
     if (direction == Direction::in && rule->changes.next_hop > NextHopChoice::given) {
       chain->fail(rule->description + " needs an address in set_next_hop, since it is an import");

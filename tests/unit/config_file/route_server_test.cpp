@@ -40,6 +40,8 @@ TEST_F(RouteServerKeys, MistakesAreNamed) {
       {"[route_server]\nto = '0:PEER'", "already means not_to"},
       {"remove_private_as = true", "passes paths on unchanged"},
       {"export = [{prepend = 1}]", "is in no path"},
+      {"export = [{set_next_hop = 'self'}]", "needs an address in set_next_hop"},
+      {"export = [{set_next_hop = 'unchanged'}]", "needs an address in set_next_hop"},
       {"blackhole = true", "needs allow_prefixes_file"},
       {"allow_origins = []", "must not be empty"}};
   const std::string server = router + client;
