@@ -52,7 +52,8 @@ TEST_P(DefinitionsTest, FindsEachPlaceWhereItWasPut) {
   std::mt19937_64 random{GetParam()};
   for (int step = 0; step < 4000 && !HasFailure(); ++step) {
     const PrefixMask free = ~defined_;
-    const PrefixMask sparse = random() & random();
+    const PrefixMask half = random();
+    const PrefixMask sparse = half & random();
     const Home home{static_cast<PageId>(random() % GetParam()), static_cast<unsigned>(random() % 2),
                     Labelling::empty, Family::ipv4};
     // Long runs of single places fill the group with strays.

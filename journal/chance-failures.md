@@ -1,0 +1,34 @@
+# Tests that failed by chance
+
+One system test failed once in CI. The question was how to find all its kind before they strike.
+
+| method | what it found |
+| --- | --- |
+| running the system tests again, with 32 or 64 workers on 4 to 10 busy cores | nothing |
+| reading every test | tentative IPv6 addresses, threads frozen while they could hold a lock, descriptors that close while they are listed, and five states that were not waited for |
+| a preloaded library that puts the daemon to sleep for up to 150 ms at a fifth of its sends and waits | two races, and both tests that compared times |
+| the same for BIRD, FRR and OpenBGPD, and delays of up to 1 s in the scripted speaker | nothing |
+| the lab and the history check on two busy cores, also with the delays | the last three points below |
+
+Load alone slows both sides alike, and so keeps the usual order of events. Delaying one side does not.
+The delays also fail tests that are sound: a daemon that sleeps is not starved, so BFD does not slow down for it and
+no keepalives are sent in its place.
+
+- **The failure itself** was the daemon's fault: see [receive buffers](crowded-hosts.md#receive-buffers).
+- **A keepalive's cost** among 4,000 neighbors was compared with that among 10: 95 us against 78. But most
+  of that is the wake-up, and a late daemon reads several at once, which gave 78 against 7. The test now counts
+  the heap pages that a turn touches: 0.8 MiB, against 6.6 for 0.1.0, which visited every neighbor. The count
+  ranged from 0 to 800 KiB until the TLB was flushed along with the marks.
+- **Two BIRDs** that collide may close both connections, and the second Cease hid the collision in the log. The lab took
+  that for a reset without cause in 1 of 100 cold starts of 40 routers.
+- **Planted suspicions** erased a link's real cuts from the record, which broke the very rules under test. They now
+  take a link that was never cut.
+- **Kernel tables** share one lock among all namespaces. Beside the lab's tests on two busy cores, the history
+  check's routes waited 15 s for it. The two now run one after the other, which costs a minute for each build.
+
+## The time that CI takes
+
+Run one after another on 20 cores, the stages took 19 minutes: 6 for the two builds, 5 for clang-tidy, 6 for
+tests that mostly wait, and the rest for the fuzzers. So the sanitized build, the fuzzers' build and the linters now run
+beside the tests, in Linux's idle class, which a waking process displaces at once. The sanitized history check
+passed on two cores with such a compiler on each. On 32 cores that should come to about 13 minutes, which is an estimate.
