@@ -60,6 +60,25 @@ took 11.6 s of processor time to solve them, starting at the moment of the cut, 
 router's path for each. Queuing only offers that beat the best so far made the first 7.4 s, and hashing
 a path from its next hop's made the second 0.8 s. Both now wait until the routers are quiet.
 
+On several hosts that was not enough. Every host solved every router, and began when its own routers
+looked quiet: 29% of a small machine in the five seconds after a cut, and more than a whole window with
+2,400 routers. Routes from customers only climb, so they reach few routers. All others descend, and
+matter to a host only if they can reach one of its routers. So they are now passed only to those routers,
+their providers and colleagues, and theirs in turn. A list for each length replaced the heap.
+
+| processor seconds, solving + digests | every router, with a heap | one host's, by levels |
+| --- | --- | --- |
+| 2,400 routers on one host | 5.1 + 0.6 | 2.6 + 0.7 |
+| 2,400 on 12 hosts | 5.5 + 0.6 | 0.7 + 0.1 |
+| 10,000 on 36 hosts | 34.2 + 3.3, and 690 MiB over the parser's peak | 2.3 + 0.3, and within that peak |
+
+Both gave the same next hops for every class in these three. Keeping solutions for when conditions repeat was
+not built: churn changes the classes between checks, and what is left runs after the repair.
+
+A wrong table was the other cost. Comparing route by route took over a second a table on those machines, so one late
+check of the dense shape overran its window by 94 s and delayed every later event. Hence the limit on that
+comparison. Loops and leaks show in the path alone, so those are still searched in every table.
+
 ## The real table
 
 A path in `originate_file` would have been the least code, but 0.1.0 is the baseline and could not read

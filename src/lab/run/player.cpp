@@ -160,7 +160,8 @@ void Player::converge_by_the_clock(Verification& verification, UnixTime begins, 
   const double window = ends - begins;
   const UnixTime last_round = ends - window * (1 - settling_share) / 2;
   wait_until(begins + window * settling_share);
-  verification.solve();
+  // A host that was paused gets here late, with nothing to check and events to catch up on.
+  if (!exchange_.fleet().present().empty()) verification.solve();
   while (true) {
     wait([&] { return verification.looks_final(); }, last_round);
     if (verification.round() || unix_now() >= last_round) break;
