@@ -19,14 +19,22 @@ Offer::Words Offer::pack_into(Assessment assessment, const Attributes& received,
   std::uint32_t* end = PackedAttributes::pack(effective, neighbor, out + header_words);
   out[2] = static_cast<std::uint32_t>((end - out - header_words) << size_shift) |
            static_cast<std::uint32_t>(effective.origin);
-  if (filtered != nullptr) end = PackedAttributes::pack(received, neighbor, end);
+  if (filtered == nullptr) return {out, end};
+  std::uint32_t* const received_end = PackedAttributes::pack(received, neighbor, end);
+  // Tagging is the commonest filter, and a second copy would double the table's largest part.
+  const auto appended = static_cast<std::size_t>((end - out - header_words) - (received_end - end));
+  if (appended > most_appended || !std::equal(end, received_end, out + header_words)) {
+    return {out, received_end};
+  }
+  out[2] |= appended << appended_shift;
   return {out, end};
 }
 
 Offer::Words Offer::lead() const {
   if (assessment().is_steered()) return {};
   const Words effective = attributes().communities();
-  const Words original = was_changed_by_filter() ? received().communities() : effective;
+  const Words original = has_copy_as_received() ? received().communities()
+                                                : effective.first(effective.size() - appended());
   const std::size_t most =
       std::min({effective.size(), original.size(), most_communities_in_a_label});
   std::size_t count = 0;
@@ -50,8 +58,9 @@ Offer::Words Offer::replace_lead(std::size_t count, Bytes communities, bool is_l
   out.assign(words_.begin(), words_.begin() + header_words);
   append_replaced(attributes());
   out[2] = static_cast<std::uint32_t>((out.size() - header_words) << size_shift) |
-           (is_labelled ? labelled_flag : 0) | static_cast<std::uint32_t>(origin());
-  if (was_changed_by_filter()) append_replaced(received());
+           appended() << appended_shift | (is_labelled ? labelled_flag : 0) |
+           static_cast<std::uint32_t>(origin());
+  if (has_copy_as_received()) append_replaced(received());
   return out;
 }
 
@@ -63,9 +72,9 @@ bool Offer::is_alike_but_for_lead(Offer other) const {
            std::ranges::equal(ours.subspan(lead().size()), theirs.subspan(other.lead().size()));
   };
   return std::ranges::equal(words_.first(2), other.words_.first(2)) &&
-         was_changed_by_filter() == other.was_changed_by_filter() &&
+         appended() == other.appended() && has_copy_as_received() == other.has_copy_as_received() &&
          is_alike(attributes(), other.attributes()) &&
-         (!was_changed_by_filter() || is_alike(received(), other.received()));
+         (!has_copy_as_received() || is_alike(received(), other.received()));
 }
 
 Offer::Words Offer::fitted_to(Label label, std::vector<std::uint32_t>& out) const {

@@ -51,9 +51,9 @@ struct Assessment {
 
 // A view of one neighbor's attribute set with its assessment. Any number of prefixes share one.
 //
-// The words are: the assessment (two); the effective attributes' size, with the origin and
-// whether the offer is labelled; the effective attributes; and, only if a filter changed them, the
-// attributes as received.
+// The words are: the assessment (two); the effective attributes' size, with the origin, whether the
+// offer is labelled, and how many communities a filter appended if it did nothing else; the
+// effective attributes; and, only if a filter changed them otherwise, the attributes as received.
 class Offer {
  public:
   using Words = PackedAttributes::Words;
@@ -96,17 +96,23 @@ class Offer {
   }
   [[nodiscard]] PackedAttributes received() const {
     const Words rest = words_.subspan(header_words + effective_words());
-    return rest.empty() ? attributes() : PackedAttributes{rest};
+    return PackedAttributes{
+        rest.empty() ? words_.subspan(header_words, effective_words() - appended()) : rest};
   }
 
  private:
   static constexpr std::size_t header_words = 3;
   static constexpr std::uint32_t labelled_flag = 4;
-  static constexpr unsigned size_shift = 3;
+  static constexpr unsigned appended_shift = 3;
+  static constexpr std::uint32_t most_appended = 0xff;
+  static constexpr unsigned size_shift = 11;
   static_assert(sizeof(Assessment) == 8);
 
   [[nodiscard]] std::size_t effective_words() const { return words_[2] >> size_shift; }
-  [[nodiscard]] bool was_changed_by_filter() const {
+  [[nodiscard]] std::uint32_t appended() const {
+    return words_[2] >> appended_shift & most_appended;
+  }
+  [[nodiscard]] bool has_copy_as_received() const {
     return words_.size() > header_words + effective_words();
   }
 

@@ -25,6 +25,38 @@ TEST(PackedAttributes, UnpackToWhatWasPacked) {
   });
 }
 
+TEST(Offer, KeepsARouteAsReceivedWithoutACopyIfAFilterOnlyTaggedIt) {
+  Attributes unpacked;
+  for_each_seed(1000, [&](Dice& dice) {
+    const Attributes received = random_attributes(dice, Family::ipv4);
+    Attributes filtered = received;
+    const std::size_t tags = dice.pick(std::array{1, 2, 255, 256});
+    filtered.communities.insert(filtered.communities.end(), tags, Community{7});
+    const bool does_more = dice.one_in(3);
+    if (does_more) filtered.med = received.med.value_or(0) + 1;
+    std::vector<std::uint32_t> words;
+    std::vector<std::uint32_t> without_filter;
+    Offer::pack({}, received, &filtered, {}, words);
+    Offer::pack({}, filtered, nullptr, {}, without_filter);
+    EXPECT_EQ(words.size() == without_filter.size(), !does_more && tags < 256);
+
+    const Offer offer{words};
+    EXPECT_LE(offer.lead().size(), received.communities.size());
+    const std::size_t count = offer.lead().size();
+    std::vector<std::uint32_t> scratch;
+    const Offer labelled{offer.replace_lead(count, {}, true, scratch)};
+    for (const bool is_filtered : {false, true}) {
+      Attributes expected = is_filtered ? filtered : received;
+      (is_filtered ? offer.attributes() : offer.received()).unpack({}, unpacked);
+      EXPECT_EQ(unpacked, expected);
+      expected.communities.erase(expected.communities.begin(),
+                                 expected.communities.begin() + static_cast<std::ptrdiff_t>(count));
+      (is_filtered ? labelled.attributes() : labelled.received()).unpack({}, unpacked);
+      EXPECT_EQ(unpacked, expected);
+    }
+  });
+}
+
 TEST(OfferStore, KeepsOneCopyForAsLongAsItIsReferredTo) {
   for_each_seed(10, [](Dice& dice) {
     const auto offers = several(dice.between(1, 2000), [&] {
