@@ -142,7 +142,7 @@ void Monitor::before_reading(Socket& socket, std::size_t count) {
       changed_at_.try_emplace(prefix);
       if (kernel_ != nullptr) {
         set_deadlines(prefix);
-        // As for a lost session: this route may have replaced an own one, which has longer.
+        // As for a lost session: the router cannot tell that no neighbor holds this one's route.
         set_deadlines(prefix, &blueprint_.neighbors.at(socket.cable->to));
       }
       if (statement.attributes) {

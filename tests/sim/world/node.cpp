@@ -179,6 +179,7 @@ void Node::reload() {
   loaded_.host_policy = edited_.host_policy;
   loaded_.multipath = edited_.multipath;
   loaded_.has_source = edited_.has_source;
+  loaded_.passes_no_export = edited_.passes_no_export;
   for (const auto& [index, plan] : edited_.neighbors) loaded_.neighbors[index] = plan;
   narrate_filters();
   router_->reconfigure(make_config(loaded_), world_.now());
