@@ -41,3 +41,10 @@ def test_every_file_that_the_guide_names_exists() -> None:
     named = re.findall(r"`([\w/]+\.[ch]pp)`", GUIDE)
     assert named
     assert [name for name in named if not (SOURCES / name).is_file()] == []
+
+
+def test_each_folder_opens_with_an_account_whose_files_exist() -> None:
+    for folder in (SOURCES / layer for layer in LAYERS):
+        account = (folder / "README.md").read_text(encoding="utf-8")
+        named = re.findall(r"`(\w+\.[ch]pp|\w+/)`", account)
+        assert [name for name in named if not (folder / name).exists()] == [], folder

@@ -1,0 +1,148 @@
+// How a session comes up: dialling, the OPENs, and collisions.
+
+#include <algorithm>
+#include <tuple>
+
+#include "core/session/session.hpp"
+
+namespace kestrel {
+namespace {
+
+using enum SessionState;
+
+constexpr Duration connect_retry = Seconds{2};
+constexpr Duration shortest_open_wait = Seconds{15};
+constexpr Duration shortest_collision_wait = Seconds{1};
+constexpr Duration time_to_read = Milliseconds{100};
+constexpr Duration readiness_poll = Milliseconds{2};
+
+Notification collision() { return {ErrorCode::connection_collision}; }
+
+}  // namespace
+
+bool Session::accept(ConnectionId id, const Link& link, Instant now) {
+  if (!enabled_ || now < refuse_until_ || !host_.adopt(id, terms())) return false;
+  if (established_ != nullptr) {
+    // RFC 4271 §6.8: the established one stays. If the neighbor has restarted, a keepalive draws a
+    // reset from it, and its next attempt succeeds.
+    if (now - last_keepalive_ >= Seconds{1}) send_keepalive(*established_, now);
+    return false;
+  }
+  if (inbound_) fail(*inbound_, collision(), now);  // the neighbor has given up on it
+  inbound_ = add_connection(id);
+  send_open(*inbound_, link, now);
+  return true;
+}
+
+void Session::connected(ConnectionId id, const Link& link, Instant now) {
+  if (Connection* connection = find(id)) send_open(*connection, link, now);
+}
+
+SessionConfig Session::terms() const {
+  SessionConfig terms = config_;
+  if (longer_hold_time_ && listener_.may_lengthen_hold_time()) terms.hold_time = *longer_hold_time_;
+  return terms;
+}
+
+std::unique_ptr<Connection> Session::add_connection(ConnectionId id) {
+  listener_.connection_added(id);
+  return std::make_unique<Connection>(host_, id);
+}
+
+void Session::dial(Instant now) {
+  if (!listener_.may_establish()) {
+    dial_at_ = now + readiness_poll;
+    return;
+  }
+  if (outbound_) drop(*outbound_, "connect: no answer", Weight::failed_dial, now);
+  outbound_ = add_connection(host_.dial(terms()));
+  dial_at_ = now + jittered(connect_retry);
+}
+
+void Session::send_open(Connection& connection, const Link& link, Instant now) {
+  connection.state = open_sent;
+  connection.link = link;
+  connection.opened_at = now;
+  connection.configured_send_hold_time = config_.send_hold_time;
+  listener_.timers_changed();
+  connection.agreement.ours = make_open(self_, terms(), link, listener_.group_limit());
+  connection.start_hold_timers(std::max<Duration>(shortest_open_wait, config_.hold_time), now);
+  encode(connection.agreement.ours, connection.output());
+  connection.flush(now);
+}
+
+std::expected<void, Notification> Session::handle_open(Connection& connection, Bytes body,
+                                                       Instant now) {
+  const auto open = decode_open(body);
+  if (!open) return std::unexpected(open.error());
+  const auto agreement = negotiate(connection.agreement.ours, *open, config_);
+  if (!agreement) return std::unexpected(agreement.error());
+  connection.agreement = *agreement;
+  connection.their_open.assign(body.begin(), body.end());
+  connection.state = open_confirm;
+  connection.start_hold_timers(agreement->hold_time, now);
+
+  // RFC 4271 §6.8, RFC 6286 §2.3: the connection dialled by the higher identifier survives.
+  const bool ours_survives = std::tie(self_.id, self_.asn) > std::tie(open->id, open->asn);
+  const bool survives = ours_survives == (&connection == outbound_.get());
+  const Connection* rival = rival_of(connection);
+  if (survives && rival != nullptr && rival->state == open_confirm && rival->confirm_at == never &&
+      host_.health(rival->id).has_unread) {
+    // We are late, and the neighbor may have tired of waiting and established on the loser.
+    connection.confirm_at = now + time_to_read;
+  } else if (survives || rival == nullptr || rival->state == connect) {
+    confirm(connection, now);
+  } else if (rival->state == open_confirm) {
+    return std::unexpected(collision());
+  } else {
+    // Confirming now could let the neighbor establish on the loser and close the winner. Its hold
+    // timer may have run since our OPEN, so the wait for its answer on the winner has a limit.
+    const Duration most_of_the_hold_time = Duration{agreement->hold_time} * 2 / 3;
+    connection.confirm_at =
+        std::max(now + shortest_collision_wait, connection.opened_at + most_of_the_hold_time);
+  }
+  return {};
+}
+
+void Session::confirm(Connection& connection, Instant now) {
+  if (Connection* rival = rival_of(connection)) fail(*rival, collision(), now);
+  if (!listener_.may_establish()) {
+    connection.confirm_at = now + readiness_poll;
+    return;
+  }
+  connection.confirm_at = never;
+  // Covered first, since we may lose the processor as the KEEPALIVE leaves.
+  if (const Duration hold_time = connection.agreement.hold_time; hold_time != Duration::zero()) {
+    host_.set_send_hold_time(connection.id, connection.send_hold_time());
+    if (connection.has_room()) host_.cover_keepalives(connection.id, hold_time);
+  }
+  encode_keepalive(connection.output());
+  send_keepalive(connection, now);
+  if (connection.heard_keepalive) establish(connection, now);
+}
+
+void Session::establish(Connection& connection, Instant now) {
+  if (Connection* rival = rival_of(connection)) fail(*rival, collision(), now);
+  connection.state = SessionState::established;
+  established_ = &connection;
+  // After a pause, the whole handshake may have been waiting for longer than the hold time.
+  connection.check_hold_timer_soon(now);
+  // Attempts that failed before the neighbor first came up are no longer of interest.
+  if (std::exchange(established_at_, now) == never) last_error_.clear();
+  listener_.session_established(now);
+}
+
+void Session::end_collision_wait(Connection& connection, Instant now) {
+  const Duration hold_time = connection.agreement.hold_time;
+  // If it is we who stalled, the answer on the winner is waiting to be read; or else the neighbor's
+  // hold timer may expire before a KEEPALIVE arrives, and end a session that we have just begun.
+  if (host_.health(rival_of(connection)->id).has_unread) {
+    connection.confirm_at = now + time_to_read;
+  } else if (hold_time != Duration::zero() && now - connection.confirm_at > hold_time / 4) {
+    fail(connection, collision(), now);
+  } else {
+    confirm(connection, now);
+  }
+}
+
+}  // namespace kestrel
