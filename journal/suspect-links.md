@@ -32,7 +32,7 @@ that counts as a missed packet at the other.
 
 A watch needs one packet each way for each link, and one wake-up for each daemon, in every interval. With six neighbors at 170 ms
 that is 7 wake-ups, 42 packets and 63 system calls a second, which is what the thread does. With cold caches a wake-up costs about
-three packets, so `sendmmsg` would save little, and was not built. Processor time above that of a daemon without any watch, in three sittings:
+three packets, so `sendmmsg` would save little, and was not built. Processor time above that of a daemon without any watch, in three runs:
 
 | design | a packet is missed within, s | BFD's wake-ups | ms a second |
 | --- | --- | --- | --- |
@@ -61,6 +61,12 @@ The notice was later brought forward by a second wake-up, [at most 60 ms after a
 | 3.3 s for a one-way cut, 12 ms after the session opened | BFD was up at one end only, or its first Poll was never answered. Either way the heartbeat counted as heard until the deaf end timed out |
 
 Both were found by reading and reproduced in unit tests. The records did not show the window or BFD's state.
+
+## Beside other writers of routes
+
+Two runs of the benchmark of cuts missed, while the machine ran other network tests, which share the kernel's lock for route changes. Packets took up to 2.9 s to
+move and 4.7 s to return, and six series were abandoned when they did not do so in time. In the run that recorded it, the
+router itself had suspected a Kestrel's link within 0.58 s every time.
 
 ## Congested paths
 
