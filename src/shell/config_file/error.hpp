@@ -12,6 +12,8 @@ class Error : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+inline constexpr const char* lone_cr_problem = "lines must end with LF or CR LF, not CR alone";
+
 // Text from a file, quoted and cut short for a message.
 inline std::string excerpt(std::string_view text) {
   constexpr std::size_t longest = 60;

@@ -69,7 +69,7 @@ void TextFile::for_each_line(const std::function<void(std::string_view)>& visit)
       for (std::size_t end = 0; (end = rest.find('\n')) != std::string_view::npos; ++number) {
         line = trimmed(rest.substr(0, end));
         rest.remove_prefix(end + 1);
-        if (line.contains('\r')) throw Error{"lines must end with LF or CR LF, not CR alone"};
+        if (line.contains('\r')) throw Error{lone_cr_problem};
         line = trimmed(line.substr(0, line.find('#')));
         if (!line.empty()) visit(line);
       }

@@ -38,7 +38,10 @@ toml::table parse_toml(std::string_view text, const std::filesystem::path& path)
   } catch (const toml::parse_error& error) {
     const std::size_t line = error.source().begin.line;
     std::string problem{error.description()};
-    if (line_of(text, line).contains("password")) {
+    const std::string_view words = line_of(text, line);
+    if (words.substr(0, words.size() - 1).contains('\r')) {
+      problem = lone_cr_problem;
+    } else if (words.contains("password")) {
       // The parser's message may quote part of it.
       problem = "not valid TOML; a password goes in quotes, in single ones if it has a backslash";
     } else if (problem.contains("value type") || problem.contains("floating-point")) {

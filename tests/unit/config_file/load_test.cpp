@@ -119,6 +119,11 @@ TEST_F(Load, BrokenTomlIsAnErrorAndNeverACrash) {
   EXPECT_THAT(error("[router]\nid = 10.0.0.1"), HasSubstr("addresses go in quotes"));
 }
 
+TEST_F(Load, LinesThatEndWithCrAloneAreNamedAsTheCause) {
+  EXPECT_THAT(error("# ours\r[router]\rasn = 1\r[[neighbor]]\rpassword = 'secret'\r"),
+              HasSubstr("not CR alone"));
+}
+
 TEST_F(Load, NoErrorShowsAPassword) {
   const std::string base = router + customer;
   for (const std::string& line :
