@@ -1,5 +1,7 @@
 #include "core/router/historian.hpp"
 
+#include <algorithm>
+
 #include "core/router/router.hpp"
 
 namespace kestrel {
@@ -32,11 +34,12 @@ void Historian::route_changed(const RouteChange& change) {
   const std::size_t hash =
       key.slot + 7U * std::to_underlying(key.cause) + 21U * std::to_underlying(key.kind);
   OpenEvent& open = open_.at(hash % open_.size());
-  const bool is_same_outcome = open.outcome == change.after;
   if (open.key != key || !is_open(open)) {
     begin(open, key, change.after);
-  } else if (open.event->has_one_outcome && (open.event->end != now || !is_same_outcome)) {
-    if (!is_loss(key.cause) && details_.allow(now)) {
+  } else if (open.event->has_one_outcome) {
+    const bool is_same_outcome = has_outcome(open, change.after);
+    if ((open.event->end != now || !is_same_outcome) && !is_loss(key.cause) &&
+        details_.allow(now)) {
       begin(open, key, change.after);
     } else {
       open.event->has_one_outcome = is_same_outcome;
@@ -59,6 +62,19 @@ void Historian::ids_freed(PrefixGroup group) {
 
 bool Historian::is_open(const OpenEvent& open) const {
   return router_.time() < open.until && log_.holds(open.id);
+}
+
+// The id alone does not tell: the offer may have been freed since, and its id given to another.
+bool Historian::has_outcome(const OpenEvent& open, OfferId outcome) const {
+  if (outcome != open.outcome) return false;
+  if (outcome == OfferId::none) return true;
+  const Route route{rib_.table(), outcome};
+  return open.event->successor == address_of(route.slot()) &&
+         std::ranges::equal(open.event->path, route.path());
+}
+
+std::optional<Address> Historian::address_of(Slot slot) const {
+  return slot == local_slot ? std::nullopt : std::optional{rib_.table().sources[slot].address};
 }
 
 [[gnu::noinline]] void Historian::begin(OpenEvent& open, Key key, OfferId outcome) {
@@ -89,14 +105,10 @@ bool Historian::is_open(const OpenEvent& open) const {
 }
 
 Event Historian::describe(Key key, OfferId outcome) const {
-  const Table& table = rib_.table();
-  const auto address_of = [&](Slot slot) {
-    return slot == local_slot ? std::nullopt : std::optional{table.sources[slot].address};
-  };
   Event event{.time = router_.time(), .cause = key.cause, .kind = key.kind};
   event.neighbor = address_of(key.slot);
   if (outcome != OfferId::none) {
-    const Route route{table, outcome};
+    const Route route{rib_.table(), outcome};
     event.successor = address_of(route.slot());
     event.has_one_outcome = route.path().size() <= longest_path;
     if (event.has_one_outcome) event.path.assign(route.path().begin(), route.path().end());

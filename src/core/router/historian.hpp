@@ -47,6 +47,8 @@ class Historian : private TableObserver, private NeighborObserver {
   void neighbors_changed() override;
 
   [[nodiscard]] bool is_open(const OpenEvent& open) const;
+  [[nodiscard]] bool has_outcome(const OpenEvent& open, OfferId outcome) const;
+  [[nodiscard]] std::optional<Address> address_of(Slot slot) const;
   void begin(OpenEvent& open, Key key, OfferId outcome);
   [[nodiscard]] Key key_of(const RouteChange& change) const;
   [[nodiscard]] Event describe(Key key, OfferId outcome) const;

@@ -47,5 +47,9 @@ TEST(PastFailures, ALateRouterTookOnlySmallSlices) { replay({9200116, 9200271}, 
 
 TEST(PastFailures, AStalledKernelMetASecondChange) { replay({11171, 12411, 13435, 31213}); }
 
+TEST(PastFailures, TheHistoryTookAReusedOfferIdForTheSameRoute) {
+  EXPECT_NO_THROW(run_campaign(Seed{771200157}, {.has_route_server = true}));
+}
+
 }  // namespace
 }  // namespace kestrel::sim

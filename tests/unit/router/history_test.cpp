@@ -19,6 +19,14 @@ struct Change {
 
 Prefix prefix_number(std::uint32_t number) { return {Address::ipv4((1000 + number) << 8U), 24}; }
 
+void send_withdrawal(ScriptedRouter& rig, ConnectionId line, const Prefix& prefix) {
+  Buffer body;
+  body.u16(4);
+  encode(prefix, body);
+  body.u16(0);
+  rig.send(line, MessageType::update, body.bytes());
+}
+
 // One neighbor announces and withdraws at random, in rushes and lulls, while ids are freed and
 // given to other prefixes. A plain map knows what happened.
 class RandomHistory {
@@ -86,11 +94,7 @@ class RandomHistory {
   void withdraw(std::uint32_t number) {
     if (!is_there(number)) return;
     truth_[number].push_back({rig_.now, Event::Kind::went});
-    Buffer body;
-    body.u16(4);
-    encode(prefix_number(number), body);
-    body.u16(0);
-    rig_.send(line_, MessageType::update, body.bytes());
+    send_withdrawal(rig_, line_, prefix_number(number));
   }
 
   std::mt19937 dice_;
@@ -113,6 +117,26 @@ TEST(History, IsTrueAsFarAsItGoesAndAdmitsWhatItLacks) {
     }
     EXPECT_TRUE(has_freed_ids);
     EXPECT_EQ(gaps == 0, budget == 16 << 20);
+  }
+}
+
+TEST(History, DoesNotTakeANewOfferForTheFreedOneWhoseIdItHas) {
+  for (std::uint32_t freed_between = 0; freed_between < 70; ++freed_between) {
+    ScriptedRouter rig{customers(1)};
+    const ConnectionId line = rig.establish(0);
+    const auto announce = [&](std::uint32_t number, std::uint32_t origin) {
+      rig.announce(line, prefix_number(number),
+                   {.path = {Asn{1}, Asn{origin}}, .next_hop = Address::ipv4(1)});
+    };
+    announce(1, 1000);
+    announce(0, 2000);
+    send_withdrawal(rig, line, prefix_number(0));
+    for (std::uint32_t step = 1; step <= freed_between; ++step) announce(1, 1000 + step);
+    announce(0, 3000);
+
+    const PrefixId id = rig.router.selection().prefixes().find(prefix_number(0));
+    const Event& last = *rig.router.change_log().past_of(prefix_number(0), id).events.back();
+    EXPECT_TRUE(!last.has_one_outcome || last.path.back() == 3000) << freed_between;
   }
 }
 
