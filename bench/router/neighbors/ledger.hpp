@@ -87,7 +87,7 @@ class Ledger {
  private:
   void mark(PrefixId id, bool wrong);
   [[nodiscard]] Fingerprint wanted(PrefixId id, Fingerprint common) const {
-    return excepted_[id] ? exceptions_.at(id) : common;
+    return !exceptions_.empty() && excepted_[id] ? exceptions_.at(id) : common;
   }
 
   const Expectation* expectation_;
