@@ -81,7 +81,7 @@ Since then BFD also sends late in its window, for about 5% fewer packets. Three 
 
 They save 7% of the time, but cost 1.6 MiB a daemon and, as above, sessions. For one router they were a draw
 in that test. But on a quiet machine its benchmark was then slower than 0.1.0 in code that had not changed and that waits for memory. So
-a heap past 24 MiB gets them again, which leaves out most of the exchange's daemons.
+a heap past [48 MiB](standard-bgp.md#huge-pages) gets them again, which leaves out the exchange's daemons.
 
 ## Receive buffers
 

@@ -55,7 +55,7 @@ UPDATEs and their labels 4, rows and tidying 4.5, and encoding 3. No function ha
 
 The prototype's three `memcmp`s for an UPDATE rely on a set's prefixes lying in wire form and in one order at every router. Here
 prefixes lie in cells and in the order first seen, so each set still takes several short loops, whose ends the processor cannot predict.
-Comparing whole runs of UPDATEs with stored bytes is the next thing to try. It has not been tried.
+[A later round](standard-bgp.md) shortened those loops. Comparing whole runs of UPDATEs with stored bytes has not been tried.
 
 ## What gained nothing
 
