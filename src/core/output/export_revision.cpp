@@ -39,7 +39,7 @@ bool ExportRevision::advance(Table& table, Outbox& outbox) {
       const OfferId offer = page.installed(row);
       const SlotMask audience =
           outbox.recipients().audience(table, page, row, table.prefixes.family(id));
-      const SlotMask due_soon = page.hold(row) == 0 ? page.delivery(row, bank_).dirty : 0;
+      const SlotMask due_soon = page.is_held(row) ? 0 : page.delivery(row, bank_).dirty;
       if ((recipients_ & audience & ~due_soon) == 0) continue;
       const PrefixMask changed = changed_prefixes(table, {id, page.members(row)}, offer);
       if (changed != 0) outbox.invalidate(id, table.isolate({id, changed}), recipients_, audience);

@@ -51,5 +51,9 @@ TEST(PastFailures, TheHistoryTookAReusedOfferIdForTheSameRoute) {
   EXPECT_NO_THROW(run_campaign(Seed{771200157}, {.has_route_server = true}));
 }
 
+TEST(PastFailures, ANewExportRuleWaitedForTheKernel) {
+  EXPECT_NO_THROW(run_campaign(Seed{771102054}, {.has_features = true}));
+}
+
 }  // namespace
 }  // namespace kestrel::sim

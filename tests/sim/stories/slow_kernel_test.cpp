@@ -42,6 +42,15 @@ TEST_F(SlowNorth, ItIsWithdrawnAsALastResortIfThePromiseCannotWait) {
   net.settle();
 }
 
+TEST_F(SlowNorth, ANewExportRuleWithdrawsARouteWhoseReplacementWaitsForTheKernel) {
+  stall_and_accept_the_backup(20s, 310);
+  ASSERT_THAT(net.path(reader, prefix), ElementsAre(Asn{100}, Asn{300}));
+  net.edit(north, reader).exports = {{.reject = true}};
+  net.advance(1s);
+  EXPECT_FALSE(net.route(reader, prefix));
+  net.settle();
+}
+
 TEST_F(SlowNorth, ARouteThatIsWithdrawnAndComesBackStillWaitsForTheKernel) {
   constexpr auto other = "198.51.100.0/24";
   net.node(north).stall_kernel(5s);
