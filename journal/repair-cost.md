@@ -31,7 +31,7 @@ the rows, and nearly all the messages after the cut of a member with 10%.
 | --- | --- | --- |
 | a stray place is found by its rank, not in a list; the family and the untidy mark lie in the page; tidying loads ahead; the tracker skips repeats | 8% in a partition and its heal, for 0.5 MiB | kept |
 | a hold that nobody waits for sets no timer | the carrier 8.7 CPU s against 9.6, and the 10% member 4.0 against 4.6 (means of 9) | kept |
-| an overdue BFD packet is noticed within 60 ms, not 170 | detection 0.36 s against 0.42 (medians) | kept |
+| an overdue BFD packet is noticed within 60 ms, not 170 | detection 0.36 s against 0.42 (medians); an idle daemon's BFD takes 1.06 ms a second against 0.85 | kept |
 | small rounds keep their buffers, and prefetches follow the recipients | about 1%, by symbol | kept |
 | all those, a tighter installer and [one probe for a new prefix](one-router.md) | 12% in a cold start, a partition and a heal; 3 to 11% in cuts | |
 | link-time optimization; that with a profile | none; 1% | no |
@@ -43,6 +43,18 @@ the rows, and nearly all the messages after the cut of a member with 10%.
 | replaced routes are held too | slower by 0.4 s | no |
 
 The carrier's cut has no exploring to remove: it makes 122 million route changes with holds of 100 ms and with holds of 600 ms.
+
+With 2,400 daemons on 32 cores, in turn, three topologies, seconds until clean, before (d7caed5) and after (c05fb98):
+
+| | before | after |
+| --- | --- | --- |
+| the carrier | 1.04, 2.07, 2.43 | 1.04, 1.85, 2.39 |
+| its detection | 0.70, 0.84, 0.71 | 0.38, 0.41, 0.47 |
+| the member with 10% | 1.62, 1.22, 1.55 | 1.39, 0.94, 1.15 |
+| a partition | 5.5, 6.1, 6.0 | 5.1, 5.3, 6.0 |
+| its heal | 11.1, 12.3, 12.1 | 11.4, 10.1, 12.5 |
+| cold start | 32.4, 24.9, 24.9 | 23.6, 21.6, 25.2 |
+| GiB | 47.6, 47.6, 48.1 | 49.1, 49.0, 49.6 |
 
 ## Deep chains
 
