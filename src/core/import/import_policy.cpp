@@ -73,6 +73,8 @@ bool has_discard_tags(const ImportProfile& profile, const Attributes& route) {
 bool is_blackhole_request(const ImportProfile& profile, const Attributes& route) {
   if (!route.has(Community::blackhole)) [[likely]]
     return false;
+  // RFC 9234 §5: whatever its tags say, this is no customer's, and must reach no provider.
+  if (route.only_to_customer) return false;
   return has_discard_tags(profile, route) ||
          (profile.takes_blackholes && (profile.relationship != internal || route.path.empty()));
 }
