@@ -31,10 +31,12 @@ struct AColleaguesTaggedBlackhole : testing::Test {
     script.announce(colleague, target, route);
     script.advance(Seconds{2});
   }
-  bool is_discarded() {
+  [[nodiscard]] bool is_discarded() const {
     return script.router.selection().find(target).value().installed().value().assessment().discards;
   }
-  std::size_t sent_to_provider() { return script.router.neighbors()[1]->advertised(); }
+  [[nodiscard]] std::size_t sent_to_provider() const {
+    return script.router.neighbors()[1]->advertised();
+  }
 
   Prefix target = Prefix::parse("11.0.0.7/32").value();
   ScriptedRouter script{config()};
