@@ -127,7 +127,8 @@ void Trial::wait_until(const std::function<bool()>& done) {
     const Time now = Clock::now();
     if (now > deadline) {
       throw OverLimit{fmt::format("over {} s, with {:.0f} MiB by then", context_.limit.count(),
-                                  process_->peak_mebibytes()) + first_wrong()};
+                                  process_->peak_mebibytes()) +
+                      first_wrong()};
     }
     if (now > next_weighing) {
       next_weighing = now + 200ms;
