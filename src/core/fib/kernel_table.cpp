@@ -190,6 +190,16 @@ PathId KernelTable::dead_end_of(Route route) {
   return route.discards() ? PathId::discard : PathId::none;
 }
 
+namespace {
+
+PrefixMask places_with(PathId path, const auto& paths, PrefixMask among) {
+  PrefixMask found = 0;
+  for (const unsigned place : SetBits{among}) found |= paths.at(place) == path ? bit(place) : 0;
+  return found;
+}
+
+}  // namespace
+
 // Compares the kernel with the installed route, and queues the work by how much it matters.
 void KernelTable::assess(const Choice& choice) {
   const PrefixGroup group = choice.group();
@@ -203,9 +213,7 @@ void KernelTable::assess(const Choice& choice) {
   PrefixMask right = 0;
   for (PrefixMask rest = group.prefixes; rest != 0;) {
     const PathId path = page.paths.at(lowest_bit(rest));
-    PrefixMask alike = 0;
-    for (const unsigned place : SetBits{rest})
-      alike |= page.paths.at(place) == path ? bit(place) : 0;
+    const PrefixMask alike = places_with(path, page.paths, rest);
     rest &= ~alike;
     if (pool_.holds_routes(path)) held |= alike;
     if (is_dead_end ? path == dead_end : pool_.leads_to(path, wanted)) right |= alike;
