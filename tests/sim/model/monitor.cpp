@@ -109,6 +109,21 @@ void Monitor::note_change(PrefixGroup group) {
     unreviewed_[prefix] = true;
     changed_at_[prefix] = witness_.world.now();
     set_deadlines(prefix);
+    note_equal_backup(prefix);
+  }
+}
+
+// A backup that reads just like the lost route has replaced it, with no message. The router may
+// change it again before it is next idle.
+void Monitor::note_equal_backup(const Prefix& prefix) {
+  for (const auto& [index, session] : sessions_) {
+    auto& told = session.socket->out.transcript.told;
+    const auto found = told.find(prefix);
+    if (found == told.end() || found->second.must_go_by == never) continue;
+    const std::optional<Route> route = installed_for(session, prefix);
+    if (!route || (route->from != nullptr && !is_usable(route->from->who.index))) continue;
+    if (exported(side_of(session), prefix, *route) == *found->second.attributes)
+      found->second.credit_to(route->from);
   }
 }
 
@@ -225,10 +240,7 @@ bool Monitor::check_neighbor(const LiveSession& session, const Prefix& prefix,
   const std::optional<Route> route = expected_for(session, prefix, best);
   const auto due = route ? exported(side_of(session), prefix, *route) : std::nullopt;
   const bool is_stale = held != nullptr && due != *held;
-  if (held != nullptr && !is_stale) {
-    told.from = route->from;
-    told.must_go_by = never;
-  }
+  if (held != nullptr && !is_stale) told.credit_to(route->from);
   if (!is_stale && (!due || (held != nullptr && !told.is_owed_again))) return true;
   if (is_stale) told.stale_since = stale_since;
   // A route that keeps changing must not keep a stale one at the neighbor.

@@ -88,6 +88,7 @@ class Monitor : private NeighborObserver, private TableObserver {
   void route_changed(const RouteChange& change) override;
   void offer_changed(const OfferChange& change) override;
   void note_change(PrefixGroup group);
+  void note_equal_backup(const Prefix& prefix);
 
   void note_update(const LiveSession& session, Bytes body);
   void note_group_message(const LiveSession& session, Bytes body, std::vector<Place>& defined);

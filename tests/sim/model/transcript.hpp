@@ -40,6 +40,11 @@ struct Transcript {
     Instant must_go_by = never;   // once the session that it came by has ended
     bool is_owed_again = false;   // after a refresh request
     Instant stale_since = never;  // when it was first seen not to be the installed route
+
+    void credit_to(const NeighborPlan* source) {
+      from = source;
+      must_go_by = never;
+    }
   };
 
   std::size_t parsed = 0;
