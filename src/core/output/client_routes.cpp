@@ -53,6 +53,20 @@ void ClientRoutes::consider(PrefixGroup group, OfferId offer, OfferId other) {
     twin_ = other;
 }
 
+void ClientRoutes::consider_in_place(PrefixGroup group, OfferId offer) {
+  consider(group, offer);
+  if (precedence_.is_exact) return;
+  precedence_ = {};
+  const RoutePage& page = table_.page(group.page);
+  const RowIndex row = page.row_at(lowest_bit(group.prefixes));
+  for (Columns ranking{page.best_column(row)};;) {
+    const OfferId ahead = page.offer(row, ranking.back());
+    if (ahead == offer || ahead == OfferId::none) return;
+    precedence_.surely_ahead.push_back(ahead);
+    ranking.push_back(choose_served_without(table_, page, row, {ranking.data(), ranking.size()}));
+  }
+}
+
 // `keep(group, clients)` returns those that stay, and may narrow the group.
 template <typename Keep>
 void ClientRoutes::narrow_affected(const Keep& keep) {

@@ -37,6 +37,8 @@ class ClientRoutes {
   // Turns to an offer that has just come to the row or gone from it, or whose source has changed
   // its state. It lasts until the table changes. `other` took its place, or gave it up.
   void consider(PrefixGroup group, OfferId offer, OfferId other = OfferId::none);
+  // The same for an offer that stays in the row, so that no MED can reorder the ranking.
+  void consider_in_place(PrefixGroup group, OfferId offer);
   // For which clients that may change anything, and on which prefixes. It errs only towards too
   // many: where MEDs reorder the ranking, and with `is_revised`, which says that they may hold what
   // their filters now refuse. Valid until the next call.

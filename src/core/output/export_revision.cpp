@@ -61,7 +61,7 @@ void ExportRevision::revise_for_clients(Table& table, Outbox& outbox, PageId id,
     const PrefixMask changed = audience == 0 ? 0 : changed_prefixes(table, group, offer);
     if (changed == 0) continue;
     ClientRoutes clients{table};
-    clients.consider({id, changed}, offer);
+    clients.consider_in_place({id, changed}, offer);
     for (const ClientPrefixes stale : clients.affected(bank, audience, true)) {
       put_out_of_date(table, outbox, {id, stale.prefixes}, stale.clients);
     }

@@ -55,5 +55,15 @@ TEST(PastFailures, ANewExportRuleWaitedForTheKernel) {
   EXPECT_NO_THROW(run_campaign(Seed{771102054}, {.has_features = true}));
 }
 
+TEST(PastFailures, AnEqualBackupReplacedALostRouteBetweenTwoRests) {
+  EXPECT_NO_THROW(run_campaign(Seed{772203541}, {.has_route_server = true}));
+}
+
+TEST(PastFailures, AnExportRuleForARouteThatLostOnMedRepeatedAClientsRoute) {
+  for (const std::uint64_t seed : {772202378, 773200478, 773201946}) {
+    EXPECT_NO_THROW(run_campaign(Seed{seed}, {.has_route_server = true})) << seed;
+  }
+}
+
 }  // namespace
 }  // namespace kestrel::sim
