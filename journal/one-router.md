@@ -26,6 +26,23 @@ Three faults of the benchmark itself showed up as faults of the peers:
 - Four routes of the real table have AS 0 in their path, and FRR rightly drops them.
 - The slow neighbor did not resume reading when its limit was lifted.
 
+FRR 10.7 seemed to get 0.6% of its routes wrong. The number was about 5,000 at any size of table. When its input queue is full, it leaves what it has
+read in a buffer, and looks there again only when the socket has more: at the next keepalive, long after the benchmark had taken it for idle. With no limit on the queue it
+is right, and no slower.
+
+### For a route server
+
+700 clients get 280 million routes, which the checker above needs seconds for, while four threads can write them in 0.6 s.
+
+| option | verdict |
+| --- | --- |
+| check as they come | by argument from *border*'s 20 ns a route: about 6 s |
+| keep all bytes, check afterwards | by argument: 5 GB, and no bound for a slow peer |
+| **keep each distinct message once, and for each client the stretches that it got, with their times** | built: 1.70 s against 1.72 s unchecked |
+
+With the Internet's attribute sets FRR takes 122 s for the 700 clients, and 7 s with one set a client. Its profile is one allocation and one copy for each
+message and client. The second workload is kept so that the ratio does not rest on the first alone.
+
 ## What a miss costs
 
 Random reads of 128 MB on this virtual machine, in nanoseconds each:

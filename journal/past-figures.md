@@ -306,3 +306,25 @@ Every machine was a virtual one with 32 AMD EPYC cores, running Debian 12.
 An empty cell was not measured, except that FRR had not finished reading the prefix list of
 *filtered* after 200 s, and OpenBGPD had not finished *originated* after 400 s. In one overloaded run
 of *delays*, BIRD 3 left one wrong route at the customer that reconnects; the cause was not found.
+
+## One router beside BIRD, with route groups, on a loaded machine
+
+Three runs on 6 cores, half of them for the router, of a machine that was shared with builds and tests, at a load of 14 to 48.
+A cell is a median, with the range. *Times better* compares Kestrel's median with the best peer's.
+
+| | Kestrel | BIRD 2.19.2 | BIRD 3.3.2 | times better | target |
+| --- | --- | --- | --- | --- | --- |
+| transfer: time, s | 0.292 (0.21 to 0.342) | 2.0 (1.18 to 2.06) | 5.97 (3.83 to 5.98) | 6.8 | 12, **missed** |
+| transfer: peak memory, MiB | 33.6 (33.3 to 33.6) | 141 (140 to 142) | 259 (257 to 277) | 4.2 | |
+| border: time, s | 3.33 (2.85 to 4.41) | 90.1 (83.5 to 95) | 128 (111 to 144) | 27 | 25, **missed** at worst: 19 |
+| border: peak memory, MiB | 121 (105 to 127) | 479 (479 to 485) | 639 (631 to 647) | 4.0 | |
+| border: resend, s | 0.219 (0.174 to 0.225) | 3.32 (2.76 to 3.61) | 3.7 (3.49 to 3.91) | 15 | |
+| border: resend, UPDATEs an attribute set | 1 | 4.53 | 1.51 | 1.5 | |
+| border: failover, s | 1.09 (0.682 to 1.14) | 59.8 (49.7 to 61.7) | 34.8 (32.1 to 37.5) | 32 | |
+
+- **FRR 10.7.0 has no figure:** in all six runs about 0.6% of its routes differed from what the benchmark expects. The cause
+  was not found, and may be the benchmark's. FRR 8.4 was [faster than BIRD on *border*](#against-the-targets), so that row flatters Kestrel.
+- BIRD 3 closed a session in one run of *border*, and has two samples there.
+- With no router, bare sockets take 0.017 s for *transfer* and 0.29 s for *border*. With every route checked they take
+  0.052 s and 1.05 s, which is the benchmark's own ceiling.
+- **The bottleneck** is the one routing thread, whose CPU time equals the elapsed time.
