@@ -3,7 +3,7 @@
 ## The problem
 
 After labels and the history of changes, one router took 15 to 80% longer than 0.1.0, and the lab's real table up to twice as long.
-No function had over 6% of the profile.
+None of the daemon's functions had over 6% of the profile.
 
 Times here are from one virtual machine with 8 cores of family 26, where one program's runs differ by up to 1.6 times. Much of that
 is the hypervisor: *transfer* spends 4 to 150 ms on clearing new pages, by whether the host has backed them. So small steps were judged by callgrind's
@@ -24,7 +24,7 @@ count of instructions, which the time outside the kernel follows at about 5.5 a 
 | routes sent in the order of their first prefixes; an unused offer returns to use (timed together) | 240 daemons, real table, groups: cold start 118, the carrier's cut 8.1, its return 28.7, a heal 35.2 CPU s | 88, 7.8, 25.2, 29.6 |
 | consecutive UPDATEs are searched as one run | 40 daemons, real table: 0.88 stretches, each with a hash look-up, for an UPDATE | 0.11 |
 | a run resumes after a prefix with two origins | 60 daemons, realistic table: 3.1% of known prefixes were hashed singly | 1.9% |
-| output pauses while changes pour in | *churn* 430,000 to 560,000 a second | 860,000 and 1,020,000 |
+| output pauses while changes pour in | *churn* 430,000 to 560,000 a second | 860,000 and 1,020,000; two later runs had 470,000 and 660,000, beside 0.1.0's 560,000 |
 | a route that a filter only tagged is stored once | 600 daemons, real table: 33.8 MiB each | 29.7 MiB, and no time saved |
 
 *Churn* had halved because replacements no longer waited for input, so every read of 64 KiB was followed by 36 writes.
@@ -60,5 +60,6 @@ left out: on [a crowded host](crowded-hosts.md#huge-pages) they have cost sessio
   is the offer store's look-ups, and the kernel has nearly a fifth. A route group there names about seven prefixes, and saves less than its definitions and references cost.
 - **The realistic table in standard BGP.** Among 240 daemons, a carrier's return went from 0.80 to 0.67 µs an UPDATE. Of that the kernel has 0.16, matching UPDATEs and their labels 0.09,
   finding prefixes 0.12, and writing 0.06. Comparing whole runs with stored bytes could remove only the last three, or two fifths. The target needs five sixths, so it was not built.
+- **Resends** take 15 to 30% longer than in 0.1.0, with huge pages or without. The worklist's second sort and the counts of each neighbor's backlog are new.
 - **Idle time** is BFD's attempts at a neighbor that does not answer, and the keepalive each second that stands in for it.
 - *Border* spends a quarter of its time in the kernel, mostly writing. The route server's writer threads could take that, but the exchange's hubs would then wait for starved threads.
