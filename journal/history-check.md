@@ -164,7 +164,7 @@ The deadlines need processor time. A router that gets too little of it can miss 
 
 ## The first campaigns with route groups and suspect links
 
-Their seeds were 121 to 125, with the commands of [docs/promises.md](../docs/promises.md#figures).
+Their seeds were 121 to 125, with the options of 511 to 515 in [docs/promises.md](../docs/promises.md#figures).
 
 Each campaign has 400 overlapping faults and 10 changes of prefixes a second, on the realistic table. They ran once
 each, two at a time, on six cores of a shared AMD EPYC virtual machine at a load average of 30 to 450. Every rule held.
@@ -190,7 +190,7 @@ each, two at a time, on six cores of a shared AMD EPYC virtual machine at a load
 
 ## The larger campaigns
 
-These and the five in [docs/promises.md](../docs/promises.md#figures) ran at c2ffeeb, and 223 again after its fix, 1f2a533. Every scenario has
+These and five usual ones, with seeds 211 to 215, ran at c2ffeeb, and 223 again after its fix, 1f2a533. Every scenario has
 `--ipv6 0.2 --multi-origin 0.02`, and the seed of its campaign. *Real* is `--set-size 6.5 --heavy-tail`, and *starved* is
 `--round 40` with a `--daemon` script that runs `taskset -c 0,1 nice -n 10 kestreld`. Each campaign has two rounds, and
 `--hold 9 --drop-packets` unless it gives a hold time.
@@ -220,3 +220,61 @@ first checkpoint after 28 s, not 169 s, and every rule held. The five usual camp
 link suspect 3.26 s later, where the check allows 3 s.
 
 No rule was changed for these. The hold on loss can now last 5 s, and a colleague's limit stays at 5.9 s.
+
+The five usual ones ran two at a time, on six cores at a load average of 20 to 50.
+
+| | route groups | found by the hold timer | plain BGP | mixed | kernel tables |
+| --- | --- | --- | --- | --- | --- |
+| daemons, and prefixes | 200, 30,000 | the same | the same | the same | 100, 2,000 |
+| hold time, and deadline | 9 s, 14 s | 3 s, 8 s | 9 s, 14 s | 9 s, 14 s | 9 s, 14 s |
+| routes advertised and judged | 58 million | 117 million | 58 million | 59 million | 1.2 million |
+| of those, by group | all | all | none | 4 million | all |
+| whole tables judged | 2,861 | 1,723 | 2,883 | 2,917 | 2,587, and 285 kernels' |
+| 1: looped routes offered, and installed | 54, 0 | 62, 0 | 54, 0 | 62, 0 | 18, 0 |
+| 2: longest from a lost session to the withdrawal | 9.02 s | 3.20 s | 9.00 s | 9.35 s | 9.00 s |
+| 3: longest from the last change to the last UPDATE | 2.93 s | 2.77 s | 7.65 s | 8.91 s | 9.65 s |
+| 3: cold start | 0.99 s | 0.94 s | 2.98 s | 4.86 s | 2.51 s |
+| 3 and 4: wrong final tables, and exports against the rules | 0, 0 | 0, 0 | 0, 0 | 0, 0 | 0, 0 |
+| 5: restarts, and routes from before one | 65, 0 | 67, 0 | 59, 0 | 61, 0 | 56, 0 |
+| sessions ended by a fault, and without cause | 930, 0 | 1,157, 0 | 878, 0 | 869, 0 | 552, 0 |
+| samples of a cut link, all out of use, and false suspicions | 7,541, 0 | none may be, 0 | 7,357, 0 | 2,084, 0 | 10,059, 0 |
+| withdrawals of last resort | 0 | 0 | 0 | 0 | 0 |
+| longest that a colleague waited for a backup | 0.19 s | 0.30 s | 0.17 s | 0.24 s | none waited |
+| time to run and check, and size of the record | 2.5 min, 0.5 GB | 2.5 min, 0.8 GB | 2 min, 1.6 GB | 2 min, 1.7 GB | 2 min, 0.04 GB |
+
+The two starved rows that had failed are from their repeats, after the fixes. At first 225 had 13.46 s for promise 2, and 226 had 9.35 s.
+
+| campaign | daemons, prefixes, faults | routes judged | 2: longest after a lost session | 3: last UPDATE, and cold start | verdict |
+| --- | --- | --- | --- | --- | --- |
+| deep provider chains | 200, 100,000, 400 | 1,199 million | 9.11 s | 9.29 s, 2.19 s | all held |
+| a full table | 40, 900,000, 100 | 379 million | 8.82 s | 5.65 s, 1.63 s | all held |
+| a full table, mixed | 24, 900,000, 100 | 270 million | 9.17 s | 7.63 s, 3.57 s | all held |
+| kernel tables and BFD | 200, 2,000, 400 | 4.7 million | 2.97 s | 4.74 s, 7.64 s | all held |
+| starved | 200, 100,000, 400 | 267 million | 10.53 s | 6.70 s, 3.02 s | all held |
+| starved, plain BGP | 200, 100,000, 400 | 275 million | 9.77 s | 9.50 s, 7.35 s | all held |
+| starved, a full table | 40, 900,000, 100 | 441 million | 8.88 s | 4.99 s, 4.78 s | all held |
+| a crowded host | 1,000, 30,000, 400 | 421 million | 9.19 s | 9.75 s, 2.92 s | all held |
+
+Seed 230 had 500 daemons and 100,000 prefixes.
+
+| | |
+| --- | --- |
+| routes advertised, and whole tables judged | 762 million, 2,985 |
+| 1: looped routes offered, and installed | 275, 0 |
+| 2: longest from a lost session to the withdrawal, of 14 s | 9.30 s |
+| 3: longest from the last change to the last UPDATE, and cold start | 0.12 s, 2.91 s |
+| 5: restarts, and routes from before one | 60, 0 |
+| sessions ended by a fault, and without cause | 860, 0 |
+| withdrawals of last resort, and false suspicions | 0, 0 |
+| time to run, time to check on 8 cores, and size of the records | 5 min, 3 min, 4.5 GB |
+
+## The repeat at f792237
+
+[docs/promises.md](../docs/promises.md#figures) has its 20 campaigns. Seeds 225 and 226 were kept, as they had failed before, and the rest were fresh.
+One more with route servers, seed 616 with `--plain 50`, ran at 0804162, after a change to how they are reloaded. Every rule held.
+
+| seed | what was flagged | the evidence |
+| --- | --- | --- |
+| 515 | a cut link in use, in five samples | the carrier was lost at 9.05 s. Both ends' connections arrived at 11.74 s, and were held by another cut until 17.01 s, when the session was established. Both directions were cut at 18.70 s. The logs show one end suspecting the link at 18.98 s, and the other at 24.16 s. The wait is never shorter than TCP's estimate of a slow round trip, and a SYN that waited for the neighbor's link address would have inflated that. The record does not show the estimate |
+
+The check, not the daemons, limits a campaign with a full table: 80 routers on 8 machines left them nearly idle, and took 8 minutes to check on 8 cores.
