@@ -82,8 +82,12 @@ Duration LinkJudge::patience(const ConnectionHealth& health) const {
   if (heartbeat_ == Heartbeat::missed_at_rest) {
     patience += std::min(round_trips_queued_at_rest * health.round_trip, longest_queue);
   }
-  patience += allowance_for_congestion(health);
-  patience = std::max(patience, health.slow_round_trip);
+  const Duration allowance = allowance_for_congestion(health);
+  // A SYN that waited for ARP leaves an estimate of seconds, which a quiet session is slow to lose.
+  const Duration estimate = allowance > Duration{}
+                                ? health.slow_round_trip
+                                : std::min(health.slow_round_trip, longest_wait_for_queueing);
+  patience = std::max(patience + allowance, estimate);
   // With only TCP's own resending to go by, give it more tries.
   return question_ && question_->is_queued ? 2 * patience : patience;
 }

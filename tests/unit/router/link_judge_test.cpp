@@ -112,6 +112,13 @@ TEST_F(CongestedLink, IsFoundCutInOneSlowRoundTripOnceItIsCalm) {
   EXPECT_LE(time_until_suspect_is(true), 455ms);
 }
 
+TEST_F(CongestedLink, IsFoundCutInTimeThoughASlowHandshakeInflatedTheEstimate) {
+  health.slow_round_trip = 6s;
+  is_cut = true;
+  bfd_is(Heartbeat::missed);
+  EXPECT_LE(time_until_suspect_is(true), 2005ms);
+}
+
 TEST_F(JudgedLink, FilteredBfdCostsNothing) {
   for (const Heartbeat heartbeat : {Heartbeat::heard, Heartbeat::missed, Heartbeat::absent}) {
     bfd_is(heartbeat);
