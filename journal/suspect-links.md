@@ -104,3 +104,9 @@ the delay that was to go. So its only routes are withdrawn too.
 A port that is shared gives each packet to only one of its owners, and two speakers at one address upset each other's sessions. So default BFD
 binds alone or not at all, and only then sets `SO_REUSEADDR`, which lets a later BIRD or FRR bind. Every 2 s it tries a second socket
 of its own beside the first, and leaves if that fails. FRR under the same user slips through, since its socket has the same options as ours.
+
+## A slow handshake
+
+The history check's seed 515 had a link suspected 5.5 s after its cut, on a connection made just as a carrier returned. Between two namespaces, a SYN that waited
+2 s for ARP left TCP's slow round trip at 6.2 s, and eleven exchanges later it was still 3.5 s. The wait had no other bound. It now takes at most 2 s of that
+estimate, unless there is a second sign of congestion. The congested paths above were not measured again with this bound.
