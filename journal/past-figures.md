@@ -1,6 +1,6 @@
 # Past figures of the exchange and of one router
 
-These are of version 0.1.0 and before, without suspect links, labels or route groups. The current ones are in
+The first two parts are of version 0.1.0 and before, without suspect links, labels or route groups. The current figures are in
 [the exchange's benchmarks](../docs/benchmarks-exchange.md) and [one router's](../docs/benchmarks-router.md).
 
 ## Benchmarks of the whole exchange
@@ -328,3 +328,78 @@ A cell is a median, with the range. *Times better* compares Kestrel's median wit
 - With no router, bare sockets take 0.017 s for *transfer* and 0.29 s for *border*. With every route checked they take
   0.052 s and 1.05 s, which is the benchmark's own ceiling.
 - **The bottleneck** is the one routing thread, whose CPU time equals the elapsed time.
+
+## The exchange with route groups
+
+Ten topologies with one round each, at `f792237`, replaced these figures; so did that commit's single runs with `--equal-shares`, with `--plain`, of the tidy
+table, of 1,000 daemons and of mixed versions. Those below are of earlier builds, and only two topologies. The worst carrier's cut rose from 1.56 to 2.13 s,
+the worst partition from 5.52 to 6.50 s, and memory by about 1 GiB. The machines and seeds differ, so that is no comparison of the builds.
+The new runs with `--equal-shares` and `--plain` reset no session, but their host was quieter, so they do not show that the resets below are cured.
+
+### How it was measured
+
+The machines are virtual, with 32 AMD EPYC cores of family 25 and 125 GiB, and run nothing else. Their hosts are shared,
+so speed varies. Every run has a fresh `--seed`, and so a topology of its own. Cells give the range, with the number of
+samples in brackets. A target counts as met only if the worst sample meets it.
+
+From 200 routers up, the lab [gives each daemon a niceness](../docs/lab.md#run) by its number of sessions.
+`--equal-shares` turns that off, and `--plain` turns route groups off.
+
+### The realistic table
+
+```sh
+kestrel-lab generate mesh --routers 2400 --prefixes 900000 \
+    --set-size 6.5 --heavy-tail --ipv6 0.2 --multi-origin 0.02 \
+    --cut small,carrier,large,partition --rounds 3 --churn 10 --churn-seconds 4 --brief
+kestrel-lab run mesh
+```
+
+The default is that run and one of seven rounds without partitions. Neither had a healthy reset, a false suspicion or a
+withdrawal of last resort. The last two columns are one round each, on a host that kept the cores waiting 4 to 9% of the
+time, and before the last tuning of the hold on loss. Both [failed](#what-failed-then).
+
+| clean after, s | target | default | verdict | `--equal-shares` | `--plain` |
+| --- | --- | --- | --- | --- | --- |
+| cut of a member with up to 1% | 1.0 | 0.72 to 1.01 (10) | **missed** at worst | 0.74 | 0.88 |
+| cut of the largest carrier | 1.0 | 0.98 to 1.56 (10) | **missed** | 2.15 | 7.06 |
+| cut of a member with 10% | 1.0 | 1.09 to 1.71 (10) | **missed** | 2.15 | 4.51 |
+| a member's return | | 0.63 to 3.39 (30) | | 0.93 to 4.97 | 0.74 to 13.0 |
+| a partition of 3 members in 13 | 1.5 | 4.94 to 5.52 (3) | **missed** | 11.6 | 20.6 |
+| its heal | 4 | 9.37 to 11.7 (3) | **missed** | 18.1 | 35.1 |
+| cold start | 12 | 25.3 to 33.0 (2) | **missed** | 56.8 | 67.1 |
+| peak memory of all daemons, GiB | 36 | 47.6 to 48.6 (2) | **missed** | 47.3 | 44.7 |
+
+| by default | detection, s | repair, s | CPU until clean, s | harm, router-seconds | longest gap, s |
+| --- | --- | --- | --- | --- | --- |
+| member with up to 1% | 0.36 to 0.63 | 0.22 to 0.43 | 10 to 17 | up to 0.06 | 0.32 |
+| largest carrier | 0.44 to 0.68 | 0.49 to 1.11 | 23 to 40 | 5.7 to 41 | 1.2 |
+| member with 10% | 0.37 to 0.59 | 0.61 to 1.34 | 28 to 46 | up to 0.12 | 0.98 |
+| partition | 0.98 to 1.56 | 3.85 to 3.96 | 146 to 157 | 194 to 362 | 4.9 |
+| heal | | | 289 to 361 | up to 0.85 | 6.3 |
+| cold start | | | 788 to 1,026 | | |
+
+**The bottleneck is the processors**, at 75 daemons a core. Except for a small member's cut, the CPU time
+divided by 32 is most of the time until clean.
+
+### The tidy table
+
+The same command without its second line, for six rounds. Every promise held, with no healthy reset, false suspicion
+or withdrawal of last resort.
+
+| clean after, s | target | measured (6) | verdict |
+| --- | --- | --- | --- |
+| cut of a member with up to 1% | 2.5 | 0.39 to 0.65 | met |
+| cut of the largest carrier | 2.5 | 0.76 to 0.94 | met |
+| cut of a member with 10% | 2.5 | 0.53 to 0.78 | met |
+| a member's return | | 0.96 to 2.13 (18) | |
+| a partition | 8 | 1.70 to 2.10 | met |
+| its heal | | 4.41 to 5.73 | |
+| cold start | | 20.7 (1), in 38.5 GiB | |
+
+### What failed then
+
+| run | what failed |
+| --- | --- |
+| 2,400 realistic, `--equal-shares` | the hold timer of one healthy internal session expired. The promises held |
+| 2,400 realistic, `--plain` | promise 2, with 165,409 late routes, and 33 million withdrawals of last resort in the partition; promise 3, by the cold start; one healthy session was reset |
+| 600 realistic, version 0.1.0, all three seeds | promise 2, with 153,000 to 1.6 million late routes; two also promise 3, by the cold start |
