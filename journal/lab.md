@@ -91,3 +91,22 @@ Without a control service, no host can know that the others have converged, so c
 windows. Each host checks its own routers, and the records stay small. Hosts with one address cannot
 tell sessions apart by address, and a dialling port is unknown in advance, so each end of a session
 listens on its own port, and the firewall cuts by that.
+
+## The runs on small machines
+
+[The benchmarks](../docs/benchmarks-machines.md) come from these.
+
+| commit | run, and seed | outcome |
+| --- | --- | --- |
+| f792237 | tiered 62, 71, 72, 73; 62 with `--plain`; chain 65; dense 66; BIRD with 10,000 prefixes 67; 2,400 daemons 64; 10,000 daemons 60 | as published |
+| f792237 | tiered 61 and 63 | void: the labs of the run before had not yet ended on three machines, so those started nothing |
+| 69e791e | 2,400 daemons 48; faults of machines 50 | as published, with a † |
+| 62a5135 | BIRD with 50,000 prefixes 44 | as published, with a †. BIRD loses a SIGHUP that comes while it reloads, so the lab now uses its socket |
+| 62a5135 | faults of machines 47 | three of the faults came 2 to 7 s late, after the repair's peak, and the empty machine started no lab |
+| 62a5135 | dense 46 | overlapped the run before. Cold start not over at 112 s, one false suspicion |
+| 579ce0a | dense 43 | cold start 112 s, cut 10.8 s, return not over at 41 s; 135 false suspicions, many while the lab compared wrong tables |
+| 320c476 | chain 42, with the old oracle | cold start 50 s, cuts 6.4 and 21.3 s; passed |
+
+The lab is still a limit in one case. If a window closes on a saturated machine, the threads that solve and read
+get no more of it than one daemon does, and listing tables competes with the repair. With 10,000 daemons a check then overran by
+minutes, and each host played the next cut at another time. Only a window that outlasts the convergence avoids that.
