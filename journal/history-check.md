@@ -278,3 +278,21 @@ One more with route servers, seed 616 with `--plain 50`, ran at 0804162, after a
 | 515 | a cut link in use, in five samples | the carrier was lost at 9.05 s. Both ends' connections arrived at 11.74 s, and were held by another cut until 17.01 s, when the session was established. Both directions were cut at 18.70 s. The logs show one end suspecting the link at 18.98 s, and the other at 24.16 s. The wait is never shorter than TCP's estimate of a slow round trip, and a SYN that waited for the neighbor's link address would have inflated that. The record does not show the estimate |
 
 The check, not the daemons, limits a campaign with a full table: 80 routers on 8 machines left them nearly idle, and took 8 minutes to check on 8 cores.
+
+## The repeat at 72db30f
+
+That commit lets TCP's estimate add at most 2 s to the wait before a link is suspect. These 13 campaigns then ran once each, on 8 cores of their
+own, with no rule or limit changed. Seed 515 was kept, and the rest were fresh.
+
+| seed | campaign | with the options of | samples of a cut link, all out of use | 2: longest after a lost session, of 14 s | verdict |
+| --- | --- | --- | --- | --- | --- |
+| 515 | kernel tables | 515 | 10,866 | 8.83 s | all held |
+| 711 | route groups | 511 | 5,148 | 9.11 s | all held |
+| 712 | starved | 519 | 4,869 | 9.11 s | all held |
+| 713 | plain BGP | 513 | 8,882 | 9.13 s | all held |
+| 714 | mixed with 0.1 | 514 | 3,738 | 9.06 s | all held |
+| 715 | kernel tables | 515 | 7,637 | 8.99 s | all held |
+| 716 | route servers, `local_as`, leases and blackholes | 516 | 11,525 | 9.09 s | all held |
+| 721 to 726 | kernel tables | 515 | 51,986 | 9.11 s | all held |
+
+A seed fixes the faults but not the timing. So 515 may not have met the same delayed handshake, and its pass does not prove the cause.
