@@ -162,3 +162,5 @@ processor time, and at first a third more messages, as each piece passed for a l
 Seeds 1 to 3 on 8d3d5e5 took 121, 120 and 112 s, with no reset, suspicion or last resort, although the routing thread was up to 9.3 s late with a
 keepalive. Side by side on that machine, seeds 1 and 2 took 105 and 84 s with d7caed5, and 94 and 102 s with 8d3d5e5. On another, with
 7bcc2e7, they took 102 to 108 s, of which 23% was clearing fresh pages, and 19% the prefix index and placing prefixes.
+
+With the source of 72db30f, beside other runs on one machine, seeds 1 to 3 took 87, 90 and 87 s, with no reset or suspicion.
