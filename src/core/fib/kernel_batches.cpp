@@ -109,7 +109,7 @@ void KernelTable::finish_batch(const KernelOutcome& outcome) {
     const auto refusal = std::ranges::find(outcome.nexthops, index, &Refusal::index);
     const bool refused = refusal != outcome.nexthops.end();
     must_resolve |= judge_gateway(asked, refused ? refusal->error : 0);
-    if (pool_.note_outcome(asked, refused)) reassess_all();
+    if (pool_.note_outcome(asked, refused)) reassess_broken();
   }
   if (must_resolve) follow_resolver();
   for (const Refusal& refusal : outcome.routes) {

@@ -11,6 +11,12 @@ constexpr Duration shortest_retry_interval = Seconds{1};
 constexpr Duration longest_retry_interval = Seconds{8};
 constexpr std::size_t rows_in_a_slice = 1024;
 
+PrefixMask places_with(PathId path, const auto& paths, PrefixMask among) {
+  PrefixMask found = 0;
+  for (const unsigned place : SetBits{among}) found |= paths.at(place) == path ? bit(place) : 0;
+  return found;
+}
+
 }  // namespace
 
 KernelTable::KernelTable(const Table& table, const NetworkView& view, const FibConfig& config,
@@ -84,12 +90,21 @@ void KernelTable::network_changed() {
   probe_refused_gateways();
 }
 
+// Any caller from a range comes here, so it must not cost a walk of the table.
 void KernelTable::survey_own_links() {
-  OwnLinks links{view_, neighbors_};
-  if (links == own_links_) return;
-  own_links_ = std::move(links);
-  for (Page& page : pages_) page.located = 0;
-  reassess_all();
+  const OwnLinks before = std::exchange(own_links_, {view_, neighbors_});
+  if (own_links_.differ_in_extent(before)) {
+    for (PageId id = 0; id < pages_.size(); ++id) {
+      pages_[id].located = 0;
+      assess({id, pages_[id].own});
+    }
+  }
+  for (const Prefix& prefix : own_links_.changes_since(before)) assess(find(prefix));
+}
+
+PrefixGroup KernelTable::find(const Prefix& prefix) const {
+  const PrefixId id = selection_.prefixes().find(prefix);
+  return id == PrefixIndex::absent ? PrefixGroup{} : PrefixGroup{page_of(id), bit(place_of(id))};
 }
 
 void KernelTable::follow_resolver() {
@@ -99,21 +114,30 @@ void KernelTable::follow_resolver() {
 }
 
 void KernelTable::carrier_lost(unsigned interface) {
-  if (pool_.lose_interface(interface)) reassess_all();
+  if (pool_.lose_interface(interface)) reassess_broken();
 }
 
 void KernelTable::nexthop_removed(NexthopId id) {
-  if (pool_.lose_object(id)) reassess_all();
+  if (pool_.lose_object(id)) reassess_broken();
 }
 
-void KernelTable::route_disturbed(const Prefix& prefix) {
-  const PrefixId id = selection_.prefixes().find(prefix);
-  if (id == PrefixIndex::absent) return;
-  Page& page = grow_to(page_of(id));
-  page.doubtful |= bit(place_of(id));
-  page.behind |= bit(place_of(id));
-  page.resting &= ~bit(place_of(id));
-  assess({page_of(id), bit(place_of(id))});
+void KernelTable::route_disturbed(const Prefix& prefix) { disturb(find(prefix)); }
+
+void KernelTable::dead_ends_lost() {
+  for (PageId id = 0; id < pages_.size(); ++id) {
+    const auto& paths = pages_[id].paths;
+    disturb({id, places_with(PathId::discard, paths, ~PrefixMask{0}) |
+                     places_with(PathId::unreachable, paths, ~PrefixMask{0})});
+  }
+}
+
+void KernelTable::disturb(PrefixGroup group) {
+  if (group.prefixes == 0) return;
+  Page& page = grow_to(group.page);
+  page.doubtful |= group.prefixes;
+  page.behind |= group.prefixes;
+  page.resting &= ~group.prefixes;
+  assess(group);
 }
 
 // Most routes are probably still there, so none is withdrawn unless the kernel refuses it.
@@ -182,6 +206,7 @@ OfferedHops KernelTable::wanted_hops(const Choice& choice) const {
 }
 
 void KernelTable::assess(PrefixGroup group) {
+  if (group.prefixes == 0) return;
   selection_.for_each_choice(group, [&](const Choice& choice) { assess(choice); });
 }
 
@@ -189,16 +214,6 @@ PathId KernelTable::dead_end_of(Route route) {
   if (route.is_own()) return PathId::unreachable;
   return route.discards() ? PathId::discard : PathId::none;
 }
-
-namespace {
-
-PrefixMask places_with(PathId path, const auto& paths, PrefixMask among) {
-  PrefixMask found = 0;
-  for (const unsigned place : SetBits{among}) found |= paths.at(place) == path ? bit(place) : 0;
-  return found;
-}
-
-}  // namespace
 
 // Compares the kernel with the installed route, and queues the work by how much it matters.
 void KernelTable::assess(const Choice& choice) {
@@ -208,6 +223,9 @@ void KernelTable::assess(const Choice& choice) {
   const PathId dead_end = best ? dead_end_of(*best) : PathId::none;
   const bool is_dead_end = dead_end != PathId::none;
   const OfferedHops wanted = is_dead_end || !best ? OfferedHops{} : wanted_hops(choice);
+
+  page.own &= ~group.prefixes;
+  if (dead_end == PathId::unreachable) page.own |= group.prefixes;
 
   PrefixMask held = 0;
   PrefixMask right = 0;
@@ -295,11 +313,33 @@ void KernelTable::report_standings() {
 }
 
 // A walk that is under way has passed some pages already.
-void KernelTable::reassess_all() { walks_owed_ = walk_.has_started() ? 2 : 1; }
+void KernelTable::reassess_broken() { walks_owed_ = walk_.has_started() ? 2 : 1; }
+
+void KernelTable::reassess_all() {
+  reassess_broken();
+  thorough_walks_owed_ = walks_owed_;
+}
+
+// Those that wait for the kernel, or whose path has lost something.
+PrefixMask KernelTable::broken_in(const Page& page) const {
+  PrefixMask broken = page.behind;
+  for (PrefixMask rest = ~broken; rest != 0;) {
+    const PathId path = page.paths.at(lowest_bit(rest));
+    const PrefixMask alike = places_with(path, page.paths, rest);
+    rest &= ~alike;
+    if (!pool_.is_whole(path)) broken |= alike;
+  }
+  return broken;
+}
 
 Instant KernelTable::advance(Instant now) {
-  const auto assess_page = [&](PageId page) { assess({page, ~PrefixMask{0}}); };
-  if (walks_owed_ > 0 && selection_.advance(walk_, assess_page, rows_in_a_slice)) --walks_owed_;
+  const auto assess_page = [&](PageId page) {
+    assess({page, thorough_walks_owed_ > 0 ? ~PrefixMask{0} : broken_in(at(page))});
+  };
+  if (walks_owed_ > 0 && selection_.advance(walk_, assess_page, rows_in_a_slice)) {
+    --walks_owed_;
+    if (thorough_walks_owed_ > 0) --thorough_walks_owed_;
+  }
   if (now >= retry_at_) retry_refused(now);
   if (std::exchange(has_new_refusal_, false) && retry_at_ == never) {
     retry_interval_ = shortest_retry_interval;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <boost/container/deque.hpp>
 #include <deque>
 #include <functional>
 #include <string>
@@ -69,6 +70,7 @@ class KernelTable : public TableObserver {
   void carrier_lost(unsigned interface);
   void nexthop_removed(NexthopId id);
   void route_disturbed(const Prefix& prefix);
+  void dead_ends_lost();  // the blackholes, and the unreachable routes of our own prefixes
   void doubt_everything();
 
   // Does a slice of work, reports the standings that have changed, and says when to call again.
@@ -96,11 +98,13 @@ class KernelTable : public TableObserver {
     PrefixMask resting = 0;   // refused, and kept out of the kernel until the next retry
     PrefixMask doubtful = 0;  // the kernel may not hold what `paths` says
     PrefixMask kept_out = 0;  // for the sake of our own links
+    PrefixMask own = 0;       // we originate them
     PrefixMask located = 0;   // `on_link` is known
     PrefixMask on_link = 0;   // our own links contain them
     std::array<PathId, page_size> paths{};
     bool has_news = false;  // `behind` or `failing` has changed
   };
+  using LargeBlocks = boost::container::deque_options_t<boost::container::block_size<64>>;
   struct Overlaps {
     PrefixMask covered = 0;
     PrefixMask hijacks = 0;
@@ -118,6 +122,8 @@ class KernelTable : public TableObserver {
 
   [[nodiscard]] const Page& at(PageId page) const;
   Page& grow_to(PageId page);
+  [[nodiscard]] PrefixGroup find(const Prefix& prefix) const;
+  void disturb(PrefixGroup group);
   static OfferedHop next_hop_of(Route route);
   [[nodiscard]] OfferedHops wanted_hops(const Choice& choice) const;
   static PathId dead_end_of(Route route);  // `none` if it leads somewhere
@@ -128,6 +134,8 @@ class KernelTable : public TableObserver {
   void note_news(PageId page);
   void report_standings();
   void reassess_all();
+  void reassess_broken();
+  [[nodiscard]] PrefixMask broken_in(const Page& page) const;
   void follow_resolver();
   void survey_own_links();
   void rewrite_all();
@@ -152,7 +160,7 @@ class KernelTable : public TableObserver {
   NexthopPool pool_;
   std::vector<Address> neighbors_;
   OwnLinks own_links_;
-  std::deque<Page> pages_;
+  boost::container::deque<Page, void, LargeBlocks> pages_;
   std::vector<PageId> pages_with_news_;
   Backlog backlog_;
   std::deque<Flight> flights_;
@@ -161,7 +169,8 @@ class KernelTable : public TableObserver {
 
   PageWalk walk_;
   unsigned walks_owed_ = 0;
-  std::size_t served_ = 0;  // installed routes that are only for a route server's clients
+  unsigned thorough_walks_owed_ = 0;  // of those. The others visit only what is broken
+  std::size_t served_ = 0;            // installed routes that are only for a route server's clients
   bool postpones_announcements_ = false;
   bool has_new_refusal_ = false;
   Instant retry_at_ = never;

@@ -64,6 +64,10 @@ bool NexthopPool::holds_routes(PathId id) const {
   return at(id).alive && std::ranges::any_of(at(id).hops.all, is_alive);
 }
 
+bool NexthopPool::is_whole(PathId id) const {
+  return at(id).alive && std::ranges::all_of(at(id).hops.all, is_alive);
+}
+
 bool NexthopPool::leads_to(PathId id, const OfferedHops& wanted) const {
   const auto is_wanted = [&](const auto& hop) { return hop->alive && is_among(wanted, hop->name); };
   return id > PathId::unreachable && at(id).alive &&

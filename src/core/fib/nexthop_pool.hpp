@@ -40,7 +40,8 @@ class NexthopPool {
   [[nodiscard]] NexthopId object_of(PathId id) const { return at(id).object; }
   // False once a route on this path is gone from the kernel, or will be by the next batch.
   [[nodiscard]] bool holds_routes(PathId id) const;
-  // Whether the path is whole, and sends its traffic to none but these.
+  [[nodiscard]] bool is_whole(PathId id) const;  // it has lost nothing, not even its backup
+  // Whether the path has all its sharers, and they are among these.
   [[nodiscard]] bool leads_to(PathId id, const OfferedHops& wanted) const;
   // Whether it has lost next hops, and the kernel is known to have moved their traffic to these.
   [[nodiscard]] bool fell_back_to(PathId id, const OfferedHops& wanted) const;

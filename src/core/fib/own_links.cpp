@@ -36,4 +36,18 @@ OwnLinks::Overlap OwnLinks::overlap(const Prefix& prefix,
   return Overlap::none;
 }
 
+std::set<Prefix> OwnLinks::changes_since(const OwnLinks& before) const {
+  std::set<Prefix> changed;
+  std::ranges::set_symmetric_difference(subnets_, before.subnets_,
+                                        std::inserter(changed, changed.end()));
+  std::vector<std::pair<Address, unsigned>> neighbors;
+  std::ranges::set_symmetric_difference(neighbors_, before.neighbors_,
+                                        std::back_inserter(neighbors));
+  for (const auto& [neighbor, shortest] : neighbors) {
+    for (unsigned length = shortest; length <= address_bits(neighbor.family()); ++length)
+      changed.emplace(neighbor, length);
+  }
+  return changed;
+}
+
 }  // namespace kestrel

@@ -25,7 +25,12 @@ class OwnLinks {
   // For a prefix that they contain. Our own have no next hop.
   [[nodiscard]] Overlap overlap(const Prefix& prefix, const std::optional<Address>& next_hop) const;
 
-  bool operator==(const OwnLinks&) const = default;
+  // False if contain() answers as it did, so that no prefix of our own can have another overlap.
+  [[nodiscard]] bool differ_in_extent(const OwnLinks& before) const {
+    return outermost_ != before.outermost_;
+  }
+  // The only prefixes whose overlap can have changed, if they are learned.
+  [[nodiscard]] std::set<Prefix> changes_since(const OwnLinks& before) const;
 
  private:
   std::set<Prefix> subnets_;

@@ -52,6 +52,7 @@ void KernelLink::configure(const Config& config) {
           .address_removed = for_table(&KernelTable::follow_source_addresses),
           .route_disturbed = for_table(&KernelTable::route_disturbed),
           .nexthop_removed = for_table(&KernelTable::nexthop_removed),
+          .dead_ends_lost = for_table(&KernelTable::dead_ends_lost),
           .missed_some = for_table(&KernelTable::doubt_everything)});
   router_.follow_host(view_);
 }

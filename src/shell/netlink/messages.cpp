@@ -103,6 +103,13 @@ bool is_duplicate_address(const nlmsghdr& message) {
   return (load<ifaddrmsg>(payload_of(message)).ifa_flags & IFA_F_DADFAILED) != 0;
 }
 
+unsigned link_losing_ipv6(const nlmsghdr& message) {
+  if (message.nlmsg_type != RTM_DELADDR) return 0;
+  const auto address = load<ifaddrmsg>(payload_of(message));
+  const bool is_automatic = address.ifa_family == AF_INET6 && address.ifa_scope >= RT_SCOPE_LINK;
+  return is_automatic ? address.ifa_index : 0;
+}
+
 std::optional<RouteMessage> read_route(const nlmsghdr& message) {
   const Fields<rtmsg> fields{payload_of(message)};
   const std::optional<Family> family = family_of(fields->rtm_family);

@@ -26,6 +26,8 @@ std::optional<Interface> read_link(const nlmsghdr& message);
 std::optional<LinkAddress> read_address(const nlmsghdr& message);
 // Whether another host turned out to have that IPv6 address. Linux goes on listing it.
 bool is_duplicate_address(const nlmsghdr& message);
+// The link from which ::1 or an IPv6 link-local address has gone, or 0.
+unsigned link_losing_ipv6(const nlmsghdr& message);
 std::optional<RouteMessage> read_route(const nlmsghdr& message);
 // The paths of a route that names no nexthop object, but for those that Linux has declared dead.
 std::vector<Gateway> read_gateways(const nlmsghdr& message);

@@ -146,6 +146,7 @@ void Watcher::notice(const nlmsghdr& message) {
   record(view_, message, fib_);
   if (!fib_) return;
   if (type == RTM_DELADDR) events_.address_removed();
+  if (const unsigned link = link_losing_ipv6(message)) notice_ipv6_loss(link);
   if (is_listing_) {
     const auto* bytes = reinterpret_cast<const std::uint8_t*>(&message);
     since_listing_.emplace_back(bytes, bytes + message.nlmsg_len);
@@ -165,6 +166,7 @@ void Watcher::notice_link(const nlmsghdr& message) {
   const bool exists = message.nlmsg_type == RTM_NEWLINK;
   if (!(exists && link->carrier) && view_.has_carrier(link->index))
     events_.carrier_lost(link->index);
+  if (fib_ && link->index == loopback_index) notice_ipv6_loss(link->index);  // it may lack ::1
   // A link that comes up revives the paths of multipath routes without a word.
   if (exists && link->up && !view_.is_up(link->index)) routes_are_doubtful_ = true;
   if (exists && link->carrier && !view_.has_carrier(link->index)) routes_are_doubtful_ = true;
@@ -188,6 +190,14 @@ void Watcher::notice_address(const nlmsghdr& message) {
   };
   routes_are_doubtful_ |=
       !is_on_loopback || is_listing_ || std::ranges::any_of(view_.routes(), depends_on_it);
+}
+
+// A link may have lost IPv6: by going down, by `disable_ipv6` or by too small an MTU. Its routes
+// then go, without a word under `skip_notify_on_dev_down`. Those that lead nowhere hang on the
+// loopback.
+void Watcher::notice_ipv6_loss(unsigned interface) {
+  routes_are_doubtful_ = true;
+  if (interface == loopback_index) events_.dead_ends_lost();
 }
 
 void Watcher::relist_links() {

@@ -26,7 +26,8 @@ class Watcher {
     std::function<void(const Prefix&)>
         route_disturbed;                             // ours was removed, or a rival came or went
     std::function<void(NexthopId)> nexthop_removed;  // or overwritten
-    std::function<void()> missed_some;               // anything of ours may be gone
+    std::function<void()> dead_ends_lost;  // our blackholes and unreachable routes may be gone
+    std::function<void()> missed_some;     // anything of ours may be gone
   };
 
   // Without `fib`, only links and addresses are followed. `writer_port` marks our own changes.
@@ -43,6 +44,7 @@ class Watcher {
   void notice(const nlmsghdr& message);
   void notice_link(const nlmsghdr& message);
   void notice_address(const nlmsghdr& message);
+  void notice_ipv6_loss(unsigned interface);
   void relist_links();
   void relist_routes_if_doubtful();
   void adopt_routes(NetworkView view, bool missed_some);
