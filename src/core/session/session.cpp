@@ -122,6 +122,7 @@ void Session::reconfigure(Speaker self, const SessionConfig& config, bool passiv
   self_ = self;
   config_ = config;
   longer_hold_time_.reset();
+  private_capability_refused_ = false;
   last_error_weight_ = Weight::none;  // the new settings may fail in a new way
 }
 
@@ -202,18 +203,11 @@ std::expected<void, Notification> Session::handle(Connection& connection, Messag
 void Session::handle_notification(Connection& connection, const Notification& notification,
                                   Instant now) {
   std::string reason = "received " + to_string(notification);
-  std::optional<Seconds> longer;
-  if (notification.code == ErrorCode::unacceptable_hold_time &&
-      listener_.may_lengthen_hold_time()) {
-    longer = next_longer_hold_time(Seconds{connection.agreement.ours.hold_time});
-  }
-  if (longer) {
-    longer_hold_time_ = longer;
-    reason += fmt::format(", so offering {} s from now on", longer->count());
-  }
+  const std::optional<std::string> concession = concede(connection.agreement, notification);
+  if (concession) reason += fmt::format(", so {} from now on", *concession);
   connection.ending = {false, std::make_unique<Notification>(notification)};
   drop(connection, std::move(reason), weight_of(notification, connection), now);
-  if (!longer) back_off_after(notification, now);
+  if (!concession) back_off_after(notification, now);
 }
 
 std::expected<void, Notification> Session::handle_established(Message message, Instant now) {

@@ -86,7 +86,7 @@ class Session {
   [[nodiscard]] static Weight weight_of(const Notification& reason, const Connection& connection);
   [[nodiscard]] Connection* find(ConnectionId id) const;
   [[nodiscard]] Connection* rival_of(const Connection& connection) const;
-  // The configuration, with the hold time that we offer.
+  // The configuration, less what the neighbor has refused.
   [[nodiscard]] SessionConfig terms() const;
   std::unique_ptr<Connection> add_connection(ConnectionId id);
   void dial(Instant now);
@@ -94,6 +94,8 @@ class Session {
   void send_keepalive(Connection& connection, Instant now);
   std::expected<void, Notification> handle(Connection& connection, Message message, Instant now);
   void handle_notification(Connection& connection, const Notification& notification, Instant now);
+  // Changes the next OPEN if that may overcome this refusal, and says how.
+  std::optional<std::string> concede(const Agreement& refused, const Notification& refusal);
   std::expected<void, Notification> handle_open(Connection& connection, Bytes body, Instant now);
   std::expected<void, Notification> handle_established(Message message, Instant now);
   void confirm(Connection& connection, Instant now);
@@ -123,6 +125,7 @@ class Session {
   Instant last_keepalive_;
   Duration back_off_{};
   std::optional<Seconds> longer_hold_time_;
+  bool private_capability_refused_ = false;
   Duration latest_keepalive_{};
   std::string last_error_;
   Weight last_error_weight_ = Weight::none;

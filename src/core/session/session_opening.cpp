@@ -1,5 +1,7 @@
 // How a session comes up: dialling, the OPENs, and collisions.
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <tuple>
 
@@ -41,7 +43,24 @@ void Session::connected(ConnectionId id, const Link& link, Instant now) {
 SessionConfig Session::terms() const {
   SessionConfig terms = config_;
   if (longer_hold_time_ && listener_.may_lengthen_hold_time()) terms.hold_time = *longer_hold_time_;
+  if (private_capability_refused_) terms.route_groups = false;
   return terms;
+}
+
+std::optional<std::string> Session::concede(const Agreement& refused, const Notification& refusal) {
+  if (refusal.code == ErrorCode::unacceptable_hold_time && listener_.may_lengthen_hold_time()) {
+    const auto longer = next_longer_hold_time(Seconds{refused.ours.hold_time});
+    if (!longer) return std::nullopt;
+    longer_hold_time_ = longer;
+    return fmt::format("offering {} s", longer->count());
+  }
+  // RFC 5492 §3 says to ignore an unknown capability, but not every speaker does.
+  if (refused.ours.group_limit && !refused.theirs.group_limit &&
+      may_concern_private_capability(refusal)) {
+    private_capability_refused_ = true;
+    return "leaving out our private capability (239)";
+  }
+  return std::nullopt;
 }
 
 std::unique_ptr<Connection> Session::add_connection(ConnectionId id) {
@@ -75,6 +94,7 @@ std::expected<void, Notification> Session::handle_open(Connection& connection, B
                                                        Instant now) {
   const auto open = decode_open(body);
   if (!open) return std::unexpected(open.error());
+  if (open->group_limit) private_capability_refused_ = false;  // a Kestrel has taken its place
   const auto agreement = negotiate(connection.agreement.ours, *open, config_);
   if (!agreement) return std::unexpected(agreement.error());
   connection.agreement = *agreement;
@@ -127,8 +147,10 @@ void Session::establish(Connection& connection, Instant now) {
   established_ = &connection;
   // After a pause, the whole handshake may have been waiting for longer than the hold time.
   connection.check_hold_timer_soon(now);
-  // Attempts that failed before the neighbor first came up are no longer of interest.
-  if (std::exchange(established_at_, now) == never) last_error_.clear();
+  // Attempts that failed before the neighbor first came up are no longer of interest, unless they
+  // explain a missing capability.
+  const bool is_first = std::exchange(established_at_, now) == never;
+  if (is_first && !private_capability_refused_) last_error_.clear();
   listener_.session_established(now);
 }
 
