@@ -23,6 +23,10 @@ That flattered it. In a repair among 600 daemons, rows come from many neighbors 
 added a run and pushed one out, for 5% of the processor time and a history of only that repair. Now a second
 may fill a quarter of the history, and the rest of it is only marked as missing.
 
+A shared event cannot hold each prefix's path: a real table has 77,000. The path is instead read where it is free, from the
+table for the last change, and from the next event, which keeps the path that it replaced, for an earlier one. Events are
+split by the neighbor that takes over only until the second's quarter is used, so that a lost table is still noted whole.
+
 The default is 128 KiB, under 1% of such a daemon, which holds under a thousand lone changes. A
 router with `[fib]` has its host to itself and gets 8 MiB.
 

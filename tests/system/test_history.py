@@ -52,6 +52,63 @@ def test_history_tells_each_change_with_its_time_and_cause(network: Network) -> 
     assert "is not a prefix" in failure(kestrel, "history", "192.0.2.1/24")
 
 
+def routes_in(kestrel: Kestrel, subject: str) -> list[tuple[str, object, object]]:
+    return [(line["cause"], line.get("from"), line.get("as_path"))
+            for line in kestrel.query("history", subject)]
+
+
+def test_an_address_has_the_history_of_the_prefixes_that_carried_it(network: Network) -> None:
+    kestrel = Kestrel(network)
+    carrier = Speaker(network, 64501).attach(kestrel, "provider")
+    start_with(kestrel, carrier)
+
+    def changes(address: str) -> list[tuple[str, str]]:
+        return [(line["prefix"], line["change"]) for line in kestrel.query("history", address)]
+
+    assert "192.0.2.7 has had no route" in kestrel.ctl("history", "192.0.2.7")
+    half, six = "192.0.2.0/25", "2001:db8::/32"
+    for prefix in ("0.0.0.0/0", A, half, six):
+        carrier.announce(prefix)
+    carrier.announce("192.0.2.0/26", path=[64501, 64500])  # rejected, so it never carried anything
+    wait_equal(lambda: len(kestrel.routes()), 4)
+    assert changes("192.0.2.7") == [(half, "came")]
+    assert changes("2001:db8::7") == [(six, "came")]
+    carrier.withdraw(half)
+    wait_equal(lambda: changes("192.0.2.7"), [(half, "came"), (half, "went"), (A, "came")])
+    text = kestrel.ctl("history", "192.0.2.7")
+    assert f"{half}:\n" in text and f"{A}:\n" in text
+
+
+def test_lines_of_large_events_name_the_neighbor_and_the_path(network: Network) -> None:
+    size = 3200
+    kestrel = Kestrel(network)
+    shop = Speaker(network, 64501).attach(kestrel, "customer")
+    carriers = [Speaker(network, asn).attach(kestrel, "provider") for asn in (64502, 64503)]
+    start_with(kestrel, shop, *carriers)
+    shop.send(tables.announcements(shop, range(size)))
+    wait_equal(lambda: kestrel.summary()["routes"], size)
+    for carrier, half in zip(carriers, (range(size // 2), range(size // 2, size))):
+        carrier.send(tables.announcements(carrier, half))
+        wait_equal(lambda: kestrel.neighbor(carrier)["accepted"], size // 2)
+    last = tables.prefix(size - 1)
+    assert routes_in(kestrel, last) == [("announced", shop.address, [64501, 103180, 1])]
+
+    shop.announce(last, path=[64501, 7])
+    wait_equal(lambda: routes_in(kestrel, last), [("announced", shop.address, [64501, 103180, 1]),
+                                                  ("updated", shop.address, [64501, 7])])
+    shop.disconnect()
+    wait_equal(lambda: routes_in(kestrel, last)[2:],
+               [("session_lost", carriers[1].address, [64503, 103180, 1])])
+
+    shop.connect(kestrel)
+    shop.send(tables.announcements(shop, range(size)))
+    wait_equal(lambda: kestrel.neighbor(shop)["accepted"], size)
+    for index, carrier in ((20, carriers[0]), (size - 21, carriers[1])):
+        lines = routes_in(kestrel, tables.prefix(index))
+        assert [line[1] for line in lines] == [shop.address, carrier.address, shop.address]
+        assert lines[-1][2] == [64501, 100_000 + index // 20 * 20, 1]
+
+
 def test_prefixes_with_one_route_keep_their_own_ages(network: Network) -> None:
     kestrel = Kestrel(network)
     carrier = Speaker(network, 64501).attach(kestrel, "provider")
@@ -92,3 +149,5 @@ def test_a_lost_table_is_one_entry_and_a_small_history_admits_its_gaps(network: 
     kestrel.wait_settled()
     own = kestrel.query("show", "route", A)[0]
     assert "changed_ns" not in own and own["unchanged_since_ns"] > 0
+    assert routes_in(kestrel, A)[-1][1:] == (None, [])
+    assert routes_in(kestrel, B)[-1][1:] == (carrier.address, [64501, 7])

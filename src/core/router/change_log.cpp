@@ -12,7 +12,9 @@ constexpr std::size_t runs_searched = 4;
 constexpr std::size_t share_for_names = 8;  // freed prefixes may not push out the rest
 
 std::size_t size_of(const Event& event) {
-  return sizeof(Event) + event.path.size() * sizeof(std::uint32_t) + event.detail.size();
+  const auto length = [](const auto& path) { return path ? path->size() : 0; };
+  return sizeof(Event) + event.detail.size() +
+         (length(event.path) + length(event.former_path)) * sizeof(std::uint32_t);
 }
 
 }  // namespace
@@ -23,7 +25,9 @@ void ChangeLog::set_budget(std::size_t bytes) {
 }
 
 Event& ChangeLog::open(Event event) {
-  bytes_ += size_of(event);
+  event.bytes = static_cast<std::uint32_t>(size_of(event));
+  bytes_ += event.bytes;
+  bytes_this_second_ += event.bytes;
   event.id = next_event_++;
   return events_.emplace_back(std::move(event));
 }
@@ -33,7 +37,7 @@ void ChangeLog::add_elsewhere(Event& event, PrefixGroup group) {
   if (!merge(id, group)) {
     runs_.push_back({group.prefixes, group.page, 0, id});
     ++event.run_count;
-    ++runs_this_second_;
+    bytes_this_second_ += run_bytes;
     bytes_ += sizeof(Run);
   }
   if (runs_.back().prefixes == whole_page && runs_.back().event == id) join_whole_pages(event);
@@ -67,7 +71,7 @@ void ChangeLog::join_whole_pages(Event& event) {
   }
   ++before.more_pages;
   runs_.pop_back();
-  --runs_this_second_;
+  bytes_this_second_ -= run_bytes;
   --event.run_count;
   bytes_ -= sizeof(Run);
 }
@@ -76,7 +80,7 @@ void ChangeLog::keep_names(EventId id, PrefixGroup group, const PrefixIndex& pre
   if (!holds(id)) return;
   Event& event = events_[id - first_event_];
   if (event.prefix_count * sizeof(Name) > budget_ / share_for_names) {
-    event.has_one_outcome = false;
+    event.keeps_names = false;
     return;
   }
   for (const unsigned place : SetBits{group.prefixes}) {
@@ -98,7 +102,7 @@ void ChangeLog::forget_surplus() {
       for (; !names_.empty() && names_.front().event == first_event_; names_.pop_front()) {
         bytes_ -= sizeof(Name);
       }
-      bytes_ -= size_of(events_.front());
+      bytes_ -= events_.front().bytes;
       events_.pop_front();
     }
   }
@@ -108,7 +112,7 @@ ChangeLog::Past ChangeLog::past_of(const Prefix& prefix, PrefixId id) const {
   std::vector<Name> former_ids;
   std::ranges::copy_if(names_, std::back_inserter(former_ids),
                        [&](const Name& name) { return name.prefix == prefix; });
-  Past past{.unknown_until = horizon_};
+  Past past{.unknown_until = horizon_, .last_skip = last_skip_};
   for (const Run& run : runs_ | std::views::reverse) {
     const Event& event = event_of(run);
     const bool is_concerned = id != PrefixIndex::absent && run.has(id);
@@ -119,7 +123,7 @@ ChangeLog::Past ChangeLog::past_of(const Prefix& prefix, PrefixId id) const {
     const auto former = std::ranges::find(former_ids, run.event, &Name::event);
     if (former != former_ids.end()) {
       id = former->id;
-    } else if (!event.has_one_outcome &&
+    } else if (!event.keeps_names &&
                (past.events.empty() ? id == PrefixIndex::absent || is_concerned
                                     : past.events.back()->kind == Event::Kind::came)) {
       // It had no route then, so it may have been among those whose names were not kept.
@@ -131,6 +135,20 @@ ChangeLog::Past ChangeLog::past_of(const Prefix& prefix, PrefixId id) const {
   }
   std::ranges::reverse(past.events);
   return past;
+}
+
+std::optional<Event::Path> ChangeLog::Past::path_after(std::size_t index) const {
+  const Event& event = *events[index];
+  if (event.path || index + 1 == events.size() || !is_complete_after(event)) return event.path;
+  return events[index + 1]->former_path;
+}
+
+std::vector<Prefix> ChangeLog::freed_prefixes_around(const Prefix& part) const {
+  std::vector<Prefix> prefixes;
+  for (const Name& name : names_) {
+    if (name.prefix.contains(part)) prefixes.push_back(name.prefix);
+  }
+  return prefixes;
 }
 
 std::optional<Instant> ChangeLog::last_change_of(PrefixId id) const {

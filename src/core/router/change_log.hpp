@@ -27,18 +27,22 @@ using EventId = std::uint32_t;  // wraps around
 // One thing that happened to the installed routes of any number of prefixes.
 struct Event {
   enum class Kind : std::uint8_t { came, changed, went };
+  using Path = std::vector<std::uint32_t>;
 
   Instant time;
   Instant end;
   Cause cause{};
   Kind kind{};
-  bool has_one_outcome = true;      // else `successor` and `path` are not known
+  bool has_one_successor = true;    // else `successor` is not known
+  bool keeps_names = true;          // of the prefixes whose ids it frees
   std::optional<Address> neighbor;  // whose route the cause concerns; nothing for our own
   std::optional<Address> successor;
   EventId id = 0;
   std::uint32_t prefix_count = 0;
   std::uint32_t run_count = 0;
-  std::vector<std::uint32_t> path;
+  std::uint32_t bytes = 0;
+  std::optional<Path> path;         // of the new routes, if they have one between them
+  std::optional<Path> former_path;  // the same for those that they replaced
   std::string detail;
 };
 
@@ -49,6 +53,13 @@ class ChangeLog {
   struct Past {
     std::vector<const Event*> events;      // the oldest first
     std::optional<Instant> unknown_until;  // nothing if no event is missing
+    std::optional<Instant> last_skip;  // changes after an event that began by then may be missing
+
+    [[nodiscard]] bool is_complete_after(const Event& event) const {
+      return last_skip < event.time;
+    }
+    // The path that the prefix got in an event. Where that event has many, the next one may know.
+    [[nodiscard]] std::optional<Event::Path> path_after(std::size_t index) const;
   };
   // The prefixes of a page that last changed in one event.
   struct Stamp {
@@ -77,9 +88,9 @@ class ChangeLog {
   bool is_flooded(Instant now) {
     if (now >= second_ends_) {
       second_ends_ = now + Seconds{1};
-      runs_this_second_ = 0;
+      bytes_this_second_ = 0;
     }
-    return runs_this_second_ > static_cast<std::ptrdiff_t>(budget_ / 4 / sizeof(Run));
+    return bytes_this_second_ > static_cast<std::ptrdiff_t>(budget_ / 4);
   }
   // In place of add().
   void skip(Instant now) { horizon_ = last_skip_ = now; }
@@ -88,6 +99,8 @@ class ChangeLog {
 
   // `id` is the one that the prefix has now, if any.
   [[nodiscard]] Past past_of(const Prefix& prefix, PrefixId id) const;
+  // The prefixes that have lost their ids, but not their past, and contain `part`.
+  [[nodiscard]] std::vector<Prefix> freed_prefixes_around(const Prefix& part) const;
   [[nodiscard]] std::optional<Instant> last_change_of(PrefixId id) const;
   // By page. A prefix is in one at most.
   [[nodiscard]] std::vector<Stamp> stamps() const;
@@ -107,6 +120,7 @@ class ChangeLog {
     }
   };
   static_assert(PrefixIndex::id_bits - 6 <= 20);
+  static constexpr std::ptrdiff_t run_bytes = sizeof(Run);
   struct Name {
     Prefix prefix;
     PrefixId id = 0;
@@ -131,7 +145,7 @@ class ChangeLog {
   std::optional<Instant> horizon_;
   std::optional<Instant> last_skip_;
   Instant second_ends_;
-  std::ptrdiff_t runs_this_second_ = 0;
+  std::ptrdiff_t bytes_this_second_ = 0;
 };
 
 }  // namespace kestrel

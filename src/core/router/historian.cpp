@@ -12,6 +12,11 @@ constexpr std::size_t longest_path = 64;
 
 bool is_loss(Cause cause) { return cause == Cause::session_lost || cause == Cause::link_suspect; }
 
+std::optional<Event::Path> copy_unless_long(std::span<const std::uint32_t> path) {
+  if (path.size() > longest_path) return std::nullopt;
+  return Event::Path{path.begin(), path.end()};
+}
+
 }  // namespace
 
 Historian::Historian(Router& router) : router_{router}, rib_{router.rib()} {
@@ -26,24 +31,27 @@ void Historian::route_changed(const RouteChange& change) {
   const Instant now = router_.time();
   // A sweep goes in the order of the pages, so it is cheap to note, and it is what operators ask
   // for.
-  if (log_.is_flooded(now) && rib_.work() != Rib::Work::sweeping) {
+  const bool is_flooded = log_.is_flooded(now);
+  if (is_flooded && rib_.work() != Rib::Work::sweeping) {
     log_.skip(now);
     return;
   }
-  const Key key = key_of(change);
-  const std::size_t hash =
-      key.slot + 7U * std::to_underlying(key.cause) + 21U * std::to_underlying(key.kind);
+  Key key = key_of(change);
+  const Slot successor = source_of(change.after);
+  if (!is_flooded) key.successor = successor;
+  const std::size_t hash = key.slot + 2UZ * key.successor.value_or(0) +
+                           7U * std::to_underlying(key.cause) + 21U * std::to_underlying(key.kind);
   OpenEvent& open = open_.at(hash % open_.size());
-  if (open.key != key || !is_open(open)) {
-    begin(open, key, change.after);
-  } else if (open.event->has_one_outcome) {
-    const bool is_same_outcome = has_outcome(open, change.after);
-    if ((open.event->end != now || !is_same_outcome) && !is_loss(key.cause) &&
-        details_.allow(now)) {
-      begin(open, key, change.after);
-    } else {
-      open.event->has_one_outcome = is_same_outcome;
-    }
+  const auto deserves_own_event = [&](const Event& shared) {
+    return shared.path && (shared.end != now || differs(shared.path, change.after)) &&
+           !is_loss(key.cause) && details_.allow(now);
+  };
+  if (open.key != key || !is_open(open) || deserves_own_event(*open.event)) {
+    begin(open, key, change);
+  } else {
+    if (open.successor != successor) open.event->has_one_successor = false;
+    if (differs(open.event->path, change.after)) open.event->path.reset();
+    if (differs(open.event->former_path, change.before)) open.event->former_path.reset();
   }
   open.event->end = now;
   log_.add(*open.event, change.group);
@@ -53,7 +61,7 @@ void Historian::route_changed(const RouteChange& change) {
 void Historian::ids_freed(PrefixGroup group) {
   const std::uint64_t changes = router_.change_count();
   if (std::exchange(changes_at_freeing_, changes) != changes || !is_open(freeing_)) {
-    begin(freeing_, {.cause = Cause::ids_freed}, OfferId::none);
+    begin(freeing_, {.cause = Cause::ids_freed}, {});
   }
   freeing_.event->end = router_.time();
   log_.add(*freeing_.event, group);
@@ -64,22 +72,26 @@ bool Historian::is_open(const OpenEvent& open) const {
   return router_.time() < open.until && log_.holds(open.id);
 }
 
-// The id alone does not tell: the offer may have been freed since, and its id given to another.
-bool Historian::has_outcome(const OpenEvent& open, OfferId outcome) const {
-  if (outcome != open.outcome) return false;
-  if (outcome == OfferId::none) return true;
-  const Route route{rib_.table(), outcome};
-  return open.event->successor == address_of(route.slot()) &&
-         std::ranges::equal(open.event->path, route.path());
+Slot Historian::source_of(OfferId offer) const {
+  return offer == OfferId::none ? local_slot : Route{rib_.table(), offer}.slot();
+}
+
+std::span<const std::uint32_t> Historian::path_of(OfferId offer) const {
+  if (offer == OfferId::none) return {};
+  return Route{rib_.table(), offer}.path();
+}
+
+bool Historian::differs(const std::optional<Event::Path>& path, OfferId offer) const {
+  return path && !std::ranges::equal(*path, path_of(offer));
 }
 
 std::optional<Address> Historian::address_of(Slot slot) const {
   return slot == local_slot ? std::nullopt : std::optional{rib_.table().sources[slot].address};
 }
 
-[[gnu::noinline]] void Historian::begin(OpenEvent& open, Key key, OfferId outcome) {
-  Event& event = log_.open(describe(key, outcome));
-  open = {key, event.id, &event, outcome, event.time + longest_event};
+[[gnu::noinline]] void Historian::begin(OpenEvent& open, Key key, const RouteChange& change) {
+  Event& event = log_.open(describe(key, change));
+  open = {key, event.id, &event, source_of(change.after), event.time + longest_event};
 }
 
 [[gnu::always_inline]] inline Historian::Key Historian::key_of(const RouteChange& change) const {
@@ -104,15 +116,12 @@ std::optional<Address> Historian::address_of(Slot slot) const {
   return {from, is_offered ? Cause::rejected : Cause::withdrawn, kind};
 }
 
-Event Historian::describe(Key key, OfferId outcome) const {
+Event Historian::describe(Key key, const RouteChange& change) const {
   Event event{.time = router_.time(), .cause = key.cause, .kind = key.kind};
   event.neighbor = address_of(key.slot);
-  if (outcome != OfferId::none) {
-    const Route route{rib_.table(), outcome};
-    event.successor = address_of(route.slot());
-    event.has_one_outcome = route.path().size() <= longest_path;
-    if (event.has_one_outcome) event.path.assign(route.path().begin(), route.path().end());
-  }
+  event.successor = address_of(source_of(change.after));
+  event.path = copy_unless_long(path_of(change.after));
+  event.former_path = copy_unless_long(path_of(change.before));
   if (!is_loss(key.cause)) return event;
   const Neighbor* neighbor = router_.neighbor_at(key.slot);
   if (neighbor == nullptr || neighbor->config().session.address != event.neighbor) {

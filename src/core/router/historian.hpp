@@ -10,7 +10,8 @@ namespace kestrel {
 class Router;
 
 // Notes each change to the installed routes, with its cause. While changes are few, each has an
-// event of its own. In a rush, those of one second with the same cause and neighbor share one.
+// event of its own. In a rush, those of one second with the same cause, neighbor and successor
+// share one.
 class Historian : private TableObserver, private NeighborObserver {
  public:
   // For as long as the router lives.
@@ -28,6 +29,7 @@ class Historian : private TableObserver, private NeighborObserver {
     Slot slot = 0;
     Cause cause{};
     Event::Kind kind{};
+    std::optional<Slot> successor;  // nothing once the log has no room to tell them apart
 
     bool operator==(const Key&) const = default;
   };
@@ -35,7 +37,7 @@ class Historian : private TableObserver, private NeighborObserver {
     Key key;
     EventId id = 0;
     Event* event = nullptr;
-    OfferId outcome = OfferId::none;
+    Slot successor = local_slot;
     Instant until;
   };
 
@@ -47,11 +49,13 @@ class Historian : private TableObserver, private NeighborObserver {
   void neighbors_changed() override;
 
   [[nodiscard]] bool is_open(const OpenEvent& open) const;
-  [[nodiscard]] bool has_outcome(const OpenEvent& open, OfferId outcome) const;
+  [[nodiscard]] Slot source_of(OfferId offer) const;
+  [[nodiscard]] std::span<const std::uint32_t> path_of(OfferId offer) const;
+  [[nodiscard]] bool differs(const std::optional<Event::Path>& path, OfferId offer) const;
   [[nodiscard]] std::optional<Address> address_of(Slot slot) const;
-  void begin(OpenEvent& open, Key key, OfferId outcome);
+  void begin(OpenEvent& open, Key key, const RouteChange& change);
   [[nodiscard]] Key key_of(const RouteChange& change) const;
-  [[nodiscard]] Event describe(Key key, OfferId outcome) const;
+  [[nodiscard]] Event describe(Key key, const RouteChange& change) const;
   void close_events_of(const Neighbor& neighbor);
 
   Router& router_;

@@ -24,7 +24,7 @@ inline constexpr auto usages = std::to_array<Usage>({
     {"show bmp", "", "The BMP collectors"},
     {"show metrics", "", "The metrics, in Prometheus's text format"},
     {"explain", "PREFIX|ADDRESS", "Why each offer won or lost, and who gets the route"},
-    {"history", "PREFIX", "When its route came, changed and went, and why"},
+    {"history", "PREFIX|ADDRESS", "When its route came, changed and went, and why"},
     {"watch", "[--sessions] [--within PREFIX]", "Follow changes to sessions and routes"},
     {"wait settled", "[--timeout SECONDS]", "Return once nothing is pending"},
     {"wait established", "[NEIGHBOR] [--timeout SECONDS]", "Return once sessions are up"},

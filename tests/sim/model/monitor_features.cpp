@@ -59,7 +59,7 @@ void Monitor::check_limits(const LiveSession& session) const {
 
 void Monitor::check_history(const Prefix& prefix, const std::optional<Route>& route) const {
   const PrefixId id = router_.selection().prefixes().find(prefix);
-  const auto [events, unknown_until] = router_.change_log().past_of(prefix, id);
+  const auto [events, unknown_until, last_skip] = router_.change_log().past_of(prefix, id);
   const Instant changed = installed_at_.contains(prefix) ? installed_at_.at(prefix) : Instant{};
   if (unknown_until && changed <= *unknown_until) return;
   if (events.empty()
@@ -78,12 +78,12 @@ void Monitor::check_history(const Prefix& prefix, const std::optional<Route>& ro
   const Event& last = *events.back();
   const auto number = [](Asn asn) { return std::to_underlying(asn); };
   const bool names_another =
-      route && route->from != nullptr && last.has_one_outcome &&
-      (last.successor != route->from->who.address ||
-       !std::ranges::equal(last.path, route->attributes.path, {}, {}, number));
+      route && route->from != nullptr &&
+      ((last.has_one_successor && last.successor != route->from->who.address) ||
+       (last.path && !std::ranges::equal(*last.path, route->attributes.path, {}, {}, number)));
   if ((last.kind != Event::Kind::went) != route.has_value() || names_another) {
     fail(fmt::format("has a history of {} that ends with path {} from {}, having {}",
-                     to_string(prefix), fmt::join(last.path, " "),
+                     to_string(prefix), fmt::join(last.path.value_or(Event::Path{}), " "),
                      to_string(last.successor.value_or(Address{})), describe(route)));
   }
 }

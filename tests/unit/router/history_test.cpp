@@ -136,7 +136,7 @@ TEST(History, DoesNotTakeANewOfferForTheFreedOneWhoseIdItHas) {
 
     const PrefixId id = rig.router.selection().prefixes().find(prefix_number(0));
     const Event& last = *rig.router.change_log().past_of(prefix_number(0), id).events.back();
-    EXPECT_TRUE(!last.has_one_outcome || last.path.back() == 3000) << freed_between;
+    EXPECT_TRUE(!last.path || last.path->back() == 3000) << freed_between;
   }
 }
 

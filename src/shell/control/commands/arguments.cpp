@@ -8,6 +8,14 @@ Prefix prefix_in(std::string_view word) {
   return *prefix;
 }
 
+Subject::Subject(Request& request) {
+  const std::string_view word = request.take("PREFIX or ADDRESS");
+  request.expect_end();
+  const auto address = Address::parse(word);
+  is_address = address.has_value();
+  prefix = address ? Prefix::host(*address) : prefix_in(word);
+}
+
 Neighbor& neighbor_in(const Router& router, std::string_view word) {
   if (Neighbor* named = router.find_neighbor(word)) return *named;
   const auto address = Address::parse(word);

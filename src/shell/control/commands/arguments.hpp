@@ -11,6 +11,17 @@ Prefix prefix_in(std::string_view word);
 // By name, address or address:port.
 Neighbor& neighbor_in(const Router& router, std::string_view word);
 
+// The prefix or address that an operator asks about, which is the request's last word.
+struct Subject {
+  explicit Subject(Request& request);
+  [[nodiscard]] std::string text() const {
+    return is_address ? to_string(prefix.address()) : to_string(prefix);
+  }
+
+  Prefix prefix;
+  bool is_address = false;
+};
+
 // A neighbor for a command that lasts. Using it throws once a reload has removed the neighbor.
 class NeighborRef {
  public:

@@ -1,6 +1,7 @@
 #include "shell/control/commands/explain.hpp"
 
 #include "core/router/host_routes.hpp"
+#include "shell/control/commands/arguments.hpp"
 #include "shell/control/commands/deciding_rule.hpp"
 #include "shell/control/commands/history.hpp"
 #include "shell/control/commands/origination.hpp"
@@ -11,23 +12,6 @@
 
 namespace kestrel::control {
 namespace {
-
-// The prefix or address that an operator asks about.
-struct Subject {
-  explicit Subject(Request& request) {
-    const std::string_view word = request.take("PREFIX or ADDRESS");
-    request.expect_end();
-    const auto address = Address::parse(word);
-    is_address = address.has_value();
-    prefix = address ? Prefix::host(*address) : prefix_in(word);
-  }
-  [[nodiscard]] std::string text() const {
-    return is_address ? to_string(prefix.address()) : to_string(prefix);
-  }
-
-  Prefix prefix;
-  bool is_address = false;
-};
 
 // The choice for one prefix.
 struct Entry : UniformChoice {

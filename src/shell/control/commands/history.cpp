@@ -49,54 +49,125 @@ std::string reason_for(const Event& event) {
   return reason;
 }
 
-Record record_of(const Event& event, Instant time, bool json) {
-  constexpr std::array kinds{"came", "changed", "went"};
-  Record record{{"time_ns", unix_ns(time)},
-                {"change", kinds.at(std::to_underlying(event.kind))},
-                {"cause", wordings.at(std::to_underlying(event.cause)).name},
-                {"neighbor", address_or_null(event.neighbor)},
-                {"reason", reason_for(event)},
-                {"prefixes", event.prefix_count}};
-  if (event.has_one_outcome && event.kind != Event::Kind::went) {
-    record["from"] = json ? address_or_null(event.successor) : Record(name_of(event.successor));
-    record["as_path"] = event.path;
-  }
-  if (!json) record["time"] = time_of_day(time);
-  return record;
+// A route, as far as it is known.
+struct Outcome {
+  std::optional<std::optional<Address>> from;  // no address for our own
+  std::optional<Event::Path> path;
+
+  bool operator==(const Outcome&) const = default;
+};
+
+// All unknown if the prefix has no route.
+Outcome installed_for(const Router& router, const Prefix& prefix) {
+  const auto choice = router.selection().find(prefix);
+  const auto route = choice ? choice->installed() : std::nullopt;
+  if (!route) return {};
+  Outcome outcome{.path = Event::Path{route->path().begin(), route->path().end()}};
+  outcome.from.emplace(route->is_own() ? std::nullopt : std::optional{route->source().address});
+  return outcome;
 }
 
-std::string tell(const ChangeLog::Past& past, const Prefix& prefix, bool json) {
-  std::span events{past.events};
-  std::optional<Instant> unknown_until = past.unknown_until;
-  if (events.size() > most_events_shown) {
-    unknown_until = events[events.size() - most_events_shown - 1]->end;
-    events = events.last(most_events_shown);
-  }
-  std::vector<Record> records;
+Outcome outcome_of(const ChangeLog::Past& past, std::size_t index, const Outcome& installed) {
+  const Event& event = *past.events[index];
+  if (event.kind == Event::Kind::went) return {};
+  if (index + 1 == past.events.size() && past.is_complete_after(event)) return installed;
+  Outcome outcome{.path = past.path_after(index)};
+  if (event.has_one_successor) outcome.from.emplace(event.successor);
+  return outcome;
+}
+
+Record record_of(const Event& event) {
+  constexpr std::array kinds{"came", "changed", "went"};
+  return {{"change", kinds.at(std::to_underlying(event.kind))},
+          {"cause", wordings.at(std::to_underlying(event.cause)).name},
+          {"neighbor", address_or_null(event.neighbor)},
+          {"reason", reason_for(event)},
+          {"prefixes", event.prefix_count}};
+}
+
+struct Story {
+  Story(const Router& router, const Prefix& of)
+      : prefix{of},
+        past{router.change_log().past_of(of, router.selection().prefixes().find(of))},
+        installed{installed_for(router, of)} {}
+
+  Prefix prefix;
+  ChangeLog::Past past;
+  Outcome installed;
+};
+
+std::vector<Record> lines_of(const Story& story, bool json) {
+  std::vector<Record> lines;
   Instant time;
-  if (unknown_until) {
-    time = events.empty() ? *unknown_until : std::min(*unknown_until, events.front()->time);
-    records.push_back(
-        {{"time_ns", unix_ns(time)},
-         {"cause", "forgotten"},
-         {"reason", "changes until " + time_of_day(*unknown_until) + " may be missing"}});
-    if (!json) records.back()["time"] = time_of_day(time);
+  Outcome last;
+  const auto add = [&](Instant when, Record line, Outcome outcome) {
+    time = std::max(time, when);  // shared events overlap
+    last = std::move(outcome);
+    Record record{{"time_ns", unix_ns(time)}, {"prefix", to_string(story.prefix)}};
+    record.update(line);
+    if (last.from)
+      record["from"] = json ? address_or_null(*last.from) : Record(name_of(*last.from));
+    if (last.path) record["as_path"] = *last.path;
+    if (!json) record["time"] = time_of_day(time);
+    lines.push_back(std::move(record));
+  };
+  const auto& events = story.past.events;
+  const std::size_t first = events.size() - std::min(events.size(), most_events_shown);
+  if (const auto until = first > 0 ? events[first - 1]->end : story.past.unknown_until) {
+    add(events.empty() ? *until : std::min(*until, events[first]->time),
+        {{"cause", "forgotten"},
+         {"reason", "changes until " + time_of_day(*until) + " may be missing"}},
+        {});
   }
-  for (const Event* event : events) {
-    time = std::max(time, event->time);  // shared events overlap
-    records.push_back(record_of(*event, time, json));
+  for (std::size_t index = first; index < events.size(); ++index) {
+    add(events[index]->time, record_of(*events[index]),
+        outcome_of(story.past, index, story.installed));
   }
-  if (!json && records.empty()) {
-    return fmt::format("{} has had no route since the daemon started.\n", to_string(prefix));
+  if (last != story.installed) {
+    const char* reason = story.installed.path ? "its route now" : "it has no route now";
+    add(Clock::now(), {{"cause", "current"}, {"reason", reason}}, story.installed);
   }
-  return tabulate(records,
-                  {{"TIME", "time"},
-                   {"CHANGE", "change"},
-                   {"NOW FROM", "from"},
-                   {"AS PATH", "as_path"},
-                   {"PREFIXES", "prefixes"},
-                   {"WHY", "reason"}},
-                  json);
+  return lines;
+}
+
+// For an address: the prefix that carries its traffic, after the longer ones that once did.
+std::vector<Story> stories_of(const Router& router, const Subject& subject) {
+  std::vector<Story> stories;
+  if (subject.is_address) {
+    const auto freed = router.change_log().freed_prefixes_around(subject.prefix);
+    for (unsigned length = subject.prefix.length() + 1; length-- > 0;) {
+      const Prefix prefix{subject.prefix.address(), length};
+      const bool has_id = router.selection().prefixes().find(prefix) != PrefixIndex::absent;
+      if (!has_id && std::ranges::find(freed, prefix) == freed.end()) continue;
+      const Story& story = stories.emplace_back(router, prefix);
+      if (story.installed.path) break;
+      if (story.past.events.empty()) stories.pop_back();
+    }
+  }
+  if (stories.empty()) stories.emplace_back(router, subject.prefix);
+  return stories;
+}
+
+std::string tell(const Router& router, const Subject& subject, bool json) {
+  std::string out;
+  for (const Story& story : stories_of(router, subject)) {
+    const std::vector<Record> lines = lines_of(story, json);
+    if (!json && lines.empty()) {
+      return fmt::format("{} has had no route since the daemon started.\n", subject.text());
+    }
+    if (!json && subject.is_address) {
+      out += fmt::format("{}{}:\n", out.empty() ? "" : "\n", to_string(story.prefix));
+    }
+    out += tabulate(lines,
+                    {{"TIME", "time"},
+                     {"CHANGE", "change"},
+                     {"NOW FROM", "from"},
+                     {"AS PATH", "as_path"},
+                     {"PREFIXES", "prefixes"},
+                     {"WHY", "reason"}},
+                    json);
+  }
+  return out;
 }
 
 std::string age_note(std::optional<Instant> changed, std::optional<Instant> horizon, bool json) {
@@ -115,11 +186,8 @@ std::string age_note(const Router& router, PrefixId id, bool json) {
 }
 
 Answer history(const Router& router, Request& request) {
-  const Prefix prefix = prefix_in(request.take("PREFIX"));
-  request.expect_end();
-  return inspect_table(router, [&router, prefix, json = request.json] {
-    return tell(router.change_log().past_of(prefix, router.selection().prefixes().find(prefix)),
-                prefix, json);
+  return inspect_table(router, [&router, subject = Subject{request}, json = request.json] {
+    return tell(router, subject, json);
   });
 }
 
