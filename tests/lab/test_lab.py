@@ -95,17 +95,16 @@ def test_wrong_tables_too_many_to_compare_are_all_counted(tmp_path: Path) -> Non
     assert report["promises"]["3"] == "broken"
 
 
-def test_two_builds_of_which_one_knows_no_route_groups(tmp_path: Path) -> None:
-    old = tmp_path / "old"
-    old.write_text(f'#!/bin/sh\ngrep route_groups "$2" && exit 1\nexec {BIN}/kestreld "$@"\n')
-    old.chmod(0o755)
+def test_two_builds(tmp_path: Path) -> None:
+    other = tmp_path / "other"
+    other.write_text(f'#!/bin/sh\necho >>"$0.starts"\nexec {BIN}/kestreld "$@"\n')
+    other.chmod(0o755)
     report = run(demo_with(tmp_path, "0 reset-member 64500"), "--plain", "--equal-shares",
-                 "--other", 0.5, "--other-kestreld", old)
+                 "--other", 0.5, "--other-kestreld", other)
     assert {make: used["daemons"] for make, used in report["makes"].items()} == {
         "kestrel": 6, "other-kestrel": 5}
-    assert report["events"][1]["harm_routers"] == 6
-    assert ["route_groups = false" in (tmp_path / f"work/{name}.conf").read_text()
-            for name in ("north1", "north2")] == [True, False]
+    assert len((tmp_path / "other.starts").read_text()) == 5
+    assert report["events"][1]["harm_routers"] == 11
 
 
 def recorded_update(path: list[int], prefixes: list[int]) -> bytes:

@@ -83,18 +83,19 @@ def test_what_a_kestrel_originates_leaves_by_a_colleague_even_while_it_drains(
                wire.u16(65535, 0))
 
 
-def test_the_first_kestrels_own_routes_are_known_without_the_tag(network: Network) -> None:
+@pytest.mark.parametrize("attributes", [{wire.LOCAL_PREF: wire.u32(400)},
+                                        {wire.COMMUNITIES: wire.u16(65535, 0)}])
+def test_an_untagged_empty_path_stays_inside_whatever_its_sender_can_do(
+        network: Network, attributes: dict[int, bytes]) -> None:
     border = Border(network)
-    old = Speaker(network, 64500, extended_messages=True).attach(border.kestrel, None,
-                                                                 reflector_client=True)
+    colleague = Speaker(network, 64500, extended_messages=True).attach(border.kestrel, None,
+                                                                       reflector_client=True)
     client = Speaker(network, 64500).attach(border.kestrel, None, reflector_client=True)
-    border.start(old, client)
-    old.announce(PUBLIC, more={wire.LOCAL_PREF: wire.u32(400)})
-    old.announce(OTHER, more={wire.LOCAL_PREF: wire.u32(400), wire.ORIGINATOR_ID: wire.u32(9)})
-    old.announce("1.0.3.0/24")
+    border.start(colleague, client)
+    colleague.announce(OTHER, more=attributes)
+    colleague.announce(PUBLIC, more={**attributes, wire.LARGE_COMMUNITIES: wire.u32(64500, 1, 1)})
 
-    border.wait_sent(3, PUBLIC)
-    assert client.wait_route(PUBLIC).value(wire.LARGE_COMMUNITIES) == wire.u32(64500, 1, 1)
+    border.wait_sent(2, PUBLIC)
     assert client.wait_route(OTHER).value(wire.LARGE_COMMUNITIES) is None
 
 
@@ -108,7 +109,7 @@ def test_the_baseline_applies_to_what_we_send(network: Network) -> None:
     for prefix in ("10.99.0.0/24", "8.8.8.0/25", PUBLIC):
         bird.announce(prefix, TAG)
     bird.announce("1.0.4.0/24", TAG + "bgp_path.prepend(65000); bgp_path.prepend(7);")
-    border.wait_sent(8, PUBLIC, OTHER, HOST)
+    border.wait_sent(8, PUBLIC, OTHER)
     assert "prefix longer than /24" in border.kestrel.ctl("explain", "8.8.8.0/25")
 
     bird.announce(DEFAULT, TAG)

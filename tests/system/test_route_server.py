@@ -251,6 +251,43 @@ def test_a_blackhole_reaches_the_others_only_from_who_may_ask(network: Network) 
             for member in exchange.members] == [set(), set(), {"11.0.0.7/32"}, {"11.0.0.7/32"}]
 
 
+def test_a_blackhole_request_may_come_with_no_export(network: Network) -> None:
+    exchange = Exchange(network)
+    exchange.server.host.write("a.txt", "11.0.0.0/24\n")
+    exchange.keys(exchange.a).update({"allow_prefixes_file": "a.txt", "blackhole": True})
+    exchange.start()
+    exchange.a.announce("11.0.0.0/24", more=tagged(NO_EXPORT))
+    exchange.a.announce("11.0.0.8/32", more=tagged(BLACKHOLE, NO_EXPORT, NO_ADVERTISE))
+    exchange.a.announce("11.0.0.7/32", more=tagged(BLACKHOLE, NO_EXPORT, f"0:{B}"))
+    assert communities_of(exchange.c.wait_route("11.0.0.7/32")) == tagged(BLACKHOLE, NO_EXPORT)
+    exchange.settle()
+    assert [set(member.routes()) for member in exchange.members] == [
+        set(), set(), {"11.0.0.7/32"}, {"11.0.0.7/32"}]
+
+
+@pytest.mark.parametrize("more_config, communities, paths", [
+    ("", ["0:64499"], {}),
+    ("", ["64499:0:0"], {}),
+    ("", [f"64499:0:{B}"], {C: (A,), D: (A,)}),
+    ("", [f"{RS}:0:{B}"], {C: (A,), D: (A,)}),
+    ("", ["0:64499", f"64499:{B}", f"64499:1:{D}", f"64499:101:{D}"], {B: (A,), D: (A, A)}),
+    ("[route_server]\nnot_to = ['RS:7:PEER', '64499:PEER']", [f"64499:7:{B}", f"64499:{C}"],
+     {D: (A,)})])
+def test_control_communities_name_the_server_as_its_clients_know_it(
+        network: Network, more_config: str, communities: list[str],
+        paths: dict[int, AsPath]) -> None:
+    exchange = Exchange(network, more_config)
+    for keys in exchange.server.neighbors:
+        keys["local_as"] = 64499
+    exchange.start()
+    exchange.a.announce(PREFIX, more=tagged(*communities))
+    wait_equal(lambda: len(exchange.server.routes()), 1)
+    exchange.settle()
+    exchange.expect(paths)
+    assert not any(communities_of(route) for member in exchange.members
+                   for route in member.session.routes.values())
+
+
 def test_the_example_checks_a_blackhole_s_origin_but_not_its_length(network: Network) -> None:
     cache = StayRtr(network, [("11.0.0.0/24", 24, A), ("11.0.1.0/24", 24, FAR)])
     cache.start()

@@ -80,6 +80,9 @@ class Validator:
     def wait_passing(self, prefixes: set[str]) -> None:
         wait_equal(lambda: set(self.customer.routes()), prefixes)
 
+    def ever_passed(self) -> set[str]:
+        return {prefix for update in self.customer.session.updates for prefix in update.announced}
+
     def cache(self) -> Record:
         return self.kestrel.query("show", "rpki")[0]
 
@@ -88,7 +91,6 @@ class Validator:
 def test_routes_follow_the_records(network: Network, protocol: str) -> None:
     cache = StayRtr(network, RECORDS)
     validator = Validator(network, cache)
-    validator.wait_passing(ALL)
 
     cache.start("-protocol", protocol)
     wait_equal(validator.customer.routes, VALIDATED)
@@ -100,6 +102,51 @@ def test_routes_follow_the_records(network: Network, protocol: str) -> None:
     assert validator.kestrel.log().count("received 5 records") == 1
     assert "received 6 records" not in validator.kestrel.log()
     assert cache.endpoint in validator.kestrel.ctl("show", "rpki")
+
+
+def test_no_invalid_route_goes_out_before_the_first_records(network: Network) -> None:
+    cache = ScriptedCache(network)
+    validator = Validator(network, cache)
+    version = cache.next_query()
+    assert "waits for the first RPKI records" in validator.kestrel.ctl("explain", WRONG_AS)
+    assert not validator.kestrel.summary()["settled"]
+
+    cache.answer(version, RECORDS)
+
+    wait_equal(validator.customer.routes, VALIDATED)
+    assert validator.ever_passed() == NOT_INVALID
+
+
+def test_an_export_rule_waits_too_but_only_with_routes_that_it_tests(network: Network) -> None:
+    cache, kestrel = ScriptedCache(network), Kestrel(network)
+    provider = Speaker(network, 64501).attach(kestrel, "provider")
+    customer = Speaker(network, 64502).attach(kestrel, "customer", export="out")
+    kestrel.more_config = f"""
+        [rpki]
+        caches = "{cache.endpoint}"
+        [policy]
+        out = {{if.rpki = "invalid", unless.prefix = "{TOO_LONG}", then = "reject"}}"""
+    start_with(kestrel, provider, customer)
+    provider.announce(VALID, WRONG_AS, TOO_LONG, path=[64501, ORIGIN])
+    wait_equal(customer.routes, {TOO_LONG: PLAIN})
+
+    cache.answer(cache.next_query(), RECORDS)
+
+    wait_equal(customer.routes, {TOO_LONG: PLAIN, VALID: PLAIN})
+    assert all(WRONG_AS not in update.announced for update in customer.session.updates)
+
+
+def test_the_wait_for_the_first_records_has_an_end(network: Network) -> None:
+    validator = Validator(network, StayRtr(network, RECORDS))
+    validator.wait_passing(ALL)
+    assert "no RPKI cache has sent records" in validator.kestrel.log()
+
+
+def test_a_cache_without_records_is_not_waited_for(network: Network) -> None:
+    cache = ScriptedCache(network)
+    validator = Validator(network, cache)
+    cache.answer(cache.next_query(), [])
+    wait_equal(lambda: set(validator.customer.routes()), ALL, patience=20)
 
 
 def test_records_outlive_their_cache_and_its_restart(network: Network) -> None:

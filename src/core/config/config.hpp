@@ -66,6 +66,8 @@ struct NeighborConfig {
   std::uint8_t bfd_multiplier = 3;
   std::optional<std::uint32_t> max_prefixes;
   PerFamily<std::optional<std::uint32_t>> max_prefixes_of;
+  // A customer's, if nothing else says what it may send. See docs/configuration.md.
+  std::optional<std::uint64_t> max_origins;
   bool stays_down_over_limit = false;
   bool reflector_client = false;
   bool default_route = false;  // send this customer a default route

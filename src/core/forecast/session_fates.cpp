@@ -50,6 +50,9 @@ SessionFate fate_of(const Config& running, const Config& candidate, const Neighb
     return {next.name, closed,
             fmt::format("its {} prefixes exceed max_prefixes{}", use.received, suffix), &neighbor};
   }
+  if (const auto excess = neighbor.excess_of_origins(next); fate.successor && excess) {
+    return {next.name, closed, *excess, &neighbor};
+  }
   return fate;
 }
 

@@ -110,7 +110,9 @@ Reach reach_among_clients(const ServerPolicy& server, const Attributes& route, b
   const Reach wanted = server.controls.are_on(route) ? Reach::chosen_clients : Reach::clients;
   const Reach reach = limit_by_communities(wanted, route);
   if (reach != Reach::internal) return reach;
-  return server.passes_no_export ? wanted : Reach::nobody;
+  // RFC 7999 §3.2 has NO_EXPORT on a request. It binds the clients, who get it with that anyway.
+  const bool is_for_clients = is_request && !route.has(Community::no_export_subconfed);
+  return server.passes_no_export || is_for_clients ? wanted : Reach::nobody;
 }
 
 // `usual` is what the business rules allow.
@@ -121,17 +123,11 @@ Reach reach_of(const ImportProfile& profile, Reach usual, const Attributes& rout
   return has_well_known ? narrowed(usual, route) : usual;
 }
 
-// Such a colleague passes on an empty path only as a reflector, and then names the originator.
-bool is_untagged_origination(const ImportProfile& profile, const Attributes& route) {
-  return profile.is_untagging_kestrel && route.path.empty() && !route.originator &&
-         (route.local_pref == own_route_preference || route.has(Community::graceful_shutdown));
-}
-
 // Judged on the route as received, so that no filter can widen it.
 Reach business_reach(const ImportProfile& profile, const Attributes& route, bool is_default) {
   if (profile.relationship == customer) return Reach::everyone;
   if (profile.relationship != internal) return Reach::customers;
-  if (has_customer_tag(route, profile.own_asn) || is_untagged_origination(profile, route)) {
+  if (has_customer_tag(route, profile.own_asn)) {
     return route.only_to_customer ? Reach::customers : Reach::everyone;
   }
   if (!route.path.empty()) return Reach::customers;

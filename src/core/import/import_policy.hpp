@@ -26,7 +26,6 @@ struct ImportProfile {
   bool draining = false;
   bool takes_blackholes = false;  // from this customer, or those that this colleague originates
   PerFamily<bool> may_send_default_route{true, true};
-  bool is_untagging_kestrel = false;  // version 0.1, which does not tag the routes it originates
   std::shared_ptr<const Filter> filter;
   std::shared_ptr<const RoaTable> roas;  // null unless the filter uses them
   // These two are for a route server's client.

@@ -42,7 +42,6 @@ bool ExportProfile::encodes_like(const ExportProfile& other) const {
                       of.local_as,
                       of.cluster_id,
                       of.relationship,
-                      of.router_blackholes,
                       of.remove_private_as,
                       of.draining,
                       of.four_byte_as,
@@ -171,8 +170,7 @@ Verdict ExportedRoute::rewrite_for_colleague(Offer offer, const Source& source,
   }
   const bool has_blackhole = attributes_.has(Community::blackhole);
   const bool is_request =
-      assessment.is_blackhole_request ||
-      (has_blackhole && assessment.source == local_slot && profile.router_blackholes);
+      assessment.is_blackhole_request || (has_blackhole && assessment.source == local_slot);
   // RFC 7999 §3.2: so that a colleague of any make keeps it in, too.
   if (is_request || (has_blackhole && source.relationship != internal)) {
     attributes_.add(Community::no_export);

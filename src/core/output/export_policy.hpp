@@ -38,7 +38,6 @@ struct ExportProfile {
   bool reflector_client = false;
   bool takes_default_route = false;
   bool takes_blackholes = false;
-  bool router_blackholes = false;  // some neighbor has `blackhole`
   bool remove_private_as = false;
   bool draining = false;
   bool four_byte_as = true;

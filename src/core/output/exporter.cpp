@@ -25,8 +25,7 @@ void Exporter::change_profile(Slot slot, const ExportProfile& profile) {
   outbox.set_recipient(position_of(slot), std::move(recipient));
   if (before.reflector_client != profile.reflector_client ||
       before.takes_default_route != profile.takes_default_route ||
-      before.takes_blackholes != profile.takes_blackholes ||
-      before.router_blackholes != profile.router_blackholes) {
+      before.takes_blackholes != profile.takes_blackholes) {
     recheck_audiences();
   }
   for (const Family family : all_families) {

@@ -53,8 +53,6 @@ void Recipients::index() {
     include_if(profile.reflector_client, masks_.reflector_clients);
     include_if(profile.takes_default_route, masks_.default_route_takers);
     include_if(is_internal || profile.takes_blackholes, masks_.blackhole_takers);
-    include_if(is_internal || profile.takes_blackholes || !profile.router_blackholes,
-               masks_.own_blackhole_takers);
     const bool is_client = profile.server != nullptr;
     include_if(is_client, masks_.clients);
     include_if(is_client && profile.filter, masks_.filtered_clients);
@@ -158,8 +156,7 @@ SlotMask Recipients::within_reach(Assessment assessment) const {
     case Reach::default_route_takers:  // the default that we make up, or a colleague's
       return masks_.default_route_takers | (assessment.source == local_slot ? 0 : masks_.internal);
     case Reach::blackhole_takers:
-      return assessment.source == local_slot ? masks_.own_blackhole_takers
-                                             : masks_.blackhole_takers;
+      return masks_.blackhole_takers;
     case Reach::nobody:
     case Reach::clients:
     case Reach::chosen_clients:

@@ -70,7 +70,6 @@ class Recipients {
     SlotMask reflector_clients = 0;
     SlotMask default_route_takers = 0;
     SlotMask blackhole_takers = 0;
-    SlotMask own_blackhole_takers = 0;  // everyone, unless the router has `blackhole` somewhere
     SlotMask plain_external = 0;
     PerFamily<SlotMask> families;
     SlotMask clients = 0;

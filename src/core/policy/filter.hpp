@@ -17,6 +17,7 @@ class RoaTable;
 struct PrefixClass {
   std::uint64_t tests_passed = 0;
   std::optional<Family> default_route_of;  // import has rules of its own for a default route
+  bool awaits_validation = false;          // so its RPKI tests have no result yet
 
   auto operator<=>(const PrefixClass&) const = default;
 };
@@ -53,7 +54,7 @@ class Filter {
   [[nodiscard]] virtual bool uses_rpki() const = 0;
   // False when no rule changes standard (RFC 1997) communities, or reads any but 65535:x.
   [[nodiscard]] virtual bool touches_communities() const = 0;
-  // `roas` is null while there is no RPKI data.
+  // `roas` is null if there is no RPKI data, and none is awaited.
   [[nodiscard]] virtual PrefixClass classify(const Prefix& prefix, const Attributes& attributes,
                                              const RoaTable* roas) const = 0;
   // Starts loading what classify() will read. For a batch of prefixes the cache misses overlap.

@@ -26,6 +26,13 @@ class RoaTable {
   RoaTable(std::span<const Roa> records, const std::shared_ptr<const RoaTable>& previous,
            std::span<const Roa> changed);
 
+  // Stands in for the first records after a start. A route that needs them is refused meanwhile.
+  static const std::shared_ptr<const RoaTable>& awaited() {
+    static const auto table = std::make_shared<const RoaTable>(std::span<const Roa>{});
+    return table;
+  }
+  [[nodiscard]] bool is_awaited() const { return this == awaited().get(); }
+
   // The prefixes whose validity may have changed, or null if this is no successor to `earlier`.
   [[nodiscard]] std::shared_ptr<const PrefixList> changes_since(const RoaTable& earlier) const {
     return previous_.lock().get() == &earlier ? changes_ : nullptr;

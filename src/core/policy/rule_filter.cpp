@@ -29,7 +29,7 @@ class RuleFilter final : public Filter {
   [[nodiscard]] std::size_t prefix_test_count() const { return prefix_tests_.size(); }
 
   [[nodiscard]] bool depends_on_prefix() const override { return !prefix_tests_.empty(); }
-  [[nodiscard]] bool uses_rpki() const override { return uses_rpki_; }
+  [[nodiscard]] bool uses_rpki() const override { return rpki_bits_ != 0; }
   [[nodiscard]] bool touches_communities() const override { return touches_communities_; }
   [[nodiscard]] std::uint64_t fingerprint() const override { return fingerprint_; }
 
@@ -45,10 +45,13 @@ class RuleFilter final : public Filter {
     std::uint64_t bits = 0;
     for (const auto& [list, bit] : lists_) bits |= list->contains(prefix) ? bit : 0;
     for (const Gate& gate : gates_) {
-      if (gate.test.passes(bits)) return PrefixClass{bits & gate.bits_so_far};
+      if (gate.test.failures(bits) == 0) return PrefixClass{bits & gate.bits_so_far};
+    }
+    if (uses_rpki() && roas != nullptr && roas->is_awaited()) {
+      return {.tests_passed = bits, .awaits_validation = true};
     }
     const Validity validity =
-        uses_rpki_ && roas != nullptr
+        uses_rpki() && roas != nullptr
             ? roas->validate(prefix, attributes.origin_as(context_.own_asn),
                              context_.carries_blackholes && attributes.has(Community::blackhole))
             : Validity::not_found;
@@ -61,20 +64,24 @@ class RuleFilter final : public Filter {
         if (!list->is_large()) continue;
         for (const Prefix& prefix : prefixes) list->prefetch(prefix, level);
       }
-      if (!uses_rpki_ || roas == nullptr) continue;
+      if (!uses_rpki() || roas == nullptr) continue;
       for (const Prefix& prefix : prefixes) roas->prefetch(prefix, level);
     }
   }
 
   Verdict apply(Attributes& attributes, PrefixClass prefix_class) const override {
     const std::uint64_t bits = prefix_class.tests_passed;
+    const std::uint64_t unknown = prefix_class.awaits_validation ? rpki_bits_ : 0;
     const auto holds = [&](const Condition* condition) {
       return condition->holds_for(attributes, context_.own_asn);
     };
     NextHopChoice next_hop = NextHopChoice::usual;
     for (const Step& step : steps_) {
-      if (!step.test.passes(bits)) continue;
+      if ((step.test.failures(bits) & ~unknown) != 0) continue;
       if (!std::ranges::all_of(step.attribute_conditions, holds)) continue;
+      if (((step.test.required | step.test.forbidden) & unknown) != 0) {
+        return {false, "it waits for the first RPKI records"};
+      }
       const Rule& rule = *step.rule;
       if (!rule.changes.empty()) change(attributes, rule.changes, context_.prepended_asn, next_hop);
       if (rule.outcome != Outcome::next_rule) {
@@ -89,8 +96,8 @@ class RuleFilter final : public Filter {
     std::uint64_t required = 0;
     std::uint64_t forbidden = 0;
 
-    [[nodiscard]] bool passes(std::uint64_t bits) const {
-      return ((~bits & required) | (bits & forbidden)) == 0;
+    [[nodiscard]] std::uint64_t failures(std::uint64_t bits) const {
+      return (~bits & required) | (bits & forbidden);
     }
   };
   // A rule, ahead of any RPKI test, that decides by prefix lists alone. Where it does, the bits of
@@ -115,7 +122,7 @@ class RuleFilter final : public Filter {
         step.attribute_conditions.push_back(&condition);
       }
     }
-    if (!uses_rpki_ && step.attribute_conditions.empty() && rule.outcome != Outcome::next_rule) {
+    if (!uses_rpki() && step.attribute_conditions.empty() && rule.outcome != Outcome::next_rule) {
       gates_.push_back({step.test, lists_.empty() ? 0 : (lists_.back().second << 1U) - 1});
     }
     return step;
@@ -132,7 +139,7 @@ class RuleFilter final : public Filter {
       lists_.emplace_back(in->list.get(), bit);
       return bit;
     }
-    uses_rpki_ = true;
+    rpki_bits_ |= bit;
     for (std::size_t state = 0; state < bits_of_validity_.size(); ++state) {
       if (std::get<match::RpkiState>(test).any_of[state]) bits_of_validity_[state] |= bit;
     }
@@ -146,7 +153,7 @@ class RuleFilter final : public Filter {
   std::vector<std::pair<const PrefixList*, std::uint64_t>> lists_;
   std::vector<Gate> gates_;
   std::array<std::uint64_t, 3> bits_of_validity_{};
-  bool uses_rpki_ = false;
+  std::uint64_t rpki_bits_ = 0;
   bool touches_communities_ = false;
   std::uint64_t fingerprint_ = 0;
 };

@@ -23,6 +23,7 @@ void Neighbor::reconfigure(NeighborConfig config, Instant now) {
   const NeighborConfig before = std::exchange(config_, std::move(config));
   const bool has_new_limit = config_.max_prefixes != before.max_prefixes ||
                              config_.max_prefixes_of != before.max_prefixes_of ||
+                             config_.max_origins != before.max_origins ||
                              config_.stays_down_over_limit != before.stays_down_over_limit;
   if (!before.enabled || (is_down_over_limit_ && has_new_limit)) enable(now);
   disable_if_told_to(now);
@@ -79,15 +80,25 @@ void Neighbor::set_draining(bool draining) {
 }
 
 void Neighbor::receive(ConnectionId id, Bytes bytes, Instant now) {
+  const std::size_t accepted_before = accepted();
+  withdrawn_bytes_ = 0;
   arriving_ = bytes;
   session_.received(id, bytes, now);
   arriving_ = {};
   if (is_established()) {
     parts_.rib.note_heard(slot_, now);
     if (const auto committed = commit_input(); !committed) session_.reset(committed.error(), now);
+    pace_withdrawals(accepted_before, now);
     parts_.rib.exporter().end_event();
   }
   disable_if_told_to(now);
+}
+
+// Only withdrawals that took a route away say anything of the mesh.
+void Neighbor::pace_withdrawals(std::size_t accepted_before, Instant now) {
+  const std::size_t taken_away = accepted_before - std::min(accepted_before, accepted());
+  const std::size_t bytes = std::min(withdrawn_bytes_, taken_away * encoded_size(128));
+  if (bytes != 0) parts_.rib.exporter().pacer().note_withdrawals(bytes, now);
 }
 
 void Neighbor::set_heartbeat(Heartbeat heartbeat, Instant now) {
@@ -141,6 +152,16 @@ LimitUse Neighbor::tightest_limit(const NeighborConfig& config) const {
   return tightest;
 }
 
+std::optional<std::string> Neighbor::excess_of_origins(const NeighborConfig& config) const {
+  if (!config.max_origins || !is_established() ||
+      parts_.rib.table().offers.origins().count(slot_) <= *config.max_origins) {
+    return std::nullopt;
+  }
+  return fmt::format(
+      "routes of more than {} origin ASes look like a leak; if they are not, set max_prefixes",
+      *config.max_origins);
+}
+
 std::size_t Neighbor::accepted() const {
   return is_established() ? parts_.rib.table().sources[slot_].accepted : 0;
 }
@@ -188,10 +209,7 @@ std::expected<void, Notification> Neighbor::update_received(Bytes body, Instant 
   Rib& rib = parts_.rib;
   const auto update = decode(body, now);
   if (!update) return std::unexpected(update.error());
-  for (const Nlri withdrawn : (*update)->withdrawn) {
-    if (!withdrawn.bytes.empty())
-      rib.exporter().pacer().note_withdrawals(withdrawn.bytes.size(), now);
-  }
+  for (const Nlri withdrawn : (*update)->withdrawn) withdrawn_bytes_ += withdrawn.bytes.size();
   if (const auto family = (*update)->end_of_rib) still_sending_[*family] = false;
   rib.importer().add(rib.import_profile(slot_), **update, body,
                      session_.established()->agreement.families);
@@ -226,7 +244,7 @@ std::expected<void, Notification> Neighbor::groups_received(Bytes body, Instant 
     }
     case GroupMessage::withdraw:
       ++history_.updates_received;
-      parts_.rib.exporter().pacer().note_withdrawals(body.size(), now);
+      withdrawn_bytes_ += body.size();
       return groups->withdraw(slot_, reader);
     case GroupMessage::forget:
       return groups->forget(slot_, reader);
@@ -246,12 +264,13 @@ void Neighbor::refresh_requested(Family family) { parts_.rib.exporter().resend(s
 std::expected<void, Notification> Neighbor::commit_input() {
   if (!parts_.rib.importer().commit(slot_)) return table_is_full();
   const LimitUse use = tightest_limit(config_);
-  if (!use.is_exceeded()) return {};
+  const std::optional<std::string> excess =
+      use.is_exceeded() ? fmt::format("more than {} {}prefixes", use.limit,
+                                      use.family ? fmt::format("{} ", to_string(*use.family)) : "")
+                        : excess_of_origins(config_);
+  if (!excess) return {};
   is_down_over_limit_ = config_.stays_down_over_limit;
-  return std::unexpected(
-      Notification{ErrorCode::prefix_limit_reached,
-                   fmt::format("more than {} {}prefixes", use.limit,
-                               use.family ? fmt::format("{} ", to_string(*use.family)) : "")});
+  return std::unexpected(Notification{ErrorCode::prefix_limit_reached, *excess});
 }
 
 // RFC 7606 §6.

@@ -110,6 +110,8 @@ class Neighbor : private SessionListener {
   [[nodiscard]] std::size_t received_of(Family family) const;
   // Of the prefix limits in `config`, the one that it has used the most of.
   [[nodiscard]] LimitUse tightest_limit(const NeighborConfig& config) const;
+  // Why its routes' origins are too many for `config`, if they are.
+  [[nodiscard]] std::optional<std::string> excess_of_origins(const NeighborConfig& config) const;
   [[nodiscard]] std::size_t accepted() const;
   [[nodiscard]] std::size_t advertised() const { return parts_.rib.exporter().advertised(slot_); }
 
@@ -132,6 +134,7 @@ class Neighbor : private SessionListener {
 
   std::expected<Update*, Notification> decode(Bytes body, Instant now);
   std::expected<void, Notification> commit_input();
+  void pace_withdrawals(std::size_t accepted_before, Instant now);
   [[nodiscard]] bool is_passive() const {
     return config_.passive || config_.session.address.is_unspecified();
   }
@@ -148,7 +151,8 @@ class Neighbor : private SessionListener {
   LinkJudge judge_;
   Instant noted_keepalive_;
   NeighborHistory history_;
-  Bytes arriving_;  // during receive()
+  Bytes arriving_;                   // during receive()
+  std::size_t withdrawn_bytes_ = 0;  // the same
   bool draining_ = false;
   bool is_down_over_limit_ = false;
   PerFamily<bool> still_sending_;

@@ -28,12 +28,6 @@ bool has_extended_next_hop(const Agreement& agreement) {
   return agreement.ours.extended_next_hop && agreement.theirs.extended_next_hop;
 }
 
-// BIRD, FRR and OpenBGPD offer enhanced route refresh or graceful restart, among others.
-bool opens_like_first_kestrel(const Open& open) {
-  return open.four_byte_as && open.route_refresh && open.extended_messages && !open.group_limit &&
-         !open.has_unknown_capabilities;
-}
-
 PerFamily<std::optional<NextHop>> own_next_hops(const Link& link, const Agreement& agreement,
                                                 bool forwards) {
   if (forwards && !link.ipv6 && link.local.address.family() == Family::ipv4)
@@ -61,7 +55,6 @@ ImportProfile make_import_profile(const RouterSettings& router, const NeighborCo
           .draining = draining,
           .takes_blackholes = takes_blackholes_from(*router.config, neighbor),
           .may_send_default_route = neighbor.may_send_default_route,
-          .is_untagging_kestrel = opens_like_first_kestrel(connection.agreement.theirs),
           .filter = neighbor.import_filter,
           .roas = roas_for(router, neighbor.import_filter.get()),
           .server = server,
@@ -80,7 +73,6 @@ ExportProfile make_export_profile(const RouterSettings& router, const NeighborCo
           .reflector_client = neighbor.reflector_client,
           .takes_default_route = neighbor.default_route,
           .takes_blackholes = neighbor.blackhole && !neighbor.may_ask_to_discard(),
-          .router_blackholes = router.config->blackholes,
           .remove_private_as = neighbor.remove_private_as,
           .draining = draining,
           .four_byte_as = agreement.dialect.four_byte_as,

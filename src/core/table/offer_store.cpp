@@ -36,7 +36,7 @@ OfferId OfferStore::intern(Offer::Words words, std::uint32_t hash) {
   const auto probe = ids_.probe(
       hash, [&](std::uint32_t id) { return std::ranges::equal(words_of(OfferId{id}), words); });
   if (probe.id != decltype(ids_)::absent) {
-    if (record(OfferId{probe.id})[references]++ == listed_flag) ++size_;
+    if (record(OfferId{probe.id})[references]++ == listed_flag) count_in(Offer{words});
     return OfferId{probe.id};
   }
   const bool index_changes = !unused_.empty();
@@ -54,7 +54,7 @@ OfferId OfferStore::intern(Offer::Words words, std::uint32_t hash) {
   }
   ++records_by_chunk_[chunk_of(id)];
   ++unerased_;
-  ++size_;
+  count_in(Offer{words});
   return id;
 }
 

@@ -9,6 +9,7 @@
 #include "core/base/time.hpp"
 #include "core/table/id_index.hpp"
 #include "core/table/offer.hpp"
+#include "core/table/origin_tally.hpp"
 
 namespace kestrel {
 
@@ -20,7 +21,7 @@ namespace kestrel {
 // that their memory is freed.
 class OfferStore {
  public:
-  explicit OfferStore(std::uint64_t seed) : seed_{seed} {}
+  explicit OfferStore(std::uint64_t seed) : seed_{seed}, origins_{seed} {}
 
   [[nodiscard]] std::uint32_t hash(Offer::Words words) const;
   void prefetch_index(std::uint32_t hash) const { ids_.prefetch(hash); }
@@ -39,7 +40,7 @@ class OfferStore {
     stored[references] -= count;
     if ((stored[references] & ~listed_flag) != 0) return;
     if (std::exchange(stored[references], listed_flag) == 0) unused_.push_back(id);
-    --size_;
+    count_out((*this)[id]);
   }
 
   Offer operator[](OfferId id) const { return Offer{words_of(id)}; }
@@ -52,6 +53,8 @@ class OfferStore {
     if (id != OfferId::none) prefetch_bytes(record(id), 96);
   }
   [[nodiscard]] std::size_t size() const { return size_; }
+  // Of the offers in use that could go to a provider, were they accepted.
+  [[nodiscard]] const OriginTally& origins() const { return origins_; }
   [[nodiscard]] std::size_t chunks_in_use() const { return chunks_.size() - vacant_chunks_.size(); }
 
   // Does one slice of erasing if it is due, and says when to call again.
@@ -82,6 +85,22 @@ class OfferStore {
     return {words + header_words, words[length]};
   }
   static std::uint32_t chunk_of(OfferId id) { return std::to_underlying(id) >> chunk_bits; }
+  static std::optional<Asn> tallied_origin(Offer offer) {
+    const Assessment assessment = offer.assessment();
+    if (assessment.reach != Reach::everyone || assessment.rejection == Rejection::route_leak) {
+      return std::nullopt;
+    }
+    const Offer::Words path = offer.attributes().path();
+    return path.empty() ? std::nullopt : std::optional{Asn{path.back()}};
+  }
+  void count_in(Offer offer) {
+    ++size_;
+    if (const auto origin = tallied_origin(offer)) origins_.add(offer.source(), *origin);
+  }
+  void count_out(Offer offer) {
+    --size_;
+    if (const auto origin = tallied_origin(offer)) origins_.remove(offer.source(), *origin);
+  }
   OfferId allocate(std::size_t words);
   bool open_chunk();
   void make_room();
@@ -90,6 +109,7 @@ class OfferStore {
   void free_empty_chunks();
 
   std::uint64_t seed_;
+  OriginTally origins_;
   IdIndex<std::uint64_t, 32> ids_;
   std::vector<std::unique_ptr<std::uint32_t[]>> chunks_;
   std::vector<std::uint32_t> records_by_chunk_;  // used or not

@@ -1,7 +1,6 @@
 #include <nlohmann/json.hpp>
 
 #include "lab/routers/kestrel_config.hpp"
-#include "lab/routers/process.hpp"
 #include "lab/support/refusal.hpp"
 #include "lab/support/text.hpp"
 
@@ -68,17 +67,6 @@ std::string in_nanoseconds(UnixTime time) { return fmt::format("{:.0f}", time * 
 
 std::string text_of(const json& text) { return text.is_string() ? text.get<std::string>() : ""; }
 
-// Version 0.1.0 is the baseline of benchmarks. It has no route groups, suspect links or history of
-// changes, and shows itself by refusing the key of the first.
-bool is_first_version(const std::filesystem::path& program, const std::filesystem::path& stem) {
-  const std::string config = stem.string() + ".probe";
-  const std::string output = config + "-output";
-  write_file(config, "[router]\nasn = 1\nid = \"10.0.0.1\"\nroute_groups = false\n");
-  write_file(output, "");
-  Process{{program, "--config", config, "--check"}, output}.wait();
-  return read_file(output).contains("route_groups");
-}
-
 std::size_t read_dump(Bytes dump, std::vector<Asn>& path, const RouteSink& sink) {
   constexpr std::size_t header_size = 12;
   Bytes rest = dump;
@@ -106,8 +94,7 @@ class Kestrel : public Make {
       : setup_{setup},
         routers_{setup.scenario.routers},
         program_{std::move(program)},
-        name_{std::move(name)},
-        is_first_version_{is_first_version(program_, setup.folder / name_)} {
+        name_{std::move(name)} {
     std::vector<std::string> words{"track", "changes", "--except"};
     for (const Prefix& prefix : setup.churning) words.push_back(to_string(prefix));
     tracking_ = query(words, [](std::string_view output) { return output.size(); });
@@ -117,12 +104,12 @@ class Kestrel : public Make {
   [[nodiscard]] std::uint64_t least_memory() const override {
     return 500'000 + 8 * setup_.scenario.prefixes.size();
   }
-  [[nodiscard]] bool runs_bfd_unasked() const override { return !is_first_version_; }
-  [[nodiscard]] bool keeps_history() const override { return !is_first_version_; }
+  [[nodiscard]] bool runs_bfd_unasked() const override { return true; }
+  [[nodiscard]] bool keeps_history() const override { return true; }
 
   [[nodiscard]] std::string config(RouterIndex router,
                                    const std::string& originations) const override {
-    return kestrel_config(setup_, router, originations, is_first_version_);
+    return kestrel_config(setup_, router, originations);
   }
 
   [[nodiscard]] std::string origination_line(const Origination& origination) const override {
@@ -219,7 +206,6 @@ class Kestrel : public Make {
   const std::vector<Router>& routers_;
   std::filesystem::path program_;
   std::string name_;
-  bool is_first_version_;
   std::optional<Query> tracking_;
 };
 

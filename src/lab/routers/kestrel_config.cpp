@@ -60,15 +60,16 @@ export = [{{ then = "reject" }}]
 
 }  // namespace
 
-std::string kestrel_config(const Setup& setup, RouterIndex router, const std::string& originations,
-                           bool is_first_version) {
+std::string kestrel_config(const Setup& setup, RouterIndex router,
+                           const std::string& originations) {
   const Router& own = setup.scenario.routers[router];
-  // The oracle treats a default route as any other, and so does 0.1.0.
-  const bool accepts_default =
-      !is_first_version && std::ranges::any_of(all_families, [&](Family family) {
-        return setup.scenario.prefix_indexes.contains(Prefix::default_route(family));
-      });
+  // The oracle treats a default route as any other.
+  const bool accepts_default = std::ranges::any_of(all_families, [&](Family family) {
+    return setup.scenario.prefix_indexes.contains(Prefix::default_route(family));
+  });
   const std::string from_below = accepts_default ? "accept_default_route = true\n" : "";
+  // Paths that lead beyond the members may have more origins than a customer may send by default.
+  const std::string limit = setup.scenario.tails.size() > 1 ? "max_prefixes = 16000000\n" : "";
   std::set<std::string> listen;
   std::string neighbors;
   for (const Link& link : own.links) {
@@ -77,8 +78,11 @@ std::string kestrel_config(const Setup& setup, RouterIndex router, const std::st
     neighbors += neighbor(setup, own, link, wire);
     if (link.relationship == Relationship::customer || link.relationship == Relationship::peer)
       neighbors += from_below;
+    if (link.relationship == Relationship::customer) neighbors += limit;
   }
-  if (setup.feeders.contains(router)) neighbors += feeder(setup.feeders.at(router)) + from_below;
+  if (setup.feeders.contains(router)) {
+    neighbors += feeder(setup.feeders.at(router)) + from_below + limit;
+  }
   std::string text = fmt::format(
       "[router]\nasn = {}\nid = \"{}\"\nlisten = [{}]\ncontrol = \"{}.sock\"\nhold_time = {}\n"
       "originate_file = \"{}\"\n",
@@ -87,7 +91,7 @@ std::string kestrel_config(const Setup& setup, RouterIndex router, const std::st
   if (const auto port = setup.network.bfd_port(router); port != 0) {
     text += fmt::format("bfd_port = {}\n", port);
   }
-  if (setup.plain && !is_first_version) text += "route_groups = false\n";
+  if (setup.plain) text += "route_groups = false\n";
   return text + neighbors + policies(own) + (setup.network.forwards() ? "\n[fib]\n" : "");
 }
 

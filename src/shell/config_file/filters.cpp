@@ -73,6 +73,33 @@ PerFamily<bool> may_send_default_route(const Section& neighbor, Relationship rel
   return allowed;
 }
 
+// Whether the rule rejects all that no rule before it has accepted, or all but listed prefixes,
+// origins or paths.
+bool rejects_the_unlisted(const Rule& rule) {
+  const auto is_unlisted = [](const Condition& condition) {
+    return !condition.expected &&
+           (condition.list() != nullptr || std::holds_alternative<match::Path>(condition.test) ||
+            std::holds_alternative<match::OriginAs>(condition.test));
+  };
+  return rule.outcome == Outcome::reject && std::ranges::all_of(rule.conditions, is_unlisted);
+}
+
+// A customer's routes go to everyone, so one that passes on its other provider's table must not
+// get far. That table has 80,000 origins, and only the largest carriers have thousands of
+// customers.
+std::optional<std::uint64_t> origin_limit(const Section& section, const NeighborConfig& neighbor,
+                                          const Rules& own_rules) {
+  constexpr std::uint64_t usual_limit = 4000;
+  const bool has_list =
+      section.find("allow_prefixes_file") ||
+      std::ranges::any_of(own_rules, [](const auto& rule) { return rejects_the_unlisted(*rule); });
+  if (neighbor.session.relationship != Relationship::customer || has_list || neighbor.max_prefixes)
+    return std::nullopt;
+  // A family that keeps within its own limit cannot pass this one.
+  return usual_limit + neighbor.max_prefixes_of.ipv4.value_or(0) +
+         neighbor.max_prefixes_of.ipv6.value_or(0);
+}
+
 std::shared_ptr<const Filter> compile(const Rules& rules, FilterContext context,
                                       const Section& neighbor) {
   if (rules.empty()) return nullptr;
@@ -231,9 +258,11 @@ void FilterReader::read(const Section& section, NeighborConfig& neighbor) {
   if (const auto files = section.find("allow_prefixes_file")) {
     append(imports, allowed_prefixes(*files, neighbor));
   }
-  append(imports, read_allowed_origins(section, config_));
-  append(imports, dropping);
-  append(imports, read_chain(section, Direction::in, session.relationship));
+  Rules own_rules = read_allowed_origins(section, config_);
+  append(own_rules, dropping);
+  append(own_rules, read_chain(section, Direction::in, session.relationship));
+  neighbor.max_origins = origin_limit(section, neighbor, own_rules);
+  append(imports, own_rules);
   append(exports, dropping);
   append(exports, read_chain(section, Direction::out, session.relationship));
   neighbor.may_send_default_route = may_send_default_route(section, session.relationship, imports);

@@ -4,6 +4,7 @@
 
 #include <charconv>
 #include <ranges>
+#include <set>
 
 #include "shell/config_file/syntax.hpp"
 
@@ -60,14 +61,33 @@ bool fits(const ControlForm& form) {
   return form.middle || (form.first < 0xffff && form.last.value_or(0) <= 0xffff);
 }
 
-std::vector<ControlForm> read_forms(const std::optional<Section>& section, Asn own) {
+auto find_twin(const std::vector<ControlForm>& forms, const ControlForm& form) {
+  return std::ranges::find_if(forms, [&](const ControlForm& other) {
+    return other.first == form.first && other.middle == form.middle && other.last == form.last;
+  });
+}
+
+// RS stands for each AS by which a client knows us. Where that clashes with a form for `own`, the
+// latter keeps its meaning.
+std::vector<ControlForm> read_forms(const std::optional<Section>& section, Asn own,
+                                    const std::set<Asn>& local_asns) {
   const auto given = [&](Control control) {
     return section ? section->find(server_keys.at(std::to_underlying(control))) : std::nullopt;
   };
   std::vector<ControlForm> forms;
+  std::vector<ControlForm> aliases;
+  const auto add_aliases = [&](std::string_view text, Control control) {
+    const std::size_t before = aliases.size();
+    for (const Asn asn : local_asns) {
+      const ControlForm alias = parse_form(text, control, asn);
+      if (fits(alias)) aliases.push_back(alias);
+    }
+    return aliases.size() > before;
+  };
   for (const auto& [control, text] : usual_forms) {
-    const ControlForm form = parse_form(text, control, own);
-    if (!given(control) && fits(form)) forms.push_back(form);
+    if (given(control)) continue;
+    if (const ControlForm form = parse_form(text, control, own); fits(form)) forms.push_back(form);
+    add_aliases(text, control);
   }
   for (std::uint8_t index = 0; index <= std::to_underlying(Control::prepend_thrice); ++index) {
     const Control control{index};
@@ -75,16 +95,18 @@ std::vector<ControlForm> read_forms(const std::optional<Section>& section, Asn o
          given(control).transform(&Value::items).value_or(std::vector<Value>{})) {
       const ControlForm form =
           item.parsed([&](std::string_view text) { return parse_form(text, control, own); });
+      const bool has_alias = add_aliases(item.text(), control);
+      if (!fits(form) && has_alias) continue;
       if (!fits(form)) item.fail("does not fit a standard community, or is a well-known one");
-      const auto twin = std::ranges::find_if(forms, [&](const ControlForm& other) {
-        return other.first == form.first && other.middle == form.middle && other.last == form.last;
-      });
-      if (twin != forms.end()) {
+      if (const auto twin = find_twin(forms, form); twin != forms.end()) {
         item.fail(fmt::format("{} already means {}", excerpt(item.text()),
                               server_keys.at(std::to_underlying(twin->control))));
       }
       forms.push_back(form);
     }
+  }
+  for (const ControlForm& alias : aliases) {
+    if (find_twin(forms, alias) == forms.end()) forms.push_back(alias);
   }
   return forms;
 }
@@ -122,8 +144,12 @@ void read_route_server(const Section& file, const std::vector<Section>& sections
   });
   pool_next_hops(sections, neighbors);
   if (!section && std::ranges::none_of(neighbors, is_client)) return;
+  std::set<Asn> local_asns;
+  for (const NeighborConfig& client : neighbors | std::views::filter(is_client)) {
+    if (client.session.local_as) local_asns.insert(*client.session.local_as);
+  }
   config.server = std::make_shared<const ServerPolicy>(
-      ServerPolicy{ControlCommunities{read_forms(section, config.asn)},
+      ServerPolicy{ControlCommunities{read_forms(section, config.asn, local_asns)},
                    section && section->flag("pass_no_export")});
 }
 

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "shell/io/background.hpp"
+#include "shell/io/log.hpp"
 
 namespace kestrel::rpki {
 
@@ -43,6 +44,30 @@ struct RoaFeed::Build {
   }
 };
 
+void RoaFeed::start(std::span<const Server> servers) {
+  if (servers.empty()) return;
+  awaits_first_records_ = true;
+  first_wait_.set(Clock::now() + longest_first_wait);
+  publish_(RoaTable::awaited());
+  configure(servers);
+}
+
+void RoaFeed::stop_waiting_for_empty_caches() {
+  const auto may_send = [](const Cache& cache) {
+    return !cache.is_removed && (!cache.connection->is_up() || !cache.pending.empty());
+  };
+  if (!is_building() && std::ranges::none_of(caches_ | std::views::values, may_send)) {
+    stop_waiting();
+  }
+}
+
+void RoaFeed::stop_waiting() {
+  first_wait_.set(never);
+  if (!std::exchange(awaits_first_records_, false)) return;
+  log_line("no RPKI cache has sent records, so every route is not-found until one does");
+  publish_(nullptr);
+}
+
 void RoaFeed::configure(std::span<const Server> servers) {
   constexpr Seconds longest_handover{30};
   for (auto& [server, cache] : caches_) cache.is_removed = true;
@@ -61,6 +86,7 @@ void RoaFeed::configure(std::span<const Server> servers) {
   } else {
     drop_removed();
   }
+  stop_waiting_for_empty_caches();
 }
 
 bool RoaFeed::awaits_successor() const {
@@ -102,9 +128,11 @@ void RoaFeed::finish_build(const Build& build) {
     entry->second.record_count = source.records->size();
     if (!source.consistent) entry->second.connection->restart("its changes do not fit our records");
   }
+  if (build.table) awaits_first_records_ = false;
   if (std::exchange(table_, build.table) != build.table) publish_(table_);
   if (!awaits_successor()) drop_removed();
   start_build();
+  stop_waiting_for_empty_caches();
 }
 
 std::vector<CacheStatus> RoaFeed::status() const {

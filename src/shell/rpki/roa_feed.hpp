@@ -25,12 +25,15 @@ class RoaFeed {
 
   RoaFeed(EventLoop& loop, Publish publish) : loop_{loop}, publish_{std::move(publish)} {}
 
+  // Instead of the first configure(). Publishes RoaTable::awaited(), which stands until there are
+  // records, every cache has said that it has none, or `longest_first_wait` has passed.
+  void start(std::span<const Server> servers);
   // Caches that stay keep their connection and records. Removed ones serve on, briefly, until one
   // of `servers` has sent its records, so that exchanging a cache lets no invalid route in.
   void configure(std::span<const Server> servers);
 
   [[nodiscard]] std::vector<CacheStatus> status() const;
-  [[nodiscard]] bool is_building() const { return builder_.joinable(); }
+  [[nodiscard]] bool is_settled() const { return !is_building() && !awaits_first_records_; }
 
  private:
   struct Cache {
@@ -43,7 +46,10 @@ class RoaFeed {
   };
   struct Build;
 
+  [[nodiscard]] bool is_building() const { return builder_.joinable(); }
   [[nodiscard]] bool awaits_successor() const;
+  void stop_waiting_for_empty_caches();
+  void stop_waiting();
   void drop_removed();
   void start_build();
   void finish_build(const Build& build);
@@ -52,6 +58,8 @@ class RoaFeed {
   Publish publish_;
   std::map<Server, Cache> caches_;
   EventLoop::Timer handover_{loop_, [this] { drop_removed(); }};
+  EventLoop::Timer first_wait_{loop_, [this] { stop_waiting(); }};
+  bool awaits_first_records_ = false;
   bool lost_a_cache_ = false;
   std::shared_ptr<const RoaTable> table_;
   std::shared_ptr<Build> build_;

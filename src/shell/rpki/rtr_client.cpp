@@ -92,7 +92,9 @@ void RtrClient::fail(std::string reason, Instant now, RtrActions& out) {
   state_ = State::idle;
   batch_ = {};
   deadline_ = now + redial_delay_;
-  redial_delay_ = std::min(2 * redial_delay_, longest_redial_delay);
+  quick_redials_ -= std::min(quick_redials_, redial_delay_);
+  if (quick_redials_ == Seconds{0})
+    redial_delay_ = std::min(2 * redial_delay_, longest_redial_delay);
   out.emplace_back(Close{std::move(reason)});
 }
 
@@ -234,6 +236,7 @@ RtrClient::Outcome RtrClient::handle_end_of_data(const Pdu& pdu, Instant now, Rt
   deadline_ = now + std::min(refresh, lifetime / 2);
   expiry_ = now + lifetime;
   redial_delay_ = Seconds{1};
+  quick_redials_ = {};
   if (skipped_ > 0) {
     out.emplace_back(
         Skipped{fmt::format("skipped the impossible record {}{}", first_skipped_,

@@ -17,6 +17,9 @@
 
 namespace kestrel::rpki {
 
+// For records, after a start. It is half of what promise 3 allows.
+inline constexpr Seconds longest_first_wait{30};
+
 struct Dial {};
 struct Send {
   std::vector<std::uint8_t> bytes;
@@ -74,6 +77,7 @@ class RtrClient {
   Instant deadline_{};  // to dial, to give up waiting or to refresh, by state
   Instant expiry_ = never;
   Seconds redial_delay_{1};
+  Seconds quick_redials_ = longest_first_wait;  // for so much longer, it does not back off
   std::uint8_t version_ = 1;
   bool version_agreed_ = false;
   std::optional<std::uint16_t> session_;

@@ -47,9 +47,8 @@ bool is_allowed(Side side, const Prefix& prefix, const Attributes& route) {
           (prefix.length() <= usual_length(prefix.family()) || asks_to_discard(side, route)));
 }
 
-bool is_request(const Blueprint& router, const Route& route) {
-  return route.is_request || (route.from == nullptr && route.attributes.has(Community::blackhole) &&
-                              router.blackholes());
+bool is_request(const Route& route) {
+  return route.is_request || (route.from == nullptr && route.attributes.has(Community::blackhole));
 }
 
 // On a vetted request, NO_EXPORT is only meant for colleagues of other makes.
@@ -114,7 +113,7 @@ bool may_go(Side side, const Prefix& prefix, const Route& route) {
     return !is_internal(route) || route.from->reflector_client || to.reflector_client;
   }
   if (stays_inside(side.router, route) || attributes.path_contains(to.who.asn)) return false;
-  if (is_request(side.router, route)) return to.blackhole && to.relationship != customer;
+  if (is_request(route)) return to.blackhole && to.relationship != customer;
   if (route.from != nullptr && attributes.has(Community::blackhole)) return false;
   return to.relationship == customer || attributes.path.empty() ||
          is_customers(route, side.router.self.asn);
@@ -135,7 +134,7 @@ void rewrite_for_colleague(Side side, const Route& route, Attributes& sent) {
   if (route.from == nullptr || is_customers(route, side.router.self.asn)) {
     sent.large_communities = {tag_of(side.router.self.asn)};
   }
-  if (!is_request(side.router, route)) return;
+  if (!is_request(route)) return;
   add(sent, Community::no_export);
   if (stays_inside(side.router, route)) add(sent, Community::no_export_subconfed);
   sent.large_communities = {tag_of(side.router.self.asn), discard_tag_of(side.router.self.asn)};

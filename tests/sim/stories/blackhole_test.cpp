@@ -16,12 +16,13 @@ struct Attack : testing::Test {
     const std::string list = fmt::format("{}allowed-{}.txt", testing::TempDir(), getpid());
     std::ofstream{list} << "11.0.0.0/24\n";
     const auto may_ask = fmt::format("blackhole = true\nallow_prefixes_file = '{}'", list);
-    net.sell_transit(edge, victim, may_ask);
+    net.sell_transit(edge, victim, may_ask, "blackhole = true");
     net.connect(edge, "", reflector, "reflector_client = true");
     net.connect(exit, "", reflector, "reflector_client = true");
-    net.sell_transit(taker, exit, "", "blackhole = true");
+    const auto* asks_unbidden = "export = [{add_communities = 'blackhole'}]";
+    net.sell_transit(taker, exit, asks_unbidden, "blackhole = true");
     net.sell_transit(other_provider, exit);
-    net.sell_transit(exit, other_customer);
+    net.sell_transit(exit, other_customer, "", asks_unbidden);
     net.start();
     std::filesystem::remove(list);
   }
@@ -79,8 +80,10 @@ TEST_F(Attack, ACustomerCannotBlackholeWhatIsNotItsOwn) {
 TEST_F(Attack, NobodyElseCanAskEvenWithOurTags) {
   for (const unsigned stranger : {taker, other_customer}) {
     const std::string prefix = fmt::format("12.0.{}.0/24", stranger);
-    announce(stranger, prefix, {.large_communities = {{100, 1, 1}, {100, 1, 666}}});
-    ASSERT_TRUE(net.route(edge, prefix));
+    net[stranger].live_routes().announce(
+        Prefix::parse(prefix).value(), {.large_communities = {{100, 1, 1}, {100, 1, 666}}}, never);
+    net.advance(Seconds{2});
+    ASSERT_TRUE(net.route(edge, prefix).value().has(Community::blackhole));
     EXPECT_THAT(discarders(prefix), IsEmpty());
     EXPECT_EQ(holders(prefix).size(), 4);  // itself and our three
   }
@@ -93,6 +96,12 @@ TEST_F(Attack, OurOwnRequestGoesTheSameWayFromAnyOfOurRouters) {
     EXPECT_THAT(holders(prefix), ElementsAre(edge, reflector, exit, taker));
     EXPECT_EQ(discarders(prefix).size(), 2);
   }
+}
+
+TEST_F(Attack, ARouterWithoutTheKeyAsksNobody) {
+  announce(other_provider, target, {});
+
+  EXPECT_THAT(holders(), ElementsAre(other_provider));
 }
 
 TEST_F(Attack, ARequestWithNoExportStaysInside) {
