@@ -90,7 +90,7 @@ std::optional<ErrorCode> Connection::check_hold_timers(Instant now) {
   if (now < hold_check_) return std::nullopt;
   if (health.is_backed_up) excuse_silence(now);
   if (now >= excused_until_) return ErrorCode::hold_timer_expired;
-  hold_check_ = now + recheck_interval;
+  hold_check_ = std::min(now + recheck_interval, excused_until_);
   return std::nullopt;
 }
 
