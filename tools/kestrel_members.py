@@ -2,26 +2,35 @@
 """Writes a route server's neighbors from an IX-F member export and bgpq4."""
 
 import argparse
+import contextlib
 import ipaddress
 import json
+import os
+import pwd
 import re
 import shlex
+import shutil
 import subprocess
 import sys
+import tempfile
 import tomllib
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
+from fnmatch import fnmatch
 from pathlib import Path
 from typing import Any, TypeVar
 
 T = TypeVar("T")
 Address = ipaddress.IPv4Address | ipaddress.IPv6Address
+Table = dict[str, Any]  # of TOML, or an entry of a prefix list
 
 LONGEST_DESCRIPTION = 255
 LONGEST_PREFIX = {4: 24, 6: 48}
 QUERY_SECONDS = 600
 QUERIES_AT_ONCE = 4
+SERVICE_FOLDER = Path("/etc/kestrel")
+SERVICE_USER = "kestrel"
 STATES_IN_SERVICE = ("active", "connected", "operational")
 # Members type these themselves, and they end up on bgpq4's command line.
 SET_NAME = re.compile(r"(?:\w[\w-]*::)?(?:AS\d+|[AR]S-[\w-]+)(?::(?:AS\d+|[AR]S-[\w-]+))*", re.A)
@@ -32,7 +41,7 @@ class BadInput(Exception):
 
 
 def warn(text: str) -> None:
-    print(f"kestrel-members: {text}", file=sys.stderr)
+    sys.stderr.write(f"kestrel-members: {text}\n")  # in one piece, as threads warn too
 
 
 @dataclass
@@ -67,28 +76,15 @@ class Node:
 
 @dataclass
 class Port:
-    """One address of a member. Only this part of the export is checked in full."""
+    """One address of a member."""
 
     asn: int
     name: str
-    ixp: int | None
-    vlan: int | None
-    version: int
-    details: Node
-
-    def address(self) -> Address:
-        text = self.details.need("address", str).strip()
-        try:
-            address = ipaddress.ip_address(text)
-            if address.version == self.version and "%" not in text:
-                return address
-        except ValueError:
-            pass
-        raise BadInput(f"{self.details.place}: {text!a:.60} is no IPv{self.version} address")
-
-    def is_client(self) -> bool:
-        services = [service.find("type", str) for service in self.details.each("services")]
-        return bool(self.details.find("routeserver", bool)) and "ixrouteserver" not in services
+    network: tuple[int | None, int | None]  # the ixp_id and the vlan_id
+    address: Address
+    is_client: bool
+    sets: str = ""
+    limit: int | None = None
 
 
 @dataclass
@@ -100,7 +96,7 @@ class Member:
     ports: dict[Address, Port] = field(default_factory=dict)
 
     def clients(self) -> dict[Address, Port]:
-        return {address: port for address, port in sorted(self.ports.items()) if port.is_client()}
+        return {address: port for address, port in sorted(self.ports.items()) if port.is_client}
 
     def list_file(self, kind: str) -> str:
         return f"lists/AS{self.asn}-ipv{self.version}-{kind}.json"
@@ -108,78 +104,129 @@ class Member:
     def irr_objects(self) -> list[str]:
         names = {f"AS{self.asn}"}
         for port in self.clients().values():
-            for word in (port.details.find("as_macro", str) or "").replace(",", " ").split():
+            for word in port.sets.replace(",", " ").split():
                 name = "::".join(reversed(word.upper().split("@")))  # AS-X@RIPE is RIPE::AS-X
                 if not SET_NAME.fullmatch(name):
                     raise BadInput(f"its as_macro {word!a:.60} is no name of a set")
-                names.add(name)
+                bare = name.rpartition("::")[2]
+                names.add(bare if is_asn(bare) else name)  # bgpq4 drops RIPE::AS64511
         return sorted(names)
 
 
-def read_ports(path: Path) -> Iterator[Port]:
+def is_asn(name: str) -> bool:
+    return re.fullmatch(r"(?ai)AS\d+", name) is not None
+
+
+def read_address(details: Node, version: int) -> Address:
+    text = details.need("address", str).strip()
+    with contextlib.suppress(ValueError):
+        address = ipaddress.ip_address(text)
+        if address.version == version and "%" not in text:
+            return address
+    raise BadInput(f"{details.place}: {text!a:.60} is no IPv{version} address")
+
+
+def read_port(asn: int, name: str, network: tuple[int | None, int | None], version: int,
+              details: Node) -> Port | None:
+    services = [service.find("type", str) for service in details.each("services")]
+    is_client = bool(details.find("routeserver", bool)) and "ixrouteserver" not in services
+    if not is_client and not details.find("address", str):
+        return None
+    port = Port(asn, name, network, read_address(details, version), is_client)
+    if is_client:
+        port.sets = details.find("as_macro", str) or ""
+        port.limit = details.find("max_prefix", int)
+        if port.limit and not 0 < port.limit < 2**32:
+            raise BadInput(f"{details.place}: max_prefix cannot be {port.limit}")
+    return port
+
+
+def read_ports(member: Node, asn: int, options: argparse.Namespace) -> Iterator[Port]:
+    if member.find("member_type", str) == "routeserver":
+        return
+    name = member.find("name", str) or ""
+    for connection in member.each("connection_list"):
+        state = connection.find("state", str) or "active"
+        if state.strip().lower() not in STATES_IN_SERVICE:
+            warn(f"AS{asn}: left out a connection whose state is {state!a:.60}")
+            continue
+        for vlan in connection.each("vlan_list"):
+            network = connection.find("ixp_id", int), vlan.find("vlan_id", int)
+            if options.ixp not in (None, network[0]) or options.vlan not in (None, network[1]):
+                continue
+            for version in (4, 6):
+                details = Node(vlan.find(f"ipv{version}", dict) or {},
+                               f"{vlan.place}, ipv{version}")
+                if port := read_port(asn, name, network, version, details):
+                    yield port
+
+
+def read_export(options: argparse.Namespace) -> tuple[list[Port], set[int]]:
+    """The ports, and the ASes whose entries are faulty."""
+    path = options.export
     try:
         export = Node(json.loads(path.read_bytes()), str(path))
     except (ValueError, RecursionError) as error:
         raise BadInput(f"{path} is no valid JSON: {error}") from error
-    export.need("member_list", list)
-    for member in export.each("member_list"):
-        asn = member.need("asnum", int)
-        if not 0 < asn < 2**32:
-            raise BadInput(f"{member.place}: {asn} is no AS number")
-        member.place = f"{path}: AS{asn}"
-        if member.find("member_type", str) == "routeserver":
-            continue
-        for connection in member.each("connection_list"):
-            state = connection.find("state", str) or "active"
-            if state.strip().lower() not in STATES_IN_SERVICE:
-                warn(f"AS{asn}: left out a connection whose state is {state!a:.60}")
-                continue
-            for vlan in connection.each("vlan_list"):
-                for version in (4, 6):
-                    if details := vlan.find(f"ipv{version}", dict):
-                        yield Port(asn, member.find("name", str) or "",
-                                   connection.find("ixp_id", int), vlan.find("vlan_id", int),
-                                   version, Node(details, f"{vlan.place}, ipv{version}"))
+    ports: list[Port] = []
+    faulty: set[int] = set()
+    for index, entry in enumerate(export.need("member_list", list)):
+        asn = 0
+        try:
+            asn = Node(entry, f"{path}, member_list[{index}]").need("asnum", int)
+            if not 0 < asn < 2**32:
+                raise BadInput(f"{path}, member_list[{index}]: {asn} is no AS number")
+            ports += read_ports(Node(entry, f"{path}: AS{asn}"), asn, options)
+        except BadInput as error:
+            warn(f"ignored a member's entry: {error}")
+            faulty.add(asn)
+    return ports, faulty
 
 
-def read_members(path: Path, ixp: int | None, vlan: int | None) -> list[Member]:
-    ports = [port for port in read_ports(path)
-             if ixp in (None, port.ixp) and vlan in (None, port.vlan)]
-    networks = {(port.ixp, port.vlan) for port in ports if port.is_client()}
-    if not networks:
-        raise BadInput(f'{path} has no address with "routeserver": true'
-                       + ("" if ixp is None and vlan is None else " in the chosen network"))
+def read_members(options: argparse.Namespace) -> tuple[list[Member], set[int]]:
+    """The clients, and apart from them the ASes whose entries are faulty."""
+    path = options.export
+    ports, faulty = read_export(options)
+    networks = {port.network for port in ports if port.is_client}
     if len(networks) > 1:
         choices = sorted(f"--ixp {ixp} --vlan {vlan}" for ixp, vlan in networks)
         raise BadInput(f"{path} has clients in several networks; choose {', or '.join(choices)}")
     members: dict[tuple[int, int], Member] = {}
     owners: dict[Address, int] = {}
     for port in ports:
-        if (port.ixp, port.vlan) not in networks:
+        if port.network not in networks:
             continue
-        if not port.is_client() and not port.details.find("address", str):
-            continue
-        address = port.address()
+        address = port.address
         if owners.setdefault(address, port.asn) != port.asn:
-            raise BadInput(f"{path}: both AS{owners[address]} and AS{port.asn} have {address}")
-        member = members.setdefault((port.asn, port.version), Member(port.asn, port.version))
-        if port.is_client() or address not in member.ports:
+            warn(f"ignored two members' entries: {path}: "
+                 f"both AS{owners[address]} and AS{port.asn} have {address}")
+            faulty |= {owners[address], port.asn}
+        member = members.setdefault((port.asn, address.version), Member(port.asn, address.version))
+        if port.is_client or address not in member.ports:
             member.ports[address] = port
-    return [member for _, member in sorted(members.items()) if member.clients()]
+    clients = [member for _, member in sorted(members.items())
+               if member.clients() and member.asn not in faulty]
+    if not clients:
+        chosen = "" if options.ixp is None and options.vlan is None else " in the chosen network"
+        raise BadInput(f'{path} has no address with "routeserver": true{chosen}'
+                       + (", but in faulty entries" if faulty else ""))
+    return clients, faulty
 
 
-def read_overrides(path: Path, members: list[Member]) -> dict[str, dict[str, object]]:
+def read_toml(path: Path) -> Table:
     try:
-        tables = tomllib.loads(path.read_text(encoding="utf-8-sig"))
+        return tomllib.loads(path.read_text(encoding="utf-8-sig"))
     except ValueError as error:
         raise BadInput(f"{path} is no valid TOML: {error}") from error
+
+
+def read_overrides(path: Path, members: list[Member]) -> dict[str, Table]:
     known = {f"AS{member.asn}" for member in members}
     known |= {str(address) for member in members for address in member.clients()}
-    overrides: dict[str, dict[str, object]] = {}
-    for title, keys in tables.items():
+    overrides: dict[str, Table] = {}
+    for title, keys in read_toml(path).items():
         try:
-            name = title.upper() if re.fullmatch(r"(?i)AS\d+", title) else \
-                str(ipaddress.ip_address(title))
+            name = title.upper() if is_asn(title) else str(ipaddress.ip_address(title))
         except ValueError as error:
             raise BadInput(f'{path}: {title!a} must be like [AS64511] or ["192.0.2.1"]') from error
         for key, value in Node(keys, f"{path}: {name}").fields.items():
@@ -192,42 +239,113 @@ def read_overrides(path: Path, members: list[Member]) -> dict[str, dict[str, obj
     return overrides
 
 
-def replace_file(path: Path, content: bytes) -> None:
+def replace_file(path: Path, content: str, secrets_from: Path | None = None) -> None:
     """In one step, so that a reload never reads half of it."""
     draft = path.with_name(f".{path.name}.new")
-    draft.write_bytes(content)
+    draft.unlink(missing_ok=True)
+    draft.touch(0o600 if secrets_from else 0o666, exist_ok=False)
+    draft.write_text(content, encoding="utf-8")
+    if secrets_from:
+        copy_access(secrets_from.stat(), draft)
     draft.replace(path)
 
 
-def query(command: list[str]) -> bytes:
+def copy_access(source: os.stat_result, path: Path) -> None:
+    """Whoever can read the source, and the daemon, but nobody else."""
+    owner = source.st_uid if os.geteuid() == 0 else -1
+    if owner == 0:
+        with contextlib.suppress(KeyError):
+            owner = pwd.getpwnam(SERVICE_USER).pw_uid
+    os.chown(path, owner, source.st_gid if source.st_mode & 0o040 else -1)
+    path.chmod(0o600 | source.st_mode & 0o044)
+
+
+def entries_of(text: bytes) -> list[Any]:
+    """Of a list as bgpq4 prints it. Raises ValueError."""
+    lists = json.loads(text)
+    if not isinstance(lists, dict) or not all(isinstance(each, list) for each in lists.values()):
+        raise ValueError("it is no object of lists")
+    return [entry for each in lists.values() for entry in each]
+
+
+def query(command: list[str]) -> list[Any]:
     result = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True,
                             timeout=QUERY_SECONDS)
-    if result.returncode != 0:
-        complaint = result.stderr.decode(errors="replace").strip()
+    complaint = result.stderr.decode(errors="replace").strip()
+    # Where the registry answers with an error, bgpq4 prints the rest of the list, and exits 0.
+    if result.returncode != 0 or re.search("(Error|Multiple keys) expanding", complaint):
         raise BadInput(f"{shlex.join(command)} failed: {complaint!a:.200}")
     try:
-        json.loads(result.stdout)
+        return entries_of(result.stdout)
     except ValueError as error:
         raise BadInput(f"{shlex.join(command)} printed no valid JSON: {error}") from error
-    return result.stdout
 
 
-def fetch_lists(member: Member, options: argparse.Namespace) -> bool:
-    """False if the member is left without lists. One member's trouble stops no other's update."""
-    command = [*options.bgpq4, f"-{member.version}", "-j"]
-    longer = ["-R", str(LONGEST_PREFIX[member.version])] if options.more_specifics else []
+@dataclass
+class Lists:
+    """A member's, by kind: "prefixes" and "origins"."""
+
+    entries: dict[str, list[Any]]
+    # Those in which bgpq4 found nothing, with the kind of list in which their loss would show.
+    void_sets: dict[str, str]
+
+
+def ask_registry(member: Member, options: argparse.Namespace) -> Lists:
+    """Asks for each set by itself too, since bgpq4 passes over an unknown one without a word."""
+    def prefixes_of(*words: str, version: int = member.version) -> list[Table]:
+        longer = ["-R", str(LONGEST_PREFIX[version])] if options.more_specifics else []
+        return query([*options.bgpq4, f"-{version}", "-j", "-A", *longer, *words])
+
+    names = member.irr_objects()
+    route_sets = [name for name in names if re.search("(^|:)RS-", name)]
+    prefixes = prefixes_of(*(name for name in names if name not in route_sets))
+    origins = {int(name[2:]) for name in names if is_asn(name)}
+    void_sets = {}
+    for name in names:
+        if name in route_sets:
+            # Given RIPE::RS-X, bgpq4 skips the sets within it, and spoils its JSON.
+            source, _, bare = name.rpartition("::")
+            words = ["-S", source, bare] if source else [bare]
+            prefixes += (found := prefixes_of(*words))
+            if not found and not prefixes_of(*words, version=4 if member.version == 6 else 6):
+                void_sets[name] = "prefixes"
+        elif not is_asn(name):
+            origins.update(found := query([*options.bgpq4, f"-{member.version}", "-j", "-t", name]))
+            if not found:
+                void_sets[name] = "origins"
+    return Lists({"prefixes": prefixes, "origins": sorted(origins)}, void_sets)
+
+
+def refuse_losses(lists: Lists, member: Member, folder: Path) -> None:
+    """What has vanished from a registry is more often a mishap than the member's wish."""
+    for kind, entries in lists.entries.items():
+        try:
+            old = entries_of((folder / member.list_file(kind)).read_bytes())
+        except (FileNotFoundError, ValueError):
+            continue
+        void = [name for name, shows_in in lists.void_sets.items() if shows_in == kind]
+        if void and set(map(json.dumps, old)) - set(map(json.dumps, entries)):
+            raise BadInput(f"bgpq4 finds nothing in {', '.join(void)}")
+        if old and not entries:
+            raise BadInput(f"its {kind} would go from {len(old)} to none")
+
+
+def fetch_lists(member: Member, options: argparse.Namespace) -> int | None:
+    """How many prefixes it has now; None if that failed, which stops no other member's update."""
     try:
-        objects = member.irr_objects()
-        lists = {"prefixes": query([*command, "-A", *longer, *objects]),
-                 "origins": query([*command, "-t", *objects])}
+        lists = ask_registry(member, options)
+        refuse_losses(lists, member, options.folder)
     except (BadInput, subprocess.TimeoutExpired) as error:
-        kept = not missing_lists(member, options.folder)
-        outcome = "keeps its old lists" if kept else "is left out"
+        outcome = "is left out" if missing_lists(member, options.folder) else "keeps its old lists"
         warn(f"AS{member.asn} {outcome} for IPv{member.version}: {error}")
-        return kept
-    for kind, content in lists.items():
-        replace_file(options.folder / member.list_file(kind), content)
-    return True
+        return None
+    for name in lists.void_sets:
+        warn(f"AS{member.asn} goes without {name} for IPv{member.version}: "
+             "bgpq4 finds nothing in it")
+    for kind, entries in lists.entries.items():
+        lines = ",\n".join(map(json.dumps, entries))
+        replace_file(options.folder / member.list_file(kind), f'{{"NN": [\n{lines}\n]}}\n')
+    return len(lists.entries["prefixes"])
 
 
 def missing_lists(member: Member, folder: Path) -> list[Path]:
@@ -235,58 +353,182 @@ def missing_lists(member: Member, folder: Path) -> list[Path]:
     return [path for path in paths if not path.is_file()]
 
 
+def provide_lists(members: list[Member], options: argparse.Namespace) -> list[Member]:
+    """Returns the members that have theirs."""
+    if options.no_fetch:
+        missing = [path for member in members for path in missing_lists(member, options.folder)]
+        if missing:
+            raise BadInput(f"{missing[0]} is missing ({len(missing)} in all)")
+        return members
+    (options.folder / "lists").mkdir(parents=True, exist_ok=True)
+    with ThreadPoolExecutor(QUERIES_AT_ONCE) as pool:
+        sizes = list(pool.map(lambda member: fetch_lists(member, options), members))
+    if None in sizes and not any(sizes):
+        raise BadInput("the registry gave no member's prefixes")
+    return [member for member in members if not missing_lists(member, options.folder)]
+
+
 def to_toml(value: object) -> str:
     # JSON's numbers, strings, booleans and arrays are also TOML's, which forbids only DEL besides.
     return json.dumps(value, ensure_ascii=False).replace("\x7f", "\\u007f")
 
 
-def neighbor_tables(member: Member, group: str,
-                    overrides: Mapping[str, Mapping[str, object]]) -> Iterator[str]:
+def members_file(sessions: Iterable[Table]) -> str:
+    lines = ["# Written by kestrel-members, whose next run replaces it."]
+    for keys in sessions:
+        lines += ["", "[[neighbor]]"]
+        lines += (f"{key if key.isascii() and key.isidentifier() else to_toml(key)} = "
+                  f"{to_toml(value)}" for key, value in keys.items())
+    return "\n".join(lines) + "\n"
+
+
+def sessions_of(member: Member, group: str) -> Iterator[Table]:
     clients = member.clients()
     for address, port in clients.items():
         name = port.name.replace("\0", "?").encode(errors="replace")
-        limit = port.details.find("max_prefix", int)
-        if limit and not 0 < limit < 2**32:
-            raise BadInput(f"{port.details.place}: max_prefix cannot be {limit}")
-        keys: dict[str, object] = {
+        keys = {
             "group": group,
             "address": str(address),
             "asn": member.asn,
             "description": name[:LONGEST_DESCRIPTION].decode(errors="ignore"),
             "families": f"ipv{member.version}",
-            "max_prefixes": limit,
+            "max_prefixes": port.limit,
             "allow_prefixes_file": member.list_file("prefixes"),
             "allow_origins_file": member.list_file("origins"),
             "next_hops": [str(other) for other in sorted(member.ports) if other not in clients],
         }
-        keys = {key: value for key, value in keys.items() if value}
-        keys |= {**overrides.get(f"AS{member.asn}", {}), **overrides.get(str(address), {})}
-        yield "\n[[neighbor]]\n" + "".join(
-            f"{key if key.isidentifier() else to_toml(key)} = {to_toml(value)}\n"
-            for key, value in keys.items())
+        yield {key: value for key, value in keys.items() if value}
+
+
+def overridden(session: Table, overrides: Mapping[str, Table]) -> Table:
+    of_its_as = overrides.get(f"AS{session['asn']}", {})
+    return session | of_its_as | overrides.get(session["address"], {})
+
+
+def as_list(value: object) -> list[object]:
+    return value if isinstance(value, list) else [value]
+
+
+def router_table(config: Path) -> Table:
+    return Node(read_toml(config), str(config)).find("router", dict) or {}
+
+
+def find_config(target: Path) -> Path | None:
+    """The daemon's main file, which includes the target."""
+    for folder in (*target.resolve().parents[:2], SERVICE_FOLDER):
+        for path in (folder / "kestrel.toml", *sorted(folder.glob("*.toml"))):
+            with contextlib.suppress(BadInput, OSError):
+                if any(fnmatch(str(target.resolve()), str((folder / str(pattern)).resolve()))
+                       for pattern in as_list(router_table(path).get("include", []))):
+                    return path
+    return None
+
+
+def without_own_ases(members: list[Member], config: Path) -> list[Member]:
+    router = router_table(config)
+    own = {str(asn).upper().removeprefix("AS")
+           for asn in (router.get("asn"), *as_list(router.get("other_asns", [])))}
+    for asn in sorted({member.asn for member in members if str(member.asn) in own}):
+        warn(f"AS{asn} is left out: it is the route server's own AS")
+    return [member for member in members if str(member.asn) not in own]
+
+
+def neutral_config(sessions: list[Table]) -> str:
+    """A main file that defines what the sessions name, and demands nothing of them."""
+    def named(*keys: str) -> set[str]:
+        return {to_toml(str(name)) for session in sessions for key in keys
+                for name in as_list(session.get(key, []))}
+
+    return "\n".join([
+        '[router]\nasn = 4294967294\nid = "192.0.2.1"',
+        *(f'[group.{name}]\nrelationship = "route-server-client"' for name in named("group")),
+        *(f'[[policy.{name}]]\nthen = "accept"' for name in named("import", "export"))])
+
+
+@dataclass
+class Checker:
+    """Asks kestreld whether it would take some sessions in place of those in `target`."""
+
+    target: Path
+    config: Path | None
+
+    def complaint(self, sessions: list[Table]) -> str:
+        """Empty if it would."""
+        daemon = shutil.which("kestreld", path=os.pathsep.join(
+            [str(Path(__file__).parent), *os.get_exec_path()]))
+        if not daemon:
+            raise BadInput("kestreld, which checks what is written, is not in PATH")
+        with self._draft(members_file(sessions)) as draft, \
+                self._draft(neutral_config(sessions)) as neutral:
+            result = subprocess.run([daemon, "--config", self.config or neutral, "--check",
+                                     "--draft", self.target, draft],
+                                    capture_output=True, text=True, errors="replace")
+        if result.returncode == 0:
+            return ""
+        # The draft is gone, so a place in it would not help.
+        return re.sub(rf"^{re.escape(draft)}[:\d]* *", "", result.stderr.strip()) or "it crashed"
+
+    def refusals(self, sessions: list[Table], accepted: list[Table]) -> Iterator[tuple[Table, str]]:
+        """Finds the refused sessions by bisection, and adds the others to `accepted`."""
+        complaint = self.complaint(accepted + sessions)
+        if not complaint:
+            accepted += sessions
+        elif len(sessions) == 1:
+            yield sessions[0], complaint
+        elif sessions:
+            yield from self.refusals(sessions[:len(sessions) // 2], accepted)
+            yield from self.refusals(sessions[len(sessions) // 2:], accepted)
+
+    @contextlib.contextmanager
+    def _draft(self, text: str) -> Iterator[str]:
+        with tempfile.NamedTemporaryFile(dir=self.target.parent, prefix=".draft") as file:
+            file.write(text.encode())
+            file.flush()
+            yield file.name
+
+
+def identity(session: Table) -> str:
+    return f"AS{session.get('asn')} at {session.get('address')}"
+
+
+def acceptable(sessions: list[Table], overrides: Mapping[str, Table], previous: list[Table],
+               checker: Checker) -> list[Table]:
+    """With their overrides. Only a new session may be left out: other refusals are errors."""
+    if complaint := checker.complaint([]):
+        raise BadInput(f"kestreld refuses its own file: {complaint}")
+    complete = [overridden(session, overrides) for session in sessions]
+    accepted: list[Table] = []
+    for session, complaint in checker.refusals(complete, accepted):
+        plain = sessions[complete.index(session)]
+        if plain != session and not checker.complaint([*accepted, plain]):
+            raise BadInput(f"kestreld refuses the overrides of {identity(plain)}: {complaint}")
+        if identity(plain) in map(identity, previous):
+            raise BadInput(f"kestreld now refuses {identity(plain)}: {complaint}")
+        warn(f"{identity(plain)} is left out: kestreld refuses it: {complaint}")
+    if not accepted:
+        raise BadInput("no session is left")
+    return accepted
 
 
 def convert(options: argparse.Namespace) -> None:
-    members = read_members(options.export, options.ixp, options.vlan)
-    overrides = read_overrides(options.overrides, members) if options.overrides else {}
-    # Before any list changes, since it can find more errors.
-    tables = [list(neighbor_tables(member, options.group, overrides)) for member in members]
-    if options.no_fetch:
-        missing = [path for member in members for path in missing_lists(member, options.folder)]
-        if missing:
-            raise BadInput(f"{missing[0]} is missing ({len(missing)} in all)")
-    else:
-        (options.folder / "lists").mkdir(parents=True, exist_ok=True)
-        with ThreadPoolExecutor(QUERIES_AT_ONCE) as pool:
-            listed = pool.map(lambda member: fetch_lists(member, options), members)
-            tables = [own for own, has_lists in zip(tables, listed) if has_lists]
-        if not tables:
-            raise BadInput("no member has its lists")
-    neighbors = [table for own in tables for table in own]
     target = options.folder / "members.toml"
-    heading = "# Written by kestrel-members, whose next run replaces it.\n"
-    replace_file(target, "".join([heading, *neighbors]).encode())
-    print(f"{target}: {len(neighbors)} sessions")
+    config = options.config or find_config(target)
+    members, faulty = read_members(options)
+    overrides = read_overrides(options.overrides, members) if options.overrides else {}
+    if config:
+        members = without_own_ases(members, config)
+    previous = read_toml(target).get("neighbor", []) if target.exists() else []
+    kept = [session for session in previous if session.get("asn") in faulty]
+    for session in kept:
+        warn(f"{identity(session)} keeps its old settings and lists")
+    fresh = [session for member in provide_lists(members, options)
+             for session in sessions_of(member, options.group)]
+    sessions = acceptable(kept + fresh, overrides, previous, Checker(target, config))
+    has_secrets = any("password" in session for session in sessions)
+    replace_file(target, members_file(sessions),
+                 (options.overrides or target) if has_secrets else None)
+    print(f"{target}: {len(sessions)} sessions, checked",
+          f"with {config}" if config else "without the daemon's main file, which --config names")
 
 
 def main() -> int:
@@ -294,6 +536,9 @@ def main() -> int:
                                      usage="%(prog)s [options] export folder")
     parser.add_argument("export", type=Path, help="the IX-F member export, in JSON")
     parser.add_argument("folder", type=Path, help="where members.toml and lists/ are written")
+    parser.add_argument("--config", type=Path, metavar="FILE",
+                        help="the daemon's main file, with which the result is checked (default: "
+                             "the one near the folder, or in /etc/kestrel, that includes it)")
     parser.add_argument("--ixp", type=int, metavar="ID", help="the ixp_id, if there are several")
     parser.add_argument("--vlan", type=int, metavar="ID", help="the vlan_id, if there are several")
     parser.add_argument("--group", default="member", metavar="NAME",

@@ -2,14 +2,13 @@
 
 import codecs
 import json
-import tomllib
 from pathlib import Path
 from typing import Any
 
 import pytest
 
 from harness.examples import EXAMPLES
-from harness.member_list import Registry, member
+from harness.member_list import Registry, export_of, listed, member, written
 from harness.network import Network
 from harness.paths import KESTRELD
 
@@ -23,15 +22,6 @@ def registry(network: Network) -> Registry:
                      64520: ["20.0.0.0/24"]}, {"AS-NORTH": [64520]})
 
 
-def export_of(registry: Registry, *members: object) -> Path:
-    return registry.host.write("export.json", json.dumps({"member_list": members}))
-
-
-def written(registry: Registry) -> dict[str, dict[str, Any]]:
-    text = (registry.host.folder / "members" / "members.toml").read_text(encoding="utf-8")
-    return {neighbor["address"]: neighbor for neighbor in tomllib.loads(text)["neighbor"]}
-
-
 def neighbors(registry: Registry, export: Path, *options: str | Path) -> dict[str, dict[str, Any]]:
     """What is written, once the daemon has accepted it."""
     result = registry.convert(export, *options)
@@ -39,10 +29,6 @@ def neighbors(registry: Registry, export: Path, *options: str | Path) -> dict[st
     config = registry.host.write("kestrel.toml", (EXAMPLE / "kestrel.toml").read_text())
     registry.host.run(KESTRELD, "--config", config, "--check")
     return written(registry)
-
-
-def listed(registry: Registry, name: str) -> list[Any]:
-    return list(json.loads((registry.host.folder / "members" / name).read_text())["NN"])
 
 
 def test_the_example_becomes_a_configuration(registry: Registry) -> None:

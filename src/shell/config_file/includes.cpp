@@ -77,18 +77,23 @@ void merge(toml::table& root, toml::table included) {
 
 }  // namespace
 
-void take_in_includes(toml::table& root, std::size_t room) {
+void take_in_includes(toml::table& root, std::size_t room, const std::optional<Draft>& draft) {
+  const auto is_replaced = [&](const fs::path& path) {
+    return draft && fs::weakly_canonical(fs::absolute(path)) ==
+                        fs::weakly_canonical(fs::absolute(draft->replaced));
+  };
   const toml::node* include = root["router"]["include"].node();
-  if (include == nullptr) return;
   std::set<fs::path> seen;
-  for (const Value& item : Value{*include, "router.include"}.items()) {
+  for (const Value& item :
+       include != nullptr ? Value{*include, "router.include"}.items() : std::vector<Value>{}) {
     for (const fs::path& path : files_named_by(item)) {
-      if (!seen.insert(path.lexically_normal()).second) continue;
+      if (!seen.insert(path.lexically_normal()).second || is_replaced(path)) continue;
       const std::string text = item.blaming([&] { return TextFile{path}.read_all(room); });
       room -= std::min(room, text.size());
       merge(root, parse_toml(text, path));
     }
   }
+  if (draft) merge(root, parse_toml(TextFile{draft->file}.read_all(room), draft->file));
 }
 
 }  // namespace kestrel::config

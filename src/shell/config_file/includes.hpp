@@ -1,11 +1,12 @@
 #pragma once
 
+#include "shell/config_file/load.hpp"
 #include "shell/config_file/toml.hpp"
 
 namespace kestrel::config {
 
 // Adds to `root` what the files named by router.include define. Each value still knows its own file
 // and line. `room` is how many bytes they may have in all. Throws Error.
-void take_in_includes(toml::table& root, std::size_t room);
+void take_in_includes(toml::table& root, std::size_t room, const std::optional<Draft>& draft);
 
 }  // namespace kestrel::config

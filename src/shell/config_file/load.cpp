@@ -164,19 +164,21 @@ Config read_config(const Section& file) {
 }  // namespace config
 
 std::expected<Config, std::string> parse_config(std::string_view text,
-                                                const std::filesystem::path& path) {
+                                                const std::filesystem::path& path,
+                                                const std::optional<Draft>& draft) {
   try {
     toml::table root = config::parse_toml(text, path);
-    config::take_in_includes(root, config::largest_file);
+    config::take_in_includes(root, config::largest_file, draft);
     return config::read_config(config::Value{root, ""}.section(config::file_keys));
   } catch (const config::Error& error) {
     return std::unexpected{error.what()};
   }
 }
 
-std::expected<Config, std::string> load_config(const std::filesystem::path& path) {
+std::expected<Config, std::string> load_config(const std::filesystem::path& path,
+                                               const std::optional<Draft>& draft) {
   try {
-    return parse_config(config::TextFile{path}.read_all(config::largest_file), path);
+    return parse_config(config::TextFile{path}.read_all(config::largest_file), path, draft);
   } catch (const config::Error& error) {
     return std::unexpected{error.what()};
   }

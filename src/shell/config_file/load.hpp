@@ -2,6 +2,7 @@
 
 #include <expected>
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -9,13 +10,21 @@
 
 namespace kestrel {
 
+// A file to include in place of another, which need not exist yet.
+struct Draft {
+  std::filesystem::path replaced;
+  std::filesystem::path file;
+};
+
 // Reads a configuration file and the files that it names. An error reads "FILE:LINE: what is
 // wrong". Any thread may call it.
-std::expected<Config, std::string> load_config(const std::filesystem::path& path);
+std::expected<Config, std::string> load_config(const std::filesystem::path& path,
+                                               const std::optional<Draft>& draft = {});
 
 // The same for text already read. `path` names it in errors, and relative paths start beside it.
 std::expected<Config, std::string> parse_config(std::string_view text,
-                                                const std::filesystem::path& path);
+                                                const std::filesystem::path& path,
+                                                const std::optional<Draft>& draft = {});
 
 // Only the file's [fib], whatever is wrong with its other keys or with the files that they name.
 std::expected<std::optional<FibConfig>, std::string> load_fib_config(

@@ -12,6 +12,7 @@ namespace {
 struct Options {
   std::filesystem::path config;
   bool check = false;
+  std::optional<Draft> draft;
   bool clean_kernel = false;
 };
 
@@ -24,6 +25,11 @@ std::expected<Options, int> parse_options(int argc, char** argv) {
       ->required()
       ->type_name("FILE");
   auto* check = app.add_flag("--check", options.check, "Check the configuration, and exit");
+  app.add_option_function<std::pair<std::string, std::string>>(
+         "--draft", [&](const auto& files) { options.draft = {files.first, files.second}; },
+         "With --check, include DRAFT in place of FILE")
+      ->type_name("FILE DRAFT")
+      ->needs(check);
   app.add_flag("--clean-kernel", options.clean_kernel,
                "Remove the kernel routes that a crashed daemon left, and exit")
       ->excludes(check);
@@ -51,7 +57,7 @@ int run(int argc, char** argv) {
   if (!options) return options.error();
   if (options->clean_kernel) return clean_up(options->config);
   allow_most_descriptors();
-  auto config = load_config(options->config);
+  auto config = load_config(options->config, options->draft);
   if (!config) {
     fmt::print(stderr, "{}\n", config.error());
     return EXIT_FAILURE;

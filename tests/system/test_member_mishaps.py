@@ -1,0 +1,194 @@
+"""A member's lists are right or stay as they were, and kestreld takes whatever is written."""
+
+import stat
+from pathlib import Path
+
+import pytest
+
+from harness.kestrel import Kestrel
+from harness.member_list import Registry, export_of, listed, member, written
+from harness.network import Network
+from harness.paths import KESTRELD
+from harness.speaker import Speaker
+from harness.waiting import wait_equal
+
+GROUP = '[group.member]\nrelationship = "route-server-client"\npassive = true\n'
+NORTH = member(64511, "192.0.2.11", as_macro="AS-NORTH")
+SOUTH = member(64512, "192.0.2.12")
+
+
+@pytest.fixture
+def server(network: Network) -> Kestrel:
+    kestrel = Kestrel(network, 64500, include="members/members.toml")
+    kestrel.more_config = GROUP
+    kestrel.write_config()
+    return kestrel
+
+
+@pytest.fixture
+def registry(server: Kestrel) -> Registry:
+    return Registry(server.host, {64511: ["11.0.0.0/24"], 64512: ["12.0.0.0/24"],
+                                  64520: ["20.0.0.0/24"]}, {"AS-NORTH": [64520]})
+
+
+def update(registry: Registry, *members: object, options: tuple[str | Path, ...] = (),
+           status: int = 0) -> str:
+    """Returns the warnings, once the daemon has accepted what is left."""
+    result = registry.convert(export_of(registry, *members), *options)
+    assert result.returncode == status, result.stderr
+    registry.host.run(KESTRELD, "--config", registry.host.folder / "kestrel.toml", "--check")
+    return result.stderr
+
+
+def lists_of(registry: Registry, asn: int) -> tuple[list[str], list[int]]:
+    prefixes = listed(registry, f"lists/AS{asn}-ipv4-prefixes.json")
+    return ([entry["prefix"] for entry in prefixes],
+            listed(registry, f"lists/AS{asn}-ipv4-origins.json"))
+
+
+@pytest.mark.parametrize("mode", [0o600, 0o640])
+def test_passwords_stay_as_private_as_the_overrides(registry: Registry, mode: int) -> None:
+    update(registry, NORTH)
+    overrides = registry.host.write("overrides.toml", '[AS64511]\npassword = "a secret"')
+    overrides.chmod(mode)
+    update(registry, NORTH, options=("--overrides", overrides))
+    assert {path.name: stat.S_IMODE(path.stat().st_mode)
+            for path in (registry.host.folder / "members").rglob("*")
+            if path.is_file() and "a secret" in path.read_text()} == {"members.toml": mode}
+
+
+@pytest.mark.parametrize("macro", ["AS-NORTH", "RIPE::AS-NORTH", "RS-NORTH", "AS-NORTH AS-SELF"])
+def test_a_vanished_set_leaves_the_lists_as_they_were(registry: Registry, macro: str) -> None:
+    registry.sets["AS-SELF"] = [64511]
+    registry.route_sets["RS-NORTH"] = ["20.0.0.0/24"]
+    north = member(64511, "192.0.2.11", as_macro=macro)
+    assert update(registry, north, SOUTH) == ""
+    before = lists_of(registry, 64511)
+    assert before[0] == ["11.0.0.0/24", "20.0.0.0/24"]
+
+    del registry.sets["AS-NORTH"], registry.route_sets["RS-NORTH"]
+    registry.routes[64512] = ["12.1.0.0/24"]
+    assert (f"AS64511 keeps its old lists for IPv4: bgpq4 finds nothing in {macro.split()[0]}\n"
+            in update(registry, north, SOUTH))
+    assert lists_of(registry, 64511) == before and lists_of(registry, 64512)[0] == ["12.1.0.0/24"]
+
+    assert update(registry, member(64511, "192.0.2.11"), SOUTH) == ""  # the member agrees
+    assert lists_of(registry, 64511) == (["11.0.0.0/24"], [64511])
+
+
+def test_a_set_that_never_gave_anything_is_named_and_freezes_nothing(registry: Registry) -> None:
+    name = "AS64511:AS64505:AS-OUT"  # legal, but bgpq4 1.9 never asks for it
+    north = member(64511, "192.0.2.11", as_macro=f"AS-NORTH {name}")
+    assert f"AS64511 goes without {name} for IPv4" in update(registry, north)
+    registry.routes[64511] = ["11.1.0.0/24"]
+    assert f"AS64511 goes without {name} for IPv4" in update(registry, north)
+    assert lists_of(registry, 64511) == (["11.1.0.0/24", "20.0.0.0/24"], [64511, 64520])
+
+
+@pytest.mark.parametrize("macro, prefixes, origins", [
+    ("RIPE::RS-NORTH", ["21.0.0.0/24", "22.0.0.0/24"], []),
+    ("AS64511:RS-ALL@RIPE", ["22.0.0.0/24"], []),
+    ("RIPE::AS-NORTH RS-NORTH", ["20.0.0.0/24", "21.0.0.0/24", "22.0.0.0/24"], [64520]),
+    ("RS-SIX", [], []),
+    ("RIPE::AS64520", ["20.0.0.0/24"], [64520])])
+def test_each_kind_of_name_is_expanded(registry: Registry, macro: str, prefixes: list[str],
+                                       origins: list[int]) -> None:
+    registry.route_sets = {"RS-NORTH": ["21.0.0.0/24", "AS64511:RS-ALL"],
+                           "AS64511:RS-ALL": ["22.0.0.0/24"], "RS-SIX": ["2a00:11::/32"]}
+    assert update(registry, member(64511, "192.0.2.11", as_macro=macro)) == ""
+    assert lists_of(registry, 64511) == (["11.0.0.0/24", *prefixes], [64511, *origins])
+
+
+def test_a_registrys_error_is_no_shorter_list(registry: Registry) -> None:
+    update(registry, NORTH, SOUTH)
+    registry.refused = {64520}
+    assert "AS64511 keeps its old lists" in update(registry, NORTH, SOUTH)
+    assert lists_of(registry, 64511)[0] == ["11.0.0.0/24", "20.0.0.0/24"]
+
+
+def test_a_registry_that_gives_nothing_fails_the_run(registry: Registry) -> None:
+    update(registry, NORTH, SOUTH)
+    registry.failing = {64511, 64512}
+    assert "the registry gave no member's prefixes" in update(registry, NORTH, SOUTH, status=1)
+    assert len(written(registry)) == 2
+
+
+def test_an_emptied_list_stops_no_reload(network: Network, server: Kestrel,
+                                         registry: Registry) -> None:
+    south = Speaker(network, 64512)
+    members = member(64511, "10.0.0.99"), member(64512, south.address)
+    update(registry, *members)
+    server.start()
+    south.connect(server)
+    south.announce("12.1.0.0/24")
+    wait_equal(lambda: server.neighbor(south)["received"], 1)
+    assert server.routes() == {}
+
+    registry.routes = {64512: ["12.1.0.0/24"]}
+    assert ("AS64511 keeps its old lists for IPv4: its prefixes would go from 1 to none"
+            in update(registry, *members))
+    server.reload()
+    wait_equal(server.routes, {"12.1.0.0/24": (64512,)})
+
+
+@pytest.mark.parametrize("odd, complaint", [
+    (member(64500, "192.0.2.2"), "AS64500 is left out: it is the route server's own AS"),
+    (member(64513, "192.0.2.50"), "AS64513 at 192.0.2.50 is left out: kestreld refuses it"),
+    (member(64513, "fe80::13"), "AS64513 at fe80::13 is left out: kestreld refuses it"),
+    (member(64513, "192.0.2.256"), "'192.0.2.256' is no IPv4 address"),
+    ({"asnum": None}, "member_list[1] has no asnum")])
+def test_an_odd_entry_costs_only_its_member(server: Kestrel, registry: Registry, odd: object,
+                                            complaint: str) -> None:
+    server.neighbors.append({"address": "192.0.2.50", "asn": 64550, "relationship": "peer"})
+    server.write_config()
+    assert complaint in update(registry, NORTH, odd, SOUTH)
+    assert list(written(registry)) == ["192.0.2.11", "192.0.2.12"]
+
+
+def test_a_member_whose_entry_turns_faulty_keeps_its_sessions(registry: Registry) -> None:
+    update(registry, NORTH, SOUTH)
+    before = written(registry)
+    warnings = update(registry, member(64511, "192.0.2.11", max_prefix="many"), SOUTH,
+                      member(64520, "192.0.2.20"))
+    assert "AS64511 at 192.0.2.11 keeps its old settings" in warnings
+    after = written(registry)
+    assert after.pop("192.0.2.20") and after == before
+
+
+@pytest.mark.parametrize("include", ["members/members.toml", "members/*.toml"])
+@pytest.mark.parametrize("line", ['pasword = "a secret"', "hold_time = 1", 'import = "unknown"'])
+def test_a_mistake_in_the_overrides_changes_no_session(server: Kestrel, registry: Registry,
+                                                       line: str, include: str) -> None:
+    server.settings["include"] = include
+    server.write_config()
+    update(registry, NORTH, SOUTH)
+    before = written(registry)
+    overrides = registry.host.write("overrides.toml", f"[AS64512]\n{line}")
+    complaint = update(registry, NORTH, SOUTH, options=("--overrides", overrides), status=1)
+    assert "refuses the overrides of AS64512" in complaint and line.split()[0] in complaint
+    assert "a secret" not in complaint and written(registry) == before
+
+
+def test_a_group_that_does_not_fit_removes_no_session(server: Kestrel, registry: Registry) -> None:
+    export = export_of(registry, NORTH, member(64511, "2001:db8:1::11"))
+    assert registry.convert(export).returncode == 0
+    server.more_config = GROUP + 'local_address = "192.0.2.1"'
+    server.write_config()
+    result = registry.convert(export)
+    assert result.returncode == 1 and "now refuses AS64511 at 2001:db8:1::11" in result.stderr
+    assert len(written(registry)) == 2
+
+
+def test_the_main_file_may_be_elsewhere(server: Kestrel, registry: Registry) -> None:
+    server.settings["include"] = str(registry.host.folder / "members" / "members.toml")
+    (registry.host.folder / "far").mkdir()
+    config = server.write_config().replace(registry.host.folder / "far" / "main.toml")
+    export = export_of(registry, NORTH, member(64500, "192.0.2.2"))
+
+    overrides = registry.host.write("overrides.toml", '[AS64511]\nimport = "in"\nblakhole = true')
+    result = registry.convert(export, "--overrides", overrides)
+    assert result.returncode == 1 and "blakhole" in result.stderr
+    assert "--config" in registry.convert(export).stdout
+
+    assert registry.convert(export, "--config", config).returncode == 0
+    assert list(written(registry)) == ["192.0.2.11"]
