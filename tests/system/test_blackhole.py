@@ -3,7 +3,7 @@
 import pytest
 
 from harness import wire
-from harness.border import INSIDE, INSIDE6, OTHER, PREFIX, PREFIX6, Border, announce_via
+from harness.border import INSIDE, INSIDE6, OTHER, PREFIX, PREFIX6, Border, announce_via, end_table
 from harness.control import failure
 from harness.examples import start_example
 from harness.kernel import kernel_routes
@@ -12,7 +12,7 @@ from harness.network import Host, Network
 from harness.packets import forward_packets, serve, who_answers
 from harness.peers.bird import Bird
 from harness.peers.frr import Frr
-from harness.speaker import Speaker
+from harness.speaker import Speaker, start_with
 from harness.stayrtr import StayRtr
 from harness.waiting import wait_equal
 
@@ -186,6 +186,56 @@ def test_the_next_hop_that_counts_is_the_one_that_a_rule_sets(network: Network) 
     border.first.announce(PREFIX)
     announce_via(border.first, OTHER, "172.17.0.1")
     wait_equal(lambda: discarded(border.host), {PREFIX, OTHER})
+
+
+def test_our_own_request_goes_only_to_those_that_agreed(network: Network) -> None:
+    border, host = Border(network), f"{INSIDE}/32"
+    kestrel = border.kestrel
+    peer = Speaker(network, 64504).attach(kestrel, "peer")
+    border.start()
+    peer.connect(kestrel)
+    end_table(peer)
+    outsiders = [border.first, border.second, border.customer, peer]
+
+    said = kestrel.ctl("announce", host, "blackhole")
+    kestrel.wait_settled()
+    kestrel.ctl("announce", OTHER)
+    for outsider in outsiders:
+        wait_equal(lambda: set(outsider.routes()), {OTHER})
+    assert "No neighbor gets the request" in said
+
+    kestrel.neighbors[1]["blackhole"] = True
+    kestrel.reload()
+    border.second.wait_route(host)
+    assert kestrel.query("announce", host, "blackhole")[0]["sent_to"] == [border.second.address]
+    assert [line["sent"] for line in kestrel.query("explain", host) if line["kind"] == "export"] == [
+        False, True, False, False]
+
+
+def test_a_colleague_of_any_make_keeps_our_own_request_inside(network: Network) -> None:
+    kestrel = Kestrel(network, originate=[f"{INSIDE}/32 blackhole"])
+    colleague = Speaker(network, 64500).attach(kestrel, None)
+    start_with(kestrel, colleague)
+    assert colleague.wait_route(f"{INSIDE}/32").value(wire.COMMUNITIES) == wire.u16(
+        65535, 666, 65535, 65281)
+    assert "without [fib], this host's routes still forward it" in kestrel.ctl("explain", INSIDE)
+
+
+@pytest.mark.parametrize("setup, is_forwarded", [
+    (f"route add {PREFIX} via 10.0.0.99", False), (f"route add {INSIDE} via 10.0.0.99", True),
+    ("address add 192.0.2.9/24 dev eth0", True), (f"address add {INSIDE}/32 dev lo", True)])
+def test_announce_and_explain_say_whether_the_host_still_forwards(network: Network, setup: str,
+                                                                  is_forwarded: bool) -> None:
+    border = Border(network)
+    border.host.ip(setup)
+    border.start()
+    answer = border.kestrel.query("announce", f"{INSIDE}/32", "blackhole")[0]
+    border.kestrel.wait_settled()
+
+    assert (border.host.attempt("ip", "route", "get", INSIDE).returncode == 0) == is_forwarded
+    assert answer["forwarded_here"] == is_forwarded
+    explained = border.kestrel.ctl("explain", INSIDE)
+    assert ("no route of this host forwards it" not in explained) == is_forwarded
 
 
 def test_the_key_is_refused_where_it_cannot_be_safe(network: Network) -> None:

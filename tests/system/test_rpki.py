@@ -8,6 +8,8 @@ from collections.abc import Iterable
 import pytest
 
 from harness import wire
+from harness.border import end_table
+from harness.kernel import kernel_prefixes
 from harness.kestrel import Kestrel, Record
 from harness.network import Network
 from harness.router import ip_version
@@ -134,6 +136,25 @@ def test_an_export_rule_waits_too_but_only_with_routes_that_it_tests(network: Ne
 
     wait_equal(customer.routes, {TOO_LONG: PLAIN, VALID: PLAIN})
     assert all(WRONG_AS not in update.announced for update in customer.session.updates)
+
+
+def test_a_forwarding_router_draws_no_traffic_before_it_has_validated(network: Network) -> None:
+    cache, kestrel = ScriptedCache(network), Kestrel(network, originate=[UNKNOWN])
+    provider = Speaker(network, 64501).attach(kestrel, "provider", **{"import": "rpki"})
+    kestrel.more_config = (f"[fib]\n[rpki]\ncaches = '{cache.endpoint}'\n"
+                           "[policy]\nrpki = {if.rpki = 'invalid', then = 'reject'}")
+    start_with(kestrel, provider)
+    provider.announce(VALID, path=[64501, ORIGIN])
+    end_table(provider)
+    for _ in range(2):  # a second passes before the redial
+        cache.next_query()
+        assert not provider.routes()
+        cache.connection.close()
+
+    cache.answer(cache.next_query(), RECORDS)
+
+    provider.wait_route(UNKNOWN)
+    assert VALID in kernel_prefixes(kestrel.host)
 
 
 def test_the_wait_for_the_first_records_has_an_end(network: Network) -> None:

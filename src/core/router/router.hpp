@@ -60,6 +60,8 @@ class Router {
   [[nodiscard]] const Exporter& output() const { return parts_.rib.exporter(); }
   [[nodiscard]] const Originator& originator() const { return parts_.rib.originator(); }
   [[nodiscard]] LiveRoutes& live_routes() { return parts_.rib.originator().live(); }
+  // Null unless follow_host() has been called.
+  [[nodiscard]] const NetworkView* host_view() const { return host_view_; }
   // Null without [fib].
   [[nodiscard]] const KernelTable* kernel() const { return parts_.rib.kernel(); }
   void resend(Slot slot, Family family) { parts_.rib.exporter().resend(slot, family); }

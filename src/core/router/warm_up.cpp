@@ -1,5 +1,7 @@
 #include "core/router/warm_up.hpp"
 
+#include "core/policy/roa_table.hpp"
+
 namespace kestrel {
 namespace {
 
@@ -20,10 +22,24 @@ WarmUp::WarmUp(const Router& router, KernelTable& kernel, Instant now)
 
 Instant WarmUp::advance(Instant now) {
   bool waits = router_.originator().is_busy() || !kernel_.has_caught_up();
+  waits |= awaits_validation();
   for (const auto& neighbor : router_.neighbors()) waits |= awaits(*neighbor, now);
   if (waits && now < started_ + longest_warm_up) return now + check_interval;
   kernel_.postpone_announcements(false);
   return never;
+}
+
+// Routes that wait for RPKI records are not in the kernel until they have been judged again, which
+// begins with the router's next turn.
+bool WarmUp::awaits_validation() {
+  const auto is_validated = [](const auto& neighbor) {
+    const auto& filter = neighbor->config().import_filter;
+    return neighbor->is_established() && filter && filter->uses_rpki();
+  };
+  const bool lacks_records = router_.settings().roas == RoaTable::awaited() &&
+                             std::ranges::any_of(router_.neighbors(), is_validated);
+  return std::exchange(lacked_records_, lacks_records) || lacks_records ||
+         router_.rib().is_revising();
 }
 
 bool WarmUp::awaits(const Neighbor& neighbor, Instant now) {

@@ -22,10 +22,12 @@ class WarmUp {
   };
 
   bool awaits(const Neighbor& neighbor, Instant now);
+  bool awaits_validation();
 
   const Router& router_;
   KernelTable& kernel_;
   Instant started_;
+  bool lacked_records_ = false;
   std::map<Slot, Progress> progress_;
 };
 

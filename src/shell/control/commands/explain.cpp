@@ -6,6 +6,7 @@
 #include "shell/control/commands/history.hpp"
 #include "shell/control/commands/origination.hpp"
 #include "shell/control/commands/owed_route.hpp"
+#include "shell/control/commands/own_blackhole.hpp"
 #include "shell/control/commands/routes.hpp"
 #include "shell/control/commands/table_walk.hpp"
 #include "shell/control/text/record.hpp"
@@ -67,7 +68,10 @@ std::string reason_for(const Router& router, const Entry& entry, Route route) {
   std::string outcome = outcome_of(entry, route);
   if (route.is_own()) {
     const auto cause = cause_of_origination(router, prefix_of(router, entry));
-    return cause ? fmt::format("{}: {}", outcome, *cause) : outcome;
+    if (cause) outcome += ": " + *cause;
+    if (!received.has(Community::blackhole)) return outcome;
+    return fmt::format("{}; a blackhole request; {}", outcome,
+                       host_forwarding(router, prefix_of(router, entry)).reason);
   }
   if (const Assessment assessment = route.assessment(); assessment.discards) {
     outcome += assessment.is_blackhole_request ? "; a blackhole, which discards"

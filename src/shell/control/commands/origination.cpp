@@ -1,6 +1,7 @@
 #include "shell/control/commands/origination.hpp"
 
 #include "shell/config_file/originated.hpp"
+#include "shell/control/commands/own_blackhole.hpp"
 #include "shell/control/text/record.hpp"
 #include "shell/io/log.hpp"
 
@@ -8,12 +9,36 @@ namespace kestrel::control {
 namespace {
 
 // A health check repeats itself, so only a change is logged.
-Answer report(const Prefix& prefix, std::string_view result, bool has_changed, bool json) {
+Record report(const Prefix& prefix, std::string_view result, bool has_changed) {
   const std::string name = to_string(prefix);
   if (has_changed) log_line(fmt::format("{}: {} (kestrelctl)", name, result));
-  return answer_with(
-      json ? json_line({{"prefix", name}, {"result", result}, {"changed", has_changed}})
-           : fmt::format("{}: {}{}\n", name, has_changed ? "" : "already ", result));
+  return {{"prefix", name}, {"result", result}, {"changed", has_changed}};
+}
+
+std::string print(const Record& report, bool json) {
+  if (json) return json_line(report);
+  return fmt::format("{}: {}{}\n", to_text(report["prefix"]),
+                     report["changed"].get<bool>() ? "" : "already ", to_text(report["result"]));
+}
+
+// Once the request is in the table.
+Answer report_blackhole(const Router& router, const Prefix& prefix, Record report, bool json) {
+  return [&router, prefix, report = std::move(report), json](std::string& out,
+                                                             Instant now) mutable -> Resume {
+    if (router.originator().is_busy()) return now;
+    const std::vector<std::string> names = recipients_of(router, prefix);
+    const HostForwarding host = host_forwarding(router, prefix);
+    report["sent_to"] = names;
+    report["forwarded_here"] = host.goes_on;
+    out += print(report, json);
+    if (json) return finished;
+    out += names.empty() ? "No neighbor gets the request; `explain` says why. A provider or route "
+                           "server needs blackhole = true.\n"
+                         : fmt::format("The request goes to {}.\n",
+                                       to_text(fmt::to_string(fmt::join(names, ", "))));
+    out += fmt::format("Here, {}.\n", host.reason);
+    return finished;
+  };
 }
 
 void expect_unlisted(const Router& router, const Prefix& prefix) {
@@ -37,9 +62,12 @@ Answer announce(Router& router, Request& request) {
   const Prefix prefix = prefix_in(request.take("PREFIX"));
   Attributes attributes = communities_in(request);
   expect_unlisted(router, prefix);
+  const bool is_blackhole = attributes.has(Community::blackhole);
   const bool has_changed = router.live_routes().announce(prefix, std::move(attributes),
                                                          lease ? router.time() + *lease : never);
-  return report(prefix, "announced", has_changed, request.json);
+  Record result = report(prefix, "announced", has_changed);
+  if (is_blackhole) return report_blackhole(router, prefix, std::move(result), request.json);
+  return answer_with(print(result, request.json));
 }
 
 Answer withdraw(Router& router, Request& request) {
@@ -53,7 +81,7 @@ Answer withdraw(Router& router, Request& request) {
                          route->cause};
     }
   }
-  return report(prefix, "withdrawn", live.withdraw(prefix), request.json);
+  return answer_with(print(report(prefix, "withdrawn", live.withdraw(prefix)), request.json));
 }
 
 std::optional<std::string> cause_of_origination(const Router& router, const Prefix& prefix) {
