@@ -18,32 +18,27 @@ struct TraceRequest {
   int until_seconds = 1'000'000;
 };
 
-void add_feature_options(CLI::App& command, Features& features, CLI::Option* fib,
-                         CLI::Option* released) {
+void add_feature_options(CLI::App& command, Features& features, CLI::Option* fib) {
   command
       .add_option("--route-servers", features.route_servers,
                   "to add, each with up to about 60 clients")
       ->check(CLI::Range(0, 100))
-      ->excludes(fib, released);
+      ->excludes(fib);
   command
       .add_option("--local-as", features.local_as_percent,
                   "percent of members with a second AS number")
-      ->check(CLI::Range(0, 100))
-      ->excludes(released);
+      ->check(CLI::Range(0, 100));
   auto* commands =
-      command.add_flag("--commands", features.commands, "announce and withdraw, with leases")
-          ->excludes(released);
+      command.add_flag("--commands", features.commands, "announce and withdraw, with leases");
   command.add_flag("--blackholing", features.blackholing, "some announcements ask for it")
       ->needs(commands);
   command.add_option("--multipath", features.multipath, "routes that may share the traffic")
       ->check(CLI::Range(1, 64))
-      ->needs(fib)
-      ->excludes(released);
+      ->needs(fib);
 }
 
 void add_campaign_options(CLI::App& command, Campaign& campaign) {
-  campaign.programs.daemon =
-      std::filesystem::read_symlink("/proc/self/exe").replace_filename("kestreld");
+  campaign.daemon = std::filesystem::read_symlink("/proc/self/exe").replace_filename("kestreld");
   command.add_option("scenario", campaign.scenario, "a scenario folder")->required();
   command.add_option("record", campaign.folder, "a new folder for the record")->required();
   command.add_option("--seed", campaign.settings.seed);
@@ -61,19 +56,12 @@ void add_campaign_options(CLI::App& command, Campaign& campaign) {
       .add_flag("--drop-packets", campaign.settings.drop_packets,
                 "cuts leave the routers' TCP without acknowledgements, so links become suspect")
       ->excludes(bfd);
-  command.add_option("--daemon", campaign.programs.daemon, "the program under test");
+  command.add_option("--daemon", campaign.daemon, "the program under test");
   command
       .add_option("--plain", campaign.settings.plain_percent,
                   "percent of routers with route_groups = false")
       ->check(CLI::Range(0, 100));
-  auto* released = command
-                       .add_option("--released", campaign.settings.released_percent,
-                                   "percent of routers that run the released daemon")
-                       ->check(CLI::Range(0, 100));
-  released->needs(
-      command.add_option("--released-daemon", campaign.programs.released, "that program")
-          ->needs(released));
-  add_feature_options(command, campaign.settings.features, fib, released);
+  add_feature_options(command, campaign.settings.features, fib);
   auto* hosts = command.add_option("--hosts", campaign.hosts, "record a share, and do not check")
                     ->delimiter(',')
                     ->expected(2, 1'000)
@@ -95,9 +83,8 @@ int check(const Record& record, unsigned threads, std::size_t examples) {
              settings.seed, settings.hold_seconds, settings.bfd ? ", BFD" : "",
              settings.fib ? ", kernel tables" : "",
              settings.drop_packets ? ", dropped packets" : "", to_seconds(record.end));
-  if (settings.plain_percent + settings.released_percent != 0) {
-    fmt::print("{}% of the routers without groups, and {}% on the released daemon\n",
-               settings.plain_percent, settings.released_percent);
+  if (settings.plain_percent != 0) {
+    fmt::print("{}% of the routers without groups\n", settings.plain_percent);
   }
   if (const Features& features = settings.features; features != Features{}) {
     fmt::print("{} route servers, {}% of the members with local_as, multipath {}{}{}\n",
@@ -147,9 +134,6 @@ int run(int argc, char** argv) {
     return app.exit(error) == 0 ? 0 : could_not_run;
   }
 
-  if (campaign.settings.plain_percent + campaign.settings.released_percent > 100) {
-    throw std::runtime_error("--plain and --released add up to more than 100");
-  }
   if (trace_command->parsed()) {
     trace(Record{campaign.folder, clock_error}, request);
     return 0;

@@ -114,7 +114,7 @@ class OpenDecoder {
         }
         break;
       default:
-        open_.has_unknown_capabilities = true;
+        break;
     }
     value.take_rest();  // RFC 5492 §3: an unknown capability is ignored
   }

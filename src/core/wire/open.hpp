@@ -31,7 +31,6 @@ struct Open {
   bool extended_next_hop = false;  // IPv4 routes may have IPv6 next hops (RFC 8950)
   // Offers route groups: how many places the other end may have defined.
   std::optional<std::uint32_t> group_limit;
-  bool has_unknown_capabilities = false;  // never sent
 
   bool operator==(const Open&) const = default;
 };

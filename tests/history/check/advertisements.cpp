@@ -102,8 +102,7 @@ void RouterReplay::judge_announcement(std::uint32_t feed, PrefixId prefix, Adver
   if (feed_of_link_[link] != feed) return;
   Advertisement& held = advertisement(prefix, link);
   if (held.route == route && held.next_hop_digest == sent.next_hop_digest &&
-      backing.best != nullptr && !is_released() &&
-      was_unrivalled(prefix, *backing.best, link, window)) {
+      backing.best != nullptr && was_unrivalled(prefix, *backing.best, link, window)) {
     complain(Rule::needless_repeat, "it has sent that already, and always had", backing.best);
   }
   judge_gap(prefix, link);

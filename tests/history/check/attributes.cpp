@@ -7,13 +7,12 @@
 namespace history {
 namespace {
 
-const char* fault_inside_member(Source source, Asn own, Build build, const Update& update) {
+const char* fault_inside_member(Source source, Asn own, const Update& update) {
   if (update.preference != preference_of(source)) {
     return "its LOCAL_PREF is not that of its source";
   }
   const bool tagged = carries(update.communities, member_tag(own));
-  const bool owes_tag =
-      source == Source::own_member ? build != Build::released : source == Source::customer;
+  const bool owes_tag = source == Source::own_member || source == Source::customer;
   if (tagged != owes_tag) return "the tag is for own and customers' routes, and for all of them";
   const bool restricted = source > Source::customer;
   if (update.only_to_customer.has_value() != restricted) {
@@ -65,8 +64,7 @@ const char* fault_in_attributes(const Record& record, RouterId router, const Lin
   const bool is_request = may_request(scenario, scenario.routers[router], source);
   if (const char* fault = fault_in_blackhole_marks(is_request, own, to.relation, update))
     return fault;
-  return is_inside ? fault_inside_member(source, own, record.settings.build_of(router), update)
-                   : fault_outside_member(to, update);
+  return is_inside ? fault_inside_member(source, own, update) : fault_outside_member(to, update);
 }
 
 }  // namespace history

@@ -60,7 +60,7 @@ constexpr std::array tally_names{
     "of those, by group",
     "withdrawals timed after a lost session",
     "withdrawals of last resort",
-    "gaps in spite of a backup, the released daemon's too",
+    "gaps in spite of a backup",
     "of those, for over a second",
     "such gaps at colleagues",
     "looped routes offered",

@@ -8,14 +8,13 @@ namespace {
 
 constexpr Millis longest_hold = 900;
 constexpr Millis longest_ordinary_wait = 1'000;
-// The released daemon may wait 5 s when swamped, and then has promise 2's 5 s for the work.
 constexpr Millis longest_gap = 10'000;
 
 }  // namespace
 
 // Called as a route is withdrawn.
 void RouterReplay::judge_withdrawal(PrefixId prefix, std::size_t link) {
-  if (self_.links[link].relation == Relation::colleague || is_released()) return;
+  if (self_.links[link].relation == Relation::colleague) return;
   const Window window = window_of(feed_of_link_[link], now_);
   if (!was_owed_throughout(prefix, link, window)) return;
   findings_.count(Tally::last_resorts);
@@ -50,7 +49,7 @@ Millis RouterReplay::out_of_date_since(PrefixId prefix, std::size_t link, Window
 void RouterReplay::judge_gap(PrefixId prefix, std::size_t link) {
   const Millis withdrawn = advertisement(prefix, link).withdrawn;
   const bool is_inside = self_.links[link].relation == Relation::colleague;
-  if (withdrawn == forever || (is_inside && is_released())) return;
+  if (withdrawn == forever) return;
   if (!was_owed_throughout(prefix, link, window_of(feed_of_link_[link], withdrawn))) return;
   const Millis gap = feeds_[feed_of_link_[link]].end->stalls.time_outside(withdrawn, now_);
   const auto where = [&] {

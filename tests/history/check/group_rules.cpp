@@ -128,7 +128,7 @@ void check_sender(const Record& record, SessionId session, const Connection& con
   try {
     const Offers offers = offers_of(events);
     const auto& own = offers.at(side);
-    const bool is_on = record.settings.build_of(router) == Build::usual;
+    const bool is_on = !record.settings.is_plain(router);
     if (own && (is_on ? !own->is_usable() : own->limit.has_value())) {
       findings.broke(Rule::wrong_group_offer, now,
                      [&] { return name + (is_on ? " offers none" : " offers them"); });

@@ -74,7 +74,7 @@ void RouterReplay::gather_link(std::size_t index, std::vector<Step>& steps) {
     const auto feed = feed_of_connection[number] = static_cast<std::uint32_t>(feeds_.size());
     feeds_.push_back({index, &connection, &end,
                       surely_up_until(record_, timeline_, id_, link, connection),
-                      trace_doubts(record_, timeline_.sessions[link.session], link, connection)});
+                      trace_doubts(timeline_.sessions[link.session], link, connection)});
     if (end.lost != forever) steps.push_back({end_of(end.lost), nullptr, feed, true});
     if (connection.ended() != forever) steps.push_back({end_of(connection.ended()), nullptr, feed});
   }
@@ -130,7 +130,7 @@ void RouterReplay::take(const Event& event) {
   }
   if (event.kind != Kind::table) return;
   if (TableKind{event.side} == TableKind::neighbors) {
-    if (event.value > started_ && !is_released()) {
+    if (event.value > started_) {
       judge_own_account(record_, timeline_, event, started_, findings_);
     }
     return;

@@ -86,9 +86,6 @@ class RouterReplay {
   [[nodiscard]] Backing find_backing(PrefixId prefix, Window window, const auto& matches,
                                      const auto& allowed, const auto& competes) const;
   [[nodiscard]] Window window_of(std::uint32_t feed, Millis sent) const;  // which ends now
-  [[nodiscard]] bool is_released() const {
-    return record_.settings.build_of(id_) == Build::released;
-  }
   [[nodiscard]] bool predates_crash(PrefixId prefix, PathId path) const;
   [[nodiscard]] std::string describe(const Offer* offer) const;
   [[nodiscard]] std::string neighbor_name(std::size_t link) const;

@@ -10,24 +10,8 @@ Millis shortest_fatal_fault(const Settings& settings) {
   return settings.bfd ? 0 : (settings.hold() * 2 / 3) - 500;
 }
 
-// The released daemon does not limit its TCP's back-off, which can prolong a cut by as much again.
-// A cut of up to a third of the hold time is no cause even so.
-bool was_still_backing_off(const Record& record, const SessionLife& life, SessionId session,
-                           const Connection& connection, Millis ended) {
-  return std::ranges::any_of(both_sides, [&](Side side) {
-    const RouterId router = record.scenario.sessions[session].routers.at(side);
-    const auto cut = life.dropping.at(side).last_begun_by(ended);
-    if (record.settings.build_of(router) != Build::released || !cut || cut->until > ended)
-      return false;
-    const Millis length = cut->until - cut->from;
-    return length > record.settings.hold() / 3 && ended - cut->until <= length &&
-           ended - cut->from >= shortest_fatal_fault(record.settings) &&
-           connection.ends.at(side).stalls.time_outside(cut->until, ended) == 0;
-  });
-}
-
-bool had_cause_to_end(const Record& record, const SessionLife& life, SessionId session,
-                      const Connection& connection, Millis ended) {
+bool had_cause_to_end(const Record& record, const SessionLife& life, const Connection& connection,
+                      Millis ended) {
   const auto struck_down = [&](const ConnectionEnd& end) {
     const Millis struck = end.closer == Closer::fault ? end.gone() : end.killed;
     return struck <= ended + record.clock_error;
@@ -41,8 +25,7 @@ bool had_cause_to_end(const Record& record, const SessionLife& life, SessionId s
            });
   };
   return std::ranges::any_of(connection.ends, struck_down) ||
-         std::ranges::any_of(life.disturbed.all(), explains_it) ||
-         was_still_backing_off(record, life, session, connection, ended);
+         std::ranges::any_of(life.disturbed.all(), explains_it);
 }
 
 std::string describe_reset(const Scenario& scenario, SessionId session,
@@ -119,9 +102,9 @@ Millis surely_up_until(const Record& record, const Timeline& timeline, RouterId 
   // A stall can hide a close until the record ends, but a stall is no reason for one.
   const Millis last_running = timeline.routers[router].paused.rewind(record.end, 0) - 1;
   const bool close_may_be_hidden =
-      end.stalls.contains(record.end) && (connection.ended() <= last_running ||
-                                          had_cause_to_end(record, timeline.sessions[link.session],
-                                                           link.session, connection, last_running));
+      end.stalls.contains(record.end) &&
+      (connection.ended() <= last_running ||
+       had_cause_to_end(record, timeline.sessions[link.session], connection, last_running));
   return close_may_be_hidden ? std::min(end.lost, end.stalls.rewind(record.end, grace)) : end.lost;
 }
 
@@ -142,7 +125,7 @@ Findings check_session(const Record& record, const SessionLife& life, SessionId 
     }
     check_detection(record, life, session, connection, findings);
     if (connection.ended() == forever) continue;
-    if (had_cause_to_end(record, life, session, connection, connection.ended())) {
+    if (had_cause_to_end(record, life, connection, connection.ended())) {
       findings.count(Tally::sessions_lost);
     } else {
       findings.broke(Rule::healthy_session_reset, connection.ended(),

@@ -10,17 +10,10 @@ namespace {
 constexpr std::array<Millis, 3> wait_for_flapping{0, 3'000, 15'000};  // beyond the usual 1 s
 constexpr Millis forgiveness = 15'000;
 
-bool can_suspect(const Record& record, RouterId router) {
-  return record.settings.build_of(router) != Build::released;
-}
-
 }  // namespace
 
-Periods trace_doubts(const Record& record, const SessionLife& life, const Link& link,
-                     const Connection& connection) {
+Periods trace_doubts(const SessionLife& life, const Link& link, const Connection& connection) {
   Periods doubts;
-  if (!can_suspect(record, record.scenario.sessions[link.session].routers.at(link.side)))
-    return doubts;
   int recent = 0;  // the most suspicions that the router can hold against the link
   Millis healed = 0;
   for (const auto [from, until] : life.dropping.at(link.side).all()) {
@@ -34,7 +27,6 @@ Periods trace_doubts(const Record& record, const SessionLife& life, const Link& 
 
 bool must_be_suspect(const Record& record, const Timeline& timeline, RouterId router,
                      const Link& link, Periods::Period during) {
-  if (!can_suspect(record, router)) return false;
   const SessionLife& life = timeline.sessions[link.session];
   const auto cut = life.dropping.at(link.side).last_begun_by(during.from);
   if (!cut || cut->until <= during.until ||

@@ -7,8 +7,7 @@
 namespace history {
 
 // From each cut that leaves that side's TCP unanswered until the link has had time to return.
-Periods trace_doubts(const Record& record, const SessionLife& life, const Link& link,
-                     const Connection& connection);
+Periods trace_doubts(const SessionLife& life, const Link& link, const Connection& connection);
 
 // Whether the link had been cut for long enough when that period began, and stayed so.
 bool must_be_suspect(const Record& record, const Timeline& timeline, RouterId router,

@@ -9,7 +9,7 @@ namespace history {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Features, route_servers, local_as_percent, commands, blackholing,
                                    multipath)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Settings, seed, hold_seconds, bfd, fib, drop_packets,
-                                   plain_percent, released_percent, host_count, start_at, features)
+                                   plain_percent, host_count, start_at, features)
 
 namespace {
 
@@ -41,10 +41,8 @@ void sort_by_time(Events& events) {
   std::ranges::sort(events, {}, [](const Event* event) { return std::pair{event->time, event}; });
 }
 
-Build Settings::build_of(RouterId router) const {
-  const auto place = static_cast<int>(router * 37 % 100);  // spreads each build over the members
-  if (place < released_percent) return Build::released;
-  return place < released_percent + plain_percent ? Build::plain : Build::usual;
+bool Settings::is_plain(RouterId router) const {
+  return static_cast<int>(router * 37 % 100) < plain_percent;  // spreads them over the members
 }
 
 RecordWriter::RecordWriter(const std::filesystem::path& folder, const std::string& name,
@@ -78,11 +76,7 @@ void begin_record(const std::filesystem::path& folder, const std::filesystem::pa
 }
 
 Settings read_settings(const std::filesystem::path& folder) {
-  // The released recorder knew only its own daemon.
-  nlohmann::json settings{
-      {"plain_percent", 0}, {"released_percent", 100}, {"features", Features{}}};
-  settings.update(nlohmann::json::parse(std::ifstream{folder / "settings.json"}));
-  return settings.get<Settings>();
+  return nlohmann::json::parse(std::ifstream{folder / "settings.json"}).get<Settings>();
 }
 
 }  // namespace history

@@ -114,10 +114,6 @@ class RecordWriter {
 
 using HostId = std::uint32_t;
 
-// What a router runs: the daemon under test, the same with `route_groups = false`, or the release
-// that had neither groups nor suspect links.
-enum class Build : std::uint8_t { usual, plain, released };
-
 struct Settings {
   std::uint64_t seed = 1;
   int hold_seconds = 3;
@@ -125,14 +121,14 @@ struct Settings {
   bool fib = false;
   bool drop_packets = false;
   int plain_percent = 0;
-  int released_percent = 0;
   HostId host_count = 1;
   std::int64_t start_at = 0;  // on several hosts: the Unix time at which all begin
   Features features;
 
   bool operator==(const Settings&) const = default;
   [[nodiscard]] HostId host_of(MemberId member) const { return member % host_count; }
-  [[nodiscard]] Build build_of(RouterId router) const;
+  // It has `route_groups = false`.
+  [[nodiscard]] bool is_plain(RouterId router) const;
   [[nodiscard]] Millis hold() const { return hold_seconds * 1000; }
   [[nodiscard]] Millis deadline() const { return hold() + grace; }
 };

@@ -96,13 +96,6 @@ TEST_F(PlantedGap, AsALastResortIsOnlyCounted) {
   EXPECT_GT(findings.tally(Tally::last_resorts), 0);
 }
 
-TEST_F(PlantedGap, TheReleasedDaemonKeepsItsAllowanceAndItsLimit) {
-  leave_gaps(10'100);
-  forgery.claimed_settings().released_percent = 100;
-  expect_held({Rule::needless_withdrawal});
-  expect_caught({Rule::backup_withheld});
-}
-
 TEST_F(PlantedGap, AtAColleagueJustPastTheLimit) {
   keep_a_colleague_waiting(6'000);
   expect_caught({Rule::colleague_kept_waiting});

@@ -140,17 +140,5 @@ TEST_F(PlantedSuspicion, SessionEndsWhileTcpBacksOff) {
   expect_caught({Rule::healthy_session_reset});
 }
 
-TEST_F(PlantedSuspicion, NoneIfThatTcpIsTheReleasedDaemons) {
-  forgery.claimed_settings().released_percent = 100;
-  expire_after_a_cut_of(4'000);
-  expect_held({Rule::healthy_session_reset});
-}
-
-TEST_F(PlantedSuspicion, ReleasedDaemonsSessionEndsAfterAShortCut) {
-  forgery.claimed_settings().released_percent = 100;
-  expire_after_a_cut_of(3'000);
-  expect_caught({Rule::healthy_session_reset});
-}
-
 }  // namespace
 }  // namespace history

@@ -143,7 +143,7 @@ void record_share(const Campaign& campaign, const Scenario& scenario, Hosts& hos
   set_clock(campaign.settings.start_at);
   enter_private_network(hosts);
   begin_record(folder(), campaign.scenario, campaign.settings);
-  Exchange exchange{scenario, campaign.settings, hosts, folder(), campaign.programs};
+  Exchange exchange{scenario, campaign.settings, hosts, folder(), campaign.daemon};
   wait_until(exchange, 0);
   const Heartbeat heartbeat{hosts, exchange.record};
   play_rounds(exchange, campaign);
@@ -161,7 +161,7 @@ void record_campaign(const Campaign& campaign) {
   }
   begin_record(campaign.folder, campaign.scenario, campaign.settings);
   enter_private_network(hosts);
-  Exchange exchange{scenario, campaign.settings, hosts, campaign.folder, campaign.programs};
+  Exchange exchange{scenario, campaign.settings, hosts, campaign.folder, campaign.daemon};
   play_rounds(exchange, campaign);
 }
 

@@ -7,7 +7,7 @@ namespace history {
 struct Campaign {
   std::filesystem::path scenario;
   std::filesystem::path folder;  // for the record
-  Programs programs;
+  std::filesystem::path daemon;
   Settings settings;
   int faults = 100;
   int faults_per_round = 100;

@@ -57,7 +57,7 @@ std::string configuration_of(const Scenario& scenario, const Settings& settings,
       "originate_file = \"{}\"\n",
       self.name, self.asn, dotted(bgp_identifier(router)), listen, control_socket.string(),
       settings.hold_seconds, originations_file(self.asn));
-  if (settings.build_of(router) == Build::plain) text += "route_groups = false\n";
+  if (settings.is_plain(router)) text += "route_groups = false\n";
   const auto second_asn = scenario.members[self.member].second_asn;
   if (second_asn && std::ranges::count(self.links, *second_asn, &Link::own_asn) == 0) {
     text += fmt::format("other_asns = [{}]\n", *second_asn);

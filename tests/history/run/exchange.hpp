@@ -8,14 +8,14 @@ namespace history {
 // This host's part of a running exchange, with all that it takes to disturb and to watch it.
 struct Exchange {
   Exchange(const Scenario& whole, const Settings& chosen, const Hosts& all_hosts,
-           const std::filesystem::path& folder, const Programs& programs)
+           const std::filesystem::path& folder, const std::filesystem::path& daemon)
       : scenario{whole},
         settings{chosen},
         hosts{all_hosts},
         record{folder, "campaign", hosts.are_several()},
         network{scenario, folder, settings.fib},
         relay{scenario, network, hosts, folder, settings.drop_packets},
-        routers{scenario, settings, network, hosts, record, folder, programs},
+        routers{scenario, settings, network, hosts, record, folder, daemon},
         inspector{scenario, routers, record} {}
 
   const Scenario& scenario;

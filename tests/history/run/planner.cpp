@@ -135,7 +135,7 @@ void Planner::plan_commands(Millis length, Plan& plan) {
 std::pair<RouterId, Command> Planner::draw_announcement() {
   RouterId router = below(scenario_.routers.size());
   while (scenario_.routers[router].is_route_server) router = below(scenario_.routers.size());
-  // On a router that has the key nowhere, BLACKHOLE asks for nothing.
+  // On a router that has the key nowhere, a request would reach no other AS.
   const bool is_request =
       std::ranges::any_of(scenario_.routers[router].links, &Link::blackhole) && below(2) == 0;
   const auto& pool = is_request ? scenario_.attacked : scenario_.anycast;

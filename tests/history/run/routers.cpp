@@ -59,18 +59,16 @@ std::optional<Bytes> request(const Descriptor& socket, const std::vector<std::st
 
 Routers::Routers(const Scenario& scenario, const Settings& settings, const Network& network,
                  const Hosts& hosts, RecordWriter& record, const std::filesystem::path& folder,
-                 Programs programs)
+                 std::filesystem::path daemon)
     : scenario_{scenario},
       settings_{settings},
       network_{network},
       hosts_{hosts},
       record_{record},
       folder_{std::filesystem::absolute(folder) / "daemons"},
-      programs_{std::move(programs)},
+      daemon_{std::move(daemon)},
       processes_(scenario.routers.size()) {
-  for (RouterId router = 0; router < processes_.size(); ++router) {
-    must(access(program_of(router).c_str(), X_OK), "cannot run " + program_of(router).string());
-  }
+  must(access(daemon_.c_str(), X_OK), "cannot run " + daemon_.string());
   if (file_of(static_cast<RouterId>(processes_.size()), "sock").string().size() >=
       sizeof sockaddr_un::sun_path) {
     throw std::runtime_error(folder_.string() + " is too long a path for control sockets");
@@ -116,8 +114,7 @@ void Routers::start(RouterId router) {
     prctl(PR_SET_PDEATHSIG, SIGKILL);
     dup2(log.get(), STDOUT_FILENO);
     dup2(log.get(), STDERR_FILENO);
-    execl(program_of(router).c_str(), program_of(router).c_str(), "--config", config.c_str(),
-          nullptr);
+    execl(daemon_.c_str(), daemon_.c_str(), "--config", config.c_str(), nullptr);
     _exit(127);
   }
   processes_[router].id = child;
@@ -226,10 +223,6 @@ void Routers::write_originations(MemberId member) const {
 
 void Routers::signal(RouterId router, int number) const {
   if (processes_[router].id != 0) ::kill(processes_[router].id, number);
-}
-
-const std::filesystem::path& Routers::program_of(RouterId router) const {
-  return settings_.build_of(router) == Build::released ? programs_.released : programs_.daemon;
 }
 
 std::filesystem::path Routers::file_of(RouterId router, const char* extension) const {

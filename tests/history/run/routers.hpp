@@ -9,18 +9,13 @@
 
 namespace history {
 
-struct Programs {
-  std::filesystem::path daemon;
-  std::filesystem::path released;
-};
-
 // The daemons: their files, their processes and their control sockets. What is asked of
 // another host's routers is left to that host.
 class Routers {
  public:
   Routers(const Scenario& scenario, const Settings& settings, const Network& network,
           const Hosts& hosts, RecordWriter& record, const std::filesystem::path& folder,
-          Programs programs);
+          std::filesystem::path daemon);
   Routers(const Routers&) = delete;
   Routers(Routers&&) = delete;
   Routers& operator=(const Routers&) = delete;
@@ -53,7 +48,6 @@ class Routers {
   [[nodiscard]] Descriptor call(RouterId router, Millis patience) const;  // closed if it is away
   void write_originations(MemberId member) const;
   void signal(RouterId router, int number) const;
-  [[nodiscard]] const std::filesystem::path& program_of(RouterId router) const;
   [[nodiscard]] std::filesystem::path file_of(RouterId router, const char* extension) const;
 
   const Scenario& scenario_;
@@ -62,7 +56,7 @@ class Routers {
   const Hosts& hosts_;
   RecordWriter& record_;
   std::filesystem::path folder_;
-  Programs programs_;
+  std::filesystem::path daemon_;
   std::vector<Process> processes_;
   std::vector<std::vector<bool>> withdrawn_;
   std::set<RouterId> owed_reloads_;
