@@ -89,10 +89,12 @@ def test_what_does_not_bound_the_table_does_not(network: Network, keys: dict[str
     carrier.wait_stopped()
 
 
-def test_plan_foresees_that_dropping_the_limit_ends_the_session(network: Network) -> None:
-    carrier = Carrier(network, max_prefixes=5000)
-    carrier.announce(range(5000))
-    carrier.wait_passed_on(5000)
+@pytest.mark.parametrize("origins", [5000, 12_000])
+def test_plan_foresees_that_dropping_the_limit_ends_the_session(network: Network,
+                                                                origins: int) -> None:
+    carrier = Carrier(network, max_prefixes=origins)
+    carrier.announce(range(origins))
+    carrier.wait_passed_on(origins)
 
     del carrier.kestrel.neighbors[0]["max_prefixes"]
     carrier.kestrel.write_config()
@@ -100,3 +102,8 @@ def test_plan_foresees_that_dropping_the_limit_ends_the_session(network: Network
     assert f"more than {LIMIT} origin ASes" in carrier.kestrel.ctl("plan")
     carrier.kestrel.reload()
     carrier.wait_stopped()
+
+    carrier.kestrel.ctl("enable", carrier.customer.address)
+    carrier.customer.connect(carrier.kestrel)
+    carrier.announce([*range(LIMIT), *range(LIMIT)])
+    wait_equal(lambda: len(carrier.provider.routes()), 2 * LIMIT)

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <vector>
 
@@ -12,23 +13,41 @@ namespace kestrel {
 // once, however many prefixes use it, and removes it once when the path goes.
 class OriginTally {
  public:
+  // It counts no further, so that a whole table costs it neither time nor memory.
+  static constexpr std::size_t ceiling = 10'000;
+
   explicit OriginTally(std::uint64_t seed) : seed_{seed} {}
 
   void add(Slot source, Asn origin) {
     if (source >= by_source_.size()) by_source_.resize(source + 1);
-    ++by_source_[source][key_of(origin)];
+    Tally& tally = by_source_[source];
+    ++tally.paths;
+    if (tally.has_overflowed) return;
+    ++tally.paths_by_origin[key_of(origin)];
+    if (tally.paths_by_origin.size() == ceiling) tally = {tally.paths, true};
   }
   void remove(Slot source, Asn origin) {
-    Paths& paths = by_source_[source];
-    const auto entry = paths.find(key_of(origin));
-    if (--entry->second == 0) paths.erase(entry);
+    Tally& tally = by_source_[source];
+    if (--tally.paths == 0) {
+      tally = {};
+    } else if (!tally.has_overflowed) {
+      const auto entry = tally.paths_by_origin.find(key_of(origin));
+      if (--entry->second == 0) tally.paths_by_origin.erase(entry);
+    }
   }
+  // After an overflow it may be too high, until the source has no path left.
   [[nodiscard]] std::size_t count(Slot source) const {
-    return source < by_source_.size() ? by_source_[source].size() : 0;
+    if (source >= by_source_.size()) return 0;
+    const Tally& tally = by_source_[source];
+    return tally.has_overflowed ? std::min(tally.paths, ceiling) : tally.paths_by_origin.size();
   }
 
  private:
-  using Paths = boost::unordered_flat_map<std::uint32_t, std::uint32_t>;  // how many, by origin
+  struct Tally {
+    std::size_t paths = 0;
+    bool has_overflowed = false;
+    boost::unordered_flat_map<std::uint32_t, std::uint32_t> paths_by_origin;
+  };
 
   // One key for each AS, but a neighbor cannot choose ones that collide.
   [[nodiscard]] std::uint32_t key_of(Asn origin) const {
@@ -36,7 +55,7 @@ class OriginTally {
   }
 
   std::uint64_t seed_;
-  std::vector<Paths> by_source_;
+  std::vector<Tally> by_source_;
 };
 
 }  // namespace kestrel
