@@ -3,11 +3,13 @@
 import json
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
 
-from lab_runs import BIN, LAB, daemon_after, demo_with, generated, run, scenario_of, wait_for
+from lab_runs import (BIN, LAB, Report, daemon_after, demo_with, generated, run, scenario_of,
+                      wait_for)
 
 
 def test_routes_can_be_checked_while_the_cut_sessions_are_only_suspect(tmp_path: Path) -> None:
@@ -68,10 +70,51 @@ def test_a_late_route_is_found_although_it_went_before_the_lab_could_look(tmp_pa
     assert report["longest_search_s"] == 0
 
 
+def ask(socket: Path, *words: str) -> Report:
+    answer: Report = json.loads(subprocess.check_output(
+        [BIN / "kestrelctl", "--socket", socket, "--json", *words]))
+    return answer
+
+
 def routes_at(socket: Path) -> int:
-    summary = subprocess.check_output(
-        [BIN / "kestrelctl", "--socket", socket, "--json", "show", "summary"])
-    return int(json.loads(summary)["routes"])
+    return int(ask(socket, "show", "summary")["routes"])
+
+
+def test_a_later_reset_of_a_session_with_bird_is_no_collision(tmp_path: Path) -> None:
+    scenario = scenario_of(tmp_path, routers="a 1\nb 2\n", sessions="a b peer\n",
+                           prefixes="10.0.0.0/24 1\n", events="0 withdraw 1 0 1\n3 check\n")
+    with subprocess.Popen([LAB, "run", scenario, "--json", "--bird", "0.5", "--work-dir",
+                           tmp_path / "work"],
+                          stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as running:
+        assert running.stderr and any("withdraw 1" in line for line in running.stderr)
+        running.send_signal(signal.SIGSTOP)
+        try:
+            [socket] = [config.with_suffix(".sock") for config in tmp_path.glob("work/*.conf")
+                        if "[router]" in config.read_text()]
+            before = ask(socket, "show", "neighbors")
+            wait_for(lambda: time.time_ns() > before["last_up_ns"] + 3e9)
+            subprocess.check_call([BIN / "kestrelctl", "--socket", socket, "reset", before["name"],
+                                   "--message", "collision"])
+            wait_for(lambda: ask(socket, "show", "neighbors")["last_up_ns"] > before["last_up_ns"])
+        finally:
+            running.send_signal(signal.SIGCONT)
+        report = json.loads(running.communicate()[0])
+    assert report["healthy_resets"] == 1 and not report["passed"]
+
+
+def test_the_wait_for_a_paused_routers_hold_timer_is_named(tmp_path: Path) -> None:
+    # `middle` is paused before it can tell `near` that the origin is gone.
+    scenario = scenario_of(
+        tmp_path, routers="origin 1\nmiddle 2\nnear 3\nfar 4\n", prefixes="10.0.0.0/24 1\n",
+        sessions="middle origin provider-of\nnear middle provider-of\nfar near provider-of\n",
+        events="0 pause middle\n0.1 reset-member 1\n")
+    page = tmp_path / "report.html"
+    event = run(scenario, "--hold", 6, "--link-delay", 50, "--html", page)["events"][-1]
+    assert "session with middle was down" in page.read_text()
+    awaited = event["awaited_session"]
+    assert (event["last_router"], awaited["router"], awaited["neighbor"], awaited["state"]) == (
+        "far", "near", "middle", "down")
+    assert "hold timer" in awaited["reason"] and event["detection_s"] == awaited["at_s"]
 
 
 def test_harm_is_the_time_without_a_route_that_exists_throughout(tmp_path: Path) -> None:

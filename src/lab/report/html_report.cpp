@@ -161,8 +161,8 @@ when the last lost session was dropped.</p>
       escape_markup(record.scenario), style,
       record.passed() ? "<span class='good'>passed</span>" : "<span class='bad'>failed</span>",
       escape_markup(describe_exchange(record)), promises(record),
-      table(episode_table(record), true), episode_plots(record), table(figure_table(record), false),
-      timeline_plots(record));
+      table(episode_table(record), true) + table(last_router_table(record), true),
+      episode_plots(record), table(figure_table(record), false), timeline_plots(record));
 }
 
 std::string svg_report(const Record& record) {

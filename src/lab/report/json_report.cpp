@@ -12,6 +12,15 @@ Json seconds(std::optional<double> value) {
   return value ? Json(std::round(*value * 1e4) / 1e4) : Json();
 }
 
+Json session_change(const SessionChange& change) {
+  if (change.at < 0) return {};
+  return {{"at_s", seconds(change.at)},
+          {"router", change.router},
+          {"neighbor", change.neighbor},
+          {"state", change.state},
+          {"reason", change.reason}};
+}
+
 Json episodes(const Record& record) {
   Json list = Json::array();
   for (const Episode& episode : record.episodes) {
@@ -24,6 +33,8 @@ Json episodes(const Record& record) {
          {"detection_s", seconds(detection_of(episode))},
          {"repair_s", seconds(repair_of(episode))},
          {"routers_changed", episode.finishes.size()},
+         {"last_router", episode.last_router.empty() ? Json() : Json(episode.last_router)},
+         {"awaited_session", session_change(episode.awaited)},
          {"updates", episode.updates},
          {"updates_floor", episode.fewest_updates > 0 ? Json(episode.fewest_updates) : Json()},
          {"prefixes_sent", episode.prefixes_sent},

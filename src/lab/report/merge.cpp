@@ -14,6 +14,8 @@ void append(std::vector<T>& to, const std::vector<T>& more) {
 }
 
 void combine(Episode& whole, const Episode& part) {
+  if (part.clean() > whole.clean()) whole.last_router = part.last_router;
+  if (part.awaited.at > whole.awaited.at) whole.awaited = part.awaited;
   append(whole.finishes, part.finishes);
   whole.detection = std::max(whole.detection, part.detection);
   whole.updates += part.updates;

@@ -12,9 +12,11 @@ namespace kestrel::lab {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Findings::Entry, count, examples)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Findings, entries)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Harm, routers, router_seconds, longest_gap)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SessionChange, at, router, neighbor, state, reason)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Episode, step, label, started, checked, finishes, detection,
                                    updates, prefixes_sent, fewest_updates, cpu_seconds,
-                                   cpu_until_clean, harm, last_resort_withdrawals, false_suspicions)
+                                   cpu_until_clean, harm, last_resort_withdrawals, false_suspicions,
+                                   last_router, awaited)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Check, step, routers_expected, routers, routes, convergence,
                                    duration, probes, delivered, longest_outage)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Sample, at, updates, changes, memory)
@@ -29,7 +31,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Record, scenario, digest, routers, members, s
 
 namespace {
 
-// Version 0.1.0 wrote none of these.
+// Earlier versions wrote only some of these, or none.
 nlohmann::json with_later_fields(nlohmann::json record) {
   record.emplace("plain", false);
   record.emplace("equal_shares", false);
@@ -39,6 +41,8 @@ nlohmann::json with_later_fields(nlohmann::json record) {
     episode.emplace("harm", Harm{});
     episode.emplace("last_resort_withdrawals", 0);
     episode.emplace("false_suspicions", 0);
+    episode.emplace("last_router", "");
+    episode.emplace("awaited", SessionChange{});
   }
   return record;
 }

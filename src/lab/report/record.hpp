@@ -20,6 +20,15 @@ struct Harm {
   Harm& operator+=(const Harm& more);
 };
 
+// A session that came up or went out of use at one of its ends.
+struct SessionChange {
+  double at = -1;  // seconds into the episode; negative if there was none
+  std::string router;
+  std::string neighbor;
+  std::string state;  // "up", "suspect" or "down"
+  std::string reason;
+};
+
 // The cold start, or an event and what followed it up to the next check or fault.
 struct Episode {
   std::size_t step = 0;  // the same on every host; 0 for the cold start
@@ -28,7 +37,9 @@ struct Episode {
   bool checked = false;  // false if another fault came first
   // For each router that changed a route, the seconds until its last change.
   std::vector<float> finishes;
-  double detection = -1;  // seconds until the last lost link was out of use; negative if none was
+  std::string last_router;  // the one that took longest
+  SessionChange awaited;    // the last one that made its router change routes
+  double detection = -1;    // seconds until the last lost link was out of use; negative if none was
   std::uint64_t updates = 0;
   std::uint64_t prefixes_sent = 0;
   std::uint64_t fewest_updates = 0;  // for the withdrawal of one prefix, the floor; else 0

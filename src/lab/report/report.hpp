@@ -26,6 +26,8 @@ std::array<Verdict, 5> verdicts(const Record& record);
 using Table = std::vector<std::vector<std::string>>;
 // The first row is the heading.
 Table episode_table(const Record& record);
+// Who was last in each episode, and what for. The first row is the heading.
+Table last_router_table(const Record& record);
 // Rows of a name and a value.
 Table figure_table(const Record& record);
 std::string describe_exchange(const Record& record);

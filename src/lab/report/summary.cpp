@@ -82,6 +82,22 @@ Table episode_table(const Record& record) {
   return table;
 }
 
+Table last_router_table(const Record& record) {
+  Table table{{"event", "last router", "after"}};
+  for (const Episode& episode : record.episodes) {
+    if (episode.last_router.empty()) continue;
+    const SessionChange& change = episode.awaited;
+    std::string after = "its neighbors' updates alone";
+    if (change.at >= 0) {
+      after = fmt::format("{}'s session with {} was {} at {:.3f} s", change.router, change.neighbor,
+                          change.state, change.at);
+      if (!change.reason.empty()) after += fmt::format(": {:?}", change.reason);
+    }
+    table.push_back({episode.label, episode.last_router, after});
+  }
+  return table;
+}
+
 Table figure_table(const Record& record) {
   std::uint64_t routes = 0;
   for (const Check& check : record.checks) routes += check.routes;

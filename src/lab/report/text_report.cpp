@@ -30,8 +30,9 @@ std::string text_report(const Record& record) {
         {fmt::format("{}. {}", verdict.promise, verdict.title), std::string{verdict.outcome}});
   }
   std::string text =
-      fmt::format("\n{}: {}\n\n{}\n{}\n{}\n", record.scenario, describe_exchange(record),
-                  layout(episode_table(record)), layout(figure_table(record)), layout(promises));
+      fmt::format("\n{}: {}\n\n{}\n{}\n{}\n{}\n", record.scenario, describe_exchange(record),
+                  layout(episode_table(record)), layout(last_router_table(record)),
+                  layout(figure_table(record)), layout(promises));
   for (const auto& [flaw, entry] : record.findings.entries) {
     text += fmt::format("  {}: {}\n    {}\n", meaning_of(flaw).name, format_count(entry.count),
                         fmt::join(entry.examples, "\n    "));

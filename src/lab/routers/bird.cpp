@@ -1,9 +1,9 @@
 #include <algorithm>
-#include <map>
 
 #include "core/base/number.hpp"
 #include "lab/check/nlri.hpp"
 #include "lab/routers/bird_config.hpp"
+#include "lab/routers/bird_log.hpp"
 #include "lab/routers/process.hpp"
 #include "lab/support/refusal.hpp"
 #include "lab/support/text.hpp"
@@ -154,28 +154,10 @@ class Bird : public Make {
 
   // BIRD keeps no count of a session's starts, but its log has them, with exact times.
   [[nodiscard]] std::vector<SessionStatus> read_sessions(RouterIndex router) const override {
-    std::map<std::optional<RouterIndex>, SessionStatus> by_neighbor;
-    const std::string log = read_file(setup_.file(router, ".events"));
-    for (const auto line : split(log, "\n")) {
-      if (line.ends_with("<INFO> Started")) by_neighbor.clear();
-      const auto name_at = line.find("> ");
-      if (name_at == std::string_view::npos) continue;
-      const auto message = line.substr(name_at + 2);
-      SessionStatus& session = by_neighbor[neighbor_of(message.substr(0, message.find(':')))];
-      if (message.ends_with("BGP session established")) {
-        session.established = true;
-        ++session.established_count;
-      } else if (message.ends_with("BGP session closed")) {
-        session.established = false;
-        session.last_down = parse_number<double>(line.substr(0, line.find(' '))).value_or(0);
-      } else if (message.contains("Error: ") || message.contains("Received: ") ||
-                 message.contains("giving up")) {
-        session.last_error = message;
-      }
-    }
+    auto by_protocol = read_bird_log(read_file(setup_.file(router, ".events")));
     std::vector<SessionStatus> sessions;
     for (const Link& link : setup_.scenario.routers[router].links) {
-      sessions.push_back(by_neighbor[link.neighbor]);
+      sessions.push_back(by_protocol[fmt::format("n{}", link.neighbor)]);
     }
     return sessions;
   }

@@ -192,6 +192,7 @@ class Kestrel : public Make {
             .lacks_bfd = bfd.is_null() ? setup_.bfd : bfd != "up",
             .established_count = neighbor.at("established_count"),
             .suspicions = neighbor.value("suspicions", 0UZ),
+            .last_up = time_of(neighbor.value("last_up_ns", json{})),
             .last_down = time_of(neighbor.at("last_down_ns")),
             .last_suspect = time_of(neighbor.value("last_suspect_ns", json{})),
             .last_error = text_of(neighbor.at("last_error")),

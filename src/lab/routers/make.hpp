@@ -48,11 +48,19 @@ struct SessionStatus {
   bool lacks_bfd = false;  // it is wanted, but not up
   std::uint64_t established_count = 0;
   std::uint64_t suspicions = 0;
+  UnixTime last_up = 0;
   UnixTime last_down = 0;
   UnixTime last_suspect = 0;
   std::string last_error;
   std::string suspect_reason;
 };
+
+// When both ends dial at once, BIRD may establish the connection that then loses. It ends the other
+// one too, with a Cease that gives no reason.
+inline bool may_be_birds_collision(std::string_view error) {
+  return error.contains("ollision") || error.ends_with("Received: Cease") ||
+         error.contains("(6/0)");
+}
 
 // The times without a route of the prefixes that had one at both ends of a span of time.
 struct Gaps {

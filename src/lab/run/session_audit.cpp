@@ -65,20 +65,12 @@ const SessionStatus* SessionAudit::status_at(RouterIndex end, SessionIndex sessi
   return nullptr;
 }
 
-// When both ends dial at once, BIRD may establish the connection that then loses. It ends the
-// other one too, with a Cease that gives no reason.
-bool SessionAudit::is_birds_collision(SessionIndex session, const SessionStatuses& statuses) const {
-  bool has_bird = false;
-  bool collided = false;
-  for (const RouterIndex end : {scenario_.sessions[session].a, scenario_.sessions[session].b}) {
-    has_bird |= fleet_.make(end).name() == "bird";
-    const SessionStatus* status = status_at(end, session, statuses);
-    if (status == nullptr) continue;
-    const std::string_view error = status->last_error;
-    collided |=
-        error.contains("ollision") || error.ends_with("Received: Cease") || error.contains("(6/0)");
-  }
-  return has_bird && collided;
+// BIRD's log tells a collision as the session opens from a later end, so a session with BIRD is
+// judged at BIRD's end. The other end may have counted the connection that lost.
+bool SessionAudit::is_birds_collision(RouterIndex router, const Link& link,
+                                      const SessionStatus& status) const {
+  return fleet_.make(router).name() != "bird" && fleet_.make(link.neighbor).name() == "bird" &&
+         may_be_birds_collision(status.last_error);
 }
 
 // Often only one end knows the cause.
@@ -116,16 +108,19 @@ void SessionAudit::review_suspicions(RouterIndex router, SessionIndex session,
 SessionAudit::Review SessionAudit::review(const SessionStatuses& statuses) {
   Review review;
   std::set<SessionIndex> restarted;
+  std::set<SessionIndex> blamed;
   for (RouterIndex router = 0; router < statuses.size(); ++router) {
     for (std::size_t i = 0; i < statuses[router].size(); ++i) {
       const SessionStatus& status = statuses[router][i];
-      const SessionIndex session = scenario_.routers[router].links[i].session;
+      const Link& link = scenario_.routers[router].links[i];
+      const SessionIndex session = link.session;
       review_suspicions(router, session, status, review);
       Entry& entry = entries_[session];
       auto& starts = entry.starts.at(router == scenario_.sessions[session].a ? 0 : 1);
       if (std::exchange(starts, status.established_count) >= status.established_count) continue;
-      if (restarted.insert(session).second && entry.excused_until < last_review_ &&
-          !is_birds_collision(session, statuses)) {
+      restarted.insert(session);
+      if (entry.excused_until < last_review_ && !is_birds_collision(router, link, status) &&
+          blamed.insert(session).second) {
         review.findings.note(Flaw::healthy_reset, describe_reset(session, statuses));
       }
     }

@@ -43,8 +43,8 @@ class SessionAudit {
                                                const SessionStatuses& statuses) const;
   [[nodiscard]] std::string describe_reset(SessionIndex session,
                                            const SessionStatuses& statuses) const;
-  [[nodiscard]] bool is_birds_collision(SessionIndex session,
-                                        const SessionStatuses& statuses) const;
+  [[nodiscard]] bool is_birds_collision(RouterIndex router, const Link& link,
+                                        const SessionStatus& status) const;
 
   const Fleet& fleet_;
   const Conditions& conditions_;

@@ -9,6 +9,21 @@ UnixTime out_of_use(const SessionStatus& status, UnixTime since) {
   return earlier >= since ? earlier : later;
 }
 
+// A daemon may date a change of route before its cause: BIRD's are known only from polls.
+constexpr double dating_error = 0.3;
+
+// The last change of a session up to a time; `at` is a Unix time, and the names are missing.
+SessionChange last_change_of(const SessionStatus& status, UnixTime until) {
+  SessionChange last;
+  for (const SessionChange& change : std::initializer_list<SessionChange>{
+           {.at = status.last_up, .state = "up"},
+           {.at = status.last_suspect, .state = "suspect", .reason = status.suspect_reason},
+           {.at = status.last_down, .state = "down", .reason = status.last_error}}) {
+    if (change.at > last.at && change.at <= until) last = change;
+  }
+  return last;
+}
+
 }  // namespace
 
 void Stopwatch::open(std::size_t step, std::string label, bool ignores_churn) {
@@ -42,7 +57,9 @@ void Stopwatch::open(const Step& step) {
 void Stopwatch::started(UnixTime at, const Sessions& lost) {
   episode_->started = at;
   exchange_.monitor().note_event(at);
-  lost_ = {lost.begin(), lost.end()};
+  std::erase_if(lost_,
+                [&](const auto& loss) { return exchange_.conditions().is_usable(loss.first); });
+  for (const SessionIndex session : lost) lost_[session] = at;
 }
 
 void Stopwatch::extend(UnixTime at) {
@@ -51,21 +68,45 @@ void Stopwatch::extend(UnixTime at) {
   episode_->fewest_updates = 0;
 }
 
+void Stopwatch::time_sessions(RouterIndex router, UnixTime last_change,
+                              const SessionStatuses& sessions, Episode& episode) const {
+  const auto& routers = exchange_.scenario().routers;
+  const UnixTime last_cause = last_change < episode.started ? 0 : last_change + dating_error;
+  for (std::size_t i = 0; i < sessions[router].size(); ++i) {
+    const Link& link = routers[router].links[i];
+    if (const auto loss = lost_.find(link.session); loss != lost_.end()) {
+      // A link that an earlier fault took counts if this repair had to wait for it.
+      const UnixTime noticed = out_of_use(sessions[router][i], loss->second);
+      if (noticed >= episode.started &&
+          (loss->second == episode.started || noticed <= last_cause)) {
+        episode.detection = std::max(episode.detection, noticed - episode.started);
+      }
+    }
+    SessionChange change = last_change_of(sessions[router][i], last_cause);
+    change.at -= episode.started;
+    if (change.at < std::max(0.0, episode.awaited.at)) continue;
+    change.router = routers[router].name;
+    change.neighbor = routers[link.neighbor].name;
+    episode.awaited = std::move(change);
+  }
+}
+
 Episode Stopwatch::close_at_check(const SessionStatuses& sessions) {
   Episode episode = *std::exchange(episode_, std::nullopt);
   episode.checked = true;
   const Monitor& monitor = exchange_.monitor();
+  UnixTime latest = episode.started;
   for (const RouterIndex router : exchange_.fleet().present()) {
     const Monitor::View& view = monitor.view(router);
     const UnixTime last =
         ignores_churn_ ? view.status.last_tracked_change : view.status.last_change;
     if (last >= episode.started)
       episode.finishes.push_back(static_cast<float>(last - episode.started));
-    for (std::size_t i = 0; i < sessions[router].size(); ++i) {
-      if (!lost_.contains(exchange_.scenario().routers[router].links[i].session)) continue;
-      episode.detection = std::max(
-          episode.detection, out_of_use(sessions[router][i], episode.started) - episode.started);
+    if (last >= latest) {
+      latest = last;
+      episode.last_router = exchange_.scenario().routers[router].name;
     }
+    time_sessions(router, last, sessions, episode);
   }
   episode.updates = monitor.totals().updates_sent - totals_before_.updates_sent;
   episode.prefixes_sent = monitor.totals().prefixes_sent - totals_before_.prefixes_sent;

@@ -23,13 +23,15 @@ class Stopwatch {
 
  private:
   void sample_cpu();
+  void time_sessions(RouterIndex router, UnixTime last_change, const SessionStatuses& sessions,
+                     Episode& episode) const;
 
   Exchange& exchange_;
   EventLoop::Timer timer_;
   std::map<UnixTime, double> cpu_samples_;  // since the episode was opened
   std::optional<Episode> episode_;
   bool ignores_churn_ = false;
-  std::set<SessionIndex> lost_;
+  std::map<SessionIndex, UnixTime> lost_;  // since when; also by earlier faults
   Monitor::Totals totals_before_;
   double cpu_before_ = 0;
 };

@@ -14,7 +14,11 @@ Record host_record(std::size_t host, float finish) {
   return {.checks_planned = 1,
           .hosts = 2,
           .host = host,
-          .episodes = {{.label = "cut", .finishes = {finish}, .detection = finish / 2}},
+          .episodes = {{.label = "cut",
+                        .finishes = {finish},
+                        .last_router = std::to_string(host),
+                        .awaited = {.at = finish / 2, .router = std::to_string(host)},
+                        .detection = finish / 2}},
           .checks = {{.routers_expected = 2, .routers = 1}}};
 }
 
@@ -23,6 +27,8 @@ TEST(Merge, TheSlowestHostSetsTheTimes) {
   EXPECT_TRUE(whole.passed());
   EXPECT_EQ(whole.episodes.at(0).clean(), 8);
   EXPECT_EQ(repair_of(whole.episodes.at(0)), 4);
+  EXPECT_EQ(whole.episodes.at(0).last_router, "1");
+  EXPECT_EQ(whole.episodes.at(0).awaited.router, "1");
 }
 
 TEST(Merge, ACopyOfOneRecordDoesNotStandInForAMissingOne) {
@@ -48,7 +54,7 @@ TEST(Merge, RefusesRecordsOfDifferentRuns) {
 
 TEST(HtmlReport, OthersTextStaysText) {
   Record record = host_record(0, 2);
-  record.scenario = record.episodes[0].label = "<script>";
+  record.scenario = record.episodes[0].label = record.episodes[0].awaited.reason = "<script>";
   record.findings.note(Flaw::healthy_reset, "<script>");
   EXPECT_THAT(html_report(record), Not(HasSubstr("<script>")));
   EXPECT_THAT(html_report(record), HasSubstr("&#60;script&#62;"));
