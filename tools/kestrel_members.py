@@ -117,6 +117,10 @@ def is_asn(name: str) -> bool:
     return re.fullmatch(r"(?ai)AS\d+", name) is not None
 
 
+def is_asn_number(number: int) -> bool:
+    return 0 < number < 2**32
+
+
 def read_address(details: Node, version: int) -> Address:
     text = details.need("address", str).strip()
     with contextlib.suppress(ValueError):
@@ -161,8 +165,8 @@ def read_ports(member: Node, asn: int, options: argparse.Namespace) -> Iterator[
                     yield port
 
 
-def read_export(options: argparse.Namespace) -> tuple[list[Port], set[int]]:
-    """The ports, and the ASes whose entries are faulty."""
+def read_export(options: argparse.Namespace, known: set[int]) -> tuple[list[Port], set[int]]:
+    """The ports, and the ASes whose entries are faulty. `known` are those that have sessions."""
     path = options.export
     try:
         export = Node(json.loads(path.read_bytes()), str(path))
@@ -170,23 +174,26 @@ def read_export(options: argparse.Namespace) -> tuple[list[Port], set[int]]:
         raise BadInput(f"{path} is no valid JSON: {error}") from error
     ports: list[Port] = []
     faulty: set[int] = set()
+    unnamed = set(known)
     for index, entry in enumerate(export.need("member_list", list)):
         asn = 0
         try:
             asn = Node(entry, f"{path}, member_list[{index}]").need("asnum", int)
-            if not 0 < asn < 2**32:
+            if not is_asn_number(asn):
                 raise BadInput(f"{path}, member_list[{index}]: {asn} is no AS number")
+            unnamed.discard(asn)
             ports += read_ports(Node(entry, f"{path}: AS{asn}"), asn, options)
         except BadInput as error:
             warn(f"ignored a member's entry: {error}")
             faulty.add(asn)
-    return ports, faulty
+    # An entry without a valid AS number may be that of any member that seems to have left.
+    return ports, faulty if all(map(is_asn_number, faulty)) else faulty | unnamed
 
 
-def read_members(options: argparse.Namespace) -> tuple[list[Member], set[int]]:
+def read_members(options: argparse.Namespace, known: set[int]) -> tuple[list[Member], set[int]]:
     """The clients, and apart from them the ASes whose entries are faulty."""
     path = options.export
-    ports, faulty = read_export(options)
+    ports, faulty = read_export(options, known)
     networks = {port.network for port in ports if port.is_client}
     if len(networks) > 1:
         choices = sorted(f"--ixp {ixp} --vlan {vlan}" for ixp, vlan in networks)
@@ -513,11 +520,11 @@ def acceptable(sessions: list[Table], overrides: Mapping[str, Table], previous: 
 def convert(options: argparse.Namespace) -> None:
     target = options.folder / "members.toml"
     config = options.config or find_config(target)
-    members, faulty = read_members(options)
+    previous = read_toml(target).get("neighbor", []) if target.exists() else []
+    members, faulty = read_members(options, {session.get("asn") for session in previous})
     overrides = read_overrides(options.overrides, members) if options.overrides else {}
     if config:
         members = without_own_ases(members, config)
-    previous = read_toml(target).get("neighbor", []) if target.exists() else []
     kept = [session for session in previous if session.get("asn") in faulty]
     for session in kept:
         warn(f"{identity(session)} keeps its old settings and lists")

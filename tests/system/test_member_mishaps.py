@@ -145,11 +145,13 @@ def test_an_odd_entry_costs_only_its_member(server: Kestrel, registry: Registry,
     assert list(written(registry)) == ["192.0.2.11", "192.0.2.12"]
 
 
-def test_a_member_whose_entry_turns_faulty_keeps_its_sessions(registry: Registry) -> None:
+@pytest.mark.parametrize("faulty", [member(64511, "192.0.2.11", max_prefix="many"),
+                                    {**NORTH, "asnum": "n/a"}])
+def test_a_member_whose_entry_turns_faulty_keeps_its_sessions(registry: Registry,
+                                                              faulty: object) -> None:
     update(registry, NORTH, SOUTH)
     before = written(registry)
-    warnings = update(registry, member(64511, "192.0.2.11", max_prefix="many"), SOUTH,
-                      member(64520, "192.0.2.20"))
+    warnings = update(registry, faulty, SOUTH, member(64520, "192.0.2.20"))
     assert "AS64511 at 192.0.2.11 keeps its old settings" in warnings
     after = written(registry)
     assert after.pop("192.0.2.20") and after == before
