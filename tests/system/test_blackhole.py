@@ -208,8 +208,8 @@ def test_our_own_request_goes_only_to_those_that_agreed(network: Network) -> Non
     kestrel.reload()
     border.second.wait_route(host)
     assert kestrel.query("announce", host, "blackhole")[0]["sent_to"] == [border.second.address]
-    assert [line["sent"] for line in kestrel.query("explain", host) if line["kind"] == "export"] == [
-        False, True, False, False]
+    exports = [line for line in kestrel.query("explain", host) if line["kind"] == "export"]
+    assert [line["sent"] for line in exports] == [False, True, False, False]
 
 
 def test_a_colleague_of_any_make_keeps_our_own_request_inside(network: Network) -> None:

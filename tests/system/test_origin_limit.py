@@ -73,7 +73,8 @@ def test_origins_that_have_gone_do_not_count(network: Network) -> None:
 
 @pytest.mark.parametrize("keys", [{"max_prefixes": 5000}, {"max_prefixes_ipv4": 5000},
                                   {"allow_prefixes_file": "list"},
-                                  {"allow_origins": "100000-200000"}, {"import": "listed"}], ids=str)
+                                  {"allow_origins": "100000-200000"}, {"import": "listed"}],
+                         ids=str)
 def test_a_list_or_a_limit_takes_its_place(network: Network, keys: dict[str, object]) -> None:
     carrier = Carrier(network, "[policy]\nlisted = [{if.prefix = '11.0.0.0/8 le 24', "
                                "then = 'accept'}, {then = 'reject'}]", **keys)

@@ -67,6 +67,18 @@ auto find_twin(const std::vector<ControlForm>& forms, const ControlForm& form) {
   });
 }
 
+// The form with each of `asns` for RS, where that fits. False if none does.
+bool add_aliases(std::string_view text, Control control, const std::set<Asn>& asns,
+                 std::vector<ControlForm>& aliases) {
+  const std::size_t before = aliases.size();
+  for (const Asn asn : asns) {
+    if (const ControlForm alias = parse_form(text, control, asn); fits(alias)) {
+      aliases.push_back(alias);
+    }
+  }
+  return aliases.size() > before;
+}
+
 // RS stands for each AS by which a client knows us. Where that clashes with a form for `own`, the
 // latter keeps its meaning.
 std::vector<ControlForm> read_forms(const std::optional<Section>& section, Asn own,
@@ -76,18 +88,10 @@ std::vector<ControlForm> read_forms(const std::optional<Section>& section, Asn o
   };
   std::vector<ControlForm> forms;
   std::vector<ControlForm> aliases;
-  const auto add_aliases = [&](std::string_view text, Control control) {
-    const std::size_t before = aliases.size();
-    for (const Asn asn : local_asns) {
-      const ControlForm alias = parse_form(text, control, asn);
-      if (fits(alias)) aliases.push_back(alias);
-    }
-    return aliases.size() > before;
-  };
   for (const auto& [control, text] : usual_forms) {
     if (given(control)) continue;
     if (const ControlForm form = parse_form(text, control, own); fits(form)) forms.push_back(form);
-    add_aliases(text, control);
+    add_aliases(text, control, local_asns, aliases);
   }
   for (std::uint8_t index = 0; index <= std::to_underlying(Control::prepend_thrice); ++index) {
     const Control control{index};
@@ -95,7 +99,7 @@ std::vector<ControlForm> read_forms(const std::optional<Section>& section, Asn o
          given(control).transform(&Value::items).value_or(std::vector<Value>{})) {
       const ControlForm form =
           item.parsed([&](std::string_view text) { return parse_form(text, control, own); });
-      const bool has_alias = add_aliases(item.text(), control);
+      const bool has_alias = add_aliases(item.text(), control, local_asns, aliases);
       if (!fits(form) && has_alias) continue;
       if (!fits(form)) item.fail("does not fit a standard community, or is a well-known one");
       if (const auto twin = find_twin(forms, form); twin != forms.end()) {

@@ -25,8 +25,8 @@ Periods trace_doubts(const SessionLife& life, const Link& link, const Connection
   return doubts;
 }
 
-bool must_be_suspect(const Record& record, const Timeline& timeline, RouterId router,
-                     const Link& link, Periods::Period during) {
+bool must_be_suspect(const Timeline& timeline, RouterId router, const Link& link,
+                     Periods::Period during) {
   const SessionLife& life = timeline.sessions[link.session];
   const auto cut = life.dropping.at(link.side).last_begun_by(during.from);
   if (!cut || cut->until <= during.until ||

@@ -10,8 +10,8 @@ namespace history {
 Periods trace_doubts(const SessionLife& life, const Link& link, const Connection& connection);
 
 // Whether the link had been cut for long enough when that period began, and stayed so.
-bool must_be_suspect(const Record& record, const Timeline& timeline, RouterId router,
-                     const Link& link, Periods::Period during);
+bool must_be_suspect(const Timeline& timeline, RouterId router, const Link& link,
+                     Periods::Period during);
 
 // A suspicion may be too short for any table to show. So what a router says of its links is held
 // against it, though it excuses nothing.

@@ -58,7 +58,7 @@ void RouterReplay::judge_absences(const std::vector<TableGroup>& table, Window w
 
 void RouterReplay::judge_suspicion(const std::vector<TableGroup>& table, Millis began) {
   for (const Link& link : self_.links) {
-    if (!must_be_suspect(record_, timeline_, id_, link, {began, now_})) continue;
+    if (!must_be_suspect(timeline_, id_, link, {began, now_})) continue;
     findings_.count(Tally::cut_links_sampled);
     const auto is_over_it = [&](const TableGroup& group) {
       return group.learned_from == bgp_identifier(link.neighbor) && !group.prefixes.empty();
