@@ -7,6 +7,9 @@ namespace kestrel {
 namespace {
 
 constexpr Duration recheck_interval = Milliseconds{500};
+// TCP may resend only after as long again as a cut lasted. This much covers cuts of half the
+// default hold time, and leaves two of promise 2's five seconds.
+constexpr Duration longest_wait_for_resending = Seconds{3};
 
 }  // namespace
 
@@ -89,8 +92,10 @@ std::optional<ErrorCode> Connection::check_hold_timers(Instant now) {
   hold_check_ = heard + hold_time_;
   if (now < hold_check_) return std::nullopt;
   if (health.is_backed_up) excuse_silence(now);
-  if (now >= excused_until_) return ErrorCode::hold_timer_expired;
-  hold_check_ = std::min(now + recheck_interval, excused_until_);
+  Instant end = excused_until_;
+  if (health.may_be_backing_off) end = std::max(end, hold_check_ + longest_wait_for_resending);
+  if (now >= end) return ErrorCode::hold_timer_expired;
+  hold_check_ = std::min(now + recheck_interval, end);
   return std::nullopt;
 }
 

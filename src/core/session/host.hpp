@@ -39,6 +39,8 @@ struct ConnectionHealth {
   bool has_unread = false;
   bool has_unsent = false;
   bool is_backed_up = false;  // so much is unread that the neighbor may be unable to send
+  // The link was cut during the silence, and may be back with the neighbor's TCP yet to resend.
+  bool may_be_backing_off = false;
 };
 
 // It touches a few connections, which nothing else does meanwhile, and calls only Host::write().

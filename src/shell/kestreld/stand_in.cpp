@@ -32,7 +32,7 @@ StandIn::Line::Line(StandIn& stand_in, int socket, Duration hold_time) : stand_i
   state_->last_write = Clock::now();
   state_->work_when_punctual = stand_in.main_.worked();
   state_->written = bytes_written(socket);
-  const Instant due = state_->last_write + hold_time / 2;
+  const Instant due = state_->last_write + std::min<Duration>(hold_time / 2, Seconds{1});
   {
     const std::scoped_lock lock{stand_in.listing_};
     stand_in.lines_.splice(stand_in.lines_.end(), added);
@@ -90,8 +90,18 @@ void StandIn::run() {
     }
     next_look_ = never;
     const Duration work = main_.worked();
-    for (State& line : lines_) next_look_ = std::min(next_look_, look_after(line, work, now));
+    for (State& line : lines_) {
+      next_look_ = std::min({next_look_, look_after(line, work, now), mind_back_off(line, now)});
+    }
   }
+}
+
+Instant StandIn::mind_back_off(State& line, Instant now) {
+  std::unique_lock lock{line.writing, std::try_to_lock};
+  if (!lock) return now + retry_interval;
+  const std::uint64_t written = line.written + line.in_call.size();
+  lock.unlock();
+  return line.back_off.look(line.socket, written, now);
 }
 
 // Returns when to look again.

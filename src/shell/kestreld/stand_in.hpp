@@ -8,6 +8,7 @@
 #include "core/base/bytes.hpp"
 #include "core/base/time.hpp"
 #include "shell/io/main_thread.hpp"
+#include "shell/kestreld/back_off.hpp"
 #include "shell/kestreld/message_stream.hpp"
 
 namespace kestrel {
@@ -16,6 +17,7 @@ namespace kestrel {
 // milliseconds of work can cost that thread a hold time of waiting, while this one has used none of
 // its share (journal/crowded-hosts.md). A thread that is stuck in a loop or a call is not covered,
 // and no other for more than three hold times, so a hung daemon's sessions still end.
+// It also minds each socket's back-off, which cannot wait for the main thread either.
 //
 // The main thread often loses the processor as a system call returns, so it makes none while it
 // holds a lock of ours.
@@ -31,6 +33,7 @@ class StandIn {
     std::uint64_t written = 0;  // as the kernel counts
     Bytes in_call;              // the main thread is sending these, and has not said how it went
     bool is_covered = true;
+    BackOff back_off;  // needs no lock
 
     void end_call(std::size_t taken);
   };
@@ -51,6 +54,7 @@ class StandIn {
     ssize_t send(Bytes bytes);
     // Ends the cover. Returns how many of the bytes that send() has not taken have gone anyway.
     std::size_t end_cover();
+    [[nodiscard]] const BackOff& back_off() const { return state_->back_off; }
 
    private:
     StandIn& stand_in_;
@@ -72,6 +76,7 @@ class StandIn {
  private:
   void run();
   Instant look_after(State& line, Duration work, Instant now) const;
+  static Instant mind_back_off(State& line, Instant now);
   static bool is_free_to_write(State& line);
 
   MainThread main_;

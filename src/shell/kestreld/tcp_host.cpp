@@ -150,6 +150,9 @@ ConnectionHealth TcpHost::health(ConnectionId connection) {
   const Socket& socket = *find(connection);
   ConnectionHealth health = health_of(socket.descriptor.get());
   if (!socket.put_off.empty()) health.has_unread = health.is_backed_up = true;
+  health.may_be_backing_off =
+      socket.covered && socket.covered->back_off().may_explain_silence(
+                            socket.descriptor.get(), Clock::now() - health.silence);
   return health;
 }
 

@@ -11,6 +11,7 @@
 
 #include "shell/io/system_error.hpp"
 #include "shell/io/tcp.hpp"
+#include "shell/kestreld/back_off.hpp"
 
 namespace kestrel {
 namespace {
@@ -22,12 +23,13 @@ constexpr int receive_buffer_bytes = 192 << 10;
 constexpr Duration near_round_trip = Milliseconds{1};  // such a buffer then carries 1.5 Gbit/s
 constexpr int highest_ttl = 255;
 constexpr int network_control_class = 0xc0;  // DSCP CS6
-constexpr int tcp_rto_max_ms = 44;  // Linux 6.15; earlier ones refuse it, and back off as usual
 
 template <typename Value>
 void require_option(int socket, int level, int name, const Value& value, const char* what) {
   checked(setsockopt(socket, level, name, &value, sizeof(value)), what);
 }
+
+}  // namespace
 
 tcp_info info_of(int socket) {
   tcp_info info{};
@@ -35,8 +37,6 @@ tcp_info info_of(int socket) {
   getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
   return info;
 }
-
-}  // namespace
 
 FileDescriptor open_bgp_socket(Family family) {
   FileDescriptor socket = open_tcp_socket(family);
@@ -68,10 +68,7 @@ void set_neighbor_options(int socket, const SessionConfig& neighbor) {
   } else if (neighbor.ttl_security) {
     require_option(socket, IPPROTO_IPV6, IPV6_MINHOPCOUNT, highest_ttl, "IPV6_MINHOPCOUNT");
   }
-  if (neighbor.hold_time == Seconds{0}) return;
-  // After a short cut, TCP's back-off would keep the link out of use for as long again.
-  set_option(socket, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
-  set_option(socket, IPPROTO_TCP, tcp_rto_max_ms, 1000);
+  if (neighbor.hold_time != Seconds{0}) BackOff::limit(socket);
 }
 
 // Linux remembers the TTL of the handshake, and hands it out in the form of ancillary data.
@@ -111,8 +108,6 @@ ConnectionHealth health_of(int socket) {
   const tcp_info info = info_of(socket);
   int unread = 0;
   ioctl(socket, SIOCINQ, &unread);
-  // Linux gives up after 15 unanswered window probes, which must not come before a long hold time.
-  if (info.tcpi_probes >= 8) set_option(socket, IPPROTO_TCP, tcp_rto_max_ms, 120'000);
   const std::uint32_t next_segment =
       std::max(1U, std::min(info.tcpi_notsent_bytes, info.tcpi_snd_mss));
   const bool has_window = info.tcpi_snd_wnd >= next_segment;
@@ -121,10 +116,11 @@ ConnectionHealth health_of(int socket) {
       info.tcpi_unacked > 0 ? info.tcpi_snd_wnd > 0 : info.tcpi_notsent_bytes > 0 && has_window;
   // Linux may leave the first two window probes unanswered, being rate-limited. If the window
   // closed on bytes in flight, their resending serves for probes, and is not counted.
+  const Duration timeout = std::chrono::microseconds{info.tcpi_rto};
+  const Duration two_tries = std::clamp<Duration>(Seconds{2}, timeout, 3 * timeout);
   const bool is_probing_in_vain =
       info.tcpi_probes >= 3 ||
-      (info.tcpi_unacked > 0 &&
-       Milliseconds{info.tcpi_last_ack_recv} > 3 * std::chrono::microseconds{info.tcpi_rto});
+      (info.tcpi_unacked > 0 && Milliseconds{info.tcpi_last_ack_recv} > two_tries);
   // The least round trip, since on a quiet session the average is mostly delayed acknowledgements.
   return {.silence = Milliseconds{info.tcpi_last_data_recv},
           .round_trip = std::chrono::microseconds{std::min(info.tcpi_min_rtt, info.tcpi_rtt)},

@@ -6,8 +6,11 @@
 
 // How Kestrel sets up and inspects TCP sockets. Failures throw std::system_error.
 
+struct tcp_info;
+
 namespace kestrel {
 
+tcp_info info_of(int socket);
 // Non-blocking, with a small send queue. Accepted sockets inherit this from their listener.
 FileDescriptor open_bgp_socket(Family family);
 // For a connected socket. Linux would grow the receive buffer of a busy reader, which gains nothing

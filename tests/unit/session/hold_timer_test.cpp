@@ -37,5 +37,19 @@ TEST(HoldTimer, SilenceBehindOurOwnFullBufferIsExcusedUntilWeHaveReadIt) {
   EXPECT_EQ(connection.check_hold_timers(start + 21s), ErrorCode::hold_timer_expired);
 }
 
+TEST(HoldTimer, TcpGetsThreeSecondsMoreToResendAfterACut) {
+  StatedHealth host;
+  Connection connection{host, ConnectionId{1}};
+  const Instant start{1h};
+  connection.start_hold_timers(9s, start);
+
+  Instant now = start;
+  do {
+    now = connection.next_hold_check();
+    host.stated = {.silence = now - start, .may_be_backing_off = true};
+  } while (!connection.check_hold_timers(now) && now < start + 1min);
+  EXPECT_EQ(now, start + 12s);
+}
+
 }  // namespace
 }  // namespace kestrel
