@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "core/router/bfd_use.hpp"
+
 namespace kestrel {
 namespace {
 
@@ -33,9 +35,15 @@ std::string changed_keys(const Config& running, const Config& candidate, const S
 }
 
 SessionFate fate_of(const Config& running, const Config& candidate, const Neighbor& neighbor,
-                    const NeighborConfig& next) {
+                    const NeighborConfig& next, bool uses_bfd) {
   const SessionConfig& old = neighbor.config().session;
   SessionFate fate{next.name, kept, {}, &neighbor, std::make_shared<NeighborConfig>(next)};
+  const bool keeps_bfd = uses_bfd && running.bfd_port == candidate.bfd_port &&
+                         neighbor.config().bfd_port == next.bfd_port;
+  if (!keeps_bfd && depends_on_bfd(neighbor)) {
+    fate.kind = reset;
+    fate.reason = "its BFD session would end, and other makes then end BGP";
+  }
   if (old != next.session || running.asn != candidate.asn || running.id != candidate.id) {
     fate.kind = reset;
     fate.reason = changed_keys(running, candidate, old, next.session);
@@ -71,12 +79,16 @@ void note_ranges(const Config& config, const Config& other, SessionFate::Kind ki
 std::vector<SessionFate> session_fates(const Router& router, const Config& candidate) {
   const std::vector<NeighborConfig> wanted = router.roster().wanted_under(candidate);
   const std::vector<Neighbor*> predecessors = router.roster().predecessors(wanted);
+  std::vector<const NeighborConfig*> configs;
+  configs.reserve(wanted.size());
+  for (const NeighborConfig& next : wanted) configs.push_back(&next);
+  const std::vector<bool> uses_bfd = bfd_users(configs);
   std::vector<SessionFate> fates;
   for (std::size_t i = 0; i < predecessors.size(); ++i) {
     const NeighborConfig& next = wanted[i];
     if (predecessors[i] == nullptr && !next.enabled) continue;
     fates.push_back(predecessors[i] != nullptr
-                        ? fate_of(router.config(), candidate, *predecessors[i], next)
+                        ? fate_of(router.config(), candidate, *predecessors[i], next, uses_bfd[i])
                         : SessionFate{.name = next.name,
                                       .kind = added,
                                       .successor = std::make_shared<NeighborConfig>(next)});

@@ -101,6 +101,7 @@ void Service::run() {
     const Instant now = Clock::now();
     nap = next_nap(nap, setup_->sockets.drain(deliver, std::exchange(last_drain, now)));
     speaker_.set_resting(is_resting_);
+    speaker_.set_ports_ours_at(ports_ours_at_);
     const Instant deadline = speaker_.advance(now);
     // While no session is up, a packet is rare, and begins a handshake.
     const bool is_quiet = nap == longest_nap && !speaker_.is_any_up();

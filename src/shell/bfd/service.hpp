@@ -37,6 +37,8 @@ class Service {
   void follow_session(std::string_view name, bool is_established);
   // Slows the sessions that nobody asked for, from their next packet on.
   void set_resting(bool is_resting) { is_resting_ = is_resting; }
+  // Says that sockets() had no rival at that time. Until then, a silence may be a rival's doing.
+  void set_ports_ours_at(Instant when) { ports_ours_at_ = when; }
 
  private:
   // All that the two threads tell each other about one peer.
@@ -68,6 +70,7 @@ class Service {
   Speaker::Report report_;
   std::shared_ptr<const Setup> latest_ = std::make_shared<Setup>();
   std::atomic<bool> is_resting_ = false;
+  std::atomic<Instant> ports_ours_at_;
   FileDescriptor news_bell_;
   FileDescriptor request_bell_;
   EventLoop::Watch news_watch_;

@@ -9,6 +9,7 @@ namespace {
 constexpr Microseconds slow_interval = Seconds{1};  // RFC 5880 §6.8.3: until the session is up
 // An overdue packet is noticed this late at most. With less, most intervals take a second wake-up.
 constexpr Duration overdue_slack = Milliseconds{60};
+constexpr Duration longest_wait_for_port_check = Seconds{3};
 
 }  // namespace
 
@@ -25,6 +26,7 @@ void Session::receive(const Packet& packet, Instant arrival) {
     agreed_interval_ = interval_;
   }
   if (packet.poll) owes_final_ = true;
+  last_heard_ = arrival;
   overdue_at_ = arrival + receive_interval();
   is_overdue_ = false;
   silent_at_ = arrival + packet.multiplier * receive_interval();
@@ -44,7 +46,7 @@ void Session::follow(State remote) {
   }
 }
 
-void Session::check_silence(Instant now) {
+void Session::check_silence(Instant now, Instant port_ours_at) {
   if (silent_at_ == never) return;
   if (now >= overdue_at_) {
     overdue_at_ = never;
@@ -58,6 +60,12 @@ void Session::check_silence(Instant now) {
     silent_at_ = std::max(silent_at_, now + receive_interval());
   }
   if (now < silent_at_) return;
+  const Instant detected = last_heard_ + remote_.multiplier * receive_interval();
+  if (state_ == State::up && port_ours_at < last_heard_ + receive_interval() &&
+      now < detected + longest_wait_for_port_check) {
+    silent_at_ = std::min(now + receive_interval(), detected + longest_wait_for_port_check);
+    return;
+  }
   silent_at_ = never;
   remote_ = {.required_receive = Microseconds{1}};
   if (state_ > State::down) enter(State::down, Diagnostic::detection_time_expired);
@@ -79,6 +87,7 @@ void Session::enter(State state, Diagnostic diagnostic) {
 // RFC 5880 §6.8.3: one Poll sequence at a time, and the old interval counts until it has ended.
 void Session::change_pace() {
   if (polling_) return;
+  timing_ = wanted_timing_;
   interval_ =
       std::max<Microseconds>(timing_.interval, wants_rest_ ? slow_interval : Microseconds{});
   if (state_ != State::up) agreed_interval_ = interval_;
@@ -132,7 +141,8 @@ Microseconds Session::receive_interval() const {
 // RFC 5880 §6.8.7: after 75% to 90% of the interval, which suits every multiplier.
 Instant Session::transmit_time(double jitter) const {
   const bool on_demand = remote_.demand && state_ == State::up && remote_.state == State::up;
-  if (remote_.required_receive == Microseconds{0} || (on_demand && !polling_)) return never;
+  const bool has_change = polling_ || timing_ != wanted_timing_;
+  if (remote_.required_receive == Microseconds{0} || (on_demand && !has_change)) return never;
   return last_sent_ + std::chrono::ceil<Microseconds>(transmit_interval() * (0.75 + 0.15 * jitter));
 }
 

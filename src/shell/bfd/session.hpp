@@ -23,8 +23,12 @@ class Session {
       : timing_{timing}, discriminator_{discriminator} {}
 
   void receive(const Packet& packet, Instant arrival);
-  // Judges the neighbor's silence. Hand over every packet that has arrived first.
-  void check_silence(Instant now);
+  // Judges the neighbor's silence. Hand over every packet that has arrived first. Another daemon
+  // may have been taking them since `port_ours_at`, so the verdict waits a while for that to
+  // advance.
+  void check_silence(Instant now, Instant port_ours_at);
+  // From the next Poll on (RFC 5880 §6.8.3).
+  void set_timing(Timing timing) { wanted_timing_ = timing; }
   // Sends at once if the session is not up, for when the path is known to work again.
   void hail() { has_news_ |= state_ != State::up; }
   // Slows both directions to a packet a second, or ends that.
@@ -55,6 +59,7 @@ class Session {
   [[nodiscard]] Packet describe() const;
 
   Timing timing_;
+  Timing wanted_timing_ = timing_;
   Microseconds interval_ = timing_.interval;  // as we now ask for it
   Microseconds agreed_interval_ = interval_;  // the same, once the neighbor has answered our Poll
   std::uint32_t discriminator_;
@@ -62,6 +67,7 @@ class Session {
   Diagnostic diagnostic_ = Diagnostic::none;
   Packet remote_{.required_receive = Microseconds{1}};  // the last one heard
   Instant last_sent_;
+  Instant last_heard_;
   Instant overdue_at_ = never;
   Instant silent_at_ = never;
   int finals_for_new_pace_ = 0;  // that the neighbor may yet need before its Poll is an alarm

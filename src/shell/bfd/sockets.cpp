@@ -47,6 +47,12 @@ bool bind_to(int socket, const Endpoint& local, unsigned scope) {
   return bind(socket, address.get(), address.size) == 0;
 }
 
+// Port 0 matches any.
+bool connect_to(int socket, const Address& neighbor, unsigned scope) {
+  const SocketAddress address{{neighbor, 0}, scope};
+  return connect(socket, address.get(), address.size) == 0;
+}
+
 bool bind_to_source_port(int socket, const Address& local, unsigned scope) {
   const unsigned start = std::random_device{}();
   for (unsigned tries = 0; tries < source_ports; ++tries) {
@@ -134,7 +140,8 @@ Sockets::Sockets(const std::vector<Peer>& peers, std::uint16_t own_port, const S
   }
   // Only now, or our own bind would have succeeded beside a daemon that came first.
   for (const auto& [key, socket] : sockets_) {
-    set_option(socket.descriptor->get(), SOL_SOCKET, SO_REUSEADDR, socket.can_yield ? 1 : 0);
+    const bool is_open_to_others = socket.can_yield || key.neighbor;
+    set_option(socket.descriptor->get(), SOL_SOCKET, SO_REUSEADDR, is_open_to_others ? 1 : 0);
   }
 }
 
@@ -144,16 +151,23 @@ void Sockets::provide_for(const Peer& peer, const Sockets& earlier) {
   std::map<Key, Socket> needed;
   for (const std::uint16_t port : ports) {
     const Key key{{peer.local, port}, scope_of(peer)};
-    const auto shared = sockets_.find(key);
-    Socket socket = shared == sockets_.end() ? take_or_open(key, earlier) : shared->second;
-    socket.can_yield &= peer.is_optional;
-    needed[key] = std::move(socket);
+    try {
+      const auto shared = sockets_.find(key);
+      Socket socket = shared == sockets_.end() ? take_or_open(key, earlier) : shared->second;
+      socket.can_yield &= peer.is_optional;
+      needed[key] = std::move(socket);
+    } catch (const std::system_error& error) {
+      if (!peer.must_stay || own_port_ != 0 || error.code() != std::errc::address_in_use) throw;
+      const Key connected{key.local, peer.interface, peer.address};
+      needed[connected] = take_or_open(connected, earlier);
+      stayers_.insert(peer.name);
+    }
   }
   for (auto& [key, socket] : needed) sockets_[key] = std::move(socket);
 }
 
 Sockets::Socket Sockets::take_or_open(const Key& key, const Sockets& earlier) const {
-  Socket socket{.can_yield = own_port_ == 0 && key.first.port != 0};
+  Socket socket{.can_yield = own_port_ == 0 && key.local.port != 0 && !key.neighbor};
   const auto kept = earlier.sockets_.find(key);
   if (kept == earlier.sockets_.end()) {
     socket.descriptor = std::make_shared<FileDescriptor>(open(key, earlier));
@@ -165,23 +179,26 @@ Sockets::Socket Sockets::take_or_open(const Key& key, const Sockets& earlier) co
 }
 
 FileDescriptor Sockets::open(const Key& key, const Sockets& earlier) const {
-  const auto& [local, scope] = key;
+  const auto& [local, scope, neighbor] = key;
   FileDescriptor socket = udp_socket(local.address.family());
+  if (neighbor) set_option(socket.get(), SOL_SOCKET, SO_REUSEADDR, 1);
   // One peer may need the wildcard and another a single address, so our own sockets share a port.
   // They allow that only for this moment: another daemon would take half of our packets.
   const auto allow_sharing = [&](int allowed) {
-    if (key.first.port == 0) return;
+    if (key.local.port == 0) return;
     for (const auto* group : {&sockets_, &earlier.sockets_}) {
       for (const auto& [own_key, own] : *group) {
-        if (!overlap(own_key.first, key.first)) continue;
+        if (!overlap(own_key.local, key.local)) continue;
         set_option(own.descriptor->get(), SOL_SOCKET, SO_REUSEPORT, allowed);
         set_option(socket.get(), SOL_SOCKET, SO_REUSEPORT, allowed);
       }
     }
   };
   allow_sharing(1);
-  const bool bound = local.port == 0 ? bind_to_source_port(socket.get(), local.address, scope)
-                                     : bind_to(socket.get(), local, scope);
+  const bool bound = local.port == 0
+                         ? bind_to_source_port(socket.get(), local.address, scope)
+                         : bind_to(socket.get(), local, scope) &&
+                               (!neighbor || connect_to(socket.get(), *neighbor, scope));
   const int error = errno;
   allow_sharing(0);
   if (!bound) {
@@ -205,7 +222,7 @@ bool Sockets::has_rival() const {
 std::vector<int> Sockets::receiving_descriptors() const {
   std::vector<int> descriptors;
   for (const auto& [key, socket] : sockets_) {
-    if (key.first.port != 0) descriptors.push_back(socket.descriptor->get());
+    if (key.local.port != 0) descriptors.push_back(socket.descriptor->get());
   }
   return descriptors;
 }
@@ -213,7 +230,7 @@ std::vector<int> Sockets::receiving_descriptors() const {
 std::size_t Sockets::drain(const Deliver& deliver, Instant last_drain) const {
   std::size_t total = 0;
   for (const auto& [key, socket] : sockets_) {
-    const std::uint16_t port = key.first.port;
+    const std::uint16_t port = key.local.port;
     if (port == 0) continue;
     for (int batches = 0; batches < most_batches; ++batches) {
       const std::size_t count =

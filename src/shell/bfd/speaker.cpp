@@ -11,11 +11,6 @@ namespace {
 // Long enough to repeat the farewell, in case the first is lost.
 constexpr Seconds farewell_time{3};
 
-bool same_session(const Peer& left, const Peer& right) {
-  return remote_end(left) == remote_end(right) && left.local == right.local &&
-         left.timing == right.timing;
-}
-
 bool sent_by(const Envelope& envelope, const Peer& peer) {
   return envelope.source.address == peer.address &&
          (peer.port == 0 || envelope.source.port == peer.port) &&
@@ -33,39 +28,27 @@ bool Change::ends_session(Instant since) const {
 }
 
 void Speaker::configure(const std::vector<Peer>& peers, Instant now) {
-  struct Wanted {
-    const Peer* peer = nullptr;
-    bool is_hailed = false;
-  };
-  std::map<decltype(remote_end({})), Wanted> wanted;
-  for (const Peer& peer : peers) wanted[remote_end(peer)].peer = &peer;
-  std::vector<Entry> earlier = std::exchange(entries_, {});
-  for (Entry& entry : earlier) {
-    const auto found = wanted.find(remote_end(entry.peer));
-    const Peer* successor = found == wanted.end() ? nullptr : found->second.peer;
+  std::map<decltype(remote_end({})), const Peer*> wanted;
+  for (const Peer& peer : peers) wanted[remote_end(peer)] = &peer;
+  for (Entry& entry : std::exchange(entries_, {})) {
+    const auto successor = wanted.find(remote_end(entry.peer));
     const bool is_current = entry.forget_at == never;
-    if (is_current && successor != nullptr && same_session(*successor, entry.peer)) {
-      entry.peer = *successor;
-      wanted.erase(found);
-      entries_.push_back(std::move(entry));
-      continue;
-    }
-    if (is_current) {
+    if (successor != wanted.end()) {
+      if (!is_current) continue;
+      entry.peer = *successor->second;
+      entry.session.set_timing(entry.peer.timing);
+      wanted.erase(successor);
+    } else if (is_current) {
       entry.session.shut_down();
       entry.forget_at = now + farewell_time;
       transmit(entry, now);
     }
-    if (successor == nullptr) {
-      entries_.push_back(std::move(entry));
-    } else {
-      found->second.is_hailed = entry.is_hailed;
-    }
+    entries_.push_back(std::move(entry));
   }
-  for (const auto& [peer, is_hailed] : wanted | std::views::values) {
+  for (const Peer* peer : wanted | std::views::values) {
     entries_.push_back({.peer = *peer,
                         .session = {unused_discriminator(), peer->timing},
-                        .single_hop = peer->adjacent,
-                        .is_hailed = is_hailed});
+                        .single_hop = peer->adjacent});
   }
   index_entries();
 }
@@ -128,7 +111,7 @@ Instant Speaker::advance(Instant now) {
   Instant next_check = never;
   for (Entry& entry : entries_) {
     const State before = entry.session.state();
-    entry.session.check_silence(now);
+    entry.session.check_silence(now, entry.peer.is_optional ? ports_ours_at_ : never);
     // Silence ends the neighbor's wish for fewer packets, so one may have just become due.
     const bool is_due = is_time_to_send || now >= entry.session.transmit_time(jitter_);
     if (is_due || entry.session.has_urgent_packet()) transmit(entry, now);

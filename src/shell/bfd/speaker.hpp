@@ -27,6 +27,8 @@ struct Peer {
   Timing timing;
   // Nobody asked for it. It is silent unless its BGP session is up, and yields its ports to others.
   bool is_optional = false;
+  // The neighbor would end BGP if we stopped, so it keeps its own packets beside another daemon.
+  bool must_stay = false;
 
   bool operator==(const Peer&) const = default;
 };
@@ -66,7 +68,7 @@ class Speaker {
   Speaker(std::uint32_t seed, Send send, Report report)
       : random_{seed}, send_{std::move(send)}, report_{std::move(report)} {}
 
-  // Sessions whose settings are unchanged carry on undisturbed.
+  // A session whose remote end stays the same carries on, with its new settings.
   void configure(const std::vector<Peer>& peers, Instant now);
   // For when the BGP session has ended: an outage that began before must not end the next one.
   void restart(std::string_view name, Instant now);
@@ -75,6 +77,8 @@ class Speaker {
   void report_all();
   // While set, the sessions that nobody asked for run slowly.
   void set_resting(bool is_resting) { is_resting_ = is_resting; }
+  // When no other daemon was last seen on the ports that optional peers yield.
+  void set_ports_ours_at(Instant when) { ports_ours_at_ = when; }
   [[nodiscard]] bool is_any_up() const;
   void receive(const Envelope& envelope, Bytes bytes, Instant arrival);
   // Judges silences, sends what is due, and returns when to call again. Every session whose
@@ -105,6 +109,7 @@ class Speaker {
   Report report_;
   std::vector<Entry> entries_;
   boost::unordered_flat_map<std::uint32_t, std::size_t> by_discriminator_;
+  Instant ports_ours_at_ = never;
   double jitter_ = 0;
   bool is_resting_ = false;
 };

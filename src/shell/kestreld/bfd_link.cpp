@@ -5,6 +5,7 @@
 #include <system_error>
 #include <utility>
 
+#include "core/router/bfd_use.hpp"
 #include "shell/io/log.hpp"
 #include "shell/io/main_thread.hpp"
 
@@ -51,7 +52,9 @@ void BfdLink::configure() {
   for (const bfd::Peer& peer : peers) {
     if (!refusals.contains(peer.name)) running_.insert(peer.name);
   }
+  std::map<Address, Address> earlier = std::exchange(known_as_, {});
   for (const auto& neighbor : router_.neighbors()) {
+    known_as_.insert(earlier.extract(neighbor->config().session.address));
     if (running_.contains(neighbor->config().name)) {
       service_->follow_session(neighbor->config().name, neighbor->is_established());
     } else {
@@ -79,18 +82,16 @@ BfdLink::Refusals BfdLink::run(const std::vector<bfd::Peer>& peers) {
 
 // Default BFD begins with the first BGP session, which shows that the neighbor is there.
 std::vector<bfd::Peer> BfdLink::wanted_peers() const {
+  const auto& neighbors = router_.neighbors();
+  std::vector<const NeighborConfig*> configs;
+  configs.reserve(neighbors.size());
+  for (const auto& neighbor : neighbors) configs.push_back(&neighbor->config());
+  const std::vector<bool> uses_bfd = bfd_users(configs);
   std::vector<bfd::Peer> peers;
-  std::map<decltype(bfd::remote_end({})), int> sharers;
-  for (const auto& neighbor : router_.neighbors()) {
-    const NeighborConfig& config = neighbor->config();
-    if (config.bfd == BfdUse::off || config.session.address.is_unspecified()) continue;
-    bfd::Peer peer = peer_for(config);
-    ++sharers[bfd::remote_end(peer)];
-    if (!peer.is_optional || neighbor->history().last_up) peers.push_back(std::move(peer));
+  for (std::size_t i = 0; i < neighbors.size(); ++i) {
+    if (uses_bfd[i] && (configs[i]->bfd == BfdUse::on || neighbors[i]->history().last_up))
+      peers.push_back(peer_for(*neighbors[i]));
   }
-  std::erase_if(peers, [&](const bfd::Peer& peer) {
-    return peer.is_optional && sharers[bfd::remote_end(peer)] > 1;
-  });
   return peers;
 }
 
@@ -111,26 +112,38 @@ void BfdLink::patrol() {
   starvation_.sample(main_thread_waited(), Clock::now());
   service_->set_resting(starvation_.is_starved());
   patrol_timer_.set(starvation_.next_sample());
-  if (lookout_.sees_rival(Clock::now(), [&] { return service_->sockets().has_rival(); }))
-    configure();
+  look_for_rival();
 }
 
-bfd::Peer BfdLink::peer_for(const NeighborConfig& neighbor) const {
-  const SessionConfig& session = neighbor.session;
+void BfdLink::look_for_rival() {
+  const Instant now = Clock::now();
+  const auto has_rival = [&] {
+    if (service_->sockets().has_rival()) return true;
+    service_->set_ports_ours_at(now);
+    return false;
+  };
+  if (lookout_.sees_rival(now, has_rival)) configure();
+}
+
+bfd::Peer BfdLink::peer_for(const Neighbor& neighbor) const {
+  const NeighborConfig& config = neighbor.config();
+  const SessionConfig& session = config.session;
   const unsigned link = view_.link_of(session.address, session.interface);
+  const bool is_adjacent = link != 0 || session.address.is_loopback();
+  Address local = likely_local_address(router_.config(), session.address.family());
   const auto known = known_as_.find(session.address);
-  const Address guess = known != known_as_.end()
-                            ? known->second
-                            : likely_local_address(router_.config(), session.address.family());
-  return {.name = neighbor.name,
+  // On the neighbor's own link the wildcard serves, and takes fewer sockets.
+  if (known != known_as_.end() && !(local.is_unspecified() && is_adjacent)) local = known->second;
+  return {.name = config.name,
           .address = session.address,
-          .local = session.local_address.value_or(guess),
+          .local = session.local_address.value_or(local),
           .interface = session.address.is_link_local() ? link : 0,
-          .port = neighbor.bfd_port,
-          .adjacent = link != 0 || session.address.is_loopback(),
+          .port = config.bfd_port,
+          .adjacent = is_adjacent,
           .ttl_security = session.ttl_security,
-          .timing = timing_for(neighbor),
-          .is_optional = neighbor.bfd != BfdUse::on};
+          .timing = timing_for(config),
+          .is_optional = config.bfd != BfdUse::on,
+          .must_stay = depends_on_bfd(neighbor)};
 }
 
 void BfdLink::changed(const bfd::Change& change) {
@@ -138,7 +151,14 @@ void BfdLink::changed(const bfd::Change& change) {
   if (neighbor == nullptr) return;
   neighbor->set_bfd_state(to_string(change.state));
   neighbor->set_heartbeat(change.heartbeat, Clock::now());
-  if (neighbor->config().bfd != BfdUse::on || !neighbor->is_established() ||
+  if (change.state != bfd::State::up && service_->sockets().stays_beside_rival(change.name)) {
+    configure_soon();
+  }
+  if (neighbor->config().bfd != BfdUse::on) {
+    if (change.heartbeat >= Heartbeat::missed) look_for_rival();
+    return;
+  }
+  if (!neighbor->is_established() ||
       !change.ends_session(neighbor->history().last_up.value_or(never)))
     return;
   const char* reason = change.failure == bfd::Failure::silence
@@ -150,11 +170,10 @@ void BfdLink::changed(const bfd::Change& change) {
 
 // The connection shows by which address the neighbor knows us, and that the path works again.
 void BfdLink::neighbor_up(const Neighbor& neighbor) {
+  const bfd::Peer peer = peer_for(neighbor);
+  known_as_[peer.address] = neighbor.session().established()->link.local.address;
   if (neighbor.config().bfd == BfdUse::off) return;
-  const bfd::Peer peer = peer_for(neighbor.config());
-  const Address& local = neighbor.session().established()->link.local.address;
-  const bool is_known = peer.local == local || (peer.local.is_unspecified() && peer.adjacent);
-  if (!is_known) known_as_[peer.address] = local;
+  const bool is_known = peer.local == peer_for(neighbor).local;
   // A link that was made anew has another index.
   if (is_known && !peer.address.is_link_local() && running_.contains(peer.name)) {
     service_->follow_session(peer.name, true);

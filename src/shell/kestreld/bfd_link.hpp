@@ -23,10 +23,11 @@ class BfdLink : private NeighborObserver {
   using Refusals = std::map<std::string, std::string>;  // why not, by neighbor
 
   [[nodiscard]] std::vector<bfd::Peer> wanted_peers() const;
-  [[nodiscard]] bfd::Peer peer_for(const NeighborConfig& neighbor) const;
+  [[nodiscard]] bfd::Peer peer_for(const Neighbor& neighbor) const;
   Refusals run(const std::vector<bfd::Peer>& peers);
   static void do_without(Neighbor& neighbor, const Refusals& refusals);
   void patrol();
+  void look_for_rival();
   void changed(const bfd::Change& change);
   void configure_soon();
   void neighbors_changed() override { configure_soon(); }
@@ -36,7 +37,7 @@ class BfdLink : private NeighborObserver {
   EventLoop& loop_;
   Router& router_;
   const NetworkView& view_;
-  std::map<Address, Address> known_as_;  // by neighbor: our address, where it was not the guess
+  std::map<Address, Address> known_as_;  // by neighbor: our address on its last session
   std::set<std::string> running_;        // the neighbors that have a BFD session
   std::unique_ptr<bfd::Service> service_;
   EventLoop::Timer configure_timer_{loop_, [this] { configure(); }};

@@ -132,14 +132,25 @@ TEST_F(TwoSpeakers, TurningBfdOffIsNoFailure) {
   EXPECT_LT(west.sent.back().when, now - 5s);
 }
 
-TEST_F(TwoSpeakers, NewTimingIsNoFailure) {
+TEST_F(TwoSpeakers, NewTimingAppliesWithoutLeavingUp) {
+  to_west.timing.interval = 10ms;
   start();
-  to_east.timing.interval = 100ms;
-  west.speaker.configure({to_east}, now);
-  run(3s);
-  EXPECT_EQ(east.state, State::up);
-  EXPECT_EQ(west.sent.back().packet.desired_transmit, 100ms);
-  EXPECT_THAT(east.failures, IsEmpty());
+  west.sent.clear();
+  east.sent.clear();
+  for (const Timing timing : {Timing{10ms, 20}, Timing{2500ms, 2}, Timing{170ms, 3, 900ms},
+                              Timing{100ms, 2}, Timing{100ms, 5}}) {
+    to_east.timing = timing;
+    west.speaker.configure({to_east}, now);
+    run(10s);
+    const Packet& last = west.sent.back().packet;
+    EXPECT_EQ(last.desired_transmit, timing.interval);
+    EXPECT_EQ(last.required_receive, timing.interval);
+    EXPECT_EQ(last.multiplier, timing.interval == 170ms ? 6 : timing.multiplier);
+  }
+  for (const Side* side : {&east, &west}) {
+    for (const Sent& sent : side->sent) ASSERT_EQ(sent.packet.state, State::up);
+    EXPECT_EQ(side->alarms, 0);
+  }
 }
 
 TEST_F(TwoSpeakers, AnOutageThatEndedOneBgpSessionDoesNotEndTheNext) {
@@ -343,6 +354,25 @@ TEST_F(DefaultSpeakers, APaceChangesSafelyThoughItsFirstPollsAreLost) {
     run(5s);
   }
   EXPECT_THAT((std::array{east.failures, west.failures}), Each(IsEmpty()));
+}
+
+TEST_F(DefaultSpeakers, SilenceCountsOnceThePortIsSeenToBeOurs) {
+  east.speaker.set_ports_ours_at(now);
+  west.audible = false;
+  run(2s);
+  EXPECT_EQ(east.heartbeat, Heartbeat::missed);
+  EXPECT_THAT(west.failures, IsEmpty());
+  east.speaker.set_ports_ours_at(now);
+  run(200ms);
+  EXPECT_THAT(east.failures, ElementsAre(Failure::silence));
+}
+
+TEST_F(DefaultSpeakers, SilenceCountsThreeSecondsLateIfNobodyLooksAtThePort) {
+  east.speaker.set_ports_ours_at(now);
+  const Instant last_heard = west.sent.back().when;
+  west.audible = false;
+  run(10s);
+  EXPECT_EQ(east.failed_at - last_heard, 6 * 170ms + 3s);
 }
 
 TEST_F(DefaultSpeakers, ASessionThatWasAskedForNeverRests) {

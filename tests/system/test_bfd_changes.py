@@ -1,0 +1,114 @@
+"""A neighbor that ends BGP when BFD fails keeps its session through what happens on our host."""
+
+import time
+
+import pytest
+
+from harness.kestrel import Kestrel, Record
+from harness.network import Host, Network
+from harness.peers.bird import Bird
+from harness.peers.bird_daemon import bird_config, birdc, start_bird
+from harness.peers.frr import Frr
+from harness.router import Router
+from harness.threads import frozen_thread
+from harness.waiting import wait_equal, wait_for
+
+MAKES = ["bird", "frr", "kestrel"]
+LONGER_THAN_DETECTION = 2
+
+
+def watched_by(network: Network, make: str, transport: int = 4) -> tuple[Kestrel, Router]:
+    """A Kestrel with default BFD, and a neighbor that has BFD turned on."""
+    kestrel = Kestrel(network, hold_time=90)
+    other: Router
+    if make == "kestrel":
+        other = Kestrel(network, 64501, hold_time=90)
+        other.add_neighbor(kestrel, "customer", bfd=True, passive=True)
+        other.start()
+    else:
+        other = (Bird(network, 64501, transport, "bfd on; passive;") if make == "bird"
+                 else Frr(network, 64501, transport, "bfd"))
+        other.start(kestrel)
+    kestrel.add_neighbor(other, "provider")
+    kestrel.start()
+    wait_equal(lambda: kestrel.neighbor(other)["bfd"], "up")
+    time.sleep(1)  # a neighbor may excuse what happens as the session opens
+    return kestrel, other
+
+
+def planned_sessions(kestrel: Kestrel) -> list[Record]:
+    kestrel.write_config()
+    return [line for line in kestrel.query("plan") if line["kind"] == "neighbor"]
+
+
+@pytest.mark.parametrize("make", MAKES)
+def test_new_settings_apply_to_the_running_session(network: Network, make: str) -> None:
+    kestrel, other = watched_by(network, make)
+    neighbor = kestrel.neighbors[0].copy()
+    changes: list[tuple[Record, Record]] = [
+        ({"bfd": True}, {}), ({"bfd": True, "bfd_interval_ms": 700, "bfd_multiplier": 4}, {}),
+        ({}, {}), ({}, {"listen": [f"{kestrel.address}:179"]})]
+    for neighbor_keys, router_keys in changes:
+        kestrel.neighbors = [neighbor | neighbor_keys]
+        kestrel.settings |= router_keys
+        assert planned_sessions(kestrel) == []
+        kestrel.reload()
+        time.sleep(LONGER_THAN_DETECTION)
+        kestrel.assert_never_reset(other)
+        assert kestrel.neighbor(other)["bfd"] == "up"
+        if "bfd_interval_ms" in neighbor_keys and make == "bird":
+            wait_for(lambda: "0.700    2.800" in birdc(other.host, "show bfd sessions"),
+                     "BIRD to use the new times")
+
+
+@pytest.mark.parametrize("make", ["bird", "kestrel"])
+def test_plan_tells_when_bfd_would_stop_under_another_make(network: Network, make: str) -> None:
+    kestrel, other = watched_by(network, make)
+    neighbor = kestrel.neighbors[0]
+    twin = neighbor | {"name": "twin", "port": 1179, "asn": 64502}
+
+    def foretold() -> list[tuple[str, bool]]:
+        return [(line["session"], "BFD" in line["reason"]) for line in planned_sessions(kestrel)
+                if line["name"] != "twin"]
+
+    expected = [("reset", True)] if make == "bird" else []
+    kestrel.settings["bfd_port"] = 5000
+    assert foretold() == expected
+    del kestrel.settings["bfd_port"]
+    for kestrel.neighbors in ([neighbor, twin], [neighbor | {"bfd_port": 5000}],
+                              [neighbor | {"bfd": False}]):
+        assert foretold() == expected
+
+    kestrel.reload()
+    if make == "bird":
+        wait_equal(lambda: kestrel.neighbor(other)["flaps"], 1)
+    else:
+        time.sleep(LONGER_THAN_DETECTION)
+        kestrel.assert_never_reset(other)
+
+
+@pytest.mark.parametrize("make, transport", [*((make, 4) for make in MAKES), ("bird", 6)])
+def test_a_second_bfd_daemon_starts_while_we_are_busy(network: Network, make: str,
+                                                      transport: int) -> None:
+    kestrel, other = watched_by(network, make, transport)
+    ours, third = kestrel.host, network.host()
+
+    def start_bfd_alone(host: Host, neighbor: Host) -> None:
+        start_bird(host, bird_config(
+            host, f"protocol bfd {{ neighbor {neighbor.address(transport)}; }}"))
+
+    start_bfd_alone(third, ours)
+    with frozen_thread(kestrel.process.pid, "kestreld"):
+        start_bfd_alone(ours, third)
+        time.sleep(1)  # longer than our own detection time
+
+    wait_for(lambda: " Up " in birdc(ours, "show bfd sessions"), "the second daemon's BFD")
+    time.sleep(LONGER_THAN_DETECTION)
+    kestrel.reload()
+    time.sleep(LONGER_THAN_DETECTION)
+    kestrel.assert_never_reset(other)
+    assert kestrel.neighbor(other)["bfd"] == ("unavailable" if make == "kestrel" else "up")
+
+    kestrel.ctl("reset", other.address)
+    wait_equal(lambda: kestrel.neighbor(other)["bfd"], "unavailable")
+    wait_for(lambda: "kestreld" not in ours.run("ss", "-Hanup", "sport", "3784"), "the port")
