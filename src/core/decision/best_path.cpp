@@ -35,8 +35,11 @@ template <typename ValueOf>
   return {step, value_of(one) <=> value_of(other)};
 }
 
-[[gnu::always_inline]] inline Outcome compare_before_med(Offer one, Offer other) {
+[[gnu::always_inline]] inline Outcome compare_before_med(Sources sources, Offer one, Offer other) {
   using enum DecisionStep;
+  const auto is_doubted = [&](Offer it) {
+    return sources[it.source()].state == SourceState::doubted;
+  };
   const auto dislike = [](Offer it) -> std::int64_t {
     const Assessment assessment = it.assessment();
     // A client's route carries no traffic of ours, so it must not displace one that does.
@@ -48,7 +51,8 @@ template <typename ValueOf>
   };
   const auto length = [](Offer it) { return it.attributes().path().size(); };
 
-  Outcome outcome = at_step(preference, one, other, dislike);
+  Outcome outcome = at_step(link, one, other, is_doubted);
+  if (outcome.is_tied()) outcome = at_step(preference, one, other, dislike);
   if (outcome.is_tied()) outcome = at_step(path_length, one, other, length);
   if (outcome.is_tied())
     outcome = at_step(origin, one, other, [](Offer it) { return it.origin(); });
@@ -78,7 +82,7 @@ template <typename ValueOf>
 
 // The decision, which both chooses and explains. Inlined, the reason costs a choice nothing.
 [[gnu::always_inline]] inline Outcome compare(Sources sources, Contender one, Contender other) {
-  Outcome outcome = compare_before_med(one.offer, other.offer);
+  Outcome outcome = compare_before_med(sources, one.offer, other.offer);
   if (outcome.is_tied()) outcome = {DecisionStep::med, one.on_med <=> other.on_med};
   if (outcome.is_tied()) outcome = compare_after_med(sources, one.offer, other.offer);
   return outcome;
@@ -89,10 +93,10 @@ std::uint32_t neighboring_as(Offer offer) {
   return path.empty() ? 0 : path.front();
 }
 
-[[gnu::always_inline]] inline bool beats_on_med(Offer one, Offer other) {
+[[gnu::always_inline]] inline bool beats_on_med(Sources sources, Offer one, Offer other) {
   return neighboring_as(one) == neighboring_as(other) &&
          one.attributes().med() < other.attributes().med() &&
-         compare_before_med(one, other).is_tied();
+         compare_before_med(sources, one, other).is_tied();
 }
 
 // A row's offers, by column.
@@ -134,14 +138,14 @@ struct ListedOffers {
 };
 
 [[gnu::always_inline]] inline bool is_eligible(Sources sources, Offer offer) {
-  return offer.is_eligible() && sources[offer.source()].is_usable();
+  return offer.is_eligible() && sources[offer.source()].is_eligible();
 }
 
 template <typename Offers>
 bool is_beaten_on_med(Sources sources, const Offers& offers, Offer offer) {
   if (offer.attributes().med() == 0) return false;
   for (Column column = 0; column < offers.size(); ++column) {
-    if (offers.has(column) && beats_on_med(offers[column], offer) &&
+    if (offers.has(column) && beats_on_med(sources, offers[column], offer) &&
         is_eligible(sources, offers[column])) {
       return true;
     }
@@ -215,7 +219,8 @@ Columns sharers_of(Sources sources, const Offers& offers, Column best, unsigned 
 }  // namespace
 
 const char* to_string(DecisionStep step) {
-  constexpr std::array names{"preference",
+  constexpr std::array names{"the state of the link",
+                             "preference",
                              "AS path length",
                              "origin",
                              "MED",
@@ -253,14 +258,15 @@ Precedence precedence_of(const Table& table, const RoutePage& page, RowIndex row
     const Offer other = offers[column];
     const bool is_listed = other.assessment().is_served || column == page.best_column(row);
     if (!is_listed || !is_eligible(sources, other)) continue;
-    const Outcome early = compare_before_med(other, offer);
+    const Outcome early = compare_before_med(sources, other, offer);
     if (early.is_won()) {
       precedence.surely_ahead.insert(precedence.surely_ahead.begin(), page.offer(row, column));
       ++ahead_of_ties;
     } else if (early.is_tied()) {
-      precedence.sways_others |= beats_on_med(offer, other);
+      precedence.sways_others |= beats_on_med(sources, offer, other);
       const bool is_beaten = is_beaten_on_med(sources, offers, other);
-      precedence.is_exact &= !is_beaten && !precedence.sways_others && !beats_on_med(other, offer);
+      precedence.is_exact &=
+          !is_beaten && !precedence.sways_others && !beats_on_med(sources, other, offer);
       if (!is_beaten && compare_after_med(sources, other, offer).is_won()) {
         precedence.surely_ahead.push_back(page.offer(row, column));
       }
@@ -288,18 +294,18 @@ Column revise_best(const Table& table, const RoutePage& page, RowIndex row, Colu
 
   const Offer holder = table.offers[best == changed ? replaced : page.offer(row, best)];
   const Outcome early =
-      is_challenged ? compare_before_med(table.offers[newcomer], holder) : Outcome{};
+      is_challenged ? compare_before_med(sources, table.offers[newcomer], holder) : Outcome{};
   if (early.is_won()) return changed;
   // An offer that tied with the holder may have been beating others on MED.
   if (best == changed ||
-      (runs(replaced) && compare_before_med(table.offers[replaced], holder).is_tied())) {
+      (runs(replaced) && compare_before_med(sources, table.offers[replaced], holder).is_tied())) {
     return choose_best(table, page, row);
   }
   if (!early.is_tied()) return best;
 
   const Offer challenger = table.offers[newcomer];
   if (!compare_after_med(sources, challenger, holder).is_won()) {
-    if (!beats_on_med(challenger, holder)) return best;
+    if (!beats_on_med(sources, challenger, holder)) return best;
   } else if (challenger.attributes().med() == 0) {
     return changed;  // nothing can beat it on MED, and the holder was ahead of all that survive
   }

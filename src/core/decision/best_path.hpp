@@ -10,6 +10,7 @@
 namespace kestrel {
 
 enum class DecisionStep : std::uint8_t {
+  link,
   preference,
   path_length,
   origin,

@@ -99,7 +99,7 @@ bool Recipients::has_second_choice(const Table& table, const RoutePage& page, Ro
     if (offer == OfferId::none || column == page.best_column(row)) continue;
     const Assessment assessment = table.offers[offer].assessment();
     if (assessment.is_served && assessment.rejection == Rejection::none &&
-        table.sources[assessment.source].is_usable()) {
+        table.sources[assessment.source].is_eligible()) {
       return true;
     }
   }

@@ -14,6 +14,7 @@ namespace kestrel {
 
 enum class SourceState : std::uint8_t {
   usable,
+  doubted,  // its link may be cut. Its offers lose to all others, but are better than none
   suspect,  // its link seems to be cut. Its offers stay, but are ineligible
   lost,     // its session has ended. Its offers are ineligible until they are gone
 };
@@ -40,6 +41,7 @@ struct Source {
   std::shared_ptr<const NextHopCosts> costs;
 
   [[nodiscard]] bool is_usable() const { return state == SourceState::usable; }
+  [[nodiscard]] bool is_eligible() const { return state <= SourceState::doubted; }
   // These take one of its own offers.
   [[nodiscard]] GivenHop next_hop_of(Offer offer) const {
     return offer.attributes().next_hop(address);
