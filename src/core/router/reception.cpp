@@ -10,6 +10,19 @@ namespace {
 constexpr Duration caller_wait = Seconds{10};
 constexpr std::size_t most_unidentified_callers = 256;
 
+std::string why_unknown(const Link& link, const Roster& roster) {
+  const bool is_on_unnumbered_link = std::ranges::any_of(roster.all(), [&](const auto& neighbor) {
+    return neighbor->config().is_unnumbered &&
+           neighbor->config().session.interface == link.interface;
+  });
+  std::string reason = "no neighbor is configured at that address";
+  if (!is_on_unnumbered_link || link.remote.address.family() != Family::ipv4) return reason;
+  return fmt::format(
+      "{}, and the one on {} must use its link-local address. FRR needs `neighbor NAME interface "
+      "v6only` on a link that also has a /30 or /31",
+      reason, link.interface);
+}
+
 }  // namespace
 
 void Reception::accepted(ConnectionId id, const Link& link, Instant now) {
@@ -18,7 +31,7 @@ void Reception::accepted(ConnectionId id, const Link& link, Instant now) {
   if (!admitted) {
     refuse(id, link, admitted.error(), now);
   } else if (candidates.empty()) {
-    refuse(id, link, "no neighbor is configured at that address", now);
+    refuse(id, link, why_unknown(link, roster_), now);
   } else if (candidates.size() == 1) {
     if (!candidates[0]->session().accept(id, link, now)) host_.close(id);
   } else {

@@ -52,7 +52,7 @@ class Daemon {
   Router router_;
   KernelLink kernel_{loop_, router_, view_};
   BfdLink bfd_{loop_, router_, view_};
-  Discovery discovery_{loop_, router_};
+  Discovery discovery_{loop_, router_, view_};
   rpki::RoaFeed roa_feed_{loop_, [this](auto roas) { router_.set_roas(std::move(roas)); }};
   Listeners listeners_;
   Reloader reloader_;
