@@ -49,3 +49,12 @@ deadlocks with a neighbor that waits for BFD first.
 Whether a session is multihop depends on the neighbor's configuration, not only on the network. An
 option would be one more thing to get wrong, so Kestrel listens on both ports and answers in the kind
 that it hears. A packet from afar cannot touch a running single-hop session.
+
+## Never stop a session that another make depends on
+
+RFC 5882 says that AdminDown ends no BGP session. Turning BFD off under BIRD 2.0.12 and FRR 8.4.4 showed that both reset BGP all the same. So a reload now
+changes times by a Poll, where it used to start a new session.
+
+The same finding ruled out the plain answer to a second daemon on our port, which is to notice it sooner and say AdminDown. That serves between Kestrels. For another make we
+keep the session on sockets connected to that neighbor, which Linux prefers to the newcomer's. Having such sockets all the time would need no detection, but would
+multiply the sockets on BFD's ports by the number of neighbors. So default BFD instead holds back its Down until the main thread has looked for a rival, for 3 s at most.

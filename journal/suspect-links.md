@@ -93,8 +93,7 @@ nearly fill such a tunnel by themselves. At 9 KB no session fell in four runs. `
 ## The return
 
 BFD's return says nothing of the withdrawals that wait in the neighbor's TCP, so a link returns a second after *TCP* answers, and
-`TCP_RTO_MAX_MS` makes a second enough between Kestrels. Linux gives up after 15 unanswered window probes whatever the
-user timeout, so the cap is lifted from a connection that reaches eight.
+`TCP_RTO_MAX_MS` makes a second enough between Kestrels. [back-off.md](back-off.md) has what that cap costs.
 
 Keeping a suspect link as a prefix's last resort would keep a cut member's routes in the mesh for the whole hold time, which is
 the delay that was to go. So its only routes are withdrawn too.
