@@ -11,7 +11,7 @@ still holds carries the second by which that must end. Both counts above are now
 
 ## Where the deadline lives
 
-Weighed on paper:
+Weighed on paper, and [since changed](deadlines.md):
 
 | | why not, or why |
 | --- | --- |

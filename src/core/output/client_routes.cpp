@@ -8,15 +8,26 @@ void ClientRoutes::choose(const Recipients& bank, PrefixGroup group, SlotMask cl
                           std::vector<ClientRoute>& out) {
   const RoutePage& page = table_.page(group.page);
   const RowIndex row = page.row_at(lowest_bit(group.prefixes));
-  Columns ranking{page.best_column(row)};
-  waiting_.assign({{group.prefixes, clients}});
+  if (page.installed(row) == OfferId::none) {
+    out.push_back({.clients = clients, .group = group});
+  } else {
+    choose_with(page.installed(row), page.best_column(row), bank, group, clients, out);
+  }
+}
+
+void ClientRoutes::choose_with(OfferId first, Column without, const Recipients& bank,
+                               PrefixGroup group, SlotMask clients, std::vector<ClientRoute>& out) {
+  const RoutePage& page = table_.page(group.page);
+  const RowIndex row = page.row_at(lowest_bit(group.prefixes));
+  Columns ranking{without};
+  waiting_.assign({{group.prefixes, clients, first == OfferId::none ? 1U : 0U}});
   while (!waiting_.empty()) {
     const Waiting next = waiting_.back();
     waiting_.pop_back();
     if (next.rank == ranking.size()) {
       ranking.push_back(choose_served_without(table_, page, row, {ranking.data(), ranking.size()}));
     }
-    const OfferId offer = page.offer(row, ranking[next.rank]);
+    const OfferId offer = next.rank == 0 ? first : page.offer(row, ranking[next.rank]);
     PrefixGroup alike{group.page, next.prefixes};
     if (offer == OfferId::none) {
       out.push_back({.clients = next.clients, .group = alike});

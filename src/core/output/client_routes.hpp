@@ -33,12 +33,16 @@ class ClientRoutes {
   // group must lie within one row.
   void choose(const Recipients& bank, PrefixGroup group, SlotMask clients,
               std::vector<ClientRoute>& out);
+  // The same, had the ranking begun with `first`, if that is a route, and lacked one column.
+  void choose_with(OfferId first, Column without, const Recipients& bank, PrefixGroup group,
+                   SlotMask clients, std::vector<ClientRoute>& out);
 
   // Turns to an offer that has just come to the row or gone from it, or whose source has changed
   // its state. It lasts until the table changes. `other` took its place, or gave it up.
   void consider(PrefixGroup group, OfferId offer, OfferId other = OfferId::none);
   // The same for an offer that stays in the row, so that no MED can reorder the ranking.
   void consider_in_place(PrefixGroup group, OfferId offer);
+  [[nodiscard]] bool is_exact() const { return precedence_.is_exact; }
   // For which clients that may change anything, and on which prefixes. It errs only towards too
   // many: where MEDs reorder the ranking, and with `is_revised`, which says that they may hold what
   // their filters now refuse. Valid until the next call.

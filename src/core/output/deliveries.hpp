@@ -2,7 +2,7 @@
 
 #include <array>
 
-#include "core/table/table.hpp"
+#include "core/output/stale_routes.hpp"
 
 namespace kestrel {
 
@@ -31,7 +31,7 @@ class RecipientCounts {
 // The only writer of one bank's delivery bits, which keeps each recipient's totals.
 class Deliveries {
  public:
-  explicit Deliveries(Bank bank) : bank_{bank} {}
+  Deliveries(Bank bank, StaleRoutes& stale_routes) : bank_{bank}, stale_routes_{stale_routes} {}
 
   [[nodiscard]] Delivery of(const RoutePage& page, RowIndex row) const {
     return page.delivery(row, bank_);
@@ -42,7 +42,12 @@ class Deliveries {
     advertised_.note(before.advertised, after.advertised, count);
     dirty_.note(before.dirty, after.dirty, count);
     page.set_delivery(row, bank_, after);
-    if (page.deadline(row) != 0 && !page.has_stale_holders(row)) page.set_deadline(row, 0);
+    if (page.stale_routes(row) == 0) return;
+    if (const SlotMask anew = after.stale() & ~before.stale(); anew != 0) {
+      stale_routes_.forget(page, row, bank_, anew);
+    } else if (!page.has_stale_holders(row)) {
+      page.set_stale_routes(row, 0);
+    }
   }
 
   // Both are in prefixes.
@@ -62,6 +67,7 @@ class Deliveries {
   };
 
   Bank bank_;
+  StaleRoutes& stale_routes_;
   Totals advertised_;
   Totals dirty_;
 };

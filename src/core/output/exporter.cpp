@@ -11,7 +11,7 @@ constexpr std::size_t most_rows_in_a_lone_change = 16;
 
 void Exporter::add_recipient(Slot slot, Recipient recipient) {
   while (banks_.size() <= bank_of(slot))
-    banks_.emplace_back(table_, static_cast<Bank>(banks_.size()));
+    banks_.emplace_back(table_, static_cast<Bank>(banks_.size()), stale_routes_);
   Outbox& outbox = banks_[bank_of(slot)].outbox;
   outbox.add_recipient(position_of(slot), std::move(recipient));
   outbox.begin_joining(mask_of(slot));
@@ -78,31 +78,26 @@ void Exporter::end_forgetting(Slot slot) {
   if (bank_of(slot) < banks_.size()) banks_[bank_of(slot)].removed &= ~mask_of(slot);
 }
 
-inline void Exporter::begin_waits(const RouteChange& change) {
-  const PageId id = change.group.page;
-  RoutePage& page = table_.page(id);
+inline void Exporter::begin_hold(const RouteChange& change) {
+  const Offer lost = table_.offers[change.before];
   // A route server passes on what its clients say at once. Each of them has a hold of its own.
-  const bool needs_hold = change.lost && !table_.offers[change.before].assessment().is_served;
-  if (needs_hold) {
-    const Offer lost = table_.offers[change.before];
-    if (!lost.is_labelled() && table_.sources[lost.source()].is_usable())
-      pacer_.note_lost_path(now_);
-  }
+  if (lost.assessment().is_served) return;
+  if (!lost.is_labelled() && table_.sources[lost.source()].is_usable()) pacer_.note_lost_path(now_);
   // Holds that followed each other could keep a dead route at a slow neighbor for ever.
-  if (needs_hold && page.deadline(change.row) == 0) pacer_.hold(table_, id, change.row, now_);
-  if (page.deadline(change.row) != 0 && change.before != OfferId::none) {
-    reprieve_the_punctual(id, change.row, table_.offers[change.before].source());
-  }
-  // An excused reader now waits for the kernel too, and that wait must have an end.
-  if (has_kernel_ && has_excused_readers_ && waits_only_for_readers(page, change.row)) {
-    set_deadline(id, change.row, local_slot);
-  }
+  if (!stale_routes_.is_counting_down(table_.page(change.group.page), change.row, now_))
+    pacer_.hold(table_, change.group.page, change.row, now_);
 }
 
 void Exporter::route_changed(const RouteChange& change) {
   const PageId id = change.group.page;
   RoutePage& page = table_.page(id);
-  begin_waits(change);
+  if (change.lost) begin_hold(change);
+  StaleRoute before;
+  if (change.had_route()) {
+    const Slot source = table_.offers[change.before].source();
+    before =
+        StaleRoute::of(table_, source, !change.lost || !table_.sources[source].is_usable(), now_);
+  }
   const Family family = page.family();
   for (BankState& bank : banks_) {
     const Recipients& recipients = bank.outbox.recipients();
@@ -119,51 +114,29 @@ void Exporter::route_changed(const RouteChange& change) {
         audience & recipients.plain_external() & delivery.advertised & ~delivery.dirty;
     if (unaffected != 0 && !look_alike_outside(change)) unaffected = 0;
     bank.outbox.invalidate(id, change.row, heeding & ~unaffected, audience);
-  }
-  if ((change.lost || has_kernel_) && change.before != OfferId::none &&
-      page.has_stale_holders(change.row)) {
-    const Slot source = table_.offers[change.before].source();
-    if (change.lost) {
-      set_deadline(id, change.row, source);
-    } else {
-      if (id >= beaten_.size()) beaten_.resize(id + 1);
-      beaten_[id] |= mask_of(source);
+    const SlotMask stale = page.delivery(change.row, recipients.bank()).stale() & heeding;
+    if (stale == 0) continue;
+    stale_routes_.note(page, change.row, recipients.bank(), stale & ~recipients.clients(), before);
+    if (const SlotMask clients = stale & recipients.clients(); clients != 0) {
+      mark_by_route_held({change.group, recipients.bank(), clients, before}, change.before,
+                         change.lost ? no_column : page.best_column(change.row));
     }
   }
   note_in_event(id, change.row);
 }
 
-void Exporter::set_deadline(PageId id, RowIndex row, Slot lost_from) {
-  RoutePage& page = table_.page(id);
-  const Deadlines::Second due = Deadlines::for_loss(table_.sources[lost_from], now_);
-  deadlines_.set(page, row, due, now_);
-  for (BankState& bank : banks_) bank.outbox.reprieves().limit({id, page.members(row)}, due);
-}
-
-void Exporter::reprieve_the_punctual(PageId id, RowIndex row, Slot source) {
-  const RoutePage& page = table_.page(id);
-  for (BankState& bank : banks_) {
-    const Delivery delivery = bank.outbox.deliveries().of(page, row);
-    Reprieves& reprieves = bank.outbox.reprieves();
-    reprieves.expire(id, now_);
-    reprieves.grant({id, page.members(row)}, delivery.advertised & ~delivery.dirty,
-                    Deadlines::for_loss(table_.sources[source], now_));
-  }
-}
-
-// A route that was only beaten, and that the kernel has yet to replace, may die at any time.
+// A route that was only beaten may die while a neighbor still holds it.
 void Exporter::offer_changed(const OfferChange& change) {
   const auto [source, group, row, before] = change;
   if (table_.sources[source].relationship == Relationship::route_server_client)
     mark_clients(source, group, row, before);
-  if (group.page >= beaten_.size() || (beaten_[group.page] & mask_of(source)) == 0) return;
-  if ((behind_in_kernel_(group.page) & group.prefixes) == 0) return;
   RoutePage& page = table_.page(group.page);
-  if (!page.has_stale_holders(row)) return;
-  const Column best = page.best_column(row);
-  if (best != no_column && page.source_of(best) != source) {
-    set_deadline(group.page, row, source);
-  }
+  if (page.stale_routes(row) == 0 || before == OfferId::none) return;
+  const OfferId offer = page.offer(row, page.column_of(source));
+  // One that its source replaces needs a deadline only if the kernel keeps the news from leaving.
+  const bool is_offered = offer != OfferId::none && table_.offers[offer].is_eligible() &&
+                          (offer == before || page.standing(row) == Standing::taken);
+  stale_routes_.revise(page, row, StaleRoute::of(table_, source, is_offered, now_));
 }
 
 void Exporter::forget_definitions(PrefixGroup group) {
@@ -188,7 +161,6 @@ void Exporter::end_event() {
 }
 
 void Exporter::set_standing(PrefixGroup group, Standing standing) {
-  has_kernel_ = true;
   RoutePage& page = table_.page(group.page);
   for_each_row(table_, group, [&](PrefixGroup part, RowIndex row) {
     if (row == no_row || page.standing(row) == standing) return;
@@ -228,9 +200,9 @@ Instant Exporter::run(Instant now, std::size_t rows_in_a_slice) {
     for (BankState& bank : banks_) bank.outbox.schedule(id, row);
     note_in_event(id, row);
   };
-  const Instant next_deadline = deadlines_.run(table_, now, 8 * rows_in_a_slice,
-                                               std::bind_front(&Exporter::note_overdue, this));
-  pacer_.note_next_deadline(next_deadline);
+  stale_routes_.collect_garbage(table_);
+  if (now >= stale_routes_.next_search()) search_for_overdue(now, 8 * rows_in_a_slice);
+  pacer_.note_next_deadline(stale_routes_.next_deadline());
   pacer_.run(table_, now, release);
   end_event();
   for (BankState& bank : banks_) advance_marking(bank, rows_in_a_slice);
@@ -241,38 +213,22 @@ Instant Exporter::run(Instant now, std::size_t rows_in_a_slice) {
   for (BankState& bank : banks_) {
     if (bank.outbox.take_met_holds()) pacer_.note_awaited();
   }
-  return is_marking() ? now : std::min(pacer_.next_release(now), next_deadline);
+  return is_marking() ? now : std::min(pacer_.next_release(now), stale_routes_.next_search());
 }
 
-// A slow reader is owed its replacement only as fast as it reads. If its deadline stayed on the
-// row, it would count against the others when they are next out of date.
-void Exporter::note_overdue(PageId id, RowIndex row, bool again) {
-  RoutePage& page = table_.page(id);
-  if (again && page.standing(row) == Standing::taken && waits_only_for_readers(page, row)) {
-    page.set_deadline(row, 0);
-    has_excused_readers_ = true;
-    return;
+void Exporter::search_for_overdue(Instant now, std::size_t rows_in_a_slice) {
+  if (!stale_routes_.is_searching()) {
+    for (BankState& bank : banks_) bank.outbox.note_slow_readers();
   }
-  for (BankState& bank : banks_) {
-    bank.outbox.reprieves().expire(id, now_);
-    bank.outbox.mark_overdue(id, row);
-  }
-}
-
-bool Exporter::waits_only_for_readers(const RoutePage& page, RowIndex row) const {
-  return page.has_stale_holders(row) && std::ranges::all_of(banks_, [&](const BankState& bank) {
-           return bank.outbox.waits_only_for_readers(page, row);
-         });
+  stale_routes_.search(table_, now, rows_in_a_slice, [&](PageId id, RowIndex row) {
+    for (BankState& bank : banks_) bank.outbox.mark_overdue(id, row);
+  });
 }
 
 // A neighbor behind a suspect link may still be owed something.
 void Exporter::clear_deadlines() {
   const auto is_owed = [](const BankState& bank) { return bank.outbox.pending() != 0; };
-  if (std::ranges::any_of(banks_, is_owed)) return;
-  deadlines_.clear();
-  for (BankState& bank : banks_) bank.outbox.reprieves().clear();
-  beaten_.clear();
-  has_excused_readers_ = false;
+  if (std::ranges::none_of(banks_, is_owed)) stale_routes_.cancel_search();
 }
 
 void Exporter::advance_marking(BankState& bank, std::size_t rows_in_a_slice) {

@@ -6,7 +6,6 @@
 #include <string_view>
 
 #include "core/decision/table_observer.hpp"
-#include "core/output/deadlines.hpp"
 #include "core/output/export_revision.hpp"
 #include "core/output/outbox.hpp"
 #include "core/output/pacer.hpp"
@@ -17,9 +16,9 @@ namespace kestrel {
 //
 // When a route changes, a neighbor that holds the old one is dealt with by one rule. If it may have
 // no route now, it gets a withdrawal at once. Otherwise it gets the replacement, which after a loss
-// waits for the Pacer's hold. If that has not left by the row's deadline, it goes out of turn, or,
-// where that would take too long, a withdrawal does as a last resort. The Outbox decides only the
-// order.
+// waits for the Pacer's hold. If that has not left by the deadline of the route that it holds, it
+// goes out of turn, or, where that would take too long, a withdrawal does as a last resort.
+// StaleRoutes knows the deadlines, and Outbox::rule_on() is the rule.
 class Exporter : public TableObserver {
  public:
   explicit Exporter(Table& table) : table_{table} {}
@@ -48,10 +47,6 @@ class Exporter : public TableObserver {
   void end_event();
   // Only what the kernel forwards may be advertised. It may split rows.
   void set_standing(PrefixGroup group, Standing standing);
-  // Standings come once a turn. This says at any moment which prefixes wait for the kernel.
-  void follow_kernel(std::function<PrefixMask(PageId)> behind) {
-    behind_in_kernel_ = std::move(behind);
-  }
 
   // Does one slice of marking and ends the holds that are due. Says when to call again.
   Instant run(Instant now, std::size_t rows_in_a_slice);
@@ -99,10 +94,11 @@ class Exporter : public TableObserver {
     PrefixGroup group;
     Bank bank = 0;
     SlotMask clients = 0;
-    std::optional<Slot> lost_from;
+    StaleRoute held;
   };
   struct BankState {
-    BankState(Table& table, Bank bank) : outbox{table, bank} {}
+    BankState(Table& table, Bank bank, StaleRoutes& stale_routes)
+        : outbox{table, bank, stale_routes} {}
 
     Outbox outbox;
     SlotMask removed = 0;
@@ -115,32 +111,27 @@ class Exporter : public TableObserver {
   [[nodiscard]] static SlotMask ready(const Outbox& outbox);
   [[nodiscard]] SlotMask clients_of(const Recipients& bank, OfferId offer, Family family) const;
   void mark_clients(Slot source, PrefixGroup group, RowIndex row, OfferId before);
-  void begin_waits(const RouteChange& change);
+  void begin_hold(const RouteChange& change);
   void mark_for_offer(PrefixGroup group, OfferId offer, OfferId other,
-                      std::optional<Slot> lost_from);
-  SlotMask stale_on_whole_row(const StalePart& holders);
+                      std::optional<StaleRoute> held);
+  void mark_part(const StalePart& part);
+  void mark_by_route_held(const StalePart& part, OfferId first, Column newcomer);
   void mark_stale_parts();
-  void note_marked(PageId id, RowIndex row, std::optional<Slot> lost_from);
   void note_in_event(PageId id, RowIndex row);
-  void set_deadline(PageId id, RowIndex row, Slot lost_from);
-  void reprieve_the_punctual(PageId id, RowIndex row, Slot source);
-  void note_overdue(PageId id, RowIndex row, bool again);
-  [[nodiscard]] bool waits_only_for_readers(const RoutePage& page, RowIndex row) const;
+  void search_for_overdue(Instant now, std::size_t rows_in_a_slice);
   void advance_marking(BankState& bank, std::size_t rows_in_a_slice);
   void mark_page(Outbox& outbox, const Marking& marking, PageId id);
   [[nodiscard]] bool is_marking() const;
 
   Table& table_;
+  StaleRoutes stale_routes_;
   std::deque<BankState> banks_;
   std::list<ExportRevision> revisions_;
-  std::function<PrefixMask(PageId)> behind_in_kernel_ = [](PageId) { return PrefixMask{0}; };
   ClientRoutes clients_{table_};
+  ClientRoutes earlier_choices_{table_};
+  std::vector<ClientRoute> held_by_clients_;
   std::vector<StalePart> stale_parts_;  // until the event ends
   Pacer pacer_;
-  Deadlines deadlines_;
-  bool has_kernel_ = false;
-  bool has_excused_readers_ = false;
-  std::vector<SlotMask> beaten_;  // by page: sources, of any bank, whose routes neighbors may hold
   std::vector<PrefixId> changed_in_event_;  // one for each row, up to one too many
   Instant now_;
   ExportedRoute before_;

@@ -20,69 +20,85 @@ void Exporter::mark_clients(Slot source, PrefixGroup group, RowIndex row, OfferI
   };
   const OfferId was = if_accepted(before);
   const OfferId is = if_accepted(page.offer(row, page.column_of(source)));
-  if (page.deadline(row) != 0) reprieve_the_punctual(group.page, row, source);
   if (was != OfferId::none) {
-    const bool is_lost = is == OfferId::none || !table_.sources[source].is_usable();
     mark_for_offer(group, was, is == was ? OfferId::none : is,
-                   is_lost ? std::optional{source} : std::nullopt);
+                   StaleRoute::of(table_, source, is != OfferId::none, now_));
   }
   if (is != was && is != OfferId::none) mark_for_offer(group, is, was, std::nullopt);
 }
 
 // `group` is a whole row, and `other` the source's offer before or after this one, if it has any.
+// With `held`, whoever it affects holds that route. Otherwise it has just come.
 void Exporter::mark_for_offer(PrefixGroup group, OfferId offer, OfferId other,
-                              std::optional<Slot> lost_from) {
+                              std::optional<StaleRoute> held) {
   const RoutePage& page = table_.page(group.page);
   const RowIndex row = page.row_at(lowest_bit(group.prefixes));
   const Family family = table_.prefixes.family(group.page);
   bool is_considered = false;
-  bool has_marked = false;
+  const bool is_lost = held && held->deadline != never;
   // The last first, so that the page makes room for all banks at once.
   for (BankState& bank : std::views::reverse(banks_)) {
     const Recipients& recipients = bank.outbox.recipients();
     const Delivery delivery = page.delivery(row, recipients.bank());
     // Who holds nothing can be sent no repeat, so the writer may find out what it is owed.
-    SlotMask stale = lost_from ? 0 : recipients.clients() & ~delivery.advertised & ~delivery.dirty;
+    SlotMask stale = is_lost ? 0 : recipients.clients() & ~delivery.advertised & ~delivery.dirty;
     if (stale != 0) stale &= recipients.audience(table_, offer, family);
-    if (const SlotMask holders = recipients.clients() & delivery.advertised; holders != 0) {
-      if (!std::exchange(is_considered, true)) clients_.consider(group, offer, other);
-      stale |= stale_on_whole_row({group, recipients.bank(), holders, lost_from});
+    mark_part({group, recipients.bank(), stale});
+    const SlotMask holders = recipients.clients() & delivery.advertised;
+    if (holders == 0) continue;
+    if (!std::exchange(is_considered, true)) clients_.consider(group, offer, other);
+    for (const auto [clients, prefixes] :
+         clients_.affected(recipients, holders, !revisions_.empty())) {
+      const StalePart part{
+          {group.page, prefixes}, recipients.bank(), clients, held.value_or(StaleRoute{})};
+      if (held && clients_.is_exact()) {
+        mark_part(part);
+      } else if (clients != 0) {
+        mark_by_route_held(part, held ? offer : OfferId::none,
+                           page.column_of(table_.offers[offer].source()));
+      }
     }
-    if (stale == 0) continue;
-    bank.outbox.invalidate(group.page, row, stale, recipients.audience(table_, page, row, family));
-    has_marked = true;
   }
-  if (has_marked) note_marked(group.page, row, lost_from);
 }
 
-// Those that the considered offer affects on only some of the prefixes wait for the event's end.
-SlotMask Exporter::stale_on_whole_row(const StalePart& holders) {
-  SlotMask stale = 0;
-  for (const auto [clients, prefixes] :
-       clients_.affected(recipients(holders.bank), holders.clients, !revisions_.empty())) {
-    if (prefixes == holders.group.prefixes) {
-      stale |= clients;
-    } else if (clients != 0) {
-      stale_parts_.push_back(
-          {{holders.group.page, prefixes}, holders.bank, clients, holders.lost_from});
-    }
+// Clients that would take `first` hold that, as the part says. The others hold the best that they
+// may have without the newcomer.
+void Exporter::mark_by_route_held(const StalePart& part, OfferId first, Column newcomer) {
+  held_by_clients_.clear();
+  earlier_choices_.choose_with(first, newcomer, recipients(part.bank), part.group, part.clients,
+                               held_by_clients_);
+  for (const ClientRoute& route : held_by_clients_) {
+    const bool is_other = route.offer != first && route.offer != OfferId::none;
+    mark_part({route.group, part.bank, route.clients,
+               is_other ? StaleRoute{table_.offers[route.offer].source()} : part.held});
   }
-  return stale;
+}
+
+// Less than a whole row waits for the event's end.
+void Exporter::mark_part(const StalePart& part) {
+  if (part.clients == 0) return;
+  RoutePage& page = table_.page(part.group.page);
+  const RowIndex row = page.row_at(lowest_bit(part.group.prefixes));
+  if (part.group.prefixes != page.members(row)) {
+    stale_parts_.push_back(part);
+    return;
+  }
+  Outbox& outbox = banks_[part.bank].outbox;
+  outbox.invalidate(part.group.page, row, part.clients & outbox.recipients().clients(),
+                    outbox.recipients().audience(table_, page, row, page.family()));
+  stale_routes_.note(page, row, part.bank, part.clients & page.delivery(row, part.bank).stale(),
+                     part.held);
+  note_in_event(part.group.page, row);
 }
 
 void Exporter::mark_stale_parts() {
-  for (const StalePart& part : std::exchange(stale_parts_, {})) {
-    put_out_of_date(table_, banks_[part.bank].outbox, part.group,
-                    part.clients & recipients(part.bank).clients());
-    for_each_row(table_, part.group, [&](PrefixGroup /*members*/, RowIndex row) {
-      note_marked(part.group.page, row, part.lost_from);
+  for (StalePart part : std::exchange(stale_parts_, {})) {
+    for_each_row(table_, part.group, [&](PrefixGroup members, RowIndex /*row*/) {
+      table_.isolate(members);
+      part.group = members;
+      mark_part(part);
     });
   }
-}
-
-void Exporter::note_marked(PageId id, RowIndex row, std::optional<Slot> lost_from) {
-  if (lost_from && table_.page(id).has_stale_holders(row)) set_deadline(id, row, *lost_from);
-  note_in_event(id, row);
 }
 
 }  // namespace kestrel

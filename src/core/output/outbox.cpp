@@ -1,7 +1,5 @@
 #include "core/output/outbox.hpp"
 
-#include "core/output/deadlines.hpp"
-
 namespace kestrel {
 namespace {
 
@@ -33,12 +31,11 @@ void Outbox::remove_recipient(unsigned position) {
     lane->listed &= ~bit(position);
     lane->progress[position] = {};
   }
-  for (SlotMask* mask : {&joining_, &in_first_transfer_, &owed_end_of_rib_})
+  for (SlotMask* mask : {&joining_, &in_first_transfer_, &owed_end_of_rib_, &full_})
     *mask &= ~bit(position);
 }
 
 void Outbox::forget(PageId id, SlotMask gone) {
-  if (id < overdue_.size()) overdue_[id] &= ~gone;
   RoutePage& page = table_.page(id);
   for (RowIndex row = 0; row < page.row_count(); ++row) {
     const Delivery delivery = page.delivery(row, recipients_.bank());
@@ -56,8 +53,8 @@ void Outbox::invalidate(PageId id, RowIndex row, SlotMask stale, SlotMask audien
   delivery.dirty = dirty;
   deliveries_.set(page, row, page.members(row), delivery);
   const SlotMask out_of_date = dirty & delivery.advertised;
-  const SlotMask keeping = out_of_date & may_keep(page, row, audience);
-  withdrawals_.mark(id, out_of_date & (~keeping | filtered_while_held(page, row)));
+  withdrawals_.mark(id, rule_on(page, row, out_of_date, audience).withdraw |
+                            (out_of_date & filtered_while_held(page, row)));
   if ((dirty & audience) != 0) schedule(id, row);
 }
 
@@ -68,22 +65,42 @@ void Outbox::add_dirty(PageId id, RowIndex row, SlotMask stale) {
   schedule(id, row);
 }
 
-// One that keeps up has been stale only since a later change. One that reads too slowly gets the
-// replacement as fast as it reads.
-void Outbox::mark_overdue(PageId id, RowIndex row) {
-  const RoutePage& page = table_.page(id);
-  const Delivery delivery = deliveries_.of(page, row);
-  SlotMask late = delivery.advertised & delivery.dirty & recipients_.all();
-  if (page.standing(row) == Standing::taken) late = with_room(late & behind_);
-  if (late == 0) return;
-  if (id >= overdue_.size()) overdue_.resize(table_.page_count());
-  overdue_[id] |= late;
-  withdrawals_.mark(id, late);
+// One look could meet a slow reader in the moment when it has room.
+void Outbox::note_slow_readers() {
+  const SlotMask full = recipients_.all() & ~with_room(recipients_.all());
+  slow_readers_ = full | std::exchange(full_, full);
 }
 
-bool Outbox::waits_only_for_readers(const RoutePage& page, RowIndex row) const {
-  const Delivery delivery = deliveries_.of(page, row);
-  return with_room(delivery.advertised & delivery.dirty & recipients_.all()) == 0;
+void Outbox::mark_overdue(PageId id, RowIndex row) {
+  const RoutePage& page = table_.page(id);
+  const SlotMask overdue = stale_routes_.overdue(page, row, recipients_.bank()) & recipients_.all();
+  const Ruling ruling = rule_on(page, row, overdue, overdue);
+  withdrawals_.mark(id, ruling.withdraw | ruling.send);
+}
+
+// The one rule for those who hold a route that is out of date. `audience` may have the new one.
+Outbox::Ruling Outbox::rule_on(const RoutePage& page, RowIndex row, SlotMask stale,
+                               SlotMask audience) const {
+  const Bank bank = recipients_.bank();
+  if (page.standing(row) == Standing::failing) {
+    return {.withdraw = stale,
+            .last_resort = stale & audience & stale_routes_.due_by(page, row, bank, never)};
+  }
+  // After a loss a colleague must not keep a route that may now lead back to it.
+  const SlotMask keeping =
+      stale & audience & (page.hold(row) != 0 ? ~recipients_.internal() : ~SlotMask{0});
+  Ruling ruling{.withdraw = stale & ~keeping};
+  if (page.stale_routes(row) == 0) return ruling;
+  SlotMask late = keeping & stale_routes_.overdue(page, row, bank);
+  if (late != 0 && can_send(page, row)) {
+    // It is late only if we are behind. A slow reader gets the replacement as fast as it reads.
+    late &= behind_ & ~slow_readers_;
+    // With route groups, a replacement out of turn costs little more than a withdrawal.
+    ruling.send = late & groups_.takers();
+  }
+  ruling.last_resort = late & ~ruling.send;
+  ruling.withdraw |= ruling.last_resort;
+  return ruling;
 }
 
 SlotMask Outbox::with_room(SlotMask recipients) const {
@@ -201,8 +218,6 @@ void Outbox::send_withdrawals(SlotMask ready) {
 
 void Outbox::withdraw_page(PageId id, SlotMask ready) {
   const RoutePage& page = table_.page(id);
-  const SlotMask overdue =
-      id < overdue_.size() ? std::exchange(overdue_[id], overdue_[id] & ~ready) : 0;
   const auto stale_on = [&](RowIndex row) {
     const Delivery delivery = page.delivery(row, recipients_.bank());
     return delivery.advertised & delivery.dirty & ready;
@@ -215,29 +230,17 @@ void Outbox::withdraw_page(PageId id, SlotMask ready) {
     if (stale_on(row) != 0) table_.offers.prefetch_whole(page.installed(row));
   }
   for (RowIndex row = 0; row < page.row_count(); ++row) {
-    if (const SlotMask stale = stale_on(row); stale != 0) withdraw_row(id, row, stale, overdue);
+    if (const SlotMask stale = stale_on(row); stale != 0) withdraw_row(id, row, stale);
   }
 }
 
-void Outbox::withdraw_row(PageId id, RowIndex row, SlotMask stale, SlotMask overdue) {
+void Outbox::withdraw_row(PageId id, RowIndex row, SlotMask stale) {
   const RoutePage& page = table_.page(id);
   const SlotMask audience = recipients_.audience(table_, page, row, page.family());
-  SlotMask targets = stale & ~may_keep(page, row, audience);
-  SlotMask replaced = 0;
-  if (page.deadline(row) != 0) {
-    const bool is_failing = page.standing(row) == Standing::failing;
-    SlotMask late = Deadlines::has_passed(page, row) ? overdue & ~targets : 0;
-    if (late != 0) late &= ~reprieves_.holders({id, page.members(row)});
-    // With route groups, a replacement out of turn costs little more than a withdrawal.
-    if (page.standing(row) == Standing::taken && can_send(page, row)) {
-      replaced = stale & late & groups_.takers();
-    }
-    const SlotMask last_resort = stale & audience & (is_failing ? targets : late & ~replaced);
-    if (last_resort != 0) {
-      last_resort_withdrawals_ +=
-          std::uint64_t{count_bits(last_resort)} * count_bits(page.members(row));
-    }
-    targets |= last_resort;
+  const auto [targets, last_resort, replaced] = rule_on(page, row, stale, audience);
+  if (last_resort != 0) {
+    last_resort_withdrawals_ +=
+        std::uint64_t{count_bits(last_resort)} * count_bits(page.members(row));
   }
   if (targets != 0) writer_.withdraw(id, row, targets, audience);
   // The replacement is now an addition. Or a client's second choice has come since it was marked.
@@ -245,12 +248,6 @@ void Outbox::withdraw_row(PageId id, RowIndex row, SlotMask stale, SlotMask over
   const SlotMask doubtful = stale & ~targets & filtered_while_held(page, row);
   if (doubtful != 0) writer_.withdraw_if_refused(id, row, doubtful);
   if (replaced != 0) send_row(id, row, replaced);
-}
-
-// After a loss a colleague must not keep a route that may now lead back to it.
-SlotMask Outbox::may_keep(const RoutePage& page, RowIndex row, SlotMask audience) const {
-  if (page.standing(row) == Standing::failing) return 0;
-  return page.hold(row) != 0 ? audience & ~recipients_.internal() : audience;
 }
 
 // Their filters may refuse the new route, and that withdrawal must not wait for the hold to end.

@@ -4,7 +4,6 @@
 #include <memory>
 #include <vector>
 
-#include "core/output/reprieves.hpp"
 #include "core/output/update_writer.hpp"
 #include "core/output/worklist.hpp"
 
@@ -21,7 +20,11 @@ namespace kestrel {
 // not what it should hold. Both together make it a *stale holder*.
 class Outbox {
  public:
-  Outbox(Table& table, Bank bank) : table_{table}, recipients_{bank}, deliveries_{bank} {}
+  Outbox(Table& table, Bank bank, StaleRoutes& stale_routes)
+      : table_{table},
+        stale_routes_{stale_routes},
+        recipients_{bank},
+        deliveries_{bank, stale_routes} {}
 
   [[nodiscard]] const Recipients& recipients() const { return recipients_; }
   void add_recipient(unsigned position, Recipient recipient);
@@ -35,11 +38,10 @@ class Outbox {
   void invalidate(PageId id, RowIndex row, SlotMask stale, SlotMask audience);
   // Marks a row as out of date for recipients that may turn out not to be in its audience.
   void add_dirty(PageId id, RowIndex row, SlotMask stale);
-  // The row's deadline has come: its stale holders get a withdrawal, if nothing else is in time.
+  // Call before each search for overdue rows.
+  void note_slow_readers();
+  // Some of the row's stale holders have reached their deadline.
   void mark_overdue(PageId id, RowIndex row);
-  [[nodiscard]] Reprieves& reprieves() { return reprieves_; }
-  // Every stale holder has yet to read what it was sent before.
-  [[nodiscard]] bool waits_only_for_readers(const RoutePage& page, RowIndex row) const;
   // The prefix's row goes ahead of the next round.
   void hurry(PrefixId id);
   // Notes the row's pending announcements, unless it is held.
@@ -86,13 +88,21 @@ class Outbox {
     SlotMask owed_to = 0;
   };
 
+  // What becomes of a row's stale holders now. The others wait for the replacement's turn.
+  struct Ruling {
+    SlotMask withdraw = 0;
+    SlotMask last_resort = 0;  // those of them that could have had the replacement
+    SlotMask send = 0;
+  };
+
+  [[nodiscard]] Ruling rule_on(const RoutePage& page, RowIndex row, SlotMask stale,
+                               SlotMask audience) const;
   void send_lone_changes(SlotMask ready);
   [[nodiscard]] bool can_send(const RoutePage& page, RowIndex row) const;
   void send_row(PageId id, RowIndex row, SlotMask recipients);
   void send_withdrawals(SlotMask ready);
   void withdraw_page(PageId id, SlotMask ready);
-  void withdraw_row(PageId id, RowIndex row, SlotMask stale, SlotMask overdue);
-  [[nodiscard]] SlotMask may_keep(const RoutePage& page, RowIndex row, SlotMask audience) const;
+  void withdraw_row(PageId id, RowIndex row, SlotMask stale);
   [[nodiscard]] SlotMask filtered_while_held(const RoutePage& page, RowIndex row) const;
   void send_announcements(Lane& lane, SlotMask ready);
   static void start_worklist(Lane& lane, SlotMask recipients);
@@ -106,16 +116,17 @@ class Outbox {
   [[nodiscard]] bool is_round_over() const;
 
   Table& table_;
+  const StaleRoutes& stale_routes_;
   Recipients recipients_;
   Deliveries deliveries_;
   GroupWriter groups_{table_, recipients_};
   UpdateWriter writer_{table_, recipients_, deliveries_, groups_};
   std::vector<LoneChange> lone_changes_;
   PendingPages withdrawals_;
-  std::vector<SlotMask> overdue_;  // by page
-  Reprieves reprieves_;
   std::uint64_t last_resort_withdrawals_ = 0;
-  SlotMask behind_ = 0;  // who still lacked replacements after the last round
+  SlotMask behind_ = 0;        // who still lacked replacements after the last round
+  SlotMask full_ = 0;          // whose socket had no room at the last search
+  SlotMask slow_readers_ = 0;  // at that or the one before
   Lane replacements_{.replaces = true};
   Lane additions_;
   bool has_met_a_hold_ = false;

@@ -6,7 +6,6 @@ namespace kestrel {
 
 Rib::Rib(std::uint64_t seed) : table_{seed} {
   installer_.add_observer(exporter_);
-  exporter_.follow_kernel([this](PageId id) { return kernel_ ? kernel_->behind(id) : 0; });
   installer_.add_observer(importer_.groups());
 }
 

@@ -23,8 +23,6 @@ inline constexpr Column no_column = (1U << column_bits) - 1;
 
 inline constexpr unsigned hold_bits = 11;
 inline constexpr unsigned last_hold = (1U << hold_bits) - 1;
-inline constexpr unsigned deadline_bits = 6;
-inline constexpr unsigned last_deadline = (1U << deadline_bits) - 1;
 
 // Whether the kernel forwards as a row's installed route says.
 enum class Standing : std::uint8_t {
@@ -37,6 +35,8 @@ enum class Standing : std::uint8_t {
 struct Delivery {
   SlotMask advertised = 0;  // they hold a route from us
   SlotMask dirty = 0;       // what they hold, or lack, is out of date
+
+  [[nodiscard]] SlotMask stale() const { return advertised & dirty; }
 };
 
 // All that the router knows about 64 prefixes. Prefixes whose state is the same in every way share
@@ -102,14 +102,12 @@ class RoutePage {
   void set_standing(RowIndex row, Standing standing) {
     set(row, standing_field, static_cast<unsigned>(standing));
   }
-  // Nonzero while a neighbor holds a route that is lost.
-  [[nodiscard]] unsigned deadline(RowIndex row) const { return get(row, deadline_field); }
-  void set_deadline(RowIndex row, unsigned deadline) { set(row, deadline_field, deadline); }
+  // Output's number for what the stale holders have. Zero if there are none.
+  [[nodiscard]] std::uint32_t stale_routes(RowIndex row) const { return cells(row)[1]; }
+  void set_stale_routes(RowIndex row, std::uint32_t number) { cells(row)[1] = number; }
   [[nodiscard]] bool has_stale_holders(RowIndex row) const {
     SlotMask stale = 0;
-    for (Bank bank = 0; bank < banks_; ++bank) {
-      stale |= delivery(row, bank).advertised & delivery(row, bank).dirty;
-    }
+    for (Bank bank = 0; bank < banks_; ++bank) stale |= delivery(row, bank).stale();
     return stale != 0;
   }
 
@@ -140,21 +138,23 @@ class RoutePage {
   }
 
  private:
-  // The parts of a row's head, which is one cell.
+  // The parts of the first cell of a row's head.
   static constexpr std::uint32_t best_field = no_column;
   static constexpr std::uint32_t hold_field = last_hold << column_bits;
-  static constexpr std::uint32_t deadline_field = last_deadline << (column_bits + hold_bits);
-  static constexpr std::uint32_t standing_field = ~(best_field | hold_field | deadline_field);
+  static constexpr std::uint32_t standing_field = ~(best_field | hold_field);
+  static constexpr std::size_t cells_in_a_head = 2;
   static constexpr std::size_t cells_per_bank = sizeof(Delivery) / sizeof(std::uint32_t);
 
   // The cells are each column's source, and then the rows: a head, deliveries, and offers.
-  [[nodiscard]] std::size_t first_offer() const { return 1 + cells_per_bank * banks_; }
+  [[nodiscard]] std::size_t first_offer() const {
+    return cells_in_a_head + cells_per_bank * banks_;
+  }
   [[nodiscard]] std::size_t stride() const { return first_offer() + column_capacity_; }
   [[nodiscard]] std::uint32_t* cells(RowIndex row) const {
     return &cells_[column_capacity_ + row * stride()];
   }
   [[nodiscard]] std::uint32_t* delivery_cells(RowIndex row, Bank bank) const {
-    return cells(row) + 1 + cells_per_bank * bank;
+    return cells(row) + cells_in_a_head + cells_per_bank * bank;
   }
   [[nodiscard]] std::uint32_t get(RowIndex row, std::uint32_t field) const {
     return (*cells(row) & field) >> lowest_bit(field);

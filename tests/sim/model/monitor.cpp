@@ -51,6 +51,7 @@ void Monitor::neighbor_down(const Neighbor& neighbor) {
   const auto is_it = [&](const auto& entry) { return entry.second.neighbor == &neighbor; };
   const RouterIndex index = std::ranges::find_if(sessions_, is_it)->first;
   const Socket& socket = *sessions_.at(index).socket;
+  const Instant suspect_deadline = sessions_.at(index).suspect_deadline;
   sessions_.erase(index);
   ++tally_.sessions_lost;
   tally_.held -= socket.out.transcript.told.size();
@@ -64,19 +65,18 @@ void Monitor::neighbor_down(const Neighbor& neighbor) {
   const NeighborPlan& plan = blueprint_.neighbors.at(index);
   const Instant deadline = std::max(last_heard_[index] + plan.hold_time, now) + time_to_repair;
   last_loss_due_ = std::max(last_loss_due_, deadline);
+  const Instant earliest =
+      std::min(suspect_deadline, last_heard_[index] + plan.hold_time + time_to_repair);
   for (const auto& [other, session] : sessions_) {
     for (auto& [prefix, told] : session.socket->out.transcript.told) {
       if (told.from == &plan) told.must_go_by = std::min(told.must_go_by, deadline);
+      if (told.came_from(&plan)) told.deadline = std::min(told.deadline, earliest);
     }
   }
 }
 
 void Monitor::reconsider_offers(const Socket& socket) {
-  for (const auto& [prefix, attributes] : socket.in().transcript.heard) {
-    touched_[prefix] = true;
-    // A router does not remember whose route a neighbor holds while the kernel is behind.
-    if (kernel_ != nullptr) set_deadlines(prefix, &blueprint_.neighbors.at(socket.cable->to));
-  }
+  for (const auto& [prefix, attributes] : socket.in().transcript.heard) touched_[prefix] = true;
   audit_at_ = std::min(audit_at_, witness_.world.now() + announcement_deadline);
 }
 
@@ -100,6 +100,7 @@ void Monitor::route_changed(const RouteChange& change) {
 void Monitor::offer_changed(const OfferChange& change) {
   const Source& source = router_.selection().sources()[change.source];
   if (source.relationship == Relationship::route_server_client) note_change(change.group);
+  note_end_of_offer(change);
 }
 
 void Monitor::note_change(PrefixGroup group) {
@@ -108,7 +109,6 @@ void Monitor::note_change(PrefixGroup group) {
     touched_[prefix] = true;
     unreviewed_[prefix] = true;
     changed_at_[prefix] = witness_.world.now();
-    set_deadlines(prefix);
     note_equal_backup(prefix);
   }
 }
@@ -119,7 +119,7 @@ void Monitor::note_equal_backup(const Prefix& prefix) {
   for (const auto& [index, session] : sessions_) {
     auto& told = session.socket->out.transcript.told;
     const auto found = told.find(prefix);
-    if (found == told.end() || found->second.must_go_by == never) continue;
+    if (found == told.end() || (found->second.must_go_by == never && kernel_ == nullptr)) continue;
     const std::optional<Route> route = installed_for(session, prefix);
     if (!route || (route->from != nullptr && !is_usable(route->from->who.index))) continue;
     if (exported(side_of(session), prefix, *route) == *found->second.attributes)
@@ -219,9 +219,6 @@ bool Monitor::check_prefix(const Prefix& prefix, Duration age) {
   for (const auto& [index, session] : sessions_) {
     is_done = check_neighbor(session, prefix, route, age) && is_done;
   }
-  // A router cannot know that a neighbor holds the very route that waits for the kernel.
-  is_done = is_done && (kernel_ == nullptr || kernel_->idle_for() >= announcement_deadline);
-  if (is_done) deadlines_.erase(prefix);
   return is_done;
 }
 
@@ -240,7 +237,16 @@ bool Monitor::check_neighbor(const LiveSession& session, const Prefix& prefix,
   const std::optional<Route> route = expected_for(session, prefix, best);
   const auto due = route ? exported(side_of(session), prefix, *route) : std::nullopt;
   const bool is_stale = held != nullptr && due != *held;
-  if (held != nullptr && !is_stale) told.credit_to(route->from);
+  if (held != nullptr && !is_stale) {
+    told.credit_to(route->from);
+    if (age >= announcement_deadline &&
+        (kernel_ == nullptr || kernel_->idle_for() >= announcement_deadline)) {
+      told.deadline = never;
+      told.earlier.clear();
+    } else if (told.deadline != never || !told.earlier.empty()) {
+      return false;
+    }
+  }
   if (!is_stale && (!due || (held != nullptr && !told.is_owed_again))) return true;
   if (is_stale) told.stale_since = stale_since;
   // A route that keeps changing must not keep a stale one at the neighbor.

@@ -78,6 +78,7 @@ class Monitor : private NeighborObserver, private TableObserver {
     Socket* socket = nullptr;
     const Neighbor* neighbor = nullptr;
     const NeighborPlan* plan = nullptr;
+    Instant suspect_deadline = never;  // promise 2's for its routes, while its link is suspect
   };
 
   static constexpr Duration time_to_repair = Seconds{5};  // promise 2
@@ -100,9 +101,10 @@ class Monitor : private NeighborObserver, private TableObserver {
                          const Transcript::SharedAttributes& attributes);
   [[nodiscard]] bool is_needless_to_withdraw(const LiveSession& session,
                                              const Prefix& prefix) const;
-  void check_last_resort(const LiveSession& session, const Prefix& prefix);
-  Instant deadline_for(const NeighborPlan* from);
-  void set_deadlines(const Prefix& prefix, const NeighborPlan* lost = nullptr);
+  void check_last_resort(const LiveSession& session, const Prefix& prefix,
+                         const Transcript::Told& told);
+  [[nodiscard]] Instant deadline_of(const Transcript::Told& told) const;
+  void note_end_of_offer(const OfferChange& change);
   [[nodiscard]] std::vector<Route> eligible(const Prefix& prefix) const;
   [[nodiscard]] std::string gateway_of(const Address& hop) const;
   void check_limits(const LiveSession& session) const;
@@ -139,8 +141,6 @@ class Monitor : private NeighborObserver, private TableObserver {
   std::map<RouterIndex, LiveSession> sessions_;
   ByPrefix<Instant> changed_at_;    // of every prefix that the router has met
   ByPrefix<Instant> installed_at_;  // the same, but for changes to a route server's second choices
-  // The earliest of promise 2, until every neighbor is up to date. Routers keep only one too.
-  ByPrefix<Instant> deadlines_;
   ByPrefix<bool> touched_;
   ByPrefix<bool> unreviewed_;  // changed or withdrawn, and not yet seen right at every neighbor
   Instant review_at_;

@@ -25,9 +25,12 @@ bool is_window_closed(const Socket& socket) {
 
 void Monitor::link_judged(const Neighbor& neighbor) {
   const RouterIndex index = index_of(neighbor.config().session.port);
-  const Socket& socket = *sessions_.at(index).socket;
+  LiveSession& session = sessions_.at(index);
+  const Socket& socket = *session.socket;
   reconsider_offers(socket);
+  session.suspect_deadline = never;
   if (!neighbor.is_suspect()) return;
+  session.suspect_deadline = last_heard_[index] + session.plan->hold_time + time_to_repair;
   ++tally_.suspicions;
   const Cable& cable = *socket.cable;
   const Duration sound_for =

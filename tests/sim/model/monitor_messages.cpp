@@ -140,11 +140,6 @@ void Monitor::before_reading(Socket& socket, std::size_t count) {
     for (const Prefix& prefix : statement.prefixes) {
       touched_[prefix] = true;
       changed_at_.try_emplace(prefix);
-      if (kernel_ != nullptr) {
-        set_deadlines(prefix);
-        // As for a lost session: the router cannot tell that no neighbor holds this one's route.
-        set_deadlines(prefix, &blueprint_.neighbors.at(socket.cable->to));
-      }
       if (statement.attributes) {
         transcript.heard[prefix] = statement.attributes;
       } else {

@@ -23,7 +23,7 @@ void Monitor::note_withdrawal(const LiveSession& session, const Prefix& prefix) 
                      session.plan->who.index));
     return;
   }
-  if (is_needless_to_withdraw(session, prefix)) check_last_resort(session, prefix);
+  if (is_needless_to_withdraw(session, prefix)) check_last_resort(session, prefix, found->second);
   told.erase(found);
 }
 
@@ -37,35 +37,51 @@ bool Monitor::is_needless_to_withdraw(const LiveSession& session, const Prefix& 
          may_go(expected_for(session, prefix, expected(prefix)));
 }
 
-void Monitor::check_last_resort(const LiveSession& session, const Prefix& prefix) {
+void Monitor::check_last_resort(const LiveSession& session, const Prefix& prefix,
+                                const Transcript::Told& told) {
   ++tally_.last_resorts;
   const bool is_counted = ++last_resorts_ <= router_.output().last_resort_withdrawals();
-  const bool is_time = deadlines_.contains(prefix) &&
-                       witness_.world.now() + time_for_a_last_resort >= deadlines_.at(prefix);
+  const bool is_time = witness_.world.now() + time_for_a_last_resort >= deadline_of(told);
   if (is_counted && is_time) return;
   fail(fmt::format("withdrew {} from r{}, {}, though it has installed {}", to_string(prefix),
                    session.plan->who.index, is_time ? "uncounted" : "with time to spare",
                    describe(installed(prefix))));
 }
 
-// Promise 2 counts from the last word of a neighbor that is lost, and otherwise from the change.
-Instant Monitor::deadline_for(const NeighborPlan* from) {
-  if (from == nullptr) return witness_.world.now() + hold_time_of_own_routes + time_to_repair;
-  const RouterIndex index = from->who.index;
-  return (is_usable(index) ? witness_.world.now() : last_heard_[index]) + from->hold_time +
-         time_to_repair;
+// A route that is only beaten has none, and a suspicion that is lifted leaves none.
+Instant Monitor::deadline_of(const Transcript::Told& told) const {
+  Instant deadline = told.deadline;
+  for (const auto& [index, session] : sessions_) {
+    if (told.came_from(session.plan)) deadline = std::min(deadline, session.suspect_deadline);
+  }
+  return deadline;
 }
 
-void Monitor::set_deadlines(const Prefix& prefix, const NeighborPlan* lost) {
-  for (const auto& [index, session] : sessions_) {
-    const auto& told = session.socket->out.transcript.told;
-    const auto found = told.find(prefix);
-    if (found == told.end()) continue;
-    Instant& deadline = deadlines_.try_emplace(prefix, never).first->second;
-    deadline = std::min(deadline, deadline_for(lost == nullptr ? found->second.from : lost));
-    // It may be gone again before the kernel has taken it.
-    if (own_route(blueprint_, prefix)) deadline = std::min(deadline, deadline_for(nullptr));
-  }
+// It was withdrawn, rejected or replaced. Only those who hold that source's route get a deadline.
+void Monitor::note_end_of_offer(const OfferChange& change) {
+  const Selection selection = router_.selection();
+  const Source& source = selection.sources()[change.source];
+  if (change.before == OfferId::none || source.state == SourceState::lost) return;
+  const NeighborPlan* from =
+      change.source == local_slot ? nullptr : &blueprint_.neighbors.at(index_of(source.port));
+  const Instant deadline =
+      std::min(witness_.world.now() + time_to_repair +
+                   (from == nullptr ? hold_time_of_own_routes : Duration{from->hold_time}),
+               from == nullptr ? never : sessions_.at(from->who.index).suspect_deadline);
+  selection.for_each_choice(change.group, [&](const Choice& choice) {
+    const auto offer = choice.offered_by(change.source);
+    if (offer && offer->id() == change.before) return;
+    for (const unsigned place : SetBits{choice.group().prefixes}) {
+      const Prefix prefix = selection.prefixes().prefix(prefix_id(choice.group().page, place));
+      for (const auto& [index, session] : sessions_) {
+        auto& all = session.socket->out.transcript.told;
+        const auto told = all.find(prefix);
+        if (told == all.end() || !told->second.came_from(from)) continue;
+        told->second.deadline = std::min(told->second.deadline, deadline);
+        unreviewed_[prefix] = true;
+      }
+    }
+  });
 }
 
 void Monitor::note_announcement(const LiveSession& session, const Prefix& prefix,

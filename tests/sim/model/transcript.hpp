@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <boost/container_hash/hash.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <list>
@@ -40,8 +41,17 @@ struct Transcript {
     Instant must_go_by = never;   // once the session that it came by has ended
     bool is_owed_again = false;   // after a refresh request
     Instant stale_since = never;  // when it was first seen not to be the installed route
+    // Promise 2's, from when the offer behind it ended.
+    Instant deadline = never;
+    // Earlier sources of the very same route. Until the router has had time to send, it may still
+    // count the route as theirs.
+    std::vector<const NeighborPlan*> earlier;
 
+    [[nodiscard]] bool came_from(const NeighborPlan* source) const {
+      return from == source || std::ranges::count(earlier, source) > 0;
+    }
     void credit_to(const NeighborPlan* source) {
+      if (source != from && std::ranges::count(earlier, from) == 0) earlier.push_back(from);
       from = source;
       must_go_by = never;
     }

@@ -1,0 +1,152 @@
+#include "core/output/stale_routes.hpp"
+
+#include <algorithm>
+#include <boost/container_hash/hash.hpp>
+#include <utility>
+
+namespace kestrel {
+namespace {
+
+// A deadline comes this long before promise 2's, which leaves time to send the withdrawal.
+constexpr Duration time_to_withdraw = Milliseconds{1500};
+// A router that notices a loss late still gets a chance to send the replacement.
+constexpr Duration least_wait = Seconds{3};
+constexpr std::size_t fewest_lists_to_collect = 1024;
+
+// So that the rows of one loss share a list, and one search serves them all.
+Instant whole_second(Instant time) { return std::chrono::floor<Seconds>(time); }
+
+}  // namespace
+
+StaleRoute StaleRoute::of(const Table& table, Slot source, bool is_offered, Instant now) {
+  const Source& from = table.sources[source];
+  if (is_offered && from.is_usable()) return {source};
+  const Instant lost_at = from.is_usable() ? now : from.last_heard;
+  return {source, !is_offered || from.state == SourceState::lost,
+          whole_second(std::max(lost_at + from.grace - time_to_withdraw, now + least_wait))};
+}
+
+std::size_t StaleRoutes::Hash::operator()(const Entry& entry) const {
+  return boost::hash_value(std::tuple{entry.holders,
+                                      entry.route.deadline.time_since_epoch().count(),
+                                      std::uint64_t{entry.rest} << 16 ^ entry.route.source});
+}
+
+StaleRoutes::List StaleRoutes::intern(const Entry& entry) {
+  if (entry.route.deadline > searched_at_)
+    next_deadline_ = std::min(next_deadline_, entry.route.deadline);
+  if (entries_[last_interned_] == entry) return last_interned_;
+  const auto [found, is_new] = lists_.try_emplace(entry, static_cast<List>(entries_.size()));
+  if (is_new) entries_.push_back(entry);
+  return last_interned_ = found->second;
+}
+
+template <typename Change>
+// NOLINTNEXTLINE(misc-no-recursion): no deeper than there are recipients
+StaleRoutes::List StaleRoutes::rebuild(const std::vector<Entry>& entries, List list,
+                                       const Change& change) {
+  if (list == 0) return 0;
+  Entry entry = entries[list];
+  entry.rest = rebuild(entries, entry.rest, change);
+  change(entry);
+  return entry.holders == 0 ? entry.rest : intern(entry);
+}
+
+template <typename Visit>
+void StaleRoutes::for_each(const RoutePage& page, RowIndex row, const Visit& visit) const {
+  for (List list = page.stale_routes(row); list != 0; list = entries_[list].rest) {
+    Entry entry = entries_[list];
+    entry.holders &= page.delivery(row, entry.bank).stale();
+    if (entry.holders != 0) visit(entry);
+  }
+}
+
+void StaleRoutes::note(RoutePage& page, RowIndex row, Bank bank, SlotMask holders,
+                       StaleRoute route) {
+  for_each(page, row, [&](const Entry& known) {
+    if (known.bank == bank) holders &= ~known.holders;
+  });
+  if (holders == 0) return;
+  page.set_stale_routes(row, intern({route, holders, bank, page.stale_routes(row)}));
+}
+
+void StaleRoutes::forget(RoutePage& page, RowIndex row, Bank bank, SlotMask recipients) {
+  page.set_stale_routes(row, rebuild(entries_, page.stale_routes(row), [&](Entry& entry) {
+                          if (entry.bank == bank) entry.holders &= ~recipients;
+                        }));
+}
+
+void StaleRoutes::revise(RoutePage& page, RowIndex row, StaleRoute news) {
+  const auto revised = [&](StaleRoute route) {
+    if (route.source != news.source || route.is_gone) return route;
+    if (news.deadline == never) return news;
+    return StaleRoute{news.source, news.is_gone, std::min(route.deadline, news.deadline)};
+  };
+  bool is_news = false;
+  for_each(page, row, [&](const Entry& entry) { is_news |= revised(entry.route) != entry.route; });
+  if (!is_news) return;
+  page.set_stale_routes(row, rebuild(entries_, page.stale_routes(row),
+                                     [&](Entry& entry) { entry.route = revised(entry.route); }));
+}
+
+SlotMask StaleRoutes::due_by(const RoutePage& page, RowIndex row, Bank bank, Instant time) const {
+  SlotMask due = 0;
+  for_each(page, row, [&](const Entry& entry) {
+    if (entry.bank == bank && entry.route.deadline != never && entry.route.deadline <= time)
+      due |= entry.holders;
+  });
+  return due;
+}
+
+bool StaleRoutes::is_counting_down(const RoutePage& page, RowIndex row, Instant now) const {
+  bool is_any = false;
+  for_each(page, row, [&](const Entry& entry) {
+    is_any |= entry.route.deadline != never && entry.route.deadline > now;
+  });
+  return is_any;
+}
+
+void StaleRoutes::search(Table& table, Instant now, std::size_t rows_in_a_slice,
+                         const std::function<void(PageId, RowIndex)>& found) {
+  if (!is_searching()) cancel_search();
+  searched_at_ = now;
+  const auto search_page = [&](PageId id) {
+    const RoutePage& page = table.page(id);
+    for (RowIndex row = 0; row < page.row_count(); ++row) {
+      Instant earliest = never;
+      for_each(page, row, [&](const Entry& entry) {
+        const Instant deadline = entry.route.deadline;
+        earliest = std::min(earliest, deadline);
+        if (deadline > now) next_deadline_ = std::min(next_deadline_, deadline);
+      });
+      if (earliest > now) continue;
+      next_retry_ = std::min(next_retry_, whole_second(now) + Seconds{1});
+      found(id, row);
+    }
+  };
+  walk_.advance(table, search_page, rows_in_a_slice);
+}
+
+void StaleRoutes::cancel_search() {
+  next_deadline_ = next_retry_ = never;
+  walk_ = {};
+}
+
+void StaleRoutes::collect_garbage(Table& table) {
+  if (entries_.size() <
+      2 * kept_ + std::max<std::size_t>(fewest_lists_to_collect, table.page_count() / 4))
+    return;
+  const std::vector<Entry> old = std::exchange(entries_, {Entry{}});
+  lists_ = {};
+  last_interned_ = 0;
+  for (PageId id = 0; id < table.page_count(); ++id) {
+    RoutePage& page = table.page(id);
+    for (RowIndex row = 0; row < page.row_count(); ++row) {
+      if (page.stale_routes(row) != 0)
+        page.set_stale_routes(row, rebuild(old, page.stale_routes(row), [](Entry&) {}));
+    }
+  }
+  kept_ = entries_.size();
+}
+
+}  // namespace kestrel

@@ -1,0 +1,96 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <functional>
+#include <vector>
+
+#include "core/base/time.hpp"
+#include "core/table/table.hpp"
+
+namespace kestrel {
+
+// Whose route a recipient still holds, and when promise 2 requires it to be gone.
+struct StaleRoute {
+  Slot source = local_slot;
+  bool is_gone = false;      // for good, whereas a suspect link may return
+  Instant deadline = never;  // none while the source still offers it
+
+  // `is_offered`: the source has not taken the route back, whatever the state of its link.
+  static StaleRoute of(const Table& table, Slot source, bool is_offered, Instant now);
+
+  bool operator==(const StaleRoute&) const = default;
+};
+
+// The stale route of each row and recipient, from the change until the recipient has been told.
+//
+// A row has only the number of an immutable list, which says who holds what. Equal lists have one
+// number, so all the rows of a repair share a few, and copying a row copies its deadlines. Lists
+// are not brought up to date as messages leave: they count only for the row's stale holders.
+class StaleRoutes {
+ public:
+  // These stale holders have `route`, unless they are known to have an earlier one.
+  void note(RoutePage& page, RowIndex row, Bank bank, SlotMask holders, StaleRoute route);
+  // These were up to date until now, so what they held before that no longer counts.
+  void forget(RoutePage& page, RowIndex row, Bank bank, SlotMask recipients);
+  // This is what has become of the routes of one source. No deadline moves later.
+  void revise(RoutePage& page, RowIndex row, StaleRoute news);
+
+  // The stale holders whose deadline is at or before `time`.
+  [[nodiscard]] SlotMask due_by(const RoutePage& page, RowIndex row, Bank bank, Instant time) const;
+  // Those that the last search found due.
+  [[nodiscard]] SlotMask overdue(const RoutePage& page, RowIndex row, Bank bank) const {
+    return due_by(page, row, bank, searched_at_);
+  }
+  // Some stale holder has a deadline that is yet to come.
+  [[nodiscard]] bool is_counting_down(const RoutePage& page, RowIndex row, Instant now) const;
+
+  // The table is searched only if output is still pending at the earliest deadline, and then each
+  // second for as long as someone is overdue.
+  [[nodiscard]] Instant next_deadline() const { return next_deadline_; }
+  [[nodiscard]] Instant next_search() const {
+    return is_searching() ? searched_at_ : std::min(next_deadline_, next_retry_);
+  }
+  [[nodiscard]] bool is_searching() const { return walk_.has_started(); }
+  // Does a slice of it, and calls `found(page, row)` for each row with someone overdue.
+  void search(Table& table, Instant now, std::size_t rows_in_a_slice,
+              const std::function<void(PageId, RowIndex)>& found);
+  // Call when no row has a stale holder.
+  void cancel_search();
+  // Drops the lists that no row has, if there are enough to pay for a pass over the table.
+  void collect_garbage(Table& table);
+
+ private:
+  using List = std::uint32_t;  // 0 is the empty one
+
+  struct Entry {
+    StaleRoute route;
+    SlotMask holders = 0;
+    Bank bank = 0;
+    List rest = 0;
+
+    bool operator==(const Entry&) const = default;
+  };
+  struct Hash {
+    std::size_t operator()(const Entry& entry) const;
+  };
+
+  // Returns the list that begins with `entry`.
+  List intern(const Entry& entry);
+  // Returns `list` with `change` applied to each entry, and without those that nobody holds.
+  template <typename Change>
+  List rebuild(const std::vector<Entry>& entries, List list, const Change& change);
+  // Calls `visit(entry)` for those of the row's entries that someone still holds.
+  template <typename Visit>
+  void for_each(const RoutePage& page, RowIndex row, const Visit& visit) const;
+
+  std::vector<Entry> entries_{Entry{}};  // the first of each list
+  boost::unordered_flat_map<Entry, List, Hash> lists_;
+  List last_interned_ = 0;
+  std::size_t kept_ = 0;  // by the last collection
+  Instant next_deadline_ = never;
+  Instant next_retry_ = never;
+  Instant searched_at_;
+  PageWalk walk_;
+};
+
+}  // namespace kestrel

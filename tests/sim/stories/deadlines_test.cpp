@@ -1,0 +1,130 @@
+// Each neighbor is held to the deadline of the route that it holds, and to no other.
+
+#include "sim/stories/multihomed.hpp"
+
+namespace kestrel::sim {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+
+// A hub has a patient source of the prefix, whose route its reader holds, and a hasty one, whose
+// routes are preferred. Then the hub's kernel stalls.
+struct StalledHub : testing::Test {
+  StalledHub() {
+    net.node(hub).temper.kernel_time = 1ms;
+    net.sell_transit(hub, reader);
+    net.sell_transit(hub, patient);
+    net.defaults.hold_time = 3s;
+    net.sell_transit(hub, hasty);
+    net.sell_transit(hub, third);
+    net.edit(hub, hasty).imports = {{.preference = 320}};
+    net.edit(hub, third).imports = {{.preference = 310}};
+    net.originate(patient, prefix);
+    net.settle();
+    net.node(hub).stall_kernel(50s);
+    for (const RouterIndex source : {third, hasty}) {
+      net.originate(source, prefix);
+      net.advance(500ms);
+    }
+  }
+  [[nodiscard]] bool reader_has_the_old_route() const {
+    return net.path(reader, prefix) == std::vector{Asn{100}, Asn{200}};
+  }
+
+  SimulatedExchange net{Seed{7}, {.hold_time = Seconds{30}}};
+  RouterIndex hub = net.add_router(Asn{100});
+  RouterIndex patient = net.add_router(Asn{200});
+  RouterIndex hasty = net.add_router(Asn{300});
+  RouterIndex third = net.add_router(Asn{400});
+  RouterIndex reader = net.add_router(Asn{500});
+};
+
+TEST_F(StalledHub, TheLossOfARouteThatNobodyHoldsSetsNoDeadline) {
+  net.withdraw(hasty, prefix);
+  net.advance(45s);
+  EXPECT_TRUE(reader_has_the_old_route());
+  net.settle();
+  EXPECT_THAT(net.path(reader, prefix), ElementsAre(Asn{100}, Asn{400}));
+  EXPECT_EQ(net.total().last_resorts, 0);
+}
+
+TEST_F(StalledHub, NorDoesItBringTheDeadlineOfTheHeldOneForward) {
+  net.withdraw(patient, prefix);
+  net.advance(1s);
+  net.kill(hasty);
+  net.advance(30s + 5s - 2500ms - 1s);
+  EXPECT_TRUE(reader_has_the_old_route());
+  net.advance(2500ms);
+  EXPECT_FALSE(net.route(reader, prefix));
+  net.settle();
+}
+
+TEST_F(StalledHub, ASuspicionThatIsLiftedLeavesNoDeadline) {
+  net.cut_link(hub, patient);
+  net.advance(3s);
+  ASSERT_GT(net.tally(hub).suspicions, 0);
+  net.restore_link(hub, patient);
+  net.advance(40s);
+  EXPECT_TRUE(reader_has_the_old_route());
+  net.settle();
+}
+
+TEST_F(StalledHub, ARouteThatWasWithdrawnKeepsItsDeadlineThoughItsSourceOffersAnother) {
+  net.withdraw(patient, prefix);
+  net.advance(1s);
+  net.originate(patient, prefix, {community(1, 1)});
+  net.advance(30s + 5s - 1s);
+  EXPECT_FALSE(net.route(reader, prefix));
+  net.settle();
+}
+
+// The hub has lost the reader's route, and its kernel will not take the backup for a long time.
+struct LongHoldTime : testing::Test {
+  static constexpr std::uint32_t others = 1400;
+  static constexpr Seconds hold_time{others};
+
+  LongHoldTime() {
+    net.node(hub).temper.kernel_time = 1ms;
+    for (const RouterIndex customer : {first, second, reader}) net.sell_transit(hub, customer);
+    for (std::uint32_t number = 0; number < others; ++number) net.originate(first, other(number));
+    net.originate(first, prefix);
+    net.advance(10s);
+    net.node(hub).stall_kernel(2 * hold_time);
+    net.originate(second, prefix);
+    net.advance(1s);
+    net.withdraw(first, prefix);
+  }
+  static std::string other(std::uint32_t number) {
+    return fmt::format("11.{}.{}.0/24", number / 256, number % 256);
+  }
+  void expect_last_resort_after_hold_time() {
+    net.advance(2500ms);
+    EXPECT_TRUE(net.route(reader, prefix));
+    net.advance(2500ms);
+    EXPECT_FALSE(net.route(reader, prefix));
+  }
+
+  SimulatedExchange net{Seed{7}, {.hold_time = hold_time}};
+  RouterIndex hub = net.add_router(Asn{100});
+  RouterIndex first = net.add_router(Asn{200});
+  RouterIndex second = net.add_router(Asn{300});
+  RouterIndex reader = net.add_router(Asn{400});
+};
+
+TEST_F(LongHoldTime, ALastResortWaitsForAllOfIt) {
+  net.advance(hold_time);
+  expect_last_resort_after_hold_time();
+}
+
+// Each of them has another deadline, so the hub must throw old ones away meanwhile.
+TEST_F(LongHoldTime, ADeadlineOutlastsThoseOfManyOtherLosses) {
+  for (std::uint32_t number = 0; number < others; ++number) {
+    net.withdraw(first, other(number));
+    net.advance(1s);
+  }
+  expect_last_resort_after_hold_time();
+}
+
+}  // namespace
+}  // namespace kestrel::sim
