@@ -12,27 +12,23 @@ constexpr double opening_seconds = 2;
 class SessionLog {
  public:
   void read(UnixTime time, std::string_view message) {
+    if (message.ends_with(": Connected")) dialed_ = time;
+    if (message.contains("Incoming connection")) called_ = time;
     if (message.ends_with("BGP session established")) {
       status_.established = true;
       status_.last_up = time;
       ++status_.established_count;
       is_undone_ = false;
-      return;
-    }
-    if (message.ends_with("BGP session closed")) {
+    } else if (message.ends_with("BGP session closed")) {
       status_.established = false;
       status_.last_down = time;
+      had_two_connections_ = is_at_opening(dialed_) && is_at_opening(called_);
     } else if (message.contains("Error: ") || message.contains("Received: ") ||
                message.contains("giving up")) {
       status_.last_error = message;
-      if (may_be_birds_collision(message)) last_collision_ = time;
+      (may_be_birds_collision(message) ? last_collision_ : last_other_error_) = time;
     }
-    // The Cease may be logged before the end of the session, or after it.
-    const auto is_at_opening = [&](UnixTime event) {
-      return std::abs(event - status_.last_up) < opening_seconds;
-    };
-    if (!status_.established && status_.established_count > 0 && !is_undone_ &&
-        is_at_opening(status_.last_down) && is_at_opening(last_collision_)) {
+    if (status_.established_count > 0 && !is_undone_ && ended_in_collision()) {
       is_undone_ = true;
       --status_.established_count;
     }
@@ -41,9 +37,23 @@ class SessionLog {
   [[nodiscard]] const SessionStatus& status() const { return status_; }
 
  private:
+  [[nodiscard]] bool is_at_opening(UnixTime event) const {
+    return std::abs(event - status_.last_up) < opening_seconds;
+  }
+  // The Cease may be logged before the end or after it, or be lost with the connection.
+  [[nodiscard]] bool ended_in_collision() const {
+    return !status_.established && is_at_opening(status_.last_down) &&
+           last_other_error_ < status_.last_up &&
+           (is_at_opening(last_collision_) || had_two_connections_);
+  }
+
   SessionStatus status_;
+  UnixTime dialed_ = 0;
+  UnixTime called_ = 0;
   UnixTime last_collision_ = 0;
-  bool is_undone_ = false;  // the last start
+  UnixTime last_other_error_ = 0;
+  bool had_two_connections_ = false;  // as the last session to end opened
+  bool is_undone_ = false;            // the last start
 };
 
 }  // namespace

@@ -68,9 +68,13 @@ const SessionStatus* SessionAudit::status_at(RouterIndex end, SessionIndex sessi
 // BIRD's log tells a collision as the session opens from a later end, so a session with BIRD is
 // judged at BIRD's end. The other end may have counted the connection that lost.
 bool SessionAudit::is_birds_collision(RouterIndex router, const Link& link,
-                                      const SessionStatus& status) const {
-  return fleet_.make(router).name() != "bird" && fleet_.make(link.neighbor).name() == "bird" &&
-         may_be_birds_collision(status.last_error);
+                                      const SessionStatuses& statuses) const {
+  if (fleet_.make(router).name() == "bird" || fleet_.make(link.neighbor).name() != "bird")
+    return false;
+  return std::ranges::any_of(std::array{router, link.neighbor}, [&](RouterIndex end) {
+    const SessionStatus* status = status_at(end, link.session, statuses);
+    return status != nullptr && may_be_birds_collision(status->last_error);
+  });
 }
 
 // Often only one end knows the cause.
@@ -119,7 +123,7 @@ SessionAudit::Review SessionAudit::review(const SessionStatuses& statuses) {
       auto& starts = entry.starts.at(router == scenario_.sessions[session].a ? 0 : 1);
       if (std::exchange(starts, status.established_count) >= status.established_count) continue;
       restarted.insert(session);
-      if (entry.excused_until < last_review_ && !is_birds_collision(router, link, status) &&
+      if (entry.excused_until < last_review_ && !is_birds_collision(router, link, statuses) &&
           blamed.insert(session).second) {
         review.findings.note(Flaw::healthy_reset, describe_reset(session, statuses));
       }

@@ -44,7 +44,7 @@ class SessionAudit {
   [[nodiscard]] std::string describe_reset(SessionIndex session,
                                            const SessionStatuses& statuses) const;
   [[nodiscard]] bool is_birds_collision(RouterIndex router, const Link& link,
-                                        const SessionStatus& status) const;
+                                        const SessionStatuses& statuses) const;
 
   const Fleet& fleet_;
   const Conditions& conditions_;

@@ -33,6 +33,16 @@ TEST(BirdLog, AnyOtherEndCounts) {
   EXPECT_EQ(starts_with(received("100.1", "Malformed AS_PATH") + closed("100.1")), 2);
 }
 
+TEST(BirdLog, TwoConnectionsShowACollisionWhoseCeaseWasLost) {
+  const std::string dialed = "100.0 <TRACE> n1: Connected\n";
+  const std::string both =
+      dialed + "100.1 <TRACE> n1: Incoming connection from 10.0.0.2 accepted\n";
+  EXPECT_EQ(starts_with(both + closed("100.2")), 1);
+  EXPECT_EQ(starts_with(dialed + closed("100.2")), 2);
+  EXPECT_EQ(starts_with(both + closed("130.0")), 2);
+  EXPECT_EQ(starts_with(both + received("100.2", "Malformed AS_PATH") + closed("100.2")), 2);
+}
+
 TEST(BirdLog, ACollisionHidesNoResetBeforeIt) {
   EXPECT_EQ(starts_with(closed("130.0") + "131.0 <TRACE> n1: BGP session established\n" +
                         received("131.1", "Cease") + closed("131.1")),
