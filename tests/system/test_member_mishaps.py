@@ -146,7 +146,7 @@ def test_an_odd_entry_costs_only_its_member(server: Kestrel, registry: Registry,
 
 
 @pytest.mark.parametrize("faulty", [member(64511, "192.0.2.11", max_prefix="many"),
-                                    {**NORTH, "asnum": "n/a"}])
+                                    NORTH | {"asnum": "n/a"}])
 def test_a_member_whose_entry_turns_faulty_keeps_its_sessions(registry: Registry,
                                                               faulty: object) -> None:
     update(registry, NORTH, SOUTH)

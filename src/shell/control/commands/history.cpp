@@ -100,7 +100,7 @@ std::vector<Record> lines_of(const Story& story, bool json) {
   std::vector<Record> lines;
   Instant time;
   Outcome last;
-  const auto add = [&](Instant when, Record line, Outcome outcome) {
+  const auto add = [&](Instant when, const Record& line, Outcome outcome) {
     time = std::max(time, when);  // shared events overlap
     last = std::move(outcome);
     Record record{{"time_ns", unix_ns(time)}, {"prefix", to_string(story.prefix)}};
