@@ -23,6 +23,11 @@ if(KESTREL_SANITIZE)
   add_compile_definitions(_GLIBCXX_ASSERTIONS)
   add_link_options(-fsanitize=address,undefined)
 endif()
+option(KESTREL_SANITIZE_THREADS "Build with ThreadSanitizer" OFF)
+if(KESTREL_SANITIZE_THREADS)
+  add_compile_options(-O1 -fsanitize=thread)
+  add_link_options(-fsanitize=thread)
+endif()
 
 find_package(Boost 1.81 REQUIRED)
 find_package(fmt REQUIRED)
@@ -39,7 +44,7 @@ endfunction()
 
 # Each shared C++ library costs every process dirty pages and start-up time (journal/linking.md).
 function(link_for_quick_start program)
-  if(NOT KESTREL_SANITIZE)
+  if(NOT KESTREL_SANITIZE AND NOT KESTREL_SANITIZE_THREADS)
     target_link_options(${program} PRIVATE -static-libstdc++ -static-libgcc
                         LINKER:--as-needed,--gc-sections,-z,pack-relative-relocs,-z,now)
   endif()

@@ -4,6 +4,7 @@
 #   make demo            start a small exchange, cut a member, and watch it heal
 #   make test            all the tests
 #   make test-sanitized  the same under AddressSanitizer and UndefinedBehaviorSanitizer
+#   make test-threads    the tests of threaded code under ThreadSanitizer
 #   make fuzz            each parser under libFuzzer, for FUZZ_SECONDS (10)
 #   make install         the programs, the systemd unit and the manual, in /usr/local
 #   make package         the same as a Debian package, build/kestrel_*.deb
@@ -23,7 +24,7 @@ CONFIGURE := cmake -B $(BUILD) -G Ninja --log-level=WARNING $(CMAKE_OPTIONS)
 sources = $(wildcard $(shell git ls-files --cached --others --exclude-standard -- $(1) ':!journal'))
 
 .PHONY: all demo install package test test-programs test-sanitized test-programs-sanitized \
-  fuzzers fuzz lint format clean
+  test-threads test-programs-threads fuzzers fuzz lint format clean
 .NOTPARALLEL:
 
 all:
@@ -53,6 +54,27 @@ test: test-programs
 test-sanitized test-programs-sanitized: %-sanitized:
 	$(MAKE) $* BUILD=$(BUILD)-sanitized CMAKE_OPTIONS='$(CMAKE_OPTIONS) -DKESTREL_SANITIZE=ON'
 
+THREADED_PARTS := bfd daemon
+THREADED_TESTS := $(wildcard $(patsubst %,tests/system/test_%*.py, \
+  bfd forwarding host_changes kernel lifecycle plan reload route_server rpki starvation))
+RACES := $(abspath $(BUILD)-threads/races)
+# ThreadSanitizer cannot place its shadow memory where addresses are randomized widely.
+# The daemon has no signal handlers, but a test uses one to stall a thread as its write returns.
+WATCHED := TSAN_OPTIONS=log_path=$(RACES)/report:report_signal_unsafe=0 setarch --addr-no-randomize
+
+test-programs-threads:
+	@$(NEED) build test
+	@cmake -B $(BUILD)-threads -G Ninja --log-level=WARNING $(CMAKE_OPTIONS) -DKESTREL_TESTS=ON \
+	  -DKESTREL_SANITIZE_THREADS=ON
+	cmake --build $(BUILD)-threads --parallel $(JOBS) --target kestreld kestrelctl $(THREADED_PARTS:=_tests)
+
+# Any report fails it, also one from a daemon that its test went on to kill.
+test-threads: test-programs-threads
+	@rm -rf $(RACES) && mkdir $(RACES)
+	$(foreach part,$(THREADED_PARTS),$(WATCHED) $(BUILD)-threads/tests/$(part)_tests --gtest_brief=1 &&) \
+	  KESTREL_BUILD=$(abspath $(BUILD)-threads) $(WATCHED) $(PYTHON) -m pytest --numprocesses $(JOBS) $(THREADED_TESTS); \
+	  status=$$?; ! grep --recursive --no-filename '' $(RACES) && exit $$status
+
 fuzzers:
 	@$(NEED) build test lint
 	@cmake -B $(BUILD)-fuzz -G Ninja --log-level=WARNING $(CMAKE_OPTIONS) -DKESTREL_SANITIZE=ON \
@@ -78,4 +100,4 @@ format:
 	@clang-format-19 -i $(call sources,'*.cpp' '*.hpp')
 
 clean:
-	rm -rf $(BUILD) $(BUILD)-sanitized $(BUILD)-fuzz
+	rm -rf $(BUILD) $(BUILD)-sanitized $(BUILD)-threads $(BUILD)-fuzz

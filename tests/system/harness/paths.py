@@ -1,6 +1,7 @@
 """Where the programs under test are."""
 
 import os
+import re
 from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parents[3]
@@ -9,5 +10,5 @@ KESTRELD = BUILD / "bin" / "kestreld"
 KESTRELCTL = BUILD / "bin" / "kestrelctl"
 KESTREL_LAB = BUILD / "bin" / "kestrel-lab"
 
-# AddressSanitizer holds freed memory back, so a sanitized daemon's size says nothing.
-SANITIZED = KESTRELD.exists() and b"__asan_init" in KESTRELD.read_bytes()
+# A sanitizer has its own allocator, so a sanitized daemon's size says nothing.
+SANITIZED = KESTRELD.exists() and bool(re.search(b"__[at]san_init", KESTRELD.read_bytes()))

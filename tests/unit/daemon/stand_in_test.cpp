@@ -120,7 +120,9 @@ TEST_F(AStandIn, CoversAThreadThatStallsAsItsWriteReturns) {
   const Buffer updates = flood();
   StandIn::Line line{for_the_starved, ours.get(), 2s};
   std::ignore = std::signal(SIGIO, [](int) {
+    const int saved = errno;
     if (on_arrival) std::exchange(on_arrival, {})();
+    errno = saved;
   });
   const f_owner_ex owner{F_OWNER_TID, gettid()};
   fcntl(theirs.get(), F_SETOWN_EX, &owner);
