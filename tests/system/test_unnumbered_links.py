@@ -63,7 +63,7 @@ def next_of_ours(icmp: socket.socket) -> tuple[int, int]:
     """The flags and the lifetime. Only Kestrel's advertisements have an option."""
     while (message := icmp.recv(1500))[0] != ADVERTISEMENT or len(message) == 16:
         pass
-    return struct.unpack_from("!BH", message, 5)
+    return message[5], int.from_bytes(message[6:8], "big")
 
 
 def default_routers(host: Host) -> list[str]:

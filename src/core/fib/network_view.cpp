@@ -31,12 +31,14 @@ void NetworkView::set_link(const Interface& link) {
 void NetworkView::remove_link(unsigned index) {
   set_link({.index = index});
   links_.erase(index);
-  std::erase_if(addresses_, [&](const LinkAddress& address) { return address.interface == index; });
+  const auto is_on_it = [&](const LinkAddress& address) { return address.interface == index; };
+  std::erase_if(addresses_, is_on_it);
+  std::erase_if(host_addresses_, is_on_it);
 }
 
 void NetworkView::add_address(const LinkAddress& address) {
   erase_address(address);
-  addresses_.insert(address);
+  (address.has_host_scope ? host_addresses_ : addresses_).insert(address);
 }
 
 // With a link's last IPv4 address, its IPv4 routes go without a word too.
@@ -52,7 +54,7 @@ void NetworkView::erase_address(LinkAddress address) {
   using enum LinkAddress::Fitness;
   for (const LinkAddress::Fitness fitness : {good, fading, tentative}) {
     address.fitness = fitness;
-    addresses_.erase(address);
+    (address.has_host_scope ? host_addresses_ : addresses_).erase(address);
   }
 }
 
@@ -74,6 +76,7 @@ void NetworkView::remove_nexthop(NexthopId id) {
 void NetworkView::take_links_from(NetworkView other) {
   links_ = std::move(other.links_);
   addresses_ = std::move(other.addresses_);
+  host_addresses_ = std::move(other.host_addresses_);
 }
 
 void NetworkView::take_routes_from(NetworkView other) {
@@ -85,6 +88,15 @@ bool NetworkView::forwards(const Prefix& prefix) const {
   for (const OtherRoute& route : routes_for(prefix)) {
     if (!route.forwards) return false;
     if (is_live(route)) return true;
+  }
+  return false;
+}
+
+bool NetworkView::answers_for(const Prefix& prefix) const {
+  for (unsigned length = prefix.length(); length > 0; --length) {
+    for (const OtherRoute& route : routes_for({prefix.address(), length})) {
+      if (route.is_local && live_gateway(route)) return true;
+    }
   }
   return false;
 }
@@ -107,9 +119,10 @@ bool NetworkView::can_send_from(const Address& address) const {
 }
 
 bool NetworkView::has_ipv4_address(unsigned interface) const {
-  return std::ranges::any_of(addresses_, [&](const LinkAddress& address) {
+  const auto is_one = [&](const LinkAddress& address) {
     return address.interface == interface && address.local.family() == Family::ipv4;
-  });
+  };
+  return std::ranges::any_of(addresses_, is_one) || std::ranges::any_of(host_addresses_, is_one);
 }
 
 bool NetworkView::is_connected(const LinkAddress& address) const {

@@ -26,6 +26,7 @@ struct LinkAddress {
   Prefix subnet;
   unsigned interface = 0;
   Fitness fitness = Fitness::good;
+  bool has_host_scope = false;  // as 127.0.0.1 has. It is answered for, but puts us on no link
 
   auto operator<=>(const LinkAddress&) const = default;
 };
@@ -41,6 +42,7 @@ struct OtherRoute {
   std::uint8_t protocol = 0;
   bool discards = false;  // a blackhole, and not its like
   Address source;         // an IPv4 route's, with which Linux removes it
+  bool is_local = false;  // the host itself answers for its addresses
 
   auto operator<=>(const OtherRoute&) const = default;
 };
@@ -77,6 +79,8 @@ class NetworkView {
   void take_routes_from(NetworkView other);  // and the nexthops
 
   [[nodiscard]] const std::set<LinkAddress>& addresses() const { return addresses_; }
+  // Those with host scope, which addresses() leaves out.
+  [[nodiscard]] const std::set<LinkAddress>& host_addresses() const { return host_addresses_; }
   [[nodiscard]] const std::set<OtherRoute>& routes() const { return routes_; }
   // It forwards, over a link that works.
   [[nodiscard]] bool is_live(const OtherRoute& route) const {
@@ -84,6 +88,8 @@ class NetworkView {
   }
   // By a route for exactly this prefix.
   [[nodiscard]] bool forwards(const Prefix& prefix) const;
+  // For all of it, by a local route other than the default, on a link that works.
+  [[nodiscard]] bool answers_for(const Prefix& prefix) const;
   // Only by a route for that one address. A next hop that is left with an aggregate's discard route
   // is dead, and its routes must give way.
   [[nodiscard]] bool discards(const Address& address) const;
@@ -115,6 +121,7 @@ class NetworkView {
 
   std::map<unsigned, Interface> links_;
   std::set<LinkAddress> addresses_;
+  std::set<LinkAddress> host_addresses_;
   std::set<OtherRoute> routes_;
   std::map<NexthopId, OtherNexthop> nexthops_;
 };

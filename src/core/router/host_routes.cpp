@@ -11,12 +11,8 @@ constexpr std::array<std::uint8_t, 3> static_protocols{3, 4, 196};
 class Survey {
  public:
   explicit Survey(const NetworkView& host) : host_{host} {
-    for (const LinkAddress& address : host.addresses()) {
-      if (address.fitness == LinkAddress::Fitness::tentative) continue;
-      if (!host.has_carrier(address.interface)) continue;
-      subnets_.insert(address.subnet);
-      addresses_.insert(Prefix::host(address.local));
-    }
+    for (const LinkAddress& address : host.addresses()) note(address);
+    for (const LinkAddress& address : host.host_addresses()) note(address);
   }
 
   void add(const Origination& rule) {
@@ -42,8 +38,16 @@ class Survey {
   LiveRouteMap finish() && { return std::move(routes_); }
 
  private:
+  void note(const LinkAddress& address) {
+    if (address.fitness == LinkAddress::Fitness::tentative) return;
+    if (!host_.has_carrier(address.interface)) return;
+    subnets_.insert(address.subnet);
+    addresses_.insert(Prefix::host(address.local));
+  }
+
   [[nodiscard]] bool has(const Prefix& prefix) const {
-    return subnets_.contains(prefix) || addresses_.contains(prefix) || host_.forwards(prefix);
+    return subnets_.contains(prefix) || addresses_.contains(prefix) || host_.forwards(prefix) ||
+           host_.answers_for(prefix);
   }
 
   void offer(const Origination& rule, const Prefix& prefix, std::string_view kind) {

@@ -6,7 +6,8 @@
 
 // How Kestrel sets up and inspects TCP sockets. Failures throw std::system_error.
 
-struct tcp_info;
+struct tcp_info;  // NOLINT(readability-identifier-naming): Linux's, whose header clashes with
+                  // libc's
 
 namespace kestrel {
 

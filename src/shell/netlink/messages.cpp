@@ -91,12 +91,13 @@ std::optional<Interface> read_link(const nlmsghdr& message) {
 
 std::optional<LinkAddress> read_address(const nlmsghdr& message) {
   const Fields<ifaddrmsg> fields{payload_of(message)};
-  if (!family_of(fields->ifa_family) || fields->ifa_scope == RT_SCOPE_HOST) return {};
+  if (!family_of(fields->ifa_family)) return {};
   const Address far_end = address_in(fields[IFA_ADDRESS]);  // ours, unless point-to-point
   return LinkAddress{.local = fields[IFA_LOCAL].empty() ? far_end : address_in(fields[IFA_LOCAL]),
                      .subnet = {far_end, fields->ifa_prefixlen},
                      .interface = fields->ifa_index,
-                     .fitness = fitness_of(fields->ifa_flags)};
+                     .fitness = fitness_of(fields->ifa_flags),
+                     .has_host_scope = fields->ifa_scope == RT_SCOPE_HOST};
 }
 
 bool is_duplicate_address(const nlmsghdr& message) {
@@ -116,15 +117,17 @@ std::optional<RouteMessage> read_route(const nlmsghdr& message) {
   if (!family || fields->rtm_src_len != 0 || (fields->rtm_flags & RTM_F_CLONED) != 0) return {};
   // An IPv6 route outlives its source, and would then seem to be another.
   const Bytes source = family == Family::ipv4 ? fields[RTA_PREFSRC] : Bytes{};
-  return RouteMessage{.route = {.prefix = {Address{*family, fields[RTA_DST]}, fields->rtm_dst_len},
-                                .table = fields.u32(RTA_TABLE),
-                                .metric = fields.u32(RTA_PRIORITY),
-                                .forwards = fields->rtm_type == RTN_UNICAST,
-                                .nexthop = NexthopId{fields.u32(RTA_NH_ID)},
-                                .protocol = fields->rtm_protocol,
-                                .discards = fields->rtm_type == RTN_BLACKHOLE,
-                                .source = address_in(source)},
-                      .type_of_service = fields->rtm_tos};
+  return RouteMessage{
+      .route = {.prefix = {Address{*family, fields[RTA_DST]}, fields->rtm_dst_len},
+                .table = fields.u32(RTA_TABLE),
+                .metric = fields.u32(RTA_PRIORITY),
+                .forwards = fields->rtm_type == RTN_UNICAST,
+                .nexthop = NexthopId{fields.u32(RTA_NH_ID)},
+                .protocol = fields->rtm_protocol,
+                .discards = fields->rtm_type == RTN_BLACKHOLE,
+                .source = address_in(source),
+                .is_local = fields->rtm_type == RTN_LOCAL || fields->rtm_type == RTN_ANYCAST},
+      .type_of_service = fields->rtm_tos};
 }
 
 std::vector<Gateway> read_gateways(const nlmsghdr& message) {
