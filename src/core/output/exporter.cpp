@@ -75,7 +75,11 @@ void Exporter::forget_removed(PageId id) {
 }
 
 void Exporter::end_forgetting(Slot slot) {
-  if (bank_of(slot) < banks_.size()) banks_[bank_of(slot)].removed &= ~mask_of(slot);
+  if (bank_of(slot) >= banks_.size()) return;
+  BankState& bank = banks_[bank_of(slot)];
+  bank.removed &= ~mask_of(slot);
+  bank.out_of_use &= ~mask_of(slot);
+  if (table_.sources[slot].state == SourceState::suspect) bank.out_of_use |= mask_of(slot);
 }
 
 inline void Exporter::begin_hold(const RouteChange& change) {

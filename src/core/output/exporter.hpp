@@ -33,6 +33,7 @@ class Exporter : public TableObserver {
   // is used again.
   void remove_recipient(Slot slot);
   void forget_removed(PageId id);
+  // Every page has been decided again since that neighbor last changed its state.
   void end_forgetting(Slot slot);
 
   // Holds count from here.
@@ -102,7 +103,8 @@ class Exporter : public TableObserver {
 
     Outbox outbox;
     SlotMask removed = 0;
-    Marking requested;  // for the next walk
+    SlotMask out_of_use = 0;  // as sources, at the end of their last sweep
+    Marking requested;        // for the next walk
     Marking marking;
     PageWalk walk;
   };

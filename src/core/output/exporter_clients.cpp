@@ -21,14 +21,17 @@ void Exporter::mark_clients(Slot source, PrefixGroup group, RowIndex row, OfferI
   const OfferId was = if_accepted(before);
   const OfferId is = if_accepted(page.offer(row, page.column_of(source)));
   if (was != OfferId::none) {
-    mark_for_offer(group, was, is == was ? OfferId::none : is,
-                   StaleRoute::of(table_, source, is != OfferId::none, now_));
+    // Clients left a suspect link's offers when the suspicion began.
+    std::optional<StaleRoute> held;
+    if ((banks_[bank_of(source)].out_of_use & mask_of(source)) == 0)
+      held = StaleRoute::of(table_, source, is != OfferId::none, now_);
+    mark_for_offer(group, was, is == was ? OfferId::none : is, held);
   }
   if (is != was && is != OfferId::none) mark_for_offer(group, is, was, std::nullopt);
 }
 
 // `group` is a whole row, and `other` the source's offer before or after this one, if it has any.
-// With `held`, whoever it affects holds that route. Otherwise it has just come.
+// With `held`, whoever it affects holds that route. Otherwise they hold others.
 void Exporter::mark_for_offer(PrefixGroup group, OfferId offer, OfferId other,
                               std::optional<StaleRoute> held) {
   const RoutePage& page = table_.page(group.page);

@@ -222,6 +222,18 @@ bool Monitor::check_prefix(const Prefix& prefix, Duration age) {
   return is_done;
 }
 
+// The neighbor holds the very route that it should. Once the router has had time to know that, its
+// earlier sources no longer count. Returns false until then.
+bool Monitor::confirm(Transcript::Told& told, const Route& route, Duration age) const {
+  told.credit_to(route.from);
+  if (kernel_ != nullptr) age = std::min(age, kernel_->idle_for());
+  if (age >= announcement_deadline) {
+    told.deadline = never;
+    told.earlier.clear();
+  }
+  return told.deadline == never && told.earlier.empty();
+}
+
 // A neighbor without room in its socket is left out: it is told as fast as it reads.
 bool Monitor::check_neighbor(const LiveSession& session, const Prefix& prefix,
                              const std::optional<Route>& best, Duration age) {
@@ -237,16 +249,7 @@ bool Monitor::check_neighbor(const LiveSession& session, const Prefix& prefix,
   const std::optional<Route> route = expected_for(session, prefix, best);
   const auto due = route ? exported(side_of(session), prefix, *route) : std::nullopt;
   const bool is_stale = held != nullptr && due != *held;
-  if (held != nullptr && !is_stale) {
-    told.credit_to(route->from);
-    if (age >= announcement_deadline &&
-        (kernel_ == nullptr || kernel_->idle_for() >= announcement_deadline)) {
-      told.deadline = never;
-      told.earlier.clear();
-    } else if (told.deadline != never || !told.earlier.empty()) {
-      return false;
-    }
-  }
+  if (held != nullptr && !is_stale && !confirm(told, *route, age)) return false;
   if (!is_stale && (!due || (held != nullptr && !told.is_owed_again))) return true;
   if (is_stale) told.stale_since = stale_since;
   // A route that keeps changing must not keep a stale one at the neighbor.

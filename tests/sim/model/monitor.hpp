@@ -116,6 +116,7 @@ class Monitor : private NeighborObserver, private TableObserver {
   void reconsider_offers(const Socket& socket);
   void review_changes();
   bool check_prefix(const Prefix& prefix, Duration age);
+  bool confirm(Transcript::Told& told, const Route& route, Duration age) const;
   bool check_neighbor(const LiveSession& session, const Prefix& prefix,
                       const std::optional<Route>& best, Duration age);
   void check_counters(const LiveSession& session) const;

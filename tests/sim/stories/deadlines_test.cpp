@@ -11,7 +11,10 @@ using testing::ElementsAre;
 // A hub has a patient source of the prefix, whose route its reader holds, and a hasty one, whose
 // routes are preferred. Then the hub's kernel stalls.
 struct StalledHub : testing::Test {
+  static constexpr RouterIndex hub = 0, patient = 1, hasty = 2, third = 3, reader = 4;
+
   StalledHub() {
+    net.add_members(Asn{100}, Asn{200}, Asn{300}, Asn{400}, Asn{500});
     net.node(hub).temper.kernel_time = 1ms;
     net.sell_transit(hub, reader);
     net.sell_transit(hub, patient);
@@ -33,11 +36,6 @@ struct StalledHub : testing::Test {
   }
 
   SimulatedExchange net{Seed{7}, {.hold_time = Seconds{30}}};
-  RouterIndex hub = net.add_router(Asn{100});
-  RouterIndex patient = net.add_router(Asn{200});
-  RouterIndex hasty = net.add_router(Asn{300});
-  RouterIndex third = net.add_router(Asn{400});
-  RouterIndex reader = net.add_router(Asn{500});
 };
 
 TEST_F(StalledHub, TheLossOfARouteThatNobodyHoldsSetsNoDeadline) {
@@ -77,6 +75,26 @@ TEST_F(StalledHub, ARouteThatWasWithdrawnKeepsItsDeadlineThoughItsSourceOffersAn
   net.advance(30s + 5s - 1s);
   EXPECT_FALSE(net.route(reader, prefix));
   net.settle();
+}
+
+TEST(StalledServer, AClientHasNoDeadlineFromARouteThatItLeftWhenItsLinkBecameSuspect) {
+  SimulatedExchange net{Seed{7}, {.hold_time = 9s}};
+  const auto [server, provider, first, second, reader] =
+      net.add_members(Asn{100}, Asn{200}, Asn{300}, Asn{400}, Asn{500});
+  net.node(server).temper.kernel_time = 1ms;
+  net.sell_transit(provider, server);
+  for (const RouterIndex client : {first, second, reader})
+    net.connect(server, client, Relationship::route_server_client);
+  for (const RouterIndex client : {first, second}) net.originate(client, prefix);
+  net.settle();
+  net.cut_link(server, first);
+  net.advance(3s);
+  ASSERT_THAT(net.path(reader, prefix), ElementsAre(Asn{400}));
+
+  net.node(server).stall_kernel(25s);
+  net.originate(provider, prefix);
+  net.advance(20s);
+  EXPECT_THAT(net.path(reader, prefix), ElementsAre(Asn{400}));
 }
 
 // The hub has lost the reader's route, and its kernel will not take the backup for a long time.
