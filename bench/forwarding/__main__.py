@@ -1,11 +1,16 @@
 """Forwarding benchmarks: PYTHONPATH=tests/system:bench python3 -m forwarding --help"""
 
 import argparse
+import gc
 import itertools
+from collections.abc import Callable
+from pathlib import Path
 
+from harness import origins
+from harness.isp import FullIsp
 from harness.network import Network, enter_user_namespace
 
-from . import bfd_load, failover, install, paths, withdrawal
+from . import bfd_load, distant, failover, install, other_make, paths, withdrawal
 from .subjects import BirdSubject, FrrSubject, KestrelSubject, Subject
 from .testbed import Table, Testbed, logs_only_on_failure, set_sysctl
 
@@ -66,6 +71,51 @@ def run_withdrawal(options: argparse.Namespace) -> None:
         print(result, flush=True)
 
 
+Runs = list[origins.Run]
+
+
+def lose_distant_link(options: argparse.Namespace, runs: Runs) -> str:
+    longest = distant.measure(runs, options.version, not options.real, options.carrier_fib,
+                              options.twice)
+    return ", ".join(f"{fate} {seconds:.2f} s" for fate, seconds in sorted(longest.items()))
+
+
+def lose_table(options: argparse.Namespace, runs: Runs) -> str:
+    with Network() as network:
+        seconds = other_make.measure(network, make_subject(options.router, network), runs,
+                                     options.version, 2 if options.twice else 1)
+    return f"{options.router} {seconds:.2f} s"
+
+
+def lose_transits(options: argparse.Namespace, runs: Runs) -> str:
+    with Network() as network:
+        isp = FullIsp(network, runs, options.version, not options.no_bfd)
+        drained = isp.watch(lambda: isp.drain(1))
+        isp.restore(1)
+        cut = isp.watch(lambda: isp.cut(1))
+    return ", ".join(f"{name} {outage.seconds:.2f} s ({outage.expired} circled)"
+                     for name, outage in (("drain", drained), ("cut", cut)))
+
+
+def run_losses(options: argparse.Namespace) -> None:
+    runs = (origins.recorded(options.real, options.version) if options.real
+            else origins.generated(options.routes, options.version))
+    gc.disable()  # collecting among a full table's objects would silence the speakers
+    for _ in range(options.runs):
+        with logs_only_on_failure():
+            result = options.measure(options, runs)
+        print(f"{origins.size_of(runs)} IPv{options.version} routes: {result}", flush=True)
+
+
+def add_losses(command: argparse.ArgumentParser,
+               measure: Callable[[argparse.Namespace, Runs], str]) -> argparse.ArgumentParser:
+    command.set_defaults(run=run_losses, measure=measure)
+    command.add_argument("--routes", type=int, default=900_000)
+    command.add_argument("--version", type=int, choices=[4, 6], default=4)
+    command.add_argument("--real", type=Path, metavar="MRT", help="take the table from this file")
+    return command
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(prog="forwarding")
     parser.add_argument("--runs", type=int, default=3)
@@ -79,6 +129,20 @@ def main() -> None:
     command.add_argument("--compat-modes", type=int, nargs="+", choices=[0, 1], default=[1, 0])
     command.add_argument("--routers", nargs="+", default=["kestrel", "bird", "frr"],
                          help="kestrel, frr, or the name or path of a BIRD")
+
+    command = add_losses(commands.add_parser("distant", help="a link further away is cut"),
+                         lose_distant_link)
+    command.add_argument("--carrier-fib", action="store_true",
+                         help="the router at the link writes to the shared kernel too")
+    command.add_argument("--twice", action="store_true", help="cut another link 1 s later")
+
+    command = add_losses(commands.add_parser("other-make", help=other_make.__doc__), lose_table)
+    command.add_argument("--router", default="kestrel", help="or frr, or a BIRD: only IPv4")
+    command.add_argument("--twice", action="store_true", help="the next provider follows 1 s later")
+
+    command = add_losses(commands.add_parser("isp", help="examples/isp loses a transit"),
+                         lose_transits)
+    command.add_argument("--no-bfd", action="store_true", help="the transits run none")
 
     command = commands.add_parser("install", help=install.__doc__)
     command.set_defaults(run=run_install)

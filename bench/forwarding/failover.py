@@ -15,7 +15,6 @@ from .testbed import Table, Testbed, kernel_route_count
 SO_TIMESTAMPNS = 35
 BACKED_PROBES = 400
 UNBACKED_PROBES = 100
-QUIET_SECONDS = 6  # longer than Kestrel's clean-up, which must lose nothing either
 
 
 @dataclass(frozen=True)
@@ -88,7 +87,7 @@ def fail_primary(testbed: Testbed, addresses: list[str], fault: str) -> tuple[in
     """`fault` is "silence" or "carrier". Gives the time of the last BFD packet or of the loss of
     carrier, and when each of the primary's addresses was repaired."""
     listener = BfdListener(testbed.router)
-    probe = testbed.probe(addresses, testbed.backup, QUIET_SECONDS, patience=600)
+    probe = testbed.probe(addresses, testbed.backup)
     time.sleep(1)
     failed_ns = time.time_ns()
     if fault == "carrier":
@@ -96,9 +95,9 @@ def fail_primary(testbed: Testbed, addresses: list[str], fault: str) -> tuple[in
     else:
         testbed.primary.cable.far.set_silent(True)
         failed_ns = listener.arrivals_ns(testbed.primary.address)[-1]
-    lines = [line.split() for line in probe.communicate()[0].splitlines()]
-    assert probe.returncode == 0, "traffic never recovered"
-    return failed_ns, [int(repaired) for repaired, before in lines if int(before)]
+    time.sleep(2)
+    wait_until_idle(testbed.router)  # its clean-up must lose nothing either
+    return failed_ns, [flow.repaired_ns for flow in probe.finish() if flow.at_other]
 
 
 def measure(subject: Subject, testbed: Testbed, table: Table, fault: str) -> Loss:

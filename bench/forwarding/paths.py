@@ -61,12 +61,11 @@ def cost_change(network: Network, subject: KestrelSubject | BirdSubject, size: i
     subject.start(testbed.providers)
     wait_for(lambda: kernel_route_count(subject.host) > size, "a full kernel", PATIENCE)
     wait_until_idle(subject.host)
-    probe = testbed.probe(spread(table.all(), PROBES), testbed.backup, quiet=1, patience=PATIENCE)
+    probe = testbed.probe(spread(table.all(), PROBES), testbed.backup)
     time.sleep(1)
     changed_ns = time.time_ns()
     subject.set_cost(testbed.primary, 30)
-    lines = [line.split() for line in probe.communicate()[0].splitlines()]
-    assert probe.returncode == 0, "the traffic never moved"
-    assert all(int(before) > 0 for _, before in lines), "the nearer provider was not in use"
+    flows = probe.finish()
+    assert all(flow.at_other for flow in flows), "the nearer provider was not in use"
     testbed.check_all_reach(table.all(), testbed.backup)
-    return f"moved in {(max(int(moved) for moved, _ in lines) - changed_ns) / 1e9:.1f} s"
+    return f"moved in {(max(flow.repaired_ns for flow in flows) - changed_ns) / 1e9:.1f} s"

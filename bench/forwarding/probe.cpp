@@ -1,8 +1,11 @@
-// Sends datagrams to a list of addresses, round after round, until all of them arrive at the
-// expected socket. Prints a line for each address: the Unix time in nanoseconds since which every
-// datagram has arrived there, and how many reached the other socket.
+// Sends datagrams from each source to a list of addresses, round after round, until its input ends
+// and all of them arrive at an expected socket. Prints a line for each source and address, with
+// Unix times in nanoseconds:
+//   since when every datagram has arrived there, how many reached the other socket,
+//   how many were lost, and when the last one before the first loss was sent.
 
 #include <fmt/format.h>
+#include <poll.h>
 
 #include <CLI/CLI.hpp>
 #include <fstream>
@@ -24,30 +27,31 @@ struct Datagram {
 };
 
 struct Target {
+  int source = -1;
   Address address;
   std::uint32_t next_round = 0;
+  std::uint32_t arrivals = 0;
+  std::int64_t unharmed_ns = 0;
   std::int64_t repaired_ns = 0;
   std::uint64_t at_other = 0;
   bool at_expected = false;
 };
 
 struct Probe {
-  int source = -1;
-  int expected = -1;
+  std::vector<int> expected;
   int other = -1;
   std::vector<Target> targets;
-  Instant last_trouble = Clock::now();
 
   void receive(int socket) {
+    const bool is_expected = socket != other;
     for (Datagram datagram; recv(socket, &datagram, sizeof(datagram), MSG_DONTWAIT) > 0;) {
       Target& target = targets.at(datagram.target);
-      if (datagram.round > target.next_round || (socket == expected && !target.at_expected)) {
+      if (datagram.round > target.next_round || (is_expected && !target.at_expected))
         target.repaired_ns = datagram.sent_ns;
-        last_trouble = Clock::now();
-      }
+      if (datagram.round <= target.arrivals++) target.unharmed_ns = datagram.sent_ns;
       target.next_round = std::max(target.next_round, datagram.round + 1);
-      target.at_expected = socket == expected;
-      if (socket == other) ++target.at_other;
+      target.at_expected = is_expected;
+      if (!is_expected) ++target.at_other;
     }
   }
 
@@ -57,10 +61,11 @@ struct Probe {
       const SocketAddress to{{targets[index].address, discard_port}};
       const Datagram datagram{index, round,
                               std::chrono::system_clock::now().time_since_epoch().count()};
-      checked(sendto(source, &datagram, sizeof(datagram), 0, to.get(), to.size), "sendto");
+      checked(sendto(targets[index].source, &datagram, sizeof(datagram), 0, to.get(), to.size),
+              "sendto");
       if (index % sends_between_reads != 0 && index + 1 != targets.size()) continue;
-      receive(other);
-      receive(expected);
+      if (other >= 0) receive(other);
+      for (const int socket : expected) receive(socket);
     }
     return std::ranges::all_of(targets, [&](const Target& target) {
       return target.at_expected && target.next_round >= round;
@@ -68,35 +73,42 @@ struct Probe {
   }
 };
 
+// Waits a millisecond for that, so that other programs get a turn.
+bool has_input_ended() {
+  pollfd input{.fd = STDIN_FILENO, .events = POLLIN};
+  return poll(&input, 1, 1) > 0;
+}
+
 int run(int argc, char** argv) {
   Probe probe;
+  std::vector<int> sources;
   std::string file;
-  int quiet = 0;
   int patience = 0;
   CLI::App app{"Times the loss of packets to many addresses."};
   app.add_option("addresses", file, "a file with one address a line")->required();
-  app.add_option("--source", probe.source, "inherited socket to send from")->required();
-  app.add_option("--expected", probe.expected, "inherited socket that all must reach")->required();
-  app.add_option("--other", probe.other, "inherited socket that they may reach first")->required();
-  app.add_option("--quiet", quiet, "seconds without loss that end the run");
+  app.add_option("--source", sources, "inherited sockets to send from")->required();
+  app.add_option("--expected", probe.expected, "inherited sockets to reach")->required();
+  app.add_option("--other", probe.other, "inherited socket that they may reach first");
   app.add_option("--patience", patience, "seconds after which it fails")->required();
   CLI11_PARSE(app, argc, argv);
 
-  std::ifstream lines{file};
-  for (std::string line; lines >> line;)
-    probe.targets.push_back({Address::parse(line).value()});  // NOLINT(*-optional-access)
+  for (const int source : sources) {
+    std::ifstream lines{file};
+    for (std::string line; lines >> line;)
+      probe.targets.push_back({source, Address::parse(line).value()});  // NOLINT(*-optional-access)
+  }
   const Instant give_up = Clock::now() + Seconds{patience};
   for (std::uint32_t round = 0; Clock::now() < give_up; ++round) {
-    if (!probe.send_round(round)) {
-      probe.last_trouble = Clock::now();
-    } else if (Clock::now() >= probe.last_trouble + Seconds{quiet}) {
-      for (const Target& target : probe.targets)
-        fmt::print("{} {}\n", target.repaired_ns, target.at_other);
-      return 0;
+    const bool have_all_arrived = probe.send_round(round);
+    if (round == 0) std::cout << "started" << std::endl;  // NOLINT(*-avoid-endl): it must flush
+    if (!has_input_ended() || !have_all_arrived) continue;
+    for (const Target& target : probe.targets) {
+      fmt::print("{} {} {} {}\n", target.repaired_ns, target.at_other,
+                 target.next_round - target.arrivals, target.unharmed_ns);
     }
+    return 0;
   }
-  fmt::print(stderr, "{} addresses never reached the expected place\n",
-             std::ranges::count(probe.targets, false, &Target::at_expected));
+  fmt::print(stderr, "not all addresses reached an expected place\n");
   return 1;
 }
 

@@ -4,9 +4,11 @@ from abc import ABC, abstractmethod
 from collections.abc import Sequence
 
 from harness.kestrel import Kestrel
-from harness.network import Host, Network
+from harness.network import Network
 from harness.peers.bird_daemon import ONLY_TROUBLE, bird_config, reconfigure_bird, start_bird
 from harness.peers.frr_suite import start_frr_suite
+from harness.router import Router
+from harness.speaker import Speaker
 
 from .testbed import OWN_ASN, Provider
 
@@ -14,15 +16,18 @@ BFD_DETECTION_NS = 900_000_000
 
 
 def loopback_of(provider: Provider) -> str:
-    return f"172.16.0.{provider.daemon.asn - OWN_ASN}"
+    return f"172.16.0.{provider.asn - OWN_ASN}"
 
 
 class Subject(ABC):
-    host: Host
     shares = False  # traffic among equal routes
 
+    def __init__(self, router: Router) -> None:
+        self.router = router
+        self.host = router.host
+
     @abstractmethod
-    def start(self, providers: Sequence[Provider]) -> None:
+    def start(self, providers: Sequence[Provider | Speaker]) -> None:
         ...
 
     def noticed_silence_ns(self, last_packet_ns: int) -> int:
@@ -33,12 +38,12 @@ class Subject(ABC):
 class KestrelSubject(Subject):
     def __init__(self, network: Network) -> None:
         self.daemon = Kestrel(network, OWN_ASN, hold_time=180)
-        self.host = self.daemon.host
+        super().__init__(self.daemon)
         self.costs: dict[Provider, int] = {}
 
-    def start(self, providers: Sequence[Provider]) -> None:
+    def start(self, providers: Sequence[Provider | Speaker]) -> None:
         self.daemon.more_config = f"[fib]\nmultipath = {2 if self.shares else 1}"
-        self.daemon.neighbors = [{"address": provider.address, "asn": provider.daemon.asn,
+        self.daemon.neighbors = [{"address": provider.address, "asn": provider.asn,
                                   "relationship": "provider", "bfd": True}
                                  for provider in providers]
         self.daemon.start()
@@ -56,12 +61,12 @@ class KestrelSubject(Subject):
 
 class BirdSubject(Subject):
     def __init__(self, network: Network, program: str) -> None:
-        self.host = network.host()
+        super().__init__(Router(network, OWN_ASN))
         self.program = program
         self.costs: dict[Provider, int] = {}
-        self.providers: Sequence[Provider] = ()
+        self.providers: Sequence[Provider | Speaker] = ()
 
-    def start(self, providers: Sequence[Provider]) -> None:
+    def start(self, providers: Sequence[Provider | Speaker]) -> None:
         self.providers = providers
         start_bird(self.host, self._config(), [self.program])
 
@@ -75,11 +80,13 @@ class BirdSubject(Subject):
         loopbacks = "".join(
             f"route {loopback_of(provider)}/32 via {provider.address} {{ igp_metric = {cost}; }};"
             for provider, cost in self.costs.items())
+        distant: dict[object, str] = {
+            each: f"multihop; source address {each.cable.near.ipv4};" for each in self.costs}
         sessions = "".join(f"""
             protocol bgp {{
-                local as {OWN_ASN}; neighbor {provider.address} as {provider.daemon.asn};
+                local as {OWN_ASN}; neighbor {provider.address} as {provider.asn};
                 bfd on; connect delay time 1; connect retry time 2;
-                {f"multihop; source address {provider.cable.near.ipv4};" if self.costs else ""}
+                {distant.get(provider, "")}
                 ipv4 {{ import all; export none; }};
             }}""" for provider in self.providers)
         merging = "merge paths;" if self.shares else ""
@@ -92,11 +99,11 @@ class BirdSubject(Subject):
 
 class FrrSubject(Subject):
     def __init__(self, network: Network) -> None:
-        self.host = network.host()
+        super().__init__(Router(network, OWN_ASN))
 
-    def start(self, providers: Sequence[Provider]) -> None:
+    def start(self, providers: Sequence[Provider | Speaker]) -> None:
         sessions = "".join(f"""
-              neighbor {provider.address} remote-as {provider.daemon.asn}
+              neighbor {provider.address} remote-as {provider.asn}
               neighbor {provider.address} bfd
               neighbor {provider.address} timers connect 1
               neighbor {provider.address} route-map nothing out""" for provider in providers)

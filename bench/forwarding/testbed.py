@@ -3,8 +3,6 @@
 import contextlib
 import io
 import ipaddress
-import socket
-import subprocess
 import sys
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
@@ -13,7 +11,7 @@ from pathlib import Path
 from harness.cable import Cable
 from harness.kestrel import Kestrel
 from harness.network import Host, Network
-from harness.paths import BUILD
+from harness.probe import Probe, udp_socket
 
 OWN_ASN = 64500
 PREFIXES_PER_ATTRIBUTE_SET = 40
@@ -62,14 +60,6 @@ def set_sysctl(host: Host, name: str, value: int) -> None:
         Path("/proc/sys", *name.split(".")).write_text(str(value))
 
 
-def udp_socket(host: Host, port: int) -> socket.socket:
-    with host.entered():
-        udp = host.cleanup.enter_context(socket.socket(type=socket.SOCK_DGRAM))
-    udp.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 << 20)
-    udp.bind(("", port))
-    return udp
-
-
 def kernel_route_count(host: Host) -> int:
     """Counts the host's own few routes too."""
     with host.entered():
@@ -85,7 +75,7 @@ class Provider:
         self.daemon = Kestrel(network, OWN_ASN + number, originate=list(more), hold_time=180)
         host = self.daemon.host
         self.cable = Cable(number, router, host)
-        self.address = self.cable.far.ipv4
+        self.address, self.asn = self.cable.far.ipv4, self.daemon.asn
         self.daemon.settings["originate_file"] = str(write_prefixes(host, addresses))
         # Nothing comes back from the router under test, so only it does any table work.
         self.daemon.neighbors.append({"address": self.cable.near.ipv4, "asn": OWN_ASN, "bfd": True,
@@ -106,18 +96,9 @@ class Testbed:
         self.sender = udp_socket(self.source, 0)
         set_sysctl(router, "net.ipv4.ip_forward", 1)
 
-    def probe(self, addresses: Sequence[str], expected: Provider, quiet: int,
-              patience: int) -> subprocess.Popen[str]:
+    def probe(self, addresses: Sequence[str], expected: Provider) -> Probe:
         other = self.backup if expected is self.primary else self.primary
-        sockets = {"--source": self.sender, "--expected": expected.sink, "--other": other.sink}
-        return subprocess.Popen(
-            [str(BUILD / "bin" / "bench-probe"),
-             str(self.source.write("addresses", "\n".join(addresses))),
-             f"--quiet={quiet}", f"--patience={patience}",
-             *(f"{option}={udp.fileno()}" for option, udp in sockets.items())],
-            pass_fds=[udp.fileno() for udp in sockets.values()], stdout=subprocess.PIPE, text=True)
+        return Probe(self.source, addresses, [self.sender], [expected.sink], [other.sink])
 
     def check_all_reach(self, addresses: Sequence[str], expected: Provider) -> None:
-        probe = self.probe(addresses, expected, quiet=0, patience=300)
-        probe.communicate()
-        assert probe.returncode == 0, "some prefixes are not forwarded as they should be"
+        self.probe(addresses, expected).finish()

@@ -10,11 +10,13 @@ Debian's BIRD 2.0.12 keeps the kernel route with the old metric when a cost chan
 fall here, and no core link fails. test_paths.py has costs that rise.
 """
 
-import shutil
 from collections.abc import Mapping
 
-from harness.cable import Cable
-from harness.examples import EXAMPLES, example_text, start_example
+import pytest
+
+from harness import origins
+from harness.examples import example_text
+from harness.isp import CORE, Borders, FullIsp
 from harness.kernel import gateway_to, kernel_routes
 from harness.kestrel import Kestrel
 from harness.network import Host, Network
@@ -28,7 +30,6 @@ MEMBER = ("198.18.0.0/24", "2001:db8:e000::/36")
 CUSTOMER = ("198.51.100.0/24", "2001:db8:1000::/36")
 VICTIMS = ("198.51.100.7", "2001:db8:1000::7")
 ROUTE_SERVER = "10.0.0.250"
-CORE = {"core12": "cable1", "core13": "cable2", "core23": "cable3"}
 
 Doors = Mapping[str, tuple[Host, str]]
 
@@ -49,23 +50,12 @@ def bird_router(host: Host, prefixes: tuple[str, str]) -> str:
         """ for version, prefix in zip((4, 6), prefixes)))
 
 
-class Isp:
+class Isp(Borders):
     def __init__(self, network: Network) -> None:
-        self.borders = [Kestrel(network) for _ in range(3)]
-        one, two, three = (border.host for border in self.borders)
-        self.transit_a, self.transit_b, self.customer, self.server = (
-            network.host() for _ in range(4))
+        super().__init__(network)
+        self.transit_a, self.transit_b, self.server = (network.host() for _ in range(3))
         self.member = Kestrel(network, 64520, originate=MEMBER)
-        self.cables = {number: Cable(number, *ends) for number, ends in enumerate(
-            [(one, two), (one, three), (two, three), (one, self.transit_a), (two, self.transit_b),
-             (one, self.customer), (three, self.customer)], 1)}
-        for number, border in enumerate(self.borders, 1):
-            border.host.ip(f"address add 10.255.0.{number} dev lo",
-                           f"address add fd00:ff::{number} dev lo")
-            make_router(border.host)
-            start_bird(border.host, example_text("isp/ospf.conf", CORE))
-            shutil.copy(EXAMPLES / "isp" / "customer-prefixes.txt", border.host.folder)
-            start_example(border, f"isp/border{number}.toml", {})
+        self.start(self.transit_a, self.transit_b)
         self._start_transits()
         self._start_exchange()
         self._start_customer()
@@ -175,3 +165,14 @@ def test_an_isp_carries_its_customer(network: Network) -> None:
     isp.cables[7].far.set_up(False)
     isp.wait_outbound(MEMBER, "member")
     isp.wait_inbound(isp.member.host, MEMBER, "border1")
+
+
+@pytest.mark.parametrize("version", [4, 6])
+def test_with_full_tables_a_drain_loses_no_packet_and_a_cut_is_repaired(
+        network: Network, version: int, full_size: bool) -> None:
+    isp = FullIsp(network, origins.generated(900_000 if full_size else 15_000, version), version)
+    assert isp.watch(lambda: isp.drain(1)) == (0, 0)
+    isp.restore(1)
+    outage = isp.watch(lambda: isp.cut(0))
+    print(f"after the cut, packets were lost for {outage.seconds:.2f} s")
+    assert outage.seconds > 0
