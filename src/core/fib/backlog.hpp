@@ -13,6 +13,7 @@ namespace kestrel {
 
 // Why a prefix's kernel route must be looked at, the most pressing first.
 enum class Chore : std::uint8_t {
+  clearing,    // it keeps many others from moving in one request
   removal,     // the kernel holds a route that should not be there
   correction,  // it sends the traffic the wrong way
   addition,    // it has no route
@@ -30,12 +31,13 @@ class Backlog {
     queue.waiting[group.page] |= group.prefixes;
   }
 
-  std::optional<PrefixGroup> take() {
+  std::optional<std::pair<Chore, PrefixGroup>> take() {
     for (Queue& queue : queues_) {
       if (queue.pages.empty()) continue;
       const PageId page = queue.pages.front();
       queue.pages.pop_front();
-      return PrefixGroup{page, std::exchange(queue.waiting[page], 0)};
+      return {{static_cast<Chore>(&queue - queues_.data()),
+               {page, std::exchange(queue.waiting[page], 0)}}};
     }
     return {};
   }
@@ -50,7 +52,7 @@ class Backlog {
     std::vector<PrefixMask> waiting;
   };
 
-  std::array<Queue, 4> queues_;
+  std::array<Queue, 5> queues_;
 };
 
 }  // namespace kestrel

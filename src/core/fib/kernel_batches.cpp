@@ -4,6 +4,7 @@
 
 #include <system_error>
 
+#include "core/fib/forwardable.hpp"
 #include "core/fib/kernel_table.hpp"
 
 namespace kestrel {
@@ -20,24 +21,29 @@ constexpr std::size_t groups_in_a_slice = 256;
 bool KernelTable::has_room() const { return flights_.size() < batches_in_flight; }
 
 KernelBatch KernelTable::take_batch() {
+  if (latches_.tip_what_is_ready(config_.smallest_branch)) reassess_broken();
   // A batch of their own, so that their outcome does not wait for the removal of routes.
   KernelBatch batch{.nexthops = pool_.take_failovers()};
   if (!batch.empty()) {
     flights_.push_back({.nexthops = batch.nexthops});
     return batch;
   }
-  pool_.collect();
+  if (pool_.collect()) reassess_all();
   batch.source = source_;
   Flight flight;
   for (std::size_t groups = 0;
        has_room() && groups < groups_in_a_slice && batch.routes.size() < routes_in_a_batch;
        ++groups) {
-    std::optional<PrefixGroup> group = backlog_.take();
-    if (!group) break;
-    Page& page = pages_[group->page];
-    group->prefixes &= page.stale & ~page.in_flight;
-    page.stale &= ~group->prefixes;
-    selection_.for_each_choice(*group,
+    const auto next = backlog_.take();
+    if (!next) break;
+    auto [chore, group] = *next;
+    Page& page = pages_[group.page];
+    group.prefixes &= page.stale & ~page.in_flight;
+    // What has become less pressing since is in a later queue too.
+    if (chore == Chore::clearing) group.prefixes = blocking_in(group);
+    if (chore == Chore::correction) group.prefixes &= page.behind;
+    page.stale &= ~group.prefixes;
+    selection_.for_each_choice(group,
                                [&](const Choice& choice) { write_choice(choice, batch, flight); });
   }
   flight.nexthops = batch.nexthops = pool_.take_requests();
@@ -51,9 +57,9 @@ std::optional<PathId> KernelTable::wanted_path(const Choice& choice) {
   const std::optional<Route> best = choice.forwarded();
   if (!best) return PathId::none;
   if (const PathId dead_end = dead_end_of(*best); dead_end != PathId::none) return dead_end;
-  std::optional<Route> backup = choice.backup(config_.multipath);
-  if (backup && (backup->discards() || backup->is_served())) backup.reset();
-  const PathId path = pool_.path_for(wanted_hops(choice), backup.transform(next_hop_of));
+  const std::optional<Route> backup = forwardable_backup(choice, config_.multipath);
+  const PathId path = pool_.path_for(wanted_hops(choice), backup.transform(next_hop_of),
+                                     branches_.find(*best, backup));
   return path == PathId::none ? std::nullopt : std::optional{path};
 }
 
@@ -69,15 +75,18 @@ void KernelTable::write_choice(const Choice& choice, KernelBatch& batch, Flight&
     const PathId before = page.paths.at(place);
     const bool doubtful = (page.doubtful & bit(place)) != 0;
     if (after == before && (!doubtful || after == PathId::none)) continue;
+    if (!choice.forwarded() && !doubtful && latches_.postpones_removals(before)) continue;
+    const PrefixId id = prefix_id(group.page, place);
+    const Latches::Fate fate = latches_.begin_leaving(id);
     page.paths.at(place) = after;
     pool_.retain(after);
     if (after == PathId::none && !pool_.holds_routes(before)) {
+      latches_.has_left(before, fate);
       pool_.release(before);
       continue;
     }
-    const PrefixId id = prefix_id(group.page, place);
     page.in_flight |= bit(place);
-    flight.writes.push_back({id, before, batch.routes.size()});
+    flight.writes.push_back({id, before, batch.routes.size(), fate});
     request(selection_.prefixes().prefix(id), before, after, doubtful, batch.routes);
   }
   page.doubtful &= ~group.prefixes;
@@ -94,10 +103,10 @@ void KernelTable::request(const Prefix& prefix, PathId before, PathId after, boo
   const bool replaces =
       pool_.holds_routes(before) && after != PathId::none && same_kind && !has_rival;
   if (after != PathId::none) {
-    requests.push_back({prefix, replaces ? replace : add, pool_.object_of(after)});
+    requests.push_back(pool_.request_for(prefix, replaces ? replace : add, after));
   }
   if (pool_.holds_routes(before) && !replaces)
-    requests.push_back({prefix, remove, pool_.object_of(before)});
+    requests.push_back(pool_.request_for(prefix, remove, before));
 }
 
 void KernelTable::finish_batch(const KernelOutcome& outcome) {
@@ -123,6 +132,7 @@ void KernelTable::finish_batch(const KernelOutcome& outcome) {
     if (page_of(write.id) != group.page) assess(std::exchange(group, {page_of(write.id), 0}));
     pages_[group.page].in_flight &= ~bit(place_of(write.id));
     if (!write.awaits_retry) group.prefixes |= bit(place_of(write.id));
+    latches_.has_left(write.before, write.fate);
     pool_.release(write.before);
   }
   assess(group);
@@ -142,6 +152,7 @@ void KernelTable::undo(Write& write, int error) {
   Page& page = pages_[page_of(write.id)];
   const PathId asked = std::exchange(page.paths.at(place_of(write.id)), write.before);
   const bool is_paths_fault = pool_.is_worth_replacing(asked);
+  latches_.has_left(asked, latches_.begin_leaving(write.id));
   pool_.retain(write.before);
   pool_.release(asked);
   const PrefixMask prefix = bit(place_of(write.id));

@@ -17,6 +17,16 @@ PrefixMask places_with(PathId path, const auto& paths, PrefixMask among) {
   return found;
 }
 
+// Calls `visit(path, places)` for each path that those places have.
+void for_each_path(const auto& paths, PrefixMask places, const auto& visit) {
+  while (places != 0) {
+    const PathId path = paths.at(lowest_bit(places));
+    const PrefixMask alike = places_with(path, paths, places);
+    places &= ~alike;
+    visit(path, alike);
+  }
+}
+
 }  // namespace
 
 KernelTable::KernelTable(const Table& table, const NetworkView& view, const FibConfig& config,
@@ -29,7 +39,10 @@ KernelTable::KernelTable(const Table& table, const NetworkView& view, const FibC
       pool_{resolver_} {}
 
 void KernelTable::reconfigure(const FibConfig& config) {
-  if (std::exchange(config_, config).multipath != config.multipath) reassess_all();
+  if (std::exchange(config_, config).multipath != config.multipath) {
+    branches_.note_changes(selection_.prefixes().size());
+    reassess_all();
+  }
   follow_source_addresses();
 }
 
@@ -113,6 +126,12 @@ void KernelTable::follow_resolver() {
   for (const Slot source : affected) events_.resolution_changed(source);
 }
 
+// A route that names its gateway goes without a word with its link's last IPv4 address.
+void KernelTable::address_removed() {
+  follow_source_addresses();
+  if (pool_.lose_inline_gateways()) reassess_broken();
+}
+
 void KernelTable::carrier_lost(unsigned interface) {
   if (pool_.lose_interface(interface)) reassess_broken();
 }
@@ -155,6 +174,7 @@ void KernelTable::rewrite_all() {
 void KernelTable::route_changed(const RouteChange& change) {
   Page& page = grow_to(change.group.page);
   page.resting &= ~change.group.prefixes;
+  branches_.note_changes(count_bits(change.group.prefixes));
   const Choice choice = selection_.choice_for(change.group);
   const std::optional<Route> before = selection_.route_before(change);
   if (!before) page.located &= ~change.group.prefixes;  // ids are reused
@@ -165,6 +185,7 @@ void KernelTable::route_changed(const RouteChange& change) {
 
 void KernelTable::offer_changed(const OfferChange& change) {
   const PrefixGroup group = change.group;
+  branches_.note_changes(count_bits(group.prefixes));
   // An offer that carries a share of the traffic may have gone, though the installed one stays.
   if (config_.multipath > 1) {
     assess(group);
@@ -229,15 +250,17 @@ void KernelTable::assess(const Choice& choice) {
 
   PrefixMask held = 0;
   PrefixMask right = 0;
-  for (PrefixMask rest = group.prefixes; rest != 0;) {
-    const PathId path = page.paths.at(lowest_bit(rest));
-    const PrefixMask alike = places_with(path, page.paths, rest);
-    rest &= ~alike;
+  for_each_path(page.paths, group.prefixes, [&](PathId path, PrefixMask alike) {
+    const bool leads_there = is_dead_end ? path == dead_end : pool_.leads_to(path, wanted);
     if (pool_.holds_routes(path)) held |= alike;
-    if (is_dead_end ? path == dead_end : pool_.leads_to(path, wanted)) right |= alike;
+    if (leads_there) right |= alike;
+    if (pool_.is_latched(path)) {
+      note_fate(path, {group.page, alike},
+                leads_there || is_dead_end ? Latches::Fate::stays : latches_.fate_of(path, wanted));
+    }
     // What is in flight may be the very request that names the backup.
     if (pool_.fell_back_to(path, wanted)) right |= alike & ~page.in_flight;
-  }
+  });
   right &= ~page.resting & ~(page.behind & (page.in_flight | page.doubtful));
 
   Overlaps overlaps;
@@ -260,6 +283,21 @@ void KernelTable::assess(const Choice& choice) {
   if (wrong != 0 || postpones_announcements_) note_news(group.page);
   // What is in flight stays behind, even if nothing is wanted now: the same route may come back.
   catch_up({group.page, group.prefixes & ~wrong & ~page.in_flight});
+}
+
+void KernelTable::note_fate(PathId path, PrefixGroup group, Latches::Fate fate) {
+  for (const unsigned place : SetBits{group.prefixes})
+    latches_.note(path, prefix_id(group.page, place), fate);
+  if (latches_.is_clearing(path)) backlog_.add(Chore::clearing, {group.page, blocking_in(group)});
+}
+
+PrefixMask KernelTable::blocking_in(PrefixGroup group) const {
+  PrefixMask blocking = 0;
+  for_each_path(at(group.page).paths, group.prefixes, [&](PathId path, PrefixMask alike) {
+    for (const unsigned place : SetBits{latches_.is_clearing(path) ? alike : 0})
+      blocking |= latches_.blocks(path, prefix_id(group.page, place)) ? bit(place) : 0;
+  });
+  return blocking;
 }
 
 KernelTable::Overlaps KernelTable::find_overlaps(PrefixGroup group,
@@ -323,16 +361,16 @@ void KernelTable::reassess_all() {
 // Those that wait for the kernel, or whose path has lost something.
 PrefixMask KernelTable::broken_in(const Page& page) const {
   PrefixMask broken = page.behind;
-  for (PrefixMask rest = ~broken; rest != 0;) {
-    const PathId path = page.paths.at(lowest_bit(rest));
-    const PrefixMask alike = places_with(path, page.paths, rest);
-    rest &= ~alike;
+  for_each_path(page.paths, ~broken, [&](PathId path, PrefixMask alike) {
     if (!pool_.is_whole(path)) broken |= alike;
-  }
+  });
   return broken;
 }
 
 Instant KernelTable::advance(Instant now) {
+  if (branches_.advance(now)) reassess_all();
+  if (latches_.tip_what_is_ready(config_.smallest_branch)) reassess_broken();
+  if (latches_.advance(now)) reassess_broken();
   const auto assess_page = [&](PageId page) {
     assess({page, thorough_walks_owed_ > 0 ? ~PrefixMask{0} : broken_in(at(page))});
   };
@@ -347,7 +385,9 @@ Instant KernelTable::advance(Instant now) {
   }
   report_standings();
   const bool can_write = pool_.has_requests() || (has_room() && !backlog_.empty());
-  return walks_owed_ > 0 || can_write ? now : retry_at_;
+  return walks_owed_ > 0 || can_write
+             ? now
+             : std::min({retry_at_, branches_.deadline(), latches_.deadline()});
 }
 
 void KernelTable::retry_refused(Instant now) {
@@ -370,7 +410,8 @@ void KernelTable::probe_refused_gateways() {
 
 bool KernelTable::is_settled() const {
   return walks_owed_ == 0 && pages_with_news_.empty() && backlog_.empty() && flights_.empty() &&
-         !pool_.has_requests() && !postpones_announcements_;
+         !pool_.has_requests() && !postpones_announcements_ && branches_.is_settled() &&
+         latches_.deadline() == never;
 }
 
 bool KernelTable::has_caught_up() const {

@@ -9,6 +9,8 @@
 #include "core/config/config.hpp"
 #include "core/decision/table_observer.hpp"
 #include "core/fib/backlog.hpp"
+#include "core/fib/branches.hpp"
+#include "core/fib/latches.hpp"
 #include "core/fib/nexthop_pool.hpp"
 #include "core/fib/own_links.hpp"
 #include "core/selection/selection.hpp"
@@ -67,6 +69,7 @@ class KernelTable : public TableObserver {
   void network_changed();
   // Routes lose their source with the address, even if it is back before network_changed().
   void follow_source_addresses();
+  void address_removed();
   void carrier_lost(unsigned interface);
   void nexthop_removed(NexthopId id);
   void route_disturbed(const Prefix& prefix);
@@ -113,6 +116,7 @@ class KernelTable : public TableObserver {
     PrefixId id = 0;
     PathId before = PathId::none;  // stays retained until the outcome is known
     std::size_t request = 0;       // the one that decides it
+    Latches::Fate fate{};          // on the path before
     bool awaits_retry = false;
   };
   struct Flight {
@@ -129,6 +133,8 @@ class KernelTable : public TableObserver {
   static PathId dead_end_of(Route route);  // `none` if it leads somewhere
   void assess(PrefixGroup group);
   void assess(const Choice& choice);
+  void note_fate(PathId path, PrefixGroup group, Latches::Fate fate);
+  [[nodiscard]] PrefixMask blocking_in(PrefixGroup group) const;
   Overlaps find_overlaps(PrefixGroup group, const std::optional<Address>& next_hop);
   void catch_up(PrefixGroup group);
   void note_news(PageId page);
@@ -158,6 +164,8 @@ class KernelTable : public TableObserver {
   Events events_;
   Resolver resolver_;
   NexthopPool pool_;
+  Branches branches_{selection_, view_, config_};
+  Latches latches_{pool_};
   std::vector<Address> neighbors_;
   OwnLinks own_links_;
   boost::container::deque<Page, void, LargeBlocks> pages_;

@@ -18,10 +18,33 @@ bool is_among(const OfferedHops& hops, const OfferedHop& hop) {
 
 }  // namespace
 
-PathId NexthopPool::path_for(const OfferedHops& sharers, const std::optional<OfferedHop>& backup) {
-  Team hops{{hop_for(sharers.front())}};
-  if (!hops.all.front()) return PathId::none;
+PathId NexthopPool::path_for(const OfferedHops& sharers, const std::optional<OfferedHop>& backup,
+                             Branch branch) {
+  const std::shared_ptr<Hop> best = hop_for(sharers.front());
+  if (!best) return PathId::none;
+  const Slot payer = payer_among(sharers, backup);
+  const bool may_add_group = has_room(spending_[payer].groups, most_groups);
+  Team hops = team_for(best, sharers, backup, may_add_group);
+  const bool is_as_wanted = !hops.is_inline && hops.all.size() == (backup ? 2 : 1);
+  hops.branch = is_as_wanted && sharers.size() == 1 ? branch : Branch::none;
+  const auto is_new = [&] { return !path_ids_.contains(hops); };
+  if (hops.branch != Branch::none && is_new() && !has_room(latched_.size(), most_latches))
+    hops.branch = Branch::none;
+  if (hops.is_group() && !may_add_group && is_new()) hops = {{best}, 1};
+  const auto found = path_ids_.find(hops);
+  return found == path_ids_.end() ? add_path(hops, payer) : found->second;
+}
+
+NexthopPool::Team NexthopPool::team_for(const std::shared_ptr<Hop>& best,
+                                        const OfferedHops& sharers,
+                                        const std::optional<OfferedHop>& backup,
+                                        bool may_add_hops) {
+  Team hops{{best}, 1, Branch::none, best->alone == no_nexthop};
+  if (hops.is_inline) return hops;
   const auto enlist = [&](const OfferedHop& name) {
+    const auto known = hops_.find(name);
+    const bool has_objects = known != hops_.end() && known->second->alone != no_nexthop;
+    if (!has_objects && !(may_add_hops && has_room(spending_[name.source].hops, most_hops))) return;
     if (auto hop = refused_.contains(name) ? nullptr : hop_for(name))
       hops.all.push_back(std::move(hop));
   };
@@ -29,30 +52,81 @@ PathId NexthopPool::path_for(const OfferedHops& sharers, const std::optional<Off
   std::ranges::sort(hops.all, {}, &Hop::name);
   hops.sharer_count = hops.all.size();
   if (backup) enlist(*backup);
-  const auto [entry, is_new] = path_ids_.try_emplace(hops);
-  if (!is_new) return entry->second;
+  return hops;
+}
 
+// The neighbor with the most next hops, since it is the one that multiplies the groups.
+Slot NexthopPool::payer_among(const OfferedHops& sharers, const std::optional<OfferedHop>& backup) {
+  const auto hops_of = [this](const OfferedHop& hop) { return spending_[hop.source].hops; };
+  const OfferedHop& most = *std::ranges::max_element(sharers, {}, hops_of);
+  return backup && hops_of(*backup) > hops_of(most) ? backup->source : most.source;
+}
+
+PathId NexthopPool::add_path(const Team& hops, Slot payer) {
   if (free_paths_.empty()) {
     free_paths_.push_back(PathId{static_cast<std::uint32_t>(paths_.size())});
     paths_.emplace_back();
   }
-  const PathId id = entry->second = free_paths_.back();
+  const PathId id = path_ids_[hops] = free_paths_.back();
   free_paths_.pop_back();
-  at(id) = {.hops = hops, .object = hops.is_group() ? ids_.take() : hops.all.front()->alone};
+  Path& path = at(id) = {.hops = hops, .payer = payer};
+  path.object = hops.is_inline ? inline_nexthop : hops.all.front()->alone;
+  if (hops.branch != Branch::none) {
+    path.object = path.latch = ids_.take();
+    latched_.insert(id);
+    unwritten_latches_.push_back(id);
+  }
+  if (hops.is_group()) {
+    path.object = ids_.take();
+    groups_[path.object] = id;
+    ++spending_[payer].groups;
+    unwritten_groups_.push_back(id);
+  }
   for (const std::shared_ptr<Hop>& hop : hops.all) ++hop->paths;
-  if (hops.is_group()) unwritten_groups_.push_back(id);
   maybe_unused_.push_back(id);
   return id;
 }
 
 std::shared_ptr<NexthopPool::Hop> NexthopPool::hop_for(const OfferedHop& name) {
-  if (const auto found = hops_.find(name); found != hops_.end()) return found->second;
-  const std::optional<Gateway> gateway = resolver_.gateway(name);
-  if (!gateway || suspects_.contains(name.source)) return nullptr;
-  auto hop = std::make_shared<Hop>(Hop{name, *gateway, ids_.take(), ids_.take()});
-  hops_.emplace(name, hop);
-  unwritten_hops_.push_back(hop);
-  return hop;
+  auto found = hops_.find(name);
+  if (found == hops_.end()) {
+    const std::optional<Gateway> gateway = resolver_.gateway(name);
+    if (!gateway || suspects_.contains(name.source)) return nullptr;
+    found = hops_.emplace(name, std::make_shared<Hop>(name, *gateway)).first;
+  }
+  Hop& hop = *found->second;
+  if (hop.alone == no_nexthop && has_room(spending_[name.source].hops, most_hops)) {
+    ++spending_[name.source].hops;
+    hop.alone = ids_.take();
+    hop.member = ids_.take();
+    unwritten_hops_.push_back(found->second);
+  }
+  return found->second;
+}
+
+bool NexthopPool::has_room(std::size_t used, std::size_t most) {
+  has_denied_ |= used >= most;
+  return used < most;
+}
+
+// Only at half, so that a full budget does not cost a walk of the table for each change.
+void NexthopPool::note_room(std::size_t used, std::size_t most) {
+  if (used == most / 2) has_room_again_ |= std::exchange(has_denied_, false);
+}
+
+void NexthopPool::release(const std::shared_ptr<Hop>& hop) {
+  if (--hop->paths > 0 || !std::exchange(hop->alive, false)) return;
+  if (hop->alone != no_nexthop) {
+    removals_.insert(removals_.end(), {hop->member, hop->alone});
+    note_room(--spending_[hop->name.source].hops, most_hops);
+  }
+  hops_.erase(hop->name);
+}
+
+RouteRequest NexthopPool::request_for(const Prefix& prefix, RouteRequest::Action action,
+                                      PathId id) const {
+  const Team& hops = at(id).hops;
+  return {prefix, action, at(id).object, hops.is_inline ? hops.all.front()->gateway : Gateway{}};
 }
 
 void NexthopPool::release(PathId id) {
@@ -61,29 +135,31 @@ void NexthopPool::release(PathId id) {
 
 bool NexthopPool::holds_routes(PathId id) const {
   if (id <= PathId::unreachable) return id != PathId::none;
+  if (at(id).hops.is_inline || is_latched_without_backup(id)) return true;
   return at(id).alive && std::ranges::any_of(at(id).hops.all, is_alive);
 }
 
 bool NexthopPool::is_whole(PathId id) const {
-  return at(id).alive && std::ranges::all_of(at(id).hops.all, is_alive);
+  return at(id).is_open && std::ranges::all_of(at(id).hops.all, is_alive);
 }
 
 bool NexthopPool::leads_to(PathId id, const OfferedHops& wanted) const {
   const auto is_wanted = [&](const auto& hop) { return hop->alive && is_among(wanted, hop->name); };
-  return id > PathId::unreachable && at(id).alive &&
+  return id > PathId::unreachable && at(id).alive && at(id).tip == Tip::none &&
          std::ranges::all_of(at(id).hops.sharers(), is_wanted);
 }
 
 bool NexthopPool::fell_back_to(PathId id, const OfferedHops& wanted) const {
   const Team& hops = at(id).hops;
+  const Hop* backup = hops.backup();
+  const bool wants_backup = backup != nullptr && backup->alive && is_among(wanted, backup->name);
+  if (at(id).alive && at(id).tip == Tip::done) return wants_backup;
   if (!at(id).alive || std::ranges::all_of(hops.sharers(), is_alive)) return false;
   const auto is_wanted_or_gone = [&](const auto& hop) {
     return hop->alive ? is_among(wanted, hop->name) : !leaving_.contains(hop->member);
   };
-  if (!std::ranges::all_of(hops.sharers(), is_wanted_or_gone)) return false;
-  if (std::ranges::any_of(hops.sharers(), is_alive)) return true;
-  const Hop* backup = hops.backup();
-  return backup != nullptr && backup->alive && is_among(wanted, backup->name);
+  return std::ranges::all_of(hops.sharers(), is_wanted_or_gone) &&
+         (wants_backup || std::ranges::any_of(hops.sharers(), is_alive));
 }
 
 bool NexthopPool::is_worth_replacing(PathId id) const {
@@ -92,14 +168,14 @@ bool NexthopPool::is_worth_replacing(PathId id) const {
 }
 
 void NexthopPool::lose_source(Slot source) {
-  lose_hops([&](const Hop& hop) { return hop.name.source == source; });
+  lose_hops([&](const Hop& hop) { return hop.name.source == source; }, Stranded::kept);
   std::erase_if(refused_, [&](const OfferedHop& hop) { return hop.source == source; });
   suspects_.erase(source);
 }
 
 bool NexthopPool::set_suspect(Slot source, bool is_suspect) {
   if (!is_suspect) return suspects_.erase(source) > 0;
-  lose_hops([&](const Hop& hop) { return hop.name.source == source; });
+  lose_hops([&](const Hop& hop) { return hop.name.source == source; }, Stranded::kept);
   return suspects_.insert(source).second;
 }
 
@@ -108,6 +184,10 @@ bool NexthopPool::lose_interface(unsigned interface) {
 }
 
 bool NexthopPool::lose_object(NexthopId id) {
+  if (const PathId latched = path_with_latch(id); latched != PathId::none) {
+    lose_latch(latched);
+    return true;
+  }
   if (const PathId group = group_with(id); group != PathId::none) {
     drop_path(group);
     return true;
@@ -115,98 +195,132 @@ bool NexthopPool::lose_object(NexthopId id) {
   return lose_hops([&](const Hop& hop) { return hop.alone == id || hop.member == id; });
 }
 
+bool NexthopPool::lose_inline_gateways() {
+  bool has_any = false;
+  for (const auto& [name, hop] : hops_) has_any |= drop_inline_path(hop);
+  return has_any;
+}
+
+bool NexthopPool::drop_inline_path(const std::shared_ptr<Hop>& hop) {
+  const auto found = path_ids_.find({{hop}, 1, Branch::none, true});
+  if (found == path_ids_.end()) return false;
+  drop_path(found->second);
+  return true;
+}
+
 bool NexthopPool::follow_resolver() {
   refused_.clear();
+  bool has_dropped = false;
   for (const auto& [name, hop] : hops_) {
     const Gateway gateway = resolver_.gateway(name).value_or(hop->gateway);
-    if (std::exchange(hop->gateway, gateway) != gateway) unwritten_hops_.push_back(hop);
+    if (std::exchange(hop->gateway, gateway) == gateway) continue;
+    unwritten_hops_.push_back(hop);
+    has_dropped |= drop_inline_path(hop);
+    std::ranges::copy_if(latched_, std::back_inserter(unwritten_latches_),
+                         [&](PathId id) { return at(id).hops.all.front() == hop; });
   }
-  return lose_hops([&](const Hop& hop) { return !resolver_.gateway(hop.name); });
+  return lose_hops([&](const Hop& hop) { return !resolver_.gateway(hop.name); }) || has_dropped;
 }
 
 bool NexthopPool::note_outcome(const NexthopRequest& request, bool refused) {
-  if (request.action == remove) return leaving_.erase(request.id) > 0;
-  if (!refused) return false;
+  if (request.action == remove) return leaving_.erase(request.id) > 0 || confirm_tip(request);
+  if (!refused) return confirm_tip(request);
   if (const PathId group = group_with(request.id); group != PathId::none) {
     const Team& hops = at(group).hops;
     const std::size_t blameless = hops.sharer_count == 1 ? 1 : 0;
-    if (std::ranges::all_of(hops.all, is_alive)) {
+    if (is_whole(group)) {
       for (const auto& hop : hops.all | std::views::drop(blameless)) refused_.insert(hop->name);
     }
   }
   return lose_object(request.id);
 }
 
+// Replacing a group walks the table. A latched one's routes can as well be written to a new one.
 void NexthopPool::doubt_all() {
+  for (const PathId id : latched_) close(id);
   for (const auto& [name, hop] : hops_) unwritten_hops_.push_back(hop);
   for (const auto& [hops, id] : path_ids_) unwritten_groups_.push_back(id);
 }
 
-bool NexthopPool::lose_hops(const std::function<bool(const Hop&)>& is_lost) {
-  return 0 < std::erase_if(hops_, [&](const auto& entry) {
-           Hop& hop = *entry.second;
-           if (!is_lost(hop)) return false;
-           hop.alive = false;
-           failovers_.push_back(hop.member);
-           leaving_.insert(hop.member);
-           removals_.push_back(hop.alone);
-           return true;
-         });
+bool NexthopPool::lose_hops(const std::function<bool(const Hop&)>& is_lost, Stranded stranded) {
+  const std::size_t lost = std::erase_if(hops_, [&](const auto& entry) {
+    Hop& hop = *entry.second;
+    if (!is_lost(hop)) return false;
+    hop.alive = false;
+    if (hop.alone == no_nexthop) return true;
+    failovers_.push_back({remove, hop.member});
+    leaving_.insert(hop.member);
+    removals_.push_back(hop.alone);
+    note_room(--spending_[hop.name.source].hops, most_hops);
+    return true;
+  });
+  if (lost > 0) follow_lost_primaries(stranded);
+  return lost > 0;
+}
+
+void NexthopPool::close(PathId id) {
+  if (std::exchange(at(id).is_open, false)) path_ids_.erase(at(id).hops);
 }
 
 void NexthopPool::drop_path(PathId id) {
   Path& path = at(id);
   if (!std::exchange(path.alive, false)) return;
-  path_ids_.erase(path.hops);
-  if (path.hops.is_group()) removals_.push_back(path.object);
+  close(id);
+  if (path.hops.is_group()) {
+    removals_.push_back(path.object);
+    groups_.erase(path.object);
+    note_room(--spending_[path.payer].groups, most_groups);
+  }
+  remove_latch(id);
 }
 
 PathId NexthopPool::group_with(NexthopId object) const {
-  for (const auto& [hops, id] : path_ids_) {
-    if (hops.is_group() && at(id).object == object) return id;
-  }
-  return PathId::none;
+  const auto found = groups_.find(object);
+  return found == groups_.end() ? PathId::none : found->second;
 }
 
 bool NexthopPool::has_requests() const {
   return !maybe_unused_.empty() || !failovers_.empty() || !removals_.empty() ||
-         !unwritten_hops_.empty() || !unwritten_groups_.empty() || !probes_.empty();
+         !unwritten_hops_.empty() || !unwritten_latches_.empty() || !unwritten_groups_.empty() ||
+         !probes_.empty();
 }
 
-void NexthopPool::collect() {
+bool NexthopPool::collect() {
   for (const PathId id : std::exchange(maybe_unused_, {})) {
     if (at(id).users > 0 || at(id).hops.all.empty()) continue;
     drop_path(id);
     const Team hops = std::exchange(at(id), {}).hops;
     free_paths_.push_back(id);
-    for (const std::shared_ptr<Hop>& hop : hops.all) {
-      if (--hop->paths > 0 || !std::exchange(hop->alive, false)) continue;
-      removals_.insert(removals_.end(), {hop->member, hop->alone});
-      hops_.erase(hop->name);
-    }
+    for (const std::shared_ptr<Hop>& hop : hops.all) release(hop);
   }
+  return std::exchange(has_room_again_, false);
 }
 
 std::vector<NexthopRequest> NexthopPool::take_failovers() {
-  std::vector<NexthopRequest> requests;
-  for (const NexthopId id : std::exchange(failovers_, {})) request_removal(id, requests);
-  return requests;
+  for (const NexthopRequest& request : failovers_) {
+    if (request.action == remove) ids_.give_back(request.id);
+  }
+  return std::exchange(failovers_, {});
 }
 
 std::vector<NexthopRequest> NexthopPool::take_requests() {
   std::vector<NexthopRequest> requests;
   for (const NexthopId id : std::exchange(removals_, {})) request_removal(id, requests);
   for (const std::shared_ptr<Hop>& hop : std::exchange(unwritten_hops_, {})) {
-    if (!hop->alive) continue;
+    if (!hop->alive || hop->alone == no_nexthop) continue;
     // With the carrier, the kernel drops a link's objects newest first. So the groups move before
     // the walk there too.
     requests.push_back({set_gateway, hop->alone, hop->gateway});
     requests.push_back({set_gateway, hop->member, hop->gateway});
   }
-  for (const PathId id : std::exchange(unwritten_groups_, {})) {
+  for (const PathId id : std::exchange(unwritten_latches_, {})) {
     const Path& path = at(id);
-    if (path.alive && path.hops.is_group() && std::ranges::all_of(path.hops.all, is_alive))
-      requests.push_back(group_request(path));
+    if (!is_latched(id) || !path.hops.all.front()->alive) continue;
+    if (path.tip == Tip::none || !path.hops.is_group())
+      requests.push_back({set_gateway, path.latch, path.hops.all.front()->gateway});
+  }
+  for (const PathId id : std::exchange(unwritten_groups_, {})) {
+    if (at(id).hops.is_group() && is_whole(id)) requests.push_back(group_request(at(id)));
   }
   for (const Gateway& gateway : std::exchange(probes_, {})) {
     requests.push_back({set_gateway, ids_.take(), gateway});
@@ -216,7 +330,7 @@ std::vector<NexthopRequest> NexthopPool::take_requests() {
 }
 
 NexthopRequest NexthopPool::group_request(const Path& path) {
-  NexthopRequest request{set_group, path.object};
+  NexthopRequest request{.action = set_group, .id = path.object, .latch = path.latch};
   for (const std::shared_ptr<Hop>& hop : path.hops.sharers())
     request.sharers.push_back(hop->member);
   if (const Hop* backup = path.hops.backup()) request.backup = backup->member;

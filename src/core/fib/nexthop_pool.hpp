@@ -6,6 +6,7 @@
 #include <memory>
 #include <set>
 #include <span>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -19,6 +20,9 @@ using OfferedHops = boost::container::small_vector<OfferedHop, 4>;
 // The next hops that share the traffic, and their backup: all that a kernel route has to say.
 enum class PathId : std::uint32_t { none, discard, unreachable };
 
+// Names routes that are likely to move together. See branches.hpp.
+enum class Branch : std::size_t { none };
+
 // The kernel nexthop objects that routes share, so that losing a neighbor is a few requests.
 //
 // Each next hop has two objects. One is a member of a group for every combination that routes use;
@@ -26,21 +30,35 @@ enum class PathId : std::uint32_t { none, discard, unreachable };
 // The other serves the routes without a backup; removing it takes them along, which does take a
 // walk, and so comes second. A next hop that was lost stays lost: if it returns, it gets new
 // objects.
+//
+// A branch's path also has a *latch*: a third object for its next hop, which no other path uses. In
+// a group, removing it *tips* just that path to its backup. Without a backup, the routes point at
+// the latch itself, and a tip gives it another gateway.
+//
+// Each neighbor has a budget. Beyond it, routes name their gateway, or go without a group.
 class NexthopPool {
  public:
+  static constexpr std::size_t most_hops = 2048;    // of one neighbor that have objects
+  static constexpr std::size_t most_groups = 4096;  // that one neighbor pays for
+  static constexpr std::size_t most_latches = 128;  // those of closed paths too
+
   explicit NexthopPool(Resolver& resolver) : resolver_{resolver} {}
 
   void take_ids_from(NexthopRange range) { ids_ = NexthopIds{range}; }
 
   // `none` if the first does not resolve. Retain the path before the next collect().
-  PathId path_for(const OfferedHops& sharers, const std::optional<OfferedHop>& backup);
+  PathId path_for(const OfferedHops& sharers, const std::optional<OfferedHop>& backup,
+                  Branch branch);
   void retain(PathId id) { ++at(id).users; }
   void release(PathId id);
+  [[nodiscard]] std::size_t users(PathId id) const { return at(id).users; }
 
-  [[nodiscard]] NexthopId object_of(PathId id) const { return at(id).object; }
+  [[nodiscard]] RouteRequest request_for(const Prefix& prefix, RouteRequest::Action action,
+                                         PathId id) const;
   // False once a route on this path is gone from the kernel, or will be by the next batch.
   [[nodiscard]] bool holds_routes(PathId id) const;
-  [[nodiscard]] bool is_whole(PathId id) const;  // it has lost nothing, not even its backup
+  // Whether it is open, and has lost nothing, not even its backup.
+  [[nodiscard]] bool is_whole(PathId id) const;
   // Whether the path has all its sharers, and they are among these.
   [[nodiscard]] bool leads_to(PathId id, const OfferedHops& wanted) const;
   // Whether it has lost next hops, and the kernel is known to have moved their traffic to these.
@@ -48,11 +66,24 @@ class NexthopPool {
   // Whether a route failed only because its path fell apart, so that another path may do.
   [[nodiscard]] bool is_worth_replacing(PathId id) const;
 
+  [[nodiscard]] bool is_latched(PathId id) const {
+    return at(id).latch != no_nexthop && latched_.contains(id);
+  }
+  [[nodiscard]] bool is_latched_without_backup(PathId id) const;
+  // The one that a tip could reach, if there is one.
+  [[nodiscard]] const OfferedHop& choose_among(PathId id, const OfferedHops& wanted) const;
+  bool can_tip(PathId id, const OfferedHop& to);
+  void tip(PathId id, const OfferedHop& to);
+  // path_for() gives another in its place from now on, so its routes leave as they are written.
+  void close(PathId id);
+  void drop_if_stranded(PathId id);  // if its only next hop is lost
+
   void lose_source(Slot source);
   // These return whether routes must be looked at again.
   bool set_suspect(Slot source, bool is_suspect);  // while it is, no path leads to it
   bool lose_interface(unsigned interface);
   bool lose_object(NexthopId id);
+  bool lose_inline_gateways();
   bool follow_resolver();
   bool note_outcome(const NexthopRequest& request, bool refused);
   // Makes an object and removes it again, to see whether the kernel would take the gateway.
@@ -61,8 +92,9 @@ class NexthopPool {
   void doubt_all();
 
   [[nodiscard]] bool has_requests() const;
-  // Drops the paths that no route uses any more.
-  void collect();
+  // Drops the paths that no route uses any more. True if routes that a budget held back may now
+  // fit.
+  bool collect();
   // The requests that move groups to their backups. They go before all the others.
   std::vector<NexthopRequest> take_failovers();
   std::vector<NexthopRequest> take_requests();
@@ -71,7 +103,7 @@ class NexthopPool {
   struct Hop {
     OfferedHop name;
     Gateway gateway;
-    NexthopId alone{};
+    NexthopId alone{};  // neither is set beyond the budget
     NexthopId member{};
     std::size_t paths = 0;
     bool alive = true;
@@ -80,6 +112,8 @@ class NexthopPool {
     boost::container::small_vector<std::shared_ptr<Hop>, 2>
         all;  // the sharers, sorted, then a backup
     std::size_t sharer_count = 0;
+    Branch branch = Branch::none;
+    bool is_inline = false;
 
     [[nodiscard]] std::span<const std::shared_ptr<Hop>> sharers() const {
       return {all.data(), sharer_count};
@@ -89,40 +123,72 @@ class NexthopPool {
     }
     [[nodiscard]] bool is_group() const { return all.size() > 1; }
     bool operator<(const Team& other) const {
-      return sharer_count != other.sharer_count ? sharer_count < other.sharer_count
-                                                : all < other.all;
+      return std::tie(sharer_count, branch, is_inline, all) <
+             std::tie(other.sharer_count, other.branch, other.is_inline, other.all);
     }
   };
+  enum class Tip : std::uint8_t { none, asked, done };
   struct Path {
     Team hops;
     NexthopId object{};
+    NexthopId latch{};
+    Slot payer = local_slot;  // for a group
     std::size_t users = 0;
     bool alive = true;
+    bool is_open = true;
+    Tip tip = Tip::none;
   };
+  struct Spending {
+    std::size_t hops = 0;
+    std::size_t groups = 0;
+  };
+  // What becomes of a latched path whose only next hop is lost.
+  enum class Stranded : bool { dropped, kept };
 
   [[nodiscard]] Path& at(PathId id) { return paths_[std::to_underlying(id)]; }
   [[nodiscard]] const Path& at(PathId id) const { return paths_[std::to_underlying(id)]; }
   std::shared_ptr<Hop> hop_for(const OfferedHop& name);
-  bool lose_hops(const std::function<bool(const Hop&)>& is_lost);
+  Team team_for(const std::shared_ptr<Hop>& best, const OfferedHops& sharers,
+                const std::optional<OfferedHop>& backup, bool may_add_hops);
+  Slot payer_among(const OfferedHops& sharers, const std::optional<OfferedHop>& backup);
+  PathId add_path(const Team& hops, Slot payer);
+  bool has_room(std::size_t used, std::size_t most);
+  void note_room(std::size_t used, std::size_t most);
+  void release(const std::shared_ptr<Hop>& hop);
+  bool lose_hops(const std::function<bool(const Hop&)>& is_lost,
+                 Stranded stranded = Stranded::dropped);
+  bool drop_inline_path(const std::shared_ptr<Hop>& hop);
   void request_removal(NexthopId id, std::vector<NexthopRequest>& requests);
   void drop_path(PathId id);
   [[nodiscard]] static NexthopRequest group_request(const Path& path);
   [[nodiscard]] PathId group_with(NexthopId object) const;
+
+  bool confirm_tip(const NexthopRequest& request);
+  void lose_latch(PathId id);
+  void follow_lost_primaries(Stranded stranded);
+  void remove_latch(PathId id);
+  [[nodiscard]] PathId path_with_latch(NexthopId object) const;
 
   Resolver& resolver_;
   NexthopIds ids_{{}};
   std::map<OfferedHop, std::shared_ptr<Hop>> hops_;
   std::set<OfferedHop> refused_;  // in groups, lest a refusal cost the installed route too
   std::set<Slot> suspects_;
-  std::set<NexthopId> leaving_;  // members whose removal the kernel has yet to confirm
-  std::map<Team, PathId> path_ids_;
+  std::set<NexthopId> leaving_;      // members whose removal the kernel has yet to confirm
+  std::map<Team, PathId> path_ids_;  // of the open paths
+  std::map<NexthopId, PathId> groups_;
+  std::set<PathId> latched_;
   std::vector<Path> paths_{{}, {.object = discard_nexthop}, {}};
   std::vector<PathId> free_paths_;
+  std::map<Slot, Spending> spending_;
+  bool has_denied_ = false;
+  bool has_room_again_ = false;
 
   std::vector<PathId> maybe_unused_;
-  std::vector<NexthopId> failovers_;
+  std::vector<NexthopRequest> failovers_;
   std::vector<NexthopId> removals_;
   std::vector<std::shared_ptr<Hop>> unwritten_hops_;
+  std::vector<PathId> unwritten_latches_;
   std::vector<PathId> unwritten_groups_;
   std::set<Gateway> probes_;
 };

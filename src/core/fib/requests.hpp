@@ -22,6 +22,7 @@ struct Gateway {
 enum class NexthopId : std::uint32_t {};
 inline constexpr NexthopId no_nexthop{};
 inline constexpr NexthopId discard_nexthop{0xffff'ffff};  // no object: a blackhole route
+inline constexpr NexthopId inline_nexthop{0xffff'fffe};   // no object: the route names its gateway
 
 struct NexthopRequest {
   enum class Action : std::uint8_t { set_gateway, set_group, remove };
@@ -31,6 +32,7 @@ struct NexthopRequest {
   Gateway gateway;
   std::vector<NexthopId> sharers;  // of a group's traffic, evenly
   NexthopId backup{};              // if there is one, it takes over when the last of them has gone
+  NexthopId latch{};               // if there is one, the backup also takes over when it has gone
 };
 
 struct RouteRequest {
@@ -40,6 +42,7 @@ struct RouteRequest {
   Prefix prefix;
   Action action = Action::add;
   NexthopId via{};  // no_nexthop: the unreachable route that backs one of our own prefixes
+  Gateway gateway;  // with inline_nexthop
 };
 
 // Applied in order, nexthops first.

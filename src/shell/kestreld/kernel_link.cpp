@@ -49,7 +49,7 @@ void KernelLink::configure(const Config& config) {
           .carrier_lost = [this](unsigned interface) { carrier_lost(interface); },
           .addresses_changed = [this] { renew_next_hops(); },
           .changed = [this] { host_changed(); },
-          .address_removed = for_table(&KernelTable::follow_source_addresses),
+          .address_removed = for_table(&KernelTable::address_removed),
           .route_disturbed = for_table(&KernelTable::route_disturbed),
           .nexthop_removed = for_table(&KernelTable::nexthop_removed),
           .dead_ends_lost = for_table(&KernelTable::dead_ends_lost),

@@ -4,6 +4,7 @@
 #include <linux/rtnetlink.h>
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 #include "shell/io/socket_address.hpp"
@@ -19,7 +20,7 @@ void put_address(nlmsghdr* request, std::uint16_t type, const Address& address) 
 }
 
 bool has_object(const RouteRequest& route) {
-  return route.via != no_nexthop && route.via != discard_nexthop;
+  return route.via != no_nexthop && route.via != discard_nexthop && route.via != inline_nexthop;
 }
 
 rtmsg& start_route(Netlink& netlink, std::uint16_t type, std::uint16_t flags,
@@ -32,6 +33,38 @@ rtmsg& start_route(Netlink& netlink, std::uint16_t type, std::uint16_t flags,
   mnl_attr_put_u32(netlink.request(), RTA_TABLE, place.table);
   mnl_attr_put_u32(netlink.request(), RTA_PRIORITY, place.metric);
   return route;
+}
+
+// A resilient group deals out its buckets by weight, and again when a member goes, by our request
+// or with its link's carrier. A lone bucket goes to the member at which the running weight reaches
+// half. So a backup gets none beside the sharers, or beside both a sharer and its latch.
+std::vector<nexthop_grp> members_of(const NexthopRequest& group) {
+  const auto member = [](NexthopId id, std::uint8_t weight) {
+    return nexthop_grp{.id = std::to_underlying(id),
+                       .weight = static_cast<std::uint8_t>(weight - 1)};
+  };
+  if (group.latch != no_nexthop)
+    return {member(group.latch, 2), member(group.sharers.front(), 3), member(group.backup, 4)};
+  std::vector<nexthop_grp> members;
+  members.reserve(group.sharers.size() + 1);
+  for (const NexthopId id : group.sharers) members.push_back(member(id, 255));
+  if (group.backup != no_nexthop) members.push_back(member(group.backup, 1));
+  return members;
+}
+
+void put_inline_gateway(nlmsghdr* request, const RouteRequest& route) {
+  const Address& address = route.gateway.address;
+  mnl_attr_put_u32(request, RTA_OIF, route.gateway.interface);
+  if (address.family() == route.prefix.family()) {
+    put_address(request, RTA_GATEWAY, address);
+    return;
+  }
+  struct {
+    sa_family_t family = AF_INET6;
+    std::array<std::uint8_t, address_size(Family::ipv6)> address{};
+  } via;
+  std::ranges::copy(address.bytes(), via.address.begin());
+  mnl_attr_put(request, RTA_VIA, sizeof(via), &via);
 }
 
 // With 128 or more, a backup beside the last sharer would be due half a bucket, and so get one.
@@ -87,7 +120,9 @@ int Writer::apply(const NexthopRequest& wanted) {
       break;
     case NexthopRequest::Action::set_group:
       if (!std::ranges::all_of(wanted.sharers, is_ours)) return ENETUNREACH;
-      if (wanted.backup != no_nexthop && !is_ours(wanted.backup)) return ENETUNREACH;
+      for (const NexthopId id : {wanted.backup, wanted.latch}) {
+        if (id != no_nexthop && !is_ours(id)) return ENETUNREACH;
+      }
       put_group(wanted, flags);
       break;
     case NexthopRequest::Action::remove:
@@ -114,22 +149,16 @@ void Writer::put_gateway(const NexthopRequest& wanted, std::uint16_t flags) {
   put_address(netlink_.request(), NHA_GATEWAY, wanted.gateway.address);
 }
 
-// A resilient group deals out its buckets by weight, and the backup is too light to get any. When a
-// member goes, by our request or with its link's carrier, the kernel deals out that one's buckets.
 void Writer::put_group(const NexthopRequest& wanted, std::uint16_t flags) {
   netlink_.start<nhmsg>(RTM_NEWNEXTHOP, flags).nh_protocol = config_.protocol;
   nlmsghdr* request = netlink_.request();
-  std::vector<nexthop_grp> members;
-  members.reserve(wanted.sharers.size() + 1);
-  for (const NexthopId id : wanted.sharers)
-    members.push_back({.id = std::to_underlying(id), .weight = 254});
-  if (wanted.backup != no_nexthop)
-    members.push_back({.id = std::to_underlying(wanted.backup), .weight = 0});
+  const std::vector<nexthop_grp> members = members_of(wanted);
   mnl_attr_put_u32(request, NHA_ID, std::to_underlying(wanted.id));
   mnl_attr_put(request, NHA_GROUP, members.size() * sizeof(nexthop_grp), members.data());
   mnl_attr_put_u16(request, NHA_GROUP_TYPE, NEXTHOP_GRP_TYPE_RES);
   nlattr* settings = mnl_attr_nest_start(request, NHA_RES_GROUP);
   mnl_attr_put_u16(request, NHA_RES_GROUP_BUCKETS, buckets_for(wanted.sharers.size()));
+  mnl_attr_put_u32(request, NHA_RES_GROUP_IDLE_TIMER, 0);  // or a busy bucket would ignore a tip
   mnl_attr_nest_end(request, settings);
 }
 
@@ -144,12 +173,17 @@ void Writer::put_route(const RouteRequest& wanted, const std::optional<Address>&
   const std::uint16_t flags =
       wanted.action == RouteRequest::Action::add ? only_create : create_or_replace;
   rtmsg& route = start_route(netlink_, RTM_NEWROUTE, flags, place, wanted.prefix);
-  if (!has_object(wanted)) {
+  if (unreachable || wanted.via == discard_nexthop) {
     route.rtm_type = unreachable ? RTN_UNREACHABLE : RTN_BLACKHOLE;
     return;
   }
   route.rtm_type = RTN_UNICAST;
-  mnl_attr_put_u32(netlink_.request(), RTA_NH_ID, std::to_underlying(wanted.via));
+  if (has_object(wanted)) {
+    mnl_attr_put_u32(netlink_.request(), RTA_NH_ID, std::to_underlying(wanted.via));
+  } else {
+    route.rtm_flags = RTNH_F_ONLINK;
+    put_inline_gateway(netlink_.request(), wanted);
+  }
   if (source) put_address(netlink_.request(), RTA_PREFSRC, *source);
 }
 

@@ -147,7 +147,7 @@ std::string filters_as_toml(const NeighborPlan& plan) {
 }
 
 FibConfig fib_of(const Blueprint& blueprint) {
-  FibConfig fib{.multipath = blueprint.multipath};
+  FibConfig fib{.multipath = blueprint.multipath, .smallest_branch = 4};
   for (const Family family : all_families) {
     if (blueprint.has_source) fib.source[family] = blueprint.self.next_hop(family);
   }

@@ -1,5 +1,6 @@
 """Full tables as runs of prefixes with the same tail of a path, for a speaker to put in front."""
 
+import random
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
@@ -66,7 +67,7 @@ def sample(runs: Sequence[Run], count: int) -> dict[str, Run]:
     prefixes = sorted(((int(prefix.split("/")[1]), prefix.split("/")[0], run)
                        for run in runs for prefix in run.prefixes), key=lambda each: each[0])
     longest = [*{address: run for _, address, run in prefixes}.items()]
-    return dict(longest[index * len(longest) // count] for index in range(count))
+    return dict(random.Random(0).sample(longest, count))
 
 
 def announcements(speaker: Speaker, runs: Iterable[Run],

@@ -14,6 +14,7 @@ using namespace std::chrono_literals;
 using testing::IsEmpty;
 
 constexpr Slot neighbors = 3;
+constexpr std::size_t no_latches = 1'000'000;
 
 Address address_of(Slot slot) { return Address::ipv4(0x0a000000 + slot); }
 
@@ -21,8 +22,8 @@ Address address_of(Slot slot) { return Address::ipv4(0x0a000000 + slot); }
 // all.
 class Router {
  public:
-  explicit Router(PrefixId prefix_count, unsigned multipath = 1)
-      : count{prefix_count}, most_sharers{multipath} {
+  explicit Router(PrefixId prefix_count, unsigned multipath = 1, std::size_t branch = no_latches)
+      : count{prefix_count}, most_sharers{multipath}, smallest_branch{branch} {
     view.set_link({1, "eth0", true, true});
     view.add_route({.prefix = {address_of(0), 24}, .gateway = {.interface = 1}});
     installer.add_observer(fib);
@@ -82,7 +83,7 @@ class Router {
   void settle() {
     for (int steps = 0; !fib.is_settled() || !to_judge.empty(); ++steps) {
       ASSERT_LT(steps, 10000);
-      submit();
+      if (!submit() && submitted.empty() && smallest_branch != no_latches) now += 10ms;
       complete();
     }
   }
@@ -109,6 +110,7 @@ class Router {
 
   PrefixId count;
   unsigned most_sharers;
+  std::size_t smallest_branch;
   Instant now;
   Table table{1};
   Installer installer{table};
@@ -116,7 +118,7 @@ class Router {
   std::set<Slot> to_judge;
   KernelTable fib{table,
                   view,
-                  {.multipath = most_sharers},
+                  {.multipath = most_sharers, .smallest_branch = smallest_branch},
                   {[](PrefixGroup, Standing) {}, [this](Slot source) { to_judge.insert(source); },
                    [](const std::string&) {}}};
   ModelKernel kernel;
@@ -349,10 +351,11 @@ void disturb(Router& router, std::mt19937& random) {
 }
 
 TEST(KernelTable, AfterAnyHistoryTheKernelMatchesAndNothingLeaks) {
-  for (unsigned seed = 0; seed < 600; ++seed) {
+  for (unsigned seed = 0; seed < 1200; ++seed) {
     SCOPED_TRACE(seed);
     std::mt19937 random{seed};
-    Router router{seed % 10 == 0 ? 1500U : 100U, seed < 300 ? 1 : 2 + seed % 2};
+    Router router{seed % 10 == 0 ? 1500U : 100U, seed % 600 < 300 ? 1 : 2 + seed % 2,
+                  seed < 600 ? no_latches : 4};
     for (int step = 0; step < 300; ++step) disturb(router, random);
     router.settle();
     for (PrefixId id = 0; id < router.count; ++id) {
@@ -374,6 +377,43 @@ TEST(KernelTable, AfterAnyHistoryTheKernelMatchesAndNothingLeaks) {
     ASSERT_THAT(router.kernel.unreachable, IsEmpty());
     ASSERT_EQ(router.fib.ids_in_use(0), 0);
   }
+}
+
+// Applies what has been submitted, and fails if the last batch sends a prefix anywhere but to where
+// the table has it. Returns how many it moved without naming them.
+std::size_t moved_by_tips(const Router& router) {
+  ModelKernel before = router.kernel;
+  for (const KernelBatch& batch : router.submitted) {
+    if (&batch != &router.submitted.back()) before.apply(batch);
+  }
+  ModelKernel after = before;
+  after.apply({.nexthops = router.submitted.back().nexthops});
+  std::size_t moved = 0;
+  for (PrefixId id = 0; id < router.count; ++id) {
+    const Prefix prefix = router.table.prefixes.prefix(id);
+    if (after.forwarding(prefix) == before.forwarding(prefix)) continue;
+    EXPECT_EQ(after.forwarding(prefix), router.installed(id)) << id;
+    ++moved;
+  }
+  return moved;
+}
+
+TEST(KernelTable, ATipMovesOnlyWhatTheTableHasMoved) {
+  std::size_t moved = 0;
+  for (unsigned seed = 0; seed < 30; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random{seed};
+    Router router{1200, 1, 4};
+    for (int step = 0; step < 200; ++step) {
+      const auto dice = random() % 20;
+      const auto first = static_cast<PrefixId>(random() % 4 * 300 + random() % 2);
+      if (dice < 6) router.offer(1 + random() % 3, first, first + random() % 1200, dice % 2 == 0);
+      if (dice == 6) router.settle();
+      if (dice > 12) router.complete();
+      if (dice % 3 > 0 && router.submit()) moved += moved_by_tips(router);
+    }
+  }
+  EXPECT_GT(moved, 10'000);
 }
 
 }  // namespace

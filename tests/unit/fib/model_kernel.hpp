@@ -35,8 +35,14 @@ class ModelKernel {
     const auto route = routes.find(prefix);
     if (route == routes.end()) return unreachable.contains(prefix) ? "unreachable" : "none";
     if (route->second == discard_nexthop) return "blackhole";
+    if (route->second == inline_nexthop) return to_string(inline_gateways_.at(prefix));
     const auto group = groups.find(route->second);
     if (group == groups.end()) return to_string(gateways.at(route->second));
+    if (latched_.contains(group->first)) {
+      // The backup outweighs either of the latch and the sharer, but not both.
+      const std::vector<NexthopId>& left = group->second;
+      return to_string(gateways.at(left.size() == 3 ? left[1] : left.back()));
+    }
     std::multiset<std::string> used;
     for (const NexthopId member : group->second) {
       if (member != backups_.at(group->first) || group->second.size() == 1)
@@ -72,6 +78,10 @@ class ModelKernel {
       gateways[request.id] = request.gateway.address;
     } else {
       std::vector<NexthopId> members = request.sharers;
+      if (request.latch != no_nexthop) {
+        members.insert(members.begin(), request.latch);
+        latched_.insert(request.id);
+      }
       if (request.backup != no_nexthop) members.push_back(request.backup);
       if (!std::ranges::all_of(members, [&](NexthopId id) { return gateways.contains(id); }))
         return EINVAL;
@@ -95,14 +105,19 @@ class ModelKernel {
       unreachable.insert(request.prefix);
       return 0;
     }
-    if (request.via != discard_nexthop && !gateways.contains(request.via) &&
-        !groups.contains(request.via))
+    if (request.via == inline_nexthop) {
+      inline_gateways_[request.prefix] = request.gateway.address;
+    } else if (request.via != discard_nexthop && !gateways.contains(request.via) &&
+               !groups.contains(request.via)) {
       return EINVAL;
+    }
     routes[request.prefix] = request.via;
     return 0;
   }
 
   std::map<NexthopId, NexthopId> backups_;  // by group
+  std::set<NexthopId> latched_;
+  std::map<Prefix, Address> inline_gateways_;
 };
 
 }  // namespace kestrel
