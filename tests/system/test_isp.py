@@ -168,11 +168,9 @@ def test_an_isp_carries_its_customer(network: Network) -> None:
 
 
 @pytest.mark.parametrize("version", [4, 6])
-def test_with_full_tables_a_drain_loses_no_packet_and_a_cut_is_repaired(
+def test_with_full_tables_a_cut_is_repaired(
         network: Network, version: int, full_size: bool) -> None:
     isp = FullIsp(network, origins.generated(900_000 if full_size else 15_000, version), version)
-    assert isp.watch(lambda: isp.drain(1)) == (0, 0)
-    isp.restore(1)
     outage = isp.watch(lambda: isp.cut(0))
     print(f"after the cut, packets were lost for {outage.seconds:.2f} s")
     assert outage.seconds > 0

@@ -20,7 +20,7 @@ namespace kestrel {
 class Branches {
  public:
   Branches(Selection selection, const NetworkView& view, const FibConfig& config)
- : selection_{selection}, view_{view}, config_{config} {}
+      : selection_{selection}, view_{view}, config_{config} {}
 
   // `none` if its routes are too few.
   [[nodiscard]] Branch find(Route best, const std::optional<Route>& backup) const;
@@ -46,7 +46,7 @@ class Branches {
   const FibConfig& config_;
   Set branches_;
   std::size_t smallest_ = config_.smallest_branch;  // in routes, for a new one
-  std::size_t changes_ = 0;                             // since the last sample
+  std::size_t changes_ = 0;                         // since the last sample
   Instant due_ = never;
 };
 

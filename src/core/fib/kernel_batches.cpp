@@ -41,7 +41,10 @@ KernelBatch KernelTable::take_batch() {
     group.prefixes &= page.stale & ~page.in_flight;
     // What has become less pressing since is in a later queue too.
     if (chore == Chore::clearing) group.prefixes = blocking_in(group);
-    if (chore == Chore::correction) group.prefixes &= page.behind;
+    if (chore == Chore::correction) {
+      if (walks_owed_ > 0) assess(group);  // a failover may have moved them already
+      group.prefixes &= page.behind;
+    }
     page.stale &= ~group.prefixes;
     selection_.for_each_choice(group,
                                [&](const Choice& choice) { write_choice(choice, batch, flight); });
