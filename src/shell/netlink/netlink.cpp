@@ -67,8 +67,9 @@ void Netlink::send() {
   }
 }
 
-bool Netlink::dump(std::uint16_t type, std::size_t header_size, const MessageHandler& handler) {
-  start(type, NLM_F_DUMP, header_size);
+bool Netlink::dump(std::uint16_t type, std::size_t header_size, const MessageHandler& handler,
+                   std::uint8_t family) {
+  static_cast<rtgenmsg*>(start(type, NLM_F_DUMP, header_size))->rtgen_family = family;
   checked(mnl_socket_sendto(socket_.get(), request_, request_->nlmsg_len), "netlink send");
   bool done = false;
   bool consistent = true;
@@ -83,6 +84,12 @@ bool Netlink::dump(std::uint16_t type, std::size_t header_size, const MessageHan
   };
   while (!done) read(sort, 0);
   return consistent;
+}
+
+// A listing of all families holds the kernel's routing lock, and so slows our writes fiftyfold.
+bool Netlink::dump_routes(const MessageHandler& handler) {
+  return dump(RTM_GETROUTE, sizeof(rtmsg), handler, AF_INET) &&
+         dump(RTM_GETROUTE, sizeof(rtmsg), handler, AF_INET6);
 }
 
 // NOLINTNEXTLINE(readability-make-member-function-const): it consumes the socket's input

@@ -33,7 +33,9 @@ class Netlink {
   std::vector<Refusal> commit();
 
   // Lists objects of one kind. False if they changed meanwhile, so that some may be missing.
-  bool dump(std::uint16_t type, std::size_t header_size, const MessageHandler& handler);
+  bool dump(std::uint16_t type, std::size_t header_size, const MessageHandler& handler,
+            std::uint8_t family = AF_UNSPEC);
+  bool dump_routes(const MessageHandler& handler);
 
   enum class Read : std::uint8_t { messages, nothing, overrun };
   // Handles one datagram, if there is one. After an overrun, some messages have been lost.

@@ -54,7 +54,7 @@ Leftovers find_leftovers(Netlink& netlink, const FibConfig& config, NexthopRange
   }
   std::set<NexthopId> used_by_others;
   std::set<NexthopRange> used_ranges;
-  found.complete &= netlink.dump(RTM_GETROUTE, sizeof(rtmsg), [&](const nlmsghdr& message) {
+  found.complete &= netlink.dump_routes([&](const nlmsghdr& message) {
     const std::optional<RouteMessage> read = read_route(message);
     if (!read) return;
     if (read->route.protocol != config.protocol || read->route.table != config.table ||

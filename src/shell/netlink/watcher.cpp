@@ -77,8 +77,7 @@ NetworkView list_everything(Netlink& netlink, const std::optional<FibConfig>& fi
   while (true) {
     NetworkView view = list_links(netlink);
     const MessageHandler keep = [&](const nlmsghdr& message) { record(view, message, fib); };
-    if (netlink.dump(RTM_GETNEXTHOP, sizeof(nhmsg), keep) &&
-        netlink.dump(RTM_GETROUTE, sizeof(rtmsg), keep)) {
+    if (netlink.dump(RTM_GETNEXTHOP, sizeof(nhmsg), keep) && netlink.dump_routes(keep)) {
       return view;
     }
   }
