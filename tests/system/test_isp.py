@@ -10,11 +10,14 @@ Debian's BIRD 2.0.12 keeps the kernel route with the old metric when a cost chan
 fall here, and no core link fails. test_paths.py has costs that rise.
 """
 
+import socket
 from collections.abc import Mapping
 
 import pytest
 
-from harness import origins
+from harness import origins, wire
+from harness.border import INSIDE, PREFIX, Border
+from harness.control import RawClient
 from harness.examples import example_text
 from harness.isp import CORE, Borders, FullIsp
 from harness.kernel import gateway_to, kernel_routes
@@ -22,6 +25,7 @@ from harness.kestrel import Kestrel
 from harness.network import Host, Network
 from harness.peers.bird_daemon import bird_config, birdc, reconfigure_bird, start_bird
 from harness.peers.frr_suite import start_frr_suite
+from harness.speaker import Speaker
 from harness.traffic import doors_taken, make_router
 from harness.waiting import wait_equal, wait_for
 
@@ -168,9 +172,39 @@ def test_an_isp_carries_its_customer(network: Network) -> None:
 
 
 @pytest.mark.parametrize("version", [4, 6])
-def test_with_full_tables_a_cut_is_repaired(
+def test_with_full_tables_a_drain_loses_no_packet_and_a_cut_is_repaired(
         network: Network, version: int, full_size: bool) -> None:
     isp = FullIsp(network, origins.generated(900_000 if full_size else 15_000, version), version)
+    border = isp.borders[1]
+
+    def drain_without_a_clock() -> None:
+        drain = RawClient.asking(border, "drain", "transit-b", "--wait", "600")
+        next(drain.records())
+        isp.wait_settled()
+        drain.socket.shutdown(socket.SHUT_RDWR)  # this router follows once it is interrupted
+        wait_equal(lambda: border.query("show", "neighbor", "border1")[0]["advertised"] < 10,
+                   True)
+        isp.wait_settled()
+        border.ctl("drain", "transit-b", "--wait", "0")
+    assert isp.watch(drain_without_a_clock) == (0, 0)
+    isp.restore(1)
     outage = isp.watch(lambda: isp.cut(0))
     print(f"after the cut, packets were lost for {outage.seconds:.2f} s")
     assert outage.seconds > 0
+
+
+def test_a_drain_moves_our_other_routers_before_this_one(network: Network) -> None:
+    border = Border(network)
+    colleague = Speaker(network, 64500).attach(border.kestrel, None)
+    border.start()
+    colleague.connect(border.kestrel)
+    border.first.announce(PREFIX)
+    colleague.wait_route(PREFIX)
+    colleague.announce(PREFIX, path=(64502, 7), more={wire.LOCAL_PREF: wire.u32(1)})
+    wait_equal(lambda: len(border.kestrel.query("show", "route", PREFIX)), 2)
+    border.kestrel.ctl("drain", border.first.address, "--keep", "--wait", "0")
+    assert gateway_to(border.host, INSIDE) == colleague.address
+    colleague.wait_withdrawn(PREFIX)
+    last_sent = [each.announced[PREFIX] for each in colleague.session.updates
+                 if PREFIX in each.announced][-1]
+    assert wire.u16(65535, 0) in (last_sent.value(wire.COMMUNITIES) or b"")

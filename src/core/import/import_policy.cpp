@@ -230,7 +230,8 @@ Offer::Words ImportPolicy::judge(const ImportProfile& profile, const Attributes&
   }
 
   if (received.path.empty()) assessment.preference = lift_own_route(assessment.preference);
-  if (has_well_known && effective->has(Community::graceful_shutdown)) {
+  if (has_well_known &&
+      (profile.lingers ? received : *effective).has(Community::graceful_shutdown)) {
     assessment.preference = 0;  // RFC 8326 §4
   }
   const Reach usual = business_reach(profile, received, prefix_class.default_route_of.has_value());

@@ -24,6 +24,7 @@ struct ImportProfile {
   Address local_address;
   Relationship relationship = Relationship::internal;
   bool draining = false;
+  bool lingers = false;           // the drain tags its routes, but leaves them their preference
   bool takes_blackholes = false;  // from this customer, or those that this colleague originates
   PerFamily<bool> may_send_default_route{true, true};
   std::shared_ptr<const Filter> filter;

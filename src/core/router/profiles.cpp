@@ -53,6 +53,7 @@ ImportProfile make_import_profile(const RouterSettings& router, const NeighborCo
           .local_address = connection.link.local.address,
           .relationship = neighbor.session.relationship,
           .draining = draining,
+          .lingers = draining && router.lingering.contains(slot),
           .takes_blackholes = takes_blackholes_from(*router.config, neighbor),
           .may_send_default_route = neighbor.may_send_default_route,
           .filter = neighbor.import_filter,
@@ -90,6 +91,7 @@ bool judge_alike(const ImportProfile& one, const ImportProfile& other) {
   const auto key = [](const ImportProfile& of) {
     return std::tuple{of.cluster_id,
                       of.draining,
+                      of.lingers,
                       of.takes_blackholes,
                       of.may_send_default_route,
                       of.roas.get(),

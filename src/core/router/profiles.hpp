@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "core/config/config.hpp"
 #include "core/import/import_policy.hpp"
 #include "core/output/export_policy.hpp"
@@ -15,6 +17,7 @@ struct RouterSettings {
   std::shared_ptr<const RoaTable> roas;
   std::function<bool(Slot, const Attributes&)> resolves_next_hop;
   std::function<bool(Slot, const Attributes&)> discards_next_hop;
+  std::set<Slot> lingering;  // neighbors whose routes a drain does not yet demote here
 
   [[nodiscard]] Speaker self() const { return {config->asn, config->id}; }
   [[nodiscard]] Speaker self_towards(const SessionConfig& neighbor) const {

@@ -73,7 +73,7 @@ class FullIsp(Borders):
         border = self.borders[index]
         border.ctl("enable", self.NAMES[index])
         wait_equal(lambda: self._transit_at(index)["accepted"], self.size, 5 * PATIENCE)
-        self._wait_settled()
+        self.wait_settled()
 
     def drain(self, index: int) -> None:
         self.borders[index].ctl("drain", self.NAMES[index])
@@ -89,14 +89,14 @@ class FullIsp(Borders):
         expired = probe.expired_packets(hosts)
         stream = probe.Probe(self.customer, self.addresses, self.sources, self.sinks)
         event()
-        self._wait_settled()
+        self.wait_settled()
         return Outage(max(flow.outage_seconds for flow in stream.finish()),
                       probe.expired_packets(hosts) - expired)
 
     def _transit_at(self, index: int) -> dict[str, object]:
         return self.borders[index].query("show", "neighbor", self.NAMES[index])[0]
 
-    def _wait_settled(self) -> None:
+    def wait_settled(self) -> None:
         def states() -> list[tuple[bool, bool]]:
             summaries = [border.summary() for border in self.borders * 2]
             return [(each["kernel_routes"] > self.size, each["settled"]) for each in summaries]

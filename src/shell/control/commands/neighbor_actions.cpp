@@ -32,6 +32,34 @@ Notification farewell(ErrorCode code, Request& request, std::string_view otherwi
   return Notification::with_message(code, request.take_option("--message").value_or(otherwise));
 }
 
+// Our other routers must stop sending to this one before it sends to them, or packets circle.
+// So for as long as this lives, the neighbor's routes keep their preference here.
+class Lingering {
+ public:
+  Lingering(Router& router, Slot slot) : router_{router}, slot_{slot} {
+    router_.set_lingering(slot_, true);
+  }
+  Lingering(const Lingering&) = delete;
+  Lingering& operator=(const Lingering&) = delete;
+  Lingering(Lingering&&) = delete;
+  Lingering& operator=(Lingering&&) = delete;
+  ~Lingering() { router_.set_lingering(slot_, false); }
+
+  static bool is_needed(const Router& router, const Neighbor& drained) {
+    const auto is_internal = [](const Neighbor& neighbor) {
+      return neighbor.config().session.relationship == Relationship::internal;
+    };
+    return router.config().fib && !is_internal(drained) && !drained.is_draining() &&
+           std::ranges::any_of(router.neighbors(), [&](const auto& neighbor) {
+             return is_internal(*neighbor) && neighbor->is_established();
+           });
+  }
+
+ private:
+  Router& router_;
+  Slot slot_;
+};
+
 class Drain {
  public:
   Drain(Router& router, Request& request)
@@ -51,6 +79,8 @@ class Drain {
     }
     if (started_ == never) {
       started_ = now;
+      if (Lingering::is_needed(router_, *neighbor_))
+        lingering_ = std::make_shared<Lingering>(router_, neighbor_->slot());
       neighbor_->set_draining(true);
       out += report(*neighbor_, "draining", json_);
     }
@@ -61,6 +91,10 @@ class Drain {
       moved_at_ = now + wait_;
     }
     if (now < moved_at_) return moved_at_;
+    if (std::exchange(lingering_, nullptr)) {
+      moved_at_ = never;
+      return started_ = now;
+    }
     if (!listing_) listing_ = walk_table(router_, {}, std::bind_front(&Drain::list, this));
     if (const Resume more = listing_(out, now)) return more;
     out += json_ ? json_line({{"no_other_route", stranded_}})
@@ -98,6 +132,7 @@ class Drain {
   std::uint64_t session_number_;
   Instant started_ = never;
   Instant moved_at_ = never;
+  std::shared_ptr<Lingering> lingering_;
   Answer listing_;
   std::size_t stranded_ = 0;
 };
