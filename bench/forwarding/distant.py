@@ -29,6 +29,9 @@ class Chain:
         far, near, carrier, second, third = (Kestrel(network, 64501 + each) for each in range(5))
         self.cables = [self._sell(number, *ends) for number, ends in enumerate(
             [(far, carrier), (near, carrier), (carrier, second), (second, third)], 1)]
+        self.sender = network.host()
+        doors = [Cable(5, second.host, self.sender), Cable(6, third.host, self.sender)]
+        self.sources = [probe.source(self.sender, self._gateway(door), version) for door in doors]
         self.routers = [second, third, *([carrier] if carrier_has_fib else [])]
         self.sample = origins.sample(runs, PROBED_ADDRESSES)
         for router in self.routers:
@@ -57,10 +60,6 @@ class Chain:
 
         self.sinks = [probe.sink(each.host, version)
                       for each in (far, near, feeds[2][1], feeds[3][1])]
-        self.sender = network.host()
-        self.sources = [probe.source(self.sender, self._gateway(Cable(number, router.host,
-                                                                      self.sender)), version)
-                        for number, router in ((5, second), (6, third))]
 
     def fate(self, run: origins.Run) -> str:
         if run.origin % 10 < 5:

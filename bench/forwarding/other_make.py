@@ -21,6 +21,8 @@ def measure(network: Network, subject: Subject, runs: Sequence[origins.Run], ver
     providers = [Speaker(network, 64501 + index) for index in range(withdrawals + 1)]
     tables = [origins.announcements(each, runs, lambda _: [each.asn]) for each in providers]
     updates = origins.withdrawals(runs)
+    sender = network.host()
+    door = Cable(1, subject.host, sender).near
     forward_packets(subject.host)
     subject.start(providers)
     for provider, table in zip(providers, tables):
@@ -28,8 +30,6 @@ def measure(network: Network, subject: Subject, runs: Sequence[origins.Run], ver
         origins.send_table(provider, table)
     wait_until_idle(subject.host)
 
-    sender = network.host()
-    door = Cable(1, subject.host, sender).near
     sources = [probe.source(sender, door.ipv4 if version == 4 else door.ipv6, version)]
     addresses = [*origins.sample(runs, PROBED_ADDRESSES)]
     first, last = (probe.sink(each.host, version) for each in (providers[0], providers[-1]))

@@ -33,16 +33,17 @@ def _run(tail: AsPath, community: int, prefixes: list[str]) -> Run:
 
 
 def generated(size: int, version: int) -> list[Run]:
-    """Of 600 equal origins, behind 23 networks."""
+    """Of 600 equal origins, behind 23 networks. Each set is a block at a random place."""
     def prefix(index: int) -> str:
         if version == 4:
             return f"{wire.unpacked(wire.u32((11 << 24) + (index << 8)))}/24"
         return f"{wire.unpacked(wire.u16(0x2a00) + wire.u32(index) + bytes(10))}/48"
+    blocks = random.Random(0).sample(range(1 << 19), size // PREFIXES_IN_A_SET)
     runs = []
-    for first in range(0, size, PREFIXES_IN_A_SET):
-        origin = first * ORIGINS // size
-        indexes = range(first, min(first + PREFIXES_IN_A_SET, size))
-        runs.append(_run((1000 + origin % 23, 2000 + origin), first, [*map(prefix, indexes)]))
+    for index, block in enumerate(blocks):
+        origin = index * ORIGINS // len(blocks)
+        runs.append(_run((1000 + origin % 23, 2000 + origin), index,
+                         [prefix(8 * block + each) for each in range(PREFIXES_IN_A_SET)]))
     return runs
 
 
