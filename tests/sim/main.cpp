@@ -15,6 +15,7 @@ struct CampaignOptions {
   std::uint64_t first = 1;
   std::uint64_t seeds = 1;
   bool has_storms = false;
+  bool has_reloads = false;
   bool has_features = false;
   bool has_route_server = false;
   bool compares = false;
@@ -38,6 +39,7 @@ Tally run_seed(Seed seed, const CampaignOptions& options) {
                             .has_route_server = options.has_route_server,
                             .is_narrated = options.is_narrated,
                             .records_tables = options.compares};
+  if (options.has_reloads) settings.weather = Weather::reloading;
   const Outcome outcome = run_campaign(seed, settings);
   if (!options.compares) return outcome.total;
   settings.groups = Groups::none;
@@ -52,11 +54,12 @@ int run_campaigns(const CampaignOptions& options) {
   std::uint64_t failures = 0;
   Tally total;
   for (std::uint64_t seed = options.first; seed < options.first + options.seeds; ++seed) {
-    replay_hint = fmt::format("  replay: kestrel-sim campaign{}{}{}{} --first {} --narrate\n",
-                              options.has_storms ? " --storms" : "",
-                              options.has_features ? " --features" : "",
-                              options.has_route_server ? " --route-server" : "",
-                              options.compares ? " --compare" : "", seed);
+    replay_hint =
+        fmt::format("  replay: kestrel-sim campaign{}{}{}{}{} --first {} --narrate\n",
+                    options.has_storms ? " --storms" : "", options.has_reloads ? " --reloads" : "",
+                    options.has_features ? " --features" : "",
+                    options.has_route_server ? " --route-server" : "",
+                    options.compares ? " --compare" : "", seed);
     try {
       total += run_seed(Seed{seed}, options);
     } catch (const BrokenPromise& broken) {
@@ -110,6 +113,8 @@ int main(int argc, char** argv) try {
   campaign
       ->add_flag("--route-server", options.has_route_server, "add one, with control communities")
       ->excludes("--features");
+  campaign->add_flag("--reloads", options.has_reloads, "let them overlap, on large tables")
+      ->excludes("--storms", "--features");
   campaign->add_flag("--compare", options.compares, "the tables with route groups and without");
   campaign->add_flag("--narrate", options.is_narrated, "print the faults and the routers' logs");
   StudyOptions study;

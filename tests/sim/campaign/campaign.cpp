@@ -1,6 +1,7 @@
 #include "sim/campaign/campaign.hpp"
 
 #include "sim/campaign/features.hpp"
+#include "sim/campaign/reloads.hpp"
 #include "sim/campaign/storm.hpp"
 #include "sim/world/narration.hpp"
 
@@ -16,10 +17,9 @@ class Campaign {
     if (settings_.has_features) {
       features_.emplace(net_, layout_, origins_, std::bind_front(&Campaign::undo_later, this));
     }
-    for (unsigned origins = dice_.between(1, 4); origins > 0; --origins)
-      origins_.announce(any_router());
-    net_.advance({});
-    settings_.weather == Weather::stormy ? strike_in_storms() : strike_in_turn();
+    if (settings_.weather == Weather::ordinary) strike_in_turn();
+    if (settings_.weather == Weather::stormy) strike_in_storms();
+    if (settings_.weather == Weather::reloading) reload_in_bursts();
     net_.advance(std::max(last_undo_, now()) - now());
     settle();
 
@@ -61,7 +61,14 @@ class Campaign {
     }
   }
 
+  void start() {
+    for (unsigned origins = dice_.between(1, 4); origins > 0; --origins)
+      origins_.announce(any_router());
+    net_.advance({});
+  }
+
   void strike_in_turn() {
+    start();
     for (unsigned events = dice_.between(1, 25); events > 0; --events) {
       net_.advance(short_or_long());
       strike();
@@ -70,6 +77,7 @@ class Campaign {
   }
 
   void strike_in_storms() {
+    start();
     populate_site(net_, layout_);
     for (unsigned storms = dice_.between(1, 2); storms > 0; --storms) {
       net_.advance(dice_.up_to(Seconds{8}));
@@ -79,6 +87,16 @@ class Campaign {
         net_.advance(dice_.up_to(longest_gap));
         dice_.one_in(3) ? origins_.churn(any_router()) : strike();
       }
+    }
+  }
+
+  // A later change could mend what a burst left wrong, so the monitor gets time to look first.
+  void reload_in_bursts() {
+    Reloads reloads{net_, layout_, origins_};
+    reloads.fill_tables();
+    for (unsigned bursts = dice_.between(4, 8); bursts > 0; --bursts) {
+      settle();
+      reloads.burst();
     }
   }
 

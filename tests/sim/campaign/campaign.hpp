@@ -4,7 +4,7 @@
 
 namespace kestrel::sim {
 
-enum class Weather : std::uint8_t { ordinary, stormy };
+enum class Weather : std::uint8_t { ordinary, stormy, reloading };
 // Which routers offer route groups. A seed's exchange and faults are the same in all three.
 enum class Groups : std::uint8_t { mixed, all, none };
 

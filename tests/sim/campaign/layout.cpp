@@ -71,6 +71,24 @@ class Architect {
     return layout_;
   }
 
+  // Enough rows that a reload takes several turns, and links so short that churn meets it.
+  Layout build_for_reloads() {
+    choose_settings(true, false);
+    layout_.prefixes = dice_.between(5000, 9000);
+    layout_.group_size = dice_.pick(std::array{1, 1, 5});
+    layout_.has_policy = true;
+    longest_delay_ = std::min(longest_delay_, layout_.worst_lag);
+    add_members(3, 2);
+    add_twin_sessions();
+    if (has_route_server_) add_route_server();
+    add_member(1);
+    layout_.stub = routers_.back().front();
+    layout_.prefixes_of_the_stub = dice_.pick(std::array{10, 1000, 5000});
+    connect(layout_.stub, 0, provider);
+    net_.edit(0, layout_.stub).max_prefixes = layout_.prefixes_of_the_stub;
+    return layout_;
+  }
+
  private:
   void choose_settings(bool is_huge, bool has_hub) {
     Defaults& defaults = net_.defaults;
@@ -97,6 +115,17 @@ class Architect {
   void add_members(unsigned members, unsigned most_routers) {
     for (unsigned member = 0; member < members; ++member) add_member(most_routers);
     for (unsigned member = 1; member < members; ++member) add_contracts(member);
+  }
+
+  // The same path then comes both directly and through a colleague.
+  void add_twin_sessions() {
+    for (const auto& [router, neighbor] : std::vector{layout_.links}) {
+      const Relationship neighbor_is = net_.edit(router, neighbor).relationship;
+      for (const auto& [colleague, plan] : net_.node(neighbor).blueprint().neighbors) {
+        if (neighbor_is != internal && plan.relationship == internal)
+          connect(router, colleague, neighbor_is);
+      }
+    }
   }
 
   // Most routers are its clients, so several of one member often are. It may have transit to buy
@@ -224,6 +253,7 @@ class Architect {
 
 Layout lay_out(SimulatedExchange& net, const CampaignSettings& settings) {
   Architect architect{net, settings};
+  if (settings.weather == Weather::reloading) return architect.build_for_reloads();
   return settings.weather == Weather::stormy ? architect.build_for_storms() : architect.build();
 }
 

@@ -32,6 +32,9 @@ struct Layout {
   Duration worst_lag{};
   std::optional<RouterIndex> route_server;
   Site site;
+  // For reloads: the last router, whose provider takes just as many prefixes as it has.
+  RouterIndex stub = 0;
+  std::uint32_t prefixes_of_the_stub = 0;
 };
 
 Layout lay_out(SimulatedExchange& net, const CampaignSettings& settings);

@@ -25,14 +25,14 @@ void Origins::churn(RouterIndex router) {
   if (net_.node(router).blueprint().originated.empty() || dice_.one_in(3)) {
     announce(router);
   } else {
-    dice_.one_in(3) ? retag(router) : withdraw(router);
+    dice_.one_in(3) ? retag(router, dice_.pick(std::array{1, 2, 20})) : withdraw(router);
   }
 }
 
 void Origins::renumber(RouterIndex router) {
   net_.node(router).edit().originated.clear();
   first_prefix_ = (first_prefix_ + layout_.prefixes) % prefix_numbers;
-  originate(router, first_prefix_, layout_.prefixes);
+  announce_all(router);
 }
 
 // In the usual style and unshuffled, two origins give a prefix the same communities.
@@ -57,9 +57,8 @@ void Origins::withdraw(RouterIndex router) {
   if (odds == 1) first_prefix_ = (first_prefix_ + layout_.prefixes / 2) % prefix_numbers;
 }
 
-void Origins::retag(RouterIndex router) {
+void Origins::retag(RouterIndex router, unsigned odds) {
   narrate(net_.world(), "r{} changes some prefixes' communities", router);
-  const unsigned odds = dice_.pick(std::array{1, 2, 20});
   const Style style = any_style();
   const std::uint32_t sets = 1 + layout_.prefixes / layout_.group_size;
   for (auto& [prefix, communities] : net_.node(router).edit().originated) {

@@ -12,6 +12,9 @@ class Origins {
 
   // A random range of the prefixes in use, which others may have too.
   void announce(RouterIndex router);
+  void announce_all(RouterIndex router) { originate(router, first_prefix_, layout_.prefixes); }
+  // Gives other communities to one prefix in `odds`.
+  void retag(RouterIndex router, unsigned odds);
   // Announces, withdraws, or gives other communities.
   void churn(RouterIndex router);
   // Gives up all its prefixes for ones that nobody has seen.
@@ -35,7 +38,6 @@ class Origins {
   Style any_style();
   void originate(RouterIndex router, std::uint32_t first, std::uint32_t count);
   void withdraw(RouterIndex router);
-  void retag(RouterIndex router);
   [[nodiscard]] Communities communities_of(std::uint32_t set, Style style) const;
 
   void steer(std::uint32_t set, Communities& communities) const;

@@ -33,6 +33,11 @@ std::string to_toml(const Rule& rule, std::string_view table) {
     text += fmt::format("if.path_contains = {}\n", std::to_underlying(*rule.path_contains));
   }
   if (rule.has_community) text += fmt::format("if.community = {}\n", to_toml(*rule.has_community));
+  if (rule.has_member_tag) text += "if.community = '*:1:1'\n";
+  if (rule.rpki) {
+    constexpr std::array names{"valid", "invalid", "not-found"};
+    text += fmt::format("if.rpki = '{}'\n", names.at(std::to_underlying(*rule.rpki)));
+  }
   if (rule.reject) return text + "then = 'reject'\n";
   if (rule.preference) text += fmt::format("set_preference = {}\n", *rule.preference);
   if (rule.med) text += fmt::format("set_med = {}\n", *rule.med);
@@ -78,7 +83,8 @@ NeighborConfig with_filters(const Identity& self, const NeighborPlan& plan) {
   if (plan.blackhole) text += "blackhole = true\n";
   const FileDescriptor list = plan.allowed.empty() ? FileDescriptor{} : list_file_of(plan.allowed);
   if (list) text += fmt::format("allow_prefixes_file = '/proc/self/fd/{}'\n", list.get());
-  return parsed(self, text + filters_as_toml(plan)).neighbors.front();
+  return parsed(self, text + filters_as_toml(plan) + "[rpki]\ncaches = ['10.0.0.3']\n")
+      .neighbors.front();
 }
 
 NeighborConfig make_neighbor(const Identity& self, const NeighborPlan& plan) {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "core/config/config.hpp"
+#include "core/policy/roa_table.hpp"
 
 // What an operator wants of one router. The router gets it as a Config; the reference reads it
 // directly.
@@ -34,6 +35,8 @@ struct Rule {
   std::optional<Prefix> within;
   std::optional<Asn> path_contains;
   std::optional<CommunityRange> has_community;
+  std::optional<Validity> rpki;
+  bool has_member_tag = false;  // in place of `has_community`. No other AS can see it
 
   bool reject = false;
   std::optional<std::uint32_t> preference;
@@ -121,6 +124,7 @@ struct Blueprint {
   std::optional<Policy> host_policy;  // originates connected and static routes
   std::map<Prefix, Announced> announced;
   HostState host;
+  std::set<Roa> roas;
   // Only for a router with a kernel.
   unsigned multipath = 1;
   bool has_source = false;

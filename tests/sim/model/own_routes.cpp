@@ -16,7 +16,8 @@ std::optional<Attributes> from_the_host(const Blueprint& router, const Prefix& p
     if (holds && prefixes.contains(prefix)) return Attributes{.communities = prefixes.at(prefix)};
   }
   Attributes route{.origin = Origin::incomplete};
-  if (router.host_policy && is_had(prefix) && passes(*router.host_policy, prefix, {}, route)) {
+  if (router.host_policy && is_had(prefix) &&
+      passes(router, *router.host_policy, prefix, {}, route)) {
     return route;
   }
   return std::nullopt;

@@ -47,6 +47,18 @@ bool is_allowed(Side side, const Prefix& prefix, const Attributes& route) {
           (prefix.length() <= usual_length(prefix.family()) || asks_to_discard(side, route)));
 }
 
+// RFC 6811 §2.
+Validity validity_of(const Blueprint& router, const Prefix& prefix, const Attributes& route) {
+  const Asn origin = route.path.empty() ? router.self.asn : route.path.back();
+  Validity validity = Validity::not_found;
+  for (const Roa& roa : router.roas) {
+    if (!roa.prefix.contains(prefix)) continue;
+    if (roa.asn == origin && prefix.length() <= roa.max_length) return Validity::valid;
+    validity = Validity::invalid;
+  }
+  return validity;
+}
+
 bool is_request(const Route& route) {
   return route.is_request || (route.from == nullptr && route.attributes.has(Community::blackhole));
 }
@@ -163,12 +175,15 @@ std::string numbers(const Enums& values) {
 
 }  // namespace
 
-bool passes(const Policy& policy, const Prefix& prefix, Asn prepended, Attributes& route) {
+bool passes(const Blueprint& router, const Policy& policy, const Prefix& prefix, Asn prepended,
+            Attributes& route) {
   for (const Rule& rule : policy) {
     if (rule.within && !rule.within->contains(prefix)) continue;
     if (rule.path_contains && !route.path_contains(*rule.path_contains)) continue;
     const auto is_asked_for = [&](Community one) { return rule.has_community->contains(one); };
     if (rule.has_community && std::ranges::none_of(route.communities, is_asked_for)) continue;
+    if (rule.has_member_tag && route.large_communities.empty()) continue;
+    if (rule.rpki && rule.rpki != validity_of(router, prefix, route)) continue;
     if (rule.reject) return false;
     if (rule.preference) route.local_pref = rule.preference;
     if (rule.med) route.med = rule.med;
@@ -193,7 +208,8 @@ std::optional<Route> imported(Side side, const Prefix& prefix, const Attributes&
   constexpr std::array<std::uint32_t, 6> usual_preference{100, 300, 200, 100, 200, 200};
   Route route{.from = &side.neighbor, .attributes = received};
   Attributes& attributes = route.attributes;
-  if (!passes(side.neighbor.imports, prefix, side.neighbor.who.asn, attributes)) return {};
+  if (!passes(side.router, side.neighbor.imports, prefix, side.neighbor.who.asn, attributes))
+    return {};
   route.is_request = route.discards = asks_to_discard(side, received);
   if (route.is_request) add(attributes, Community::blackhole);
   const auto& dead_ends = side.router.host.dead_ends;
@@ -257,16 +273,20 @@ std::optional<Attributes> exported(Side side, const Prefix& prefix, const Route&
             .path = std::move(sent.path),
             .next_hop = sent.next_hop,
             .only_to_customer = sent.only_to_customer,
-            .communities = std::move(sent.communities)};
+            .communities = std::move(sent.communities),
+            .large_communities = std::move(sent.large_communities)};
     if (to != provider && to != route_server)
       sent.only_to_customer = sent.only_to_customer.value_or(shown);
     if (route.is_request) std::erase(sent.communities, Community::no_export);
   }
-  if (!passes(side.neighbor.exports, prefix, shown, sent)) return std::nullopt;
+  if (!passes(side.router, side.neighbor.exports, prefix, shown, sent)) return std::nullopt;
   if (route.from != nullptr && keeps_next_hop(side.neighbor.exports, prefix)) {
     sent.next_hop = route.attributes.next_hop;
   }
-  if (to != internal) sent.path.insert(sent.path.begin(), shown);
+  if (to != internal) {
+    sent.path.insert(sent.path.begin(), shown);
+    sent.large_communities.clear();
+  }
   if (side.is_draining) add(sent, Community::graceful_shutdown);
   if (side.is_draining && to == internal) sent.local_pref = 0;
   if (!fits_in_an_update(side, prefix, sent)) return std::nullopt;

@@ -33,7 +33,8 @@ struct Side {
 // It may not fit in every UPDATE.
 inline bool is_bulky(const Attributes& route) { return route.communities.size() > 500; }
 
-bool passes(const Policy& policy, const Prefix& prefix, Asn prepended, Attributes& route);
+bool passes(const Blueprint& router, const Policy& policy, const Prefix& prefix, Asn prepended,
+            Attributes& route);
 std::optional<Route> own_route(const Blueprint& router, const Prefix& prefix);
 // Those that it may originate, other than by its list.
 std::vector<Prefix> live_prefixes(const Blueprint& router);

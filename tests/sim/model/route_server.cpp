@@ -43,7 +43,7 @@ std::optional<Attributes> served(Side side, const Prefix& prefix, const Route& r
   const NeighborPlan& to = side.neighbor;
   Attributes sent = route.attributes;
   if (to.relationship != Relationship::route_server_client || !to.families[prefix.family()] ||
-      !may_have(side, sent) || !passes(to.exports, prefix, {}, sent)) {
+      !may_have(side, sent) || !passes(side.router, to.exports, prefix, {}, sent)) {
     return std::nullopt;
   }
   if (side.is_draining) sent.add(Community::graceful_shutdown);

@@ -32,6 +32,19 @@ Blueprint& Node::edit() {
   return edited_;
 }
 
+void Node::set_roas(std::set<Roa> roas) {
+  const std::vector records(roas.begin(), roas.end());
+  std::vector<Roa> changed;
+  std::ranges::set_symmetric_difference(edited_.roas, roas, std::back_inserter(changed));
+  roas_ = std::make_shared<const RoaTable>(records, roas_, changed);
+  loaded_.roas = edited_.roas = std::move(roas);
+  if (!is_alive()) return;
+  router_->set_time(world_.now());
+  router_->set_roas(roas_);
+  monitor_->after_reconfiguring();
+  wake(world_.now());
+}
+
 void Node::start() {
   loaded_ = edited_;
   narrate_filters();
@@ -42,6 +55,7 @@ void Node::start() {
   Host& host = *this;
   router_ =
       std::make_unique<Router>(make_config(loaded_), host, world_.timing.bits(), world_.now());
+  router_->set_roas(roas_);
   if (temper.kernel_time) {
     kernel_ = std::make_unique<SlowKernel>(world_);
     kernel_table_ = &router_->use_kernel_table(host_.view(), fib_of(loaded_));

@@ -21,6 +21,9 @@ class Node : private Host {
   Blueprint& edit();
   [[nodiscard]] const Blueprint& blueprint() const { return edited_; }
 
+  // As from a cache: it takes effect at once, and is no reload.
+  void set_roas(std::set<Roa> roas);
+
   void start();
   // With a FIN the process dies; without, the whole machine.
   void crash(bool with_fin);
@@ -78,6 +81,7 @@ class Node : private Host {
   HostNetwork host_{edited_.self};
   std::unique_ptr<SlowKernel> kernel_;
   KernelTable* kernel_table_ = nullptr;
+  std::shared_ptr<const RoaTable> roas_;
   std::unique_ptr<Router> router_;
   std::unique_ptr<Monitor> monitor_;
   Tally tally_;
