@@ -32,6 +32,8 @@ void add_feature_options(CLI::App& command, Features& features, CLI::Option* fib
       command.add_flag("--commands", features.commands, "announce and withdraw, with leases");
   command.add_flag("--blackholing", features.blackholing, "some announcements ask for it")
       ->needs(commands);
+  command.add_flag("--reloads", features.reloads, "overlapping changes of rules and RPKI records")
+      ->excludes(fib);
   command.add_option("--multipath", features.multipath, "routes that may share the traffic")
       ->check(CLI::Range(1, 64))
       ->needs(fib);
@@ -65,7 +67,7 @@ void add_campaign_options(CLI::App& command, Campaign& campaign) {
   auto* hosts = command.add_option("--hosts", campaign.hosts, "record a share, and do not check")
                     ->delimiter(',')
                     ->expected(2, 1'000)
-                    ->excludes(bfd, fib);
+                    ->excludes(bfd, fib, "--reloads");
   hosts->needs(command.add_option("--host-index", campaign.host_index, "this one's place, from 0")
                    ->needs(hosts),
                command.add_option("--start-at", campaign.settings.start_at, "Unix time")
@@ -87,9 +89,10 @@ int check(const Record& record, unsigned threads, std::size_t examples) {
     fmt::print("{}% of the routers without groups\n", settings.plain_percent);
   }
   if (const Features& features = settings.features; features != Features{}) {
-    fmt::print("{} route servers, {}% of the members with local_as, multipath {}{}{}\n",
+    fmt::print("{} route servers, {}% of the members with local_as, multipath {}{}{}{}\n",
                features.route_servers, features.local_as_percent, features.multipath,
-               features.commands ? ", commands" : "", features.blackholing ? ", blackholing" : "");
+               features.commands ? ", commands" : "", features.blackholing ? ", blackholing" : "",
+               features.reloads ? ", reloads" : "");
   }
   fmt::print("{}", describe_hosts(record));
   const Findings findings = check_record(record, threads);

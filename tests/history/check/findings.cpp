@@ -1,5 +1,6 @@
 #include "check/findings.hpp"
 
+#include <algorithm>
 #include <ranges>
 
 namespace history {
@@ -103,6 +104,15 @@ void Findings::merge(const Findings& other) {
   }
   for (std::size_t i = 0; i < tallies_.size(); ++i) tallies_.at(i) += other.tallies_.at(i);
   for (const auto& [kind, count] : other.faults_) faults_[kind] += count;
+}
+
+bool Findings::depends_on_policy(Rule rule) {
+  using enum Rule;
+  constexpr std::array rules{not_installed,          forbidden_export,        path_hidden,
+                             not_transparent,        route_from_before_crash, command_ignored,
+                             worse_route_installed,  needless_withdrawal,     backup_withheld,
+                             colleague_kept_waiting, needless_repeat};
+  return std::ranges::count(rules, rule) > 0;
 }
 
 bool Findings::was_exercised(Rule rule) const {

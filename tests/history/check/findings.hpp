@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "model/record.hpp"
+#include "check/periods.hpp"
 
 namespace history {
 
@@ -99,6 +99,7 @@ class Findings {
  public:
   // `describe` is called only for what is kept.
   void broke(Rule rule, Millis time, const auto& describe) {
+    if (policy_unknown_.contains(time) && depends_on_policy(rule)) return;
     Breach& breach = breaches_[rule];
     if (++breach.count <= examples_kept) breach.examples.emplace(time, describe());
   }
@@ -108,6 +109,8 @@ class Findings {
   }
   void count(Tally tally, std::size_t more = 1) { tallies_.at(std::to_underlying(tally)) += more; }
   void count_fault(const std::string& kind) { ++faults_[kind]; }
+  // Rules that depend on a router's filters are not judged while those change.
+  void set_policy_unknown(Periods periods) { policy_unknown_ = std::move(periods); }
   void merge(const Findings& other);
 
   [[nodiscard]] bool all_held() const { return breaches_.empty(); }
@@ -118,6 +121,7 @@ class Findings {
   [[nodiscard]] std::string report(std::size_t examples_shown = 12) const;
 
  private:
+  static bool depends_on_policy(Rule rule);
   [[nodiscard]] bool was_exercised(Rule rule) const;
 
   static constexpr std::size_t examples_kept = 3;  // of each rule, for each router or session
@@ -130,6 +134,7 @@ class Findings {
     Millis time = 0;
     std::string where;
   };
+  Periods policy_unknown_;
   std::map<Rule, Breach> breaches_;
   std::array<Worst, std::to_underlying(Figure::relay_lateness) + 1> worst_;
   std::array<std::size_t, std::to_underlying(Tally::checkpoints) + 1> tallies_{};

@@ -11,6 +11,19 @@ namespace {
 
 Nanos end_of(Millis time) { return (Nanos{time} * 1'000'000) + 999'999; }
 
+// From each checkpoint until a deadline after the next round, which is before its tables are taken.
+Periods rounds_of(const Record& record) {
+  Periods rounds;
+  std::optional<Millis> began;
+  for (const Event* event : record.general) {
+    if (event->kind != Kind::checkpoint) continue;
+    const auto stopped = static_cast<Millis>(event->value);
+    if (began) rounds.add({*began, stopped + record.settings.deadline()});
+    began = event->millis();
+  }
+  return rounds;
+}
+
 }  // namespace
 
 RouterReplay::RouterReplay(const Record& record, const Timeline& timeline, RouterId router)
@@ -27,6 +40,8 @@ RouterReplay::RouterReplay(const Record& record, const Timeline& timeline, Route
       advertisements_(scenario_.prefixes.size() * self_.links.size()) {}
 
 Findings RouterReplay::run() {
+  if (changes_policy(scenario_, record_.settings.features, id_))
+    findings_.set_policy_unknown(rounds_of(record_));
   for (const Step& step : gather_steps()) {
     now_ = to_millis(step.time);
     if (now_ - horizon_moved_ > 1'000) move_horizon();

@@ -141,6 +141,10 @@ class Furnisher {
 
 }  // namespace
 
+bool changes_policy(const Scenario& scenario, const Features& features, RouterId router) {
+  return features.reloads && (router % 2 == 0 || scenario.routers[router].is_route_server);
+}
+
 void add_features(Scenario& scenario, const Features& features, std::uint64_t seed) {
   Furnisher furnisher{scenario, seed};
   for (int number = 0; number < features.route_servers; ++number) {

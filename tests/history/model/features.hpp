@@ -11,6 +11,7 @@ struct Features {
   bool commands = false;     // `announce` and `withdraw`
   bool blackholing = false;
   int multipath = 1;
+  bool reloads = false;  // of policy, and RPKI updates
 
   bool operator==(const Features&) const = default;
 };
@@ -19,6 +20,7 @@ struct Features {
 constexpr const char* filtered_community = "64999:7";
 
 struct Scenario;
+bool changes_policy(const Scenario& scenario, const Features& features, std::uint32_t router);
 // The recorder and the checker both call this, so it depends on nothing but its arguments.
 void add_features(Scenario& scenario, const Features& features, std::uint64_t seed);
 

@@ -6,8 +6,8 @@
 
 namespace history {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Features, route_servers, local_as_percent, commands, blackholing,
-                                   multipath)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Features, route_servers, local_as_percent, commands,
+                                                blackholing, multipath, reloads)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Settings, seed, hold_seconds, bfd, fib, drop_packets,
                                    plain_percent, host_count, start_at, features)
 

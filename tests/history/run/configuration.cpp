@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "run/network.hpp"
+#include "run/rpki_cache.hpp"
 
 namespace history {
 namespace {
@@ -24,6 +25,13 @@ std::string policy_of(const Link& link) {
                         filtered_community);
   }
   return text;
+}
+
+// A third of the sessions stay without, as some shortcuts are only for neighbors with no rules.
+std::string validation_of(const Link& link) {
+  if (link.relation == Relation::colleague || link.session % 3 == 0) return {};
+  return fmt::format("[[neighbor.{}]]\nif.rpki = \"invalid\"\nthen = \"reject\"\n",
+                     link.session % 3 == 1 ? "import" : "export");
 }
 
 std::string neighbor_of(const Scenario& scenario, const Settings& settings, const Router& self,
@@ -46,7 +54,8 @@ std::string neighbor_of(const Scenario& scenario, const Settings& settings, cons
 std::string originations_file(Asn member) { return fmt::format("as{}.txt", member); }
 
 std::string configuration_of(const Scenario& scenario, const Settings& settings, RouterId router,
-                             const std::filesystem::path& control_socket) {
+                             const std::filesystem::path& control_socket,
+                             const Revision& revision) {
   const Router& self = scenario.routers[router];
   std::string listen;
   for (const Link& link : self.links) {
@@ -66,7 +75,16 @@ std::string configuration_of(const Scenario& scenario, const Settings& settings,
   if (settings.features.multipath > 1) {
     text += fmt::format("multipath = {}\n", settings.features.multipath);
   }
-  for (const Link& link : self.links) text += neighbor_of(scenario, settings, self, link);
+  const bool validates = changes_policy(scenario, settings.features, router);
+  if (validates) text += fmt::format("\n[rpki]\ncaches = [\"127.0.0.1:{}\"]\n", RpkiCache::port);
+  if (revision.ignores_control_communities) {
+    text += "\n[route_server]\nnot_to = []\nto_nobody_else = []\n";
+  }
+  for (const Link& link : self.links) {
+    text += neighbor_of(scenario, settings, self, link);
+    if (validates) text += validation_of(link);
+    if (revision.rules.contains(link.session)) text += revision.rules.at(link.session);
+  }
   return text;
 }
 

@@ -2,6 +2,7 @@
 
 #include "run/inspector.hpp"
 #include "run/relay.hpp"
+#include "run/rpki_cache.hpp"
 
 namespace history {
 
@@ -16,13 +17,16 @@ struct Exchange {
         network{scenario, folder, settings.fib},
         relay{scenario, network, hosts, folder, settings.drop_packets},
         routers{scenario, settings, network, hosts, record, folder, daemon},
-        inspector{scenario, routers, record} {}
+        inspector{scenario, routers, record} {
+    if (settings.features.reloads) rpki_cache = std::make_unique<RpkiCache>();
+  }
 
   const Scenario& scenario;
   Settings settings;
   const Hosts& hosts;
   RecordWriter record;
   Network network;
+  std::unique_ptr<RpkiCache> rpki_cache;
   Relay relay;
   Routers routers;
   Inspector inspector;

@@ -45,6 +45,7 @@ Plan Planner::next_round(Millis length, int faults, int changes_per_second) {
     plan.emplace(time, draw_looped_route(time % (2 * looped_route_interval) != 0));
   }
   if (exchange_.settings.features.commands) plan_commands(length, plan);
+  if (exchange_.settings.features.reloads) plan_reloads(length, plan);
   for (auto* reservations : {&router_reserved_until_, &session_reserved_until_}) {
     for (Millis& until : *reservations) until = std::max(until - length, 0);
   }

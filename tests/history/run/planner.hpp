@@ -33,6 +33,9 @@ class Planner {
   Action draw_change();
   void plan_commands(Millis length, Plan& plan);
   std::pair<RouterId, Command> draw_announcement();
+  void plan_reloads(Millis length, Plan& plan);
+  void plan_burst(RouterId router, Millis time, Plan& plan);
+  Revision draw_revision(RouterId router);
   Action draw_looped_route(bool by_group);
 
   std::optional<Fault> kill();

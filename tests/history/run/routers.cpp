@@ -10,8 +10,6 @@
 #include <nlohmann/json.hpp>
 #include <numeric>
 
-#include "run/configuration.hpp"
-
 namespace history {
 namespace {
 
@@ -83,10 +81,7 @@ Routers::Routers(const Scenario& scenario, const Settings& settings, const Netwo
 
 void Routers::begin_originating(MemberId member) {
   write_originations(member);
-  for (const RouterId router : scenario_.members[member].routers) {
-    write_file(file_of(router, "toml"),
-               configuration_of(scenario_, settings_, router, file_of(router, "sock")));
-  }
+  for (const RouterId router : scenario_.members[member].routers) write_configuration(router, {});
   if (hosts_.earlier_runs == 0) return;
   // What an earlier run withdrew is back, until this one has caught up with the plan.
   std::vector<std::uint32_t> all(withdrawn_[member].size());
@@ -161,6 +156,12 @@ void Routers::flip(MemberId member, std::uint32_t first, std::uint32_t count) {
   tend();
 }
 
+void Routers::revise(RouterId router, const Revision& revision) {
+  write_configuration(router, revision);
+  owed_reloads_.insert(router);
+  tend();
+}
+
 void Routers::tend() {
   int status = 0;
   for (pid_t ended = 0; (ended = waitpid(-1, &status, WNOHANG)) > 0;) {
@@ -205,6 +206,12 @@ Descriptor Routers::call(RouterId router, Millis patience) const {
   const bool is_connected =
       connect(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
   return is_connected ? std::move(socket) : Descriptor{};
+}
+
+void Routers::write_configuration(RouterId router, const Revision& revision) const {
+  write_file(folder_ / "next.toml",
+             configuration_of(scenario_, settings_, router, file_of(router, "sock"), revision));
+  std::filesystem::rename(folder_ / "next.toml", file_of(router, "toml"));
 }
 
 void Routers::write_originations(MemberId member) const {

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "model/command.hpp"
+#include "run/configuration.hpp"
 #include "run/network.hpp"
 
 namespace history {
@@ -28,6 +29,7 @@ class Routers {
   void resume(RouterId router);
   // Withdraws a range of the member's prefixes, or announces it if its first one is withdrawn.
   void flip(MemberId member, std::uint32_t first, std::uint32_t count);
+  void revise(RouterId router, const Revision& revision);
   // Waits for the answer. A router that is away, or not yet listening, is passed over.
   void command(RouterId router, const Command& command);
   // Sends the reloads that are owed, and records daemons that ended by themselves.
@@ -46,6 +48,7 @@ class Routers {
   };
   void begin_originating(MemberId member);
   [[nodiscard]] Descriptor call(RouterId router, Millis patience) const;  // closed if it is away
+  void write_configuration(RouterId router, const Revision& revision) const;
   void write_originations(MemberId member) const;
   void signal(RouterId router, int number) const;
   [[nodiscard]] std::filesystem::path file_of(RouterId router, const char* extension) const;

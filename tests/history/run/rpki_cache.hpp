@@ -1,0 +1,34 @@
+#pragma once
+
+#include <mutex>
+#include <set>
+#include <thread>
+
+#include "model/scenario.hpp"
+#include "run/sockets.hpp"
+
+namespace history {
+
+// Serves RTR (RFC 8210) on the loopback interface, from a thread of its own.
+class RpkiCache {
+ public:
+  static constexpr std::uint16_t port = 323;
+
+  RpkiCache();
+  // Routes from all other origins become invalid. With none, all are "not found".
+  void authorize_only(std::set<Asn> origins);
+
+ private:
+  void serve(const std::stop_token& stop);
+  bool answer(const Descriptor& router);
+  [[nodiscard]] Bytes all_records() const;
+
+  Descriptor listener_ = open_socket(SOCK_STREAM);
+  std::mutex mutex_;
+  std::vector<Descriptor> routers_;
+  std::set<Asn> origins_;
+  std::uint32_t serial_ = 0;
+  std::jthread thread_;
+};
+
+}  // namespace history
