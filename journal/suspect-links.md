@@ -95,8 +95,34 @@ nearly fill such a tunnel by themselves. At 9 KB no session fell in four runs. `
 BFD's return says nothing of the withdrawals that wait in the neighbor's TCP, so a link returns a second after *TCP* answers, and
 `TCP_RTO_MAX_MS` makes a second enough between Kestrels. [back-off.md](back-off.md) has what that cap costs.
 
-Keeping a suspect link as a prefix's last resort would keep a cut member's routes in the mesh for the whole hold time, which is
-the delay that was to go. So its only routes are withdrawn too.
+## What a wrong suspicion costs
+
+At first a suspect link lost all its routes, since a last resort would keep a dead member in the mesh for the whole hold time. That weighed how often
+a suspicion is wrong, but not its cost to a prefix with no other way. On a site's only link, `links blips` lost these seconds in two minutes:
+
+| blips | dark | every suspicion withdraws: with BFD, without | **only a proven cut does** |
+| --- | --- | --- | --- |
+| 0.3 s every 5 s | 7.3 | 108.4, 8.6 | 7.8, 7.3 |
+| 2 s every 6 s | 40.1 | 115.7, 115.8 | 41.1, 40.2 |
+| 3 s every 15 s | 24.1 | 39.0, 37.5 | 25.5, 24.1 |
+| 3 s every 31 s | 12.0 | 19.6, 18.1 | 14.3, 12.0 |
+
+So a suspect link's offers now only rank last, and are ineligible only while BFD, TCP and the neighbor's bytes all say that it is cut.
+A dead member leaves as quickly as before. With 200 daemons, 50,000 prefixes and churn, two runs of each build in turn had 12 cuts each: detection took 0.35 to 0.40 s before
+and 0.33 to 0.40 s after, and a carrier's cut was clean in 0.46 to 0.54 s before and 0.48 to 0.54 s after. The alternatives below were reasoned about, not built.
+
+| choice | chosen | why not the other |
+| --- | --- | --- |
+| what flapping is | a third outage in a minute. A return costs about 0.6 s, and two fit a tenth of a minute even at 3 s each | with the second, one blip would keep a member that then dies in the mesh until the hold timer |
+| delayed acknowledgements | another make's only routes get RFC 1122's 0.5 s | for everyone, that would nearly double the time for a dead Kestrel. At 170 ms its next BFD packet comes before the verdict anyway |
+| a route server's own port | it probes every client, and needs answers from half | counting overdue BFD fails at the first verdict, when many are not yet overdue, and says nothing of clients without BFD |
+| a silent route server | its clients prefer other ways, and withdraw nothing | ignoring it would leave traffic on a client's own dead port for the hold time |
+| the kernel | the next hop leaves its groups, and keeps the object of the routes without a backup | removing both objects, as for a cut, drops those routes until they are written again |
+
+Two providers that both doubt one customer each prefer the other's route, which only one can have. A story in the simulator checks that they come to rest.
+
+Ranking last was first done before all other steps. Then a made-up default or a client's route, which carry no traffic, would have displaced a route that does. And the simulator's
+route-server seeds 1063 and 1104 found clients that were left without a route that had returned as a last resort, since any offer with a deadline counted as lost.
 
 ## Another daemon's port
 

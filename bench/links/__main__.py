@@ -7,7 +7,7 @@ import statistics
 from forwarding.testbed import logs_only_on_failure
 from harness.network import enter_user_namespace
 
-from . import calm, cost, cuts
+from . import blips, calm, cost, cuts
 
 
 def path_of(options: argparse.Namespace) -> tuple[float, float]:
@@ -28,6 +28,12 @@ def run_cuts(options: argparse.Namespace) -> None:
           f"back in use: {spread([each.back_in_use for each in outcomes])};",
           f"{sum(each.resets for each in outcomes)} resets,",
           f"{sum(each.updates_sent_again for each in outcomes)} UPDATEs sent again")
+
+
+def run_blips(options: argparse.Namespace) -> None:
+    with logs_only_on_failure():
+        loss = blips.measure(options.make, options.length, options.period, options.seconds)
+    print(f"in {options.seconds:.0f} s: dark for {loss.dark:.1f} s, lost {loss.lost:.1f} s")
 
 
 def run_calm(options: argparse.Namespace) -> None:
@@ -58,6 +64,13 @@ def main() -> None:
     command.add_argument("--neighbor", choices=cuts.NEIGHBORS, default="kestrel")
     command.add_argument("--directions", nargs="+", choices=["in", "out"], default=["in", "out"],
                          help="as the provider sees them")
+
+    command = commands.add_parser("blips", help=blips.__doc__)
+    command.set_defaults(run=run_blips)
+    command.add_argument("--make", choices=blips.MAKES, default="kestrel", help="of both ends")
+    command.add_argument("--length", type=float, default=2, help="of a blip, in seconds")
+    command.add_argument("--period", type=float, default=6, help="from one's start to the next's")
+    command.add_argument("--seconds", type=float, default=120)
 
     command = commands.add_parser("calm", help=calm.__doc__)
     command.set_defaults(run=run_calm)

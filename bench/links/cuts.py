@@ -6,11 +6,12 @@ import socket
 import time
 from dataclasses import dataclass
 
-from forwarding.testbed import Table, udp_socket, write_prefixes
+from forwarding.testbed import Table, write_prefixes
 from harness.kestrel import Kestrel
 from harness.network import Network
 from harness.peers.bird import Bird
 from harness.peers.frr import Frr
+from harness.probe import udp_socket
 from harness.waiting import wait_equal
 
 from .fiber import Fiber

@@ -97,10 +97,16 @@ def test_both_ends_notice_a_one_way_cut(network: Network, hook: str) -> None:
     wait_link(far, suspect=False, established_count=1)
 
 
-def test_a_route_withdrawn_during_a_cut_does_not_come_back(network: Network) -> None:
+def test_a_route_withdrawn_during_a_cut_does_not_displace_its_backup(network: Network) -> None:
     near, far = started_pair(network)
-    with dropping(near.host, ""), dropping(far.host, ""):
-        wait_equal(near.routes, {})
+    backup = Kestrel(network, 64502, originate=[PREFIX])
+    backup.add_neighbor(near, "customer")
+    near.add_neighbor(backup, "provider")
+    near.reload()
+    backup.start()
+    wait_equal(lambda: len(near.query("show", "route", PREFIX)), 2)
+    with dropping(near.host, f"ip saddr {far.address}"), dropping(far.host, ""):
+        wait_equal(near.routes, {PREFIX: (64502,)})
         changes = near.summary()["changes"]
         far.settings["originate"] = []
         far.reload("--force")
@@ -175,7 +181,7 @@ def test_other_makes(network: Network, make: type[Peer], options: str, bfd: str)
     assert_never_suspected(router)
     with dropping(router.host, ""):
         wait_link(router, suspect=True, state="established")
-        assert router.routes() == {}
+        wait_equal(router.routes, {} if bfd == "up" else {PREFIX: (64501,)})
     wait_equal(router.routes, {PREFIX: (64501,)})
     if bfd == "down":  # otherwise the neighbor ends the session, as it was told to
         router.assert_never_reset(other)

@@ -51,8 +51,12 @@ template <typename ValueOf>
   };
   const auto length = [](Offer it) { return it.attributes().path().size(); };
 
-  Outcome outcome = at_step(link, one, other, is_doubted);
-  if (outcome.is_tied()) outcome = at_step(preference, one, other, dislike);
+  if (is_doubted(one) != is_doubted(other)) [[unlikely]] {
+    // A doubted link may yet carry traffic, which a client's route and our made-up default cannot.
+    const auto use = [&](Offer it) { return std::clamp<std::int64_t>(dislike(it), 0, 2); };
+    if (use(one) == use(other)) return at_step(link, one, other, is_doubted);
+  }
+  Outcome outcome = at_step(preference, one, other, dislike);
   if (outcome.is_tied()) outcome = at_step(path_length, one, other, length);
   if (outcome.is_tied())
     outcome = at_step(origin, one, other, [](Offer it) { return it.origin(); });
@@ -251,6 +255,9 @@ Column choose_served_without(const Table& table, const RoutePage& page, RowIndex
 Precedence precedence_of(const Table& table, const RoutePage& page, RowIndex row, Offer offer) {
   const Sources sources = table.sources;
   const RowOffers offers{table, page, row};
+  // Clients may still hold what they chose while its link was sound.
+  if (sources[offer.source()].state == SourceState::doubted)
+    return {.sways_others = true, .is_exact = false};
   Precedence precedence;
   std::size_t ahead_of_ties = 0;
   for (Column column = 0; column < offers.size(); ++column) {

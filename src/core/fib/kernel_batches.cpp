@@ -54,13 +54,15 @@ KernelBatch KernelTable::take_batch() {
   return batch;
 }
 
-// Nothing if the installed route is about to be replaced, since its next hop is gone. What the
-// kernel holds, perhaps a working backup, is then best left alone.
+// Nothing if the installed route is about to be replaced, since its next hop is gone or in doubt.
+// What the kernel holds, perhaps a working backup, is then best left alone.
 std::optional<PathId> KernelTable::wanted_path(const Choice& choice) {
   const std::optional<Route> best = choice.forwarded();
   if (!best) return PathId::none;
   if (const PathId dead_end = dead_end_of(*best); dead_end != PathId::none) return dead_end;
   const std::optional<Route> backup = forwardable_backup(choice, config_.multipath);
+  if (best->source().state == SourceState::doubted && backup && backup->source().is_usable())
+    return std::nullopt;
   const PathId path = pool_.path_for(wanted_hops(choice), backup.transform(next_hop_of),
                                      branches_.find(*best, backup));
   return path == PathId::none ? std::nullopt : std::optional{path};

@@ -82,8 +82,10 @@ void KernelTable::source_lost(Slot source) {
 }
 
 // No offer changes, so nothing else says which routes have this source as primary or as backup.
-void KernelTable::source_suspect(Slot source, bool is_suspect) {
-  if (pool_.set_suspect(source, is_suspect)) reassess_all();
+void KernelTable::source_judged(Slot source, SourceState state) {
+  pool_.set_suspect(source, state == SourceState::suspect);
+  if (state == SourceState::doubted) pool_.step_around(source);
+  reassess_all();
 }
 
 bool KernelTable::resolves(Slot source, const Attributes& route) {

@@ -58,7 +58,8 @@ class KernelTable : public TableObserver {
   // Moves traffic to the backups with the next batch, ahead of all work on single routes.
   void source_lost(Slot source);
   // The same for as long as the suspicion lasts. The source's next hops go on resolving meanwhile.
-  void source_suspect(Slot source, bool is_suspect);
+  // A doubted source keeps the routes that have no other way.
+  void source_judged(Slot source, SourceState state);
   bool resolves(Slot source, const Attributes& route);
   // For a route that has just failed to resolve.
   [[nodiscard]] bool discards(Slot source, const Attributes& route) const;

@@ -173,10 +173,44 @@ void NexthopPool::lose_source(Slot source) {
   suspects_.erase(source);
 }
 
-bool NexthopPool::set_suspect(Slot source, bool is_suspect) {
-  if (!is_suspect) return suspects_.erase(source) > 0;
+void NexthopPool::step_around(Slot source) {
+  std::map<OfferedHop, std::vector<PathId>> groups_of;
+  std::set<OfferedHop> needed;  // by a group that Linux would drop without them, with its routes
+  for (const auto& [object, id] : groups_) {
+    const auto& team = at(id).hops.all;
+    for (const std::shared_ptr<Hop>& hop : team) {
+      if (!hop->alive || hop->name.source != source) continue;
+      groups_of[hop->name].push_back(id);
+      if (std::ranges::count_if(team, is_alive) == 1) needed.insert(hop->name);
+    }
+  }
+  for (const auto& [name, groups] : groups_of) {
+    if (!needed.contains(name)) leave_groups(std::shared_ptr{hops_.at(name)}, groups);
+  }
+  follow_lost_primaries(Stranded::kept);
+}
+
+// To these groups the next hop is lost for good. It lives on with a new object for later ones.
+void NexthopPool::leave_groups(const std::shared_ptr<Hop>& hop, std::span<const PathId> groups) {
+  const auto lost = std::make_shared<Hop>(*hop);
+  lost->alive = false;
+  lost->paths = groups.size();
+  failovers_.push_back({remove, lost->member});
+  leaving_.insert(lost->member);
+  hop->member = ids_.take();
+  unwritten_members_.push_back(hop);
+  for (const PathId id : groups) {
+    close(id);
+    std::ranges::replace(at(id).hops.all, hop, lost);
+    release(hop);
+  }
+}
+
+void NexthopPool::set_suspect(Slot source, bool is_suspect) {
+  suspects_.erase(source);
+  if (!is_suspect) return;
   lose_hops([&](const Hop& hop) { return hop.name.source == source; }, Stranded::kept);
-  return suspects_.insert(source).second;
+  suspects_.insert(source);
 }
 
 bool NexthopPool::lose_interface(unsigned interface) {
@@ -282,7 +316,7 @@ PathId NexthopPool::group_with(NexthopId object) const {
 bool NexthopPool::has_requests() const {
   return !maybe_unused_.empty() || !failovers_.empty() || !removals_.empty() ||
          !unwritten_hops_.empty() || !unwritten_latches_.empty() || !unwritten_groups_.empty() ||
-         !probes_.empty();
+         !unwritten_members_.empty() || !probes_.empty();
 }
 
 bool NexthopPool::collect() {
@@ -312,6 +346,9 @@ std::vector<NexthopRequest> NexthopPool::take_requests() {
     // the walk there too.
     requests.push_back({set_gateway, hop->alone, hop->gateway});
     requests.push_back({set_gateway, hop->member, hop->gateway});
+  }
+  for (const std::shared_ptr<Hop>& hop : std::exchange(unwritten_members_, {})) {
+    if (hop->alive) requests.push_back({set_gateway, hop->member, hop->gateway});
   }
   for (const PathId id : std::exchange(unwritten_latches_, {})) {
     const Path& path = at(id);

@@ -79,8 +79,10 @@ class NexthopPool {
   void drop_if_stranded(PathId id);  // if its only next hop is lost
 
   void lose_source(Slot source);
+  // Moves groups off its next hops, and leaves them to the routes that have no other.
+  void step_around(Slot source);
+  void set_suspect(Slot source, bool is_suspect);  // while it is, no path leads to it
   // These return whether routes must be looked at again.
-  bool set_suspect(Slot source, bool is_suspect);  // while it is, no path leads to it
   bool lose_interface(unsigned interface);
   bool lose_object(NexthopId id);
   bool lose_inline_gateways();
@@ -157,6 +159,7 @@ class NexthopPool {
   void release(const std::shared_ptr<Hop>& hop);
   bool lose_hops(const std::function<bool(const Hop&)>& is_lost,
                  Stranded stranded = Stranded::dropped);
+  void leave_groups(const std::shared_ptr<Hop>& hop, std::span<const PathId> groups);
   bool drop_inline_path(const std::shared_ptr<Hop>& hop);
   void request_removal(NexthopId id, std::vector<NexthopRequest>& requests);
   void drop_path(PathId id);
@@ -188,6 +191,7 @@ class NexthopPool {
   std::vector<NexthopRequest> failovers_;
   std::vector<NexthopId> removals_;
   std::vector<std::shared_ptr<Hop>> unwritten_hops_;
+  std::vector<std::shared_ptr<Hop>> unwritten_members_;
   std::vector<PathId> unwritten_latches_;
   std::vector<PathId> unwritten_groups_;
   std::set<Gateway> probes_;

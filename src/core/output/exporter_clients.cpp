@@ -38,7 +38,12 @@ void Exporter::mark_for_offer(PrefixGroup group, OfferId offer, OfferId other,
   const RowIndex row = page.row_at(lowest_bit(group.prefixes));
   const Family family = table_.prefixes.family(group.page);
   bool is_considered = false;
-  const bool is_lost = held && held->deadline != never;
+  const Source& source = table_.sources[table_.offers[offer].source()];
+  const bool is_lost = held && held->deadline != never && source.state != SourceState::doubted;
+  // Doubt of a link, or its end, changes nothing for those who hold a prefix's only offer.
+  const auto is_offer = [](std::uint32_t id) { return OfferId{id} != OfferId::none; };
+  const bool spares_holders = offer == page.installed(row) && held && source.is_eligible() &&
+                              std::ranges::count_if(page.offers(row), is_offer) == 1;
   // The last first, so that the page makes room for all banks at once.
   for (BankState& bank : std::views::reverse(banks_)) {
     const Recipients& recipients = bank.outbox.recipients();
@@ -48,7 +53,7 @@ void Exporter::mark_for_offer(PrefixGroup group, OfferId offer, OfferId other,
     if (stale != 0) stale &= recipients.audience(table_, offer, family);
     mark_part({group, recipients.bank(), stale});
     const SlotMask holders = recipients.clients() & delivery.advertised;
-    if (holders == 0) continue;
+    if (holders == 0 || spares_holders) continue;
     if (!std::exchange(is_considered, true)) clients_.consider(group, offer, other);
     for (const auto [clients, prefixes] :
          clients_.affected(recipients, holders, !revisions_.empty())) {

@@ -189,7 +189,7 @@ void Outbox::send_lone_changes(SlotMask ready) {
 bool Outbox::can_send(const RoutePage& page, RowIndex row) const {
   if (page.is_held(row)) return false;
   const OfferId best = page.installed(row);
-  return best == OfferId::none || table_.sources[table_.offers[best].source()].is_usable();
+  return best == OfferId::none || table_.sources[table_.offers[best].source()].is_eligible();
 }
 
 void Outbox::send_row(PageId id, RowIndex row, SlotMask recipients) {

@@ -28,6 +28,14 @@ constexpr Duration suspect_look_interval = Milliseconds{100};
 constexpr std::array<Duration, 4> probations{Seconds{1}, Seconds{1}, Seconds{4}, Seconds{16}};
 constexpr Duration time_to_forgive_one = Seconds{15};
 
+// A flooded link of 64 kbit/s still delivers a packet in this time.
+constexpr Duration quiet_of_a_cut = Milliseconds{300};
+// Bytes that came after the alarm speak for a queue, whose losses take longer to mend.
+constexpr Duration quiet_after_bytes = Milliseconds{1500};
+constexpr Duration longest_ack_delay = Milliseconds{500};  // RFC 1122 §4.2.3.2
+// A third outage in this time is flapping. So a site pays for two returns a minute at most.
+constexpr Duration memory_of_an_outage = Seconds{60};
+
 }  // namespace
 
 void LinkJudge::set_heartbeat(Heartbeat heartbeat, Instant now) {
@@ -42,25 +50,30 @@ void LinkJudge::note_keepalive(Instant now) {
   if (wants_keepalives()) due_ = now;
 }
 
-bool LinkJudge::look(const ConnectionHealth& health, Instant now) {
+bool LinkJudge::look(const ConnectionHealth& health, Circumstances circumstances, Instant now) {
   const bool has_delivered = std::exchange(delivered_, health.delivered) != health.delivered;
   if (has_delivered || !health.is_awaiting_ack) answered(now);
   const bool is_given_up = is_suspect() && !is_on_probation();
   if (now >= alarm_at_) {
     alarm_at_ = never;
     if (!is_given_up && !std::exchange(is_alarmed_, true)) question_.reset();
+    if (!outage_) outage_ = Outage{.began = now};
   }
   const bool is_follow_up = question_.has_value();
   if (is_follow_up) {
     // If we were paused, so may the neighbor's host have been. One long gap is not enough.
     const Duration limit = patience(health);
     question_->waited += std::min(now - std::exchange(question_->looked_at, now), limit / 2);
-    if (question_->waited >= limit) suspect(now);
+    if (question_->waited >= limit && !is_about_to_be_quiet(health, now)) suspect(now);
   } else if (!is_given_up && (is_alarmed_ || (health.is_awaiting_ack && wants_keepalives()))) {
     question_ = Question{.looked_at = now,
                          .is_queued = health.is_send_limited,
                          .follows_false_alarm = now < false_alarm_until_};
   }
+  // BFD came and went again, while TCP has yet to resend.
+  if (is_given_up && outage_ && now - outage_->began >= patience(health)) prove_outage(now);
+  if (outage_) weigh_outage(health, circumstances, now);
+  is_cut_ = outage_ && outage_->is_cut;
   const bool is_in_doubt = is_alarmed_ || (is_follow_up && question_);
   if (now >= usable_at_ && !is_in_doubt) {
     reason_ = nullptr;
@@ -68,6 +81,44 @@ bool LinkJudge::look(const ConnectionHealth& health, Instant now) {
   }
   schedule(health, now);
   return is_in_doubt;
+}
+
+SourceState LinkJudge::state() const {
+  if (!is_suspect()) return SourceState::usable;
+  return is_cut() ? SourceState::suspect : SourceState::doubted;
+}
+
+std::optional<Instant> LinkJudge::unexplained_since() const {
+  if (!outage_ || outage_->blame != Blame::unknown) return std::nullopt;
+  return outage_->began;
+}
+
+// Waiting for that spares a dead neighbor's routes a second pass through the table.
+bool LinkJudge::is_about_to_be_quiet(const ConnectionHealth& health, Instant now) const {
+  return outage_ && health.silence >= now - outage_->began && health.silence < quiet_of_a_cut;
+}
+
+void LinkJudge::prove_outage(Instant now) {
+  if (!outage_ || std::exchange(outage_->is_proven, true)) return;
+  const auto third_latest =
+      std::exchange(earlier_outages_.back(), std::exchange(earlier_outages_.front(), now));
+  if (third_latest && now - *third_latest < memory_of_an_outage) outage_->blame = Blame::elsewhere;
+}
+
+void LinkJudge::weigh_outage(const ConnectionHealth& health, Circumstances circumstances,
+                             Instant now) {
+  if (outage_->blame == Blame::unknown) outage_->blame = circumstances.blame;
+  const Duration length = now - outage_->began;
+  const bool has_bytes_arrived = health.silence < length;
+  const bool is_quiet = health.silence >= (has_bytes_arrived ? quiet_after_bytes : quiet_of_a_cut);
+  if (outage_->is_cut) {
+    if (!is_quiet) outage_.reset();
+    return;
+  }
+  const bool may_be_delayed =
+      circumstances.may_delay_acks && length < longest_ack_delay + 3 * health.round_trip;
+  outage_->is_cut =
+      outage_->is_proven && outage_->blame == Blame::link && is_quiet && !may_be_delayed;
 }
 
 const char* LinkJudge::reason() const {
@@ -106,6 +157,7 @@ Duration LinkJudge::allowance_for_congestion(const ConnectionHealth& health) con
 void LinkJudge::end_alarm(Instant now) {
   if (std::exchange(is_alarmed_, false)) false_alarm_until_ = now + memory_of_a_false_alarm;
   question_.reset();
+  outage_.reset();
 }
 
 void LinkJudge::answered(Instant now) {
@@ -127,6 +179,7 @@ void LinkJudge::suspect(Instant now) {
                                    now + time_to_forgive_one * (probations.size() + 1));
   reason_ = is_alarmed_ ? "BFD missed a packet, and TCP gets no acknowledgement"
                         : "TCP gets no acknowledgement";
+  prove_outage(now);
   usable_at_ = never;
   question_.reset();
   is_alarmed_ = false;
@@ -137,7 +190,9 @@ void LinkJudge::schedule(const ConnectionHealth& health, Instant now) {
   if (is_suspect()) due_ = std::min(due_, now + suspect_look_interval);
   if (!question_) return;
   const Duration limit = patience(health);
-  due_ = std::min(due_, now + std::min(limit / looks_in_a_wait, limit - question_->waited));
+  const Duration left =
+      question_->waited < limit ? limit - question_->waited : quiet_of_a_cut - health.silence;
+  due_ = std::min(due_, now + std::min(limit / looks_in_a_wait, left));
 }
 
 }  // namespace kestrel

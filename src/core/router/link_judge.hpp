@@ -1,11 +1,26 @@
 #pragma once
 
+#include <array>
 #include <optional>
 
 #include "core/base/heartbeat.hpp"
 #include "core/session/host.hpp"
+#include "core/table/table.hpp"
 
 namespace kestrel {
+
+// Where a neighbor's silence puts the fault.
+enum class Blame : std::uint8_t {
+  unknown,
+  link,       // on the way that its routes' traffic takes
+  elsewhere,  // so its routes may well work
+};
+
+// What the judge cannot see for itself.
+struct Circumstances {
+  Blame blame = Blame::link;
+  bool may_delay_acks = false;  // for as long as RFC 1122 allows
+};
 
 // Decides whether the link under an established session is usable or suspect (docs/links.md).
 //
@@ -13,6 +28,9 @@ namespace kestrel {
 // answers even while its daemon is paused, and no filter stops that without stopping the session.
 // BFD says when to ask. While it is heard nothing is asked, since even a kernel may not answer for
 // as long as a starved daemon holds the socket's lock.
+//
+// A suspect link is only avoided, which is nearly free. It takes more to call it *cut*, since that
+// withdraws the prefixes that have no other way.
 class LinkJudge {
  public:
   void set_heartbeat(Heartbeat heartbeat, Instant now);
@@ -20,13 +38,18 @@ class LinkJudge {
   void note_keepalive(Instant now);
   [[nodiscard]] bool wants_look(Instant now) const { return now >= due_; }
   // Returns whether to send a probe: any byte that the neighbor's TCP has to acknowledge.
-  [[nodiscard]] bool look(const ConnectionHealth& health, Instant now);
+  [[nodiscard]] bool look(const ConnectionHealth& health, Circumstances circumstances, Instant now);
 
   // When look() is due.
   [[nodiscard]] Instant deadline() const { return due_; }
   // Without a heartbeat, only frequent keepalives can find a cut.
   [[nodiscard]] bool wants_keepalives() const { return heartbeat_ != Heartbeat::heard; }
+  [[nodiscard]] SourceState state() const;
   [[nodiscard]] bool is_suspect() const { return reason_ != nullptr; }
+  // Suspect, and worse than no way at all.
+  [[nodiscard]] bool is_cut() const { return is_cut_; }
+  // When the alarm came, while it waits to be told where the blame lies.
+  [[nodiscard]] std::optional<Instant> unexplained_since() const;
   // Suspect still, but answering again.
   [[nodiscard]] bool is_on_probation() const { return usable_at_ != never; }
   // Null unless suspect.
@@ -41,6 +64,17 @@ class LinkJudge {
     bool follows_false_alarm = false;
   };
 
+  // From an alarm until anything is heard of the neighbor's BFD or TCP.
+  struct Outage {
+    Instant began;
+    Blame blame = Blame::unknown;
+    bool is_proven = false;  // TCP has had its time to answer
+    bool is_cut = false;
+  };
+
+  [[nodiscard]] bool is_about_to_be_quiet(const ConnectionHealth& health, Instant now) const;
+  void weigh_outage(const ConnectionHealth& health, Circumstances circumstances, Instant now);
+  void prove_outage(Instant now);
   [[nodiscard]] Duration patience(const ConnectionHealth& health) const;
   [[nodiscard]] Duration allowance_for_congestion(const ConnectionHealth& health) const;
   void end_alarm(Instant now);
@@ -53,10 +87,13 @@ class LinkJudge {
   Instant alarm_at_ = never;
   Instant false_alarm_until_;
   std::optional<Question> question_;
+  std::optional<Outage> outage_;
+  std::array<std::optional<Instant>, 2> earlier_outages_;  // the latest first
   std::uint32_t delivered_ = 0;
   Instant due_ = never;
 
   const char* reason_ = nullptr;
+  bool is_cut_ = false;  // like the reason, it changes only in look()
   Instant usable_at_ = never;
   Instant forgiven_at_;  // each suspicion moves it on, and time catches up
   Duration probation_{};

@@ -119,18 +119,35 @@ Instant Neighbor::run_timers(Instant now) {
   return std::min({next, judge_.deadline(), is_hasty ? session_.hasten_keepalive(now) : never});
 }
 
+Circumstances Neighbor::circumstances(const Connection& connection, Instant now) {
+  // A Kestrel runs on Linux, which answers a few probes promptly.
+  Circumstances found{.may_delay_acks = !connection.agreement.theirs.group_limit};
+  const Relationship relationship = config_.session.relationship;
+  if (relationship == Relationship::route_server) found.blame = Blame::elsewhere;
+  if (relationship == Relationship::route_server_client) {
+    const std::optional<Instant> alarm = judge_.unexplained_since();
+    found.blame = alarm ? parts_.roll_call.blame(*alarm, now) : Blame::unknown;
+  }
+  return found;
+}
+
 void Neighbor::look_at_link(Connection& connection, Instant now) {
-  const bool was_suspect = is_suspect();
-  if (judge_.look(parts_.host.health(connection.id), now)) connection.probe();
-  if (is_suspect() == was_suspect) return;
-  parts_.rib.set_suspect(slot_, is_suspect());
-  if (is_suspect()) {
+  const SourceState before = judge_.state();
+  const Circumstances around = circumstances(connection, now);
+  if (judge_.look(parts_.host.health(connection.id), around, now)) connection.probe();
+  if (judge_.state() == before) return;
+  parts_.rib.set_state(slot_, judge_.state());
+  if (before == SourceState::usable) {
     ++history_.suspicions;
     history_.last_suspect = now;
   }
-  log(is_suspect() ? fmt::format("the link is suspect: {}", judge_.reason())
+  log(is_suspect() ? fmt::format("the link is suspect: {}; {}", judge_.reason(),
+                                 judge_.is_cut() ? "its routes are out of use"
+                                                 : "its routes serve where there is no other")
                    : "the link is in use again");
-  for (NeighborObserver* observer : parts_.observers) observer->link_judged(*this);
+  const bool stays_suspect = before != SourceState::usable && is_suspect();
+  for (NeighborObserver* observer : parts_.observers)
+    stays_suspect ? observer->link_regraded(*this) : observer->link_judged(*this);
 }
 
 std::size_t Neighbor::received() const {
@@ -185,6 +202,10 @@ void Neighbor::session_established(Instant now) {
     parts_.rib.importer().groups().add_source(slot_, agreement.ours.group_limit.value_or(0));
   }
   still_sending_ = connection.agreement.families;
+  if (config_.session.relationship == Relationship::route_server_client &&
+      connection.agreement.hold_time != Seconds{0}) {
+    parts_.roll_call.add(slot_, session_);
+  }
   ++history_.established_count;
   history_.last_up = now;
   log(fmt::format("established, hold time {} s", connection.agreement.hold_time.count()));
@@ -194,6 +215,7 @@ void Neighbor::session_established(Instant now) {
 void Neighbor::session_lost(Instant now) {
   history_.last_down = now;
   judge_ = {};
+  parts_.roll_call.remove(slot_);
   draining_ = false;
   log(fmt::format("down: {}", session_.last_error()));
   parts_.rib.remove_neighbor(slot_);

@@ -9,6 +9,7 @@
 #include "core/router/link_judge.hpp"
 #include "core/router/profiles.hpp"
 #include "core/router/rib.hpp"
+#include "core/router/roll_call.hpp"
 #include "core/session/session.hpp"
 
 namespace kestrel {
@@ -45,6 +46,8 @@ class NeighborObserver {
   virtual void neighbor_down(const Neighbor& neighbor) = 0;
   // Its link has become suspect, or usable again.
   virtual void link_judged(const Neighbor& /*neighbor*/) {}
+  // It stays suspect, but has come to be taken for cut, or has ceased to be.
+  virtual void link_regraded(const Neighbor& /*neighbor*/) {}
   // One has been added or removed, or has new settings.
   virtual void neighbors_changed() {}
 };
@@ -59,6 +62,7 @@ struct RouterParts {
   Agenda agenda;
   boost::unordered_flat_map<ConnectionId, Slot> owners;
   bool is_departing = false;
+  RollCall roll_call{host};
 };
 
 struct NeighborHistory {
@@ -140,6 +144,7 @@ class Neighbor : private SessionListener {
   }
   void disable_if_told_to(Instant now);
   [[nodiscard]] ExportProfile export_profile(const Connection& connection) const;
+  Circumstances circumstances(const Connection& connection, Instant now);
   void look_at_link(Connection& connection, Instant now);
   void log_malformed(const Update& update, Bytes body);
   void log(std::string_view text);

@@ -52,11 +52,10 @@ void Rib::remove_neighbor(Slot slot) {
   sweeper_.change_state(slot, SourceState::lost);
 }
 
-void Rib::set_suspect(Slot slot, bool is_suspect) {
+void Rib::set_state(Slot slot, SourceState wanted) {
   const SourceState state = table_.sources[slot].state;
-  const SourceState wanted = is_suspect ? SourceState::suspect : SourceState::usable;
   if (state == SourceState::lost || state == wanted) return;
-  if (kernel_) kernel_->source_suspect(slot, is_suspect);
+  if (kernel_) kernel_->source_judged(slot, wanted);
   sweeper_.change_state(slot, wanted);
 }
 

@@ -30,8 +30,8 @@ class Rib {
   void set_reflector_client(Slot slot, bool is_client) {
     table_.sources[slot].reflector_client = is_client;
   }
-  // A suspect neighbor's offers are ineligible from this moment, but are kept.
-  void set_suspect(Slot slot, bool is_suspect);
+  // What is known of a neighbor's link. It applies from this moment, and the offers are kept.
+  void set_state(Slot slot, SourceState wanted);
   // False while the offers of the slot's last session are being removed.
   [[nodiscard]] bool is_vacant(Slot slot) const { return !sweeper_.is_sweeping(slot); }
   void change_import_profile(ImportProfile profile);

@@ -26,6 +26,13 @@ bfd::Timing timing_for(const NeighborConfig& neighbor) {
           asked_for.interval * asked_for.multiplier};
 }
 
+// With times of the operator's own, no packet is late until BFD itself gives up.
+Heartbeat heartbeat_of(const NeighborConfig& neighbor, const bfd::Change& change) {
+  const bool has_own_times =
+      neighbor.bfd_interval || neighbor.bfd_multiplier != NeighborConfig{}.bfd_multiplier;
+  return has_own_times && change.state == bfd::State::up ? Heartbeat::heard : change.heartbeat;
+}
+
 // The wildcard, unless we listen on just one address of the family.
 Address likely_local_address(const Config& config, Family family) {
   std::set<Address> addresses;
@@ -150,7 +157,7 @@ void BfdLink::changed(const bfd::Change& change) {
   Neighbor* neighbor = router_.find_neighbor(change.name);
   if (neighbor == nullptr) return;
   neighbor->set_bfd_state(to_string(change.state));
-  neighbor->set_heartbeat(change.heartbeat, Clock::now());
+  neighbor->set_heartbeat(heartbeat_of(neighbor->config(), change), Clock::now());
   if (change.state != bfd::State::up && service_->sockets().stays_beside_rival(change.name)) {
     configure_soon();
   }

@@ -9,6 +9,8 @@ namespace {
 
 constexpr std::array<Millis, 3> wait_for_flapping{0, 3'000, 15'000};  // beyond the usual 1 s
 constexpr Millis forgiveness = 15'000;
+constexpr Millis memory_of_flapping = 60'000;
+constexpr Millis time_for_bfd = 4'000;
 
 }  // namespace
 
@@ -40,6 +42,32 @@ bool must_be_suspect(const Timeline& timeline, RouterId router, const Link& link
     return connection.established() < cut->from && connection.ended() > cut->from &&
            !end.stalls.contains(cut->from - 1);
   });
+}
+
+bool must_be_withdrawn(const Record& record, const Timeline& timeline, RouterId router,
+                       const Link& link, Periods::Period during) {
+  const SessionLife& life = timeline.sessions[link.session];
+  if (record.settings.host_count > 1 || link.relation == Relation::route_server ||
+      link.relation == Relation::client) {
+    return false;
+  }
+  const Millis cut_at = life.dropping.at(link.side).last_begun_by(during.from)->from;
+  const auto back =
+      life.dropping.at(other(link.side)).last_begun_by(during.from - longest_to_suspect);
+  if (!back || back->until <= during.until) return false;
+  const Millis began = std::min(cut_at, back->from);
+  const auto is_calm = [&](RouterId end) {
+    return !timeline.routers[end].paused.overlaps(began - time_for_bfd, during.until);
+  };
+  const auto had_time = [&](const auto& entry) {
+    const Millis established = entry.second.established();
+    const Millis since = std::max(established, began - memory_of_flapping);
+    return established < began - time_for_bfd && entry.second.ended() > began &&
+           std::ranges::none_of(
+               life.dropping, [&](const Periods& cuts) { return cuts.overlaps(since, began - 1); });
+  };
+  return is_calm(router) && is_calm(link.neighbor) &&
+         std::ranges::any_of(life.connections, had_time);
 }
 
 void judge_own_account(const Record& record, const Timeline& timeline, const Event& neighbors,

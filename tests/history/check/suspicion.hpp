@@ -13,6 +13,11 @@ Periods trace_doubts(const SessionLife& life, const Link& link, const Connection
 bool must_be_suspect(const Timeline& timeline, RouterId router, const Link& link,
                      Periods::Period during);
 
+// Whether, on top of that, it may not even be a last resort: it is cut both ways, carries traffic,
+// has not flapped, and has had the time to bring BFD up.
+bool must_be_withdrawn(const Record& record, const Timeline& timeline, RouterId router,
+                       const Link& link, Periods::Period during);
+
 // A suspicion may be too short for any table to show. So what a router says of its links is held
 // against it, though it excuses nothing.
 void judge_own_account(const Record& record, const Timeline& timeline, const Event& neighbors,

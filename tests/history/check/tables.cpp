@@ -15,7 +15,7 @@ void RouterReplay::judge_sample(const std::vector<TableGroup>& table, Millis beg
   const Millis since = timeline_.routers[id_].paused.rewind(began, record_.settings.deadline());
   const Window window{since, began, now_};
   judge_absences(table, window);
-  judge_suspicion(table, began);
+  judge_suspicion(table, window, began);
   judge_commanded_routes(table, began);
   const auto any = [](const Offer&) { return true; };
   for (const TableGroup& group : table) {
@@ -56,12 +56,20 @@ void RouterReplay::judge_absences(const std::vector<TableGroup>& table, Window w
   }
 }
 
-void RouterReplay::judge_suspicion(const std::vector<TableGroup>& table, Millis began) {
+void RouterReplay::judge_suspicion(const std::vector<TableGroup>& table, Window window,
+                                   Millis began) {
   for (const Link& link : self_.links) {
     if (!must_be_suspect(timeline_, id_, link, {began, now_})) continue;
     findings_.count(Tally::cut_links_sampled);
+    const bool is_dead = must_be_withdrawn(record_, timeline_, id_, link, {began, now_});
+    const auto must_leave = [&](PrefixId prefix) {
+      return is_dead || std::ranges::any_of(offers_[prefix], [&](const Offer& offer) {
+               return stood_throughout(offer, window);
+             });
+    };
     const auto is_over_it = [&](const TableGroup& group) {
-      return group.learned_from == bgp_identifier(link.neighbor) && !group.prefixes.empty();
+      return group.learned_from == bgp_identifier(link.neighbor) &&
+             std::ranges::any_of(group.prefixes, must_leave);
     };
     const bool is_only_link = std::ranges::count(self_.links, link.neighbor, &Link::neighbor) == 1;
     if (!is_only_link || std::ranges::none_of(table, is_over_it)) continue;

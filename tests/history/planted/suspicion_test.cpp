@@ -41,6 +41,20 @@ class PlantedSuspicion : public PlantedBug {
     if (until) forgery.add(event, asked - *until);
   }
 
+  void cut_the_other_way(Millis from) {
+    forgery.add({.kind = Kind::cut, .side = other(spot.link.side), .subject = spot.link.session},
+                static_cast<Millis>(last_table(spot.router)->value) - from);
+  }
+
+  // As if no other link of the router had been steady.
+  void doubt_the_backups() {
+    const auto asked = static_cast<Millis>(last_table(spot.router)->value);
+    for (const Link& link : scenario.routers[spot.router].links) {
+      if (link.session == spot.link.session) continue;
+      forgery.add({.kind = Kind::cut, .side = link.side, .subject = link.session}, asked - 100);
+    }
+  }
+
   // The session ends 6 s after a cut began, and the router's TCP has yet to resend.
   void expire_after_a_cut_of(Millis length) {
     cut(6'000, 6'000 - length);
@@ -121,6 +135,19 @@ TEST_F(PlantedSuspicion, NoneIfALinkInUseWasJustCut) {
 
 TEST_F(PlantedSuspicion, NotBegunInTime) {
   cut(longest_to_suspect + 100);
+  expect_caught({Rule::slow_suspicion});
+}
+
+TEST_F(PlantedSuspicion, NoneIfALinkThatIsStillHeardIsALastResort) {
+  cut(longest_to_suspect + 100);
+  doubt_the_backups();
+  expect_held({Rule::slow_suspicion});
+}
+
+TEST_F(PlantedSuspicion, DeadLinkKeptAsALastResort) {
+  cut(longest_to_suspect + 100);
+  cut_the_other_way(longest_to_suspect + 100);
+  doubt_the_backups();
   expect_caught({Rule::slow_suspicion});
 }
 

@@ -139,6 +139,7 @@ Route Monitor::read(const UniformChoice& choice, kestrel::Route offer) const {
               .is_request = offer.assessment().is_blackhole_request,
               .discards = offer.discards()};
   if (!offer.is_own()) route.from = &blueprint_.neighbors.at(index_of(offer.source().port));
+  route.is_last_resort = route.from != nullptr && is_suspect(route.from->who.index);
   choice.unpack(offer, route.attributes);
   if (route.from == nullptr) route.attributes.next_hop = {};
   return route;
@@ -175,6 +176,7 @@ std::vector<Route> Monitor::eligible(const Prefix& prefix) const {
     const auto offer = heard.find(prefix);
     if (offer == heard.end() || !is_usable(index)) continue;
     if (auto route = imported(side_of(session), prefix, *offer->second)) {
+      route->is_last_resort = is_suspect(index);
       routes.push_back(std::move(*route));
     }
   }
@@ -349,7 +351,12 @@ std::vector<Prefix> Monitor::known_prefixes() const {
 
 bool Monitor::is_usable(RouterIndex neighbor) const {
   const auto found = sessions_.find(neighbor);
-  return found != sessions_.end() && !found->second.neighbor->is_suspect();
+  return found != sessions_.end() && !found->second.neighbor->judge().is_cut();
+}
+
+bool Monitor::is_suspect(RouterIndex neighbor) const {
+  const auto found = sessions_.find(neighbor);
+  return found != sessions_.end() && found->second.neighbor->is_suspect();
 }
 
 Side Monitor::side_of(const LiveSession& session) const {

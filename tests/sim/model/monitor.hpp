@@ -86,6 +86,7 @@ class Monitor : private NeighborObserver, private TableObserver {
   void neighbor_up(const Neighbor& neighbor) override;
   void neighbor_down(const Neighbor& neighbor) override;
   void link_judged(const Neighbor& neighbor) override;
+  void link_regraded(const Neighbor& neighbor) override;
   void route_changed(const RouteChange& change) override;
   void offer_changed(const OfferChange& change) override;
   void note_change(PrefixGroup group);
@@ -112,6 +113,9 @@ class Monitor : private NeighborObserver, private TableObserver {
   void check_sharing(const Prefix& prefix) const;
   void check_kernel(const Prefix& prefix, const std::optional<Route>& route) const;
   void check_valley_free(const LiveSession& session, const Attributes& attributes) const;
+  void check_grounds_for_cut(const LiveSession& session) const;
+  [[nodiscard]] static bool must_be_cut(const LiveSession& session);
+  void check_suspect_link(const LiveSession& session, Instant since, Duration late) const;
   void check_silence(const LiveSession& session) const;
   void reconsider_offers(const Socket& socket);
   void review_changes();
@@ -127,7 +131,8 @@ class Monitor : private NeighborObserver, private TableObserver {
                                                    const Prefix& prefix) const;
   [[nodiscard]] std::optional<Route> expected_for(const LiveSession& session, const Prefix& prefix,
                                                   std::optional<Route> best) const;
-  [[nodiscard]] bool is_usable(RouterIndex neighbor) const;
+  [[nodiscard]] bool is_usable(RouterIndex neighbor) const;  // if only as a last resort
+  [[nodiscard]] bool is_suspect(RouterIndex neighbor) const;
   [[nodiscard]] Side side_of(const LiveSession& session) const;
   void fail(const std::string& what) const;
 

@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration detection_with_bfd = Seconds{1};
 constexpr Duration detection_without = Seconds{2};
+constexpr Duration memory_of_flapping = Seconds{60};
 constexpr Duration longest_probation = Seconds{16};
 constexpr Duration time_to_resend = Milliseconds{400};
 
@@ -27,7 +28,7 @@ void Monitor::link_judged(const Neighbor& neighbor) {
   const RouterIndex index = index_of(neighbor.config().session.port);
   LiveSession& session = sessions_.at(index);
   const Socket& socket = *session.socket;
-  reconsider_offers(socket);
+  link_regraded(neighbor);
   session.suspect_deadline = never;
   if (!neighbor.is_suspect()) return;
   session.suspect_deadline = last_heard_[index] + session.plan->hold_time + time_to_repair;
@@ -38,6 +39,54 @@ void Monitor::link_judged(const Neighbor& neighbor) {
   if (socket.broken_since() == never && !socket.peer->is_gone() &&
       sound_for > time_to_resend + 2 * cable.traits.delay) {
     fail(fmt::format("suspects its sound link to r{}: {}", index, neighbor.judge().reason()));
+  }
+}
+
+void Monitor::link_regraded(const Neighbor& neighbor) {
+  const LiveSession& session = sessions_.at(index_of(neighbor.config().session.port));
+  reconsider_offers(*session.socket);
+  if (neighbor.judge().is_cut()) check_grounds_for_cut(session);
+}
+
+// Only BFD's loss may cost a prefix its only way.
+void Monitor::check_grounds_for_cut(const LiveSession& session) const {
+  const Bfd& bfd = *session.socket->cable->bfd;
+  if (bfd.heartbeat == Heartbeat::heard || bfd.heard_from == never ||
+      session.plan->relationship == Relationship::route_server) {
+    fail(fmt::format("takes its link to r{} for cut without grounds", session.plan->who.index));
+  }
+}
+
+// Whether a link that had BFD, and has not flapped, has fallen wholly silent. A route server may
+// blame itself for that, which tests/system/test_blips.py covers.
+bool Monitor::must_be_cut(const LiveSession& session) {
+  const Cable& cable = *session.socket->cable;
+  const Instant broken_since = session.socket->broken_since();
+  const Instant mended_at = std::max(cable.mended_at, cable.back->mended_at);
+  return session.plan->relationship != Relationship::route_server &&
+         session.plan->relationship != Relationship::route_server_client &&
+         broken_since > *session.neighbor->history().last_up &&
+         cable.bfd->was_heard_at(broken_since) &&
+         session.socket->in().last_arrival <= broken_since &&
+         (mended_at < *session.neighbor->history().last_up ||
+          broken_since - mended_at > memory_of_flapping);
+}
+
+void Monitor::check_suspect_link(const LiveSession& session, Instant since, Duration late) const {
+  const Socket& socket = *session.socket;
+  const RouterIndex index = session.plan->who.index;
+  const Instant now = witness_.world.now() - late;
+  const bool is_cut = session.neighbor->judge().is_cut();
+  if (const Instant broken_since = socket.broken_since(); broken_since != never) {
+    if (!is_cut && must_be_cut(session) && !is_window_closed(socket) &&
+        now - std::max(broken_since, since) > detection_with_bfd) {
+      fail(fmt::format("keeps the routes of its cut link to r{}", index));
+    }
+  } else if (!socket.peer->is_gone()) {
+    if (is_cut && now - since > Seconds{1})
+      fail(fmt::format("does without its mended link to r{}", index));
+    if (now - since > longest_probation + Seconds{1})
+      fail(fmt::format("still suspects its mended link to r{}", index));
   }
 }
 
@@ -52,10 +101,7 @@ void Monitor::check_links(Instant running_since, Duration worst_lag) const {
     const Duration late = slack(socket, worst_lag);
     const Instant broken_since = socket.broken_since();
     if (session.neighbor->is_suspect()) {
-      if (broken_since == never && !socket.peer->is_gone() &&
-          now - since > longest_probation + Seconds{1} + late) {
-        fail(fmt::format("still suspects its mended link to r{}", index));
-      }
+      check_suspect_link(session, since, late);
     } else if (broken_since != never && !is_window_closed(socket)) {
       const bool had_bfd = broken_since >= since && cable.bfd->was_heard_at(broken_since);
       if (now - std::max(broken_since, since) >

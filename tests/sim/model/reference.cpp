@@ -100,8 +100,8 @@ void drop_those_beaten_on_med(std::vector<Route>& routes) {
 // Leaves those that only tie-breakers tell apart, the best first.
 void keep_equals(const Blueprint& router, std::vector<Route>& routes) {
   keep_lowest(routes, [](const Route& route) {
-    return std::tuple{route.is_served(), ~route.preference, route.attributes.path.size(),
-                      route.attributes.origin};
+    return std::tuple{route.is_served(), route.is_last_resort, ~route.preference,
+                      route.attributes.path.size(), route.attributes.origin};
   });
   drop_those_beaten_on_med(routes);
   keep_lowest(routes, [&](const Route& route) {

@@ -15,6 +15,7 @@ struct Route {
   Attributes attributes;
   bool is_request = false;  // for a blackhole, and honored
   bool discards = false;
+  bool is_last_resort = false;  // its link is suspect
 
   [[nodiscard]] bool is_served() const {
     return from != nullptr && from->relationship == Relationship::route_server_client;

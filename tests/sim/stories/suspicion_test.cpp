@@ -64,7 +64,33 @@ TEST_F(Suspicion, AFlappingLinkStaysOutOfUseUntilItIsSteady) {
   expect_no_session_lost_and_the_route_back();
 }
 
-TEST_F(Suspicion, ARouteThatWasWithdrawnDuringTheCutDoesNotComeBack) {
+TEST_F(Suspicion, AnOnlyLinkThatFlapsStaysInUse) {
+  for (int flap = 0; flap < 20; ++flap) {
+    net.cut_link(north, reader);
+    net.advance(2s);
+    EXPECT_EQ(net.path(reader, prefix).empty(), flap < 2) << flap;
+    net.restore_link(north, reader);
+    net.advance(1200ms);
+    EXPECT_FALSE(net.path(reader, prefix).empty()) << flap;
+    net.advance(2s);
+  }
+}
+
+// Each would rather go through the other, and only one can.
+TEST_F(Suspicion, TwoProvidersThatBothDoubtTheirCustomerComeToRest) {
+  for (const RouterIndex provider : {north, south}) net.filter_bfd(provider, shop, true);
+  net.settle();
+  for (const RouterIndex provider : {north, south}) net.cut_link(provider, shop);
+  net.advance(5s);
+  const std::uint64_t announced = net.total().announced;
+  net.advance(2s);
+  EXPECT_EQ(net.total().announced, announced);
+  EXPECT_FALSE(net.path(reader, prefix).empty());
+}
+
+TEST_F(Suspicion, ARouteThatWasWithdrawnDuringTheCutDoesNotDisplaceItsBackup) {
+  net.originate(south, prefix);
+  net.settle();
   net.cut_link(north, shop);
   net.withdraw(shop, prefix);
   net.advance(3s);

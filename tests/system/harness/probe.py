@@ -24,11 +24,11 @@ class Flow(NamedTuple):
         return (self.repaired_ns - self.unharmed_ns) / 1e9 if self.lost else 0
 
 
-def udp_socket(host: Host, port: int, version: int = 4) -> socket.socket:
+def udp_socket(host: Host, port: int, version: int = 4, address: str = "") -> socket.socket:
     with host.entered():
         udp = host.cleanup.enter_context(socket.socket(FAMILIES[version], socket.SOCK_DGRAM))
     udp.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 << 20)
-    udp.bind(("", port))
+    udp.bind((address, port))
     return udp
 
 

@@ -28,7 +28,8 @@ class Explain : public testing::TestWithParam<Command*> {
   }
 
   void set_suspect(const std::string& name, bool is_suspect) {
-    stage_.router.rib().set_suspect(stage_.router.find_neighbor(name)->slot(), is_suspect);
+    stage_.router.rib().set_state(stage_.router.find_neighbor(name)->slot(),
+                                  is_suspect ? SourceState::suspect : SourceState::usable);
   }
 
   // By neighbor. The router runs only if the answer waits for it.

@@ -200,7 +200,7 @@ TEST(KernelTable, TrafficLeavesASuspectLinkAndReturnsToIt) {
   router.offer(1, 0, 2);
   router.offer(2, 0, 1);
   router.settle();
-  router.fib.source_suspect(1, true);
+  router.fib.source_judged(1, SourceState::suspect);
   router.submit();
   router.complete();
   EXPECT_EQ(router.forwarding(0), "10.0.0.2");
@@ -208,10 +208,41 @@ TEST(KernelTable, TrafficLeavesASuspectLinkAndReturnsToIt) {
   EXPECT_EQ(router.forwarding(0), "10.0.0.2");
   EXPECT_EQ(router.forwarding(1), "none");
   EXPECT_TRUE(router.fib.resolves(1, {.next_hop = address_of(1)}));
-  router.fib.source_suspect(1, false);
+  router.fib.source_judged(1, SourceState::usable);
   router.settle();
   EXPECT_EQ(router.forwarding(0), "10.0.0.1");
   EXPECT_EQ(router.forwarding(1), "10.0.0.1");
+}
+
+TEST(KernelTable, TrafficLeavesADoubtedLinkOnlyForABackup) {
+  Router router{2};
+  router.offer(1, 0, 2);
+  router.offer(2, 0, 1);
+  router.settle();
+  router.table.sources[1].state = SourceState::doubted;
+  router.fib.source_judged(1, SourceState::doubted);
+  for (int batch = 0; batch < 4; ++batch) {
+    router.submit();
+    router.complete();
+    EXPECT_EQ(router.forwarding(0), "10.0.0.2");
+    EXPECT_EQ(router.forwarding(1), "10.0.0.1");
+  }
+  router.table.sources[1].state = SourceState::usable;
+  router.fib.source_judged(1, SourceState::usable);
+  router.settle();
+  EXPECT_EQ(router.forwarding(0), "10.0.0.1");
+  EXPECT_EQ(router.forwarding(1), "10.0.0.1");
+}
+
+TEST(KernelTable, ARouteOutlastsDoubtOfBothItsLinks) {
+  Router router{1};
+  router.offer(1, 0, 1);
+  router.offer(2, 0, 1);
+  router.settle();
+  for (const Slot source : {1, 2}) router.fib.source_judged(source, SourceState::doubted);
+  router.submit();
+  router.complete();
+  EXPECT_NE(router.forwarding(0), "none");
 }
 
 TEST(KernelTable, ABackupThatIsStillInFlightDoesNotCount) {
@@ -340,9 +371,9 @@ void disturb(Router& router, std::mt19937& random) {
   } else if (dice < 50) {
     router.pass(1s);
   } else if (dice < 52) {
-    router.fib.source_suspect(neighbor, true);
+    router.fib.source_judged(neighbor, dice == 50 ? SourceState::suspect : SourceState::doubted);
     router.submit();
-    router.fib.source_suspect(neighbor, false);
+    router.fib.source_judged(neighbor, SourceState::usable);
   } else if (dice < 75) {
     router.submit();
   } else {

@@ -20,7 +20,7 @@ class JudgedLink : public testing::Test {
       }
       if (!judge.wants_look(now)) continue;
       const bool was_suspect = judge.is_suspect();
-      if (judge.look(health, now)) {
+      if (judge.look(health, circumstances, now)) {
         ++probes;
         send();
       }
@@ -41,7 +41,8 @@ class JudgedLink : public testing::Test {
   Instant now = Instant{} + 1h;
   Instant last_keepalive;
   LinkJudge judge;
-  ConnectionHealth health;
+  ConnectionHealth health{.silence = 10s};
+  Circumstances circumstances;
   bool is_cut = false;
   bool has_window = true;
   int probes = 0;
@@ -175,6 +176,70 @@ TEST_F(JudgedLink, APauseOfOurOwnIsNoEvidence) {
   is_cut = false;
   run(5s);
   EXPECT_EQ(suspicions, 0);
+}
+
+class LinkWithBfd : public JudgedLink {
+ public:
+  LinkWithBfd() { mend(); }
+
+  void cut() {
+    is_cut = true;
+    bfd_is(Heartbeat::missed);
+  }
+  void mend() {
+    is_cut = false;
+    bfd_is(Heartbeat::heard);
+    run(1ms);
+  }
+  SourceState after(Duration time) {
+    run(time);
+    return judge.state();
+  }
+};
+
+TEST_F(LinkWithBfd, IsCutAsSoonAsItIsSuspectAndALastResortAsSoonAsItIsHeard) {
+  cut();
+  EXPECT_LE(time_until_suspect_is(true), 165ms);
+  EXPECT_TRUE(judge.is_cut());
+  bfd_is(Heartbeat::absent);
+  EXPECT_EQ(after(2s), SourceState::suspect);
+  bfd_is(Heartbeat::heard);
+  EXPECT_EQ(after(1ms), SourceState::doubted);
+}
+
+TEST_F(LinkWithBfd, IsNotCutWhileTheNeighborsBytesArrive) {
+  health.silence = 100ms;
+  cut();
+  EXPECT_EQ(after(5s), SourceState::doubted);
+  health.silence = 1500ms;
+  EXPECT_EQ(after(100ms), SourceState::suspect);
+  health.silence = {};
+  EXPECT_EQ(after(100ms), SourceState::doubted);
+}
+
+TEST_F(LinkWithBfd, IsNotCutWhileAnAcknowledgementMayOnlyBeDelayed) {
+  circumstances.may_delay_acks = true;
+  cut();
+  EXPECT_EQ(after(499ms), SourceState::doubted);
+  EXPECT_EQ(after(101ms), SourceState::suspect);
+}
+
+TEST_F(LinkWithBfd, IsCutTwiceAMinuteAtMost) {
+  for (int flap = 0; flap < 30; ++flap) {
+    cut();
+    EXPECT_EQ(after(2s), flap < 2 ? SourceState::suspect : SourceState::doubted) << flap;
+    mend();
+    run(3s);
+  }
+  run(60s);
+  cut();
+  EXPECT_EQ(after(165ms), SourceState::suspect);
+}
+
+TEST_F(JudgedLink, TcpAloneNeverShowsACut) {
+  is_cut = true;
+  run(60s);
+  EXPECT_EQ(judge.state(), SourceState::doubted);
 }
 
 TEST_F(JudgedLink, ItReturnsASecondAfterTcpAnswers) {

@@ -47,7 +47,7 @@ class Crowd {
         stage_.advance(Milliseconds{dice_.below(dice_.one_in(2) ? 200 : 40'000)});
         break;
       case 4:
-        stage_.router.rib().set_suspect(slot_of(source), dice_.one_in(2));
+        stage_.router.rib().set_state(slot_of(source), static_cast<SourceState>(dice_.below(3)));
         stage_.run();
         break;
       default:

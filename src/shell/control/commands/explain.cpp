@@ -34,7 +34,7 @@ std::string why_best(const Entry& entry, Route best) {
   if (best.is_own()) return "best: originated by this router";
   std::optional<DecisionStep> latest;
   entry.for_each_offer([&](Route rival) {
-    if (rival == best || !rival.is_accepted() || !rival.source().is_usable()) return;
+    if (rival == best || !rival.is_accepted() || !rival.source().is_eligible()) return;
     latest = std::max(latest, std::optional{entry.step_lost_at(rival)});
   });
   return latest ? fmt::format("best: won on {}", to_string(*latest))
@@ -42,7 +42,7 @@ std::string why_best(const Entry& entry, Route best) {
 }
 
 std::string outcome_of(const Entry& entry, Route accepted) {
-  if (!accepted.source().is_usable()) return "ineligible: its link is suspect";
+  if (!accepted.source().is_eligible()) return "ineligible: its link is suspect";
   if (accepted == entry.installed()) return why_best(entry, accepted);
   if (accepted.is_served() && entry.forwarded()) return "lost: a client's route ranks below others";
   const DecisionStep step = entry.step_lost_at(accepted);
