@@ -137,7 +137,8 @@ std::optional<Route> Monitor::installed(const Prefix& prefix) const {
 Route Monitor::read(const UniformChoice& choice, kestrel::Route offer) const {
   Route route{.preference = offer.assessment().preference,
               .is_request = offer.assessment().is_blackhole_request,
-              .discards = offer.discards()};
+              .discards = offer.discards(),
+              .stays_at_server = offer.is_served() && offer.assessment().reach == Reach::nobody};
   if (!offer.is_own()) route.from = &blueprint_.neighbors.at(index_of(offer.source().port));
   route.is_last_resort = route.from != nullptr && is_suspect(route.from->who.index);
   choice.unpack(offer, route.attributes);

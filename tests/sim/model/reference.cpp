@@ -223,6 +223,10 @@ std::optional<Route> imported(Side side, const Prefix& prefix, const Attributes&
   if (received.path.empty()) route.preference += 400;
   if (attributes.has(Community::graceful_shutdown)) route.preference = 0;
   attributes.local_pref = received.local_pref;
+  route.stays_at_server =
+      route.is_served() &&
+      (attributes.has(Community::no_advertise) || attributes.has(Community::blackhole) ||
+       (attributes.has(Community::no_export) && !side.router.passes_no_export));
   return route;
 }
 

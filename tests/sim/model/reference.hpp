@@ -15,6 +15,9 @@ struct Route {
   Attributes attributes;
   bool is_request = false;  // for a blackhole, and honored
   bool discards = false;
+  // A client's route that a well-known community keeps from all others. Like a rule's verdict,
+  // this is judged on import, and so follows a reload only as its walk goes on.
+  bool stays_at_server = false;
   bool is_last_resort = false;  // its link is suspect
 
   [[nodiscard]] bool is_served() const {

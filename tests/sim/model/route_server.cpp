@@ -19,12 +19,7 @@ bool has(const Attributes& route, std::uint32_t high, Asn low) {
 bool may_have(Side side, const Attributes& route) {
   const Asn server = side.router.self.asn;
   const Asn client = side.neighbor.who.asn;
-  if (route.path_contains(client) || route.has(Community::no_advertise) ||
-      route.has(Community::blackhole) ||
-      (route.has(Community::no_export) && !side.router.passes_no_export)) {
-    return false;
-  }
-  if (has(route, 0, client)) return false;
+  if (route.path_contains(client) || has(route, 0, client)) return false;
   return has(route, std::to_underlying(server), client) || !has(route, 0, server);
 }
 
@@ -43,7 +38,8 @@ std::optional<Attributes> served(Side side, const Prefix& prefix, const Route& r
   const NeighborPlan& to = side.neighbor;
   Attributes sent = route.attributes;
   if (to.relationship != Relationship::route_server_client || !to.families[prefix.family()] ||
-      !may_have(side, sent) || !passes(side.router, to.exports, prefix, {}, sent)) {
+      route.stays_at_server || !may_have(side, sent) ||
+      !passes(side.router, to.exports, prefix, {}, sent)) {
     return std::nullopt;
   }
   if (side.is_draining) sent.add(Community::graceful_shutdown);
