@@ -53,6 +53,10 @@ class Reader {
     const Bytes bytes = take(4);
     return bytes.empty() ? 0 : load_big_u32(bytes.data());
   }
+  std::uint64_t u64() {
+    const Bytes bytes = take(8);
+    return bytes.empty() ? 0 : load_big_u64(bytes.data());
+  }
 
   [[nodiscard]] Bytes rest() const { return rest_; }
   [[nodiscard]] bool empty() const { return rest_.empty(); }

@@ -103,11 +103,7 @@ std::uint32_t neighboring_as(Offer offer) {
          compare_before_med(sources, one, other).is_tied();
 }
 
-// A row's offers, by column.
-struct RowOffers {
-  RowOffers(const Table& table, const RoutePage& page, RowIndex row)
-      : store{table.offers}, ids{page.offers(row)} {}
-
+struct StoredOffers {
   [[nodiscard]] Column size() const { return static_cast<Column>(ids.size()); }
   [[nodiscard]] bool has(Column column) const { return OfferId{ids[column]} != OfferId::none; }
   Offer operator[](Column column) const { return store[OfferId{ids[column]}]; }
@@ -117,7 +113,7 @@ struct RowOffers {
 };
 
 struct OtherOffers {
-  RowOffers all;
+  StoredOffers all;
   std::span<const Column> without;
 
   [[nodiscard]] Column size() const { return all.size(); }
@@ -133,7 +129,7 @@ struct OtherServedOffers : OtherOffers {
   }
 };
 
-struct ListedOffers {
+struct UnstoredOffers {
   std::span<const Offer> offers;
 
   [[nodiscard]] Column size() const { return static_cast<Column>(offers.size()); }
@@ -236,28 +232,30 @@ const char* to_string(DecisionStep step) {
   return names.at(std::to_underlying(step));
 }
 
-Column choose_best(const Table& table, const RoutePage& page, RowIndex row) {
-  if (page.column_count() > few_offers) table.prefetch_offers(page, row);
-  return best_of(table.sources, RowOffers{table, page, row});
+Column choose_best(const Table& table, OfferIds offers) {
+  if (offers.size() > few_offers) table.prefetch_offers(offers);
+  return best_of(table.sources, StoredOffers{table.offers, offers});
 }
 
-Column choose_best_without(const Table& table, const RoutePage& page, RowIndex row,
-                           std::span<const Column> without) {
-  table.prefetch_offers(page, row);
-  return best_of(table.sources, OtherOffers{{table, page, row}, without});
+Column choose_best_without(const Table& table, OfferIds offers, std::span<const Column> without) {
+  table.prefetch_offers(offers);
+  return best_of(table.sources, OtherOffers{{table.offers, offers}, without});
 }
 
-Column choose_served_without(const Table& table, const RoutePage& page, RowIndex row,
-                             std::span<const Column> without) {
-  return best_of(table.sources, OtherServedOffers{{{table, page, row}, without}});
+Column choose_served_without(const Table& table, OfferIds offers, std::span<const Column> without) {
+  return best_of(table.sources, OtherServedOffers{{{table.offers, offers}, without}});
+}
+
+bool is_better(const Table& table, OfferId one, OfferId other) {
+  return compare(table.sources, {table.offers[one]}, {table.offers[other]}).is_won();
 }
 
 Precedence precedence_of(const Table& table, const RoutePage& page, RowIndex row, Offer offer) {
   const Sources sources = table.sources;
-  const RowOffers offers{table, page, row};
   // Clients may still hold what they chose while its link was sound.
   if (sources[offer.source()].state == SourceState::doubted)
     return {.sways_others = true, .is_exact = false};
+  const StoredOffers offers{table.offers, page.offers(row)};
   Precedence precedence;
   std::size_t ahead_of_ties = 0;
   for (Column column = 0; column < offers.size(); ++column) {
@@ -284,7 +282,7 @@ Precedence precedence_of(const Table& table, const RoutePage& page, RowIndex row
 }
 
 std::optional<Offer> choose_best(std::span<const Offer> offers, std::span<const Source> sources) {
-  const Column best = best_of(sources, ListedOffers{offers});
+  const Column best = best_of(sources, UnstoredOffers{offers});
   return best == no_column ? std::nullopt : std::optional{offers[best]};
 }
 
@@ -306,7 +304,7 @@ Column revise_best(const Table& table, const RoutePage& page, RowIndex row, Colu
   // An offer that tied with the holder may have been beating others on MED.
   if (best == changed ||
       (runs(replaced) && compare_before_med(sources, table.offers[replaced], holder).is_tied())) {
-    return choose_best(table, page, row);
+    return choose_best(table, page.offers(row));
   }
   if (!early.is_tied()) return best;
 
@@ -316,23 +314,23 @@ Column revise_best(const Table& table, const RoutePage& page, RowIndex row, Colu
   } else if (challenger.attributes().med() == 0) {
     return changed;  // nothing can beat it on MED, and the holder was ahead of all that survive
   }
-  return choose_best(table, page, row);
+  return choose_best(table, page.offers(row));
 }
 
-Columns choose_sharers(const Table& table, const RoutePage& page, RowIndex row, unsigned most) {
-  return sharers_of(table.sources, RowOffers{table, page, row}, page.best_column(row), most);
+Columns choose_sharers(const Table& table, OfferIds offers, Column best, unsigned most) {
+  return sharers_of(table.sources, StoredOffers{table.offers, offers}, best, most);
 }
 
 Columns choose_sharers(std::span<const Offer> offers, std::span<const Source> sources, Column best,
                        unsigned most) {
-  return sharers_of(sources, ListedOffers{offers}, best, most);
+  return sharers_of(sources, UnstoredOffers{offers}, best, most);
 }
 
-DecisionStep step_lost_at(const Table& table, const RoutePage& page, RowIndex row, Column loser) {
-  const RowOffers offers{table, page, row};
+DecisionStep step_lost_at(const Table& table, OfferIds ids, Column best, Column loser) {
+  const StoredOffers offers{table.offers, ids};
   const bool is_beaten = is_beaten_on_med(table.sources, offers, offers[loser]);
   const Contender lost{offers[loser], is_beaten ? OnMed::beaten : OnMed::survives};
-  return compare(table.sources, lost, {offers[page.best_column(row)]}).step;
+  return compare(table.sources, lost, {offers[best]}).step;
 }
 
 }  // namespace kestrel

@@ -24,14 +24,17 @@ enum class DecisionStep : std::uint8_t {
 
 const char* to_string(DecisionStep step);
 
-// The row's best eligible offer, or no_column.
-Column choose_best(const Table& table, const RoutePage& page, RowIndex row);
-// The best of its other offers, which is the backup for these.
-Column choose_best_without(const Table& table, const RoutePage& page, RowIndex row,
-                           std::span<const Column> without);
+// The offers for some prefixes, by column. Some may be `none`.
+using OfferIds = std::span<const std::uint32_t>;
+
+// The best eligible one, or no_column.
+Column choose_best(const Table& table, OfferIds offers);
+// The best of the others, which is the backup for these.
+Column choose_best_without(const Table& table, OfferIds offers, std::span<const Column> without);
 // The same among the offers of a route server's clients.
-Column choose_served_without(const Table& table, const RoutePage& page, RowIndex row,
-                             std::span<const Column> without);
+Column choose_served_without(const Table& table, OfferIds offers, std::span<const Column> without);
+// For two eligible offers, where no MED plays a part.
+bool is_better(const Table& table, OfferId one, OfferId other);
 // The same for offers that are in no table. `sources` are by slot.
 std::optional<Offer> choose_best(std::span<const Offer> offers, std::span<const Source> sources);
 
@@ -44,7 +47,7 @@ using Columns = boost::container::small_vector<Column, 8>;
 
 // The offers that share the traffic, at most `most`: the installed one, and then those that lose to
 // it on a tie-breaker alone, in the decision's order.
-Columns choose_sharers(const Table& table, const RoutePage& page, RowIndex row, unsigned most);
+Columns choose_sharers(const Table& table, OfferIds offers, Column best, unsigned most);
 // The same for offers that are in no table, by their indexes.
 Columns choose_sharers(std::span<const Offer> offers, std::span<const Source> sources, Column best,
                        unsigned most);
@@ -60,6 +63,6 @@ struct Precedence {
 Precedence precedence_of(const Table& table, const RoutePage& page, RowIndex row, Offer offer);
 
 // The step at which an eligible offer that is not installed lost.
-DecisionStep step_lost_at(const Table& table, const RoutePage& page, RowIndex row, Column loser);
+DecisionStep step_lost_at(const Table& table, OfferIds ids, Column best, Column loser);
 
 }  // namespace kestrel

@@ -4,19 +4,6 @@
 
 namespace kestrel {
 
-// An offer has one reference for each prefix, so splitting and merging rows never touches it.
-inline void Installer::count_in(Source& source, OfferId offer, unsigned prefix_count) {
-  source.received += prefix_count;
-  if (table_.offers[offer].is_eligible()) source.accepted += prefix_count;
-  table_.offers.retain(offer, prefix_count);
-}
-
-inline void Installer::count_out(Source& source, OfferId offer, unsigned prefix_count) {
-  source.received -= prefix_count;
-  if (table_.offers[offer].is_eligible()) source.accepted -= prefix_count;
-  table_.offers.release(offer, prefix_count);
-}
-
 [[gnu::always_inline]] inline void Installer::install(RoutePage& page, RouteChange change,
                                                       unsigned prefix_count, Column best) {
   if (is_sweeping_ && change.had_route()) {
@@ -25,21 +12,16 @@ inline void Installer::count_out(Source& source, OfferId offer, unsigned prefix_
   }
   page.set_best_column(change.row, best);
   change.after = page.offer(change.row, best);
-  if (change.after == change.before) return;
-  if (!change.had_route()) installed_ += prefix_count;
-  if (!change.has_route()) installed_ -= prefix_count;
-  changes_ += prefix_count;
-  for (TableObserver* observer : observers_) observer->route_changed(change);
+  if (change.after != change.before) feed_.route_changed(change, prefix_count);
 }
 
-void Installer::set_offer(Slot slot, PrefixGroup group, OfferId offer) {
+void Installer::set_offer_in_rows(Slot slot, PrefixGroup group, OfferId offer) {
   RoutePage& page = table_.page(group.page);
   Column column = last_column_ = page.column_of(slot, last_column_);
   if (column == no_column) {
     if (offer == OfferId::none) return;
     column = page.add_column(slot);
   }
-  Source& source = table_.sources[slot];
   const bool is_eligible = offer != OfferId::none && table_.offers[offer].is_eligible();
   for (PrefixMask rest = group.prefixes; rest != 0;) {
     RowIndex row = page.row_at(lowest_bit(rest));
@@ -53,24 +35,24 @@ void Installer::set_offer(Slot slot, PrefixGroup group, OfferId offer) {
     table_.mark_untidy(group.page);
     const unsigned prefix_count = count_bits(part.prefixes);
     const Column old_best = page.best_column(row);
-    const RouteChange change{part, row, page.offer(row, old_best), OfferId::none,
-                             old_best == column && !is_eligible};
+    const RouteChange change{part,
+                             row,
+                             page.offer(row, old_best),
+                             OfferId::none,
+                             old_best == column && !is_eligible,
+                             offer != OfferId::none && !is_eligible};
     page.set_offer(row, column, offer);
-    if (offer != OfferId::none) count_in(source, offer, prefix_count);
-    if (replaced == OfferId::none) source.received_of[page.family()] += prefix_count;
-    if (offer == OfferId::none) source.received_of[page.family()] -= prefix_count;
+    if (offer != OfferId::none) feed_.count_in(offer, page.family(), prefix_count);
     install(page, change, prefix_count,
-            is_sweeping_ ? choose_best(table_, page, row)
+            is_sweeping_ ? choose_best(table_, page.offers(row))
                          : revise_best(table_, page, row, column, replaced));
-    const OfferChange offer_change{slot, part, row, replaced};
-    for (TableObserver* observer : observers_) observer->offer_changed(offer_change);
-    if (replaced != OfferId::none) count_out(source, replaced, prefix_count);
+    feed_.offer_changed({slot, part, row, replaced, offer});
+    if (replaced != OfferId::none) feed_.count_out(replaced, page.family(), prefix_count);
   }
 }
 
 void Installer::add_label(PrefixGroup group, Label label) {
   table_.prefixes.add_label(group, label);
-  for (TableObserver* observer : observers_) observer->label_added(group);
   if (table_.page(group.page).row_count() == 0) return;
   for_each_row(table_, group, [&](PrefixGroup part, RowIndex row) {
     if (row != no_row) fit_offers(part, row, label);
@@ -82,8 +64,11 @@ void Installer::fit_offers(PrefixGroup group, RowIndex row, Label label) {
   for (Column column = 0; column < page.column_count(); ++column) {
     const OfferId whole = page.offer(row, column);
     if (whole == OfferId::none) continue;
-    const Offer fitted{table_.offers[whole].fitted_to(label, fitted_)};
-    const OfferId offer = fitted.is_labelled() ? table_.offers.intern(fitted_) : OfferId::none;
+    // A prefix that was listed without a label may have labelled offers.
+    const Offer old = table_.offers[whole];
+    const Offer fitted{Offer{old.replace_lead(0, {}, false, whole_)}.fitted_to(label, fitted_)};
+    const bool differs = fitted.is_labelled() || old.is_labelled();
+    const OfferId offer = differs ? table_.offers.intern(fitted.words()) : OfferId::none;
     if (offer == OfferId::none) continue;
     row = table_.isolate(group);
     table_.mark_untidy(group.page);
@@ -107,6 +92,10 @@ void Installer::end_sweep(Slot source) {
 void Installer::sweep(PageId id) {
   is_being_swept_.resize(table_.sources.size());
   RoutePage& page = table_.page(id);
+  if (page.holds_bundles()) {
+    if (table_.catalogs.role(id).block == 0) sets_.sweep(table_.catalog_of(id), is_being_swept_);
+    return;
+  }
   swept_columns_.clear();
   for (Column column = 0; column < page.column_count(); ++column) {
     if (is_being_swept_[page.source_of(column)]) swept_columns_.push_back(column);
@@ -114,7 +103,7 @@ void Installer::sweep(PageId id) {
   if (swept_columns_.empty()) return;
   table_.mark_untidy(id);
   // A page with one row mostly has the offers of the page before.
-  for (RowIndex row = 1; row < page.row_count(); ++row) table_.prefetch_offers(page, row);
+  for (RowIndex row = 1; row < page.row_count(); ++row) table_.prefetch_offers(page.offers(row));
   for (RowIndex row = 0; row < page.row_count(); ++row) sweep_row(id, row);
 }
 
@@ -126,22 +115,17 @@ inline void Installer::sweep_row(PageId id, RowIndex row) {
   }
   const PrefixGroup group{id, page.members(row)};
   const unsigned prefix_count = count_bits(group.prefixes);
-  install(page, {group, row, page.installed(row)}, prefix_count, choose_best(table_, page, row));
+  install(page, {group, row, page.installed(row)}, prefix_count,
+          choose_best(table_, page.offers(row)));
   for (; column != swept_columns_.end(); ++column) {
-    const OfferChange change{page.source_of(*column), group, row, page.offer(row, *column)};
+    const OfferId offer = page.offer(row, *column);
+    OfferChange change{page.source_of(*column), group, row, offer, offer};
     if (change.before == OfferId::none) continue;
-    Source& source = table_.sources[change.source];
-    const bool is_lost = source.state == SourceState::lost;
-    if (is_lost) page.set_offer(row, *column, OfferId::none);
-    for (TableObserver* observer : observers_) observer->offer_changed(change);
-    if (is_lost) count_out(source, change.before, prefix_count);
+    const bool is_lost = table_.sources[change.source].state == SourceState::lost;
+    if (is_lost) page.set_offer(row, *column, change.after = OfferId::none);
+    feed_.offer_changed(change);
+    if (is_lost) feed_.count_out(change.before, page.family(), prefix_count);
   }
-}
-
-PrefixMask Installer::ids_in_use(PageId page) const {
-  PrefixMask in_use = 0;
-  for (const TableObserver* observer : observers_) in_use |= observer->ids_in_use(page);
-  return in_use;
 }
 
 }  // namespace kestrel

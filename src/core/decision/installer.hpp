@@ -2,19 +2,34 @@
 
 #include <vector>
 
-#include "core/decision/table_observer.hpp"
-#include "core/table/table.hpp"
+#include "core/decision/catalog_installer.hpp"
+#include "core/table/shelving.hpp"
+#include "core/table/whereabouts.hpp"
 
 namespace kestrel {
 
-// The only writer of offers. It decides again at once, so the installed route is behind only
-// where a source has changed its state and has not been swept yet.
+// The only writer of offers. It decides a row again at once, and a catalog's sets at the next
+// commit(). Otherwise the installed route is behind only where a source has changed its state and
+// has not been swept yet.
 class Installer {
  public:
   explicit Installer(Table& table) : table_{table} {}
 
   // Makes `offer` what the source offers for these prefixes; `none` withdraws them.
-  void set_offer(Slot slot, PrefixGroup group, OfferId offer);
+  // The group may also be places in an annex.
+  void set_offer(Slot slot, PrefixGroup group, OfferId offer) {
+    const bool is_listed = table_.page(group.page).use() == PageUse::entries ||
+                           (slot == local_slot && table_.listed(group.page) != 0);
+    is_listed ? set_listed_offer(slot, group, offer) : set_offer_in_rows(slot, group, offer);
+  }
+  // The same for entries that are not spilled. The offer is labelled, or `none`.
+  void set_named_offer(Slot slot, Catalog& catalog, const EntrySet& entries, OfferId offer);
+  [[nodiscard]] bool has_changes() const { return sets_.has_changes(); }
+  void commit() { sets_.commit(); }
+  // See shelve().
+  std::expected<Catalog*, ShelvingFault> add_catalog(const CatalogBody& body, Slot from);
+  // It changes when offers have moved from a catalog's sets to rows, where a walk may miss them.
+  [[nodiscard]] std::uint64_t spill_count() const { return spill_count_; }
   // For prefixes that have no label. Their routes do not change, though their offers' ids may.
   void add_label(PrefixGroup group, Label label);
   // The state counts in every decision from now on. Then sweep() must visit each page, and
@@ -24,12 +39,8 @@ class Installer {
   void sweep(PageId id);
   void end_sweep(Slot source);
 
-  void add_observer(TableObserver& observer) { observers_.push_back(&observer); }
-  void remove_observer(TableObserver& observer) { std::erase(observers_, &observer); }
-  [[nodiscard]] PrefixMask ids_in_use(PageId page) const;
-
-  [[nodiscard]] std::size_t installed_count() const { return installed_; }
-  [[nodiscard]] std::uint64_t change_count() const { return changes_; }
+  [[nodiscard]] ChangeFeed& feed() { return feed_; }
+  [[nodiscard]] const ChangeFeed& feed() const { return feed_; }
 
  private:
   // Completes the change, and makes it. It is `lost` so far if the route that was installed is no
@@ -37,18 +48,22 @@ class Installer {
   void install(RoutePage& page, RouteChange change, unsigned prefix_count, Column best);
   void sweep_row(PageId id, RowIndex row);
   void fit_offers(PrefixGroup group, RowIndex row, Label label);
-  void count_in(Source& source, OfferId offer, unsigned prefix_count);
-  void count_out(Source& source, OfferId offer, unsigned prefix_count);
+  void set_offer_in_rows(Slot slot, PrefixGroup group, OfferId offer);
+  void set_listed_offer(Slot slot, PrefixGroup ids, OfferId offer);
+  OfferId listed_form(Slot slot, Whereabouts& some, OfferId offer);
+  void spill(Catalog& catalog, Whereabouts some, PrefixId row);
+  void spill_alike(Catalog& catalog, const Whereabouts& alike, RowRef bundle, PrefixGroup rows);
 
   Table& table_;
-  std::vector<TableObserver*> observers_;
+  ChangeFeed feed_{table_};
+  CatalogInstaller sets_{table_, feed_};
+  std::uint64_t spill_count_ = 0;
+  std::vector<std::uint32_t> whole_;
   std::vector<std::uint32_t> fitted_;
   std::vector<Column> swept_columns_;
   Column last_column_ = no_column;    // only a guess at the next one
   std::vector<bool> is_being_swept_;  // by slot
   bool is_sweeping_ = false;          // so a row's installed route is no guide to its next
-  std::size_t installed_ = 0;
-  std::uint64_t changes_ = 0;
 };
 
 }  // namespace kestrel

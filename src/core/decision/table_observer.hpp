@@ -4,24 +4,26 @@
 
 namespace kestrel {
 
-// A row's installed route has changed. Both offers can still be read.
+// Some prefixes' installed route has changed. Both offers can still be read.
 struct RouteChange {
   PrefixGroup group;
-  RowIndex row = no_row;
+  RowIndex row = no_row;  // only for output, to which the group is this row's places
   OfferId before = OfferId::none;
   OfferId after = OfferId::none;
   bool lost = false;  // `before` disappeared or became ineligible, and was not replaced or beaten
+  bool is_rejected = false;  // its source has an offer still, which import rejects
 
   [[nodiscard]] bool had_route() const { return before != OfferId::none; }
   [[nodiscard]] bool has_route() const { return after != OfferId::none; }
 };
 
-// A source's offer in a row has changed, or the source has changed its state.
+// A source's offer for some prefixes has changed, or the source has changed its state.
 struct OfferChange {
   Slot source = local_slot;
   PrefixGroup group;
-  RowIndex row = no_row;
+  RowIndex row = no_row;           // the rest is only for output
   OfferId before = OfferId::none;  // it can still be read
+  OfferId after = OfferId::none;
 };
 
 // Hears of each change to the table as it is made. It must not split rows or change offers.
@@ -35,9 +37,17 @@ class TableObserver {
   virtual ~TableObserver() = default;
 
   virtual void route_changed(const RouteChange& /*change*/) {}
+  // The same change to each of the groups.
+  virtual void routes_changed(RouteChange change, std::span<const PrefixGroup> groups) {
+    for (const PrefixGroup group : groups) {
+      change.group = group;
+      route_changed(change);
+    }
+  }
+  // Only one that says so is sure to hear of offers.
+  [[nodiscard]] virtual bool follows_offers() const { return false; }
   // After route_changed(), if that is called too.
   virtual void offer_changed(const OfferChange& /*change*/) {}
-  virtual void label_added(PrefixGroup /*group*/) {}
   // The prefixes whose ids this observer still holds, so that they are not given to others.
   [[nodiscard]] virtual PrefixMask ids_in_use(PageId /*page*/) const { return 0; }
 };

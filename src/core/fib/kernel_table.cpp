@@ -177,12 +177,13 @@ void KernelTable::route_changed(const RouteChange& change) {
   Page& page = grow_to(change.group.page);
   page.resting &= ~change.group.prefixes;
   branches_.note_changes(count_bits(change.group.prefixes));
-  const Choice choice = selection_.choice_for(change.group);
   const std::optional<Route> before = selection_.route_before(change);
   if (!before) page.located &= ~change.group.prefixes;  // ids are reused
   if (before && before->is_served()) served_ -= count_bits(change.group.prefixes);
-  if (choice.installed() && !choice.forwarded()) served_ += count_bits(change.group.prefixes);
-  assess(choice);
+  selection_.for_each_choice(change.group, [&](const Choice& choice) {
+    if (choice.installed() && !choice.forwarded()) served_ += count_bits(choice.group().prefixes);
+    assess(choice);
+  });
 }
 
 void KernelTable::offer_changed(const OfferChange& change) {

@@ -90,6 +90,7 @@ class KernelTable : public TableObserver {
   [[nodiscard]] Counts counts(std::size_t installed) const;
 
   void route_changed(const RouteChange& change) override;
+  [[nodiscard]] bool follows_offers() const override { return true; }
   void offer_changed(const OfferChange& change) override;
   [[nodiscard]] PrefixMask ids_in_use(PageId page) const override;
 

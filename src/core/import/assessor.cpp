@@ -5,11 +5,12 @@
 namespace kestrel {
 
 void Assessor::begin(const ImportProfile& profile, const Attributes& received, PathFault fault,
-                     OfferId current) {
+                     OfferId current, CatalogId catalog) {
   profile_ = &profile;
   received_ = &received;
   fault_ = fault;
   current_ = current;
+  catalog_ = catalog;
   depends_on_prefix_ = profile.depends_on_prefix();
   reads_labels_ = profile.reads_labels();
   judged_class_.reset();
@@ -47,10 +48,14 @@ void Assessor::assess_by_class(PrefixGroup group, bool is_labelled) {
   for_each_class(group, *received_, [&](PrefixGroup part, PrefixClass prefix_class) {
     if (judged_class_ != prefix_class) judge(prefix_class);
     if (!is_labelled) {
+      is_for_own_label_ = false;
       assign_fitted(part, judged_);
       return;
     }
-    if (labelled_.empty()) Offer{judged_}.replace_lead(0, {}, true, labelled_);
+    if (labelled_.empty()) {
+      Offer{judged_}.replace_lead(0, {}, true, labelled_);
+      if (catalog_ != no_catalog) Offer::name_after(catalog_, labelled_);
+    }
     if (depends_on_prefix_ || current_ != OfferId::none || prefix_class != PrefixClass{}) {
       assign(part, labelled_);
       return;
@@ -63,6 +68,7 @@ void Assessor::assess_by_class(PrefixGroup group, bool is_labelled) {
 
 void Assessor::assess_with(PrefixGroup group, Label label) {
   judged_class_.reset();
+  is_for_own_label_ = is_same_label(label, table_.prefixes.label(first_of(group)));
   whole_ = *received_;
   prepend(label, whole_.communities);
   for_each_class(group, whole_, [&](PrefixGroup part, PrefixClass prefix_class) {
@@ -87,7 +93,15 @@ void Assessor::judge(PrefixClass prefix_class) {
 
 void Assessor::assign_fitted(PrefixGroup group, Offer::Words offer) {
   table_.prefixes.labels(group.page).for_each(group.prefixes, [&](PrefixMask part, Label label) {
-    assign({group.page, part}, Offer{offer}.fitted_to(label, fitted_));
+    const bool is_named = catalog_ != no_catalog && is_for_own_label_;
+    Offer::Words fitted = is_named && label.empty()
+                              ? Offer{offer}.replace_lead(0, {}, true, fitted_)
+                              : Offer{offer}.fitted_to(label, fitted_);
+    if (is_named && Offer{fitted}.is_labelled()) {
+      Offer::name_after(catalog_, fitted_);
+      fitted = fitted_;
+    }
+    assign({group.page, part}, fitted);
   });
 }
 

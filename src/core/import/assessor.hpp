@@ -13,9 +13,9 @@ class Assessor {
       : table_{table}, assignments_{assignments} {}
 
   // The profile and the attributes must outlive the calls of assess() that follow. Prefixes for
-  // which the outcome is `current` are left alone.
+  // which the outcome is `current` are left alone. Labelled outcomes bear the name of `catalog`.
   void begin(const ImportProfile& profile, const Attributes& received, PathFault fault,
-             OfferId current = OfferId::none);
+             OfferId current = OfferId::none, CatalogId catalog = no_catalog);
   // With `is_labelled`, each prefix has a label, which comes before the route's communities.
   void assess(PrefixGroup group, bool is_labelled) {
     if (is_labelled && usual_batch_ == assignments_.batch() &&
@@ -49,6 +49,8 @@ class Assessor {
   const Attributes* received_ = nullptr;
   PathFault fault_ = PathFault::none;
   OfferId current_ = OfferId::none;
+  CatalogId catalog_ = no_catalog;
+  bool is_for_own_label_ = false;  // the route being fitted came with the label that the table has
   bool depends_on_prefix_ = false;
   bool reads_labels_ = false;
   std::optional<PrefixClass> judged_class_;  // what the two below are for

@@ -37,11 +37,11 @@ bool Assignments::install(Slot source) {
 bool Assignments::intern_offers() {
   const std::span offers = std::span{wanted_}.subspan(1);
   for (const Wanted& wanted : offers) {
-    if (wanted.is_used) table_.offers.prefetch_twin(wanted.hash);
+    if (wanted.is_used && wanted.offer == OfferId::none) table_.offers.prefetch_twin(wanted.hash);
   }
   bool had_room = true;
   for (Wanted& wanted : offers) {
-    if (!wanted.is_used) continue;
+    if (!wanted.is_used || wanted.offer != OfferId::none) continue;
     wanted.offer = table_.offers.intern(words_of(wanted), wanted.hash);
     had_room &= wanted.offer != OfferId::none;
   }
@@ -51,7 +51,7 @@ bool Assignments::intern_offers() {
 // With many feeds, a group lies in nearly as many rows as it has prefixes, each with its own waits.
 void Assignments::divide_by_row() {
   for (const auto& [prefixes, id, ticket] : pending_) {
-    const OfferId offer = wanted_[std::to_underlying(ticket)].offer;
+    const OfferId offer = offer_for(ticket);
     const RoutePage& page = table_.page(id);
     if (page.row_count() <= rows_loaded_whole) {
       page.prefetch_rows();
@@ -82,7 +82,7 @@ void Assignments::install_parts(Slot source) {
     const bool is_whole_page = page.row_count() == 1;
     if (std::exchange(last_replaced, replaced) == replaced && is_whole_page) return;
     if (column != no_column && column == page.best_column(row)) {
-      table_.prefetch_offers(page, row);
+      table_.prefetch_offers(page.offers(row));
     } else {
       table_.offers.prefetch(replaced);
       table_.offers.prefetch(page.installed(row));

@@ -33,13 +33,23 @@ class Assignments {
       return;
     }
     table_.prefetch_page(prefix_id(group.page, 0));
-    wanted_[std::to_underlying(ticket)].is_used = true;
-    pending_.push_back({group.prefixes, group.page, ticket});
+    pending_.push_back({group.prefixes, group.page, use(ticket)});
   }
 
   [[nodiscard]] bool is_full() const { return pending_.size() >= 256; }
   // False if there was no room for some offer.
   bool install(Slot source);
+
+  // For one who installs some offers itself: those whose tickets have been used are interned ahead
+  // of install(), which releases them. False if there was no room for some.
+  Ticket use(Ticket ticket) {
+    wanted_[std::to_underlying(ticket)].is_used = true;
+    return ticket;
+  }
+  bool intern_offers();
+  [[nodiscard]] OfferId offer_for(Ticket ticket) const {
+    return wanted_[std::to_underlying(ticket)].offer;
+  }
 
  private:
   struct Wanted {
@@ -63,7 +73,6 @@ class Assignments {
   [[nodiscard]] Offer::Words words_of(const Wanted& wanted) const {
     return Offer::Words{words_}.subspan(wanted.start, wanted.size);
   }
-  bool intern_offers();
   void divide_by_row();
   void install_parts(Slot source);
 

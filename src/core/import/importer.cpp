@@ -42,14 +42,14 @@ std::size_t Importer::add_alike(Bytes& input) {
   return count;
 }
 
-GroupImporter* Importer::groups_after_updates(Slot source) {
-  return batch_.is_empty() || commit(source) ? &groups_ : nullptr;
+CatalogImporter* Importer::catalogs_after_updates(Slot source) {
+  series_.end();
+  return batch_.apply(source) ? &catalogs_ : nullptr;
 }
 
 bool Importer::commit(Slot source) {
   series_.end();
-  const bool had_room = assignments_.install(source);
-  return batch_.apply(source) && had_room;
+  return batch_.apply(source);
 }
 
 void Importer::announce_by_class(const ImportProfile& profile, const Update& update, Nlri nlri) {
@@ -78,6 +78,14 @@ void Importer::announce_by_class(const ImportProfile& profile, const Update& upd
 void Importer::reassess(const ImportProfile& profile, PageId id,
                         const std::optional<AffectedRoutes>& affected) {
   const RoutePage& page = table_.page(id);
+  if (page.holds_bundles()) return;
+  if (page.use() == PageUse::entries) {
+    catalogs_.reassess(profile, id, [&](OfferId offer, PrefixGroup places) {
+      if (!affected) return places.prefixes;
+      return pick_by_prefix(places, *affected) |
+             pick_by_attributes(profile, places, offer, *affected);
+    });
+  }
   const Column column = page.column_of(profile.source);
   if (column == no_column) return;
   const PrefixMask picked = pick_out(profile, id, affected);
@@ -85,7 +93,8 @@ void Importer::reassess(const ImportProfile& profile, PageId id,
   for_each_row(table_, {id, picked}, [&](PrefixGroup part, RowIndex row) {
     const OfferId old = page.offer(row, column);
     table_.unpack_received(old, received_);
-    assessor_.begin(profile, received_, path_fault_of(table_.offers[old]), old);
+    assessor_.begin(profile, received_, path_fault_of(table_.offers[old]), old,
+                    table_.offers[old].catalog());
     assessor_.assess(part, table_.offers[old].is_labelled());
   });
   assignments_.install(profile.source);
@@ -102,24 +111,38 @@ PrefixMask Importer::pick_out(const ImportProfile& profile, PageId id,
     if (offer == OfferId::none) offered &= ~page.members(row);
     if (!affected || affected->by_attributes) table_.offers.prefetch(offer);
   }
-  PrefixMask picked = affected ? 0 : offered;
-  if (affected && affected->by_prefix) {
-    // A step of its own, so that the look-ups that follow are close enough together to overlap.
-    for (const unsigned place : SetBits{offered}) {
-      page_prefixes_[place] = table_.prefixes.prefix(prefix_id(id, place));
-    }
-    for (const unsigned place : SetBits{offered}) {
-      picked |= PrefixMask{affected->by_prefix(page_prefixes_[place])} << place;
+  if (!affected) return offered;
+  PrefixMask picked = pick_by_prefix({id, offered}, *affected);
+  for (RowIndex row = 0; affected->by_attributes && row < page.row_count(); ++row) {
+    if (const OfferId offer = page.offer(row, column); offer != OfferId::none) {
+      picked |= pick_by_attributes(profile, {id, page.members(row)}, offer, *affected);
     }
   }
-  for (RowIndex row = 0; affected && affected->by_attributes && row < page.row_count(); ++row) {
-    if (page.offer(row, column) == OfferId::none) continue;
-    table_.prefixes.labels(id).for_each(page.members(row), [&](PrefixMask part, Label label) {
-      table_.unpack_received(page.offer(row, column), received_, label);
-      strip_foreign_tag(profile, received_);
-      if (affected->by_attributes(received_)) picked |= part;
-    });
+  return picked;
+}
+
+PrefixMask Importer::pick_by_prefix(PrefixGroup group, const AffectedRoutes& affected) {
+  if (!affected.by_prefix) return 0;
+  // A step of its own, so that the look-ups that follow are close enough together to overlap.
+  for (const unsigned place : SetBits{group.prefixes}) {
+    page_prefixes_[place] = table_.prefixes.prefix(prefix_id(group.page, place));
   }
+  PrefixMask picked = 0;
+  for (const unsigned place : SetBits{group.prefixes}) {
+    picked |= PrefixMask{affected.by_prefix(page_prefixes_[place])} << place;
+  }
+  return picked;
+}
+
+PrefixMask Importer::pick_by_attributes(const ImportProfile& profile, PrefixGroup group,
+                                        OfferId offer, const AffectedRoutes& affected) {
+  if (!affected.by_attributes) return 0;
+  PrefixMask picked = 0;
+  table_.prefixes.labels(group.page).for_each(group.prefixes, [&](PrefixMask part, Label label) {
+    table_.unpack_received(offer, received_, label);
+    strip_foreign_tag(profile, received_);
+    if (affected.by_attributes(received_)) picked |= part;
+  });
   return picked;
 }
 

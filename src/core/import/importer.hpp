@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/import/group_importer.hpp"
+#include "core/import/catalog_importer.hpp"
 #include "core/import/offer_batch.hpp"
 #include "core/wire/update_series.hpp"
 
@@ -13,7 +13,7 @@ class Importer {
       : table_{table},
         batch_{table, installer},
         assignments_{table, installer},
-        groups_{table, installer, assignments_} {}
+        catalogs_{table, installer} {}
 
   // Routes reach the table by the next commit() at the latest, which must come before another
   // neighbor's are added. Prefixes of other families than `families` are ignored.
@@ -23,8 +23,7 @@ class Importer {
   std::size_t add_alike(Bytes& input);
   // Its routes come after all that were added, and also reach the table by the next commit(). Null
   // if the table had no room for those.
-  GroupImporter* groups_after_updates(Slot source);
-  GroupImporter& groups() { return groups_; }
+  CatalogImporter* catalogs_after_updates(Slot source);
   [[nodiscard]] bool wants_commit() const { return batch_.is_full(); }
   // False if the table had no room for something.
   bool commit(Slot source);
@@ -44,12 +43,15 @@ class Importer {
   void announce_by_class(const ImportProfile& profile, const Update& update, Nlri nlri);
   PrefixMask pick_out(const ImportProfile& profile, PageId id,
                       const std::optional<AffectedRoutes>& affected);
+  PrefixMask pick_by_prefix(PrefixGroup group, const AffectedRoutes& affected);
+  PrefixMask pick_by_attributes(const ImportProfile& profile, PrefixGroup group, OfferId offer,
+                                const AffectedRoutes& affected);
 
   Table& table_;
   OfferBatch batch_;
-  Assignments assignments_;  // older than all that is in the batch
+  Assignments assignments_;
   Assessor assessor_{table_, assignments_};
-  GroupImporter groups_;
+  CatalogImporter catalogs_;
   UpdateSeries series_;
   ImportPolicy policy_;
   std::vector<ClassifiedPrefix> classified_;

@@ -107,6 +107,7 @@ void OfferBatch::enter_sets(Progress& progress, const Run& run) {
     return;
   }
   if (run.new_prefixes == run.prefixes) reserve_labels(progress, run);
+  const PrefixMask listed = table_.listed(run.page);  // their labels are fixed
   const PageLabels& labels = table_.prefixes.labels(run.page);
   PageLabels::Cursor cursor{labels};
   PrefixMask usual = 0;  // their lead is their label
@@ -115,7 +116,7 @@ void OfferBatch::enter_sets(Progress& progress, const Run& run) {
     const unsigned count = take_from_set(end - place);
     PrefixMask rest = bit_run(std::exchange(place, place + count), count);
     const Label lead = lead_of(*progress.set);
-    if (const PrefixMask bare = rest & ~labels.labelled(); bare != 0 && !lead.empty()) {
+    if (const PrefixMask bare = rest & ~labels.labelled() & ~listed; bare != 0 && !lead.empty()) {
       if ((bare & ~run.new_prefixes) == 0) {
         table_.prefixes.add_label({run.page, bare}, lead);  // nothing refers to them yet
       } else {

@@ -42,9 +42,9 @@ void Originator::run_slice(std::size_t rows_in_a_slice) {
 }
 
 bool Originator::is_listed(const Prefix& prefix) const {
-  const OfferId offer = own_offer(prefix);
-  return offer != OfferId::none && !offered_live_.contains(prefix) &&
-         table_.offers[offer].assessment().reach != Reach::default_route_takers;
+  const std::vector<std::uint32_t> offer = own_offer(prefix);
+  return !offer.empty() && !offered_live_.contains(prefix) &&
+         Offer{offer}.assessment().reach != Reach::default_route_takers;
 }
 
 void Originator::follow_live_routes() {
@@ -73,40 +73,82 @@ bool Originator::hand_over(const Prefix& prefix) {
   return true;
 }
 
-// Additions come first, so a prefix that only changes its communities is never withdrawn.
+// Returns how many prefixes it compared, and leaves those that differ in `difference_`.
 std::size_t Originator::step() {
-  if (!target_) target_ = std::exchange(next_, nullptr);
-  const Config& walked = is_withdrawing_ ? *applied_ : *target_;
+  if (!target_) begin_walk();
+  const bool is_withdrawing = pass_ == Pass::withdrawing;
+  const Config& walked = is_withdrawing ? *applied_ : *target_;
   if (group_ == walked.originated.size()) {
-    batch_.apply(local_slot);
-    group_ = counterpart_ = 0;
-    if (is_withdrawing_) {
-      offer_default_routes();
-      applied_ = std::exchange(target_, nullptr);
-    }
-    is_withdrawing_ = !is_withdrawing_;
+    if (pass_ == Pass::cutting && !cutter_.finish_some()) return most_entries;
+    end_pass();
     return 0;
   }
   const OriginatedGroup& group = walked.originated[group_];
   const std::size_t count = std::min(prefixes_in_a_step, group.prefixes.size() - position_);
-  subtract(Prefixes{group.prefixes}.subspan(position_, count),
-           counterpart(is_withdrawing_ ? *target_ : *applied_, group), difference_);
-  if (is_withdrawing_ && !difference_.empty()) {
-    const Offer::Words own = offer_for(group);
-    std::erase_if(difference_, [&](const Prefix& prefix) {
-      return !is_offered(prefix, own) || hand_over(prefix);
-    });
-  }
-  if (!is_withdrawing_ && !offered_live_.empty()) {
-    for (const Prefix& prefix : difference_) offered_live_.erase(prefix);
-  }
-  if (!difference_.empty()) enter(difference_, is_withdrawing_ ? Offer::Words{} : offer_for(group));
+  const Prefixes unchanged = offers_all_anew_ && !is_withdrawing
+                                 ? Prefixes{}
+                                 : counterpart(is_withdrawing ? *target_ : *applied_, group);
+  subtract(Prefixes{group.prefixes}.subspan(position_, count), unchanged, difference_);
+  if (!difference_.empty()) is_withdrawing ? withdraw_difference(group) : offer_difference(group);
   position_ += count;
   if (position_ == group.prefixes.size()) {
     position_ = 0;
     ++group_;
   }
   return count;
+}
+
+void Originator::begin_walk() {
+  target_ = std::exchange(next_, nullptr);
+  pass_ = Pass::cutting;
+  const bool cuts = !target_->server && std::ranges::any_of(target_->neighbors, [](const auto& it) {
+    return it.session.route_groups;
+  });
+  offers_all_anew_ = std::exchange(cuts_catalogs_, cuts) != cuts;
+  if (cuts || !offers_all_anew_) return;
+  for (const auto& catalog : table_.catalogs.all()) {
+    if (catalog) catalog->own_offer.clear();
+  }
+}
+
+void Originator::end_pass() {
+  batch_.apply(local_slot);
+  group_ = counterpart_ = 0;
+  if (pass_ == Pass::cutting) {
+    const bool may_change = !applied_->originated.empty() && std::exchange(has_additions_, false);
+    pass_ = may_change ? Pass::changing : Pass::withdrawing;
+  } else if (pass_ == Pass::changing) {
+    pass_ = Pass::withdrawing;
+  } else if (std::exchange(has_additions_, false)) {
+    pass_ = Pass::adding;
+  } else {
+    offer_default_routes();
+    applied_ = std::exchange(target_, nullptr);
+  }
+}
+
+void Originator::withdraw_difference(const OriginatedGroup& group) {
+  const Offer::Words own = offer_for(group);
+  std::erase_if(difference_, [&](const Prefix& prefix) {
+    return !is_offered(prefix, own) || hand_over(prefix);
+  });
+  enter(difference_, {});
+}
+
+void Originator::offer_difference(const OriginatedGroup& group) {
+  if (pass_ == Pass::cutting) {
+    has_additions_ = true;
+    if (cuts_catalogs_) cutter_.add(difference_, Offer{offer_for(group)});
+    return;
+  }
+  if (pass_ == Pass::changing) {
+    const auto is_new = [&](const Prefix& prefix) { return own_offer(prefix).empty(); };
+    has_additions_ |= std::erase_if(difference_, is_new) > 0;
+  }
+  if (!offered_live_.empty()) {
+    for (const Prefix& prefix : difference_) offered_live_.erase(prefix);
+  }
+  enter(difference_, offer_for(group));
 }
 
 // The prefixes that `config` originates with the same communities as `group`. Groups must be asked
@@ -127,7 +169,7 @@ void Originator::offer_default_routes() {
   pack_default(offer_words_);
   for (const Family family : all_families) {
     const Prefix prefix = Prefix::default_route(family);
-    if (is_wanted && own_offer(prefix) == OfferId::none) enter({&prefix, 1}, offer_words_);
+    if (is_wanted && own_offer(prefix).empty()) enter({&prefix, 1}, offer_words_);
     if (!is_wanted && is_offered(prefix, offer_words_)) enter({&prefix, 1}, {});
   }
 }
@@ -164,20 +206,19 @@ Offer::Words Originator::offer_for(const OriginatedGroup& group) {
   return offer_words_;
 }
 
-OfferId Originator::own_offer(const Prefix& prefix) const {
+std::vector<std::uint32_t> Originator::own_offer(const Prefix& prefix) const {
   const PrefixId id = table_.prefixes.find(prefix);
-  if (id == PrefixIndex::absent) return OfferId::none;
-  const RoutePage& page = table_.page(page_of(id));
-  const RowIndex row = page.row_at(place_of(id));
-  return row == no_row ? OfferId::none : page.offer(row, page.column_of(local_slot));
+  if (id == PrefixIndex::absent) return {};
+  const OfferId offer = offer_of(table_, id, local_slot);
+  if (offer == OfferId::none) return {};
+  const Offer stored = table_.offers[offer];
+  std::vector<std::uint32_t> whole;
+  stored.replace_lead(0, stored.is_labelled() ? table_.prefixes.label(id) : Label{}, false, whole);
+  return whole;
 }
 
 bool Originator::is_offered(const Prefix& prefix, Offer::Words offer) const {
-  const OfferId current = own_offer(prefix);
-  if (current == OfferId::none) return false;
-  std::vector<std::uint32_t> fitted;
-  const Label label = table_.prefixes.label(table_.prefixes.find(prefix));
-  return std::ranges::equal(table_.offers[current].words(), Offer{offer}.fitted_to(label, fitted));
+  return std::ranges::equal(own_offer(prefix), offer);
 }
 
 }  // namespace kestrel

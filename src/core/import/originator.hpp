@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "core/config/config.hpp"
+#include "core/import/catalog_cutter.hpp"
 #include "core/import/live_routes.hpp"
 #include "core/import/offer_batch.hpp"
 
@@ -13,7 +14,8 @@ namespace kestrel {
 // nothing.
 class Originator {
  public:
-  Originator(Table& table, Installer& installer) : table_{table}, batch_{table, installer} {}
+  Originator(Table& table, Installer& installer)
+      : table_{table}, batch_{table, installer}, cutter_{table, installer} {}
 
   void set_target(std::shared_ptr<const Config> config) { next_ = std::move(config); }
   [[nodiscard]] bool is_busy() const { return is_walking() || live_.has_changes(); }
@@ -29,15 +31,25 @@ class Originator {
   static bool wants_default(const Config& config);
 
  private:
+  // From one list to the next. New routes are first given catalogs. Then come the changes, so that
+  // a prefix that only gets other communities is never withdrawn. Additions come last, so that no
+  // neighbor is offered more prefixes than either list has.
+  enum class Pass : std::uint8_t { cutting, changing, withdrawing, adding };
+
   [[nodiscard]] bool is_walking() const { return target_ || next_; }
   std::size_t step();
+  void begin_walk();
+  void end_pass();
+  void withdraw_difference(const OriginatedGroup& group);
+  void offer_difference(const OriginatedGroup& group);
   std::span<const Prefix> counterpart(const Config& config, const OriginatedGroup& group);
   bool hand_over(const Prefix& prefix);
   void follow_live_routes();
   void offer_default_routes();
   void enter(std::span<const Prefix> prefixes, Offer::Words offer);
   Offer::Words offer_for(const OriginatedGroup& group);
-  [[nodiscard]] OfferId own_offer(const Prefix& prefix) const;
+  // Our offer for the prefix, with its label in it. Empty if there is none.
+  [[nodiscard]] std::vector<std::uint32_t> own_offer(const Prefix& prefix) const;
   [[nodiscard]] bool is_offered(const Prefix& prefix, Offer::Words offer) const;
 
   Table& table_;
@@ -45,7 +57,11 @@ class Originator {
   std::shared_ptr<const Config> applied_ = std::make_shared<const Config>();
   std::shared_ptr<const Config> target_;
   std::shared_ptr<const Config> next_;  // waits until the target has been reached
-  bool is_withdrawing_ = false;
+  CatalogCutter cutter_;
+  Pass pass_ = Pass::cutting;
+  bool cuts_catalogs_ = false;
+  bool offers_all_anew_ = false;  // since that has changed
+  bool has_additions_ = false;    // that an earlier pass has left for a later one
   std::size_t group_ = 0;
   std::size_t counterpart_ = 0;  // how far the other configuration's groups have been passed
   std::size_t position_ = 0;

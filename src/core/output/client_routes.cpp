@@ -25,7 +25,8 @@ void ClientRoutes::choose_with(OfferId first, Column without, const Recipients& 
     const Waiting next = waiting_.back();
     waiting_.pop_back();
     if (next.rank == ranking.size()) {
-      ranking.push_back(choose_served_without(table_, page, row, {ranking.data(), ranking.size()}));
+      ranking.push_back(
+          choose_served_without(table_, page.offers(row), {ranking.data(), ranking.size()}));
     }
     const OfferId offer = next.rank == 0 ? first : page.offer(row, ranking[next.rank]);
     PrefixGroup alike{group.page, next.prefixes};
@@ -74,7 +75,8 @@ void ClientRoutes::consider_in_place(PrefixGroup group, OfferId offer) {
     const OfferId ahead = page.offer(row, ranking.back());
     if (ahead == offer || ahead == OfferId::none) return;
     precedence_.surely_ahead.push_back(ahead);
-    ranking.push_back(choose_served_without(table_, page, row, {ranking.data(), ranking.size()}));
+    ranking.push_back(
+        choose_served_without(table_, page.offers(row), {ranking.data(), ranking.size()}));
   }
 }
 

@@ -36,9 +36,9 @@ class Deliveries {
   [[nodiscard]] Delivery of(const RoutePage& page, RowIndex row) const {
     return page.delivery(row, bank_);
   }
-  void set(RoutePage& page, RowIndex row, PrefixMask members, Delivery after) {
+  // `count` is how many prefixes the row stands for.
+  void set(RoutePage& page, RowIndex row, unsigned count, Delivery after) {
     const Delivery before = of(page, row);
-    const unsigned count = count_bits(members);
     advertised_.note(before.advertised, after.advertised, count);
     dirty_.note(before.dirty, after.dirty, count);
     page.set_delivery(row, bank_, after);

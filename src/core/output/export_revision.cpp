@@ -1,5 +1,7 @@
 #include "core/output/export_revision.hpp"
 
+#include "core/table/bundles.hpp"
+
 namespace kestrel {
 
 void put_out_of_date(Table& table, Outbox& outbox, PrefixGroup group, SlotMask recipients) {
@@ -32,7 +34,7 @@ bool ExportRevision::advance(Table& table, Outbox& outbox) {
     const RowIndex rows = page.row_count();  // rows split off below are already done
     for (RowIndex row = 0; row < rows; ++row) table.offers.prefetch(page.installed(row));
     for (RowIndex row = 0; row < rows; ++row) {
-      if (after_.server) {
+      if (after_.server && !page.holds_bundles()) {
         revise_for_clients(table, outbox, id, row);
         continue;
       }
@@ -41,8 +43,11 @@ bool ExportRevision::advance(Table& table, Outbox& outbox) {
           outbox.recipients().audience(table, page, row, table.prefixes.family(id));
       const SlotMask due_soon = page.is_held(row) ? 0 : page.delivery(row, bank_).dirty;
       if ((recipients_ & audience & ~due_soon) == 0) continue;
-      const PrefixMask changed = changed_prefixes(table, {id, page.members(row)}, offer);
-      if (changed != 0) outbox.invalidate(id, table.isolate({id, changed}), recipients_, audience);
+      const RowRef changed = isolate_picked(table, {id, row}, [&](PrefixGroup group) {
+        return changed_prefixes(table, group, offer);
+      });
+      if (changed.row != no_row)
+        outbox.invalidate(changed.page, changed.row, recipients_, audience);
     }
   };
   return recipients_ == 0 || walk_.advance(table, revise_page, 2048);
@@ -107,7 +112,10 @@ bool ExportRevision::differs(const Table& table, OfferId offer, Family family, L
   const bool was_sent =
       old_route_.rewrite(table, offer, family, before_, old_class, label).accepted;
   const bool is_sent = new_route_.rewrite(table, offer, family, after_, new_class, label).accepted;
-  return was_sent != is_sent || (is_sent && old_route_.attributes() != new_route_.attributes());
+  if (!was_sent || !is_sent) return was_sent != is_sent;
+  // The profiles have the first recipient's next hop, and another's may differ from the route's.
+  return old_route_.attributes() != new_route_.attributes() ||
+         old_route_.has_our_next_hop() != new_route_.has_our_next_hop();
 }
 
 }  // namespace kestrel

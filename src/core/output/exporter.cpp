@@ -2,12 +2,19 @@
 
 #include <algorithm>
 
+#include "core/table/bundles.hpp"
+#include "core/table/whereabouts.hpp"
+
 namespace kestrel {
 namespace {
 
 constexpr std::size_t most_rows_in_a_lone_change = 16;
 
 }  // namespace
+
+Exporter::Exporter(Table& table) : table_{table} {
+  table.on_row_moved = [this](RowRef row) { note_moved(row); };
+}
 
 void Exporter::add_recipient(Slot slot, Recipient recipient) {
   while (banks_.size() <= bank_of(slot))
@@ -27,6 +34,10 @@ void Exporter::change_profile(Slot slot, const ExportProfile& profile) {
       before.takes_default_route != profile.takes_default_route ||
       before.takes_blackholes != profile.takes_blackholes) {
     recheck_audiences();
+    // A client may now be owed another of a row's routes, which no audience shows.
+    if (profile.server) {
+      for (const Family family : all_families) resend(slot, family);
+    }
   }
   for (const Family family : all_families) {
     if (before.next_hop[family] != profile.next_hop[family]) {
@@ -35,6 +46,7 @@ void Exporter::change_profile(Slot slot, const ExportProfile& profile) {
     }
   }
   if (before.encodes_like(profile)) return;
+  outbox.names().reconsider(position_of(slot));
   const bool obeys_others = !are_equal(before.server, profile.server);
 
   // Halfway through an earlier change, it holds a mixture that no one profile describes.
@@ -116,12 +128,14 @@ void Exporter::route_changed(const RouteChange& change) {
     const Delivery delivery = page.delivery(change.row, recipients.bank());
     SlotMask unaffected =
         audience & recipients.plain_external() & delivery.advertised & ~delivery.dirty;
+    if (!revisions_.empty()) unaffected &= ~formerly_filtered(recipients.bank());
     if (unaffected != 0 && !look_alike_outside(change)) unaffected = 0;
     bank.outbox.invalidate(id, change.row, heeding & ~unaffected, audience);
     const SlotMask stale = page.delivery(change.row, recipients.bank()).stale() & heeding;
     if (stale == 0) continue;
     stale_routes_.note(page, change.row, recipients.bank(), stale & ~recipients.clients(), before);
-    if (const SlotMask clients = stale & recipients.clients(); clients != 0) {
+    if (const SlotMask clients = stale & recipients.clients();
+        clients != 0 && !page.holds_bundles()) {
       mark_by_route_held({change.group, recipients.bank(), clients, before}, change.before,
                          change.lost ? no_column : page.best_column(change.row));
     }
@@ -129,22 +143,50 @@ void Exporter::route_changed(const RouteChange& change) {
   note_in_event(id, change.row);
 }
 
+// The row's state has come from another page. A walk may have passed this one, and not that.
+void Exporter::note_moved(RowRef row) {
+  RoutePage& page = table_.page(row.page);
+  forget_removed(row.page);
+  pacer_.note_moved(page, row);
+  stale_routes_.note_moved();
+  for (BankState& bank : banks_) {
+    const Recipients& recipients = bank.outbox.recipients();
+    SlotMask stale = bank.walk.has_started() ? bank.marking.resend[page.family()] : 0;
+    if (bank.marking.recheck_audience) stale = recipients.all();
+    for (const ExportRevision& revision : revisions_)
+      stale |= revision.recipients_in(recipients.bank());
+    bank.outbox.invalidate(row.page, row.row, stale,
+                           recipients.audience(table_, page, row.row, page.family()));
+  }
+}
+
 // A route that was only beaten may die while a neighbor still holds it.
 void Exporter::offer_changed(const OfferChange& change) {
-  const auto [source, group, row, before] = change;
-  if (table_.sources[source].relationship == Relationship::route_server_client)
+  const auto [source, group, row, before, offer] = change;
+  if (table_.sources[source].relationship == Relationship::route_server_client &&
+      !table_.page(group.page).holds_bundles())
     mark_clients(source, group, row, before);
   RoutePage& page = table_.page(group.page);
   if (page.stale_routes(row) == 0 || before == OfferId::none) return;
-  const OfferId offer = page.offer(row, page.column_of(source));
   // One that its source replaces needs a deadline only if the kernel keeps the news from leaving.
   const bool is_offered = offer != OfferId::none && table_.offers[offer].is_eligible() &&
                           (offer == before || page.standing(row) == Standing::taken);
   stale_routes_.revise(page, row, StaleRoute::of(table_, source, is_offered, now_));
 }
 
-void Exporter::forget_definitions(PrefixGroup group) {
-  for (BankState& bank : banks_) bank.outbox.forget_definitions(group);
+void Exporter::take_reply(Slot slot, const Record& reply) {
+  Outbox& outbox = banks_[bank_of(slot)].outbox;
+  if (outbox.names().take_reply(position_of(slot), reply)) {
+    outbox.schedule(table_.catalogs[reply.number]);
+  }
+}
+
+void Exporter::owe_reply(Slot slot, const Record& reply) {
+  banks_[bank_of(slot)].outbox.names().owe_reply(position_of(slot), reply);
+}
+
+void Exporter::forget(const Catalog& catalog) {
+  for (BankState& bank : banks_) bank.outbox.names().forget(catalog.id);
 }
 
 void Exporter::note_in_event(PageId id, RowIndex row) {
@@ -165,23 +207,29 @@ void Exporter::end_event() {
 }
 
 void Exporter::set_standing(PrefixGroup group, Standing standing) {
-  RoutePage& page = table_.page(group.page);
-  for_each_row(table_, group, [&](PrefixGroup part, RowIndex row) {
-    if (row == no_row || page.standing(row) == standing) return;
-    row = table_.isolate(part);
-    page.set_standing(row, standing);
-    for (BankState& bank : banks_) {
-      if (standing == Standing::taken) {
-        bank.outbox.schedule(group.page, row);
-        continue;
-      }
-      // A row that now waits is looked at again, in case a filter refuses its route.
-      const SlotMask stale = standing == Standing::failing ? ~SlotMask{0} : 0;
-      const SlotMask audience =
-          bank.outbox.recipients().audience(table_, page, row, table_.prefixes.family(group.page));
-      bank.outbox.invalidate(group.page, row, stale, audience);
-    }
+  if (!table_.page(group.page).has_ids()) return;
+  for_each_whereabouts(table_, group, [&](Whereabouts& some) {
+    RowRef row = keep_one_state(table_, some);
+    if (row.row == no_row || table_.page(row.page).standing(row.row) == standing) return;
+    row = isolate(table_, row, some);
+    set_standing_of(row, standing);
+    if (some.is_in_sets()) merge_bundle(table_, row);
   });
+}
+
+void Exporter::set_standing_of(RowRef row, Standing standing) {
+  RoutePage& page = table_.page(row.page);
+  page.set_standing(row.row, standing);
+  for (BankState& bank : banks_) {
+    if (standing == Standing::taken) {
+      bank.outbox.schedule(row.page, row.row);
+      continue;
+    }
+    // A row that now waits is looked at again, in case a filter refuses its route.
+    const SlotMask stale = standing == Standing::failing ? ~SlotMask{0} : 0;
+    bank.outbox.invalidate(row.page, row.row, stale,
+                           bank.outbox.recipients().audience(table_, page, row.row, page.family()));
+  }
 }
 
 bool Exporter::look_alike_outside(const RouteChange& change) {
@@ -197,6 +245,14 @@ bool Exporter::look_alike_outside(const RouteChange& change) {
   before_.rewrite(table_, change.before, Family::ipv4, outside, {});
   after_.rewrite(table_, change.after, Family::ipv4, outside, {});
   return before_.attributes() == after_.attributes();
+}
+
+SlotMask Exporter::formerly_filtered(Bank bank) const {
+  SlotMask found = 0;
+  for (const ExportRevision& revision : revisions_) {
+    if (revision.bank() == bank) found |= revision.formerly_filtered();
+  }
+  return found;
 }
 
 Instant Exporter::run(Instant now, std::size_t rows_in_a_slice) {
@@ -231,7 +287,9 @@ void Exporter::search_for_overdue(Instant now, std::size_t rows_in_a_slice) {
 
 // A neighbor behind a suspect link may still be owed something.
 void Exporter::clear_deadlines() {
-  const auto is_owed = [](const BankState& bank) { return bank.outbox.pending() != 0; };
+  const auto is_owed = [](const BankState& bank) {
+    return (bank.outbox.pending() | bank.outbox.names().fetching()) != 0;
+  };
   if (std::ranges::none_of(banks_, is_owed)) stale_routes_.cancel_search();
 }
 
@@ -249,18 +307,19 @@ void Exporter::mark_page(Outbox& outbox, const Marking& marking, PageId id) {
   const Family family = table_.prefixes.family(id);
   const Recipients& recipients = outbox.recipients();
   // Customers get nearly everything, so it is cheaper to leave the exceptions to the writer, which
-  // must read each route anyway.
+  // must read each route anyway. But it does not come to rows that are held, or have no route.
   const SlotMask asking = marking.resend[family];
-  if (!marking.recheck_audience && (asking & ~recipients.customers_and_clients(family)) == 0) {
-    for (RowIndex row = 0; row < page.row_count(); ++row) {
-      if (page.installed(row) != OfferId::none) outbox.add_dirty(id, row, asking);
-    }
-    return;
-  }
-  for (RowIndex row = 0; row < page.row_count(); ++row) table_.offers.prefetch(page.installed(row));
+  const bool is_left_to_writer =
+      !marking.recheck_audience && (asking & ~recipients.customers_and_clients(family)) == 0;
+  for (RowIndex row = 0; !is_left_to_writer && row < page.row_count(); ++row)
+    table_.offers.prefetch(page.installed(row));
   for (RowIndex row = 0; row < page.row_count(); ++row) {
+    if (is_left_to_writer && page.installed(row) != OfferId::none && !page.is_held(row)) {
+      outbox.add_dirty(id, row, asking);
+      continue;
+    }
     const SlotMask audience = recipients.audience(table_, page, row, family);
-    SlotMask stale = marking.resend[family];
+    SlotMask stale = asking;
     if (marking.recheck_audience)
       stale |= audience ^ page.delivery(row, recipients.bank()).advertised;
     outbox.invalidate(id, row, stale, audience);
@@ -303,7 +362,8 @@ bool Exporter::has_stale_holders() const {
 bool Exporter::is_settled() const {
   if (is_marking() || pacer_.is_holding()) return false;
   for (const BankState& bank : banks_) {
-    for (const unsigned position : SetBits{bank.outbox.pending()}) {
+    for (const unsigned position :
+         SetBits{bank.outbox.pending() | bank.outbox.names().fetching()}) {
       const Slot slot = slot_at(bank.outbox.recipients().bank(), position);
       if (table_.sources[slot].is_usable()) return false;
     }

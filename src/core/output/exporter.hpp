@@ -21,7 +21,7 @@ namespace kestrel {
 // StaleRoutes knows the deadlines, and Outbox::rule_on() is the rule.
 class Exporter : public TableObserver {
  public:
-  explicit Exporter(Table& table) : table_{table} {}
+  explicit Exporter(Table& table);
 
   void add_recipient(Slot slot, Recipient recipient);
   // Sends the neighbor only what the change makes different.
@@ -40,9 +40,11 @@ class Exporter : public TableObserver {
   void set_time(Instant now) { now_ = now; }
   void route_changed(const RouteChange& change) override;
   void offer_changed(const OfferChange& change) override;
-  void label_added(PrefixGroup group) override { forget_definitions(group); }
-  // Call before the prefixes' ids may be given to others.
-  void forget_definitions(PrefixGroup group);
+  // A WANT, HAVE or REFUSE from the neighbor, and one for it.
+  void take_reply(Slot slot, const Record& reply);
+  void owe_reply(Slot slot, const Record& reply);
+  // Call for a catalog that is unused, before it leaves the table.
+  void forget(const Catalog& catalog);
   // Call after each event that may have changed routes. If they were few, they wait for no long
   // job. It may split rows.
   void end_event();
@@ -110,9 +112,12 @@ class Exporter : public TableObserver {
   };
 
   [[nodiscard]] bool look_alike_outside(const RouteChange& change);
+  [[nodiscard]] SlotMask formerly_filtered(Bank bank) const;
   [[nodiscard]] static SlotMask ready(const Outbox& outbox);
   [[nodiscard]] SlotMask clients_of(const Recipients& bank, OfferId offer, Family family) const;
   void mark_clients(Slot source, PrefixGroup group, RowIndex row, OfferId before);
+  void note_moved(RowRef row);
+  void set_standing_of(RowRef row, Standing standing);
   void begin_hold(const RouteChange& change);
   void mark_for_offer(PrefixGroup group, OfferId offer, OfferId other,
                       std::optional<StaleRoute> held);

@@ -1,5 +1,7 @@
 #include "core/output/outbox.hpp"
 
+#include "core/table/catalog_loads.hpp"
+
 namespace kestrel {
 namespace {
 
@@ -13,10 +15,21 @@ constexpr std::size_t smallest_worklist_limit = 1U << 14;
 constexpr std::size_t largest_worklist_limit = 1U << 21;
 constexpr std::size_t listed_rows_limit = 1U << 22;
 
+void load_bundles(const Table& table, std::span<const PrefixId> rows) {
+  for (unsigned step = 0; step < load_steps; ++step) {
+    for (const PrefixId row : rows) {
+      if (step == 0) table.twins.prefetch(row);
+      if (!table.page(page_of(row)).holds_bundles()) continue;
+      start_loading(table, table.catalogs.role(page_of(row)).catalog, step, {.bundles = true},
+                    ~0ULL);
+    }
+  }
+}
+
 }  // namespace
 
 void Outbox::add_recipient(unsigned position, Recipient recipient) {
-  if (const auto limit = recipient.group_limit) groups_.add_recipient(position, *limit);
+  if (recipient.takes_catalogs) names_.add_recipient(position);
   set_recipient(position, std::move(recipient));
 }
 
@@ -26,7 +39,8 @@ void Outbox::set_recipient(unsigned position, Recipient recipient) {
 
 void Outbox::remove_recipient(unsigned position) {
   recipients_.remove(position);
-  groups_.remove_recipient(position);
+  names_.remove_recipient(position);
+  catalog_writer_.remove_recipient(position);
   for (Lane* lane : {&replacements_, &additions_}) {
     lane->listed &= ~bit(position);
     lane->progress[position] = {};
@@ -40,7 +54,7 @@ void Outbox::forget(PageId id, SlotMask gone) {
   for (RowIndex row = 0; row < page.row_count(); ++row) {
     const Delivery delivery = page.delivery(row, recipients_.bank());
     if (((delivery.advertised | delivery.dirty) & gone) == 0) continue;
-    deliveries_.set(page, row, page.members(row),
+    deliveries_.set(page, row, table_.size_of({id, row}),
                     {delivery.advertised & ~gone, delivery.dirty & ~gone});
   }
 }
@@ -51,9 +65,9 @@ void Outbox::invalidate(PageId id, RowIndex row, SlotMask stale, SlotMask audien
   const SlotMask dirty = (delivery.dirty | stale) & (delivery.advertised | audience);
   if ((dirty | delivery.dirty) == 0) return;
   delivery.dirty = dirty;
-  deliveries_.set(page, row, page.members(row), delivery);
+  deliveries_.set(page, row, table_.size_of({id, row}), delivery);
   const SlotMask out_of_date = dirty & delivery.advertised;
-  withdrawals_.mark(id, rule_on(page, row, out_of_date, audience).withdraw |
+  withdrawals_.mark(id, rule_on(id, row, out_of_date, audience).withdraw |
                             (out_of_date & filtered_while_held(page, row)));
   if ((dirty & audience) != 0) schedule(id, row);
 }
@@ -61,7 +75,8 @@ void Outbox::invalidate(PageId id, RowIndex row, SlotMask stale, SlotMask audien
 void Outbox::add_dirty(PageId id, RowIndex row, SlotMask stale) {
   RoutePage& page = table_.page(id);
   const Delivery delivery = page.delivery(row, recipients_.bank());
-  deliveries_.set(page, row, page.members(row), {delivery.advertised, delivery.dirty | stale});
+  deliveries_.set(page, row, table_.size_of({id, row}),
+                  {delivery.advertised, delivery.dirty | stale});
   schedule(id, row);
 }
 
@@ -74,13 +89,13 @@ void Outbox::note_slow_readers() {
 void Outbox::mark_overdue(PageId id, RowIndex row) {
   const RoutePage& page = table_.page(id);
   const SlotMask overdue = stale_routes_.overdue(page, row, recipients_.bank()) & recipients_.all();
-  const Ruling ruling = rule_on(page, row, overdue, overdue);
+  const Ruling ruling = rule_on(id, row, overdue, overdue);
   withdrawals_.mark(id, ruling.withdraw | ruling.send);
 }
 
 // The one rule for those who hold a route that is out of date. `audience` may have the new one.
-Outbox::Ruling Outbox::rule_on(const RoutePage& page, RowIndex row, SlotMask stale,
-                               SlotMask audience) const {
+Outbox::Ruling Outbox::rule_on(PageId id, RowIndex row, SlotMask stale, SlotMask audience) const {
+  const RoutePage& page = table_.page(id);
   const Bank bank = recipients_.bank();
   if (page.standing(row) == Standing::failing) {
     return {.withdraw = stale,
@@ -94,9 +109,9 @@ Outbox::Ruling Outbox::rule_on(const RoutePage& page, RowIndex row, SlotMask sta
   SlotMask late = keeping & stale_routes_.overdue(page, row, bank);
   if (late != 0 && can_send(page, row)) {
     // It is late only if we are behind. A slow reader gets the replacement as fast as it reads.
-    late &= behind_ & ~slow_readers_;
-    // With route groups, a replacement out of turn costs little more than a withdrawal.
-    ruling.send = late & groups_.takers();
+    late &= (behind_ | fetching(id, row)) & ~slow_readers_;
+    // By name, a replacement out of turn costs little more than a withdrawal.
+    ruling.send = late & names_.knowing(catalog_of(id, row));
   }
   ruling.last_resort = late & ~ruling.send;
   ruling.withdraw |= ruling.last_resort;
@@ -124,6 +139,30 @@ void Outbox::schedule(PageId id, RowIndex row) {
   additions_.pending.mark(id, delivery.dirty & ~delivery.advertised);
 }
 
+void Outbox::schedule(const Catalog& catalog) {
+  for (const PageId id : catalog.bundle_pages) {
+    for (RowIndex row = 0; row < table_.page(id).row_count(); ++row) schedule(id, row);
+  }
+  catalog.for_each_spilled(EntrySet{catalog.spilled}, [&](PrefixGroup rows) {
+    for_each_row(table_, rows, [&](PrefixGroup /*part*/, RowIndex row) {
+      if (row != no_row) schedule(rows.page, row);
+    });
+  });
+}
+
+// The one by whose name the row's route goes, if any.
+CatalogId Outbox::catalog_of(PageId id, RowIndex row) const {
+  const RoutePage& page = table_.page(id);
+  if (page.holds_bundles()) return table_.catalogs.role(id).catalog;
+  const OfferId route = page.installed(row);
+  return route == OfferId::none ? no_catalog : table_.offers[route].catalog();
+}
+
+// Those for whom the row's announcement waits until they have its catalog.
+SlotMask Outbox::fetching(PageId id, RowIndex row) const {
+  return names_.fetching() == 0 ? 0 : names_.fetching(catalog_of(id, row));
+}
+
 void Outbox::end_joining(SlotMask recipients) {
   in_first_transfer_ |= joining_ & recipients;
   joining_ &= ~recipients;
@@ -135,13 +174,9 @@ void Outbox::fill(SlotMask ready, bool additions_wait, std::size_t rows_in_a_sli
   rows_this_round_ = 0;
   const SlotMask caught_up = ready & ~additions_.pending.any();
   const bool has_news = (caught_up & (withdrawals_.any() | replacements_.pending.any())) != 0;
-  send_lone_changes(ready);
-  if ((ready & withdrawals_.any()) != 0) {
-    send_withdrawals(ready);
-    ready &= ~withdrawals_.any();
-    writer_.finish();
-    rows_this_round_ = 0;  // one neighbor's withdrawals must not use up the others' round
-  }
+  names_.send_replies(ready);
+  send_urgent_news(ready);
+  ready &= ~withdrawals_.any();
   const bool additions_first =
       !additions_wait && rounds_without_additions_ >= most_rounds_without_additions;
   if (!additions_first) send_announcements(replacements_, ready);
@@ -155,8 +190,10 @@ void Outbox::fill(SlotMask ready, bool additions_wait, std::size_t rows_in_a_sli
     ++rounds_without_additions_;
   }
   if (additions_first) send_announcements(replacements_, ready);
+  if (!writer_.has_written_enough()) names_.send_bodies(ready);
   writer_.finish();
-  send_end_of_rib(adding);
+  were_fetching_ |= names_.fetching();
+  send_end_of_rib(adding & ~names_.fetching());
   behind_ = replacements_.pending.any() | replacements_.listed;
 }
 
@@ -168,17 +205,43 @@ bool Outbox::has_urgent_news() const {
   return with_room(owed & pending()) != 0;
 }
 
-void Outbox::send_lone_changes(SlotMask ready) {
-  if (lone_changes_.empty()) return;
-  const SlotMask served = ready & ~joining_;
-  for (const LoneChange& change : lone_changes_) {
-    const SlotMask owed = change.owed_to & served & withdrawals_.any();
-    if (owed != 0) withdraw_page(page_of(change.id), owed);
+void Outbox::send_urgent_news(SlotMask ready) {
+  const SlotMask withdrawing = ready & withdrawals_.any();
+  std::array<std::size_t, bank_size> held_before{};
+  for (const unsigned position : SetBits{withdrawing})
+    held_before[position] = deliveries_.advertised(position);
+  if (withdrawing != 0) {
+    withdraw_lone_changes(withdrawing & ~joining_);
+    send_withdrawals(ready);
+    writer_.finish();
+    rows_this_round_ = 0;  // one neighbor's withdrawals must not use up the others' round
   }
-  writer_.finish();
+  if (!lone_changes_.empty()) announce_lone_changes(ready, held_before);
+}
+
+void Outbox::withdraw_lone_changes(SlotMask ready) {
+  for (const LoneChange& change : lone_changes_) {
+    if (const SlotMask owed = change.owed_to & ready; owed != 0)
+      withdraw_page(page_of(change.id), owed);
+  }
+}
+
+// A neighbor may limit its prefixes. So while it is owed withdrawals, it gets new routes only in
+// the place of those that this round has withdrawn.
+void Outbox::announce_lone_changes(SlotMask ready,
+                                   const std::array<std::size_t, bank_size>& held_before) {
   for (LoneChange& change : lone_changes_) {
-    const RowIndex row = table_.page(page_of(change.id)).row_at(place_of(change.id));
-    if (row != no_row) send_row(page_of(change.id), row, change.owed_to & served);
+    const RoutePage& page = table_.page(page_of(change.id));
+    if (const RowIndex row = page.row_at(place_of(change.id)); row != no_row) {
+      SlotMask served = change.owed_to & ready & ~joining_;
+      const SlotMask growing = served & withdrawals_.any() & ~deliveries_.of(page, row).advertised;
+      for (const unsigned position : SetBits{growing}) {
+        const std::size_t held =
+            deliveries_.advertised(position) + table_.size_of({page_of(change.id), row});
+        if (held > held_before[position]) served &= ~bit(position);
+      }
+      send_row(page_of(change.id), row, served);
+    }
     change.owed_to &= pending() & ~ready;
   }
   writer_.finish();
@@ -192,17 +255,19 @@ bool Outbox::can_send(const RoutePage& page, RowIndex row) const {
   return best == OfferId::none || table_.sources[table_.offers[best].source()].is_eligible();
 }
 
-void Outbox::send_row(PageId id, RowIndex row, SlotMask recipients) {
+// False if some of it is left for the next round.
+bool Outbox::send_row(PageId id, RowIndex row, SlotMask recipients) {
   const RoutePage& page = table_.page(id);
   const SlotMask targets = deliveries_.of(page, row).dirty & recipients;
-  if (targets != 0 && can_send(page, row)) writer_.announce(id, row, targets);
+  return targets == 0 || !can_send(page, row) || writer_.announce({id, row}, targets);
 }
 
 SlotMask Outbox::pending() const {
   const SlotMask replacements = replacements_.pending.any() | replacements_.listed;
   const SlotMask additions = (additions_.pending.any() | additions_.listed) & ~joining_;
-  return recipients_.all() & (withdrawals_.any() | replacements | additions | in_first_transfer_ |
-                              owed_end_of_rib_ | groups_.has_messages());
+  const SlotMask ends_of_rib = (in_first_transfer_ | owed_end_of_rib_) & ~names_.fetching();
+  return recipients_.all() & (withdrawals_.any() | replacements | additions | ends_of_rib |
+                              names_.owed() | catalog_writer_.has_messages());
 }
 
 // No cursor is needed for fairness: only lone changes are announced to a neighbor, and so little
@@ -223,9 +288,7 @@ void Outbox::withdraw_page(PageId id, SlotMask ready) {
     return delivery.advertised & delivery.dirty & ready;
   };
   rows_this_round_ += page.row_count();
-  if ((ready & ~groups_.takers()) != 0) {
-    table_.prefixes.prefetch_run(prefix_id(id, 0), std::size_t{page_size} * 4);
-  }
+  table_.prefixes.prefetch_run(prefix_id(id, 0), std::size_t{page_size} * 4);
   for (RowIndex row = 0; row < page.row_count(); ++row) {
     if (stale_on(row) != 0) table_.offers.prefetch_whole(page.installed(row));
   }
@@ -237,16 +300,15 @@ void Outbox::withdraw_page(PageId id, SlotMask ready) {
 void Outbox::withdraw_row(PageId id, RowIndex row, SlotMask stale) {
   const RoutePage& page = table_.page(id);
   const SlotMask audience = recipients_.audience(table_, page, row, page.family());
-  const auto [targets, last_resort, replaced] = rule_on(page, row, stale, audience);
+  const auto [targets, last_resort, replaced] = rule_on(id, row, stale, audience);
   if (last_resort != 0) {
-    last_resort_withdrawals_ +=
-        std::uint64_t{count_bits(last_resort)} * count_bits(page.members(row));
+    last_resort_withdrawals_ += std::uint64_t{count_bits(last_resort)} * table_.size_of({id, row});
   }
-  if (targets != 0) writer_.withdraw(id, row, targets, audience);
+  if (targets != 0) writer_.withdraw({id, row}, targets, audience);
   // The replacement is now an addition. Or a client's second choice has come since it was marked.
   if (((targets & audience) | (stale & ~targets & recipients_.clients())) != 0) schedule(id, row);
   const SlotMask doubtful = stale & ~targets & filtered_while_held(page, row);
-  if (doubtful != 0) writer_.withdraw_if_refused(id, row, doubtful);
+  if (doubtful != 0) writer_.withdraw_if_refused({id, row}, doubtful);
   if (replaced != 0) send_row(id, row, replaced);
 }
 
@@ -270,6 +332,7 @@ void Outbox::start_worklist(Lane& lane, SlotMask recipients) {
   for (const unsigned position : SetBits{recipients})
     lane.progress[position] = {.worklist = worklist};
   lane.listed |= recipients;
+  if (!lane.replaces) were_fetching_ &= ~recipients | names_.fetching();
 }
 
 // A page stays marked until a worklist finds nothing in it, so a row that splits meanwhile is not
@@ -281,9 +344,9 @@ void Outbox::gather(Lane& lane, Worklist& worklist) {
     SlotMask in_page = 0;
     for (RowIndex row = 0; row < page.row_count(); ++row) {
       const Delivery delivery = page.delivery(row, recipients_.bank());
-      const SlotMask owed = worklist.recipients & delivery.dirty &
-                            (lane.replaces ? delivery.advertised : ~delivery.advertised);
-      if (owed == 0 || page.is_held(row)) continue;
+      SlotMask owed = worklist.recipients & delivery.dirty &
+                      (lane.replaces ? delivery.advertised : ~delivery.advertised);
+      if (owed == 0 || page.is_held(row) || (owed &= ~fetching(id, row)) == 0) continue;
       in_page |= owed;
       worklist.add(page.installed(row), prefix_id(id, lowest_bit(page.members(row))), owed);
     }
@@ -349,12 +412,13 @@ void Outbox::follow_worklist(Lane& lane, const Worklist& worklist, SlotMask foll
     }
   }
 
-  const std::size_t reached =
-      start + send_rows(lane, worklist.rows().subspan(start, end - start), group);
+  const std::size_t reached = start + send_rows(worklist.rows().subspan(start, end - start), group);
   for (const unsigned position : SetBits{group}) lane.progress[position].position = reached;
   if (reached < worklist.size()) return;
   // Under churn there may never be a moment with nothing to send.
-  if (!lane.replaces && worklist.covers_all) owed_end_of_rib_ |= group & in_first_transfer_;
+  if (!lane.replaces && worklist.covers_all) {
+    owed_end_of_rib_ |= group & in_first_transfer_ & ~were_fetching_ & ~names_.fetching();
+  }
   leave_worklist(lane, group);
 }
 
@@ -367,24 +431,24 @@ void Outbox::leave_worklist(Lane& lane, SlotMask recipients) {
 }
 
 // Returns how many rows were dealt with.
-std::size_t Outbox::send_rows(const Lane& lane, std::span<const PrefixId> rows, SlotMask group) {
+std::size_t Outbox::send_rows(std::span<const PrefixId> rows, SlotMask group) {
   constexpr std::size_t lead = 8;
   constexpr std::size_t typical_row_bytes = 96;
-  const SlotMask to_define = lane.replaces ? 0 : group & groups_.takers();
-  const bool spells_out = !lane.replaces || (group & ~groups_.takers()) != 0;
   for (std::size_t at = 0; at < rows.size(); ++at) {
     if (at + 3 * lead < rows.size()) {
       table_.prefetch_page(rows[at + 3 * lead]);
-      if (spells_out) table_.prefixes.prefetch_page(page_of(rows[at + 3 * lead]));
+      table_.prefixes.prefetch_page(page_of(rows[at + 3 * lead]));
     }
     if (at + 2 * lead < rows.size()) {
       const PrefixId soon = rows[at + 2 * lead];
       const RoutePage& page = table_.page(page_of(soon));
       page.prefetch_row(page.row_at(place_of(soon)));
-      if (spells_out) table_.prefixes.prefetch_run(soon, typical_row_bytes);
-      if (to_define != 0) groups_.prefetch(page_of(soon), to_define);
+      table_.prefixes.prefetch_run(soon, typical_row_bytes);
     }
     if (at + lead < rows.size()) table_.offers.prefetch_whole(table_.installed(rows[at + lead]));
+    if (at % lead == 0 && table_.catalogs.size() != 0) {
+      load_bundles(table_, rows.subspan(at, std::min(lead, rows.size() - at)));
+    }
 
     const PageId id = page_of(rows[at]);
     const RoutePage& page = table_.page(id);
@@ -392,7 +456,7 @@ std::size_t Outbox::send_rows(const Lane& lane, std::span<const PrefixId> rows, 
     if (row == no_row) continue;
     if (is_round_over() && !writer_.continues_message(page.installed(row))) return at;
     rows_this_round_ += effort_of_sending;
-    send_row(id, row, group);
+    if (!send_row(id, row, group)) return at;
   }
   return rows.size();
 }

@@ -14,7 +14,7 @@ namespace kestrel {
 // Nothing is queued. A change only sets dirty bits, and messages are built when a socket has room,
 // so a slow neighbor skips to the latest state and costs no memory. Withdrawals go first, then
 // replacements of routes that the neighbor holds, then new routes, which keep a share. A few
-// lone changes go ahead of each round, so that they wait for no long job.
+// lone changes go in each round, so that they wait for no long job.
 //
 // A recipient has two bits on each row. *Advertised*: it holds a route from us. *Dirty*: that is
 // not what it should hold. Both together make it a *stale holder*.
@@ -32,7 +32,10 @@ class Outbox {
   // Its delivery bits must be cleared with forget() before the position is used again.
   void remove_recipient(unsigned position);
   void forget(PageId id, SlotMask gone);
-  void forget_definitions(PrefixGroup group) { groups_.forget(group); }
+  [[nodiscard]] CatalogNames& names() { return names_; }
+  [[nodiscard]] const CatalogNames& names() const { return names_; }
+  // Notes the pending announcements of all the catalog's entries.
+  void schedule(const Catalog& catalog);
 
   // Marks `stale` as out of date on a row that should now be held by exactly `audience`.
   void invalidate(PageId id, RowIndex row, SlotMask stale, SlotMask audience);
@@ -95,23 +98,26 @@ class Outbox {
     SlotMask send = 0;
   };
 
-  [[nodiscard]] Ruling rule_on(const RoutePage& page, RowIndex row, SlotMask stale,
-                               SlotMask audience) const;
-  void send_lone_changes(SlotMask ready);
+  [[nodiscard]] Ruling rule_on(PageId id, RowIndex row, SlotMask stale, SlotMask audience) const;
+  [[nodiscard]] CatalogId catalog_of(PageId id, RowIndex row) const;
+  [[nodiscard]] SlotMask fetching(PageId id, RowIndex row) const;
+  void send_urgent_news(SlotMask ready);
+  void withdraw_lone_changes(SlotMask ready);
+  void announce_lone_changes(SlotMask ready, const std::array<std::size_t, bank_size>& held_before);
   [[nodiscard]] bool can_send(const RoutePage& page, RowIndex row) const;
-  void send_row(PageId id, RowIndex row, SlotMask recipients);
+  bool send_row(PageId id, RowIndex row, SlotMask recipients);
   void send_withdrawals(SlotMask ready);
   void withdraw_page(PageId id, SlotMask ready);
   void withdraw_row(PageId id, RowIndex row, SlotMask stale);
   [[nodiscard]] SlotMask filtered_while_held(const RoutePage& page, RowIndex row) const;
   void send_announcements(Lane& lane, SlotMask ready);
-  static void start_worklist(Lane& lane, SlotMask recipients);
+  void start_worklist(Lane& lane, SlotMask recipients);
   void gather(Lane& lane, Worklist& worklist);
   [[nodiscard]] std::size_t worklist_limit() const;
   void advance_worklist(Lane& lane, SlotMask candidates);
   void follow_worklist(Lane& lane, const Worklist& worklist, SlotMask followers);
   static void leave_worklist(Lane& lane, SlotMask recipients);
-  std::size_t send_rows(const Lane& lane, std::span<const PrefixId> rows, SlotMask group);
+  std::size_t send_rows(std::span<const PrefixId> rows, SlotMask group);
   void send_end_of_rib(SlotMask ready);
   [[nodiscard]] bool is_round_over() const;
 
@@ -119,8 +125,9 @@ class Outbox {
   const StaleRoutes& stale_routes_;
   Recipients recipients_;
   Deliveries deliveries_;
-  GroupWriter groups_{table_, recipients_};
-  UpdateWriter writer_{table_, recipients_, deliveries_, groups_};
+  CatalogWriter catalog_writer_{recipients_};
+  CatalogNames names_{table_, catalog_writer_};
+  UpdateWriter writer_{table_, recipients_, deliveries_, names_, catalog_writer_};
   std::vector<LoneChange> lone_changes_;
   PendingPages withdrawals_;
   std::uint64_t last_resort_withdrawals_ = 0;
@@ -133,6 +140,7 @@ class Outbox {
   SlotMask joining_ = 0;
   SlotMask in_first_transfer_ = 0;
   SlotMask owed_end_of_rib_ = 0;
+  SlotMask were_fetching_ = 0;  // at some time since their worklist of additions began
   std::size_t rows_in_a_round_ = 0;
   std::size_t rows_this_round_ = 0;
   unsigned rounds_without_additions_ = 0;

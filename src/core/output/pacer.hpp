@@ -36,6 +36,12 @@ class Pacer {
     if (current.pages.empty() || current.pages.back() != id) current.pages.push_back(id);
   }
 
+  // The row has come from another page, with its hold.
+  void note_moved(const RoutePage& page, RowRef row) {
+    if (page.hold(row.row) == 0) return;
+    std::ranges::find(holds_, page.hold(row.row), &Hold::number)->pages.push_back(row.page);
+  }
+
   // Some neighbor is owed a route that is held. Until then no hold is worth waking up for.
   void note_awaited() { awaited_ = holds_.size(); }
 

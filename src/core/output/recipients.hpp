@@ -20,7 +20,7 @@ struct Recipient {
   ExportProfile profile;
   Buffer* out = nullptr;
   OutputCounters* counters = nullptr;
-  std::optional<std::uint32_t> group_limit;  // set if it takes route groups
+  bool takes_catalogs = false;
 };
 
 // The recipients of one bank, and which of them a route may go to.

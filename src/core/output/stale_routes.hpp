@@ -54,6 +54,10 @@ class StaleRoutes {
   // Does a slice of it, and calls `found(page, row)` for each row with someone overdue.
   void search(Table& table, Instant now, std::size_t rows_in_a_slice,
               const std::function<void(PageId, RowIndex)>& found);
+  // A row has come from another page, perhaps to one that the search has passed.
+  void note_moved() {
+    if (is_searching()) next_retry_ = std::min(next_retry_, searched_at_ + Seconds{1});
+  }
   // Call when no row has a stale holder.
   void cancel_search();
   // Drops the lists that no row has, if there are enough to pay for a pass over the table.

@@ -7,66 +7,64 @@
 namespace kestrel {
 namespace {
 
-constexpr std::size_t bytes_in_a_round = 60'000;
 constexpr std::size_t withdrawals_worth_a_message = 256;  // in bytes
 
-// With less room, a route is encoded for each label, and is not sent in a route group.
+// With less room, a route is encoded for each label, and is spelled out.
 constexpr std::size_t ample_room = UpdateTemplate::room_for_a_label + largest_encoded_prefix;
 
 }  // namespace
 
-void UpdateWriter::announce(PageId id, RowIndex row, SlotMask targets) {
-  const RoutePage& page = table_.page(id);
-  start_route(page.installed(row), page.family());
-  announce_route(id, row, targets, recipients_.clients());
+bool UpdateWriter::announce(RowRef row, SlotMask targets) {
+  const RoutePage& page = table_.page(row.page);
+  start_route(page.installed(row.row), page.family());
+  const CatalogId catalog =
+      page.holds_bundles() ? table_.catalogs.role(row.page).catalog : catalog_;
+  if (catalog != no_catalog) targets &= ~name_catalog(table_.catalogs[catalog], targets);
+  if (targets == 0) return true;
+  if (page.holds_bundles()) return announce_bundle(row, targets);
+  announce_route(row.page, row.row, targets, recipients_.clients());
+  return true;
 }
 
 // Another route is looked for, for those of the `choosers` who do not take this one.
 void UpdateWriter::announce_route(PageId id, RowIndex row, SlotMask targets, SlotMask choosers) {
-  const RoutePage& page = table_.page(id);
-  const PrefixMask members = page.members(row);
-  const SlotMask holders = deliveries_.of(page, row).advertised;
+  const PrefixMask members = table_.page(id).members(row);
   Rows alike{{id, 0}};
   // One pass, unless a filter or the message size treats the row's prefixes differently.
   for (PrefixMask rest = members; rest != 0;) {
     PrefixGroup group{id, rest};
     const SlotMask accepted = encode_for(targets & audience_, group);
     if (accepted != alike.recipients && alike.group.prefixes != 0) {
-      record(alike.group, table_.isolate(alike.group), targets, alike.recipients, choosers);
+      record({id, table_.isolate(alike.group)}, targets, alike.recipients, choosers);
       alike.group.prefixes = 0;
     }
     alike = {{id, alike.group.prefixes | group.prefixes}, accepted};
     rest &= ~group.prefixes;
-    if (accepted == 0) continue;
-    if (announced_rows_.group.page != id || announced_rows_.recipients != accepted) {
+    const SlotMask spelled = catalog_ == no_catalog ? accepted : announce_by_name(group, accepted);
+    if (spelled == 0) continue;
+    if (announced_rows_.group.page != id || announced_rows_.recipients != spelled) {
       list_announced_rows();
     }
-    announced_rows_ = {{id, announced_rows_.group.prefixes | group.prefixes}, accepted};
-    holders_ &= holders;
+    announced_rows_ = {{id, announced_rows_.group.prefixes | group.prefixes}, spelled};
   }
-  record(alike.group, row, targets, alike.recipients, choosers);
+  record({id, row}, targets, alike.recipients, choosers);
 }
 
-void UpdateWriter::record(PrefixGroup group, RowIndex row, SlotMask targets, SlotMask accepted,
-                          SlotMask choosers) {
-  RoutePage& page = table_.page(group.page);
+void UpdateWriter::record(RowRef row, SlotMask targets, SlotMask accepted, SlotMask choosers) {
+  RoutePage& page = table_.page(row.page);
   if (const SlotMask choosing = targets & ~accepted & choosers; choosing != 0)
-    choose_for(choosing, group);
-  const SlotMask refused = targets & ~accepted & ~choosers & deliveries_.of(page, row).advertised;
-  if (refused != 0) withdraw(group.page, row, refused, 0);
-  const Delivery before = deliveries_.of(page, row);
-  deliveries_.set(page, row, group.prefixes,
+    choose_for(choosing, {row.page, page.members(row.row)});
+  const SlotMask refused =
+      targets & ~accepted & ~choosers & deliveries_.of(page, row.row).advertised;
+  if (refused != 0) withdraw(row, refused, 0);
+  const Delivery before = deliveries_.of(page, row.row);
+  deliveries_.set(page, row.row, table_.size_of(row),
                   {before.advertised | accepted, before.dirty & ~targets});
 }
 
 void UpdateWriter::list_announced_rows() {
-  auto [group, recipients] = std::exchange(announced_rows_, {});
-  const SlotMask holders = std::exchange(holders_, ~SlotMask{0});
-  if (const SlotMask takers = recipients & groups_.takers() & ~without_groups_; takers != 0) {
-    recipients &= ~groups_.announce(group, is_labelled_, takers, holders);
-  }
+  const auto [group, recipients] = std::exchange(announced_rows_, {});
   if (recipients == 0) return;
-  groups_.note_placeless(recipients);
   if (recipients != announcing_.recipients || announcing_.nlri.size() >= bytes_in_a_round) {
     flush_updates();
   }
@@ -84,48 +82,55 @@ void UpdateWriter::list_announced_rows() {
   }
 }
 
-void UpdateWriter::withdraw(PageId id, RowIndex row, SlotMask targets, SlotMask still_owed) {
-  RoutePage& page = table_.page(id);
-  const Delivery before = deliveries_.of(page, row);
-  const PrefixMask members = page.members(row);
-  deliveries_.set(page, row, members,
+void UpdateWriter::withdraw(RowRef row, SlotMask targets, SlotMask still_owed) {
+  RoutePage& page = table_.page(row.page);
+  const Delivery before = deliveries_.of(page, row.row);
+  deliveries_.set(page, row.row, table_.size_of(row),
                   {before.advertised & ~targets, before.dirty & ~(targets & ~still_owed)});
   owed_after_withdrawal_ |= targets & still_owed;
-  if (withdrawn_rows_.group.page != id || withdrawn_rows_.recipients != targets) {
+  if (page.holds_bundles()) {
+    withdraw_bundle(row, targets);
+    return;
+  }
+  const PrefixGroup group{row.page, page.members(row.row)};
+  if ((targets & names_.takers()) != 0) targets = withdraw_by_name(group, targets);
+  if (targets != 0) add_withdrawn(group, targets);
+}
+
+void UpdateWriter::add_withdrawn(PrefixGroup group, SlotMask targets) {
+  if (withdrawn_rows_.group.page != group.page || withdrawn_rows_.recipients != targets) {
     list_withdrawn_rows();
   }
-  withdrawn_rows_ = {{id, withdrawn_rows_.group.prefixes | members}, targets};
+  withdrawn_rows_ = {{group.page, withdrawn_rows_.group.prefixes | group.prefixes}, targets};
 }
 
 void UpdateWriter::list_withdrawn_rows() {
-  const auto [group, recipients] = std::exchange(withdrawn_rows_, {});
-  const auto list = [&](PrefixGroup part, SlotMask targets) {
-    if (part.prefixes == 0 || targets == 0) return;
-    const Family family = table_.prefixes.family(part.page);
-    if (targets != withdrawing_.recipients || family != withdrawing_.family) flush_withdrawals();
-    withdrawing_.recipients = targets;
-    withdrawing_.family = family;
-    withdrawing_.prefix_count += count_bits(part.prefixes);
-    table_.prefixes.append_nlri(part, withdrawing_.nlri);
-  };
-  list(group, recipients & ~groups_.takers());
-  for (const unsigned position : SetBits{recipients & groups_.takers()}) {
-    list({group.page, groups_.withdraw(group, position)}, bit(position));
-  }
+  const auto [group, targets] = std::exchange(withdrawn_rows_, {});
+  if (group.prefixes == 0 || targets == 0) return;
+  const Family family = table_.prefixes.family(group.page);
+  if (targets != withdrawing_.recipients || family != withdrawing_.family) flush_withdrawals();
+  withdrawing_.recipients = targets;
+  withdrawing_.family = family;
+  withdrawing_.prefix_count += count_bits(group.prefixes);
+  table_.prefixes.append_nlri(group, withdrawing_.nlri);
 }
 
-void UpdateWriter::withdraw_if_refused(PageId id, RowIndex row, SlotMask targets) {
-  const RoutePage& page = table_.page(id);
+void UpdateWriter::withdraw_if_refused(RowRef row, SlotMask targets) {
+  const RoutePage& page = table_.page(row.page);
+  start_route(page.installed(row.row), page.family());
+  if (page.holds_bundles()) {
+    withdraw_bundle_if_refused(row, targets);
+    return;
+  }
   if (const SlotMask choosers = targets & recipients_.clients(); choosers != 0) {
-    choose_no_route_for(choosers, {id, page.members(row)});
+    choose_no_route_for(choosers, {row.page, page.members(row.row)});
     targets &= ~choosers;
   }
-  start_route(page.installed(row), table_.prefixes.family(id));
-  for (PrefixMask rest = page.members(row); rest != 0;) {
-    PrefixGroup group{id, rest};
+  for (PrefixMask rest = page.members(row.row); rest != 0;) {
+    PrefixGroup group{row.page, rest};
     const SlotMask refused = targets & ~encode_for(targets, group);
     rest &= ~group.prefixes;
-    if (refused != 0) withdraw(id, table_.isolate(group), refused, 0);
+    if (refused != 0) withdraw({row.page, table_.isolate(group)}, refused, 0);
   }
 }
 
@@ -139,7 +144,8 @@ void UpdateWriter::finish() {
   list_withdrawn_rows();
   flush_withdrawals();
   owed_after_withdrawal_ = 0;
-  groups_.finish();
+  write_withdrawn_entries();
+  catalogs_.finish();
   for (const unsigned position : SetBits{std::exchange(has_withdrawn_, 0)}) {
     const Recipient& recipient = recipients_[position];
     for (const Family family : all_families) {
@@ -151,14 +157,14 @@ void UpdateWriter::finish() {
 }
 
 bool UpdateWriter::has_written_enough() const {
-  const std::size_t in_updates = fullest_ + unwritten_size() + withdrawn_bytes_ +
-                                 withdrawing_.nlri.size() + most_client_route_bytes_;
-  return std::max(in_updates, groups_.fullest()) >= bytes_in_a_round;
+  const std::size_t in_updates =
+      fullest_ + unwritten_size() + withdrawn_bytes_ + withdrawing_.nlri.size() +
+      withdrawn_entries_.size() * sizeof(Home) + most_client_route_bytes_;
+  return std::max(in_updates, catalogs_.fullest()) >= bytes_in_a_round;
 }
 
 bool UpdateWriter::continues_message(OfferId offer) const {
-  return offer == offer_ && !is_labelled_ &&
-         (announced_rows_.recipients & ~groups_.takers()) != 0 &&
+  return offer == offer_ && !is_labelled_ && announced_rows_.recipients != 0 &&
          fullest_ + unwritten_size() < bytes_in_a_round + classic_message_limit;
 }
 
@@ -171,13 +177,14 @@ void UpdateWriter::start_route(OfferId offer, Family family, unsigned prepends) 
   if (offer == offer_ && family == announcing_.family && prepends == prepends_) return;
   flush_announcements();
   offer_ = offer;
+  catalog_ = offer == OfferId::none ? no_catalog : table_.offers[offer].catalog();
   prepends_ = prepends;
   announcing_.family = family;
   audience_ = recipients_.audience(table_, offer, family);
   if (offer != OfferId::none && table_.offers[offer].assessment().is_steered())
     audience_ &= Steering{recipients_, table_.offers[offer]}.with_prepends(prepends);
   is_labelled_ = offer != OfferId::none && table_.offers[offer].is_labelled();
-  encoded_ = without_groups_ = 0;
+  encoded_ = spelling_ = discerning_ = 0;
   if (encodings_.size() < recipients_.kinds().size()) encodings_.resize(recipients_.kinds().size());
 }
 
@@ -232,13 +239,15 @@ void UpdateWriter::encode(SlotMask kind, Encoding& encoding, PrefixGroup& group)
           .accepted;
   encoding.prefix_class = prefix_class;
   encoding.label = label;
+  encoding.number = ++encoding_count_;
   encoded_ |= kind;
   // A specimen without communities could not say that theirs is partial.
   const bool is_awkward = is_accepted && (encoding.route.room() < ample_room ||
                                           (encoding.route.attributes().partial &
                                            rule_for(AttributeType::communities).partial_bit) != 0);
   const bool is_bulky = is_accepted && encoding.route.message().size() > largest_specimen;
-  if (is_awkward || is_bulky || encoding.is_for_one_label) without_groups_ |= kind;
+  if (is_awkward || is_bulky || encoding.is_for_one_label) spelling_ |= kind;
+  if (is_awkward || encoding.is_for_one_label || profile.depends_on_prefix()) discerning_ |= kind;
   if (is_awkward && is_labelled_ && !std::exchange(encoding.is_for_one_label, true)) {
     encode(kind, encoding, group);
   }
@@ -247,11 +256,7 @@ void UpdateWriter::encode(SlotMask kind, Encoding& encoding, PrefixGroup& group)
 void UpdateWriter::flush_announcements() {
   list_announced_rows();
   flush_updates();
-  for (std::size_t kind = 0; groups_.awaiting_route() != 0; ++kind) {
-    if (const SlotMask takers = recipients_.kinds()[kind] & groups_.awaiting_route(); takers != 0) {
-      groups_.end_route(encodings_[kind].route, announcing_.family, is_labelled_, takers);
-    }
-  }
+  flush_named();
 }
 
 void UpdateWriter::flush_updates() {

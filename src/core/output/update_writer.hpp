@@ -3,9 +3,9 @@
 #include <array>
 #include <vector>
 
+#include "core/output/catalog_names.hpp"
 #include "core/output/client_routes.hpp"
 #include "core/output/deliveries.hpp"
-#include "core/output/group_writer.hpp"
 #include "core/output/shared_messages.hpp"
 
 namespace kestrel {
@@ -16,15 +16,20 @@ namespace kestrel {
 class UpdateWriter {
  public:
   UpdateWriter(Table& table, const Recipients& recipients, Deliveries& deliveries,
-               GroupWriter& groups)
-      : table_{table}, recipients_{recipients}, deliveries_{deliveries}, groups_{groups} {}
+               CatalogNames& names, CatalogWriter& catalogs)
+      : table_{table},
+        recipients_{recipients},
+        deliveries_{deliveries},
+        names_{names},
+        catalogs_{catalogs} {}
 
-  // Brings `targets`, who are dirty on this row, up to date.
-  void announce(PageId id, RowIndex row, SlotMask targets);
+  // Brings `targets`, who are dirty on this row, up to date, but for those who are fetching its
+  // catalog. False if some of a bundle is left for the next round.
+  bool announce(RowRef row, SlotMask targets);
   // Withdraws the row from `targets`, who hold it. Those in `still_owed` stay dirty.
-  void withdraw(PageId id, RowIndex row, SlotMask targets, SlotMask still_owed);
+  void withdraw(RowRef row, SlotMask targets, SlotMask still_owed);
   // Withdraws from those targets that would not take the installed route, and announces nothing.
-  void withdraw_if_refused(PageId id, RowIndex row, SlotMask targets);
+  void withdraw_if_refused(RowRef row, SlotMask targets);
   void finish();
   // Clients' routes are written here, and not to the recipients.
   [[nodiscard]] SharedMessages& shared() { return shared_; }
@@ -53,6 +58,7 @@ class UpdateWriter {
     PrefixClass prefix_class{};
     bool is_for_one_label = false;  // the route has `label` in it, and no other can be added
     Label label;
+    std::uint64_t number = 0;  // no other has had it
     Block block;
   };
   // Rows of one page that go to the same recipients. Together they are in the order of their ids,
@@ -73,10 +79,42 @@ class UpdateWriter {
     Label label;
     std::size_t nlri_end = 0;
   };
+  // Entries that wait to be announced by name.
+  struct Named {
+    const Catalog* catalog = nullptr;
+    SlotMask recipients = 0;
+    Blame blame;
+    EntrySet entries;
+  };
+  // A spilled entry that waits to be withdrawn by name.
+  struct WithdrawnEntry {
+    SlotMask recipients = 0;
+    Blame blame;
+    Home home;
+  };
+  // Those of a bundle's entries on which the filters of just these recipients agree.
+  struct Share {
+    SlotMask recipients = 0;
+    EntrySet entries;
+  };
 
   [[nodiscard]] std::size_t unwritten_size() const;
   void start_route(OfferId offer, Family family, unsigned prepends = 0);
   void announce_route(PageId id, RowIndex row, SlotMask targets, SlotMask choosers);
+  bool announce_bundle(RowRef row, SlotMask targets);
+  // Returns those for whom the route must wait.
+  SlotMask name_catalog(const Catalog& catalog, SlotMask targets);
+  SlotMask introduce(const Catalog& catalog, OfferId offer, SlotMask strangers);
+  void add_named(const Catalog& catalog, const EntrySet& entries, SlotMask recipients);
+  // These return the recipients for whom it must be spelled out.
+  SlotMask announce_by_name(PrefixGroup rows, SlotMask recipients);
+  SlotMask withdraw_by_name(PrefixGroup rows, SlotMask recipients);
+  void write_withdrawn_entries();
+  void add_share(SlotMask recipients, const EntrySet& entries);
+  void flush_named();
+  void withdraw_bundle(RowRef row, SlotMask targets);
+  void withdraw_bundle_if_refused(RowRef row, SlotMask targets);
+  void add_withdrawn(PrefixGroup group, SlotMask targets);
   void write_client_routes();
   void choose_for(SlotMask clients, PrefixGroup group);
   void choose_no_route_for(SlotMask clients, PrefixGroup group);
@@ -85,8 +123,7 @@ class UpdateWriter {
   std::size_t write_sets(const Encoding& encoding, std::size_t message_limit, Buffer& out) const;
   SlotMask encode_for(SlotMask targets, PrefixGroup& group);
   void encode(SlotMask kind, Encoding& encoding, PrefixGroup& group);
-  void record(PrefixGroup group, RowIndex row, SlotMask targets, SlotMask accepted,
-              SlotMask choosers);
+  void record(RowRef row, SlotMask targets, SlotMask accepted, SlotMask choosers = 0);
   void list_announced_rows();
   void flush_announcements();
   void flush_updates();
@@ -98,20 +135,27 @@ class UpdateWriter {
   Table& table_;
   const Recipients& recipients_;
   Deliveries& deliveries_;
-  GroupWriter& groups_;
+  CatalogNames& names_;
+  CatalogWriter& catalogs_;
 
   OfferId offer_ = OfferId::none;
+  CatalogId catalog_ = no_catalog;  // whose name it bears
   unsigned prepends_ = 0;
   SlotMask audience_ = 0;
   SlotMask encoded_ = 0;  // the kinds whose encoding is that of offer_
   std::vector<Encoding> encodings_;
   Attributes unfiltered_;
   bool is_labelled_ = false;
-  SlotMask without_groups_ = 0;  // the kinds whose encoding cannot go in a route group
+  SlotMask spelling_ = 0;    // the kinds whose encoding cannot be a head
+  SlotMask discerning_ = 0;  // those that may need another for other prefixes
+  std::uint64_t encoding_count_ = 0;
   Rows announced_rows_;
-  SlotMask holders_ = ~SlotMask{0};  // of all those rows, before
   Run announcing_;
   std::vector<Set> sets_;
+  Blame blame_;  // for the row in hand
+  Named named_;
+  std::vector<WithdrawnEntry> withdrawn_entries_;
+  std::vector<Share> shares_;
 
   // What clients get in place of an installed route. These wait for finish(), so that they break
   // up neither the others' messages nor their own.

@@ -32,7 +32,7 @@ void UpdateWriter::write_client_routes() {
         start_route(route.offer, table_.prefixes.family(id), route.prepends);
         announce_route(id, table_.isolate(part), route.clients, 0);
       } else if (holders != 0) {
-        withdraw(id, table_.isolate(part), holders, 0);
+        withdraw({id, table_.isolate(part)}, holders, 0);
       }
     });
   }

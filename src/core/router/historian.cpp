@@ -27,7 +27,7 @@ Historian::Historian(Router& router) : router_{router}, rib_{router.rib()} {
 
 void Historian::neighbors_changed() { log_.set_budget(router_.config().history_bytes); }
 
-void Historian::route_changed(const RouteChange& change) {
+void Historian::routes_changed(RouteChange change, std::span<const PrefixGroup> groups) {
   const Instant now = router_.time();
   // A sweep goes in the order of the pages, so it is cheap to note, and it is what operators ask
   // for.
@@ -40,7 +40,8 @@ void Historian::route_changed(const RouteChange& change) {
   const Slot successor = source_of(change.after);
   if (!is_flooded) key.successor = successor;
   const std::size_t hash = key.slot + 2UZ * key.successor.value_or(0) +
-                           7U * std::to_underlying(key.cause) + 21U * std::to_underlying(key.kind);
+                           7UZ * std::to_underlying(key.cause) +
+                           21UZ * std::to_underlying(key.kind);
   OpenEvent& open = open_.at(hash % open_.size());
   const auto deserves_own_event = [&](const Event& shared) {
     return shared.path && (shared.end != now || differs(shared.path, change.after)) &&
@@ -54,7 +55,11 @@ void Historian::route_changed(const RouteChange& change) {
     if (differs(open.event->former_path, change.before)) open.event->former_path.reset();
   }
   open.event->end = now;
-  log_.add(*open.event, change.group);
+  // The log may forget the event to make room, if it is tiny.
+  for (const PrefixGroup group : groups) {
+    if (!log_.holds(open.id)) begin(open, key, change);
+    log_.add(*open.event, group);
+  }
 }
 
 // Never across a change, by which one of the ids could be given out and freed again.
@@ -111,9 +116,7 @@ std::optional<Address> Historian::address_of(Slot slot) const {
   if (!change.lost && is_there) {
     return {slot, was_there && slot == from ? Cause::updated : Cause::announced, kind};
   }
-  const RoutePage& page = table.page(change.group.page);
-  const bool is_offered = page.offer(change.row, page.column_of(from)) != OfferId::none;
-  return {from, is_offered ? Cause::rejected : Cause::withdrawn, kind};
+  return {from, change.is_rejected ? Cause::rejected : Cause::withdrawn, kind};
 }
 
 Event Historian::describe(Key key, const RouteChange& change) const {

@@ -89,7 +89,7 @@ SourceState LinkJudge::state() const {
 }
 
 std::optional<Instant> LinkJudge::unexplained_since() const {
-  if (!outage_ || outage_->blame != Blame::unknown) return std::nullopt;
+  if (!outage_ || outage_->blame != Culprit::unknown) return std::nullopt;
   return outage_->began;
 }
 
@@ -102,12 +102,13 @@ void LinkJudge::prove_outage(Instant now) {
   if (!outage_ || std::exchange(outage_->is_proven, true)) return;
   const auto third_latest =
       std::exchange(earlier_outages_.back(), std::exchange(earlier_outages_.front(), now));
-  if (third_latest && now - *third_latest < memory_of_an_outage) outage_->blame = Blame::elsewhere;
+  if (third_latest && now - *third_latest < memory_of_an_outage)
+    outage_->blame = Culprit::elsewhere;
 }
 
 void LinkJudge::weigh_outage(const ConnectionHealth& health, Circumstances circumstances,
                              Instant now) {
-  if (outage_->blame == Blame::unknown) outage_->blame = circumstances.blame;
+  if (outage_->blame == Culprit::unknown) outage_->blame = circumstances.blame;
   const Duration length = now - outage_->began;
   const bool has_bytes_arrived = health.silence < length;
   const bool is_quiet = health.silence >= (has_bytes_arrived ? quiet_after_bytes : quiet_of_a_cut);
@@ -118,7 +119,7 @@ void LinkJudge::weigh_outage(const ConnectionHealth& health, Circumstances circu
   const bool may_be_delayed =
       circumstances.may_delay_acks && length < longest_ack_delay + 3 * health.round_trip;
   outage_->is_cut =
-      outage_->is_proven && outage_->blame == Blame::link && is_quiet && !may_be_delayed;
+      outage_->is_proven && outage_->blame == Culprit::link && is_quiet && !may_be_delayed;
 }
 
 const char* LinkJudge::reason() const {

@@ -10,7 +10,7 @@
 namespace kestrel {
 
 // Where a neighbor's silence puts the fault.
-enum class Blame : std::uint8_t {
+enum class Culprit : std::uint8_t {
   unknown,
   link,       // on the way that its routes' traffic takes
   elsewhere,  // so its routes may well work
@@ -18,7 +18,7 @@ enum class Blame : std::uint8_t {
 
 // What the judge cannot see for itself.
 struct Circumstances {
-  Blame blame = Blame::link;
+  Culprit blame = Culprit::link;
   bool may_delay_acks = false;  // for as long as RFC 1122 allows
 };
 
@@ -67,7 +67,7 @@ class LinkJudge {
   // From an alarm until anything is heard of the neighbor's BFD or TCP.
   struct Outage {
     Instant began;
-    Blame blame = Blame::unknown;
+    Culprit blame = Culprit::unknown;
     bool is_proven = false;  // TCP has had its time to answer
     bool is_cut = false;
   };

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "core/router/catalog_reader.hpp"
+
 namespace kestrel {
 
 Neighbor::Neighbor(RouterParts& parts, Slot slot, NeighborConfig config, std::uint64_t seed,
@@ -30,6 +32,9 @@ void Neighbor::reconfigure(NeighborConfig config, Instant now) {
   session_.reconfigure(parts_.settings.self_towards(config_.session), config_.session, is_passive(),
                        now);
   if (has_new_limit) session_.end_back_off(now);
+  if (is_established() && session_.established()->agreement.catalogs && !offers_catalogs()) {
+    session_.reset({ErrorCode::configuration_changed}, now);
+  }
   if (!is_established()) return;
   update_profiles();
   if (const auto within_limit = commit_input(); !within_limit)
@@ -82,9 +87,7 @@ void Neighbor::set_draining(bool draining) {
 void Neighbor::receive(ConnectionId id, Bytes bytes, Instant now) {
   const std::size_t accepted_before = accepted();
   withdrawn_bytes_ = 0;
-  arriving_ = bytes;
   session_.received(id, bytes, now);
-  arriving_ = {};
   if (is_established()) {
     parts_.rib.note_heard(slot_, now);
     if (const auto committed = commit_input(); !committed) session_.reset(committed.error(), now);
@@ -121,12 +124,12 @@ Instant Neighbor::run_timers(Instant now) {
 
 Circumstances Neighbor::circumstances(const Connection& connection, Instant now) {
   // A Kestrel runs on Linux, which answers a few probes promptly.
-  Circumstances found{.may_delay_acks = !connection.agreement.theirs.group_limit};
+  Circumstances found{.may_delay_acks = !connection.agreement.theirs.catalogs};
   const Relationship relationship = config_.session.relationship;
-  if (relationship == Relationship::route_server) found.blame = Blame::elsewhere;
+  if (relationship == Relationship::route_server) found.blame = Culprit::elsewhere;
   if (relationship == Relationship::route_server_client) {
     const std::optional<Instant> alarm = judge_.unexplained_since();
-    found.blame = alarm ? parts_.roll_call.blame(*alarm, now) : Blame::unknown;
+    found.blame = alarm ? parts_.roll_call.blame(*alarm, now) : Culprit::unknown;
   }
   return found;
 }
@@ -194,13 +197,10 @@ void Neighbor::session_established(Instant now) {
                 .grace = connection.agreement.hold_time + Seconds{5},
                 .last_heard = now};
   if (parts_.rib.kernel()) source.costs = parts_.rib.kernel()->source_up(slot_, config_.session);
-  parts_.rib.add_neighbor(
-      source, make_import_profile(parts_.settings, config_, slot_, connection, false),
-      {export_profile(connection), &connection.output(), &history_.sent,
-       connection.agreement.route_groups ? connection.agreement.theirs.group_limit : std::nullopt});
-  if (const Agreement& agreement = connection.agreement; agreement.route_groups) {
-    parts_.rib.importer().groups().add_source(slot_, agreement.ours.group_limit.value_or(0));
-  }
+  parts_.rib.add_neighbor(source,
+                          make_import_profile(parts_.settings, config_, slot_, connection, false),
+                          {export_profile(connection), &connection.output(), &history_.sent,
+                           connection.agreement.catalogs});
   still_sending_ = connection.agreement.families;
   if (config_.session.relationship == Relationship::route_server_client &&
       connection.agreement.hold_time != Seconds{0}) {
@@ -218,7 +218,7 @@ void Neighbor::session_lost(Instant now) {
   parts_.roll_call.remove(slot_);
   draining_ = false;
   log(fmt::format("down: {}", session_.last_error()));
-  parts_.rib.remove_neighbor(slot_);
+  parts_.rib.remove_neighbor(slot_, now);
   for (NeighborObserver* observer : parts_.observers) observer->neighbor_down(*this);
 }
 
@@ -243,35 +243,19 @@ void Neighbor::take_more_updates(Bytes& input) {
   history_.updates_received += parts_.rib.importer().add_alike(input);
 }
 
-std::expected<void, Notification> Neighbor::groups_received(Bytes body, Instant now) {
-  GroupImporter* groups = parts_.rib.importer().groups_after_updates(slot_);
-  if (groups == nullptr) return table_is_full();
-  // A message that came in two reads has been put together elsewhere.
-  if (std::less_equal{}(arriving_.data(), body.data()) &&
-      std::less{}(body.data(), std::to_address(arriving_.end()))) {
-    groups->prefetch(slot_, arriving_.subspan(body.data() - arriving_.data() + body.size()));
+std::expected<void, Notification> Neighbor::catalog_message_received(Bytes body, Instant now) {
+  CatalogFetcher::Limits limits{prefix_limit(config_)};
+  for (const Family family : all_families) {
+    limits.of_family[family] = config_.max_prefixes_of[family].value_or(limits.total);
   }
-  Reader reader{body};
-  switch (GroupMessage{reader.u8()}) {
-    case GroupMessage::define:
-      return groups->define(slot_, reader, session_.established()->agreement.families);
-    case GroupMessage::announce: {
-      ++history_.updates_received;
-      const auto specimen = read_specimen(reader);
-      if (!specimen) return std::unexpected(specimen.error());
-      const auto update = decode(specimen->update, now);
-      if (!update) return std::unexpected(update.error());
-      return groups->announce(parts_.rib.import_profile(slot_), **update, specimen->is_labelled,
-                              reader);
-    }
-    case GroupMessage::withdraw:
-      ++history_.updates_received;
-      withdrawn_bytes_ += body.size();
-      return groups->withdraw(slot_, reader);
-    case GroupMessage::forget:
-      return groups->forget(slot_, reader);
-  }
-  return malformed_groups("a message's kind is unknown");
+  return CatalogReader{parts_.rib,
+                       slot_,
+                       session_.established()->agreement.families,
+                       limits,
+                       [&](Bytes specimen) { return decode(specimen, now); },
+                       history_.updates_received,
+                       now}
+      .read(body);
 }
 
 std::expected<Update*, Notification> Neighbor::decode(Bytes body, Instant now) {

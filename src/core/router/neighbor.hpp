@@ -127,11 +127,12 @@ class Neighbor : private SessionListener {
   void session_lost(Instant now) override;
   void attempt_failed(Instant now) override;
   std::expected<void, Notification> update_received(Bytes body, Instant now) override;
-  std::expected<void, Notification> groups_received(Bytes body, Instant now) override;
+  std::expected<void, Notification> catalog_message_received(Bytes body, Instant now) override;
   void take_more_updates(Bytes& input) override;
   void refresh_requested(Family family) override;
   [[nodiscard]] bool may_establish() const override { return parts_.rib.is_vacant(slot_); }
-  [[nodiscard]] std::uint32_t group_limit() const override { return prefix_limit(config_); }
+  // A client's second choice is found only among loose offers.
+  [[nodiscard]] bool offers_catalogs() const override { return !parts_.settings.config->server; }
   [[nodiscard]] bool may_lengthen_hold_time() const override {
     return config_.is_hold_time_default;
   }
@@ -156,8 +157,7 @@ class Neighbor : private SessionListener {
   LinkJudge judge_;
   Instant noted_keepalive_;
   NeighborHistory history_;
-  Bytes arriving_;                   // during receive()
-  std::size_t withdrawn_bytes_ = 0;  // the same
+  std::size_t withdrawn_bytes_ = 0;  // during receive()
   bool draining_ = false;
   bool is_down_over_limit_ = false;
   PerFamily<bool> still_sending_;

@@ -3,11 +3,14 @@
 #include <algorithm>
 
 namespace kestrel {
+namespace {
 
-Rib::Rib(std::uint64_t seed) : table_{seed} {
-  installer_.add_observer(exporter_);
-  installer_.add_observer(importer_.groups());
-}
+// A catalog outlasts its routes for two of these, so that it need not be fetched again after a cut.
+constexpr Duration drop_interval = Seconds{60};
+
+}  // namespace
+
+Rib::Rib(std::uint64_t seed) : table_{seed} { installer_.feed().set_output(exporter_); }
 
 KernelTable& Rib::use_kernel_table(const NetworkView& view, const FibConfig& fib,
                                    std::function<void(const std::string&)> log) {
@@ -15,7 +18,7 @@ KernelTable& Rib::use_kernel_table(const NetworkView& view, const FibConfig& fib
                              .resolution_changed = [this](Slot slot) { reassess(slot); },
                              .log = std::move(log)};
   kernel_ = std::make_unique<KernelTable>(table_, view, fib, std::move(events));
-  installer_.add_observer(*kernel_);
+  installer_.feed().add_observer(*kernel_);
   return *kernel_;
 }
 
@@ -40,10 +43,10 @@ void Rib::add_neighbor(const Source& source, ImportProfile import_profile, Recip
   exporter_.add_recipient(slot, std::move(recipient));
 }
 
-void Rib::remove_neighbor(Slot slot) {
+void Rib::remove_neighbor(Slot slot, Instant now) {
   importer_.commit(slot);
-  importer_.groups().remove_source(slot);
   exporter_.remove_recipient(slot);
+  fetcher_.remove_source(slot, now);
   if (kernel_) kernel_->source_lost(slot);
   import_profiles_[slot] = {};
   reassessing_.erase(slot);
@@ -71,13 +74,16 @@ void Rib::reassess(Slot slot, std::optional<AffectedRoutes> affected) {
 }
 
 Instant Rib::run(Instant now, std::size_t rows_in_a_slice) {
+  installer_.commit();
   exporter_.end_event();
   if (originator_.is_busy()) originator_.run_slice(rows_in_a_slice);
+  installer_.commit();
   exporter_.end_event();
   work_ = Work::sweeping;
   sweeper_.run_slice();
   work_ = Work::reassessing;
   reassess_slice();
+  installer_.commit();
   work_ = Work::offers;
   exporter_.end_event();
   const Instant kernel_due = kernel_ ? kernel_->advance(now) : never;
@@ -87,43 +93,83 @@ Instant Rib::run(Instant now, std::size_t rows_in_a_slice) {
   }
   if (is_settled()) exporter_.clear_deadlines();
   const Instant exporter_due = exporter_.run(now, rows_in_a_slice);
-  if (table_.is_about_to_collect(now)) importer_.groups().recount_ids_in_use();
-  const auto ids_in_use = [this](PageId id) {
-    exporter_.forget_definitions({id, table_.page(id).members(no_row)});
-    const PrefixMask in_use = installer_.ids_in_use(id);
-    const PrefixMask freed = table_.page(id).members(no_row) & table_.prefixes.used(id) & ~in_use;
-    if (freed != 0 && before_freeing_) before_freeing_({id, freed});
-    return in_use;
-  };
-  const Instant tidy_due = std::min(table_.tidy(now, rows_in_a_slice / 2, ids_in_use),
-                                    table_.offers.tidy(now, rows_in_a_slice));
+  const Instant catalogs_due = std::min(fetcher_.run(now), drop_unused_catalogs(now));
+  const Instant tidy_due =
+      std::min(table_.tidy(now, rows_in_a_slice / 2, std::bind_front(&Rib::may_free, this)),
+               table_.offers.tidy(now, rows_in_a_slice));
   const bool is_busy =
       sweeper_.is_busy() || originator_.is_busy() || !reassessing_.empty() || !to_reassess_.empty();
-  return is_busy ? now : std::min({kernel_due, exporter_due, tidy_due});
+  return is_busy ? now : std::min({kernel_due, exporter_due, catalogs_due, tidy_due});
+}
+
+PrefixMask Rib::may_free(PrefixGroup group) {
+  group.prefixes &= ~installer_.feed().ids_in_use(group.page);
+  if (group.prefixes != 0 && before_freeing_) before_freeing_(group);
+  return group.prefixes;
+}
+
+Instant Rib::drop_unused_catalogs(Instant now) {
+  if (table_.catalogs.size() == 0) return next_drop_ = never;
+  if (next_drop_ == never) next_drop_ = now + drop_interval;
+  if (now < next_drop_) return next_drop_;
+  if (originator_.is_busy() || is_revising() || !to_reassess_.empty()) return now;
+  constexpr std::size_t pages_in_a_slice = 512;
+  std::size_t pages = 0;
+  for (; next_to_drop_ < table_.catalogs.all().size(); ++next_to_drop_) {
+    Catalog* catalog = table_.catalogs.all()[next_to_drop_].get();
+    if (pages >= pages_in_a_slice) return now;
+    if (catalog == nullptr) continue;
+    catalog->idle_rounds = is_unused(table_, *catalog) ? std::min(catalog->idle_rounds + 1, 2) : 0;
+    if (catalog->idle_rounds < 2) continue;
+    exporter_.forget(*catalog);
+    if (!catalog->bindings.empty()) continue;
+    fetcher_.note_dropped(*catalog);
+    // At once, or the catalog's return would find all its prefixes' ids taken.
+    for (const PageId id : unshelve(table_, *catalog)) {
+      table_.collect(id, std::bind_front(&Rib::may_free, this));
+      table_.mark_untidy(id);
+      ++pages;
+    }
+  }
+  next_to_drop_ = 0;
+  return next_drop_ = now + drop_interval;
 }
 
 bool Rib::is_settled() const {
   return !sweeper_.is_busy() && !originator_.is_busy() && reassessing_.empty() &&
-         to_reassess_.empty() && exporter_.is_settled() && (!kernel_ || kernel_->is_settled());
+         to_reassess_.empty() && !installer_.has_changes() && !fetcher_.is_fetching() &&
+         exporter_.is_settled() && (!kernel_ || kernel_->is_settled());
 }
 
 void Rib::reassess_slice() {
-  if (reassessing_.empty()) reassessing_.swap(to_reassess_);
+  if (reassessing_.empty()) {
+    reassessing_.swap(to_reassess_);
+    spills_before_reassessment_ = installer_.spill_count();
+  }
   if (reassessing_.empty()) return;
   std::size_t rows = 0;  // once for each neighbor. Of many neighbors, few offer in one page
   const auto reassess_page = [&](PageId id) {
     const RoutePage& page = table_.page(id);
     std::size_t neighbors = 0;
+    const auto reassess = [&](const auto& entry) {
+      importer_.reassess(import_profiles_[entry.first], id, entry.second);
+      ++neighbors;
+    };
+    if (page.use() == PageUse::entries) {
+      std::ranges::for_each(reassessing_, reassess);
+      rows += 1 + (1 + page.row_count()) * neighbors;
+      return;
+    }
     for (Column column = 0; column < page.column_count(); ++column) {
       const auto found = reassessing_.find(page.source_of(column));
-      if (found == reassessing_.end()) continue;
-      importer_.reassess(import_profiles_[found->first], id, found->second);
-      ++neighbors;
+      if (found != reassessing_.end()) reassess(*found);
     }
     rows += 1 + page.row_count() * std::max<std::size_t>(neighbors, 1);
   };
   while (rows < 4096 && !reassessing_.empty()) {
-    if (reassessment_.advance(table_, reassess_page, 1)) reassessing_.clear();
+    if (!reassessment_.advance(table_, reassess_page, 1)) continue;
+    const std::uint64_t spills = installer_.spill_count();
+    if (std::exchange(spills_before_reassessment_, spills) == spills) reassessing_.clear();
   }
 }
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "core/fib/kernel_table.hpp"
+#include "core/import/catalog_fetcher.hpp"
 #include "core/import/importer.hpp"
 #include "core/import/originator.hpp"
 #include "core/output/exporter.hpp"
@@ -25,7 +26,7 @@ class Rib {
   void reconfigure(const Config& config);
 
   void add_neighbor(const Source& source, ImportProfile import_profile, Recipient recipient);
-  void remove_neighbor(Slot slot);
+  void remove_neighbor(Slot slot, Instant now);
   void note_heard(Slot slot, Instant now) { table_.sources[slot].last_heard = now; }
   void set_reflector_client(Slot slot, bool is_client) {
     table_.sources[slot].reflector_client = is_client;
@@ -51,8 +52,8 @@ class Rib {
   [[nodiscard]] Work work() const { return work_; }
 
   PrefixId reserve_id(const Prefix& prefix);
-  void add_observer(TableObserver& observer) { installer_.add_observer(observer); }
-  void remove_observer(TableObserver& observer) { installer_.remove_observer(observer); }
+  void add_observer(TableObserver& observer) { installer_.feed().add_observer(observer); }
+  void remove_observer(TableObserver& observer) { installer_.feed().remove_observer(observer); }
   // It is told of ids just before others may get them.
   void call_before_freeing(std::function<void(PrefixGroup)> listener) {
     before_freeing_ = std::move(listener);
@@ -62,6 +63,7 @@ class Rib {
   [[nodiscard]] const Table& table() const { return table_; }
   [[nodiscard]] const Installer& installer() const { return installer_; }
   [[nodiscard]] Importer& importer() { return importer_; }
+  [[nodiscard]] CatalogFetcher& fetcher() { return fetcher_; }
   [[nodiscard]] Originator& originator() { return originator_; }
   [[nodiscard]] const Originator& originator() const { return originator_; }
   [[nodiscard]] Exporter& exporter() { return exporter_; }
@@ -71,12 +73,17 @@ class Rib {
 
  private:
   void reassess_slice();
+  Instant drop_unused_catalogs(Instant now);
+  PrefixMask may_free(PrefixGroup group);
 
   Table table_;
   Installer installer_{table_};
   Importer importer_{table_, installer_};
   Originator originator_{table_, installer_};
   Exporter exporter_{table_};
+  CatalogFetcher fetcher_{table_, installer_, std::bind_front(&Exporter::owe_reply, &exporter_)};
+  Instant next_drop_ = never;
+  std::size_t next_to_drop_ = 0;
   std::unique_ptr<KernelTable> kernel_;
   std::function<void(PrefixGroup)> before_freeing_;
   std::vector<ImportProfile> import_profiles_;  // by slot
@@ -84,6 +91,7 @@ class Rib {
   std::map<Slot, std::optional<AffectedRoutes>> reassessing_;
   std::map<Slot, std::optional<AffectedRoutes>> to_reassess_;  // in the next walk
   PageWalk reassessment_;
+  std::uint64_t spills_before_reassessment_ = 0;
   Work work_ = Work::offers;
 };
 

@@ -14,8 +14,8 @@ constexpr Duration time_to_answer = Milliseconds{400};
 
 }  // namespace
 
-Blame RollCall::blame(Instant alarm, Instant now) {
-  if (now - alarm < wait_before_calling) return Blame::unknown;
+Culprit RollCall::blame(Instant alarm, Instant now) {
+  if (now - alarm < wait_before_calling) return Culprit::unknown;
   if (now - collected_at_ >= time_between_collections) {
     collected_at_ = now;
     collect_answers();
@@ -23,9 +23,9 @@ Blame RollCall::blame(Instant alarm, Instant now) {
   }
   const auto has_answered = [&](const Client& client) { return client.answered_call >= alarm; };
   const std::size_t answers = std::ranges::count_if(clients_ | std::views::values, has_answered);
-  if (2 * answers >= clients_.size()) return Blame::link;
+  if (2 * answers >= clients_.size()) return Culprit::link;
   const bool is_over = called_at_ >= alarm && now - called_at_ >= time_to_answer;
-  return is_over ? Blame::elsewhere : Blame::unknown;
+  return is_over ? Culprit::elsewhere : Culprit::unknown;
 }
 
 void RollCall::call(Instant now) {

@@ -53,8 +53,12 @@ class Router {
   [[nodiscard]] bool has_dead_routes() const { return parts_.rib.has_dead_routes(); }
   // Like is_settled(), but whatever the sockets hold.
   [[nodiscard]] bool is_table_settled() const { return parts_.rib.is_settled(); }
-  [[nodiscard]] std::size_t route_count() const { return parts_.rib.installer().installed_count(); }
-  [[nodiscard]] std::uint64_t change_count() const { return parts_.rib.installer().change_count(); }
+  [[nodiscard]] std::size_t route_count() const {
+    return parts_.rib.installer().feed().installed_count();
+  }
+  [[nodiscard]] std::uint64_t change_count() const {
+    return parts_.rib.installer().feed().change_count();
+  }
   [[nodiscard]] const ChangeLog& change_log() const { return historian_.log(); }
   [[nodiscard]] const ImportProfile& import_profile(Slot slot) const {
     return parts_.rib.import_profile(slot);

@@ -21,6 +21,7 @@ void Sweeper::run_slice() {
   };
   PageWalk walk{cursor_.page};
   if (walk.advance(table_, sweep, rows_in_a_slice)) ++cursor_.lap;
+  installer_.commit();
   cursor_.page = walk.next();
   std::erase_if(ends_, [&](const auto& entry) {
     const auto& [source, end] = entry;

@@ -4,6 +4,7 @@
 
 #include "core/decision/best_path.hpp"
 #include "core/selection/route.hpp"
+#include "core/table/whereabouts.hpp"
 
 namespace kestrel {
 
@@ -15,9 +16,7 @@ class Choice {
  public:
   [[nodiscard]] PrefixGroup group() const { return group_; }
 
-  [[nodiscard]] std::optional<Route> installed() const {
-    return row_ == no_row ? std::nullopt : route_in(page().best_column(row_));
-  }
+  [[nodiscard]] std::optional<Route> installed() const { return route_in(best_); }
   // The installed route, unless it is only passed between a route server's clients.
   [[nodiscard]] std::optional<Route> forwarded() const {
     const std::optional<Route> route = installed();
@@ -28,9 +27,9 @@ class Choice {
   [[nodiscard]] Routes ranking() const {
     Routes routes;
     Columns taken;
-    for (Column next = row_ == no_row ? no_column : page().best_column(row_); next != no_column;
-         next = choose_served_without(*table_, page(), row_, {taken.data(), taken.size()})) {
-      routes.emplace_back(*table_, page().offer(row_, next));
+    for (Column next = best_; next != no_column;
+         next = choose_served_without(*table_, offers(), {taken.data(), taken.size()})) {
+      routes.push_back(route_at(next));
       taken.push_back(next);
     }
     return routes;
@@ -38,24 +37,23 @@ class Choice {
   // The equally good routes that share the traffic, at most `most`. The installed one is first.
   [[nodiscard]] Routes sharers(unsigned most) const {
     Routes routes;
-    for (const Column column : sharing_columns(most))
-      routes.emplace_back(*table_, page().offer(row_, column));
+    for (const Column column : sharing_columns(most)) routes.push_back(route_at(column));
     return routes;
   }
   // What would be installed without those.
   [[nodiscard]] std::optional<Route> backup(unsigned most_sharers = 1) const {
     if (!installed()) return std::nullopt;
     const Columns taken = sharing_columns(most_sharers);
-    return route_in(choose_best_without(*table_, page(), row_, {taken.data(), taken.size()}));
+    return route_in(choose_best_without(*table_, offers(), {taken.data(), taken.size()}));
   }
 
   [[nodiscard]] std::optional<Route> offered_by(Slot source) const {
-    return row_ == no_row ? std::nullopt : route_in(page().column_of(source));
+    return route_in(column_of(source));
   }
   // Calls `visit(route)` for each, the rejected ones too.
   template <typename Visit>
   void for_each_offer(const Visit& visit) const {
-    for (Column column = 0; row_ != no_row && column < page().column_count(); ++column) {
+    for (Column column = 0; column < offers().size(); ++column) {
       if (const auto route = route_in(column)) visit(*route);
     }
   }
@@ -66,7 +64,7 @@ class Choice {
   }
   // The step at which an eligible offer that is not installed lost.
   [[nodiscard]] DecisionStep step_lost_at(Route loser) const {
-    return kestrel::step_lost_at(*table_, page(), row_, page().column_of(loser.slot()));
+    return kestrel::step_lost_at(*table_, offers(), best_, column_of(loser.slot()));
   }
 
   // The recipient holds a route from us.
@@ -77,9 +75,11 @@ class Choice {
   [[nodiscard]] bool is_owed_to(Slot recipient) const {
     return (delivery(recipient).dirty & mask_of(recipient)) != 0;
   }
-  [[nodiscard]] bool is_held_after_loss() const { return row_ != no_row && page().hold(row_) != 0; }
+  [[nodiscard]] bool is_held_after_loss() const {
+    return has_state() && page().hold(state_.row) != 0;
+  }
   [[nodiscard]] bool waits_for_kernel() const {
-    return row_ != no_row && page().standing(row_) != Standing::taken;
+    return has_state() && page().standing(state_.row) != Standing::taken;
   }
 
  protected:
@@ -88,25 +88,34 @@ class Choice {
  private:
   friend class Selection;
 
-  Choice(const Table& table, PrefixGroup group, RowIndex row)
-      : table_{&table}, group_{group}, row_{row} {}
+  // For the lowest of these prefixes, and those of the others that share it.
+  Choice(const Table& table, PrefixGroup among);
 
-  [[nodiscard]] const RoutePage& page() const { return table_->page(group_.page); }
-  [[nodiscard]] std::optional<Route> route_in(Column column) const {
-    const OfferId offer = page().offer(row_, column);
-    if (offer == OfferId::none) return std::nullopt;
-    return Route{*table_, offer};
+  [[nodiscard]] bool has_state() const { return state_.row != no_row; }
+  [[nodiscard]] const RoutePage& page() const { return table_->page(state_.page); }
+  [[nodiscard]] OfferIds offers() const {
+    if (is_in_sets_) return {gathered_.data(), gathered_.size()};
+    return has_state() ? page().offers(state_.row) : OfferIds{};
   }
+  [[nodiscard]] Route route_at(Column column) const { return {*table_, OfferId{offers()[column]}}; }
+  [[nodiscard]] std::optional<Route> route_in(Column column) const {
+    if (column == no_column || OfferId{offers()[column]} == OfferId::none) return std::nullopt;
+    return route_at(column);
+  }
+  [[nodiscard]] Column column_of(Slot source) const;
   [[nodiscard]] Columns sharing_columns(unsigned most) const {
-    return row_ == no_row ? Columns{} : choose_sharers(*table_, page(), row_, most);
+    return choose_sharers(*table_, offers(), best_, most);
   }
   [[nodiscard]] Delivery delivery(Slot recipient) const {
-    return row_ == no_row ? Delivery{} : page().delivery(row_, bank_of(recipient));
+    return has_state() ? page().delivery(state_.row, bank_of(recipient)) : Delivery{};
   }
 
   const Table* table_;
   PrefixGroup group_;
-  RowIndex row_;
+  RowRef state_;
+  Column best_ = no_column;
+  bool is_in_sets_ = false;
+  boost::container::small_vector<std::uint32_t, 8> gathered_;  // from those
 };
 
 // A choice for prefixes that also agree in every attribute of each offer. Only it can give them.
@@ -128,11 +137,9 @@ class UniformChoice : public Choice {
  private:
   friend class Selection;
 
-  explicit UniformChoice(const Choice& choice) : Choice{choice} {}
+  explicit UniformChoice(Choice choice) : Choice{std::move(choice)} {}
 
-  [[nodiscard]] Label label() const {
-    return table().prefixes.labels(group().page).of(lowest_bit(group().prefixes));
-  }
+  [[nodiscard]] Label label() const { return table().prefixes.label(first_of(group())); }
 };
 
 }  // namespace kestrel

@@ -24,17 +24,20 @@ class Selection {
   [[nodiscard]] std::size_t distinct_offers() const { return table_->offers.size(); }
 
   [[nodiscard]] PageId page_count() const { return table_->page_count(); }
-  // Those that somebody offers, or that a neighbor has yet to hear about.
+  // Those that somebody offers or lists, or that a neighbor has yet to hear about.
   [[nodiscard]] PrefixGroup known_prefixes(PageId page) const {
-    return {page, ~table_->page(page).members(no_row)};
+    if (!table_->page(page).has_ids()) return {page, 0};
+    return {page, ~table_->page(page).members(no_row) | table_->listed(page)};
   }
   // How many choices they have, as stored: equal ones merge within seconds.
   [[nodiscard]] std::size_t choice_count(PageId page) const {
-    return table_->page(page).row_count();
+    return table_->page(page).row_count() + (table_->page(page).use() == PageUse::entries ? 1 : 0);
   }
   // False only if the source offers none of them, which is quick to tell.
   [[nodiscard]] bool may_offer_in(PageId page, Slot source) const {
-    return table_->page(page).column_of(source) != no_column;
+    const RoutePage& routes = table_->page(page);
+    return routes.use() == PageUse::entries ||
+           (routes.has_ids() && routes.column_of(source) != no_column);
   }
   // Calls `visit(page)` for the next pages with about so many choices. True after the last page.
   template <typename Visit>
@@ -44,12 +47,8 @@ class Selection {
   // For a walk in page order that reads installed routes: call it on reaching each page.
   void prefetch_from(PageId page) const;
 
-  // For prefixes that are known to share one, as those of a `RouteChange` do.
-  [[nodiscard]] Choice choice_for(PrefixGroup group) const {
-    return {*table_, group, table_->page(group.page).row_at(lowest_bit(group.prefixes))};
-  }
   [[nodiscard]] UniformChoice choice_for(PrefixId id) const {
-    return UniformChoice{choice_for({page_of(id), bit(place_of(id))})};
+    return UniformChoice{Choice{*table_, group_of(id)}};
   }
   // What was installed before the change. Valid only while an observer hears of it.
   [[nodiscard]] std::optional<Route> route_before(const RouteChange& change) const {
@@ -62,16 +61,20 @@ class Selection {
   // Calls `visit(choice)` until every prefix of the group has been in one.
   template <typename Visit>
   void for_each_choice(PrefixGroup group, const Visit& visit) const {
-    for_each_row(*table_, group,
-                 [&](PrefixGroup part, RowIndex row) { visit(Choice{*table_, part, row}); });
+    while (group.prefixes != 0) {
+      const Choice choice{*table_, group};
+      group.prefixes &= ~choice.group().prefixes;
+      visit(choice);
+    }
   }
   // The same with uniform choices, for the prefixes of one choice or for any group.
   template <typename Visit>
   void for_each_uniform(const Choice& choice, const Visit& visit) const {
+    UniformChoice part{choice};
     for (PrefixGroup rest = choice.group(); rest.prefixes != 0;) {
-      const PrefixGroup part{rest.page, same_attributes_as_first(rest)};
-      rest.prefixes &= ~part.prefixes;
-      visit(UniformChoice{Choice{*table_, part, choice.row_}});
+      part.group_.prefixes = same_attributes_as_first(rest);
+      rest.prefixes &= ~part.group_.prefixes;
+      visit(std::as_const(part));
     }
   }
   template <typename Visit>

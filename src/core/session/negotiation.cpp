@@ -41,14 +41,14 @@ std::unexpected<Notification> refuse(ErrorCode code, std::string detail) {
   return std::unexpected(Notification{code, std::move(detail)});
 }
 
-bool offers_groups(const Open& open) {
-  return open.group_limit && open.four_byte_as && open.extended_messages;
+bool takes_catalogs(const Open& open) {
+  return open.catalogs && open.four_byte_as && open.extended_messages;
 }
 
 }  // namespace
 
 Open make_open(Speaker self, const SessionConfig& neighbor, const Link& link,
-               std::uint32_t group_limit) {
+               bool offers_catalogs) {
   Open open{.asn = self.asn,
             .hold_time = static_cast<std::uint16_t>(neighbor.hold_time.count()),
             .id = self.id,
@@ -61,7 +61,7 @@ Open make_open(Speaker self, const SessionConfig& neighbor, const Link& link,
   }
   open.extended_next_hop = open.families.ipv4 && neighbor.address.family() == Family::ipv6;
   if (const auto roles = roles_for(neighbor.relationship)) open.role = roles->ours;
-  if (neighbor.route_groups) open.group_limit = group_limit;
+  open.catalogs = neighbor.route_groups && offers_catalogs;
   return open;
 }
 
@@ -110,7 +110,7 @@ std::expected<Agreement, Notification> negotiate(const Open& ours, const Open& t
                    families,
                    UpdateDialect{theirs.four_byte_as, internal, ours.extended_next_hop,
                                  neighbor.relationship == Relationship::route_server_client},
-                   offers_groups(ours) && offers_groups(theirs)};
+                   takes_catalogs(ours) && takes_catalogs(theirs)};
 }
 
 }  // namespace kestrel

@@ -23,11 +23,10 @@ struct Agreement {
   Seconds hold_time{};
   PerFamily<bool> families;
   UpdateDialect dialect;
-  bool route_groups = false;  // in use, in both directions
+  bool catalogs = false;  // in use, in both directions
 };
 
-Open make_open(Speaker self, const SessionConfig& neighbor, const Link& link,
-               std::uint32_t group_limit);
+Open make_open(Speaker self, const SessionConfig& neighbor, const Link& link, bool offers_catalogs);
 // What to offer a neighbor that has refused this one, if anything.
 std::optional<Seconds> next_longer_hold_time(Seconds refused);
 // RFC 4271 §6.2, RFC 9234 §4.2.

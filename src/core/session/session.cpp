@@ -179,7 +179,7 @@ std::expected<void, Notification> Session::handle(Connection& connection, Messag
     handle_notification(connection, decode_notification(message.body), now);
     return {};
   }
-  if (message.type == MessageType::route_groups && !connection.agreement.route_groups) {
+  if (message.type == MessageType::catalogs && !connection.agreement.catalogs) {
     return std::unexpected(bad_message_type(message.type));
   }
   if (connection.state == open_sent) {
@@ -212,8 +212,8 @@ void Session::handle_notification(Connection& connection, const Notification& no
 
 std::expected<void, Notification> Session::handle_established(Message message, Instant now) {
   if (message.type == MessageType::update) return listener_.update_received(message.body, now);
-  if (message.type == MessageType::route_groups)
-    return listener_.groups_received(message.body, now);
+  if (message.type == MessageType::catalogs)
+    return listener_.catalog_message_received(message.body, now);
   if (message.type == MessageType::open) {
     return out_of_turn(ErrorCode::unexpected_in_established, message);
   }

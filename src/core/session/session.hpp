@@ -29,14 +29,14 @@ class SessionListener {
   virtual void attempt_failed(Instant now) = 0;
   // For these two, an error resets the session.
   virtual std::expected<void, Notification> update_received(Bytes body, Instant now) = 0;
-  virtual std::expected<void, Notification> groups_received(Bytes body, Instant now) = 0;
+  virtual std::expected<void, Notification> catalog_message_received(Bytes body, Instant now) = 0;
   // After an UPDATE, the listener may take more whole ones off the input that follows it.
   virtual void take_more_updates(Bytes& /*input*/) {}
   virtual void refresh_requested(Family family) = 0;
   // While false, which should be briefly, the session neither dials nor sends its first KEEPALIVE.
   [[nodiscard]] virtual bool may_establish() const = 0;
-  // How many places of route groups the next OPEN allows the neighbor.
-  [[nodiscard]] virtual std::uint32_t group_limit() const = 0;
+  // Whether the next OPEN may offer them, if the settings allow it.
+  [[nodiscard]] virtual bool offers_catalogs() const = 0;
   // Whether a neighbor that refuses our hold time may be offered a longer one.
   [[nodiscard]] virtual bool may_lengthen_hold_time() const = 0;
 };

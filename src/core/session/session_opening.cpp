@@ -55,7 +55,7 @@ std::optional<std::string> Session::concede(const Agreement& refused, const Noti
     return fmt::format("offering {} s", longer->count());
   }
   // RFC 5492 §3 says to ignore an unknown capability, but not every speaker does.
-  if (refused.ours.group_limit && !refused.theirs.group_limit &&
+  if (refused.ours.catalogs && !refused.theirs.catalogs &&
       may_concern_private_capability(refusal)) {
     private_capability_refused_ = true;
     return "leaving out our private capability (239)";
@@ -84,7 +84,7 @@ void Session::send_open(Connection& connection, const Link& link, Instant now) {
   connection.opened_at = now;
   connection.configured_send_hold_time = config_.send_hold_time;
   listener_.timers_changed();
-  connection.agreement.ours = make_open(self_, terms(), link, listener_.group_limit());
+  connection.agreement.ours = make_open(self_, terms(), link, listener_.offers_catalogs());
   connection.start_hold_timers(std::max<Duration>(shortest_open_wait, config_.hold_time), now);
   encode(connection.agreement.ours, connection.output());
   connection.flush(now);
@@ -94,7 +94,7 @@ std::expected<void, Notification> Session::handle_open(Connection& connection, B
                                                        Instant now) {
   const auto open = decode_open(body);
   if (!open) return std::unexpected(open.error());
-  if (open->group_limit) private_capability_refused_ = false;  // a Kestrel has taken its place
+  if (open->catalogs) private_capability_refused_ = false;  // a Kestrel has taken its place
   const auto agreement = negotiate(connection.agreement.ours, *open, config_);
   if (!agreement) return std::unexpected(agreement.error());
   connection.agreement = *agreement;

@@ -24,6 +24,11 @@ struct PrefixGroup {
   PrefixMask prefixes = 0;
 };
 
+constexpr PrefixGroup group_of(PrefixId id) { return {page_of(id), bit(place_of(id))}; }
+constexpr PrefixId first_of(PrefixGroup group) {
+  return prefix_id(group.page, lowest_bit(group.prefixes));
+}
+
 // Each neighbor has a slot, and 64 slots make a bank, so that one word can speak for all of them.
 // Slot 0 is this router, the source of its own routes.
 using Slot = std::uint16_t;
@@ -38,6 +43,9 @@ constexpr SlotMask mask_of(Slot slot) { return bit(position_of(slot)); }
 constexpr Slot slot_at(Bank bank, unsigned position) {
   return static_cast<Slot>(bank * bank_size + position);
 }
+
+using CatalogId = std::uint16_t;
+inline constexpr CatalogId no_catalog = 0xffff;
 
 enum class OfferId : std::uint32_t { none };
 

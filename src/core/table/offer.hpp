@@ -54,6 +54,7 @@ struct Assessment {
 // The words are: the assessment (two); the effective attributes' size, with the origin, whether the
 // offer is labelled, and how many communities a filter appended if it did nothing else; the
 // effective attributes; and, only if a filter changed them otherwise, the attributes as received.
+// A last word is for its catalog, if it has one.
 class Offer {
  public:
   using Words = PackedAttributes::Words;
@@ -90,12 +91,24 @@ class Offer {
   // The form that the table has for a prefix with this label. It may be written to `out`.
   Words fitted_to(Label label, std::vector<std::uint32_t>& out) const;
 
+  // The one under whose name it came, and may be passed on. Only a labelled offer has one, and
+  // replace_lead() drops it.
+  [[nodiscard]] CatalogId catalog() const {
+    return (words_[2] & named_flag) != 0 ? static_cast<CatalogId>(words_.back()) : no_catalog;
+  }
+  static void name_after(CatalogId catalog, std::vector<std::uint32_t>& words) {
+    if ((words[2] & named_flag) == 0) words.emplace_back();
+    words[2] |= named_flag;
+    words.back() = catalog;
+  }
+
   // After the import filter.
   [[nodiscard]] PackedAttributes attributes() const {
     return PackedAttributes{words_.subspan(header_words, effective_words())};
   }
   [[nodiscard]] PackedAttributes received() const {
-    const Words rest = words_.subspan(header_words + effective_words());
+    const Words rest =
+        words_.first(size_without_catalog()).subspan(header_words + effective_words());
     return PackedAttributes{
         rest.empty() ? words_.subspan(header_words, effective_words() - appended()) : rest};
   }
@@ -105,7 +118,8 @@ class Offer {
   static constexpr std::uint32_t labelled_flag = 4;
   static constexpr unsigned appended_shift = 3;
   static constexpr std::uint32_t most_appended = 0xff;
-  static constexpr unsigned size_shift = 11;
+  static constexpr unsigned size_shift = 12;
+  static constexpr std::uint32_t named_flag = 1U << 11;
   static_assert(sizeof(Assessment) == 8);
 
   [[nodiscard]] std::size_t effective_words() const { return words_[2] >> size_shift; }
@@ -113,7 +127,10 @@ class Offer {
     return words_[2] >> appended_shift & most_appended;
   }
   [[nodiscard]] bool has_copy_as_received() const {
-    return words_.size() > header_words + effective_words();
+    return size_without_catalog() > header_words + effective_words();
+  }
+  [[nodiscard]] std::size_t size_without_catalog() const {
+    return words_.size() - ((words_[2] & named_flag) != 0 ? 1 : 0);
   }
 
   Words words_;

@@ -105,27 +105,30 @@ PageId PrefixIndex::open_page_for(Family family, const std::uint8_t* encoded) {
     open_pages.pop_back();
   }
   if (open_pages.empty()) {
-    const PageId added = add_page_for(family, encoded);
-    if (added == page_of(absent)) return added;
+    if (pages_spoken_for() >= page_of(absent)) return page_of(absent);
+    const PageId added = add_page(page_for(family, cell_size));
     open_pages.push_back(added);
     pages_[added].is_open = true;
   }
   return open_pages.back();
 }
 
-PageId PrefixIndex::add_page_for(Family family, const std::uint8_t* encoded) {
+// The last narrow key is read as a whole word too.
+PrefixIndex::Page PrefixIndex::page_for(Family family, std::size_t cell_size) {
+  return {std::make_unique<std::uint8_t[]>(page_size * cell_size + 4), 0,
+          static_cast<std::uint8_t>(cell_size), family};
+}
+
+PageId PrefixIndex::add_page(Page page) {
   if (vacant_pages_.empty()) {
-    if (page_count() == page_of(absent)) return page_of(absent);
+    assert(page_count() < page_of(absent));
     vacant_pages_.push_back(page_count());
     pages_.emplace_back();
     labels_.emplace_back();
   }
   const PageId id = vacant_pages_.back();
-  const std::size_t cell_size = cell_for(family, encoded);
-  // The last narrow key is read as a whole word too.
-  pages_[id] = {std::make_unique<std::uint8_t[]>(page_size * cell_size + 4), 0,
-                static_cast<std::uint8_t>(cell_size), family};
   vacant_pages_.pop_back();
+  pages_[id] = std::move(page);
   return id;
 }
 
@@ -145,13 +148,82 @@ void PrefixIndex::release(PrefixGroup group) {
   labels_[group.page].remove(released);
   page.used &= ~released;
   size_ -= count_bits(released);
+  vacate_or_open(group.page);
+}
+
+void PrefixIndex::vacate_or_open(PageId id) {
+  Page& page = pages_[id];
   if (page.used == 0) {
-    if (page.is_open) std::erase(pages_with_room(page.family, page.cell_size), group.page);
+    if (page.is_open) std::erase(pages_with_room(page.family, page.cell_size), id);
     page = {};
-    vacant_pages_.push_back(group.page);
-  } else if (!std::exchange(page.is_open, true)) {
-    pages_with_room(page.family, page.cell_size).push_back(group.page);
+    vacant_pages_.push_back(id);
+  } else if (~page.used != 0 && !std::exchange(page.is_open, true)) {
+    pages_with_room(page.family, page.cell_size).push_back(id);
   }
+}
+
+std::vector<PageId> PrefixIndex::insert_pinned(const CatalogBody& body,
+                                               std::vector<Repeat>& repeats) {
+  const Family family = body.name.family;
+  std::vector<PageId> pages;
+  pages.reserve(body.blocks.size());
+  std::array<std::uint32_t, most_entries + hashes_read_ahead> hashes;
+  for (const BodyBlock& block : body.blocks) {
+    const auto longest = static_cast<std::uint8_t>(block.longest);
+    const std::size_t first = pages.size() * page_size;
+    pages.push_back(add_page(page_for(family, cell_for(family, &longest))));
+    fill_pinned(pages.back(), block, &hashes[first]);
+  }
+  spare_pages_ += pages.size();
+  std::fill_n(&hashes[body.name.size], hashes_read_ahead, 0);
+  for (std::size_t entry = 0; entry < hashes_read_ahead; ++entry) ids_.prefetch(hashes[entry]);
+  for (Entry entry = 0; entry < body.name.size; ++entry) {
+    ids_.prefetch(hashes[entry + hashes_read_ahead]);
+    ids_.prefetch_spill(hashes[entry + hashes_read_ahead / 4]);
+    const PrefixId id = prefix_id(pages[entry / page_size], entry % page_size);
+    const auto probe =
+        ids_.probe(hashes[entry], [&](PrefixId other) { return is_id_of(other, family, key(id)); });
+    if (probe.id != absent) [[unlikely]] {
+      repeats.push_back({entry, probe.id});
+      continue;
+    }
+    pages_[page_of(id)].used |= bit(place_of(id));
+    ++size_;
+    ids_.insert(probe, id, *this);
+  }
+  return pages;
+}
+
+void PrefixIndex::fill_pinned(PageId id, const BodyBlock& block, std::uint32_t* hashes) {
+  Page& page = pages_[id];
+  std::uint8_t* cell = page.keys.get();
+  for (std::size_t at = 0; at < block.prefixes.size(); at += encoded_size(block.prefixes[at])) {
+    *hashes++ = hash(page.family, &block.prefixes[at]);
+    store(&block.prefixes[at], page.cell_size, std::exchange(cell, cell + page.cell_size));
+  }
+  if (block.labels.empty()) return;
+  labels_[id].reserve(block.labels.size());
+  block.for_each_label([&](PrefixMask places, Label label) {
+    if (!label.empty()) labels_[id].add(places, label);
+  });
+}
+
+PageId PrefixIndex::add_page_of_copies(PrefixId like) {
+  ++spare_pages_;
+  return add_page(page_for(family(page_of(like)), cell_for(family(page_of(like)), key(like))));
+}
+
+void PrefixIndex::copy(PrefixId id, PrefixId place) {
+  const Page& page = pages_[page_of(place)];
+  store(key(id), page.cell_size, &page.keys[std::size_t{place_of(place)} * page.cell_size]);
+  if (const Label its = label(id); !its.empty()) add_label(group_of(place), its);
+}
+
+void PrefixIndex::unpin(PageId id) {
+  Page& page = pages_[id];
+  if (page.keys) --spare_pages_;
+  labels_[id].remove(~page.used);
+  vacate_or_open(id);
 }
 
 [[gnu::flatten]] PrefixMask PrefixIndex::take_run(PrefixId first, Nlri& nlri, unsigned most) const {

@@ -9,6 +9,7 @@
 #include "core/table/ids.hpp"
 #include "core/table/page_labels.hpp"
 #include "core/table/prefix_keys.hpp"
+#include "core/wire/catalog_body.hpp"
 
 namespace kestrel {
 
@@ -49,19 +50,36 @@ class PrefixIndex {
   [[nodiscard]] PrefixId find(const Prefix& prefix) const;
   // `absent` if the index is full.
   PrefixId insert(const Search& failed);
-  // The same with a given id. False unless that is free, and in a page for such prefixes.
-  bool insert_at(PrefixId id, const Search& failed);
   // Takes prefixes off the front of `nlri` for as long as they are new and suit the page, gives
   // them the `vacant` places from the lowest up, and returns those. `hashes` has theirs and some
   // more.
   PrefixGroup insert_run(PrefixGroup vacant, Nlri& nlri, const std::uint32_t* hashes);
   // Those adjacent ones that insert() is likely to give out next, if any.
   [[nodiscard]] PrefixGroup next_places() const;
-  // An empty page for prefixes like this one, which only insert_at() fills. It is that of `absent`
-  // if the index is full.
-  PageId add_page_for(Family family, const std::uint8_t* encoded);
+
+  // An entry of a catalog whose prefix had an id already.
+  struct Repeat {
+    Entry entry = 0;
+    PrefixId id = 0;
+  };
+  // Gives each block a page with its prefixes and labels, which stay as they are while the page is
+  // pinned. A repeated prefix can be read there too, but that place is not its id. There must be
+  // room.
+  std::vector<PageId> insert_pinned(const CatalogBody& body, std::vector<Repeat>& repeats);
+  // A page without prefixes. There is always room for one more for each of those above.
+  PageId add_pinned_page(Family family) { return add_page({.family = family}); }
+  // One for copies of prefixes like this, with their labels. Its places are no ids either.
+  PageId add_page_of_copies(PrefixId like);
+  [[nodiscard]] bool suits(PageId page, PrefixId id) const {
+    return family(page) == family(page_of(id)) &&
+           pages_[page].cell_size == prefix_keys::cell_for(family(page), key(id));
+  }
+  void copy(PrefixId id, PrefixId place);
+  void erase_copy(PrefixId place) { labels_[page_of(place)].remove(bit(place_of(place))); }
+  void unpin(PageId id);
+
   PrefixId find_or_insert(const Prefix& prefix);
-  // Frees those of the ids that are in use.
+  // Frees those of the ids that are in use. The page must not be pinned.
   void release(PrefixGroup group);
 
   // Takes prefixes off the front of `nlri` for as long as they are the ones numbered `first`,
@@ -108,6 +126,8 @@ class PrefixIndex {
   [[nodiscard]] std::size_t size() const { return size_; }
   [[nodiscard]] PageId page_count() const { return static_cast<PageId>(pages_.size()); }
   [[nodiscard]] std::size_t pages_in_use() const { return pages_.size() - vacant_pages_.size(); }
+  [[nodiscard]] std::size_t spare_pages() const { return spare_pages_; }
+  [[nodiscard]] std::size_t pages_spoken_for() const { return pages_in_use() + spare_pages_; }
 
  private:
   struct Page {
@@ -132,7 +152,11 @@ class PrefixIndex {
   }
   std::vector<PageId>& pages_with_room(Family family, std::size_t cell_size);
 
+  static Page page_for(Family family, std::size_t cell_size);
+  PageId add_page(Page page);
   PageId open_page_for(Family family, const std::uint8_t* encoded);
+  void vacate_or_open(PageId id);
+  void fill_pinned(PageId id, const BodyBlock& block, std::uint32_t* hashes);
   template <Family family>
   PrefixMask insert_narrow(PrefixGroup vacant, Bytes& prefixes, const std::uint32_t* hashes);
   void fill(PrefixId id, const Search& failed);
@@ -147,6 +171,7 @@ class PrefixIndex {
   std::vector<PageId> vacant_pages_;
   PerFamily<PrefixId> default_routes_{absent, absent};
   std::size_t size_ = 0;
+  std::size_t spare_pages_ = 0;
 };
 
 // Two rounds of a folded multiplication, since one leaves patterns in neighboring prefixes.
@@ -177,17 +202,6 @@ inline PrefixId PrefixIndex::insert(const Search& failed) {
   const PrefixId id = prefix_id(last_opened_, lowest_bit(~pages_[last_opened_].used));
   fill(id, failed);
   return id;
-}
-
-inline bool PrefixIndex::insert_at(PrefixId id, const Search& failed) {
-  if (page_of(id) >= page_count()) return false;
-  const Page& page = pages_[page_of(id)];
-  if (page.family != failed.family || (page.used & bit(place_of(id))) != 0 ||
-      page.cell_size != prefix_keys::cell_for(failed.family, failed.encoded)) {
-    return false;
-  }
-  fill(id, failed);
-  return true;
 }
 
 inline PrefixGroup PrefixIndex::next_places() const {

@@ -72,7 +72,7 @@ bool RoutePage::tidy() {
   merge_equal_rows();
   drop_empty_columns();
   if (rows_ == 0) {
-    *this = {};
+    clear();
   } else if (rows_ * 2 < row_capacity_ && row_capacity_ > first_row_capacity) {
     reshape(rows_, columns_, banks_);
   }
@@ -80,6 +80,25 @@ bool RoutePage::tidy() {
     if (has_pending_output(row)) return true;
   }
   return false;
+}
+
+void RoutePage::clear() {
+  const RoutePage old = std::exchange(*this, {});
+  is_untidy_ = old.is_untidy_;
+  use_ = old.use_;
+}
+
+void RoutePage::drop_last_row() {
+  std::ranges::replace(row_at_, --rows_, no_row);
+  if (rows_ == 0) clear();
+}
+
+void RoutePage::copy_output(RowIndex row, const RoutePage& from, RowIndex its_row) {
+  if (from.banks_ > banks_) reshape(row_capacity_, column_capacity_, from.banks_);
+  const Column best = best_column(row);
+  clear_output(row);
+  std::copy_n(from.cells(its_row), from.first_offer(), cells(row));
+  set_best_column(row, best);
 }
 
 void RoutePage::merge_equal_rows() {

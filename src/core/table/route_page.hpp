@@ -31,6 +31,19 @@ enum class Standing : std::uint8_t {
   failing,  // it has refused, or is too slow: the route is withdrawn
 };
 
+// What a page's places are.
+enum class PageUse : std::uint8_t {
+  loose,    // prefixes
+  entries,  // a catalog's, which have rows only where they are spilled
+  bundles,  // a catalog's
+  annex,    // twins
+};
+
+struct RowRef {
+  PageId page = 0;
+  RowIndex row = no_row;
+};
+
 // Where a bank's recipients stand on a row's prefixes.
 struct Delivery {
   SlotMask advertised = 0;  // they hold a route from us
@@ -44,7 +57,8 @@ struct Delivery {
 // prefixes that travels together is stored, decided and sent once. A row splits when part of it
 // changes, and tidy() merges rows that have become equal. A prefix without state has no row.
 //
-// Only neighbors that offer something in this page have a column in it.
+// Only neighbors that offer something in this page have a column in it. What is offered under a
+// catalog's name is stored in the catalog, whose output has pages of its own: see bundles.hpp.
 class RoutePage {
  public:
   [[nodiscard]] RowIndex row_count() const { return rows_; }
@@ -60,6 +74,10 @@ class RoutePage {
   void set_family(Family family) { family_ = family; }
   [[nodiscard]] bool is_untidy() const { return is_untidy_; }
   void set_untidy(bool is_untidy) { is_untidy_ = is_untidy; }
+  [[nodiscard]] PageUse use() const { return use_; }
+  void set_use(PageUse use) { use_ = use; }
+  [[nodiscard]] bool has_ids() const { return use_ <= PageUse::entries; }
+  [[nodiscard]] bool holds_bundles() const { return use_ == PageUse::bundles; }
 
   [[nodiscard]] Column column_count() const { return columns_; }
   [[nodiscard]] Slot source_of(Column column) const { return static_cast<Slot>(cells_[column]); }
@@ -73,6 +91,10 @@ class RoutePage {
     return guess < columns_ && source_of(guess) == source ? guess : column_of(source);
   }
   Column add_column(Slot source);
+  Column column_for(Slot source) {
+    const Column column = column_of(source);
+    return column == no_column ? add_column(source) : column;
+  }
 
   [[nodiscard]] OfferId offer(RowIndex row, Column column) const {
     return column == no_column ? OfferId::none : OfferId{cells(row)[first_offer() + column]};
@@ -126,6 +148,19 @@ class RoutePage {
   // Merges equal rows, and drops rows and columns without state. It renumbers both. Returns whether
   // output is still pending, so that another call may find more to do.
   bool tidy();
+  void drop_last_row();
+  [[nodiscard]] bool is_blank(RowIndex row) const;
+  [[nodiscard]] bool are_equal(RowIndex one, RowIndex other) const {
+    return std::equal(cells(one), cells(one) + stride(), cells(other));
+  }
+  [[nodiscard]] bool has_pending_output(RowIndex row) const;
+
+  // A row's output state is all but its offers and the choice among them.
+  void copy_output(RowIndex row, const RoutePage& from, RowIndex its_row);
+  void clear_output(RowIndex row) {
+    *cells(row) &= best_field;
+    std::fill_n(cells(row) + 1, first_offer() - 1, 0);
+  }
 
   void prefetch_row(RowIndex row) const {
     if (row != no_row) prefetch_cells(cells(row), stride(), 64);
@@ -169,8 +204,7 @@ class RoutePage {
   void reshape(unsigned row_capacity, unsigned column_capacity, unsigned banks);
   void merge_equal_rows();
   void drop_empty_columns();
-  [[nodiscard]] bool is_blank(RowIndex row) const;
-  [[nodiscard]] bool has_pending_output(RowIndex row) const;
+  void clear();
 
   std::unique_ptr<std::uint32_t[]> cells_;
   Column columns_ = 0;
@@ -180,6 +214,7 @@ class RoutePage {
   std::uint8_t banks_ = 1;
   Family family_ : 1 = Family::ipv4;
   bool is_untidy_ : 1 = false;
+  PageUse use_ : 2 = PageUse::loose;
   std::array<RowIndex, page_size> row_at_ = [] {
     std::array<RowIndex, page_size> none{};
     none.fill(no_row);

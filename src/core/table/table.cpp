@@ -1,5 +1,7 @@
 #include "core/table/table.hpp"
 
+#include "core/table/bundles.hpp"
+
 namespace kestrel {
 namespace {
 
@@ -15,7 +17,45 @@ constexpr PageId pages_collected_in_a_slice = 128;
 
 }  // namespace
 
-void Table::add_pages() { pages_.resize(prefixes.page_count()); }
+void Table::add_pages() {
+  const std::size_t most = prefixes.page_count() + prefixes.spare_pages();
+  if (most > pages_.capacity()) pages_.reserve(std::max(most, 2 * pages_.capacity()));
+  pages_.resize(prefixes.page_count());
+}
+
+PrefixId Table::annex(PrefixId id) {
+  const PrefixId row = twins.annex(prefixes, id);
+  add_pages();
+  pages_[page_of(row)].set_use(PageUse::annex);
+  return row;
+}
+
+void Table::move_row(PrefixId from, PrefixId to) {
+  RoutePage& source = pages_[page_of(from)];
+  RoutePage& target = pages_[page_of(to)];
+  if (source.row_at(place_of(from)) == no_row) return;
+  const RowIndex old = isolate(group_of(from));
+  const RowIndex row = isolate(group_of(to));
+  for (Column column = 0; column < source.column_count(); ++column) {
+    if (source.offer(old, column) == OfferId::none) continue;
+    const Column same = target.column_for(source.source_of(column));
+    target.set_offer(row, same, source.offer(old, column));
+    if (column == source.best_column(old)) target.set_best_column(row, same);
+    source.set_offer(old, column, OfferId::none);
+  }
+  target.copy_output(row, source, old);
+  source.clear_output(old);
+  source.set_best_column(old, no_column);
+  mark_untidy(page_of(from));
+  on_row_moved({page_of(to), row});
+}
+
+void Table::vacate_page(PageId id) {
+  const bool is_listed_as_untidy = pages_[id].is_untidy();
+  tidy_page(id);
+  pages_[id].set_untidy(is_listed_as_untidy);
+  pages_[id].set_use(PageUse::loose);
+}
 
 RowIndex Table::isolate(PrefixGroup group) {
   RoutePage& routes = pages_[group.page];
@@ -41,8 +81,7 @@ void Table::unpack_received(OfferId offer, Attributes& attributes, Label label) 
   if (offers[offer].is_labelled()) prepend(label, attributes.communities);
 }
 
-Instant Table::tidy(Instant now, std::size_t rows_in_a_slice,
-                    const std::function<PrefixMask(PageId)>& in_use) {
+Instant Table::tidy(Instant now, std::size_t rows_in_a_slice, const MayFree& may_free) {
   if (now >= next_tidy() && tidying_.empty()) {
     tidying_.swap(untidy_);
     untidy_since_ = never;
@@ -58,7 +97,7 @@ Instant Table::tidy(Instant now, std::size_t rows_in_a_slice,
     tidying_.pop_back();
   }
 
-  collect_slice(now, in_use);
+  collect_slice(now, may_free);
   if (was_tidying && tidying_.empty()) plan_collection(now);
 
   if (!tidying_.empty() || pages_to_collect_ > 0) return now;
@@ -69,6 +108,10 @@ Instant Table::tidy(Instant now, std::size_t rows_in_a_slice,
 void Table::tidy_page(PageId id) {
   RoutePage& routes = pages_[id];
   routes.set_untidy(false);
+  if (routes.holds_bundles()) {
+    if (tidy_bundles(*this, id)) mark_untidy(id);
+    return;
+  }
   const PrefixMask without_row = routes.members(no_row);
   if (routes.tidy()) mark_untidy(id);
   prefixes_in_rows_ -= count_bits(routes.members(no_row) & ~without_row);
@@ -83,28 +126,30 @@ Instant Table::next_tidy() const {
 // So it waits until others come, or the repair is long over. A prefix that returns meanwhile finds
 // its old place among its group.
 void Table::plan_collection(Instant now) {
-  const bool has_waited = std::exchange(has_waited_to_collect_, false);
-  const std::size_t dead = prefixes.size() - prefixes_in_rows_;
-  if (dead <= prefixes_in_rows_ / 4) {
+  const std::size_t alive = prefixes_in_rows_ + listed_prefixes_;  // some are counted twice
+  if (prefixes.size() <= alive + alive / 4) {
     ids_when_few_were_dead_ = prefixes.size();
     collect_at_ = never;
     return;
   }
   const bool others_came = prefixes.size() > ids_when_few_were_dead_ + few_ids;
-  collect_at_ =
-      std::min(collect_at_, others_came || has_waited ? now : now + longest_wait_to_collect);
+  collect_at_ = std::min(collect_at_, others_came ? now : now + longest_wait_to_collect);
 }
 
-void Table::collect_slice(Instant now, const std::function<PrefixMask(PageId)>& in_use) {
+void Table::collect_slice(Instant now, const MayFree& may_free) {
   if (now >= collect_at_) {
     pages_to_collect_ = page_count();
     collect_at_ = never;
   }
   for (PageId done = 0; done < pages_collected_in_a_slice && pages_to_collect_ > 0; ++done) {
-    const PageId id = --pages_to_collect_;
-    prefixes.release({id, pages_[id].members(no_row) & ~in_use(id)});
+    collect(--pages_to_collect_, may_free);
     ids_when_few_were_dead_ = prefixes.size();
   }
+}
+
+void Table::collect(PageId id, const MayFree& may_free) {
+  const PrefixMask dead = prefixes.used(id) & pages_[id].members(no_row) & ~listed(id);
+  if (dead != 0) prefixes.release({id, may_free({id, dead})});
 }
 
 }  // namespace kestrel

@@ -6,9 +6,11 @@
 #include <vector>
 
 #include "core/base/time.hpp"
+#include "core/table/catalogs.hpp"
 #include "core/table/offer_store.hpp"
 #include "core/table/prefix_index.hpp"
 #include "core/table/route_page.hpp"
+#include "core/table/twins.hpp"
 
 namespace kestrel {
 
@@ -57,7 +59,7 @@ struct Source {
 // route into it; output reads those, and keeps its delivery bits beside them.
 class Table {
  public:
-  explicit Table(std::uint64_t seed) : prefixes{seed}, offers{seed}, sources(1) {}
+  explicit Table(std::uint64_t seed) : prefixes{seed}, offers{seed}, catalogs{seed}, sources(1) {}
 
   [[nodiscard]] PageId page_count() const { return static_cast<PageId>(pages_.size()); }
   [[nodiscard]] const RoutePage& page(PageId id) const { return pages_[id]; }
@@ -73,11 +75,42 @@ class Table {
     prefetch_line(start);
     prefetch_line(start + sizeof(RoutePage) - 1);
   }
-  void prefetch_offers(const RoutePage& routes, RowIndex row) const {
-    for (const std::uint32_t offer : routes.offers(row)) offers.prefetch(OfferId{offer});
+  void prefetch_offers(std::span<const std::uint32_t> ids) const {
+    for (const std::uint32_t offer : ids) offers.prefetch(OfferId{offer});
   }
   // Call after inserting prefixes.
   void add_pages();
+  // The same after taking one of the index's spare pages. It moves no other.
+  void add_spare_page() { pages_.resize(prefixes.page_count()); }
+
+  // The page's prefixes that are in some catalog.
+  [[nodiscard]] PrefixMask listed(PageId id) const {
+    return prefixes.used(id) & (pages_[id].use() == PageUse::entries ? ~0ULL : twins.in_page(id));
+  }
+  [[nodiscard]] bool is_listed(PrefixId id) const {
+    return (listed(page_of(id)) & bit(place_of(id))) != 0;
+  }
+  void count_listed(std::ptrdiff_t more) { listed_prefixes_ += more; }
+  // For a page of its entries or of its bundles.
+  [[nodiscard]] Catalog& catalog_of(PageId id) { return catalogs[catalogs.role(id).catalog]; }
+  [[nodiscard]] const Catalog& catalog_of(PageId id) const {
+    return catalogs[catalogs.role(id).catalog];
+  }
+  [[nodiscard]] Bundle& bundle(RowRef row) { return catalog_of(row.page).bundles[index_of(row)]; }
+  [[nodiscard]] const Bundle& bundle(RowRef row) const {
+    return catalog_of(row.page).bundles[index_of(row)];
+  }
+  // How many prefixes any row stands for.
+  [[nodiscard]] unsigned size_of(RowRef row) const {
+    const RoutePage& routes = pages_[row.page];
+    return routes.holds_bundles() ? bundle(row).count : count_bits(routes.members(row.row));
+  }
+  // Gives a prefix that has no row a place in an annex.
+  PrefixId annex(PrefixId id);
+  // To a place that has no state.
+  void move_row(PrefixId from, PrefixId to);
+  // Its rows must be blank.
+  void vacate_page(PageId id);
 
   // The row that holds exactly `group`, which lies within one row or has no row.
   RowIndex isolate(PrefixGroup group);
@@ -92,36 +125,38 @@ class Table {
     pages_[id].set_untidy(true);
     untidy_.push_back(id);
   }
-  // A neighbor has given up the page's prefixes, after waiting for their return as we would.
-  void note_forgotten(PageId id) {
-    mark_untidy(id);
-    has_waited_to_collect_ = true;
-  }
-  // The next tidy() begins to collect ids.
-  [[nodiscard]] bool is_about_to_collect(Instant now) const { return now >= collect_at_; }
-  // Does one slice of tidying if it is due, and says when to call again. `in_use(page)` gives the
-  // prefixes without a row whose ids must not be reused yet.
-  Instant tidy(Instant now, std::size_t rows_in_a_slice,
-               const std::function<PrefixMask(PageId)>& in_use);
+  // Does one slice of tidying if it is due, and says when to call again. `may_free(group)` hears
+  // of prefixes that the table has no use for, and returns those whose ids may be reused.
+  using MayFree = std::function<PrefixMask(PrefixGroup)>;
+  Instant tidy(Instant now, std::size_t rows_in_a_slice, const MayFree& may_free);
+  // Frees a page's ids at once.
+  void collect(PageId id, const MayFree& may_free);
 
   PrefixIndex prefixes;
   OfferStore offers;
+  Catalogs catalogs;
+  Twins twins;
   std::vector<Source> sources;  // by slot
+  // Whoever notes by page where there is work must hear of a row whose state came from another.
+  std::function<void(RowRef)> on_row_moved = [](RowRef) {};
 
  private:
+  [[nodiscard]] std::size_t index_of(RowRef bundle) const {
+    return catalogs.role(bundle.page).block * page_size + bundle.row;
+  }
   [[nodiscard]] Instant next_tidy() const;
   void tidy_page(PageId id);
   void plan_collection(Instant now);
-  void collect_slice(Instant now, const std::function<PrefixMask(PageId)>& in_use);
+  void collect_slice(Instant now, const MayFree& may_free);
 
   std::vector<RoutePage> pages_;
   std::size_t prefixes_in_rows_ = 0;
+  std::size_t listed_prefixes_ = 0;
   std::vector<PageId> untidy_;
   std::vector<PageId> tidying_;
   Instant untidy_since_ = never;
   std::size_t splits_ = 0;
   std::size_t ids_when_few_were_dead_ = 0;
-  bool has_waited_to_collect_ = false;
   Instant collect_at_ = never;
   PageId pages_to_collect_ = 0;
 };

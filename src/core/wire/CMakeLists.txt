@@ -1,1 +1,2 @@
-kestrel_library(wire kestrel_base)
+find_library(nettle libnettle.a REQUIRED)  # static, for the reason in journal/linking.md
+kestrel_library(wire kestrel_base ${nettle})

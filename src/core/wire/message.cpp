@@ -18,7 +18,7 @@ bool length_suits(MessageType type, std::size_t length) {
       return length >= header_size + 2;
     case MessageType::keepalive:
       return length == header_size;
-    case MessageType::route_groups:
+    case MessageType::catalogs:
       break;
   }
   return length >= header_size;
@@ -38,7 +38,7 @@ std::expected<std::optional<Message>, Notification> frame_message(Bytes input) {
         ErrorCode::bad_message_length, {}, {input[marker_size], input[marker_size + 1]}});
   }
   const bool is_standard = type >= MessageType::open && type <= MessageType::route_refresh;
-  if (!is_standard && type != MessageType::route_groups) {
+  if (!is_standard && type != MessageType::catalogs) {
     return std::unexpected(bad_message_type(type));
   }
   if (input.size() < length) return std::nullopt;

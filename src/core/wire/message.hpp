@@ -17,7 +17,7 @@ enum class MessageType : std::uint8_t {
   notification = 3,
   keepalive = 4,
   route_refresh = 5,
-  route_groups = 240
+  catalogs = 240
 };
 
 inline constexpr std::size_t marker_size = 16;

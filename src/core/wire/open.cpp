@@ -12,9 +12,9 @@ namespace {
 constexpr std::uint8_t bgp_version = 4;
 constexpr std::uint8_t capabilities_parameter = 2;
 constexpr std::uint8_t long_form_marker = 255;  // RFC 9072
-constexpr std::uint32_t groups_magic = 0x4b524750;
-constexpr std::uint8_t groups_version = 1;
-constexpr std::uint8_t groups_length = 9;
+constexpr std::uint32_t catalogs_magic = 0x4b524750;
+constexpr std::uint8_t catalogs_version = 2;
+constexpr std::uint8_t catalogs_length = 5;
 
 enum class Capability : std::uint8_t {
   multiprotocol = 1,
@@ -23,7 +23,7 @@ enum class Capability : std::uint8_t {
   extended_messages = 6,
   role = 9,
   four_byte_as = 65,
-  route_groups = 239,  // for experiments, so others use it too
+  catalogs = 239,  // for experiments, so others use it too
 };
 
 std::unexpected<Notification> malformed(const char* what) {
@@ -107,10 +107,10 @@ class OpenDecoder {
       case Capability::extended_messages:
         open_.extended_messages = true;
         break;
-      case Capability::route_groups:
-        if (value.rest().size() == groups_length && value.u32() == groups_magic &&
-            value.u8() == groups_version) {
-          open_.group_limit = value.u32();
+      case Capability::catalogs:
+        if (value.rest().size() == catalogs_length && value.u32() == catalogs_magic &&
+            value.u8() == catalogs_version) {
+          open_.catalogs = true;
         }
         break;
       default:
@@ -127,7 +127,7 @@ class OpenDecoder {
 bool lists_private_capability(Bytes list) {
   for (Reader reader{list}; !reader.empty();) {
     const std::uint8_t code = reader.u8();
-    if (Capability{code} == Capability::route_groups) return true;
+    if (Capability{code} == Capability::catalogs) return true;
     const std::uint8_t length = reader.u8();
     if (code != capabilities_parameter) reader.take(length);
   }
@@ -173,11 +173,10 @@ Buffer encode_capabilities(const Open& open) {
     begin(Capability::four_byte_as, 4);
     out.u32(std::to_underlying(open.asn));
   }
-  if (open.group_limit) {
-    begin(Capability::route_groups, groups_length);
-    out.u32(groups_magic);
-    out.u8(groups_version);
-    out.u32(*open.group_limit);
+  if (open.catalogs) {
+    begin(Capability::catalogs, catalogs_length);
+    out.u32(catalogs_magic);
+    out.u8(catalogs_version);
   }
   return out;
 }

@@ -29,8 +29,7 @@ struct Open {
   bool route_refresh = false;
   bool extended_messages = false;
   bool extended_next_hop = false;  // IPv4 routes may have IPv6 next hops (RFC 8950)
-  // Offers route groups: how many places the other end may have defined.
-  std::optional<std::uint32_t> group_limit;
+  bool catalogs = false;           // docs/catalogs.md
 
   bool operator==(const Open&) const = default;
 };

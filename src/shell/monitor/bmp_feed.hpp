@@ -32,6 +32,7 @@ class Feed : private Subscriber {
 
   void neighbor_up(const Neighbor& neighbor) override;
   void neighbor_down(const Neighbor& neighbor) override;
+  [[nodiscard]] bool follows_offers() const override { return true; }
   void offer_changed(const OfferChange& change) override;
   [[nodiscard]] PrefixMask unreported(PageId page) const override;
 

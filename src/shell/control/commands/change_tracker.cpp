@@ -87,19 +87,19 @@ PrefixMask ChangeTracker::ids_in_use(PageId page) const {
   return details_ && details_->gaps.mentions(page) ? ~PrefixMask{} : excepted(page);
 }
 
-void ChangeTracker::route_changed(const RouteChange& change) {
+void ChangeTracker::routes_changed(RouteChange change, std::span<const PrefixGroup> groups) {
   const Instant now = router_.time();
   last_change_ = now;
   if (details_) note_departure(change);
   const bool has_route = change.has_route();
   const bool is_for_gaps = details_ && change.had_route() != has_route;
-  if (last_tracked_change_ == now && !is_for_gaps) return;
-
-  const PageId page = change.group.page;
-  const PrefixMask tracked = change.group.prefixes & ~excepted(page);
-  if (tracked == 0) return;
-  last_tracked_change_ = now;
-  if (is_for_gaps) details_->gaps.note({page, tracked}, has_route, now);
+  for (const auto [page, prefixes] : groups) {
+    if (last_tracked_change_ == now && !is_for_gaps) return;
+    const PrefixMask tracked = prefixes & ~excepted(page);
+    if (tracked == 0) continue;
+    last_tracked_change_ = now;
+    if (is_for_gaps) details_->gaps.note({page, tracked}, has_route, now);
+  }
 }
 
 // A route cannot leave twice in a row with different contents, since it must come in between.

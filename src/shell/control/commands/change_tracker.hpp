@@ -35,7 +35,7 @@ class ChangeTracker : private TableObserver {
     std::pair<std::optional<Route>, Instant> latest_departure;  // spares most look-ups
   };
 
-  void route_changed(const RouteChange& change) override;
+  void routes_changed(RouteChange change, std::span<const PrefixGroup> groups) override;
   [[nodiscard]] PrefixMask ids_in_use(PageId page) const override;
   [[nodiscard]] PrefixMask excepted(PageId page) const {
     return page < excepted_.size() ? excepted_[page] : 0;

@@ -59,7 +59,7 @@ Record connection_record(const Connection& connection) {
           {"families", families},
           {"four_byte_as", agreement.dialect.four_byte_as},
           {"extended_messages", agreement.theirs.extended_messages},
-          {"route_groups", agreement.route_groups},
+          {"route_groups", agreement.catalogs},
           {"round_trip_ms", in_milliseconds(connection.round_trip())}};
 }
 

@@ -1,0 +1,132 @@
+// What the installer does only for prefixes that are in catalogs: it says whether an offer goes
+// into a catalog's sets or into a row, and spills the entries for which sets will not do.
+
+#include "core/decision/installer.hpp"
+#include "core/table/bundles.hpp"
+
+namespace kestrel {
+
+std::expected<Catalog*, ShelvingFault> Installer::add_catalog(const CatalogBody& body, Slot from) {
+  std::vector<PrefixIndex::Repeat> repeats;
+  const auto added = shelve(table_, body, from, repeats);
+  if (!added) return added;
+  Catalog& catalog = **added;
+  for (const auto [entry, id] : repeats) {
+    const Whereabouts first = whereabouts_of(table_, group_of(id));
+    PrefixId row = first_of(first.rows);
+    const Label label = table_.prefixes.label(catalog.place_of_entry(entry));
+    if (first.is_in_sets()) {
+      row = table_.annex(id);
+      spill(table_.catalogs[first.catalog], first, row);
+      add_twin(table_, table_.catalogs[first.catalog], entry_at(first.block, place_of(id)), {row});
+    } else if (!label.empty() && !table_.is_listed(id) && table_.prefixes.label(id).empty()) {
+      add_label(group_of(id), label);
+    }
+    add_twin(table_, catalog, entry, {row, !is_same_label(label, table_.prefixes.label(row))});
+  }
+  return added;
+}
+
+void Installer::spill(Catalog& catalog, Whereabouts some, PrefixId row) {
+  sets_.decide(catalog);
+  const bool is_in_place = row == first_of(some.ids);
+  catalog.has_spilled_in_place |= is_in_place;
+  ++spill_count_;
+  for_each_whereabouts(table_, some.ids, [&](Whereabouts& alike) {
+    const RowRef bundle = keep_one_state(table_, alike);
+    for (const CatalogOffer& offer : catalog.offers) {
+      alike.keep_alike_in(offer.entries.in_block(alike.block));
+    }
+    spill_alike(catalog, alike, bundle, is_in_place ? alike.ids : group_of(row));
+  });
+}
+
+// No route changes, but for a sweep that may have passed the rows and not the catalog.
+void Installer::spill_alike(Catalog& catalog, const Whereabouts& alike, RowRef bundle,
+                            PrefixGroup rows) {
+  const EntrySet entries = alike.entries();
+  const OfferId installed =
+      bundle.row == no_row ? OfferId::none : table_.page(bundle.page).installed(bundle.row);
+  catalog.spilled |= entries;
+  RoutePage& page = table_.page(rows.page);
+  const RowIndex row = table_.isolate(rows);
+  for (CatalogOffer& offer : catalog.offers) {
+    if (!offer.entries.intersects(entries)) continue;
+    offer.entries -= entries;
+    if (offer.entries.empty()) sets_.mark(catalog);
+    const Column column = page.column_for(offer.source);
+    page.set_offer(row, column, offer.id);
+    if (offer.id == installed) page.set_best_column(row, column);
+    table_.offers.retain(offer.id, count_bits(rows.prefixes));
+  }
+  if (bundle.row != no_row) {
+    page.copy_output(row, table_.page(bundle.page), bundle.row);
+    remove_from_bundle(table_, bundle, entries);
+    table_.on_row_moved({rows.page, row});
+  }
+  if (is_sweeping_) sweep(rows.page);
+}
+
+void Installer::set_named_offer(Slot slot, Catalog& catalog, const EntrySet& entries,
+                                OfferId offer) {
+  if (CatalogInstaller::has_room(catalog, slot, offer)) {
+    sets_.set_offer(slot, catalog, entries, offer);
+    return;
+  }
+  for_each_block(catalog, entries, [&](PrefixGroup ids) { set_offer(slot, ids, offer); });
+}
+
+void Installer::set_listed_offer(Slot slot, PrefixGroup ids, OfferId offer) {
+  for_each_whereabouts(table_, ids, [&](Whereabouts& some) {
+    const bool is_labelled = offer == OfferId::none || table_.offers[offer].is_labelled();
+    const bool has_label = some.keep_alike_in(table_.prefixes.labels(some.rows.page).labelled());
+    const bool fits = is_labelled || !has_label;
+    OfferId listed = offer;
+    if (offer != OfferId::none && fits) listed = listed_form(slot, some, offer);
+    if (some.is_in_sets()) {
+      Catalog& catalog = table_.catalogs[some.catalog];
+      if (fits && CatalogInstaller::has_room(catalog, slot, listed)) {
+        sets_.set_offer(slot, catalog, some.entries(), listed);
+      } else {
+        spill(catalog, some, first_of(some.ids));
+        set_offer_in_rows(slot, some.rows, listed);
+      }
+    } else {
+      set_offer_in_rows(slot, some.rows, listed);
+    }
+    if (listed != OfferId::none && fits) table_.offers.release(listed);
+  });
+}
+
+// The offer as a catalog holds it, with a reference. Our own route bears a catalog's name if that
+// was cut for it, since announcing it under the name discloses the catalog. It may narrow the
+// prefixes.
+OfferId Installer::listed_form(Slot slot, Whereabouts& some, OfferId offer) {
+  const Offer route = table_.offers[offer];
+  if (route.is_labelled() && slot != local_slot) {
+    table_.offers.retain(offer);
+    return offer;
+  }
+  route.replace_lead(0, {}, true, fitted_);
+  if (slot != local_slot) return table_.offers.intern(fitted_);
+  Homes homes;
+  if (const PrefixMask twins = table_.twins.in_page(some.rows.page); some.keep_alike_in(twins)) {
+    some.keep_alike_in(some.rows.prefixes & -some.rows.prefixes);
+    homes = table_.twins.homes_of(first_of(some.rows));
+  }
+  if (table_.page(some.rows.page).use() == PageUse::entries) {
+    const PageRole role = table_.catalogs.role(some.rows.page);
+    homes.push_back({role.catalog, entry_at(role.block, lowest_bit(some.rows.prefixes))});
+  }
+  const auto is_cut_for_it = [&](Home home) {
+    const Catalog& catalog = table_.catalogs[home.catalog];
+    return catalog.own_offer == fitted_ &&
+           (!catalog.twinned.has(home.entry) || !catalog.twin_at(home.entry).has_own_label);
+  };
+  if (const auto home = std::ranges::find_if(homes, is_cut_for_it); home != homes.end()) {
+    Offer::name_after(home->catalog, fitted_);
+  }
+  return table_.offers.intern(fitted_);
+}
+
+}  // namespace kestrel

@@ -1,0 +1,96 @@
+#include "core/import/catalog_cutter.hpp"
+
+namespace kestrel {
+namespace {
+
+// A catalog ends after a prefix in 1,024, once it has this many.
+constexpr std::size_t usual_least = 2560;
+constexpr unsigned end_bits = 10;
+// Every router in the mesh pays for each catalog, so only a few may be small.
+constexpr std::size_t most_remnants = 16;
+constexpr std::size_t smallest_remnant = 2;
+
+bool may_end_after(const Prefix& prefix) {
+  std::array<std::uint8_t, 16> address{};
+  std::ranges::copy(prefix.address().bytes(), address.begin());
+  const std::uint64_t key = load_big_u64(address.data()) ^ load_big_u64(&address[8]);
+  return (key ^ key >> 32) * 0x9e3779b97f4a7c15 >> (64 - end_bits) == 0;
+}
+
+}  // namespace
+
+void CatalogCutter::add(std::span<const Prefix> prefixes, Offer offer) {
+  label_.clear();
+  for (const std::uint32_t community : offer.lead()) label_.u32(community);
+  offer.replace_lead(offer.lead().size(), {}, true, kind_.second);
+  Pile* pile = nullptr;
+  for (const Prefix& prefix : prefixes) {
+    if (prefix.length() == 0 || is_listed(prefix)) continue;
+    if (pile == nullptr || kind_.first != prefix.family()) {
+      kind_.first = prefix.family();
+      pile = &piles_[kind_];
+      pile->labels.append(label_.bytes());
+    }
+    pile->items.push_back({prefix, static_cast<std::uint8_t>(label_.size()),
+                           static_cast<std::uint32_t>(pile->labels.size() - label_.size())});
+    if (pile->items.size() == most_entries ||
+        (pile->items.size() >= usual_least && may_end_after(prefix))) {
+      cut(kind_, *std::exchange(pile, nullptr));
+    }
+  }
+}
+
+bool CatalogCutter::is_listed(const Prefix& prefix) const {
+  const PrefixId id = table_.prefixes.find(prefix);
+  if (id == PrefixIndex::absent || !table_.is_listed(id)) {
+    return false;
+  }
+  Homes homes = table_.twins.homes_of(first_of(whereabouts_of(table_, group_of(id)).rows));
+  if (const PageRole role = table_.catalogs.role(page_of(id)); role.catalog != no_catalog) {
+    homes.push_back({role.catalog, entry_at(role.block, place_of(id))});
+  }
+  return std::ranges::any_of(homes, [&](Home home) {
+    const Catalog& catalog = table_.catalogs[home.catalog];
+    return catalog.own_offer == kind_.second &&
+           is_same_label(table_.prefixes.label(catalog.place_of_entry(home.entry)), label_.bytes());
+  });
+}
+
+bool CatalogCutter::finish_some() {
+  if (piles_.empty()) {
+    remnants_ = 0;
+    return true;
+  }
+  auto last = piles_.extract(piles_.begin());
+  const std::size_t size = last.mapped().items.size();
+  if (size >= block_size || (size >= smallest_remnant && ++remnants_ <= most_remnants)) {
+    cut(last.key(), last.mapped());
+  }
+  return false;
+}
+
+// Without room for a catalog, its prefixes are offered loose.
+void CatalogCutter::cut(const Kind& kind, Pile& pile) {
+  std::vector<ListedPrefix> entries;
+  entries.reserve(pile.items.size());
+  for (const auto& [prefix, label_size, label_start] : pile.items) {
+    entries.push_back({prefix, pile.labels.bytes().subspan(label_start, label_size)});
+  }
+  Buffer bytes;
+  for (std::span<const ListedPrefix> rest = entries; !rest.empty(); bytes.clear()) {
+    const std::size_t count = entries_that_fit(rest);
+    write_body(rest.first(count), bytes);
+    rest = rest.subspan(count);
+    std::fill_n(bytes.prepare(PrefixIndex::overread), PrefixIndex::overread, 0);
+    const CatalogBody body = read_body(bytes.bytes()).value();
+    const CatalogId known = table_.catalogs.find(body.name);
+    const auto catalog =
+        known != no_catalog ? &table_.catalogs[known] : installer_.add_catalog(body, local_slot);
+    if (!catalog) continue;
+    (*catalog)->own_offer = kind.second;
+    (*catalog)->idle_rounds = 0;
+  }
+  pile = {};
+}
+
+}  // namespace kestrel

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "core/decision/installer.hpp"
+
+namespace kestrel {
+
+// Lists our own prefixes in catalogs, before they are offered. The same prefixes in the same order
+// give the same catalogs, so a member's routers agree; and the prefixes themselves say where a
+// catalog ends, so lists that differ a little still have most catalogs in common.
+class CatalogCutter {
+ public:
+  CatalogCutter(Table& table, Installer& installer) : table_{table}, installer_{installer} {}
+
+  // Takes those that are not yet listed for this route. The offer must not be labelled.
+  void add(std::span<const Prefix> prefixes, Offer offer);
+  // Lists some of those that are left. True once there are none.
+  bool finish_some();
+
+ private:
+  // Prefixes whose routes differ only in their labels.
+  using Kind = std::pair<Family, std::vector<std::uint32_t>>;
+  struct Pile {
+    struct Item {
+      Prefix prefix;
+      std::uint8_t label_size = 0;
+      std::uint32_t label_start = 0;
+    };
+
+    std::vector<Item> items;
+    Buffer labels;
+  };
+
+  [[nodiscard]] bool is_listed(const Prefix& prefix) const;
+  void cut(const Kind& kind, Pile& pile);
+
+  Table& table_;
+  Installer& installer_;
+  std::map<Kind, Pile> piles_;
+  std::size_t remnants_ = 0;  // small catalogs, since the piles were last empty
+  Kind kind_;
+  Buffer label_;
+};
+
+}  // namespace kestrel

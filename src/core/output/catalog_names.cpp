@@ -1,0 +1,112 @@
+#include "core/output/catalog_names.hpp"
+
+#include "core/table/shelving.hpp"
+
+namespace kestrel {
+
+void CatalogNames::add_recipient(unsigned position) {
+  if (position >= by_position_.size()) by_position_.resize(position + 1);
+  takers_ |= bit(position);
+}
+
+void CatalogNames::remove_recipient(unsigned position) {
+  if ((takers_ & bit(position)) == 0) return;
+  by_position_[position] = {};
+  for (SlotMask* mask : {&takers_, &fetching_, &owed_replies_, &owed_bodies_}) {
+    *mask &= ~bit(position);
+  }
+  for (Audience& audience : by_catalog_) {
+    for (SlotMask* mask :
+         {&audience.knowing, &audience.fetching, &audience.wanting, &audience.excluded}) {
+      *mask &= ~bit(position);
+    }
+  }
+}
+
+void CatalogNames::name(const Catalog& catalog, SlotMask recipients) {
+  Audience& audience = grow_to(catalog.id);
+  audience.fetching |= recipients;
+  fetching_ |= recipients;
+  for (const unsigned position : SetBits{recipients}) ++by_position_[position].unanswered;
+  writer_.write({RecordKind::name, catalog.id, audience.serial, catalog.name}, recipients);
+}
+
+void CatalogNames::reconsider(unsigned position) {
+  for (Audience& audience : by_catalog_) audience.excluded &= ~bit(position);
+}
+
+void CatalogNames::forget(CatalogId id) {
+  Audience& audience = grow_to(id);
+  const SlotMask fetching = audience.fetching;
+  if ((audience.knowing | fetching) != 0) {
+    writer_.write({RecordKind::forget, id}, audience.knowing | fetching);
+  }
+  end_fetch(audience, fetching);
+  audience = {.serial = static_cast<std::uint16_t>(audience.serial + 1)};
+}
+
+void CatalogNames::end_fetch(Audience& audience, SlotMask recipients) {
+  audience.fetching &= ~recipients;
+  audience.wanting &= ~recipients;
+  for (const unsigned position : SetBits{recipients}) {
+    if (--by_position_[position].unanswered == 0) fetching_ &= ~bit(position);
+  }
+}
+
+bool CatalogNames::take_reply(unsigned position, const Record& reply) {
+  if ((fetching(reply.number) & bit(position)) == 0 || of(reply.number).serial != reply.serial) {
+    return false;
+  }
+  Audience& audience = by_catalog_[reply.number];
+  if (reply.kind == RecordKind::want) {
+    if ((audience.wanting & bit(position)) == 0)
+      by_position_[position].bodies.push_back(reply.number);
+    audience.wanting |= bit(position);
+    owed_bodies_ |= bit(position);
+    return false;
+  }
+  end_fetch(audience, bit(position));
+  (reply.kind == RecordKind::have ? audience.knowing : audience.excluded) |= bit(position);
+  return true;
+}
+
+void CatalogNames::owe_reply(unsigned position, const Record& reply) {
+  if ((takers_ & bit(position)) == 0) return;
+  if (reply.kind == RecordKind::forget) {
+    by_position_[position].replies.erase(reply.number);
+    return;
+  }
+  by_position_[position].replies[reply.number] = {reply.kind, reply.serial};
+  owed_replies_ |= bit(position);
+}
+
+void CatalogNames::send_replies(SlotMask ready) {
+  for (const unsigned position : SetBits{ready & owed_replies_}) {
+    for (const auto& [number, reply] : std::exchange(by_position_[position].replies, {})) {
+      writer_.write({reply.kind, number, reply.serial}, bit(position));
+    }
+  }
+  owed_replies_ &= ~ready;
+}
+
+void CatalogNames::send_bodies(SlotMask ready) {
+  Buffer body;
+  for (const unsigned position : SetBits{ready & owed_bodies_}) {
+    Taker& taker = by_position_[position];
+    for (std::size_t sent = 0;
+         sent < bytes_in_a_round && taker.bodies_sent < taker.bodies.size();) {
+      const CatalogId id = taker.bodies[taker.bodies_sent++];
+      if ((of(id).wanting & bit(position)) == 0) continue;
+      body.clear();
+      write_body(table_, table_.catalogs[id], body);
+      writer_.write({.kind = RecordKind::body, .number = id, .bytes = body.bytes()}, bit(position));
+      sent += body.size();
+    }
+    if (taker.bodies_sent < taker.bodies.size()) continue;
+    taker.bodies = std::vector<CatalogId>{};
+    taker.bodies_sent = 0;
+    owed_bodies_ &= ~bit(position);
+  }
+}
+
+}  // namespace kestrel

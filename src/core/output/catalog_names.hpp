@@ -1,0 +1,87 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
+#include <vector>
+
+#include "core/output/catalog_writer.hpp"
+
+namespace kestrel {
+
+// Which catalogs one bank's recipients know by our numbers, which are the catalogs' ids; and the
+// replies and bodies that they are owed. None of that grows while a recipient does not read.
+class CatalogNames {
+ public:
+  CatalogNames(const Table& table, CatalogWriter& writer) : table_{table}, writer_{writer} {}
+
+  void add_recipient(unsigned position);
+  void remove_recipient(unsigned position);
+  // Those who take catalogs.
+  [[nodiscard]] SlotMask takers() const { return takers_; }
+
+  // They have said that they have it.
+  [[nodiscard]] SlotMask knowing(CatalogId id) const { return of(id).knowing; }
+  // They have yet to say so, and its routes wait for that.
+  [[nodiscard]] SlotMask fetching(CatalogId id) const { return of(id).fetching; }
+  // Those for whom that holds of any catalog.
+  [[nodiscard]] SlotMask fetching() const { return fetching_; }
+  // It has not been named to them, and might be.
+  [[nodiscard]] SlotMask strangers(CatalogId id) const {
+    const Audience& audience = of(id);
+    return takers_ & ~(audience.knowing | audience.fetching | audience.excluded);
+  }
+  void name(const Catalog& catalog, SlotMask recipients);
+  // They get its routes in UPDATEs, until reconsider().
+  void exclude(CatalogId id, SlotMask recipients) { grow_to(id).excluded |= recipients; }
+  void reconsider(unsigned position);
+  void forget(CatalogId id);
+
+  // A WANT, HAVE or REFUSE. Returns whether the catalog's routes have ceased to wait.
+  bool take_reply(unsigned position, const Record& reply);
+  // One of ours. A FORGET takes back the one that is owed for its number.
+  void owe_reply(unsigned position, const Record& reply);
+  [[nodiscard]] SlotMask owed() const { return owed_replies_ | owed_bodies_; }
+  void send_replies(SlotMask ready);
+  // As many as make a round.
+  void send_bodies(SlotMask ready);
+
+ private:
+  struct Audience {
+    SlotMask knowing = 0;
+    SlotMask fetching = 0;
+    SlotMask wanting = 0;  // of those. Each is sent the body once
+    SlotMask excluded = 0;
+    std::uint16_t serial = 0;
+  };
+  struct OwedReply {
+    RecordKind kind{};
+    std::uint16_t serial = 0;
+  };
+  struct Taker {
+    boost::unordered_flat_map<std::uint16_t, OwedReply> replies;  // by its numbers
+    std::vector<CatalogId> bodies;
+    std::size_t bodies_sent = 0;
+    std::size_t unanswered = 0;
+  };
+
+  [[nodiscard]] const Audience& of(CatalogId id) const {
+    static constexpr Audience nobody;
+    return id < by_catalog_.size() ? by_catalog_[id] : nobody;
+  }
+  Audience& grow_to(CatalogId id) {
+    if (id >= by_catalog_.size()) by_catalog_.resize(id + 1);
+    return by_catalog_[id];
+  }
+  void end_fetch(Audience& audience, SlotMask recipients);
+
+  const Table& table_;
+  CatalogWriter& writer_;
+  std::vector<Audience> by_catalog_;
+  std::vector<Taker> by_position_;
+  SlotMask takers_ = 0;
+  SlotMask fetching_ = 0;
+  SlotMask owed_replies_ = 0;
+  SlotMask owed_bodies_ = 0;
+};
+
+}  // namespace kestrel

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "core/output/recipients.hpp"
+#include "core/wire/catalog_records.hpp"
+
+namespace kestrel {
+
+// About as much as a socket should queue.
+inline constexpr std::size_t bytes_in_a_round = 60'000;
+
+// Puts the records of docs/catalogs.md into messages, for one bank.
+class CatalogWriter {
+ public:
+  explicit CatalogWriter(const Recipients& recipients) : recipients_{recipients} {}
+
+  void remove_recipient(unsigned position);
+
+  // One without a set.
+  void write(const Record& record, SlotMask recipients);
+  // An ASK or an ANSWER, with `number` for the catalog.
+  void write(RecordKind kind, std::uint16_t number, const Catalog& catalog, const EntrySet& entries,
+             SlotMask recipients);
+  void withdraw(const Catalog& catalog, const EntrySet& entries, Blame blame, SlotMask recipients);
+  // To recipients of one kind. `head` is a number that no other encoding has had.
+  void announce(const Catalog& catalog, const EntrySet& entries, Blame blame,
+                const ExportedRoute& route, std::uint64_t head, SlotMask recipients);
+
+  // Hands the messages to the recipients.
+  void finish();
+  [[nodiscard]] SlotMask has_messages() const { return has_messages_; }
+  // The most that one recipient will be handed.
+  [[nodiscard]] std::size_t fullest() const { return fullest_; }
+
+ private:
+  struct Taker {
+    Buffer messages;
+    std::optional<std::size_t> open;  // where the last one starts
+    std::uint64_t head = 0;           // these two are in force in that
+    Blame blame;
+  };
+
+  // Its open message has room for `size` bytes more.
+  Taker& make_room(unsigned position, std::size_t size);
+  void encode_with_set(RecordKind kind, std::uint16_t number, const Catalog& catalog,
+                       const EntrySet& entries);
+  void append_route(unsigned position, Taker& taker, Blame blame, unsigned count);
+
+  const Recipients& recipients_;
+  std::vector<Taker> by_position_;
+  SlotMask has_messages_ = 0;
+  std::size_t fullest_ = 0;
+  Buffer record_;
+  Buffer specimen_;  // a whole UPDATE
+  std::uint64_t specimen_head_ = 0;
+};
+
+}  // namespace kestrel

@@ -1,0 +1,185 @@
+// What the writer does only for prefixes that are in catalogs. A recipient that knows a catalog
+// gets sets of its entries, and any other gets their prefixes in UPDATEs.
+
+#include "core/output/update_writer.hpp"
+#include "core/table/bundles.hpp"
+
+namespace kestrel {
+
+bool UpdateWriter::announce_bundle(RowRef row, SlotMask targets) {
+  const Catalog& catalog = table_.catalog_of(row.page);
+  EntrySet rest{table_.bundle(row).entries};
+  shares_.clear();
+  do {
+    PrefixGroup places = first_block(catalog, rest);
+    const SlotMask accepted = encode_for(targets & audience_, places);
+    const SlotMask by_name = accepted & names_.knowing(catalog.id) & ~spelling_;
+    const bool is_whole = accepted == by_name && (targets & discerning_) == 0;
+    const EntrySet part = is_whole ? rest : EntrySet{lowest_bit(rest.blocks()), places.prefixes};
+    add_named(catalog, part, by_name);
+    if (accepted != by_name) {
+      list_announced_rows();
+      announced_rows_ = {places, accepted & ~by_name};
+    }
+    add_share(accepted, part);
+    rest -= part;
+  } while (!rest.empty() && !has_written_enough());
+
+  for (const auto& [accepted, entries] : shares_) {
+    const RowRef part = isolate(table_, row, entries);
+    record(part, targets, accepted);
+    merge_bundle(table_, part);
+  }
+  return rest.empty();
+}
+
+void UpdateWriter::add_share(SlotMask recipients, const EntrySet& entries) {
+  const auto same = std::ranges::find(shares_, recipients, &Share::recipients);
+  (same != shares_.end() ? *same : shares_.emplace_back(recipients)).entries |= entries;
+}
+
+SlotMask UpdateWriter::announce_by_name(PrefixGroup rows, SlotMask recipients) {
+  const SlotMask by_name = recipients & names_.knowing(catalog_) & ~spelling_;
+  if (by_name == 0) return recipients;
+  EntrySet entries;
+  if (const PageRole role = table_.catalogs.role(rows.page); role.catalog == catalog_) {
+    entries.add(role.block, rows.prefixes);
+  } else {
+    for (const unsigned place : SetBits{rows.prefixes}) {
+      entries.add(table_.twins.leave_by(prefix_id(rows.page, place), catalog_).value());
+    }
+  }
+  add_named(table_.catalogs[catalog_], entries, by_name);
+  return recipients & ~by_name;
+}
+
+// Any of a prefix's catalogs will do. The one by which its route last left is likeliest to be that
+// of others which go at the same time.
+SlotMask UpdateWriter::withdraw_by_name(PrefixGroup rows, SlotMask recipients) {
+  const PageRole role = table_.catalogs.role(rows.page);
+  if (role.catalog != no_catalog) {
+    if (const SlotMask knowing = recipients & names_.knowing(role.catalog); knowing != 0) {
+      catalogs_.withdraw(table_.catalogs[role.catalog], {role.block, rows.prefixes}, blame_,
+                         knowing);
+      recipients &= ~knowing;
+    }
+  }
+  const PrefixMask twins = rows.prefixes & table_.twins.in_page(rows.page);
+  const SlotMask takers = recipients & names_.takers();
+  if (twins == 0 || takers == 0) return recipients;
+  if (twins != rows.prefixes) add_withdrawn({rows.page, rows.prefixes & ~twins}, takers);
+  for (const unsigned place : SetBits{twins}) {
+    SlotMask left = takers;
+    for (const Home home : table_.twins.homes_of(prefix_id(rows.page, place))) {
+      const SlotMask knowing = left & names_.knowing(home.catalog);
+      if (knowing != 0) withdrawn_entries_.push_back({knowing, blame_, home});
+      if ((left &= ~knowing) == 0) break;
+    }
+    if (left != 0) add_withdrawn({rows.page, bit(place)}, left);
+  }
+  return recipients & ~takers;
+}
+
+void UpdateWriter::write_withdrawn_entries() {
+  if (withdrawn_entries_.empty()) return;
+  const auto key = [](const WithdrawnEntry& of) {
+    return std::tuple{of.home.catalog, of.recipients, of.blame.asn, of.blame.several};
+  };
+  std::vector<WithdrawnEntry> all = std::exchange(withdrawn_entries_, {});
+  std::ranges::sort(all, {}, key);
+  for (auto next = all.begin(); next != all.end();) {
+    const WithdrawnEntry& first = *next;
+    EntrySet entries;
+    for (; next != all.end() && key(*next) == key(first); ++next) entries.add(next->home.entry);
+    catalogs_.withdraw(table_.catalogs[first.home.catalog], entries, first.blame, first.recipients);
+  }
+}
+
+void UpdateWriter::add_named(const Catalog& catalog, const EntrySet& entries, SlotMask recipients) {
+  if (recipients == 0) return;
+  if (&catalog != named_.catalog || recipients != named_.recipients || blame_ != named_.blame) {
+    flush_named();
+  }
+  named_.catalog = &catalog;
+  named_.recipients = recipients;
+  named_.blame = blame_;
+  named_.entries |= entries;
+}
+
+void UpdateWriter::flush_named() {
+  if (named_.entries.empty()) return;
+  for (std::size_t kind = 0, left = named_.recipients; left != 0; ++kind) {
+    const SlotMask members = recipients_.kinds()[kind] & left;
+    if (members == 0) continue;
+    left &= ~members;
+    catalogs_.announce(*named_.catalog, named_.entries, named_.blame, encodings_[kind].route,
+                       encodings_[kind].number, members);
+  }
+  named_.entries.clear();
+}
+
+SlotMask UpdateWriter::name_catalog(const Catalog& catalog, SlotMask targets) {
+  SlotMask strangers = targets & audience_ & names_.strangers(catalog.id);
+  if (strangers == 0) return audience_ & names_.fetching(catalog.id);
+  const OfferId route = offer_;
+  if (catalog_ == catalog.id) strangers &= ~introduce(catalog, route, strangers);
+  // A route that came in UPDATEs may go by a name that another route could disclose.
+  for (const CatalogOffer& offer : catalog.offers) {
+    if (strangers == 0 || !offer.is_eligible || table_.offers[offer.id].catalog() != catalog.id)
+      continue;
+    strangers &= ~introduce(catalog, offer.id, strangers);
+  }
+  start_route(route, catalog.family);
+  return audience_ & names_.fetching(catalog.id);
+}
+
+// A body shows every entry. So a catalog is named only to those who may have all that the source of
+// this offer has under its name, and whose filters would pass the offer for any entry. Returns
+// those on whom that is settled.
+SlotMask UpdateWriter::introduce(const Catalog& catalog, OfferId offer, SlotMask strangers) {
+  start_route(offer, catalog.family);
+  SlotMask allowed = strangers & audience_;
+  for (const CatalogOffer& other : catalog.offers) {
+    if (other.source == table_.offers[offer].source() && other.id != offer && other.is_eligible) {
+      allowed &= recipients_.audience(table_, other.id, catalog.family);
+    }
+  }
+  SlotMask passing = allowed;
+  for (EntrySet rest = EntrySet::all(catalog.size); !rest.empty() && passing != 0;) {
+    PrefixGroup places = first_block(catalog, rest);
+    passing = encode_for(passing, places) & ~spelling_;
+    if ((passing & discerning_) == 0) break;
+    rest.remove(lowest_bit(rest.blocks()), places.prefixes);
+  }
+  names_.name(catalog, passing);
+  names_.exclude(catalog.id, allowed & ~passing);
+  return allowed;
+}
+
+void UpdateWriter::withdraw_bundle(RowRef row, SlotMask targets) {
+  const Catalog& catalog = table_.catalog_of(row.page);
+  const Bundle& bundle = table_.bundle(row);
+  const SlotMask by_name = targets & names_.knowing(catalog.id);
+  if (by_name != 0) catalogs_.withdraw(catalog, EntrySet{bundle.entries}, blame_, by_name);
+  if (by_name == targets) return;
+  for_each_block(catalog, bundle.entries,
+                 [&](PrefixGroup places) { add_withdrawn(places, targets & ~by_name); });
+}
+
+void UpdateWriter::withdraw_bundle_if_refused(RowRef row, SlotMask targets) {
+  const Catalog& catalog = table_.catalog_of(row.page);
+  shares_.clear();
+  for (EntrySet rest{table_.bundle(row).entries}; !rest.empty();) {
+    PrefixGroup places = first_block(catalog, rest);
+    const SlotMask refused = targets & ~encode_for(targets, places);
+    const EntrySet part =
+        (targets & discerning_) == 0 ? rest : EntrySet{lowest_bit(rest.blocks()), places.prefixes};
+    if (refused != 0) add_share(refused, part);
+    rest -= part;
+  }
+  for (const auto& [refused, entries] : shares_) {
+    withdraw(isolate(table_, row, entries), refused, 0);
+  }
+}
+
+}  // namespace kestrel

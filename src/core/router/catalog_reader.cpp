@@ -1,0 +1,58 @@
+#include "core/router/catalog_reader.hpp"
+
+namespace kestrel {
+
+CatalogReader::Outcome CatalogReader::read(Bytes message) {
+  CatalogImporter* importer = rib.importer().catalogs_after_updates(source);
+  if (importer == nullptr) return table_is_full();
+  Reader reader{message};
+  Record record;
+  Outcome outcome;
+  do {
+    outcome = read_record(reader, record);
+    if (outcome) outcome = take(record, *importer);
+  } while (outcome && !reader.empty());
+  const Outcome stored = importer->end_message();
+  return stored ? outcome : stored;
+}
+
+CatalogReader::Outcome CatalogReader::take(const Record& record, CatalogImporter& importer) {
+  switch (record.kind) {
+    case RecordKind::name:
+      if (families[record.name.family]) return rib.fetcher().name(source, record, limits, now);
+      return malformed_catalogs("the session does not carry a name's family");
+    case RecordKind::body:
+      return rib.fetcher().body(source, record, now);
+    case RecordKind::forget:
+      rib.fetcher().forget(source, record.number, now);
+      break;
+    case RecordKind::want:
+    case RecordKind::have:
+    case RecordKind::refuse:
+      rib.exporter().take_reply(source, record);
+      break;
+    case RecordKind::head: {
+      const auto specimen = decode(record.bytes);
+      if (!specimen) return std::unexpected(specimen.error());
+      return importer.head(rib.import_profile(source), **specimen);
+    }
+    case RecordKind::announce:
+    case RecordKind::withdraw:
+    case RecordKind::answer:
+      return take_set(record, importer);
+    case RecordKind::blame:
+    case RecordKind::ask:
+      break;
+  }
+  return {};
+}
+
+CatalogReader::Outcome CatalogReader::take_set(const Record& record, CatalogImporter& importer) {
+  const CatalogId catalog = rib.fetcher().catalog_of(source, record.number);
+  if (catalog == no_catalog) return malformed_catalogs("a number is used before our HAVE");
+  if (record.kind == RecordKind::answer) return {};
+  ++updates;
+  return importer.take(source, catalog, record);
+}
+
+}  // namespace kestrel

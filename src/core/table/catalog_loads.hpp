@@ -1,0 +1,72 @@
+#pragma once
+
+#include <span>
+
+#include "core/table/table.hpp"
+
+// Nearly all that a change to a catalog costs is waiting for memory, and it takes three loads in a
+// row to reach a set or an offer. So a few catalogs take each step together, and the waits overlap.
+
+namespace kestrel {
+
+// Which parts of a catalog some work will read.
+struct CatalogParts {
+  bool offers = false;
+  bool ranks = false;  // the offers' attributes
+  bool twins = false;
+  bool bundles = false;
+};
+
+inline constexpr unsigned load_steps = 3;
+
+// `blocks` are those whose sets will be read. Zero stands for the changed ones.
+inline void start_loading(const Table& table, CatalogId id, unsigned step, CatalogParts parts,
+                          std::uint64_t blocks) {
+  const Catalog& catalog = table.catalogs[id];
+  if (step == 0) {
+    prefetch_bytes(&catalog, reinterpret_cast<const char*>(&catalog.fetched_from) -
+                                 reinterpret_cast<const char*>(&catalog));
+    return;
+  }
+  blocks = blocks == 0 ? catalog.changed.blocks() : blocks & catalog.all_blocks();
+  const auto load = [](const auto& items) {
+    if (!items.empty())
+      prefetch_bytes(items.data(), std::min(items.size() * sizeof(items[0]), 512UZ));
+  };
+  if (step == 1) {
+    if (parts.offers) load(catalog.offers);
+    if (parts.offers) catalog.changed.prefetch(blocks);
+    if (parts.twins) load(catalog.twins);
+    if (parts.twins) catalog.spilled.prefetch(blocks & catalog.spilled.blocks());
+    if (parts.twins) catalog.twinned.prefetch(catalog.twinned.blocks());
+    if (!parts.bundles) return;
+    load(catalog.bundles);
+    load(catalog.pages);
+    table.prefetch_page(prefix_id(catalog.bundle_pages.front(), 0));
+    return;
+  }
+  for (const CatalogOffer& offer :
+       parts.offers ? std::span{catalog.offers} : std::span<const CatalogOffer>{}) {
+    offer.entries.prefetch(blocks & offer.entries.blocks());
+    if (parts.ranks) table.offers.prefetch(offer.id);
+  }
+  if (!parts.bundles) return;
+  table.page(catalog.bundle_pages.front()).prefetch_rows();
+  for (const Bundle& bundle : catalog.bundles) bundle.entries.prefetch(blocks);
+}
+
+// Calls `load(item, step)` for each step, and then `visit(item)`, for a few items at a time.
+template <typename Item, typename Load, typename Visit>
+void for_each_loaded(std::span<Item> items, const Load& load, const Visit& visit) {
+  constexpr std::size_t together = 12;
+  while (!items.empty()) {
+    const std::span<Item> some = items.first(std::min(together, items.size()));
+    items = items.subspan(some.size());
+    for (unsigned step = 0; step < load_steps; ++step) {
+      for (Item& item : some) load(item, step);
+    }
+    for (Item& item : some) visit(item);
+  }
+}
+
+}  // namespace kestrel

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <array>
+#include <boost/container/small_vector.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <memory>
+#include <vector>
+
+#include "core/table/prefix_index.hpp"
+
+namespace kestrel {
+
+// An entry of a catalog.
+struct Home {
+  CatalogId catalog = no_catalog;
+  Entry entry = 0;
+};
+using Homes = boost::container::small_vector<Home, 4>;
+
+// The way back from a twin's row to the catalogs that list it.
+//
+// Twins are strewn over all of a catalog's pages, and a row in each would cost every change several
+// waits for memory. So they are routed in *annexes*: pages that have copies of their prefixes and
+// labels, side by side. A place there is not the prefix's id, and only the three stages see it.
+class Twins {
+ public:
+  // The page's places at which twins are routed.
+  [[nodiscard]] PrefixMask in_page(PageId page) const {
+    const Page* found = find(page);
+    return found == nullptr ? 0 : found->places;
+  }
+  // The one by which its route last left comes first.
+  [[nodiscard]] Homes homes_of(PrefixId row) const;
+  // Its entry in that catalog, which becomes the first of its homes.
+  std::optional<Entry> leave_by(PrefixId row, CatalogId catalog);
+  void add_home(PrefixId row, Home home);
+  // Returns whether it has another.
+  bool remove_home(PrefixId row, CatalogId catalog);
+  void prefetch(PrefixId row) const {
+    if (const Page* page = find(page_of(row))) prefetch_line(&page->homes[place_of(row)]);
+  }
+
+  // Gives the prefix a place in an annex. It must get a home next.
+  PrefixId annex(PrefixIndex& prefixes, PrefixId id);
+  // The prefix's id, for a place in an annex.
+  [[nodiscard]] PrefixId id_at(PrefixId row) const {
+    return pages_[page_of(row)]->ids[place_of(row)];
+  }
+  // For one that has no home and no row left. Returns whether that was the last of its page.
+  bool leave_annex(PrefixIndex& prefixes, PrefixId row);
+
+ private:
+  struct Page {
+    PrefixMask places = 0;
+    PrefixMask annexed = 0;
+    std::array<std::array<Home, 2>, page_size> homes;
+    std::array<PrefixId, page_size> ids{};
+  };
+
+  [[nodiscard]] const Page* find(PageId page) const {
+    return page < pages_.size() ? pages_[page].get() : nullptr;
+  }
+  Page& grow_to(PageId page);
+  void store(PrefixId row, const Homes& homes);
+
+  std::vector<std::unique_ptr<Page>> pages_;
+  boost::unordered_flat_map<PrefixId, std::vector<Home>> further_homes_;
+  std::vector<PageId> open_annexes_;  // those with room
+};
+
+}  // namespace kestrel
