@@ -265,11 +265,12 @@ void SimulatedExchange::check_forwarding(RouterIndex router, const Prefix& prefi
 }
 
 void SimulatedExchange::check_nothing_leaked() {
-  // A prefix keeps its id while a neighbor has a place for it, so ids are freed one hop at a time.
-  for (std::uint64_t forgotten = 0;
-       std::exchange(forgotten, total().forgotten) < total().forgotten;) {
-    advance(Seconds{40});
-  }
+  // A catalog is forgotten within two minutes of its last offer, one hop at a time.
+  std::uint64_t forgotten = 0;
+  do {
+    forgotten = total().forgotten;
+    advance(Seconds{130});
+  } while (forgotten < total().forgotten);
   for (const Node& each : nodes_) {
     if (each.is_alive()) each.monitor().check_empty();
   }

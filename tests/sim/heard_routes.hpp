@@ -2,23 +2,31 @@
 
 #include <fmt/format.h>
 
-#include <set>
-
 #include "core/router/router.hpp"
-#include "sim/model/group_book.hpp"
+#include "sim/model/catalog_book.hpp"
 
 namespace kestrel::sim {
 
 // All that one neighbor has offered on a session, in a plain map beside the router's table.
 class HeardRoutes {
  public:
-  explicit HeardRoutes(const GroupBook::Terms& terms) : terms_{terms} {}
+  explicit HeardRoutes(const CatalogBook::Terms& terms = {}) : terms_{terms} {}
 
-  // False if the message must end the session.
-  bool read(MessageType type, Bytes body) {
-    return type == MessageType::update ? read_update(body) : read_groups(body);
+  // Both throw catalogs::Breach if the message breaks a rule.
+  void read_update(Bytes body) {
+    const auto decoded = decoder_.decode(body, terms_.dialect);
+    catalogs::require(decoded.has_value(), "an UPDATE is malformed");
+    apply(**decoded);
+  }
+  std::vector<catalogs::Record> read_catalogs(Bytes body, catalogs::Library& library) {
+    CatalogMeaning meaning = book_.read(body, terms_, library);
+    for (const auto& [prefixes, attributes] : meaning.routes) {
+      for (const Prefix& prefix : prefixes) set(prefix, attributes.get());
+    }
+    return std::move(meaning.records);
   }
 
+  catalogs::Turns& turns() { return book_.turns; }
   [[nodiscard]] const std::map<Prefix, Attributes>& routes() const { return routes_; }
 
   // Says how the table differs, if it does.
@@ -33,7 +41,7 @@ class HeardRoutes {
       const auto route = choice ? choice->offered_by(neighbor.slot()) : std::nullopt;
       if (!route) return "no route to " + to_string(prefix);
       choice->unpack_received(*route, stored);
-      if (stored == attributes || ambiguous_.contains(prefix)) continue;
+      if (stored == attributes) continue;
       return fmt::format("other attributes for {}, with {} communities instead of {}",
                          to_string(prefix), stored.communities.size(),
                          attributes.communities.size());
@@ -42,20 +50,7 @@ class HeardRoutes {
   }
 
  private:
-  bool read_groups(Bytes body) {
-    const auto meaning = book_.read(body, terms_);
-    if (!meaning) return false;
-    for (const auto& [prefixes, attributes] : meaning->routes) {
-      for (const Prefix& prefix : prefixes) set(prefix, attributes.get());
-    }
-    ambiguous_.insert(meaning->ambiguous.begin(), meaning->ambiguous.end());
-    return true;
-  }
-
-  bool read_update(Bytes body) {
-    const auto decoded = decoder_.decode(body, terms_.dialect);
-    if (!decoded) return false;
-    Update& update = **decoded;
+  void apply(Update& update) {
     for (const Nlri nlri : update.withdrawn) {
       for_each_prefix(nlri, [&](const Prefix& prefix) { set(prefix, nullptr); });
     }
@@ -66,20 +61,17 @@ class HeardRoutes {
         set(prefix, update.treat_as_withdraw ? nullptr : &update.attributes);
       });
     }
-    return true;
   }
 
   void set(const Prefix& prefix, const Attributes* attributes) {
     routes_.erase(prefix);
-    ambiguous_.erase(prefix);
     if (attributes != nullptr) routes_.emplace(prefix, *attributes);
   }
 
-  GroupBook::Terms terms_;
-  GroupBook book_;
+  CatalogBook::Terms terms_;
+  CatalogBook book_;
   UpdateDecoder decoder_;
   std::map<Prefix, Attributes> routes_;
-  std::set<Prefix> ambiguous_;
 };
 
 }  // namespace kestrel::sim

@@ -44,7 +44,7 @@ Tally run_seed(Seed seed, const CampaignOptions& options) {
   if (!options.compares) return outcome.total;
   settings.groups = Groups::none;
   if (const auto difference = first_difference(outcome, run_campaign(seed, settings))) {
-    throw BrokenPromise{"with and without route groups, " + *difference};
+    throw BrokenPromise{"with and without catalogs, " + *difference};
   }
   return outcome.total;
 }
@@ -68,8 +68,9 @@ int run_campaigns(const CampaignOptions& options) {
       ++failures;
     }
   }
-  fmt::print("{} routes announced, {} of them by name; {} labels defined; {} places forgotten\n",
-             total.announced, total.announced_by_name, total.labels, total.forgotten);
+  fmt::print(
+      "{} routes announced, {} of them by name; {} bodies sent; {} names refused, {} forgotten\n",
+      total.announced, total.announced_by_name, total.bodies, total.refusals, total.forgotten);
   fmt::print("{} routes withdrawn, {} of them as a last resort; {} suspicions\n", total.withdrawn,
              total.last_resorts, total.suspicions);
   fmt::print("{} blackhole requests passed on; {} routes shared; {} leases ended\n",
@@ -115,7 +116,7 @@ int main(int argc, char** argv) try {
       ->excludes("--features");
   campaign->add_flag("--reloads", options.has_reloads, "let them overlap, on large tables")
       ->excludes("--storms", "--features");
-  campaign->add_flag("--compare", options.compares, "the tables with route groups and without");
+  campaign->add_flag("--compare", options.compares, "the tables with catalogs and without");
   campaign->add_flag("--narrate", options.is_narrated, "print the faults and the routers' logs");
   StudyOptions study;
   add_study_command(app, study);

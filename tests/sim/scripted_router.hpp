@@ -58,11 +58,10 @@ class ScriptedRouter : private Host {
             .four_byte_as = true,
             .route_refresh = true};
   }
-  [[nodiscard]] Open open_with_groups(std::size_t neighbor,
-                                      std::uint32_t limit = default_max_prefixes) const {
+  [[nodiscard]] Open open_with_catalogs(std::size_t neighbor) const {
     Open open = usual_open(neighbor);
     open.extended_messages = true;
-    open.group_limit = limit;
+    open.catalogs = true;
     return open;
   }
   static Buffer greeting(const Open& open) {
@@ -104,6 +103,21 @@ class ScriptedRouter : private Host {
     Buffer message;
     update.write(nlri.bytes(), extended_message_limit, message);
     send(id, message.bytes());
+  }
+  // Visits each whole message that the router has sent since the last call.
+  template <typename Visit>
+  void take_sent(ConnectionId id, const Visit& visit) {
+    std::size_t whole = 0;
+    while (const auto message = frame_message(line(id).sent.bytes().subspan(whole)).value()) {
+      whole += message->size();
+    }
+    // The visitor may make the router send more.
+    const std::vector taken(line(id).sent.bytes().begin(), line(id).sent.bytes().begin() + whole);
+    line(id).sent.drop_front(whole);
+    for (Bytes rest = taken; const auto message = frame_message(rest).value();) {
+      visit(*message);
+      rest = rest.subspan(message->size());
+    }
   }
   void make_room(ConnectionId id, std::size_t room) {
     line(id).room = room;

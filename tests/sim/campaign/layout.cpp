@@ -214,8 +214,6 @@ class Architect {
     cable.buffer = std::max(smallest_buffer_, dice_.one_in(2) ? least : 65536);
     cable.has_bfd = !dice_.one_in(odds_of_no_bfd_);
     cable.is_antique = is_small(router) && is_small(neighbor) && dice_.one_in(4);
-    cable.most_places = dice_.one_in(5) ? dice_.below(std::size_t{2} * layout_.prefixes)
-                                        : CableTraits{}.most_places;
     net_.connect(router, neighbor, neighbor_is);
     layout_.links.emplace_back(router, neighbor);
 

@@ -16,9 +16,9 @@ constexpr std::size_t most_histories = 1000;
 Tally& Tally::operator+=(const Tally& other) {
   for (const auto counter :
        {&Tally::messages, &Tally::announced, &Tally::withdrawn, &Tally::repeated,
-        &Tally::sessions_lost, &Tally::held, &Tally::announced_by_name, &Tally::labels,
-        &Tally::forgotten, &Tally::last_resorts, &Tally::suspicions, &Tally::blackholes,
-        &Tally::shared, &Tally::leases_ended, &Tally::second_choices}) {
+        &Tally::sessions_lost, &Tally::held, &Tally::announced_by_name, &Tally::bodies,
+        &Tally::refusals, &Tally::forgotten, &Tally::last_resorts, &Tally::suspicions,
+        &Tally::blackholes, &Tally::shared, &Tally::leases_ended, &Tally::second_choices}) {
     this->*counter += other.*counter;
   }
   return *this;
@@ -29,6 +29,12 @@ Monitor::Monitor(Witness& witness, const Blueprint& blueprint, Router& router,
     : witness_{witness}, blueprint_{blueprint}, router_{router}, kernel_{kernel}, tally_{tally} {
   router.add_observer(*this);
   router.add_table_observer(*this);
+  after_reconfiguring();
+}
+
+void Monitor::after_reconfiguring() {
+  has_all_changed_ = true;
+  own_catalogs_.follow(router_.config(), witness_.library);
 }
 
 void Monitor::neighbor_up(const Neighbor& neighbor) {
@@ -82,13 +88,15 @@ void Monitor::reconsider_offers(const Socket& socket) {
 
 void Monitor::route_changed(const RouteChange& change) {
   const Selection selection = router_.selection();
-  const auto route = selection.choice_for(change.group).installed();
   const auto is_ours = [&](std::uint32_t asn) {
     return witness_.member_of(Asn{asn}) == blueprint_.self.asn;
   };
-  if (route && std::ranges::any_of(route->path(), is_ours)) {
-    fail("promise 1: installed a path with its own AS");
-  }
+  selection.for_each_choice(change.group, [&](const auto& choice) {
+    const auto route = choice.installed();
+    if (route && std::ranges::any_of(route->path(), is_ours)) {
+      fail("promise 1: installed a path with its own AS");
+    }
+  });
   for (const unsigned place : SetBits{change.group.prefixes}) {
     installed_at_[selection.prefixes().prefix(prefix_id(change.group.page, place))] =
         witness_.world.now();
@@ -259,6 +267,8 @@ bool Monitor::check_neighbor(const LiveSession& session, const Prefix& prefix,
   Duration wait = std::max(age, is_stale ? now - stale_since : Duration{});
   // Routes wait for the kernel, but only for as long as promise 2 allows.
   if (kernel_ != nullptr && now < told.must_go_by) wait = std::min(wait, kernel_->idle_for());
+  // So they do for the neighbor's own reply to a name.
+  if (now < told.must_go_by) wait = std::min(wait, stream.transcript.awaited.free_for(prefix, now));
   // That a replacement is too long for the neighbor shows only when it is encoded.
   const bool may_wait = due || (best && is_bulky(best->attributes));
   if (!may_wait || wait >= announcement_deadline) {
@@ -313,6 +323,7 @@ void Monitor::check_counters(const LiveSession& session) const {
   };
   compare("suspicions", session.neighbor->is_suspect() ? 1 : 0, 0);
   compare("messages under way", out.under_way.size(), 0);
+  compare("names without an answer", out.catalogs ? out.catalogs->turns.unanswered() : 0, 0);
   compare("received", session.neighbor->received(), in.heard.size());
   compare("accepted", session.neighbor->accepted(),
           std::ranges::count_if(in.heard, [&](const auto& offer) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/router/router.hpp"
+#include "sim/model/own_catalogs.hpp"
 #include "sim/model/reference.hpp"
 #include "sim/world/network.hpp"
 #include "sim/world/slow_kernel.hpp"
@@ -15,7 +16,8 @@ struct Tally {
   std::uint64_t sessions_lost = 0;
   std::uint64_t held = 0;  // routes that neighbors now have from this router
   std::uint64_t announced_by_name = 0;
-  std::uint64_t labels = 0;  // places defined with one
+  std::uint64_t bodies = 0;
+  std::uint64_t refusals = 0;
   std::uint64_t forgotten = 0;
   std::uint64_t last_resorts = 0;
   std::uint64_t suspicions = 0;
@@ -38,6 +40,7 @@ struct Witness {
   std::function<void(RouterIndex)> on_route_change;
   std::map<Asn, Asn> second_numbers;  // to the first
   std::set<Asn> clients;              // of the route server, which makes them peers
+  catalogs::Library library;
 
   [[nodiscard]] Asn member_of(Asn number) const {
     const auto first = second_numbers.find(number);
@@ -56,7 +59,7 @@ class Monitor : private NeighborObserver, private TableObserver {
   void after_encoding(Socket& socket);
   void before_reading(Socket& socket, std::size_t count);
   void after_reading(const Socket& socket);
-  void after_reconfiguring() { has_all_changed_ = true; }
+  void after_reconfiguring();
   // The router has no work left: its choices are right, and it owes no withdrawal.
   void when_idle();
   // It has noticed each silent neighbor and each broken link, and forgiven each mended one.
@@ -88,13 +91,16 @@ class Monitor : private NeighborObserver, private TableObserver {
   void link_judged(const Neighbor& neighbor) override;
   void link_regraded(const Neighbor& neighbor) override;
   void route_changed(const RouteChange& change) override;
+  [[nodiscard]] bool follows_offers() const override { return true; }
   void offer_changed(const OfferChange& change) override;
   void note_change(PrefixGroup group);
   void note_equal_backup(const Prefix& prefix);
 
   void note_update(const LiveSession& session, Bytes body);
-  void note_group_message(const LiveSession& session, Bytes body, std::vector<Place>& defined);
-  void check_definitions(const Socket& socket, const std::vector<Place>& defined) const;
+  void note_catalog_message(const LiveSession& session, Bytes body);
+  void note_name(const LiveSession& session, const catalogs::Record& record);
+  void check_privacy(const LiveSession& session, const catalogs::Catalog& catalog) const;
+  void hear_replies(Socket& socket, const Transcript::Statement& statement) const;
   void note_routes(const LiveSession& session, std::vector<Prefix> prefixes,
                    const Transcript::SharedAttributes& attributes);
   void note_withdrawal(const LiveSession& session, const Prefix& prefix);
@@ -144,9 +150,11 @@ class Monitor : private NeighborObserver, private TableObserver {
   std::uint64_t last_resorts_ = 0;
   std::map<RouterIndex, Instant> last_heard_;
   UpdateDecoder decoder_;
+  OwnCatalogs own_catalogs_;
   std::map<RouterIndex, LiveSession> sessions_;
   ByPrefix<Instant> changed_at_;    // of every prefix that the router has met
   ByPrefix<Instant> installed_at_;  // the same, but for changes to a route server's second choices
+  std::map<Slot, ByPrefix<OfferId>> last_offers_;  // which tell a new offer from a new state
   ByPrefix<bool> touched_;
   ByPrefix<bool> unreviewed_;  // changed or withdrawn, and not yet seen right at every neighbor
   Instant review_at_;

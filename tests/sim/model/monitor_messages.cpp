@@ -19,7 +19,6 @@ void Monitor::after_encoding(Socket& socket) {
   Stream& stream = socket.out;
   Transcript& transcript = stream.transcript;
   const bool is_antique = socket.cable->traits.is_antique;
-  std::vector<Place> defined;
   // The bytes of a marker may go ahead of their message, as probes.
   while (transcript.parsed + marker_size < stream.encoded()) {
     const auto message = frame_message(stream.from(transcript.parsed)).value_or(std::nullopt);
@@ -32,21 +31,20 @@ void Monitor::after_encoding(Socket& socket) {
     if (message->type == MessageType::open) {
       const auto open = std::span{stream.bytes}.subspan(start, message->size());
       if (is_antique) hide_modern_capabilities(open);
-      transcript.group_limit = cap_group_limit(open, socket.cable->traits.most_places);
+      transcript.offers_catalogs = !is_antique && offers_catalogs(open);
     } else if (message->type == MessageType::route_refresh) {
       transcript.under_way.push_back(
           {.end = transcript.parsed, .refresh = decode_route_refresh(message->body)});
-    } else if (message->type != MessageType::update && message->type != group_message_type) {
+    } else if (message->type != MessageType::update && message->type != catalog_message_type) {
       continue;
     } else if (session_with(socket.cable->to) != &socket) {
       fail("sent routes outside an established session");
     } else if (message->type == MessageType::update) {
       note_update(sessions_.at(socket.cable->to), message->body);
     } else {
-      note_group_message(sessions_.at(socket.cable->to), message->body, defined);
+      note_catalog_message(sessions_.at(socket.cable->to), message->body);
     }
   }
-  check_definitions(socket, defined);
 }
 
 void Monitor::note_update(const LiveSession& session, Bytes body) {
@@ -72,47 +70,6 @@ void Monitor::note_update(const LiveSession& session, Bytes body) {
     auto attributes = std::make_shared<Attributes>(update.attributes);
     attributes->next_hop = announcement.next_hop;
     note_routes(session, prefixes_of(announcement.nlri), attributes);
-  }
-}
-
-void Monitor::note_group_message(const LiveSession& session, Bytes body,
-                                 std::vector<Place>& defined) {
-  const Socket& socket = *session.socket;
-  Transcript& transcript = session.socket->out.transcript;
-  const std::optional<std::uint32_t> limit = socket.in().transcript.group_limit;
-  if (!limit || !transcript.group_limit || socket.cable->traits.is_antique) {
-    fail(fmt::format("sent r{} route groups, which were not agreed", socket.cable->to));
-    return;
-  }
-  if (!transcript.groups) transcript.groups = std::make_unique<GroupBook>();
-  auto meaning =
-      transcript.groups->read(body, {*limit, session.plan->families, {.internal = true}});
-  if (!meaning || meaning->has_faulty_specimen || !meaning->ambiguous.empty()) {
-    fail(fmt::format("sent r{} a malformed group message: {}", socket.cable->to,
-                     meaning ? "the specimen or the labels" : meaning.error()));
-    return;
-  }
-  tally_.forgotten += meaning->forgotten;
-  if (!meaning->routes.empty()) ++tally_.messages;
-  for (Place& place : meaning->defined) {
-    if (!place.label.empty()) ++tally_.labels;
-    defined.push_back(std::move(place));
-  }
-  for (auto& [prefixes, attributes] : meaning->routes) {
-    if (attributes) tally_.announced_by_name += prefixes.size();
-    note_routes(session, std::move(prefixes), attributes);
-  }
-}
-
-// A definition must not give away a prefix or a community that policy keeps from the neighbor.
-void Monitor::check_definitions(const Socket& socket, const std::vector<Place>& defined) const {
-  const auto& told = socket.out.transcript.told;
-  for (const auto& [prefix, label] : defined) {
-    const auto route = told.find(prefix);
-    const auto is_sent = [&](Community one) { return route->second.attributes->has(one); };
-    if (route != told.end() && std::ranges::all_of(label, is_sent)) continue;
-    fail(fmt::format("defined {} for r{} without announcing it and its label of {}",
-                     to_string(prefix), socket.cable->to, label.size()));
   }
 }
 
@@ -146,6 +103,7 @@ void Monitor::before_reading(Socket& socket, std::size_t count) {
         transcript.heard.erase(prefix);
       }
     }
+    hear_replies(socket, statement);
     if (!statement.refresh) continue;
     for (auto& [prefix, told] : socket.out.transcript.told) {
       if (prefix.family() == statement.refresh) told.is_owed_again = true;

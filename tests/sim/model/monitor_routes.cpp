@@ -61,7 +61,10 @@ Instant Monitor::deadline_of(const Transcript::Told& told) const {
 void Monitor::note_end_of_offer(const OfferChange& change) {
   const Selection selection = router_.selection();
   const Source& source = selection.sources()[change.source];
-  if (change.before == OfferId::none || source.state == SourceState::lost) return;
+  if (source.state == SourceState::lost) {
+    last_offers_.erase(change.source);
+    return;
+  }
   const NeighborPlan* from =
       change.source == local_slot ? nullptr : &blueprint_.neighbors.at(index_of(source.port));
   const Instant deadline =
@@ -70,9 +73,11 @@ void Monitor::note_end_of_offer(const OfferChange& change) {
                from == nullptr ? never : sessions_.at(from->who.index).suspect_deadline);
   selection.for_each_choice(change.group, [&](const Choice& choice) {
     const auto offer = choice.offered_by(change.source);
-    if (offer && offer->id() == change.before) return;
+    const OfferId after = offer ? offer->id() : OfferId::none;
     for (const unsigned place : SetBits{choice.group().prefixes}) {
       const Prefix prefix = selection.prefixes().prefix(prefix_id(choice.group().page, place));
+      const OfferId before = std::exchange(last_offers_[change.source][prefix], after);
+      if (before == OfferId::none || before == after) continue;
       for (const auto& [index, session] : sessions_) {
         auto& all = session.socket->out.transcript.told;
         const auto told = all.find(prefix);

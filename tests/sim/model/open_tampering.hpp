@@ -1,8 +1,9 @@
 #pragma once
 
-#include <optional>
+#include <algorithm>
 #include <span>
 
+#include "catalogs/format.hpp"
 #include "core/wire/message.hpp"
 
 // Reads and changes a whole OPEN of Kestrel's in place, as it travels.
@@ -25,17 +26,13 @@ inline void hide_modern_capabilities(std::span<std::uint8_t> open) {
   });
 }
 
-// Lowers the limit on places to `most`, and returns it. Nothing if groups are not offered.
-inline std::optional<std::uint32_t> cap_group_limit(std::span<std::uint8_t> open,
-                                                    std::uint32_t most) {
-  constexpr std::array<std::uint8_t, 5> lead{'K', 'R', 'G', 'P', 1};
-  std::optional<std::uint32_t> limit;
-  for_each_capability(open, [&](std::uint8_t code, std::span<std::uint8_t> value) {
-    if (code != 239 || value.size() != 9 || !std::ranges::equal(value.first(5), lead)) return;
-    limit = std::min(load_big_u32(&value[lead.size()]), most);
-    store_big_u32(&value[lead.size()], *limit);
+inline bool offers_catalogs(std::span<std::uint8_t> open) {
+  bool offers = false;
+  for_each_capability(open, [&](std::uint8_t code, Bytes value) {
+    offers |=
+        code == catalogs::capability_code && std::ranges::equal(value, catalogs::capability_value);
   });
-  return limit;
+  return offers;
 }
 
 }  // namespace kestrel::sim

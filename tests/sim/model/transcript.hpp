@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "core/base/time.hpp"
-#include "sim/model/group_book.hpp"
+#include "sim/model/catalog_book.hpp"
 
 namespace kestrel::sim {
 
@@ -25,6 +25,39 @@ struct PrefixHash {
 template <typename Value>
 using ByPrefix = boost::unordered_flat_map<Prefix, Value, PrefixHash>;
 
+// The prefixes whose routes wait for the neighbor's reply to a name.
+class AwaitedNames {
+ public:
+  void add(std::uint16_t number, std::vector<Prefix> prefixes) {
+    by_number_[number] = std::move(prefixes);
+    for_each(number, [](Wait& wait) { ++wait.names; });
+  }
+  void end(std::uint16_t number, Instant now) {
+    if (!by_number_.contains(number)) return;
+    for_each(number, [&](Wait& wait) { wait = {wait.names - 1, now}; });
+    by_number_.erase(number);
+  }
+  // For how long its route has been free to go.
+  [[nodiscard]] Duration free_for(const Prefix& prefix, Instant now) const {
+    const auto found = waits_.find(prefix);
+    if (found == waits_.end()) return Duration::max();
+    return found->second.names > 0 ? Duration{} : now - found->second.ended;
+  }
+
+ private:
+  struct Wait {
+    unsigned names = 0;
+    Instant ended;
+  };
+
+  void for_each(std::uint16_t number, const auto& change) {
+    for (const Prefix& prefix : by_number_.at(number)) change(waits_[prefix]);
+  }
+
+  std::map<std::uint16_t, std::vector<Prefix>> by_number_;
+  ByPrefix<Wait> waits_;
+};
+
 // What one direction of a connection has said, as read off its bytes.
 struct Transcript {
   using SharedAttributes = std::shared_ptr<const Attributes>;
@@ -34,6 +67,7 @@ struct Transcript {
     std::vector<Prefix> prefixes;
     SharedAttributes attributes;  // null withdraws them
     std::optional<Family> refresh;
+    std::vector<catalogs::Record> replies;
   };
   struct Told {
     SharedAttributes attributes;
@@ -62,8 +96,9 @@ struct Transcript {
   std::list<Statement> under_way;
   ByPrefix<SharedAttributes> heard;  // as of the last message read
   PerFamily<unsigned> ends_of_rib;
-  std::optional<std::uint32_t> group_limit;  // that its OPEN sets for the other direction
-  std::unique_ptr<GroupBook> groups;         // from the first such message
+  bool offers_catalogs = false;
+  std::unique_ptr<CatalogBook> catalogs;  // from the first such message
+  AwaitedNames awaited;
 };
 
 }  // namespace kestrel::sim

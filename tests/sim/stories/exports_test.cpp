@@ -63,7 +63,7 @@ TEST_F(Multihomed, DrainingMovesTrafficBothWaysBeforeTheSessionCloses) {
   EXPECT_TRUE(net.is_established(north, shop));
 }
 
-// The parameter says whether route groups are in use.
+// The parameter says whether catalogs are in use.
 using Refresh = testing::TestWithParam<bool>;
 
 TEST_P(Refresh, ARequestDuringTheFirstTransferLeadsToACompleteResend) {
@@ -77,6 +77,7 @@ TEST_P(Refresh, ARequestDuringTheFirstTransferLeadsToACompleteResend) {
   }
   net.set_read_rate(shop, provider, 50'000);
   net.advance(2s);
+  for (int step = 0; step < 1000 && net.tally(provider).announced == 0; ++step) net.advance(10ms);
   const std::uint64_t sent_so_far = net.tally(provider).announced;
   ASSERT_THAT(sent_so_far, testing::AllOf(testing::Gt(0), testing::Lt(table_size)));
 
@@ -86,7 +87,7 @@ TEST_P(Refresh, ARequestDuringTheFirstTransferLeadsToACompleteResend) {
   EXPECT_GE(net.tally(provider).announced, sent_so_far + table_size);
 }
 
-INSTANTIATE_TEST_SUITE_P(WithGroups, Refresh, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(WithCatalogs, Refresh, testing::Bool());
 
 TEST(Reflection, AClientLearnsAnotherClientsRoutesAndMayPassThemUp) {
   SimulatedExchange net{Seed{1}};

@@ -140,6 +140,9 @@ TEST_F(Multihomed, ACutThatHidesTheCloseOfAHealthySessionDoesNotExcuseIt) {
 }
 
 TEST_F(Multihomed, AFullBufferExcusesSilenceOnlyUntilItIsRead) {
+  net.edit(north, shop).route_groups = false;  // a catalog's name fills no buffer
+  net.expect_reset(north, shop);
+  net.settle();
   net.set_read_rate(north, shop, 0);
   for (std::uint32_t number = 0; number < 6000; ++number) {
     const Prefix own{Address::ipv4(0x0b000000 + (number << 8U)), 24};

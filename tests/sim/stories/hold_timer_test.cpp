@@ -15,6 +15,7 @@ TEST(HoldTimer, ABacklogThatIsReadJustInTimeExcusesASilenceForASecondAndNoLonger
       SimulatedExchange net{Seed{7}, {.hold_time = 3s}};
       const auto [reader, writer] = net.add_members(Asn{100}, Asn{200});
       net.sell_transit(reader, writer);
+      net.edit(reader, writer).route_groups = false;  // a catalog's name is no backlog
       net.advance(5s + phase);
       net.set_read_rate(reader, writer, 0);
       for (std::uint32_t number = 0; number < 1000; ++number) {

@@ -36,7 +36,7 @@ class RouteServer : public testing::Test {
   RouteServer() {
     for (std::size_t index = 0; index < clients; ++index) {
       lines_.push_back(stage.establish(index));
-      heard_.emplace_back(GroupBook::Terms{});
+      heard_.emplace_back();
     }
   }
 
@@ -64,7 +64,7 @@ class RouteServer : public testing::Test {
     const Buffer sent = std::exchange(stage.line(lines_[client - 1]).sent, {});
     for (Bytes rest = sent.bytes(); !rest.empty();) {
       const Message message = frame_message(rest).value().value();
-      if (message.type == MessageType::update) heard_[client - 1].read(message.type, message.body);
+      if (message.type == MessageType::update) heard_[client - 1].read_update(message.body);
       rest = rest.subspan(message.size());
     }
     const auto& routes = heard_[client - 1].routes();

@@ -23,8 +23,6 @@ struct CableTraits {
   bool has_bfd = true;
   // The two ends see each other's OPEN without four-byte ASes and extended messages.
   bool is_antique = false;
-  // They see no higher limit on the places of route groups.
-  std::uint32_t most_places = std::numeric_limits<std::uint32_t>::max();
 };
 
 struct Bfd {

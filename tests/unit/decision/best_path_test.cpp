@@ -61,7 +61,7 @@ class Contest {
     const RoutePage& page = table_.page(0);
     const RowIndex row = page.row_at(0);
     if (row == no_row) return std::nullopt;
-    EXPECT_EQ(page.best_column(row), choose_best(table_, page, row));
+    EXPECT_EQ(page.best_column(row), choose_best(table_, page.offers(row)));
     if (page.best_column(row) == no_column) return std::nullopt;
     return page.source_of(page.best_column(row));
   }
@@ -74,7 +74,8 @@ class Contest {
       const OfferId offer = page.offer(row, column);
       if (offer == OfferId::none || offer == page.installed(row)) continue;
       if (!table_.offers[offer].is_eligible()) continue;
-      losses[page.source_of(column)] = step_lost_at(table_, page, row, column);
+      losses[page.source_of(column)] =
+          step_lost_at(table_, page.offers(row), page.best_column(row), column);
     }
     return losses;
   }

@@ -26,7 +26,7 @@ class Router {
       : count{prefix_count}, most_sharers{multipath}, smallest_branch{branch} {
     view.set_link({1, "eth0", true, true});
     view.add_route({.prefix = {address_of(0), 24}, .gateway = {.interface = 1}});
-    installer.add_observer(fib);
+    installer.feed().add_observer(fib);
     for (Slot slot = 1; slot <= neighbors; ++slot) {
       table.sources.push_back({.address = address_of(slot)});
       fib.source_up(slot, {.address = address_of(slot)});

@@ -48,7 +48,7 @@ class Twins {
 
   void tidy(unsigned slices) {
     for (; slices > 0; --slices) {
-      table_.tidy(now_ += Seconds{5}, 500, [](PageId) { return PrefixMask{0}; });
+      table_.tidy(now_ += Seconds{5}, 500, [](PrefixGroup dead) { return dead.prefixes; });
     }
   }
 

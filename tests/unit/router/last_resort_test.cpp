@@ -17,11 +17,12 @@ struct ASlowRepair : testing::Test {
     for (const std::size_t patient : {2, 3, 4}) config.neighbors[patient].session.hold_time = 90s;
     return config;
   }
-  void start(bool listener_takes_groups) {
+  void start(bool listener_takes_catalogs) {
     for (std::size_t neighbor = 0; neighbor < 5; ++neighbor) {
-      const bool takes_groups = neighbor == 3 && listener_takes_groups;
-      lines.push_back(script.establish(neighbor, takes_groups ? script.open_with_groups(neighbor)
-                                                              : script.usual_open(neighbor)));
+      const bool takes_catalogs = neighbor == 3 && listener_takes_catalogs;
+      lines.push_back(script.establish(neighbor, takes_catalogs
+                                                     ? script.open_with_catalogs(neighbor)
+                                                     : script.usual_open(neighbor)));
     }
     for (std::uint32_t index = 0; index < count; ++index) {
       const Prefix prefix{Family::ipv4, std::uint64_t{0x010000 + index} << 40, 0, 24};

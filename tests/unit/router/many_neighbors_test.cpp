@@ -1,7 +1,6 @@
 // Three banks of neighbors of every kind, which the simulated exchanges are too small to have.
 
-#include "sim/group_messages.hpp"
-#include "sim/heard_routes.hpp"
+#include "sim/played_neighbor.hpp"
 #include "sim/random_routes.hpp"
 #include "sim/scripted_router.hpp"
 #include "unit/router/customers.hpp"
@@ -66,34 +65,20 @@ class Crowd {
     for (const auto& [at, played] : played_) stage_.make_room(played.line, endless);
     stage_.advance(Seconds{1});
     for (auto& [at, played] : played_) {
-      Buffer& sent = stage_.line(played.line).sent;
-      for (Bytes rest = sent.bytes(); !rest.empty();) {
-        const Message message = frame_message(rest).value().value();
-        rest = rest.subspan(message.size());
-        if (message.type != MessageType::update && message.type != group_message_type) continue;
-        ASSERT_TRUE(played.heard.read(message.type, message.body)) << at;
-      }
-      sent.clear();
-      ASSERT_TRUE(played.heard.routes() == due_to(at)) << at;
+      played.listen();
+      ASSERT_TRUE(played.told.routes() == due_to(at)) << at;
     }
   }
 
  private:
   static constexpr std::array<std::size_t, 5> sources{1, 62, 63, 127, 139};
 
-  struct Played {
-    ConnectionId line{};
-    HeardRoutes heard;
-  };
-
   [[nodiscard]] Slot slot_of(std::size_t at) const { return stage_.router.neighbors()[at]->slot(); }
 
   void connect(std::size_t at) {
-    const std::uint32_t limit = dice_.one_in(3) ? window / 2 : default_max_prefixes;
-    Open open = dice_.one_in(2) ? stage_.open_with_groups(at, limit) : stage_.usual_open(at);
+    Open open = dice_.one_in(2) ? stage_.open_with_catalogs(at) : stage_.usual_open(at);
     open.four_byte_as = std::ranges::count(sources, at) > 0 || !dice_.one_in(5);
-    const GroupBook::Terms terms{.limit = limit, .dialect = {.four_byte_as = open.four_byte_as}};
-    played_.emplace(at, Played{stage_.establish(at, open), HeardRoutes{terms}});
+    played_.try_emplace(at, stage_, library_, at, open);
   }
 
   void reconnect(std::size_t at) {
@@ -139,7 +124,8 @@ class Crowd {
 
   Dice& dice_;
   ScriptedRouter stage_{patient_customers()};
-  std::map<std::size_t, Played> played_;
+  catalogs::Library library_;
+  std::map<std::size_t, PlayedNeighbor> played_;
   std::uint32_t first_ = 0;
 };
 

@@ -100,7 +100,7 @@ TEST_F(Transit, ANeighborThatTalksButDoesNotListenIsClosedAfterTheSendHoldTime) 
 
 TEST_F(Transit, AKestrelThatTalksMayBeStarvedOfReadingForEightMinutes) {
   stage.hang_up(sink);
-  sink = stage.establish(1, stage.open_with_groups(1));
+  sink = stage.establish(1, stage.open_with_catalogs(1));
   expect_a_deaf_sink_to_last(480s);
 }
 

@@ -7,19 +7,19 @@ namespace {
 
 using namespace std::chrono_literals;
 
-Buffer group_message() {
+Buffer catalog_message() {
   Buffer message;
-  const std::size_t start = begin_message(MessageType::route_groups, message);
+  const std::size_t start = begin_message(MessageType::catalogs, message);
   message.u8(1);
   finish_message(start, message);
   return message;
 }
 
-TEST(RouteGroups, AreInUseOnlyIfBothOpensHaveAllThreeCapabilities) {
+TEST(Catalogs, AreInUseOnlyIfBothOpensHaveAllThreeCapabilities) {
   Open ours = ScriptedSession::usual_open();
-  ours.group_limit = 1;
+  ours.catalogs = true;
   const auto in_use = [&](const Open& theirs) {
-    return negotiate(ours, theirs, ScriptedSession::usual_config()).value().route_groups;
+    return negotiate(ours, theirs, ScriptedSession::usual_config()).value().catalogs;
   };
   EXPECT_TRUE(in_use(ours));
   EXPECT_FALSE(in_use(ScriptedSession::usual_open()));
@@ -30,10 +30,10 @@ TEST(RouteGroups, AreInUseOnlyIfBothOpensHaveAllThreeCapabilities) {
   }
 }
 
-TEST(RouteGroups, SomebodyElsesCapabilityIsIgnored) {
+TEST(Catalogs, SomebodyElsesCapabilityIsIgnored) {
   Open open = ScriptedSession::usual_open();
-  open.group_limit = 7;
-  for (const std::size_t from_the_end : {5, 9}) {  // the version, and the magic
+  open.catalogs = true;
+  for (const std::size_t from_the_end : {1, 5}) {  // the version, and the magic
     Buffer message;
     encode(open, message);
     ++message.data()[message.size() - from_the_end];
@@ -42,14 +42,14 @@ TEST(RouteGroups, SomebodyElsesCapabilityIsIgnored) {
   }
 }
 
-TEST(RouteGroups, TheirMessageIsOfABadTypeWhereTheyAreNotInUse) {
+TEST(Catalogs, TheirMessageIsOfABadTypeWhereTheyAreNotInUse) {
   for (const bool is_established : {false, true}) {
     ScriptedSession script;
     const ConnectionId id = script.call();
     if (is_established) script.greet(id);
-    script.send(id, group_message());
+    script.send(id, catalog_message());
     EXPECT_EQ(decode_notification(script.sent(id).back().body).code, ErrorCode::bad_message_type);
-    EXPECT_EQ(script.group_messages, 0);
+    EXPECT_EQ(script.catalog_messages, 0);
   }
 }
 

@@ -63,7 +63,7 @@ class ScriptedSession : private Host, private SessionListener {
   ConnectionHealth stated;
   bool is_full = false;  // the socket
   bool is_ready = true;
-  std::size_t group_messages = 0;
+  std::size_t catalog_messages = 0;
   Session session;
 
  private:
@@ -90,13 +90,14 @@ class ScriptedSession : private Host, private SessionListener {
   std::expected<void, Notification> update_received(Bytes /*body*/, Instant /*now*/) override {
     return {};
   }
-  std::expected<void, Notification> groups_received(Bytes /*body*/, Instant /*now*/) override {
-    ++group_messages;
+  std::expected<void, Notification> catalog_message_received(Bytes /*body*/,
+                                                             Instant /*now*/) override {
+    ++catalog_messages;
     return {};
   }
   void refresh_requested(Family /*family*/) override {}
   [[nodiscard]] bool may_establish() const override { return is_ready; }
-  [[nodiscard]] std::uint32_t group_limit() const override { return 1000; }
+  [[nodiscard]] bool offers_catalogs() const override { return true; }
   [[nodiscard]] bool may_lengthen_hold_time() const override { return true; }
 };
 

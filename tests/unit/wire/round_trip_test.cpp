@@ -82,7 +82,7 @@ TEST(RoundTrip, AnOpenKeepsEveryCapability) {
     open.four_byte_as = needs_four_bytes(open.asn) || dice.one_in(2);
     open.families.ipv4 = open.families.ipv4 || !open.families.ipv6;
     if (dice.one_in(2)) open.role = static_cast<Role>(dice.below(5));
-    if (dice.one_in(2)) open.group_limit = static_cast<std::uint32_t>(dice.bits());
+    open.catalogs = dice.one_in(2);
     Buffer message;
     encode(open, message);
     EXPECT_EQ(decode_open(bodies_of(message, classic_message_limit).at(0)).value(), open);

@@ -1,8 +1,7 @@
-// Whatever mixture of UPDATEs and group messages the neighbors send, the table holds exactly what
+// Whatever mixture of UPDATEs and catalogs the neighbors send, the table holds exactly what
 // a plain map does. The routes differ mostly in their communities, which the table stores apart.
 
-#include "sim/group_messages.hpp"
-#include "sim/heard_routes.hpp"
+#include "sim/played_neighbor.hpp"
 #include "sim/random_routes.hpp"
 #include "sim/scripted_router.hpp"
 #include "unit/router/customers.hpp"
@@ -43,10 +42,11 @@ class Twins {
     } else {
       // One read brings several messages, which the router takes as a batch.
       for (unsigned count = dice_.between(1, 4); count > 0; --count) {
-        dice_.one_in(2) ? write_updates(neighbor) : write_groups(neighbor);
+        dice_.one_in(2) ? write_updates(neighbor) : write_records(neighbor);
       }
-      stage_.send(neighbors_.at(neighbor).line, std::exchange(input_, {}).bytes());
+      neighbors_.at(neighbor).flush();
     }
+    for (auto& [index, played] : neighbors_) played.listen();
   }
 
   void lose(std::size_t neighbor) {
@@ -55,35 +55,35 @@ class Twins {
   }
 
   void compare() {
-    for (const auto& [index, neighbor] : neighbors_) {
-      ASSERT_EQ(neighbor.heard.difference(stage_.router, *stage_.router.neighbors()[index]),
-                std::nullopt);
-      stage_.line(neighbor.line).sent.clear();
+    for (const auto& [index, played] : neighbors_) {
+      ASSERT_EQ(played.difference(), std::nullopt) << index;
+      ASSERT_EQ(played.told.routes().size(), played.neighbor().advertised()) << index;
     }
   }
 
   void expect_nothing_left() {
     for (std::size_t neighbor = 0; neighbor < neighbor_count; ++neighbor) lose(neighbor);
-    stage_.advance(Seconds{120});
+    stage_.advance(Seconds{300});
     EXPECT_EQ(stage_.router.selection().distinct_offers(), 0);
     EXPECT_LE(stage_.router.selection().prefixes().size(), 4096);
   }
 
  private:
-  struct Played {
-    ConnectionId line{};
-    HeardRoutes heard{{.limit = default_max_prefixes}};
-    std::map<std::uint32_t, PerFamily<std::uint64_t>> defined;  // by group
+  static constexpr std::uint16_t numbers = 6;
+
+  struct Listed {
+    Family family = Family::ipv4;
+    std::size_t count = 0;
+    Body body;
   };
 
   void connect(std::size_t neighbor) {
     neighbors_.erase(neighbor);
-    neighbors_[neighbor].line = stage_.establish(neighbor, stage_.open_with_groups(neighbor));
+    neighbors_.try_emplace(neighbor, stage_, library_, neighbor);
   }
 
   void write(std::size_t neighbor, MessageType type, const Body& body) {
-    ASSERT_TRUE(neighbors_.at(neighbor).heard.read(type, body));
-    ScriptedRouter::append_message(type, body, input_);
+    neighbors_.at(neighbor).write(type, body);
   }
 
   // Neighbors mostly agree on a prefix's.
@@ -136,58 +136,64 @@ class Twins {
     }
   }
 
-  std::uint64_t some_of(std::uint64_t mask) { return dice_.one_in(2) ? mask : mask & dice_.bits(); }
-
-  void write_definition(std::size_t neighbor, std::uint32_t group, Family family) {
-    PerFamily<std::uint64_t>& defined = neighbors_.at(neighbor).defined[group];
-    std::uint64_t free = some_of(~(defined.ipv4 | defined.ipv6));
-    Definition definition{{group}};
-    Communities label;
-    for (const std::size_t index : some_indexes(family, 64)) {
-      if (free == 0) break;
-      const std::uint64_t place = bit(lowest_bit(free));
-      free &= ~place;
-      definition.places.mask |= place;
-      definition.prefixes.push_back(pool_[family][index]);
-      if (std::exchange(label, communities_at(index, true)) == label && !dice_.one_in(8)) continue;
-      definition.starts |= place;
-      definition.labels.push_back(label);
+  // Half the time it is one that was made before, which the router may have from another neighbor.
+  Listed any_catalog() {
+    if (!made_.empty() && dice_.one_in(2)) return dice_.pick(made_);
+    const Family family = dice_.pick(all_families);
+    std::vector<Listing> listings;
+    std::set<Prefix> seen;
+    for (const std::size_t index : some_indexes(family, dice_.one_in(2) ? 70 : 400)) {
+      const Prefix& prefix = pool_[family][index];
+      if (seen.insert(prefix).second) listings.push_back({prefix, communities_at(index, true)});
     }
-    defined[family] |= definition.places.mask;
-    if (definition.places.mask != 0) write(neighbor, group_message_type, define({definition}));
+    return made_.emplace_back(family, listings.size(), catalog_of(listings));
   }
 
-  void write_groups(std::size_t neighbor) {
-    const Family family = dice_.pick(all_families);
-    const unsigned kind = dice_.below(8);
-    std::vector<GroupReference> references;
-    for (unsigned count = dice_.between(1, 6); count > 0; --count) {
-      const std::uint32_t group = dice_.below(12);
-      if (kind >= 2 && dice_.one_in(2)) write_definition(neighbor, group, family);
-      std::uint64_t& defined = neighbors_.at(neighbor).defined[group][family];
-      if (const std::uint64_t mask = some_of(defined); mask != 0) {
-        references.push_back({group, mask});
-        if (kind == 0) defined &= ~mask;
+  catalogs::Set some_of(std::size_t count) {
+    catalogs::Set set{static_cast<catalogs::Form>(dice_.below(3))};
+    const unsigned odds = dice_.pick(std::array{1, 2, 30});
+    const std::size_t surely = dice_.below(count);
+    if (set.form == catalogs::Form::words) set.items.resize((count + 63) / 64);
+    for (std::size_t entry = 0; entry < count; ++entry) {
+      const bool is_in = entry == surely || dice_.one_in(odds);
+      if (set.form == catalogs::Form::words) {
+        if (is_in) set.items[entry / 64] |= std::uint64_t{1} << entry % 64;
+      } else if (is_in == (set.form == catalogs::Form::these)) {
+        set.items.push_back(entry);
       }
     }
-    if (references.empty()) return;
-    Attributes route = any_path(neighbor, family);
+    return set;
+  }
+
+  void write_records(std::size_t neighbor) {
+    PlayedNeighbor& played = neighbors_.at(neighbor);
+    const auto number = static_cast<std::uint16_t>(dice_.below(numbers));
+    Listed& listed = bound_[{neighbor, number}];
+    if (dice_.one_in(8)) played.say(catalogs::forget_record(number));
+    if (!played.offered.turns().is_bound(number))
+      played.supply(number, (listed = any_catalog()).body);
+    if (!played.offered.turns().may_use(number)) return;
+    Attributes route = any_path(neighbor, listed.family);
     if (dice_.one_in(3)) route.communities = communities_at(0, false);
-    write(neighbor, group_message_type,
-          kind < 2 ? refer(kind == 0 ? GroupKind::forget : GroupKind::withdraw, references)
-                   : announce_groups(kind == 2 ? 0 : 1, specimen(route, family), references));
+    if (dice_.one_in(3)) route.med = dice_.below(3);
+    const catalogs::Set set = some_of(listed.count);
+    write(neighbor, catalog_message_type,
+          dice_.one_in(4) ? set_record(catalogs::Kind::withdraw, number, set)
+                          : announcement(route, number, set, listed.family));
   }
 
   Dice& dice_;
   ScriptedRouter stage_{patient_customers()};
-  std::map<std::size_t, Played> neighbors_;
+  catalogs::Library library_;
+  std::map<std::size_t, PlayedNeighbor> neighbors_;
+  std::vector<Listed> made_;
+  std::map<std::pair<std::size_t, std::uint16_t>, Listed> bound_;  // by neighbor and number
   PerFamily<std::vector<Prefix>> pool_;
   std::size_t set_size_ = 1;
   Address ipv6_hop_ = Prefix::parse("2001:db8::/32").value().address();
-  Buffer input_;
 };
 
-TEST(Labels, TheTableHoldsWhatANaiveMapHoldsWhateverTheOrderAndFormOfTheMessages) {
+TEST(CatalogsAndUpdates, TheTableHoldsWhatANaiveMapHoldsWhateverTheOrderAndFormOfTheMessages) {
   for_each_seed(12, [](Dice& dice) {
     Twins twins{dice};
     for (int step = 1; step <= 200 && !testing::Test::HasFailure(); ++step) {

@@ -6,7 +6,7 @@ namespace {
 
 using testing::ElementsAre;
 
-TEST(RouteGroups, TheSameFaultsEndInTheSameTablesWithThemAndWithout) {
+TEST(Catalogs, TheSameFaultsEndInTheSameTablesWithThemAndWithout) {
   Tally total;
   for (std::uint64_t seed = 1; seed <= 15; ++seed) {
     const Outcome with = run_campaign(Seed{seed}, {.groups = Groups::all, .records_tables = true});
@@ -17,7 +17,7 @@ TEST(RouteGroups, TheSameFaultsEndInTheSameTablesWithThemAndWithout) {
     total += with.total;
   }
   EXPECT_GT(total.announced_by_name, total.announced / 4);
-  EXPECT_GT(total.labels, 0);
+  EXPECT_GT(total.bodies, 0);
 }
 
 Prefix numbered(std::uint32_t number) { return {Address::ipv4(0x20000000 + (number << 8)), 24}; }
@@ -38,27 +38,27 @@ struct LabeledShop : Multihomed {
   }
 };
 
-TEST_F(LabeledShop, ARepairTakesAMessageForItsPathAndDefinesNothingAgain) {
+TEST_F(LabeledShop, ARepairTakesAMessageForItsPathAndNoBody) {
   const Tally before = net.tally(north);
   net.set_configured(north, shop, false);
   net.settle();
 
   EXPECT_THAT(net.path(reader, "32.0.0.0/24"), ElementsAre(Asn{100}, Asn{200}, Asn{300}));
   EXPECT_EQ(net.tally(north).announced_by_name - before.announced_by_name, table_size);
-  EXPECT_EQ(net.tally(north).labels, before.labels);
+  EXPECT_EQ(net.tally(north).bodies, before.bodies);
   EXPECT_LE(net.tally(north).messages - before.messages, 4);
 }
 
-TEST_F(LabeledShop, EndlessNewPrefixesTakeThePlacesOfForgottenOnes) {
+TEST_F(LabeledShop, EndlessNewPrefixesStillGoByNameAndOldNamesAreForgotten) {
   constexpr std::uint32_t generations = 8;
   const std::uint64_t before = net.tally(shop).announced_by_name;
   for (std::uint32_t next = 1; next <= generations; ++next) originate_from(next * table_size);
 
   EXPECT_EQ(net.tally(shop).announced_by_name - before, 2 * generations * table_size);
-  EXPECT_GT(net.tally(shop).forgotten, generations * table_size);
+  EXPECT_GE(net.tally(shop).forgotten, 2 * (generations - 3));
 }
 
-TEST(RouteGroups, MemoryStaysFlatAlongAChainUnderEndlessNewPrefixes) {
+TEST(Catalogs, MemoryStaysFlatAlongAChainUnderEndlessNewPrefixes) {
   constexpr RouterIndex routers = 5;
   constexpr std::uint32_t table_size = 2000;
   SimulatedExchange net{Seed{1}};
@@ -73,7 +73,7 @@ TEST(RouteGroups, MemoryStaysFlatAlongAChainUnderEndlessNewPrefixes) {
     originated.clear();
     for (std::uint32_t at = 0; at < table_size; ++at)
       originated[numbered(generation * table_size + at)];
-    net.advance(Seconds{5});
+    net.advance(Seconds{20});  // an unused catalog stays for up to two minutes
     std::size_t& most = most_ids[generation / (generations / 2)];
     most = std::max(most, net.node(routers - 1).monitor().ids_in_use());
   }
@@ -81,7 +81,7 @@ TEST(RouteGroups, MemoryStaysFlatAlongAChainUnderEndlessNewPrefixes) {
 }
 
 // The monitor knows which of them fit in an UPDATE at each hop, and wants exactly those.
-TEST_F(Multihomed, RoutesNearTheMessageLimitGoJustAsFarInGroups) {
+TEST_F(Multihomed, RoutesNearTheMessageLimitGoJustAsFarInCatalogs) {
   constexpr std::uint32_t shortest = 16'355;
   constexpr std::uint32_t lengths = 20;
   Communities communities;

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <algorithm>
+#include <utility>
+
+#include "catalogs/format.hpp"
+
+// Writes bodies and records. Nothing is checked, so that they can also be wrong.
+
+namespace catalogs {
+
+inline Body number(std::uint64_t value, std::size_t size) {
+  Body bytes;
+  while (size-- > 0) bytes.push_back(static_cast<std::uint8_t>(value >> 8 * size));
+  return bytes;
+}
+
+inline void append(Body& out, View more) {
+  for (const std::uint8_t byte : more) out.push_back(byte);
+}
+
+// A message, without its header, is records that are joined.
+template <typename... Parts>
+Body joined(const Parts&... parts) {
+  Body out;
+  (append(out, parts), ...);
+  return out;
+}
+
+inline Body write_block(std::span<const Entry> block) {
+  std::uint64_t starts = 0;
+  Body prefixes;
+  Body labels;
+  Label label;
+  for (std::size_t at = 0; at < block.size(); ++at) {
+    append(prefixes, block[at].prefix);
+    if (std::exchange(label, block[at].label) == block[at].label) continue;
+    starts |= std::uint64_t{1} << at;
+    append(labels, number(label.size(), 1));
+    for (const std::uint32_t community : label) append(labels, number(community, 4));
+  }
+  return joined(number(starts, 8), prefixes, labels);
+}
+
+inline Body write_body(const Catalog& catalog) {
+  const std::span entries = catalog.entries;
+  Body body = joined(number(std::to_underlying(catalog.family), 1), number(entries.size(), 2));
+  for (std::size_t at = 0; at < entries.size(); at += block_size) {
+    append(body, write_block(entries.subspan(at, std::min(block_size, entries.size() - at))));
+  }
+  return body;
+}
+
+inline Body begin_record(Kind kind, std::size_t first_field) {
+  return joined(number(std::to_underlying(kind), 1), number(first_field, 2));
+}
+
+inline Body name_record(std::uint16_t bound, std::uint16_t serial, const Name& name) {
+  return joined(begin_record(Kind::name, bound), number(serial, 2),
+                number(std::to_underlying(name.family), 1), number(name.count, 2), name.digest);
+}
+
+// A WANT, HAVE or REFUSE.
+inline Body reply_record(Kind kind, std::uint16_t bound, std::uint16_t serial) {
+  return joined(begin_record(kind, bound), number(serial, 2));
+}
+
+inline Body body_record(std::uint16_t bound, View body) {
+  return joined(begin_record(Kind::body, bound), number(body.size(), 2), body);
+}
+
+inline Body forget_record(std::uint16_t bound) { return begin_record(Kind::forget, bound); }
+
+inline Body head_record(View specimen) {
+  return joined(begin_record(Kind::head, specimen.size()), specimen);
+}
+
+inline Body blame_record(std::uint32_t asn, std::uint8_t flags = 0) {
+  return joined(number(std::to_underlying(Kind::blame), 1), number(asn, 4), number(flags, 1));
+}
+
+// An ANNOUNCE, WITHDRAW, ASK or ANSWER. Without a set, of all entries.
+inline Body set_record(Kind kind, std::uint16_t bound, const Set& set = {}) {
+  const std::size_t form = std::to_underlying(set.form);
+  Body record = joined(begin_record(kind, bound), number(form << 14 | set.items.size(), 2));
+  for (const std::uint64_t item : set.items) {
+    append(record, number(item, set.form == Form::words ? 8 : 2));
+  }
+  return record;
+}
+
+}  // namespace catalogs

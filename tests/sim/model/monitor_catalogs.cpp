@@ -1,0 +1,101 @@
+// The monitor's judgment of the messages about catalogs.
+
+#include "sim/model/monitor.hpp"
+#include "sim/world/narration.hpp"
+
+namespace kestrel::sim {
+namespace {
+
+// Whether the export filter would pass each entry, label and all, if it came the way of `route`.
+bool passes_every_entry(Side side, const catalogs::Catalog& catalog, const Attributes& route) {
+  const Asn shown = side.neighbor.local_as.value_or(side.router.self.asn);
+  for (std::size_t entry = 0; entry < catalog.entries.size(); ++entry) {
+    const auto [prefix, label] = listing_of(catalog, entry);
+    Attributes sent{.path = route.path, .communities = label};
+    if (!passes(side.router, side.neighbor.exports, prefix, shown, sent) ||
+        !std::ranges::all_of(label, [&](Community one) { return sent.has(one); })) {
+      return false;
+    }
+  }
+  return true;
+}
+
+}  // namespace
+
+void Monitor::note_catalog_message(const LiveSession& session, Bytes message) try {
+  using enum catalogs::Kind;
+  Transcript& transcript = session.socket->out.transcript;
+  catalogs::require(transcript.offers_catalogs && session.socket->in().transcript.offers_catalogs,
+                    "catalogs were not agreed");
+  if (!transcript.catalogs) transcript.catalogs = std::make_unique<CatalogBook>();
+  CatalogMeaning meaning = transcript.catalogs->read(
+      message, {session.plan->families, {.internal = true}}, witness_.library);
+  catalogs::require(!meaning.has_faulty_specimen, "a specimen is faulty");
+  Transcript::Statement statement{.end = transcript.parsed};
+  for (const catalogs::Record& record : meaning.records) {
+    if (record.kind == name) note_name(session, record);
+    if (record.kind == forget) transcript.awaited.end(record.number, witness_.world.now());
+    if (record.kind == body) ++tally_.bodies;
+    if (record.kind == refuse) ++tally_.refusals;
+    if (record.kind == forget) ++tally_.forgotten;
+    if (record.is_reply()) statement.replies.push_back(record);
+  }
+  if (!statement.replies.empty()) transcript.under_way.push_back(std::move(statement));
+  if (!meaning.routes.empty()) ++tally_.messages;
+  for (auto& [prefixes, attributes] : meaning.routes) {
+    if (attributes) tally_.announced_by_name += prefixes.size();
+    note_routes(session, std::move(prefixes), attributes);
+  }
+} catch (const catalogs::Breach& breach) {
+  fail(fmt::format("broke a rule of catalogs towards r{}: {}", session.plan->who.index,
+                   breach.what()));
+}
+
+// Where the twins have cut otherwise than the router, its catalog is known only from the BODY.
+void Monitor::note_name(const LiveSession& session, const catalogs::Record& record) {
+  catalogs::Library& library = witness_.library;
+  own_catalogs_.follow(router_.config(), library);
+  if (!library.find(record.name)) OwnCatalogs{}.follow(router_.config(), library);
+  std::vector<Prefix> prefixes;
+  if (const auto catalog = library.find(record.name)) {
+    check_privacy(session, *catalog);
+    for (std::size_t entry = 0; entry < catalog->entries.size(); ++entry) {
+      prefixes.push_back(listing_of(*catalog, entry).prefix);
+    }
+  } else {
+    for (const auto& [prefix, tags] : blueprint_.originated) prefixes.push_back(prefix);
+  }
+  session.socket->out.transcript.awaited.add(record.number, std::move(prefixes));
+}
+
+// A name lets the neighbor ask for the body, which must show nothing that policy keeps from it.
+void Monitor::check_privacy(const LiveSession& session, const catalogs::Catalog& catalog) const {
+  const Side side = side_of(session);
+  std::optional<std::vector<Asn>> tried;
+  for (std::size_t entry = 0; entry < catalog.entries.size(); ++entry) {
+    const Prefix prefix = listing_of(catalog, entry).prefix;
+    const std::optional<Route> route = installed(prefix);
+    if (!route || !exported(side, prefix, *route)) continue;
+    if (std::exchange(tried, route->attributes.path) == route->attributes.path) continue;
+    if (passes_every_entry(side, catalog, route->attributes)) return;
+  }
+  fail(fmt::format("showed r{} a catalog of {} from {}, {}", session.plan->who.index,
+                   catalog.entries.size(), to_string(listing_of(catalog, 0).prefix),
+                   tried ? "which its filter does not pass whole" : "with no route for it"));
+}
+
+void Monitor::hear_replies(Socket& socket, const Transcript::Statement& statement) const try {
+  Transcript& transcript = socket.out.transcript;
+  for (const catalogs::Record& reply : statement.replies) {
+    catalogs::require(transcript.catalogs != nullptr, "nothing was named");
+    catalogs::Turns& turns = transcript.catalogs->turns;
+    turns.hear(reply);
+    if (turns.may_use(reply.number) || !turns.is_bound(reply.number)) {
+      transcript.awaited.end(reply.number, witness_.world.now());
+    }
+  }
+} catch (const catalogs::Breach& breach) {
+  fail(fmt::format("got a wrong reply from r{}: {}", socket.cable->to, breach.what()));
+}
+
+}  // namespace kestrel::sim
