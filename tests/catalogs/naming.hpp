@@ -11,9 +11,10 @@ namespace catalogs {
 // A body crosses few sessions, so an onlooker collects them from all.
 class Library {
  public:
-  void add(View body) {
+  const Catalog& add(View body) {
     const Name name = name_of(body);
     if (!catalogs_.contains(name)) catalogs_[name] = std::make_shared<Catalog>(read_body(body));
+    return *catalogs_.at(name);
   }
   [[nodiscard]] std::shared_ptr<const Catalog> find(const Name& name) const {
     const auto found = catalogs_.find(name);

@@ -1,8 +1,8 @@
 # The history check links nothing from src/, and includes only the lab's making of namespaces.
 file(GLOB sources CONFIGURE_DEPENDS model/*.cpp run/*.cpp check/*.cpp)
 add_library(history STATIC ${sources})
-target_include_directories(history PUBLIC . ${PROJECT_SOURCE_DIR}/src/lab/namespaces)
-target_link_libraries(history PUBLIC Boost::headers fmt::fmt Threads::Threads mnl nftables)
+target_include_directories(history PUBLIC . .. ${PROJECT_SOURCE_DIR}/src/lab/namespaces)
+target_link_libraries(history PUBLIC Boost::headers fmt::fmt Threads::Threads mnl nettle nftables)
 
 add_executable(kestrel-history main.cpp)
 target_link_libraries(kestrel-history history)

@@ -86,7 +86,7 @@ int check(const Record& record, unsigned threads, std::size_t examples) {
              settings.fib ? ", kernel tables" : "",
              settings.drop_packets ? ", dropped packets" : "", to_seconds(record.end));
   if (settings.plain_percent != 0) {
-    fmt::print("{}% of the routers without groups\n", settings.plain_percent);
+    fmt::print("{}% of the routers without catalogs\n", settings.plain_percent);
   }
   if (const Features& features = settings.features; features != Features{}) {
     fmt::print("{} route servers, {}% of the members with local_as, multipath {}{}{}{}\n",

@@ -24,8 +24,8 @@ void RouterReplay::send(std::uint32_t feed, const Event& event) {
       if (feed_of_link_[out.link] == feed) {
         for (const PrefixId prefix : update.withdrawn) withdraw(prefix, out.link);
       }
-      if (type_of(message) == MessageType::groups)
-        findings_.count(Tally::advertised_by_group, update.announced.size());
+      if (type_of(message) == MessageType::catalogs)
+        findings_.count(Tally::advertised_by_name, update.announced.size());
       if (!update.announced.empty()) announce(feed, std::move(update));
     }
   }

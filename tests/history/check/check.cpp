@@ -5,7 +5,7 @@
 #include <future>
 #include <set>
 
-#include "check/group_rules.hpp"
+#include "check/catalog_rules.hpp"
 #include "check/replay.hpp"
 #include "check/sessions.hpp"
 
@@ -55,7 +55,7 @@ Findings check_record(const Record& record, unsigned threads) {
   Findings findings = in_parallel(timeline.sessions.size(), threads, [&](SessionId session) {
     timeline.sessions[session] = trace_session_life(record, timeline, session);
     Findings found = check_session(record, timeline.sessions[session], session);
-    found.merge(check_group_rules(record, timeline.sessions[session], session));
+    found.merge(check_catalog_rules(record, timeline.sessions[session], session));
     return found;
   });
   findings.merge(in_parallel(timeline.routers.size(), threads, [&](RouterId router) {

@@ -35,10 +35,9 @@ constexpr std::array rule_names{
     "a lost session is redialled",
     "every router says that it has settled",
     "no daemon ends by itself",
-    "route groups are offered unless turned off",
+    "catalogs are offered unless turned off",
     "they are used as specified",
-    "a prefix is defined only to be announced",
-    "a label shows no community that its announcement lacks",
+    "a catalog is named only to those who may have its routes",
     "every message and table is well formed",
 };
 constexpr std::array figure_names{
@@ -55,10 +54,10 @@ constexpr std::array figure_names{
 };
 constexpr std::array tally_names{
     "messages",
-    "of those, about groups",
-    "places defined",
+    "of those, about catalogs",
+    "catalogs named",
     "routes advertised",
-    "of those, by group",
+    "of those, by name",
     "withdrawals timed after a lost session",
     "withdrawals of last resort",
     "gaps in spite of a backup",
@@ -122,8 +121,7 @@ bool Findings::was_exercised(Rule rule) const {
     return tally(Tally::commands) != 0;
   if (rule == Rule::slow_detection) return tally(Tally::cuts_with_bfd) != 0;
   if (rule == Rule::slow_suspicion) return tally(Tally::cut_links_sampled) != 0;
-  if (rule == Rule::needless_definition || rule == Rule::label_leak)
-    return tally(Tally::places_defined) != 0;
+  if (rule == Rule::catalog_leak) return tally(Tally::catalogs_named) != 0;
   return true;
 }
 

@@ -37,10 +37,9 @@ enum class Rule : std::uint8_t {
   slow_redial,
   never_settled,
   daemon_died,
-  wrong_group_offer,
-  group_protocol,
-  needless_definition,
-  label_leak,
+  wrong_catalog_offer,
+  catalog_protocol,
+  catalog_leak,
   malformed,
 };
 
@@ -61,10 +60,10 @@ enum class Figure : std::uint8_t {
 // How much there was to judge: a rule that nothing exercised has not been shown to hold.
 enum class Tally : std::uint8_t {
   messages,
-  group_messages,
-  places_defined,
+  catalog_messages,
+  catalogs_named,
   advertisements,
-  advertised_by_group,
+  advertised_by_name,
   withdrawals_after_loss,
   last_resorts,
   backups_withheld,

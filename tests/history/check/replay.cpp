@@ -231,7 +231,7 @@ void RouterReplay::end_offer(PrefixId prefix, std::uint32_t feed, bool by_loss) 
 // Most of a replay is cache misses, so those of one message are started together.
 std::vector<Update> RouterReplay::decode(std::optional<RouteDecoder>& decoder, ByteView message) {
   if (!decoder) decoder.emplace();
-  auto updates = decoder->decode(message, scenario_.prefixes).updates;
+  auto updates = decoder->decode(message, scenario_.prefixes, record_.shelf).updates;
   for (const Update& update : updates) {
     for (const auto* prefixes : {&update.withdrawn, &update.announced}) {
       for (const PrefixId prefix : *prefixes) {

@@ -6,7 +6,7 @@
 #include "check/findings.hpp"
 #include "check/offers.hpp"
 #include "check/timeline.hpp"
-#include "model/groups.hpp"
+#include "model/catalogs.hpp"
 
 namespace history {
 

@@ -2,8 +2,8 @@
 #include <map>
 
 #include "check/check.hpp"
+#include "model/catalogs.hpp"
 #include "model/command.hpp"
-#include "model/groups.hpp"
 
 namespace history {
 namespace {
@@ -15,7 +15,7 @@ constexpr std::array kind_names{
 
 using Decoders = std::map<std::tuple<SessionId, std::uint32_t, Side>, RouteDecoder>;
 
-std::string describe_messages(ByteView stream, RouteDecoder& decoder, const Prefixes& prefixes,
+std::string describe_messages(ByteView stream, RouteDecoder& decoder, const Record& record,
                               PrefixId prefix) {
   std::string text;
   for (ByteView message; !(message = take_message(stream)).empty();) {
@@ -24,9 +24,16 @@ std::string describe_messages(ByteView stream, RouteDecoder& decoder, const Pref
     if (type_of(message) == MessageType::notification) {
       text += fmt::format(" NOTIFICATION {}", fmt::join(message.subspan(header_size), "/"));
     }
-    const Meaning meaning = decoder.decode(message, prefixes);
-    if (std::ranges::count(meaning.defined, prefix, &Definition::prefix) > 0) text += " DEFINE";
-    if (std::ranges::count(meaning.forgotten, prefix) > 0) text += " FORGET";
+    const Meaning meaning = decoder.decode(message, record.scenario.prefixes, record.shelf);
+    for (const catalogs::Record& one : meaning.records) {
+      const auto named = one.kind == catalogs::Kind::name || one.kind == catalogs::Kind::body
+                             ? record.shelf.library().find(one.name)
+                             : nullptr;
+      if (named &&
+          std::ranges::count(record.shelf.listings(*named), prefix, &Listing::prefix) > 0) {
+        text += one.kind == catalogs::Kind::name ? " NAME" : " BODY";
+      }
+    }
     for (const Update& update : meaning.updates) {
       if (std::ranges::count(update.withdrawn, prefix) > 0) text += " WITHDRAW";
       if (std::ranges::count(update.announced, prefix) > 0) {
@@ -38,8 +45,9 @@ std::string describe_messages(ByteView stream, RouteDecoder& decoder, const Pref
 }
 
 // Empty for an event that does not bear on the prefix.
-std::string describe(const Scenario& scenario, const Event& event, PrefixId prefix,
+std::string describe(const Record& record, const Event& event, PrefixId prefix,
                      Decoders& decoders) {
+  const Scenario& scenario = record.scenario;
   if (event.kind == Kind::answered) return {};
   if (event.kind == Kind::commanded) {
     const Command command = read_command(event);
@@ -59,8 +67,7 @@ std::string describe(const Scenario& scenario, const Event& event, PrefixId pref
     what += std::array{"", " by the relay", " by a fault"}.at(event.value);
   if (event.size != 0) {
     RouteDecoder& decoder = decoders[{event.subject, event.connection, event.side}];
-    const std::string messages =
-        describe_messages(event.payload(), decoder, scenario.prefixes, prefix);
+    const std::string messages = describe_messages(event.payload(), decoder, record, prefix);
     if (messages.empty()) return {};
     what += messages;
   }
@@ -86,9 +93,9 @@ void print_trace(const Record& record, RouterId router, PrefixId prefix, Millis 
     add(record.by_router[link.neighbor]);
   }
   sort_by_time(events);
-  Decoders decoders;  // which need the definitions from before `from` too
+  Decoders decoders;  // which need the names from before `from` too
   for (const Event* event : events) {
-    const std::string line = describe(record.scenario, *event, prefix, decoders);
+    const std::string line = describe(record, *event, prefix, decoders);
     if (!line.empty() && event->millis() >= from)
       fmt::print("{:9.3f} {}\n", to_seconds(event->millis()), line);
   }

@@ -14,7 +14,7 @@ enum class MessageType : std::uint8_t {
   update = 2,
   notification = 3,
   keepalive = 4,
-  groups = 240
+  catalogs = 240
 };
 constexpr std::size_t header_size = 19;
 
@@ -52,7 +52,7 @@ struct UpdateFields {
 ByteView take_message(ByteView& stream);
 inline MessageType type_of(ByteView message) { return MessageType{message[header_size - 1]}; }
 inline bool is_about_routes(ByteView message) {
-  return type_of(message) == MessageType::update || type_of(message) == MessageType::groups;
+  return type_of(message) == MessageType::update || type_of(message) == MessageType::catalogs;
 }
 UpdateFields split_update(ByteView bytes);  // without the header
 Update decode_update(ByteView message, const Prefixes& prefixes);

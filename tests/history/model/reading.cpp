@@ -184,6 +184,9 @@ Record::Record(const std::filesystem::path& folder, Millis between_hosts)
       sort_by_time(events);
     }
   }
+  for (const Events& events : by_session) {
+    for (const Event* event : events) shelf.collect(event->payload(), scenario.prefixes);
+  }
   require_clocks_to_agree(*this);
   for (HostId host = 0; host < settings.host_count; ++host) drop_disturbed_checkpoints(*this, host);
 }

@@ -7,7 +7,7 @@
 #include <limits>
 #include <mutex>
 
-#include "model/scenario.hpp"
+#include "model/catalogs.hpp"
 
 namespace history {
 
@@ -154,6 +154,7 @@ struct Record {
   // Each in order of time, and without what followed `finished`.
   std::vector<Events> by_session, by_router, by_member;
   Events general;
+  Shelf shelf;
   Millis end = 0;
   std::vector<boost::interprocess::mapped_region> files;
   std::deque<Event> inferred;

@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include "catalogs/writer.hpp"
 #include "check/check.hpp"
 
 namespace history {
@@ -47,7 +48,18 @@ std::vector<Forgery::Spot> Forgery::spots(RouterId router, Millis time) const {
 }
 
 void Forgery::say(const Spot& spot, const Update& update) {
-  say_bytes(spot, encode_(update, record_.scenario.prefixes, 0));
+  if (!uses_catalogs_) return say_bytes(spot, encode_update(update, record_.scenario.prefixes, 0));
+  const Detour detour{update, record_.scenario.prefixes, 0};
+  say_bytes(spot, detour.name);
+  reply(spot, catalogs::Kind::want);
+  say_bytes(spot, detour.body);
+  reply(spot, catalogs::Kind::have);
+  say_bytes(spot, catalogs::joined(detour.routes, detour.forget));
+}
+
+void Forgery::reply(Spot spot, catalogs::Kind kind) {
+  spot.link.side = other(spot.link.side);
+  say_bytes(spot, Detour::reply(kind));
 }
 
 void Forgery::say_bytes(const Spot& spot, Bytes messages) {
@@ -56,8 +68,12 @@ void Forgery::say_bytes(const Spot& spot, Bytes messages) {
 
 void Forgery::hear(const Spot& spot, const Update& update) {
   const Side sender = other(spot.link.side);
-  add(on(spot, Kind::injected, sender, 0), spot.time,
-      encode_(update, record_.scenario.prefixes, 0));
+  Bytes messages = encode_update(update, record_.scenario.prefixes, 0);
+  if (uses_catalogs_) {
+    const Detour detour{update, record_.scenario.prefixes, 0};
+    messages = catalogs::joined(detour.name, detour.body, detour.routes, detour.forget);
+  }
+  add(on(spot, Kind::injected, sender, 0), spot.time, std::move(messages));
   add(on(spot, Kind::delivered, sender, std::numeric_limits<std::int64_t>::max()), spot.time);
 }
 

@@ -4,7 +4,7 @@
 
 #include "check/findings.hpp"
 #include "check/timeline.hpp"
-#include "model/groups.hpp"
+#include "model/catalogs.hpp"
 
 namespace history {
 
@@ -27,8 +27,10 @@ class Forgery {
   void say(const Spot& spot, const Update& update);
   void say_bytes(const Spot& spot, Bytes messages);
   void hear(const Spot& spot, const Update& update);
-  // From here on, say and hear use groups, and take one prefix at a time.
-  void use_groups() { encode_ = encode_by_group; }
+  // From here on, say and hear use catalogs, and take one prefix at a time.
+  void use_catalogs() { uses_catalogs_ = true; }
+  // The neighbor's, to the name of a Detour.
+  void reply(Spot spot, catalogs::Kind kind);
   void add(Event event, Millis time, Bytes payload = {});
   void remove(const std::function<bool(const Event&)>& unwanted);
   void shift_clock(HostId host, Millis by);
@@ -40,7 +42,7 @@ class Forgery {
   Record record_;
   Timeline timeline_;
   std::vector<std::pair<Event, Bytes>> events_;
-  decltype(&encode_update) encode_ = encode_update;
+  bool uses_catalogs_ = false;
 };
 
 }  // namespace history

@@ -14,7 +14,7 @@ TEST(Campaign, KeepsEveryPromise) {
   EXPECT_TRUE(findings.all_held()) << "an unaltered copy must pass too\n" << findings.report();
   for (const Tally tally :
        {Tally::withdrawals_after_loss, Tally::looped_offers, Tally::restarts, Tally::sampled_tables,
-        Tally::sessions_lost, Tally::advertised_by_group}) {
+        Tally::sessions_lost, Tally::advertised_by_name}) {
     EXPECT_GT(findings.tally(tally), 0) << findings.report();
   }
 }

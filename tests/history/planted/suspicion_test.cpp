@@ -7,7 +7,7 @@
 namespace history {
 namespace {
 
-TEST(Campaign, KeepsEveryPromiseWithSuspectLinksAndSomeRoutersWithoutGroups) {
+TEST(Campaign, KeepsEveryPromiseWithSuspectLinksAndSomeRoutersWithoutCatalogs) {
   ASSERT_EQ(Campaigns::exit_codes["suspect"], 0) << Campaigns::output("suspect");
   const Findings findings = check_record(Record{Campaigns::folder / "suspect"}, 2);
   for (const Tally tally : {Tally::cut_links_sampled, Tally::short_faults_survived}) {

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "model/groups.hpp"
+#include "model/catalogs.hpp"
 
 namespace history {
 namespace {
@@ -147,7 +147,7 @@ std::pair<RouterId, Command> Planner::draw_announcement() {
 
 // Kestrel sends no route to a network that is in its path, but other makes do. Without these,
 // promise 1 would never be put to the test.
-Action Planner::draw_looped_route(bool by_group) {
+Action Planner::draw_looped_route(bool by_name) {
   if (std::ranges::all_of(scenario_.sessions, &Session::internal)) return [] {};
   SessionId session = any_session();
   while (scenario_.sessions[session].internal) session = any_session();
@@ -162,9 +162,10 @@ Action Planner::draw_looped_route(bool by_group) {
   const Update update{.announced = {scenario_.bait}, .path = path};
   const std::uint32_t next_hop = address_of(session, from);
   const Bytes plain = encode_update(update, scenario_.prefixes, next_hop);
-  const Bytes grouped = by_group ? encode_by_group(update, scenario_.prefixes, next_hop) : Bytes{};
+  const auto detour =
+      by_name ? std::optional{Detour{update, scenario_.prefixes, next_hop}} : std::nullopt;
   return [=, &relay = exchange_.relay] {
-    relay.post(session, [=](Wire& wire) { wire.inject(from, plain, grouped); });
+    relay.post(session, [=](Wire& wire) { wire.inject(from, plain, detour); });
   };
 }
 

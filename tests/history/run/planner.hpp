@@ -36,7 +36,7 @@ class Planner {
   void plan_reloads(Millis length, Plan& plan);
   void plan_burst(RouterId router, Millis time, Plan& plan);
   Revision draw_revision(RouterId router);
-  Action draw_looped_route(bool by_group);
+  Action draw_looped_route(bool by_name);
 
   std::optional<Fault> kill();
   std::optional<Fault> power_loss();

@@ -110,13 +110,14 @@ void Wire::reset() {
   connections_.clear();
 }
 
-void Wire::inject(Side from, ByteView update, ByteView by_group) {
+void Wire::inject(Side from, ByteView update, const std::optional<Detour>& detour) {
   if (is_far(from)) return;
   for (Connection& connection : connections_) {
-    const End& end = connection.ends.at(from);
+    End& end = connection.ends.at(from);
     if (end.end_of_updates == 0 || end.closed) continue;
-    queue(connection, from, Kind::injected,
-          end.uses_groups && !by_group.empty() ? by_group : update);
+    const bool by_name = detour && end.uses_catalogs && !end.detour;
+    if (by_name) end.detour = detour;
+    queue(connection, from, Kind::injected, by_name ? detour->name : update);
   }
   service();
 }
@@ -195,7 +196,9 @@ void Wire::take_messages(Connection& connection, Side side) {
   bool has_update = false;
   for (ByteView message; !(message = take_message(rest)).empty();) {
     has_update |= is_about_routes(message);
-    end.uses_groups |= type_of(message) == MessageType::groups;
+    if (type_of(message) != MessageType::catalogs) continue;
+    end.uses_catalogs = true;
+    follow_detour(connection, other(side), message);
   }
   const auto whole = std::ssize(end.partial) - std::ssize(rest);
   if (whole == 0) return;
@@ -204,6 +207,24 @@ void Wire::take_messages(Connection& connection, Side side) {
   if (!has_update) return;
   end.end_of_updates = end.delivered + std::ssize(end.waiting);
   context_.last_update = millis_now();
+}
+
+// The router for which the relay speaks ignores these replies, as it has not bound their number.
+void Wire::follow_detour(Connection& connection, Side from, ByteView replies) {
+  std::optional<Detour>& detour = connection.ends.at(from).detour;
+  if (!detour) return;
+  for (const catalogs::Record& reply : catalogs::read_records(replies.subspan(header_size))) {
+    if (!detour || !reply.is_reply() || reply.number != Detour::number) continue;
+    if (reply.kind == catalogs::Kind::want) {
+      queue(connection, from, Kind::injected, detour->body);
+      continue;
+    }
+    if (reply.kind == catalogs::Kind::have) {
+      append(detour->routes, detour->forget);
+      queue(connection, from, Kind::injected, detour->routes);
+    }
+    detour.reset();
+  }
 }
 
 void Wire::queue(Connection& connection, Side side, Kind kind, ByteView messages) {

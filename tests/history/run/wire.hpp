@@ -34,8 +34,8 @@ class Wire {
   void set_cut(Side from, bool cut);
   void set_rate(Side from, std::int64_t bytes_per_second);  // 0 lifts the limit
   void reset();
-  // Slips an UPDATE in, or its equivalent if there is one and that router uses groups.
-  void inject(Side from, ByteView update, ByteView by_group);
+  // Slips an UPDATE in, or takes the detour if there is one and that router uses catalogs.
+  void inject(Side from, ByteView update, const std::optional<Detour>& detour);
 
  private:
   // One router's end of a connection, and what that router has sent.
@@ -46,7 +46,8 @@ class Wire {
     bool closed = false;
     bool deaf = false;
     bool lagging = false;
-    bool uses_groups = false;
+    bool uses_catalogs = false;
+    std::optional<Detour> detour;  // whose name awaits the other router's reply
     bool dropping = false;
     bool awaits_resend = false;  // from the first dropping until bytes arrive after it
     Bytes partial;               // the start of a message
@@ -71,6 +72,7 @@ class Wire {
   void dial(Connection& connection, Side side);
   void read_from(Connection& connection, Side side);
   void take_messages(Connection& connection, Side side);
+  void follow_detour(Connection& connection, Side from, ByteView replies);
   void queue(Connection& connection, Side side, Kind kind, ByteView messages);
   void forward(Connection& connection, Side from);
   bool pass_on_close(Connection& connection);

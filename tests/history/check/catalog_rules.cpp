@@ -1,0 +1,173 @@
+#include "check/catalog_rules.hpp"
+
+#include <algorithm>
+#include <set>
+
+#include "model/catalogs.hpp"
+
+namespace history {
+namespace {
+
+using Offers = std::array<std::optional<CatalogOffer>, 2>;
+
+Offers offers_of(const Events& events) {
+  Offers offers;
+  for (const Event* event : events) {
+    ByteView stream = event->payload();
+    const ByteView first = take_message(stream);
+    if (!first.empty() && type_of(first) == MessageType::open) {
+      offers.at(event->side) = decode_catalog_offer(first);
+    }
+  }
+  return offers;
+}
+
+// By prefix: the router's member or one below it originates it.
+std::vector<bool> prefixes_below(const Scenario& scenario, RouterId top) {
+  std::vector<bool> prefixes(scenario.prefixes.size());
+  std::set<MemberId> met{scenario.routers[top].member};
+  for (std::vector<MemberId> left{*met.begin()}; !left.empty();) {
+    const Member& member = scenario.members[left.back()];
+    left.pop_back();
+    for (const Origination& one : member.originations) prefixes[one.prefix] = true;
+    for (const RouterId router : member.routers) {
+      for (const Link& link : scenario.routers[router].links) {
+        const MemberId below = scenario.routers[link.neighbor].member;
+        if (link.is_downstream() && met.insert(below).second) left.push_back(below);
+      }
+    }
+  }
+  return prefixes;
+}
+
+// Follows what one router says on one connection, and the replies to it. A reply is recorded
+// before it can be read, so a router may still act as if it had not come.
+class Sender {
+ public:
+  Sender(const Record& record, RouterId router, SessionId session, std::string name, bool in_use,
+         Findings& findings)
+      : record_{record},
+        router_{router},
+        link_{*std::ranges::find(record.scenario.routers[router].links, session, &Link::session)},
+        name_{std::move(name)},
+        in_use_{in_use},
+        findings_{findings} {}
+
+  void say(const Event& event) {
+    ByteView stream = event.payload();
+    for (ByteView message; !(message = take_message(stream)).empty();) {
+      confirmed_ |= type_of(message) == MessageType::keepalive;
+      if (type_of(message) != MessageType::catalogs) continue;
+      findings_.count(Tally::catalog_messages);
+      catalogs::require(in_use_, "catalogs are not in use");
+      catalogs::require(confirmed_, "the session is not established");
+      for (const auto& one :
+           decoder_.decode(message, record_.scenario.prefixes, record_.shelf).records) {
+        take(one, event.millis());
+      }
+    }
+  }
+
+  void hear(const Event& event) {
+    ByteView stream = event.payload();
+    for (ByteView message; !(message = take_message(stream)).empty();) {
+      if (type_of(message) != MessageType::catalogs) continue;
+      for (const auto& one : catalogs::read_records(message.subspan(header_size))) {
+        if (one.is_reply()) unread_[one.number].push_back(one);
+      }
+    }
+  }
+
+ private:
+  void take(const catalogs::Record& record, Millis now) {
+    // It has read no more replies than it shows: a BODY only a WANT.
+    const bool is_body = record.kind == catalogs::Kind::body;
+    const bool is_name = record.kind == catalogs::Kind::name;
+    if (is_body || is_name || catalogs::Bindings::needs_have(record.kind)) {
+      std::erase_if(unread_[record.number], [&](const catalogs::Record& reply) {
+        if (is_body && reply.kind != catalogs::Kind::want) return false;
+        turns_.hear(reply);
+        return true;
+      });
+    }
+    turns_.send(record);
+    if (is_name) check_privacy(record.name, now);
+    if (!is_body) return;
+    const auto catalog = record_.shelf.library().find(record.name);
+    catalogs::require(catalog != nullptr, "a body is malformed");
+    std::ignore = record_.shelf.listings(*catalog);
+  }
+
+  void check_privacy(const catalogs::Name& name, Millis now) {
+    findings_.count(Tally::catalogs_named);
+    const auto catalog = record_.shelf.library().find(name);
+    if (!catalog || link_.is_downstream() || link_.relation == Relation::colleague) return;
+    if (below_.empty()) below_ = prefixes_below(record_.scenario, router_);
+    for (const Listing& listing : record_.shelf.listings(*catalog)) {
+      if (below_[listing.prefix]) continue;
+      findings_.broke(Rule::catalog_leak, now, [&] {
+        return fmt::format("{} shows {}, which is no customer's", name_,
+                           record_.scenario.prefixes.text(listing.prefix));
+      });
+      return;
+    }
+  }
+
+  const Record& record_;
+  RouterId router_;
+  const Link& link_;
+  std::string name_;
+  bool in_use_;
+  Findings& findings_;
+  bool confirmed_ = false;
+  RouteDecoder decoder_;
+  catalogs::Turns turns_;
+  std::map<std::uint16_t, std::vector<catalogs::Record>> unread_;  // replies, by number
+  std::vector<bool> below_;
+};
+
+void check_sender(const Record& record, SessionId session, const Connection& connection,
+                  const Events& events, Side side, Findings& findings) {
+  const RouterId router = record.scenario.sessions[session].routers.at(side);
+  const std::string name = fmt::format("on {}, {}", record.scenario.session_name(session),
+                                       record.scenario.routers[router].name);
+  Millis now = connection.ends.at(side).opened;
+  try {
+    const Offers offers = offers_of(events);
+    const auto& own = offers.at(side);
+    const bool is_on =
+        !record.settings.is_plain(router) && !record.scenario.routers[router].is_route_server;
+    if (own && (is_on ? !own->is_usable() : own->has_capability)) {
+      findings.broke(Rule::wrong_catalog_offer, now,
+                     [&] { return name + (is_on ? " offers none" : " offers them"); });
+    }
+    const CatalogOffer far = offers.at(other(side)).value_or(CatalogOffer{});
+    const bool in_use = own && own->is_usable() && far.is_usable();
+    Sender sender{record, router, session, name, in_use, findings};
+    for (const Event* event : events) {
+      now = event->millis();
+      event->side == side ? sender.say(*event) : sender.hear(*event);
+    }
+  } catch (const std::runtime_error& error) {
+    findings.broke(Rule::catalog_protocol, now,
+                   [&] { return fmt::format("{}: {}", name, error.what()); });
+  }
+}
+
+}  // namespace
+
+Findings check_catalog_rules(const Record& record, const SessionLife& life, SessionId session) {
+  std::map<std::uint32_t, Events> sent;
+  for (const Event* event : record.by_session[session]) {
+    if (event->kind == Kind::sent) sent[event->connection].push_back(event);
+  }
+  Findings findings;
+  for (const auto& [number, events] : sent) {
+    for (const Side side : both_sides) {
+      check_sender(record, session, life.connections.at(number), events, side, findings);
+    }
+  }
+  return findings;
+}
+
+}  // namespace history
