@@ -21,6 +21,11 @@ foreach(first RANGE 1 120 30)
   add_test(NAME sim_route_server_${first}
            COMMAND kestrel-sim campaign --route-server --first ${first} --seeds 30)
 endforeach()
+foreach(seed RANGE 1 4)
+  add_test(NAME sim_reloads_${seed} COMMAND kestrel-sim campaign --reloads --first ${seed})
+  add_test(NAME sim_reloads_route_server_${seed}
+           COMMAND kestrel-sim campaign --reloads --route-server --first ${seed})
+endforeach()
 add_test(NAME sim_study COMMAND kestrel-sim study --routers 100 --trials 3)
 
 file(GLOB stories CONFIGURE_DEPENDS stories/*.cpp)

@@ -39,6 +39,7 @@ void Campaigns::play() {
   folder = name;
   generate(folder, "--routers 24 --members 12 --prefixes 5000");
   generate(folder / "small", "--routers 20 --members 12 --prefixes 400 --set-size 4 --shape chain");
+  generate(folder / "large", "--routers 10 --members 6 --prefixes 12000 --set-size 3");
   const std::string one_host = "'" PROGRAMS "/kestrel-history' campaign --round 15 --threads 2";
   const std::string three_hosts = "'" SCRIPTS "/three_hosts.sh' '" PROGRAMS "/kestrel-history'";
   const std::string with_features =
@@ -50,6 +51,7 @@ void Campaigns::play() {
       {"suspect", one_host + " --seed 5 --faults 20 --drop-packets --hold 9 --plain 25"},
       {"small/exchange", with_features + " --seed 6 --route-servers 2 --plain 25"},
       {"small/kernel", with_features + " --seed 7 --fib --multipath 2"},
+      {"large/reloads", one_host + " --seed 1 --faults 4 --reloads --route-servers 1 --plain 50"},
       {"forgetful", one_host + " --faults 1 --daemon '" SCRIPTS "/forgetful_daemon.sh'"},
       {"hosts", three_hosts + " --seed 3 --faults 20"}};
   std::deque<std::pair<std::string, std::future<int>>> runs;
