@@ -68,7 +68,10 @@ CatalogFetcher::Outcome CatalogFetcher::name(Slot source, const Record& record,
   names.unanswered.emplace(record.number, record.name);
   Fetch& under_way = fetches_[record.name];
   under_way.namers.push_back(namer);
-  if (under_way.namers.size() == 1) ask_next(under_way, now);
+  if (under_way.namers.size() == 1) {
+    ask_next(under_way, now);
+    table_.prefixes.expect(entries_to_come_ += record.name.size);
+  }
   next_look_ = std::min(next_look_, now + look_interval);
   return {};
 }
@@ -102,7 +105,7 @@ CatalogFetcher::Outcome CatalogFetcher::body(Slot source, const Record& record, 
     sources_[namer.source].unanswered.erase(namer.number);
     bind(namer, **catalog);
   }
-  fetches_.erase(name);
+  end_fetch(name);
   return {};
 }
 
@@ -132,11 +135,16 @@ CatalogFetcher::Namer CatalogFetcher::give_up(Slot source, std::uint16_t number,
   const Namer namer = *place;
   fetch.namers.erase(place);
   if (fetch.namers.empty()) {
-    fetches_.erase(name);
+    end_fetch(name);
   } else if (fetch.asked == source) {
     ask_next(fetch, now);
   }
   return namer;
+}
+
+void CatalogFetcher::end_fetch(const CatalogName& name) {
+  entries_to_come_ -= name.size;
+  fetches_.erase(name);
 }
 
 void CatalogFetcher::bind(Namer namer, Catalog& catalog) {

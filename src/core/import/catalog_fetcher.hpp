@@ -80,6 +80,7 @@ class CatalogFetcher {
 
   [[nodiscard]] bool is_within(const Limits& limits, Slot source, const CatalogName& name,
                                bool is_known) const;
+  void end_fetch(const CatalogName& name);
   void bind(Namer namer, Catalog& catalog);
   void reply(RecordKind kind, Namer namer);
   void ask_next(Fetch& fetch, Instant now);
@@ -91,6 +92,7 @@ class CatalogFetcher {
   Reply reply_;
   std::vector<SourceNames> sources_{1};  // by slot
   boost::unordered_flat_map<CatalogName, Fetch, CatalogNameHash> fetches_;
+  std::size_t entries_to_come_ = 0;  // in those
   Instant next_look_ = never;
   Buffer padded_;
 };

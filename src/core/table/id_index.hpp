@@ -98,6 +98,30 @@ class IdIndex {
     *probe.vacancy = shard.tag(probe.hash) | id;
   }
 
+  // Inserts the id if its own bucket has room and shows that its key is new. That reads no key and
+  // no other bucket, so a run of these waits for nothing but what prefetch() has asked for.
+  bool insert_if_plainly_new(std::uint32_t hash, std::uint32_t id) {
+    Shard& shard = shards_[hash >> shard_shift];
+    if (shard.count >= shard.room || id >= shard.id_mask) return false;
+    Bucket& bucket = shard.buckets[shard.home(hash)];
+    const unsigned vacancies = bucket.vacancies();
+    if (vacancies == 0 || (bucket.matching(~shard.id_mask, shard.tag(hash)) & ~vacancies) != 0) {
+      return false;
+    }
+    ++shard.count;
+    bucket.words[lowest_bit(vacancies)] = shard.tag(hash) | id;
+    return true;
+  }
+  // Grows a small index ahead of its need, while there are fewer keys to read. A call takes one
+  // stride in one shard.
+  template <typename Keys>
+  void grow_toward(std::size_t count, const Keys& keys) {
+    const auto shard = std::ranges::find_if(shards_, [&](const Shard& some) {
+      return takes_long_stride(some.size) && some.size * bucket_size < count / shards_.size();
+    });
+    if (shard != shards_.end()) resize(*shard, grown_size(shard->size), keys);
+  }
+
   template <typename Keys>
   void erase(std::uint32_t hash, std::uint32_t id, const Keys& keys) {
     Shard& shard = shards_[hash >> shard_shift];

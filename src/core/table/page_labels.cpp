@@ -5,6 +5,23 @@
 
 namespace kestrel {
 
+// Without an empty label, a block lists them just as they are stored.
+PageLabels::PageLabels(const BodyBlock& block) {
+  if (block.starts == 0) return;
+  reserve(block.labels.size());
+  if (block.has_empty_label) {
+    block.for_each_label([&](PrefixMask places, Label label) {
+      if (!label.empty()) add(places, label);
+    });
+    return;
+  }
+  starts_ = block.starts;
+  labelled_ = block.places & ~((starts_ & -starts_) - 1);
+  size_ = static_cast<std::uint16_t>(block.labels.size());
+  last_start_ = block.last_label_at;
+  put(block.labels, bytes_.get());
+}
+
 PrefixMask PageLabels::append(PrefixMask prefixes, Buffer& out) const {
   if (prefixes == labelled_) {
     out.append({bytes_.get(), size_});
@@ -41,7 +58,7 @@ void PageLabels::add(PrefixMask prefixes, Label label) {
   starts_ |= lowest;
   last_start_ = std::exchange(size_, static_cast<std::uint16_t>(size));
   bytes_[last_start_] = static_cast<std::uint8_t>(label.size() / community_size);
-  std::ranges::copy(label, &bytes_[last_start_ + 1]);
+  put(label, &bytes_[last_start_ + 1]);
 }
 
 void PageLabels::reserve(std::size_t added) {

@@ -5,6 +5,7 @@
 #include "core/base/buffer.hpp"
 #include "core/base/label.hpp"
 #include "core/table/ids.hpp"
+#include "core/wire/catalog_body.hpp"
 
 namespace kestrel {
 
@@ -44,6 +45,9 @@ class PageLabels {
     PrefixMask starts_;
     const std::uint8_t* at_;
   };
+
+  PageLabels() = default;
+  explicit PageLabels(const BodyBlock& block);
 
   [[nodiscard]] PrefixMask labelled() const { return labelled_; }
   [[nodiscard]] Label of(unsigned place) const {

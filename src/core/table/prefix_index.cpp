@@ -164,48 +164,89 @@ void PrefixIndex::vacate_or_open(PageId id) {
 
 std::vector<PageId> PrefixIndex::insert_pinned(const CatalogBody& body,
                                                std::vector<Repeat>& repeats) {
-  const Family family = body.name.family;
   std::vector<PageId> pages;
   pages.reserve(body.blocks.size());
-  std::array<std::uint32_t, most_entries + hashes_read_ahead> hashes;
+  std::array<std::uint32_t, most_entries> hashes;
   for (const BodyBlock& block : body.blocks) {
-    const auto longest = static_cast<std::uint8_t>(block.longest);
-    const std::size_t first = pages.size() * page_size;
-    pages.push_back(add_page(page_for(family, cell_for(family, &longest))));
-    fill_pinned(pages.back(), block, &hashes[first]);
+    std::uint32_t* const its_hashes = &hashes[pages.size() * page_size];
+    pages.push_back(add_pinned_page(body.name.family, block, its_hashes));
   }
   spare_pages_ += pages.size();
-  std::fill_n(&hashes[body.name.size], hashes_read_ahead, 0);
-  for (std::size_t entry = 0; entry < hashes_read_ahead; ++entry) ids_.prefetch(hashes[entry]);
-  for (Entry entry = 0; entry < body.name.size; ++entry) {
-    ids_.prefetch(hashes[entry + hashes_read_ahead]);
-    ids_.prefetch_spill(hashes[entry + hashes_read_ahead / 4]);
-    const PrefixId id = prefix_id(pages[entry / page_size], entry % page_size);
-    const auto probe =
-        ids_.probe(hashes[entry], [&](PrefixId other) { return is_id_of(other, family, key(id)); });
-    if (probe.id != absent) [[unlikely]] {
-      repeats.push_back({entry, probe.id});
-      continue;
+  std::vector<Repeat> doubtful;
+  for (unsigned block = 0; block <= pages.size(); ++block) {
+    // The next block's buckets are asked for in one burst, so that their TLB misses overlap.
+    const std::size_t end = std::min<std::size_t>(body.name.size, entry_at(block + 1, 0));
+    for (std::size_t entry = entry_at(block, 0); entry < end; ++entry) ids_.prefetch(hashes[entry]);
+    if (block == 0) continue;
+    const PrefixGroup group{pages[block - 1], body.blocks[block - 1].places};
+    const PrefixMask added = insert_plainly_new(group, &hashes[entry_at(block - 1, 0)]);
+    for (const unsigned place : SetBits{group.prefixes & ~added}) {
+      doubtful.push_back({entry_at(block - 1, place), prefix_id(group.page, place)});
+      ids_.prefetch_spill(hashes[doubtful.back().entry]);
     }
-    pages_[page_of(id)].used |= bit(place_of(id));
-    ++size_;
-    ids_.insert(probe, id, *this);
   }
+  insert_doubtful(doubtful, hashes.data(), repeats);
   return pages;
 }
 
-void PrefixIndex::fill_pinned(PageId id, const BodyBlock& block, std::uint32_t* hashes) {
-  Page& page = pages_[id];
-  std::uint8_t* cell = page.keys.get();
-  for (std::size_t at = 0; at < block.prefixes.size(); at += encoded_size(block.prefixes[at])) {
-    *hashes++ = hash(page.family, &block.prefixes[at]);
-    store(&block.prefixes[at], page.cell_size, std::exchange(cell, cell + page.cell_size));
+PrefixMask PrefixIndex::insert_plainly_new(PrefixGroup group, const std::uint32_t* hashes) {
+  PrefixMask added = group.prefixes;
+  for (const unsigned place : SetBits{group.prefixes}) {
+    if (!ids_.insert_if_plainly_new(hashes[place], prefix_id(group.page, place))) [[unlikely]] {
+      added &= ~bit(place);
+    }
   }
-  if (block.labels.empty()) return;
-  labels_[id].reserve(block.labels.size());
-  block.for_each_label([&](PrefixMask places, Label label) {
-    if (!label.empty()) labels_[id].add(places, label);
-  });
+  pages_[group.page].used = added;
+  size_ += count_bits(added);
+  return added;
+}
+
+// Most have met another prefix's id. Its page and its key are loaded some entries ahead.
+void PrefixIndex::insert_doubtful(std::span<const Repeat> entries, const std::uint32_t* hashes,
+                                  std::vector<Repeat>& repeats) {
+  constexpr std::size_t together = 16;
+  for (std::size_t first = 0; first < entries.size(); first += together) {
+    const auto some = entries.subspan(first, std::min(together, entries.size() - first));
+    std::array<PrefixId, together> others{};
+    std::size_t count = 0;
+    for (const auto [entry, id] : some) {
+      others[count] = guess_id(hashes[entry]);
+      if (others[count] != absent) prefetch_place(others[count++]);
+    }
+    for (const PrefixId other : std::span{others}.first(count)) prefetch_key(other);
+    for (const auto [entry, id] : some) {
+      const Search found = search(family(page_of(id)), key(id), hashes[entry]);
+      if (found.id != absent) {
+        repeats.push_back({entry, found.id});
+        continue;
+      }
+      pages_[page_of(id)].used |= bit(place_of(id));
+      ++size_;
+      ids_.insert(found, id, *this);
+    }
+  }
+}
+
+PageId PrefixIndex::add_pinned_page(Family family, const BodyBlock& block, std::uint32_t* hashes) {
+  const auto longest = static_cast<std::uint8_t>(block.longest);
+  const std::size_t cell_size = cell_for(family, &longest);
+  const PageId id = add_page(page_for(family, cell_size));
+  std::uint8_t* cell = pages_[id].keys.get();
+  for (std::size_t at = 0; at < block.prefixes.size();) {
+    const std::uint8_t* const encoded = &block.prefixes[at];
+    if (cell_size == 4 && at + quartet_size <= block.prefixes.size() && is_quartet(encoded)) {
+      cell = put({encoded, quartet_size}, cell);
+      at += quartet_size;
+    } else {
+      store(encoded, cell_size, std::exchange(cell, cell + cell_size));
+      at += encoded_size(*encoded);
+    }
+  }
+  for (const std::uint8_t* key = pages_[id].keys.get(); key != cell; key += cell_size) {
+    *hashes++ = hash(family, key);
+  }
+  labels_[id] = PageLabels{block};
+  return id;
 }
 
 PageId PrefixIndex::add_page_of_copies(PrefixId like) {

@@ -66,6 +66,8 @@ class PrefixIndex {
   // pinned. A repeated prefix can be read there too, but that place is not its id. There must be
   // room.
   std::vector<PageId> insert_pinned(const CatalogBody& body, std::vector<Repeat>& repeats);
+  // So many more prefixes are on their way.
+  void expect(std::size_t more) { ids_.grow_toward(size_ + more, *this); }
   // A page without prefixes. There is always room for one more for each of those above.
   PageId add_pinned_page(Family family) { return add_page({.family = family}); }
   // One for copies of prefixes like this, with their labels. Its places are no ids either.
@@ -156,7 +158,10 @@ class PrefixIndex {
   PageId add_page(Page page);
   PageId open_page_for(Family family, const std::uint8_t* encoded);
   void vacate_or_open(PageId id);
-  void fill_pinned(PageId id, const BodyBlock& block, std::uint32_t* hashes);
+  PageId add_pinned_page(Family family, const BodyBlock& block, std::uint32_t* hashes);
+  PrefixMask insert_plainly_new(PrefixGroup group, const std::uint32_t* hashes);
+  void insert_doubtful(std::span<const Repeat> entries, const std::uint32_t* hashes,
+                       std::vector<Repeat>& repeats);
   template <Family family>
   PrefixMask insert_narrow(PrefixGroup vacant, Bytes& prefixes, const std::uint32_t* hashes);
   void fill(PrefixId id, const Search& failed);

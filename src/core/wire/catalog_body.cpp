@@ -16,15 +16,27 @@ Fault read_prefixes(Reader& reader, CatalogBody& body, BodyBlock& block) {
   const Bytes rest = reader.rest();
   std::size_t at = 0;
   unsigned shortest = 1;
+  unsigned longest = 0;
   unsigned stray_bits = 0;
-  for (unsigned left = count_bits(block.places); left > 0; --left) {
-    if (at >= rest.size() || at + encoded_size(rest[at]) > rest.size()) return "it is cut short";
+  const auto note = [&](std::size_t size) {
     const unsigned length = rest[at];
-    at += encoded_size(length);
+    at += size;
     shortest = std::min(shortest, length);
-    block.longest = std::max(block.longest, length);
+    longest = std::max(longest, length);
     stray_bits |= rest[at - 1] & ((1U << (-length % 8)) - 1);
+  };
+  for (unsigned left = count_bits(block.places); left > 0;) {
+    if (left >= 4 && at + quartet_size <= rest.size() && is_quartet(&rest[at])) {
+#pragma GCC unroll 4
+      for (unsigned count = 0; count < 4; ++count) note(quartet_size / 4);
+      left -= 4;
+      continue;
+    }
+    if (at >= rest.size() || at + encoded_size(rest[at]) > rest.size()) return "it is cut short";
+    note(encoded_size(rest[at]));
+    --left;
   }
+  block.longest = longest;
   block.prefixes = reader.take(at);
   body.has_default_route |= shortest == 0;
   if (block.longest > address_bits(body.name.family)) return "a prefix is too long";
@@ -40,8 +52,10 @@ Fault read_labels(Reader& reader, BodyBlock& block) {
     if (!reader.ok()) return "it is cut short";
     if (!can_be_label(label)) return "a label is too long or has a well-known community";
     if (is_same_label(label, std::exchange(last, label))) return "a label starts twice";
+    block.has_empty_label |= label.empty();
   }
   block.labels = rest.first(rest.size() - reader.rest().size());
+  block.last_label_at = static_cast<std::uint16_t>(block.labels.size() - last.size() - 1);
   return nullptr;
 }
 

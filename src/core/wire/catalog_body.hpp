@@ -31,6 +31,8 @@ struct BodyBlock {
   Bytes prefixes;
   Bytes labels;          // for each start, a count and the communities
   unsigned longest = 0;  // of the prefixes' lengths
+  std::uint16_t last_label_at = 0;
+  bool has_empty_label = false;  // among those that start
 
   // Calls `visit(places, label)` for each start.
   template <typename Visit>
