@@ -1,7 +1,7 @@
 # Holding the whole exchange
 
 2,400 daemons x 900,000 prefixes on 32 cores, with BFD and churn. The current figures are in
-[docs/benchmarks-exchange.md](../docs/benchmarks-exchange.md). Figures here are from one or two runs
+[version-0.2/exchange.md](version-0.2/exchange.md). Figures here are from one or two runs
 each, on rented machines of two processor generations, and only those in one table are comparable.
 
 ## Where it started

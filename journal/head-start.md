@@ -41,7 +41,7 @@ describes it. That matters, because the head start has a price: a single-homed c
 and later an announcement, where it would have kept a route whose packets follow the backup.
 
 The counters on 26 machines, with the head start switched on and off in turn at 3b9a9fe, are in
-docs/benchmarks-machines.md.
+version-0.2/machines.md.
 
 Two other forms were not built:
 

@@ -107,7 +107,7 @@ and still has the old session's bytes to read, as in the 12.21 s above.
 ### On several machines
 
 One campaign ran at 01d931f with 2,400 daemons and 7,200 sessions, on the 26 two-core machines in four
-sites that [the benchmarks](../docs/benchmarks-machines.md) describe. Every rule held. It had 50,000
+sites that [the benchmarks](version-0.2/machines.md) describe. Every rule held. It had 50,000
 prefixes in sets of 10, so it does not show that they hold with the full exchange's 900,000. Nor does it show
 head starts: each router's TCP ends at a relay on its own machine, which acknowledges during a partition.
 
@@ -146,7 +146,7 @@ The deadlines need processor time. A router that gets too little of it can miss 
 
 | where | what is known |
 | --- | --- |
-| promise 2, when a site is partitioned without BFD | with 2,400 daemons and 900,000 prefixes, it had 3 s to spare at 46 daemons a core. At 92 a core it was **up to 6 s late** in two partitions of six, when the machines were slow. On slower machines an earlier build was 3.5 s late at 46 a core, and the present one is unmeasured: see [the figures](../docs/benchmarks-machines.md) |
+| promise 2, when a site is partitioned without BFD | with 2,400 daemons and 900,000 prefixes, it had 3 s to spare at 46 daemons a core. At 92 a core it was **up to 6 s late** in two partitions of six, when the machines were slow. On slower machines an earlier build was 3.5 s late at 46 a core, and the present one is unmeasured: see [the figures](version-0.2/machines.md) |
 | a backup's return | with `[fib]` and a kernel that others keep busy, a route stayed withdrawn for 16.3 s, as above |
 | healthy sessions | an earlier build reset one, [for no known cause](past-figures.md), in a long run of 2,400 daemons with BFD. It has not recurred. At 270 daemons a core, a cold start can reset one |
 | promise 2, deep chains | not shown to hold at a sustained load average of 400 to 600. There, a build without the present priority for output left 42 of 301 million routes up to 1.14 s too long |
@@ -164,7 +164,7 @@ The deadlines need processor time. A router that gets too little of it can miss 
 
 ## The first campaigns with route groups and suspect links
 
-Their seeds were 121 to 125, with the options of 511 to 515 in [docs/promises.md](../docs/promises.md#figures).
+Their seeds were 121 to 125, with the options of 511 to 515 in [version-0.2/promises.md](version-0.2/promises.md#figures).
 
 Each campaign has 400 overlapping faults and 10 changes of prefixes a second, on the realistic table. They ran once
 each, two at a time, on six cores of a shared AMD EPYC virtual machine at a load average of 30 to 450. Every rule held.
@@ -270,7 +270,7 @@ Seed 230 had 500 daemons and 100,000 prefixes.
 
 ## The repeat at f792237
 
-[docs/promises.md](../docs/promises.md#figures) has its 20 campaigns. Seeds 225 and 226 were kept, as they had failed before, and the rest were fresh.
+[version-0.2/promises.md](version-0.2/promises.md#figures) has its 20 campaigns. Seeds 225 and 226 were kept, as they had failed before, and the rest were fresh.
 One more with route servers, seed 616 with `--plain 50`, ran at 0804162, after a change to how they are reloaded. Every rule held.
 
 | seed | what was flagged | the evidence |

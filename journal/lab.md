@@ -94,7 +94,7 @@ listens on its own port, and the firewall cuts by that.
 
 ## The runs on small machines
 
-[The benchmarks](../docs/benchmarks-machines.md) come from these.
+[The benchmarks](version-0.2/machines.md) come from these.
 
 | commit | run, and seed | outcome |
 | --- | --- | --- |

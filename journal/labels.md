@@ -41,7 +41,7 @@ So the comparison is by counting, not by running both. Without second origins, t
 | and the hold [by volume](schedule.md#the-hold-without-storms) | 410 | 34 | | 15 | 17.5 |
 | [route groups](route-groups.md) | 210 to 267 | 7.8 to 9.6 | 13 to 27 | 2.8 to 6.0 | 18.6 |
 
-Labels and the recognition of UPDATEs were built together, and not timed apart. [The benchmarks](../docs/benchmarks-exchange.md)
+Labels and the recognition of UPDATEs were built together, and not timed apart. [The benchmarks](version-0.2/exchange.md)
 have the alternating runs.
 
 Groups recover. Among 100 daemons, three resets of the carrier took 1.5, 2.7 and 1.9 CPU s when fresh. After 36,000 changes, which is an

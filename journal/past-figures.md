@@ -1,13 +1,13 @@
 # Past figures of the exchange and of one router
 
-The first two parts are of version 0.1.0 and before, without suspect links, labels or route groups. The current figures are in
-[the exchange's benchmarks](../docs/benchmarks-exchange.md) and [one router's](../docs/benchmarks-router.md).
+The first two parts are of version 0.1.0 and before, without suspect links, labels or route groups. Those of version 0.2.0 are in
+[the exchange's benchmarks](version-0.2/exchange.md) and [one router's](version-0.2/one-router.md).
 
 ## Benchmarks of the whole exchange
 
 2,400 daemons with 900,000 prefixes each on one machine, measured by [the lab](../docs/lab.md), which checks
 every router's whole table after every event. See also
-[several machines](../docs/benchmarks-machines.md) and [the simulator](../docs/benchmarks-simulated.md).
+[several machines](version-0.2/machines.md) and [the simulator](version-0.2/simulated.md).
 
 **On the default topology every cut met its target, in ten rounds with BFD and ten without. On
 a second topology the largest carrier's cut misses with BFD.**

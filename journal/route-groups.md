@@ -5,7 +5,7 @@
 With standard BGP a repair spells out every prefix on every session: 26 million UPDATEs for a carrier's cut among 600
 daemons. [Labels](labels.md) shrank the table, but left that cut at 29 CPU s.
 
-**Shipped:** [docs/route-groups.md](../docs/route-groups.md). The same cut takes 220,000 messages and 8 CPU s, and 6 when the
+**Shipped** in version 0.2.0, whose `docs/route-groups.md` has the format, and since replaced by [catalogs](../docs/catalogs.md). The same cut takes 220,000 messages and 8 CPU s, and 6 when the
 sessions have carried those groups before.
 
 ## The choices

@@ -1,8 +1,10 @@
 # Benchmarks of the whole exchange
 
-2,400 daemons with 900,000 prefixes each on one machine, measured by [the lab](lab.md), which checks
+*These figures are of version 0.2.0 (commit 5153fae), which had [route groups](../route-groups.md) and held every backup on a timer.*
+
+2,400 daemons with 900,000 prefixes each on one machine, measured by [the lab](../../docs/lab.md), which checks
 every router's whole table after every event. See also
-[several machines](benchmarks-machines.md) and [the simulator](benchmarks-simulated.md).
+[several machines](machines.md) and [the simulator](simulated.md).
 
 **With default settings, the realistic table is clean 0.65 to 0.86 s after a small member is cut, and 0.85 to 2.13 s after a large one or the
 largest carrier. Every promise holds.** Of its seven targets, only the small member's is met.
@@ -15,7 +17,7 @@ The default ran on ten topologies, one round on each, and the page's other runs 
 A cell of several samples is the median, with the range. A target counts as met only if the worst sample meets it.
 Times count from the fault, so they include detection.
 
-From 200 routers up, the lab [gives each daemon a niceness](lab.md#run) by its number of sessions.
+From 200 routers up, the lab [gives each daemon a niceness](../../docs/lab.md#run) by its number of sessions.
 `--equal-shares` turns that off, and `--plain` turns route groups off.
 
 ## The realistic table
@@ -101,7 +103,7 @@ taskset -c 0-7 kestrel-lab run mesh --json     # also with --plain
 ```
 
 Version 0.1.0 was run with `--kestreld`, by the lab of commit 5153fae, the last that can drive it.
-`TABLE` is the options of the realistic table, `--prefixes 900000`, or those of [the real table](lab.md#the-real-table).
+`TABLE` is the options of the realistic table, `--prefixes 900000`, or those of [the real table](../../docs/lab.md#the-real-table).
 Each table has three fresh seeds. Each seed had a machine of family 26 with 8 cores, on which the three kinds ran in turn.
 A cell is the median seconds of CPU until clean, and in brackets how many times less than 0.1.0 the worst and the best seed took.
 The targets are how many times less standard BGP should take. **`--plain` misses all but the real table's memory.** Cells that meet theirs at worst are in bold.
@@ -128,7 +130,7 @@ The targets are how many times less standard BGP should take. **`--plain` misses
 | | median MiB a daemon | 31.7 | **27.7** | **30.2** | no more |
 
 **On the real table this version mostly takes more processor time than 0.1.0**, with route groups or without, and so does the tidy table's carrier with `--plain`.
-[The journal](../journal/standard-bgp.md#what-is-left) says where it goes.
+[The journal](../standard-bgp.md#what-is-left) says where it goes.
 
 On the realistic table, a prototype with no routing moves the fewest bytes that the carrier's cut needs over bare TCP in 1.3 to 1.7 CPU s. `--plain` takes 17 to 23 times that, against a target of 4:
 **missed**. It sends 1.2 to 1.3 times the fewest prefixes there, and 1.4 to 2.1 times for the member with 10%.

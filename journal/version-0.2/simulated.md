@@ -1,6 +1,8 @@
 # Growth to 10,000 routers, simulated
 
-The [simulator](simulation.md) runs the real routers on the lab's tiered topology, and follows one
+*These figures are of version 0.2.0 (commit 5153fae), which had [route groups](../route-groups.md) and held every backup on a timer.*
+
+The [simulator](../../docs/simulation.md) runs the real routers on the lab's tiered topology, and follows one
 prefix from the edge. Times are virtual, so they do not depend on the machine. They count the
 network and the pacing, but not the work on a full table.
 
@@ -54,4 +56,4 @@ With links of 2 to 20 ms, a withdrawal costs 1.03 (1.09) times the floor among 1
 - A silent cut costs more than a withdrawal because, until the last link is suspect, the routes
   through the other links look alive.
 
-[journal/pacing.md](../journal/pacing.md) compares the ways of pacing.
+[journal/pacing.md](../pacing.md) compares the ways of pacing.

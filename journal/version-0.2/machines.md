@@ -1,7 +1,9 @@
 # Benchmarks on several machines
 
+*These figures are of version 0.2.0 (commit 5153fae), which had [route groups](../route-groups.md) and held every backup on a timer.*
+
 The realistic table of 900,000 prefixes, churn and default settings, spread over small machines by
-[the lab](lab.md#several-hosts). **With 1,000 daemons in the tiered shape, a cut is clean in 1.4 to 3.4 s. The dense shape,
+[the lab](../../docs/lab.md#several-hosts). **With 1,000 daemons in the tiered shape, a cut is clean in 1.4 to 3.4 s. The dense shape,
 and 2,400 daemons or more, are too much for these machines: their cold starts break promise 3.** Most targets are missed.
 
 ## Method
@@ -20,7 +22,7 @@ kestrel-lab merge records
 
 In `events`, the checks were put off: by 2 s after a cut, 4 s after a return and 18 to 20 s after a heal. Slower runs had longer windows.
 Cells are seconds until the last router holds its final routes, with detection in brackets. Each column is one run.
-A † marks a run of another build than the rest; [the journal](../journal/lab.md) has each run's commit.
+A † marks a run of another build than the rest; [the journal](../lab.md) has each run's commit.
 
 ## 1,000 daemons, tiered
 
