@@ -105,7 +105,7 @@ void describe(CLI::App& command, RunOptions& options) {
   command.add_option("--hold", options.hold_seconds, "Hold time in seconds")
       ->check(CLI::Range(3, 65535));
   command.add_flag("--bfd", options.bfd, "BFD on every session");
-  command.add_flag("--plain", options.plain, "Standard BGP only: no route groups");
+  command.add_flag("--plain", options.plain, "Standard BGP only: no catalogs");
   command.add_flag("--equal-shares", options.fleet.equal_shares,
                    "No niceness by sessions in a large exchange");
   command.add_flag("--keep", options.keep, "Leave the exchange running until Ctrl-C");

@@ -39,7 +39,7 @@ struct SessionConfig {
   PerFamily<bool> families{true, true};
   std::string password;       // TCP MD5; never shown or logged
   bool ttl_security = false;  // RFC 5082
-  bool route_groups = true;   // offer them; docs/route-groups.md
+  bool route_groups = true;   // offer catalogs; docs/catalogs.md
 
   bool operator==(const SessionConfig&) const = default;
 };

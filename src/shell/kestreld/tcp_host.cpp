@@ -19,7 +19,7 @@ namespace {
 constexpr std::size_t bytes_in_a_read = 64 << 10;
 // Timers run between steps. On a crowded host, the work of a whole read can outlast a hold time.
 constexpr std::size_t bytes_in_a_step = 16 << 10;
-// With route groups, a read can stand for 350,000 routes. In processor time, since on a crowded
+// With catalogs, a read can stand for millions of routes. In processor time, since on a crowded
 // host the clock runs on while other daemons work.
 constexpr Duration most_work_in_a_read = Milliseconds{10};
 constexpr Duration time_to_read_a_notification = Seconds{60};
