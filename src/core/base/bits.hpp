@@ -19,6 +19,9 @@ constexpr unsigned count_bits(std::uint64_t mask) {
   return ((mask + (mask >> 4)) & 0x0f0f0f0f0f0f0f0f) * 0x0101010101010101 >> 56;
 }
 
+// For the same reason, this is not std::has_single_bit.
+constexpr bool is_one_bit(std::uint64_t mask) { return (mask ^ (mask - 1)) > mask - 1; }
+
 // The positions of a mask's set bits, lowest first, for a range-based loop.
 class SetBits {
  public:

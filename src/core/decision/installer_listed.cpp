@@ -18,11 +18,11 @@ std::expected<Catalog*, ShelvingFault> Installer::add_catalog(const CatalogBody&
     if (first.is_in_sets()) {
       row = table_.annex(id);
       spill(table_.catalogs[first.catalog], first, row);
-      add_twin(table_, table_.catalogs[first.catalog], entry_at(first.block, place_of(id)), {row});
+      add_twin(table_, table_.catalogs[first.catalog], {row, entry_at(first.block, place_of(id))});
     } else if (!label.empty() && !table_.is_listed(id) && table_.prefixes.label(id).empty()) {
       add_label(group_of(id), label);
     }
-    add_twin(table_, catalog, entry, {row, !is_same_label(label, table_.prefixes.label(row))});
+    add_twin(table_, catalog, {row, entry, !is_same_label(label, table_.prefixes.label(row))});
   }
   return added;
 }
@@ -120,8 +120,8 @@ OfferId Installer::listed_form(Slot slot, Whereabouts& some, OfferId offer) {
   }
   const auto is_cut_for_it = [&](Home home) {
     const Catalog& catalog = table_.catalogs[home.catalog];
-    return catalog.own_offer == fitted_ &&
-           (!catalog.twinned.has(home.entry) || !catalog.twin_at(home.entry).has_own_label);
+    const Twin* twin = catalog.twin_at(home.entry);
+    return catalog.own_offer == fitted_ && (twin == nullptr || !twin->has_own_label);
   };
   if (const auto home = std::ranges::find_if(homes, is_cut_for_it); home != homes.end()) {
     Offer::name_after(home->catalog, fitted_);

@@ -62,7 +62,7 @@ void Assignments::divide_by_row() {
     for (PrefixMask rest = prefixes; rest != 0; rest &= ~parts_.back().prefixes) {
       const RowIndex row = page.row_at(lowest_bit(rest));
       page.prefetch_row(row);
-      parts_.push_back({std::has_single_bit(rest) ? rest : rest & page.members(row), id, offer});
+      parts_.push_back({is_one_bit(rest) ? rest : rest & page.members(row), id, offer});
     }
   }
 }
@@ -76,6 +76,8 @@ void Assignments::install_parts(Slot source) {
     const RoutePage& page = table_.page(part.page);
     const RowIndex row = page.row_at(lowest_bit(part.prefixes));
     if (row == no_row) return;
+    if (page.use() == PageUse::annex)
+      table_.twins.prefetch(prefix_id(part.page, lowest_bit(part.prefixes)));
     column = page.column_of(source, column);
     const OfferId replaced = page.offer(row, column);
     // An origin's pages come one after another, and have the same offers.

@@ -90,23 +90,21 @@ CatalogImporter::Outcome CatalogImporter::store_changes() {
 
 void CatalogImporter::store(const Change& change, EntrySet& entries) {
   Catalog& catalog = table_.catalogs[change.catalog];
-  catalog.for_each_spilled(
+  catalog.take_spilled(
       entries, [&](PrefixGroup rows) { assignments_.add(rows, change.ticket); },
-      [&](Entry entry, PrefixId row) { assign_odd_twin(catalog, entry, row, change.ticket); });
-  entries -= catalog.spilled;
+      [&](Twin twin) { assign_odd_twin(catalog, twin, change.ticket); });
   if (entries.empty()) return;
   installer_.set_named_offer(source_, catalog, entries, assignments_.offer_for(change.ticket));
 }
 
 // The route has the entry's label, and the table another.
-void CatalogImporter::assign_odd_twin(const Catalog& catalog, Entry entry, PrefixId row,
-                                      Ticket ticket) {
+void CatalogImporter::assign_odd_twin(const Catalog& catalog, Twin twin, Ticket ticket) {
   if (ticket != Ticket::withdrawal) {
-    const Label label = table_.prefixes.label(catalog.place_of_entry(entry));
+    const Label label = table_.prefixes.label(catalog.place_of_entry(twin.entry));
     const Offer whole{Offer{assignments_.words_of(ticket)}.replace_lead(0, label, false, whole_)};
-    ticket = assignments_.ticket_for(whole.fitted_to(table_.prefixes.label(row), fitted_));
+    ticket = assignments_.ticket_for(whole.fitted_to(table_.prefixes.label(twin.row), fitted_));
   }
-  assignments_.add(group_of(row), ticket);
+  assignments_.add(group_of(twin.row), ticket);
 }
 
 CatalogImporter::Outcome CatalogImporter::assess_each_entry(const Change& change) {
@@ -121,10 +119,10 @@ CatalogImporter::Outcome CatalogImporter::assess_each_entry(const Change& change
     assessor_.prefetch(group);
     assessor_.assess(group, true);
   };
-  catalog.for_each_spilled(entries, assess, [&](Entry entry, PrefixId row) {
-    assessor_.assess_with(group_of(row), table_.prefixes.label(catalog.place_of_entry(entry)));
+  catalog.take_spilled(entries, assess, [&](Twin twin) {
+    assessor_.assess_with(group_of(twin.row),
+                          table_.prefixes.label(catalog.place_of_entry(twin.entry)));
   });
-  entries -= catalog.spilled;
   for_each_block(catalog, entries, assess);
   if (!assignments_.install(source_)) return table_is_full();
   return {};

@@ -54,7 +54,7 @@ class CatalogImporter {
 
   Outcome store_changes();
   void store(const Change& change, EntrySet& entries);
-  void assign_odd_twin(const Catalog& catalog, Entry entry, PrefixId row, Ticket ticket);
+  void assign_odd_twin(const Catalog& catalog, Twin twin, Ticket ticket);
   Outcome assess_each_entry(const Change& change);
   Outcome decode(const Change& change, EntrySet& entries) const;
   void reassess(const ImportProfile& profile, PrefixGroup places, OfferId old);

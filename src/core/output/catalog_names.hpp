@@ -30,6 +30,7 @@ class CatalogNames {
     const Audience& audience = of(id);
     return takers_ & ~(audience.knowing | audience.fetching | audience.excluded);
   }
+  void prefetch(CatalogId id) const { prefetch_bytes(&of(id), sizeof(Audience)); }
   void name(const Catalog& catalog, SlotMask recipients);
   // They get its routes in UPDATEs, until reconsider().
   void exclude(CatalogId id, SlotMask recipients) { grow_to(id).excluded |= recipients; }

@@ -177,7 +177,7 @@ void Exporter::offer_changed(const OfferChange& change) {
 void Exporter::take_reply(Slot slot, const Record& reply) {
   Outbox& outbox = banks_[bank_of(slot)].outbox;
   if (outbox.names().take_reply(position_of(slot), reply)) {
-    outbox.schedule(table_.catalogs[reply.number]);
+    outbox.schedule(table_.catalogs[reply.number], mask_of(slot));
   }
 }
 

@@ -15,13 +15,18 @@ constexpr std::size_t smallest_worklist_limit = 1U << 14;
 constexpr std::size_t largest_worklist_limit = 1U << 21;
 constexpr std::size_t listed_rows_limit = 1U << 22;
 
-void load_bundles(const Table& table, std::span<const PrefixId> rows) {
+void load_catalogs(const Table& table, const CatalogNames& names, std::span<const PrefixId> rows) {
   for (unsigned step = 0; step < load_steps; ++step) {
     for (const PrefixId row : rows) {
       if (step == 0) table.twins.prefetch(row);
-      if (!table.page(page_of(row)).holds_bundles()) continue;
-      start_loading(table, table.catalogs.role(page_of(row)).catalog, step, {.bundles = true},
-                    ~0ULL);
+      const bool is_bundle = table.page(page_of(row)).holds_bundles();
+      if (step > 0 && !is_bundle) continue;
+      const OfferId route = table.installed(row);
+      CatalogId catalog = route == OfferId::none ? no_catalog : table.offers[route].catalog();
+      if (is_bundle) catalog = table.catalogs.role(page_of(row)).catalog;
+      if (catalog == no_catalog) continue;
+      if (step == 0) names.prefetch(catalog);
+      start_loading(table, catalog, step, {.bundles = is_bundle}, ~0ULL);
     }
   }
 }
@@ -139,15 +144,14 @@ void Outbox::schedule(PageId id, RowIndex row) {
   additions_.pending.mark(id, delivery.dirty & ~delivery.advertised);
 }
 
-void Outbox::schedule(const Catalog& catalog) {
-  for (const PageId id : catalog.bundle_pages) {
-    for (RowIndex row = 0; row < table_.page(id).row_count(); ++row) schedule(id, row);
-  }
-  catalog.for_each_spilled(EntrySet{catalog.spilled}, [&](PrefixGroup rows) {
-    for_each_row(table_, rows, [&](PrefixGroup /*part*/, RowIndex row) {
-      if (row != no_row) schedule(rows.page, row);
-    });
-  });
+void Outbox::schedule(const Catalog& catalog, SlotMask recipients) {
+  const auto mark = [&](PageId id) {
+    if (table_.page(id).dirty_rows() == 0) return;
+    replacements_.pending.mark(id, recipients);
+    additions_.pending.mark(id, recipients);
+  };
+  std::ranges::for_each(catalog.bundle_pages, mark);
+  catalog.for_each_spilled([&](PrefixGroup rows) { mark(rows.page); });
 }
 
 // The one by whose name the row's route goes, if any.
@@ -287,12 +291,14 @@ void Outbox::withdraw_page(PageId id, SlotMask ready) {
     const Delivery delivery = page.delivery(row, recipients_.bank());
     return delivery.advertised & delivery.dirty & ready;
   };
-  rows_this_round_ += page.row_count();
-  table_.prefixes.prefetch_run(prefix_id(id, 0), std::size_t{page_size} * 4);
-  for (RowIndex row = 0; row < page.row_count(); ++row) {
+  rows_this_round_ += count_bits(page.dirty_rows());
+  if (page.has_ids()) table_.prefixes.prefetch_run(prefix_id(id, 0), std::size_t{page_size} * 4);
+  for (const unsigned row : SetBits{page.dirty_rows()}) {
     if (stale_on(row) != 0) table_.offers.prefetch_whole(page.installed(row));
   }
-  for (RowIndex row = 0; row < page.row_count(); ++row) {
+  // Rows may split off meanwhile.
+  for (unsigned row = 0; row < page.row_count() && page.dirty_rows() >> row != 0; ++row) {
+    row += lowest_bit(page.dirty_rows() >> row);
     if (const SlotMask stale = stale_on(row); stale != 0) withdraw_row(id, row, stale);
   }
 }
@@ -340,9 +346,9 @@ void Outbox::start_worklist(Lane& lane, SlotMask recipients) {
 void Outbox::gather(Lane& lane, Worklist& worklist) {
   const auto gather_page = [&](PageId id) {
     const RoutePage& page = table_.page(id);
-    rows_this_round_ += 1 + page.row_count();
+    rows_this_round_ += 1 + count_bits(page.dirty_rows());
     SlotMask in_page = 0;
-    for (RowIndex row = 0; row < page.row_count(); ++row) {
+    for (const unsigned row : SetBits{page.dirty_rows()}) {
       const Delivery delivery = page.delivery(row, recipients_.bank());
       SlotMask owed = worklist.recipients & delivery.dirty &
                       (lane.replaces ? delivery.advertised : ~delivery.advertised);
@@ -443,11 +449,11 @@ std::size_t Outbox::send_rows(std::span<const PrefixId> rows, SlotMask group) {
       const PrefixId soon = rows[at + 2 * lead];
       const RoutePage& page = table_.page(page_of(soon));
       page.prefetch_row(page.row_at(place_of(soon)));
-      table_.prefixes.prefetch_run(soon, typical_row_bytes);
+      if (page.has_ids()) table_.prefixes.prefetch_run(soon, typical_row_bytes);
     }
     if (at + lead < rows.size()) table_.offers.prefetch_whole(table_.installed(rows[at + lead]));
     if (at % lead == 0 && table_.catalogs.size() != 0) {
-      load_bundles(table_, rows.subspan(at, std::min(lead, rows.size() - at)));
+      load_catalogs(table_, names_, rows.subspan(at, std::min(lead, rows.size() - at)));
     }
 
     const PageId id = page_of(rows[at]);

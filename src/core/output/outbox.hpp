@@ -34,8 +34,8 @@ class Outbox {
   void forget(PageId id, SlotMask gone);
   [[nodiscard]] CatalogNames& names() { return names_; }
   [[nodiscard]] const CatalogNames& names() const { return names_; }
-  // Notes the pending announcements of all the catalog's entries.
-  void schedule(const Catalog& catalog);
+  // Notes that they may be owed announcements of any of the catalog's entries.
+  void schedule(const Catalog& catalog, SlotMask recipients);
 
   // Marks `stale` as out of date on a row that should now be held by exactly `audience`.
   void invalidate(PageId id, RowIndex row, SlotMask stale, SlotMask audience);

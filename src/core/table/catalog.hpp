@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/container/small_vector.hpp>
+#include <span>
 #include <vector>
 
 #include "core/table/ids.hpp"
@@ -29,8 +30,9 @@ struct Bundle {
 
 // An entry whose prefix is in another catalog too, or had its id before this one came.
 struct Twin {
-  PrefixId row : 31 = 0;           // where it is routed
-  bool has_own_label : 1 = false;  // the label there is another
+  PrefixId row = 0;  // where it is routed
+  Entry entry = 0;
+  bool has_own_label = false;  // the label there is another
 };
 
 // A neighbor's number for a catalog.
@@ -53,46 +55,56 @@ struct Catalog {
         size{its_name.size},
         family{its_name.family},
         spilled{size},
-        twinned{size},
         changed{size},
         name{its_name} {}
 
   [[nodiscard]] PrefixId place_of_entry(Entry entry) const {
     return prefix_id(pages[entry / block_size], entry % block_size);
   }
-  [[nodiscard]] Twin twin_at(Entry entry) const { return twins[twinned.rank_of(entry)]; }
-  // Calls `visit(entry, twin)` for those of the entries that are twins.
-  template <typename Visit>
-  void for_each_twin(const EntrySet& entries, const Visit& visit) const {
-    const std::uint64_t wanted = entries.blocks() & twinned.blocks();
-    if (wanted == 0) return;
-    std::size_t index = 0;
-    for (const unsigned block : SetBits{twinned.blocks() & bit_run(0, std::bit_width(wanted))}) {
-      const std::uint64_t places = entries.in_block(block);
-      for (const unsigned place : SetBits{twinned.in_block(block)}) {
-        if ((places & bit(place)) != 0) visit(entry_at(block, place), twins[index]);
-        ++index;
-      }
+  [[nodiscard]] std::ptrdiff_t twins_before(Entry entry) const {
+    // Without branches, which would be guessed wrong half the time.
+    std::size_t first = 0;
+    for (std::size_t count = twins.size(); count > 0; count /= 2) {
+      first += twins[first + count / 2].entry < entry ? count - count / 2 : 0;
     }
+    return static_cast<std::ptrdiff_t>(first);
   }
-  // Calls `visit(rows)` with the places at which those of the entries that are spilled are routed.
-  // For a twin with a label of its own it calls `visit_odd(entry, row)` instead.
+  // Null unless it is one.
+  [[nodiscard]] const Twin* twin_at(Entry entry) const {
+    const auto found = twins.begin() + twins_before(entry);
+    return found != twins.end() && found->entry == entry ? &*found : nullptr;
+  }
+  [[nodiscard]] PrefixMask twins_in(unsigned block) const {
+    PrefixMask places = 0;
+    for (const Twin twin : std::span{twins}.subspan(twins_before(entry_at(block, 0)))) {
+      if (twin.entry / block_size != block) break;
+      places |= bit(twin.entry % block_size);
+    }
+    return places;
+  }
+  // Takes those that are spilled out of `entries`, and calls `visit(rows)` with the places at which
+  // they are routed. For a twin with a label of its own it calls `visit_odd(twin)` instead.
   template <typename Visit, typename VisitOdd>
-  void for_each_spilled(const EntrySet& entries, const Visit& visit,
-                        const VisitOdd& visit_odd) const {
-    for_each_twin(entries, [&](Entry entry, Twin twin) {
-      twin.has_own_label ? visit_odd(entry, PrefixId{twin.row}) : visit(group_of(twin.row));
-    });
-    if (!has_spilled_in_place) return;
-    for (const unsigned block : SetBits{entries.blocks() & spilled.blocks()}) {
-      const PrefixMask places =
-          entries.in_block(block) & spilled.in_block(block) & ~twinned.in_block(block);
-      if (places != 0) visit(PrefixGroup{pages[block], places});
+  void take_spilled(EntrySet& entries, const Visit& visit, const VisitOdd& visit_odd) const {
+    if (entries.empty()) return;
+    for (const Twin twin : std::span{twins}.subspan(twins_before(entries.first()))) {
+      if (!entries.has(twin.entry)) continue;
+      twin.has_own_label ? visit_odd(twin) : visit(group_of(twin.row));
+      entries.remove(twin.entry);
+      if (entries.empty()) return;
     }
+    if (!has_spilled_in_place) return;
+    const EntrySet in_place{entries, spilled};
+    for (const unsigned block : SetBits{in_place.blocks()}) {
+      visit(PrefixGroup{pages[block], in_place.in_block(block)});
+    }
+    entries -= in_place;
   }
+  // Calls `visit(rows)` for all of them.
   template <typename Visit>
-  void for_each_spilled(const EntrySet& entries, const Visit& visit) const {
-    for_each_spilled(entries, visit, [&](Entry /*entry*/, PrefixId row) { visit(group_of(row)); });
+  void for_each_spilled(const Visit& visit) const {
+    EntrySet entries = EntrySet::all(size);
+    take_spilled(entries, visit, [&](Twin twin) { visit(group_of(twin.row)); });
   }
   [[nodiscard]] const Binding* binding_of(Slot source) const {
     const auto found = std::ranges::find(bindings, source, &Binding::source);
@@ -106,10 +118,9 @@ struct Catalog {
   bool is_changed = false;
   bool has_spilled_in_place = false;
   std::uint8_t idle_rounds = 0;
-  StoredEntries spilled;
-  StoredEntries twinned;    // of those
   std::vector<Twin> twins;  // in the order of their entries
 
+  StoredEntries spilled;
   StoredEntries changed;  // their offers have, and the decision is yet to follow
   std::vector<CatalogOffer> offers;
   std::vector<Bundle> bundles;  // by their rows in the bundle pages

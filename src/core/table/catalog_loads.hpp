@@ -24,8 +24,10 @@ inline void start_loading(const Table& table, CatalogId id, unsigned step, Catal
                           std::uint64_t blocks) {
   const Catalog& catalog = table.catalogs[id];
   if (step == 0) {
-    prefetch_bytes(&catalog, reinterpret_cast<const char*>(&catalog.fetched_from) -
-                                 reinterpret_cast<const char*>(&catalog));
+    const void* end = &catalog.spilled;
+    if (parts.offers || parts.bundles) end = &catalog.fetched_from;
+    prefetch_bytes(&catalog,
+                   static_cast<const char*>(end) - reinterpret_cast<const char*>(&catalog));
     return;
   }
   blocks = blocks == 0 ? catalog.changed.blocks() : blocks & catalog.all_blocks();
@@ -37,8 +39,6 @@ inline void start_loading(const Table& table, CatalogId id, unsigned step, Catal
     if (parts.offers) load(catalog.offers);
     if (parts.offers) catalog.changed.prefetch(blocks);
     if (parts.twins) load(catalog.twins);
-    if (parts.twins) catalog.spilled.prefetch(blocks & catalog.spilled.blocks());
-    if (parts.twins) catalog.twinned.prefetch(catalog.twinned.blocks());
     if (!parts.bundles) return;
     load(catalog.bundles);
     load(catalog.pages);

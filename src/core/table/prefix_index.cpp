@@ -132,6 +132,30 @@ PageId PrefixIndex::add_page(Page page) {
   return id;
 }
 
+// Repairs touch little but side pages. With adjacent ids, they share the cache lines of all that is
+// kept by page.
+PageId PrefixIndex::add_side_page(Page page) {
+  std::vector<PageId>& set_aside = set_aside_for(page);
+  if (set_aside.empty()) {
+    if (pages_spoken_for() + side_pages_in_a_run >= page_of(absent))
+      return add_page(std::move(page));
+    set_aside.resize(side_pages_in_a_run);
+    for (PageId& id : set_aside) id = add_page({});
+    std::ranges::reverse(set_aside);
+  }
+  const PageId id = set_aside.back();
+  set_aside.pop_back();
+  pages_[id] = std::move(page);
+  return id;
+}
+
+void PrefixIndex::remove_side_page(PageId id) {
+  set_aside_for(pages_[id]).push_back(id);
+  if (pages_[id].keys) --spare_pages_;
+  pages_[id] = {};
+  labels_[id] = {};
+}
+
 void PrefixIndex::release(PrefixGroup group) {
   Page& page = pages_[group.page];
   const PrefixMask released = group.prefixes & page.used;
@@ -251,7 +275,7 @@ PageId PrefixIndex::add_pinned_page(Family family, const BodyBlock& block, std::
 
 PageId PrefixIndex::add_page_of_copies(PrefixId like) {
   ++spare_pages_;
-  return add_page(page_for(family(page_of(like)), cell_for(family(page_of(like)), key(like))));
+  return add_side_page(page_for(family(page_of(like)), cell_for(family(page_of(like)), key(like))));
 }
 
 void PrefixIndex::copy(PrefixId id, PrefixId place) {
@@ -262,7 +286,7 @@ void PrefixIndex::copy(PrefixId id, PrefixId place) {
 
 void PrefixIndex::unpin(PageId id) {
   Page& page = pages_[id];
-  if (page.keys) --spare_pages_;
+  --spare_pages_;
   labels_[id].remove(~page.used);
   vacate_or_open(id);
 }

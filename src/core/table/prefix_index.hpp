@@ -25,6 +25,7 @@ class PrefixIndex {
   static constexpr PrefixId absent = Ids::absent;
   static constexpr std::size_t overread = sizeof(prefix_keys::WideKey);
   static constexpr std::size_t hashes_read_ahead = 32;
+  static constexpr std::size_t side_pages_in_a_run = 64;
 
   // A prefix that has been looked for. If its id is `absent`, it can be inserted before any other.
   struct Search : Ids::Probe {
@@ -69,7 +70,7 @@ class PrefixIndex {
   // So many more prefixes are on their way.
   void expect(std::size_t more) { ids_.grow_toward(size_ + more, *this); }
   // A page without prefixes. There is always room for one more for each of those above.
-  PageId add_pinned_page(Family family) { return add_page({.family = family}); }
+  PageId add_pinned_page(Family family) { return add_side_page({.family = family}); }
   // One for copies of prefixes like this, with their labels. Its places are no ids either.
   PageId add_page_of_copies(PrefixId like);
   [[nodiscard]] bool suits(PageId page, PrefixId id) const {
@@ -78,6 +79,8 @@ class PrefixIndex {
   }
   void copy(PrefixId id, PrefixId place);
   void erase_copy(PrefixId place) { labels_[page_of(place)].remove(bit(place_of(place))); }
+  // For a page of either of those two kinds.
+  void remove_side_page(PageId id);
   void unpin(PageId id);
 
   PrefixId find_or_insert(const Prefix& prefix);
@@ -127,9 +130,13 @@ class PrefixIndex {
 
   [[nodiscard]] std::size_t size() const { return size_; }
   [[nodiscard]] PageId page_count() const { return static_cast<PageId>(pages_.size()); }
-  [[nodiscard]] std::size_t pages_in_use() const { return pages_.size() - vacant_pages_.size(); }
   [[nodiscard]] std::size_t spare_pages() const { return spare_pages_; }
-  [[nodiscard]] std::size_t pages_spoken_for() const { return pages_in_use() + spare_pages_; }
+  [[nodiscard]] std::size_t pages_spoken_for() const {
+    return pages_.size() - vacant_pages_.size() + spare_pages_;
+  }
+  [[nodiscard]] std::size_t pages_in_use() const {
+    return pages_.size() - vacant_pages_.size() - set_aside_[0].size() - set_aside_[1].size();
+  }
 
  private:
   struct Page {
@@ -156,6 +163,8 @@ class PrefixIndex {
 
   static Page page_for(Family family, std::size_t cell_size);
   PageId add_page(Page page);
+  PageId add_side_page(Page page);
+  std::vector<PageId>& set_aside_for(const Page& page) { return set_aside_[page.keys ? 1 : 0]; }
   PageId open_page_for(Family family, const std::uint8_t* encoded);
   void vacate_or_open(PageId id);
   PageId add_pinned_page(Family family, const BodyBlock& block, std::uint32_t* hashes);
@@ -174,6 +183,7 @@ class PrefixIndex {
   std::vector<PageLabels> labels_;                                 // by page
   PerFamily<std::array<std::vector<PageId>, 2>> pages_with_room_;  // and some that had it
   std::vector<PageId> vacant_pages_;
+  std::array<std::vector<PageId>, 2> set_aside_;  // for each kind of side page
   PerFamily<PrefixId> default_routes_{absent, absent};
   std::size_t size_ = 0;
   std::size_t spare_pages_ = 0;

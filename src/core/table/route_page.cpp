@@ -36,6 +36,7 @@ RowIndex RoutePage::split(PrefixMask part) {
     set_best_column(row, no_column);
   } else {
     std::copy_n(cells(origin), stride(), cells(row));
+    set_dirty(row, is_dirty(origin));
   }
   for (const unsigned place : SetBits{part}) row_at_[place] = row;
   return row;
@@ -90,6 +91,7 @@ void RoutePage::clear() {
 
 void RoutePage::drop_last_row() {
   std::ranges::replace(row_at_, --rows_, no_row);
+  set_dirty(rows_, false);
   if (rows_ == 0) clear();
 }
 
@@ -99,12 +101,14 @@ void RoutePage::copy_output(RowIndex row, const RoutePage& from, RowIndex its_ro
   clear_output(row);
   std::copy_n(from.cells(its_row), from.first_offer(), cells(row));
   set_best_column(row, best);
+  set_dirty(row, from.is_dirty(its_row));
 }
 
 void RoutePage::merge_equal_rows() {
   std::array<RowIndex, page_size> renumbered{};
   std::array<RowIndex, 256> by_hash{};  // one more than the row
   const std::size_t row_bytes = stride() * sizeof(std::uint32_t);
+  const std::uint64_t were_dirty = std::exchange(dirty_rows_, 0);
   RowIndex kept = 0;
   for (RowIndex row = 0; row < rows_; ++row) {
     renumbered[row] = no_row;
@@ -114,6 +118,7 @@ void RoutePage::merge_equal_rows() {
       ++at;
     if (by_hash[at] == 0) {
       if (kept != row) std::memcpy(cells(kept), cells(row), row_bytes);
+      set_dirty(kept, (were_dirty & bit(row)) != 0);
       by_hash[at] = ++kept;
     }
     renumbered[row] = by_hash[at] - 1;
@@ -144,10 +149,10 @@ bool RoutePage::is_blank(RowIndex row) const {
          std::all_of(cells(row) + 1, cells(row) + stride(), std::logical_not{});
 }
 
-bool RoutePage::has_pending_output(RowIndex row) const {
+bool RoutePage::has_dirty_bits(RowIndex row) const {
   SlotMask dirty = 0;
   for (Bank bank = 0; bank < banks_; ++bank) dirty |= delivery(row, bank).dirty;
-  return dirty != 0 || is_held(row);
+  return dirty != 0;
 }
 
 }  // namespace kestrel

@@ -143,7 +143,10 @@ class RoutePage {
   void set_delivery(RowIndex row, Bank bank, Delivery delivery) {
     if (bank >= banks_) reshape(row_capacity_, column_capacity_, bank + 1);
     std::memcpy(delivery_cells(row, bank), &delivery, sizeof(delivery));
+    set_dirty(row, delivery.dirty != 0 || (banks_ > 1 && has_dirty_bits(row)));
   }
+  // A bit for each row on which some recipient is out of date.
+  [[nodiscard]] std::uint64_t dirty_rows() const { return dirty_rows_; }
 
   // Merges equal rows, and drops rows and columns without state. It renumbers both. Returns whether
   // output is still pending, so that another call may find more to do.
@@ -153,13 +156,16 @@ class RoutePage {
   [[nodiscard]] bool are_equal(RowIndex one, RowIndex other) const {
     return std::equal(cells(one), cells(one) + stride(), cells(other));
   }
-  [[nodiscard]] bool has_pending_output(RowIndex row) const;
+  [[nodiscard]] bool has_pending_output(RowIndex row) const {
+    return is_dirty(row) || is_held(row);
+  }
 
   // A row's output state is all but its offers and the choice among them.
   void copy_output(RowIndex row, const RoutePage& from, RowIndex its_row);
   void clear_output(RowIndex row) {
     *cells(row) &= best_field;
     std::fill_n(cells(row) + 1, first_offer() - 1, 0);
+    set_dirty(row, false);
   }
 
   void prefetch_row(RowIndex row) const {
@@ -167,6 +173,9 @@ class RoutePage {
   }
   void prefetch_rows() const {
     if (rows_ > 0) prefetch_cells(cells_.get(), column_capacity_ + rows_ * stride(), 512);
+  }
+  void prefetch_dirty_rows() const {
+    for (const unsigned row : SetBits{dirty_rows_}) prefetch_cells(cells(row), stride(), 64);
   }
   void prefetch_columns() const {
     if (columns_ > 0) prefetch_cells(cells_.get(), columns_, 64);
@@ -198,6 +207,12 @@ class RoutePage {
     *cells(row) = (*cells(row) & ~field) | value << lowest_bit(field);
   }
 
+  [[nodiscard]] bool has_dirty_bits(RowIndex row) const;
+  [[nodiscard]] bool is_dirty(RowIndex row) const { return (dirty_rows_ & bit(row)) != 0; }
+  void set_dirty(RowIndex row, bool is_dirty) {
+    dirty_rows_ = (dirty_rows_ & ~bit(row)) | std::uint64_t{is_dirty} << row;
+  }
+
   static void prefetch_cells(const std::uint32_t* first, std::size_t count, std::size_t most) {
     prefetch_bytes(first, std::min(count, most) * sizeof(*first));
   }
@@ -207,6 +222,7 @@ class RoutePage {
   void clear();
 
   std::unique_ptr<std::uint32_t[]> cells_;
+  std::uint64_t dirty_rows_ = 0;
   Column columns_ = 0;
   Column column_capacity_ = 0;
   RowIndex rows_ = 0;

@@ -51,7 +51,7 @@ void leave_annex(Table& table, PrefixId row) {
   table.move_row(row, id);
   for (const Home home : table.twins.homes_of(row)) {
     Catalog& other = table.catalogs[home.catalog];
-    other.twins[other.twinned.rank_of(home.entry)].row = id;
+    other.twins[other.twins_before(home.entry)].row = id;
     table.twins.remove_home(row, home.catalog);
     table.twins.add_home(id, home);
   }
@@ -93,11 +93,10 @@ std::expected<Catalog*, ShelvingFault> shelve(Table& table, const CatalogBody& b
   return &catalog;
 }
 
-void add_twin(Table& table, Catalog& catalog, Entry entry, Twin twin) {
-  catalog.twins.insert(catalog.twins.begin() + catalog.twinned.rank_of(entry), twin);
-  catalog.twinned.add(entry);
-  catalog.spilled.add(entry);
-  table.twins.add_home(twin.row, {catalog.id, entry});
+void add_twin(Table& table, Catalog& catalog, Twin twin) {
+  catalog.twins.insert(catalog.twins.begin() + catalog.twins_before(twin.entry), twin);
+  catalog.spilled.add(twin.entry);
+  table.twins.add_home(twin.row, {catalog.id, twin.entry});
 }
 
 bool is_unused(const Table& table, const Catalog& catalog) {
@@ -106,7 +105,7 @@ bool is_unused(const Table& table, const Catalog& catalog) {
     return OfferId{id} != OfferId::none && table.offers[OfferId{id}].catalog() == catalog.id;
   };
   bool is_used = false;
-  catalog.for_each_spilled(EntrySet{catalog.spilled}, [&](PrefixGroup rows) {
+  catalog.for_each_spilled([&](PrefixGroup rows) {
     for_each_row(table, rows, [&](PrefixGroup /*part*/, RowIndex row) {
       if (row == no_row) return;
       const RoutePage& page = table.page(rows.page);
@@ -136,7 +135,7 @@ std::vector<PageId> unshelve(Table& table, Catalog& catalog) {
   for (const PageId page : catalog.bundle_pages) {
     table.catalogs.set_role(page, {});
     table.page(page).set_use(PageUse::loose);
-    table.prefixes.unpin(page);
+    table.prefixes.remove_side_page(page);
   }
   table.catalogs.erase(catalog);
   return pages;

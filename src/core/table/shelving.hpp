@@ -19,7 +19,7 @@ bool has_room_for_catalogs(const Table& table);
 // `repeats` must then be made a twin.
 std::expected<Catalog*, ShelvingFault> shelve(Table& table, const CatalogBody& body, Slot from,
                                               std::vector<PrefixIndex::Repeat>& repeats);
-void add_twin(Table& table, Catalog& catalog, Entry entry, Twin twin);
+void add_twin(Table& table, Catalog& catalog, Twin twin);
 // No route is offered under its name, or is yet to be withdrawn.
 bool is_unused(const Table& table, const Catalog& catalog);
 // It must be unused, and no walk over the table be under way. Its prefixes keep their ids, as loose

@@ -18,7 +18,8 @@ constexpr PageId pages_collected_in_a_slice = 128;
 }  // namespace
 
 void Table::add_pages() {
-  const std::size_t most = prefixes.page_count() + prefixes.spare_pages();
+  const std::size_t most =
+      prefixes.page_count() + prefixes.spare_pages() + PrefixIndex::side_pages_in_a_run;
   if (most > pages_.capacity()) pages_.reserve(std::max(most, 2 * pages_.capacity()));
   pages_.resize(prefixes.page_count());
 }

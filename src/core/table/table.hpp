@@ -173,13 +173,13 @@ void for_each_row(const Table& table, PrefixGroup group, const Visit& visit) {
   }
 }
 
-// Calls `visit(page)` for each, with its rows on their way into the cache.
-template <typename Visit>
+// Calls `visit(page)` for each, with its rows, or some, on their way into the cache.
+template <auto prefetch = &RoutePage::prefetch_rows, typename Visit>
 void for_each_page(const Table& table, std::span<const PageId> pages, const Visit& visit) {
   constexpr std::size_t lead = 6;
   for (std::size_t step = 0; step < pages.size() + 2 * lead; ++step) {
     if (step < pages.size()) table.prefetch_page(prefix_id(pages[step], 0));
-    if (step >= lead && step - lead < pages.size()) table.page(pages[step - lead]).prefetch_rows();
+    if (step >= lead && step - lead < pages.size()) (table.page(pages[step - lead]).*prefetch)();
     if (step >= 2 * lead) visit(pages[step - 2 * lead]);
   }
 }

@@ -12,10 +12,10 @@ Homes Twins::homes_of(PrefixId row) const {
   Homes homes;
   const Page* page = find(page_of(row));
   if (page == nullptr) return homes;
-  for (const Home home : page->homes[place_of(row)]) {
+  for (const Home home : page->at[place_of(row)].homes) {
     if (home.catalog != no_catalog) homes.push_back(home);
   }
-  if (further_homes_.empty()) return homes;
+  if (homes.size() < 2 || further_homes_.empty()) return homes;
   if (const auto further = further_homes_.find(row); further != further_homes_.end()) {
     homes.insert(homes.end(), further->second.begin(), further->second.end());
   }
@@ -24,7 +24,7 @@ Homes Twins::homes_of(PrefixId row) const {
 
 void Twins::store(PrefixId row, const Homes& homes) {
   Page& page = grow_to(page_of(row));
-  std::array<Home, 2>& first = page.homes[place_of(row)] = {};
+  std::array<Home, 2>& first = page.at[place_of(row)].homes = {};
   std::copy_n(homes.begin(), std::min(homes.size(), first.size()), first.begin());
   if (homes.size() > first.size()) {
     further_homes_[row].assign(homes.begin() + std::ssize(first), homes.end());
@@ -36,8 +36,8 @@ void Twins::store(PrefixId row, const Homes& homes) {
 }
 
 std::optional<Entry> Twins::leave_by(PrefixId row, CatalogId catalog) {
-  if ((in_page(page_of(row)) & bit(place_of(row))) == 0) return std::nullopt;
-  std::array<Home, 2>& first = pages_[page_of(row)]->homes[place_of(row)];
+  if (find(page_of(row)) == nullptr) return std::nullopt;
+  std::array<Home, 2>& first = pages_[page_of(row)]->at[place_of(row)].homes;
   if (first[1].catalog == catalog) std::swap(first[0], first[1]);
   if (first[0].catalog == catalog) return first[0].entry;
   Homes homes = homes_of(row);
@@ -70,7 +70,7 @@ PrefixId Twins::annex(PrefixIndex& prefixes, PrefixId id) {
   const PrefixId row = prefix_id(*open, lowest_bit(~page.annexed));
   page.annexed |= bit(place_of(row));
   if (~page.annexed == 0) open_annexes_.erase(open);
-  page.ids[place_of(row)] = id;
+  page.at[place_of(row)].id = id;
   prefixes.copy(id, row);
   return row;
 }
@@ -83,7 +83,7 @@ bool Twins::leave_annex(PrefixIndex& prefixes, PrefixId row) {
   if ((annexed &= ~bit(place_of(row))) != 0) return false;
   std::erase(open_annexes_, id);
   pages_[id].reset();
-  prefixes.unpin(id);
+  prefixes.remove_side_page(id);
   return true;
 }
 

@@ -37,24 +37,29 @@ class Twins {
   // Returns whether it has another.
   bool remove_home(PrefixId row, CatalogId catalog);
   void prefetch(PrefixId row) const {
-    if (const Page* page = find(page_of(row))) prefetch_line(&page->homes[place_of(row)]);
+    if (const Page* page = find(page_of(row)))
+      prefetch_bytes(&page->at[place_of(row)], sizeof(Place));
   }
 
   // Gives the prefix a place in an annex. It must get a home next.
   PrefixId annex(PrefixIndex& prefixes, PrefixId id);
   // The prefix's id, for a place in an annex.
   [[nodiscard]] PrefixId id_at(PrefixId row) const {
-    return pages_[page_of(row)]->ids[place_of(row)];
+    return pages_[page_of(row)]->at[place_of(row)].id;
   }
   // For one that has no home and no row left. Returns whether that was the last of its page.
   bool leave_annex(PrefixIndex& prefixes, PrefixId row);
 
  private:
+  // Observers read the id when a route changes, and output reads the homes just after.
+  struct Place {
+    std::array<Home, 2> homes;
+    PrefixId id = 0;
+  };
   struct Page {
     PrefixMask places = 0;
     PrefixMask annexed = 0;
-    std::array<std::array<Home, 2>, page_size> homes;
-    std::array<PrefixId, page_size> ids{};
+    std::array<Place, page_size> at;
   };
 
   [[nodiscard]] const Page* find(PageId page) const {

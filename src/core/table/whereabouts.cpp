@@ -13,9 +13,9 @@ Whereabouts whereabouts_of(const Table& table, PrefixGroup among) {
   if (!some.keep_alike_in(catalog.spilled.in_block(role.block))) {
     some.catalog = role.catalog;
     some.block = role.block;
-  } else if (some.keep_alike_in(catalog.twinned.in_block(role.block))) {
+  } else if (some.keep_alike_in(catalog.twins_in(role.block))) {
     some.ids = group_of(first_of(among));
-    some.rows = group_of(catalog.twin_at(entry_at(role.block, lowest_bit(among.prefixes))).row);
+    some.rows = group_of(catalog.twin_at(entry_at(role.block, lowest_bit(among.prefixes)))->row);
   }
   return some;
 }
