@@ -75,10 +75,12 @@ void ChangeTracker::require_details() const {
 // An excepted prefix is given an id and keeps it, so an exception is one bit.
 void ChangeTracker::set_exceptions(std::span<const Prefix> prefixes) {
   excepted_.clear();
+  has_exceptions_.clear();
   for (const Prefix& prefix : prefixes) {
     const PrefixId id = router_.reserve_id(prefix);
     if (id == PrefixIndex::absent) throw CommandError{"the table is full"};
-    excepted_.resize(router_.selection().page_count());
+    has_exceptions_.resize(router_.selection().page_count());
+    has_exceptions_[page_of(id)] = true;
     excepted_[page_of(id)] |= bit(place_of(id));
   }
 }

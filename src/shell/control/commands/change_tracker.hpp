@@ -38,14 +38,15 @@ class ChangeTracker : private TableObserver {
   void routes_changed(RouteChange change, std::span<const PrefixGroup> groups) override;
   [[nodiscard]] PrefixMask ids_in_use(PageId page) const override;
   [[nodiscard]] PrefixMask excepted(PageId page) const {
-    return page < excepted_.size() ? excepted_[page] : 0;
+    return page < has_exceptions_.size() && has_exceptions_[page] ? excepted_.at(page) : 0;
   }
   void set_exceptions(std::span<const Prefix> prefixes);
   void note_departure(const RouteChange& change);
   void require_details() const;
 
   Router& router_;
-  std::vector<PrefixMask> excepted_;  // by page
+  std::vector<bool> has_exceptions_;  // by page. It is small enough to stay in the cache
+  boost::unordered_flat_map<PageId, PrefixMask> excepted_;
   std::optional<Instant> last_change_;
   std::optional<Instant> last_tracked_change_;
   std::unique_ptr<Details> details_;

@@ -19,23 +19,14 @@ class GapLog {
     Duration longest{};
   };
 
-  void note(PrefixGroup group, bool has_route, Instant now) {
-    if (!entries_.empty()) {
-      Entry& last = entries_.back();
-      if (last.page == group.page && last.has_route == has_route && last.at == now) {
-        last.prefixes |= group.prefixes;
-        return;
-      }
-    }
-    append({group.prefixes, now, group.page, has_route});
-  }
+  void note(PrefixGroup group, bool has_route, Instant now);
 
   // While it does, the page's ids must keep their meaning.
   [[nodiscard]] bool mentions(PageId page) const {
     return page < is_mentioned_.size() && is_mentioned_[page];
   }
   // If so, it has dropped entries, and its sums would be wrong.
-  [[nodiscard]] bool is_full() const { return entries_.size() == most_entries; }
+  [[nodiscard]] bool is_full() const { return entry_count_ == most_entries; }
   // The rising `borders` cut the time so far into spans. Gives each one's gaps, and starts afresh.
   std::vector<Gaps> take(std::span<const Instant> borders);
 
@@ -46,12 +37,24 @@ class GapLog {
     PageId page = 0;
     bool has_route = false;
   };
+  // The words from `first_word` on were noted at one time, and all say the same.
+  struct Moment {
+    Instant at;
+    std::uint32_t first_word = 0;
+    bool has_route = false;
+  };
   static constexpr std::size_t most_entries = 1 << 20;
 
   void append(const Entry& entry);
+  [[nodiscard]] std::vector<Entry> unpack() const;
   static void add_gaps(std::span<const Entry> of_one_page, Gaps& gaps);
 
-  std::deque<Entry> entries_;  // in order of time
+  // Fresh memory is what a repair pays for here, so entries are packed. One prefix is its id, and
+  // more are their page with a flag, and then their mask.
+  std::deque<std::uint32_t> words_;
+  std::vector<Moment> moments_;
+  Entry last_;  // not packed yet, as the next may join it
+  std::size_t entry_count_ = 0;
   std::vector<bool> is_mentioned_;
 };
 
