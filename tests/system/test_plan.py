@@ -125,6 +125,29 @@ def test_a_plan_names_the_sessions_that_would_fall(network: Network) -> None:
     kestrel.assert_never_reset(*speakers)
 
 
+def test_a_plan_foretells_that_a_route_server_gives_up_catalogs(network: Network) -> None:
+    kestrel = Kestrel(network, 64500)
+    peers = {"named": Kestrel(network, 64501), "plain": Kestrel(network, 64502, route_groups=False)}
+    for name, peer in peers.items():
+        kestrel.add_neighbor(peer, "peer", name=name)
+        peer.add_neighbor(kestrel, "peer")
+        peer.start()
+    kestrel.start()
+    kestrel.ctl("wait", "established")
+
+    def sessions() -> dict[str, int]:
+        return {line["name"]: line["established_count"]
+                for line in kestrel.query("show", "neighbors")}
+
+    kestrel.neighbors.append({"name": "client", "address": "10.0.0.99", "asn": 9,
+                              "relationship": "route-server-client"})
+    kestrel.write_config()
+    assert {line["name"]: line["session"] for line in kestrel.query("plan")
+            if "session" in line} == {"named": "reset", "client": "added"}
+    kestrel.reload()
+    wait_equal(sessions, {"named": 2, "plain": 1, "client": 0})
+
+
 def test_a_plan_counts_what_a_new_neighbor_would_be_sent(network: Network) -> None:
     kestrel = Kestrel(network, originate=["192.0.2.0/24", "198.51.100.0/24", "2001:db8::/32"])
     carrier = Speaker(network, 64501).attach(kestrel, "provider")

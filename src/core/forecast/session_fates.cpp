@@ -44,6 +44,11 @@ SessionFate fate_of(const Config& running, const Config& candidate, const Neighb
     fate.kind = reset;
     fate.reason = "its BFD session would end, and other makes then end BGP";
   }
+  if (candidate.server && neighbor.is_established() &&
+      neighbor.session().established()->agreement.catalogs) {
+    fate.kind = reset;
+    fate.reason = "it uses catalogs, which a route server does not";
+  }
   if (old != next.session || running.asn != candidate.asn || running.id != candidate.id) {
     fate.kind = reset;
     fate.reason = changed_keys(running, candidate, old, next.session);
