@@ -39,11 +39,6 @@ class KernelTable : public TableObserver {
 
   KernelTable(const Table& table, const NetworkView& view, const FibConfig& config, Events events);
 
-  // Prefixes that the kernel does not yet forward as the installed route says: announce none.
-  [[nodiscard]] PrefixMask behind(PageId page) const { return at(page).behind; }
-  // Those of them that it has refused, or must not have: withdraw them.
-  [[nodiscard]] PrefixMask failing(PageId page) const { return at(page).failing; }
-
   // Call before the first batch.
   void take_ids_from(NexthopRange range) { pool_.take_ids_from(range); }
   // Whether or not their sessions are up. No route may take their traffic off their link.

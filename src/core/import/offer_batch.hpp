@@ -28,7 +28,6 @@ class OfferBatch {
   // another lead; an empty one means the same.
   void announce_alike(Bytes prefixes, std::uint32_t count, Label lead);
   void withdraw(Nlri nlri) { announce(nlri, {}); }
-  [[nodiscard]] bool is_empty() const { return blocks_.empty(); }
   // Enough to overlap the waits, and little enough that what was prefetched stays in the cache.
   [[nodiscard]] bool is_full() const { return blocks_.size() >= 48 || nlri_.size() >= 8000; }
   // False if the table had no room for something.

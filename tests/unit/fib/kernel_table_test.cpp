@@ -91,11 +91,17 @@ class Router {
     for (const Instant end = now + time; now <= end; now += 500ms) fib.advance(now);
   }
 
-  [[nodiscard]] bool behind(PrefixId id) const {
-    return (fib.behind(page_of(id)) & bit(place_of(id))) != 0;
+  // As output would be told by now.
+  [[nodiscard]] Standing standing(PrefixId id) {
+    fib.advance(now);
+    return standings[id];
   }
-  [[nodiscard]] bool failing(PrefixId id) const {
-    return (fib.failing(page_of(id)) & bit(place_of(id))) != 0;
+  [[nodiscard]] bool behind(PrefixId id) { return standing(id) != Standing::taken; }
+  [[nodiscard]] bool failing(PrefixId id) { return standing(id) == Standing::failing; }
+  void note_standing(PrefixGroup group, Standing standing) {
+    for (const unsigned place : SetBits{group.prefixes}) {
+      standings[prefix_id(group.page, place)] = standing;
+    }
   }
   [[nodiscard]] std::string forwarding(PrefixId id) const {
     return kernel.forwarding(table.prefixes.prefix(id));
@@ -116,11 +122,12 @@ class Router {
   Installer installer{table};
   NetworkView view;
   std::set<Slot> to_judge;
+  std::vector<Standing> standings{count + page_size, Standing::taken};
   KernelTable fib{table,
                   view,
                   {.multipath = most_sharers, .smallest_branch = smallest_branch},
-                  {[](PrefixGroup, Standing) {}, [this](Slot source) { to_judge.insert(source); },
-                   [](const std::string&) {}}};
+                  {std::bind_front(&Router::note_standing, this),
+                   [this](Slot source) { to_judge.insert(source); }, [](const std::string&) {}}};
   ModelKernel kernel;
   std::deque<KernelBatch> submitted;
 };
