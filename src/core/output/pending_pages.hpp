@@ -17,7 +17,7 @@ class PendingPages {
     if (recipients == 0) return;
     if (page >= pages_.size()) {
       groups_.resize(page / group_size + 1);
-      pages_.resize(groups_.size() * group_size);
+      pages_.grow_to(groups_.size() * group_size);
     }
     pages_[page] |= recipients;
     groups_[page / group_size] |= recipients;
@@ -54,7 +54,7 @@ class PendingPages {
 
   template <typename Visit>
   void scan_group(const Table& table, SlotMask recipients, std::size_t group, const Visit& visit) {
-    const std::span marks = std::span{pages_}.subspan(group * group_size, group_size);
+    const std::span marks{&pages_[group * group_size], group_size};
     std::array<PageId, group_size> marked{};
     std::size_t count = 0;
     for (std::size_t at = 0; at < group_size; ++at) {
@@ -72,7 +72,7 @@ class PendingPages {
     return static_cast<std::uint32_t>(group < groups_.size() ? group : group - groups_.size());
   }
 
-  std::vector<SlotMask> pages_;
+  ZeroedArray<SlotMask> pages_;
   std::vector<SlotMask> groups_;
   SlotMask any_ = 0;
 };

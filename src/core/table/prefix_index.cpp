@@ -123,8 +123,8 @@ PageId PrefixIndex::add_page(Page page) {
   if (vacant_pages_.empty()) {
     assert(page_count() < page_of(absent));
     vacant_pages_.push_back(page_count());
-    pages_.emplace_back();
-    labels_.emplace_back();
+    labels_.grow_to(pages_.size() + 1);
+    pages_.grow_to(pages_.size() + 1);
   }
   const PageId id = vacant_pages_.back();
   vacant_pages_.pop_back();

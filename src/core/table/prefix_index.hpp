@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "core/base/zeroed_array.hpp"
 #include "core/table/id_index.hpp"
 #include "core/table/ids.hpp"
 #include "core/table/page_labels.hpp"
@@ -179,8 +180,8 @@ class PrefixIndex {
   std::array<std::uint64_t, 4> secrets_{};
   Ids ids_;
   PageId last_opened_ = page_of(absent);
-  std::vector<Page> pages_;
-  std::vector<PageLabels> labels_;                                 // by page
+  ZeroedArray<Page> pages_;
+  ZeroedArray<PageLabels> labels_;                                 // by page
   PerFamily<std::array<std::vector<PageId>, 2>> pages_with_room_;  // and some that had it
   std::vector<PageId> vacant_pages_;
   std::array<std::vector<PageId>, 2> set_aside_;  // for each kind of side page

@@ -29,7 +29,7 @@ RowIndex RoutePage::split(PrefixMask part) {
     reshape(std::min(page_size, grown(row_capacity_, first_row_capacity)), column_capacity_,
             banks_);
   }
-  const RowIndex origin = row_at_[lowest_bit(part)];
+  const RowIndex origin = row_at(lowest_bit(part));
   const RowIndex row = rows_++;
   if (origin == no_row) {
     std::fill_n(cells(row), stride(), 0);
@@ -38,7 +38,7 @@ RowIndex RoutePage::split(PrefixMask part) {
     std::copy_n(cells(origin), stride(), cells(row));
     set_dirty(row, is_dirty(origin));
   }
-  for (const unsigned place : SetBits{part}) row_at_[place] = row;
+  for (const unsigned place : SetBits{part}) row_at_[place] = flipped(row);
   return row;
 }
 
@@ -55,7 +55,7 @@ void RoutePage::reshape(unsigned row_capacity, unsigned column_capacity, unsigne
   RoutePage old;
   old.cells_ = std::move(cells_);
   old.column_capacity_ = std::exchange(column_capacity_, static_cast<Column>(column_capacity));
-  old.banks_ = std::exchange(banks_, static_cast<std::uint8_t>(banks));
+  old.banks_ = std::exchange(banks_, static_cast<std::uint8_t>(std::max(banks, 1U)));
   row_capacity_ = static_cast<RowIndex>(row_capacity);
   cells_ = std::make_unique<std::uint32_t[]>(column_capacity + row_capacity * stride());
   if (old.column_capacity_ == column_capacity_ && old.banks_ == banks_ && old.cells_) {
@@ -90,7 +90,7 @@ void RoutePage::clear() {
 }
 
 void RoutePage::drop_last_row() {
-  std::ranges::replace(row_at_, --rows_, no_row);
+  std::ranges::replace(row_at_, flipped(--rows_), flipped(no_row));
   set_dirty(rows_, false);
   if (rows_ == 0) clear();
 }
@@ -125,7 +125,7 @@ void RoutePage::merge_equal_rows() {
   }
   if (std::exchange(rows_, kept) == kept) return;
   for (RowIndex& row : row_at_) {
-    if (row != no_row) row = renumbered[row];
+    if (flipped(row) != no_row) row = flipped(renumbered[flipped(row)]);
   }
 }
 

@@ -33,8 +33,8 @@ enum class Standing : std::uint8_t {
 
 // What a page's places are.
 enum class PageUse : std::uint8_t {
-  loose,    // prefixes
   entries,  // a catalog's, which have rows only where they are spilled
+  loose,    // prefixes
   bundles,  // a catalog's
   annex,    // twins
 };
@@ -58,11 +58,12 @@ struct Delivery {
 // changes, and tidy() merges rows that have become equal. A prefix without state has no row.
 //
 // Only neighbors that offer something in this page have a column in it. What is offered under a
-// catalog's name is stored in the catalog, whose output has pages of its own: see bundles.hpp.
+// catalog's name is stored in the catalog, whose output has pages of its own: see bundles.hpp. So
+// most pages of entries stay blank. They are all zeros and never written, and cost no memory.
 class RoutePage {
  public:
   [[nodiscard]] RowIndex row_count() const { return rows_; }
-  [[nodiscard]] RowIndex row_at(unsigned place) const { return row_at_[place]; }
+  [[nodiscard]] RowIndex row_at(unsigned place) const { return flipped(row_at_[place]); }
   // With no_row, the places that have none.
   [[nodiscard]] PrefixMask members(RowIndex row) const;
   // Gives `part`, which lies within one row or has no row, a row of its own with the same state.
@@ -75,8 +76,10 @@ class RoutePage {
   [[nodiscard]] bool is_untidy() const { return is_untidy_; }
   void set_untidy(bool is_untidy) { is_untidy_ = is_untidy; }
   [[nodiscard]] PageUse use() const { return use_; }
-  void set_use(PageUse use) { use_ = use; }
-  [[nodiscard]] bool has_ids() const { return use_ <= PageUse::entries; }
+  void set_use(PageUse use) {
+    if (use != use_) use_ = use;
+  }
+  [[nodiscard]] bool has_ids() const { return use_ <= PageUse::loose; }
   [[nodiscard]] bool holds_bundles() const { return use_ == PageUse::bundles; }
 
   [[nodiscard]] Column column_count() const { return columns_; }
@@ -189,6 +192,9 @@ class RoutePage {
   static constexpr std::size_t cells_in_a_head = 2;
   static constexpr std::size_t cells_per_bank = sizeof(Delivery) / sizeof(std::uint32_t);
 
+  // So that zero stands for no_row.
+  static constexpr RowIndex flipped(RowIndex row) { return row ^ no_row; }
+
   // The cells are each column's source, and then the rows: a head, deliveries, and offers.
   [[nodiscard]] std::size_t first_offer() const {
     return cells_in_a_head + cells_per_bank * banks_;
@@ -227,22 +233,18 @@ class RoutePage {
   Column column_capacity_ = 0;
   RowIndex rows_ = 0;
   RowIndex row_capacity_ = 0;
-  std::uint8_t banks_ = 1;
+  std::uint8_t banks_ = 0;
   Family family_ : 1 = Family::ipv4;
   bool is_untidy_ : 1 = false;
-  PageUse use_ : 2 = PageUse::loose;
-  std::array<RowIndex, page_size> row_at_ = [] {
-    std::array<RowIndex, page_size> none{};
-    none.fill(no_row);
-    return none;
-  }();
+  PageUse use_ : 2 = PageUse::entries;
+  std::array<RowIndex, page_size> row_at_{};  // flipped
 };
 
 inline PrefixMask RoutePage::members(RowIndex row) const {
   PrefixMask mask = 0;
 #ifdef __SSE2__
   // NOLINTBEGIN(portability-simd-intrinsics): the portable form follows
-  const __m128i wanted = _mm_set1_epi8(static_cast<char>(row));
+  const __m128i wanted = _mm_set1_epi8(static_cast<char>(flipped(row)));
 #pragma GCC unroll 4
   for (unsigned place = 0; place < page_size; place += sizeof(__m128i)) {
     const __m128i rows = _mm_loadu_si128(reinterpret_cast<const __m128i*>(&row_at_[place]));
@@ -251,7 +253,7 @@ inline PrefixMask RoutePage::members(RowIndex row) const {
   // NOLINTEND(portability-simd-intrinsics)
 #else
   for (unsigned place = 0; place < page_size; ++place) {
-    mask |= PrefixMask{row_at_[place] == row} << place;
+    mask |= PrefixMask{row_at(place) == row} << place;
   }
 #endif
   return mask;

@@ -74,7 +74,7 @@ std::expected<Catalog*, ShelvingFault> shelve(Table& table, const CatalogBody& b
   Catalog& catalog = table.catalogs.create(body.name);
   catalog.fetched_from = from;
   catalog.pages = table.prefixes.insert_pinned(body, repeats);
-  table.add_pages();
+  table.add_pages(PageUse::entries);
   table.count_listed(catalog.size - std::ssize(repeats));
   for (std::uint8_t block = 0; const PageId page : catalog.pages) {
     table.catalogs.set_role(page, {catalog.id, block++});

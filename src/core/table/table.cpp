@@ -17,11 +17,15 @@ constexpr PageId pages_collected_in_a_slice = 128;
 
 }  // namespace
 
-void Table::add_pages() {
-  const std::size_t most =
-      prefixes.page_count() + prefixes.spare_pages() + PrefixIndex::side_pages_in_a_run;
-  if (most > pages_.capacity()) pages_.reserve(std::max(most, 2 * pages_.capacity()));
-  pages_.resize(prefixes.page_count());
+void Table::add_pages(PageUse use) {
+  pages_.reserve(prefixes.page_count() + prefixes.spare_pages() + PrefixIndex::side_pages_in_a_run);
+  extend(use);
+}
+
+void Table::extend(PageUse use) {
+  const PageId first = page_count();
+  pages_.grow_to(prefixes.page_count());
+  for (PageId id = first; id < page_count(); ++id) pages_[id].set_use(use);
 }
 
 PrefixId Table::annex(PrefixId id) {

@@ -79,9 +79,9 @@ class Table {
     for (const std::uint32_t offer : ids) offers.prefetch(OfferId{offer});
   }
   // Call after inserting prefixes.
-  void add_pages();
+  void add_pages(PageUse use = PageUse::loose);
   // The same after taking one of the index's spare pages. It moves no other.
-  void add_spare_page() { pages_.resize(prefixes.page_count()); }
+  void add_spare_page() { extend(PageUse::loose); }
 
   // The page's prefixes that are in some catalog.
   [[nodiscard]] PrefixMask listed(PageId id) const {
@@ -145,11 +145,12 @@ class Table {
     return catalogs.role(bundle.page).block * page_size + bundle.row;
   }
   [[nodiscard]] Instant next_tidy() const;
+  void extend(PageUse use);
   void tidy_page(PageId id);
   void plan_collection(Instant now);
   void collect_slice(Instant now, const MayFree& may_free);
 
-  std::vector<RoutePage> pages_;
+  ZeroedArray<RoutePage> pages_;
   std::size_t prefixes_in_rows_ = 0;
   std::size_t listed_prefixes_ = 0;
   std::vector<PageId> untidy_;

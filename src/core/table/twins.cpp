@@ -3,7 +3,7 @@
 namespace kestrel {
 
 Twins::Page& Twins::grow_to(PageId page) {
-  if (page >= pages_.size()) pages_.resize(page + 1);
+  pages_.grow_to(page + 1);
   if (!pages_[page]) pages_[page] = std::make_unique<Page>();
   return *pages_[page];
 }

@@ -6,6 +6,7 @@
 #include <memory>
 #include <vector>
 
+#include "core/base/zeroed_array.hpp"
 #include "core/table/prefix_index.hpp"
 
 namespace kestrel {
@@ -68,7 +69,7 @@ class Twins {
   Page& grow_to(PageId page);
   void store(PrefixId row, const Homes& homes);
 
-  std::vector<std::unique_ptr<Page>> pages_;
+  ZeroedArray<std::unique_ptr<Page>> pages_;
   boost::unordered_flat_map<PrefixId, std::vector<Home>> further_homes_;
   std::vector<PageId> open_annexes_;  // those with room
 };

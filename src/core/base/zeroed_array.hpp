@@ -1,0 +1,66 @@
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <memory>
+#include <utility>
+
+namespace kestrel {
+
+// Anonymous memory. It is all zeros until written, and only the parts that are written cost any.
+class Mapping {
+ public:
+  Mapping() = default;
+  Mapping(Mapping&& other) noexcept
+      : start_{std::exchange(other.start_, nullptr)}, size_{std::exchange(other.size_, 0)} {}
+  Mapping(const Mapping&) = delete;
+  Mapping& operator=(const Mapping&) = delete;
+  Mapping& operator=(Mapping&&) = delete;
+  ~Mapping();
+
+  [[nodiscard]] void* start() const { return start_; }
+  [[nodiscard]] std::size_t size() const { return size_; }
+  // It may move, but nothing is copied. Throws std::bad_alloc.
+  void grow(std::size_t least_size);
+
+ private:
+  void* start_ = nullptr;
+  std::size_t size_ = 0;
+};
+
+// An array that only grows, for what is kept by page. A vector of that size leaves as much again
+// behind in the heap, and pays for the elements that are never used.
+//
+// Zero bytes must be a `T` as `T{}` makes it, and a `T` must not mind being moved with its bytes.
+template <typename T>
+class ZeroedArray {
+ public:
+  ZeroedArray() = default;
+  ZeroedArray(ZeroedArray&& other) noexcept
+      : mapping_{std::move(other.mapping_)}, size_{std::exchange(other.size_, 0)} {}
+  ZeroedArray(const ZeroedArray&) = delete;
+  ZeroedArray& operator=(const ZeroedArray&) = delete;
+  ZeroedArray& operator=(ZeroedArray&&) = delete;
+  ~ZeroedArray() { std::destroy_n(data(), size_); }
+
+  [[nodiscard]] std::size_t size() const { return size_; }
+  [[nodiscard]] T* data() { return static_cast<T*>(mapping_.start()); }
+  [[nodiscard]] const T* data() const { return static_cast<const T*>(mapping_.start()); }
+  T& operator[](std::size_t index) { return data()[index]; }
+  const T& operator[](std::size_t index) const { return data()[index]; }
+
+  // The elements then stay where they are, up to that size.
+  void reserve(std::size_t size) {
+    if (size * sizeof(T) > mapping_.size()) mapping_.grow(size * sizeof(T));
+  }
+  void grow_to(std::size_t size) {
+    reserve(size);
+    size_ = std::max(size_, size);
+  }
+
+ private:
+  Mapping mapping_;
+  std::size_t size_ = 0;
+};
+
+}  // namespace kestrel
