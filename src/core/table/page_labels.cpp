@@ -6,9 +6,9 @@
 namespace kestrel {
 
 // Without an empty label, a block lists them just as they are stored.
-PageLabels::PageLabels(const BodyBlock& block) {
+PageLabels::PageLabels(const BodyBlock& block, PageBytes room)
+    : bytes_{std::move(room)}, capacity_{static_cast<std::uint16_t>(block.labels.size())} {
   if (block.starts == 0) return;
-  reserve(block.labels.size());
   if (block.has_empty_label) {
     block.for_each_label([&](PrefixMask places, Label label) {
       if (!label.empty()) add(places, label);
@@ -17,7 +17,7 @@ PageLabels::PageLabels(const BodyBlock& block) {
   }
   starts_ = block.starts;
   labelled_ = block.places & ~((starts_ & -starts_) - 1);
-  size_ = static_cast<std::uint16_t>(block.labels.size());
+  size_ = capacity_;
   last_start_ = block.last_label_at;
   put(block.labels, bytes_.get());
 }
@@ -66,11 +66,11 @@ void PageLabels::reserve(std::size_t added) {
   capacity_ = static_cast<std::uint16_t>((size_ + added + 23) / 16 * 16 - 8);  // as malloc rounds
   auto larger = std::make_unique_for_overwrite<std::uint8_t[]>(capacity_);
   std::copy_n(bytes_.get(), size_, larger.get());
-  bytes_ = std::move(larger);
+  bytes_ = PageBytes{std::move(larger)};
 }
 
 void PageLabels::remove(PrefixMask prefixes) {
-  if ((labelled_ & prefixes) != 0) rebuild(labelled_ & ~prefixes, 0, {});
+  if ((labelled_ & prefixes) != 0) keep(~prefixes);
 }
 
 void PageLabels::rebuild(PrefixMask kept, PrefixMask added, Label label) {

@@ -5,6 +5,7 @@
 #include "core/base/buffer.hpp"
 #include "core/base/label.hpp"
 #include "core/table/ids.hpp"
+#include "core/table/page_bytes.hpp"
 #include "core/wire/catalog_body.hpp"
 
 namespace kestrel {
@@ -47,7 +48,8 @@ class PageLabels {
   };
 
   PageLabels() = default;
-  explicit PageLabels(const BodyBlock& block);
+  // The room must be as large as the block's labels.
+  PageLabels(const BodyBlock& block, PageBytes room);
 
   [[nodiscard]] PrefixMask labelled() const { return labelled_; }
   [[nodiscard]] Label of(unsigned place) const {
@@ -75,13 +77,15 @@ class PageLabels {
   // Makes room for labels of this size, as a definition lists them.
   void reserve(std::size_t added);
   void remove(PrefixMask prefixes);
+  // Moves these prefixes' labels to room of its own, and drops the others.
+  void keep(PrefixMask prefixes) { rebuild(labelled_ & prefixes, 0, {}); }
 
  private:
   void rebuild(PrefixMask kept, PrefixMask added, Label label);
 
   PrefixMask labelled_ = 0;
-  PrefixMask starts_ = 0;                  // the labelled places at which another label begins
-  std::unique_ptr<std::uint8_t[]> bytes_;  // for each start, a count and the communities
+  PrefixMask starts_ = 0;  // the labelled places at which another label begins
+  PageBytes bytes_;        // for each start, a count and the communities
   std::uint16_t size_ = 0;
   std::uint16_t capacity_ = 0;
   std::uint16_t last_start_ = 0;  // where the last label's count is

@@ -4,11 +4,15 @@
 #include <xxhash.h>
 
 #include <cstring>
+#include <ranges>
 
 namespace kestrel {
 namespace {
 
 using namespace prefix_keys;
+
+// The last narrow key is read as a whole word too.
+constexpr std::size_t key_overread = 4;
 
 WideKey key_of(const Prefix& prefix) {
   WideKey key{static_cast<std::uint8_t>(prefix.length())};
@@ -113,9 +117,8 @@ PageId PrefixIndex::open_page_for(Family family, const std::uint8_t* encoded) {
   return open_pages.back();
 }
 
-// The last narrow key is read as a whole word too.
 PrefixIndex::Page PrefixIndex::page_for(Family family, std::size_t cell_size) {
-  return {std::make_unique<std::uint8_t[]>(page_size * cell_size + 4), 0,
+  return {PageBytes{std::make_unique<std::uint8_t[]>(page_size * cell_size + key_overread)}, 0,
           static_cast<std::uint8_t>(cell_size), family};
 }
 
@@ -188,12 +191,10 @@ void PrefixIndex::vacate_or_open(PageId id) {
 
 std::vector<PageId> PrefixIndex::insert_pinned(const CatalogBody& body,
                                                std::vector<Repeat>& repeats) {
-  std::vector<PageId> pages;
-  pages.reserve(body.blocks.size());
+  std::vector<PageId> pages = add_pinned_pages(body);
   std::array<std::uint32_t, most_entries> hashes;
-  for (const BodyBlock& block : body.blocks) {
-    std::uint32_t* const its_hashes = &hashes[pages.size() * page_size];
-    pages.push_back(add_pinned_page(body.name.family, block, its_hashes));
+  for (unsigned block = 0; block < pages.size(); ++block) {
+    fill_pinned(pages[block], body.blocks[block], &hashes[entry_at(block, 0)]);
   }
   spare_pages_ += pages.size();
   std::vector<Repeat> doubtful;
@@ -251,10 +252,39 @@ void PrefixIndex::insert_doubtful(std::span<const Repeat> entries, const std::ui
   }
 }
 
-PageId PrefixIndex::add_pinned_page(Family family, const BodyBlock& block, std::uint32_t* hashes) {
-  const auto longest = static_cast<std::uint8_t>(block.longest);
-  const std::size_t cell_size = cell_for(family, &longest);
-  const PageId id = add_page(page_for(family, cell_size));
+// The first page's keys own the room of all.
+std::vector<PageId> PrefixIndex::add_pinned_pages(const CatalogBody& body) {
+  const Family family = body.name.family;
+  const auto cell_size = [&](const BodyBlock& block) {
+    const auto longest = static_cast<std::uint8_t>(block.longest);
+    return static_cast<std::uint8_t>(cell_for(family, &longest));
+  };
+  const auto key_bytes = [&](const BodyBlock& block) {
+    return std::size_t{count_bits(block.places)} * cell_size(block);
+  };
+  const auto label_bytes = [](const BodyBlock& block) { return (block.labels.size() + 1) / 2 * 2; };
+  std::size_t size = key_overread;
+  for (const BodyBlock& block : body.blocks) size += key_bytes(block) + label_bytes(block);
+  PageBytes all{std::make_unique<std::uint8_t[]>(size)};
+  std::uint8_t* free = all.get();
+  const auto lend = [&](std::size_t bytes) {
+    return PageBytes::borrowed(std::exchange(free, free + bytes));
+  };
+  std::vector<PageId> pages;
+  pages.reserve(body.blocks.size());
+  for (const BodyBlock& block : body.blocks) {
+    pages.push_back(add_page({lend(key_bytes(block)), 0, cell_size(block), family}));
+  }
+  for (std::size_t at = 0; at < pages.size(); ++at) {
+    labels_[pages[at]] = {body.blocks[at], lend(label_bytes(body.blocks[at]))};
+  }
+  pages_[pages.front()].keys = std::move(all);
+  return pages;
+}
+
+void PrefixIndex::fill_pinned(PageId id, const BodyBlock& block, std::uint32_t* hashes) {
+  const Family family = pages_[id].family;
+  const std::size_t cell_size = pages_[id].cell_size;
   std::uint8_t* cell = pages_[id].keys.get();
   for (std::size_t at = 0; at < block.prefixes.size();) {
     const std::uint8_t* const encoded = &block.prefixes[at];
@@ -269,8 +299,6 @@ PageId PrefixIndex::add_pinned_page(Family family, const BodyBlock& block, std::
   for (const std::uint8_t* key = pages_[id].keys.get(); key != cell; key += cell_size) {
     *hashes++ = hash(family, key);
   }
-  labels_[id] = PageLabels{block};
-  return id;
 }
 
 PageId PrefixIndex::add_page_of_copies(PrefixId like) {
@@ -284,11 +312,16 @@ void PrefixIndex::copy(PrefixId id, PrefixId place) {
   if (const Label its = label(id); !its.empty()) add_label(group_of(place), its);
 }
 
-void PrefixIndex::unpin(PageId id) {
-  Page& page = pages_[id];
-  --spare_pages_;
-  labels_[id].remove(~page.used);
-  vacate_or_open(id);
+void PrefixIndex::unpin(std::span<const PageId> pages) {
+  spare_pages_ -= pages.size();
+  for (const PageId id : std::views::reverse(pages)) {
+    Page& page = pages_[id];
+    labels_[id].keep(page.used);
+    PageBytes keys = page_for(page.family, page.cell_size).keys;
+    put({page.keys.get(), std::bit_width(page.used) * std::size_t{page.cell_size}}, keys.get());
+    page.keys = std::move(keys);
+  }
+  for (const PageId id : pages) vacate_or_open(id);
 }
 
 [[gnu::flatten]] PrefixMask PrefixIndex::take_run(PrefixId first, Nlri& nlri, unsigned most) const {

@@ -82,7 +82,8 @@ class PrefixIndex {
   void erase_copy(PrefixId place) { labels_[page_of(place)].remove(bit(place_of(place))); }
   // For a page of either of those two kinds.
   void remove_side_page(PageId id);
-  void unpin(PageId id);
+  // All that one call of insert_pinned() gave.
+  void unpin(std::span<const PageId> pages);
 
   PrefixId find_or_insert(const Prefix& prefix);
   // Frees those of the ids that are in use. The page must not be pinned.
@@ -141,7 +142,7 @@ class PrefixIndex {
 
  private:
   struct Page {
-    std::unique_ptr<std::uint8_t[]> keys;
+    PageBytes keys;
     PrefixMask used = 0;
     std::uint8_t cell_size = 0;  // zero while it is vacant
     Family family = Family::ipv4;
@@ -168,7 +169,8 @@ class PrefixIndex {
   std::vector<PageId>& set_aside_for(const Page& page) { return set_aside_[page.keys ? 1 : 0]; }
   PageId open_page_for(Family family, const std::uint8_t* encoded);
   void vacate_or_open(PageId id);
-  PageId add_pinned_page(Family family, const BodyBlock& block, std::uint32_t* hashes);
+  std::vector<PageId> add_pinned_pages(const CatalogBody& body);
+  void fill_pinned(PageId id, const BodyBlock& block, std::uint32_t* hashes);
   PrefixMask insert_plainly_new(PrefixGroup group, const std::uint32_t* hashes);
   void insert_doubtful(std::span<const Repeat> entries, const std::uint32_t* hashes,
                        std::vector<Repeat>& repeats);

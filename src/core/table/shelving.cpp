@@ -130,8 +130,8 @@ std::vector<PageId> unshelve(Table& table, Catalog& catalog) {
     table.count_listed(-std::ptrdiff_t{count_bits(table.prefixes.used(page))});
     table.catalogs.set_role(page, {});
     table.page(page).set_use(PageUse::loose);
-    table.prefixes.unpin(page);
   }
+  table.prefixes.unpin(pages);
   for (const PageId page : catalog.bundle_pages) {
     table.catalogs.set_role(page, {});
     table.page(page).set_use(PageUse::loose);

@@ -47,6 +47,13 @@ TEST(PrefixIndex, TakesCatalogsWithTheirLabelsAndReportsEachRepeat) {
         ASSERT_EQ((index.used(page_of(place)) & bit(place_of(place))) == 0, is_repeat);
       }
       ASSERT_EQ(index.size(), ids.size());
+      if (dice.one_in(2)) continue;
+      index.unpin(pages);
+      for (std::size_t entry = 0; entry < entries.size(); ++entry) {
+        const PrefixId place = prefix_id(pages[entry / page_size], entry % page_size);
+        if (ids.at(entries[entry].prefix) != place) continue;
+        ASSERT_TRUE(is_same_label(index.label(place), entries[entry].label));
+      }
     }
     for (const auto& [prefix, id] : ids) ASSERT_EQ(index.find(prefix), id);
   });
