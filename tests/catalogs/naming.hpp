@@ -93,6 +93,9 @@ class Turns {
   [[nodiscard]] bool may_use(std::uint16_t number) const { return is_at(number, Stage::had); }
   [[nodiscard]] bool is_wanted(std::uint16_t number) const { return is_at(number, Stage::wanted); }
   [[nodiscard]] bool is_bound(std::uint16_t number) const { return numbers_.contains(number); }
+  [[nodiscard]] bool is_unanswered(std::uint16_t number) const {
+    return is_bound(number) && !may_use(number);
+  }
   [[nodiscard]] std::size_t bound() const { return numbers_.size(); }
   [[nodiscard]] std::size_t unanswered() const {
     return std::ranges::count_if(numbers_,

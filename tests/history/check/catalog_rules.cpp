@@ -41,7 +41,7 @@ std::vector<bool> prefixes_below(const Scenario& scenario, RouterId top) {
 }
 
 // Follows what one router says on one connection, and the replies to it. A reply is recorded
-// before it can be read, so a router may still act as if it had not come.
+// before it can be read, so the router may still act as if it had not come.
 class Sender {
  public:
   Sender(const Record& record, RouterId router, SessionId session, std::string name, bool in_use,
@@ -68,30 +68,53 @@ class Sender {
     }
   }
 
+  // All of them first, since two hosts' clocks may put a reply after its effect.
   void hear(const Event& event) {
     ByteView stream = event.payload();
     for (ByteView message; !(message = take_message(stream)).empty();) {
       if (type_of(message) != MessageType::catalogs) continue;
       for (const auto& one : catalogs::read_records(message.subspan(header_size))) {
-        if (one.is_reply()) unread_[one.number].push_back(one);
+        if (one.is_reply()) replies_[{one.number, one.serial}].push_back({one, event.millis()});
       }
     }
   }
 
  private:
+  struct Reply {
+    catalogs::Record record;
+    Millis made;
+  };
+  struct Naming {
+    std::uint16_t serial = 0;
+    Millis made = 0;
+    bool is_wanted = false;
+  };
+
+  // Takes it that the router has read those replies that allow the record, if they had been sent.
+  void read_replies(const catalogs::Record& record, Millis now) {
+    const bool is_body = record.kind == catalogs::Kind::body;
+    Naming& naming = namings_[record.number];
+    auto& replies = replies_[{record.number, naming.serial}];
+    for (; !replies.empty() && turns_.is_unanswered(record.number); replies.pop_front()) {
+      const auto& [reply, made] = replies.front();
+      const bool is_want = reply.kind == catalogs::Kind::want;
+      if (made < naming.made - record_.clock_error) continue;
+      if (made > now + record_.clock_error || (is_body && (!is_want || naming.is_wanted))) return;
+      // The relay's own WANT may come beside the neighbor's.
+      if (!is_want || !std::exchange(naming.is_wanted, true)) turns_.hear(reply);
+    }
+  }
+
   void take(const catalogs::Record& record, Millis now) {
-    // It has read no more replies than it shows: a BODY only a WANT.
     const bool is_body = record.kind == catalogs::Kind::body;
     const bool is_name = record.kind == catalogs::Kind::name;
-    if (is_body || is_name || catalogs::Bindings::needs_have(record.kind)) {
-      std::erase_if(unread_[record.number], [&](const catalogs::Record& reply) {
-        if (is_body && reply.kind != catalogs::Kind::want) return false;
-        turns_.hear(reply);
-        return true;
-      });
-    }
+    if (is_body || is_name || catalogs::Bindings::needs_have(record.kind))
+      read_replies(record, now);
     turns_.send(record);
-    if (is_name) check_privacy(record.name, now);
+    if (is_name) {
+      namings_[record.number] = {record.serial, now};
+      check_privacy(record.name, now);
+    }
     if (!is_body) return;
     const auto catalog = record_.shelf.library().find(record.name);
     catalogs::require(catalog != nullptr, "a body is malformed");
@@ -122,7 +145,9 @@ class Sender {
   bool confirmed_ = false;
   RouteDecoder decoder_;
   catalogs::Turns turns_;
-  std::map<std::uint16_t, std::vector<catalogs::Record>> unread_;  // replies, by number
+  std::map<std::uint16_t, Naming> namings_;
+  std::map<std::pair<std::uint16_t, std::uint16_t>, std::deque<Reply>>
+      replies_;  // by number and serial
   std::vector<bool> below_;
 };
 
@@ -145,8 +170,11 @@ void check_sender(const Record& record, SessionId session, const Connection& con
     const bool in_use = own && own->is_usable() && far.is_usable();
     Sender sender{record, router, session, name, in_use, findings};
     for (const Event* event : events) {
+      if (event->side != side) sender.hear(*event);
+    }
+    for (const Event* event : events) {
       now = event->millis();
-      event->side == side ? sender.say(*event) : sender.hear(*event);
+      if (event->side == side && event->kind == Kind::sent) sender.say(*event);
     }
   } catch (const std::runtime_error& error) {
     findings.broke(Rule::catalog_protocol, now,
@@ -159,7 +187,8 @@ void check_sender(const Record& record, SessionId session, const Connection& con
 Findings check_catalog_rules(const Record& record, const SessionLife& life, SessionId session) {
   std::map<std::uint32_t, Events> sent;
   for (const Event* event : record.by_session[session]) {
-    if (event->kind == Kind::sent) sent[event->connection].push_back(event);
+    if (event->kind == Kind::sent || event->kind == Kind::injected)
+      sent[event->connection].push_back(event);
   }
   Findings findings;
   for (const auto& [number, events] : sent) {

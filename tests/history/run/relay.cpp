@@ -24,7 +24,7 @@ Relay::Relay(const Scenario& scenario, const Network& network, const Hosts& host
   for (SessionId session = 0; session < scenario.sessions.size(); ++session) {
     Shard& shard = shards_[session % shards_.size()];
     if (!hosts.has(session, 0) && !hosts.has(session, 1)) continue;
-    shard.wires.try_emplace(session, shard.context, session);
+    shard.wires.try_emplace(session, shard.context, session, scenario.sessions[session].internal);
   }
   for (Shard& shard : shards_) {
     threads_.emplace_back([&shard](const std::stop_token& stop) { shard.run(stop); });

@@ -1,5 +1,7 @@
 #include "run/wire.hpp"
 
+#include "catalogs/writer.hpp"
+
 #include <netinet/tcp.h>
 #include <sys/epoll.h>
 
@@ -27,7 +29,8 @@ void tune(const Descriptor& socket) {
 
 }  // namespace
 
-Wire::Wire(WireContext& context, SessionId session) : context_{context}, session_{session} {
+Wire::Wire(WireContext& context, SessionId session, bool is_internal)
+    : context_{context}, session_{session}, is_internal_{is_internal} {
   for (const Side side : both_sides) {
     Descriptor& listener = directions_.at(side).listener;
     listener = is_far(side) ? context.hosts.bound_socket(SOCK_STREAM, session_port(session))
@@ -198,7 +201,9 @@ void Wire::take_messages(Connection& connection, Side side) {
     has_update |= is_about_routes(message);
     if (type_of(message) != MessageType::catalogs) continue;
     end.uses_catalogs = true;
-    follow_detour(connection, other(side), message);
+    for (const auto& record : catalogs::read_records(message.subspan(header_size))) {
+      take_record(connection, side, record);
+    }
   }
   const auto whole = std::ssize(end.partial) - std::ssize(rest);
   if (whole == 0) return;
@@ -209,22 +214,31 @@ void Wire::take_messages(Connection& connection, Side side) {
   context_.last_update = millis_now();
 }
 
+// Its message is not queued yet.
+void Wire::take_record(Connection& connection, Side side, const catalogs::Record& record) {
+  if (record.is_reply()) follow_detour(connection, other(side), record);
+  if (!is_internal_) return;
+  End& end = connection.ends.at(side);
+  end.bodies.note(record, context_.bodies_seen);
+  BodyWatch& theirs = connection.ends.at(other(side)).bodies;
+  if (!theirs.would_hide_body(record, context_.bodies_seen)) return;
+  const Bytes want = reply_record(catalogs::Kind::want, record.number, record.serial);
+  queue(connection, side, Kind::injected, frame(MessageType::catalogs, want));
+  theirs.hold(record.number, end.delivered + std::ssize(end.waiting));
+}
+
 // The router for which the relay speaks ignores these replies, as it has not bound their number.
-void Wire::follow_detour(Connection& connection, Side from, ByteView replies) {
+void Wire::follow_detour(Connection& connection, Side from, const catalogs::Record& reply) {
   std::optional<Detour>& detour = connection.ends.at(from).detour;
-  if (!detour) return;
-  for (const catalogs::Record& reply : catalogs::read_records(replies.subspan(header_size))) {
-    if (!detour || !reply.is_reply() || reply.number != Detour::number) continue;
-    if (reply.kind == catalogs::Kind::want) {
-      queue(connection, from, Kind::injected, detour->body);
-      continue;
-    }
-    if (reply.kind == catalogs::Kind::have) {
-      append(detour->routes, detour->forget);
-      queue(connection, from, Kind::injected, detour->routes);
-    }
-    detour.reset();
+  if (!detour || reply.number != Detour::number) return;
+  if (reply.kind == catalogs::Kind::want) {
+    queue(connection, from, Kind::injected, detour->body);
+    return;
   }
+  if (reply.kind == catalogs::Kind::have) {
+    queue(connection, from, Kind::injected, catalogs::joined(detour->routes, detour->forget));
+  }
+  detour.reset();
 }
 
 void Wire::queue(Connection& connection, Side side, Kind kind, ByteView messages) {
@@ -239,7 +253,10 @@ std::size_t Wire::forwardable(const Connection& connection, Side from) const {
   const Direction& direction = directions_.at(from);
   const End& receiver = connection.ends.at(other(from));
   if (direction.cut || !receiver.socket.is_open() || receiver.deaf) return 0;
-  const std::size_t waiting = connection.ends.at(from).waiting.size();
+  const End& sender = connection.ends.at(from);
+  const std::int64_t end =
+      std::min(sender.delivered + std::ssize(sender.waiting), receiver.bodies.held_from());
+  const auto waiting = static_cast<std::size_t>(end - sender.delivered);
   if (direction.rate == 0) return waiting;
   return std::min(waiting, static_cast<std::size_t>(std::max<std::int64_t>(direction.budget, 0)));
 }

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <list>
 
+#include "run/body_watch.hpp"
 #include "run/network.hpp"
 
 namespace history {
@@ -16,6 +17,7 @@ struct WireContext {
   Descriptor epoll;
   Bytes block;
   std::atomic<Millis> last_update{0};  // when an UPDATE last moved
+  BodyWatch::Seen bodies_seen;
 };
 
 // One session's stretch of the relay: takes both routers' connections, records what they say,
@@ -26,7 +28,7 @@ struct WireContext {
 // connection to the other wire. A wire records only what its own router says and is handed.
 class Wire {
  public:
-  Wire(WireContext& context, SessionId session);
+  Wire(WireContext& context, SessionId session, bool is_internal);
 
   void service(int ready = -1);  // `ready` is the socket that epoll reported
   void refill(Millis elapsed);
@@ -48,6 +50,7 @@ class Wire {
     bool lagging = false;
     bool uses_catalogs = false;
     std::optional<Detour> detour;  // whose name awaits the other router's reply
+    BodyWatch bodies;
     bool dropping = false;
     bool awaits_resend = false;  // from the first dropping until bytes arrive after it
     Bytes partial;               // the start of a message
@@ -72,7 +75,8 @@ class Wire {
   void dial(Connection& connection, Side side);
   void read_from(Connection& connection, Side side);
   void take_messages(Connection& connection, Side side);
-  void follow_detour(Connection& connection, Side from, ByteView replies);
+  void take_record(Connection& connection, Side side, const catalogs::Record& record);
+  void follow_detour(Connection& connection, Side from, const catalogs::Record& reply);
   void queue(Connection& connection, Side side, Kind kind, ByteView messages);
   void forward(Connection& connection, Side from);
   bool pass_on_close(Connection& connection);
@@ -86,6 +90,7 @@ class Wire {
 
   WireContext& context_;
   SessionId session_;
+  bool is_internal_;
   std::array<Direction, 2> directions_;
   std::list<Connection> connections_;
   std::uint32_t connections_made_ = 0;
