@@ -1,41 +1,40 @@
 """Input that is slow to process does not keep other neighbors waiting until it is done."""
 
-from harness import tables, wire
+from harness import catalogs, tables, wire
 from harness.kestrel import Kestrel
 from harness.network import Network
 from harness.speaker import Speaker, start_with
 from harness.threads import frozen_thread
 from harness.waiting import wait_for
 
-ROUTE_GROUPS, CAPABILITY, DEFINE, ANNOUNCE = 240, 239, b"\1", b"\2"
-ALL_PLACES = b"\xff" * 8
 CEASE = wire.message(wire.NOTIFICATION, b"\6\2")
 
 
-def definition(group: int) -> bytes:
-    """The same 64 prefixes in each group, with labels that differ from place to place."""
+def listed(version: int) -> bytes:
+    """The same 64 prefixes in each catalog, with labels that differ from entry to entry."""
     prefixes = wire.nlri(tables.prefix(number) for number in range(64))
-    labels = b"".join(b"\1" + wire.u16(group, place) for place in range(64))
-    return wire.message(ROUTE_GROUPS, DEFINE + wire.u32(group) + ALL_PLACES + b"\1" + ALL_PLACES
-                        + wire.u16(len(prefixes)) + prefixes + labels)
+    labels = b"".join(b"\1" + wire.u16(version, entry) for entry in range(64))
+    return b"\1" + wire.u16(64) + b"\xff" * 8 + prefixes + labels
 
 
-def test_costly_route_groups_are_read_in_turns(network: Network) -> None:
+def test_costly_catalogs_are_read_in_turns(network: Network) -> None:
     kestrel = Kestrel(network)
     crafty = Speaker(network, 64501, extended_messages=True).attach(kestrel, "customer")
-    crafty.capabilities += wire.capability(CAPABILITY, b"KRGP\1" + wire.u32(1000))
+    crafty.capabilities += catalogs.CAPABILITY
     bystander = Speaker(network, 64502).attach(kestrel, "customer")
     start_with(kestrel, crafty, bystander)
-    crafty.send(definition(1) + definition(2) + definition(3))
+    for number in 1, 2, 3:  # nobody else names them, so each body is wanted at once
+        crafty.send(catalogs.message(catalogs.name(number, listed(number))))
+        crafty.send(catalogs.message(catalogs.body(number, listed(number))))
     crafty.announce("192.0.2.0/24")
-    wait_for(bystander.routes, "the definitions to be read")
+    wait_for(bystander.routes, "the bodies to be read")
     specimen = crafty.announcement(["0.0.0.0/0"])[19:]
-    references = (wire.u32(2) + ALL_PLACES + wire.u32(3) + ALL_PLACES) * 160
-    announcement = wire.message(
-        ROUTE_GROUPS, ANNOUNCE + b"\1" + wire.u16(len(specimen)) + specimen + references)
+    by_turns = b"".join(catalogs.record(catalogs.ANNOUNCE, number, catalogs.ALL_ENTRIES)
+                        for number in (2, 3))
+    announcement = catalogs.message(catalogs.head(specimen) + by_turns * 160)
 
     with frozen_thread(kestrel.process.pid, "kestreld"):
-        crafty.send(announcement * 15 + CEASE)  # 300,000 routes in 58 KB
+        crafty.send(announcement * 15 + CEASE)  # 300,000 routes in 25 KB
         bystander.send(CEASE)
 
     def endings() -> list[str]:

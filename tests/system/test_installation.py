@@ -26,7 +26,7 @@ def test_an_installation_runs_an_exchange_and_has_its_manual(network: Network) -
                        "man1/kestrel-members.1": "--vlan"}.items():
         text = gzip.decompress((prefix / "share" / "man" / f"{page}.gz").read_bytes()).decode()
         assert word in text.replace("\\-", "-")
-    assert (prefix / "share" / "kestrel" / "wireshark" / "route-groups.lua").is_file()
+    assert (prefix / "share" / "kestrel" / "wireshark" / "catalogs.lua").is_file()
     for example in (prefix / "share" / "doc" / "kestrel" / "examples").glob("*.toml"):
         host.run(prefix / "bin" / "kestreld", "--config", example, "--check")
 

@@ -343,9 +343,8 @@ def test_plan_counts_the_second_choices_that_a_reload_then_changes(network: Netw
     exchange.server.assert_never_reset(a, b, c, d)
 
 
-@pytest.mark.parametrize("route_groups", [True, False])
-def test_kestrels_as_clients(network: Network, route_groups: bool) -> None:
-    server = Kestrel(network, RS, route_groups=route_groups)
+def test_kestrels_as_clients(network: Network) -> None:
+    server = Kestrel(network, RS)
     plain = [f"10.0.{third}.0/24" for third in range(50)]
     kept_from_c = [f"10.1.{third}.0/24" for third in range(50)]
     a = Kestrel(network, A, originate=[f"{prefix} 7:7" for prefix in plain] +
@@ -361,6 +360,6 @@ def test_kestrels_as_clients(network: Network, route_groups: bool) -> None:
     wait_equal(c.routes, {**dict.fromkeys(plain, (A,)), kept_from_c[0]: (B,)})
     assert {(route["next_hop"], *route["communities"])
             for route in b.query("show", "received", server.address)} == {(a.address, "7:7")}
-    assert server.query("show", "neighbor", c.address)[0]["route_groups"] == route_groups
+    assert server.query("show", "neighbor", c.address)[0]["route_groups"] is False
     b.kill()
     wait_equal(c.routes, dict.fromkeys(plain, (A,)))

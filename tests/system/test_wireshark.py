@@ -1,43 +1,44 @@
-"""tshark shows route groups with the dissector from packaging/wireshark."""
+"""tshark shows catalogs with the dissector from packaging/wireshark."""
 
 import signal
-import struct
 from pathlib import Path
 
 import pytest
 
+from harness import catalogs
+from harness.catalogs import ALL_ENTRIES, ANNOUNCE, ASK, BODY, FORGET, WITHDRAW, record
 from harness.kestrel import Kestrel
 from harness.network import Host, Network
 from harness.paths import REPOSITORY
 from harness.waiting import PATIENCE, wait_equal, wait_for
 
-DISSECTOR = REPOSITORY / "packaging" / "wireshark" / "route-groups.lua"
-DEFINE, ANNOUNCE, WITHDRAW = 1, 2, 3
-# Group 7 gets 1.0.0.0/8 at place 0, and 2.0.0.0/8 with the label 100:7 at place 63.
-DEFINITION = "01 00000007 8000000000000001 01 8000000000000000 0004 0801 0802 01 00640007"
+DISSECTOR = REPOSITORY / "packaging" / "wireshark" / "catalogs.lua"
+# 1.0.0.0/8, and 2.0.0.0/8 with the label 100:7.
+TWO = bytes.fromhex("01 0002 0000000000000002 0801 0802 01 00640007")
 
 
 def tshark(host: Host, capture: Path, *options: str) -> str:
     return host.run("tshark", "-X", f"lua_script:{DISSECTOR}", "-r", capture, *options)
 
 
-def values(host: Host, capture: Path, field: str, where: str = "krg") -> list[str]:
+def values(host: Host, capture: Path, field: str, where: str = "kcat") -> list[str]:
     lines = tshark(host, capture, "-Y", where, "-T", "fields", "-e", field).splitlines()
     return [value for line in lines for value in line.split(",") if value]
 
 
-def capture_of(host: Host, *bodies: str) -> Path:
+def capture_of(host: Host, *messages: bytes, replies: tuple[bytes, ...] = ()) -> Path:
     """A packet for each message, but for its first byte, which goes ahead."""
     dump = ""
-    for body in map(bytes.fromhex, bodies):
-        rest = b"\xff" * 15 + struct.pack("!HB", 19 + len(body), 240) + body
-        dump += f"0000 ff\n0000 {rest.hex(' ')}\n"
+    for direction, said in ("I", messages), ("O", replies):
+        for records in said:
+            rest = catalogs.message(records)[1:]
+            dump += f"{direction} 0000 ff\n{direction} 0000 {rest.hex(' ')}\n"
     capture = host.folder / "written.pcap"
-    host.run("text2pcap", "-T", "1000,179", host.write("dump.txt", dump), capture)
+    host.run("text2pcap", "-D", "-T", "1000,179", host.write("dump.txt", dump), capture)
     return capture
 
 
-def test_tshark_shows_what_two_daemons_say_by_group(network: Network) -> None:
+def test_tshark_shows_what_two_daemons_say_by_name(network: Network) -> None:
     origin, customer = Kestrel(network, 64500, originate_file="own.txt"), Kestrel(network, 64501)
     origin.add_neighbor(customer, "customer", passive=True)
     customer.add_neighbor(origin, "provider", max_prefixes=50_000)
@@ -61,40 +62,46 @@ def test_tshark_shows_what_two_daemons_say_by_group(network: Network) -> None:
     recorder.wait(PATIENCE)
 
     def prefixes(kind: int) -> set[str]:
-        return set(values(host, capture, "krg.prefix", f"krg.kind == {kind}"))
+        return set(values(host, capture, "kcat.prefix", f"kcat.kind == {kind}"))
 
-    assert sorted(values(host, capture, "krg.limit")) == ["16000000", "50000"]
-    assert prefixes(DEFINE) == prefixes(ANNOUNCE) == labelled | bare
+    assert values(host, capture, "kcat.version") == ["2", "2"]
+    assert prefixes(BODY) == prefixes(ANNOUNCE) == labelled | bare
     assert prefixes(WITHDRAW) >= labelled
-    assert set(values(host, capture, "krg.label")) == {"100:7"}
+    assert set(values(host, capture, "kcat.label")) == {"100:7"}
     assert set(values(host, capture, "bgp.update.path_attribute.as_path_segment.as4")) == {"64500"}
-    assert not tshark(host, capture, "-Y", "krg.malformed or _ws.malformed or _ws.lua.error")
+    assert not tshark(host, capture, "-Y", "kcat.malformed or _ws.malformed or _ws.lua.error")
 
 
-def test_a_reference_shows_the_prefixes_that_it_meant_at_the_time(network: Network) -> None:
+def test_a_set_shows_the_prefixes_that_it_meant_at_the_time(network: Network) -> None:
     host = network.host()
-    specimen = "0019 0000 0014 40010100 400206020100000009 4003040a000001 00"
+    specimen = bytes.fromhex("0000 0014 40010100 400206020100000009 4003040a000001 00")
+    ipv6 = bytes.fromhex("02 0002 0000000000000000 102001 102002")
     capture = capture_of(
-        host, DEFINITION, f"02 01 {specimen} 00000007 8000000000000000",
-        "04 00000007 0000000000000001",
-        "01 00000007 0000000000000005 02 0000000000000000 0004 102001 00",
-        "03 00000007 0000000000000003")
+        host, catalogs.name(7, TWO), catalogs.body(7, TWO),
+        bytes.fromhex("0a 00000009 01") + catalogs.head(specimen)
+        + record(ANNOUNCE, 7, bytes.fromhex("8001 0000000000000002")),
+        record(FORGET, 7) + catalogs.name(7, ipv6) + catalogs.name(8, TWO), catalogs.body(7, ipv6),
+        record(WITHDRAW, 7, bytes.fromhex("4001 0001")), record(WITHDRAW, 9, ALL_ENTRIES),
+        replies=(record(ASK, 8, bytes.fromhex("0001 0000")),))
 
-    lines = tshark(host, capture, "-2", "-Y", "krg", "-T", "fields", "-e", "_ws.col.Info",
-                   "-e", "krg.prefix", "-e", "krg.label").splitlines()
+    lines = tshark(host, capture, "-2", "-Y", "kcat", "-T", "fields", "-e", "_ws.col.Info",
+                   "-e", "kcat.prefix", "-e", "kcat.label", "-e", "kcat.asn").splitlines()
 
     assert [line.split() for line in lines] == [
-        ["DEFINE", "Message", "1.0.0.0/8,2.0.0.0/8", "100:7"],
-        ["ANNOUNCE", "Message", "2.0.0.0/8", "100:7"],
-        ["FORGET", "Message", "1.0.0.0/8"],
-        ["DEFINE", "Message", "2001::/16,::/0"],
-        ["WITHDRAW", "Message", "2001::/16"]]
+        ["NAME", "Message"],
+        ["BODY", "Message", "1.0.0.0/8,2.0.0.0/8", "100:7"],
+        ["BLAME,HEAD,ANNOUNCE", "Message", "2.0.0.0/8", "100:7", "9"],
+        ["FORGET,NAME", "Message"],
+        ["BODY", "Message", "2001::/16,2002::/16"],
+        ["WITHDRAW", "Message", "2001::/16"],
+        ["WITHDRAW", "Message"],
+        ["ASK", "Message", "1.0.0.0/8"]]
 
 
-@pytest.mark.parametrize("body, complaint", [
-    ("09", "the kind is unknown"),
-    ("03 00000007 0000000000000000", "the mask is zero"),
-    (DEFINITION[:-2], "a field overruns its container")])
-def test_a_malformed_message_is_marked(network: Network, body: str, complaint: str) -> None:
+@pytest.mark.parametrize("records, complaint", [
+    (b"\x0d", "the kind is unknown"),
+    (record(WITHDRAW, 7, b"\xc0\0"), "the set's form is unknown"),
+    (catalogs.body(7, TWO[:-1]), "a field overruns its container")])
+def test_a_malformed_message_is_marked(network: Network, records: bytes, complaint: str) -> None:
     host = network.host()
-    assert values(host, capture_of(host, body), "_ws.expert.message") == [complaint]
+    assert values(host, capture_of(host, records), "_ws.expert.message") == [complaint]
