@@ -26,6 +26,10 @@ foreach(seed RANGE 1 4)
   add_test(NAME sim_reloads_route_server_${seed}
            COMMAND kestrel-sim campaign --reloads --route-server --first ${seed})
 endforeach()
+foreach(first RANGE 1 120 30)
+  add_test(NAME sim_overlaps_${first}
+           COMMAND kestrel-sim campaign --overlaps --features --first ${first} --seeds 30)
+endforeach()
 add_test(NAME sim_study COMMAND kestrel-sim study --routers 100 --trials 3)
 
 file(GLOB stories CONFIGURE_DEPENDS stories/*.cpp)

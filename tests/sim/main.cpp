@@ -16,6 +16,7 @@ struct CampaignOptions {
   std::uint64_t seeds = 1;
   bool has_storms = false;
   bool has_reloads = false;
+  bool has_overlaps = false;
   bool has_features = false;
   bool has_route_server = false;
   bool compares = false;
@@ -34,15 +35,16 @@ void report_crash(int signal) {
 
 Tally run_seed(Seed seed, const CampaignOptions& options) {
   CampaignSettings settings{.weather = options.has_storms ? Weather::stormy : Weather::ordinary,
-                            .groups = options.compares ? Groups::all : Groups::mixed,
+                            .catalogs = options.compares ? CatalogUse::all : CatalogUse::mixed,
                             .has_features = options.has_features,
                             .has_route_server = options.has_route_server,
                             .is_narrated = options.is_narrated,
                             .records_tables = options.compares};
   if (options.has_reloads) settings.weather = Weather::reloading;
+  if (options.has_overlaps) settings.weather = Weather::overlapping;
   const Outcome outcome = run_campaign(seed, settings);
   if (!options.compares) return outcome.total;
-  settings.groups = Groups::none;
+  settings.catalogs = CatalogUse::none;
   if (const auto difference = first_difference(outcome, run_campaign(seed, settings))) {
     throw BrokenPromise{"with and without catalogs, " + *difference};
   }
@@ -54,12 +56,12 @@ int run_campaigns(const CampaignOptions& options) {
   std::uint64_t failures = 0;
   Tally total;
   for (std::uint64_t seed = options.first; seed < options.first + options.seeds; ++seed) {
-    replay_hint =
-        fmt::format("  replay: kestrel-sim campaign{}{}{}{}{} --first {} --narrate\n",
-                    options.has_storms ? " --storms" : "", options.has_reloads ? " --reloads" : "",
-                    options.has_features ? " --features" : "",
-                    options.has_route_server ? " --route-server" : "",
-                    options.compares ? " --compare" : "", seed);
+    replay_hint = fmt::format(
+        "  replay: kestrel-sim campaign{}{}{}{}{}{} --first {} --narrate\n",
+        options.has_storms ? " --storms" : "", options.has_overlaps ? " --overlaps" : "",
+        options.has_reloads ? " --reloads" : "", options.has_features ? " --features" : "",
+        options.has_route_server ? " --route-server" : "", options.compares ? " --compare" : "",
+        seed);
     try {
       total += run_seed(Seed{seed}, options);
     } catch (const BrokenPromise& broken) {
@@ -116,6 +118,8 @@ int main(int argc, char** argv) try {
       ->excludes("--features");
   campaign->add_flag("--reloads", options.has_reloads, "let them overlap, on large tables")
       ->excludes("--storms", "--features");
+  campaign->add_flag("--overlaps", options.has_overlaps, "let many origins' catalogs overlap")
+      ->excludes("--storms", "--reloads");
   campaign->add_flag("--compare", options.compares, "the tables with catalogs and without");
   campaign->add_flag("--narrate", options.is_narrated, "print the faults and the routers' logs");
   StudyOptions study;

@@ -20,6 +20,7 @@ class Campaign {
     if (settings_.weather == Weather::ordinary) strike_in_turn();
     if (settings_.weather == Weather::stormy) strike_in_storms();
     if (settings_.weather == Weather::reloading) reload_in_bursts();
+    if (settings_.weather == Weather::overlapping) churn_overlaps();
     net_.advance(std::max(last_undo_, now()) - now());
     settle();
 
@@ -97,6 +98,22 @@ class Campaign {
     for (unsigned bursts = dice_.between(4, 8); bursts > 0; --bursts) {
       settle();
       reloads.burst();
+    }
+  }
+
+  // Most prefixes have several origins, whose labels may differ. Some gaps are long enough for
+  // unused catalogs to be forgotten.
+  void churn_overlaps() {
+    for (RouterIndex router = 0; router < net_.size(); ++router) {
+      if (dice_.one_in(2)) origins_.announce(router);
+      if (dice_.one_in(4)) origins_.copy_to_a_colleague(router);
+    }
+    net_.advance({});
+    for (unsigned events = dice_.between(10, 40); events > 0; --events) {
+      net_.advance(dice_.one_in(12) ? dice_.up_to(Seconds{150}) : short_or_long());
+      const RouterIndex router = any_router();
+      dice_.one_in(2) ? origins_.churn(router) : strike();
+      if (dice_.one_in(8)) origins_.copy_to_a_colleague(router);
     }
   }
 

@@ -4,13 +4,13 @@
 
 namespace kestrel::sim {
 
-enum class Weather : std::uint8_t { ordinary, stormy, reloading };
-// Which routers offer route groups. A seed's exchange and faults are the same in all three.
-enum class Groups : std::uint8_t { mixed, all, none };
+enum class Weather : std::uint8_t { ordinary, stormy, reloading, overlapping };
+// Which routers offer catalogs. A seed's exchange and faults are the same in all three.
+enum class CatalogUse : std::uint8_t { mixed, all, none };
 
 struct CampaignSettings {
   Weather weather = Weather::ordinary;
-  Groups groups = Groups::mixed;
+  CatalogUse catalogs = CatalogUse::mixed;
   bool has_features = false;  // see features.hpp
   bool has_route_server = false;
   bool is_narrated = false;

@@ -40,7 +40,7 @@ class Architect {
   Architect(SimulatedExchange& net, const CampaignSettings& settings)
       : net_{net},
         dice_{net.world().dice},
-        groups_{settings.groups},
+        catalogs_{settings.catalogs},
         has_route_server_{settings.has_route_server},
         odds_of_kernels_{settings.has_features ? 2U : 4U} {}
 
@@ -89,6 +89,23 @@ class Architect {
     return layout_;
   }
 
+  // A limit that only just admits the prefixes has no room for all the catalogs that list them.
+  Layout build_for_overlaps() {
+    odds_of_kernels_ = 2;
+    choose_settings(false, false);
+    layout_.prefixes = dice_.pick(std::array{30, 70, 150, 400});
+    if (dice_.one_in(2)) layout_.max_prefixes = layout_.prefixes;
+    add_members(dice_.between(3, 6), 3);
+    if (has_route_server_) add_route_server();
+    for (const auto& [router, neighbor] : layout_.links) {
+      for (NeighborPlan* side : {&net_.edit(router, neighbor), &net_.edit(neighbor, router)}) {
+        if (side->relationship == internal || layout_.has_reflectors || dice_.one_in(2)) continue;
+        side->exports.push_back({.med = 10 * dice_.below(3)});
+      }
+    }
+    return layout_;
+  }
+
  private:
   void choose_settings(bool is_huge, bool has_hub) {
     Defaults& defaults = net_.defaults;
@@ -109,7 +126,7 @@ class Architect {
     // Neighbors that share an address with the router cannot be gateways.
     layout_.has_kernels = defaults.routers_at_an_address == 1 && dice_.one_in(odds_of_kernels_);
     odds_of_no_bfd_ = dice_.pick(std::array{1, 3, 1000, 1000});
-    odds_of_no_groups_ = dice_.pick(std::array{3, 10, 1000});
+    odds_of_no_catalogs_ = dice_.pick(std::array{3, 10, 1000});
   }
 
   void add_members(unsigned members, unsigned most_routers) {
@@ -220,8 +237,9 @@ class Architect {
     const std::array sides{&net_.edit(router, neighbor), &net_.edit(neighbor, router)};
     if (dice_.one_in(8)) dice_.pick(sides)->passive = true;
     for (NeighborPlan* side : sides) {
-      const bool is_chosen = !dice_.one_in(odds_of_no_groups_);
-      side->route_groups = groups_ == Groups::mixed ? is_chosen : groups_ == Groups::all;
+      const bool is_chosen = !dice_.one_in(odds_of_no_catalogs_);
+      side->route_groups =
+          catalogs_ == CatalogUse::mixed ? is_chosen : catalogs_ == CatalogUse::all;
       side->max_prefixes = layout_.max_prefixes;
     }
     if (neighbor_is == internal) return;
@@ -236,10 +254,10 @@ class Architect {
 
   SimulatedExchange& net_;
   Dice& dice_;
-  Groups groups_;
+  CatalogUse catalogs_;
   bool has_route_server_;
   unsigned odds_of_kernels_;
-  unsigned odds_of_no_groups_ = 0;
+  unsigned odds_of_no_catalogs_ = 0;
   unsigned odds_of_no_bfd_ = 0;
   Layout layout_;
   std::vector<Routers> routers_;  // by member
@@ -251,6 +269,7 @@ class Architect {
 
 Layout lay_out(SimulatedExchange& net, const CampaignSettings& settings) {
   Architect architect{net, settings};
+  if (settings.weather == Weather::overlapping) return architect.build_for_overlaps();
   if (settings.weather == Weather::reloading) return architect.build_for_reloads();
   return settings.weather == Weather::stormy ? architect.build_for_storms() : architect.build();
 }

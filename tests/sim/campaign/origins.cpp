@@ -29,6 +29,18 @@ void Origins::churn(RouterIndex router) {
   }
 }
 
+void Origins::copy_to_a_colleague(RouterIndex router) {
+  const Blueprint& model = net_.node(router).edit();
+  std::vector<RouterIndex> colleagues;
+  for (const auto& [index, plan] : model.neighbors) {
+    if (plan.relationship == Relationship::internal) colleagues.push_back(index);
+  }
+  if (colleagues.empty()) return;
+  const RouterIndex copier = dice_.pick(colleagues);
+  narrate(net_.world(), "r{} originates what r{} does", copier, router);
+  net_.node(copier).edit().originated = model.originated;
+}
+
 void Origins::renumber(RouterIndex router) {
   net_.node(router).edit().originated.clear();
   first_prefix_ = (first_prefix_ + layout_.prefixes) % prefix_numbers;

@@ -18,6 +18,8 @@ class Origins {
   // Announces, withdraws, or gives other communities.
   void churn(RouterIndex router);
   // Gives up all its prefixes for ones that nobody has seen.
+  // Both may then cut the same catalogs.
+  void copy_to_a_colleague(RouterIndex router);
   void renumber(RouterIndex router);
   // Of those in use.
   [[nodiscard]] Prefix prefix_at(std::uint32_t place) const {

@@ -34,7 +34,7 @@ Monitor::Monitor(Witness& witness, const Blueprint& blueprint, Router& router,
 
 void Monitor::after_reconfiguring() {
   has_all_changed_ = true;
-  own_catalogs_.follow(router_.config(), witness_.library);
+  own_catalogs_.follow(router_.config(), witness_.world.now(), witness_.library);
 }
 
 void Monitor::neighbor_up(const Neighbor& neighbor) {

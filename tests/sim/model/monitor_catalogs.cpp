@@ -54,8 +54,9 @@ void Monitor::note_catalog_message(const LiveSession& session, Bytes message) tr
 // Where the twins have cut otherwise than the router, its catalog is known only from the BODY.
 void Monitor::note_name(const LiveSession& session, const catalogs::Record& record) {
   catalogs::Library& library = witness_.library;
-  own_catalogs_.follow(router_.config(), library);
-  if (!library.find(record.name)) OwnCatalogs{}.follow(router_.config(), library);
+  own_catalogs_.follow(router_.config(), witness_.world.now(), library);
+  if (!library.find(record.name))
+    OwnCatalogs{}.follow(router_.config(), witness_.world.now(), library);
   std::vector<Prefix> prefixes;
   if (const auto catalog = library.find(record.name)) {
     check_privacy(session, *catalog);

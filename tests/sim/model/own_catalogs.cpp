@@ -21,18 +21,20 @@ Config twin_of(const Config& config) {
 OwnCatalogs::OwnCatalogs() = default;
 OwnCatalogs::~OwnCatalogs() = default;
 
-void OwnCatalogs::follow(const Config& config, catalogs::Library& library) {
+void OwnCatalogs::follow(const Config& config, Instant now, catalogs::Library& library) {
   if (twin_ ? twin_->router.config().originated == config.originated : config.originated.empty()) {
     return;
   }
   if (twin_) {
+    twin_->advance(now - followed_at_);  // in which it forgets catalogs, as the router did
     twin_->router.reconfigure(std::make_shared<const Config>(twin_of(config)), twin_->now);
     twin_->run();
   } else {
     twin_ = std::make_unique<ScriptedRouter>(twin_of(config));
     twin_->establish(0, twin_->open_with_catalogs(0));
   }
-  twin_->advance(Seconds{1});
+  followed_at_ = now;
+  twin_->advance(Milliseconds{10});
   fetch(library);
 }
 

@@ -16,11 +16,12 @@ class OwnCatalogs {
   OwnCatalogs& operator=(const OwnCatalogs&) = delete;
   ~OwnCatalogs();
 
-  void follow(const Config& config, catalogs::Library& library);
+  void follow(const Config& config, Instant now, catalogs::Library& library);
 
  private:
   void fetch(catalogs::Library& library);
 
+  Instant followed_at_;
   std::unique_ptr<ScriptedRouter> twin_;
 };
 

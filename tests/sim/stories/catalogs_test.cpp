@@ -8,14 +8,20 @@ using testing::ElementsAre;
 
 TEST(Catalogs, TheSameFaultsEndInTheSameTablesWithThemAndWithout) {
   Tally total;
-  for (std::uint64_t seed = 1; seed <= 15; ++seed) {
-    const Outcome with = run_campaign(Seed{seed}, {.groups = Groups::all, .records_tables = true});
-    const Outcome without =
-        run_campaign(Seed{seed}, {.groups = Groups::none, .records_tables = true});
-    ASSERT_EQ(first_difference(with, without), std::nullopt) << "seed " << seed;
-    ASSERT_EQ(without.total.announced_by_name, 0);
-    total += with.total;
+  for (const Weather weather : {Weather::ordinary, Weather::overlapping}) {
+    for (std::uint64_t seed = 1; seed <= 15; ++seed) {
+      const auto run = [&](CatalogUse use) {
+        return run_campaign(Seed{seed},
+                            {.weather = weather, .catalogs = use, .records_tables = true});
+      };
+      const Outcome with = run(CatalogUse::all);
+      const Outcome without = run(CatalogUse::none);
+      ASSERT_EQ(first_difference(with, without), std::nullopt) << "seed " << seed;
+      ASSERT_EQ(without.total.announced_by_name, 0);
+      total += with.total;
+    }
   }
+  EXPECT_GT(total.refusals, 0);
   EXPECT_GT(total.announced_by_name, total.announced / 4);
   EXPECT_GT(total.bodies, 0);
 }

@@ -43,8 +43,7 @@ TEST(CatalogLimits, WithoutALimitOfItsOwnANeighborMayNameFourMillionEntries) {
     name.count = 4000;
     net.first.say(catalogs::name_record(number, 0, name));
   }
-  EXPECT_THAT(net.first.offered.turns().bound(),
-              testing::AllOf(testing::Ge(1000), testing::Le(1048)));
+  EXPECT_EQ(net.first.offered.turns().bound(), 1000);
 }
 
 TEST(CatalogLimits, NamesAreSixteenAndOneForEvery256Entries) {

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "sim/scripted_router.hpp"
+#include "sim/played_neighbor.hpp"
 #include "unit/router/customers.hpp"
 
 namespace kestrel::sim {
@@ -17,6 +17,12 @@ struct ASlowRepair : testing::Test {
     for (const std::size_t patient : {2, 3, 4}) config.neighbors[patient].session.hold_time = 90s;
     return config;
   }
+  static Prefix prefix_at(std::uint32_t index) {
+    return {Family::ipv4, std::uint64_t{0x010000 + index} << 40, 0, 24};
+  }
+  static Attributes route_at(std::uint32_t source, std::uint32_t index) {
+    return {.path = {Asn{source}, Asn{100'000 + index}}, .next_hop = Address::ipv4(source)};
+  }
   void start(bool listener_takes_catalogs) {
     for (std::size_t neighbor = 0; neighbor < 5; ++neighbor) {
       const bool takes_catalogs = neighbor == 3 && listener_takes_catalogs;
@@ -25,14 +31,33 @@ struct ASlowRepair : testing::Test {
                                                      : script.usual_open(neighbor)));
     }
     for (std::uint32_t index = 0; index < count; ++index) {
-      const Prefix prefix{Family::ipv4, std::uint64_t{0x010000 + index} << 40, 0, 24};
       for (const std::uint32_t number : {1, 2, 3}) {
-        Attributes route;
-        route.path = {Asn{number}, Asn{100'000 + index}};
-        route.next_hop = Address::ipv4(number);
-        script.announce(lines.at(number - 1), prefix, route);
+        script.announce(lines.at(number - 1), prefix_at(index), route_at(number, index));
       }
     }
+    ASSERT_EQ(listener().advertised(), count);
+  }
+  // The same routes, in catalogs of 60.
+  void start_by_name() {
+    constexpr std::uint32_t size = 60;
+    catalogs::Library library;
+    std::deque<sim::PlayedNeighbor> played;
+    for (std::size_t neighbor = 0; neighbor < 5; ++neighbor) {
+      lines.push_back(played.emplace_back(script, library, neighbor).line);
+    }
+    for (std::uint16_t number = 0; number < count / size; ++number) {
+      std::vector<sim::Listing> listings;
+      for (std::uint32_t at = 0; at < size; ++at)
+        listings.push_back({prefix_at(number * size + at)});
+      for (const std::uint32_t source : {1, 2, 3}) {
+        ASSERT_TRUE(played[source - 1].supply(number, sim::catalog_of(listings)));
+        for (std::uint32_t at = 0; at < size; ++at) {
+          played[source - 1].say(sim::announcement(route_at(source, number * size + at), number,
+                                                   {catalogs::Form::these, {at}}));
+        }
+      }
+    }
+    for (sim::PlayedNeighbor& neighbor : played) neighbor.listen();
     ASSERT_EQ(listener().advertised(), count);
   }
   void lose(std::size_t source) { script.router.closed(lines[source], "cut", script.now); }
@@ -78,8 +103,17 @@ TEST_F(ASlowRepair, EndsInWithdrawalsThatTheReplacementsFollow) {
   EXPECT_TRUE(script.router.output().is_settled());
 }
 
-TEST_F(ASlowRepair, NeedsNoWithdrawalWithRouteGroups) {
+TEST_F(ASlowRepair, EndsInWithdrawalsOfLooseRoutesThoughTheListenerTakesCatalogs) {
   start(true);
+  lose(0);
+  starve_for(14s);
+  EXPECT_GT(last_resorts(), 0);
+  starve_for(186s);
+  EXPECT_EQ(listener().advertised(), count);
+}
+
+TEST_F(ASlowRepair, NeedsNoWithdrawalOfRoutesThatGoByName) {
+  start_by_name();
   lose(2);
   lose(4);
   work_for(2s);
