@@ -5,6 +5,7 @@ namespace {
 
 // Most rounds are small, and allocating is then a good part of one. A large round keeps nothing.
 constexpr std::size_t bytes_kept = 2048;
+constexpr std::size_t most_bytes_before_a_question = 4 * bytes_in_a_round;
 constexpr std::size_t room_for_blame = 6;
 constexpr std::size_t room_for_head = 3;
 
@@ -46,12 +47,13 @@ void CatalogWriter::encode_with_set(RecordKind kind, std::uint16_t number, const
   encode(entries, catalog.size, record_);
 }
 
-void CatalogWriter::write(RecordKind kind, std::uint16_t number, const Catalog& catalog,
-                          const EntrySet& entries, SlotMask recipients) {
+void CatalogWriter::write_if_room(RecordKind kind, std::uint16_t number, const Catalog& catalog,
+                                  const EntrySet& entries, unsigned position) {
+  const std::size_t unfinished =
+      position < by_position_.size() ? by_position_[position].messages.size() : 0;
+  if (recipients_[position].out->size() + unfinished > most_bytes_before_a_question) return;
   encode_with_set(kind, number, catalog, entries);
-  for (const unsigned position : SetBits{recipients}) {
-    make_room(position, record_.size()).messages.append(record_.bytes());
-  }
+  make_room(position, record_.size()).messages.append(record_.bytes());
 }
 
 void CatalogWriter::append_route(unsigned position, Taker& taker, Blame blame, unsigned count) {
@@ -63,8 +65,8 @@ void CatalogWriter::append_route(unsigned position, Taker& taker, Blame blame, u
   recipients_[position].counters->prefixes += count;
 }
 
-void CatalogWriter::withdraw(const Catalog& catalog, const EntrySet& entries, Blame blame,
-                             SlotMask recipients) {
+void CatalogWriter::withdraw(const Catalog& catalog, const EntrySet& entries, SlotMask recipients) {
+  const Blame blame = blames_.blame_for_losses_in(catalog.id);
   encode_with_set(RecordKind::withdraw, catalog.id, catalog, entries);
   const unsigned count = entries.count();
   for (const unsigned position : SetBits{recipients}) {
@@ -72,7 +74,7 @@ void CatalogWriter::withdraw(const Catalog& catalog, const EntrySet& entries, Bl
   }
 }
 
-void CatalogWriter::announce(const Catalog& catalog, const EntrySet& entries, Blame blame,
+void CatalogWriter::announce(const Catalog& catalog, const EntrySet& entries,
                              const ExportedRoute& route, std::uint64_t head, SlotMask recipients) {
   if (std::exchange(specimen_head_, head) != head) {
     constexpr std::array<std::uint8_t, 1> default_route{0};
@@ -92,7 +94,7 @@ void CatalogWriter::announce(const Catalog& catalog, const EntrySet& entries, Bl
       encode({.kind = RecordKind::head, .bytes = specimen_.bytes().subspan(header_size)},
              taker.messages);
     }
-    append_route(position, taker, blame, count);
+    append_route(position, taker, blames_.blame(), count);
   }
 }
 

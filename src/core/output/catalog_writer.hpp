@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "core/output/blames.hpp"
 #include "core/output/recipients.hpp"
 #include "core/wire/catalog_records.hpp"
 
@@ -14,19 +15,21 @@ inline constexpr std::size_t bytes_in_a_round = 60'000;
 // Puts the records of docs/catalogs.md into messages, for one bank.
 class CatalogWriter {
  public:
-  explicit CatalogWriter(const Recipients& recipients) : recipients_{recipients} {}
+  CatalogWriter(const Recipients& recipients, const Blames& blames)
+      : recipients_{recipients}, blames_{blames} {}
 
   void remove_recipient(unsigned position);
 
   // One without a set.
   void write(const Record& record, SlotMask recipients);
-  // An ASK or an ANSWER, with `number` for the catalog.
-  void write(RecordKind kind, std::uint16_t number, const Catalog& catalog, const EntrySet& entries,
-             SlotMask recipients);
-  void withdraw(const Catalog& catalog, const EntrySet& entries, Blame blame, SlotMask recipients);
+  // An ASK or an ANSWER, with `number` for the catalog. Nothing depends on it, so a neighbor that
+  // is far behind gets none.
+  void write_if_room(RecordKind kind, std::uint16_t number, const Catalog& catalog,
+                     const EntrySet& entries, unsigned position);
+  void withdraw(const Catalog& catalog, const EntrySet& entries, SlotMask recipients);
   // To recipients of one kind. `head` is a number that no other encoding has had.
-  void announce(const Catalog& catalog, const EntrySet& entries, Blame blame,
-                const ExportedRoute& route, std::uint64_t head, SlotMask recipients);
+  void announce(const Catalog& catalog, const EntrySet& entries, const ExportedRoute& route,
+                std::uint64_t head, SlotMask recipients);
 
   // Hands the messages to the recipients.
   void finish();
@@ -49,6 +52,7 @@ class CatalogWriter {
   void append_route(unsigned position, Taker& taker, Blame blame, unsigned count);
 
   const Recipients& recipients_;
+  const Blames& blames_;
   std::vector<Taker> by_position_;
   SlotMask has_messages_ = 0;
   std::size_t fullest_ = 0;

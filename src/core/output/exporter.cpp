@@ -18,7 +18,7 @@ Exporter::Exporter(Table& table) : table_{table} {
 
 void Exporter::add_recipient(Slot slot, Recipient recipient) {
   while (banks_.size() <= bank_of(slot))
-    banks_.emplace_back(table_, static_cast<Bank>(banks_.size()), stale_routes_);
+    banks_.emplace_back(table_, static_cast<Bank>(banks_.size()), stale_routes_, holds_.blames());
   Outbox& outbox = banks_[bank_of(slot)].outbox;
   outbox.add_recipient(position_of(slot), std::move(recipient));
   outbox.begin_joining(mask_of(slot));
@@ -72,6 +72,7 @@ void Exporter::remove_recipient(Slot slot) {
   BankState& bank = banks_[bank_of(slot)];
   bank.outbox.remove_recipient(position_of(slot));
   bank.removed |= mask_of(slot);
+  holds_.questions().remove_neighbor(slot);
   for (const Family family : all_families) {
     bank.requested.resend[family] &= ~mask_of(slot);
     bank.marking.resend[family] &= ~mask_of(slot);
@@ -94,20 +95,10 @@ void Exporter::end_forgetting(Slot slot) {
   if (table_.sources[slot].state == SourceState::suspect) bank.out_of_use |= mask_of(slot);
 }
 
-inline void Exporter::begin_hold(const RouteChange& change) {
-  const Offer lost = table_.offers[change.before];
-  // A route server passes on what its clients say at once. Each of them has a hold of its own.
-  if (lost.assessment().is_served) return;
-  if (!lost.is_labelled() && table_.sources[lost.source()].is_usable()) pacer_.note_lost_path(now_);
-  // Holds that followed each other could keep a dead route at a slow neighbor for ever.
-  if (!stale_routes_.is_counting_down(table_.page(change.group.page), change.row, now_))
-    pacer_.hold(table_, change.group.page, change.row, now_);
-}
-
 void Exporter::route_changed(const RouteChange& change) {
   const PageId id = change.group.page;
   RoutePage& page = table_.page(id);
-  if (change.lost) begin_hold(change);
+  holds_.route_changed(change);
   StaleRoute before;
   if (change.had_route()) {
     const Slot source = table_.offers[change.before].source();
@@ -147,7 +138,7 @@ void Exporter::route_changed(const RouteChange& change) {
 void Exporter::note_moved(RowRef row) {
   RoutePage& page = table_.page(row.page);
   forget_removed(row.page);
-  pacer_.note_moved(page, row);
+  pacer().note_moved(page, row);
   stale_routes_.note_moved();
   for (BankState& bank : banks_) {
     const Recipients& recipients = bank.outbox.recipients();
@@ -185,7 +176,27 @@ void Exporter::owe_reply(Slot slot, const Record& reply) {
   banks_[bank_of(slot)].outbox.names().owe_reply(position_of(slot), reply);
 }
 
+void Exporter::take_question(Slot slot, const Record& question) {
+  if ((banks_[bank_of(slot)].outbox.names().knowing(question.number) & mask_of(slot)) != 0)
+    holds_.questions().take_question(slot, table_.catalogs[question.number], question.set);
+}
+
+void Exporter::send_question(Slot slot, RecordKind kind, const Catalog& catalog,
+                             const EntrySet& entries) {
+  const Binding* binding = catalog.binding_of(slot);
+  if (kind == RecordKind::ask && binding == nullptr) return;
+  const std::uint16_t number = kind == RecordKind::ask ? binding->number : catalog.id;
+  banks_[bank_of(slot)].outbox.catalog_writer().write_if_room(kind, number, catalog, entries,
+                                                              position_of(slot));
+}
+
+void Exporter::release(RowRef row) {
+  for (BankState& bank : banks_) bank.outbox.schedule(row.page, row.row);
+  note_in_event(row.page, row.row);
+}
+
 void Exporter::forget(const Catalog& catalog) {
+  holds_.questions().forget(catalog.id);
   for (BankState& bank : banks_) bank.outbox.names().forget(catalog.id);
 }
 
@@ -256,14 +267,9 @@ SlotMask Exporter::formerly_filtered(Bank bank) const {
 }
 
 Instant Exporter::run(Instant now, std::size_t rows_in_a_slice) {
-  const auto release = [&](PageId id, RowIndex row) {
-    for (BankState& bank : banks_) bank.outbox.schedule(id, row);
-    note_in_event(id, row);
-  };
   stale_routes_.collect_garbage(table_);
   if (now >= stale_routes_.next_search()) search_for_overdue(now, 8 * rows_in_a_slice);
-  pacer_.note_next_deadline(stale_routes_.next_deadline());
-  pacer_.run(table_, now, release);
+  holds_.run(now);
   end_event();
   for (BankState& bank : banks_) advance_marking(bank, rows_in_a_slice);
   if (!revisions_.empty()) {
@@ -271,9 +277,9 @@ Instant Exporter::run(Instant now, std::size_t rows_in_a_slice) {
     if (revision.advance(table_, banks_[revision.bank()].outbox)) revisions_.pop_front();
   }
   for (BankState& bank : banks_) {
-    if (bank.outbox.take_met_holds()) pacer_.note_awaited();
+    if (bank.outbox.take_met_holds()) pacer().note_awaited();
   }
-  return is_marking() ? now : std::min(pacer_.next_release(now), stale_routes_.next_search());
+  return is_marking() ? now : std::min(pacer().next_run(now), stale_routes_.next_search());
 }
 
 void Exporter::search_for_overdue(Instant now, std::size_t rows_in_a_slice) {
@@ -360,7 +366,7 @@ bool Exporter::has_stale_holders() const {
 
 // Nothing will pass a link that is cut.
 bool Exporter::is_settled() const {
-  if (is_marking() || pacer_.is_holding()) return false;
+  if (is_marking() || holds_.pacer().is_holding()) return false;
   for (const BankState& bank : banks_) {
     for (const unsigned position :
          SetBits{bank.outbox.pending() | bank.outbox.names().fetching()}) {

@@ -7,8 +7,8 @@
 
 #include "core/decision/table_observer.hpp"
 #include "core/output/export_revision.hpp"
+#include "core/output/holds.hpp"
 #include "core/output/outbox.hpp"
-#include "core/output/pacer.hpp"
 
 namespace kestrel {
 
@@ -16,7 +16,7 @@ namespace kestrel {
 //
 // When a route changes, a neighbor that holds the old one is dealt with by one rule. If it may have
 // no route now, it gets a withdrawal at once. Otherwise it gets the replacement, which after a loss
-// waits for the Pacer's hold. If that has not left by the deadline of the route that it holds, it
+// waits for its hold to end. If that has not left by the deadline of the route that it holds, it
 // goes out of turn, or, where that would take too long, a withdrawal does as a last resort.
 // StaleRoutes knows the deadlines, and Outbox::rule_on() is the rule.
 class Exporter : public TableObserver {
@@ -37,12 +37,13 @@ class Exporter : public TableObserver {
   void end_forgetting(Slot slot);
 
   // Holds count from here.
-  void set_time(Instant now) { now_ = now; }
+  void set_time(Instant now) { holds_.set_time(now_ = now); }
   void route_changed(const RouteChange& change) override;
   void offer_changed(const OfferChange& change) override;
   // A WANT, HAVE or REFUSE from the neighbor, and one for it.
   void take_reply(Slot slot, const Record& reply);
   void owe_reply(Slot slot, const Record& reply);
+  void take_question(Slot slot, const Record& question);
   // Call for a catalog that is unused, before it leaves the table.
   void forget(const Catalog& catalog);
   // Call after each event that may have changed routes. If they were few, they wait for no long
@@ -67,7 +68,8 @@ class Exporter : public TableObserver {
   // Nothing is pending, for anyone.
   [[nodiscard]] bool is_settled() const;
 
-  [[nodiscard]] Pacer& pacer() { return pacer_; }
+  [[nodiscard]] Holds& holds() { return holds_; }
+  [[nodiscard]] Pacer& pacer() { return holds_.pacer(); }
   [[nodiscard]] std::size_t advertised(Slot slot) const;
   // By slot, the prefixes on which each recipient is out of date.
   [[nodiscard]] std::vector<std::size_t> backlogs() const;
@@ -100,8 +102,8 @@ class Exporter : public TableObserver {
     StaleRoute held;
   };
   struct BankState {
-    BankState(Table& table, Bank bank, StaleRoutes& stale_routes)
-        : outbox{table, bank, stale_routes} {}
+    BankState(Table& table, Bank bank, StaleRoutes& stale_routes, const Blames& blames)
+        : outbox{table, bank, stale_routes, blames} {}
 
     Outbox outbox;
     SlotMask removed = 0;
@@ -118,7 +120,8 @@ class Exporter : public TableObserver {
   void mark_clients(Slot source, PrefixGroup group, RowIndex row, OfferId before);
   void note_moved(RowRef row);
   void set_standing_of(RowRef row, Standing standing);
-  void begin_hold(const RouteChange& change);
+  void send_question(Slot slot, RecordKind kind, const Catalog& catalog, const EntrySet& entries);
+  void release(RowRef row);
   void mark_for_offer(PrefixGroup group, OfferId offer, OfferId other,
                       std::optional<StaleRoute> held);
   void mark_part(const StalePart& part);
@@ -138,7 +141,8 @@ class Exporter : public TableObserver {
   ClientRoutes earlier_choices_{table_};
   std::vector<ClientRoute> held_by_clients_;
   std::vector<StalePart> stale_parts_;  // until the event ends
-  Pacer pacer_;
+  Holds holds_{table_, stale_routes_, std::bind_front(&Exporter::send_question, this),
+               std::bind_front(&Exporter::release, this)};
   std::vector<PrefixId> changed_in_event_;  // one for each row, up to one too many
   Instant now_;
   ExportedRoute before_;

@@ -1,5 +1,6 @@
 #include "core/output/outbox.hpp"
 
+#include "core/output/entry_rows.hpp"
 #include "core/table/catalog_loads.hpp"
 
 namespace kestrel {
@@ -108,7 +109,8 @@ Outbox::Ruling Outbox::rule_on(PageId id, RowIndex row, SlotMask stale, SlotMask
   }
   // After a loss a colleague must not keep a route that may now lead back to it.
   const SlotMask keeping =
-      stale & audience & (page.hold(row) != 0 ? ~recipients_.internal() : ~SlotMask{0});
+      stale & audience &
+      (page.hold(row).cause == Hold::Cause::loss ? ~recipients_.internal() : ~SlotMask{0});
   Ruling ruling{.withdraw = stale & ~keeping};
   if (page.stale_routes(row) == 0) return ruling;
   SlotMask late = keeping & stale_routes_.overdue(page, row, bank);
@@ -116,7 +118,7 @@ Outbox::Ruling Outbox::rule_on(PageId id, RowIndex row, SlotMask stale, SlotMask
     // It is late only if we are behind. A slow reader gets the replacement as fast as it reads.
     late &= (behind_ | fetching(id, row)) & ~slow_readers_;
     // By name, a replacement out of turn costs little more than a withdrawal.
-    ruling.send = late & names_.knowing(catalog_of(id, row));
+    ruling.send = late & names_.knowing(catalog_of(table_, {id, row}));
   }
   ruling.last_resort = late & ~ruling.send;
   ruling.withdraw |= ruling.last_resort;
@@ -137,7 +139,7 @@ void Outbox::hurry(PrefixId id) {
 
 void Outbox::schedule(PageId id, RowIndex row) {
   const RoutePage& page = table_.page(id);
-  has_met_a_hold_ |= page.hold(row) != 0;
+  has_met_a_hold_ |= page.hold(row).cause != Hold::Cause::none;
   if (page.is_held(row)) return;
   const Delivery delivery = page.delivery(row, recipients_.bank());
   replacements_.pending.mark(id, delivery.dirty & delivery.advertised);
@@ -154,17 +156,9 @@ void Outbox::schedule(const Catalog& catalog, SlotMask recipients) {
   catalog.for_each_spilled([&](PrefixGroup rows) { mark(rows.page); });
 }
 
-// The one by whose name the row's route goes, if any.
-CatalogId Outbox::catalog_of(PageId id, RowIndex row) const {
-  const RoutePage& page = table_.page(id);
-  if (page.holds_bundles()) return table_.catalogs.role(id).catalog;
-  const OfferId route = page.installed(row);
-  return route == OfferId::none ? no_catalog : table_.offers[route].catalog();
-}
-
 // Those for whom the row's announcement waits until they have its catalog.
 SlotMask Outbox::fetching(PageId id, RowIndex row) const {
-  return names_.fetching() == 0 ? 0 : names_.fetching(catalog_of(id, row));
+  return names_.fetching() == 0 ? 0 : names_.fetching(catalog_of(table_, {id, row}));
 }
 
 void Outbox::end_joining(SlotMask recipients) {

@@ -20,11 +20,12 @@ namespace kestrel {
 // not what it should hold. Both together make it a *stale holder*.
 class Outbox {
  public:
-  Outbox(Table& table, Bank bank, StaleRoutes& stale_routes)
+  Outbox(Table& table, Bank bank, StaleRoutes& stale_routes, const Blames& blames)
       : table_{table},
         stale_routes_{stale_routes},
         recipients_{bank},
-        deliveries_{bank, stale_routes} {}
+        deliveries_{bank, stale_routes},
+        catalog_writer_{recipients_, blames} {}
 
   [[nodiscard]] const Recipients& recipients() const { return recipients_; }
   void add_recipient(unsigned position, Recipient recipient);
@@ -32,6 +33,7 @@ class Outbox {
   // Its delivery bits must be cleared with forget() before the position is used again.
   void remove_recipient(unsigned position);
   void forget(PageId id, SlotMask gone);
+  [[nodiscard]] CatalogWriter& catalog_writer() { return catalog_writer_; }
   [[nodiscard]] CatalogNames& names() { return names_; }
   [[nodiscard]] const CatalogNames& names() const { return names_; }
   // Notes that they may be owed announcements of any of the catalog's entries.
@@ -49,7 +51,7 @@ class Outbox {
   void hurry(PrefixId id);
   // Notes the row's pending announcements, unless it is held.
   void schedule(PageId id, RowIndex row);
-  // Whether the pacer has held back such a row since the last call.
+  // Whether a hold has kept back such a row since the last call.
   bool take_met_holds() { return std::exchange(has_met_a_hold_, false); }
 
   // A joining recipient gets nothing new until the whole table is marked for it, so that its routes
@@ -99,7 +101,6 @@ class Outbox {
   };
 
   [[nodiscard]] Ruling rule_on(PageId id, RowIndex row, SlotMask stale, SlotMask audience) const;
-  [[nodiscard]] CatalogId catalog_of(PageId id, RowIndex row) const;
   [[nodiscard]] SlotMask fetching(PageId id, RowIndex row) const;
   void send_urgent_news(SlotMask ready);
   void withdraw_lone_changes(SlotMask ready);
@@ -125,7 +126,7 @@ class Outbox {
   const StaleRoutes& stale_routes_;
   Recipients recipients_;
   Deliveries deliveries_;
-  CatalogWriter catalog_writer_{recipients_};
+  CatalogWriter catalog_writer_;
   CatalogNames names_{table_, catalog_writer_};
   UpdateWriter writer_{table_, recipients_, deliveries_, names_, catalog_writer_};
   std::vector<LoneChange> lone_changes_;

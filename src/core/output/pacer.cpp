@@ -5,21 +5,22 @@
 namespace kestrel {
 namespace {
 
-constexpr Duration shortest_hold = Milliseconds{100};
-constexpr Duration longest_hold = Milliseconds{900};
+using Stage = Hold::Stage;
+
+constexpr Duration shortest_timer = Milliseconds{100};
+constexpr Duration longest_timer = Milliseconds{900};
 constexpr int busy_hops = 8;  // a withdrawal may have to cross this many routers as late as we are
 constexpr Duration ordinary_lag = Milliseconds{15};  // our own slices, which say nothing of others
-constexpr Duration time_for_a_byte = std::chrono::microseconds{1};  // of withdrawals
-// On a busy host, large losses take seconds to cross the mesh, and exploring meanwhile doubles
-// them.
-constexpr Duration lag_of_a_busy_host = Milliseconds{50};
-constexpr Duration time_for_a_path = std::chrono::microseconds{200};
-constexpr Duration longest_wait_after_losses = Seconds{2};
-constexpr Duration longest_hold_on_a_busy_host = Seconds{5};
-constexpr Duration time_to_replace = Seconds{1};
+// Most dead backups are withdrawn within this, and then cost no question.
+constexpr Duration shortest_wait_to_ask = Milliseconds{40};
+constexpr Duration longest_wait_to_ask = Milliseconds{200};
+constexpr Duration time_for_a_hop = Milliseconds{20};
+constexpr Duration longest_hold = Milliseconds{1700};
+constexpr Duration between_looks = Milliseconds{100};
 constexpr Duration tick = Milliseconds{10};
+static_assert(2 * longest_hold + Seconds{1} < last_hold * tick, "a number would be used twice");
 constexpr Duration lag_memory = Seconds{3};
-// The last holds of a repair should end once the mesh is quiet again. So a router that is holding
+// The last timers of a repair should end once the mesh is quiet again. So a router that has one
 // wakes this often, and forgets its lag when it has been on time for a few turns in a row.
 constexpr Duration probe_interval = Milliseconds{25};
 constexpr unsigned prompt_probes_to_forget = 3;
@@ -27,7 +28,6 @@ constexpr unsigned prompt_probes_to_forget = 3;
 }  // namespace
 
 void Pacer::note_lag(Duration lag, Instant now) {
-  if (lag >= lag_of_a_busy_host) is_busy_until_ = now + longest_hold_on_a_busy_host;
   if (lag > ordinary_lag) prompt_probes_ = 0;
   if (now >= next_probe_) {
     next_probe_ = now + probe_interval;
@@ -38,43 +38,125 @@ void Pacer::note_lag(Duration lag, Instant now) {
   worst_lag_until_ = now + lag_memory;
 }
 
-void Pacer::note_withdrawals(std::size_t bytes, Instant now) {
-  const Duration work = static_cast<Duration::rep>(bytes) * time_for_a_byte;
-  withdrawals_passed_ = std::min(std::max(withdrawals_passed_, now) + work, now + longest_hold);
-  add_losses(work, now);
-}
-
-void Pacer::note_lost_path(Instant now) { add_losses(time_for_a_path, now); }
-
-void Pacer::add_losses(Duration work, Instant now) {
-  losses_passed_ = std::min(std::max(losses_passed_, now) + work, now + longest_wait_after_losses);
-  if (losses_passed_ - now > longest_hold) flood_passed_ = losses_passed_;
-}
-
-Instant Pacer::end_of_first_hold(Instant now) const {
-  const Duration lag = now < worst_lag_until_ ? worst_lag_ : Duration{};
-  const Duration for_withdrawals =
-      3 * worst_round_trip_ + busy_hops * std::max(lag - ordinary_lag, Duration{});
-  const Instant since = holds_.front().since;
-  if (now < is_busy_until_) {
-    const Instant end = std::min(
-        {flood_passed_, since + longest_hold_on_a_busy_host, next_deadline_ - time_to_replace});
-    if (end > since + longest_hold) return end;
-  }
-  return since + std::clamp(std::max(for_withdrawals, withdrawals_passed_ - since), shortest_hold,
-                            longest_hold);
-}
-
-Instant Pacer::next_release(Instant now) const {
-  if (holds_.empty()) return never;
-  const Instant end = end_of_first_hold(now);
-  if (awaited_ == 0) return std::max(end, holds_.front().since + longest_hold);
-  return worst_lag_ > ordinary_lag ? std::min(end, next_probe_) : end;
-}
-
-void Pacer::begin_hold(Instant now) {
+void Pacer::begin_batch(Instant now) {
   last_number_ = last_number_ % last_hold + 1;
-  holds_.push_back({now + tick, last_number_});
+  batches_.push_back({now + tick, last_number_});
+}
+
+void Pacer::advance(RoutePage& page, RowIndex row, Stage stage, Instant now) {
+  Hold hold = page.hold(row);
+  Batch& batch = batches_[index_of(hold)];
+  batch.stages |= mask_of(hold.stage = stage);
+  if (stage == Stage::confirmed) {
+    hold.cause = Hold::Cause::none;
+    batch.confirmed_until = now + std::clamp(now - batch.since, tick, longest_hold);
+  }
+  page.set_hold(row, hold);
+}
+
+void Pacer::forget_confirmations() {
+  for (Batch& batch : batches_) batch.confirmed_until = {};
+}
+
+void Pacer::note_moved(const RoutePage& page, RowRef row) {
+  const Hold hold = page.hold(row.row);
+  if (hold.stage != Stage::none) batches_[index_of(hold)].pages.push_back(row.page);
+}
+
+Duration Pacer::excess_lag(Instant now) const {
+  return now < worst_lag_until_ ? std::max(worst_lag_ - ordinary_lag, Duration{}) : Duration{};
+}
+
+// The far end may notice a loss most of a second after us, and its news then has the whole path to
+// come. So the router next to one that is mute gives up first, and answers those behind it.
+Duration Pacer::patience(std::size_t path_length, Instant now) const {
+  const Duration hop = time_for_a_hop + worst_round_trip_ + 2 * excess_lag(now);
+  return longest_timer + hop * static_cast<Duration::rep>(path_length);
+}
+
+bool Pacer::is_overdue(const Table& table, RowRef row, Instant now) const {
+  const RoutePage& page = table.page(row.page);
+  const std::size_t path_length = table.offers[page.installed(row.row)].attributes().path().size();
+  return batch_of(page.hold(row.row)).since + patience(path_length, now) <= now;
+}
+
+// For a question, the next time at which patience may have run out.
+Instant Pacer::end_of(Stage stage, const Batch& batch, Instant now) const {
+  if (stage == Stage::confirmed) {
+    return std::max(batch.since + longest_timer, batch.confirmed_until + between_looks);
+  }
+  if (stage == Stage::unasked) {
+    return batch.since + std::min(shortest_wait_to_ask + excess_lag(now), longest_wait_to_ask);
+  }
+  if (stage == Stage::asked) {
+    return std::max(batch.since + std::min(patience(1, now), longest_hold),
+                    batch.looked_at + between_looks);
+  }
+  const Duration for_withdrawals =
+      std::max(3 * worst_round_trip_ + busy_hops * excess_lag(now), shortest_timer);
+  const int factor = 1 << (std::to_underlying(stage) - std::to_underlying(Stage::timed));
+  return batch.since + std::min(factor * for_withdrawals, longest_timer);
+}
+
+Instant Pacer::next_look(const Batch& batch, Instant now) const {
+  Instant next = never;
+  for (const unsigned stage : SetBits{std::uint64_t{batch.stages}})
+    next = std::min(next, end_of(static_cast<Stage>(stage), batch, now));
+  return next;
+}
+
+void Pacer::run(Table& table, Instant now, const Over& over) {
+  for (Batch& batch : batches_) {
+    if (next_look(batch, now) <= now) look_at(table, batch, now, over);
+  }
+  for (; !batches_.empty() && batches_.front().stages == 0; batches_.pop_front()) {
+    if (awaited_ > 0) --awaited_;
+  }
+}
+
+void Pacer::look_at(Table& table, Batch& batch, Instant now, const Over& over) {
+  unsigned ended = 0;
+  for (auto stage = std::to_underlying(Stage::confirmed);
+       stage <= std::to_underlying(Stage::timed_longest); ++stage)
+    ended |= end_of(Stage{stage}, batch, now) <= now ? mask_of(Stage{stage}) : 0;
+  const auto is_over = [&](RowRef row, Stage stage) {
+    return (ended & mask_of(stage)) != 0 &&
+           (stage != Stage::asked || batch.since + longest_hold <= now ||
+            is_overdue(table, row, now));
+  };
+  std::vector<PageId> pages = std::exchange(batch.pages, {});
+  std::ranges::sort(pages);
+  pages.erase(std::ranges::unique(pages).begin(), pages.end());
+  batch.stages = 0;
+  for_each_page(table, pages, [&](PageId id) {
+    const RoutePage& page = table.page(id);
+    unsigned stages = 0;
+    for (RowIndex row = 0; row < page.row_count(); ++row) {
+      if (page.hold(row).number != batch.number) continue;
+      if (is_over({id, row}, page.hold(row).stage)) over({id, row});
+      stages |= mask_of(page.hold(row).stage) & ~mask_of(Stage::none);
+    }
+    batch.stages |= stages;
+    if (stages != 0) batch.pages.push_back(id);
+  });
+  batch.looked_at = now;
+}
+
+Instant Pacer::next_run(Instant now) const {
+  Instant next = never;
+  for (std::size_t index = 0; index < batches_.size(); ++index) {
+    const Batch& batch = batches_[index];
+    const Instant look = next_look(batch, now);
+    next = std::min(next, index < awaited_ ? look : std::max(look, batch.since + longest_timer));
+    if (index < awaited_ && batch.stages >= mask_of(Stage::timed) && worst_lag_ > ordinary_lag)
+      next = std::min(next, next_probe_);
+  }
+  return next;
+}
+
+bool Pacer::is_holding() const {
+  return std::ranges::any_of(
+      batches_, [](const Batch& batch) { return batch.stages >= mask_of(Stage::unasked); });
 }
 
 }  // namespace kestrel

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <vector>
 
 #include "core/base/time.hpp"
@@ -8,83 +9,73 @@
 
 namespace kestrel {
 
-// The hold on loss. Withdrawals alone clear a dead route from the mesh; only announcements of
-// backups that are dead too set it exploring. So when a router loses its installed route, it
-// announces nothing for that prefix until the withdrawals have had time to arrive.
-//
-// How long that takes is judged when the hold would end, not when it begins: it is the loss itself
-// that makes the mesh busy. The figures behind each term are in journal/pacing.md.
+// The clock of the holds. Rows whose holds began within one tick share a number, and are looked at
+// together. How long a stage lasts is judged when it would end, not when it begins: it is the loss
+// itself that makes the mesh busy. The figures behind each term are in journal/asking.md.
 class Pacer {
  public:
   void note_round_trip(Duration round_trip) { worst_round_trip_ = round_trip; }
-  // So many bytes of withdrawals have arrived. Our other neighbors have as many to get through.
-  void note_withdrawals(std::size_t bytes, Instant now);
-  // A neighbor has taken back a row's route, whose replacement will be a message of its own.
-  void note_lost_path(Instant now);
-  // No hold is drawn out towards this.
-  void note_next_deadline(Instant deadline) { next_deadline_ = deadline; }
   // How late the router got to run.
   void note_lag(Duration lag, Instant now);
 
-  // A hold that is running is not restarted.
-  void hold(Table& table, PageId id, RowIndex row, Instant now) {
-    RoutePage& page = table.page(id);
-    if (page.hold(row) != 0) return;
-    if (holds_.empty() || holds_.back().since < now) begin_hold(now);
-    Hold& current = holds_.back();
-    page.set_hold(row, current.number);
-    if (current.pages.empty() || current.pages.back() != id) current.pages.push_back(id);
+  // Its time counts from now.
+  void begin(RoutePage& page, RowRef row, Hold hold, Instant now) {
+    if (batches_.empty() || batches_.back().since < now) begin_batch(now);
+    Batch& batch = batches_.back();
+    hold.number = batch.number;
+    page.set_hold(row.row, hold);
+    batch.stages |= mask_of(hold.stage);
+    if (batch.pages.empty() || batch.pages.back() != row.page) batch.pages.push_back(row.page);
   }
+  // Moves a hold that has begun to another stage.
+  void advance(RoutePage& page, RowIndex row, Hold::Stage stage, Instant now);
+  // An answer is good for as long again as it took.
+  [[nodiscard]] bool is_confirmed(Hold hold, Instant now) const {
+    return hold.stage == Hold::Stage::confirmed && now <= batch_of(hold).confirmed_until;
+  }
+  void forget_confirmations();
+  // The answer about the row's route should have come by now, however long its path.
+  [[nodiscard]] bool is_overdue(const Table& table, RowRef row, Instant now) const;
 
   // The row has come from another page, with its hold.
-  void note_moved(const RoutePage& page, RowRef row) {
-    if (page.hold(row.row) == 0) return;
-    std::ranges::find(holds_, page.hold(row.row), &Hold::number)->pages.push_back(row.page);
-  }
+  void note_moved(const RoutePage& page, RowRef row);
+  // Some neighbor waits for a hold to end. Until then no hold is worth waking up for.
+  void note_awaited() { awaited_ = batches_.size(); }
 
-  // Some neighbor is owed a route that is held. Until then no hold is worth waking up for.
-  void note_awaited() { awaited_ = holds_.size(); }
-
-  // Calls `released(page, row)` for each row whose hold has ended.
-  template <typename Released>
-  void run(Table& table, Instant now, const Released& released) {
-    for (; !holds_.empty() && end_of_first_hold(now) <= now; holds_.pop_front()) {
-      if (awaited_ > 0) --awaited_;
-      for_each_page(table, holds_.front().pages, [&](PageId id) {
-        RoutePage& page = table.page(id);
-        for (RowIndex row = 0; row < page.row_count(); ++row) {
-          if (page.hold(row) != holds_.front().number) continue;
-          page.set_hold(row, 0);
-          released(id, row);
-        }
-      });
-    }
-  }
-  // When a hold may next end.
-  [[nodiscard]] Instant next_release(Instant now) const;
-  [[nodiscard]] bool is_holding() const { return !holds_.empty(); }
+  // Calls `over(row)` for each row whose stage is over, which must move it on or clear its hold.
+  using Over = std::function<void(RowRef)>;
+  void run(Table& table, Instant now, const Over& over);
+  [[nodiscard]] Instant next_run(Instant now) const;
+  [[nodiscard]] bool is_idle() const { return batches_.empty(); }
+  // Some row may be held.
+  [[nodiscard]] bool is_holding() const;
 
  private:
-  // The rows that lost their routes within one tick.
-  struct Hold {
+  struct Batch {
     Instant since;
     unsigned number = 0;
+    unsigned stages = 0;  // that its rows may be in
+    Instant looked_at;
+    Instant confirmed_until;
     std::vector<PageId> pages;
   };
 
-  void begin_hold(Instant now);
-  void add_losses(Duration work, Instant now);
-  [[nodiscard]] Instant end_of_first_hold(Instant now) const;
+  static constexpr unsigned mask_of(Hold::Stage stage) { return 1U << std::to_underlying(stage); }
+  [[nodiscard]] std::size_t index_of(Hold hold) const {
+    return (hold.number + last_hold - batches_.front().number) % last_hold;
+  }
+  [[nodiscard]] const Batch& batch_of(Hold hold) const { return batches_[index_of(hold)]; }
+  void begin_batch(Instant now);
+  [[nodiscard]] Duration excess_lag(Instant now) const;
+  [[nodiscard]] Instant end_of(Hold::Stage stage, const Batch& batch, Instant now) const;
+  [[nodiscard]] Instant next_look(const Batch& batch, Instant now) const;
+  [[nodiscard]] Duration patience(std::size_t path_length, Instant now) const;
+  void look_at(Table& table, Batch& batch, Instant now, const Over& over);
 
-  std::deque<Hold> holds_;
+  std::deque<Batch> batches_;
   std::size_t awaited_ = 0;  // so many of the first
   unsigned last_number_ = 0;
   Duration worst_round_trip_{};
-  Instant withdrawals_passed_;
-  Instant losses_passed_;  // as it would be on a busy host
-  Instant flood_passed_;   // the same, when that was last further off than an ordinary hold
-  Instant is_busy_until_;
-  Instant next_deadline_ = never;
   Duration worst_lag_{};
   Instant worst_lag_until_;
   Instant next_probe_;

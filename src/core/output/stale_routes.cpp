@@ -98,12 +98,14 @@ SlotMask StaleRoutes::due_by(const RoutePage& page, RowIndex row, Bank bank, Ins
   return due;
 }
 
-bool StaleRoutes::is_counting_down(const RoutePage& page, RowIndex row, Instant now) const {
-  bool is_any = false;
-  for_each(page, row, [&](const Entry& entry) {
-    is_any |= entry.route.deadline != never && entry.route.deadline > now;
+bool StaleRoutes::is_counting_down(const Table& table, RowRef row, Instant now) const {
+  bool found = false;
+  for_each(table.page(row.page), row.row, [&](const Entry& entry) {
+    if (entry.route.deadline == never || entry.route.deadline <= now) return;
+    for (const unsigned position : SetBits{entry.holders})
+      found |= table.sources[slot_at(entry.bank, position)].is_usable();
   });
-  return is_any;
+  return found;
 }
 
 void StaleRoutes::search(Table& table, Instant now, std::size_t rows_in_a_slice,

@@ -41,12 +41,11 @@ class StaleRoutes {
   [[nodiscard]] SlotMask overdue(const RoutePage& page, RowIndex row, Bank bank) const {
     return due_by(page, row, bank, searched_at_);
   }
-  // Some stale holder has a deadline that is yet to come.
-  [[nodiscard]] bool is_counting_down(const RoutePage& page, RowIndex row, Instant now) const;
+  // Some stale holder whose link is sound has a deadline that is yet to come.
+  [[nodiscard]] bool is_counting_down(const Table& table, RowRef row, Instant now) const;
 
   // The table is searched only if output is still pending at the earliest deadline, and then each
   // second for as long as someone is overdue.
-  [[nodiscard]] Instant next_deadline() const { return next_deadline_; }
   [[nodiscard]] Instant next_search() const {
     return is_searching() ? searched_at_ : std::min(next_deadline_, next_retry_);
   }

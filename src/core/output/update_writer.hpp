@@ -83,13 +83,11 @@ class UpdateWriter {
   struct Named {
     const Catalog* catalog = nullptr;
     SlotMask recipients = 0;
-    Blame blame;
     EntrySet entries;
   };
   // A spilled entry that waits to be withdrawn by name.
   struct WithdrawnEntry {
     SlotMask recipients = 0;
-    Blame blame;
     Home home;
   };
   // Those of a bundle's entries on which the filters of just these recipients agree.
@@ -152,7 +150,6 @@ class UpdateWriter {
   Rows announced_rows_;
   Run announcing_;
   std::vector<Set> sets_;
-  Blame blame_;  // for the row in hand
   Named named_;
   std::vector<WithdrawnEntry> withdrawn_entries_;
   std::vector<Share> shares_;

@@ -59,8 +59,7 @@ SlotMask UpdateWriter::withdraw_by_name(PrefixGroup rows, SlotMask recipients) {
   const PageRole role = table_.catalogs.role(rows.page);
   if (role.catalog != no_catalog) {
     if (const SlotMask knowing = recipients & names_.knowing(role.catalog); knowing != 0) {
-      catalogs_.withdraw(table_.catalogs[role.catalog], {role.block, rows.prefixes}, blame_,
-                         knowing);
+      catalogs_.withdraw(table_.catalogs[role.catalog], {role.block, rows.prefixes}, knowing);
       recipients &= ~knowing;
     }
   }
@@ -72,7 +71,7 @@ SlotMask UpdateWriter::withdraw_by_name(PrefixGroup rows, SlotMask recipients) {
     SlotMask left = takers;
     for (const Home home : table_.twins.homes_of(prefix_id(rows.page, place))) {
       const SlotMask knowing = left & names_.knowing(home.catalog);
-      if (knowing != 0) withdrawn_entries_.push_back({knowing, blame_, home});
+      if (knowing != 0) withdrawn_entries_.push_back({knowing, home});
       if ((left &= ~knowing) == 0) break;
     }
     if (left != 0) add_withdrawn({rows.page, bit(place)}, left);
@@ -83,7 +82,7 @@ SlotMask UpdateWriter::withdraw_by_name(PrefixGroup rows, SlotMask recipients) {
 void UpdateWriter::write_withdrawn_entries() {
   if (withdrawn_entries_.empty()) return;
   const auto key = [](const WithdrawnEntry& of) {
-    return std::tuple{of.home.catalog, of.recipients, of.blame.asn, of.blame.several};
+    return std::tuple{of.home.catalog, of.recipients};
   };
   std::vector<WithdrawnEntry> all = std::exchange(withdrawn_entries_, {});
   std::ranges::sort(all, {}, key);
@@ -91,18 +90,17 @@ void UpdateWriter::write_withdrawn_entries() {
     const WithdrawnEntry& first = *next;
     EntrySet entries;
     for (; next != all.end() && key(*next) == key(first); ++next) entries.add(next->home.entry);
-    catalogs_.withdraw(table_.catalogs[first.home.catalog], entries, first.blame, first.recipients);
+    catalogs_.withdraw(table_.catalogs[first.home.catalog], entries, first.recipients);
   }
 }
 
 void UpdateWriter::add_named(const Catalog& catalog, const EntrySet& entries, SlotMask recipients) {
   if (recipients == 0) return;
-  if (&catalog != named_.catalog || recipients != named_.recipients || blame_ != named_.blame) {
+  if (&catalog != named_.catalog || recipients != named_.recipients) {
     flush_named();
   }
   named_.catalog = &catalog;
   named_.recipients = recipients;
-  named_.blame = blame_;
   named_.entries |= entries;
 }
 
@@ -112,7 +110,7 @@ void UpdateWriter::flush_named() {
     const SlotMask members = recipients_.kinds()[kind] & left;
     if (members == 0) continue;
     left &= ~members;
-    catalogs_.announce(*named_.catalog, named_.entries, named_.blame, encodings_[kind].route,
+    catalogs_.announce(*named_.catalog, named_.entries, encodings_[kind].route,
                        encodings_[kind].number, members);
   }
   named_.entries.clear();
@@ -160,7 +158,7 @@ void UpdateWriter::withdraw_bundle(RowRef row, SlotMask targets) {
   const Catalog& catalog = table_.catalog_of(row.page);
   const Bundle& bundle = table_.bundle(row);
   const SlotMask by_name = targets & names_.knowing(catalog.id);
-  if (by_name != 0) catalogs_.withdraw(catalog, EntrySet{bundle.entries}, blame_, by_name);
+  if (by_name != 0) catalogs_.withdraw(catalog, EntrySet{bundle.entries}, by_name);
   if (by_name == targets) return;
   for_each_block(catalog, bundle.entries,
                  [&](PrefixGroup places) { add_withdrawn(places, targets & ~by_name); });

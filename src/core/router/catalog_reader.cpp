@@ -41,7 +41,12 @@ CatalogReader::Outcome CatalogReader::take(const Record& record, CatalogImporter
     case RecordKind::answer:
       return take_set(record, importer);
     case RecordKind::blame:
+      rib.exporter().holds().take_blame(blame = record.blame);
+      break;
     case RecordKind::ask:
+      if (EntrySet any; !record.set.decode(most_entries, any))
+        return malformed_catalogs("a set is faulty");
+      rib.exporter().take_question(source, record);
       break;
   }
   return {};
@@ -50,7 +55,14 @@ CatalogReader::Outcome CatalogReader::take(const Record& record, CatalogImporter
 CatalogReader::Outcome CatalogReader::take_set(const Record& record, CatalogImporter& importer) {
   const CatalogId catalog = rib.fetcher().catalog_of(source, record.number);
   if (catalog == no_catalog) return malformed_catalogs("a number is used before our HAVE");
-  if (record.kind == RecordKind::answer) return {};
+  Holds& holds = rib.exporter().holds();
+  record.kind == RecordKind::withdraw ? holds.take_withdrawal(catalog, blame)
+                                      : holds.take_answer(source, catalog, record);
+  if (record.kind == RecordKind::answer) {
+    EntrySet entries;
+    if (record.set.decode(rib.table().catalogs[catalog].size, entries)) return {};
+    return malformed_catalogs("a set is faulty");
+  }
   ++updates;
   return importer.take(source, catalog, record);
 }

@@ -20,6 +20,7 @@ struct CatalogReader {
   std::function<std::expected<Update*, Notification>(Bytes)> decode;
   std::uint64_t& updates;  // counts the announcements and withdrawals
   Instant now;
+  Blame blame;  // in force
 
  private:
   Outcome take(const Record& record, CatalogImporter& importer);

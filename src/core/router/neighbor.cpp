@@ -85,23 +85,13 @@ void Neighbor::set_draining(bool draining) {
 }
 
 void Neighbor::receive(ConnectionId id, Bytes bytes, Instant now) {
-  const std::size_t accepted_before = accepted();
-  withdrawn_bytes_ = 0;
   session_.received(id, bytes, now);
   if (is_established()) {
     parts_.rib.note_heard(slot_, now);
     if (const auto committed = commit_input(); !committed) session_.reset(committed.error(), now);
-    pace_withdrawals(accepted_before, now);
     parts_.rib.exporter().end_event();
   }
   disable_if_told_to(now);
-}
-
-// Only withdrawals that took a route away say anything of the mesh.
-void Neighbor::pace_withdrawals(std::size_t accepted_before, Instant now) {
-  const std::size_t taken_away = accepted_before - std::min(accepted_before, accepted());
-  const std::size_t bytes = std::min(withdrawn_bytes_, taken_away * encoded_size(128));
-  if (bytes != 0) parts_.rib.exporter().pacer().note_withdrawals(bytes, now);
 }
 
 void Neighbor::set_heartbeat(Heartbeat heartbeat, Instant now) {
@@ -231,7 +221,6 @@ std::expected<void, Notification> Neighbor::update_received(Bytes body, Instant 
   Rib& rib = parts_.rib;
   const auto update = decode(body, now);
   if (!update) return std::unexpected(update.error());
-  for (const Nlri withdrawn : (*update)->withdrawn) withdrawn_bytes_ += withdrawn.bytes.size();
   if (const auto family = (*update)->end_of_rib) still_sending_[*family] = false;
   rib.importer().add(rib.import_profile(slot_), **update, body,
                      session_.established()->agreement.families);

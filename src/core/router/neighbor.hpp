@@ -139,7 +139,6 @@ class Neighbor : private SessionListener {
 
   std::expected<Update*, Notification> decode(Bytes body, Instant now);
   std::expected<void, Notification> commit_input();
-  void pace_withdrawals(std::size_t accepted_before, Instant now);
   [[nodiscard]] bool is_passive() const {
     return config_.passive || config_.session.address.is_unspecified();
   }
@@ -157,7 +156,6 @@ class Neighbor : private SessionListener {
   LinkJudge judge_;
   Instant noted_keepalive_;
   NeighborHistory history_;
-  std::size_t withdrawn_bytes_ = 0;  // during receive()
   bool draining_ = false;
   bool is_down_over_limit_ = false;
   PerFamily<bool> still_sending_;

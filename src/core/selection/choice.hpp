@@ -75,9 +75,7 @@ class Choice {
   [[nodiscard]] bool is_owed_to(Slot recipient) const {
     return (delivery(recipient).dirty & mask_of(recipient)) != 0;
   }
-  [[nodiscard]] bool is_held_after_loss() const {
-    return has_state() && page().hold(state_.row) != 0;
-  }
+  [[nodiscard]] Hold hold() const { return has_state() ? page().hold(state_.row) : Hold{}; }
   [[nodiscard]] bool waits_for_kernel() const {
     return has_state() && page().standing(state_.row) != Standing::taken;
   }

@@ -145,7 +145,7 @@ void RoutePage::drop_empty_columns() {
 }
 
 bool RoutePage::is_blank(RowIndex row) const {
-  return best_column(row) == no_column && !is_held(row) &&
+  return *cells(row) == no_column &&
          std::all_of(cells(row) + 1, cells(row) + stride(), std::logical_not{});
 }
 

@@ -11,6 +11,7 @@
 #endif
 
 #include "core/base/address.hpp"
+#include "core/table/hold.hpp"
 #include "core/table/ids.hpp"
 
 namespace kestrel {
@@ -20,9 +21,6 @@ using Column = std::uint16_t;
 inline constexpr RowIndex no_row = 0xff;
 inline constexpr unsigned column_bits = 13;
 inline constexpr Column no_column = (1U << column_bits) - 1;
-
-inline constexpr unsigned hold_bits = 11;
-inline constexpr unsigned last_hold = (1U << hold_bits) - 1;
 
 // Whether the kernel forwards as a row's installed route says.
 enum class Standing : std::uint8_t {
@@ -114,13 +112,12 @@ class RoutePage {
   void set_best_column(RowIndex row, Column best) { set(row, best_field, best); }
   [[nodiscard]] OfferId installed(RowIndex row) const { return offer(row, best_column(row)); }
 
-  // Whether pacing or the kernel holds back the row's announcements.
+  // Whether a hold or the kernel keeps back the row's announcements.
   [[nodiscard]] bool is_held(RowIndex row) const {
-    return get(row, hold_field | standing_field) != 0;
+    return get(row, hold_cause_field | standing_field) != 0;
   }
-  // Nonzero while pacing does.
-  [[nodiscard]] unsigned hold(RowIndex row) const { return get(row, hold_field); }
-  void set_hold(RowIndex row, unsigned hold) { set(row, hold_field, hold); }
+  [[nodiscard]] Hold hold(RowIndex row) const { return Hold::unpack(get(row, hold_field)); }
+  void set_hold(RowIndex row, Hold hold) { set(row, hold_field, hold.packed()); }
   [[nodiscard]] Standing standing(RowIndex row) const {
     return static_cast<Standing>(get(row, standing_field));
   }
@@ -159,8 +156,10 @@ class RoutePage {
   [[nodiscard]] bool are_equal(RowIndex one, RowIndex other) const {
     return std::equal(cells(one), cells(one) + stride(), cells(other));
   }
+  // Some recipient is out of date.
+  [[nodiscard]] bool is_dirty(RowIndex row) const { return (dirty_rows_ & bit(row)) != 0; }
   [[nodiscard]] bool has_pending_output(RowIndex row) const {
-    return is_dirty(row) || is_held(row);
+    return is_dirty(row) || get(row, ~best_field) != 0;
   }
 
   // A row's output state is all but its offers and the choice among them.
@@ -187,7 +186,8 @@ class RoutePage {
  private:
   // The parts of the first cell of a row's head.
   static constexpr std::uint32_t best_field = no_column;
-  static constexpr std::uint32_t hold_field = last_hold << column_bits;
+  static constexpr std::uint32_t hold_field = ((1U << Hold::bits) - 1) << column_bits;
+  static constexpr std::uint32_t hold_cause_field = hold_field & hold_field << Hold::cause_shift;
   static constexpr std::uint32_t standing_field = ~(best_field | hold_field);
   static constexpr std::size_t cells_in_a_head = 2;
   static constexpr std::size_t cells_per_bank = sizeof(Delivery) / sizeof(std::uint32_t);
@@ -214,7 +214,6 @@ class RoutePage {
   }
 
   [[nodiscard]] bool has_dirty_bits(RowIndex row) const;
-  [[nodiscard]] bool is_dirty(RowIndex row) const { return (dirty_rows_ & bit(row)) != 0; }
   void set_dirty(RowIndex row, bool is_dirty) {
     dirty_rows_ = (dirty_rows_ & ~bit(row)) | std::uint64_t{is_dirty} << row;
   }

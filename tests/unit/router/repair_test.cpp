@@ -73,41 +73,6 @@ TEST(Repair, HoldsLongOnlyWhileTheRouterStillRunsLate) {
   EXPECT_GE(wait_for_backup(20ms), 900ms);
 }
 
-// The primary takes back all its routes. Returns when the first backup was announced.
-Duration wait_after_flood(bool has_run_late) {
-  ScriptedRouter stage{customers(3)};
-  const ConnectionId primary = stage.establish(0);
-  stage.send(primary, updates_from(1, route_count).bytes());
-  stage.send(stage.establish(1), updates_from(2, route_count).bytes());
-  stage.establish(2);
-  const Neighbor& sink = *stage.router.neighbors()[2];
-  const std::uint64_t sent_before = sink.history().sent.prefixes;
-  if (has_run_late) {
-    stage.now = stage.router.run(stage.now) + 60ms;
-    stage.run();
-  }
-
-  Buffer nlri;
-  for (std::uint32_t route = 0; route < route_count; ++route) {
-    encode(Prefix{Address::ipv4(0x0a000000 + (route << 8)), 24}, nlri);
-  }
-  Buffer withdrawals;
-  encode_withdrawals({Family::ipv4, nlri.bytes()}, withdrawals);
-  const Instant lost = stage.now;
-  stage.send(primary, withdrawals.bytes());
-  while (sink.history().sent.prefixes == sent_before && stage.now < lost + 6s) stage.advance(50ms);
-  EXPECT_EQ(sink.advertised(), route_count);
-  return stage.now - lost;
-}
-
-// Otherwise a partition of a crowded mesh explores so much that promise 2 is missed.
-TEST(Repair, WaitsOutAFloodOfWithdrawalsOnlyOnABusyHost) {
-  EXPECT_LE(wait_after_flood(false), 200ms);
-  const Duration wait = wait_after_flood(true);
-  EXPECT_GE(wait, 1900ms);
-  EXPECT_LE(wait, 2100ms);
-}
-
 // Freeing ids is slow, and would take its time out of the repair.
 TEST(Repair, KeepsTheIdsOfLostPrefixesUntilOthersNeedThem) {
   ScriptedRouter stage{customers(2)};

@@ -135,6 +135,14 @@ std::string refusals_in(const Router& router, const OwedRoute& owed) {
   return fmt::to_string(fmt::join(reasons, "; "));
 }
 
+std::string hold_reason(const Router& router, const Entry& entry) {
+  const std::optional<Route> route = entry.installed();
+  const Neighbor* source = route ? router.neighbor_at(route->slot()) : nullptr;
+  if (entry.hold().is_timed() || source == nullptr)
+    return "held back briefly, since its last route was lost";
+  return fmt::format("held back until {} confirms that the route works", source->config().name);
+}
+
 std::string export_reason(const Router& router, const Entry& entry, Slot slot, bool is_sent) {
   ExportedRoute scratch;
   const OwedRoute owed = owed_route(router.output(), entry, entry.id(), slot, scratch);
@@ -143,7 +151,8 @@ std::string export_reason(const Router& router, const Entry& entry, Slot slot, b
                        refusals_in(router, owed));
   }
   if (entry.waits_for_kernel()) return "held back: the kernel has not taken the route";
-  if (entry.is_held_after_loss()) return "held back briefly, since its last route was lost";
+  if (entry.hold().cause != Hold::Cause::none && (!is_sent || entry.is_owed_to(slot)))
+    return hold_reason(router, entry);
   if (!is_sent || entry.is_owed_to(slot)) return "about to be sent";
   std::string reason = "sent with path";
   for (const Asn asn : owed.attributes->path) reason += fmt::format(" {}", std::to_underlying(asn));

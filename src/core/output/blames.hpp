@@ -1,0 +1,50 @@
+#pragma once
+
+#include <vector>
+
+#include "core/base/time.hpp"
+#include "core/table/offer.hpp"
+#include "core/wire/catalog_records.hpp"
+
+namespace kestrel {
+
+// The network to which a link was lost, by us or as neighbors tell. A route that avoids it was not
+// hurt by that loss. Being wrong here only skips or forces a question.
+class Blames {
+ public:
+  void set_time(Instant now) { now_ = now; }
+  // Returns whether it is news.
+  bool accuse(Blame blame);
+  // The catalog's routes are being lost: for the blame's sake, or for a reason that is not known.
+  void note_loss(CatalogId catalog, bool is_blamed);
+
+  // Nobody's, unless a link was lost lately.
+  [[nodiscard]] Blame blame() const;
+  [[nodiscard]] Blame blame_for_losses_in(CatalogId catalog) const {
+    return losses_in(catalog).is_blamed ? blame() : Blame{};
+  }
+  // An offer that has been there for a while may be about to be withdrawn.
+  [[nodiscard]] bool casts_doubt_on(CatalogId catalog) const {
+    return now_ < blamed_until_ || now_ < losses_in(catalog).recent_until;
+  }
+  // There is just one culprit, and the route does not pass through it.
+  [[nodiscard]] bool spares(Offer route) const;
+
+ private:
+  struct Losses {
+    Instant recent_until;
+    bool is_blamed = false;
+  };
+
+  [[nodiscard]] Losses losses_in(CatalogId catalog) const {
+    return catalog < losses_.size() ? losses_[catalog] : Losses{};
+  }
+
+  Instant now_;
+  Asn asn_{};
+  Instant blamed_until_;
+  Instant several_until_;
+  std::vector<Losses> losses_;  // by catalog
+};
+
+}  // namespace kestrel

@@ -1,0 +1,200 @@
+#include "core/output/holds.hpp"
+
+#include "core/decision/best_path.hpp"
+
+namespace kestrel {
+namespace {
+
+using Cause = Hold::Cause;
+using Stage = Hold::Stage;
+
+// Waits for one mute router would otherwise add up, along a repair.
+constexpr Duration time_as_mute = Seconds{5};
+
+RowRef row_of(const RouteChange& change) { return {change.group.page, change.row}; }
+
+}  // namespace
+
+void Holds::take_blame(Blame blame) {
+  if (blames_.accuse(blame)) pacer_.forget_confirmations();
+}
+
+void Holds::take_answer(Slot source, CatalogId catalog, const Record& record) {
+  if (record.kind == RecordKind::answer && source < mute_until_.size()) mute_until_[source] = {};
+  if (!pacer_.is_idle() || blames_.casts_doubt_on(catalog))
+    questions_.take_answer(source, catalog, record);
+}
+
+void Holds::follow_loss(const RouteChange& change) {
+  const Offer lost = table_.offers[change.before];
+  // A route server passes on what its clients say at once. Each of them has a hold of its own.
+  if (lost.assessment().is_served) {
+    follow_replacement(change);
+    return;
+  }
+  const Source& source = table_.sources[lost.source()];
+  if (!source.is_usable()) take_blame({source.asn});
+  if (!source.is_usable() || lost.source() == local_slot)
+    blames_.note_loss(lost.catalog(), !source.is_usable());
+
+  const RowRef row = row_of(change);
+  if (change.has_route() && table_.offers[change.after].catalog() != no_catalog) {
+    hold_named(row, Cause::loss,
+               !source.is_usable() || change.is_rejected ||
+                   blames_.blame_for_losses_in(lost.catalog()) != Blame{});
+  } else if (!change.has_route() && lost.catalog() != no_catalog) {
+    table_.page(row.page).set_hold(row.row, {});  // its neighbors announce only what works
+  } else {
+    hold_on_timer(row, Cause::loss);
+  }
+}
+
+void Holds::follow_replacement(const RouteChange& change) {
+  const RowRef row = row_of(change);
+  RoutePage& page = table_.page(row.page);
+  const Hold hold = page.hold(row.row);
+  if (!change.has_route() || table_.offers[change.after].catalog() == no_catalog) {
+    if (hold.is_open() && !hold.is_timed()) hold_on_timer(row, hold.cause);
+  } else if (is_doubtful_fallback(change)) {
+    hold_named(row, std::max(hold.cause, Cause::fallback), true);
+  } else if (hold.is_open()) {
+    confirm(row);
+  }
+}
+
+// The source has made its route worse, and another's offer from before the trouble has won.
+bool Holds::is_doubtful_fallback(const RouteChange& change) const {
+  const Offer after = table_.offers[change.after];
+  if (!change.had_route() || !blames_.casts_doubt_on(after.catalog()) ||
+      table_.offers[change.before].source() == after.source() ||
+      !is_better(table_, change.before, change.after)) {
+    return false;
+  }
+  // Two reflectors that kept their old routes with each other would send packets in a circle.
+  return table_.sources[after.source()].relationship != Relationship::internal ||
+         std::ranges::none_of(table_.sources, &Source::reflector_client);
+}
+
+// For a route that came under a catalog's name.
+void Holds::hold_named(RowRef row, Cause cause, bool is_blamed) {
+  RoutePage& page = table_.page(row.page);
+  const Offer route = table_.offers[page.installed(row.row)];
+  if (route.source() == local_slot || (is_blamed && blames_.spares(route))) {
+    if (page.hold(row.row).is_open()) confirm(row);
+  } else if (can_ask_about(row)) {
+    keep_back(row, Stage::unasked, cause);
+  } else {
+    hold_on_timer(row, cause);
+  }
+}
+
+void Holds::hold_on_timer(RowRef row, Cause cause) {
+  const RoutePage& page = table_.page(row.page);
+  const Hold running = page.hold(row.row);
+  const auto doubled = static_cast<Stage>(std::to_underlying(running.stage) + 1);
+  keep_back(row, running.is_timed() ? std::min(doubled, Stage::timed_longest) : Stage::timed,
+            cause);
+}
+
+// Holds that followed each other could keep a dead route at a slow neighbor for ever. So one that
+// is running is not restarted, and none begins while a neighbor has yet to be told of the last.
+void Holds::keep_back(RowRef row, Stage stage, Cause cause) {
+  RoutePage& page = table_.page(row.page);
+  const Hold running = page.hold(row.row);
+  if (running.cause != Cause::none) {
+    page.set_hold(row.row, {running.number, running.stage, cause});
+    pacer_.advance(page, row.row, stage, now_);
+  } else if (cause == Cause::none || !stale_routes_.is_counting_down(table_, row, now_)) {
+    pacer_.begin(page, row, {.stage = stage, .cause = cause}, now_);
+  } else if (running.is_open()) {
+    confirm(row);
+  }
+}
+
+void Holds::confirm(RowRef row) {
+  RoutePage& page = table_.page(row.page);
+  const CatalogId catalog = catalog_of(table_, row);
+  if (catalog == no_catalog) {
+    page.set_hold(row.row, {});
+    return;
+  }
+  pacer_.advance(page, row.row, Stage::confirmed, now_);
+  questions_.note_progress(catalog);
+}
+
+void Holds::release(RowRef row) {
+  const bool was_held = table_.page(row.page).hold(row.row).cause != Cause::none;
+  confirm(row);
+  if (was_held) released_(row);
+}
+
+bool Holds::can_ask_about(RowRef row) const {
+  const Offer route = table_.offers[table_.page(row.page).installed(row.row)];
+  const Slot source = route.source();
+  return route.catalog() != no_catalog && table_.sources[source].is_usable() &&
+         (source >= mute_until_.size() || mute_until_[source] <= now_);
+}
+
+void Holds::ask_about(RowRef row) {
+  RoutePage& page = table_.page(row.page);
+  const Offer route = table_.offers[page.installed(row.row)];
+  questions_.ask(route.source(), route.catalog(), row);
+  pacer_.advance(page, row.row, Stage::asked, now_);
+}
+
+void Holds::end_stage(RowRef row) {
+  RoutePage& page = table_.page(row.page);
+  const Stage stage = page.hold(row.row).stage;
+  if (stage == Stage::confirmed || (stage == Stage::unasked && !page.is_dirty(row.row))) {
+    page.set_hold(row.row, {});
+    table_.mark_untidy(row.page);
+    return;
+  }
+  if (stage == Stage::unasked) {
+    ask_about(row);
+    return;
+  }
+  if (stage == Stage::asked && pacer_.is_overdue(table_, row, now_)) {
+    mute_until_.resize(table_.sources.size());
+    mute_until_[table_.offers[page.installed(row.row)].source()] = now_ + time_as_mute;
+  }
+  release(row);
+}
+
+Questions::Reply Holds::reply(Slot asker, RowRef row, bool is_new) {
+  RoutePage& page = table_.page(row.page);
+  const Delivery delivery = page.delivery(row.row, bank_of(asker));
+  // Otherwise a withdrawal or an announcement says it.
+  if ((delivery.advertised & ~delivery.dirty & mask_of(asker)) == 0 ||
+      page.installed(row.row) == OfferId::none) {
+    return Questions::Reply::otherwise;
+  }
+  const Hold hold = page.hold(row.row);
+  if (pacer_.is_confirmed(hold, now_) || (!is_new && !hold.is_open()) ||
+      table_.offers[page.installed(row.row)].source() == local_slot) {
+    return Questions::Reply::yes;
+  }
+  if (!hold.is_open()) {
+    pacer_.begin(page, row, {.stage = can_ask_about(row) ? Stage::unasked : Stage::timed}, now_);
+  }
+  if (page.hold(row.row).stage == Stage::unasked) ask_about(row);
+  pacer_.note_awaited();
+  return Questions::Reply::later;
+}
+
+void Holds::run(Instant now) {
+  set_time(now);
+  questions_.read_answers([&](Slot source, const RowPart& part) {
+    const RoutePage& page = table_.page(part.row.page);
+    if (!page.hold(part.row.row).is_open()) return;
+    const OfferId route = page.installed(part.row.row);
+    if (route == OfferId::none || table_.offers[route].source() != source) return;
+    release(part.isolate_in(table_));
+  });
+  pacer_.run(table_, now, std::bind_front(&Holds::end_stage, this));
+  questions_.review(std::bind_front(&Holds::reply, this));
+  questions_.send_questions();
+  if (!pacer_.is_holding()) questions_.clear();
+}
+
+}  // namespace kestrel

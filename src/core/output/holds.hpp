@@ -1,0 +1,77 @@
+#pragma once
+
+#include "core/decision/table_observer.hpp"
+#include "core/output/blames.hpp"
+#include "core/output/pacer.hpp"
+#include "core/output/questions.hpp"
+#include "core/output/stale_routes.hpp"
+
+namespace kestrel {
+
+// When a backup may be announced. Withdrawals alone clear a dead route from the mesh; only
+// announcements of backups that are dead too set it exploring.
+//
+// So after bad news a row is *held*, unless its new route avoids the network that is to blame. We
+// ask the route's source whether it works, which asks its own, up to the origin. A dead path never
+// answers: it is withdrawn. For a source that cannot be asked, a timer stands in.
+class Holds {
+ public:
+  // `released(row)` hears of a hold that ends without a change of route.
+  Holds(Table& table, const StaleRoutes& stale_routes, Questions::Send send,
+        std::function<void(RowRef)> released)
+      : table_{table},
+        stale_routes_{stale_routes},
+        questions_{table, std::move(send)},
+        released_{std::move(released)} {}
+
+  void set_time(Instant now) { blames_.set_time(now_ = now); }
+  void route_changed(const RouteChange& change) {
+    const bool is_plain = table_.catalogs.size() == 0;
+    const Hold hold = table_.page(change.group.page).hold(change.row);
+    if (change.lost) {
+      follow_loss(change);
+    } else if (hold.stage != Hold::Stage::none || (!is_plain && change.had_route())) {
+      follow_replacement(change);
+    }
+  }
+
+  void take_blame(Blame blame);
+  void take_withdrawal(CatalogId catalog, Blame blame) {
+    blames_.note_loss(catalog, blame.asn != Asn{});
+  }
+  // It counts once the turn's routes are decided.
+  void take_answer(Slot source, CatalogId catalog, const Record& record);
+  [[nodiscard]] Questions& questions() { return questions_; }
+
+  // Call when all routes are decided. It may split rows.
+  void run(Instant now);
+
+  [[nodiscard]] Pacer& pacer() { return pacer_; }
+  [[nodiscard]] const Pacer& pacer() const { return pacer_; }
+  [[nodiscard]] const Blames& blames() const { return blames_; }
+
+ private:
+  void follow_loss(const RouteChange& change);
+  void follow_replacement(const RouteChange& change);
+  [[nodiscard]] bool is_doubtful_fallback(const RouteChange& change) const;
+  void hold_named(RowRef row, Hold::Cause cause, bool is_blamed);
+  void hold_on_timer(RowRef row, Hold::Cause cause);
+  void keep_back(RowRef row, Hold::Stage stage, Hold::Cause cause);
+  void confirm(RowRef row);
+  void release(RowRef row);
+  [[nodiscard]] bool can_ask_about(RowRef row) const;
+  void ask_about(RowRef row);
+  void end_stage(RowRef row);
+  Questions::Reply reply(Slot asker, RowRef row, bool is_new);
+
+  Table& table_;
+  const StaleRoutes& stale_routes_;
+  Pacer pacer_;
+  Blames blames_;
+  Questions questions_;
+  std::function<void(RowRef)> released_;
+  std::vector<Instant> mute_until_;  // by slot
+  Instant now_;
+};
+
+}  // namespace kestrel

@@ -1,0 +1,155 @@
+// When a backup is announced, and when a question is answered: see docs/output.md.
+
+#include "unit/router/catalog_stage.hpp"
+
+namespace kestrel::sim {
+namespace {
+
+using namespace catalogs;
+using namespace std::chrono_literals;
+using enum Kind;
+
+constexpr std::uint16_t bound = 7;
+constexpr std::uint32_t origin = 90;
+constexpr std::uint32_t carrier = 80;
+constexpr std::uint32_t elsewhere = 70;
+
+Attributes via(std::uint32_t customer, std::uint32_t transit) {
+  return {.path = {Asn{customer}, Asn{transit}, Asn{origin}}, .next_hop = Address::ipv4(customer)};
+}
+
+// The first customer has the route to four prefixes, the second a backup, and the third watches.
+// With the parameter they are in a second catalog too, and so are routed in rows.
+struct Asking : testing::TestWithParam<bool>, CatalogStage {
+  Asking() {
+    EXPECT_TRUE(first.supply(bound, run_of(0, 4)));
+    EXPECT_TRUE(second.supply(bound, run_of(0, 4)));
+    if (GetParam()) first.supply(bound + 1, run_of(0, 5));
+    first.say(announcement(via(1, elsewhere), bound));
+    second.say(announcement(via(2, carrier), bound));
+    advance(5s);
+    EXPECT_EQ(held_via(1), 4);
+  }
+
+  // How many of the watcher's routes pass that customer.
+  std::ptrdiff_t held_via(std::uint32_t customer) {
+    third.listen();
+    return std::ranges::count_if(third.told.routes(), [&](const auto& route) {
+      return route.second.path.at(1) == Asn{customer};
+    });
+  }
+  void lose(const Body& blame = {}) { first.say(joined(blame, set_record(withdraw, bound))); }
+  void watcher_asks() { third.say(set_record(ask, third.names_read.at(0).number)); }
+};
+
+TEST_P(Asking, ABackupWaitsForItsAnswer) {
+  lose();
+  advance(800ms);
+  EXPECT_EQ(second.records_read[ask], 1);
+  EXPECT_EQ(held_via(1), 4);
+  second.say(set_record(answer, bound, these({1, 3})));
+  EXPECT_EQ(held_via(2), 2);
+  second.say(announcement(via(2, carrier), bound));
+  EXPECT_EQ(held_via(2), 4);
+}
+
+TEST_P(Asking, ADeadBackupIsNeverAnnounced) {
+  const std::size_t announcements = third.records_read[announce];
+  lose();
+  advance(800ms);
+  second.say(set_record(withdraw, bound));
+  third.listen();
+  EXPECT_TRUE(third.told.routes().empty());
+  EXPECT_EQ(third.records_read[announce], announcements);
+}
+
+TEST_P(Asking, OnlyTheBackupsSourceCanAnswer) {
+  lose();
+  advance(200ms);
+  first.say(set_record(answer, bound));
+  EXPECT_EQ(held_via(2), 0);
+}
+
+TEST_P(Asking, ABackupThatAvoidsTheBlameLeavesAtOnce) {
+  lose(blame_record(elsewhere));
+  EXPECT_EQ(held_via(2), 4);
+  EXPECT_EQ(third.records_read[blame], 1);
+  advance(1s);
+  EXPECT_EQ(second.records_read[ask], 0);
+}
+
+TEST_P(Asking, WhoeverLosesALinkBlamesItsFarEnd) {
+  stage.hang_up(first.line);
+  EXPECT_EQ(held_via(2), 4);
+  EXPECT_EQ(third.records_read[blame], 1);
+}
+
+TEST_P(Asking, ABackupThroughTheBlamedNetworkWaits) {
+  lose(blame_record(carrier));
+  advance(500ms);
+  EXPECT_EQ(held_via(2), 0);
+}
+
+TEST_P(Asking, NoBackupIsSparedWhileSeveralAreBlamed) {
+  lose(joined(blame_record(elsewhere + 1), blame_record(elsewhere)));
+  advance(500ms);
+  EXPECT_EQ(held_via(2), 0);
+}
+
+TEST_P(Asking, AnOriginsWithdrawalIsNotPutDownToAnEarlierBlame) {
+  first.say(blame_record(elsewhere));
+  lose();
+  advance(500ms);
+  EXPECT_EQ(held_via(2), 0);
+}
+
+TEST_P(Asking, AFallbackAfterAWorseRouteWaitsOnlyInARepair) {
+  Attributes worse = via(1, elsewhere);
+  worse.path.push_back(Asn{origin});
+  first.say(announcement(worse, bound, these({0})));
+  EXPECT_EQ(held_via(2), 1);
+  first.say(joined(blame_record(carrier), announcement(worse, bound)));
+  advance(500ms);
+  EXPECT_EQ(held_via(2), 1);
+  second.say(set_record(answer, bound));
+  EXPECT_EQ(held_via(2), 4);
+}
+
+TEST_P(Asking, AMuteSourceCostsOneWait) {
+  first.say(set_record(withdraw, bound, these({0})));
+  advance(1200ms);
+  EXPECT_EQ(held_via(2), 1);
+  lose();
+  advance(200ms);
+  EXPECT_EQ(held_via(2), 4);
+}
+
+TEST_P(Asking, QuestionsArePassedOnOnceAndTheAnswerIsRememberedBriefly) {
+  for (int times = 0; times < 50; ++times) watcher_asks();
+  advance(300ms);
+  EXPECT_EQ(first.records_read[ask], 1);
+  EXPECT_EQ(third.records_read[answer], 0);
+  first.say(set_record(answer, bound));
+  watcher_asks();
+  EXPECT_EQ(third.records_read[answer], 2);
+  advance(500ms);
+  watcher_asks();
+  advance(100ms);
+  EXPECT_EQ(third.records_read[answer], 2);
+  EXPECT_EQ(first.records_read[ask], 2);
+}
+
+TEST_P(Asking, AQuestionAboutARouteThatDiesGetsNoYes) {
+  second.say(set_record(withdraw, bound));
+  watcher_asks();
+  lose();
+  advance(3s);
+  EXPECT_TRUE(third.told.routes().empty());
+  EXPECT_EQ(third.records_read[answer], 0);
+  EXPECT_TRUE(stage.router.is_settled());
+}
+
+INSTANTIATE_TEST_SUITE_P(InSetsAndInRows, Asking, testing::Bool());
+
+}  // namespace
+}  // namespace kestrel::sim
