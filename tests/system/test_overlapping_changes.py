@@ -120,3 +120,28 @@ def test_a_swap_of_own_prefixes_keeps_a_neighbors_limit(
     wait_equal(lambda: set(strict.routes()), prefixes(new))
     assert most_held(plain) == LIMIT
     strict.assert_never_reset(kestrel)
+
+
+@SWAPS
+@pytest.mark.parametrize("direction", ["import", "export"])
+@pytest.mark.parametrize("relationships", [("customer", "provider"), (CLIENT, CLIENT)],
+                         ids=["router", "route-server"])
+def test_a_swap_of_prefix_lists_keeps_a_neighbors_limit(
+        network: Network, relationships: tuple[str, str], direction: str, old: range,
+        new: range) -> None:
+    kestrel = Kestrel(network)
+    source = Speaker(network, 64501).attach(kestrel, relationships[0], max_prefixes=2 * LIMIT)
+    neighbor = Speaker(network, 64502).attach(kestrel, relationships[1])
+    kestrel.neighbors[0 if direction == "import" else 1][direction] = "listed"
+    kestrel.more_config = ('[prefix_list.some]\nfile = ["some.txt"]\n'
+                           '[[policy.listed]]\nunless.prefix_list = "some"\nthen = "reject"')
+    kestrel.host.write("some.txt", "\n".join(prefixes(old)))
+    start_with(kestrel, source, neighbor)
+    source.send(tables.announcements(source, range(2 * LIMIT), per_set=1))
+    wait_holding(neighbor, old)
+    wait_equal(lambda: kestrel.neighbor(source)["received"], 2 * LIMIT)
+
+    kestrel.host.write("some.txt", "\n".join(prefixes(new)))
+    kestrel.reload()
+    wait_holding(neighbor, new)
+    assert most_held(neighbor) == LIMIT

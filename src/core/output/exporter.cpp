@@ -9,6 +9,8 @@ namespace kestrel {
 namespace {
 
 constexpr std::size_t most_rows_in_a_lone_change = 16;
+// Changes of policy that keep coming must not hold new routes back for ever.
+constexpr Duration longest_wait_for_revisions = Seconds{10};
 
 }  // namespace
 
@@ -47,6 +49,7 @@ void Exporter::change_profile(Slot slot, const ExportProfile& profile) {
   }
   if (before.encodes_like(profile)) return;
   outbox.names().reconsider(position_of(slot));
+  banks_[bank_of(slot)].revised |= mask_of(slot);
   const bool obeys_others = !are_equal(before.server, profile.server);
 
   // Halfway through an earlier change, it holds a mixture that no one profile describes.
@@ -61,6 +64,25 @@ void Exporter::change_profile(Slot slot, const ExportProfile& profile) {
 
 void Exporter::recheck_audiences() {
   for (BankState& bank : banks_) bank.requested.recheck_audience = true;
+}
+
+void Exporter::note_new_import_policy() {
+  has_new_import_policy_ = true;
+  changed_in_event_.clear();
+}
+
+void Exporter::follow_revisions(Instant now) {
+  const bool is_for_all = std::exchange(has_new_import_policy_, false);
+  if (!is_marking()) {
+    for (BankState& bank : banks_) bank.revised = 0;
+  }
+  const bool is_revising = is_for_all || std::ranges::any_of(banks_, &BankState::revised);
+  revising_since_ = is_revising ? std::min(revising_since_, now) : never;
+  const bool may_wait = is_revising && now < revising_since_ + longest_wait_for_revisions;
+  for (BankState& bank : banks_) {
+    const SlotMask revised = is_for_all ? bank.outbox.recipients().all() : bank.revised;
+    bank.outbox.set_revised(may_wait ? revised : 0);
+  }
 }
 
 // A request during a walk waits for the next one, so it always leads to a complete re-send.
@@ -276,6 +298,7 @@ Instant Exporter::run(Instant now, std::size_t rows_in_a_slice) {
     ExportRevision& revision = revisions_.front();
     if (revision.advance(table_, banks_[revision.bank()].outbox)) revisions_.pop_front();
   }
+  follow_revisions(now);
   for (BankState& bank : banks_) {
     if (bank.outbox.take_met_holds()) pacer().note_awaited();
   }

@@ -28,6 +28,9 @@ class Exporter : public TableObserver {
   void change_profile(Slot slot, const ExportProfile& profile);
   // Call when routes that have not changed may go to other neighbors than before.
   void recheck_audiences();
+  // Call in each turn in which import judges offers by a new policy, before run(). What that has
+  // changed is no lone change.
+  void note_new_import_policy();
   void resend(Slot slot, Family family);
   // Then forget_removed() must visit every page, and end_forgetting() be called, before the slot
   // is used again.
@@ -108,6 +111,7 @@ class Exporter : public TableObserver {
     Outbox outbox;
     SlotMask removed = 0;
     SlotMask out_of_use = 0;  // as sources, at the end of their last sweep
+    SlotMask revised = 0;     // whose routes a change of policy is still being applied to
     Marking requested;        // for the next walk
     Marking marking;
     PageWalk walk;
@@ -129,6 +133,7 @@ class Exporter : public TableObserver {
   void mark_stale_parts();
   void note_in_event(PageId id, RowIndex row);
   void search_for_overdue(Instant now, std::size_t rows_in_a_slice);
+  void follow_revisions(Instant now);
   void advance_marking(BankState& bank, std::size_t rows_in_a_slice);
   void mark_page(Outbox& outbox, const Marking& marking, PageId id);
   [[nodiscard]] bool is_marking() const;
@@ -145,6 +150,8 @@ class Exporter : public TableObserver {
                std::bind_front(&Exporter::release, this)};
   std::vector<PrefixId> changed_in_event_;  // one for each row, up to one too many
   Instant now_;
+  bool has_new_import_policy_ = false;
+  Instant revising_since_ = never;
   ExportedRoute before_;
   ExportedRoute after_;
 };

@@ -166,6 +166,12 @@ void Outbox::end_joining(SlotMask recipients) {
   joining_ &= ~recipients;
 }
 
+void Outbox::set_revised(SlotMask recipients) {
+  revised_ = recipients;
+  making_room_ |= recipients;
+  on_last_lap_ &= ~recipients;
+}
+
 void Outbox::fill(SlotMask ready, bool additions_wait, std::size_t rows_in_a_slice) {
   writer_.shared().clear();
   rows_in_a_round_ = rows_in_a_slice;
@@ -180,7 +186,8 @@ void Outbox::fill(SlotMask ready, bool additions_wait, std::size_t rows_in_a_sli
   if (!additions_first) send_announcements(replacements_, ready);
   // A few changes for the others leave at once, and do not wait while one neighbor's table is made.
   const bool is_hurried = has_news && rows_this_round_ < rows_in_a_hurried_round;
-  const SlotMask adding = additions_wait ? 0 : ready & ~joining_;
+  making_room_ &= revised_ | replacements_.pending.any() | replacements_.listed;
+  const SlotMask adding = additions_wait ? 0 : ready & ~joining_ & ~making_room_;
   if (additions_first || !(is_hurried || is_round_over())) {
     send_announcements(additions_, adding);
     rounds_without_additions_ = 0;
@@ -333,6 +340,7 @@ void Outbox::start_worklist(Lane& lane, SlotMask recipients) {
     lane.progress[position] = {.worklist = worklist};
   lane.listed |= recipients;
   if (!lane.replaces) were_fetching_ &= ~recipients | names_.fetching();
+  if (lane.replaces) on_last_lap_ |= recipients & ~revised_;
 }
 
 // A page stays marked until a worklist finds nothing in it, so a row that splits meanwhile is not
@@ -419,6 +427,7 @@ void Outbox::follow_worklist(Lane& lane, const Worklist& worklist, SlotMask foll
   if (!lane.replaces && worklist.covers_all) {
     owed_end_of_rib_ |= group & in_first_transfer_ & ~were_fetching_ & ~names_.fetching();
   }
+  if (lane.replaces && worklist.covers_all) making_room_ &= ~(group & on_last_lap_);
   leave_worklist(lane, group);
 }
 

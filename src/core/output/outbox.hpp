@@ -59,6 +59,11 @@ class Outbox {
   void begin_joining(SlotMask recipients) { joining_ |= recipients; }
   void end_joining(SlotMask recipients);
 
+  // A walk over the table may yet find routes that a new policy takes from these recipients. So
+  // that none is taken over its limit on prefixes, their new routes wait for the walk, and then for
+  // the replacements, among which the writer finds what their filters refuse.
+  void set_revised(SlotMask recipients);
+
   // Appends one round of messages for those in `ready`.
   void fill(SlotMask ready, bool additions_wait, std::size_t rows_in_a_slice);
   // Until the next fill(), the rest of the round for a route server's clients.
@@ -138,6 +143,9 @@ class Outbox {
   Lane replacements_{.replaces = true};
   Lane additions_;
   bool has_met_a_hold_ = false;
+  SlotMask revised_ = 0;
+  SlotMask making_room_ = 0;  // whose new routes wait
+  SlotMask on_last_lap_ = 0;  // those of them whose worklist was begun after the walk
   SlotMask joining_ = 0;
   SlotMask in_first_transfer_ = 0;
   SlotMask owed_end_of_rib_ = 0;

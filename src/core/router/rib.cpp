@@ -64,6 +64,7 @@ void Rib::set_state(Slot slot, SourceState wanted) {
 
 void Rib::change_import_profile(ImportProfile profile) {
   const Slot slot = profile.source;
+  has_new_policy_ |= to_reassess_.contains(slot);
   import_profiles_[slot] = std::move(profile);
 }
 
@@ -81,9 +82,11 @@ Instant Rib::run(Instant now, std::size_t rows_in_a_slice) {
   exporter_.end_event();
   work_ = Work::sweeping;
   sweeper_.run_slice();
+  exporter_.end_event();
   work_ = Work::reassessing;
   reassess_slice();
   installer_.commit();
+  if (has_new_policy_) exporter_.note_new_import_policy();
   work_ = Work::offers;
   exporter_.end_event();
   const Instant kernel_due = kernel_ ? kernel_->advance(now) : never;
@@ -146,7 +149,10 @@ void Rib::reassess_slice() {
     reassessing_.swap(to_reassess_);
     spills_before_reassessment_ = installer_.spill_count();
   }
-  if (reassessing_.empty()) return;
+  if (reassessing_.empty()) {
+    has_new_policy_ = false;
+    return;
+  }
   std::size_t rows = 0;  // once for each neighbor. Of many neighbors, few offer in one page
   const auto reassess_page = [&](PageId id) {
     const RoutePage& page = table_.page(id);

@@ -92,6 +92,7 @@ class Rib {
   std::map<Slot, std::optional<AffectedRoutes>> to_reassess_;  // in the next walk
   PageWalk reassessment_;
   std::uint64_t spills_before_reassessment_ = 0;
+  bool has_new_policy_ = false;  // is a reason for the reassessment
   Work work_ = Work::offers;
 };
 
