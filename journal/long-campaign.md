@@ -1,6 +1,6 @@
 # What long campaigns found
 
-The tests run few seeds. [The long campaign](../docs/simulation.md#the-long-campaign) and about 60,000 seeds before it, from 771000000 to 773300000,
+The tests run few seeds. [The long campaign](#version-020s-campaign) and about 60,000 seeds before it, from 771000000 to 773300000,
 met faults that show once in thousands.
 
 | seed | what failed | cause | outcome |
@@ -28,3 +28,19 @@ A trace of the hold timer, with a hold time of 3 s, showed this:
 
 The excuse itself was within the limit, as is any that begins before the hold time is over. So the daemon was mended and the check is unchanged.
 `tests/sim/stories/hold_timer_test.cpp` tells the story without a seed, with the read at 30 places between the timers, and requires the end within 10 ms of that second.
+
+## Version 0.2.0's campaign
+
+100,000 fresh seeds took 5 hours on AMD EPYC cores, and announced 900 million routes. One failed, through a bug that has been mended.
+
+| options of `campaign` | `--first` | `--seeds` | failed |
+| --- | --- | --- | --- |
+| | 780000000 | 76,000 | 1 |
+| `--features` | 780100000 | 14,000 | 0 |
+| `--route-server` | 780200000 | 7,000 | 0 |
+| `--compare` | 780300000 | 2,000 | 0 |
+| `--storms` | 780400000 | 600 | 0 |
+| `--storms --features` | 780500000 | 400 | 0 |
+
+Each of that version's fuzzers ran for 63 minutes of processor time, as three jobs that began with `tests/fuzz/seeds`, and none found anything.
+In millions of inputs: `message` 1.6, `groups` 0.35, `config` 16, `prefix_file` 8.0, `control` 17, `bgpq4` 45, `rtr` 9.2 and `bfd` 33.

@@ -66,7 +66,7 @@ class PageLabels {
       visit(part, label);
     }
   }
-  // Appends the prefixes' labels as a definition lists them, and returns where they start.
+  // Appends the prefixes' labels as a block lists them, and returns where they start.
   PrefixMask append(PrefixMask prefixes, Buffer& out) const;
   void prefetch() const {
     if (size_ != 0) prefetch_bytes(bytes_.get(), std::min<std::size_t>(size_, 256));
@@ -74,7 +74,7 @@ class PageLabels {
 
   // The prefixes must have no label yet, and this one must not be empty.
   void add(PrefixMask prefixes, Label label);
-  // Makes room for labels of this size, as a definition lists them.
+  // Makes room for labels of this size, as a catalog's block lists them.
   void reserve(std::size_t added);
   void remove(PrefixMask prefixes);
   // Moves these prefixes' labels to room of its own, and drops the others.

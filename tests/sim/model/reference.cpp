@@ -152,7 +152,7 @@ void rewrite_for_colleague(Side side, const Route& route, Attributes& sent) {
   sent.large_communities = {tag_of(side.router.self.asn), discard_tag_of(side.router.self.asn)};
 }
 
-// Route groups must make no difference to this.
+// Catalogs must make no difference to this.
 bool fits_in_an_update(Side side, const Prefix& prefix, const Attributes& sent) {
   if (!is_bulky(sent)) return true;
   UpdateTemplate update;
