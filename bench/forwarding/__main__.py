@@ -82,9 +82,10 @@ def lose_distant_link(options: argparse.Namespace, runs: Runs) -> str:
 
 def lose_table(options: argparse.Namespace, runs: Runs) -> str:
     with Network() as network:
-        seconds = other_make.measure(network, make_subject(options.router, network), runs,
-                                     options.version, 2 if options.twice else 1)
-    return f"{options.router} {seconds:.2f} s"
+        moved, loaded = other_make.measure(
+            network, make_subject(options.router, network), runs, options.version,
+            2 if options.twice else 1, options.closes)
+    return f"{options.router} moved in {moved:.3f} s, after loading for {loaded:.0f} s"
 
 
 def lose_transits(options: argparse.Namespace, runs: Runs) -> str:
@@ -139,6 +140,7 @@ def main() -> None:
     command = add_losses(commands.add_parser("other-make", help=other_make.__doc__), lose_table)
     command.add_argument("--router", default="kestrel", help="or frr, or a BIRD: only IPv4")
     command.add_argument("--twice", action="store_true", help="the next provider follows 1 s later")
+    command.add_argument("--closes", action="store_true", help="it closes its session instead")
 
     command = add_losses(commands.add_parser("isp", help="examples/isp loses a transit"),
                          lose_transits)

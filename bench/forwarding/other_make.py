@@ -16,8 +16,11 @@ PROBED_ADDRESSES = 300
 
 
 def measure(network: Network, subject: Subject, runs: Sequence[origins.Run], version: int,
-            withdrawals: int) -> float:
-    """That many providers withdraw in turn, a second apart. Seconds from the last one's start."""
+            withdrawals: int, closes: bool) -> tuple[float, float]:
+    """That many providers withdraw in turn, a second apart, or close their sessions.
+
+    Gives the seconds from the last one's start, and those that loading the tables took, within one.
+    """
     providers = [Speaker(network, 64501 + index) for index in range(withdrawals + 1)]
     tables = [origins.announcements(each, runs, lambda _: [each.asn]) for each in providers]
     updates = origins.withdrawals(runs)
@@ -25,10 +28,12 @@ def measure(network: Network, subject: Subject, runs: Sequence[origins.Run], ver
     door = Cable(1, subject.host, sender).near
     forward_packets(subject.host)
     subject.start(providers)
+    load_began = time.monotonic()
     for provider, table in zip(providers, tables):
         provider.connect(subject.router)
         origins.send_table(provider, table)
     wait_until_idle(subject.host)
+    load_seconds = time.monotonic() - load_began - 1
 
     sources = [probe.source(sender, door.ipv4 if version == 4 else door.ipv6, version)]
     addresses = [*origins.sample(runs, PROBED_ADDRESSES)]
@@ -38,7 +43,9 @@ def measure(network: Network, subject: Subject, runs: Sequence[origins.Run], ver
     for provider in providers[:-1]:
         time.sleep(1)
         started_ns = time.time_ns()
-        provider.session.connection.tcp.settimeout(None)
-        provider.send(updates)
+        if closes:
+            provider.disconnect()
+        else:
+            provider.send(updates)
     wait_until_idle(subject.host)
-    return (max(flow.repaired_ns for flow in stream.finish()) - started_ns) / 1e9
+    return (max(flow.repaired_ns for flow in stream.finish()) - started_ns) / 1e9, load_seconds
