@@ -257,10 +257,7 @@ void KernelTable::assess(const Choice& choice) {
     const bool leads_there = is_dead_end ? path == dead_end : pool_.leads_to(path, wanted);
     if (pool_.holds_routes(path)) held |= alike;
     if (leads_there) right |= alike;
-    if (pool_.is_latched(path)) {
-      note_fate(path, {group.page, alike},
-                leads_there || is_dead_end ? Latches::Fate::stays : latches_.fate_of(path, wanted));
-    }
+    note_fate(path, {group.page, alike}, leads_there || is_dead_end, wanted);
     // What is in flight may be the very request that names the backup.
     if (pool_.fell_back_to(path, wanted)) right |= alike & ~page.in_flight;
   });
@@ -288,7 +285,9 @@ void KernelTable::assess(const Choice& choice) {
   catch_up({group.page, group.prefixes & ~wrong & ~page.in_flight});
 }
 
-void KernelTable::note_fate(PathId path, PrefixGroup group, Latches::Fate fate) {
+void KernelTable::note_fate(PathId path, PrefixGroup group, bool stays, const OfferedHops& wanted) {
+  if (!pool_.is_latched(path)) return;
+  const Latches::Fate fate = stays ? Latches::Fate::stays : latches_.fate_of(path, wanted);
   for (const unsigned place : SetBits{group.prefixes})
     latches_.note(path, prefix_id(group.page, place), fate);
   if (latches_.is_clearing(path)) backlog_.add(Chore::clearing, {group.page, blocking_in(group)});

@@ -130,7 +130,7 @@ class KernelTable : public TableObserver {
   static PathId dead_end_of(Route route);  // `none` if it leads somewhere
   void assess(PrefixGroup group);
   void assess(const Choice& choice);
-  void note_fate(PathId path, PrefixGroup group, Latches::Fate fate);
+  void note_fate(PathId path, PrefixGroup group, bool stays, const OfferedHops& wanted);
   [[nodiscard]] PrefixMask blocking_in(PrefixGroup group) const;
   Overlaps find_overlaps(PrefixGroup group, const std::optional<Address>& next_hop);
   void catch_up(PrefixGroup group);
