@@ -105,6 +105,8 @@ def test_two_builds(tmp_path: Path) -> None:
         "kestrel": 6, "other-kestrel": 5}
     assert len((tmp_path / "other.starts").read_text()) == 5
     assert report["events"][1]["harm_routers"] == 11
+    for name in ("north1", "north2"):
+        assert "route_groups = false" in (tmp_path / f"work/{name}.conf").read_text()
 
 
 def recorded_update(path: list[int], prefixes: list[int]) -> bytes:

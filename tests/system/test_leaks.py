@@ -117,6 +117,10 @@ def test_the_baseline_applies_to_what_we_send(network: Network) -> None:
     assert border.kestrel.ctl("explain", DEFAULT).count("goes only to customers") == 2
     assert DEFAULT not in border.provider.routes() | border.peer.routes()
 
+    border.kestrel.neighbors[0]["blackhole"] = True
+    border.kestrel.reload()
+    wait_equal(lambda: set(border.provider.routes()), {PUBLIC, OTHER, HOST})
+
 
 @pytest.mark.parametrize("baseline", [False, True])
 @pytest.mark.parametrize("relationship", ["customer", "peer"])

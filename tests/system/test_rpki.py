@@ -158,9 +158,13 @@ def test_a_forwarding_router_draws_no_traffic_before_it_has_validated(network: N
 
 
 def test_the_wait_for_the_first_records_has_an_end(network: Network) -> None:
-    validator = Validator(network, StayRtr(network, RECORDS))
+    cache = StayRtr(network, RECORDS)
+    validator = Validator(network, cache)
     validator.wait_passing(ALL)
     assert "no RPKI cache has sent records" in validator.kestrel.log()
+
+    cache.start()
+    wait_equal(validator.customer.routes, VALIDATED)
 
 
 def test_a_cache_without_records_is_not_waited_for(network: Network) -> None:

@@ -181,7 +181,12 @@ def test_other_makes(network: Network, make: type[Peer], options: str, bfd: str)
     assert_never_suspected(router)
     with dropping(router.host, ""):
         wait_link(router, suspect=True, state="established")
-        wait_equal(router.routes, {} if bfd == "up" else {PREFIX: (64501,)})
+        if bfd == "up":
+            wait_equal(router.routes, {})
+        else:
+            time.sleep(1)  # longer than another make's delayed acknowledgements are waited for
+            assert router.routes() == {PREFIX: (64501,)}
+        assert "hold timer expired" not in router.log()
     wait_equal(router.routes, {PREFIX: (64501,)})
     if bfd == "down":  # otherwise the neighbor ends the session, as it was told to
         router.assert_never_reset(other)

@@ -100,5 +100,17 @@ TEST_F(Suspicion, ARouteThatWasWithdrawnDuringTheCutDoesNotDisplaceItsBackup) {
   EXPECT_EQ(net.tally(north).announced, announced);
 }
 
+TEST_F(Suspicion, AnOnlyRouteThatWasWithdrawnDuringTheCutIsGoneOnceTcpHasResent) {
+  net.cut_link(north, shop);
+  net.withdraw(shop, prefix);
+  net.advance(3s);
+  net.restore_link(north, shop);
+  net.advance(600ms);
+  const std::uint64_t announced = net.total().announced;
+  EXPECT_FALSE(net.route(reader, prefix));
+  net.settle();
+  EXPECT_EQ(net.total().announced, announced);
+}
+
 }  // namespace
 }  // namespace kestrel::sim

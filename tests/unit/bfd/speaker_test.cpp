@@ -150,6 +150,7 @@ TEST_F(TwoSpeakers, NewTimingAppliesWithoutLeavingUp) {
   for (const Side* side : {&east, &west}) {
     for (const Sent& sent : side->sent) ASSERT_EQ(sent.packet.state, State::up);
     EXPECT_EQ(side->alarms, 0);
+    EXPECT_THAT(side->failures, IsEmpty());
   }
 }
 
