@@ -21,6 +21,10 @@ foreach(first RANGE 1 120 30)
   add_test(NAME sim_route_server_${first}
            COMMAND kestrel-sim campaign --route-server --first ${first} --seeds 30)
 endforeach()
+foreach(first RANGE 1 60 20)
+  add_test(NAME sim_liars_${first}
+           COMMAND kestrel-sim campaign --liars --compare --first ${first} --seeds 20)
+endforeach()
 foreach(seed RANGE 1 4)
   add_test(NAME sim_reloads_${seed} COMMAND kestrel-sim campaign --reloads --first ${seed})
   add_test(NAME sim_reloads_route_server_${seed}

@@ -17,6 +17,7 @@ class Campaign {
     if (settings_.has_features) {
       features_.emplace(net_, layout_, origins_, std::bind_front(&Campaign::undo_later, this));
     }
+    if (settings_.has_liars) choose_liars();
     if (settings_.weather == Weather::ordinary) strike_in_turn();
     if (settings_.weather == Weather::stormy) strike_in_storms();
     if (settings_.weather == Weather::reloading) reload_in_bursts();
@@ -38,6 +39,17 @@ class Campaign {
   Layout lay_out() {
     net_.world().is_narrated = settings_.is_narrated;
     return sim::lay_out(net_, settings_);
+  }
+
+  // From a few routers to all of them.
+  void choose_liars() {
+    const unsigned odds = dice_.pick(std::array{1, 2, 4});
+    for (RouterIndex router = 0; router < net_.size(); ++router) {
+      if (!dice_.one_in(odds)) continue;
+      const bool is_mute = dice_.one_in(2);
+      net_.node(router).temper.conduct = is_mute ? Conduct::mute : Conduct::lying;
+      narrate(net_.world(), "r{} {}", router, is_mute ? "never answers" : "answers falsely");
+    }
   }
 
   void withdraw_everything(RouterIndex router) {

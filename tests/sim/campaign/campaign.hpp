@@ -13,6 +13,7 @@ struct CampaignSettings {
   CatalogUse catalogs = CatalogUse::mixed;
   bool has_features = false;  // see features.hpp
   bool has_route_server = false;
+  bool has_liars = false;  // see world/liar.hpp
   bool is_narrated = false;
   bool records_tables = false;
 };

@@ -18,7 +18,8 @@ Tally& Tally::operator+=(const Tally& other) {
        {&Tally::messages, &Tally::announced, &Tally::withdrawn, &Tally::repeated,
         &Tally::sessions_lost, &Tally::held, &Tally::announced_by_name, &Tally::bodies,
         &Tally::refusals, &Tally::forgotten, &Tally::last_resorts, &Tally::suspicions,
-        &Tally::blackholes, &Tally::shared, &Tally::leases_ended, &Tally::second_choices}) {
+        &Tally::blackholes, &Tally::shared, &Tally::leases_ended, &Tally::second_choices,
+        &Tally::questions, &Tally::lies}) {
     this->*counter += other.*counter;
   }
   return *this;
@@ -267,8 +268,9 @@ bool Monitor::check_neighbor(const LiveSession& session, const Prefix& prefix,
   Duration wait = std::max(age, is_stale ? now - stale_since : Duration{});
   // Routes wait for the kernel, but only for as long as promise 2 allows.
   if (kernel_ != nullptr && now < told.must_go_by) wait = std::min(wait, kernel_->idle_for());
-  // So they do for the neighbor's own reply to a name.
-  if (now < told.must_go_by) wait = std::min(wait, stream.transcript.awaited.free_for(prefix, now));
+  // So they do for the neighbor's own reply to a name, also after a withdrawal.
+  if (now < std::min(told.must_go_by, deadline_of(told)))
+    wait = std::min(wait, stream.transcript.awaited.free_for(prefix, now));
   // That a replacement is too long for the neighbor shows only when it is encoded.
   const bool may_wait = due || (best && is_bulky(best->attributes));
   if (!may_wait || wait >= announcement_deadline) {

@@ -25,6 +25,8 @@ struct Tally {
   std::uint64_t shared = 0;      // routes found right with several next hops
   std::uint64_t leases_ended = 0;
   std::uint64_t second_choices = 0;  // sent to a route server's client in place of the best
+  std::uint64_t questions = 0;
+  std::uint64_t lies = 0;  // records lost, changed or invented
 
   Tally& operator+=(const Tally& other);
 };

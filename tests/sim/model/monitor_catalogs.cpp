@@ -38,6 +38,10 @@ void Monitor::note_catalog_message(const LiveSession& session, Bytes message) tr
     if (record.kind == body) ++tally_.bodies;
     if (record.kind == refuse) ++tally_.refusals;
     if (record.kind == forget) ++tally_.forgotten;
+    if (record.kind == ask) {
+      ++tally_.questions;
+      session.socket->in().transcript.asked_about.insert(record.number);
+    }
     if (record.is_reply()) statement.replies.push_back(record);
   }
   if (!statement.replies.empty()) transcript.under_way.push_back(std::move(statement));

@@ -6,6 +6,7 @@
 #include <list>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "core/base/time.hpp"
@@ -99,6 +100,7 @@ struct Transcript {
   bool offers_catalogs = false;
   std::unique_ptr<CatalogBook> catalogs;  // from the first such message
   AwaitedNames awaited;
+  std::set<std::uint16_t> asked_about;  // by the other end, for a Liar to answer
 };
 
 }  // namespace kestrel::sim

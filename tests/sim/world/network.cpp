@@ -46,7 +46,7 @@ void Network::answer(Socket& caller) {
 
 std::size_t Network::write(Socket& socket, std::size_t wanted) {
   Stream& stream = socket.out;
-  const std::size_t room = 2 * socket.cable->traits.buffer - (stream.written - stream.read);
+  const std::size_t room = socket.room();
   const std::size_t taken = std::min(wanted, room);
   stream.written += taken;
   if (stream.is_blocked || taken < wanted) stream.blocked_at = world_.now();

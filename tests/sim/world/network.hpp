@@ -93,6 +93,9 @@ struct Socket {
   Stream out;
 
   [[nodiscard]] Stream& in() const { return peer->out; }
+  [[nodiscard]] std::size_t room() const {
+    return 2 * cable->traits.buffer - (out.written - out.read);
+  }
   [[nodiscard]] bool is_backed_up() const { return in().arrived - in().read >= 16 << 10; }
   // Since when nothing that it sends can be acknowledged.
   [[nodiscard]] Instant broken_since() const {

@@ -165,6 +165,7 @@ void Node::take_turn() {
     world_.fail(fmt::format("promise 2: r{} does not catch up", loaded_.self.index));
   }
   if (due > now) monitor_->when_idle();
+  if (temper.conduct == Conduct::lying) tell_lies();
   for (const Socket* socket : machine_.sockets) {
     if (socket->in().read < socket->in().arrived && socket->cable->back->read_rate > 0) {
       due = std::min(due, std::max(now, socket->next_read));
@@ -178,6 +179,22 @@ void Node::report_heartbeats() {
     const Connection* connection = neighbor->session().established();
     if (connection == nullptr) continue;
     neighbor->set_heartbeat(own_socket(connection->id).cable->bfd->heartbeat, world_.now());
+  }
+}
+
+// Only between two of the router's own messages, and where the socket takes them whole.
+void Node::tell_lies() {
+  for (Socket* socket : machine_.sockets) {
+    Stream& out = socket->out;
+    if (monitor_->session_with(socket->cable->to) != socket || out.written != out.encoded() ||
+        out.written != out.transcript.parsed) {
+      continue;
+    }
+    const Buffer lie = liar_.invent(*socket);
+    if (lie.size() == 0 || lie.size() > socket->room()) continue;
+    out.bytes.insert(out.bytes.end(), lie.bytes().begin(), lie.bytes().end());
+    monitor_->after_encoding(*socket);
+    witness_.network.write(*socket, lie.size());
   }
 }
 
@@ -280,7 +297,9 @@ std::size_t Node::write(ConnectionId id, Bytes bytes) {
   Socket& socket = own_socket(id);
   const Bytes fresh = bytes.subspan(socket.out.encoded() - socket.out.written);
   socket.out.bytes.insert(socket.out.bytes.end(), fresh.begin(), fresh.end());
+  const std::size_t parsed = socket.out.transcript.parsed;
   monitor_->after_encoding(socket);
+  if (temper.conduct != Conduct::honest) liar_.falsify(temper.conduct, socket.out, parsed);
   const bool is_short = temper.splits_bytes && bytes.size() > 1 && world_.timing.one_in(4);
   return witness_.network.write(
       socket, is_short ? world_.timing.between(1, bytes.size() - 1) : bytes.size());

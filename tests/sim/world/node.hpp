@@ -2,6 +2,7 @@
 
 #include "sim/model/monitor.hpp"
 #include "sim/world/host_network.hpp"
+#include "sim/world/liar.hpp"
 
 namespace kestrel::sim {
 
@@ -10,6 +11,7 @@ struct Temper {
   Duration lag{};  // at most this passes before each turn of the event loop
   bool splits_bytes = false;
   std::optional<Duration> kernel_time;  // for each route; without it, the router has no [fib]
+  Conduct conduct = Conduct::honest;
 };
 
 // One machine with its router: the daemon's event loop, on simulated sockets.
@@ -64,6 +66,7 @@ class Node : private Host {
   void wake(Instant due);
   void take_turn();
   void report_heartbeats();
+  void tell_lies();
   void reload();
   void end_leases();
   void narrate_filters() const;
@@ -85,6 +88,7 @@ class Node : private Host {
   std::unique_ptr<Router> router_;
   std::unique_ptr<Monitor> monitor_;
   Tally tally_;
+  Liar liar_{witness_, tally_};
   Instant running_since_ = never;
   Instant busy_since_ = never;
   Duration worst_lag_{};

@@ -1,0 +1,73 @@
+#include "sim/world/liar.hpp"
+
+#include "catalogs/writer.hpp"
+
+namespace kestrel::sim {
+
+namespace {
+
+using catalogs::Kind;
+
+// After the router's last change of a route. A question is work, and promise 3 is for a mesh left
+// in peace.
+constexpr Duration time_of_whims = Seconds{30};
+
+}  // namespace
+
+void Liar::falsify(Conduct conduct, Stream& stream, std::size_t position) {
+  while (position < stream.transcript.parsed) {
+    const Message message = frame_message(stream.from(position)).value().value();
+    position += message.size();
+    if (message.type != catalog_message_type) continue;
+    for (catalogs::Fields fields{message.body}; !fields.done();) {
+      std::uint8_t* start = &stream.bytes[position - stream.discarded - fields.rest().size()];
+      const Kind kind = catalogs::read_record(fields).kind;
+      if (kind == Kind::announce || kind == Kind::withdraw)
+        whims_until_ = witness_.world.now() + time_of_whims;
+      if (kind == Kind::blame) {
+        std::ranges::copy(conduct == Conduct::mute ? catalogs::blame_record(0) : random_blame(),
+                          start);
+        ++tally_.lies;
+      } else if (conduct == Conduct::mute && (kind == Kind::ask || kind == Kind::answer)) {
+        // An ASK about an unbound number is as long, and is ignored.
+        std::ranges::copy(catalogs::begin_record(Kind::ask, 0xffff), start);
+        ++tally_.lies;
+      }
+    }
+  }
+}
+
+Buffer Liar::invent(Socket& socket) {
+  Dice& dice = witness_.world.timing;
+  Transcript& transcript = socket.out.transcript;
+  std::set<std::uint16_t> numbers = std::exchange(transcript.asked_about, {});
+  if (!transcript.offers_catalogs || !socket.in().transcript.offers_catalogs) return {};
+  catalogs::Body records;
+  const Instant now = witness_.world.now();
+  if (Instant& next = next_whim_[socket.cable->to]; next <= now && now < whims_until_) {
+    next = now + dice.up_to(Seconds{3});
+    records = catalogs::joined(random_blame(), catalogs::set_record(Kind::ask, dice.below(8)));
+    numbers.insert(dice.below(8));
+  }
+  for (const std::uint16_t number : numbers) {
+    if (transcript.catalogs && transcript.catalogs->turns.may_use(number))
+      catalogs::append(records, catalogs::set_record(Kind::answer, number));
+  }
+  Buffer message;
+  if (records.empty()) return message;
+  ++tally_.lies;
+  message.append(catalogs::joined(catalogs::Body(marker_size, 0xff),
+                                  catalogs::number(header_size + records.size(), 2),
+                                  catalogs::number(catalogs::message_type, 1), records));
+  return message;
+}
+
+catalogs::Body Liar::random_blame() {
+  Dice& dice = witness_.world.timing;
+  const auto& contracts = witness_.relationships;
+  const Asn member = std::next(contracts.begin(), dice.below(contracts.size()))->first.first;
+  return catalogs::blame_record(dice.one_in(4) ? 4'000'000'000 : std::to_underlying(member),
+                                dice.one_in(4) ? 1 : 0);
+}
+
+}  // namespace kestrel::sim
