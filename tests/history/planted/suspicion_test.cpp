@@ -151,6 +151,13 @@ TEST_F(PlantedSuspicion, DeadLinkKeptAsALastResort) {
   expect_caught({Rule::slow_suspicion});
 }
 
+TEST_F(PlantedSuspicion, NoneIfBfdWasDownBeforeTcpFellSilent) {
+  cut(longest_to_suspect + 100);
+  cut_the_other_way(longest_to_suspect + 900);
+  doubt_the_backups();
+  expect_held({Rule::slow_suspicion});
+}
+
 TEST_F(PlantedSuspicion, RouteSentAgainAfterTheLinkReturned) {
   const auto to = calm_spots(Relation::customer, 15'000).at(0);
   const Update announcement{.announced = {scenario.bait}, .path = {asn_of(to.router), stranger}};
