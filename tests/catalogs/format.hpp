@@ -23,6 +23,8 @@ inline constexpr std::size_t most_entries = 4096;
 inline constexpr std::size_t block_size = 64;
 inline constexpr std::size_t longest_body = 60'000;
 inline constexpr std::size_t longest_label = 32;
+inline constexpr std::uint32_t tail_mark = 0xffffffff;
+inline constexpr std::size_t longest_tail = 32;
 inline constexpr std::size_t longest_specimen = 1024;
 
 enum class Kind : std::uint8_t {
@@ -46,7 +48,8 @@ using Label = std::vector<std::uint32_t>;
 
 struct Entry {
   Body prefix;  // as in an UPDATE
-  Label label;
+  Label label;  // its communities
+  std::vector<std::uint32_t> tail;
 };
 
 struct Catalog {

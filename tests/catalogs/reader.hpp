@@ -67,14 +67,23 @@ inline Body read_prefix(Fields& fields, Family family) {
   return {prefix.begin(), prefix.end()};
 }
 
-inline Label read_label(Fields& fields) {
-  Label label(fields.number(1));
-  require(label.size() <= longest_label, "a label has too many communities");
-  for (std::uint32_t& community : label) {
-    community = fields.number(4);
+inline Label read_words(Fields& fields) {
+  Label words(fields.number(1));
+  for (std::uint32_t& word : words) word = fields.number(4);
+  return words;
+}
+
+inline void give_label(const Label& words, Entry& entry) {
+  const auto mark = std::ranges::find(words, tail_mark);
+  entry.label.assign(words.begin(), mark);
+  require(entry.label.size() <= longest_label, "a label has too many communities");
+  for (const std::uint32_t community : entry.label) {
     require(community < 0xffff0000, "a label has a well-known community");
   }
-  return label;
+  if (mark == words.end()) return;
+  entry.tail.assign(mark + 1, words.end());
+  require(!entry.tail.empty() && entry.tail.size() <= longest_tail, "a tail is empty or too long");
+  require(std::ranges::count(entry.tail, 0) == 0, "a tail has AS 0");
 }
 
 inline void read_block(Fields& fields, Family family, std::span<Entry> block) {
@@ -83,10 +92,10 @@ inline void read_block(Fields& fields, Family family, std::span<Entry> block) {
   Label label;
   for (Entry& entry : block) {
     if ((starts & 1) != 0) {
-      const Label before = std::exchange(label, read_label(fields));
+      const Label before = std::exchange(label, read_words(fields));
       require(label != before, "a label starts though it is like the one before");
     }
-    entry.label = label;
+    give_label(label, entry);
     starts >>= 1;
   }
   require(starts == 0, "a label starts past the last entry");
@@ -107,6 +116,7 @@ inline Catalog read_body(View body) {
   std::set<Body> seen;
   for (const Entry& entry : catalog.entries) {
     require(seen.insert(entry.prefix).second, "a prefix is listed twice");
+    require(entry.tail.empty() == catalog.entries[0].tail.empty(), "only some labels have tails");
   }
   return catalog;
 }

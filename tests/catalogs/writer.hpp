@@ -34,10 +34,13 @@ inline Body write_block(std::span<const Entry> block) {
   Label label;
   for (std::size_t at = 0; at < block.size(); ++at) {
     append(prefixes, block[at].prefix);
-    if (std::exchange(label, block[at].label) == block[at].label) continue;
+    Label words = block[at].label;
+    if (!block[at].tail.empty()) words.push_back(tail_mark);
+    words.insert(words.end(), block[at].tail.begin(), block[at].tail.end());
+    if (std::exchange(label, words) == words) continue;
     starts |= std::uint64_t{1} << at;
     append(labels, number(label.size(), 1));
-    for (const std::uint32_t community : label) append(labels, number(community, 4));
+    for (const std::uint32_t word : label) append(labels, number(word, 4));
   }
   return joined(number(starts, 8), prefixes, labels);
 }

@@ -14,12 +14,13 @@ inline Body body_of(const Buffer& buffer) { return {buffer.bytes().begin(), buff
 
 inline Body catalog_of(const std::vector<Listing>& listings) {
   catalogs::Catalog catalog;
-  for (const auto& [prefix, label] : listings) {
+  for (const auto& [prefix, label, tail] : listings) {
     if (prefix.family() == Family::ipv6) catalog.family = catalogs::Family::ipv6;
     Buffer nlri;
     encode(prefix, nlri);
     catalogs::Entry& entry = catalog.entries.emplace_back(body_of(nlri));
     for (const Community one : label) entry.label.push_back(std::to_underlying(one));
+    for (const Asn one : tail) entry.tail.push_back(std::to_underlying(one));
   }
   return catalogs::write_body(catalog);
 }

@@ -51,6 +51,7 @@ void CatalogInstaller::add(Catalog& catalog, const EntrySet& entries, OfferId of
   if (added.empty()) return;
   stored->entries |= added;
   feed_.count_offered(stored->source, stored->is_eligible, catalog.family, added.count());
+  if (catalog.has_tails) feed_.count_tails(table_.offers[offer], added.count());
   note_change(catalog, added, stored->source, OfferId::none);
 }
 

@@ -51,33 +51,6 @@ void Installer::set_offer_in_rows(Slot slot, PrefixGroup group, OfferId offer) {
   }
 }
 
-void Installer::add_label(PrefixGroup group, Label label) {
-  table_.prefixes.add_label(group, label);
-  if (table_.page(group.page).row_count() == 0) return;
-  for_each_row(table_, group, [&](PrefixGroup part, RowIndex row) {
-    if (row != no_row) fit_offers(part, row, label);
-  });
-}
-
-void Installer::fit_offers(PrefixGroup group, RowIndex row, Label label) {
-  RoutePage& page = table_.page(group.page);
-  for (Column column = 0; column < page.column_count(); ++column) {
-    const OfferId whole = page.offer(row, column);
-    if (whole == OfferId::none) continue;
-    // A prefix that was listed without a label may have labelled offers.
-    const Offer old = table_.offers[whole];
-    const Offer fitted{Offer{old.replace_lead(0, {}, false, whole_)}.fitted_to(label, fitted_)};
-    const bool differs = fitted.is_labelled() || old.is_labelled();
-    const OfferId offer = differs ? table_.offers.intern(fitted.words()) : OfferId::none;
-    if (offer == OfferId::none) continue;
-    row = table_.isolate(group);
-    table_.mark_untidy(group.page);
-    page.set_offer(row, column, offer);
-    table_.offers.retain(offer, count_bits(group.prefixes) - 1);
-    table_.offers.release(whole, count_bits(group.prefixes));
-  }
-}
-
 void Installer::change_state(Slot source, SourceState state) {
   table_.sources[source].state = state;
   is_being_swept_.resize(table_.sources.size());

@@ -18,6 +18,10 @@ class Installer {
   // Makes `offer` what the source offers for these prefixes; `none` withdraws them.
   // The group may also be places in an annex.
   void set_offer(Slot slot, PrefixGroup group, OfferId offer) {
+    if (offer != OfferId::none && table_.prefixes.has_tails(group.page)) {
+      set_offer_among_tails(slot, group, offer);
+      return;
+    }
     const bool is_listed = table_.page(group.page).use() == PageUse::entries ||
                            (slot == local_slot && table_.listed(group.page) != 0);
     is_listed ? set_listed_offer(slot, group, offer) : set_offer_in_rows(slot, group, offer);
@@ -30,8 +34,11 @@ class Installer {
   std::expected<Catalog*, ShelvingFault> add_catalog(const CatalogBody& body, Slot from);
   // It changes when offers have moved from a catalog's sets to rows, where a walk may miss them.
   [[nodiscard]] std::uint64_t spill_count() const { return spill_count_; }
-  // For prefixes that have no label. Their routes do not change, though their offers' ids may.
-  void add_label(PrefixGroup group, Label label);
+  // For loose prefixes, in place of any that they have. Their routes do not change, though their
+  // offers' ids may.
+  void set_label(PrefixGroup group, Label label);
+  // The same holds as the routes for which a catalog was cut, after they came, take its name.
+  void name_offers(const Catalog& catalog);
   // The state counts in every decision from now on. Then sweep() must visit each page, and
   // end_sweep() be called.
   void change_state(Slot source, SourceState state);
@@ -47,7 +54,10 @@ class Installer {
   // longer an eligible offer, nor has a successor.
   void install(RoutePage& page, RouteChange change, unsigned prefix_count, Column best);
   void sweep_row(PageId id, RowIndex row);
-  void fit_offers(PrefixGroup group, RowIndex row, Label label);
+  void fit_offers(PrefixGroup group, Label before, Label after);
+  void swap_offer(PrefixGroup alike, Column column, Offer::Words words);
+  void set_offer_among_tails(Slot slot, PrefixGroup group, OfferId offer);
+  void set_offer_in_form_of_rows(Slot slot, PrefixGroup rows, OfferId offer);
   void set_offer_in_rows(Slot slot, PrefixGroup group, OfferId offer);
   void set_listed_offer(Slot slot, PrefixGroup ids, OfferId offer);
   OfferId listed_form(Slot slot, Whereabouts& some, OfferId offer);

@@ -19,8 +19,9 @@ std::expected<Catalog*, ShelvingFault> Installer::add_catalog(const CatalogBody&
       row = table_.annex(id);
       spill(table_.catalogs[first.catalog], first, row);
       add_twin(table_, table_.catalogs[first.catalog], {row, entry_at(first.block, place_of(id))});
-    } else if (!label.empty() && !table_.is_listed(id) && table_.prefixes.label(id).empty()) {
-      add_label(group_of(id), label);
+    } else if (!label.empty() && !table_.is_listed(id) &&
+               (catalog.has_tails || table_.prefixes.label(id).empty())) {
+      set_label(group_of(id), label);
     }
     add_twin(table_, catalog, {row, entry, !is_same_label(label, table_.prefixes.label(row))});
   }
@@ -89,26 +90,28 @@ void Installer::set_listed_offer(Slot slot, PrefixGroup ids, OfferId offer) {
         sets_.set_offer(slot, catalog, some.entries(), listed);
       } else {
         spill(catalog, some, first_of(some.ids));
-        set_offer_in_rows(slot, some.rows, listed);
+        set_offer_in_form_of_rows(slot, some.rows, listed);
       }
     } else {
-      set_offer_in_rows(slot, some.rows, listed);
+      set_offer_in_form_of_rows(slot, some.rows, listed);
     }
     if (listed != OfferId::none && fits) table_.offers.release(listed);
   });
 }
 
-// The offer as a catalog holds it, with a reference. Our own route bears a catalog's name if that
+// The offer as a catalog holds it, with a reference. A route bears a catalog's name if that
 // was cut for it, since announcing it under the name discloses the catalog. It may narrow the
 // prefixes.
 OfferId Installer::listed_form(Slot slot, Whereabouts& some, OfferId offer) {
   const Offer route = table_.offers[offer];
-  if (route.is_labelled() && slot != local_slot) {
+  const bool may_be_cut =
+      slot == local_slot || (route.is_tailed() && !table_.sources[slot].takes_catalogs);
+  if (route.is_labelled() && !may_be_cut) {
     table_.offers.retain(offer);
     return offer;
   }
-  route.replace_lead(0, {}, true, fitted_);
-  if (slot != local_slot) return table_.offers.intern(fitted_);
+  route.without_name(fitted_);
+  if (!may_be_cut) return table_.offers.intern(fitted_);
   Homes homes;
   if (const PrefixMask twins = table_.twins.in_page(some.rows.page); some.keep_alike_in(twins)) {
     some.keep_alike_in(some.rows.prefixes & -some.rows.prefixes);

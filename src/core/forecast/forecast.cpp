@@ -130,7 +130,9 @@ void Forecast::import_offers(const Sample& sample, PrefixMask& alike) {
 void Forecast::import_offer(const Sample& sample, Route live, PrefixMask& alike) {
   Intake& intake = add_intake(live.slot(), live.is_accepted());
   const Future& future = futures_[live.slot()];
-  if (live.is_own() || future.imports_alike) {
+  if (future.imports_alike && live.offer().is_tailed()) {
+    sample.live->copy(live, attributes_, intake.words);  // it may have to meet one that is not
+  } else if (live.is_own() || future.imports_alike) {
     intake.unchanged = live;
   } else if (future.is_up && future.families[family_of(sample)]) {
     sample.live->unpack_received(live, attributes_);

@@ -12,7 +12,9 @@ void Assessor::begin(const ImportProfile& profile, const Attributes& received, P
   current_ = current;
   catalog_ = catalog;
   depends_on_prefix_ = profile.depends_on_prefix();
-  reads_labels_ = profile.reads_labels();
+  reads_labels_ =
+      profile.reads_labels() || (current != OfferId::none ? table_.offers[current].is_tailed()
+                                                          : table_.catalogs[catalog].has_tails);
   judged_class_.reset();
   usual_batch_.reset();
 }
@@ -70,7 +72,7 @@ void Assessor::assess_with(PrefixGroup group, Label label) {
   judged_class_.reset();
   is_for_own_label_ = is_same_label(label, table_.prefixes.label(first_of(group)));
   whole_ = *received_;
-  prepend(label, whole_.communities);
+  add_label_to(whole_, label);
   for_each_class(group, whole_, [&](PrefixGroup part, PrefixClass prefix_class) {
     assign_fitted(part, policy_.judge(*profile_, whole_, fault_, prefix_class));
   });

@@ -14,8 +14,9 @@ class Assessor {
 
   // The profile and the attributes must outlive the calls of assess() that follow. Prefixes for
   // which the outcome is `current` are left alone. Labelled outcomes bear the name of `catalog`.
+  // One of those two must be given.
   void begin(const ImportProfile& profile, const Attributes& received, PathFault fault,
-             OfferId current = OfferId::none, CatalogId catalog = no_catalog);
+             OfferId current, CatalogId catalog);
   // With `is_labelled`, each prefix has a label, which comes before the route's communities.
   void assess(PrefixGroup group, bool is_labelled) {
     if (is_labelled && usual_batch_ == assignments_.batch() &&

@@ -23,6 +23,22 @@ void CatalogCutter::add(std::span<const Prefix> prefixes, Offer offer) {
   label_.clear();
   for (const std::uint32_t community : offer.lead()) label_.u32(community);
   offer.replace_lead(offer.lead().size(), {}, true, kind_.second);
+  pile_up(prefixes);
+}
+
+void CatalogCutter::add_with_tail(std::span<const Prefix> prefixes, Offer offer) {
+  const Offer::Words path = offer.received().path();
+  label_.clear();
+  for (const std::uint32_t community : offer.lead()) label_.u32(community);
+  label_.u32(tail_mark);
+  for (const std::uint32_t asn : path.last(std::min(path.size(), longest_tail_in_a_label))) {
+    label_.u32(asn);
+  }
+  if (Offer{offer.fitted_to(label_.bytes(), kind_.second)}.is_tailed()) pile_up(prefixes);
+}
+
+// With the label and the kind that are in hand.
+void CatalogCutter::pile_up(std::span<const Prefix> prefixes) {
   Pile* pile = nullptr;
   for (const Prefix& prefix : prefixes) {
     if (prefix.length() == 0 || is_listed(prefix)) continue;
@@ -31,7 +47,7 @@ void CatalogCutter::add(std::span<const Prefix> prefixes, Offer offer) {
       pile = &piles_[kind_];
       pile->labels.append(label_.bytes());
     }
-    pile->items.push_back({prefix, static_cast<std::uint8_t>(label_.size()),
+    pile->items.push_back({prefix, static_cast<std::uint16_t>(label_.size()),
                            static_cast<std::uint32_t>(pile->labels.size() - label_.size())});
     if (pile->items.size() == most_entries ||
         (pile->items.size() >= usual_least && may_end_after(prefix))) {
@@ -63,7 +79,8 @@ bool CatalogCutter::finish_some() {
   }
   auto last = piles_.extract(piles_.begin());
   const std::size_t size = last.mapped().items.size();
-  if (size >= block_size || (size >= smallest_remnant && ++remnants_ <= most_remnants)) {
+  const bool is_own = Offer{last.key().second}.source() == local_slot;
+  if (size >= block_size || (is_own && size >= smallest_remnant && ++remnants_ <= most_remnants)) {
     cut(last.key(), last.mapped());
   }
   return false;
@@ -89,6 +106,7 @@ void CatalogCutter::cut(const Kind& kind, Pile& pile) {
     if (!catalog) continue;
     (*catalog)->own_offer = kind.second;
     (*catalog)->idle_rounds = 0;
+    if (body.has_tails) installer_.name_offers(**catalog);
   }
   pile = {};
 }

@@ -1,7 +1,9 @@
 #include "core/import/catalog_importer.hpp"
 
+#include "core/policy/fingerprint.hpp"
 #include "core/table/bundles.hpp"
 #include "core/table/catalog_loads.hpp"
+#include "core/table/tails.hpp"
 
 namespace kestrel {
 namespace {
@@ -28,6 +30,7 @@ CatalogImporter::Outcome CatalogImporter::head(const ImportProfile& profile, Upd
   is_for_each_entry_ =
       !specimen.treat_as_withdraw && (profile.depends_on_prefix() || profile.reads_labels());
   offer_.clear();
+  specimen_ = nullptr;
   if (specimen.treat_as_withdraw) return {};
   specimen.attributes.next_hop = announcement->next_hop;
   specimen.attributes.link_local_next_hop = announcement->link_local_next_hop;
@@ -45,19 +48,63 @@ CatalogImporter::Outcome CatalogImporter::take(Slot source, CatalogId catalog,
   if (record.kind != RecordKind::withdraw) {
     if (profile_ == nullptr) return malformed_catalogs("an announcement has no head");
     change.family = family_;
+    if (specimen_ != nullptr && table_.catalogs[catalog].has_tails) return take_by_class(change);
     if (is_for_each_entry_) return assess_each_entry(change);
     if (!offer_.empty()) {
       Offer::name_after(catalog, offer_);
       change.ticket = assignments_.use(assignments_.ticket_for(offer_));
     }
   }
+  return add(change);
+}
+
+CatalogImporter::Outcome CatalogImporter::add(const Change& change) {
   changes_.push_back(change);
   return changes_.size() < most_changes ? Outcome{} : store_changes();
 }
 
+// Of the rules that no filter can override, only the one on loops reads a tail.
+LabelClasses CatalogImporter::classes_for_policy(const Catalog& catalog) const {
+  const Filter* filter = profile_->filter.get();
+  if (filter != nullptr && !filter->depends_on_label()) filter = nullptr;
+  Fingerprint policy;
+  policy.add(profile_->own_asn, filter != nullptr ? filter->fingerprint() : 0);
+  policy.add_each(profile_->other_asns);
+  const auto is_ours = [this](std::uint32_t asn) {
+    return Asn{asn} == profile_->own_asn || std::ranges::count(profile_->other_asns, Asn{asn}) != 0;
+  };
+  return classes_of(table_, catalog, policy.value(),
+                    [is_ours, filter](LabelParts label) -> std::optional<std::uint64_t> {
+                      if (std::ranges::any_of(words_in(label.tail), is_ours)) return std::nullopt;
+                      return filter != nullptr ? filter->classify(label) : 0;
+                    });
+}
+
+// The policy runs on a whole route, once for each class of labels.
+CatalogImporter::Outcome CatalogImporter::take_by_class(Change change) {
+  classes_.push_back(classes_for_policy(table_.catalogs[change.catalog]));
+  for (const auto& [entries, example] : *classes_.back()) {
+    change.among = &entries;
+    if (!example.empty()) {
+      received_ = specimen_->attributes;
+      add_label_to(received_, example);
+      const Offer judged{policy_.judge(*profile_, received_, specimen_->path_fault, {})};
+      [[maybe_unused]] const Offer tailed{judged.fitted_to(example, fitted_)};
+      assert(tailed.is_tailed());
+      Offer::name_after(change.catalog, fitted_);
+      change.ticket = assignments_.use(assignments_.ticket_for(fitted_));
+    }
+    const Outcome outcome = example.empty() ? assess_each_entry(change) : add(change);
+    if (!outcome) return outcome;
+  }
+  return {};
+}
+
 CatalogImporter::Outcome CatalogImporter::end_message() {
   profile_ = nullptr;
-  return store_changes();
+  const Outcome outcome = store_changes();
+  classes_.clear();
+  return outcome;
 }
 
 CatalogImporter::Outcome CatalogImporter::decode(const Change& change, EntrySet& entries) const {
@@ -66,6 +113,7 @@ CatalogImporter::Outcome CatalogImporter::decode(const Change& change, EntrySet&
     return malformed_catalogs("a catalog is not of its head's family");
   }
   if (!change.set.decode(catalog.size, entries)) return malformed_catalogs("a set is faulty");
+  if (change.among != nullptr) entries &= *change.among;
   return {};
 }
 
@@ -101,7 +149,7 @@ void CatalogImporter::store(const Change& change, EntrySet& entries) {
 void CatalogImporter::assign_odd_twin(const Catalog& catalog, Twin twin, Ticket ticket) {
   if (ticket != Ticket::withdrawal) {
     const Label label = table_.prefixes.label(catalog.place_of_entry(twin.entry));
-    const Offer whole{Offer{assignments_.words_of(ticket)}.replace_lead(0, label, false, whole_)};
+    const Offer whole{Offer{assignments_.words_of(ticket)}.spelled_out(label, whole_)};
     ticket = assignments_.ticket_for(whole.fitted_to(table_.prefixes.label(twin.row), fitted_));
   }
   assignments_.add(group_of(twin.row), ticket);

@@ -49,9 +49,13 @@ class CatalogImporter {
     EncodedSet set;
     Ticket ticket = Ticket::withdrawal;
     CatalogId catalog = no_catalog;
-    std::optional<Family> family;  // of its head
+    std::optional<Family> family;          // of its head
+    const StoredEntries* among = nullptr;  // if it is only for one class of the set's entries
   };
 
+  Outcome add(const Change& change);
+  Outcome take_by_class(Change change);
+  [[nodiscard]] LabelClasses classes_for_policy(const Catalog& catalog) const;
   Outcome store_changes();
   void store(const Change& change, EntrySet& entries);
   void assign_odd_twin(const Catalog& catalog, Twin twin, Ticket ticket);
@@ -71,7 +75,8 @@ class CatalogImporter {
   std::vector<std::uint32_t> offer_;  // otherwise. Empty if it stands for a withdrawal
   Slot source_ = local_slot;
   std::vector<Change> changes_;
-  const Update* specimen_ = nullptr;
+  std::vector<LabelClasses> classes_;  // that the changes point into
+  const Update* specimen_ = nullptr;   // null if it stands for a withdrawal
   std::vector<std::uint32_t> whole_;
   std::vector<std::uint32_t> fitted_;
   Attributes received_;

@@ -120,7 +120,7 @@ void OfferBatch::enter_sets(Progress& progress, const Run& run) {
       if ((bare & ~run.new_prefixes) == 0) {
         table_.prefixes.add_label({run.page, bare}, lead);  // nothing refers to them yet
       } else {
-        installer_.add_label({run.page, bare}, lead);
+        installer_.set_label({run.page, bare}, lead);
       }
       cursor = PageLabels::Cursor{labels};
       usual |= bare;

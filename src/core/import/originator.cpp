@@ -213,7 +213,7 @@ std::vector<std::uint32_t> Originator::own_offer(const Prefix& prefix) const {
   if (offer == OfferId::none) return {};
   const Offer stored = table_.offers[offer];
   std::vector<std::uint32_t> whole;
-  stored.replace_lead(0, stored.is_labelled() ? table_.prefixes.label(id) : Label{}, false, whole);
+  stored.spelled_out(table_.prefixes.label(id), whole);
   return whole;
 }
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/table/tails.hpp"
+
 namespace kestrel {
 namespace {
 
@@ -31,9 +33,11 @@ Blame Blames::blame() const {
   return now_ < blamed_until_ ? Blame{asn_, now_ < several_until_} : Blame{};
 }
 
-bool Blames::spares(Offer route) const {
+bool Blames::spares(const Table& table, Offer route) const {
   return now_ < blamed_until_ && now_ >= several_until_ &&
-         std::ranges::count(route.attributes().path(), std::to_underlying(asn_)) == 0;
+         std::ranges::count(route.attributes().path(), std::to_underlying(asn_)) == 0 &&
+         !(route.is_tailed() && (route.catalog() == no_catalog ||
+                                 is_in_a_tail(table, table.catalogs[route.catalog()], asn_)));
 }
 
 }  // namespace kestrel

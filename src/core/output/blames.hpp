@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "core/base/time.hpp"
-#include "core/table/offer.hpp"
+#include "core/table/table.hpp"
 #include "core/wire/catalog_records.hpp"
 
 namespace kestrel {
@@ -28,7 +28,7 @@ class Blames {
     return now_ < blamed_until_ || now_ < losses_in(catalog).recent_until;
   }
   // There is just one culprit, and the route does not pass through it.
-  [[nodiscard]] bool spares(Offer route) const;
+  [[nodiscard]] bool spares(const Table& table, Offer route) const;
 
  private:
   struct Losses {

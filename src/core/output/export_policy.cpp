@@ -55,6 +55,14 @@ bool ExportProfile::encodes_like(const ExportProfile& other) const {
   return key(*this) == key(other) && are_equal(server, other.server);
 }
 
+std::optional<std::uint64_t> ExportProfile::classify(LabelParts label) const {
+  const auto is_removed = [](std::uint32_t asn) { return is_private(Asn{asn}); };
+  if (remove_private_as && std::ranges::any_of(words_in(label.tail), is_removed)) {
+    return std::nullopt;
+  }
+  return filter ? filter->classify(label) : 0;
+}
+
 Verdict ExportedRoute::rewrite(const Table& table, OfferId offer, Family family,
                                const ExportProfile& profile, PrefixClass prefix_class, Label label,
                                unsigned prepends) {
@@ -117,6 +125,16 @@ Verdict ExportedRoute::encode(const Table& table, OfferId offer, Family family,
   if (verdict.accepted) {
     message_.set(attributes_, family, profile.four_byte_as);
     room_ = profile.message_limit - std::min(profile.message_limit, message_.size());
+  }
+  return verdict;
+}
+
+Verdict ExportedRoute::encode_head(const Table& table, OfferId offer, Family family,
+                                   const ExportProfile& profile, Label label) {
+  const Verdict verdict = rewrite(table, offer, family, profile, {}, label);
+  if (verdict.accepted) {
+    take_label_from(attributes_, label);
+    message_.set(attributes_, family, profile.four_byte_as);
   }
   return verdict;
 }

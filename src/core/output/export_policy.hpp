@@ -54,6 +54,8 @@ struct ExportProfile {
   [[nodiscard]] PrefixClass classify(const Prefix& prefix, const Attributes& attributes) const {
     return depends_on_prefix() ? filter->classify(prefix, attributes, roas.get()) : PrefixClass{};
   }
+  // See Filter::classify().
+  [[nodiscard]] std::optional<std::uint64_t> classify(LabelParts label) const;
   // Whether any route gives both the same bytes, but for the value of the next hop.
   [[nodiscard]] bool encodes_like(const ExportProfile& other) const;
 };
@@ -63,12 +65,16 @@ struct ExportProfile {
 class ExportedRoute {
  public:
   // Sets the attributes, or says why the filter refuses. The label may be left out, to be added
-  // later, unless the profile reads labels. `prepends` are those that a client's route asks for.
+  // later, unless the profile reads labels or the offer is tailed. `prepends` are those that a
+  // client's route asks for.
   Verdict rewrite(const Table& table, OfferId offer, Family family, const ExportProfile& profile,
                   PrefixClass prefix_class, Label label = {}, unsigned prepends = 0);
   // The same, and encodes them too.
   Verdict encode(const Table& table, OfferId offer, Family family, const ExportProfile& profile,
                  PrefixClass prefix_class, Label label = {}, unsigned prepends = 0);
+  // For a tailed offer: encodes all but the label, which the profile must leave as it is.
+  Verdict encode_head(const Table& table, OfferId offer, Family family,
+                      const ExportProfile& profile, Label label);
 
   [[nodiscard]] const Attributes& attributes() const { return attributes_; }
   [[nodiscard]] const UpdateTemplate& message() const { return message_; }

@@ -74,7 +74,9 @@ void ExportRevision::revise_for_clients(Table& table, Outbox& outbox, PageId id,
 }
 
 PrefixMask ExportRevision::changed_prefixes(const Table& table, PrefixGroup group, OfferId offer) {
-  if (!table.offers[offer].is_labelled() || !(before_.reads_labels() || after_.reads_labels())) {
+  const bool is_read =
+      table.offers[offer].is_tailed() || before_.reads_labels() || after_.reads_labels();
+  if (!table.offers[offer].is_labelled() || !is_read) {
     return changed_prefixes(table, group, offer, {});
   }
   PrefixMask changed = 0;

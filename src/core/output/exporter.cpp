@@ -324,7 +324,7 @@ void Exporter::clear_deadlines() {
 
 void Exporter::advance_marking(BankState& bank, std::size_t rows_in_a_slice) {
   if (bank.marking == Marking{}) bank.marking = std::exchange(bank.requested, {});
-  if (bank.marking == Marking{}) return;
+  if (bank.marking == Marking{} || is_resending_delayed_) return;
   const auto mark = [&](PageId id) { mark_page(bank.outbox, bank.marking, id); };
   if (!bank.walk.advance(table_, mark, rows_in_a_slice)) return;
   bank.outbox.end_joining(bank.marking.resend.ipv4 & bank.marking.resend.ipv6);

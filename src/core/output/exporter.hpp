@@ -57,6 +57,8 @@ class Exporter : public TableObserver {
 
   // Does one slice of marking and ends the holds that are due. Says when to call again.
   Instant run(Instant now, std::size_t rows_in_a_slice);
+  // Meanwhile a new recipient, or one that asks, is not sent the table.
+  void delay_resending(bool is_delayed) { is_resending_delayed_ = is_delayed; }
   // Appends one round of messages for each recipient whose buffer is empty.
   // `filled` hears of each bank in turn, and must send its shared messages before the next call.
   void fill(bool additions_wait, std::size_t rows_in_a_slice,
@@ -152,6 +154,7 @@ class Exporter : public TableObserver {
   Instant now_;
   bool has_new_import_policy_ = false;
   Instant revising_since_ = never;
+  bool is_resending_delayed_ = false;
   ExportedRoute before_;
   ExportedRoute after_;
 };

@@ -40,6 +40,9 @@ std::expected<const Attributes*, std::string_view> Exporter::preview(Slot slot, 
     return std::unexpected(bank.why_excluded(table_, offer, family, position_of(slot)));
   }
   const Label label = table_.prefixes.label(id);
+  if ((bank.on_tail(label) & mask_of(slot)) != 0 && table_.offers[offer].is_tailed()) {
+    return std::unexpected("the neighbor's AS is in the path");
+  }
   PrefixClass prefix_class{};
   if (export_profile->depends_on_prefix()) {
     Attributes unfiltered;

@@ -79,7 +79,7 @@ bool Holds::is_doubtful_fallback(const RouteChange& change) const {
 void Holds::hold_named(RowRef row, Cause cause, bool is_blamed) {
   RoutePage& page = table_.page(row.page);
   const Offer route = table_.offers[page.installed(row.row)];
-  if (route.source() == local_slot || (is_blamed && blames_.spares(route))) {
+  if (route.source() == local_slot || (is_blamed && blames_.spares(table_, route))) {
     if (page.hold(row.row).is_open()) confirm(row);
   } else if (can_ask_about(row)) {
     keep_back(row, Stage::unasked, cause);

@@ -179,6 +179,12 @@ SlotMask Recipients::on_path(Offer offer) const {
   return mask;
 }
 
+SlotMask Recipients::on_tail(Label label) const {
+  SlotMask mask = 0;
+  for (const std::uint32_t asn : words_in(parts_of(label).tail)) mask |= in_as(Asn{asn});
+  return mask;
+}
+
 SlotMask Recipients::in_as(Asn asn) const {
   if (!masks_.asn_hashes[short_hash(std::to_underlying(asn))]) return 0;
   const auto found = external_by_asn_.find(std::to_underlying(asn));

@@ -57,6 +57,8 @@ class Recipients {
   [[nodiscard]] SlotMask clients() const { return masks_.clients; }
   [[nodiscard]] SlotMask filtered_clients() const { return masks_.filtered_clients; }
   [[nodiscard]] SlotMask in_as(Asn asn) const;
+  // Those in the audience of a tailed offer who still must not get it for a prefix with this label.
+  [[nodiscard]] SlotMask on_tail(Label label) const;
   // External, no client, and without an export filter.
   [[nodiscard]] SlotMask plain_external() const { return masks_.plain_external; }
   // The recipients that can share an encoding.

@@ -20,6 +20,9 @@ bool UpdateWriter::announce(RowRef row, SlotMask targets) {
   const CatalogId catalog =
       page.holds_bundles() ? table_.catalogs.role(row.page).catalog : catalog_;
   if (catalog != no_catalog) targets &= ~name_catalog(table_.catalogs[catalog], targets);
+  if (targets != 0 && catalog != no_catalog && is_tailed_) {
+    targets = announce_tailed(row, table_.catalogs[catalog], targets);
+  }
   if (targets == 0) return true;
   if (page.holds_bundles()) return announce_bundle(row, targets);
   announce_route(row.page, row.row, targets, recipients_.clients());
@@ -184,6 +187,8 @@ void UpdateWriter::start_route(OfferId offer, Family family, unsigned prepends) 
   if (offer != OfferId::none && table_.offers[offer].assessment().is_steered())
     audience_ &= Steering{recipients_, table_.offers[offer]}.with_prepends(prepends);
   is_labelled_ = offer != OfferId::none && table_.offers[offer].is_labelled();
+  is_tailed_ = is_labelled_ && table_.offers[offer].is_tailed();
+  heads_ = {};
   encoded_ = spelling_ = discerning_ = 0;
   if (encodings_.size() < recipients_.kinds().size()) encodings_.resize(recipients_.kinds().size());
 }
@@ -208,6 +213,7 @@ SlotMask UpdateWriter::encode_for(SlotMask targets, PrefixGroup& group) {
     }
     accepted |= asking;
   }
+  if (is_tailed_) accepted &= ~recipients_.on_tail(table_.prefixes.label(first_of(group)));
   return accepted;
 }
 
@@ -217,7 +223,8 @@ void UpdateWriter::encode(SlotMask kind, Encoding& encoding, PrefixGroup& group)
   const bool is_encoded = (encoded_ & kind) != 0;
   if (is_encoded && !profile.filter && !encoding.is_for_one_label) [[likely]]
     return;
-  if (!is_encoded) encoding.is_for_one_label = is_labelled_ && profile.reads_labels();
+  if (!is_encoded)
+    encoding.is_for_one_label = is_tailed_ || (is_labelled_ && profile.reads_labels());
   Label label;
   if (encoding.is_for_one_label) {
     label = PageLabels::Cursor{table_.prefixes.labels(group.page)}.narrow(group.prefixes);

@@ -7,6 +7,7 @@
 #include "core/output/client_routes.hpp"
 #include "core/output/deliveries.hpp"
 #include "core/output/shared_messages.hpp"
+#include "core/output/tailed_heads.hpp"
 
 namespace kestrel {
 
@@ -60,6 +61,14 @@ class UpdateWriter {
     Label label;
     std::uint64_t number = 0;  // no other has had it
     Block block;
+    TailedHeads heads;
+  };
+  // The kinds whose heads are those of the route being announced, for this catalog.
+  struct Heads {
+    const Catalog* catalog = nullptr;
+    SlotMask encoded = 0;
+    SlotMask headed = 0;
+    SlotMask refused = 0;
   };
   // Rows of one page that go to the same recipients. Together they are in the order of their ids,
   // which is the order that a neighbor expects.
@@ -104,7 +113,12 @@ class UpdateWriter {
   SlotMask name_catalog(const Catalog& catalog, SlotMask targets);
   SlotMask introduce(const Catalog& catalog, OfferId offer, SlotMask strangers);
   void add_named(const Catalog& catalog, const EntrySet& entries, SlotMask recipients);
+  // For rows whose route bears a catalog's name.
+  [[nodiscard]] EntrySet entries_at(PrefixGroup rows);
+  void encode_heads(const Catalog& catalog, SlotMask targets);
+  SlotMask taking_all_tails(const Catalog& catalog, SlotMask strangers);
   // These return the recipients for whom it must be spelled out.
+  SlotMask announce_tailed(RowRef row, const Catalog& catalog, SlotMask targets);
   SlotMask announce_by_name(PrefixGroup rows, SlotMask recipients);
   SlotMask withdraw_by_name(PrefixGroup rows, SlotMask recipients);
   void write_withdrawn_entries();
@@ -144,6 +158,8 @@ class UpdateWriter {
   std::vector<Encoding> encodings_;
   Attributes unfiltered_;
   bool is_labelled_ = false;
+  bool is_tailed_ = false;
+  Heads heads_;
   SlotMask spelling_ = 0;    // the kinds whose encoding cannot be a head
   SlotMask discerning_ = 0;  // those that may need another for other prefixes
   std::uint64_t encoding_count_ = 0;

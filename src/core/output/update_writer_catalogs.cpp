@@ -38,9 +38,7 @@ void UpdateWriter::add_share(SlotMask recipients, const EntrySet& entries) {
   (same != shares_.end() ? *same : shares_.emplace_back(recipients)).entries |= entries;
 }
 
-SlotMask UpdateWriter::announce_by_name(PrefixGroup rows, SlotMask recipients) {
-  const SlotMask by_name = recipients & names_.knowing(catalog_) & ~spelling_;
-  if (by_name == 0) return recipients;
+EntrySet UpdateWriter::entries_at(PrefixGroup rows) {
   EntrySet entries;
   if (const PageRole role = table_.catalogs.role(rows.page); role.catalog == catalog_) {
     entries.add(role.block, rows.prefixes);
@@ -49,7 +47,12 @@ SlotMask UpdateWriter::announce_by_name(PrefixGroup rows, SlotMask recipients) {
       entries.add(table_.twins.leave_by(prefix_id(rows.page, place), catalog_).value());
     }
   }
-  add_named(table_.catalogs[catalog_], entries, by_name);
+  return entries;
+}
+
+SlotMask UpdateWriter::announce_by_name(PrefixGroup rows, SlotMask recipients) {
+  const SlotMask by_name = recipients & names_.knowing(catalog_) & ~spelling_;
+  if (by_name != 0) add_named(table_.catalogs[catalog_], entries_at(rows), by_name);
   return recipients & ~by_name;
 }
 
@@ -110,8 +113,13 @@ void UpdateWriter::flush_named() {
     const SlotMask members = recipients_.kinds()[kind] & left;
     if (members == 0) continue;
     left &= ~members;
-    catalogs_.announce(*named_.catalog, named_.entries, encodings_[kind].route,
-                       encodings_[kind].number, members);
+    const auto announce = [&](const EntrySet& part, const ExportedRoute& head,
+                              std::uint64_t number) {
+      catalogs_.announce(*named_.catalog, part, head, number, members);
+    };
+    const Encoding& encoding = encodings_[kind];
+    is_tailed_ ? encoding.heads.for_each(named_.entries, announce)
+               : announce(named_.entries, encoding.route, encoding.number);
   }
   named_.entries.clear();
 }
@@ -142,8 +150,8 @@ SlotMask UpdateWriter::introduce(const Catalog& catalog, OfferId offer, SlotMask
       allowed &= recipients_.audience(table_, other.id, catalog.family);
     }
   }
-  SlotMask passing = allowed;
-  for (EntrySet rest = EntrySet::all(catalog.size); !rest.empty() && passing != 0;) {
+  SlotMask passing = is_tailed_ ? taking_all_tails(catalog, allowed) : allowed;
+  for (EntrySet rest = EntrySet::all(catalog.size); !rest.empty() && passing != 0 && !is_tailed_;) {
     PrefixGroup places = first_block(catalog, rest);
     passing = encode_for(passing, places) & ~spelling_;
     if ((passing & discerning_) == 0) break;
@@ -166,6 +174,10 @@ void UpdateWriter::withdraw_bundle(RowRef row, SlotMask targets) {
 
 void UpdateWriter::withdraw_bundle_if_refused(RowRef row, SlotMask targets) {
   const Catalog& catalog = table_.catalog_of(row.page);
+  if (is_tailed_) {
+    encode_heads(catalog, targets);
+    targets &= ~heads_.headed;
+  }
   shares_.clear();
   for (EntrySet rest{table_.bundle(row).entries}; !rest.empty();) {
     PrefixGroup places = first_block(catalog, rest);

@@ -6,7 +6,7 @@
 #include <span>
 #include <string_view>
 
-#include "core/base/attributes.hpp"
+#include "core/base/label.hpp"
 
 namespace kestrel {
 
@@ -54,6 +54,12 @@ class Filter {
   [[nodiscard]] virtual bool uses_rpki() const = 0;
   // False when no rule changes standard (RFC 1997) communities, or reads any but 65535:x.
   [[nodiscard]] virtual bool touches_communities() const = 0;
+  // False when every label has class 0.
+  [[nodiscard]] virtual bool depends_on_label() const = 0;
+  // Routes that differ only in labels of one class get the same verdict and the same changes, which
+  // leave the labels as they are. Nothing if that cannot be said of this label. It must have a
+  // tail.
+  [[nodiscard]] virtual std::optional<std::uint64_t> classify(LabelParts label) const = 0;
   // `roas` is null if there is no RPKI data, and none is awaited.
   [[nodiscard]] virtual PrefixClass classify(const Prefix& prefix, const Attributes& attributes,
                                              const RoaTable* roas) const = 0;

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "core/policy/fingerprint.hpp"
+#include "core/policy/label_tests.hpp"
 #include "core/policy/rule_difference.hpp"
 
 namespace kestrel {
@@ -22,6 +23,7 @@ class RuleFilter final : public Filter {
       }
       touches_communities_ |= rule->touches_standard_communities();
       steps_.push_back(compile(*rule));
+      label_tests_.add(*rule);
     }
     fingerprint_ = hash.value();
   }
@@ -31,6 +33,10 @@ class RuleFilter final : public Filter {
   [[nodiscard]] bool depends_on_prefix() const override { return !prefix_tests_.empty(); }
   [[nodiscard]] bool uses_rpki() const override { return rpki_bits_ != 0; }
   [[nodiscard]] bool touches_communities() const override { return touches_communities_; }
+  [[nodiscard]] bool depends_on_label() const override { return !label_tests_.empty(); }
+  [[nodiscard]] std::optional<std::uint64_t> classify(LabelParts label) const override {
+    return label_tests_.classify(label);
+  }
   [[nodiscard]] std::uint64_t fingerprint() const override { return fingerprint_; }
 
   [[nodiscard]] std::optional<AffectedRoutes> differences_from(
@@ -152,6 +158,7 @@ class RuleFilter final : public Filter {
   std::vector<std::uint64_t> prefix_tests_;  // their fingerprints, in the order of their bits
   std::vector<std::pair<const PrefixList*, std::uint64_t>> lists_;
   std::vector<Gate> gates_;
+  LabelTests label_tests_;
   std::array<std::uint64_t, 3> bits_of_validity_{};
   std::uint64_t rpki_bits_ = 0;
   bool touches_communities_ = false;

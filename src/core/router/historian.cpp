@@ -12,11 +12,6 @@ constexpr std::size_t longest_path = 64;
 
 bool is_loss(Cause cause) { return cause == Cause::session_lost || cause == Cause::link_suspect; }
 
-std::optional<Event::Path> copy_unless_long(std::span<const std::uint32_t> path) {
-  if (path.size() > longest_path) return std::nullopt;
-  return Event::Path{path.begin(), path.end()};
-}
-
 }  // namespace
 
 Historian::Historian(Router& router) : router_{router}, rib_{router.rib()} {
@@ -36,6 +31,7 @@ void Historian::routes_changed(RouteChange change, std::span<const PrefixGroup> 
     log_.skip(now);
     return;
   }
+  changing_ = groups;
   Key key = key_of(change);
   const Slot successor = source_of(change.after);
   if (!is_flooded) key.successor = successor;
@@ -78,16 +74,33 @@ bool Historian::is_open(const OpenEvent& open) const {
 }
 
 Slot Historian::source_of(OfferId offer) const {
-  return offer == OfferId::none ? local_slot : Route{rib_.table(), offer}.slot();
+  return offer == OfferId::none ? local_slot : rib_.table().offers[offer].source();
 }
 
-std::span<const std::uint32_t> Historian::path_of(OfferId offer) const {
-  if (offer == OfferId::none) return {};
-  return Route{rib_.table(), offer}.path();
+// Nothing if it is long, or if the changing prefixes have several.
+std::optional<Event::Path> Historian::path_of(OfferId offer) const {
+  if (offer == OfferId::none) return Event::Path{};
+  const Table& table = rib_.table();
+  const Route route{table, offer, first_of(changing_.front())};
+  const auto has_same_label = [&](PrefixGroup group) {
+    PrefixMask alike = group.prefixes;
+    const Label label = PageLabels::Cursor{table.prefixes.labels(group.page)}.narrow(alike);
+    return alike == group.prefixes &&
+           is_same_label(label, table.prefixes.label(first_of(changing_.front())));
+  };
+  if (route.offer().is_tailed() && !std::ranges::all_of(changing_, has_same_label)) {
+    return std::nullopt;
+  }
+  const Route::Path path = route.path();
+  if (path.size() > longest_path) return std::nullopt;
+  return Event::Path{path.begin(), path.end()};
 }
 
 bool Historian::differs(const std::optional<Event::Path>& path, OfferId offer) const {
-  return path && !std::ranges::equal(*path, path_of(offer));
+  if (!path || offer == OfferId::none) return path && !path->empty();
+  const Offer route = rib_.table().offers[offer];
+  return route.is_tailed() ? path != path_of(offer)
+                           : !std::ranges::equal(*path, route.attributes().path());
 }
 
 std::optional<Address> Historian::address_of(Slot slot) const {
@@ -123,8 +136,8 @@ Event Historian::describe(Key key, const RouteChange& change) const {
   Event event{.time = router_.time(), .cause = key.cause, .kind = key.kind};
   event.neighbor = address_of(key.slot);
   event.successor = address_of(source_of(change.after));
-  event.path = copy_unless_long(path_of(change.after));
-  event.former_path = copy_unless_long(path_of(change.before));
+  event.path = path_of(change.after);
+  event.former_path = path_of(change.before);
   if (!is_loss(key.cause)) return event;
   const Neighbor* neighbor = router_.neighbor_at(key.slot);
   if (neighbor == nullptr || neighbor->config().session.address != event.neighbor) {

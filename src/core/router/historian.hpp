@@ -50,7 +50,7 @@ class Historian : private TableObserver, private NeighborObserver {
 
   [[nodiscard]] bool is_open(const OpenEvent& open) const;
   [[nodiscard]] Slot source_of(OfferId offer) const;
-  [[nodiscard]] std::span<const std::uint32_t> path_of(OfferId offer) const;
+  [[nodiscard]] std::optional<Event::Path> path_of(OfferId offer) const;
   [[nodiscard]] bool differs(const std::optional<Event::Path>& path, OfferId offer) const;
   [[nodiscard]] std::optional<Address> address_of(Slot slot) const;
   void begin(OpenEvent& open, Key key, const RouteChange& change);
@@ -61,7 +61,8 @@ class Historian : private TableObserver, private NeighborObserver {
   Router& router_;
   const Rib& rib_;
   ChangeLog log_;
-  std::array<OpenEvent, 64> open_;  // by a hash of the key
+  std::array<OpenEvent, 64> open_;         // by a hash of the key
+  std::span<const PrefixGroup> changing_;  // while it hears of them
   OpenEvent freeing_;
   std::uint64_t changes_at_freeing_ = 0;
   RateLimit details_{32, Milliseconds{20}};

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "core/router/catalog_reader.hpp"
+#include "core/table/tails.hpp"
 
 namespace kestrel {
 
@@ -164,7 +165,7 @@ LimitUse Neighbor::tightest_limit(const NeighborConfig& config) const {
 
 std::optional<std::string> Neighbor::excess_of_origins(const NeighborConfig& config) const {
   if (!config.max_origins || !is_established() ||
-      parts_.rib.table().offers.origins().count(slot_) <= *config.max_origins) {
+      !has_more_origins_than(parts_.rib.table(), slot_, *config.max_origins)) {
     return std::nullopt;
   }
   return fmt::format(
@@ -185,7 +186,8 @@ void Neighbor::session_established(Instant now) {
                 .relationship = config_.session.relationship,
                 .reflector_client = config_.reflector_client,
                 .grace = connection.agreement.hold_time + Seconds{5},
-                .last_heard = now};
+                .last_heard = now,
+                .takes_catalogs = connection.agreement.catalogs};
   if (parts_.rib.kernel()) source.costs = parts_.rib.kernel()->source_up(slot_, config_.session);
   parts_.rib.add_neighbor(source,
                           make_import_profile(parts_.settings, config_, slot_, connection, false),

@@ -41,6 +41,7 @@ void Rib::add_neighbor(const Source& source, ImportProfile import_profile, Recip
   table_.sources[slot] = source;
   import_profiles_[slot] = std::move(import_profile);
   exporter_.add_recipient(slot, std::move(recipient));
+  cutter_.sources_changed();
 }
 
 void Rib::remove_neighbor(Slot slot, Instant now) {
@@ -53,6 +54,7 @@ void Rib::remove_neighbor(Slot slot, Instant now) {
   to_reassess_.erase(slot);
   if (reassessing_.empty()) reassessment_ = {};
   sweeper_.change_state(slot, SourceState::lost);
+  cutter_.sources_changed();
 }
 
 void Rib::set_state(Slot slot, SourceState wanted) {
@@ -88,6 +90,8 @@ Instant Rib::run(Instant now, std::size_t rows_in_a_slice) {
   installer_.commit();
   if (has_new_policy_) exporter_.note_new_import_policy();
   work_ = Work::offers;
+  cutter_.run();
+  exporter_.delay_resending(cutter_.is_walking());
   exporter_.end_event();
   const Instant kernel_due = kernel_ ? kernel_->advance(now) : never;
   if (kernel_) {
@@ -100,8 +104,8 @@ Instant Rib::run(Instant now, std::size_t rows_in_a_slice) {
   const Instant tidy_due =
       std::min(table_.tidy(now, rows_in_a_slice / 2, std::bind_front(&Rib::may_free, this)),
                table_.offers.tidy(now, rows_in_a_slice));
-  const bool is_busy =
-      sweeper_.is_busy() || originator_.is_busy() || !reassessing_.empty() || !to_reassess_.empty();
+  const bool is_busy = sweeper_.is_busy() || cutter_.is_walking() || originator_.is_busy() ||
+                       !reassessing_.empty() || !to_reassess_.empty();
   return is_busy ? now : std::min({kernel_due, exporter_due, catalogs_due, tidy_due});
 }
 

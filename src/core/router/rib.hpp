@@ -6,6 +6,7 @@
 
 #include "core/fib/kernel_table.hpp"
 #include "core/import/catalog_fetcher.hpp"
+#include "core/import/customer_cutter.hpp"
 #include "core/import/importer.hpp"
 #include "core/import/originator.hpp"
 #include "core/output/exporter.hpp"
@@ -80,6 +81,7 @@ class Rib {
   Installer installer_{table_};
   Importer importer_{table_, installer_};
   Originator originator_{table_, installer_};
+  CustomerCutter cutter_{table_, installer_};
   Exporter exporter_{table_};
   CatalogFetcher fetcher_{table_, installer_, std::bind_front(&Exporter::owe_reply, &exporter_)};
   Instant next_drop_ = never;

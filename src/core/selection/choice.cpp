@@ -4,6 +4,9 @@ namespace kestrel {
 
 Choice::Choice(const Table& table, PrefixGroup among) : table_{&table}, group_{among} {
   if (!table.page(among.page).has_ids()) return;
+  if (table.prefixes.has_tails(among.page)) {
+    PageLabels::Cursor{table.prefixes.labels(among.page)}.narrow(among.prefixes);
+  }
   Whereabouts some = whereabouts_of(table, among);
   state_ = keep_one_state(table, some);
   is_in_sets_ = some.is_in_sets();

@@ -95,7 +95,9 @@ class Choice {
     if (is_in_sets_) return {gathered_.data(), gathered_.size()};
     return has_state() ? page().offers(state_.row) : OfferIds{};
   }
-  [[nodiscard]] Route route_at(Column column) const { return {*table_, OfferId{offers()[column]}}; }
+  [[nodiscard]] Route route_at(Column column) const {
+    return {*table_, OfferId{offers()[column]}, first_of(group_)};
+  }
   [[nodiscard]] std::optional<Route> route_in(Column column) const {
     if (column == no_column || OfferId{offers()[column]} == OfferId::none) return std::nullopt;
     return route_at(column);

@@ -8,7 +8,11 @@ namespace kestrel {
 // Its other attributes are read through a `UniformChoice`. It is valid until the table changes.
 class Route {
  public:
-  Route(const Table& table, OfferId id) : table_{&table}, id_{id} {}
+  using Path = boost::container::small_vector<std::uint32_t, 16>;
+
+  // The path is that for the prefix `example`.
+  Route(const Table& table, OfferId id, PrefixId example)
+      : table_{&table}, id_{id}, example_{example} {}
 
   [[nodiscard]] Slot slot() const { return offer().source(); }
   [[nodiscard]] const Source& source() const { return table_->sources[slot()]; }
@@ -23,7 +27,14 @@ class Route {
   [[nodiscard]] bool discards() const { return assessment().discards; }
   // By import. Whether it can be installed also depends on its source.
   [[nodiscard]] bool is_accepted() const { return offer().is_eligible(); }
-  [[nodiscard]] std::span<const std::uint32_t> path() const { return offer().attributes().path(); }
+  [[nodiscard]] Path path() const {
+    const Offer::Words head = offer().attributes().path();
+    Path path{head.begin(), head.end()};
+    if (!offer().is_tailed()) return path;
+    const Label label = table_->prefixes.label(example_);
+    std::ranges::copy(words_in(parts_of(label).tail), std::back_inserter(path));
+    return path;
+  }
   [[nodiscard]] GivenHop next_hop() const { return source().next_hop_of(offer()); }
   // The metric of the host's route to the next hop.
   [[nodiscard]] std::uint32_t cost() const { return source().cost_of(offer()); }
@@ -32,11 +43,13 @@ class Route {
   [[nodiscard]] OfferId id() const { return id_; }
   [[nodiscard]] Offer offer() const { return table_->offers[id_]; }
 
-  bool operator==(const Route&) const = default;
+  // Of routes for one prefix.
+  bool operator==(const Route& other) const { return id_ == other.id_; }
 
  private:
   const Table* table_;
   OfferId id_;
+  PrefixId example_;
 };
 
 }  // namespace kestrel

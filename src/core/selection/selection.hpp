@@ -50,10 +50,11 @@ class Selection {
   [[nodiscard]] UniformChoice choice_for(PrefixId id) const {
     return UniformChoice{Choice{*table_, group_of(id)}};
   }
-  // What was installed before the change. Valid only while an observer hears of it.
+  // What was installed before the change, for the first prefix of its group. Valid only while an
+  // observer hears of it.
   [[nodiscard]] std::optional<Route> route_before(const RouteChange& change) const {
     if (change.before == OfferId::none) return std::nullopt;
-    return Route{*table_, change.before};
+    return Route{*table_, change.before, first_of(change.group)};
   }
   // Nothing unless somebody offers the prefix.
   [[nodiscard]] std::optional<UniformChoice> find(const Prefix& prefix) const;

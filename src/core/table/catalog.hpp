@@ -41,6 +41,13 @@ struct Binding {
   std::uint16_t number = 0;
 };
 
+// Entries whose labels a policy cannot tell apart, so that one of them stands for all.
+struct LabelClass {
+  StoredEntries entries;
+  Label example;  // empty for those that must each be judged
+};
+using LabelClasses = std::shared_ptr<const std::vector<LabelClass>>;
+
 // A fixed list of prefixes. Their offers and bundles are sets of entries, so a change costs the
 // same for one prefix and for thousands.
 //
@@ -117,6 +124,7 @@ struct Catalog {
   Family family;
   bool is_changed = false;
   bool has_spilled_in_place = false;
+  bool has_tails = false;  // so the offers in its sets are tailed
   std::uint8_t idle_rounds = 0;
   std::vector<Twin> twins;  // in the order of their entries
 
@@ -131,6 +139,9 @@ struct Catalog {
   std::vector<Binding> bindings;
   std::vector<std::uint32_t> own_offer;  // that we have cut it for, if we have
   CatalogName name;
+  // See tails.hpp.
+  std::vector<std::uint64_t> ases_in_tails;
+  mutable std::vector<std::pair<std::uint64_t, LabelClasses>> classes_by_policy;
 };
 
 }  // namespace kestrel

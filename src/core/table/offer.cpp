@@ -45,21 +45,19 @@ Offer::Words Offer::lead() const {
   return effective.first(count);
 }
 
-Offer::Words Offer::replace_lead(std::size_t count, Bytes communities, bool is_labelled,
-                                 std::vector<std::uint32_t>& out) const {
+Offer::Words Offer::replace(std::size_t communities, std::size_t ases, LabelParts added,
+                            bool is_labelled, std::vector<std::uint32_t>& out) const {
   const auto append_replaced = [&](PackedAttributes part) {
     const Words old = part.communities();
-    out.insert(out.end(), part.words().begin(), old.begin());
-    for (std::size_t at = 0; at < communities.size(); at += community_size) {
-      out.push_back(load_big_u32(&communities[at]));
-    }
-    out.insert(out.end(), old.begin() + static_cast<std::ptrdiff_t>(count), old.end());
+    part.append_up_to_communities(ases, added.tail, out);
+    std::ranges::copy(words_in(added.communities), std::back_inserter(out));
+    out.insert(out.end(), old.begin() + static_cast<std::ptrdiff_t>(communities), old.end());
   };
   out.assign(words_.begin(), words_.begin() + header_words);
   append_replaced(attributes());
   out[2] = static_cast<std::uint32_t>((out.size() - header_words) << size_shift) |
            appended() << appended_shift | (is_labelled ? labelled_flag : 0) |
-           static_cast<std::uint32_t>(origin());
+           (ases != 0 ? tailed_flag : 0) | static_cast<std::uint32_t>(origin());
   if (has_copy_as_received()) append_replaced(received());
   return out;
 }
@@ -79,13 +77,16 @@ bool Offer::is_alike_but_for_lead(Offer other) const {
 
 Offer::Words Offer::fitted_to(Label label, std::vector<std::uint32_t>& out) const {
   if (label.empty() || is_labelled()) return words_;
-  const Words leading = lead();
-  const std::size_t count = label.size() / community_size;
-  if (leading.size() < count) return words_;
-  for (std::size_t at = 0; at < count; ++at) {
-    if (leading[at] != load_big_u32(&label[at * community_size])) return words_;
-  }
-  return replace_lead(count, {}, true, out);
+  const LabelParts parts = parts_of(label);
+  const auto communities = words_in(parts.communities);
+  const auto tail = words_in(parts.tail);
+  const auto has_tail = [&](Words path) {
+    return path.size() >= tail.size() && std::ranges::equal(path.last(tail.size()), tail);
+  };
+  const bool fits =
+      std::ranges::equal(lead() | std::views::take(communities.size()), communities) &&
+      (tail.empty() || (has_tail(attributes().path()) && has_tail(received().path())));
+  return fits ? replace(communities.size(), tail.size(), {}, true, out) : words_;
 }
 
 }  // namespace kestrel

@@ -52,9 +52,9 @@ struct Assessment {
 // A view of one neighbor's attribute set with its assessment. Any number of prefixes share one.
 //
 // The words are: the assessment (two); the effective attributes' size, with the origin, whether the
-// offer is labelled, and how many communities a filter appended if it did nothing else; the
-// effective attributes; and, only if a filter changed them otherwise, the attributes as received.
-// A last word is for its catalog, if it has one.
+// offer is labelled or tailed, and how many communities a filter appended if it did nothing else;
+// the effective attributes; and, only if a filter changed them otherwise, the attributes as
+// received. A last word is for its catalog, if it has one.
 class Offer {
  public:
   using Words = PackedAttributes::Words;
@@ -81,11 +81,20 @@ class Offer {
   // Each prefix's label comes before the communities that the offer lists. The table has the
   // labelled form of an offer wherever a prefix allows it, so equal routes have equal ids.
   [[nodiscard]] bool is_labelled() const { return (words_[2] & labelled_flag) != 0; }
+  // It is labelled, and each prefix's tail follows the path that it has. Such an offer can be
+  // ranked only against others like it, so a prefix's offers are all tailed, or none is.
+  [[nodiscard]] bool is_tailed() const { return (words_[2] & tailed_flag) != 0; }
   // The leading communities that could be a label. Those that say who gets the route never are.
   [[nodiscard]] Words lead() const;
   // The offer, written to `out`, with others in place of the first `count` communities of its lead.
   Words replace_lead(std::size_t count, Bytes communities, bool is_labelled,
-                     std::vector<std::uint32_t>& out) const;
+                     std::vector<std::uint32_t>& out) const {
+    return replace(count, 0, {communities, {}}, is_labelled, out);
+  }
+  // The offer, written to `out`, with all that it has for a prefix with this label.
+  Words spelled_out(Label label, std::vector<std::uint32_t>& out) const {
+    return replace(0, 0, is_labelled() ? parts_of(label) : LabelParts{}, false, out);
+  }
   // Whether the two differ in nothing but their leads. Neither may be labelled.
   [[nodiscard]] bool is_alike_but_for_lead(Offer other) const;
   // The form that the table has for a prefix with this label. It may be written to `out`.
@@ -95,6 +104,13 @@ class Offer {
   // replace_lead() drops it.
   [[nodiscard]] CatalogId catalog() const {
     return (words_[2] & named_flag) != 0 ? static_cast<CatalogId>(words_.back()) : no_catalog;
+  }
+  // The offer, written to `out`, as a labelled one that bears no name.
+  Words without_name(std::vector<std::uint32_t>& out) const {
+    const Words kept = words_.first(size_without_catalog());
+    out.assign(kept.begin(), kept.end());
+    out[2] = (out[2] & ~named_flag) | labelled_flag;
+    return out;
   }
   static void name_after(CatalogId catalog, std::vector<std::uint32_t>& words) {
     if ((words[2] & named_flag) == 0) words.emplace_back();
@@ -118,10 +134,14 @@ class Offer {
   static constexpr std::uint32_t labelled_flag = 4;
   static constexpr unsigned appended_shift = 3;
   static constexpr std::uint32_t most_appended = 0xff;
-  static constexpr unsigned size_shift = 12;
+  static constexpr unsigned size_shift = 13;
   static constexpr std::uint32_t named_flag = 1U << 11;
+  static constexpr std::uint32_t tailed_flag = 1U << 12;
   static_assert(sizeof(Assessment) == 8);
 
+  // Takes so many communities from the front and ASes from the end, and adds others there.
+  Words replace(std::size_t communities, std::size_t ases, LabelParts added, bool is_labelled,
+                std::vector<std::uint32_t>& out) const;
   [[nodiscard]] std::size_t effective_words() const { return words_[2] >> size_shift; }
   [[nodiscard]] std::uint32_t appended() const {
     return words_[2] >> appended_shift & most_appended;

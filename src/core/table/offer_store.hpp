@@ -53,7 +53,7 @@ class OfferStore {
     if (id != OfferId::none) prefetch_bytes(record(id), 96);
   }
   [[nodiscard]] std::size_t size() const { return size_; }
-  // Of the offers in use that could go to a provider, were they accepted.
+  // Of the offers in use that are not tailed.
   [[nodiscard]] const OriginTally& origins() const { return origins_; }
   [[nodiscard]] std::size_t chunks_in_use() const { return chunks_.size() - vacant_chunks_.size(); }
 
@@ -86,10 +86,7 @@ class OfferStore {
   }
   static std::uint32_t chunk_of(OfferId id) { return std::to_underlying(id) >> chunk_bits; }
   static std::optional<Asn> tallied_origin(Offer offer) {
-    const Assessment assessment = offer.assessment();
-    if (assessment.reach != Reach::everyone || assessment.rejection == Rejection::route_leak) {
-      return std::nullopt;
-    }
+    if (!OriginTally::counts(offer.assessment()) || offer.is_tailed()) return std::nullopt;
     const Offer::Words path = offer.attributes().path();
     return path.empty() ? std::nullopt : std::optional{Asn{path.back()}};
   }

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "core/base/attributes.hpp"
-#include "core/table/ids.hpp"
+#include "core/table/offer.hpp"
 
 namespace kestrel {
 
@@ -17,6 +17,11 @@ class OriginTally {
   static constexpr std::size_t ceiling = 10'000;
 
   explicit OriginTally(std::uint64_t seed) : seed_{seed} {}
+
+  // Only routes that could go to a provider, were they accepted.
+  static bool counts(Assessment assessment) {
+    return assessment.reach == Reach::everyone && assessment.rejection != Rejection::route_leak;
+  }
 
   void add(Slot source, Asn origin) {
     if (source >= by_source_.size()) by_source_.resize(source + 1);
@@ -40,6 +45,10 @@ class OriginTally {
     if (source >= by_source_.size()) return 0;
     const Tally& tally = by_source_[source];
     return tally.has_overflowed ? std::min(tally.paths, ceiling) : tally.paths_by_origin.size();
+  }
+  [[nodiscard]] bool has(Slot source, Asn origin) const {
+    return source < by_source_.size() &&
+           by_source_[source].paths_by_origin.contains(key_of(origin));
   }
 
  private:

@@ -163,6 +163,20 @@ PackedAttributes::Words PackedAttributes::communities() const {
   return words_.subspan(at);
 }
 
+void PackedAttributes::append_up_to_communities(std::size_t dropped, Bytes tail,
+                                                std::vector<std::uint32_t>& out) const {
+  if (dropped == 0 && tail.empty()) [[likely]] {
+    out.insert(out.end(), words_.begin(), communities().begin());
+    return;
+  }
+  const Words head = path().first(path().size() - dropped);
+  const auto length = static_cast<std::uint32_t>(head.size() + words_in(tail).size());
+  out.push_back(words_[0] % (1U << path_length_shift) | length << path_length_shift);
+  out.insert(out.end(), head.begin(), head.end());
+  std::ranges::copy(words_in(tail), std::back_inserter(out));
+  out.insert(out.end(), path().end(), communities().begin());
+}
+
 [[gnu::flatten]] void PackedAttributes::unpack(const Address& neighbor,
                                                Attributes& attributes) const {
   WordReader reader{words_.subspan(1)};

@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "core/base/attributes.hpp"
+#include "core/base/label.hpp"
 
 namespace kestrel {
 
@@ -31,6 +31,10 @@ class PackedAttributes {
   static std::uint32_t* pack(const Attributes& attributes, const Address& neighbor,
                              std::uint32_t* out);
   void unpack(const Address& neighbor, Attributes& attributes) const;
+
+  // Appends the words up to the communities, with `tail` in place of the path's last `dropped`.
+  void append_up_to_communities(std::size_t dropped, Bytes tail,
+                                std::vector<std::uint32_t>& out) const;
 
   [[nodiscard]] Words words() const { return words_; }
   [[nodiscard]] Words communities() const;

@@ -43,7 +43,7 @@ PrefixMask PageLabels::append(PrefixMask prefixes, Buffer& out) const {
 }
 
 void PageLabels::add(PrefixMask prefixes, Label label) {
-  assert((prefixes & labelled_) == 0 && !label.empty() && label.size() <= largest_label);
+  assert((prefixes & labelled_) == 0 && !label.empty());
   const PrefixMask lowest = prefixes & -prefixes;
   if (lowest < labelled_) {
     rebuild(labelled_, prefixes, label);
@@ -75,6 +75,7 @@ void PageLabels::remove(PrefixMask prefixes) {
 
 void PageLabels::rebuild(PrefixMask kept, PrefixMask added, Label label) {
   const PageLabels old = std::exchange(*this, {});
+  has_tails_ = old.has_tails_ && (kept | added) != 0;
   Cursor cursor{old};
   if (added != 0) reserve(old.size_ + 1 + label.size());
   while ((kept | added) != 0) {

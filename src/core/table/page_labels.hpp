@@ -11,7 +11,7 @@
 namespace kestrel {
 
 // The labels of one page's prefixes. Neighbors in the page that have the same one store it once.
-// A prefix keeps its label for as long as it keeps its id.
+// A prefix keeps its label for as long as it is in a catalog.
 class PageLabels {
  public:
   // Reads labels in the order of their places. It is valid until they change.
@@ -52,6 +52,9 @@ class PageLabels {
   PageLabels(const BodyBlock& block, PageBytes room);
 
   [[nodiscard]] PrefixMask labelled() const { return labelled_; }
+  // False only if none has.
+  [[nodiscard]] bool has_tails() const { return has_tails_; }
+  void note_tails() { has_tails_ = true; }
   [[nodiscard]] Label of(unsigned place) const {
     PrefixMask prefix = bit(place);
     return Cursor{*this}.narrow(prefix);
@@ -89,6 +92,7 @@ class PageLabels {
   std::uint16_t size_ = 0;
   std::uint16_t capacity_ = 0;
   std::uint16_t last_start_ = 0;  // where the last label's count is
+  bool has_tails_ = false;
 };
 
 }  // namespace kestrel

@@ -299,6 +299,7 @@ void PrefixIndex::fill_pinned(PageId id, const BodyBlock& block, std::uint32_t* 
   for (const std::uint8_t* key = pages_[id].keys.get(); key != cell; key += cell_size) {
     *hashes++ = hash(family, key);
   }
+  if (has_tail(labels_[id].of(0))) note_tails(id);
 }
 
 PageId PrefixIndex::add_page_of_copies(PrefixId like) {

@@ -112,7 +112,15 @@ class PrefixIndex {
   }
   [[nodiscard]] const PageLabels& labels(PageId page) const { return labels_[page]; }
   [[nodiscard]] Label label(PrefixId id) const { return labels(page_of(id)).of(place_of(id)); }
-  void add_label(PrefixGroup group, Label label) { labels_[group.page].add(group.prefixes, label); }
+  void add_label(PrefixGroup group, Label label) {
+    labels_[group.page].add(group.prefixes, label);
+    if (has_tail(label)) note_tails(group.page);
+  }
+  void remove_label(PrefixGroup group) { labels_[group.page].remove(group.prefixes); }
+  // False only if none of the page's labels has a tail.
+  [[nodiscard]] bool has_tails(PageId page) const {
+    return has_had_tails_ && labels_[page].has_tails();
+  }
   void reserve_labels(PageId page, std::size_t bytes) { labels_[page].reserve(bytes); }
   void append_nlri(PrefixGroup group, Buffer& out) const;
   void prefetch_page(PageId page) const { prefetch_line(&pages_[page]); }
@@ -141,6 +149,11 @@ class PrefixIndex {
   }
 
  private:
+  void note_tails(PageId page) {
+    labels_[page].note_tails();
+    has_had_tails_ = true;
+  }
+
   struct Page {
     PageBytes keys;
     PrefixMask used = 0;
@@ -182,6 +195,7 @@ class PrefixIndex {
   std::array<std::uint64_t, 4> secrets_{};
   Ids ids_;
   PageId last_opened_ = page_of(absent);
+  bool has_had_tails_ = false;
   ZeroedArray<Page> pages_;
   ZeroedArray<PageLabels> labels_;                                 // by page
   PerFamily<std::array<std::vector<PageId>, 2>> pages_with_room_;  // and some that had it

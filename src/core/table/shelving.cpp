@@ -2,6 +2,7 @@
 
 #include "core/table/bundles.hpp"
 #include "core/table/catalog_loads.hpp"
+#include "core/table/tails.hpp"
 #include "core/table/whereabouts.hpp"
 
 namespace kestrel {
@@ -73,6 +74,7 @@ std::expected<Catalog*, ShelvingFault> shelve(Table& table, const CatalogBody& b
   }
   Catalog& catalog = table.catalogs.create(body.name);
   catalog.fetched_from = from;
+  if (body.has_tails) index_tails(catalog, body);
   catalog.pages = table.prefixes.insert_pinned(body, repeats);
   table.add_pages(PageUse::entries);
   table.count_listed(catalog.size - std::ssize(repeats));

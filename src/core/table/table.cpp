@@ -55,10 +55,14 @@ void Table::move_row(PrefixId from, PrefixId to) {
   on_row_moved({page_of(to), row});
 }
 
-void Table::vacate_page(PageId id) {
+void Table::merge_rows(PageId id) {
   const bool is_listed_as_untidy = pages_[id].is_untidy();
   tidy_page(id);
   pages_[id].set_untidy(is_listed_as_untidy);
+}
+
+void Table::vacate_page(PageId id) {
+  merge_rows(id);
   pages_[id].set_use(PageUse::loose);
 }
 
@@ -78,12 +82,12 @@ RowIndex Table::isolate(PrefixGroup group) {
 
 void Table::unpack(OfferId offer, Attributes& attributes, Label label) const {
   offers[offer].attributes().unpack(sources[offers[offer].source()].address, attributes);
-  if (offers[offer].is_labelled()) prepend(label, attributes.communities);
+  if (offers[offer].is_labelled()) add_label_to(attributes, label);
 }
 
 void Table::unpack_received(OfferId offer, Attributes& attributes, Label label) const {
   offers[offer].received().unpack(sources[offers[offer].source()].address, attributes);
-  if (offers[offer].is_labelled()) prepend(label, attributes.communities);
+  if (offers[offer].is_labelled()) add_label_to(attributes, label);
 }
 
 Instant Table::tidy(Instant now, std::size_t rows_in_a_slice, const MayFree& may_free) {

@@ -38,6 +38,9 @@ struct Source {
   std::size_t received = 0;  // prefixes, before policy
   std::size_t accepted = 0;
   PerFamily<std::uint32_t> received_of;  // not kept up once it is lost
+  bool takes_catalogs = false;
+  // No less than the origins in the tails of its tailed offers. Counting them lowers it.
+  mutable std::size_t most_origins_in_tails = 0;
   // Null without [fib]. It is kept apart from the offers, so that a new cost changes no route that
   // stays the best, and neighbors hear nothing of it.
   std::shared_ptr<const NextHopCosts> costs;
@@ -109,6 +112,8 @@ class Table {
   PrefixId annex(PrefixId id);
   // To a place that has no state.
   void move_row(PrefixId from, PrefixId to);
+  // Now, and not when the page is next tidied.
+  void merge_rows(PageId id);
   // Its rows must be blank.
   void vacate_page(PageId id);
 

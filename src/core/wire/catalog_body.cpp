@@ -43,20 +43,34 @@ Fault read_prefixes(Reader& reader, CatalogBody& body, BodyBlock& block) {
   return stray_bits != 0 ? "a prefix has bits set past its length" : nullptr;
 }
 
-Fault read_labels(Reader& reader, BodyBlock& block) {
+Fault check_label(Label label, bool has_tails) {
+  const auto [communities, tail] = parts_of(label);
+  if (!can_be_label(has_tails ? communities : label)) {
+    return "a label is too long or has a well-known community";
+  }
+  if (!has_tails) return nullptr;
+  const auto path = words_in(tail);
+  if (path.empty()) return "a label lacks its tail";
+  const bool is_sound = path.size() <= longest_tail_in_a_label && std::ranges::count(path, 0U) == 0;
+  return is_sound ? nullptr : "a tail is too long or has AS 0";
+}
+
+Fault read_labels(Reader& reader, CatalogBody& body, BodyBlock& block) {
   if ((block.starts & ~block.places) != 0) return "a label starts at no entry";
   const Bytes rest = reader.rest();
   Label last;
+  bool is_first = &block == body.blocks.data() && (block.starts & 1) != 0;
   for (unsigned left = count_bits(block.starts); left > 0; --left) {
     const Label label = reader.take(reader.u8() * community_size);
     if (!reader.ok()) return "it is cut short";
-    if (!can_be_label(label)) return "a label is too long or has a well-known community";
+    if (std::exchange(is_first, false)) body.has_tails = has_tail(label);
+    if (const Fault fault = check_label(label, body.has_tails)) return fault;
     if (is_same_label(label, std::exchange(last, label))) return "a label starts twice";
     block.has_empty_label |= label.empty();
   }
   block.labels = rest.first(rest.size() - reader.rest().size());
   block.last_label_at = static_cast<std::uint16_t>(block.labels.size() - last.size() - 1);
-  return nullptr;
+  return body.has_tails && (block.starts & 1) == 0 ? "a label lacks its tail" : nullptr;
 }
 
 bool starts_label(std::span<const ListedPrefix> entries, std::size_t at) {
@@ -80,7 +94,7 @@ std::expected<CatalogBody, std::string_view> read_body(Bytes bytes) {
     left -= count_bits(block.places);
     block.starts = reader.u64();
     Fault fault = read_prefixes(reader, body, block);
-    if (fault == nullptr) fault = read_labels(reader, block);
+    if (fault == nullptr) fault = read_labels(reader, body, block);
     if (fault != nullptr) return std::unexpected(fault);
   }
   if (!reader.empty()) return std::unexpected("bytes follow its last block");

@@ -51,6 +51,7 @@ struct CatalogBody {
   CatalogName name;
   std::vector<BodyBlock> blocks;
   bool has_default_route = false;
+  bool has_tails = false;  // in every label, or else in none
 };
 
 // An error names the rule that is broken.

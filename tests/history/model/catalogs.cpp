@@ -32,13 +32,14 @@ void announce(const catalogs::Record& record, const Shelf& shelf, std::vector<Up
   catalogs::require(family_of(*record.catalog) == specimen.announced[0].family,
                     "a catalog is not of the specimen's family");
   const std::vector<Listing>& listings = shelf.listings(*record.catalog);
-  const Label* present = nullptr;
+  const Listing* present = nullptr;
   for (const std::uint16_t entry : record.entries) {
-    const auto& [prefix, label] = listings[entry];
-    if (present == nullptr || *present != label) {
-      auto& communities = updates.emplace_back(specimen.attributes).communities;
-      communities.insert(communities.begin(), label.begin(), label.end());
-      present = &label;
+    const auto& [prefix, label, tail] = listings[entry];
+    if (present == nullptr || present->label != label || present->tail != tail) {
+      Update& update = updates.emplace_back(specimen.attributes);
+      update.communities.insert(update.communities.begin(), label.begin(), label.end());
+      update.path.insert(update.path.end(), tail.begin(), tail.end());
+      present = &listings[entry];
     }
     updates.back().announced.push_back(prefix);
   }
@@ -65,7 +66,7 @@ void Shelf::add(ByteView body, const Prefixes& prefixes) {
   std::vector<PrefixId> ids;
   for (const catalogs::Entry& entry : catalog.entries) {
     prefixes.decode({family_of(catalog), entry.prefix}, ids);
-    Label& label = listings.emplace_back(ids.back()).label;
+    Label& label = listings.emplace_back(ids.back(), Label{}, entry.tail).label;
     for (const std::uint32_t one : entry.label)
       label.push_back({one >> 16U, one & 0xffffU, classic_marker});
   }

@@ -10,6 +10,7 @@ using Label = std::vector<Community>;
 struct Listing {
   PrefixId prefix;
   Label label;
+  std::vector<std::uint32_t> tail;
 };
 
 // Every body in a record. A catalog is mostly used on sessions that its body never crossed.

@@ -18,6 +18,7 @@ inline constexpr MessageType catalog_message_type{catalogs::message_type};
 struct Listing {
   Prefix prefix;
   Communities label;
+  std::vector<Asn> tail;
 };
 
 inline Family family_of(catalogs::Family family) {
@@ -28,6 +29,7 @@ inline Listing listing_of(const catalogs::Catalog& catalog, std::size_t number) 
   const catalogs::Entry& entry = catalog.entries[number];
   Listing listing{decode_prefix(family_of(catalog.family), entry.prefix.data())};
   for (const std::uint32_t one : entry.label) listing.label.push_back(Community{one});
+  for (const std::uint32_t one : entry.tail) listing.tail.push_back(Asn{one});
   return listing;
 }
 
@@ -92,20 +94,23 @@ class CatalogBook {
     const bool announces = record.kind == catalogs::Kind::announce;
     catalogs::require(!announces || family_of(record.catalog->family) == family_,
                       "a catalog is not of the specimen's family");
-    std::optional<Communities> present;
+    std::optional<Listing> present;
     for (const std::uint16_t entry : record.entries) {
-      const auto [prefix, label] = listing_of(*record.catalog, entry);
-      if (std::exchange(present, label) != label) {
-        routes.push_back({{}, announces ? attributes_with(label) : nullptr});
+      const Listing listing = listing_of(*record.catalog, entry);
+      if (!present || present->label != listing.label || present->tail != listing.tail) {
+        routes.push_back({{}, announces ? attributes_with(listing) : nullptr});
+        present = listing;
       }
-      routes.back().prefixes.push_back(prefix);
+      routes.back().prefixes.push_back(listing.prefix);
     }
   }
 
-  [[nodiscard]] std::shared_ptr<const Attributes> attributes_with(const Communities& label) const {
+  [[nodiscard]] std::shared_ptr<const Attributes> attributes_with(const Listing& listing) const {
     if (!specimen_) return nullptr;
     auto route = std::make_shared<Attributes>(*specimen_);
-    route->communities.insert(route->communities.begin(), label.begin(), label.end());
+    route->communities.insert(route->communities.begin(), listing.label.begin(),
+                              listing.label.end());
+    route->path.insert(route->path.end(), listing.tail.begin(), listing.tail.end());
     return route;
   }
 

@@ -6,12 +6,13 @@
 namespace kestrel::sim {
 namespace {
 
-// Whether the export filter would pass each entry, label and all, if it came the way of `route`.
-bool passes_every_entry(Side side, const catalogs::Catalog& catalog, const Attributes& route) {
+// Whether the export filter would pass each entry, label and all, if it came with this head.
+bool passes_every_entry(Side side, const catalogs::Catalog& catalog, const std::vector<Asn>& head) {
   const Asn shown = side.neighbor.local_as.value_or(side.router.self.asn);
   for (std::size_t entry = 0; entry < catalog.entries.size(); ++entry) {
-    const auto [prefix, label] = listing_of(catalog, entry);
-    Attributes sent{.path = route.path, .communities = label};
+    const auto [prefix, label, tail] = listing_of(catalog, entry);
+    Attributes sent{.path = head, .communities = label};
+    sent.path.insert(sent.path.end(), tail.begin(), tail.end());
     if (!passes(side.router, side.neighbor.exports, prefix, shown, sent) ||
         !std::ranges::all_of(label, [&](Community one) { return sent.has(one); })) {
       return false;
@@ -78,11 +79,13 @@ void Monitor::check_privacy(const LiveSession& session, const catalogs::Catalog&
   const Side side = side_of(session);
   std::optional<std::vector<Asn>> tried;
   for (std::size_t entry = 0; entry < catalog.entries.size(); ++entry) {
-    const Prefix prefix = listing_of(catalog, entry).prefix;
+    const auto [prefix, label, tail] = listing_of(catalog, entry);
     const std::optional<Route> route = installed(prefix);
     if (!route || !exported(side, prefix, *route)) continue;
-    if (std::exchange(tried, route->attributes.path) == route->attributes.path) continue;
-    if (passes_every_entry(side, catalog, route->attributes)) return;
+    std::vector<Asn> head = route->attributes.path;
+    head.resize(head.size() - std::min(head.size(), tail.size()));
+    if (std::exchange(tried, head) == head) continue;
+    if (passes_every_entry(side, catalog, head)) return;
   }
   fail(fmt::format("showed r{} a catalog of {} from {}, {}", session.plan->who.index,
                    catalog.entries.size(), to_string(listing_of(catalog, 0).prefix),

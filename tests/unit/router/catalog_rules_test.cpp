@@ -25,7 +25,7 @@ Body with_byte(Body bytes, std::size_t at, std::uint8_t value) {
 }
 
 Body resized(Body bytes, int change) {
-  bytes.resize(bytes.size() + change);
+  bytes.resize(std::max<std::ptrdiff_t>(std::ssize(bytes) + change, 0));
   return bytes;
 }
 
@@ -292,6 +292,11 @@ std::vector<Case> broken_bodies() {
       {"StartOfTheSameLabel", resized(with_byte(one({ten}), lowest_starts, 1), 1)},
       {"LabelMissing", with_byte(one({ten}), lowest_starts, 1)},
       {"LabelOf33", one({ten, catalogs::Label(33, 1)})},
+      {"EmptyTail", one({ten, {1, tail_mark}})},
+      {"TailOf33", one({ten, {}, std::vector<std::uint32_t>(33, 7)})},
+      {"AsZeroInATail", one({ten, {}, {7, 0}})},
+      {"TailMissingLater", catalog_of({{numbered(0), {}, {Asn{7}}}, {numbered(1), {red}}})},
+      {"TailMissingAtFirst", catalog_of({{numbered(0)}, {numbered(1), {}, {Asn{7}}}})},
       {"WellKnownInALabel", one({ten, {1, 0xffff0000}})},
   };
 }

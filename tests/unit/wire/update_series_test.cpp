@@ -36,7 +36,7 @@ void expect_decodes_as(Bytes input, UpdateSeries::Member member, Attributes rout
   read.attributes.next_hop = part.next_hop;
   read.attributes.link_local_next_hop = part.link_local_next_hop;
   if (!member.communities.empty()) route.communities.clear();
-  prepend(member.communities, route.communities);
+  add_label_to(route, member.communities);
   EXPECT_EQ(read.fault, "");
   EXPECT_EQ(read.attributes, route);
   EXPECT_EQ(part.nlri.family, family);

@@ -92,7 +92,7 @@ PrefixMask ChangeTracker::ids_in_use(PageId page) const {
 void ChangeTracker::routes_changed(RouteChange change, std::span<const PrefixGroup> groups) {
   const Instant now = router_.time();
   last_change_ = now;
-  if (details_) note_departure(change);
+  if (details_) note_departure(change, groups);
   const bool has_route = change.has_route();
   const bool is_for_gaps = details_ && change.had_route() != has_route;
   for (const auto [page, prefixes] : groups) {
@@ -105,14 +105,31 @@ void ChangeTracker::routes_changed(RouteChange change, std::span<const PrefixGro
 }
 
 // A route cannot leave twice in a row with different contents, since it must come in between.
-void ChangeTracker::note_departure(const RouteChange& change) {
-  const std::pair departure{router_.selection().route_before(change), router_.time()};
-  if (std::exchange(details_->latest_departure, departure) == departure || !departure.first) return;
-  const auto path = departure.first->path();
-  const std::uint32_t first = path.empty() ? 0 : path.front();
-  const auto second = std::ranges::find_if(path, [&](std::uint32_t asn) { return asn != first; });
-  const Way way{departure.first->source().id, first, second == path.end() ? 0 : *second};
-  details_->departures[way] = departure.second;
+void ChangeTracker::note_departure(RouteChange change, std::span<const PrefixGroup> groups) {
+  const Selection selection = router_.selection();
+  change.group = groups.front();
+  const std::pair departure{selection.route_before(change), router_.time()};
+  const bool is_repeated = std::exchange(details_->latest_departure, departure) == departure;
+  if (!departure.first) return;
+  const auto way_of = [&](std::span<const std::uint32_t> path) {
+    const std::uint32_t first = path.empty() ? 0 : path.front();
+    const auto second = std::ranges::find_if(path, [&](std::uint32_t asn) { return asn != first; });
+    return Way{departure.first->source().id, first, second == path.end() ? 0 : *second};
+  };
+  const Offer offer = departure.first->offer();
+  if (is_repeated && !offer.is_tailed()) return;
+  if (const Way way = way_of(offer.attributes().path()); !offer.is_tailed() || get<2>(way) != 0) {
+    details_->departures[way] = departure.second;
+    return;
+  }
+  for (const PrefixGroup group : groups) {
+    const auto note = [&](PrefixMask part, Label /*label*/) {
+      change.group = {group.page, part};
+      const Route::Path path = selection.route_before(change).value().path();
+      details_->departures[way_of({path.data(), path.size()})] = departure.second;
+    };
+    selection.prefixes().labels(group.page).for_each(group.prefixes, note);
+  }
 }
 
 }  // namespace kestrel::control

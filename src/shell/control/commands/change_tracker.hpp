@@ -41,7 +41,7 @@ class ChangeTracker : private TableObserver {
     return page < has_exceptions_.size() && has_exceptions_[page] ? excepted_.at(page) : 0;
   }
   void set_exceptions(std::span<const Prefix> prefixes);
-  void note_departure(const RouteChange& change);
+  void note_departure(RouteChange change, std::span<const PrefixGroup> groups);
   void require_details() const;
 
   Router& router_;

@@ -17,7 +17,7 @@ void write_record(const PrefixIndex& prefixes, PrefixGroup group, Route route, B
   const std::uint32_t version = prefixes.family(group.page) == Family::ipv4 ? 4 : 6;
   const auto path = route.path();
   const std::size_t start = out.size();
-  std::uint8_t* at = out.extend(header_size + path.size_bytes());
+  std::uint8_t* at = out.extend(header_size + path.size() * sizeof(path[0]));
   store_little_u32(at, version | path.size() << 16);
   store_little_u32(at + 4, std::to_underlying(route.source().id));
   for (std::size_t i = 0; i < path.size(); ++i) store_little_u32(at + header_size + 4 * i, path[i]);

@@ -1,0 +1,125 @@
+#include "core/table/tails.hpp"
+
+#include <boost/unordered/unordered_flat_set.hpp>
+
+#include "core/table/bundles.hpp"
+
+namespace kestrel {
+namespace {
+
+constexpr std::size_t most_classes = 16;
+constexpr std::size_t most_policies_remembered = 16;
+
+// A Bloom filter, in which each AS has three bits of one word.
+std::pair<std::size_t, std::uint64_t> bits_for(const Catalog& catalog, std::uint32_t asn) {
+  const std::uint64_t hash = asn * 0x9e3779b97f4a7c15;
+  return {(hash >> 30 & 0xffff) * catalog.ases_in_tails.size() >> 16,
+          bit(hash >> 58) | bit(hash >> 52 & 63) | bit(hash >> 46 & 63)};
+}
+
+template <typename Visit>
+void for_each_label(const Table& table, const Catalog& catalog, const Visit& visit) {
+  const EntrySet all = EntrySet::all(catalog.size);
+  for (const unsigned block : SetBits{all.blocks()}) {
+    table.prefixes.labels(catalog.pages[block])
+        .for_each(all.in_block(block),
+                  [&](PrefixMask places, Label label) { visit(block, places, label); });
+  }
+}
+
+// The page's places for which the source has a tailed offer that counts.
+PrefixMask tailed_places(const Table& table, PageId id, Slot source) {
+  const auto counts = [&](OfferId offer) {
+    return offer != OfferId::none && table.offers[offer].is_tailed() &&
+           OriginTally::counts(table.offers[offer].assessment());
+  };
+  const RoutePage& page = table.page(id);
+  const Column column = page.column_of(source);
+  PrefixMask places = 0;
+  for (RowIndex row = 0; column != no_column && row < page.row_count(); ++row) {
+    if (counts(page.offer(row, column))) places |= page.members(row);
+  }
+  if (page.use() != PageUse::entries) return places;
+  for (const CatalogOffer& offer : table.catalog_of(id).offers) {
+    if (offer.source == source && counts(offer.id)) {
+      places |= offer.entries.in_block(table.catalogs.role(id).block);
+    }
+  }
+  return places;
+}
+
+}  // namespace
+
+void index_tails(Catalog& catalog, const CatalogBody& body) {
+  std::size_t labels = 0;
+  for (const BodyBlock& block : body.blocks) labels += count_bits(block.starts);
+  catalog.has_tails = true;
+  catalog.ases_in_tails.resize(1 + labels / 4);
+  for (const BodyBlock& block : body.blocks) {
+    block.for_each_label([&](PrefixMask /*places*/, Label label) {
+      for (const std::uint32_t asn : words_in(parts_of(label).tail)) {
+        const auto [word, bits] = bits_for(catalog, asn);
+        catalog.ases_in_tails[word] |= bits;
+      }
+    });
+  }
+}
+
+bool is_in_a_tail(const Table& table, const Catalog& catalog, Asn asn) {
+  const auto [word, bits] = bits_for(catalog, std::to_underlying(asn));
+  if ((catalog.ases_in_tails[word] & bits) != bits) return false;
+  bool is_found = false;
+  for_each_label(table, catalog, [&](unsigned /*block*/, PrefixMask /*places*/, Label label) {
+    is_found |= std::ranges::count(words_in(parts_of(label).tail), std::to_underlying(asn)) != 0;
+  });
+  return is_found;
+}
+
+LabelClasses classes_of(const Table& table, const Catalog& catalog, std::uint64_t policy,
+                        const ClassifyLabel& classify) {
+  auto& remembered = catalog.classes_by_policy;
+  for (const auto& [its_policy, classes] : remembered) {
+    if (its_policy == policy) return classes;
+  }
+  auto classes = std::make_shared<std::vector<LabelClass>>();
+  std::vector<std::optional<std::uint64_t>> values;
+  const auto sort = [&](unsigned block, PrefixMask places, Label label) {
+    auto value = classify(parts_of(label));
+    if (values.size() >= most_classes && std::ranges::count(values, value) == 0) value.reset();
+    const auto index = static_cast<std::size_t>(std::ranges::find(values, value) - values.begin());
+    if (index == values.size()) {
+      values.push_back(value);
+      classes->push_back({StoredEntries{catalog.size}, value ? label : Label{}});
+    }
+    (*classes)[index].entries.add(block, places);
+  };
+  if (classify) {
+    for_each_label(table, catalog, sort);
+  } else {
+    classes->push_back(
+        {StoredEntries{catalog.size}, table.prefixes.labels(catalog.pages[0]).of(0)});
+    classes->back().entries |= EntrySet::all(catalog.size);
+  }
+  if (remembered.size() == most_policies_remembered) remembered.erase(remembered.begin());
+  return remembered.emplace_back(policy, std::move(classes)).second;
+}
+
+bool has_more_origins_than(const Table& table, Slot source, std::size_t limit) {
+  const OriginTally& tally = table.offers.origins();
+  std::size_t& most_in_tails = table.sources[source].most_origins_in_tails;
+  std::size_t count = tally.count(source);
+  if (count + most_in_tails <= limit) return false;
+  boost::unordered_flat_set<Asn> origins;
+  for (PageId id = 0; id < table.page_count() && count <= limit; ++id) {
+    if (!table.prefixes.has_tails(id)) continue;
+    const auto count_origin = [&](PrefixMask /*places*/, Label label) {
+      const Asn origin{words_in(label).back()};
+      if (origins.insert(origin).second && !tally.has(source, origin)) ++count;
+    };
+    table.prefixes.labels(id).for_each(tailed_places(table, id, source), count_origin);
+  }
+  if (count <= limit) most_in_tails = origins.size();
+  return count > limit;
+}
+
+}  // namespace kestrel

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <functional>
+
+#include "core/table/table.hpp"
+
+// What the stages ask about the paths that are in labels, without reading each of them every time.
+
+namespace kestrel {
+
+void index_tails(Catalog& catalog, const CatalogBody& body);
+[[nodiscard]] bool is_in_a_tail(const Table& table, const Catalog& catalog, Asn asn);
+
+// Labels with equal values are in one class. Those without a value must each be judged.
+using ClassifyLabel = std::function<std::optional<std::uint64_t>(LabelParts)>;
+// Divides a catalog that has tails. It remembers the answer for `policy`, which must stand for all
+// that `classify` depends on. Without that function there is one class.
+LabelClasses classes_of(const Table& table, const Catalog& catalog, std::uint64_t policy,
+                        const ClassifyLabel& classify);
+
+// Whether the source's offers, tailed or not, have more origins than that. See OriginTally.
+[[nodiscard]] bool has_more_origins_than(const Table& table, Slot source, std::size_t limit);
+
+}  // namespace kestrel
