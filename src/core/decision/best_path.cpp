@@ -35,11 +35,13 @@ template <typename ValueOf>
   return {step, value_of(one) <=> value_of(other)};
 }
 
-[[gnu::always_inline]] inline Outcome compare_before_med(Sources sources, Offer one, Offer other) {
+struct Doubts {
+  bool of_one = false;
+  bool of_other = false;
+};
+
+[[gnu::always_inline]] inline Outcome compare_before_med(Doubts doubts, Offer one, Offer other) {
   using enum DecisionStep;
-  const auto is_doubted = [&](Offer it) {
-    return sources[it.source()].state == SourceState::doubted;
-  };
   const auto dislike = [](Offer it) -> std::int64_t {
     const Assessment assessment = it.assessment();
     // A client's route carries no traffic of ours, so it must not displace one that does.
@@ -51,16 +53,33 @@ template <typename ValueOf>
   };
   const auto length = [](Offer it) { return it.attributes().path().size(); };
 
-  if (is_doubted(one) != is_doubted(other)) [[unlikely]] {
+  if (doubts.of_one != doubts.of_other) [[unlikely]] {
     // A doubted link may yet carry traffic, which a client's route and our made-up default cannot.
     const auto use = [&](Offer it) { return std::clamp<std::int64_t>(dislike(it), 0, 2); };
-    if (use(one) == use(other)) return at_step(link, one, other, is_doubted);
+    if (use(one) == use(other)) return {link, doubts.of_one <=> doubts.of_other};
   }
   Outcome outcome = at_step(preference, one, other, dislike);
   if (outcome.is_tied()) outcome = at_step(path_length, one, other, length);
   if (outcome.is_tied())
     outcome = at_step(origin, one, other, [](Offer it) { return it.origin(); });
   return outcome;
+}
+
+[[gnu::always_inline]] inline Outcome compare_before_med(Sources sources, Offer one, Offer other) {
+  const auto is_doubted = [&](Offer it) {
+    return sources[it.source()].state == SourceState::doubted;
+  };
+  return compare_before_med(Doubts{is_doubted(one), is_doubted(other)}, one, other);
+}
+
+// Until a sweep has caught up, a row may rank the offer by any state that its source lately had.
+Outcome compare_at_worst(Sources sources, Offer one, Offer other) {
+  const auto was = [&](Offer it, SourceState state) {
+    return sources[it.source()].was_lately(state);
+  };
+  using enum SourceState;
+  return compare_before_med(Doubts{was(one, doubted), was(other, doubted) && !was(other, usable)},
+                            one, other);
 }
 
 [[gnu::always_inline]] inline Outcome compare_after_med(Sources sources, Offer one, Offer other) {
@@ -97,10 +116,13 @@ std::uint32_t neighboring_as(Offer offer) {
   return path.empty() ? 0 : path.front();
 }
 
-[[gnu::always_inline]] inline bool beats_on_med(Sources sources, Offer one, Offer other) {
+[[gnu::always_inline]] inline bool has_lower_med(Offer one, Offer other) {
   return neighboring_as(one) == neighboring_as(other) &&
-         one.attributes().med() < other.attributes().med() &&
-         compare_before_med(sources, one, other).is_tied();
+         one.attributes().med() < other.attributes().med();
+}
+
+[[gnu::always_inline]] inline bool beats_on_med(Sources sources, Offer one, Offer other) {
+  return has_lower_med(one, other) && compare_before_med(sources, one, other).is_tied();
 }
 
 struct StoredOffers {
@@ -252,9 +274,6 @@ bool is_better(const Table& table, OfferId one, OfferId other) {
 
 Precedence precedence_of(const Table& table, const RoutePage& page, RowIndex row, Offer offer) {
   const Sources sources = table.sources;
-  // Clients may still hold what they chose while its link was sound.
-  if (sources[offer.source()].state == SourceState::doubted)
-    return {.sways_others = true, .is_exact = false};
   const StoredOffers offers{table.offers, page.offers(row)};
   Precedence precedence;
   std::size_t ahead_of_ties = 0;
@@ -263,19 +282,24 @@ Precedence precedence_of(const Table& table, const RoutePage& page, RowIndex row
     const Offer other = offers[column];
     const bool is_listed = other.assessment().is_served || column == page.best_column(row);
     if (!is_listed || !is_eligible(sources, other)) continue;
-    const Outcome early = compare_before_med(sources, other, offer);
-    if (early.is_won()) {
-      precedence.surely_ahead.insert(precedence.surely_ahead.begin(), page.offer(row, column));
+    const OfferId id = page.offer(row, column);
+    const Outcome ahead = compare_at_worst(sources, other, offer);
+    if (ahead.is_won()) {
+      precedence.surely_ahead.insert(precedence.surely_ahead.begin(), id);
       ++ahead_of_ties;
-    } else if (early.is_tied()) {
-      precedence.sways_others |= beats_on_med(sources, offer, other);
-      const bool is_beaten = is_beaten_on_med(sources, offers, other);
-      precedence.is_exact &=
-          !is_beaten && !precedence.sways_others && !beats_on_med(sources, other, offer);
-      if (!is_beaten && compare_after_med(sources, other, offer).is_won()) {
-        precedence.surely_ahead.push_back(page.offer(row, column));
-      }
+      continue;
     }
+    const Outcome behind = compare_at_worst(sources, offer, other);
+    if (behind.is_won()) continue;
+    if (compare_before_med(Doubts{}, other, offer).is_tied()) {
+      precedence.sways_others |= has_lower_med(offer, other);
+      const bool is_beaten = is_beaten_on_med(sources, offers, other);
+      precedence.is_exact &= !is_beaten && !precedence.sways_others && !has_lower_med(other, offer);
+      const bool wins_ties = !is_beaten && compare_after_med(sources, other, offer).is_won();
+      if (wins_ties && ahead.is_tied()) precedence.surely_ahead.push_back(id);
+      if ((wins_ties ? ahead : behind).is_tied()) continue;
+    }
+    precedence.either_side.push_back(id);
   }
   if (precedence.sways_others) precedence.surely_ahead.resize(ahead_of_ties);
   return precedence;

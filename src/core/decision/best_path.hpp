@@ -57,7 +57,9 @@ Columns choose_sharers(std::span<const Offer> offers, std::span<const Source> so
 struct Precedence {
   boost::container::small_vector<OfferId, 8> surely_ahead;  // with that offer, and without it
   bool sways_others = false;                                // it may change their order, by its MED
-  bool is_exact = true;                                     // the others are surely behind
+  bool is_exact = true;                                     // the rest are surely behind
+  // Ahead or behind, by whether the sweep for a link's doubt, or for its end, has come to the row.
+  boost::container::small_vector<OfferId, 8> either_side;
 };
 // The offer need not be in the row. Its source's other offer is left out.
 Precedence precedence_of(const Table& table, const RoutePage& page, RowIndex row, Offer offer);

@@ -53,11 +53,13 @@ void Installer::set_offer_in_rows(Slot slot, PrefixGroup group, OfferId offer) {
 
 void Installer::change_state(Slot source, SourceState state) {
   table_.sources[source].state = state;
+  table_.sources[source].recent_states |= 1U << std::to_underlying(state);
   is_being_swept_.resize(table_.sources.size());
   is_being_swept_[source] = is_sweeping_ = true;
 }
 
 void Installer::end_sweep(Slot source) {
+  table_.sources[source].recent_states = 1U << std::to_underlying(table_.sources[source].state);
   is_being_swept_[source] = false;
   is_sweeping_ = std::ranges::any_of(is_being_swept_, std::identity{});
 }

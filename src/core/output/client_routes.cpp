@@ -52,17 +52,25 @@ void ClientRoutes::consider(PrefixGroup group, OfferId offer, OfferId other) {
   considered_group_ = group;
   considered_ = offer;
   twin_ = OfferId::none;
+  has_only_moved_ = false;
   const RoutePage& page = table_.page(group.page);
   const RowIndex row = page.row_at(lowest_bit(group.prefixes));
   precedence_ = precedence_of(table_, page, row, table_.offers[offer]);
-  if (other == OfferId::none || !precedence_.is_exact ||
+  if (other == OfferId::none || !precedence_.is_exact || !precedence_.either_side.empty() ||
       table_.offers[offer].attributes().path().back() !=
           table_.offers[other].attributes().path().back()) {
     return;
   }
   const Precedence others = precedence_of(table_, page, row, table_.offers[other]);
-  if (others.is_exact && others.surely_ahead.size() == precedence_.surely_ahead.size())
+  if (others.is_exact && others.either_side.empty() &&
+      others.surely_ahead.size() == precedence_.surely_ahead.size()) {
     twin_ = other;
+  }
+}
+
+void ClientRoutes::consider_moved(PrefixGroup group, OfferId offer) {
+  consider(group, offer);
+  has_only_moved_ = precedence_.is_exact;
 }
 
 void ClientRoutes::consider_in_place(PrefixGroup group, OfferId offer) {
@@ -99,7 +107,7 @@ std::span<const ClientPrefixes> ClientRoutes::affected(const Recipients& bank, S
   if (!precedence_.sways_others) {
     clients &= bank.audience(table_, considered_, table_.prefixes.family(considered_group_.page));
   }
-  if (clients == 0) return {};
+  if (clients == 0 || (has_only_moved_ && precedence_.either_side.empty())) return {};
   affected_.assign({{clients, considered_group_.prefixes}});
   for (const OfferId ahead : precedence_.surely_ahead) {
     narrow_affected([&](PrefixGroup& group, SlotMask some) {
@@ -109,10 +117,19 @@ std::span<const ClientPrefixes> ClientRoutes::affected(const Recipients& bank, S
   if (!precedence_.sways_others && !is_revised) {
     narrow_affected([&](PrefixGroup& group, SlotMask some) {
       some = takers(bank, considered_, group, some);
+      if (has_only_moved_) return takers_of_passed(bank, group, some);
       return twin_ == OfferId::none ? some : some & ~indifferent(bank, group, some);
     });
   }
   return affected_;
+}
+
+SlotMask ClientRoutes::takers_of_passed(const Recipients& bank, PrefixGroup& group,
+                                        SlotMask clients) {
+  SlotMask found = 0;
+  for (const OfferId passed : precedence_.either_side)
+    found |= takers(bank, passed, group, clients & ~found);
+  return found;
 }
 
 // RFC 4271 §9.2: no repeats. A member may have changed only what its route says to another.

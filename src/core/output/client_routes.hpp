@@ -40,6 +40,9 @@ class ClientRoutes {
   // Turns to an offer that has just come to the row or gone from it, or whose source has changed
   // its state. It lasts until the table changes. `other` took its place, or gave it up.
   void consider(PrefixGroup group, OfferId offer, OfferId other = OfferId::none);
+  // The same for one that was in the ranking throughout, while its link was doubted or cleared.
+  // That is news only to who may also have a route that it has passed.
+  void consider_moved(PrefixGroup group, OfferId offer);
   // The same for an offer that stays in the row, so that no MED can reorder the ranking.
   void consider_in_place(PrefixGroup group, OfferId offer);
   [[nodiscard]] bool is_exact() const { return precedence_.is_exact; }
@@ -60,6 +63,7 @@ class ClientRoutes {
   SlotMask takers(const Recipients& bank, OfferId offer, PrefixGroup& group, SlotMask clients);
   template <typename Keep>
   void narrow_affected(const Keep& keep);
+  SlotMask takers_of_passed(const Recipients& bank, PrefixGroup& group, SlotMask clients);
   SlotMask indifferent(const Recipients& bank, PrefixGroup& group, SlotMask clients);
   [[nodiscard]] bool fits_any_session(Offer offer, Family family) const;
   bool takes(const ExportProfile& profile, OfferId offer, unsigned prepends, PrefixGroup& group);
@@ -70,6 +74,7 @@ class ClientRoutes {
   PrefixGroup considered_group_;
   OfferId considered_ = OfferId::none;
   OfferId twin_ = OfferId::none;  // the other offer, if some may be unable to tell the two apart
+  bool has_only_moved_ = false;
   Precedence precedence_;
   Attributes unfiltered_;
   ExportedRoute exported_;

@@ -36,10 +36,6 @@ void Exporter::change_profile(Slot slot, const ExportProfile& profile) {
       before.takes_default_route != profile.takes_default_route ||
       before.takes_blackholes != profile.takes_blackholes) {
     recheck_audiences();
-    // A client may now be owed another of a row's routes, which no audience shows.
-    if (profile.server) {
-      for (const Family family : all_families) resend(slot, family);
-    }
   }
   for (const Family family : all_families) {
     if (before.next_hop[family] != profile.next_hop[family]) {

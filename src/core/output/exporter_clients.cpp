@@ -14,6 +14,9 @@ SlotMask Exporter::clients_of(const Recipients& bank, OfferId offer, Family fami
 
 // Any offer of a client may be what some other holds, installed or not.
 void Exporter::mark_clients(Slot source, PrefixGroup group, RowIndex row, OfferId before) {
+  const Source& from = table_.sources[source];
+  // Clients left a suspect link's offers when the suspicion began.
+  if (!from.was_lately(SourceState::usable) && !from.was_lately(SourceState::doubted)) return;
   const RoutePage& page = table_.page(group.page);
   const auto if_accepted = [&](OfferId id) {
     return id != OfferId::none && table_.offers[id].is_eligible() ? id : OfferId::none;
@@ -21,11 +24,10 @@ void Exporter::mark_clients(Slot source, PrefixGroup group, RowIndex row, OfferI
   const OfferId was = if_accepted(before);
   const OfferId is = if_accepted(page.offer(row, page.column_of(source)));
   if (was != OfferId::none) {
-    // Clients left a suspect link's offers when the suspicion began.
     std::optional<StaleRoute> held;
     if ((banks_[bank_of(source)].out_of_use & mask_of(source)) == 0)
       held = StaleRoute::of(table_, source, is != OfferId::none, now_);
-    mark_for_offer(group, was, is == was ? OfferId::none : is, held);
+    mark_for_offer(group, was, is, held);
   }
   if (is != was && is != OfferId::none) mark_for_offer(group, is, was, std::nullopt);
 }
@@ -40,10 +42,16 @@ void Exporter::mark_for_offer(PrefixGroup group, OfferId offer, OfferId other,
   bool is_considered = false;
   const Source& source = table_.sources[table_.offers[offer].source()];
   const bool is_lost = held && held->deadline != never && source.state != SourceState::doubted;
-  // Doubt of a link, or its end, changes nothing for those who hold a prefix's only offer.
-  const auto is_offer = [](std::uint32_t id) { return OfferId{id} != OfferId::none; };
-  const bool spares_holders = offer == page.installed(row) && held && source.is_eligible() &&
-                              std::ranges::count_if(page.offers(row), is_offer) == 1;
+  const auto consider = [&] {
+    if (offer != other) {
+      clients_.consider(group, offer, other);
+    } else if (source.is_eligible() && source.was_lately(SourceState::doubted) &&
+               !source.was_lately(SourceState::suspect)) {
+      clients_.consider_moved(group, offer);
+    } else {
+      clients_.consider(group, offer);
+    }
+  };
   // The last first, so that the page makes room for all banks at once.
   for (BankState& bank : std::views::reverse(banks_)) {
     const Recipients& recipients = bank.outbox.recipients();
@@ -53,8 +61,8 @@ void Exporter::mark_for_offer(PrefixGroup group, OfferId offer, OfferId other,
     if (stale != 0) stale &= recipients.audience(table_, offer, family);
     mark_part({group, recipients.bank(), stale});
     const SlotMask holders = recipients.clients() & delivery.advertised;
-    if (holders == 0 || spares_holders) continue;
-    if (!std::exchange(is_considered, true)) clients_.consider(group, offer, other);
+    if (holders == 0) continue;
+    if (!std::exchange(is_considered, true)) consider();
     for (const auto [clients, prefixes] :
          clients_.affected(recipients, holders, !revisions_.empty())) {
       const StalePart part{

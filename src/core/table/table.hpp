@@ -33,6 +33,8 @@ struct Source {
   Relationship relationship = Relationship::internal;
   bool reflector_client = false;
   SourceState state = SourceState::usable;
+  // A bit for each state that it has had since a sweep last caught up. A row may reflect any.
+  std::uint8_t recent_states = 1U << std::to_underlying(SourceState::usable);
   Duration grace = Seconds{14};  // promise 2: how long a route of its may outlive a cut
   Instant last_heard;
   std::size_t received = 0;  // prefixes, before policy
@@ -47,6 +49,9 @@ struct Source {
 
   [[nodiscard]] bool is_usable() const { return state == SourceState::usable; }
   [[nodiscard]] bool is_eligible() const { return state <= SourceState::doubted; }
+  [[nodiscard]] bool was_lately(SourceState one) const {
+    return (recent_states & (1U << std::to_underlying(one))) != 0;
+  }
   // These take one of its own offers.
   [[nodiscard]] GivenHop next_hop_of(Offer offer) const {
     return offer.attributes().next_hop(address);
