@@ -6,8 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <sstream>
 
-#include "sim/scripted_router.hpp"
-#include "unit/router/customers.hpp"
+#include "unit/router/catalog_stage.hpp"
 
 namespace kestrel::sim {
 namespace {
@@ -69,6 +68,29 @@ TEST_P(Explain, SaysThatAnOfferIsIneligibleWhileItsLinkIsSuspect) {
 
 INSTANTIATE_TEST_SUITE_P(AndShowRoute, Explain,
                          testing::Values(&control::explain, &control::show_route));
+
+TEST(ExplainAHeldBackup, NamesTheNeighborWhoseAnswerItWaitsFor) {
+  using catalogs::Kind;
+  CatalogStage net;
+  const auto explanation = [&] {
+    control::Request request{R"({"words":["10.0.0.0/24"]})"};
+    control::Answer answer = control::explain(net.stage.router, request);
+    std::string text;
+    while (answer(text, net.stage.now)) net.stage.run();
+    return text;
+  };
+  ASSERT_TRUE(net.first.supply(0, run_of(0, 4)));
+  ASSERT_TRUE(net.second.supply(0, run_of(0, 4)));
+  net.first.say(announcement(route_from(1), 0));
+  net.second.say(announcement(route_from(2), 0));
+  net.advance(Seconds{5});
+
+  net.first.say(set_record(Kind::withdraw, 0));
+  net.advance(Milliseconds{300});
+  EXPECT_THAT(explanation(), testing::HasSubstr("held back until 2 confirms"));
+  net.second.say(set_record(Kind::answer, 0));
+  EXPECT_THAT(explanation(), testing::Not(testing::HasSubstr("held back")));
+}
 
 }  // namespace
 }  // namespace kestrel::sim
