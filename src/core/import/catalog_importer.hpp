@@ -35,6 +35,7 @@ class CatalogImporter {
     const PageRole role = table_.catalogs.role(id);
     const Catalog& catalog = table_.catalogs[role.catalog];
     // Offers are only appended until the next commit, and those are done.
+    // NOLINTNEXTLINE(modernize-loop-convert): appending moves the others
     for (std::size_t at = 0, count = catalog.offers.size(); at < count; ++at) {
       const CatalogOffer& offer = catalog.offers[at];
       const PrefixGroup places{id, offer.entries.in_block(role.block)};

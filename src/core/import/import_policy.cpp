@@ -52,7 +52,7 @@ Rejection fixed_rejection(const ImportProfile& profile, const Attributes& route,
   if (fault == PathFault::as_set) return Rejection::as_set;
   if (fault == PathFault::as_zero) return Rejection::as_zero;
   if (has_own_as(profile, route)) return Rejection::own_as;
-  // Our colleagues would take it for one of the member's own.
+  // Our internal neighbors would take it for one of the member's own.
   if (route.path.empty() && profile.relationship != internal) return Rejection::empty_path;
   if (is_leak(profile, route)) return Rejection::route_leak;
   if (has_looped_through_reflectors(profile, route)) return Rejection::reflection_loop;
@@ -98,8 +98,8 @@ Reach narrowed(Reach reach, const Attributes& route) {
   return limit_by_communities(route.has(Community::blackhole) ? Reach::internal : reach, route);
 }
 
-// The router that vetted it added NO_EXPORT, for colleagues of other makes. If the request itself
-// is to stay inside, it added NO_EXPORT_SUBCONFED too.
+// The router that vetted it added NO_EXPORT, for internal neighbors of other makes. If the request
+// itself is to stay inside, it added NO_EXPORT_SUBCONFED too.
 Reach reach_of_request(const ImportProfile& profile, Attributes route) {
   if (has_discard_tags(profile, route)) std::erase(route.communities, Community::no_export);
   return limit_by_communities(Reach::blackhole_takers, route);
@@ -131,11 +131,12 @@ Reach business_reach(const ImportProfile& profile, const Attributes& route, bool
     return route.only_to_customer ? Reach::customers : Reach::everyone;
   }
   if (!route.path.empty()) return Reach::customers;
-  // A colleague's static or connected route. As our default, it stands in for the made-up one.
+  // An internal neighbor's static or connected route. As our default, it stands in for the made-up
+  // one.
   return is_default ? Reach::default_route_takers : Reach::internal;
 }
 
-// A colleague of another make may send the member's own routes at its default LOCAL_PREF.
+// An internal neighbor of another make may send the member's own routes at its default LOCAL_PREF.
 std::uint32_t lift_own_route(std::uint32_t local_pref) {
   constexpr std::uint32_t highest = std::numeric_limits<std::uint32_t>::max() - 1;
   return std::min(local_pref, highest - own_route_preference) + own_route_preference;

@@ -25,7 +25,7 @@ struct ImportProfile {
   Relationship relationship = Relationship::internal;
   bool draining = false;
   bool lingers = false;           // the drain tags its routes, but leaves them their preference
-  bool takes_blackholes = false;  // from this customer, or those that this colleague originates
+  bool takes_blackholes = false;  // this customer's, or this internal neighbor's own
   PerFamily<bool> may_send_default_route{true, true};
   std::shared_ptr<const Filter> filter;
   std::shared_ptr<const RoaTable> roas;  // null unless the filter uses them

@@ -86,13 +86,13 @@ Verdict ExportedRoute::rewrite(const Table& table, OfferId offer, Family family,
   if (profile.filter && source.relationship != internal) {
     remove_tags(attributes_, profile.own_asn);
   }
-  // If it has NO_EXPORT and yet may go out, that was a colleague's addition.
+  // If it has NO_EXPORT and yet may go out, that was an internal neighbor's addition.
   if (profile.relationship != internal && route.assessment().reach == Reach::blackhole_takers) {
     std::erase(attributes_.communities, Community::no_export);
   }
   const Verdict verdict = profile.relationship != internal
                               ? rewrite_for_outside(profile, prefix_class)
-                              : rewrite_for_colleague(route, source, profile, prefix_class);
+                              : rewrite_for_internal(route, source, profile, prefix_class);
   return finish_next_hop(verdict, family, profile);
 }
 
@@ -174,9 +174,9 @@ Verdict ExportedRoute::rewrite_for_client(Offer offer, const ExportProfile& prof
   return verdict;
 }
 
-Verdict ExportedRoute::rewrite_for_colleague(Offer offer, const Source& source,
-                                             const ExportProfile& profile,
-                                             PrefixClass prefix_class) {
+Verdict ExportedRoute::rewrite_for_internal(Offer offer, const Source& source,
+                                            const ExportProfile& profile,
+                                            PrefixClass prefix_class) {
   const Assessment assessment = offer.assessment();
   const bool is_own = attributes_.path.empty();
   if (is_reflected_) {  // RFC 4456 §8
@@ -189,7 +189,7 @@ Verdict ExportedRoute::rewrite_for_colleague(Offer offer, const Source& source,
   const bool has_blackhole = attributes_.has(Community::blackhole);
   const bool is_request =
       assessment.is_blackhole_request || (has_blackhole && assessment.source == local_slot);
-  // RFC 7999 §3.2: so that a colleague of any make keeps it in, too.
+  // RFC 7999 §3.2: so that an internal neighbor of any make keeps it in, too.
   if (is_request || (has_blackhole && source.relationship != internal)) {
     attributes_.add(Community::no_export);
   }

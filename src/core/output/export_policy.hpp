@@ -89,8 +89,8 @@ class ExportedRoute {
   Verdict rewrite_for_client(Offer offer, const ExportProfile& profile, PrefixClass prefix_class,
                              unsigned prepends);
   Verdict finish_next_hop(Verdict verdict, Family family, const ExportProfile& profile);
-  Verdict rewrite_for_colleague(Offer offer, const Source& source, const ExportProfile& profile,
-                                PrefixClass prefix_class);
+  Verdict rewrite_for_internal(Offer offer, const Source& source, const ExportProfile& profile,
+                               PrefixClass prefix_class);
   void choose_next_hop(const std::optional<NextHop>& ours, bool prefers_received);
   Verdict apply_filter(const ExportProfile& profile, PrefixClass prefix_class);
 

@@ -79,7 +79,7 @@ void Recipients::index() {
   const Assessment assessment = route.assessment();
   if (assessment.is_served) return audience_among_clients(route, family);
   SlotMask audience = masks_.families[family] & within_reach(assessment) &
-                      ~kept_from_colleagues(table, assessment.source);
+                      ~kept_from_internal(table, assessment.source);
   if (bank_of(assessment.source) == bank_) audience &= ~mask_of(assessment.source);
   if ((audience & ~masks_.internal) != 0) audience &= ~on_path(route);
   return audience;
@@ -153,7 +153,7 @@ SlotMask Recipients::within_reach(Assessment assessment) const {
       return masks_.internal | masks_.customers;
     case Reach::everyone:
       return masks_.all;
-    case Reach::default_route_takers:  // the default that we make up, or a colleague's
+    case Reach::default_route_takers:  // the default that we make up, or an internal neighbor's
       return masks_.default_route_takers | (assessment.source == local_slot ? 0 : masks_.internal);
     case Reach::blackhole_takers:
       return masks_.blackhole_takers;
@@ -166,7 +166,7 @@ SlotMask Recipients::within_reach(Assessment assessment) const {
 }
 
 // RFC 4271 §9.2, RFC 4456 §6.
-SlotMask Recipients::kept_from_colleagues(const Table& table, Slot source) const {
+SlotMask Recipients::kept_from_internal(const Table& table, Slot source) const {
   const Source& from = table.sources[source];
   const bool is_confined =
       source != local_slot && from.relationship == Relationship::internal && !from.reflector_client;

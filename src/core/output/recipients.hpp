@@ -83,7 +83,7 @@ class Recipients {
 
   void index();
   [[nodiscard]] SlotMask within_reach(Assessment assessment) const;
-  [[nodiscard]] SlotMask kept_from_colleagues(const Table& table, Slot source) const;
+  [[nodiscard]] SlotMask kept_from_internal(const Table& table, Slot source) const;
   [[nodiscard]] SlotMask audience_among_clients(Offer offer, Family family) const;
   [[nodiscard]] const char* why_kept_from_client(const Table& table, OfferId offer, Family family,
                                                  unsigned position) const;

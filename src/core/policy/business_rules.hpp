@@ -16,8 +16,8 @@ constexpr std::uint32_t default_preference(Relationship from) {
   return from == Relationship::provider || from == Relationship::internal ? 100 : 200;
 }
 
-// Marks our own and customers' routes on internal sessions. Exports fail closed: a colleague's
-// route without it goes to customers only, or, if its path is empty, to no other AS.
+// Marks our own and customers' routes on internal sessions. Exports fail closed: an internal
+// neighbor's route without it goes to customers only, or, if its path is empty, to no other AS.
 constexpr LargeCommunity customer_tag(Asn own) { return {std::to_underlying(own), 1, 1}; }
 
 // Beside the customer tag, marks a request to discard that one of our routers has vetted.

@@ -42,7 +42,7 @@ struct Assessment {
   Slot source : 13 = local_slot;
   bool is_served : 1 = false;             // from a route server's client, so only for other clients
   bool discards : 1 = false;              // its traffic is dropped here
-  bool is_blackhole_request : 1 = false;  // one that we honor, and colleagues should too
+  bool is_blackhole_request : 1 = false;  // one that all routers of our AS should honor
   Rejection rejection = Rejection::none;
   Reach reach = Reach::nobody;
 

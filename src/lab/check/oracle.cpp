@@ -16,7 +16,7 @@ std::vector<RouterIndex> all_routers(const Scenario& scenario) {
   return routers;
 }
 
-// The routers, their providers and colleagues, theirs, and so on.
+// The routers, their providers and internal neighbors, theirs, and so on.
 std::vector<bool> scope_of(const Scenario& scenario, std::vector<RouterIndex> routers) {
   std::vector<bool> scope(scenario.routers.size());
   while (!routers.empty()) {

@@ -27,8 +27,8 @@ inline Marks marks_of(std::span<const Source> sources) {
 class Solver {
  public:
   // Routes from peers and providers are passed only to the routers in `scope`, which must include
-  // its routers' providers and colleagues. Those routers' routes are then exact, as is every route
-  // along their paths.
+  // its routers' providers and internal neighbors. Those routers' routes are then exact, as is
+  // every route along their paths.
   Solver(const Conditions& conditions, const std::vector<bool>& scope);
 
   // Returns the routers that have a route. All answers hold until the next call.

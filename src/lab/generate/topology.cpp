@@ -67,7 +67,7 @@ class TopologyBuilder {
         const auto router = static_cast<RouterIndex>(routers_.size());
         routers_.push_back({member, fmt::format("m{}r{}", member, number)});
         text_.routers += fmt::format("{} {}\n", routers_.back().name, asn);
-        for (const RouterIndex colleague : members_[member]) write(colleague, router, "internal");
+        for (const RouterIndex other : members_[member]) write(other, router, "internal");
         members_[member].push_back(router);
       }
     }

@@ -183,9 +183,9 @@ NeighborConfig read_neighbor(const Section& section, Asn own_asn, const SessionC
       flag_only_for(section, "reflector_client", internal, "a neighbor in our own AS");
   neighbor.default_route = flag_only_for(section, "default_route", customer, "a customer");
   const Relationship relationship = neighbor.session.relationship;
-  neighbor.blackhole =
-      flag_only_for(section, "blackhole", relationship != Relationship::peer,
-                    "a customer, a provider, a route server or its client, or a colleague");
+  neighbor.blackhole = flag_only_for(
+      section, "blackhole", relationship != Relationship::peer,
+      "a customer, a provider, a route server or its client, or an internal neighbor");
   if (neighbor.may_ask_to_discard() && !section.find("allow_prefixes_file")) {
     section.require("blackhole")
         .fail("needs allow_prefixes_file, which says what this neighbor may blackhole");
