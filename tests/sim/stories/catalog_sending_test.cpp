@@ -1,6 +1,7 @@
 // To whom the router shows a catalog, and how it serves those who refuse, stall or forget.
 
 #include "shell/config_file/load.hpp"
+#include "sim/exchange.hpp"
 #include "unit/router/catalog_stage.hpp"
 
 namespace kestrel::sim {
@@ -62,6 +63,25 @@ TEST(CatalogPrivacy, APeersCatalogIsNotNamedToAProviderNorSentOnAGuess) {
 
   EXPECT_EQ(net.second.told.routes().size(), 1);
   EXPECT_THAT(net.second.records_read, IsEmpty());
+}
+
+TEST(CatalogPrivacy, AProvidersCatalogDoesNotLeaveByAColleagueWithACustomersRoute) {
+  SimulatedExchange net{Seed{1}};
+  const auto [provider, other_provider, near, far, customer] =
+      net.add_members(Asn{100}, Asn{200}, Asn{300}, Asn{300}, Asn{400});
+  net.sell_transit(provider, near);
+  net.join(near, far);
+  net.sell_transit(other_provider, far);
+  net.sell_transit(near, customer);
+  for (const auto* prefix : {"11.0.0.0/24", "11.0.1.0/24"}) net.originate(provider, prefix);
+  net.settle();
+  net.kill(provider);
+  net.advance(Seconds{1});
+  net.originate(customer, "11.0.0.0/24");
+  net.advance(Seconds{2});
+
+  EXPECT_TRUE(net.route(other_provider, "11.0.0.0/24"));
+  EXPECT_EQ(net.tally(far).bodies, 0);
 }
 
 // The first customer has announced a catalog, and nobody has read of it yet.
