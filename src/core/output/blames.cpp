@@ -26,7 +26,13 @@ bool Blames::accuse(Blame blame) {
 void Blames::note_loss(CatalogId catalog, bool is_blamed) {
   if (catalog == no_catalog) return;
   if (catalog >= losses_.size()) losses_.resize(catalog + 1);
-  losses_[catalog] = {now_ + memory, is_blamed};
+  losses_[catalog].recent_until = now_ + memory;
+  losses_[catalog].is_blamed = is_blamed;
+}
+
+void Blames::note_new_routes(CatalogId catalog, bool is_blamed) {
+  if (catalog >= losses_.size()) losses_.resize(catalog + 1);
+  losses_[catalog].replaced_until = is_blamed ? blamed_until_ : Instant{};
 }
 
 Blame Blames::blame() const {

@@ -17,11 +17,16 @@ class Blames {
   bool accuse(Blame blame);
   // The catalog's routes are being lost: for the blame's sake, or for a reason that is not known.
   void note_loss(CatalogId catalog, bool is_blamed);
+  // The same for new routes. A blame that went with unrelated ones would circulate for ever.
+  void note_new_routes(CatalogId catalog, bool is_blamed);
 
   // Nobody's, unless a link was lost lately.
   [[nodiscard]] Blame blame() const;
   [[nodiscard]] Blame blame_for_losses_in(CatalogId catalog) const {
     return losses_in(catalog).is_blamed ? blame() : Blame{};
+  }
+  [[nodiscard]] Blame blame_for_new_routes_in(CatalogId catalog) const {
+    return now_ < losses_in(catalog).replaced_until ? blame() : Blame{};
   }
   // An offer that has been there for a while may be about to be withdrawn.
   [[nodiscard]] bool casts_doubt_on(CatalogId catalog) const {
@@ -33,6 +38,7 @@ class Blames {
  private:
   struct Losses {
     Instant recent_until;
+    Instant replaced_until;  // for the blame's sake
     bool is_blamed = false;
   };
 

@@ -94,7 +94,7 @@ void CatalogWriter::announce(const Catalog& catalog, const EntrySet& entries,
       encode({.kind = RecordKind::head, .bytes = specimen_.bytes().subspan(header_size)},
              taker.messages);
     }
-    append_route(position, taker, blames_.blame(), count);
+    append_route(position, taker, blames_.blame_for_new_routes_in(catalog.id), count);
   }
 }
 

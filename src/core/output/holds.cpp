@@ -56,7 +56,7 @@ void Holds::follow_replacement(const RouteChange& change) {
   if (!change.has_route() || table_.offers[change.after].catalog() == no_catalog) {
     if (hold.is_open() && !hold.is_timed()) hold_on_timer(row, hold.cause);
   } else if (is_doubtful_fallback(change)) {
-    hold_named(row, std::max(hold.cause, Cause::fallback), true);
+    hold_named(row, std::max(hold.cause, Cause::fallback), blames_.blame() != Blame{});
   } else if (hold.is_open()) {
     confirm(row);
   }
@@ -79,6 +79,7 @@ bool Holds::is_doubtful_fallback(const RouteChange& change) const {
 void Holds::hold_named(RowRef row, Cause cause, bool is_blamed) {
   RoutePage& page = table_.page(row.page);
   const Offer route = table_.offers[page.installed(row.row)];
+  if (is_blamed) blames_.note_new_routes(route.catalog(), true);
   if (route.source() == local_slot || (is_blamed && blames_.spares(table_, route))) {
     if (page.hold(row.row).is_open()) confirm(row);
   } else if (can_ask_about(row)) {
@@ -194,7 +195,7 @@ void Holds::run(Instant now) {
   pacer_.run(table_, now, std::bind_front(&Holds::end_stage, this));
   questions_.review(std::bind_front(&Holds::reply, this));
   questions_.send_questions();
-  if (!pacer_.is_holding()) questions_.clear();
+  if (!pacer_.is_waiting()) questions_.clear();
 }
 
 }  // namespace kestrel

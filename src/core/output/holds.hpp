@@ -39,6 +39,9 @@ class Holds {
   void take_withdrawal(CatalogId catalog, Blame blame) {
     blames_.note_loss(catalog, blame.asn != Asn{});
   }
+  void take_announcement(CatalogId catalog, Blame blame) {
+    blames_.note_new_routes(catalog, blame.asn != Asn{});
+  }
   // It counts once the turn's routes are decided.
   void take_answer(Slot source, CatalogId catalog, const Record& record);
   [[nodiscard]] Questions& questions() { return questions_; }

@@ -155,6 +155,12 @@ Instant Pacer::next_run(Instant now) const {
 }
 
 bool Pacer::is_holding() const {
+  return std::ranges::any_of(batches_, [](const Batch& batch) {
+    return batch.holds_back && batch.stages >= mask_of(Stage::unasked);
+  });
+}
+
+bool Pacer::is_waiting() const {
   return std::ranges::any_of(
       batches_, [](const Batch& batch) { return batch.stages >= mask_of(Stage::unasked); });
 }

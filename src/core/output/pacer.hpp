@@ -25,6 +25,7 @@ class Pacer {
     hold.number = batch.number;
     page.set_hold(row.row, hold);
     batch.stages |= mask_of(hold.stage);
+    batch.holds_back |= hold.cause != Hold::Cause::none;
     if (batch.pages.empty() || batch.pages.back() != row.page) batch.pages.push_back(row.page);
   }
   // Moves a hold that has begun to another stage.
@@ -47,7 +48,8 @@ class Pacer {
   void run(Table& table, Instant now, const Over& over);
   [[nodiscard]] Instant next_run(Instant now) const;
   [[nodiscard]] bool is_idle() const { return batches_.empty(); }
-  // Some row may be held.
+  // Some row may be waiting: for any reason, or with announcements held back.
+  [[nodiscard]] bool is_waiting() const;
   [[nodiscard]] bool is_holding() const;
 
  private:
@@ -55,6 +57,7 @@ class Pacer {
     Instant since;
     unsigned number = 0;
     unsigned stages = 0;  // that its rows may be in
+    bool holds_back = false;
     Instant looked_at;
     Instant confirmed_until;
     std::vector<PageId> pages;

@@ -56,6 +56,7 @@ CatalogReader::Outcome CatalogReader::take_set(const Record& record, CatalogImpo
   const CatalogId catalog = rib.fetcher().catalog_of(source, record.number);
   if (catalog == no_catalog) return malformed_catalogs("a number is used before our HAVE");
   Holds& holds = rib.exporter().holds();
+  if (record.kind == RecordKind::announce) holds.take_announcement(catalog, blame);
   record.kind == RecordKind::withdraw ? holds.take_withdrawal(catalog, blame)
                                       : holds.take_answer(source, catalog, record);
   if (record.kind == RecordKind::answer) {
