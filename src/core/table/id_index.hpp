@@ -255,17 +255,25 @@ class IdIndex {
     const std::size_t size = std::exchange(shard.size, std::max(fewest_buckets, new_size));
     const auto old = std::exchange(shard.buckets, std::make_unique<Bucket[]>(shard.size));
     shard.room = room_in(&shard - shards_.data(), shard.size);
-    const auto for_each_word = [&](std::size_t at, const auto& visit) {
-      if (at >= size) return;
-      const unsigned used = ~old[at].vacancies() & bit_run(0, bucket_size);
-      for (const unsigned place : SetBits{used}) visit(old[at].words[place]);
-    };
-    for (std::size_t at = 0; at < size; ++at) {
-      if constexpr (!keeps_hashes) {
-        for_each_word(at + 4, [&](Word word) { keys.prefetch_place(word & shard.id_mask); });
-        for_each_word(at + 2, [&](Word word) { keys.prefetch_key(word & shard.id_mask); });
+    // The keys of a few buckets are asked for in bursts, so that their misses overlap.
+    constexpr std::size_t together = 8;
+    std::array<Word, together * bucket_size> room;
+    for (std::size_t first = 0; first < size; first += together) {
+      std::size_t count = 0;
+      for (const Bucket& bucket : std::span{&old[first], std::min(together, size - first)}) {
+        for (const Word word : bucket.words) {
+          room[count] = word;
+          count += word != vacant ? 1 : 0;
+        }
       }
-      for_each_word(at, [&](Word word) { shard.place(shard.hash_in(word, keys), word); });
+      const auto words = std::span{room}.first(count);
+      if constexpr (!keeps_hashes) {
+        for (const Word word : words) keys.prefetch_place(word & shard.id_mask);
+        for (const Word word : words) keys.prefetch_key(word & shard.id_mask);
+      }
+      std::array<std::uint32_t, together * bucket_size> hashes;
+      for (std::size_t at = 0; at < count; ++at) hashes[at] = shard.hash_in(words[at], keys);
+      for (std::size_t at = 0; at < count; ++at) shard.place(hashes[at], words[at]);
     }
   }
 

@@ -265,7 +265,7 @@ std::vector<PageId> PrefixIndex::add_pinned_pages(const CatalogBody& body) {
   const auto label_bytes = [](const BodyBlock& block) { return (block.labels.size() + 1) / 2 * 2; };
   std::size_t size = key_overread;
   for (const BodyBlock& block : body.blocks) size += key_bytes(block) + label_bytes(block);
-  PageBytes all{std::make_unique<std::uint8_t[]>(size)};
+  PageBytes all{std::make_unique_for_overwrite<std::uint8_t[]>(size)};
   std::uint8_t* free = all.get();
   const auto lend = [&](std::size_t bytes) {
     return PageBytes::borrowed(std::exchange(free, free + bytes));

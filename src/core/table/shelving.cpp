@@ -17,7 +17,8 @@ void prefetch_first_homes(const Table& table, std::span<const PrefixIndex::Repea
     for (const auto [entry, id] : repeats) {
       const PageRole role = table.catalogs.role(page_of(id));
       if (role.catalog == no_catalog) continue;
-      start_loading(table, role.catalog, step, {.offers = true, .twins = true, .bundles = true},
+      start_loading(table, role.catalog, step,
+                    {.offers = true, .ranks = true, .twins = true, .bundles = true},
                     bit(role.block));
       if (step == 0) table.prefetch_page(id);
       step == 0 ? table.prefixes.prefetch_labels(page_of(id))
