@@ -119,6 +119,8 @@ Outbox::Ruling Outbox::rule_on(PageId id, RowIndex row, SlotMask stale, SlotMask
     late &= (behind_ | fetching(id, row)) & ~slow_readers_;
     // By name, a replacement out of turn costs little more than a withdrawal.
     ruling.send = late & names_.knowing(catalog_of(table_, {id, row}));
+    // So does a row in UPDATEs, for one that has yet to fetch the catalog.
+    if (!page.holds_bundles()) ruling.send |= late & fetching(id, row);
   }
   ruling.last_resort = late & ~ruling.send;
   ruling.withdraw |= ruling.last_resort;
@@ -261,10 +263,10 @@ bool Outbox::can_send(const RoutePage& page, RowIndex row) const {
 }
 
 // False if some of it is left for the next round.
-bool Outbox::send_row(PageId id, RowIndex row, SlotMask recipients) {
+bool Outbox::send_row(PageId id, RowIndex row, SlotMask recipients, bool is_overdue) {
   const RoutePage& page = table_.page(id);
   const SlotMask targets = deliveries_.of(page, row).dirty & recipients;
-  return targets == 0 || !can_send(page, row) || writer_.announce({id, row}, targets);
+  return targets == 0 || !can_send(page, row) || writer_.announce({id, row}, targets, is_overdue);
 }
 
 SlotMask Outbox::pending() const {
@@ -316,7 +318,7 @@ void Outbox::withdraw_row(PageId id, RowIndex row, SlotMask stale) {
   if (((targets & audience) | (stale & ~targets & recipients_.clients())) != 0) schedule(id, row);
   const SlotMask doubtful = stale & ~targets & filtered_while_held(page, row);
   if (doubtful != 0) writer_.withdraw_if_refused({id, row}, doubtful);
-  if (replaced != 0) send_row(id, row, replaced);
+  if (replaced != 0) send_row(id, row, replaced, true);
 }
 
 // Their filters may refuse the new route, and that withdrawal must not wait for the hold to end.

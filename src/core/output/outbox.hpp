@@ -111,7 +111,7 @@ class Outbox {
   void withdraw_lone_changes(SlotMask ready);
   void announce_lone_changes(SlotMask ready, const std::array<std::size_t, bank_size>& held_before);
   [[nodiscard]] bool can_send(const RoutePage& page, RowIndex row) const;
-  bool send_row(PageId id, RowIndex row, SlotMask recipients);
+  bool send_row(PageId id, RowIndex row, SlotMask recipients, bool is_overdue = false);
   void send_withdrawals(SlotMask ready);
   void withdraw_page(PageId id, SlotMask ready);
   void withdraw_row(PageId id, RowIndex row, SlotMask stale);

@@ -14,12 +14,14 @@ constexpr std::size_t ample_room = UpdateTemplate::room_for_a_label + largest_en
 
 }  // namespace
 
-bool UpdateWriter::announce(RowRef row, SlotMask targets) {
+bool UpdateWriter::announce(RowRef row, SlotMask targets, bool is_overdue) {
   const RoutePage& page = table_.page(row.page);
   start_route(page.installed(row.row), page.family());
   const CatalogId catalog =
       page.holds_bundles() ? table_.catalogs.role(row.page).catalog : catalog_;
-  if (catalog != no_catalog) targets &= ~name_catalog(table_.catalogs[catalog], targets);
+  if (catalog != no_catalog && !is_overdue) {
+    targets &= ~name_catalog(table_.catalogs[catalog], targets);
+  }
   if (targets != 0 && catalog != no_catalog && is_tailed_) {
     targets = announce_tailed(row, table_.catalogs[catalog], targets);
   }

@@ -25,8 +25,8 @@ class UpdateWriter {
         catalogs_{catalogs} {}
 
   // Brings `targets`, who are dirty on this row, up to date, but for those who are fetching its
-  // catalog. False if some of a bundle is left for the next round.
-  bool announce(RowRef row, SlotMask targets);
+  // catalog and can wait. False if some of a bundle is left for the next round.
+  bool announce(RowRef row, SlotMask targets, bool is_overdue);
   // Withdraws the row from `targets`, who hold it. Those in `still_owed` stay dirty.
   void withdraw(RowRef row, SlotMask targets, SlotMask still_owed);
   // Withdraws from those targets that would not take the installed route, and announces nothing.

@@ -115,6 +115,20 @@ TEST_F(PassingOn, ANeighborThatNeverRepliesDelaysNoOther) {
   EXPECT_EQ(third.told.routes().size(), size);
 }
 
+TEST_F(PassingOn, AReplacementThatCannotWaitForItsCatalogGoesInAnUpdate) {
+  advance(Seconds{1});
+  second.reply.reset();
+  ASSERT_TRUE(third.supply(0, run_of(size - 10, 20)));
+  third.say(announcement(route_from(3), 0));
+  advance(Seconds{1});
+  stage.hang_up(first.line);
+  advance(Seconds{13});
+
+  EXPECT_EQ(stage.router.output().last_resort_withdrawals(), 0);
+  EXPECT_EQ(second.told.routes().size(), 10);
+  for (const auto& [prefix, route] : second.told.routes()) EXPECT_EQ(route.path.back(), Asn{3});
+}
+
 TEST_F(PassingOn, ARepeatedWantBringsNoSecondBody) {
   advance(Seconds{1});
   const catalogs::Record& given = second.names_read.at(0);
