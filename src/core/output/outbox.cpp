@@ -107,7 +107,7 @@ Outbox::Ruling Outbox::rule_on(PageId id, RowIndex row, SlotMask stale, SlotMask
     return {.withdraw = stale,
             .last_resort = stale & audience & stale_routes_.due_by(page, row, bank, never)};
   }
-  // After a loss a colleague must not keep a route that may now lead back to it.
+  // After a loss an internal neighbor must not keep a route that may now lead back to it.
   const SlotMask keeping =
       stale & audience &
       (page.hold(row).cause == Hold::Cause::loss ? ~recipients_.internal() : ~SlotMask{0});

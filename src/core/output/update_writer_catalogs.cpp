@@ -9,7 +9,7 @@ namespace kestrel {
 bool UpdateWriter::announce_bundle(RowRef row, SlotMask targets) {
   const Catalog& catalog = table_.catalog_of(row.page);
   EntrySet rest{table_.bundle(row).entries};
-  // A colleague judges by a route under that name who else may see the catalog.
+  // An internal neighbor judges by a route under that name who else may see the catalog.
   const SlotMask misled = catalog_ == catalog.id ? 0 : recipients_.internal();
   shares_.clear();
   do {
@@ -141,14 +141,16 @@ SlotMask UpdateWriter::name_catalog(const Catalog& catalog, SlotMask targets) {
   return audience_ & names_.fetching(catalog.id);
 }
 
-// A body shows every entry. So a catalog is named only to those who may have all that the source of
-// this offer has under its name, and whose filters would pass the offer for any entry. Returns
-// those on whom that is settled.
+// A body shows every entry. So a catalog is named only to those who may have this offer, and whose
+// filters would pass it for any entry. Nor may its source have marked other entries to stay inside;
+// that some come by another path does not matter. Returns those on whom that is settled.
 SlotMask UpdateWriter::introduce(const Catalog& catalog, OfferId offer, SlotMask strangers) {
   start_route(offer, catalog.family);
   SlotMask allowed = strangers & audience_;
   for (const CatalogOffer& other : catalog.offers) {
-    if (other.source == table_.offers[offer].source() && other.id != offer && other.is_eligible) {
+    const Reach reach = table_.offers[other.id].assessment().reach;
+    if (other.source == table_.offers[offer].source() && other.is_eligible &&
+        reach != Reach::customers && reach != Reach::everyone) {
       allowed &= recipients_.audience(table_, other.id, catalog.family);
     }
   }

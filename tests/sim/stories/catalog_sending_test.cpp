@@ -65,6 +65,21 @@ TEST(CatalogPrivacy, APeersCatalogIsNotNamedToAProviderNorSentOnAGuess) {
   EXPECT_THAT(net.second.records_read, IsEmpty());
 }
 
+// How many names the third customer is given, when one entry comes with other attributes.
+std::size_t names_despite(const Attributes& odd) {
+  CatalogStage net;
+  EXPECT_TRUE(net.first.supply(0, run_of(0, 100)));
+  net.first.say(catalogs::joined(announcement(route_from(1), 0), announcement(odd, 0, these({5}))));
+  net.advance(Seconds{1});
+  EXPECT_EQ(net.third.told.routes().size(), 99);
+  return net.third.names_read.size();
+}
+
+TEST(CatalogPrivacy, OneEntryKeepsBackTheNameOnlyIfItMustStayInside) {
+  EXPECT_EQ(names_despite(route_from(1, {community(0xffff, 0xff01)})), 0);
+  EXPECT_EQ(names_despite({.path = {Asn{1}, Asn{3}}, .next_hop = Address::ipv4(1)}), 1);
+}
+
 TEST(CatalogPrivacy, AProvidersCatalogDoesNotLeaveByAColleagueWithACustomersRoute) {
   SimulatedExchange net{Seed{1}};
   const auto [provider, other_provider, near, far, customer] =
