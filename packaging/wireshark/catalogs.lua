@@ -11,6 +11,7 @@ local tcp_stream = Field.new("tcp.stream")
 local HEADER_SIZE, OPEN, UPDATE, CATALOGS = 19, 1, 2, 240
 local MARKER = string.rep("\255", 16)
 local MOST_ENTRIES, BLOCK_SIZE, LONGEST_LABEL = 4096, 64, 32
+local TAIL_MARK, LONGEST_TAIL = 0xffffffff, 32
 local kinds = { "NAME", "WANT", "BODY", "HAVE", "REFUSE", "FORGET", "HEAD", "ANNOUNCE", "WITHDRAW",
                 "BLAME", "ASK", "ANSWER" }
 local THESE, ALL_BUT, WORDS = 0, 1, 2
@@ -99,10 +100,19 @@ end
 
 local function read_label(body)
   local count = body.take(1):uint()
-  require_that(count <= LONGEST_LABEL, "a label has too many communities")
-  local communities = {}
-  for i = 1, count do communities[i] = body.take(2):uint() .. ":" .. body.take(2):uint() end
-  return table.concat(communities, " ")
+  require_that(count <= LONGEST_LABEL + 1 + LONGEST_TAIL, "a label is too long")
+  local words, is_in_tail = {}, false
+  for i = 1, count do
+    local word = body.take(4)
+    if is_in_tail then
+      words[i] = word:uint()
+    elseif word:uint() == TAIL_MARK then
+      words[i], is_in_tail = "tail", true
+    else
+      words[i] = word(0, 2):uint() .. ":" .. word(2, 2):uint()
+    end
+  end
+  return table.concat(words, " ")
 end
 
 local function show_entry(tree, range, number, entry, with_label)

@@ -72,6 +72,14 @@ def test_tshark_shows_what_two_daemons_say_by_name(network: Network) -> None:
     assert not tshark(host, capture, "-Y", "kcat.malformed or _ws.malformed or _ws.lua.error")
 
 
+def test_a_label_shows_its_tail(network: Network) -> None:
+    host = network.host()
+    body = bytes.fromhex("01 0001 0000000000000001 0801 04 00640007 ffffffff 00000009 fa56ea00")
+    capture = capture_of(host, catalogs.name(7, body), catalogs.body(7, body))
+
+    assert values(host, capture, "kcat.label") == ["100:7 tail 9 4200000000"]
+
+
 def test_a_set_shows_the_prefixes_that_it_meant_at_the_time(network: Network) -> None:
     host = network.host()
     specimen = bytes.fromhex("0000 0014 40010100 400206020100000009 4003040a000001 00")
