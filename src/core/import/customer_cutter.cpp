@@ -10,6 +10,17 @@ bool is_cut_for(const Source& source) {
          source.state != SourceState::lost;
 }
 
+// By slot.
+std::vector<std::size_t> entries_cut_for_sources(const Table& table) {
+  std::vector<std::size_t> entries(table.sources.size());
+  for (const auto& catalog : table.catalogs.all()) {
+    if (catalog && !catalog->own_offer.empty()) {
+      entries[Offer{catalog->own_offer}.source()] += catalog->size;
+    }
+  }
+  return entries;
+}
+
 }  // namespace
 
 void CustomerCutter::sources_changed() {
@@ -36,16 +47,22 @@ void CustomerCutter::run() {
   for (std::size_t pages = 0; walk_ && pages < pages_in_a_slice; ++pages) {
     if (walk_->advance(table_, take_page, 1)) walk_.reset();
   }
-  if (newcomers_.empty()) return;
-  for (const auto& [id, prefixes] : std::exchange(newcomers_, {})) {
-    if (table_.page(id).use() == PageUse::loose) pile_up({id, prefixes & ~table_.listed(id)});
+  const auto pages = std::exchange(newcomers_, {});
+  std::size_t count = 0;
+  for (const auto& [id, prefixes] : pages) count += count_bits(prefixes);
+  if (count < block_size) return;
+  const std::vector<std::size_t> listed = entries_cut_for_sources(table_);
+  for (const auto& [id, prefixes] : pages) {
+    if (table_.page(id).use() == PageUse::loose)
+      pile_up({id, prefixes & ~table_.listed(id)}, listed);
   }
   while (!cutter_.finish_some()) {
   }
 }
 
-// Those that nobody else offers.
-void CustomerCutter::pile_up(PrefixGroup group) {
+// Those that nobody else offers. Entries outlast their routes, so a customer that keeps replacing
+// its prefixes must not have ever more of them listed.
+void CustomerCutter::pile_up(PrefixGroup group, std::span<const std::size_t> listed) {
   while (group.prefixes != 0) {
     const RoutePage& page = table_.page(group.page);
     const RowIndex row = page.row_at(lowest_bit(group.prefixes));
@@ -55,8 +72,9 @@ void CustomerCutter::pile_up(PrefixGroup group) {
     if (row == no_row || page.installed(row) == OfferId::none) continue;
     const Offer offer = table_.offers[page.installed(row)];
     const auto is_offer = [](std::uint32_t id) { return OfferId{id} != OfferId::none; };
-    if (offer.assessment().reach != Reach::everyone ||
-        !is_cut_for(table_.sources[offer.source()]) ||
+    const Source& source = table_.sources[offer.source()];
+    if (offer.assessment().reach != Reach::everyone || !is_cut_for(source) ||
+        listed[offer.source()] >= 2 * source.received ||
         std::ranges::count_if(page.offers(row), is_offer) > 1) {
       continue;
     }

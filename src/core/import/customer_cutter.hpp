@@ -25,7 +25,8 @@ class CustomerCutter : private TableObserver {
 
  private:
   void route_changed(const RouteChange& change) override;
-  void pile_up(PrefixGroup group);
+  // `listed` is by slot.
+  void pile_up(PrefixGroup group, std::span<const std::size_t> listed);
 
   Table& table_;
   Installer& installer_;

@@ -67,6 +67,14 @@ struct Mesh {
     at(index).flush();
   }
 
+  void withdraw(std::size_t index, std::span<const Listing> listings) {
+    Buffer nlri;
+    for (const Listing& listing : listings) encode(listing.prefix, nlri);
+    Buffer withdrawal;
+    encode_withdrawals({Family::ipv4, nlri.bytes()}, withdrawal);
+    at(index).say(withdrawal.bytes().subspan(header_size), MessageType::update);
+  }
+
   ScriptedRouter stage;
   catalogs::Library library;
   std::set<std::size_t> plain;
@@ -111,6 +119,18 @@ TEST(CatalogTails, RoutesThatWereThereBeforeTheFirstKestrelGoByNameToo) {
   EXPECT_LT(net.at(1).neighbor().history().sent.updates - updates_before, 250);
 }
 
+TEST(CatalogTails, ACustomerThatKeepsReplacingItsPrefixesCannotPileUpCatalogs) {
+  Mesh net{router_with({}), {0}};
+  for (std::uint32_t round = 0; round < 20; ++round) {
+    const std::vector<Listing> listings = table_of(200, 200 * round);
+    net.send_updates(0, net.head(0), listings);
+    net.settle(Seconds{2});
+    EXPECT_EQ(net.at(1).told.routes().size(), 200);
+    net.withdraw(0, listings);
+  }
+  EXPECT_EQ(net.stage.router.rib().table().catalogs.size(), 2);
+}
+
 TEST(CatalogTails, NobodyIsShownATailThatItsFilterKeepsBackOrAlters) {
   std::vector<Listing> listings = table_of(100);
   listings[70].tail = {Asn{64512}, Asn{7}};
@@ -132,7 +152,10 @@ TEST(CatalogTails, OriginsInTailsCountTowardsTheLimit) {
   for (const bool is_plain : {false, true}) {
     Mesh net{router_with({}), {is_plain ? 0U : 1U}};
     const auto announce = [&](std::uint16_t number, const std::vector<Listing>& listings) {
-      if (is_plain) return net.send_updates(0, net.head(0), listings);
+      if (is_plain) {
+        net.send_updates(0, net.head(0), listings);
+        return;
+      }
       ASSERT_TRUE(net.at(0).supply(number, catalog_of(listings)));
       net.at(0).say(announcement(net.head(0), number));
     };
@@ -252,12 +275,7 @@ class Trial {
   void send_updates(std::size_t index) {
     std::span<const Listing> some = table_;
     if (dice_.one_in(2)) some = some.subspan(dice_.below(some.size() - 10), dice_.between(1, 10));
-    if (!dice_.one_in(4)) return net_.send_updates(index, any_head(index), some);
-    Buffer nlri;
-    for (const Listing& listing : some) encode(listing.prefix, nlri);
-    Buffer withdrawal;
-    encode_withdrawals({Family::ipv4, nlri.bytes()}, withdrawal);
-    net_.at(index).say(withdrawal.bytes().subspan(header_size), MessageType::update);
+    dice_.one_in(4) ? net_.withdraw(index, some) : net_.send_updates(index, any_head(index), some);
   }
 
   void send_records(std::size_t index) {
