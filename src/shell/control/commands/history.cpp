@@ -62,7 +62,8 @@ Outcome installed_for(const Router& router, const Prefix& prefix) {
   const auto choice = router.selection().find(prefix);
   const auto route = choice ? choice->installed() : std::nullopt;
   if (!route) return {};
-  Outcome outcome{.path = Event::Path{route->path().begin(), route->path().end()}};
+  const Route::Path path = route->path();
+  Outcome outcome{.path = Event::Path{path.begin(), path.end()}};
   outcome.from.emplace(route->is_own() ? std::nullopt : std::optional{route->source().address});
   return outcome;
 }
