@@ -150,6 +150,20 @@ TEST_F(CatalogRules, ANameOutlivesItsRoutesAndARefresh) {
   EXPECT_THAT(communities_of(1), ElementsAre(red));
 }
 
+// The kernel's table is written before the router's turn, and Linux refuses a group that has one
+// next hop twice.
+TEST_F(CatalogRules, AReplacementThatAwaitsItsDecisionIsNoBackupForTheOldRoute) {
+  first.say(announcement(route_from(1), had));
+  Buffer replacement;
+  ScriptedRouter::append_message(catalog_message_type, announcement(route_from(1, {blue}), had),
+                                 replacement);
+  stage.router.received(first.line, replacement.bytes(), false, stage.now);
+
+  EXPECT_FALSE(stage.router.selection().find(numbered(1)).value().backup());
+  EXPECT_EQ(stage.router.selection().find(numbered(0)).value().backup().value().slot(),
+            second.neighbor().slot());
+}
+
 TEST_F(CatalogRules, NumbersEndWithTheSession) {
   PlayedNeighbor again = reconnect(stage.open_with_catalogs(0));
   stage.send(again.line, catalog_message_type, set_record(withdraw, had));
@@ -274,9 +288,9 @@ std::vector<Case> broken_bodies() {
   };
   const Body ten{8, 10};
   constexpr std::size_t lowest_starts = 10;
-  std::vector<Listing> heavy;
-  for (std::uint32_t at = 0; at < 460; ++at) {
-    heavy.push_back({numbered(at), Communities(longest_label, community(1, at))});
+  std::vector<Listing> heavy(460);
+  for (std::uint32_t at = 0; at < heavy.size(); ++at) {
+    heavy[at] = {numbered(at), Communities(longest_label, community(1, at))};
   }
   return {
       {"CutShort", resized(four(), -1)},
