@@ -24,7 +24,10 @@ class PlayedNeighbor {
   // It waits for flush(), so that one read can bring several messages.
   void write(MessageType type, Bytes body) {
     ScriptedRouter::append_message(type, body, unsent_);
-    if (type == MessageType::update) return offered.read_update(body);
+    if (type == MessageType::update) {
+      offered.read_update(body);
+      return;
+    }
     for (const catalogs::Record& record : offered.read_catalogs(body, library_)) {
       if (record.is_reply()) told.turns().hear(record);
     }

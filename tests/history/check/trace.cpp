@@ -15,6 +15,14 @@ constexpr std::array kind_names{
 
 using Decoders = std::map<std::tuple<SessionId, std::uint32_t, Side>, RouteDecoder>;
 
+const char* describe_naming(const catalogs::Record& record, const Shelf& shelf, PrefixId prefix) {
+  if (record.kind != catalogs::Kind::name && record.kind != catalogs::Kind::body) return "";
+  const auto named = shelf.library().find(record.name);
+  if (!named || std::ranges::count(shelf.listings(*named), prefix, &Listing::prefix) == 0)
+    return "";
+  return record.kind == catalogs::Kind::name ? " NAME" : " BODY";
+}
+
 std::string describe_messages(ByteView stream, RouteDecoder& decoder, const Record& record,
                               PrefixId prefix) {
   std::string text;
@@ -25,15 +33,7 @@ std::string describe_messages(ByteView stream, RouteDecoder& decoder, const Reco
       text += fmt::format(" NOTIFICATION {}", fmt::join(message.subspan(header_size), "/"));
     }
     const Meaning meaning = decoder.decode(message, record.scenario.prefixes, record.shelf);
-    for (const catalogs::Record& one : meaning.records) {
-      const auto named = one.kind == catalogs::Kind::name || one.kind == catalogs::Kind::body
-                             ? record.shelf.library().find(one.name)
-                             : nullptr;
-      if (named &&
-          std::ranges::count(record.shelf.listings(*named), prefix, &Listing::prefix) > 0) {
-        text += one.kind == catalogs::Kind::name ? " NAME" : " BODY";
-      }
-    }
+    for (const auto& one : meaning.records) text += describe_naming(one, record.shelf, prefix);
     for (const Update& update : meaning.updates) {
       if (std::ranges::count(update.withdrawn, prefix) > 0) text += " WITHDRAW";
       if (std::ranges::count(update.announced, prefix) > 0) {

@@ -48,7 +48,10 @@ std::vector<Forgery::Spot> Forgery::spots(RouterId router, Millis time) const {
 }
 
 void Forgery::say(const Spot& spot, const Update& update) {
-  if (!uses_catalogs_) return say_bytes(spot, encode_update(update, record_.scenario.prefixes, 0));
+  if (!uses_catalogs_) {
+    say_bytes(spot, encode_update(update, record_.scenario.prefixes, 0));
+    return;
+  }
   const Detour detour{update, record_.scenario.prefixes, 0};
   say_bytes(spot, detour.name);
   reply(spot, catalogs::Kind::want);

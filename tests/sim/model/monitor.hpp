@@ -99,7 +99,7 @@ class Monitor : private NeighborObserver, private TableObserver {
   void note_equal_backup(const Prefix& prefix);
 
   void note_update(const LiveSession& session, Bytes body);
-  void note_catalog_message(const LiveSession& session, Bytes body);
+  void note_catalog_message(const LiveSession& session, Bytes message);
   void note_name(const LiveSession& session, const catalogs::Record& record);
   void check_privacy(const LiveSession& session, const catalogs::Catalog& catalog) const;
   void hear_replies(Socket& socket, const Transcript::Statement& statement) const;

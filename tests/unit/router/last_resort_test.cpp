@@ -46,9 +46,8 @@ struct ASlowRepair : testing::Test {
       lines.push_back(played.emplace_back(script, library, neighbor).line);
     }
     for (std::uint16_t number = 0; number < count / size; ++number) {
-      std::vector<sim::Listing> listings;
-      for (std::uint32_t at = 0; at < size; ++at)
-        listings.push_back({prefix_at(number * size + at)});
+      std::vector<sim::Listing> listings(size);
+      for (std::uint32_t at = 0; at < size; ++at) listings[at] = {prefix_at(number * size + at)};
       for (const std::uint32_t source : {1, 2, 3}) {
         ASSERT_TRUE(played[source - 1].supply(number, sim::catalog_of(listings)));
         for (std::uint32_t at = 0; at < size; ++at) {
