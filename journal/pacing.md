@@ -1,6 +1,6 @@
 # Pacing: when to announce a backup
 
-The hold still stands. Storms, and the withdrawal between one hold and the next, have given way to [deadlines](schedule.md).
+The timer now only stands in for sources that cannot be [asked](asking.md), and has lost its terms for bytes and floods. Storms, and the withdrawal between one hold and the next, have given way to [deadlines](schedule.md).
 
 When a prefix dies, each router that loses it falls back on routes that are dead too, and announces
 them. Sent at once, one withdrawal at the edge of 1,000 daemons cost 8.5 to 9.0 times the *floor* of
