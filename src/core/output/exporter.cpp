@@ -30,7 +30,7 @@ void Exporter::add_recipient(Slot slot, Recipient recipient) {
 void Exporter::change_profile(Slot slot, const ExportProfile& profile) {
   Outbox& outbox = banks_[bank_of(slot)].outbox;
   Recipient recipient = outbox.recipients()[position_of(slot)];
-  const ExportProfile before = std::exchange(recipient.profile, profile);
+  ExportProfile before = std::exchange(recipient.profile, profile);
   outbox.set_recipient(position_of(slot), std::move(recipient));
   if (before.reflector_client != profile.reflector_client ||
       before.takes_default_route != profile.takes_default_route ||
@@ -38,7 +38,9 @@ void Exporter::change_profile(Slot slot, const ExportProfile& profile) {
     recheck_audiences();
   }
   for (const Family family : all_families) {
-    if (before.next_hop[family] != profile.next_hop[family]) {
+    // A revision must not send the same change again.
+    if (std::exchange(before.next_hop[family], profile.next_hop[family]) !=
+        profile.next_hop[family]) {
       resend(slot, family);
       recheck_audiences();
     }

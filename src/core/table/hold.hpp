@@ -15,7 +15,9 @@ struct Hold {
     unasked,
     asked,
     timed,  // its source cannot be asked. Each further loss doubles the time
-    timed_longest = timed + 3,
+    timed_twice,
+    timed_four_times,
+    timed_longest,
   };
   // Why announcements wait. They do not while the route is only asked about for a neighbor.
   enum class Cause : std::uint8_t { none, fallback, loss };
