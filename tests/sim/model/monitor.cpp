@@ -30,13 +30,9 @@ Monitor::Monitor(Witness& witness, const Blueprint& blueprint, Router& router,
     : witness_{witness}, blueprint_{blueprint}, router_{router}, kernel_{kernel}, tally_{tally} {
   router.add_observer(*this);
   router.add_table_observer(*this);
-  after_reconfiguring();
 }
 
-void Monitor::after_reconfiguring() {
-  has_all_changed_ = true;
-  own_catalogs_.follow(router_.config(), witness_.world.now(), witness_.library);
-}
+void Monitor::after_reconfiguring() { has_all_changed_ = true; }
 
 void Monitor::neighbor_up(const Neighbor& neighbor) {
   const RouterIndex index = index_of(neighbor.config().session.port);

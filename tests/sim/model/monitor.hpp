@@ -1,7 +1,6 @@
 #pragma once
 
 #include "core/router/router.hpp"
-#include "sim/model/own_catalogs.hpp"
 #include "sim/model/reference.hpp"
 #include "sim/world/network.hpp"
 #include "sim/world/slow_kernel.hpp"
@@ -152,7 +151,6 @@ class Monitor : private NeighborObserver, private TableObserver {
   std::uint64_t last_resorts_ = 0;
   std::map<RouterIndex, Instant> last_heard_;
   UpdateDecoder decoder_;
-  OwnCatalogs own_catalogs_;
   std::map<RouterIndex, LiveSession> sessions_;
   ByPrefix<Instant> changed_at_;    // of every prefix that the router has met
   ByPrefix<Instant> installed_at_;  // the same, but for changes to a route server's second choices

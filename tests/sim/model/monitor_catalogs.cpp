@@ -1,5 +1,6 @@
 // The monitor's judgment of the messages about catalogs.
 
+#include "core/table/shelving.hpp"
 #include "sim/model/monitor.hpp"
 #include "sim/world/narration.hpp"
 
@@ -19,6 +20,19 @@ bool passes_every_entry(Side side, const catalogs::Catalog& catalog, const std::
     }
   }
   return true;
+}
+
+// Two routers may cut the same catalog, whose body then crosses no wire. So it is taken from the
+// router that names it, which the digest keeps from cheating.
+const catalogs::Catalog& catalog_named(const catalogs::Name& name, const Table& table,
+                                       catalogs::Library& library) {
+  if (const auto known = library.find(name)) return *known;
+  const CatalogId id = table.catalogs.find({name.digest, name.count, family_of(name.family)});
+  catalogs::require(id != no_catalog, "it names a catalog that it lacks");
+  Buffer body;
+  write_body(table, table.catalogs[id], body);
+  catalogs::require(catalogs::name_of(body.bytes()) == name, "a body does not match its name");
+  return library.add(body.bytes());
 }
 
 }  // namespace
@@ -56,20 +70,14 @@ void Monitor::note_catalog_message(const LiveSession& session, Bytes message) tr
                    breach.what()));
 }
 
-// Where the twins have cut otherwise than the router, its catalog is known only from the BODY.
 void Monitor::note_name(const LiveSession& session, const catalogs::Record& record) {
-  catalogs::Library& library = witness_.library;
-  own_catalogs_.follow(router_.config(), witness_.world.now(), library);
-  if (!library.find(record.name))
-    OwnCatalogs{}.follow(router_.config(), witness_.world.now(), library);
+  const catalogs::Catalog& catalog =
+      catalog_named(record.name, router_.rib().table(), witness_.library);
+  check_privacy(session, catalog);
   std::vector<Prefix> prefixes;
-  if (const auto catalog = library.find(record.name)) {
-    check_privacy(session, *catalog);
-    for (std::size_t entry = 0; entry < catalog->entries.size(); ++entry) {
-      prefixes.push_back(listing_of(*catalog, entry).prefix);
-    }
-  } else {
-    for (const auto& [prefix, tags] : blueprint_.originated) prefixes.push_back(prefix);
+  prefixes.reserve(catalog.entries.size());
+  for (std::size_t entry = 0; entry < catalog.entries.size(); ++entry) {
+    prefixes.push_back(listing_of(catalog, entry).prefix);
   }
   session.socket->out.transcript.awaited.add(record.number, std::move(prefixes));
 }
