@@ -55,6 +55,7 @@ class BasicEntrySet {
   }
   template <typename Other>
   [[nodiscard]] bool intersects(const BasicEntrySet<Other>& other) const {
+    // NOLINTNEXTLINE(readability-use-anyofallof): SetBits is no standard range
     for (const unsigned block : SetBits{blocks_ & other.blocks_}) {
       if ((words_[block] & other.words_[block]) != 0) return true;
     }
