@@ -3,6 +3,19 @@
 #include "core/table/bundles.hpp"
 
 namespace kestrel {
+namespace {
+
+PrefixMask fitting(const Table& table, PrefixGroup group, std::size_t room) {
+  if (room == 0) return 0;
+  if (room >= largest_encoded_prefix) return group.prefixes;
+  PrefixMask found = 0;
+  for (const unsigned place : SetBits{group.prefixes}) {
+    if (table.prefixes.encoded_size_of(prefix_id(group.page, place)) <= room) found |= bit(place);
+  }
+  return found;
+}
+
+}  // namespace
 
 void put_out_of_date(Table& table, Outbox& outbox, PrefixGroup group, SlotMask recipients) {
   if (recipients == 0) return;
@@ -41,7 +54,8 @@ bool ExportRevision::advance(Table& table, Outbox& outbox) {
       const OfferId offer = page.installed(row);
       const SlotMask audience =
           outbox.recipients().audience(table, page, row, table.prefixes.family(id));
-      const SlotMask due_soon = page.is_held(row) ? 0 : page.delivery(row, bank_).dirty;
+      const SlotMask waiting = page.is_held(row) ? ~SlotMask{0} : outbox.names().fetching();
+      const SlotMask due_soon = page.delivery(row, bank_).dirty & ~waiting;
       if ((recipients_ & audience & ~due_soon) == 0) continue;
       const RowRef changed = isolate_picked(table, {id, row}, [&](PrefixGroup group) {
         return changed_prefixes(table, group, offer);
@@ -62,6 +76,10 @@ void ExportRevision::revise_for_clients(Table& table, Outbox& outbox, PageId id,
   for (Column column = 0; column < page.column_count(); ++column) {
     const OfferId offer = page.offer(page.row_at(lowest_bit(group.prefixes)), column);
     if (offer == OfferId::none || !table.offers[offer].is_eligible()) continue;
+    if (!table.offers[offer].assessment().is_served &&
+        offer != page.installed(page.row_at(lowest_bit(group.prefixes)))) {
+      continue;
+    }
     const SlotMask audience = recipients_ & bank.audience(table, offer, family);
     const PrefixMask changed = audience == 0 ? 0 : changed_prefixes(table, group, offer);
     if (changed == 0) continue;
@@ -90,23 +108,35 @@ PrefixMask ExportRevision::changed_prefixes(const Table& table, PrefixGroup grou
                                             Label label) {
   const Family family = table.prefixes.family(group.page);
   if (!before_.depends_on_prefix() && !after_.depends_on_prefix()) {
-    return differs(table, offer, family, label, {}, {}) ? group.prefixes : 0;
+    return fitting(table, group, room_if_changed(table, offer, family, label, {}, {}));
   }
   table.unpack(offer, unfiltered_, label);
   PrefixMask changed = 0;
   std::optional<std::pair<PrefixClass, PrefixClass>> last_classes;
-  bool last_differed = false;
+  std::size_t room = 0;
   for (const unsigned place : SetBits{group.prefixes}) {
     const Prefix prefix = table.prefixes.prefix(prefix_id(group.page, place));
     const std::pair classes{before_.classify(prefix, unfiltered_),
                             after_.classify(prefix, unfiltered_)};
     if (classes != last_classes) {
-      last_differed = differs(table, offer, family, label, classes.first, classes.second);
+      room = room_if_changed(table, offer, family, label, classes.first, classes.second);
     }
     last_classes = classes;
-    if (last_differed) changed |= bit(place);
+    changed |= fitting(table, {group.page, bit(place)}, room);
   }
   return changed;
+}
+
+// A client that can be sent a route neither before nor after holds another, which must not be
+// repeated. Anyone else would be sent nothing, so it is cheaper to leave that to the writer.
+std::size_t ExportRevision::room_if_changed(const Table& table, OfferId offer, Family family,
+                                            Label label, PrefixClass old_class,
+                                            PrefixClass new_class) {
+  if (!differs(table, offer, family, label, old_class, new_class)) return 0;
+  if (!after_.server) return largest_encoded_prefix;
+  old_route_.encode(table, offer, family, before_, old_class, label);
+  new_route_.encode(table, offer, family, after_, new_class, label);
+  return std::max(old_route_.room(), new_route_.room());
 }
 
 bool ExportRevision::differs(const Table& table, OfferId offer, Family family, Label label,

@@ -32,6 +32,9 @@ class ExportRevision {
   void revise_for_clients(Table& table, Outbox& outbox, PageId id, RowIndex row);
   PrefixMask changed_prefixes(const Table& table, PrefixGroup group, OfferId offer);
   PrefixMask changed_prefixes(const Table& table, PrefixGroup group, OfferId offer, Label label);
+  // The bytes that a message has left for a prefix, by the better of the two policies. Else 0.
+  std::size_t room_if_changed(const Table& table, OfferId offer, Family family, Label label,
+                              PrefixClass old_class, PrefixClass new_class);
   bool differs(const Table& table, OfferId offer, Family family, Label label, PrefixClass old_class,
                PrefixClass new_class);
 

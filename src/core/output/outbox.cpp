@@ -315,8 +315,12 @@ void Outbox::withdraw_row(PageId id, RowIndex row, SlotMask stale) {
   }
   if (targets != 0) writer_.withdraw({id, row}, targets, audience);
   // The replacement is now an addition. Or a client's second choice has come since it was marked.
-  if (((targets & audience) | (stale & ~targets & recipients_.clients())) != 0) schedule(id, row);
-  const SlotMask doubtful = stale & ~targets & filtered_while_held(page, row);
+  const SlotMask waiting = fetching(id, row);
+  if (((targets & audience) | (stale & ~targets & ~waiting & recipients_.clients())) != 0)
+    schedule(id, row);
+  const SlotMask doubtful =
+      stale & ~targets &
+      (filtered_while_held(page, row) | (waiting & ~recipients_.plain_external()));
   if (doubtful != 0) writer_.withdraw_if_refused({id, row}, doubtful);
   if (replaced != 0) send_row(id, row, replaced, true);
 }
@@ -356,7 +360,11 @@ void Outbox::gather(Lane& lane, Worklist& worklist) {
       const Delivery delivery = page.delivery(row, recipients_.bank());
       SlotMask owed = worklist.recipients & delivery.dirty &
                       (lane.replaces ? delivery.advertised : ~delivery.advertised);
-      if (owed == 0 || page.is_held(row) || (owed &= ~fetching(id, row)) == 0) continue;
+      if (owed == 0 || page.is_held(row)) continue;
+      const SlotMask waiting = owed & fetching(id, row);
+      // Their filters may refuse the new route, and that withdrawal must not wait for the fetch.
+      withdrawals_.mark(id, waiting & delivery.advertised & ~recipients_.plain_external());
+      if ((owed &= ~waiting) == 0) continue;
       in_page |= owed;
       worklist.add(page.installed(row), prefix_id(id, lowest_bit(page.members(row))), owed);
     }

@@ -15,7 +15,7 @@ const Prefix sibling = Prefix::parse("30.0.0.0/24").value();
 
 // Client N has AS N, from 1. Client 3 refuses client 1's routes, and client 4 its route to
 // `prefix`.
-Config server_of(std::uint32_t clients) {
+Config server_of(std::uint32_t clients, const std::string& keys_of_last = "") {
   std::string text = fmt::format("[router]\nasn = {}\nid = '10.1.0.1'\n", server_asn);
   for (std::uint32_t number = 1; number <= clients; ++number) {
     text += fmt::format(
@@ -26,7 +26,7 @@ Config server_of(std::uint32_t clients) {
     if (number == 4)
       text += "export = [{if.first_as = 1, if.prefix = '20.0.0.0/24', then = 'reject'}]\n";
   }
-  return parse_config(text, "server.toml").value();
+  return parse_config(text + keys_of_last, "server.toml").value();
 }
 
 class RouteServer : public testing::Test {
@@ -144,6 +144,18 @@ TEST_F(RouteServer, AChangedControlCommunityIsNewsOnlyToTheClientsThatItNames) {
   announce(5, 1, {community(7, 7), community(0, 100)});
   EXPECT_THAT(told_by([&] { announce(5, 1, {community(7, 7), community(0, 8)}); }),
               ElementsAre(Pair(8, 1), Pair(100, 1)));
+}
+
+TEST_F(RouteServer, ANewRuleAboutARouteThatIsTooLargeToPassOnIsNoNews) {
+  Communities many;  // they leave no room for only-to-customer
+  for (std::uint16_t value = 0; value < 1011; ++value) many.push_back(community(7, value));
+  announce(5, 1, many);
+  announce(6, 2);
+  ASSERT_EQ(stage.router.neighbors()[4]->accepted(), 1);
+  ASSERT_EQ(held_by(clients), 6);
+  const auto config = std::make_shared<const Config>(
+      server_of(clients, "export = [{if.first_as = 5, then = 'reject'}]"));
+  EXPECT_THAT(told_by([&] { stage.router.reconfigure(config, stage.now); }), IsEmpty());
 }
 
 }  // namespace
