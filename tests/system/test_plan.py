@@ -191,12 +191,12 @@ def test_a_plan_and_the_history_see_paths_that_are_in_a_catalog(network: Network
     peer.add_neighbor(kestrel, "peer")
     shop = Speaker(network, 64501).attach(kestrel, "customer")
     other = Speaker(network, 64502).attach(kestrel, "customer")
-    peer.start()
     start_with(kestrel, shop, other)
-    wait_equal(lambda: kestrel.neighbor(peer)["state"], "established")
     prefixes = [tables.prefix(index) for index in range(200)]
     paths = {prefix: [64501, 1000 + index] for index, prefix in enumerate(prefixes)}
     shop.send(b"".join(shop.announcement([prefix], path) for prefix, path in paths.items()))
+    wait_equal(lambda: kestrel.neighbor(shop)["received"], 200)
+    peer.start()
     wait_equal(lambda: len(peer.routes()), 200)
     assert peer.neighbor(kestrel)["updates_received"] < 100
     other.announce(*prefixes[:50], path=paths[prefixes[0]])
@@ -206,8 +206,8 @@ def test_a_plan_and_the_history_see_paths_that_are_in_a_catalog(network: Network
     wait_equal(lambda: len(peer.routes()), 199)
     for router, head in (kestrel, []), (peer, [kestrel.asn]):
         for prefix in prefixes[69:71]:
-            came = next(line for line in router.query("history", prefix) if line["change"] == "came")
-            assert came["as_path"] == head + paths[prefix]
+            came = router.query("history", prefix)[0]
+            assert (came["change"], came["as_path"]) == ("came", head + paths[prefix])
 
     before = observe(kestrel)
     kestrel.more_config = '[[policy.in]]\nif.origin_as = "1000-1099"\nprepend = 1'

@@ -108,6 +108,7 @@ class UpdateWriter {
   [[nodiscard]] std::size_t unwritten_size() const;
   void start_route(OfferId offer, Family family, unsigned prepends = 0);
   void announce_route(PageId id, RowIndex row, SlotMask targets, SlotMask choosers);
+  [[nodiscard]] SlotMask taking_name_of(const Catalog& catalog) const;
   bool announce_bundle(RowRef row, SlotMask targets);
   // Returns those for whom the route must wait.
   SlotMask name_catalog(const Catalog& catalog, SlotMask targets);

@@ -6,16 +6,19 @@
 
 namespace kestrel {
 
+// An internal neighbor judges by a route under that name who else may see the catalog.
+SlotMask UpdateWriter::taking_name_of(const Catalog& catalog) const {
+  return names_.knowing(catalog.id) & ~(catalog_ == catalog.id ? 0 : recipients_.internal());
+}
+
 bool UpdateWriter::announce_bundle(RowRef row, SlotMask targets) {
   const Catalog& catalog = table_.catalog_of(row.page);
   EntrySet rest{table_.bundle(row).entries};
-  // An internal neighbor judges by a route under that name who else may see the catalog.
-  const SlotMask misled = catalog_ == catalog.id ? 0 : recipients_.internal();
   shares_.clear();
   do {
     PrefixGroup places = first_block(catalog, rest);
     const SlotMask accepted = encode_for(targets & audience_, places);
-    const SlotMask by_name = accepted & names_.knowing(catalog.id) & ~spelling_ & ~misled;
+    const SlotMask by_name = accepted & taking_name_of(catalog) & ~spelling_;
     const bool is_whole = accepted == by_name && (targets & discerning_) == 0;
     const EntrySet part = is_whole ? rest : EntrySet{lowest_bit(rest.blocks()), places.prefixes};
     add_named(catalog, part, by_name);

@@ -38,7 +38,7 @@ SlotMask UpdateWriter::taking_all_tails(const Catalog& catalog, SlotMask strange
 
 SlotMask UpdateWriter::announce_tailed(RowRef row, const Catalog& catalog, SlotMask targets) {
   encode_heads(catalog, targets & audience_);
-  const SlotMask by_name = targets & audience_ & heads_.headed & names_.knowing(catalog.id);
+  const SlotMask by_name = targets & audience_ & heads_.headed & taking_name_of(catalog);
   const SlotMask done = by_name | (targets & (heads_.refused | ~audience_));
   const RoutePage& page = table_.page(row.page);
   if (by_name != 0) {

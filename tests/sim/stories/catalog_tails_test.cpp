@@ -11,14 +11,14 @@ using catalogs::Kind;
 using testing::IsEmpty;
 
 constexpr std::size_t neighbor_count = 5;
-constexpr std::size_t colleague = 4;
+constexpr std::size_t internal = 4;
 
-// Four customers, whose ASes are 1 to 4, and a colleague. Each has its own further keys.
+// Four customers, whose ASes are 1 to 4, and an internal neighbor. Each has its own further keys.
 Config router_with(const std::array<std::string, neighbor_count>& keys) {
   std::string text;
   for (std::size_t index = 0; index < neighbor_count; ++index) {
     text += fmt::format("[[neighbor]]\naddress = '10.0.0.1{}'\nhold_time = 0\n{}\n{}\n", index,
-                        index == colleague
+                        index == internal
                             ? "asn = 64500"
                             : fmt::format("asn = {}\nrelationship = 'customer'", index + 1),
                         keys[index]);
@@ -49,8 +49,8 @@ struct Mesh {
   }
   [[nodiscard]] Attributes head(std::size_t index) const {
     Attributes route{.next_hop = stage.settings(index).address};
-    if (index == colleague) route.local_pref = 300;
-    if (index != colleague) route.path = {stage.settings(index).asn};
+    if (index == internal) route.local_pref = 300;
+    if (index != internal) route.path = {stage.settings(index).asn};
     return route;
   }
   [[nodiscard]] auto installed_path(const Prefix& prefix) const {
@@ -94,7 +94,7 @@ TEST(CatalogTails, ACustomersUpdatesGoOnByNameWithOneHeadForEachThingThatAFilter
   Mesh net{router_with({"", "export = [{if.community = '1:2', prepend = 2}]"}), {0}};
   net.send_updates(0, net.head(0), table_of(500));
   net.settle();
-  for (const auto& [index, heads] : {std::pair{1, 2}, {2, 1}, {colleague, 1}}) {
+  for (const auto& [index, heads] : {std::pair{1, 2}, {2, 1}, {internal, 1}}) {
     EXPECT_EQ(net.at(index).told.routes().size(), 500);
     EXPECT_EQ(net.at(index).records_read[Kind::announce], heads);
   }
@@ -146,6 +146,19 @@ TEST(CatalogTails, NobodyIsShownATailThatItsFilterKeepsBackOrAlters) {
     EXPECT_EQ(net.at(1).told.routes().size(), routes) << keys;
     EXPECT_EQ(net.at(2).names_read.size(), 1) << keys;
   }
+}
+
+TEST(CatalogTails, ARouteThatCameInAnUpdateGoesToAnInternalNeighborInOne) {
+  Mesh net{router_with({}), {}};
+  const std::vector<Listing> listings = table_of(100);
+  ASSERT_TRUE(net.at(1).supply(0, catalog_of(listings)));
+  net.at(1).say(announcement(net.head(1), 0));
+  net.settle();
+  net.send_updates(0, net.head(0), std::span{listings}.first(1));
+  net.settle();
+  EXPECT_EQ(net.at(internal).told.routes().at(numbered(0)).path.front(), Asn{1});
+  EXPECT_EQ(net.at(internal).records_read[Kind::announce], 1);
+  EXPECT_EQ(net.at(2).records_read[Kind::announce], 2);
 }
 
 TEST(CatalogTails, OriginsInTailsCountTowardsTheLimit) {
@@ -235,7 +248,7 @@ class Trial {
                                       "if.as_path = '* 100 101 *', then = 'reject'",
                                       "if.prefix = '10.0.64.0/18+', then = 'reject'"};
     std::array<std::string, neighbor_count> keys;
-    for (std::size_t index = 0; index < colleague; ++index) {
+    for (std::size_t index = 0; index < internal; ++index) {
       for (const char* direction : {"import", "export"}) {
         if (dice_.one_in(2)) continue;
         keys[index] +=
