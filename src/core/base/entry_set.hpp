@@ -1,8 +1,10 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
 #include <memory>
+#include <utility>
 
 #include "core/base/bits.hpp"
 #include "core/base/prefetch.hpp"
@@ -41,17 +43,9 @@ class BasicEntrySet {
   [[nodiscard]] unsigned count() const {
     unsigned count = 0;
     for (const unsigned block : SetBits{blocks_}) {
-      count += ~words_[block] == 0 ? block_size : count_bits(words_[block]);
+      count += count_bits(words_[block]);
     }
     return count;
-  }
-  // How many are below it.
-  [[nodiscard]] unsigned rank_of(Entry entry) const {
-    const unsigned block = entry / block_size;
-    unsigned rank = count_bits(in_block(block) & (bit(entry % block_size) - 1));
-    for (const unsigned below : SetBits{blocks_ & (bit(block) - 1)})
-      rank += count_bits(words_[below]);
-    return rank;
   }
   template <typename Other>
   [[nodiscard]] bool intersects(const BasicEntrySet<Other>& other) const {
@@ -70,21 +64,22 @@ class BasicEntrySet {
 
   template <typename Other>
   void operator|=(const BasicEntrySet<Other>& other) {
-    for (const unsigned block : SetBits{other.blocks_}) {
-      words_[block] = in_block(block) | other.words_[block];
-    }
-    blocks_ |= other.blocks_;
+    const std::uint64_t had = std::exchange(blocks_, blocks_ | other.blocks_);
+    const std::uint64_t added = other.blocks_;
+    for (const unsigned block : SetBits{added & had}) words_[block] |= other.words_[block];
+    for (const unsigned block : SetBits{added & ~had}) words_[block] = other.words_[block];
   }
   template <typename Other>
   void operator&=(const BasicEntrySet<Other>& other) {
-    blocks_ &= other.blocks_;
-    for (const unsigned block : SetBits{blocks_}) set(block, words_[block] & other.words_[block]);
+    blocks_ = compute(blocks_ & other.blocks_,
+                      [&](unsigned block) { return words_[block] & other.words_[block]; });
   }
   template <typename Other>
   void operator-=(const BasicEntrySet<Other>& other) {
-    for (const unsigned block : SetBits{blocks_ & other.blocks_}) {
-      set(block, words_[block] & ~other.words_[block]);
-    }
+    const std::uint64_t untouched = blocks_ & ~other.blocks_;
+    blocks_ = untouched | compute(blocks_ & other.blocks_, [&](unsigned block) {
+                return words_[block] & ~other.words_[block];
+              });
   }
 
  protected:
@@ -98,6 +93,15 @@ class BasicEntrySet {
   friend class BasicEntrySet;
   friend class EntrySet;
 
+  // Sets these blocks to `places(block)`, and returns those that are not empty.
+  template <typename Places>
+  std::uint64_t compute(std::uint64_t blocks, const Places& places) {
+    std::uint64_t used = 0;
+    for (const unsigned block : SetBits{blocks}) {
+      used |= std::uint64_t{(words_[block] = places(block)) != 0} << block;
+    }
+    return used;
+  }
   void set(unsigned block, std::uint64_t places) {
     words_[block] = places;
     blocks_ = (blocks_ & ~bit(block)) | std::uint64_t{places != 0} << block;
@@ -121,9 +125,8 @@ class EntrySet : public BasicEntrySet<std::array<std::uint64_t, most_blocks>> {
   // Those that are in both.
   template <typename One, typename Other>
   EntrySet(const BasicEntrySet<One>& one, const BasicEntrySet<Other>& other) {
-    for (const unsigned block : SetBits{one.blocks_ & other.blocks_}) {
-      set(block, one.words_[block] & other.words_[block]);
-    }
+    blocks_ = compute(one.blocks_ & other.blocks_,
+                      [&](unsigned block) { return one.words_[block] & other.words_[block]; });
   }
   EntrySet& operator=(const EntrySet&) = delete;
   ~EntrySet() = default;
@@ -131,7 +134,8 @@ class EntrySet : public BasicEntrySet<std::array<std::uint64_t, most_blocks>> {
   // All the entries of a catalog of this size.
   static EntrySet all(std::size_t size) {
     EntrySet entries;
-    for (unsigned block = 0; block < size / block_size; ++block) entries.set(block, ~0ULL);
+    std::fill_n(entries.words_.begin(), size / block_size, ~0ULL);
+    if (size >= block_size) entries.blocks_ = bit_run(0, size / block_size);
     if (size % block_size != 0) entries.set(size / block_size, bit_run(0, size % block_size));
     return entries;
   }

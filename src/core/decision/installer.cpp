@@ -77,6 +77,7 @@ void Installer::sweep(PageId id) {
   }
   if (swept_columns_.empty()) return;
   table_.mark_untidy(id);
+  if (page.use() == PageUse::annex) table_.twins.prefetch_page(id);
   // A page with one row mostly has the offers of the page before.
   for (RowIndex row = 1; row < page.row_count(); ++row) table_.prefetch_offers(page.offers(row));
   for (RowIndex row = 0; row < page.row_count(); ++row) sweep_row(id, row);

@@ -76,14 +76,15 @@ void Assignments::install_parts(Slot source) {
     const RoutePage& page = table_.page(part.page);
     const RowIndex row = page.row_at(lowest_bit(part.prefixes));
     if (row == no_row) return;
-    if (page.use() == PageUse::annex)
-      table_.twins.prefetch(prefix_id(part.page, lowest_bit(part.prefixes)));
     column = page.column_of(source, column);
     const OfferId replaced = page.offer(row, column);
     // An origin's pages come one after another, and have the same offers.
     const bool is_whole_page = page.row_count() == 1;
     if (std::exchange(last_replaced, replaced) == replaced && is_whole_page) return;
-    if (column != no_column && column == page.best_column(row)) {
+    const bool is_best = column != no_column && column == page.best_column(row);
+    if (page.use() == PageUse::annex && (is_best || part.offer != OfferId::none))
+      table_.twins.prefetch(prefix_id(part.page, lowest_bit(part.prefixes)));
+    if (is_best) {
       table_.prefetch_offers(page.offers(row));
     } else {
       table_.offers.prefetch(replaced);

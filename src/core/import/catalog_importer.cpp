@@ -44,6 +44,7 @@ CatalogImporter::Outcome CatalogImporter::head(const ImportProfile& profile, Upd
 CatalogImporter::Outcome CatalogImporter::take(Slot source, CatalogId catalog,
                                                const Record& record) {
   source_ = source;
+  table_.catalogs.prefetch(catalog);
   Change change{.set = record.set, .catalog = catalog};
   if (record.kind != RecordKind::withdraw) {
     if (profile_ == nullptr) return malformed_catalogs("an announcement has no head");

@@ -49,23 +49,21 @@ template <typename Visit>
 void for_each_row_part(const Table& table, const Catalog& catalog, const EntrySet& entries,
                        const Visit& visit) {
   EntrySet rest{entries};
-  if (rest.empty()) return;
-  for (const Twin twin : std::span{catalog.twins}.subspan(catalog.twins_before(rest.first()))) {
-    if (!rest.has(twin.entry)) continue;
-    rest.remove(twin.entry);
+  catalog.take_twins(rest, [&](Twin twin) {
     const RowRef row{page_of(twin.row), table.page(page_of(twin.row)).row_at(place_of(twin.row))};
-    const EntrySet entry{twin.entry / block_size, bit(twin.entry % block_size)};
-    if (row.row != no_row) visit(RowPart{row, entry, bit(place_of(twin.row))});
-    if (rest.empty()) return;
-  }
+    if (row.row == no_row) return;
+    visit(RowPart{
+        row, {twin.entry / block_size, bit(twin.entry % block_size)}, bit(place_of(twin.row))});
+  });
   for (std::size_t index = 0; index < catalog.bundles.size() && !rest.empty(); ++index) {
     const EntrySet part{rest, catalog.bundles[index].entries};
     rest -= part;
     if (!part.empty()) visit(RowPart{row_of_bundle(catalog, index), part});
   }
-  rest &= catalog.spilled;
-  for (const unsigned block : SetBits{rest.blocks()}) {
-    const PrefixGroup group{catalog.pages[block], rest.in_block(block)};
+  if (!catalog.has_spilled_in_place) return;
+  const EntrySet in_place{rest, catalog.spilled};
+  for (const unsigned block : SetBits{in_place.blocks()}) {
+    const PrefixGroup group{catalog.pages[block], in_place.in_block(block)};
     for_each_row(table, group, [&](PrefixGroup part, RowIndex row) {
       if (row != no_row) visit(RowPart{{part.page, row}, {block, part.prefixes}, part.prefixes});
     });

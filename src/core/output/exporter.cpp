@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/table/bundles.hpp"
+#include "core/table/catalog_loads.hpp"
 #include "core/table/whereabouts.hpp"
 
 namespace kestrel {
@@ -198,7 +199,7 @@ void Exporter::owe_reply(Slot slot, const Record& reply) {
 
 void Exporter::take_question(Slot slot, const Record& question) {
   if ((banks_[bank_of(slot)].outbox.names().knowing(question.number) & mask_of(slot)) != 0)
-    holds_.questions().take_question(slot, table_.catalogs[question.number], question.set);
+    holds_.questions().take_question(slot, question.number, question.set);
 }
 
 void Exporter::send_question(Slot slot, RecordKind kind, const Catalog& catalog,
@@ -330,8 +331,10 @@ void Exporter::advance_marking(BankState& bank, std::size_t rows_in_a_slice) {
 }
 
 void Exporter::mark_page(Outbox& outbox, const Marking& marking, PageId id) {
+  load_catalogs_ahead(table_, id, {.counts = true});
   const RoutePage& page = table_.page(id);
-  const Family family = table_.prefixes.family(id);
+  if (page.row_count() == 0) return;
+  const Family family = page.family();
   const Recipients& recipients = outbox.recipients();
   // Customers get nearly everything, so it is cheaper to leave the exceptions to the writer, which
   // must read each route anyway. But it does not come to rows that are held, or have no route.

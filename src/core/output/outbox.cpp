@@ -297,7 +297,9 @@ void Outbox::withdraw_page(PageId id, SlotMask ready) {
   rows_this_round_ += count_bits(page.dirty_rows());
   if (page.has_ids()) table_.prefixes.prefetch_run(prefix_id(id, 0), std::size_t{page_size} * 4);
   for (const unsigned row : SetBits{page.dirty_rows()}) {
-    if (stale_on(row) != 0) table_.offers.prefetch_whole(page.installed(row));
+    if (stale_on(row) == 0) continue;
+    table_.offers.prefetch_whole(page.installed(row));
+    if (page.use() == PageUse::annex) table_.twins.prefetch(first_of({id, page.members(row)}));
   }
   // Rows may split off meanwhile.
   for (unsigned row = 0; row < page.row_count() && page.dirty_rows() >> row != 0; ++row) {

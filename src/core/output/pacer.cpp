@@ -1,6 +1,7 @@
 #include "core/output/pacer.hpp"
 
 #include <algorithm>
+#include <boost/sort/pdqsort/pdqsort.hpp>
 
 namespace kestrel {
 namespace {
@@ -24,6 +25,18 @@ constexpr Duration lag_memory = Seconds{3};
 // wakes this often, and forgets its lag when it has been on time for a few turns in a row.
 constexpr Duration probe_interval = Milliseconds{25};
 constexpr unsigned prompt_probes_to_forget = 3;
+
+void join_by_page(std::vector<PrefixGroup>& groups) {
+  boost::sort::pdqsort_branchless(
+      groups.begin(), groups.end(),
+      [](const PrefixGroup& one, const PrefixGroup& other) { return one.page < other.page; });
+  std::size_t count = 0;
+  for (const PrefixGroup group : groups) {
+    if (count == 0 || groups[count - 1].page != group.page) groups[count++] = group;
+    groups[count - 1].prefixes |= group.prefixes;
+  }
+  groups.resize(count);
+}
 
 }  // namespace
 
@@ -60,7 +73,7 @@ void Pacer::forget_confirmations() {
 
 void Pacer::note_moved(const RoutePage& page, RowRef row) {
   const Hold hold = page.hold(row.row);
-  if (hold.stage != Stage::none) batches_[index_of(hold)].pages.push_back(row.page);
+  if (hold.stage != Stage::none) batches_[index_of(hold)].add(page, row);
 }
 
 Duration Pacer::excess_lag(Instant now) const {
@@ -124,20 +137,24 @@ void Pacer::look_at(Table& table, Batch& batch, Instant now, const Over& over) {
            (stage != Stage::asked || batch.since + longest_hold <= now ||
             is_overdue(table, row, now));
   };
-  std::vector<PageId> pages = std::exchange(batch.pages, {});
-  std::ranges::sort(pages);
-  pages.erase(std::ranges::unique(pages).begin(), pages.end());
+  std::vector<PrefixGroup> places = std::exchange(batch.places, {});
+  join_by_page(places);
   batch.stages = 0;
-  for_each_page(table, pages, [&](PageId id) {
-    const RoutePage& page = table.page(id);
-    unsigned stages = 0;
-    for (RowIndex row = 0; row < page.row_count(); ++row) {
-      if (page.hold(row).number != batch.number) continue;
-      if (is_over({id, row}, page.hold(row).stage)) over({id, row});
-      stages |= mask_of(page.hold(row).stage) & ~mask_of(Stage::none);
-    }
-    batch.stages |= stages;
-    if (stages != 0) batch.pages.push_back(id);
+  const auto load = [&](RowRef row) {
+    const RoutePage& page = table.page(row.page);
+    const Hold hold = page.hold(row.row);
+    if (!hold.is_open() || (ended & mask_of(hold.stage)) == 0) return;
+    table.offers.prefetch_whole(page.installed(row.row));
+    if (hold.stage == Stage::unasked && page.use() == PageUse::annex)
+      table.twins.prefetch(first_of({row.page, page.members(row.row)}));
+  };
+  for_each_row_loaded(table, places, load, [&](RowRef row) {
+    const RoutePage& page = table.page(row.page);
+    if (page.hold(row.row).number != batch.number) return;
+    if (is_over(row, page.hold(row.row).stage)) over(row);
+    if (page.hold(row.row).stage == Stage::none) return;
+    batch.stages |= mask_of(page.hold(row.row).stage);
+    batch.add(page, row);
   });
   batch.looked_at = now;
 }

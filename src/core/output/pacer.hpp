@@ -26,7 +26,7 @@ class Pacer {
     page.set_hold(row.row, hold);
     batch.stages |= mask_of(hold.stage);
     batch.holds_back |= hold.cause != Hold::Cause::none;
-    if (batch.pages.empty() || batch.pages.back() != row.page) batch.pages.push_back(row.page);
+    batch.add(page, row);
   }
   // Moves a hold that has begun to another stage.
   void advance(RoutePage& page, RowIndex row, Hold::Stage stage, Instant now);
@@ -60,7 +60,13 @@ class Pacer {
     bool holds_back = false;
     Instant looked_at;
     Instant confirmed_until;
-    std::vector<PageId> pages;
+    std::vector<PrefixGroup> places;  // where its rows may be
+
+    // A row that splits keeps to its places, but part of a bundle gets another.
+    void add(const RoutePage& page, RowRef row) {
+      if (places.empty() || places.back().page != row.page) places.push_back({row.page, 0});
+      places.back().prefixes |= page.holds_bundles() ? ~PrefixMask{0} : page.members(row.row);
+    }
   };
 
   static constexpr unsigned mask_of(Hold::Stage stage) { return 1U << std::to_underlying(stage); }

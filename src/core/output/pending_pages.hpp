@@ -61,9 +61,9 @@ class PendingPages {
       marked[count] = static_cast<PageId>(group * group_size + at);
       count += (marks[at] & recipients) != 0 ? 1 : 0;
     }
-    for_each_page<&RoutePage::prefetch_dirty_rows>(
-        table, std::span{marked}.first(count),
-        [&](PageId page) { pages_[page] = (pages_[page] & ~recipients) | visit(page); });
+    for_each_dirty_page(table, std::span{marked}.first(count), [&](PageId page) {
+      pages_[page] = (pages_[page] & ~recipients) | visit(page);
+    });
     groups_[group] = std::reduce(marks.begin(), marks.end(), SlotMask{0}, std::bit_or{});
   }
 

@@ -1,18 +1,35 @@
 #include "core/output/questions.hpp"
 
 #include <algorithm>
+#include <boost/sort/pdqsort/pdqsort.hpp>
+
+#include "core/table/catalog_loads.hpp"
 
 namespace kestrel {
+namespace {
 
-void Questions::take_question(Slot asker, const Catalog& catalog, const EncodedSet& set) {
-  EntrySet entries;
-  set.decode(catalog.size, entries);  // the number may have meant another catalog when it was sent
-  std::vector<Asker>& askers = open_[catalog.id].askers;
-  auto known = std::ranges::find(askers, asker, &Asker::slot);
-  if (known == askers.end())
-    known = askers.insert(known, {asker, StoredEntries{catalog.size}, StoredEntries{catalog.size}});
-  known->fresh |= entries;
-  note_progress(catalog.id);
+// On one of its bundles.
+bool has_open_hold(const Table& table, const Catalog& catalog) {
+  for (std::size_t index = 0; index < catalog.bundles.size(); ++index) {
+    const RowRef bundle = row_of_bundle(catalog, index);
+    if (table.page(bundle.page).hold(bundle.row).is_open()) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+// A short list mostly names twins.
+void Questions::Inbox::add(Slot neighbor, CatalogId catalog, const EncodedSet& set,
+                           bool is_for_spilled) {
+  heard.push_back({neighbor, catalog, set.form != EncodedSet::Form::list, is_for_spilled, set.form,
+                   static_cast<std::uint32_t>(bytes.size()),
+                   static_cast<std::uint32_t>(set.bytes.size())});
+  bytes.append(set.bytes);
+}
+
+void Questions::take_question(Slot asker, CatalogId catalog, const EncodedSet& set) {
+  questions_.add(asker, catalog, set);
 }
 
 // Spilled entries are dear to visit, and a change of route ends their holds anyway. But an
@@ -20,64 +37,129 @@ void Questions::take_question(Slot asker, const Catalog& catalog, const EncodedS
 void Questions::take_answer(Slot source, CatalogId catalog, const Record& record) {
   const bool is_asked = catalog < asked_.size() && (asked_[catalog] & mask_of(source)) != 0;
   if (!is_asked && record.set.form == EncodedSet::Form::list) return;
-  answer_bytes_.append(record.set.bytes);
-  answers_.push_back({source, catalog, record.set.form, is_asked, answer_bytes_.size()});
+  answers_.add(source, catalog, record.set, is_asked);
 }
 
 void Questions::remove_neighbor(Slot slot) {
-  for (auto& [catalog, open] : open_)
-    std::erase_if(open.askers, [&](const Asker& asker) { return asker.slot == slot; });
+  std::erase_if(questions_.heard, [&](const Heard& heard) { return heard.neighbor == slot; });
+  for (auto& [catalog, open] : open_) {
+    const auto asker = std::ranges::find(open.askers, slot, &Asker::slot);
+    if (asker != open.askers.end()) open.askers.erase(asker);
+  }
 }
 
 void Questions::forget(CatalogId catalog) { open_.erase(catalog); }
 
-void Questions::read_answers(const std::function<void(Slot, const RowPart&)>& visit) {
-  if (answers_.empty()) return;
-  const Buffer bytes = std::move(answer_bytes_);
-  std::size_t start = 0;
-  for (const Answer& answer : std::exchange(answers_, {})) {
-    const Catalog& catalog = table_.catalogs[answer.catalog];
+template <typename Item, typename AddEntries, typename Visit>
+void Questions::for_each_with_rows(std::span<const Item> items, const AddEntries& add_entries,
+                                   const Visit& visit) {
+  for (const Item& item : items) table_.catalogs.prefetch(item.catalog);
+  const auto load = [&](const Item& item, unsigned step) {
+    start_loading(table_, item.catalog, step, {.twins = true, .bundles = item.may_have_bundles},
+                  ~0ULL);
+  };
+  for_each_loaded_few(items, load, [&](std::span<const Item> some) {
+    rows_.clear();
+    for (const Item& item : some) {
+      EntrySet entries;
+      add_entries(item, entries);
+      table_.catalogs[item.catalog].take_twins(entries,
+                                               [&](Twin twin) { rows_.push_back(twin.row); });
+    }
+    load_rows(table_, rows_);
+    std::ranges::for_each(some, visit);
+  });
+}
+
+template <typename Visit>
+void Questions::read(Inbox& inbox, const Visit& visit) {
+  if (inbox.bytes.empty() && inbox.heard.empty()) return;
+  const Inbox all = std::exchange(inbox, {});
+  // The number of a question may have meant another catalog when it was sent.
+  const auto decode = [&](const Heard& heard, EntrySet& entries) {
+    const EncodedSet set{heard.form, all.bytes.bytes().subspan(heard.start, heard.size)};
+    set.decode(table_.catalogs[heard.catalog].size, entries);
+  };
+  const auto add_entries = [&](const Heard& heard, EntrySet& entries) {
+    if (heard.is_for_spilled) decode(heard, entries);
+  };
+  for_each_with_rows(std::span{all.heard}, add_entries, [&](const Heard& heard) {
     EntrySet entries;
-    EncodedSet{answer.form, bytes.bytes().subspan(start, answer.end - start)}.decode(catalog.size,
-                                                                                     entries);
-    start = answer.end;
-    if (!answer.is_for_spilled) entries -= catalog.spilled;
-    for_each_row_part(table_, catalog, entries,
-                      [&](const RowPart& part) { visit(answer.source, part); });
-  }
+    decode(heard, entries);
+    if (!heard.is_for_spilled) entries -= table_.catalogs[heard.catalog].spilled;
+    visit(heard, entries);
+  });
+}
+
+void Questions::read_answers(const std::function<void(Slot, const RowPart&)>& visit) {
+  std::erase_if(answers_.heard, [&](const Heard& answer) {
+    return !answer.is_for_spilled && !has_open_hold(table_, table_.catalogs[answer.catalog]);
+  });
+  read(answers_, [&](const Heard& answer, const EntrySet& entries) {
+    for_each_row_part(table_, table_.catalogs[answer.catalog], entries,
+                      [&](const RowPart& part) { visit(answer.neighbor, part); });
+  });
 }
 
 void Questions::note_progress(CatalogId catalog) {
   const auto found = open_.find(catalog);
-  if (found != open_.end() && !std::exchange(found->second.is_due, true)) due_.push_back(catalog);
+  if (found != open_.end() && !std::exchange(found->second.is_due, true))
+    due_.push_back({catalog, found->second.may_have_bundles});
 }
 
-void Questions::review(const std::function<Reply(Slot, RowRef, bool)>& reply) {
-  for (const CatalogId id : std::exchange(due_, {})) {
-    const auto found = open_.find(id);
-    if (found == open_.end()) continue;
-    const Catalog& catalog = table_.catalogs[id];
-    Open& open = found->second;
+void Questions::sort_out(Slot asker, const Catalog& catalog, const EntrySet& entries, bool is_new,
+                         const ReplyTo& reply, EntrySet& waiting) {
+  EntrySet confirmed;
+  for_each_row_part(table_, catalog, entries, [&](const RowPart& part) {
+    const Reply verdict = reply(asker, part.row, is_new);
+    if (verdict == Reply::yes) confirmed |= part.entries;
+    if (verdict == Reply::later) waiting |= part.entries;
+  });
+  if (!confirmed.empty()) send_(asker, RecordKind::answer, catalog, confirmed);
+}
+
+void Questions::review(const ReplyTo& reply) {
+  review_open(reply);
+  review_new(reply);
+}
+
+void Questions::review_open(const ReplyTo& reply) {
+  if (due_.empty()) return;
+  std::vector<Due> all = std::exchange(due_, {});
+  std::erase_if(all, [&](Due due) { return !open_.contains(due.catalog); });
+  const auto add_entries = [&](Due due, EntrySet& entries) {
+    for (const Asker& asker : open_.at(due.catalog).askers) entries |= asker.waiting;
+  };
+  for_each_with_rows(std::span<const Due>{all}, add_entries, [&](Due due) {
+    Open& open = open_.at(due.catalog);
     open.is_due = false;
-    for (Asker& asker : open.askers) {
-      EntrySet confirmed;
-      const auto sort_out = [&](const EntrySet& entries, bool is_new) {
-        for_each_row_part(table_, catalog, entries, [&](const RowPart& part) {
-          const Reply verdict = reply(asker.slot, part.row, is_new);
-          if (verdict == Reply::yes) confirmed |= part.entries;
-          if (verdict == Reply::later) asker.waiting |= part.entries;
-        });
-      };
-      const EntrySet older{asker.waiting};
-      asker.waiting.clear();
-      sort_out(older, false);
-      sort_out(EntrySet{asker.fresh}, true);
-      asker.fresh.clear();
-      if (!confirmed.empty()) send_(asker.slot, RecordKind::answer, catalog, confirmed);
+    for (auto asker = open.askers.begin(); asker != open.askers.end();) {
+      EntrySet waiting;
+      sort_out(asker->slot, table_.catalogs[due.catalog], EntrySet{asker->waiting}, false, reply,
+               waiting);
+      asker->waiting &= waiting;
+      asker = waiting.empty() ? open.askers.erase(asker) : asker + 1;
     }
-    std::erase_if(open.askers, [](const Asker& asker) { return asker.waiting.empty(); });
-    if (open.askers.empty()) open_.erase(found);
+  });
+  for (const Due due : all) {
+    const auto found = open_.find(due.catalog);
+    if (found != open_.end() && found->second.askers.empty()) open_.erase(found);
   }
+}
+
+void Questions::review_new(const ReplyTo& reply) {
+  read(questions_, [&](const Heard& question, const EntrySet& entries) {
+    const Catalog& catalog = table_.catalogs[question.catalog];
+    EntrySet waiting;
+    sort_out(question.neighbor, catalog, entries, true, reply, waiting);
+    if (waiting.empty()) return;
+    Open& open = open_[catalog.id];
+    open.may_have_bundles |= question.may_have_bundles;
+    auto asker = std::ranges::find(open.askers, question.neighbor, &Asker::slot);
+    if (asker == open.askers.end())
+      asker = open.askers.insert(asker, {question.neighbor, StoredEntries{catalog.size}});
+    asker->waiting |= waiting;
+  });
 }
 
 void Questions::ask(Slot source, CatalogId catalog, RowRef row) {
@@ -88,9 +170,21 @@ void Questions::ask(Slot source, CatalogId catalog, RowRef row) {
 
 void Questions::send_questions() {
   if (own_.empty()) return;
-  const auto key = [](const OwnQuestion& of) { return std::pair{of.source, of.catalog}; };
+  const auto key = [](const OwnQuestion& of) {
+    return std::uint32_t{of.catalog} << 16 | of.source;
+  };
   std::vector<OwnQuestion> all = std::exchange(own_, {});
-  std::ranges::sort(all, {}, key);
+  for (const OwnQuestion& question : all) table_.catalogs.prefetch(question.catalog);
+  boost::sort::pdqsort_branchless(all.begin(), all.end(), [&](const auto& one, const auto& other) {
+    return key(one) < key(other);
+  });
+  for (unsigned step = 0; step < 2; ++step) {
+    CatalogId last = no_catalog;
+    for (const OwnQuestion& question : all) {
+      if (std::exchange(last, question.catalog) != question.catalog)
+        start_loading(table_, question.catalog, step, {.bindings = true}, ~0ULL);
+    }
+  }
   for (auto next = all.begin(); next != all.end();) {
     const OwnQuestion& first = *next;
     EntrySet entries;

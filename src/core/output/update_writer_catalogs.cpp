@@ -1,6 +1,8 @@
 // What the writer does only for prefixes that are in catalogs. A recipient that knows a catalog
 // gets sets of its entries, and any other gets their prefixes in UPDATEs.
 
+#include <boost/sort/pdqsort/pdqsort.hpp>
+
 #include "core/output/update_writer.hpp"
 #include "core/table/bundles.hpp"
 
@@ -71,17 +73,21 @@ SlotMask UpdateWriter::withdraw_by_name(PrefixGroup rows, SlotMask recipients) {
       recipients &= ~knowing;
     }
   }
-  const PrefixMask twins = rows.prefixes & table_.twins.in_page(rows.page);
+  const bool is_annex = table_.page(rows.page).use() == PageUse::annex;
+  const PrefixMask twins = rows.prefixes & (is_annex ? ~0ULL : table_.twins.in_page(rows.page));
   const SlotMask takers = recipients & names_.takers();
   if (twins == 0 || takers == 0) return recipients;
   if (twins != rows.prefixes) add_withdrawn({rows.page, rows.prefixes & ~twins}, takers);
   for (const unsigned place : SetBits{twins}) {
+    const PrefixId row = prefix_id(rows.page, place);
     SlotMask left = takers;
-    for (const Home home : table_.twins.homes_of(prefix_id(rows.page, place))) {
+    const auto withdraw_from = [&](Home home) {
       const SlotMask knowing = left & names_.knowing(home.catalog);
       if (knowing != 0) withdrawn_entries_.push_back({knowing, home});
-      if ((left &= ~knowing) == 0) break;
-    }
+      left &= ~knowing;
+    };
+    withdraw_from(table_.twins.first_home(row));
+    if (left != 0) std::ranges::for_each(table_.twins.homes_of(row), withdraw_from);
     if (left != 0) add_withdrawn({rows.page, bit(place)}, left);
   }
   return recipients & ~takers;
@@ -90,10 +96,14 @@ SlotMask UpdateWriter::withdraw_by_name(PrefixGroup rows, SlotMask recipients) {
 void UpdateWriter::write_withdrawn_entries() {
   if (withdrawn_entries_.empty()) return;
   const auto key = [](const WithdrawnEntry& of) {
-    return std::tuple{of.home.catalog, of.recipients};
+    return __uint128_t{of.home.catalog} << bank_size | of.recipients;
   };
   std::vector<WithdrawnEntry> all = std::exchange(withdrawn_entries_, {});
-  std::ranges::sort(all, {}, key);
+  for (const WithdrawnEntry& entry : all) table_.catalogs.prefetch(entry.home.catalog);
+  boost::sort::pdqsort_branchless(all.begin(), all.end(), [&](const auto& one, const auto& other) {
+    return key(one) < key(other);
+  });
+  for (const WithdrawnEntry& entry : all) prefetch_line(&table_.catalogs[entry.home.catalog]);
   for (auto next = all.begin(); next != all.end();) {
     const WithdrawnEntry& first = *next;
     EntrySet entries;

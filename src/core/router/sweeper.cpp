@@ -1,5 +1,7 @@
 #include "core/router/sweeper.hpp"
 
+#include "core/table/catalog_loads.hpp"
+
 namespace kestrel {
 namespace {
 
@@ -16,6 +18,7 @@ void Sweeper::change_state(Slot source, SourceState state) {
 void Sweeper::run_slice() {
   if (ends_.empty()) return;
   const auto sweep = [&](PageId id) {
+    load_catalogs_ahead(table_, id, {.offers = true, .counts = true});
     exporter_.forget_removed(id);
     installer_.sweep(id);
   };

@@ -89,17 +89,24 @@ struct Catalog {
     }
     return places;
   }
-  // Takes those that are spilled out of `entries`, and calls `visit(rows)` with the places at which
-  // they are routed. For a twin with a label of its own it calls `visit_odd(twin)` instead.
-  template <typename Visit, typename VisitOdd>
-  void take_spilled(EntrySet& entries, const Visit& visit, const VisitOdd& visit_odd) const {
+  // Takes the twins out of `entries`, and calls `visit(twin)` for each.
+  template <typename Visit>
+  void take_twins(EntrySet& entries, const Visit& visit) const {
     if (entries.empty()) return;
     for (const Twin twin : std::span{twins}.subspan(twins_before(entries.first()))) {
       if (!entries.has(twin.entry)) continue;
-      twin.has_own_label ? visit_odd(twin) : visit(group_of(twin.row));
+      visit(twin);
       entries.remove(twin.entry);
       if (entries.empty()) return;
     }
+  }
+  // Takes out all that are spilled, and calls `visit(rows)` with the places at which they are
+  // routed. For a twin with a label of its own it calls `visit_odd(twin)` instead.
+  template <typename Visit, typename VisitOdd>
+  void take_spilled(EntrySet& entries, const Visit& visit, const VisitOdd& visit_odd) const {
+    take_twins(entries, [&](Twin twin) {
+      twin.has_own_label ? visit_odd(twin) : visit(group_of(twin.row));
+    });
     if (!has_spilled_in_place) return;
     const EntrySet in_place{entries, spilled};
     for (const unsigned block : SetBits{in_place.blocks()}) {

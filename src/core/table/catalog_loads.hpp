@@ -14,7 +14,9 @@ struct CatalogParts {
   bool offers = false;
   bool ranks = false;  // the offers' attributes
   bool twins = false;
+  bool counts = false;  // of the bundles
   bool bundles = false;
+  bool bindings = false;
 };
 
 inline constexpr unsigned load_steps = 3;
@@ -25,7 +27,8 @@ inline void start_loading(const Table& table, CatalogId id, unsigned step, Catal
   const Catalog& catalog = table.catalogs[id];
   if (step == 0) {
     const void* end = &catalog.spilled;
-    if (parts.offers || parts.bundles) end = &catalog.fetched_from;
+    if (parts.offers || parts.counts || parts.bundles) end = &catalog.fetched_from;
+    if (parts.bindings) end = &catalog.own_offer;
     prefetch_bytes(&catalog,
                    static_cast<const char*>(end) - reinterpret_cast<const char*>(&catalog));
     return;
@@ -39,8 +42,9 @@ inline void start_loading(const Table& table, CatalogId id, unsigned step, Catal
     if (parts.offers) load(catalog.offers);
     if (parts.offers) catalog.changed.prefetch(blocks);
     if (parts.twins) load(catalog.twins);
+    if (parts.bindings) load(catalog.bindings);
+    if (parts.counts || parts.bundles) load(catalog.bundles);
     if (!parts.bundles) return;
-    load(catalog.bundles);
     load(catalog.pages);
     table.prefetch_page(prefix_id(catalog.bundle_pages.front(), 0));
     return;
@@ -55,9 +59,30 @@ inline void start_loading(const Table& table, CatalogId id, unsigned step, Catal
   for (const Bundle& bundle : catalog.bundles) bundle.entries.prefetch(blocks);
 }
 
-// Calls `load(item, step)` for each step, and then `visit(item)`, for a few items at a time.
+// For a walk in the order of the pages: call it on reaching each.
+inline void load_catalogs_ahead(const Table& table, PageId id, CatalogParts parts) {
+  constexpr PageId lead = 3;
+  for (unsigned step = 0; step < load_steps; ++step) {
+    const PageId ahead = id + (load_steps - step) * lead;
+    if (ahead < table.page_count() && table.page(ahead).holds_bundles())
+      start_loading(table, table.catalogs.role(ahead).catalog, step, parts, ~0ULL);
+  }
+}
+
+// The same for the rows at these places, with their installed routes.
+inline void load_rows(const Table& table, std::span<const PrefixId> places) {
+  for (const PrefixId place : places) table.prefetch_page(place);
+  for (const PrefixId place : places) {
+    const RoutePage& page = table.page(page_of(place));
+    page.prefetch_row(page.row_at(place_of(place)));
+    table.twins.prefetch(place);
+  }
+  for (const PrefixId place : places) table.offers.prefetch_whole(table.installed(place));
+}
+
+// Calls `load(item, step)` for each step, and then `visit(items)`, for a few items at a time.
 template <typename Item, typename Load, typename Visit>
-void for_each_loaded(std::span<Item> items, const Load& load, const Visit& visit) {
+void for_each_loaded_few(std::span<Item> items, const Load& load, const Visit& visit) {
   constexpr std::size_t together = 12;
   while (!items.empty()) {
     const std::span<Item> some = items.first(std::min(together, items.size()));
@@ -65,8 +90,15 @@ void for_each_loaded(std::span<Item> items, const Load& load, const Visit& visit
     for (unsigned step = 0; step < load_steps; ++step) {
       for (Item& item : some) load(item, step);
     }
-    for (Item& item : some) visit(item);
+    visit(some);
   }
+}
+
+// The same with `visit(item)`.
+template <typename Item, typename Load, typename Visit>
+void for_each_loaded(std::span<Item> items, const Load& load, const Visit& visit) {
+  for_each_loaded_few(items, load,
+                      [&](std::span<Item> some) { std::ranges::for_each(some, visit); });
 }
 
 }  // namespace kestrel

@@ -30,6 +30,9 @@ class Catalogs {
   Catalog& operator[](CatalogId id) { return *by_id_[id]; }
   const Catalog& operator[](CatalogId id) const { return *by_id_[id]; }
 
+  // Starts loading where it is.
+  void prefetch(CatalogId id) const { prefetch_line(&by_id_[id]); }
+
   [[nodiscard]] CatalogId find(const CatalogName& name) const {
     const auto found = by_name_.find(name);
     return found == by_name_.end() ? no_catalog : found->second;

@@ -64,6 +64,18 @@ class RoutePage {
   [[nodiscard]] RowIndex row_at(unsigned place) const { return flipped(row_at_[place]); }
   // With no_row, the places that have none.
   [[nodiscard]] PrefixMask members(RowIndex row) const;
+  // A bit for each row that has some of them.
+  [[nodiscard]] std::uint64_t rows_at(PrefixMask places) const {
+    if (rows_ == 0) return 0;
+    if (~places == 0) return bit_run(0, rows_);
+    std::uint64_t rows = 0;
+    for (places &= ~members(no_row); places != 0;) {
+      const RowIndex row = row_at(lowest_bit(places));
+      rows |= bit(row);
+      places &= rows_ > page_size / 4 ? places - 1 : ~members(row);
+    }
+    return rows;
+  }
   // Gives `part`, which lies within one row or has no row, a row of its own with the same state.
   RowIndex split(PrefixMask part);
 
@@ -176,8 +188,8 @@ class RoutePage {
   void prefetch_rows() const {
     if (rows_ > 0) prefetch_cells(cells_.get(), column_capacity_ + rows_ * stride(), 512);
   }
-  void prefetch_dirty_rows() const {
-    for (const unsigned row : SetBits{dirty_rows_}) prefetch_cells(cells(row), stride(), 64);
+  void prefetch_rows(std::uint64_t rows) const {
+    for (const unsigned row : SetBits{rows}) prefetch_cells(cells(row), stride(), 64);
   }
   void prefetch_columns() const {
     if (columns_ > 0) prefetch_cells(cells_.get(), columns_, 64);

@@ -184,14 +184,41 @@ void for_each_row(const Table& table, PrefixGroup group, const Visit& visit) {
   }
 }
 
-// Calls `visit(page)` for each, with its rows, or some, on their way into the cache.
-template <auto prefetch = &RoutePage::prefetch_rows, typename Visit>
-void for_each_page(const Table& table, std::span<const PageId> pages, const Visit& visit) {
+// Calls `visit(page)` for each, with its dirty rows on their way into the cache.
+template <typename Visit>
+void for_each_dirty_page(const Table& table, std::span<const PageId> pages, const Visit& visit) {
   constexpr std::size_t lead = 6;
   for (std::size_t step = 0; step < pages.size() + 2 * lead; ++step) {
     if (step < pages.size()) table.prefetch_page(prefix_id(pages[step], 0));
-    if (step >= lead && step - lead < pages.size()) (table.page(pages[step - lead]).*prefetch)();
+    if (step >= lead && step - lead < pages.size()) {
+      const RoutePage& page = table.page(pages[step - lead]);
+      page.prefetch_rows(page.dirty_rows());
+    }
     if (step >= 2 * lead) visit(pages[step - 2 * lead]);
+  }
+}
+
+// Calls `visit(row)` for each row that has some of the places, with the next ones on their way into
+// the cache. `load(row)` comes a little before that.
+template <typename Load, typename Visit>
+void for_each_row_loaded(const Table& table, std::span<const PrefixGroup> groups, const Load& load,
+                         const Visit& visit) {
+  constexpr std::size_t together = 16;
+  std::array<std::uint64_t, together> rows{};
+  for (std::size_t first = 0; first < groups.size(); first += together) {
+    const auto some = groups.subspan(first, std::min(together, groups.size() - first));
+    for (const PrefixGroup group : some) table.prefetch_page(prefix_id(group.page, 0));
+    for (std::size_t at = 0; at < some.size(); ++at) {
+      const RoutePage& page = table.page(some[at].page);
+      page.prefetch_rows(rows[at] = page.rows_at(some[at].prefixes));
+    }
+    const auto for_all = [&](const auto& call) {
+      for (std::size_t at = 0; at < some.size(); ++at) {
+        for (const RowIndex row : SetBits{rows[at]}) call(RowRef{some[at].page, row});
+      }
+    };
+    for_all(load);
+    for_all(visit);
   }
 }
 

@@ -32,6 +32,10 @@ class Twins {
   }
   // The one by which its route last left comes first.
   [[nodiscard]] Homes homes_of(PrefixId row) const;
+  // That one. The row must be a twin's.
+  [[nodiscard]] Home first_home(PrefixId row) const {
+    return pages_[page_of(row)]->at[place_of(row)].homes.front();
+  }
   // Its entry in that catalog, which becomes the first of its homes.
   std::optional<Entry> leave_by(PrefixId row, CatalogId catalog);
   void add_home(PrefixId row, Home home);
@@ -40,6 +44,9 @@ class Twins {
   void prefetch(PrefixId row) const {
     if (const Page* page = find(page_of(row)))
       prefetch_bytes(&page->at[place_of(row)], sizeof(Place));
+  }
+  void prefetch_page(PageId id) const {
+    if (const Page* page = find(id)) prefetch_bytes(page, sizeof(Page));
   }
 
   // Gives the prefix a place in an annex. It must get a home next.
