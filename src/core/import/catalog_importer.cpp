@@ -49,7 +49,7 @@ CatalogImporter::Outcome CatalogImporter::take(Slot source, CatalogId catalog,
   if (record.kind != RecordKind::withdraw) {
     if (profile_ == nullptr) return malformed_catalogs("an announcement has no head");
     change.family = family_;
-    if (specimen_ != nullptr && table_.catalogs[catalog].has_tails) return take_by_class(change);
+    if (specimen_ != nullptr && table_.catalogs.has_tails(catalog)) return take_by_class(change);
     if (is_for_each_entry_) return assess_each_entry(change);
     if (!offer_.empty()) {
       Offer::name_after(catalog, offer_);

@@ -16,6 +16,7 @@ Catalog& Catalogs::create(const CatalogName& name) {
   if (vacant_.empty()) {
     vacant_.push_back(static_cast<CatalogId>(by_id_.size()));
     by_id_.emplace_back();
+    have_tails_.push_back(false);
   }
   const CatalogId id = vacant_.back();
   vacant_.pop_back();
@@ -26,6 +27,7 @@ Catalog& Catalogs::create(const CatalogName& name) {
 void Catalogs::erase(const Catalog& catalog) {
   by_name_.erase(catalog.name);
   vacant_.push_back(catalog.id);
+  have_tails_[catalog.id] = false;
   by_id_[catalog.id].reset();
 }
 

@@ -33,6 +33,10 @@ class Catalogs {
   // Starts loading where it is.
   void prefetch(CatalogId id) const { prefetch_line(&by_id_[id]); }
 
+  // The same as its own flag, without waiting for it.
+  [[nodiscard]] bool has_tails(CatalogId id) const { return have_tails_[id]; }
+  void set_has_tails(Catalog& catalog) { have_tails_[catalog.id] = catalog.has_tails = true; }
+
   [[nodiscard]] CatalogId find(const CatalogName& name) const {
     const auto found = by_name_.find(name);
     return found == by_name_.end() ? no_catalog : found->second;
@@ -52,6 +56,7 @@ class Catalogs {
 
  private:
   std::vector<std::unique_ptr<Catalog>> by_id_;
+  std::vector<bool> have_tails_;
   std::vector<CatalogId> vacant_;
   boost::unordered_flat_map<CatalogName, CatalogId, CatalogNameHash> by_name_;
   std::vector<PageRole> roles_;

@@ -75,7 +75,10 @@ std::expected<Catalog*, ShelvingFault> shelve(Table& table, const CatalogBody& b
   }
   Catalog& catalog = table.catalogs.create(body.name);
   catalog.fetched_from = from;
-  if (body.has_tails) index_tails(catalog, body);
+  if (body.has_tails) {
+    table.catalogs.set_has_tails(catalog);
+    index_tails(catalog, body);
+  }
   catalog.pages = table.prefixes.insert_pinned(body, repeats);
   table.add_pages(PageUse::entries);
   table.count_listed(catalog.size - std::ssize(repeats));

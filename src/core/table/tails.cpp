@@ -53,7 +53,6 @@ PrefixMask tailed_places(const Table& table, PageId id, Slot source) {
 void index_tails(Catalog& catalog, const CatalogBody& body) {
   std::size_t labels = 0;
   for (const BodyBlock& block : body.blocks) labels += count_bits(block.starts);
-  catalog.has_tails = true;
   catalog.ases_in_tails.resize(1 + labels / 4);
   for (const BodyBlock& block : body.blocks) {
     block.for_each_label([&](PrefixMask /*places*/, Label label) {
