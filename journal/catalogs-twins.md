@@ -65,8 +65,9 @@ Milliseconds of all daemons in the profile of a partition, before and after.
 | a page knows its dirty rows, and annex and bundle pages have adjacent ids | output's scans | 3,100 | 940 |
 | a twin's id lies beside its homes, and is prefetched | storing offers in rows | 3,500 | 1,300 |
 | one sorted list of twins for each catalog, in place of two sets and a list | finding a record's twins | 3,400 | 1,850 |
-| the lab's tracker packs its log, and keeps exceptions in a map | it, and all page faults | 2,100 | 1,100 to 1,200 |
+| the lab's tracker packs its log, and keeps exceptions in a map | it, and all page faults | 2,000 | 1,100 to 1,200 |
 | questions and answers are read in batches, with their rows prefetched | asking | 4,900 | 2,800 |
+| whether a catalog has tails is kept beside it | taking an ANNOUNCE | 1,060 | not profiled again |
 | a batch of holds keeps places, not pages | the pacer | not measured apart | |
 
 | | carrier | 10% member | partition | heal |
@@ -75,7 +76,10 @@ Milliseconds of all daemons in the profile of a partition, before and after.
 | the first three steps | 3.7 | 3.9 | 32 | 44 |
 | asking, which came next, with the tracker's and the pacer's steps | 5.3 | 5.6 | 44 | 58 |
 | and questions in batches | 4.5 | 3.5 | 43 | 58 |
-FINAL
+| all steps, and what else had changed by then; two runs without the profiler | 3.5, 3.9 | 2.5, 4.6 | 27, 35 | 47, 45 |
+| that against the floor | 1.5 to 1.7 times | 2 to 4 | 2.5 to 3.2 | 2.2 |
+
+Asking added about 8 s of work to the partition, and took a sixth off its records of routes. The member's 4.6 came with a repair that lasted 1.1 s, and so had more churn in it.
 
 ## Wrong guesses, and what is left
 

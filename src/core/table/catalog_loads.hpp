@@ -21,32 +21,40 @@ struct CatalogParts {
 
 inline constexpr unsigned load_steps = 3;
 
+inline void load_fields(const Catalog& catalog, CatalogParts parts) {
+  const void* end = &catalog.spilled;
+  if (parts.offers || parts.counts || parts.bundles) end = &catalog.fetched_from;
+  if (parts.bindings) end = &catalog.own_offer;
+  prefetch_bytes(&catalog, static_cast<const char*>(end) - reinterpret_cast<const char*>(&catalog));
+}
+
+inline void load_lists(const Table& table, const Catalog& catalog, CatalogParts parts,
+                       std::uint64_t blocks) {
+  const auto load = [](const auto& items) {
+    if (!items.empty())
+      prefetch_bytes(items.data(), std::min(items.size() * sizeof(items[0]), 512UZ));
+  };
+  if (parts.offers) load(catalog.offers);
+  if (parts.offers) catalog.changed.prefetch(blocks);
+  if (parts.twins) load(catalog.twins);
+  if (parts.bindings) load(catalog.bindings);
+  if (parts.counts || parts.bundles) load(catalog.bundles);
+  if (!parts.bundles) return;
+  load(catalog.pages);
+  table.prefetch_page(prefix_id(catalog.bundle_pages.front(), 0));
+}
+
 // `blocks` are those whose sets will be read. Zero stands for the changed ones.
 inline void start_loading(const Table& table, CatalogId id, unsigned step, CatalogParts parts,
                           std::uint64_t blocks) {
   const Catalog& catalog = table.catalogs[id];
   if (step == 0) {
-    const void* end = &catalog.spilled;
-    if (parts.offers || parts.counts || parts.bundles) end = &catalog.fetched_from;
-    if (parts.bindings) end = &catalog.own_offer;
-    prefetch_bytes(&catalog,
-                   static_cast<const char*>(end) - reinterpret_cast<const char*>(&catalog));
+    load_fields(catalog, parts);
     return;
   }
   blocks = blocks == 0 ? catalog.changed.blocks() : blocks & catalog.all_blocks();
-  const auto load = [](const auto& items) {
-    if (!items.empty())
-      prefetch_bytes(items.data(), std::min(items.size() * sizeof(items[0]), 512UZ));
-  };
   if (step == 1) {
-    if (parts.offers) load(catalog.offers);
-    if (parts.offers) catalog.changed.prefetch(blocks);
-    if (parts.twins) load(catalog.twins);
-    if (parts.bindings) load(catalog.bindings);
-    if (parts.counts || parts.bundles) load(catalog.bundles);
-    if (!parts.bundles) return;
-    load(catalog.pages);
-    table.prefetch_page(prefix_id(catalog.bundle_pages.front(), 0));
+    load_lists(table, catalog, parts, blocks);
     return;
   }
   for (const CatalogOffer& offer :
