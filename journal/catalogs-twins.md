@@ -76,10 +76,13 @@ Milliseconds of all daemons in the profile of a partition, before and after.
 | the first three steps | 3.7 | 3.9 | 32 | 44 |
 | asking, which came next, with the tracker's and the pacer's steps | 5.3 | 5.6 | 44 | 58 |
 | and questions in batches | 4.5 | 3.5 | 43 | 58 |
-| all steps, and what else had changed by then; two runs without the profiler | 3.5, 3.9 | 2.5, 4.6 | 27, 35 | 47, 45 |
-| that against the floor | 1.5 to 1.7 times | 2 to 4 | 2.5 to 3.2 | 2.2 |
+| all steps, and what else had changed by then; with the profiler, and before the step for tails | 6.0 | 4.1 | 45 | 46 |
+| all steps; three runs without the profiler | 3.5, 3.9, 4.2 | 2.5, 4.6, 4.6 | 27, 35, 38 | 47, 45, 50 |
+| their median against the floor | 1.7 times | 3.8 | 3.2 | 2.2 |
 
-Asking added about 8 s of work to the partition, and took a sixth off its records of routes. The member's 4.6 came with a repair that lasted 1.1 s, and so had more churn in it.
+Asking added about 8 s of work to the partition, and took an eighth off its records of routes. So the later steps only won back what it cost.
+With asking, the member's cut lasted 1.0 to 1.1 s in three runs of seven, and 0.3 to 0.6 s in the others. That looks like a question
+that runs out of patience, but the cause was not found. The two figures of 4.6 are from such runs, and have more churn in them.
 
 ## Wrong guesses, and what is left
 
