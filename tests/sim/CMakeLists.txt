@@ -25,7 +25,7 @@ foreach(first RANGE 1 60 20)
   add_test(NAME sim_liars_${first}
            COMMAND kestrel-sim campaign --liars --compare --first ${first} --seeds 20)
 endforeach()
-foreach(seed RANGE 1 4)
+foreach(seed 1 2 3 4 322)
   add_test(NAME sim_reloads_${seed} COMMAND kestrel-sim campaign --reloads --first ${seed})
   add_test(NAME sim_reloads_route_server_${seed}
            COMMAND kestrel-sim campaign --reloads --route-server --first ${seed})

@@ -56,7 +56,8 @@ struct Doubts {
   if (doubts.of_one != doubts.of_other) [[unlikely]] {
     // A doubted link may yet carry traffic, which a client's route and our made-up default cannot.
     const auto use = [&](Offer it) { return std::clamp<std::int64_t>(dislike(it), 0, 2); };
-    if (use(one) == use(other)) return {link, doubts.of_one <=> doubts.of_other};
+    if (use(one) == use(other))
+      return {link, doubts.of_one ? std::strong_ordering::greater : std::strong_ordering::less};
   }
   Outcome outcome = at_step(preference, one, other, dislike);
   if (outcome.is_tied()) outcome = at_step(path_length, one, other, length);
@@ -238,6 +239,15 @@ Columns sharers_of(Sources sources, const Offers& offers, Column best, unsigned 
   return sharers;
 }
 
+// Notes what MEDs may do to two offers that are tied before them. Returns whether `other` wins.
+bool weigh_tie(Sources sources, const StoredOffers& offers, Offer other, Offer offer,
+               Precedence& precedence) {
+  precedence.sways_others |= has_lower_med(offer, other);
+  const bool is_beaten = is_beaten_on_med(sources, offers, other);
+  precedence.is_exact &= !is_beaten && !precedence.sways_others && !has_lower_med(other, offer);
+  return !is_beaten && compare_after_med(sources, other, offer).is_won();
+}
+
 }  // namespace
 
 const char* to_string(DecisionStep step) {
@@ -292,10 +302,7 @@ Precedence precedence_of(const Table& table, const RoutePage& page, RowIndex row
     const Outcome behind = compare_at_worst(sources, offer, other);
     if (behind.is_won()) continue;
     if (compare_before_med(Doubts{}, other, offer).is_tied()) {
-      precedence.sways_others |= has_lower_med(offer, other);
-      const bool is_beaten = is_beaten_on_med(sources, offers, other);
-      precedence.is_exact &= !is_beaten && !precedence.sways_others && !has_lower_med(other, offer);
-      const bool wins_ties = !is_beaten && compare_after_med(sources, other, offer).is_won();
+      const bool wins_ties = weigh_tie(sources, offers, other, offer, precedence);
       if (wins_ties && ahead.is_tied()) precedence.surely_ahead.push_back(id);
       if ((wins_ties ? ahead : behind).is_tied()) continue;
     }

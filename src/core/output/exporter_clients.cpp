@@ -5,6 +5,21 @@
 #include "core/output/exporter.hpp"
 
 namespace kestrel {
+namespace {
+
+void consider(ClientRoutes& clients, const Source& source, PrefixGroup group, OfferId offer,
+              OfferId other) {
+  if (offer != other) {
+    clients.consider(group, offer, other);
+  } else if (source.is_eligible() && source.was_lately(SourceState::doubted) &&
+             !source.was_lately(SourceState::suspect)) {
+    clients.consider_moved(group, offer);
+  } else {
+    clients.consider(group, offer);
+  }
+}
+
+}  // namespace
 
 // Those who hear of an installed route from route_changed(). Clients' offers go to mark_clients().
 SlotMask Exporter::clients_of(const Recipients& bank, OfferId offer, Family family) const {
@@ -42,16 +57,6 @@ void Exporter::mark_for_offer(PrefixGroup group, OfferId offer, OfferId other,
   bool is_considered = false;
   const Source& source = table_.sources[table_.offers[offer].source()];
   const bool is_lost = held && held->deadline != never && source.state != SourceState::doubted;
-  const auto consider = [&] {
-    if (offer != other) {
-      clients_.consider(group, offer, other);
-    } else if (source.is_eligible() && source.was_lately(SourceState::doubted) &&
-               !source.was_lately(SourceState::suspect)) {
-      clients_.consider_moved(group, offer);
-    } else {
-      clients_.consider(group, offer);
-    }
-  };
   // The last first, so that the page makes room for all banks at once.
   for (BankState& bank : std::views::reverse(banks_)) {
     const Recipients& recipients = bank.outbox.recipients();
@@ -62,7 +67,7 @@ void Exporter::mark_for_offer(PrefixGroup group, OfferId offer, OfferId other,
     mark_part({group, recipients.bank(), stale});
     const SlotMask holders = recipients.clients() & delivery.advertised;
     if (holders == 0) continue;
-    if (!std::exchange(is_considered, true)) consider();
+    if (!std::exchange(is_considered, true)) consider(clients_, source, group, offer, other);
     for (const auto [clients, prefixes] :
          clients_.affected(recipients, holders, !revisions_.empty())) {
       const StalePart part{

@@ -32,6 +32,13 @@ void load_catalogs(const Table& table, const CatalogNames& names, std::span<cons
   }
 }
 
+// Only the writer can tell whether they take the row's route: by their filters, or because their AS
+// may be in a prefix's tail.
+SlotMask may_refuse(const Table& table, const Recipients& recipients, OfferId route) {
+  const bool is_tailed = route != OfferId::none && table.offers[route].is_tailed();
+  return is_tailed ? ~SlotMask{0} : ~recipients.plain_external();
+}
+
 }  // namespace
 
 void Outbox::add_recipient(unsigned position, Recipient recipient) {
@@ -320,16 +327,16 @@ void Outbox::withdraw_row(PageId id, RowIndex row, SlotMask stale) {
   const SlotMask waiting = fetching(id, row);
   if (((targets & audience) | (stale & ~targets & ~waiting & recipients_.clients())) != 0)
     schedule(id, row);
-  const SlotMask doubtful =
-      stale & ~targets &
-      (filtered_while_held(page, row) | (waiting & ~recipients_.plain_external()));
+  const SlotMask doubtful = stale & ~targets &
+                            (filtered_while_held(page, row) |
+                             (waiting & may_refuse(table_, recipients_, page.installed(row))));
   if (doubtful != 0) writer_.withdraw_if_refused({id, row}, doubtful);
   if (replaced != 0) send_row(id, row, replaced, true);
 }
 
-// Their filters may refuse the new route, and that withdrawal must not wait for the hold to end.
+// They may refuse the new route, and that withdrawal must not wait for the hold to end.
 SlotMask Outbox::filtered_while_held(const RoutePage& page, RowIndex row) const {
-  return !page.is_held(row) ? 0 : ~recipients_.plain_external();
+  return !page.is_held(row) ? 0 : may_refuse(table_, recipients_, page.installed(row));
 }
 
 void Outbox::send_announcements(Lane& lane, SlotMask ready) {
@@ -364,9 +371,11 @@ void Outbox::gather(Lane& lane, Worklist& worklist) {
                       (lane.replaces ? delivery.advertised : ~delivery.advertised);
       if (owed == 0 || page.is_held(row)) continue;
       const SlotMask waiting = owed & fetching(id, row);
-      // Their filters may refuse the new route, and that withdrawal must not wait for the fetch.
-      withdrawals_.mark(id, waiting & delivery.advertised & ~recipients_.plain_external());
-      if ((owed &= ~waiting) == 0) continue;
+      // They may refuse the new route, and that withdrawal must not wait for the fetch.
+      if (const SlotMask holders = waiting & delivery.advertised; holders != 0)
+        withdrawals_.mark(id, holders & may_refuse(table_, recipients_, page.installed(row)));
+      owed &= ~waiting;
+      if (owed == 0) continue;
       in_page |= owed;
       worklist.add(page.installed(row), prefix_id(id, lowest_bit(page.members(row))), owed);
     }
