@@ -22,15 +22,16 @@ page faults are a third of a cold start, so that column varies most. Runs marked
 | 0.2.0 | 424; 372 | 29.6; 29.8 | 14.0; 13.2 | 88; 102 | 224; 245 | 35.0; 34.9 |
 | catalogs without tails | 241 | 21.4 | 13.3 | 66 | 153 | 31.6 |
 | with tails * | 118 | 2.7 | 0.87 | 11.6 | 25.5 | 14.3 |
-| with tails, asking, and a tighter table | 100 *; 61 | 4.3 *; 4.4 | 0.79 *; 0.88 | 11.6 *; 13.9 | 22.8 *; 25.7 | 13.1; 13.1 |
-| times less than 0.2.0, by the means | 4.9 | 6.8 | 16 | 7.4 | 9.7 | 2.7 |
+| with tails, asking, and a tighter table | 100 *; 61; 87 | 4.3 *; 4.4; 4.6 | 0.79 *; 0.88; 0.80 | 11.6 *; 13.9; 12.1 | 22.8 *; 25.7; 22.6 | 13.1; 13.1; 13.0 |
+| times less than 0.2.0, by the means | 4.8 | 6.7 | 17 | 7.6 | 9.9 | 2.7 |
 | the target | 5 | 8 | | 8 | 12 | 2.5 |
 | the prototype's estimate for the product | 35 | 2.0 | 0.6 | 5.6 | 10 | 9 to 10 |
 | a prefix test added to every import filter: 0.2.0 | 454 | 33.8 | 10.6 | 96 | 264 | 34.7 |
 | the same, with tails | 162 | 12.1 | 0.96 | 42 | 121 | 13.1 |
 
-**Memory meets its target. Processor time misses all four**, by 2 to 20%. Repairs have a flat profile, in which no function has 5%.
+**Memory meets its target. Processor time misses all four**, by 4 to 18%. Repairs have a flat profile, in which no function has 5%.
 A heal has 2.5 million announcements, as the prototype had, so the rest of the distance is the cost of each.
+The carrier's cut was clean after 0.44 s in the one run before asking, and after 1.1 to 1.2 s in the three with it, for 60% more processor time. I did not trace that.
 
 ## The design, and what else was considered
 
