@@ -11,7 +11,9 @@ using enum SessionState;
 
 constexpr Duration redial_after_loss = Seconds{1};
 constexpr Duration first_back_off = Seconds{4};
-constexpr Duration longest_back_off = Seconds{60};
+// Nothing tells us when the cause is gone, and promise 3's minute must do for the routes as well.
+constexpr Duration longest_back_off = Seconds{30};
+constexpr Duration steady_session = Seconds{60};
 
 // RFC 6608 §4.
 std::unexpected<Notification> out_of_turn(ErrorCode code, Message message) {
@@ -283,7 +285,7 @@ void Session::drop(Connection& connection, std::string reason, Weight weight, In
   if (&connection == established_) {
     listener_.session_lost(now);
     established_ = nullptr;
-    if (now - established_at_ > longest_back_off) back_off_ = {};
+    if (now - established_at_ > steady_session) back_off_ = {};
   } else if (is_news) {
     listener_.attempt_failed(now);
   }
