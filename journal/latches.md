@@ -69,9 +69,11 @@ a moment later, as did the third border. No latch helps, as the new gateway is n
 lost carrier, before the table has it. So such routes stay for up to 2 s, and their one object is then given the new gateway. That delays a covering
 route, and so is done only where most have none.
 
-**Still missed.** The two replacements take turns at the shared kernel's lock, 0.55 s each. Without BFD the cut took 1.5 s while
-any suspicion withdrew a link's routes. Since an only way is kept until the hold timer, it takes 9 s: the internal neighbors are never given a reason to
-offer their route. Announcing a doubted route to them with preference 0 should mend that, at the price of sending them those routes twice for each blip.
+**Still missed.** The two replacements take turns at the shared kernel's lock, 0.55 s each.
+
+Without BFD the cut took 1.5 s while any suspicion withdrew a link's routes. Once an only way was kept until the hold timer it took 8.6 s, as the internal
+neighbors had no reason to offer their route. So they now get a doubted route with preference 0: 0.72, 1.29 and 1.66 s with 60,000 routes, at a load average
+over 100. The price is that they are sent those routes twice for each blip. Withdrawing the routes from them would make each blip an outage again.
 
 ## The drain
 

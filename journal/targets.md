@@ -18,6 +18,6 @@ The manual gives figures, and this page what they were meant to be. The targets 
 | [the first install](../docs/forwarding.md#the-first-install) | 1.3 times a bare writer | met: 1.19 at worst |
 | [a distant failure](../docs/forwarding.md#traffic-lost-after-a-distant-failure): routes that move; that are dropped; a real table | 1.0; 1.2; 2.0 s | met: 0.40; 0.82; 0.42 s. **Missed** when the router at the cut has `[fib]` too: 1.35; 1.89 s |
 | a provider of another make withdraws its table | 1.0 s | met: 0.13 s |
-| examples/isp: a transit is cut, with BFD; without | 1.5; 2.5 s | **missed**: up to 2.26; 8.6 s |
+| examples/isp: a transit is cut, with BFD; without | 1.5; 2.5 s | **missed** with BFD: up to 2.26 s. Met without: up to 1.66 s, but measured with 60,000 routes only |
 | a transit is drained | no packet lost | met |
 | [the forwarding lab](../docs/forwarding.md#the-lab), longest outage | 2 s | met with 3,000 prefixes, and **missed** with 10,000: 3.3 s |

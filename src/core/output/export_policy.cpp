@@ -200,7 +200,8 @@ Verdict ExportedRoute::rewrite_for_internal(Offer offer, const Source& source,
                          source.relationship == customer || assessment.source == local_slot ||
                          (is_reflected_ && has_customer_tag(attributes_, profile.own_asn));
   const Verdict verdict = apply_filter(profile, prefix_class);
-  if (profile.draining) attributes_.local_pref = 0;
+  // While the neighbor prefers our route, it does not offer us its own.
+  if (profile.draining || source.state == SourceState::doubted) attributes_.local_pref = 0;
   remove_tags(attributes_, profile.own_asn);
   if (is_tagged) attributes_.add(customer_tag(profile.own_asn));
   if (is_request) attributes_.add(discard_tag(profile.own_asn));

@@ -116,6 +116,19 @@ void Exporter::end_forgetting(Slot slot) {
   if (table_.sources[slot].state == SourceState::suspect) bank.out_of_use |= mask_of(slot);
 }
 
+void Exporter::follow_doubt(RowRef row) {
+  const RoutePage& page = table_.page(row.page);
+  const OfferId offer = page.installed(row.row);
+  for (BankState& bank : banks_) {
+    const Recipients& recipients = bank.outbox.recipients();
+    if (recipients.internal() == 0 || offer == OfferId::none) continue;
+    const Source& source = table_.sources[table_.offers[offer].source()];
+    if (!source.was_lately(SourceState::doubted) || !source.was_lately(SourceState::usable)) return;
+    bank.outbox.invalidate(row.page, row.row, recipients.internal(),
+                           recipients.audience(table_, page, row.row, page.family()));
+  }
+}
+
 void Exporter::route_changed(const RouteChange& change) {
   const PageId id = change.group.page;
   RoutePage& page = table_.page(id);
@@ -161,6 +174,7 @@ void Exporter::note_moved(RowRef row) {
   forget_removed(row.page);
   pacer().note_moved(page, row);
   stale_routes_.note_moved();
+  follow_doubt(row);
   for (BankState& bank : banks_) {
     const Recipients& recipients = bank.outbox.recipients();
     SlotMask stale = bank.walk.has_started() ? bank.marking.resend[page.family()] : 0;

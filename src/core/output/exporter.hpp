@@ -38,6 +38,9 @@ class Exporter : public TableObserver {
   void forget_removed(PageId id);
   // Every page has been decided again since that neighbor last changed its state.
   void end_forgetting(Slot slot);
+  // Call for each row when a source's doubt has begun or ended. Internal neighbors are told of that
+  // by the preference of its routes.
+  void follow_doubt(RowRef row);
 
   // Holds count from here.
   void set_time(Instant now) { holds_.set_time(now_ = now); }

@@ -1,5 +1,7 @@
 #include "core/router/sweeper.hpp"
 
+#include <algorithm>
+
 #include "core/table/catalog_loads.hpp"
 
 namespace kestrel {
@@ -17,9 +19,14 @@ void Sweeper::change_state(Slot source, SourceState state) {
 
 void Sweeper::run_slice() {
   if (ends_.empty()) return;
+  const bool has_doubts = std::ranges::any_of(ends_, [&](const auto& entry) {
+    return table_.sources[entry.first].was_lately(SourceState::doubted);
+  });
   const auto sweep = [&](PageId id) {
     load_catalogs_ahead(table_, id, {.offers = true, .counts = true});
     exporter_.forget_removed(id);
+    for (RowIndex row = 0; has_doubts && row < table_.page(id).row_count(); ++row)
+      exporter_.follow_doubt({id, row});
     installer_.sweep(id);
   };
   PageWalk walk{cursor_.page};

@@ -69,6 +69,7 @@ void RouterReplay::announce(std::uint32_t feed, Update update) {
   const Advertisement sent{
       .route = route_of(update.path, update.communities, update.next_hop),
       .source = is_inside ? source_at_colleague(scenario_, id_, update) : Source{},
+      .is_doubted = is_inside && update.preference == 0,
       .next_hop_digest = update.next_hop_digest};
   const Window window = window_of(feed, now_);
   for (const PrefixId prefix : update.announced) judge_announcement(feed, prefix, sent, window);
@@ -98,6 +99,13 @@ void RouterReplay::judge_announcement(std::uint32_t feed, PrefixId prefix, Adver
   } else if (backing.better != nullptr) {
     complain(self_.is_route_server ? Rule::path_hidden : Rule::not_installed,
              "it must have preferred", backing.better);
+  }
+  const auto may_be_doubted = [&](const Offer& offer) {
+    return backs(offer, sent, link) &&
+           feeds_[offer.feed].doubts.overlaps(window.links_since, window.until);
+  };
+  if (sent.is_doubted && std::ranges::none_of(offers_[prefix], may_be_doubted)) {
+    complain(Rule::wrong_attributes, "LOCAL_PREF is 0 with no cut behind", backing.best);
   }
   if (feed_of_link_[link] != feed) return;
   Advertisement& held = advertisement(prefix, link);

@@ -8,7 +8,8 @@ namespace history {
 namespace {
 
 const char* fault_inside_member(Source source, Asn own, const Update& update) {
-  if (update.preference != preference_of(source)) {
+  // The replay judges whether a 0 has its cause.
+  if (update.preference != preference_of(source) && update.preference != 0) {
     return "its LOCAL_PREF is not that of its source";
   }
   const bool tagged = carries(update.communities, member_tag(own));

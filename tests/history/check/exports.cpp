@@ -26,7 +26,8 @@ RouteId RouterReplay::admit(const Link& from, const Update& update) {
 bool RouterReplay::backs(const Offer& offer, const Advertisement& sent, std::size_t link) const {
   if (self_.is_route_server) return served(offer, link).route == sent.route;
   // A client may hear one route directly and through its server, and must tell colleagues which.
-  const bool source_is_claimed = is_client_ && self_.links[link].relation == Relation::colleague;
+  const bool source_is_claimed =
+      is_client_ && self_.links[link].relation == Relation::colleague && !sent.is_doubted;
   return offer.route == sent.route && (!source_is_claimed || offer.rank.source == sent.source);
 }
 

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "check/attributes.hpp"
+
 namespace history {
 namespace {
 
@@ -27,8 +29,10 @@ Source source_at_colleague(const Scenario& scenario, RouterId colleague, const U
     by_server |= link.relation == Relation::route_server &&
                  is_client(scenario.routers[link.neighbor], update.path[0]);
   }
-  if (by_server && (!direct || update.preference == preference_of(Source::peer)))
-    return Source::peer;
+  const bool is_tagged = carries(update.communities, member_tag(scenario.routers[colleague].asn));
+  const bool seems_a_peers =
+      update.preference == 0 ? !is_tagged : update.preference == preference_of(Source::peer);
+  if (by_server && (!direct || seems_a_peers)) return Source::peer;
   return direct.value_or(Source::provider);
 }
 
@@ -70,7 +74,8 @@ Rank rank_of(const Scenario& scenario, const Router& router, std::size_t link,
               ? source_at_colleague(scenario, from.neighbor, update)
               : source_of(from.relation),
           static_cast<std::uint8_t>(std::min<std::size_t>(update.path.size(), 255)),
-          static_cast<std::uint16_t>(link + 1)};
+          static_cast<std::uint16_t>(link + 1),
+          from.relation == Relation::colleague && update.preference == 0};
 }
 
 bool may_export(const Router& router, Rank rank, const Link& to) {

@@ -42,7 +42,14 @@ struct Rank {
   Source source;
   std::uint8_t path_length;
   std::uint16_t link;
-  auto operator<=>(const Rank&) const = default;
+  bool is_doubted = false;  // by the colleague that sent it, so its source no longer counts
+
+  [[nodiscard]] std::uint32_t preference() const { return is_doubted ? 0 : preference_of(source); }
+  bool operator==(const Rank&) const = default;
+  std::strong_ordering operator<=>(const Rank& other) const {
+    return std::tuple{other.preference(), path_length, link} <=>
+           std::tuple{preference(), other.path_length, other.link};
+  }
 };
 
 struct Offer {

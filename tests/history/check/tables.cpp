@@ -126,7 +126,7 @@ void RouterReplay::judge_final_advertisements(std::size_t link) {
     const bool is_second_best = owed != nullptr && owed != best;
     if (is_second_best) findings_.count(Tally::served_in_place_of_best);
     const Advertisement& held = advertisement(prefix, link);
-    if (owed == nullptr ? held.route == 0 : backs(*owed, held, link)) continue;
+    if (owed == nullptr ? held.route == 0 : backs(*owed, held, link) && !held.is_doubted) continue;
     findings_.broke(
         is_second_best ? Rule::path_hidden : Rule::wrong_final_advertisement, now_, [&] {
           return fmt::format("{} has left {} with {} for {}; it owes {}, and its best is {}",

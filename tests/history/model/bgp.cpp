@@ -172,6 +172,10 @@ Bytes encode_update_body(ByteView withdrawn, ByteView attributes, ByteView annou
 
 Bytes encode_update(const Update& update, const Prefixes& prefixes, std::uint32_t next_hop) {
   Bytes attributes = encode_attributes(update.path, update.next_hop.value_or(next_hop));
+  if (update.preference) {
+    append(attributes, Bytes{transitive, local_pref, 4});
+    put_big(attributes, *update.preference, 4);
+  }
   append_communities(attributes, update.communities);
   return frame(MessageType::update,
                encode_update_body(encode_prefixes(update.withdrawn, Family::ipv4, prefixes),

@@ -60,8 +60,8 @@ Update decode_update(ByteView message, const Prefixes& prefixes);
 Bytes frame(MessageType type, ByteView body);
 Bytes encode_attributes(const Path& path, std::uint32_t next_hop);
 Bytes encode_update_body(ByteView withdrawn, ByteView attributes, ByteView announced);
-// Writes IPv4 prefixes, the path and the communities only. The update may have a next hop of its
-// own.
+// Writes IPv4 prefixes, the path, the preference and the communities only. The update may have a
+// next hop of its own.
 Bytes encode_update(const Update& update, const Prefixes& prefixes, std::uint32_t next_hop);
 
 constexpr std::uint32_t nowhere = 0xffffffff;    // in a kernel table: leads to no neighbor

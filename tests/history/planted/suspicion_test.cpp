@@ -1,7 +1,9 @@
 // A link is out of use while it drops packets, and at no other time.
 #include <algorithm>
 
+#include "check/attributes.hpp"
 #include "check/check.hpp"
+#include "check/offers.hpp"
 #include "planted/planted_bug.hpp"
 
 namespace history {
@@ -156,6 +158,19 @@ TEST_F(PlantedSuspicion, NoneIfBfdWasDownBeforeTcpFellSilent) {
   cut_the_other_way(longest_to_suspect + 900);
   doubt_the_backups();
   expect_held({Rule::slow_suspicion});
+}
+
+TEST_F(PlantedSuspicion, PreferenceLoweredWithoutACut) {
+  const auto to = calm_spots(Relation::colleague, 0).at(0);
+  Update announcement{.announced = {scenario.bait},
+                      .communities = {member_tag(asn_of(to.router))},
+                      .next_hop = address_of(to.link.session, to.link.side),
+                      .preference = preference_of(Source::own_member)};
+  forgery.say(to, announcement);
+  expect_held({Rule::wrong_attributes});
+  announcement.preference = 0;
+  forgery.say(to, announcement);
+  expect_caught({Rule::wrong_attributes});
 }
 
 TEST_F(PlantedSuspicion, RouteSentAgainAfterTheLinkReturned) {

@@ -292,7 +292,7 @@ std::optional<Attributes> exported(Side side, const Prefix& prefix, const Route&
     sent.large_communities.clear();
   }
   if (side.is_draining) add(sent, Community::graceful_shutdown);
-  if (side.is_draining && to == internal) sent.local_pref = 0;
+  if ((side.is_draining || route.is_last_resort) && to == internal) sent.local_pref = 0;
   if (!fits_in_an_update(side, prefix, sent)) return std::nullopt;
   return sent;
 }
