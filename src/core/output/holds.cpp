@@ -83,6 +83,8 @@ void Holds::hold_named(RowRef row, Cause cause, bool is_blamed) {
   if (route.source() == local_slot || (is_blamed && blames_.spares(table_, route))) {
     if (page.hold(row.row).is_open()) confirm(row);
   } else if (can_ask_about(row)) {
+    // Whoever has asked about the old route may be owed no update, and must not be forgotten.
+    if (page.hold(row.row).is_open()) questions_.note_progress(route.catalog());
     keep_back(row, Stage::unasked, cause);
   } else {
     hold_on_timer(row, cause);

@@ -21,7 +21,16 @@ Attributes via(std::uint32_t customer, std::uint32_t transit) {
 // The first customer has the route to four prefixes, the second a backup, and the third watches.
 // With the parameter they are in a second catalog too, and so are routed in rows.
 struct Asking : testing::TestWithParam<bool>, CatalogStage {
-  Asking() {
+  // A fourth customer is another router of the first one's network.
+  static Config with_fourth() {
+    Config config = usual_config();
+    NeighborConfig& fourth = config.neighbors.emplace_back(NeighborConfig{config.neighbors[0]});
+    fourth.name = "4";
+    fourth.session.address = Address::ipv4(4);
+    return config;
+  }
+
+  Asking() : CatalogStage{with_fourth()} {
     EXPECT_TRUE(first.supply(bound, run_of(0, 4)));
     EXPECT_TRUE(second.supply(bound, run_of(0, 4)));
     if (GetParam()) first.supply(bound + 1, run_of(0, 5));
@@ -137,6 +146,25 @@ TEST_P(Asking, QuestionsArePassedOnOnceAndTheAnswerIsRememberedBriefly) {
   advance(100ms);
   EXPECT_EQ(third.records_read[answer], 2);
   EXPECT_EQ(first.records_read[ask], 2);
+}
+
+// The backup looks the same from outside, so the asker is owed no update.
+TEST_P(Asking, AQuestionOutlivesAMoveToALikeRoute) {
+  second.say(set_record(withdraw, bound));
+  Attributes alike = via(1, elsewhere);
+  alike.next_hop = Address::ipv4(4);
+  PlayedNeighbor fourth{stage, library, 3};
+  ASSERT_TRUE(fourth.supply(bound, run_of(0, 4)));
+  fourth.say(announcement(alike, bound));
+  advance(5s);
+  watcher_asks();
+  lose();
+  advance(200ms);
+  fourth.listen();
+  ASSERT_EQ(fourth.records_read[ask], 1);
+  fourth.say(set_record(answer, bound));
+  third.listen();
+  EXPECT_EQ(third.records_read[answer], 1);
 }
 
 TEST_P(Asking, AQuestionAboutARouteThatDiesGetsNoYes) {
