@@ -138,7 +138,7 @@ class RouterReplay {
   // tables.cpp
   void judge_sample(const std::vector<TableGroup>& table, Millis began);
   void judge_absences(const std::vector<TableGroup>& table, Window window);
-  void judge_suspicion(const std::vector<TableGroup>& table, Window window, Millis began);
+  void judge_suspicion(const std::vector<TableGroup>& table, Millis began);
   void judge_final(const std::vector<TableGroup>& table);
   void judge_final_advertisements(std::size_t link);
   void judge_convergence(const Event& checkpoint);

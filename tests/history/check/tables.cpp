@@ -15,7 +15,7 @@ void RouterReplay::judge_sample(const std::vector<TableGroup>& table, Millis beg
   const Millis since = timeline_.routers[id_].paused.rewind(began, record_.settings.deadline());
   const Window window{since, began, now_};
   judge_absences(table, window);
-  judge_suspicion(table, window, began);
+  judge_suspicion(table, began);
   judge_commanded_routes(table, began);
   const auto any = [](const Offer&) { return true; };
   for (const TableGroup& group : table) {
@@ -56,8 +56,10 @@ void RouterReplay::judge_absences(const std::vector<TableGroup>& table, Window w
   }
 }
 
-void RouterReplay::judge_suspicion(const std::vector<TableGroup>& table, Window window,
-                                   Millis began) {
+void RouterReplay::judge_suspicion(const std::vector<TableGroup>& table, Millis began) {
+  constexpr Millis time_to_read_a_backup = 5'000;
+  const Window window{timeline_.routers[id_].paused.rewind(began, time_to_read_a_backup), began,
+                      now_};
   for (const Link& link : self_.links) {
     if (!must_be_suspect(timeline_, id_, link, {began, now_})) continue;
     findings_.count(Tally::cut_links_sampled);

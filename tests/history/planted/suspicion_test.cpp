@@ -26,7 +26,11 @@ class PlantedSuspicion : public PlantedBug {
     std::erase_if(spots, [&](const Forgery::Spot& each) {
       return std::ranges::count(record.by_session[each.link.session], Kind::cut, &Event::kind) > 0;
     });
-    if (spots.empty()) throw std::runtime_error("every link to a provider was cut");
+    // Another provider has the backups.
+    std::erase_if(spots, [calm = calm_spots(Relation::provider, 15'000)](const auto& each) {
+      return std::ranges::count(calm, each.router, &Forgery::Spot::router) < 2;
+    });
+    if (spots.empty()) throw std::runtime_error("every link to a provider was cut, or is alone");
     return std::ranges::max(spots, {}, [&](const auto& each) {
       return std::ranges::count_if(table_of(each.router), [&](const TableGroup& group) {
         return group.learned_from == bgp_identifier(each.link.neighbor);
@@ -43,7 +47,10 @@ class PlantedSuspicion : public PlantedBug {
     if (until) forgery.add(event, asked - *until);
   }
 
+  // The far end is then at fault too, and its tables must not decide the test.
   void cut_the_other_way(Millis from) {
+    forgery.remove(
+        [&](const Event& e) { return e.kind == Kind::table && e.subject == spot.link.neighbor; });
     forgery.add({.kind = Kind::cut, .side = other(spot.link.side), .subject = spot.link.session},
                 static_cast<Millis>(last_table(spot.router)->value) - from);
   }
