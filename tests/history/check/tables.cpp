@@ -66,7 +66,7 @@ void RouterReplay::judge_suspicion(const std::vector<TableGroup>& table, Millis 
     const bool is_dead = must_be_withdrawn(record_, timeline_, id_, link, {began, now_});
     const auto must_leave = [&](PrefixId prefix) {
       return is_dead || std::ranges::any_of(offers_[prefix], [&](const Offer& offer) {
-               return stood_throughout(offer, window);
+               return stood_throughout(offer, window) && !offer.rank.is_doubted;
              });
     };
     const auto is_over_it = [&](const TableGroup& group) {
