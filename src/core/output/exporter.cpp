@@ -136,8 +136,12 @@ void Exporter::route_changed(const RouteChange& change) {
   StaleRoute before;
   if (change.had_route()) {
     const Slot source = table_.offers[change.before].source();
+    // An own route, such as a blackhole, must not outlast a fetch that the neighbor never ends.
+    const bool is_taken_back = change.lost || (source == local_slot && change.has_route() &&
+                                               table_.offers[change.before].catalog() !=
+                                                   table_.offers[change.after].catalog());
     before =
-        StaleRoute::of(table_, source, !change.lost || !table_.sources[source].is_usable(), now_);
+        StaleRoute::of(table_, source, !is_taken_back || !table_.sources[source].is_usable(), now_);
   }
   const Family family = page.family();
   for (BankState& bank : banks_) {
