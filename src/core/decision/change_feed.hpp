@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 #include <vector>
 
 #include "core/decision/table_observer.hpp"
@@ -18,11 +19,11 @@ class ChangeFeed {
   void set_output(TableObserver& output) { output_ = &output; }
   void add_observer(TableObserver& observer) {
     observers_.push_back(&observer);
-    are_offers_followed_ |= observer.follows_offers();
+    are_offers_followed_.reset();  // it may be under construction, and cannot say yet
   }
   void remove_observer(TableObserver& observer) {
     std::erase(observers_, &observer);
-    are_offers_followed_ = std::ranges::any_of(observers_, &TableObserver::follows_offers);
+    are_offers_followed_.reset();
   }
 
   // For a row of prefixes.
@@ -39,7 +40,7 @@ class ChangeFeed {
   }
   void offer_changed(const OfferChange& change) {
     offer_changed_for_output(change);
-    if (!are_offers_followed_) return;
+    if (!are_offers_followed()) return;
     for (const PrefixGroup ids : ids_at(change.group))
       offer_changed_for_others({change.source, ids});
   }
@@ -47,7 +48,11 @@ class ChangeFeed {
   void offer_changed_for_others(const OfferChange& change) {
     for (TableObserver* observer : observers_) observer->offer_changed(change);
   }
-  [[nodiscard]] bool are_offers_followed() const { return are_offers_followed_; }
+  [[nodiscard]] bool are_offers_followed() {
+    if (!are_offers_followed_)
+      are_offers_followed_ = std::ranges::any_of(observers_, &TableObserver::follows_offers);
+    return *are_offers_followed_;
+  }
   [[nodiscard]] PrefixMask ids_in_use(PageId page) const {
     PrefixMask in_use = 0;
     for (const TableObserver* observer : observers_) in_use |= observer->ids_in_use(page);
@@ -96,7 +101,7 @@ class ChangeFeed {
   TableObserver* output_ = &nobody_;
   std::vector<TableObserver*> observers_;
   std::array<PrefixGroup, page_size> ids_;
-  bool are_offers_followed_ = false;
+  std::optional<bool> are_offers_followed_;
   std::size_t installed_ = 0;
   std::uint64_t changes_ = 0;
 };
