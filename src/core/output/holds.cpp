@@ -8,8 +8,8 @@ namespace {
 using Cause = Hold::Cause;
 using Stage = Hold::Stage;
 
-// Waits for one mute router would otherwise add up, along a repair.
-constexpr Duration time_as_mute = Seconds{5};
+// Waits for a mute router, or in a cycle of providers, would otherwise add up along a repair.
+constexpr Duration time_without_asking = Seconds{5};
 
 RowRef row_of(const RouteChange& change) { return {change.group.page, change.row}; }
 
@@ -20,7 +20,6 @@ void Holds::take_blame(Blame blame) {
 }
 
 void Holds::take_answer(Slot source, CatalogId catalog, const Record& record) {
-  if (record.kind == RecordKind::answer && source < mute_until_.size()) mute_until_[source] = {};
   if (!pacer_.is_idle() || blames_.casts_doubt_on(catalog))
     questions_.take_answer(source, catalog, record);
 }
@@ -135,7 +134,7 @@ bool Holds::can_ask_about(RowRef row) const {
   const Offer route = table_.offers[table_.page(row.page).installed(row.row)];
   const Slot source = route.source();
   return route.catalog() != no_catalog && table_.sources[source].is_usable() &&
-         (source >= mute_until_.size() || mute_until_[source] <= now_);
+         asks_again_at_ <= now_;
 }
 
 void Holds::ask_about(RowRef row) {
@@ -158,8 +157,7 @@ void Holds::end_stage(RowRef row) {
     return;
   }
   if (stage == Stage::asked && pacer_.is_overdue(table_, row, now_)) {
-    mute_until_.resize(table_.sources.size());
-    mute_until_[table_.offers[page.installed(row.row)].source()] = now_ + time_as_mute;
+    asks_again_at_ = now_ + time_without_asking;
   }
   release(row);
 }

@@ -73,7 +73,7 @@ class Holds {
   Blames blames_;
   Questions questions_;
   std::function<void(RowRef)> released_;
-  std::vector<Instant> mute_until_;  // by slot
+  Instant asks_again_at_;
   Instant now_;
 };
 

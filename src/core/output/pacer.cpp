@@ -83,7 +83,8 @@ Duration Pacer::excess_lag(Instant now) const {
 // The far end may notice a loss most of a second after us, and its news then has the whole path to
 // come. So the router next to one that is mute gives up first, and answers those behind it.
 Duration Pacer::patience(std::size_t path_length, Instant now) const {
-  const Duration hop = time_for_a_hop + worst_round_trip_ + 2 * excess_lag(now);
+  if (excess_lag(now) > Duration{}) return 2 * longest_hold;  // the others may just be as late
+  const Duration hop = time_for_a_hop + worst_round_trip_;
   return longest_timer + hop * static_cast<Duration::rep>(path_length);
 }
 
