@@ -35,6 +35,8 @@ constexpr Duration quiet_after_bytes = Milliseconds{1500};
 constexpr Duration longest_ack_delay = Milliseconds{500};  // RFC 1122 §4.2.3.2
 // A third outage in this time is flapping. So a site pays for two returns a minute at most.
 constexpr Duration memory_of_an_outage = Seconds{60};
+// After a longer one it was right to withdraw, so it does not count, nor do those before it.
+constexpr Duration longest_blip = Milliseconds{4500};
 
 }  // namespace
 
@@ -110,6 +112,7 @@ void LinkJudge::weigh_outage(const ConnectionHealth& health, Circumstances circu
                              Instant now) {
   if (outage_->blame == Culprit::unknown) outage_->blame = circumstances.blame;
   const Duration length = now - outage_->began;
+  if (length > longest_blip && outage_->is_cut) earlier_outages_ = {};
   const bool has_bytes_arrived = health.silence < length;
   const bool is_quiet = health.silence >= (has_bytes_arrived ? quiet_after_bytes : quiet_of_a_cut);
   if (outage_->is_cut) {

@@ -64,6 +64,18 @@ TEST_F(Suspicion, AFlappingLinkStaysOutOfUseUntilItIsSteady) {
   expect_no_session_lost_and_the_route_back();
 }
 
+TEST_F(Suspicion, LongCutsAreNoFlapping) {
+  for (int cut = 0; cut < 4; ++cut) {
+    net.cut_link(north, reader);
+    net.advance(1s);
+    EXPECT_TRUE(net.path(reader, prefix).empty()) << cut;
+    net.advance(4s);
+    net.restore_link(north, reader);
+    net.advance(8s);
+  }
+  expect_no_session_lost_and_the_route_back();
+}
+
 TEST_F(Suspicion, AnOnlyLinkThatFlapsStaysInUse) {
   for (int flap = 0; flap < 20; ++flap) {
     net.cut_link(north, reader);
