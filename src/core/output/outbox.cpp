@@ -122,8 +122,9 @@ Outbox::Ruling Outbox::rule_on(PageId id, RowIndex row, SlotMask stale, SlotMask
   if (page.stale_routes(row) == 0) return ruling;
   SlotMask late = keeping & stale_routes_.overdue(page, row, bank);
   if (late != 0 && can_send(page, row)) {
-    // It is late only if we are behind. A slow reader gets the replacement as fast as it reads.
-    late &= (behind_ | fetching(id, row)) & ~slow_readers_;
+    // It is late only if we are behind. A slow reader gets the replacement as fast as it reads,
+    // unless that waits for its reply to a name.
+    late &= (behind_ & ~slow_readers_) | fetching(id, row);
     // By name, a replacement out of turn costs little more than a withdrawal.
     ruling.send = late & names_.knowing(catalog_of(table_, {id, row}));
     // So does a row in UPDATEs, for one that has yet to fetch the catalog.
