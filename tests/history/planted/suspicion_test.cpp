@@ -26,8 +26,8 @@ class PlantedSuspicion : public PlantedBug {
     std::erase_if(spots, [&](const Forgery::Spot& each) {
       return std::ranges::count(record.by_session[each.link.session], Kind::cut, &Event::kind) > 0;
     });
-    // Another provider has the backups.
-    std::erase_if(spots, [calm = calm_spots(Relation::provider, 15'000)](const auto& each) {
+    // Another provider has the backups, which the check trusts after 5 s.
+    std::erase_if(spots, [calm = calm_spots(Relation::provider, 6'000)](const auto& each) {
       return std::ranges::count(calm, each.router, &Forgery::Spot::router) < 2;
     });
     if (spots.empty()) throw std::runtime_error("every link to a provider was cut, or is alone");
