@@ -204,7 +204,8 @@ def test_a_plan_and_the_history_see_paths_that_are_in_a_catalog(network: Network
 
     shop.withdraw(prefixes[70])
     wait_equal(lambda: len(peer.routes()), 199)
-    for router, head in (kestrel, []), (peer, [kestrel.asn]):
+    heads: list[list[int]] = [[], [kestrel.asn]]
+    for router, head in zip((kestrel, peer), heads):
         for prefix in prefixes[69:71]:
             came = router.query("history", prefix)[0]
             assert (came["change"], came["as_path"]) == ("came", head + paths[prefix])
