@@ -45,7 +45,7 @@ Earlier rounds ran from e17d932 on: 23 history campaigns and 8 lab runs with see
 | 2 | 9104 | a provider's catalog was named to another provider | a customer's route for one entry went to an internal neighbor under that name | mended, with a test |
 | 3 | `--liars` | a neighbor's questions kept `settled` false | rows that were only asked about counted as held | mended |
 | 4 | 9403 | routes went twice after a link-local address came | both a resend and a revision marked them. Version 0.2.0 has the same code | mended, with a test |
-| 5 | 9802, at 82f3d9a | **a daemon crashed** | `Holds::ask_about` asked about a route that had no catalog, as the address of the fault shows. How the route lost its catalog was not traced | open at 6ad3b2b. It came once in 30 campaigns |
+| 5 | 9802, at 82f3d9a | **a daemon crashed** | `Holds::ask_about` asked about a route that had no catalog, as the address of the fault shows. Storing an offer anew, spelled out, drops its name without a change of route, which would explain it | guarded: such a route gets the timer. It came once in 30 campaigns, and has no test |
 | 6 | `liars_test.cpp` | waits for mute routers add up | each router's patience starts with its own hold | a miss; see below |
 | 7 | 9901 | a dead link stayed a last resort until its hold timer | one direction was cut 4 s before the other. The neighbor's bytes ended the outage, and BFD had no new alarm to give | open |
 | 8 | lab 9404 | routes outlived the deadline, in both runs | the routes that the report names were held from one BIRD; the rest were not traced. The mesh had 3.6 cores. With 1.2, it also missed promise 3 and reset 7 sessions | open |

@@ -140,6 +140,11 @@ bool Holds::can_ask_about(RowRef row) const {
 void Holds::ask_about(RowRef row) {
   RoutePage& page = table_.page(row.page);
   const Offer route = table_.offers[page.installed(row.row)];
+  // An offer can be stored anew without its name, which is no change of route.
+  if (route.catalog() == no_catalog) {
+    pacer_.advance(page, row.row, Stage::timed, now_);
+    return;
+  }
   questions_.ask(route.source(), route.catalog(), row);
   pacer_.advance(page, row.row, Stage::asked, now_);
 }
