@@ -19,6 +19,8 @@ With a tiny table the same daemon repaired in a sixth to a twelfth of the proces
 | the same, decided once a turn, with loads started early | 215 | 8.4 to 9.4 | 6.5 to 6.9 | 41 | 45 | 19.5 |
 | twins in ordinary rows, side by side in annexes | 191 to 194 | 4.8 to 6.4 | 4.0 to 4.8 | 40 to 42 | 55 to 60 | 19.2 |
 | with [asking](asking.md) | 159 to 217 | 4.6 to 5.8 | 4.5 to 5.0 | 45 to 54 | 57 to 75 | 19.2 |
+| 6ad3b2b, with the work on twins and the cold start (2 runs) | 137, 162 | 3.6, 4.2 | 3.1, 3.5 | 32, 33 | 48, 53 | 17.4 |
+| 5153fae, right after those on the same machines | 206, 224 | 4.9, 5.2 | 3.9, 4.7 | 36, 38 | 110, 110 | 19.4 |
 | for comparison: contests, on a table without second origins | 116 | 1.2 | 0.42 | 6.5 | 15 | 17.3 |
 | for comparison: the prototype, which has no policy, MED or loose prefixes | 49 | 1.5 | 0.93 | 5.6 | 8.3 | |
 

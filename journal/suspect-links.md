@@ -135,3 +135,8 @@ of its own beside the first, and leaves if that fails. FRR under the same user s
 The history check's seed 515 had a link suspected 5.5 s after its cut, on a connection made just as a carrier returned. Between two namespaces, a SYN that waited
 2 s for ARP left TCP's slow round trip at 6.2 s, and eleven exchanges later it was still 3.5 s. The wait had no other bound. It now takes at most 2 s of that
 estimate, unless there is a second sign of congestion. The congested paths above were not measured again with this bound.
+
+## Long outages are no flapping
+
+A link's third outage in a minute kept its only routes until the hold timer. A lab run that cut one link three times, for 5 s each, was then clean after 8.9 s
+where version 0.2.0 took 0.5. So an outage of over 4.5 s now clears the count: withdrawing was right then. The blips that the rule is for last up to 3 s.
