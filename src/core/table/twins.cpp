@@ -80,7 +80,8 @@ bool Twins::leave_annex(PrefixIndex& prefixes, PrefixId row) {
   PrefixMask& annexed = pages_[id]->annexed;
   if (~annexed == 0) open_annexes_.push_back(id);
   prefixes.erase_copy(row);
-  if ((annexed &= ~bit(place_of(row))) != 0) return false;
+  annexed &= ~bit(place_of(row));
+  if (annexed != 0) return false;
   std::erase(open_annexes_, id);
   pages_[id].reset();
   prefixes.remove_side_page(id);
