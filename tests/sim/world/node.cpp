@@ -191,7 +191,7 @@ void Node::tell_lies() {
       continue;
     }
     const Buffer lie = liar_.invent(*socket);
-    if (lie.size() == 0 || lie.size() > socket->room()) continue;
+    if (lie.empty() || lie.size() > socket->room()) continue;
     out.bytes.insert(out.bytes.end(), lie.bytes().begin(), lie.bytes().end());
     monitor_->after_encoding(*socket);
     witness_.network.write(*socket, lie.size());
