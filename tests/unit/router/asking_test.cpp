@@ -24,9 +24,10 @@ struct Asking : testing::TestWithParam<bool>, CatalogStage {
   // A fourth customer is another router of the first one's network.
   static Config with_fourth() {
     Config config = usual_config();
-    NeighborConfig& fourth = config.neighbors.emplace_back(NeighborConfig{config.neighbors[0]});
+    NeighborConfig fourth = config.neighbors[0];
     fourth.name = "4";
     fourth.session.address = Address::ipv4(4);
+    config.neighbors.push_back(fourth);
     return config;
   }
 
