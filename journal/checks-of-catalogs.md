@@ -92,3 +92,15 @@ Each was compared with its form in 0.2.0.
 - That a BLAME is true. Only that false ones do no harm.
 - Mute routers, liars and cycles of providers on real daemons.
 - Several machines: these rounds ran on one.
+
+## Open: IPv6 routes that lack a sharer
+
+`history_test`'s campaign `small/kernel` (seed 7, `--fib --multipath 2`) fails about one run in five when 14 to 20 run at once. Two routers then send some
+IPv6 prefixes to one of two equal neighbors. It is always the same neighbor that is missing at both, and the routes date from a start or a restart. No refusal is logged.
+That suggests the sender's IPv6 next hop, which changes when its link-local address becomes usable; this was not confirmed.
+
+| tried | failed runs |
+| --- | --- |
+| nothing | 1 of 7 |
+| never putting one hop into a group twice | 2 of 7 |
+| writing the groups again when a refusal is forgotten | 5 of 20 |
