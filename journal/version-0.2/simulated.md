@@ -2,7 +2,7 @@
 
 *These figures are of version 0.2.0 (commit 5153fae), which had [route groups](../route-groups.md) and held every backup on a timer.*
 
-The [simulator](../../docs/simulation.md) runs the real routers on the lab's tiered topology, and follows one
+The [simulator](../../tests/sim/README.md) runs the real routers on the lab's tiered topology, and follows one
 prefix from the edge. Times are virtual, so they do not depend on the machine. They count the
 network and the pacing, but not the work on a full table.
 

@@ -9,6 +9,8 @@ import pytest
 from harness.paths import KESTRELD, REPOSITORY
 
 ROUTER = '\n[router]\nasn = 64500\nid = "10.0.0.1"\n'
+REFERENCE = REPOSITORY / "docs" / "configuration.md"
+PAGES = [REPOSITORY / "README.md", *sorted(REFERENCE.parent.glob("*.md"))]
 
 
 def blocks(page: Path, language: str) -> list[str]:
@@ -19,13 +21,12 @@ def check(config: Path) -> subprocess.CompletedProcess[str]:
     return subprocess.run([KESTRELD, "--config", config, "--check"], text=True, capture_output=True)
 
 
-@pytest.mark.parametrize("name", ["configuration.md", "migrating.md"])
-def test_every_example_in_the_docs_is_valid(name: str, tmp_path: Path) -> None:
-    page = REPOSITORY / "docs" / name
-    for text in blocks(page, "text"):
+@pytest.mark.parametrize("page", [page for page in PAGES if blocks(page, "toml")],
+                         ids=lambda page: page.name)
+def test_every_example_in_the_docs_is_valid(page: Path, tmp_path: Path) -> None:
+    for text in blocks(REFERENCE, "text"):
         if named := re.match(r"# (\S+\.txt)\n", text):
             (tmp_path / named[1]).write_text(text)
-    assert blocks(page, "toml")
     for example in blocks(page, "toml"):
         config = tmp_path / "kestrel.toml"
         config.write_text(example if "[router]" in example else example + ROUTER)
@@ -47,7 +48,7 @@ def test_every_key_is_in_the_reference() -> None:
     lists = re.findall(r"_keys =\s*std::to_array<std::string_view>\(\s*\{(.*?)\}\)", source, re.S)
     keys = set(re.findall(r'"(\w+)"', "".join(lists)))
     assert {"router", "asn", "set_med"} <= keys
-    reference = (REPOSITORY / "docs" / "configuration.md").read_text()
+    reference = REFERENCE.read_text()
     assert not [key for key in keys if not re.search(rf"`\[*{key}[`.\]]", reference)]
 
 
