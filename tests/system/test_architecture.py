@@ -37,8 +37,9 @@ def test_the_shell_reads_the_table_only_through_the_selection() -> None:
             for found in inner.findall(source.read_text(encoding="utf-8"))] == []
 
 
-def test_every_file_that_the_guide_names_exists() -> None:
-    named = re.findall(r"`([\w/]+\.[ch]pp)`", GUIDE)
+def test_every_file_that_the_guides_name_exists() -> None:
+    guides = GUIDE + "".join(page.read_text(encoding="utf-8") for page in SOURCES.rglob("*.md"))
+    named = re.findall(r"`((?:core|shell|lab)/[\w/]+\.[ch]pp)`", guides)
     assert named
     assert [name for name in named if not (SOURCES / name).is_file()] == []
 

@@ -39,7 +39,7 @@ def dead_links_in(page: Path) -> list[str]:
 
 def test_no_link_is_dead() -> None:
     pages = [*REPOSITORY.glob("*.md"),
-             *(page for folder in ("docs", "examples", "journal", "src", "tests")
+             *(page for folder in ("bench", "docs", "examples", "journal", "src", "tests")
                for page in (REPOSITORY / folder).rglob("*.md"))]
     assert REPOSITORY / "README.md" in pages
     assert [f"{page.relative_to(REPOSITORY)}: {link}"

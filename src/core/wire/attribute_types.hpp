@@ -11,7 +11,7 @@
 
 // One table describes every path attribute that Kestrel knows. A new one needs a line here, a case
 // in update_decoder.cpp, and, unless it is only passed on, a field in Attributes that is
-// packed and encoded (docs/architecture.md lists the places).
+// packed and encoded (core/README.md lists the places).
 
 namespace kestrel {
 
