@@ -93,14 +93,26 @@ Each was compared with its form in 0.2.0.
 - Mute routers, liars and cycles of providers on real daemons.
 - Several machines: these rounds ran on one.
 
-## Open: IPv6 routes that lack a sharer
+## IPv6 routes that lacked a sharer
 
-`history_test`'s campaign `small/kernel` (seed 7, `--fib --multipath 2`) fails about one run in five when 14 to 20 run at once. Two routers then send some
-IPv6 prefixes to one of two equal neighbors. It is always the same neighbor that is missing at both, and the routes date from a start or a restart. No refusal is logged.
-That suggests the sender's IPv6 next hop, which changes when its link-local address becomes usable; this was not confirmed.
+`history_test`'s campaign `small/kernel` (seed 7, `--fib --multipath 2`) failed about one run in five when 14 ran at once. A router then sent some IPv6 prefixes
+to one of two equal neighbors, for good. A log of every request to the kernel showed one refusal in each of three failed runs: `EINVAL`, for a group that had one member twice.
+
+Three faults met.
+
+1. A catalog is decided at the next commit, and a batch for the kernel may be built before that. In between, a `Choice` showed both the installed offer and its source's newer one,
+   and these counted as two sharers. Offers that lead to one router are normally merged, but not those with a link-local address, so IPv4 was spared.
+   Now the installed offer hides the newer one, for every reader of the table.
+2. A refused group barred its next hops from all groups until the host's network changed, and even then no route was written again. They are now tried again every 1 to 8 s, like refused routes.
+3. That refusal was not logged, which misled the search. It is now.
+
+The first guess was that the sender's next hop changed unnoticed when its link-local address became usable. That was wrong. Two blind attempts had each touched one of the faults:
 
 | tried | failed runs |
 | --- | --- |
-| nothing | 1 of 7 |
-| never putting one hop into a group twice | 2 of 7 |
-| writing the groups again when a refusal is forgotten | 5 of 20 |
+| nothing | 1 of 7; 9 of 42 |
+| never putting one hop into a group twice | 2 of 7. Why was not traced |
+| writing the groups again when a refusal is forgotten | 5 of 20, as nothing made it forget |
+| the three changes above | 0 of 70, and no group was refused |
+
+The model of the kernel in the unit tests took such a group. It now refuses it, and `kernel_table_test.cpp` has a test for each fault.

@@ -123,6 +123,8 @@ void KernelTable::finish_batch(const KernelOutcome& outcome) {
     const auto refusal = std::ranges::find(outcome.nexthops, index, &Refusal::index);
     const bool refused = refusal != outcome.nexthops.end();
     must_resolve |= judge_gateway(asked, refused ? refusal->error : 0);
+    if (refused && pool_.is_whole_group(asked.id))
+      log_refusal("a group of next hops", refusal->error);
     if (pool_.note_outcome(asked, refused)) reassess_broken();
   }
   if (must_resolve) follow_resolver();

@@ -393,7 +393,9 @@ Instant KernelTable::advance(Instant now) {
 }
 
 void KernelTable::retry_refused(Instant now) {
-  bool any_refused = !resolver_.refused().empty();
+  bool any_refused = pool_.pardon_refused();
+  if (any_refused) reassess_all();
+  any_refused |= !resolver_.refused().empty();
   for (PageId id = 0; id < pages_.size(); ++id) {
     any_refused |= pages_[id].resting != 0;
     assess({id, std::exchange(pages_[id].resting, 0)});

@@ -243,7 +243,6 @@ bool NexthopPool::drop_inline_path(const std::shared_ptr<Hop>& hop) {
 }
 
 bool NexthopPool::follow_resolver() {
-  refused_.clear();
   bool has_dropped = false;
   for (const auto& [name, hop] : hops_) {
     const Gateway gateway = resolver_.gateway(name).value_or(hop->gateway);
@@ -259,14 +258,17 @@ bool NexthopPool::follow_resolver() {
 bool NexthopPool::note_outcome(const NexthopRequest& request, bool refused) {
   if (request.action == remove) return leaving_.erase(request.id) > 0 || confirm_tip(request);
   if (!refused) return confirm_tip(request);
-  if (const PathId group = group_with(request.id); group != PathId::none) {
-    const Team& hops = at(group).hops;
+  if (is_whole_group(request.id)) {
+    const Team& hops = at(group_with(request.id)).hops;
     const std::size_t blameless = hops.sharer_count == 1 ? 1 : 0;
-    if (is_whole(group)) {
-      for (const auto& hop : hops.all | std::views::drop(blameless)) refused_.insert(hop->name);
-    }
+    for (const auto& hop : hops.all | std::views::drop(blameless)) refused_.insert(hop->name);
   }
   return lose_object(request.id);
+}
+
+bool NexthopPool::is_whole_group(NexthopId object) const {
+  const PathId group = group_with(object);
+  return group != PathId::none && is_whole(group);
 }
 
 // Replacing a group walks the table. A latched one's routes can as well be written to a new one.

@@ -88,6 +88,9 @@ class NexthopPool {
   bool lose_inline_gateways();
   bool follow_resolver();
   bool note_outcome(const NexthopRequest& request, bool refused);
+  // A refused group keeps its next hops out of all groups, until they are pardoned.
+  [[nodiscard]] bool is_whole_group(NexthopId object) const;
+  bool pardon_refused() { return !std::exchange(refused_, {}).empty(); }
   // Makes an object and removes it again, to see whether the kernel would take the gateway.
   void probe(const Gateway& gateway) { probes_.insert(gateway); }
   // Writes every object again, in case the kernel has dropped some.

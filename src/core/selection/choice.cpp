@@ -26,8 +26,11 @@ Choice::Choice(const Table& table, PrefixGroup among) : table_{&table}, group_{a
   best_ = static_cast<Column>(std::ranges::find(gathered_, std::to_underlying(installed)) -
                               gathered_.begin());
   if (best_ != gathered_.size()) return;
-  // Its offer has gone, and the decision that replaces it is yet to come.
-  gathered_.push_back(std::to_underlying(installed));
+  // Its offer has gone, and the next decision is yet to come. Until then it hides any newer offer
+  // of its source, so that no source is seen with two.
+  best_ = std::min(best_, column_of(table.offers[installed].source()));
+  if (best_ == gathered_.size()) gathered_.emplace_back();
+  gathered_[best_] = std::to_underlying(installed);
 }
 
 Column Choice::column_of(Slot source) const {

@@ -43,9 +43,7 @@ class Choice {
   // What would be installed without those.
   [[nodiscard]] std::optional<Route> backup(unsigned most_sharers = 1) const {
     if (!installed()) return std::nullopt;
-    Columns taken = sharing_columns(most_sharers);
-    // Until the next decision, its source's newer offer stands beside it, and leads the same way.
-    if (is_in_sets_) taken.push_back(column_of(installed()->slot()));
+    const Columns taken = sharing_columns(most_sharers);
     return route_in(choose_best_without(*table_, offers(), {taken.data(), taken.size()}));
   }
 

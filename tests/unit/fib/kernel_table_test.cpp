@@ -41,7 +41,8 @@ class Router {
 
   void offer(Slot source, PrefixId first, PrefixId end, bool present = true) {
     std::vector<std::uint32_t> words;
-    const Attributes route{.next_hop = address_of(source)};
+    Attributes route = attributes;
+    route.next_hop = address_of(source);
     const bool resolves = source == local_slot || fib.resolves(source, route);
     const Rejection rejection = resolves ? Rejection::none : Rejection::unresolved_next_hop;
     const std::uint32_t preference = 100 - (most_sharers == 1 ? source : std::min<Slot>(source, 1));
@@ -117,17 +118,20 @@ class Router {
   PrefixId count;
   unsigned most_sharers;
   std::size_t smallest_branch;
+  Attributes attributes;  // of the next offers
   Instant now;
   Table table{1};
   Installer installer{table};
   NetworkView view;
   std::set<Slot> to_judge;
+  std::vector<std::string> log;
   std::vector<Standing> standings{count + page_size, Standing::taken};
   KernelTable fib{table,
                   view,
                   {.multipath = most_sharers, .smallest_branch = smallest_branch},
                   {std::bind_front(&Router::note_standing, this),
-                   [this](Slot source) { to_judge.insert(source); }, [](const std::string&) {}}};
+                   [this](Slot source) { to_judge.insert(source); },
+                   [this](const std::string& line) { log.push_back(line); }}};
   ModelKernel kernel;
   std::deque<KernelBatch> submitted;
 };
@@ -349,6 +353,48 @@ TEST(KernelTable, ARefusedBackupDoesNotCostThePrimary) {
   router.settle();
   EXPECT_FALSE(router.behind(0));
   EXPECT_EQ(router.forwarding(0), "10.0.0.1");
+}
+
+TEST(KernelTable, ARefusedGroupIsLoggedAndTriedAgain) {
+  Router router{1, 2};
+  router.kernel.refuses_groups = true;
+  router.offer(1, 0, 1);
+  router.offer(2, 0, 1);
+  for (int second = 0; second < 20; ++second) {
+    router.settle();
+    ASSERT_EQ(router.forwarding(0), "10.0.0.1");
+    ASSERT_FALSE(router.behind(0));
+    router.fib.network_changed();
+    router.pass(1s);
+  }
+  EXPECT_THAT(router.log, testing::Contains(testing::HasSubstr("refused a group")));
+  router.kernel.refuses_groups = false;
+  router.pass(8s);
+  router.settle();
+  EXPECT_EQ(router.forwarding(0), "10.0.0.1+10.0.0.2");
+}
+
+// A catalog is decided at the next commit, and a batch may be built before that.
+TEST(KernelTable, ANeighborsNewerOfferDoesNotShareTrafficWithItsInstalledOne) {
+  Router router{0, 2};
+  Buffer bytes;
+  write_body(std::array{ListedPrefix{.prefix = {Address::ipv4(0x14000000), 24}}}, bytes);
+  bytes.prepare(PrefixIndex::overread);
+  ASSERT_TRUE(router.installer.add_catalog(*read_body(bytes.bytes()), 1));
+  router.count = 1;
+  router.attributes.link_local_next_hop = Address::parse("fe80::1");
+  router.offer(1, 0, 1);
+  router.offer(2, 0, 1);
+  router.installer.commit();
+
+  router.attributes.communities = {Community{7}};
+  router.offer(1, 0, 1);
+  EXPECT_EQ(router.installed(0), "10.0.0.1+10.0.0.2");
+  router.settle();
+  router.installer.commit();
+  router.settle();
+  EXPECT_EQ(router.forwarding(0), "10.0.0.1+10.0.0.2");
+  EXPECT_THAT(router.log, IsEmpty());
 }
 
 void disturb(Router& router, std::mt19937& random) {

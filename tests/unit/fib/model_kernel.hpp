@@ -68,6 +68,7 @@ class ModelKernel {
   std::set<Prefix> unreachable;
   std::set<Prefix> refused_prefixes;
   std::set<Address> refused_gateways;
+  bool refuses_groups = false;
 
  private:
   int apply(const NexthopRequest& request) {
@@ -85,6 +86,8 @@ class ModelKernel {
       if (request.backup != no_nexthop) members.push_back(request.backup);
       if (!std::ranges::all_of(members, [&](NexthopId id) { return gateways.contains(id); }))
         return EINVAL;
+      if (std::set(members.begin(), members.end()).size() < members.size()) return EINVAL;
+      if (refuses_groups) return ENOMEM;
       groups[request.id] = members;
       backups_[request.id] = request.backup;
     }
