@@ -87,11 +87,12 @@ void Session::enter(State state, Diagnostic diagnostic) {
 // RFC 5880 §6.8.3: one Poll sequence at a time, and the old interval counts until it has ended.
 void Session::change_pace() {
   if (polling_) return;
-  timing_ = wanted_timing_;
+  const bool is_new = std::exchange(timing_, wanted_timing_) != wanted_timing_;
   interval_ =
       std::max<Microseconds>(timing_.interval, wants_rest_ ? slow_interval : Microseconds{});
   if (state_ != State::up) agreed_interval_ = interval_;
-  polling_ = interval_ != agreed_interval_;
+  // §6.6: in demand mode a new multiplier needs one too, as no later packet would repeat it.
+  polling_ = interval_ != agreed_interval_ || (is_new && remote_.demand);
 }
 
 std::optional<Packet> Session::poll_transmit(Instant now) {

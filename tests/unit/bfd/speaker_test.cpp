@@ -154,6 +154,31 @@ TEST_F(TwoSpeakers, NewTimingAppliesWithoutLeavingUp) {
   }
 }
 
+// RFC 5880 §6.6. Without periodic packets, a single one could be lost for good.
+TEST_F(TwoSpeakers, ANewMultiplierIsRepeatedUntilANeighborInDemandModeAnswers) {
+  start();
+  Packet demand = west.sent.back().packet;
+  demand.demand = true;
+  demand.multiplier = 255;
+  west.audible = false;
+  const auto hear = [&] {
+    east.speaker.receive({west.source, 0, true, full_ttl}, demand.encode(), now);
+    east.sent.clear();
+  };
+  hear();
+  to_west.timing.multiplier = 5;
+  east.speaker.configure({to_west}, now);
+  run(290ms);
+  ASSERT_THAT(east.sent, testing::Not(IsEmpty()));
+  EXPECT_EQ(east.sent.back().packet.multiplier, 5);
+  EXPECT_TRUE(east.sent.back().packet.poll);
+
+  demand.final = true;
+  hear();
+  run(290ms);
+  EXPECT_THAT(east.sent, IsEmpty());
+}
+
 TEST_F(TwoSpeakers, AnOutageThatEndedOneBgpSessionDoesNotEndTheNext) {
   start();
   east.audible = west.audible = false;
