@@ -10,7 +10,8 @@ from harness.paths import KESTRELD, REPOSITORY
 
 ROUTER = '\n[router]\nasn = 64500\nid = "10.0.0.1"\n'
 REFERENCE = REPOSITORY / "docs" / "configuration.md"
-PAGES = [REPOSITORY / "README.md", *sorted(REFERENCE.parent.glob("*.md"))]
+PAGES = {page.name: page
+         for page in (REPOSITORY / "README.md", *sorted(REFERENCE.parent.glob("*.md")))}
 
 
 def blocks(page: Path, language: str) -> list[str]:
@@ -21,13 +22,12 @@ def check(config: Path) -> subprocess.CompletedProcess[str]:
     return subprocess.run([KESTRELD, "--config", config, "--check"], text=True, capture_output=True)
 
 
-@pytest.mark.parametrize("page", [page for page in PAGES if blocks(page, "toml")],
-                         ids=lambda page: page.name)
-def test_every_example_in_the_docs_is_valid(page: Path, tmp_path: Path) -> None:
+@pytest.mark.parametrize("name", [name for name, page in PAGES.items() if blocks(page, "toml")])
+def test_every_example_in_the_docs_is_valid(name: str, tmp_path: Path) -> None:
     for text in blocks(REFERENCE, "text"):
         if named := re.match(r"# (\S+\.txt)\n", text):
             (tmp_path / named[1]).write_text(text)
-    for example in blocks(page, "toml"):
+    for example in blocks(PAGES[name], "toml"):
         config = tmp_path / "kestrel.toml"
         config.write_text(example if "[router]" in example else example + ROUTER)
         result = check(config)
