@@ -1,6 +1,8 @@
 """A distant failure moves many routes in one request, and a neighbor's objects are bounded."""
 
 import contextlib
+import select
+import socket
 from collections.abc import Iterator, Sequence
 
 import pytest
@@ -70,7 +72,7 @@ class Scene(Border):
             self.kestrel.wait_settled()
 
     def latches(self) -> list[int]:
-        return [each["group"][0]["id"] for each in kernel_nexthops(self.host)
+        return [each["group"][1]["id"] for each in kernel_nexthops(self.host)
                 if len(each.get("group", [])) == 3]
 
     def stream(self, network: Network, runs: Sequence[Run], expected: Sequence[Speaker],
@@ -117,6 +119,27 @@ def test_half_the_table_moves_without_being_written(network: Network, version: i
     scene.offer(scene.first, scene.cut, 64501, 100)
     scene.wait_forwarding({scene.first: scene.runs})
     assert len(scene.latches()) == 2
+
+
+@BOTH_FAMILIES
+def test_the_hosts_own_connections_move_with_a_latch(network: Network, version: int) -> None:
+    """A connected socket keeps its route until Linux frees the object that it goes by."""
+    scene = Scene(network, version)
+    sinks = [probe.sink(each.host, version) for each in (scene.first, scene.second)]
+    with scene.host.entered():
+        own = scene.host.cleanup.enter_context(socket.socket(sinks[0].family, socket.SOCK_DGRAM))
+    own.connect((next(iter(origins.sample(scene.cut, 1))), sinks[0].getsockname()[1]))
+
+    def arrives_at(sink: socket.socket) -> bool:
+        own.send(b"probe")
+        return bool(select.select([sink], [], [], 0)[0])
+
+    wait_for(lambda: arrives_at(sinks[0]), "a packet at the first provider")
+    latches = scene.latches()
+    with frozen_thread(scene.kestrel.process.pid, "kestreld"):  # rewriting would move it too
+        for latch in latches:
+            scene.host.ip(f"nexthop delete id {latch}")
+        wait_for(lambda: arrives_at(sinks[1]), "a packet at the second provider")
 
 
 @BOTH_FAMILIES

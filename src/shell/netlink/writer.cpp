@@ -38,13 +38,14 @@ rtmsg& start_route(Netlink& netlink, std::uint16_t type, std::uint16_t flags,
 // A resilient group deals out its buckets by weight, and again when a member goes, by our request
 // or with its link's carrier. A lone bucket goes to the member at which the running weight reaches
 // half. So a backup gets none beside the sharers, or beside both a sharer and its latch.
+// The latch gets the bucket, since a connected socket keeps its route until that object is freed.
 std::vector<nexthop_grp> members_of(const NexthopRequest& group) {
   const auto member = [](NexthopId id, std::uint8_t weight) {
     return nexthop_grp{.id = std::to_underlying(id),
                        .weight = static_cast<std::uint8_t>(weight - 1)};
   };
   if (group.latch != no_nexthop)
-    return {member(group.latch, 2), member(group.sharers.front(), 3), member(group.backup, 4)};
+    return {member(group.sharers.front(), 2), member(group.latch, 3), member(group.backup, 4)};
   std::vector<nexthop_grp> members;
   members.reserve(group.sharers.size() + 1);
   for (const NexthopId id : group.sharers) members.push_back(member(id, 255));

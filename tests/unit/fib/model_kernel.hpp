@@ -80,7 +80,7 @@ class ModelKernel {
     } else {
       std::vector<NexthopId> members = request.sharers;
       if (request.latch != no_nexthop) {
-        members.insert(members.begin(), request.latch);
+        members.push_back(request.latch);
         latched_.insert(request.id);
       }
       if (request.backup != no_nexthop) members.push_back(request.backup);
