@@ -39,6 +39,7 @@ on unnumbered links, and two Polls within one round trip.
 | RFC 9234 §5 | import and export, with tails and blackhole requests | agrees |
 | RFC 7947 §2.1, §2.2; NO_EXPORT in RFC 1997 | what a client is sent | the third |
 | RFC 5880 §6.5, §6.6, §6.8.3, §6.8.4, §6.8.10 to §6.8.12; RFC 5882 §3.2, §4.2 | new times on a running session, and the wait for a rival daemon | the fault above, and the last departure |
+| [the specification of catalogs](../docs/catalogs.md) | the readers of records and bodies, naming, fetching and their limits | agrees |
 | Linux's resilient groups: rebalancing, migration, removal and replacement | the weights, the idle timer, each order of removal, and a latch's new gateway | the fault above. Otherwise each order leaves the bucket with the right gateway |
 
 Not read against a source: RFC 4861, whose departure is from its section on router discovery as remembered; RFCs 4486, 7999 and 8326; the TCP code behind
