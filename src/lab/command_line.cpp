@@ -72,6 +72,7 @@ void describe(CLI::App& command, Recipe& recipe) {
                                   {"carrier", Victim::carrier},
                                   {"large", Victim::large},
                                   {"prefix", Victim::prefix},
+                                  {"withdrawal", Victim::withdrawal},
                                   {"partition", Victim::partition},
                                   {"brief-partition", Victim::brief_partition}}))
       ->default_str("small");

@@ -149,6 +149,11 @@ def test_generated_partitions(tmp_path: Path) -> None:
         (2, True), (0, True), (2, False), (0, True)]
 
 
+def test_a_generated_withdrawal_takes_a_tenth_of_the_table(tmp_path: Path) -> None:
+    scenario = generated(tmp_path, "--routers 20 --members 10 --prefixes 500 --cut withdrawal")
+    assert [check["routes"] for check in run(scenario)["checks"]] == [10_000, 9_000, 10_000]
+
+
 def test_real_packets_reach_every_member_but_the_cut_one(tmp_path: Path) -> None:
     report = run(demo_with(tmp_path, "1 cut-member 64522"), "--forwarding", "--bfd")
     # No prefix covers another, so a packet arrives exactly where its router has a route.

@@ -66,7 +66,7 @@ class EventWriter {
       return std::ranges::max(members_, {},
                               [&](auto index) { return cone_size(scenario_, index); });
     }
-    if (victim == Victim::large) return members_.back();
+    if (victim == Victim::large || victim == Victim::withdrawal) return members_.back();
     std::vector<MemberIndex> order = members_;
     std::erase_if(order, [&](MemberIndex member) { return owned(member) == 0; });
     if (victim == Victim::prefix) return order[order.size() - 1 - round % order.size()];
@@ -82,10 +82,12 @@ class EventWriter {
       add_partition(victim == Victim::brief_partition);
       return;
     }
-    const std::uint32_t target = asn(choose(victim, round));
-    if (victim == Victim::prefix) {
+    const MemberIndex member = choose(victim, round);
+    const std::uint32_t target = asn(member);
+    if (victim == Victim::prefix || victim == Victim::withdrawal) {
+      const std::size_t count = victim == Victim::prefix ? 1 : owned(member);
       for (const char* verb : {"withdraw", "announce"}) {
-        lines_.emplace(now_, fmt::format("{} {} 0 1", verb, target));
+        lines_.emplace(now_, fmt::format("{} {} 0 {}", verb, target, count));
         add_check(0);
       }
       return;

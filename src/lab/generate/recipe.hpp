@@ -15,6 +15,7 @@ enum class Victim : std::uint8_t {
   carrier,          // the member with the most prefixes among its customers
   large,            // a member with 10% of the table
   prefix,           // one prefix at the edge, which is withdrawn
+  withdrawal,       // all prefixes of the member with 10%, which are withdrawn
   partition,        // 3 members in 13
   brief_partition,  // the same, but healed while their hold timers expire
 };

@@ -45,6 +45,7 @@ Record Player::play() {
   record_.began = last_event_ = options_.by_the_clock() ? options_.start_at : unix_now();
   zero_ = record_.began + options_.start_window;
   for (const Step& step : unix_now() > record_.began + late_seconds ? join_late() : start()) {
+    withdrawals_.look_ahead(std::span{steps_}.subspan(step.number - 1));
     wait_until(zero_ + step.at());
     if (step.kind != Step::Kind::check) {
       play(step);
@@ -159,12 +160,14 @@ void Player::converge(Verification& verification) {
 void Player::converge_by_the_clock(Verification& verification, UnixTime begins, UnixTime ends) {
   const double window = ends - begins;
   const UnixTime last_round = ends - window * (1 - settling_share) / 2;
+  // A host that overran would play its half of the next cuts late, and spoil the rest of the run.
+  const UnixTime last_read = (last_round + ends) / 2;
   wait_until(begins + window * settling_share);
   // A host that was paused gets here late, with nothing to check and events to catch up on.
   if (!exchange_.fleet().present().empty()) verification.solve();
   while (true) {
     wait([&] { return verification.looks_final(); }, last_round);
-    if (verification.round() || unix_now() >= last_round) break;
+    if (verification.round(last_read) || unix_now() >= last_round) break;
     wait_until(std::min(unix_now() + 1, last_round));
   }
   if (unix_now() > ends && !exchange_.fleet().present().empty()) {
@@ -178,7 +181,8 @@ void Player::conclude(const Verification& verification, std::size_t step) {
   Check& check = record_.checks.emplace_back(verification.summary());
   check.step = step;
   Findings findings = verification.findings(std::exchange(restarted_, {}));
-  if (findings.empty()) findings = withdrawals_.all_is_right(verification.awaits_expiry());
+  findings.merge(findings.empty() ? withdrawals_.all_is_right(verification.awaits_expiry())
+                                  : withdrawals_.search());
   // A slow link moves the deadline, since the changes may not fit through it in the time.
   if (check.convergence > options_.deadline && exchange_.conditions().rate_limits().empty()) {
     findings.note(Flaw::slow_convergence, fmt::format("check {} took {:.1f} s to converge",

@@ -88,7 +88,7 @@ void Verification::solve() {
   });
 }
 
-bool Verification::round() {
+bool Verification::round(UnixTime deadline) {
   const UnixTime began = unix_now();
   std::vector<RouterIndex> doubtful = routers_;
   std::erase_if(doubtful, [&](RouterIndex router) { return is_right(router); });
@@ -96,7 +96,7 @@ bool Verification::round() {
     results_[router] = {.changes = monitor_.view(router).status.changes};
   }
   routes_compared_ = 0;
-  exchange_.inspect(doubtful, [&](RouterIndex router) { read_table(router); });
+  exchange_.inspect(doubtful, [&](RouterIndex router) { read_table(router, deadline); });
   for (const RouterIndex router : doubtful) {
     for (const auto& [flaw, entry] : results_[router].findings.entries) {
       if (flaw == Flaw::loop || flaw == Flaw::leak) forbidden_.entries.insert({flaw, entry});
@@ -116,10 +116,11 @@ bool Verification::round() {
   return forwarding_.findings.empty();
 }
 
-void Verification::read_table(RouterIndex router) {
+void Verification::read_table(RouterIndex router, UnixTime deadline) {
   Result& result = results_[router];
   const Make& make = exchange_.fleet().make(router);
   try {
+    if (unix_now() > deadline) refuse("the check's window left no time to read its table");
     std::uint64_t digest = 0;
     make.read_table(router, [&](const RouteGroup& routes) { digest += digests_->of(routes); });
     result.routes = oracle_->route_count(router);

@@ -25,8 +25,9 @@ class Verification {
   // Works out the right tables. That takes every core, so call it once the routers look final, and
   // before the first round. They may then look final no longer.
   void solve();
-  // Reads the tables not known to be right, and returns whether all now are.
-  bool round();
+  // Reads the tables not known to be right, and returns whether all now are. One whose turn comes
+  // after the deadline stays unchecked.
+  bool round(UnixTime deadline = std::numeric_limits<UnixTime>::infinity());
 
   // Of the latest round. Loops and leaks are never allowed, so those of every round count.
   [[nodiscard]] Findings findings(const std::set<RouterIndex>& restarted) const;
@@ -43,7 +44,7 @@ class Verification {
 
   [[nodiscard]] bool looks_final(RouterIndex router) const;
   [[nodiscard]] bool is_right(RouterIndex router) const;
-  void read_table(RouterIndex router);
+  void read_table(RouterIndex router, UnixTime deadline);
   [[nodiscard]] Findings session_findings() const;
   [[nodiscard]] std::string_view fault_of(const SessionStatus& status, const Link& link,
                                           RouterIndex router) const;

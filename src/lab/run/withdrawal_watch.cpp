@@ -20,24 +20,36 @@ void WithdrawalWatch::note(const Step& step, const Effect& effect) {
   }
 }
 
+void WithdrawalWatch::look_ahead(std::span<const Step> steps) {
+  const auto next = std::ranges::find_if_not(steps, [](const Step& step) {
+    return std::ranges::all_of(step.events, &Event::changes_originations);
+  });
+  const Fleet& fleet = exchange_.fleet();
+  waits_for_check_ = next != steps.end() && next->kind == Step::Kind::check &&
+                     std::ranges::all_of(fleet.routers(), [&](RouterIndex router) {
+                       return fleet.make(router).keeps_history();
+                     });
+}
+
 UnixTime WithdrawalWatch::next_deadline() const {
-  return losses_.empty() ? std::numeric_limits<UnixTime>::infinity()
-                         : losses_.front().at + allowance_;
+  return losses_.empty() || waits_for_check_ ? std::numeric_limits<UnixTime>::infinity()
+                                             : losses_.front().at + allowance_;
 }
 
 Findings WithdrawalWatch::all_is_right(bool sessions_have_ended) {
-  Findings findings;
-  for (; next_deadline() < unix_now(); losses_.pop_front()) {
-    findings.merge(search(losses_.front(), false));
-  }
+  Findings findings = search_overdue(false);
   if (sessions_have_ended) losses_.clear();
   for (Loss& loss : losses_) loss.is_repaired = true;
   return findings;
 }
 
-Findings WithdrawalWatch::search() {
-  Findings findings = search(losses_.front(), true);
-  losses_.pop_front();
+Findings WithdrawalWatch::search() { return search_overdue(true); }
+
+Findings WithdrawalWatch::search_overdue(bool reads_tables) {
+  Findings findings;
+  for (; !losses_.empty() && losses_.front().at + allowance_ <= unix_now(); losses_.pop_front()) {
+    findings.merge(search(losses_.front(), reads_tables));
+  }
   return findings;
 }
 

@@ -14,11 +14,14 @@ class WithdrawalWatch {
       : exchange_{exchange}, allowance_{hold_seconds + 5.0} {}
 
   void note(const Step& step, const Effect& effect);
+  // Reading tables would slow a repair that is still under way. So if every router keeps a history,
+  // and only churn comes before the next check, searches wait for that check.
+  void look_ahead(std::span<const Step> steps);
   // Call when a check has found every table right. Sessions that were only suspect stay watched.
   Findings all_is_right(bool sessions_have_ended);
 
   [[nodiscard]] UnixTime next_deadline() const;
-  // Call once the next deadline has passed.
+  // Searches for the routes of all losses whose deadlines have passed.
   Findings search();
   // In seconds past the deadline. A route that was late by less may have been missed, on a router
   // that keeps no history.
@@ -40,6 +43,7 @@ class WithdrawalWatch {
   };
   using Bans = std::map<RouterIndex, std::vector<Ban>>;
 
+  Findings search_overdue(bool reads_tables);
   Findings search(const Loss& loss, bool reads_tables);
   [[nodiscard]] Findings search_table(RouterIndex router, const std::vector<Ban>& bans,
                                       const Loss& loss) const;
@@ -53,6 +57,7 @@ class WithdrawalWatch {
   Exchange& exchange_;
   double allowance_;
   double longest_search_ = 0;
+  bool waits_for_check_ = false;
   std::deque<Loss> losses_;
   std::map<RouterIndex, UnixTime> resumed_;
 };
