@@ -180,5 +180,29 @@ TEST_P(Asking, AQuestionAboutARouteThatDiesGetsNoYes) {
 
 INSTANTIATE_TEST_SUITE_P(InSetsAndInRows, Asking, testing::Bool());
 
+// A rival that does not end in the catalog's tail has the backup spelled out, without its name.
+TEST(AskingAmongTails, ABackupThatLosesItsNameBeforeItIsAskedAboutGetsTheTimer) {
+  CatalogStage net;
+  const Body body = catalog_of({{numbered(0), {}, {Asn{origin}}}});
+  ASSERT_TRUE(net.first.supply(bound, body));
+  ASSERT_TRUE(net.second.supply(bound, body));
+  net.first.say(announcement(route_from(1), bound));
+  net.second.say(announcement(route_from(2), bound));
+  net.advance(5s);
+  const auto next_network = [&] { return net.third.told.routes().at(numbered(0)).path.at(1); };
+
+  net.first.say(set_record(withdraw, bound));
+  Attributes rival = route_from(1);
+  rival.path.insert(rival.path.end(), {Asn{carrier}, Asn{elsewhere}});
+  net.first.say(update_body(rival, {numbered(0)}), MessageType::update);
+  net.stage.advance(90ms);
+  net.third.listen();
+  EXPECT_EQ(next_network(), Asn{1});
+
+  net.advance(100ms);
+  EXPECT_EQ(next_network(), Asn{2});
+  EXPECT_EQ(net.second.records_read[ask], 0);
+}
+
 }  // namespace
 }  // namespace kestrel::sim
