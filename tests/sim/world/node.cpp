@@ -136,6 +136,7 @@ void Node::wake(Instant due) {
 
 void Node::take_turn() {
   const Instant now = world_.now();
+  report_heartbeats();  // the daemon's loop takes that news ahead of any read
   if (std::exchange(is_edited_, false)) reload();
   std::vector<Socket*> sockets = machine_.sockets;
   if (!sockets.empty()) {
@@ -144,7 +145,7 @@ void Node::take_turn() {
   bool had_input = false;
   for (Socket* socket : sockets) had_input = serve(*socket) || had_input;
 
-  report_heartbeats();
+  report_heartbeats();  // for the sessions that have just come up
   if (kernel_) {
     had_input = had_input || kernel_->next_outcome() <= now;
     kernel_->finish_batches(*kernel_table_);
