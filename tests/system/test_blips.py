@@ -4,18 +4,24 @@ import time
 
 import pytest
 
-from harness.firewall import dropping
+from harness import tables
+from harness.firewall import BFD, dropping
 from harness.kernel import gateway_to
 from harness.kestrel import Kestrel, Record
+from harness.long_line import LongLine
 from harness.network import Network
-from harness.waiting import wait_equal
+from harness.peers.bird import Bird
+from harness.peers.bird_daemon import bird_config, start_bird
+from harness.router import Router
+from harness.speaker import Speaker, start_with
+from harness.waiting import wait_equal, wait_for
 
 LONG = 3600  # a hold time that plays no part
 PREFIX = "192.0.2.0/24"
 TCP = "meta l4proto tcp"
 
 
-def wait_link(router: Kestrel, other: Kestrel, **fields: object) -> None:
+def wait_link(router: Kestrel, other: Router, **fields: object) -> None:
     wait_equal(lambda: {key: router.neighbor(other)[key] for key in fields}, fields)
 
 
@@ -69,6 +75,45 @@ def test_an_operators_bfd_times_are_not_undercut(network: Network, times: Record
     with dropping(provider.host, ""), dropping(provider.host, "", "output"):
         time.sleep(2.5)
     wait_link(site, provider, suspicions=0, established_count=1)
+
+
+def test_a_neighbor_that_dies_behind_its_closed_window_is_taken_for_cut(network: Network) -> None:
+    site = Kestrel(network, hold_time=LONG)
+    feed = Speaker(network, 64501, hold_time=LONG).attach(site, "customer")
+    provider = Speaker(network, 64502, hold_time=LONG).attach(site, "provider")
+    provider.receive_buffer = 4096
+    start_with(site, feed, provider)
+    start_bird(provider.host,
+               bird_config(provider.host, f"protocol bfd {{ neighbor {site.address}; }}"))
+    provider.announce(PREFIX)
+    provider.reading.clear()
+    feed.send(tables.announcements(feed, range(4000), per_set=2))
+    wait_for(lambda: "persist" in site.host.run("ss", "-Htno"), "the window to close")
+    wait_link(site, provider, bfd="up", received=1, suspect=False)
+    with dropping(provider.host, ""), dropping(provider.host, "", "output"):
+        wait_equal(lambda: PREFIX in site.routes(), False)
+        site.assert_never_reset(provider)
+
+
+def test_a_lost_bfd_packet_and_delayed_acknowledgements_are_no_cut(network: Network) -> None:
+    site, provider = Kestrel(network, hold_time=LONG), Bird(network, 64501, options="bfd on;")
+    provider.bfd_options = 'interface "*" { interval 300 ms; };'
+    site.add_neighbor(provider, "provider")
+    line = LongLine(site.host, provider.host, 0, only_tcp=True)
+    provider.start(site)
+    site.start()
+    provider.announce(PREFIX)
+    wait_equal(site.routes, {PREFIX: (64501,)})
+    wait_link(site, provider, bfd="up")
+    time.sleep(1)
+    before = changes(site)
+    for _ in range(3):
+        line.round_trip = 0.25
+        with dropping(site.host, f"{BFD} numgen inc mod 1000 0"):
+            time.sleep(1)
+        line.round_trip = 0
+        wait_link(site, provider, suspect=False)
+    assert changes(site) == before
 
 
 def started_exchange(network: Network, **keys: object) -> tuple[Kestrel, list[Kestrel]]:

@@ -43,7 +43,10 @@ constexpr Duration longest_blip = Milliseconds{4500};
 void LinkJudge::set_heartbeat(Heartbeat heartbeat, Instant now) {
   const Heartbeat before = std::exchange(heartbeat_, heartbeat);
   if (heartbeat == before) return;
-  if (heartbeat == Heartbeat::heard) end_alarm(now);
+  if (heartbeat == Heartbeat::heard) {
+    end_alarm(now);
+    is_alarm_standing_ = false;
+  }
   alarm_at_ = heartbeat == Heartbeat::heard ? never : now;
   due_ = now;
 }
@@ -55,9 +58,11 @@ void LinkJudge::note_keepalive(Instant now) {
 bool LinkJudge::look(const ConnectionHealth& health, Circumstances circumstances, Instant now) {
   const bool has_delivered = std::exchange(delivered_, health.delivered) != health.delivered;
   if (has_delivered || !health.is_awaiting_ack) answered(now);
+  if (has_delivered) is_alarm_standing_ = false;
   const bool is_given_up = is_suspect() && !is_on_probation();
   if (now >= alarm_at_) {
     alarm_at_ = never;
+    is_alarm_standing_ = true;
     if (!is_given_up && !std::exchange(is_alarmed_, true)) question_.reset();
     if (!outage_) outage_ = Outage{.began = now};
   }
@@ -72,8 +77,7 @@ bool LinkJudge::look(const ConnectionHealth& health, Circumstances circumstances
                          .is_queued = health.is_send_limited,
                          .follows_false_alarm = now < false_alarm_until_};
   }
-  // BFD came and went again, while TCP has yet to resend.
-  if (is_given_up && outage_ && now - outage_->began >= patience(health)) prove_outage(now);
+  if (is_given_up) follow_later_outage(health, now);
   if (outage_) weigh_outage(health, circumstances, now);
   is_cut_ = outage_ && outage_->is_cut;
   const bool is_in_doubt = is_alarmed_ || (is_follow_up && question_);
@@ -98,6 +102,14 @@ std::optional<Instant> LinkJudge::unexplained_since() const {
 // Waiting for that spares a dead neighbor's routes a second pass through the table.
 bool LinkJudge::is_about_to_be_quiet(const ConnectionHealth& health, Instant now) const {
   return outage_ && health.silence >= now - outage_->began && health.silence < quiet_of_a_cut;
+}
+
+// One that begins while the link is suspect already, and TCP has yet to answer.
+void LinkJudge::follow_later_outage(const ConnectionHealth& health, Instant now) {
+  // The neighbor's bytes or its closed window ended the last, and BFD has no new alarm to give.
+  if (!outage_ && is_alarm_standing_ && health.silence >= quiet_after_bytes)
+    outage_ = Outage{.began = now - health.silence};
+  if (outage_ && now - outage_->began >= patience(health)) prove_outage(now);
 }
 
 void LinkJudge::prove_outage(Instant now) {

@@ -74,6 +74,7 @@ class LinkJudge {
 
   [[nodiscard]] bool is_about_to_be_quiet(const ConnectionHealth& health, Instant now) const;
   void weigh_outage(const ConnectionHealth& health, Circumstances circumstances, Instant now);
+  void follow_later_outage(const ConnectionHealth& health, Instant now);
   void prove_outage(Instant now);
   [[nodiscard]] Duration patience(const ConnectionHealth& health) const;
   [[nodiscard]] Duration allowance_for_congestion(const ConnectionHealth& health) const;
@@ -83,7 +84,8 @@ class LinkJudge {
   void schedule(const ConnectionHealth& health, Instant now);
 
   Heartbeat heartbeat_ = Heartbeat::absent;
-  bool is_alarmed_ = false;  // the heartbeat faltered, and TCP has not answered since
+  bool is_alarmed_ = false;         // the heartbeat faltered, and TCP has not answered since
+  bool is_alarm_standing_ = false;  // since then BFD is unheard, and TCP has delivered nothing
   Instant alarm_at_ = never;
   Instant false_alarm_until_;
   std::optional<Question> question_;

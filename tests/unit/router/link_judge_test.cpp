@@ -217,6 +217,48 @@ TEST_F(LinkWithBfd, IsNotCutWhileTheNeighborsBytesArrive) {
   EXPECT_EQ(after(100ms), SourceState::doubted);
 }
 
+TEST_F(LinkWithBfd, IsCutAgainWhenItsSecondDirectionFails) {
+  cut();
+  EXPECT_EQ(after(1s), SourceState::suspect);
+  bfd_is(Heartbeat::absent);
+  run(100ms);
+  health.silence = {};
+  EXPECT_EQ(after(4s), SourceState::doubted);
+  health.silence = 1499ms;
+  EXPECT_EQ(after(100ms), SourceState::doubted);
+  health.silence = 1500ms;
+  EXPECT_EQ(after(100ms), SourceState::suspect);
+}
+
+TEST_F(LinkWithBfd, IsFlappingIfItsOneDirectionCarriesBytesNowAndThen) {
+  cut();
+  run(1s);
+  bfd_is(Heartbeat::absent);
+  for (int gap = 0; gap < 10; ++gap) {
+    for (health.silence = {}; health.silence < 3s; health.silence += 100ms) run(100ms);
+    EXPECT_EQ(judge.state(), gap < 1 ? SourceState::suspect : SourceState::doubted) << gap;
+  }
+}
+
+// As when a neighbor that lacks processor time dies. TCP's window probes take seconds.
+TEST_F(LinkWithBfd, IsCutBehindAClosedWindowThoughBfdHasLongGoneDown) {
+  run(10ms);
+  has_window = false;
+  cut();
+  run(700ms);
+  bfd_is(Heartbeat::absent);
+  EXPECT_EQ(after(4s), SourceState::usable);
+  has_window = true;
+  EXPECT_EQ(after(2s), SourceState::suspect);
+}
+
+TEST_F(LinkWithBfd, CountsAsOneWithoutOnceTcpHasOutlivedIt) {
+  bfd_is(Heartbeat::absent);
+  run(2s);
+  is_cut = true;
+  EXPECT_EQ(after(60s), SourceState::doubted);
+}
+
 TEST_F(LinkWithBfd, IsNotCutWhileAnAcknowledgementMayOnlyBeDelayed) {
   circumstances.may_delay_acks = true;
   cut();

@@ -7,6 +7,8 @@ from .peer import Peer, parse_path
 
 
 class Bird(Peer):
+    bfd_options = ""
+
     def __init__(self, network: Network, asn: int, transport: int = 4, options: str = "") -> None:
         super().__init__(network, asn, transport, options)
         self._originated: dict[str, str] = {}
@@ -27,7 +29,7 @@ class Bird(Peer):
             channels += (f"ipv{version} {{ import all; export all; "
                          f"next hop address {self.host.address(version)}; }};\n")
         return bird_config(self.host, f"""
-            {"protocol bfd {}" if "bfd on" in self.options else ""}
+            {f"protocol bfd {{ {self.bfd_options} }}" if "bfd on" in self.options else ""}
             {statics}
             protocol bgp session {{
                 local {self.address} as {self.asn};
