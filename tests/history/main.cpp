@@ -34,6 +34,9 @@ void add_feature_options(CLI::App& command, Features& features, CLI::Option* fib
       ->needs(commands);
   command.add_flag("--reloads", features.reloads, "overlapping changes of rules and RPKI records")
       ->excludes(fib);
+  command.add_option("--sample", features.sample, "judge one prefix in so many")
+      ->check(CLI::Range(1, 1'000))
+      ->excludes(fib, commands);
   command.add_option("--multipath", features.multipath, "routes that may share the traffic")
       ->check(CLI::Range(1, 64))
       ->needs(fib);
@@ -88,7 +91,11 @@ int check(const Record& record, unsigned threads, std::size_t examples) {
   if (settings.plain_percent != 0) {
     fmt::print("{}% of the routers without catalogs\n", settings.plain_percent);
   }
-  if (const Features& features = settings.features; features != Features{}) {
+  if (settings.features.sample > 1) {
+    fmt::print("one prefix in {} is judged\n", settings.features.sample);
+  }
+  if (const Features& features = settings.features;
+      features != Features{.sample = features.sample}) {
     fmt::print("{} route servers, {}% of the members with local_as, multipath {}{}{}{}\n",
                features.route_servers, features.local_as_percent, features.multipath,
                features.commands ? ", commands" : "", features.blackholing ? ", blackholing" : "",

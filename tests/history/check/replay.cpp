@@ -172,6 +172,7 @@ void RouterReplay::start() {
 
 void RouterReplay::originate(std::uint32_t index, bool wanted) {
   const Origination& origination = scenario_.members[self_.member].originations.at(index);
+  if (!scenario_.prefixes.is_judged(origination.prefix)) return;
   withdrawn_originations_[index] = !wanted;
   end_offer(origination.prefix, 0, false);
   if (wanted) begin_own_offer(origination.prefix, parse_communities(origination.communities));

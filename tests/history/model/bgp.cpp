@@ -1,6 +1,7 @@
 #include "model/bgp.hpp"
 
 #include <algorithm>
+#include <map>
 #include <ranges>
 
 namespace history {
@@ -138,6 +139,9 @@ Update decode_update(ByteView message, const Prefixes& prefixes) {
   auto [update, withdrawn, announced] = split_update(message.subspan(header_size));
   for (const Nlri run : withdrawn) prefixes.decode(run, update.withdrawn);
   for (const Nlri run : announced) prefixes.decode(run, update.announced);
+  for (auto* ids : {&update.withdrawn, &update.announced}) {
+    std::erase_if(*ids, [&](PrefixId id) { return !prefixes.is_judged(id); });
+  }
   return std::move(update);
 }
 
@@ -194,6 +198,31 @@ std::vector<TableGroup> decode_table(ByteView dump, const Prefixes& prefixes) {
     prefixes.decode({family, reader.take(size)}, group.prefixes);
   }
   return groups;
+}
+
+Bytes sample_table(ByteView dump, const Prefixes& prefixes) {
+  constexpr std::size_t size_at = 8;  // after the family, the path's length and the neighbor
+  std::map<Bytes, Bytes> runs;        // by route, which a dump repeats for every page
+  Bytes run;
+  for (Reader reader{dump}; !reader.done();) {
+    const ByteView head = reader.take(size_at);
+    const auto size = reader.little(4);
+    const ByteView path = reader.take(std::size_t{4} * Reader{head.subspan(2)}.little(2));
+    run.clear();
+    prefixes.copy_judged(reader.take(size), run);
+    if (run.empty()) continue;
+    Bytes route{head.begin(), head.end()};
+    append(route, path);
+    append(runs[route], run);
+  }
+  Bytes sample;
+  for (const auto& [route, judged] : runs) {
+    append(sample, ByteView{route}.first(size_at));
+    put_little(sample, judged.size(), 4);
+    append(sample, ByteView{route}.subspan(size_at));
+    append(sample, judged);
+  }
+  return sample;
 }
 
 Bytes encode_table(const std::vector<TableGroup>& groups, const Prefixes& prefixes) {

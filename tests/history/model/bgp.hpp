@@ -72,6 +72,8 @@ struct TableGroup {
   std::vector<PrefixId> prefixes;
 };
 std::vector<TableGroup> decode_table(ByteView dump, const Prefixes& prefixes);
+// The same dump with only the prefixes that are judged.
+Bytes sample_table(ByteView dump, const Prefixes& prefixes);
 Bytes encode_table(const std::vector<TableGroup>& groups, const Prefixes& prefixes);
 
 }  // namespace history

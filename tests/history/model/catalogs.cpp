@@ -27,7 +27,8 @@ UpdateFields read_specimen(ByteView bytes) {
 }
 
 // Each run of entries with one label becomes an UPDATE.
-void announce(const catalogs::Record& record, const Shelf& shelf, std::vector<Update>& updates) {
+void announce(const catalogs::Record& record, const Prefixes& prefixes, const Shelf& shelf,
+              std::vector<Update>& updates) {
   const UpdateFields specimen = read_specimen(record.bytes);
   catalogs::require(family_of(*record.catalog) == specimen.announced[0].family,
                     "a catalog is not of the specimen's family");
@@ -35,6 +36,7 @@ void announce(const catalogs::Record& record, const Shelf& shelf, std::vector<Up
   const Listing* present = nullptr;
   for (const std::uint16_t entry : record.entries) {
     const auto& [prefix, label, tail] = listings[entry];
+    if (!prefixes.is_judged(prefix)) continue;
     if (present == nullptr || present->label != label || present->tail != tail) {
       Update& update = updates.emplace_back(specimen.attributes);
       update.communities.insert(update.communities.begin(), label.begin(), label.end());
@@ -88,11 +90,13 @@ Meaning RouteDecoder::decode(ByteView message, const Prefixes& prefixes, const S
   for (catalogs::Record& record : meaning.records) {
     bindings_.resolve(record, shelf.library());
     if (record.kind == catalogs::Kind::head) read_specimen(record.bytes);
-    if (record.kind == catalogs::Kind::announce) announce(record, shelf, meaning.updates);
+    if (record.kind == catalogs::Kind::announce) announce(record, prefixes, shelf, meaning.updates);
     if (record.kind != catalogs::Kind::withdraw) continue;
     const std::vector<Listing>& listings = shelf.listings(*record.catalog);
     std::vector<PrefixId>& withdrawn = meaning.updates.emplace_back().withdrawn;
-    for (const std::uint16_t entry : record.entries) withdrawn.push_back(listings[entry].prefix);
+    for (const std::uint16_t entry : record.entries) {
+      if (prefixes.is_judged(listings[entry].prefix)) withdrawn.push_back(listings[entry].prefix);
+    }
   }
   return meaning;
 }

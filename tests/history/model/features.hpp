@@ -12,6 +12,7 @@ struct Features {
   bool blackholing = false;
   int multipath = 1;
   bool reloads = false;  // of policy, and RPKI updates
+  unsigned sample = 1;   // one prefix in so many is judged
 
   bool operator==(const Features&) const = default;
 };

@@ -4,12 +4,21 @@
 #include <fmt/format.h>
 
 #include <array>
+#include <utility>
+
+#include "model/fields.hpp"
 
 namespace history {
 namespace {
 
 std::size_t encoded_size(unsigned bits) { return 1 + ((bits + 7) / 8); }
 bool is_short(Nlri one) { return one.bytes.size() <= sizeof(std::uint64_t); }
+
+ByteView take_prefix(ByteView& run) {
+  const std::size_t size = encoded_size(run[0]);
+  if (size > run.size()) throw std::runtime_error("a prefix is cut short");
+  return std::exchange(run, run.subspan(size)).first(size);
+}
 
 std::uint64_t pack(Nlri one) {
   std::uint64_t key = one.bytes[0] | (one.family == Family::ipv6 ? 0x80U : 0U);
@@ -52,19 +61,32 @@ std::optional<PrefixId> Prefixes::find(Nlri one) const {
 
 void Prefixes::decode(Nlri run, std::vector<PrefixId>& ids) const {
   for (ByteView rest = run.bytes; !rest.empty();) {
-    const std::size_t size = encoded_size(rest[0]);
-    if (size > rest.size()) throw std::runtime_error("a prefix is cut short");
-    const Nlri one{run.family, rest.first(size)};
+    const Nlri one{run.family, take_prefix(rest)};
     // Prefixes mostly travel in the order of their numbers, which saves a cache miss for each.
     const PrefixId next = ids.empty() ? 0 : ids.back() + 1;
     const bool is_next = is_short(one) && next < packed_.size() && packed_[next] == pack(one);
     const auto id = is_next ? next : find(one);
     if (!id) {
       throw std::runtime_error(
-          fmt::format("nobody has the prefix {:02x}", fmt::join(rest.first(size), " ")));
+          fmt::format("nobody has the prefix {:02x}", fmt::join(one.bytes, " ")));
     }
     ids.push_back(*id);
-    rest = rest.subspan(size);
+  }
+}
+
+std::size_t Prefixes::lot_of(ByteView one) const {
+  return boost::hash_range(one.begin(), one.end()) % sample_;
+}
+
+void Prefixes::sample(unsigned count, PrefixId kept) {
+  sample_ = count;
+  judged_lot_ = lot_of(entries_[kept].bytes);
+  for (const Entry& entry : entries_) judged_.push_back(lot_of(entry.bytes) == judged_lot_);
+}
+
+void Prefixes::copy_judged(ByteView run, Bytes& to) const {
+  while (!run.empty()) {
+    if (const ByteView one = take_prefix(run); lot_of(one) == judged_lot_) append(to, one);
   }
 }
 

@@ -28,7 +28,16 @@ class Prefixes {
   // Appends each prefix's number. Throws on a prefix that is cut short or that nobody has.
   void decode(Nlri run, std::vector<PrefixId>& ids) const;
 
+  // Leaves all but about one prefix in `count` unjudged. `kept` is among those that are judged.
+  void sample(unsigned count, PrefixId kept);
+  [[nodiscard]] bool is_sampled() const { return sample_ > 1; }
+  [[nodiscard]] bool is_judged(PrefixId id) const { return !is_sampled() || judged_[id]; }
+  // Appends those of a run that are judged, or would be if anybody had them.
+  void copy_judged(ByteView run, Bytes& to) const;
+
  private:
+  [[nodiscard]] std::size_t lot_of(ByteView one) const;
+
   struct Entry {
     std::string text;
     Family family;
@@ -38,6 +47,9 @@ class Prefixes {
   std::vector<std::uint64_t> packed_;  // by number; all ones for a long prefix
   boost::unordered_flat_map<std::uint64_t, PrefixId> short_ids_;  // up to 56 bits, packed
   boost::unordered_flat_map<Bytes, PrefixId> long_ids_;
+  unsigned sample_ = 1;
+  std::size_t judged_lot_ = 0;
+  std::vector<bool> judged_;
 };
 
 }  // namespace history

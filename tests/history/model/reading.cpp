@@ -172,6 +172,7 @@ Record::Record(const std::filesystem::path& folder, Millis between_hosts)
       by_session(scenario.sessions.size()),
       by_router(scenario.routers.size()),
       by_member(scenario.members.size()) {
+  scenario.prefixes.sample(settings.features.sample, scenario.bait);
   const Folders parts = parts_of(folder);
   require_one_campaign(parts);
   for (const auto& part : parts) read_part(*this, part);

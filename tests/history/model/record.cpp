@@ -7,7 +7,7 @@
 namespace history {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Features, route_servers, local_as_percent, commands,
-                                                blackholing, multipath, reloads)
+                                                blackholing, multipath, reloads, sample)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Settings, seed, hold_seconds, bfd, fib, drop_packets,
                                    plain_percent, host_count, start_at, features)
 

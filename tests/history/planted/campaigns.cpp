@@ -53,6 +53,7 @@ void Campaigns::play() {
       {"small/kernel", with_features + " --seed 7 --fib --multipath 2"},
       {"large/reloads", one_host + " --seed 1 --faults 4 --reloads --route-servers 1 --plain 50"},
       {"forgetful", one_host + " --faults 1 --daemon '" SCRIPTS "/forgetful_daemon.sh'"},
+      {"sampled", one_host + " --seed 8 --faults 10 --sample 8 --plain 25"},
       {"hosts", three_hosts + " --seed 3 --faults 20"}};
   std::deque<std::pair<std::string, std::future<int>>> runs;
   const auto finish_oldest = [&] {

@@ -153,7 +153,8 @@ void record_share(const Campaign& campaign, const Scenario& scenario, Hosts& hos
 }  // namespace
 
 void record_campaign(const Campaign& campaign) {
-  const Scenario scenario{campaign.scenario, campaign.settings.features, campaign.settings.seed};
+  Scenario scenario{campaign.scenario, campaign.settings.features, campaign.settings.seed};
+  scenario.prefixes.sample(campaign.settings.features.sample, scenario.bait);
   Hosts hosts{scenario, campaign.settings, campaign.hosts, campaign.host_index};
   if (hosts.are_several()) {
     record_share(campaign, scenario, hosts);

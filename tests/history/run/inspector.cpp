@@ -1,5 +1,7 @@
 #include "run/inspector.hpp"
 
+#include "model/bgp.hpp"
+
 namespace history {
 namespace {
 
@@ -9,7 +11,10 @@ constexpr int thread_count = 3;  // a router that is paused mid-dump holds one u
 }  // namespace
 
 Inspector::Inspector(const Scenario& scenario, const Routers& routers, RecordWriter& record)
-    : routers_{routers}, record_{record}, router_count_{scenario.routers.size()} {
+    : prefixes_{scenario.prefixes},
+      routers_{routers},
+      record_{record},
+      router_count_{scenario.routers.size()} {
   for (int i = 0; i < thread_count; ++i) {
     threads_.emplace_back([this](const std::stop_token& stop) { run(stop); });
   }
@@ -29,8 +34,10 @@ void Inspector::record_answer(RouterId router, TableKind kind, const char* verb,
                               const char* object) {
   if (!routers_.is_running(router)) return;
   const Millis began = millis_now();
-  const auto answer = routers_.ask(router, {verb, object});
+  auto answer = routers_.ask(router, {verb, object});
   if (!answer || millis_now() - began > longest_dump) return;
+  if (prefixes_.is_sampled() && kind != TableKind::neighbors)
+    answer = sample_table(*answer, prefixes_);
   record_.write(
       {.kind = Kind::table, .side = std::to_underlying(kind), .subject = router, .value = began},
       *answer);

@@ -20,6 +20,7 @@ class Inspector {
   void run(const std::stop_token& stop);
   std::optional<RouterId> next_due();
 
+  const Prefixes& prefixes_;
   const Routers& routers_;
   RecordWriter& record_;
   std::size_t router_count_;
