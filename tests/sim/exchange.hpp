@@ -33,8 +33,8 @@ class SimulatedExchange {
     connect(provider, customer, Relationship::customer);
   }
   void peer(RouterIndex one, RouterIndex other) { connect(one, other, Relationship::peer); }
-  void join(RouterIndex one, RouterIndex colleague) {
-    connect(one, colleague, Relationship::internal);
+  void join(RouterIndex one, RouterIndex internal) {
+    connect(one, internal, Relationship::internal);
   }
 
   void originate(RouterIndex router, std::string_view prefix, Communities = {});

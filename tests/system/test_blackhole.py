@@ -31,21 +31,21 @@ def discarded(host: Host) -> set[str]:
 @pytest.mark.parametrize("make", [Bird, Frr])
 def test_the_example_stops_an_attack(network: Network, make: type[Bird] | type[Frr]) -> None:
     edge, customer, transit = Kestrel(network), Bird(network, 64501), make(network, 64502)
-    colleague = Kestrel(network, internet_baseline=True)
+    internal = Kestrel(network, internet_baseline=True)
     deaf = Bird(network, 64503)
     cache = StayRtr(network, [(SPACE, 24, 64501), (SPACE6, 32, 64501), (MISORIGINATED, 24, 7)])
     cache.start()
     edge.host.write("shop-prefixes.txt", f"{SPACE}\n{SPACE6}\n{MISORIGINATED}\n")
     start_example(edge, "blackhole.toml", {"10.0.0.9:323": cache.endpoint})
-    colleague.add_neighbor(edge, None)
-    colleague.add_neighbor(deaf, "provider")
-    colleague.more_config = "[fib]"
-    colleague.start()
-    for peer, neighbor in [(customer, edge), (transit, edge), (deaf, colleague)]:
+    internal.add_neighbor(edge, None)
+    internal.add_neighbor(deaf, "provider")
+    internal.more_config = "[fib]"
+    internal.start()
+    for peer, neighbor in [(customer, edge), (transit, edge), (deaf, internal)]:
         peer.start(neighbor)
     for address in (TARGET, BYSTANDER, TARGET6):
         serve(customer.host, address, "victim")
-    for router, attacker in [(edge, transit), (colleague, deaf)]:
+    for router, attacker in [(edge, transit), (internal, deaf)]:
         forward_packets(router.host)
         attacker.host.ip(f"route add {SPACE} via {router.host.ipv4}",
                          f"route add {SPACE6} via {router.host.ipv6}")
@@ -68,12 +68,12 @@ def test_the_example_stops_an_attack(network: Network, make: type[Bird] | type[F
     wait_equal(answers, [False, False, True] * 2)
     wait_equal(lambda: set(transit.routes()), {SPACE, SPACE6, *requests})
     wait_equal(lambda: set(deaf.routes()), {SPACE, SPACE6})
-    for router in (edge, colleague):
+    for router in (edge, internal):
         wait_equal(lambda: discarded(router.host), {TARGET, TARGET6})
     wait_equal(lambda: edge.neighbor(customer)["received"], 7)
     for prefix, reason in {**refused, "11.0.0.9/32": "longer than /24"}.items():
         assert reason in edge.query("show", "route", prefix)[0]["reason"]
-    explanation = colleague.ctl("explain", TARGET)
+    explanation = internal.ctl("explain", TARGET)
     assert "which discards" in explanation and "with blackhole = true" in explanation
 
     for prefix in requests:
@@ -138,20 +138,20 @@ def test_a_route_turns_into_a_blackhole_and_back(network: Network, prefix: str, 
 def test_no_export_keeps_a_request_from_providers_at_every_router(network: Network) -> None:
     border = Border(network)
     allow_blackholes(border)
-    colleague = Kestrel(network)
-    colleague.add_neighbor(border.kestrel, None)
-    border.kestrel.add_neighbor(colleague, None)
-    provider = Speaker(network, 64504).attach(colleague, "provider", blackhole=True)
-    colleague.start()
-    provider.connect(colleague)
+    internal = Kestrel(network)
+    internal.add_neighbor(border.kestrel, None)
+    border.kestrel.add_neighbor(internal, None)
+    provider = Speaker(network, 64504).attach(internal, "provider", blackhole=True)
+    internal.start()
+    provider.connect(internal)
     border.start()
     border.customer.announce("192.0.2.1/32", more={
         wire.COMMUNITIES: wire.u16(65535, 666, 65535, 65281)})
     border.customer.announce("192.0.2.2/32", more=BLACKHOLE)
-    wait_equal(lambda: len(colleague.routes()), 2)
-    colleague.wait_settled()
+    wait_equal(lambda: len(internal.routes()), 2)
+    internal.wait_settled()
     wait_equal(lambda: set(provider.routes()), {"192.0.2.2/32"})
-    assert "which discards" in colleague.ctl("explain", "192.0.2.1")
+    assert "which discards" in internal.ctl("explain", "192.0.2.1")
 
 
 @pytest.mark.parametrize("prefix, inside, next_hop, around, version", [
@@ -212,11 +212,11 @@ def test_our_own_request_goes_only_to_those_that_agreed(network: Network) -> Non
     assert [line["sent"] for line in exports] == [False, True, False, False]
 
 
-def test_a_colleague_of_any_make_keeps_our_own_request_inside(network: Network) -> None:
+def test_an_internal_neighbor_of_any_make_keeps_our_own_request_inside(network: Network) -> None:
     kestrel = Kestrel(network, originate=[f"{INSIDE}/32 blackhole"])
-    colleague = Speaker(network, 64500).attach(kestrel, None)
-    start_with(kestrel, colleague)
-    assert colleague.wait_route(f"{INSIDE}/32").value(wire.COMMUNITIES) == wire.u16(
+    internal = Speaker(network, 64500).attach(kestrel, None)
+    start_with(kestrel, internal)
+    assert internal.wait_route(f"{INSIDE}/32").value(wire.COMMUNITIES) == wire.u16(
         65535, 666, 65535, 65281)
     assert "without [fib], this host's routes still forward it" in kestrel.ctl("explain", INSIDE)
 

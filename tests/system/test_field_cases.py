@@ -26,7 +26,7 @@ def mentions(speaker: Speaker, prefix: str) -> int:
                for update in speaker.session.updates)
 
 
-@pytest.mark.parametrize("successor_is_internal", [False, True], ids=["provider", "colleague"])
+@pytest.mark.parametrize("successor_is_internal", [False, True], ids=["provider", "internal"])
 def test_a_new_best_route_that_may_not_be_exported_withdraws_the_old(
         network: Network, successor_is_internal: bool) -> None:
     kestrel = Kestrel(network, 64500, originate=[PREFIX] if successor_is_internal else [])

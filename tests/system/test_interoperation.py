@@ -45,17 +45,17 @@ def test_both_families_are_announced_and_withdrawn_both_ways(
 
 
 @pytest.mark.parametrize("make", [Bird, Frr, OpenBgpd, GoBgp])
-def test_a_colleague_of_another_make_shares_routes(network: Network, make: type[Peer]) -> None:
+def test_ibgp_with_another_make_shares_routes(network: Network, make: type[Peer]) -> None:
     kestrel = Kestrel(network, 64500)
     provider = Speaker(network, 64510).attach(kestrel, "provider")
-    colleague = make(network, 64500)
-    connect(kestrel, colleague, None, provider)
+    internal = make(network, 64500)
+    connect(kestrel, internal, None, provider)
     for prefix in OURS[::2]:
-        colleague.announce(prefix)
+        internal.announce(prefix)
     for prefix in THEIRS[::2]:
         provider.announce(prefix)
 
-    wait_equal(colleague.routes, dict.fromkeys(THEIRS[::2], (64510,)))
+    wait_equal(internal.routes, dict.fromkeys(THEIRS[::2], (64510,)))
     wait_equal(kestrel.routes,
                dict.fromkeys(OURS[::2], ()) | dict.fromkeys(THEIRS[::2], (64510,)))
     kestrel.wait_settled()

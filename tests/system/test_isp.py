@@ -195,16 +195,16 @@ def test_with_full_tables_a_drain_loses_no_packet_and_a_cut_is_repaired(
 
 def test_a_drain_moves_our_other_routers_before_this_one(network: Network) -> None:
     border = Border(network)
-    colleague = Speaker(network, 64500).attach(border.kestrel, None)
+    internal = Speaker(network, 64500).attach(border.kestrel, None)
     border.start()
-    colleague.connect(border.kestrel)
+    internal.connect(border.kestrel)
     border.first.announce(PREFIX)
-    colleague.wait_route(PREFIX)
-    colleague.announce(PREFIX, path=(64502, 7), more={wire.LOCAL_PREF: wire.u32(1)})
+    internal.wait_route(PREFIX)
+    internal.announce(PREFIX, path=(64502, 7), more={wire.LOCAL_PREF: wire.u32(1)})
     wait_equal(lambda: len(border.kestrel.query("show", "route", PREFIX)), 2)
     border.kestrel.ctl("drain", border.first.address, "--keep", "--wait", "0")
-    assert gateway_to(border.host, INSIDE) == colleague.address
-    colleague.wait_withdrawn(PREFIX)
-    last_sent = [each.announced[PREFIX] for each in colleague.session.updates
+    assert gateway_to(border.host, INSIDE) == internal.address
+    internal.wait_withdrawn(PREFIX)
+    last_sent = [each.announced[PREFIX] for each in internal.session.updates
                  if PREFIX in each.announced][-1]
     assert wire.u16(65535, 0) in (last_sent.value(wire.COMMUNITIES) or b"")

@@ -55,20 +55,20 @@ def test_birds_static_routes_stay_inside_unless_tagged(network: Network, actions
     assert "empty path stays in our AS" in border.kestrel.ctl("explain", "9.9.9.0/24")
 
 
-def test_a_colleagues_default_goes_only_to_a_customer_that_takes_one(network: Network) -> None:
+def test_an_ibgp_default_goes_only_to_a_customer_that_takes_one(network: Network) -> None:
     border = Border(network)
     taker = Speaker(network, 704).attach(border.kestrel, "customer", default_route=True,
                                          families="ipv4")
-    colleague = Speaker(network, 64500).attach(border.kestrel, None)
-    border.start(taker, colleague)
-    colleague.announce(DEFAULT, PUBLIC, more={wire.COMMUNITIES: wire.u16(7, 7)})
+    internal = Speaker(network, 64500).attach(border.kestrel, None)
+    border.start(taker, internal)
+    internal.announce(DEFAULT, PUBLIC, more={wire.COMMUNITIES: wire.u16(7, 7)})
 
     wait_equal(lambda: taker.wait_route(DEFAULT).value(wire.COMMUNITIES), wire.u16(7, 7))
     border.wait_sent(3)
     assert set(taker.routes()) == {DEFAULT}
 
 
-def test_what_a_kestrel_originates_leaves_by_a_colleague_even_while_it_drains(
+def test_what_a_kestrel_originates_leaves_by_an_internal_neighbor_even_while_it_drains(
         network: Network) -> None:
     border, origin = Border(network), Kestrel(network, originate=[PUBLIC])
     border.kestrel.add_neighbor(origin, None)
@@ -88,12 +88,12 @@ def test_what_a_kestrel_originates_leaves_by_a_colleague_even_while_it_drains(
 def test_an_untagged_empty_path_stays_inside_whatever_its_sender_can_do(
         network: Network, attributes: dict[int, bytes]) -> None:
     border = Border(network)
-    colleague = Speaker(network, 64500, extended_messages=True).attach(border.kestrel, None,
-                                                                       reflector_client=True)
+    internal = Speaker(network, 64500, extended_messages=True).attach(border.kestrel, None,
+                                                                      reflector_client=True)
     client = Speaker(network, 64500).attach(border.kestrel, None, reflector_client=True)
-    border.start(colleague, client)
-    colleague.announce(OTHER, more=attributes)
-    colleague.announce(PUBLIC, more={**attributes, wire.LARGE_COMMUNITIES: wire.u32(64500, 1, 1)})
+    border.start(internal, client)
+    internal.announce(OTHER, more=attributes)
+    internal.announce(PUBLIC, more={**attributes, wire.LARGE_COMMUNITIES: wire.u32(64500, 1, 1)})
 
     border.wait_sent(2, PUBLIC)
     assert client.wait_route(OTHER).value(wire.LARGE_COMMUNITIES) is None
@@ -187,16 +187,16 @@ def test_a_list_or_a_setting_lets_a_customers_default_in(network: Network) -> No
 def test_a_learned_blackhole_route_stays_inside(network: Network) -> None:
     border = Border(network)
     victim = Speaker(network, 704).attach(border.kestrel, "customer")
-    colleague = Speaker(network, 64500).attach(border.kestrel, None)
-    border.start(victim, colleague)
+    internal = Speaker(network, 64500).attach(border.kestrel, None)
+    border.start(victim, internal)
     victim.announce(HOST, more={wire.COMMUNITIES: BLACKHOLE})
     victim.announce(PUBLIC)
     border.provider.announce("2.0.0.1/32", more={wire.COMMUNITIES: wire.u16(7, 7) + BLACKHOLE})
-    colleague.announce("3.0.0.1/32", path=[705], more={
+    internal.announce("3.0.0.1/32", path=[705], more={
         wire.COMMUNITIES: BLACKHOLE, wire.LARGE_COMMUNITIES: wire.u32(64500, 1, 1)})
 
     border.wait_sent(4, PUBLIC)
-    assert colleague.wait_route(HOST).value(wire.COMMUNITIES) == BLACKHOLE + NO_EXPORT
+    assert internal.wait_route(HOST).value(wire.COMMUNITIES) == BLACKHOLE + NO_EXPORT
     assert "blackhole route stays in our AS" in border.kestrel.ctl("explain", HOST)
 
 
@@ -218,9 +218,9 @@ def test_rules_can_pass_a_blackhole_request_to_a_provider(network: Network) -> N
 
 def test_attributes_for_one_network_stop_at_its_border(network: Network) -> None:
     border = Border(network)
-    colleague, client = (Speaker(network, 64500).attach(border.kestrel, None, reflector_client=True)
-                         for _ in range(2))
-    border.start(colleague, client)
+    internal, client = (Speaker(network, 64500).attach(border.kestrel, None, reflector_client=True)
+                        for _ in range(2))
+    border.start(internal, client)
     target = b"\0\2" + bytes(6)
     rpki_valid, vxlan = b"\x43\0" + bytes(6), b"\3\x0c" + bytes(5) + b"\x08"
     confined = dict.fromkeys([TUNNEL_ENCAPSULATION, ENTROPY_LABEL, PREFIX_SID, BIER], bytes(4))
@@ -230,7 +230,7 @@ def test_attributes_for_one_network_stop_at_its_border(network: Network) -> None
     border.provider.send(wire.update(
         sid + b"".join(wire.attribute(*item) for item in others.items() if item[0] != PREFIX_SID),
         wire.nlri([PUBLIC])))
-    colleague.announce(OTHER, path=[705], more=more)
+    internal.announce(OTHER, path=[705], more=more)
 
     for route in (client.wait_route(PUBLIC), border.customer.wait_route(PUBLIC),
                   border.customer.wait_route(OTHER)):

@@ -66,15 +66,15 @@ def test_a_removed_export_rule_ends_also_for_routes_that_change_meanwhile(networ
         f'{REFUSE_ALL}[[policy.mark]]\nif.community = "64500:1:1"\nadd_communities = "7:7"')
     start_with(kestrel, tagging, plain, customer)
 
-    def table(colleague: Speaker, more: dict[int, bytes]) -> bytes:
-        return b"".join(colleague.announcement([tables.prefix(index)], [100_000 + index], more)
+    def table(internal: Speaker, more: dict[int, bytes]) -> bytes:
+        return b"".join(internal.announcement([tables.prefix(index)], [100_000 + index], more)
                         for index in range(LARGE))
 
     def communities() -> list[bool]:
         return [wire.COMMUNITIES in route.attributes
                 for route in customer.session.routes.copy().values()]
 
-    # Other ASes never see this tag, so to them the two colleagues' routes look alike.
+    # Other ASes never see this tag, so to them the two internal neighbors' routes look alike.
     tagging.send(table(tagging, {wire.LARGE_COMMUNITIES: wire.u32(64500, 1, 1)}))
     wait_equal(lambda: communities().count(True), LARGE)
     plain.send(table(plain, {}))

@@ -137,7 +137,7 @@ def test_a_bad_setting_changes_nothing(network: Network, setting: str, complaint
 
 
 class TwoExits:
-    """Two colleagues name their loopbacks as next hops. The first wins ties."""
+    """Two internal neighbors name their loopbacks as next hops. The first wins ties."""
 
     def __init__(self, network: Network, version: int, fib: str = "") -> None:
         self.kestrel = Kestrel(network)
@@ -203,13 +203,13 @@ def test_only_equally_near_exits_share(network: Network) -> None:
 def test_an_external_route_beats_a_nearer_internal_one(network: Network) -> None:
     kestrel = Kestrel(network)
     kestrel.more_config = "[fib]"
-    colleague = Speaker(network, 64500).attach(kestrel, None)
+    internal = Speaker(network, 64500).attach(kestrel, None)
     provider = Speaker(network, 64501).attach(kestrel, "provider")
     kestrel.host.ip(f"route add 10.255.0.1 via {provider.address} metric 500")
-    start_with(kestrel, colleague, provider)
-    colleague.announce(PREFIX, path=(64501,))
+    start_with(kestrel, internal, provider)
+    internal.announce(PREFIX, path=(64501,))
     provider.announce(PREFIX, more={wire.NEXT_HOP: wire.packed("10.255.0.1")})
-    wait_equal(lambda: reasons(kestrel, PREFIX).get(colleague.address),
+    wait_equal(lambda: reasons(kestrel, PREFIX).get(internal.address),
                "lost on external over internal")
 
 

@@ -22,20 +22,20 @@ def test_every_neighbor_is_drained_first_and_no_route_changes_its_path(network: 
     customer = Speaker(network, 64501).attach(kestrel, "customer")
     peer = Speaker(network, 64502).attach(kestrel, "peer")
     provider = Speaker(network, 64503).attach(kestrel, "provider")
-    colleague = Speaker(network, kestrel.asn).attach(kestrel, None)
-    start_with(kestrel, customer, peer, provider, colleague)
+    internal = Speaker(network, kestrel.asn).attach(kestrel, None)
+    start_with(kestrel, customer, peer, provider, internal)
     customer.announce(CUSTOMERS, path=[64501, 1, 2])
     peer.announce(CUSTOMERS, path=[64502, 2])  # it would win if all preferences were equal
     wait_equal(provider.routes, {OURS: (64500,), CUSTOMERS: (64500, 64501, 1, 2)})
 
     kestrel.stop()
 
-    for speaker in (customer, peer, provider, colleague):
+    for speaker in (customer, peer, provider, internal):
         assert speaker.wait_notification() == (6, 2)
         assert is_tagged(speaker, OURS)
     assert provider.routes() == {OURS: (64500,), CUSTOMERS: (64500, 64501, 1, 2)}
     assert is_tagged(provider, CUSTOMERS)
-    assert colleague.wait_route(CUSTOMERS).value(wire.LOCAL_PREF) == wire.u32(0)
+    assert internal.wait_route(CUSTOMERS).value(wire.LOCAL_PREF) == wire.u32(0)
 
 
 def test_a_neighbor_moves_to_the_other_router_while_the_session_is_up(network: Network) -> None:

@@ -62,33 +62,33 @@ def test_preference_med_and_prepending_on_import_move_the_best_route(network: Ne
     kestrel = Kestrel(network)
     first = Speaker(network, 64501).attach(kestrel, "provider", **{"import": "first"})
     second = Speaker(network, 64501).attach(kestrel, "provider")
-    colleague = Speaker(network, 64500).attach(kestrel, None)
+    internal = Speaker(network, 64500).attach(kestrel, None)
     kestrel.more_config = f"""[policy]
         first = [{{if.prefix = "{A}", set_preference = 99}}, {{if.prefix = "{B}", set_med = 1}},
                  {{if.prefix = "{C}", prepend = 1}}, {{if.prefix = "{D}", set_preference = 555}}]"""
-    start_with(kestrel, first, second, colleague)
+    start_with(kestrel, first, second, internal)
     for speaker in (first, second):
         speaker.announce(A, B, C, D)
 
     wait_equal(lambda: {route["prefix"]: route["neighbor"]
                         for route in kestrel.query("show", "routes")},
                {A: second.address, B: second.address, C: second.address, D: first.address})
-    wait_equal(lambda: colleague.wait_route(D).value(wire.LOCAL_PREF), wire.u32(555))
+    wait_equal(lambda: internal.wait_route(D).value(wire.LOCAL_PREF), wire.u32(555))
 
 
 def test_no_rule_breaks_the_business_rules(network: Network) -> None:
     kestrel = Kestrel(network)
     keys = {"import": "launder", "export": "everything"}
     provider = Speaker(network, 64501).attach(kestrel, "provider", **keys)
-    colleague = Speaker(network, 64500).attach(kestrel, None, **keys)
+    internal = Speaker(network, 64500).attach(kestrel, None, **keys)
     peer = Speaker(network, 64502).attach(kestrel, "peer", **keys)
     customer = Speaker(network, 64503).attach(kestrel, "customer", **keys)
     kestrel.more_config = """[policy]
         launder = [{set_preference = 300, remove_communities = "*:*", then = "accept"}]
         everything = [{then = "accept"}]"""
-    start_with(kestrel, provider, colleague, peer, customer)
+    start_with(kestrel, provider, internal, peer, customer)
     provider.announce(A, more={wire.LARGE_COMMUNITIES: wire.u32(64500, 1, 1)})
-    colleague.announce(B, path=[64509])
+    internal.announce(B, path=[64509])
     wait_equal(lambda: set(customer.routes()), {A, B})
     customer.announce(C)
 
@@ -96,7 +96,7 @@ def test_no_rule_breaks_the_business_rules(network: Network) -> None:
     provider.wait_route(C)
     kestrel.wait_settled()
     assert set(peer.routes()) == set(provider.routes()) == {C}
-    assert colleague.wait_route(A).value(wire.LARGE_COMMUNITIES) is None
+    assert internal.wait_route(A).value(wire.LARGE_COMMUNITIES) is None
 
 
 def test_no_export_binds_us_if_added_on_import_and_the_neighbor_if_on_export(

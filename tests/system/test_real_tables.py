@@ -81,18 +81,18 @@ def test_the_whole_table_of_2015_gives_the_routes_that_bgpdump_reads(
     dumped = bgpdump(file)[sender.address]
     expected = acceptable(dumped, sender.asn)
     kestrel = Kestrel(network, sender.asn)
-    colleague = Speaker(network, sender.asn, four_byte=sender.four_byte).attach(kestrel, None)
+    internal = Speaker(network, sender.asn, four_byte=sender.four_byte).attach(kestrel, None)
     customer = Speaker(network, COLLECTOR).attach(kestrel, "customer")
-    start_with(kestrel, colleague, customer)
+    start_with(kestrel, internal, customer)
 
-    replay(kestrel, {colleague: updates})
+    replay(kestrel, {internal: updates})
 
     installed = map(json.loads, kestrel.ctl("--json", "show", "routes").splitlines())
     assert_same({route["prefix"]: (tuple(route["as_path"]), route["next_hop"])
                  for route in installed},
                 {prefix: (route.path, route.next_hop) for prefix, route in expected.items()})
-    assert_same(bgpdump(dump_mrt(kestrel))[colleague.address], expected)
-    assert_same(bgpdump(dump_mrt(kestrel, "--received"))[colleague.address], dumped)
+    assert_same(bgpdump(dump_mrt(kestrel))[internal.address], expected)
+    assert_same(bgpdump(dump_mrt(kestrel, "--received"))[internal.address], dumped)
     assert_passed_on(customer, expected, sender.asn)
     assert 577_000 < len(expected) < len(dumped)
     print(f"{len(dumped)} routes in the file, {len(expected)} installed, "

@@ -60,7 +60,7 @@ def test_an_import_rule_gives_the_kernel_a_next_hop_that_resolves(network: Netwo
 def test_export_rules_set_keep_and_take_the_next_hop(network: Network) -> None:
     kestrel = Kestrel(network, originate=[B])
     sender = Speaker(network, 64500).attach(kestrel, None, reflector_client=True)
-    colleague = Speaker(network, 64500).attach(kestrel, None, export="self")
+    internal = Speaker(network, 64500).attach(kestrel, None, export="self")
     keeper = Speaker(network, 64502).attach(kestrel, "customer", export="unchanged")
     steered = Speaker(network, 64503).attach(kestrel, "customer", export="given")
     grouped = Kestrel(network, 64504)
@@ -69,7 +69,7 @@ def test_export_rules_set_keep_and_take_the_next_hop(network: Network) -> None:
     kestrel.more_config = "".join(
         f'[[policy.{name}]]\nset_next_hop = "{value}"\n' for name, value in (
             ("self", "self"), ("unchanged", "unchanged"), ("given", "10.0.0.77")))
-    start_with(kestrel, sender, colleague, keeper, steered)
+    start_with(kestrel, sender, internal, keeper, steered)
     grouped.start()
     for prefix in (A, V6):
         sender.announce(prefix, path=[7])
@@ -78,7 +78,7 @@ def test_export_rules_set_keep_and_take_the_next_hop(network: Network) -> None:
         return [speaker.wait_route(prefix).next_hop for prefix in (A, B, V6)]
 
     ours, theirs = kestrel.host, sender.host
-    assert next_hops(colleague) == [ours.ipv4, ours.ipv4, ours.ipv6]
+    assert next_hops(internal) == [ours.ipv4, ours.ipv4, ours.ipv6]
     assert next_hops(keeper) == [theirs.ipv4, ours.ipv4, theirs.ipv6]
     assert next_hops(steered) == ["10.0.0.77", "10.0.0.77", ours.ipv6]
     for router, listing in ((grouped, ["routes"]), (kestrel, ["advertised", steered.address])):

@@ -39,14 +39,14 @@ def test_non_transitive_extended_communities_stay_within_the_as(network: Network
     kestrel = Kestrel(network, 64500)
     provider = Speaker(network, 64501).attach(kestrel, "provider")
     customer = Speaker(network, 64502).attach(kestrel, "customer")
-    colleague = Speaker(network, 64500).attach(kestrel, None)
-    start_with(kestrel, provider, customer, colleague)
+    internal = Speaker(network, 64500).attach(kestrel, None)
+    start_with(kestrel, provider, customer, internal)
     around = {wire.ATOMIC_AGGREGATE: b"", 200: b"unknown"}
     mixed = bandwidth * 40 + target + bandwidth
     provider.announce(PREFIX, more={**around, wire.EXTENDED_COMMUNITIES: mixed})
     provider.announce(OTHER, more={**around, wire.EXTENDED_COMMUNITIES: bandwidth})
 
-    assert colleague.wait_route(PREFIX).value(wire.EXTENDED_COMMUNITIES) == mixed
+    assert internal.wait_route(PREFIX).value(wire.EXTENDED_COMMUNITIES) == mixed
     for prefix, expected in ((PREFIX, target), (OTHER, None)):
         route = customer.wait_route(prefix)
         assert route.value(wire.EXTENDED_COMMUNITIES) == expected
@@ -160,15 +160,15 @@ def test_a_rule_removes_the_med_before_the_choice(network: Network) -> None:
     """RFC 4271 §5.1.4."""
     kestrel = Kestrel(network, 64500)
     first, second = (Speaker(network, 64501).attach(kestrel, "provider") for _ in range(2))
-    colleague = Speaker(network, 64500).attach(kestrel, None)
-    start_with(kestrel, first, second, colleague)
+    internal = Speaker(network, 64500).attach(kestrel, None)
+    start_with(kestrel, first, second, internal)
     first.announce(PREFIX, more={wire.MED: wire.u32(20)})
     second.announce(PREFIX, more={wire.MED: wire.u32(10)})
-    wait_equal(lambda: colleague.wait_route(PREFIX).value(wire.MED), wire.u32(10))
+    wait_equal(lambda: internal.wait_route(PREFIX).value(wire.MED), wire.u32(10))
 
     kestrel.neighbors[0]["import"] = "no-med"
     kestrel.more_config = "[[policy.no-med]]\nremove_med = true\n"
     kestrel.reload()
 
-    wait_equal(lambda: colleague.wait_route(PREFIX).value(wire.MED), None)
+    wait_equal(lambda: internal.wait_route(PREFIX).value(wire.MED), None)
     assert kestrel.query("show", "routes")[0]["neighbor"] == first.address

@@ -49,7 +49,7 @@ void RouterReplay::announce(std::uint32_t feed, Update update) {
   if (const char* fault = fault_in_attributes(record_, id_, to, update)) {
     complain(Rule::wrong_attributes, fault);
   }
-  const bool is_inside = to.relation == Relation::colleague;
+  const bool is_inside = to.relation == Relation::internal;
   const bool adds_its_as = !is_inside && !self_.is_route_server;
   if (adds_its_as && (update.path.empty() || update.path[0] != to.own_asn)) {
     complain(Rule::malformed, "the path does not start with its AS");
@@ -68,7 +68,7 @@ void RouterReplay::announce(std::uint32_t feed, Update update) {
   }
   const Advertisement sent{
       .route = route_of(update.path, update.communities, update.next_hop),
-      .source = is_inside ? source_at_colleague(scenario_, id_, update) : Source{},
+      .source = is_inside ? source_at_internal_neighbor(scenario_, id_, update) : Source{},
       .is_doubted = is_inside && update.preference == 0,
       .next_hop_digest = update.next_hop_digest};
   const Window window = window_of(feed, now_);

@@ -25,12 +25,13 @@ const char* fault_inside_member(Source source, Asn own, const Update& update) {
 const char* fault_in_blackhole_marks(bool is_request, Asn own, Relation to, const Update& update) {
   const bool has_blackhole = carries(update.communities, blackhole_community);
   if (carries(update.communities, request_tag(own)) !=
-      (has_blackhole && is_request && to == Relation::colleague)) {
-    return "the tag for requests is for those between colleagues, and for all of them";
+      (has_blackhole && is_request && to == Relation::internal)) {
+    return "the tag for requests is for those between internal neighbors, and for all of them";
   }
-  const bool goes_no_further = to == Relation::colleague || to == Relation::client;
+  const bool goes_no_further = to == Relation::internal || to == Relation::client;
   if (carries(update.communities, no_export) != (has_blackhole && goes_no_further)) {
-    return "NO_EXPORT is for BLACKHOLE routes to colleagues and clients, and for all of them";
+    return "NO_EXPORT is for BLACKHOLE routes to internal neighbors and clients, and for all of "
+           "them";
   }
   return nullptr;
 }
@@ -59,9 +60,9 @@ const char* fault_in_attributes(const Record& record, RouterId router, const Lin
   }
   const Scenario& scenario = record.scenario;
   const Asn own = scenario.routers[router].asn;
-  const bool is_inside = to.relation == Relation::colleague;
+  const bool is_inside = to.relation == Relation::internal;
   const Source source =
-      is_inside ? source_at_colleague(scenario, router, update) : Source::provider;
+      is_inside ? source_at_internal_neighbor(scenario, router, update) : Source::provider;
   const bool is_request = may_request(scenario, scenario.routers[router], source);
   if (const char* fault = fault_in_blackhole_marks(is_request, own, to.relation, update))
     return fault;

@@ -124,7 +124,7 @@ class Sender {
   void check_privacy(const catalogs::Name& name, Millis now) {
     findings_.count(Tally::catalogs_named);
     const auto catalog = record_.shelf.library().find(name);
-    if (!catalog || link_.is_downstream() || link_.relation == Relation::colleague) return;
+    if (!catalog || link_.is_downstream() || link_.relation == Relation::internal) return;
     if (below_.empty()) below_ = prefixes_below(record_.scenario, router_);
     for (const Listing& listing : record_.shelf.listings(*catalog)) {
       if (below_[listing.prefix]) continue;

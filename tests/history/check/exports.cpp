@@ -25,9 +25,10 @@ RouteId RouterReplay::admit(const Link& from, const Update& update) {
 
 bool RouterReplay::backs(const Offer& offer, const Advertisement& sent, std::size_t link) const {
   if (self_.is_route_server) return served(offer, link).route == sent.route;
-  // A client may hear one route directly and through its server, and must tell colleagues which.
+  // A client may hear one route directly and through its server, and must tell internal neighbors
+  // which.
   const bool source_is_claimed =
-      is_client_ && self_.links[link].relation == Relation::colleague && !sent.is_doubted;
+      is_client_ && self_.links[link].relation == Relation::internal && !sent.is_doubted;
   return offer.route == sent.route && (!source_is_claimed || offer.rank.source == sent.source);
 }
 
@@ -39,7 +40,7 @@ bool RouterReplay::may_send(const Offer& offer, std::size_t link) const {
   const Link& to = self_.links[link];
   if (!may_export(self_, offer.rank, to)) return false;
   if (self_.is_route_server && !served(offer, link).is_allowed) return false;
-  if (!routes_.has_blackhole(offer.route) || to.relation == Relation::colleague) return true;
+  if (!routes_.has_blackhole(offer.route) || to.relation == Relation::internal) return true;
   return is_request(offer) &&
          (to.relation == Relation::client || (to.is_upstream() && to.blackhole));
 }

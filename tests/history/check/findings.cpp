@@ -25,7 +25,7 @@ constexpr std::array rule_names{
     "no offer is passed over for long, unless its link is cut or just back",
     "a route with a backup is withdrawn only as a last resort",
     "a route withdrawn in spite of a backup is back within 10 s",
-    "a colleague is sent the backup after the hold on loss",
+    "an internal neighbor is sent the backup after the hold on loss",
     "a route that has not changed is not sent again",
     "next hops, preferences and marks against leaks are right",
     "no healthy session is reset",
@@ -44,7 +44,7 @@ constexpr std::array figure_names{
     "session lost to route withdrawn",
     "offer withdrawn or replaced to the same",
     "withdrawal in spite of a backup to announcement",
-    "the same at a colleague",
+    "the same at an internal neighbor",
     "cut to session closed",
     "last change to last UPDATE",
     "cold start",
@@ -62,7 +62,7 @@ constexpr std::array tally_names{
     "withdrawals of last resort",
     "gaps in spite of a backup",
     "of those, for over a second",
-    "such gaps at colleagues",
+    "such gaps at internal neighbors",
     "looped routes offered",
     "of those, looped by a second AS number alone",
     "routes advertised by route servers",
@@ -107,10 +107,17 @@ void Findings::merge(const Findings& other) {
 
 bool Findings::depends_on_policy(Rule rule) {
   using enum Rule;
-  constexpr std::array rules{not_installed,          forbidden_export,        path_hidden,
-                             not_transparent,        route_from_before_crash, command_ignored,
-                             worse_route_installed,  needless_withdrawal,     backup_withheld,
-                             colleague_kept_waiting, needless_repeat};
+  constexpr std::array rules{not_installed,
+                             forbidden_export,
+                             path_hidden,
+                             not_transparent,
+                             route_from_before_crash,
+                             command_ignored,
+                             worse_route_installed,
+                             needless_withdrawal,
+                             backup_withheld,
+                             internal_neighbor_kept_waiting,
+                             needless_repeat};
   return std::ranges::count(rules, rule) > 0;
 }
 

@@ -14,7 +14,7 @@ constexpr Millis longest_gap = 10'000;
 
 // Called as a route is withdrawn.
 void RouterReplay::judge_withdrawal(PrefixId prefix, std::size_t link) {
-  if (self_.links[link].relation == Relation::colleague) return;
+  if (self_.links[link].relation == Relation::internal) return;
   const Window window = window_of(feed_of_link_[link], now_);
   if (!was_owed_throughout(prefix, link, window)) return;
   findings_.count(Tally::last_resorts);
@@ -48,7 +48,7 @@ Millis RouterReplay::out_of_date_since(PrefixId prefix, std::size_t link, Window
 // Called as a route is announced. One that never comes back is found at the next checkpoint.
 void RouterReplay::judge_gap(PrefixId prefix, std::size_t link) {
   const Millis withdrawn = advertisement(prefix, link).withdrawn;
-  const bool is_inside = self_.links[link].relation == Relation::colleague;
+  const bool is_inside = self_.links[link].relation == Relation::internal;
   if (withdrawn == forever) return;
   if (!was_owed_throughout(prefix, link, window_of(feed_of_link_[link], withdrawn))) return;
   const Millis gap = feeds_[feed_of_link_[link]].end->stalls.time_outside(withdrawn, now_);
@@ -56,14 +56,14 @@ void RouterReplay::judge_gap(PrefixId prefix, std::size_t link) {
     return fmt::format("{} keeps {} from {}", self_.name, scenario_.prefixes.text(prefix),
                        neighbor_name(link));
   };
-  findings_.count(is_inside ? Tally::gaps_at_colleagues : Tally::backups_withheld);
+  findings_.count(is_inside ? Tally::gaps_at_internal_neighbors : Tally::backups_withheld);
   if (!is_inside && gap > longest_ordinary_wait) findings_.count(Tally::backups_withheld_for_long);
-  findings_.measure(is_inside ? Figure::gap_at_colleague : Figure::backup_withheld, gap, withdrawn,
-                    where);
+  findings_.measure(is_inside ? Figure::gap_at_internal_neighbor : Figure::backup_withheld, gap,
+                    withdrawn, where);
   // With kernel tables the backup must also wait for the kernel.
   if (gap <= (is_inside && !record_.settings.fib ? longest_hold + grace : longest_gap)) return;
-  findings_.broke(is_inside ? Rule::colleague_kept_waiting : Rule::backup_withheld, withdrawn,
-                  [&] { return fmt::format("{} for {} ms", where(), gap); });
+  findings_.broke(is_inside ? Rule::internal_neighbor_kept_waiting : Rule::backup_withheld,
+                  withdrawn, [&] { return fmt::format("{} for {} ms", where(), gap); });
 }
 
 // Whichever of its offers the router had read by then, its choice was one for that neighbor.

@@ -45,7 +45,7 @@ RouterReplay::Exits RouterReplay::exits_for(PrefixId prefix) const {
   if (is_request(*best)) return {discarded};
   const auto before_tie_breakers = [&](Rank rank) {
     return std::tuple{rank.source, rank.path_length,
-                      self_.links[rank.link - 1].relation == Relation::colleague};
+                      self_.links[rank.link - 1].relation == Relation::internal};
   };
   std::vector<Rank> equals;
   for (const Offer& offer : offers_[prefix]) {

@@ -20,16 +20,17 @@ bool is_client(const Router& server, Asn asn) {
 
 }  // namespace
 
-Source source_at_colleague(const Scenario& scenario, RouterId colleague, const Update& update) {
+Source source_at_internal_neighbor(const Scenario& scenario, RouterId sender,
+                                   const Update& update) {
   if (update.path.empty()) return Source::own_member;
   std::optional<Source> direct;
   bool by_server = false;
-  for (const Link& link : scenario.routers[colleague].links) {
+  for (const Link& link : scenario.routers[sender].links) {
     if (!direct && link.neighbor_asn == update.path[0]) direct = source_of(link.relation);
     by_server |= link.relation == Relation::route_server &&
                  is_client(scenario.routers[link.neighbor], update.path[0]);
   }
-  const bool is_tagged = carries(update.communities, member_tag(scenario.routers[colleague].asn));
+  const bool is_tagged = carries(update.communities, member_tag(scenario.routers[sender].asn));
   const bool seems_a_peers =
       update.preference == 0 ? !is_tagged : update.preference == preference_of(Source::peer);
   if (by_server && (!direct || seems_a_peers)) return Source::peer;
@@ -70,17 +71,17 @@ std::string Routes::describe(RouteId route) const {
 Rank rank_of(const Scenario& scenario, const Router& router, std::size_t link,
              const Update& update) {
   const Link& from = router.links[link];
-  return {from.relation == Relation::colleague
-              ? source_at_colleague(scenario, from.neighbor, update)
+  return {from.relation == Relation::internal
+              ? source_at_internal_neighbor(scenario, from.neighbor, update)
               : source_of(from.relation),
           static_cast<std::uint8_t>(std::min<std::size_t>(update.path.size(), 255)),
           static_cast<std::uint16_t>(link + 1),
-          from.relation == Relation::colleague && update.preference == 0};
+          from.relation == Relation::internal && update.preference == 0};
 }
 
 bool may_export(const Router& router, Rank rank, const Link& to) {
-  if (to.relation == Relation::colleague) {
-    return rank.link == 0 || router.links[rank.link - 1].relation != Relation::colleague;
+  if (to.relation == Relation::internal) {
+    return rank.link == 0 || router.links[rank.link - 1].relation != Relation::internal;
   }
   return to.is_downstream() || rank.source <= Source::customer;
 }

@@ -42,7 +42,7 @@ struct Rank {
   Source source;
   std::uint8_t path_length;
   std::uint16_t link;
-  bool is_doubted = false;  // by the colleague that sent it, so its source no longer counts
+  bool is_doubted = false;  // by the internal neighbor that sent it, so its source no longer counts
 
   [[nodiscard]] std::uint32_t preference() const { return is_doubted ? 0 : preference_of(source); }
   bool operator==(const Rank&) const = default;
@@ -63,9 +63,10 @@ struct Offer {
 };
 using OfferList = std::vector<Offer>;
 
-// A colleague's route is judged by the scenario, not by the marks that the colleague put on it.
-// Only where it could also have come through a route server does its LOCAL_PREF decide.
-Source source_at_colleague(const Scenario& scenario, RouterId colleague, const Update& update);
+// An internal neighbor's route is judged by the scenario, not by the marks that the internal
+// neighbor put on it. Only where it could also have come through a route server does its LOCAL_PREF
+// decide.
+Source source_at_internal_neighbor(const Scenario& scenario, RouterId sender, const Update& update);
 Rank rank_of(const Scenario& scenario, const Router& router, std::size_t link,
              const Update& update);
 // Whether a route with BLACKHOLE is a request, if it came to that router's member from there.

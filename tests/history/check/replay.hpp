@@ -42,7 +42,7 @@ class RouterReplay {
     RouteId route = 0;
     Millis orphaned = forever;  // when the last offer behind it ended
     bool by_loss = false;
-    Source source{};          // as a colleague was told
+    Source source{};          // as an internal neighbor was told
     bool is_doubted = false;  // likewise
     std::uint16_t next_hop_digest = 0;
     Millis withdrawn = forever;  // if it holds nothing, since when

@@ -41,7 +41,7 @@ class Furnisher {
       member.second_asn = unused_asn(one_in(2));
       for (const RouterId router : member.routers) {
         for (Link& link : scenario_.routers[router].links) {
-          if (link.relation == Relation::colleague || one_in(2)) continue;
+          if (link.relation == Relation::internal || one_in(2)) continue;
           link.own_asn = far_end_of(link).neighbor_asn = *member.second_asn;
         }
       }
@@ -84,7 +84,7 @@ class Furnisher {
     for (Router& router : scenario_.routers) {
       for (Link& link : router.links) {
         link.blackhole =
-            link.relation == Relation::colleague ||
+            link.relation == Relation::internal ||
             (link.is_downstream() && scenario_.members[router.member].takes_requests) ||
             (link.is_upstream() && !one_in(4));
       }

@@ -35,7 +35,7 @@ void read_lines(const std::filesystem::path& path, std::size_t least_fields,
 std::array<Relation, 2> relations_of(const std::string& kind) {
   if (kind == "provider-of") return {Relation::customer, Relation::provider};
   if (kind == "peer") return {Relation::peer, Relation::peer};
-  if (kind == "internal") return {Relation::colleague, Relation::colleague};
+  if (kind == "internal") return {Relation::internal, Relation::internal};
   throw std::runtime_error("unknown kind of session: " + kind);
 }
 
@@ -75,7 +75,7 @@ Scenario::Scenario(const std::filesystem::path& folder, const Features& features
   add_features(*this, features, seed);
   for (Router& router : routers) {
     std::ranges::sort(router.links, {}, [](const Link& link) {
-      return std::tuple{link.relation == Relation::colleague, bgp_identifier(link.neighbor),
+      return std::tuple{link.relation == Relation::internal, bgp_identifier(link.neighbor),
                         link.session};
     });
   }
@@ -88,7 +88,7 @@ void Scenario::connect(std::array<RouterId, 2> ends, std::array<Relation, 2> rel
     router.links.push_back({static_cast<SessionId>(sessions.size()), side, neighbor,
                             relations.at(side), router.asn, routers[neighbor].asn});
   }
-  sessions.push_back({ends, relations[0] == Relation::colleague});
+  sessions.push_back({ends, relations[0] == Relation::internal});
 }
 
 RouterId Scenario::router_named(const std::string& name) const {
@@ -103,8 +103,8 @@ std::string Scenario::session_name(SessionId session) const {
 }
 
 const char* name_of(Relation relation) {
-  return std::array{"customer",  "peer",         "provider",
-                    "colleague", "route-server", "route-server-client"}
+  return std::array{"customer", "peer",         "provider",
+                    "internal", "route-server", "route-server-client"}
       .at(std::to_underlying(relation));
 }
 

@@ -18,7 +18,7 @@ constexpr std::array<Side, 2> both_sides{0, 1};
 constexpr Side other(Side side) { return side == 0 ? 1 : 0; }
 
 // What a neighbor is to a router. Routes from the first three are preferred in this order.
-enum class Relation : std::uint8_t { customer, peer, provider, colleague, route_server, client };
+enum class Relation : std::uint8_t { customer, peer, provider, internal, route_server, client };
 const char* name_of(Relation relation);
 
 // A session as one of its routers sees it.

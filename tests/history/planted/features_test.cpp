@@ -141,7 +141,7 @@ TEST_F(PlantedFeatureBug, RequestTakenFromACustomerWithoutTheKey) {
 TEST_F(PlantedFeatureBug, EachMarkOfARequestMissingInTurn) {
   const Asn own = asn_of(culprit);
   const auto is_right = [&](const std::vector<Community>& communities) {
-    return fault_in_attributes(record, culprit, {0, 0, 0, Relation::colleague, own},
+    return fault_in_attributes(record, culprit, {0, 0, 0, Relation::internal, own},
                                {.communities = communities, .preference = 400}) == nullptr;
   };
   EXPECT_TRUE(is_right({blackhole_community, no_export, member_tag(own), request_tag(own)}));

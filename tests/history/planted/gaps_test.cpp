@@ -26,7 +26,7 @@ class PlantedGap : public PlantedBug {
     for (const auto& to : calm_spots(first, length)) {
       for (const auto& from : forgery.spots(to.router, to.time)) {
         if (from.link.session == to.link.session || !is_calm(from, length)) continue;
-        if (from.link.relation != Relation::colleague) return {to, from};
+        if (from.link.relation != Relation::internal) return {to, from};
       }
     }
     throw std::runtime_error("no router has two calm sessions");
@@ -45,9 +45,9 @@ class PlantedGap : public PlantedBug {
     forgery.say(to, {.withdrawn = {scenario.bait}});
   }
 
-  void keep_a_colleague_waiting(Millis gap) {
+  void keep_an_internal_neighbor_waiting(Millis gap) {
     const Millis offered = gap + record.settings.deadline() + 300;
-    const auto [to, from] = two_calm_spots(Relation::colleague, offered);
+    const auto [to, from] = two_calm_spots(Relation::internal, offered);
     forgery.hear(before(from, offered), offer);
     forgery.say(before(to, offered - 1), offer);
     forgery.say(before(to, gap), {.withdrawn = {scenario.bait}});
@@ -96,14 +96,14 @@ TEST_F(PlantedGap, AsALastResortIsOnlyCounted) {
   EXPECT_GT(findings.tally(Tally::last_resorts), 0);
 }
 
-TEST_F(PlantedGap, AtAColleagueJustPastTheLimit) {
-  keep_a_colleague_waiting(6'000);
-  expect_caught({Rule::colleague_kept_waiting});
+TEST_F(PlantedGap, AtAnInternalNeighborJustPastTheLimit) {
+  keep_an_internal_neighbor_waiting(6'000);
+  expect_caught({Rule::internal_neighbor_kept_waiting});
 }
 
-TEST_F(PlantedGap, NoneAtAColleagueWithinTheLimit) {
-  keep_a_colleague_waiting(5'800);
-  expect_held({Rule::colleague_kept_waiting, Rule::needless_withdrawal});
+TEST_F(PlantedGap, NoneAtAnInternalNeighborWithinTheLimit) {
+  keep_an_internal_neighbor_waiting(5'800);
+  expect_held({Rule::internal_neighbor_kept_waiting, Rule::needless_withdrawal});
 }
 
 }  // namespace

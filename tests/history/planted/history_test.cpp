@@ -183,12 +183,12 @@ TEST_F(PlantedBug, EachAttributeWrongInTurn) {
   EXPECT_TRUE(is_right(customer, {.only_to_customer = stranger}));
   EXPECT_FALSE(is_right(customer, {}));
   EXPECT_FALSE(is_right(peer, {.only_to_customer = stranger}));
-  EXPECT_TRUE(is_right(colleague, {.path = customers, .communities = tag, .preference = 300}));
-  EXPECT_FALSE(is_right(colleague, {.path = customers, .communities = tag, .preference = 200}));
-  EXPECT_FALSE(is_right(colleague, {.path = customers, .preference = 300}));
-  EXPECT_TRUE(is_right(colleague, {.communities = tag, .preference = 400}));
-  EXPECT_FALSE(is_right(colleague, {.preference = 400}));
-  EXPECT_FALSE(is_right(colleague, {.path = {stranger}, .preference = 100}));
+  EXPECT_TRUE(is_right(internal, {.path = customers, .communities = tag, .preference = 300}));
+  EXPECT_FALSE(is_right(internal, {.path = customers, .communities = tag, .preference = 200}));
+  EXPECT_FALSE(is_right(internal, {.path = customers, .preference = 300}));
+  EXPECT_TRUE(is_right(internal, {.communities = tag, .preference = 400}));
+  EXPECT_FALSE(is_right(internal, {.preference = 400}));
+  EXPECT_FALSE(is_right(internal, {.path = {stranger}, .preference = 100}));
 }
 
 TEST_F(PlantedBug, HealthySessionClosed) {

@@ -168,7 +168,7 @@ TEST_F(PlantedSuspicion, NoneIfBfdWasDownBeforeTcpFellSilent) {
 }
 
 TEST_F(PlantedSuspicion, PreferenceLoweredWithoutACut) {
-  const auto to = calm_spots(Relation::colleague, 0).at(0);
+  const auto to = calm_spots(Relation::internal, 0).at(0);
   Update announcement{.announced = {scenario.bait},
                       .communities = {member_tag(asn_of(to.router))},
                       .next_hop = address_of(to.link.session, to.link.side),

@@ -29,7 +29,7 @@ std::string policy_of(const Link& link) {
 
 // A third of the sessions stay without, as some shortcuts are only for neighbors with no rules.
 std::string validation_of(const Link& link) {
-  if (link.relation == Relation::colleague || link.session % 3 == 0) return {};
+  if (link.relation == Relation::internal || link.session % 3 == 0) return {};
   return fmt::format("[[neighbor.{}]]\nif.rpki = \"invalid\"\nthen = \"reject\"\n",
                      link.session % 3 == 1 ? "import" : "export");
 }
@@ -41,7 +41,7 @@ std::string neighbor_of(const Scenario& scenario, const Settings& settings, cons
       "asn = {}\n",
       scenario.routers[link.neighbor].name, dotted(address_of(link.session, other(link.side))),
       bgp_relay_port, dotted(address_of(link.session, link.side)), link.neighbor_asn);
-  if (link.relation != Relation::colleague) {
+  if (link.relation != Relation::internal) {
     text += fmt::format("relationship = \"{}\"\n", name_of(link.relation));
   }
   if (link.own_asn != self.asn) text += fmt::format("local_as = {}\n", link.own_asn);

@@ -74,7 +74,7 @@ Revision Planner::draw_revision(RouterId router) {
       below(2) == 0 ? std::optional{draw_rules()} : std::nullopt;
   Revision revision;
   for (const Link& link : scenario_.routers[router].links) {
-    if (link.relation != Relation::colleague)
+    if (link.relation != Relation::internal)
       revision.rules[link.session] = for_all ? *for_all : draw_rules();
   }
   return revision;

@@ -134,13 +134,13 @@ class Architect {
     for (unsigned member = 1; member < members; ++member) add_contracts(member);
   }
 
-  // The same path then comes both directly and through a colleague.
+  // The same path then comes both directly and through an internal neighbor.
   void add_twin_sessions() {
     for (const auto& [router, neighbor] : std::vector{layout_.links}) {
       const Relationship neighbor_is = net_.edit(router, neighbor).relationship;
-      for (const auto& [colleague, plan] : net_.node(neighbor).blueprint().neighbors) {
+      for (const auto& [other, plan] : net_.node(neighbor).blueprint().neighbors) {
         if (neighbor_is != internal && plan.relationship == internal)
-          connect(router, colleague, neighbor_is);
+          connect(router, other, neighbor_is);
       }
     }
   }

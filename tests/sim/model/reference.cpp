@@ -63,7 +63,7 @@ bool is_request(const Route& route) {
   return route.is_request || (route.from == nullptr && route.attributes.has(Community::blackhole));
 }
 
-// On a vetted request, NO_EXPORT is only meant for colleagues of other makes.
+// On a vetted request, NO_EXPORT is only meant for internal neighbors of other makes.
 bool stays_inside(const Blueprint& router, const Route& route) {
   const Attributes& it = route.attributes;
   return it.has(Community::no_export_subconfed) ||
@@ -131,7 +131,7 @@ bool may_go(Side side, const Prefix& prefix, const Route& route) {
          is_customers(route, side.router.self.asn);
 }
 
-void rewrite_for_colleague(Side side, const Route& route, Attributes& sent) {
+void rewrite_for_internal_neighbor(Side side, const Route& route, Attributes& sent) {
   if (is_internal(route)) {
     sent.next_hop = route.attributes.next_hop;
     sent.originator = sent.originator.value_or(route.from->who.id);
@@ -240,7 +240,7 @@ std::vector<Address> sharers_of(const Blueprint& router, std::vector<Route> rout
   const auto audience = [&](const Route& route) {
     const Attributes& it = route.attributes;
     if (it.has(Community::no_advertise)) return "nobody";
-    if (it.has(Community::no_export) || it.has(Community::blackhole)) return "colleagues";
+    if (it.has(Community::no_export) || it.has(Community::blackhole)) return "internal neighbors";
     return is_customers(route, router.self.asn) && !(is_internal(route) && it.only_to_customer)
                ? "everyone"
                : "customers";
@@ -271,7 +271,7 @@ std::optional<Attributes> exported(Side side, const Prefix& prefix, const Route&
     sent.only_to_customer = sent.only_to_customer.value_or(route.from->who.asn);
   }
   if (to == internal) {
-    rewrite_for_colleague(side, route, sent);
+    rewrite_for_internal_neighbor(side, route, sent);
   } else {
     sent = {.origin = sent.origin,
             .path = std::move(sent.path),

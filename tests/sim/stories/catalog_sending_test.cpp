@@ -80,7 +80,7 @@ TEST(CatalogPrivacy, OneEntryKeepsBackTheNameOnlyIfItMustStayInside) {
   EXPECT_EQ(names_despite({.path = {Asn{1}, Asn{3}}, .next_hop = Address::ipv4(1)}), 1);
 }
 
-TEST(CatalogPrivacy, AProvidersCatalogDoesNotLeaveByAColleagueWithACustomersRoute) {
+TEST(CatalogPrivacy, AProvidersCatalogDoesNotLeaveByAnInternalNeighborWithACustomersRoute) {
   SimulatedExchange net{Seed{1}};
   const auto [provider, other_provider, near, far, customer] =
       net.add_members(Asn{100}, Asn{200}, Asn{300}, Asn{300}, Asn{400});

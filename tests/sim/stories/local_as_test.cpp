@@ -13,13 +13,13 @@ struct Merger : testing::Test {
   Merger() {
     net.sell_transit(old_provider, border, "\nasn = 999", "local_as = 999");
     net.sell_transit(old_provider, new_provider);
-    net.sell_transit(new_provider, colleague);
-    net.connect(border, "", colleague, "");
+    net.sell_transit(new_provider, internal);
+    net.connect(border, "", internal, "");
     net.start();
   }
-  Rejection verdict_at_colleague() {
-    const Slot slot = net[colleague].neighbors().front()->slot();
-    const auto choice = net[colleague].selection().find(Prefix::parse(ours).value());
+  Rejection verdict_at_internal_neighbor() {
+    const Slot slot = net[internal].neighbors().front()->slot();
+    const auto choice = net[internal].selection().find(Prefix::parse(ours).value());
     return choice.value().offered_by(slot).value().assessment().rejection;
   }
 
@@ -27,24 +27,24 @@ struct Merger : testing::Test {
   unsigned border = net.add(100, fmt::format("originate = '{}'", ours));
   unsigned old_provider = net.add(200, fmt::format("originate = '{}'", theirs));
   unsigned new_provider = net.add(300);
-  unsigned colleague = net.add(100);
+  unsigned internal = net.add(100);
 };
 
 TEST_F(Merger, OnlyThatNeighborSeesTheOldNumberAndNoRouteOfOursHasIt) {
   EXPECT_THAT(net.route(old_provider, ours).value().path, ElementsAre(Asn{999}));
   EXPECT_THAT(net.route(new_provider, ours).value().path, ElementsAre(Asn{100}));
-  EXPECT_THAT(net.route(colleague, theirs).value().path, ElementsAre(Asn{200}));
+  EXPECT_THAT(net.route(internal, theirs).value().path, ElementsAre(Asn{200}));
 }
 
-TEST_F(Merger, AColleagueThatIsToldOfTheOldNumberRejectsOurRouteWhenItComesBack) {
+TEST_F(Merger, AnInternalNeighborThatIsToldOfTheOldNumberRejectsOurRouteWhenItComesBack) {
   net[border].neighbors().back()->disable({ErrorCode::administrative_shutdown}, net.now());
   net.advance(Seconds{2});
-  ASSERT_EQ(verdict_at_colleague(), Rejection::none);
+  ASSERT_EQ(verdict_at_internal_neighbor(), Rejection::none);
 
-  net.reload(colleague, "other_asns = [999]");
+  net.reload(internal, "other_asns = [999]");
 
-  EXPECT_EQ(verdict_at_colleague(), Rejection::own_as);
-  EXPECT_FALSE(net.route(colleague, ours));
+  EXPECT_EQ(verdict_at_internal_neighbor(), Rejection::own_as);
+  EXPECT_FALSE(net.route(internal, ours));
 }
 
 }  // namespace

@@ -6,8 +6,8 @@ namespace {
 using namespace std::chrono_literals;
 using testing::ElementsAre;
 
-// A router whose two colleagues each have a provider for the prefix. Whenever it has settled, the
-// monitor compares its kernel's gateways with the reference's.
+// A router whose two internal neighbors each have a provider for the prefix. Whenever it has
+// settled, the monitor compares its kernel's gateways with the reference's.
 struct TwoExits : testing::Test {
   TwoExits() {
     for (const auto& [border, provider] : {std::pair{east, north}, {west, south}}) {

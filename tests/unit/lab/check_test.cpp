@@ -150,7 +150,7 @@ struct Solved {
   Oracle oracle;
 };
 
-TEST(Oracle, PrefersAColleaguesCustomerToItsOwnPeer) {
+TEST(Oracle, PrefersAnInternalNeighborsCustomerToItsOwnPeer) {
   const Solved solved{small_exchange()};
   EXPECT_EQ(solved.next_hop(north1, shops_prefix), north2);
   EXPECT_THAT(solved.oracle.path(solved.oracle.class_of(shops_prefix), farm),

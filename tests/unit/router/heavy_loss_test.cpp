@@ -8,7 +8,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-Config four_customers_and_a_colleague() {
+Config four_customers_and_an_internal_neighbor() {
   Config config = customers(5);
   config.neighbors.back().session.asn = config.asn;
   config.neighbors.back().session.relationship = Relationship::internal;
@@ -16,7 +16,7 @@ Config four_customers_and_a_colleague() {
 }
 
 // One neighbor flaps 300 routes all the time. Two others offer one more prefix, which a
-// bystander and a colleague are told of.
+// bystander and an internal neighbor are told of.
 class HeavyLoss : public testing::Test {
  protected:
   static constexpr std::uint32_t flapping_routes = 300;
@@ -63,7 +63,7 @@ class HeavyLoss : public testing::Test {
   // Each announcement or withdrawal counts. The flapping routes never last until a turn.
   [[nodiscard]] std::uint64_t told() const { return bystander().history().sent.prefixes; }
   [[nodiscard]] const Neighbor& bystander() const { return *stage.router.neighbors()[3]; }
-  [[nodiscard]] const Neighbor& colleague() const { return *stage.router.neighbors()[4]; }
+  [[nodiscard]] const Neighbor& internal() const { return *stage.router.neighbors()[4]; }
   [[nodiscard]] bool bystander_has_the_dead_route(std::uint64_t told_before) const {
     return bystander().advertised() == 1 && told() == told_before;
   }
@@ -78,7 +78,7 @@ class HeavyLoss : public testing::Test {
   static constexpr std::uint32_t primary = 0;
   static constexpr std::uint32_t backup = 1;
   static constexpr std::uint32_t flapper = 2;
-  ScriptedRouter stage{four_customers_and_a_colleague()};
+  ScriptedRouter stage{four_customers_and_an_internal_neighbor()};
   std::array<ConnectionId, 5> lines{};
 
   void SetUp() override {
@@ -102,13 +102,13 @@ TEST_F(HeavyLoss, ARouteLostAfterAChangeThatNeighborsCannotSeeDoesNotStay) {
   EXPECT_FALSE(dead_route_outlasts_more_raging());
 }
 
-TEST_F(HeavyLoss, AColleagueLosesALostRouteAtOnce) {
+TEST_F(HeavyLoss, AnInternalNeighborLosesALostRouteAtOnce) {
   rage(400ms);
   worsen_the_primary();
   rage(400ms);
   withdraw(backup, watched);
   stage.run();
-  EXPECT_EQ(colleague().advertised(), 0);
+  EXPECT_EQ(internal().advertised(), 0);
 }
 
 TEST_F(HeavyLoss, AFarNeighborDoesNotMakeAPromptRouterWithdrawWhatHasABackup) {

@@ -7,8 +7,9 @@
 namespace kestrel::sim {
 namespace {
 
-// A colleague of another make may leave our tags on a peer's route, but marks it only-to-customer.
-struct AColleaguesTaggedBlackhole : testing::Test {
+// An internal neighbor of another make may leave our tags on a peer's route, but marks it
+// only-to-customer.
+struct AnInternalNeighborsTaggedBlackhole : testing::Test {
   static Config config() {
     Config config = customers(2);
     config.blackholes = true;
@@ -19,7 +20,7 @@ struct AColleaguesTaggedBlackhole : testing::Test {
     return config;
   }
   void arrive(std::optional<Asn> only_to_customer) {
-    const ConnectionId colleague = script.establish(0);
+    const ConnectionId internal = script.establish(0);
     script.establish(1);
     const Asn own = script.router.config().asn;
     Attributes route;
@@ -28,7 +29,7 @@ struct AColleaguesTaggedBlackhole : testing::Test {
     route.communities = {Community::blackhole};
     route.large_communities = {customer_tag(own), discard_tag(own)};
     route.only_to_customer = only_to_customer;
-    script.announce(colleague, target, route);
+    script.announce(internal, target, route);
     script.advance(Seconds{2});
   }
   [[nodiscard]] bool is_discarded() const {
@@ -42,13 +43,13 @@ struct AColleaguesTaggedBlackhole : testing::Test {
   ScriptedRouter script{config()};
 };
 
-TEST_F(AColleaguesTaggedBlackhole, IsARequest) {
+TEST_F(AnInternalNeighborsTaggedBlackhole, IsARequest) {
   arrive(std::nullopt);
   EXPECT_TRUE(is_discarded());
   EXPECT_EQ(sent_to_provider(), 1);
 }
 
-TEST_F(AColleaguesTaggedBlackhole, IsNoRequestWithOnlyToCustomer) {
+TEST_F(AnInternalNeighborsTaggedBlackhole, IsNoRequestWithOnlyToCustomer) {
   arrive(Asn{700});
   EXPECT_FALSE(is_discarded());
   EXPECT_EQ(sent_to_provider(), 0);
