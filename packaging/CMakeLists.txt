@@ -18,9 +18,17 @@ foreach(program kestreld kestrelctl kestrel-lab)
           DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions)
 endforeach()
 
-install(FILES ../README.md ../CHANGELOG.md TYPE DOC)
+set(manual ${CMAKE_CURRENT_BINARY_DIR}/manual)
+install(CODE "execute_process(COMMAND_ERROR_IS_FATAL ANY COMMAND
+  \"${CMAKE_CURRENT_SOURCE_DIR}/manual.sh\" \"${manual}\")")
+install(DIRECTORY ${manual}/ TYPE DOC)
+install(CODE "file(REMOVE_RECURSE \"${manual}\")")
 install(FILES ../LICENSE TYPE DOC RENAME copyright)
-install(DIRECTORY ../examples ../docs TYPE DOC)
+# These libraries are compiled into the programs, so their notices go with them.
+foreach(library libcli11 libfmt libtomlplusplus libxxhash nlohmann-json3)
+  install(FILES /usr/share/doc/${library}-dev/copyright TYPE DOC RENAME copyright.${library} OPTIONAL)
+endforeach()
+install(DIRECTORY ../examples TYPE DOC)
 install(DIRECTORY ../scenarios monitoring wireshark DESTINATION ${CMAKE_INSTALL_DATADIR}/kestrel)
 
 set(CPACK_GENERATOR DEB)

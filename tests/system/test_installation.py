@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from harness.kestrel import Kestrel
+from harness.markdown import dead_links_in
 from harness.network import Network
 from harness.paths import BUILD, KESTRELCTL, KESTRELD, REPOSITORY, SANITIZED
 from harness.speaker import Speaker
@@ -27,7 +28,10 @@ def test_an_installation_runs_an_exchange_and_has_its_manual(network: Network) -
         text = gzip.decompress((prefix / "share" / "man" / f"{page}.gz").read_bytes()).decode()
         assert word in text.replace("\\-", "-")
     assert (prefix / "share" / "kestrel" / "wireshark" / "catalogs.lua").is_file()
-    for example in (prefix / "share" / "doc" / "kestrel" / "examples").glob("*.toml"):
+    manual = prefix / "share" / "doc" / "kestrel"
+    assert (manual / "README.md").is_file()
+    assert [link for page in manual.rglob("*.md") for link in dead_links_in(page)] == []
+    for example in (manual / "examples").glob("*.toml"):
         host.run(prefix / "bin" / "kestreld", "--config", example, "--check")
 
 
@@ -53,6 +57,7 @@ def test_the_service_manager_hears_ready_once_the_daemon_answers(network: Networ
 def test_the_daemon_loads_no_shared_cpp_library(network: Network) -> None:
     libraries = network.host().run("ldd", KESTRELD)
     assert "libc.so" in libraries and "libstdc++" not in libraries
+    assert "libnettle.so" in libraries  # linked in, it would put the package under the LGPL's terms
 
 
 def test_completion_offers_commands_options_and_neighbors(network: Network) -> None:
