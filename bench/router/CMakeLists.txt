@@ -1,7 +1,7 @@
 find_package(CLI11 REQUIRED)
 find_package(ZLIB REQUIRED)
 
-kestrel_library(bench kestrel_io ZLIB::ZLIB)
+kestrel_library(bench kestrel_lab ZLIB::ZLIB)
 target_include_directories(kestrel_bench PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
 
 add_executable(kestrel-bench main.cpp)

@@ -75,7 +75,8 @@ bool Speaker::await(MessageType type, Stream& message) const {
 bool Speaker::open(const Expectation& expectation) {
   Stream open;
   Stream keepalive;
-  if (!dial() || !send_all(socket(), open_message(peer_, families_, offered_hold_time)) ||
+  if (!dial() ||
+      !send_all(socket(), open_message(peer_.asn, peer_.host.id(), families_, offered_hold_time)) ||
       !await(MessageType::open, open) || !await(MessageType::keepalive, keepalive)) {
     close();
     return false;

@@ -9,7 +9,7 @@ namespace {
 constexpr std::size_t block_size = std::size_t{256} * 1024;
 
 std::vector<FileDescriptor> accept_sessions(int listener, std::size_t count) {
-  const Stream open = open_message({.host = router_host, .asn = router_asn}, {.ipv4 = true}, 600);
+  const Stream open = open_message(router_asn, router_host.id(), {.ipv4 = true}, 600);
   std::vector<FileDescriptor> sessions;
   while (sessions.size() < count) {
     sessions.emplace_back(checked(accept4(listener, nullptr, nullptr, SOCK_CLOEXEC), "accept"));

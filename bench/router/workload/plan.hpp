@@ -24,10 +24,11 @@ inline constexpr std::uint16_t rtr_port = 3323;
 struct Host {
   std::uint32_t number = 0;
 
+  [[nodiscard]] std::uint32_t id() const { return 0x0a000000 + number; }
   [[nodiscard]] Address address(Family family) const {
     std::array<std::uint8_t, 16> bytes{0xfd};
     store_big_u32(&bytes[12], number);
-    return family == Family::ipv4 ? Address::ipv4(0x0a000000 + number) : Address{family, bytes};
+    return family == Family::ipv4 ? Address::ipv4(id()) : Address{family, bytes};
   }
   [[nodiscard]] std::string text(Family family) const { return to_string(address(family)); }
 };

@@ -11,7 +11,7 @@ namespace {
 bool is_plain_path(Reader path) {
   if (path.empty()) return false;
   while (!path.empty()) {
-    if (path.u8() != 2) return false;
+    if (path.u8() != as_sequence) return false;
     for (unsigned count = path.u8(); count > 0; --count) {
       if (const std::uint32_t asn = path.u32(); asn == 0 || asn == router_asn) return false;
     }

@@ -41,11 +41,10 @@ std::vector<Asn> read_path(Reader value) {
 Route read_route(Reader attributes) {
   Route route;
   while (!attributes.empty()) {
-    const bool is_long = (attributes.u8() & bgp::long_length_flag) != 0;
-    const bgp::Attribute type{attributes.u8()};
-    Reader value{attributes.take(is_long ? attributes.u16() : attributes.u8())};
-    if (type == bgp::Attribute::path) route.path = read_path(value);
-    while (type == bgp::Attribute::communities && !value.empty()) {
+    const auto [type, bytes] = bgp::take_attribute(attributes);
+    Reader value{bytes};
+    if (type == bgp::AttributeType::path) route.path = read_path(value);
+    while (type == bgp::AttributeType::communities && !value.empty()) {
       const std::uint32_t community = value.u32();
       // Well-known communities, and those of our own policies, would change the routing.
       if (community >> 16U < prepend_mark && route.communities.size() + 1 < most_fed_communities) {
@@ -70,7 +69,7 @@ std::map<Prefix, Route> read_routes(const std::filesystem::path& mrt_file) {
   for (Reader file{records}; !file.empty();) {
     Reader message{take_message(file)};
     message.take(bgp::header_size - 1);
-    if (bgp::Message{message.u8()} != bgp::Message::update) continue;
+    if (bgp::MessageType{message.u8()} != bgp::MessageType::update) continue;
     apply(message.take(message.u16()), {});
     const Route route = read_route(Reader{message.take(message.u16())});
     apply(message.rest(), route);

@@ -3,12 +3,10 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 
-#include <array>
 #include <map>
 
 #include "core/base/number.hpp"
 #include "lab/check/nlri.hpp"
-#include "lab/support/bgp.hpp"
 #include "lab/support/refusal.hpp"
 #include "lab/support/text.hpp"
 #include "shell/io/system_error.hpp"
@@ -26,21 +24,6 @@ FileDescriptor listen_on_any_port() {
     refuse("a feeder cannot listen: {}", error_text());
   }
   return listener;
-}
-
-void add_message(bgp::Message type, Bytes body, Buffer& out) {
-  std::fill_n(out.extend(bgp::marker_size), bgp::marker_size, 0xff);
-  out.u16(bgp::header_size + body.size());
-  out.u8(std::to_underlying(type));
-  out.append(body);
-}
-
-void add_attribute(bgp::Attribute type, const Buffer& value, Buffer& out) {
-  out.u8(bgp::transitive_flag | bgp::long_length_flag |
-         (type >= bgp::Attribute::communities ? bgp::optional_flag : 0));
-  out.u8(std::to_underlying(type));
-  out.u16(value.size());
-  out.append(value.bytes());
 }
 
 }  // namespace
@@ -74,21 +57,10 @@ void Feeder::start(FileDescriptor connection) {
                  [this](std::uint32_t) { transfer(); });
   is_announced_.assign(is_announced_.size(), false);
   output_.clear();
-  write_open();
-  add_message(bgp::Message::keepalive, {}, output_);
+  output_.append(bgp::open_message(std::to_underlying(feeder_asn), std::to_underlying(feeder_id),
+                                   {.ipv4 = true}, 0));
+  output_.append(bgp::keepalive_message());
   update();
-}
-
-void Feeder::write_open() {
-  Buffer body;
-  body.u8(4);
-  body.u16(std::to_underlying(as_trans));
-  body.u16(0);  // the hold time
-  body.u32(std::to_underlying(feeder_id));
-  // One parameter, with the capabilities for IPv4 unicast and for four-byte ASNs.
-  body.append(std::to_array<std::uint8_t>({14, 2, 12, 1, 4, 0, 1, 0, 1, 65, 4}));
-  body.u32(std::to_underlying(feeder_asn));
-  add_message(bgp::Message::open, body.bytes(), output_);
 }
 
 void Feeder::update() {
@@ -104,7 +76,7 @@ void Feeder::update() {
       *is_announced++ = is_wanted;
     }
     if (fresh.empty()) continue;
-    write_updates(fresh, attributes_of(conditions_.scenario().originations[fresh[0]]).bytes());
+    write_updates(fresh, attributes_of(conditions_.scenario().originations[fresh[0]]));
   }
   write_updates(gone, {});
   transfer();
@@ -113,7 +85,7 @@ void Feeder::update() {
 // Without attributes, it withdraws them.
 void Feeder::write_updates(Originations originations, Bytes attributes) {
   const Scenario& scenario = conditions_.scenario();
-  const std::size_t room = bgp::longest_message - bgp::header_size - 4 - attributes.size();
+  const std::size_t room = bgp::max_message_size - bgp::header_size - 4 - attributes.size();
   while (!originations.empty()) {
     Buffer prefixes;
     for (; !originations.empty(); originations = originations.subspan(1)) {
@@ -122,40 +94,30 @@ void Feeder::write_updates(Originations originations, Bytes attributes) {
       prefixes.u8(prefix.length());
       prefixes.append(significant_bytes(prefix));
     }
-    Buffer body;
-    for (const Bytes field : {attributes.empty() ? prefixes.bytes() : Bytes{}, attributes}) {
-      body.u16(field.size());
-      body.append(field);
-    }
-    if (!attributes.empty()) body.append(prefixes.bytes());
-    add_message(bgp::Message::update, body.bytes(), output_);
+    bgp::Stream update;
+    attributes.empty() ? bgp::append_update(update, prefixes.bytes(), {}, {})
+                       : bgp::append_update(update, {}, attributes, prefixes.bytes());
+    output_.append(update);
   }
 }
 
-Buffer Feeder::attributes_of(const Origination& origination) const {
+bgp::Stream Feeder::attributes_of(const Origination& origination) const {
   const Scenario& scenario = conditions_.scenario();
-  const auto& tail = scenario.tails[scenario.tail_of[origination.prefix]];
-  std::map<bgp::Attribute, Buffer> values;
-  values[bgp::Attribute::origin].u8(std::to_underlying(Origin::igp));
-  Buffer& path = values[bgp::Attribute::path];
-  path.u8(bgp::as_sequence);
-  path.u8(tail.size());
-  for (const Asn asn : tail) path.u32(std::to_underlying(asn));
-  values[bgp::Attribute::next_hop].u32(feeder_address);
+  bgp::Route route;
+  for (const Asn asn : scenario.tails[scenario.tail_of[origination.prefix]])
+    route.path.push_back(std::to_underlying(asn));
   for (const auto community : split(origination.communities)) {
     const Words parts = split(community, ":");
-    for (const auto part : parts) {
-      const auto number = parse_number<std::uint32_t>(part).value_or(0);
-      if (parts.size() == 2) {
-        values[bgp::Attribute::communities].u16(number);
-      } else {
-        values[bgp::Attribute::large_communities].u32(number);
-      }
+    const auto part = [&](std::size_t at) {
+      return parse_number<std::uint32_t>(parts.at(at)).value_or(0);
+    };
+    if (parts.size() == 2) {
+      route.communities.push_back(part(0) << 16U | part(1));
+    } else {
+      route.large_communities.push_back({part(0), part(1), part(2)});
     }
   }
-  Buffer attributes;
-  for (const auto& [type, value] : values) add_attribute(type, value, attributes);
-  return attributes;
+  return bgp::encode_attributes(route, Address::ipv4(feeder_address));
 }
 
 void Feeder::transfer() {

@@ -4,6 +4,7 @@
 
 #include "core/base/buffer.hpp"
 #include "lab/scenario/conditions.hpp"
+#include "lab/support/bgp.hpp"
 #include "shell/io/acceptor.hpp"
 
 namespace kestrel::lab {
@@ -23,9 +24,8 @@ class Feeder {
   using Originations = std::span<const OriginationIndex>;
 
   void start(FileDescriptor connection);
-  void write_open();
   void write_updates(Originations originations, Bytes attributes);
-  [[nodiscard]] Buffer attributes_of(const Origination& origination) const;
+  [[nodiscard]] bgp::Stream attributes_of(const Origination& origination) const;
   void transfer();
 
   EventLoop& loop_;
