@@ -8,6 +8,7 @@ from forwarding.testbed import Table, logs_only_on_failure, write_prefixes
 from harness.kestrel import Kestrel
 from harness.network import Network, enter_user_namespace
 from harness.paths import KESTRELCTL
+from harness.peers.bird_daemon import bird_session
 from harness.waiting import wait_equal
 
 from .settings import measure_rule, measure_source
@@ -23,10 +24,9 @@ def measure_queries(size: int, bird: Path | None) -> Figures:
         feeder.settings["originate_file"] = str(write_prefixes(feeder.host, addresses))
         read_only = subject.host.folder / "read-only"
         if bird:
-            control = bird_control(bird, subject, f"""
-                template bgp base {{ local as {subject.asn}; ipv4 {{ import all; export all; }}; }}
-                protocol bgp from base {{ neighbor {feeder.address} as {feeder.asn}; passive; }}
-                protocol bgp from base {{ neighbor range 10.0.0.0/24 as 64502; }}""")
+            feeding = bird_session(subject.asn, feeder.address, feeder.asn, "passive;")
+            calling = bird_session(subject.asn, "range 10.0.0.0/24", 64502)
+            control = bird_control(bird, subject, feeding + calling)
         else:
             subject.add_neighbor(feeder, "customer")
             subject.neighbors.append(

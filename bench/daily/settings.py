@@ -9,6 +9,7 @@ from harness import tables, wire
 from harness.border import end_table
 from harness.kestrel import Kestrel
 from harness.network import Network
+from harness.peers.bird_daemon import bird_session
 from harness.speaker import Speaker
 from harness.waiting import PATIENCE, wait_equal, wait_for
 
@@ -52,13 +53,12 @@ def _start_bird_with_rule(bird: Path, subject: Kestrel, feeder: Speaker, reader:
         if (rt, {feeder.asn}, 1) ~ bgp_ext_community then {{
             bgp_next_hop = {OTHER_HOP}; gw = {OTHER_HOP}; }}
         accept; }}""")
-    return bird_control(bird, subject, f"""
-        include "{rules}";
-        protocol bgp {{ local as {subject.asn}; neighbor {feeder.address} as {feeder.asn};
-            passive; description "the feeder"; send hold time 600;
-            ipv4 {{ import filter tagged; receive limit {size}; export none; }}; }}
-        protocol bgp {{ local as {subject.asn}; neighbor {reader.address} as {reader.asn};
-            passive; ipv4 {{ import none; export all; }}; }}""")
+    feeding = bird_session(subject.asn, feeder.address, feeder.asn,
+                           'passive; description "the feeder"; send hold time 600;',
+                           ipv4=f"import filter tagged; receive limit {size}; export none;")
+    reading = bird_session(subject.asn, reader.address, reader.asn, "passive;",
+                           ipv4="import none; export all;")
+    return bird_control(bird, subject, f'include "{rules}";\n{feeding}{reading}')
 
 
 def measure_rule(size: int, bird: Path | None) -> Figures:
@@ -85,11 +85,12 @@ def measure_source(size: int, bird: Path | None) -> Figures:
         host, source = subject.host, "192.0.2.1"
         host.ip(f"address add {source} dev lo")
         if bird:
+            session = bird_session(subject.asn, feeder.address, feeder.asn, "passive;",
+                                   ipv4="import all; export none;")
             bird_control(bird, subject, f"""
                 protocol kernel {{ scan time 3600;
                     ipv4 {{ export filter {{ krt_prefsrc = {source}; accept; }}; }}; }}
-                protocol bgp {{ local as {subject.asn}; neighbor {feeder.address} as {feeder.asn};
-                    passive; ipv4 {{ import all; export none; }}; }}""")
+                {session}""")
         else:
             feeder.attach(subject, "provider")
             subject.more_config = f'[fib]\nsource = "{source}"'

@@ -6,7 +6,8 @@ from pathlib import Path
 from harness.kestrel import Kestrel
 from harness.network import Network
 from harness.paths import KESTRELCTL
-from harness.peers.bird_daemon import ONLY_TROUBLE, bird_config, bird_socket, start_bird
+from harness.peers.bird_daemon import (ONLY_TROUBLE, bird_config, bird_session, bird_socket,
+                                       start_bird)
 from harness.router import Router
 from harness.speaker import Speaker
 from harness.waiting import wait_for
@@ -67,8 +68,8 @@ class BirdSubject(Subject):
 
     def start(self) -> None:
         def session(neighbor: Speaker, own_asn: int, channel: str) -> str:
-            return f"""protocol bgp {{ local as {own_asn}; passive; hold time 240;
-                neighbor {neighbor.address} as {neighbor.asn}; ipv4 {{ {channel} }}; }}"""
+            return bird_session(own_asn, neighbor.address, neighbor.asn, "passive; hold time 240;",
+                                ipv4=channel)
         blackhole = f"""import filter {{ if net !~ [{CUSTOMERS}+] then reject;
             if (65535, 666) ~ bgp_community then dest = RTD_BLACKHOLE; accept; }}; export none;"""
         host = self.router.host

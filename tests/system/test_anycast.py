@@ -10,7 +10,7 @@ from harness.kestrel import Kestrel
 from harness.network import Network
 from harness.packets import forward_packets, serve, who_answers
 from harness.paths import KESTRELCTL
-from harness.peers.bird_daemon import bird_config, start_bird
+from harness.peers.bird_daemon import bird_config, bird_session, start_bird
 from harness.peers.frr_suite import start_frr_suite
 from harness.router import Router
 from harness.waiting import wait_equal
@@ -19,10 +19,9 @@ SERVICE, SERVICE6 = "192.0.2.53", "2001:db8:53::53"
 
 
 def start_bird_switch(switch: Router, sites: list[Kestrel]) -> None:
-    sessions = "".join(f"""protocol bgp {{
-        local as {switch.asn}; neighbor {site.address} as {site.asn}; passive;
-        ipv4 {{ import all; export none; }}; ipv6 {{ import all; export none; }}; }}
-        """ for site in sites)
+    channel = "import all; export none;"
+    sessions = "".join(bird_session(switch.asn, site.address, site.asn, "passive;",
+                                    ipv4=channel, ipv6=channel) for site in sites)
     start_bird(switch.host, bird_config(switch.host, f"""
         protocol kernel {{ ipv4 {{ export all; }}; }}
         protocol kernel {{ ipv6 {{ export all; }}; }}

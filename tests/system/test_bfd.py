@@ -11,7 +11,7 @@ from harness.cable import Cable
 from harness.kestrel import Kestrel
 from harness.network import Host, Network
 from harness.paths import KESTRELD
-from harness.peers.bird_daemon import bird_config, start_bird
+from harness.peers.bird_daemon import bird_config, bird_session, start_bird
 from harness.peers.frr_suite import start_frr_suite
 from harness.threads import frozen_thread
 from harness.waiting import wait_equal, wait_for
@@ -162,12 +162,13 @@ def test_neighbors_behind_one_address_are_watched_separately(network: Network) -
 
 
 def bird_with_bfd(host: Host, local: str, neighbor: str, multihop: bool) -> None:
+    distance = "multihop" if multihop else "direct"
+    session = bird_session(64501, neighbor, 64500,
+                           f"local {local}; hold time {NEVER}; bfd on; {distance};",
+                           ipv4="import all; export none;")
     start_bird(host, bird_config(host, f"""
         protocol bfd {{ interface "*" {{ interval 300 ms; }}; multihop {{ interval 300 ms; }}; }}
-        protocol bgp {{
-            local {local} as 64501; neighbor {neighbor} as 64500; hold time {NEVER}; bfd on;
-            {"multihop" if multihop else "direct"}; ipv4 {{ import all; export none; }};
-        }}"""))
+        {session}"""))
 
 
 def frr_with_bfd(host: Host, local: str, neighbor: str, multihop: bool) -> None:

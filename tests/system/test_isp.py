@@ -23,7 +23,8 @@ from harness.isp import CORE, Borders, FullIsp
 from harness.kernel import gateway_to, kernel_routes
 from harness.kestrel import Kestrel
 from harness.network import Host, Network
-from harness.peers.bird_daemon import bird_config, birdc, reconfigure_bird, start_bird
+from harness.peers.bird_daemon import (QUICK_RETRIES, bird_config, bird_session, birdc,
+                                       reconfigure_bird, start_bird)
 from harness.peers.frr_suite import start_frr_suite
 from harness.speaker import Speaker
 from harness.traffic import doors_taken, make_router
@@ -38,13 +39,9 @@ ROUTE_SERVER = "10.0.0.250"
 Doors = Mapping[str, tuple[Host, str]]
 
 
-def bird_session(asn: int, neighbor: str, options: str = "", channel: str = "") -> str:
-    return f"""protocol bgp {{
-        local as {asn}; neighbor {neighbor} external; {options}
-        connect delay time 1; connect retry time 2; error wait time 1, 2;
-        ipv4 {{ import all; {channel or "export all;"} }};
-        ipv6 {{ import all; {channel or "export all;"} }}; }}
-        """
+def dual_session(asn: int, neighbor: str, options: str = "", channel: str = "") -> str:
+    both = f"import all; {channel or 'export all;'}"
+    return bird_session(asn, neighbor, None, f"{options} {QUICK_RETRIES}", ipv4=both, ipv6=both)
 
 
 def bird_router(host: Host, prefixes: tuple[str, str]) -> str:
@@ -67,7 +64,7 @@ class Isp(Borders):
     def _start_transits(self) -> None:
         make_router(self.transit_a, *INTERNET)
         start_bird(self.transit_a,
-                   bird_router(self.transit_a, INTERNET) + bird_session(64501, "192.168.4.1"))
+                   bird_router(self.transit_a, INTERNET) + dual_session(64501, "192.168.4.1"))
         make_router(self.transit_b, *INTERNET)
         start_frr_suite(self.transit_b, f"""
             router bgp 64502
@@ -88,7 +85,7 @@ class Isp(Borders):
     def _start_exchange(self) -> None:
         self.server.ip(f"address add {ROUTE_SERVER}/24 dev eth0")
         start_bird(self.server, bird_config(self.server, "".join(
-            bird_session(64505, client.address, f"rs client; source address {ROUTE_SERVER};")
+            dual_session(64505, client.address, f"rs client; source address {ROUTE_SERVER};")
             for client in (self.borders[2], self.member))))
         make_router(self.member.host, *MEMBER)
         self.member.more_config = "[fib]"
@@ -104,8 +101,8 @@ class Isp(Borders):
             protocol static victim{version} {{ disabled; ipv{version};
                 route {victim}/{length} blackhole {{ bgp_community.add((65535, 666)); }}; }}
             """ for version, length, victim in zip((4, 6), (32, 128), VICTIMS))
-            + bird_session(64510, "192.168.6.1", "default bgp_local_pref 50;", own)
-            + bird_session(64510, "192.168.7.1", "", own))
+            + dual_session(64510, "192.168.6.1", "default bgp_local_pref 50;", own)
+            + dual_session(64510, "192.168.7.1", "", own))
 
     def set_cost_from_border3_to_border1(self, cost: int) -> None:
         reconfigure_bird(self.borders[2].host,

@@ -4,7 +4,7 @@ from harness.cable import Cable
 from harness.examples import start_example
 from harness.kestrel import Kestrel
 from harness.network import Host, Network
-from harness.peers.bird_daemon import bird_config, start_bird
+from harness.peers.bird_daemon import QUICK_RETRIES, bird_config, bird_session, start_bird
 from harness.peers.frr_suite import start_frr_suite
 from harness.traffic import arrivals, doors_taken, make_router
 from harness.waiting import wait_equal
@@ -29,13 +29,10 @@ def start_frr_spine(host: Host, *links: str) -> None:
 
 
 def start_bird_spine(host: Host, *links: str) -> None:
-    sessions = "".join(f"""
-        protocol bgp {{
-            local fe80::2 as 65000; neighbor fe80::1 external; interface "{link}";
-            connect delay time 1; connect retry time 2; error wait time 1, 2;
-            ipv4 {{ import all; export all; extended next hop; }};
-            ipv6 {{ import all; export all; }};
-        }}""" for link in links)
+    sessions = "".join(
+        bird_session(65000, "fe80::1", None, f'local fe80::2; interface "{link}"; {QUICK_RETRIES}',
+                     ipv4="import all; export all; extended next hop;",
+                     ipv6="import all; export all;") for link in links)
     start_bird(host, bird_config(host, f"""
         protocol kernel {{ ipv4 {{ export all; }}; }}
         protocol kernel {{ ipv6 {{ export all; }}; }}

@@ -6,7 +6,7 @@ from harness import wire
 from harness.kestrel import Kestrel, Record
 from harness.network import Network
 from harness.peers import Bird
-from harness.peers.bird_daemon import bird_config, start_bird
+from harness.peers.bird_daemon import bird_config, bird_session, start_bird
 from harness.speaker import Speaker, start_with
 from harness.waiting import wait_equal, wait_for
 
@@ -265,11 +265,9 @@ def test_unknown_attributes_are_listed_and_can_be_dropped(network: Network) -> N
 
 def start_route_server(network: Network, role: str, *clients: Kestrel) -> None:
     host = network.host()
-    sessions = "".join(f"""
-        protocol bgp {{
-            local {host.ipv4} as 64999; neighbor {client.address} as {client.asn};
-            rs client; passive; {role} ipv4 {{ import all; export all; }};
-        }}""" for client in clients)
+    sessions = "".join(bird_session(64999, client.address, client.asn,
+                                    f"local {host.ipv4}; rs client; passive; {role}")
+                       for client in clients)
     start_bird(host, bird_config(host, sessions))
     for client in clients:
         client.neighbors.append({"address": host.ipv4, "asn": 64999, "name": "server",

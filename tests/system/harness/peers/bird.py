@@ -2,7 +2,8 @@ import re
 
 from ..network import Network
 from ..router import AsPath, ip_version
-from .bird_daemon import bird_config, birdc, reconfigure_bird, start_bird
+from .bird_daemon import (QUICK_RETRIES, bird_config, bird_session, birdc, reconfigure_bird,
+                          start_bird)
 from .peer import Peer, parse_path
 
 
@@ -17,7 +18,7 @@ class Bird(Peer):
         start_bird(self.host, self._config())
 
     def _config(self) -> str:
-        statics = channels = ""
+        statics = ""
         for version in (4, 6):
             routes = "".join(f"route {prefix} blackhole {{ {actions} }};\n"
                              for prefix, actions in self._originated.items()
@@ -26,18 +27,13 @@ class Bird(Peer):
             if self.writes_kernel:
                 statics += (f"protocol kernel {{ ipv{version} {{ "
                             "export where source = RTS_BGP; }; }\n")
-            channels += (f"ipv{version} {{ import all; export all; "
-                         f"next hop address {self.host.address(version)}; }};\n")
-        return bird_config(self.host, f"""
-            {f"protocol bfd {{ {self.bfd_options} }}" if "bfd on" in self.options else ""}
-            {statics}
-            protocol bgp session {{
-                local {self.address} as {self.asn};
-                neighbor {self.neighbor_address} as {self.neighbor.asn};
-                direct; connect delay time 1; connect retry time 2; error wait time 1, 2;
-                {self.options}
-                {channels}
-            }}""")
+        ipv4, ipv6 = (f"import all; export all; next hop address {self.host.address(version)};"
+                      for version in (4, 6))
+        session = bird_session(self.asn, self.neighbor_address, self.neighbor.asn,
+                               f"local {self.address}; direct; {QUICK_RETRIES} {self.options}",
+                               ipv4=ipv4, ipv6=ipv6, name="session")
+        bfd = f"protocol bfd {{ {self.bfd_options} }}\n" if "bfd on" in self.options else ""
+        return bird_config(self.host, bfd + statics + session)
 
     def command(self, text: str) -> str:
         return birdc(self.host, text)
