@@ -13,15 +13,17 @@ constexpr std::uint32_t server_asn = 999;
 const Prefix prefix = Prefix::parse("20.0.0.0/24").value();
 const Prefix sibling = Prefix::parse("30.0.0.0/24").value();
 
-// Client N has AS N, from 1. Client 3 refuses client 1's routes, and client 4 its route to
-// `prefix`.
+// Client N has AS N, from 1, except that client 21 is a second router of AS 20.
+std::uint32_t asn_of(std::uint32_t client) { return client == 21 ? 20 : client; }
+
+// Client 3 refuses client 1's routes, and client 4 its route to `prefix`.
 Config server_of(std::uint32_t clients, const std::string& keys_of_last = "") {
   std::string text = fmt::format("[router]\nasn = {}\nid = '10.1.0.1'\n", server_asn);
   for (std::uint32_t number = 1; number <= clients; ++number) {
     text += fmt::format(
-        "[[neighbor]]\naddress = '10.0.0.{0}'\nasn = {0}\nrelationship = 'route-server-client'\n"
+        "[[neighbor]]\naddress = '10.0.0.{0}'\nasn = {1}\nrelationship = 'route-server-client'\n"
         "passive = true\nhold_time = 0\n",
-        number);
+        number, asn_of(number));
     if (number == 3) text += "export = [{if.first_as = 1, then = 'reject'}]\n";
     if (number == 4)
       text += "export = [{if.first_as = 1, if.prefix = '20.0.0.0/24', then = 'reject'}]\n";
@@ -42,10 +44,12 @@ class RouteServer : public testing::Test {
 
   // Neither gives the router a turn.
   void announce(std::uint32_t client, std::size_t path_length, Communities communities = {},
-                const std::vector<Prefix>& prefixes = {prefix}) {
+                const std::vector<Prefix>& prefixes = {prefix},
+                std::optional<std::uint32_t> med = {}) {
     UpdateTemplate update;
-    update.set({.path = std::vector(path_length, Asn{client}),
+    update.set({.path = std::vector(path_length, Asn{asn_of(client)}),
                 .next_hop = stage.settings(client - 1).address,
+                .med = med,
                 .communities = std::move(communities)},
                Family::ipv4, true);
     Buffer message;
@@ -155,6 +159,15 @@ TEST_F(RouteServer, ANewRuleAboutARouteThatIsTooLargeToPassOnIsNoNews) {
   ASSERT_EQ(held_by(clients), 6);
   const auto config = std::make_shared<const Config>(
       server_of(clients, "export = [{if.first_as = 5, then = 'reject'}]"));
+  EXPECT_THAT(told_by([&] { stage.router.reconfigure(config, stage.now); }), IsEmpty());
+}
+
+TEST_F(RouteServer, ANewRuleAboutARouteThatLostOnMedIsNoNews) {
+  announce(20, 1, {community(7, 7)}, {prefix}, 2);  // it would win a tie
+  announce(21, 1, {}, {prefix}, 1);
+  ASSERT_EQ(held_by(clients), 20);
+  const auto config = std::make_shared<const Config>(
+      server_of(clients, "export = [{if.community = '7:7', then = 'reject'}]"));
   EXPECT_THAT(told_by([&] { stage.router.reconfigure(config, stage.now); }), IsEmpty());
 }
 

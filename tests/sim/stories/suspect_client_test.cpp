@@ -8,14 +8,24 @@ namespace {
 using namespace std::chrono_literals;
 using testing::ElementsAre;
 
-TEST(SuspectClient, ItsOffersMakeARouteServerRepeatNoOtherRoute) {
+// A carrier and its customer, the origin, are both clients of the server, as is a reader.
+struct ServedTwice {
+  ServedTwice() {
+    for (const RouterIndex client : {origin, carrier, reader})
+      net.connect(server, client, Relationship::route_server_client);
+    net.sell_transit(carrier, origin);
+    net.originate(origin, "11.0.0.0/24");
+  }
+
   SimulatedExchange net{Seed{1}};
-  const auto [server, origin, carrier, reader] =
-      net.add_members(Asn{100}, Asn{200}, Asn{300}, Asn{400});
-  for (const RouterIndex client : {origin, carrier, reader})
-    net.connect(server, client, Relationship::route_server_client);
-  net.sell_transit(carrier, origin);
-  net.originate(origin, "11.0.0.0/24");
+  RouterIndex server = net.add_router(Asn{100});
+  RouterIndex origin = net.add_router(Asn{200});
+  RouterIndex carrier = net.add_router(Asn{300});
+  RouterIndex reader = net.add_router(Asn{400});
+};
+
+TEST(SuspectClient, ItsOffersMakeARouteServerRepeatNoOtherRoute) {
+  auto [net, server, origin, carrier, reader] = ServedTwice{};
   net.filter_bfd(server, carrier, true);
   net.settle();
 
@@ -33,13 +43,7 @@ TEST(SuspectClient, ItsOffersMakeARouteServerRepeatNoOtherRoute) {
 // The carrier may have only the origin's route, so it has nothing to move to.
 TEST(SuspectClient, DoubtOfTheBestRouteMovesOnlyWhoHasAnother) {
   for (const Duration cut : {5s, 200s}) {  // the second ends the session
-    SimulatedExchange net{Seed{1}};
-    const auto [server, origin, carrier, reader] =
-        net.add_members(Asn{100}, Asn{200}, Asn{300}, Asn{400});
-    for (const RouterIndex client : {origin, carrier, reader})
-      net.connect(server, client, Relationship::route_server_client);
-    net.sell_transit(carrier, origin);
-    net.originate(origin, "11.0.0.0/24");
+    auto [net, server, origin, carrier, reader] = ServedTwice{};
     net.filter_bfd(server, origin, true);
     net.settle();
 

@@ -78,6 +78,17 @@ TEST(AnOwnerThatIsNotReady, DelaysDialling) {
   EXPECT_EQ(script.lines.size(), 1);
 }
 
+// A pause of less than half the hold time must cost no session, also during the handshake.
+TEST(AHandshake, OutwaitsAPauseOfHalfALongHoldTime) {
+  SessionConfig config = ScriptedSession::usual_config();
+  config.hold_time = 90s;
+  ScriptedSession script{config};
+  const ConnectionId id = script.call();
+  script.advance(44s);
+  script.greet(id);
+  EXPECT_NE(script.session.established(), nullptr);
+}
+
 // We were slow to answer the call that would have won, and the neighbor has given up on it.
 TEST(ACollision, IsDecidedOnlyOnceTheAnswerToOurKeepaliveIsRead) {
   ScriptedSession script{ScriptedSession::usual_config(), false};
