@@ -54,7 +54,7 @@ def _start_bird_with_rule(bird: Path, subject: Kestrel, feeder: Speaker, reader:
             bgp_next_hop = {OTHER_HOP}; gw = {OTHER_HOP}; }}
         accept; }}""")
     feeding = bird_session(subject.asn, feeder.address, feeder.asn,
-                           'passive; description "the feeder"; send hold time 600;',
+                           'passive; description "the feeder";',
                            ipv4=f"import filter tagged; receive limit {size}; export none;")
     reading = bird_session(subject.asn, reader.address, reader.asn, "passive;",
                            ipv4="import none; export all;")
