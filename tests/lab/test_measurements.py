@@ -52,6 +52,18 @@ def test_a_slow_and_long_link_takes_its_time(tmp_path: Path) -> None:
     assert events[2]["clean_s"] >= 2  # 40,000 bytes of prefixes
 
 
+@pytest.mark.parametrize("real_hold_time, passes", [(12, True), (27, False)])
+def test_bytes_that_a_paused_router_left_in_a_cut_restart_the_deadline(
+        tmp_path: Path, real_hold_time: int, passes: bool) -> None:
+    scenario = scenario_of(
+        tmp_path, routers="origin 1\nnear 2\n", prefixes="10.0.0.0/24 1\n",
+        sessions="near origin provider-of\n",
+        events="0 cut-link origin near\n6 pause origin\n6.5 restore-link origin near\n")
+    daemon = daemon_after(tmp_path, f"sed -i 's/hold_time = .*/hold_time = {real_hold_time}/' $2")
+    report = run(scenario, "--hold", 12, "--kestreld", daemon, passes=passes)
+    assert [finding["kind"] for finding in report["findings"]] == ["late withdrawal"] * (not passes)
+
+
 def test_a_late_route_is_found_although_it_went_before_the_lab_could_look(tmp_path: Path) -> None:
     daemon = daemon_after(tmp_path, "sed -i 's/hold_time = .*/hold_time = 15/' $2")
     with subprocess.Popen([LAB, "run", demo_with(tmp_path, "0 pause shop"), "--json", "--hold", "3",

@@ -12,12 +12,37 @@ void WithdrawalWatch::note(const Step& step, const Effect& effect) {
     if (event.verb == Verb::resume) resumed_[event.router] = effect.at;
   }
   for (Loss& loss : losses_) loss.alone = false;
-  losses_.push_back({.at = effect.at,
-                     .sessions = {effect.lost.begin(), effect.lost.end()},
-                     .alone = std::ranges::all_of(losses_, &Loss::is_repaired)});
+  Loss latest{.at = effect.at,
+              .sessions = {effect.lost.begin(), effect.lost.end()},
+              .alone = std::ranges::all_of(losses_, &Loss::is_repaired)};
+  for (const SessionIndex session : effect.lost) {
+    if (exchange_.conditions().is_silenced(session)) latest.silenced.insert(session);
+  }
+  losses_.push_back(std::move(latest));
   for (Loss& loss : losses_) {
     for (const SessionIndex session : effect.regained) loss.sessions.erase(session);
   }
+  postpone_mended(effect.at);
+  std::ranges::stable_sort(losses_, {}, &Loss::at);
+}
+
+// A cut may end within the hold time, while one end has been paused. That end's kernel then resends
+// what it was given during the cut, after as long again at most, and the hold timer starts anew.
+void WithdrawalWatch::postpone_mended(UnixTime now) {
+  const Conditions& conditions = exchange_.conditions();
+  std::vector<Loss> later;
+  for (Loss& loss : losses_) {
+    Loss mended{.at = now + (now - loss.at), .alone = false};
+    std::erase_if(loss.silenced, [&](SessionIndex session) {
+      if (conditions.is_silenced(session)) return false;
+      const auto [a, b] = conditions.scenario().sessions[session];
+      if (now - loss.at < hold_time_ && (conditions.is_paused(a) || conditions.is_paused(b)))
+        mended.sessions.insert(loss.sessions.extract(session));
+      return true;
+    });
+    if (!mended.sessions.empty()) later.push_back(std::move(mended));
+  }
+  std::ranges::move(later, std::back_inserter(losses_));
 }
 
 void WithdrawalWatch::look_ahead(std::span<const Step> steps) {

@@ -11,7 +11,9 @@ namespace kestrel::lab {
 class WithdrawalWatch {
  public:
   WithdrawalWatch(Exchange& exchange, unsigned hold_seconds)
-      : exchange_{exchange}, allowance_{hold_seconds + 5.0} {}
+      : exchange_{exchange},
+        hold_time_{static_cast<double>(hold_seconds)},
+        allowance_{hold_seconds + 5.0} {}
 
   void note(const Step& step, const Effect& effect);
   // Reading tables would slow a repair that is still under way. So if every router keeps a history,
@@ -31,6 +33,7 @@ class WithdrawalWatch {
   struct Loss {
     UnixTime at = 0;
     std::set<SessionIndex> sessions;
+    std::set<SessionIndex> silenced;  // those that were lost to a cut, until that ends
     // With another fault close by, a neighbor may rightly not have heard the withdrawal yet.
     bool alone = true;
     bool is_repaired = false;
@@ -43,6 +46,7 @@ class WithdrawalWatch {
   };
   using Bans = std::map<RouterIndex, std::vector<Ban>>;
 
+  void postpone_mended(UnixTime now);
   Findings search_overdue(bool reads_tables);
   Findings search(const Loss& loss, bool reads_tables);
   [[nodiscard]] Findings search_table(RouterIndex router, const std::vector<Ban>& bans,
@@ -55,6 +59,7 @@ class WithdrawalWatch {
   void ban_at_neighbors(RouterIndex end, Asn lost, Bans& bans) const;
 
   Exchange& exchange_;
+  double hold_time_;
   double allowance_;
   double longest_search_ = 0;
   bool waits_for_check_ = false;
