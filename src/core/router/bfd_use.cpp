@@ -33,7 +33,7 @@ std::vector<bool> bfd_users(const std::vector<const NeighborConfig*>& neighbors)
 bool depends_on_bfd(const Neighbor& neighbor) {
   const char* state = neighbor.bfd_state();
   return state != nullptr && std::string_view{state} == "up" && neighbor.is_established() &&
-         !neighbor.session().established()->agreement.theirs.catalogs;
+         !neighbor.session().established()->agreement.theirs.is_from_kestrel();
 }
 
 }  // namespace kestrel

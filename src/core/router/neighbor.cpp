@@ -115,7 +115,7 @@ Instant Neighbor::run_timers(Instant now) {
 
 Circumstances Neighbor::circumstances(const Connection& connection, Instant now) {
   // A Kestrel runs on Linux, which answers a few probes promptly.
-  Circumstances found{.may_delay_acks = !connection.agreement.theirs.catalogs};
+  Circumstances found{.may_delay_acks = !connection.agreement.theirs.is_from_kestrel()};
   const Relationship relationship = config_.session.relationship;
   if (relationship == Relationship::route_server) found.blame = Culprit::elsewhere;
   if (relationship == Relationship::route_server_client) {

@@ -23,7 +23,7 @@ const char* to_string(SessionState state) {
 // default.
 Duration Connection::send_hold_time() const {
   if (configured_send_hold_time > hold_time_) return *configured_send_hold_time;
-  const Seconds least = agreement.catalogs ? Seconds{480} : Seconds{60};
+  const Seconds least = agreement.theirs.is_from_kestrel() ? Seconds{480} : Seconds{60};
   return std::max<Duration>(least, hold_time_ + Seconds{10});
 }
 

@@ -108,9 +108,9 @@ class OpenDecoder {
         open_.extended_messages = true;
         break;
       case Capability::catalogs:
-        if (value.rest().size() == catalogs_length && value.u32() == catalogs_magic &&
-            value.u8() == catalogs_version) {
-          open_.catalogs = true;
+        if (value.rest().size() >= catalogs_length && value.u32() == catalogs_magic) {
+          const bool is_ours = value.u8() == catalogs_version && value.rest().empty();
+          (is_ours ? open_.catalogs : open_.has_other_version) = true;
         }
         break;
       default:

@@ -37,8 +37,11 @@ TEST(Catalogs, SomebodyElsesCapabilityIsIgnored) {
     Buffer message;
     encode(open, message);
     ++message.data()[message.size() - from_the_end];
-    EXPECT_EQ(decode_open(message.bytes().subspan(header_size)).value(),
-              ScriptedSession::usual_open());
+    Open expected = ScriptedSession::usual_open();
+    expected.has_other_version = from_the_end == 1;
+    const Open decoded = decode_open(message.bytes().subspan(header_size)).value();
+    EXPECT_EQ(decoded, expected);
+    EXPECT_EQ(decoded.is_from_kestrel(), from_the_end == 1);
   }
 }
 
