@@ -9,7 +9,7 @@ from harness.kestrel import Kestrel
 from harness.member_list import Registry, export_of, listed, member, written
 from harness.network import Network
 from harness.paths import KESTRELD
-from harness.speaker import Speaker
+from harness.speaker import Speaker, start_with
 from harness.waiting import wait_equal
 
 GROUP = '[group.member]\nrelationship = "route-server-client"\npassive = true\n'
@@ -129,6 +129,35 @@ def test_an_emptied_list_stops_no_reload(network: Network, server: Kestrel,
             in update(registry, *members))
     server.reload()
     wait_equal(server.routes, {"12.1.0.0/24": (64512,)})
+
+
+@pytest.mark.parametrize("key, entry", [("allow_prefixes_file", "{}.0.0.0/24"),
+                                        ("allow_origins_file", "645{}")])
+def test_a_clients_emptied_file_costs_only_that_client(network: Network, key: str,
+                                                       entry: str) -> None:
+    server = Kestrel(network, 64500)
+    north = [Speaker(network, 64511).attach(server, "route-server-client", **{key: "north"})
+             for _ in range(2)]
+    south = Speaker(network, 64512).attach(server, "route-server-client", **{key: "south"})
+    server.host.write("north", entry.format(11))
+    server.host.write("south", entry.format(13))
+    start_with(server, *north, south)
+    for speaker in *north, south:
+        speaker.announce(f"{speaker.asn % 100}.0.0.0/24")
+        wait_equal(lambda: server.neighbor(speaker)["received"], 1)
+
+    server.host.write("north", "")
+    server.host.write("south", entry.format(12))
+    assert "1 gained, 0 lost" in server.ctl("plan")
+    for _ in range(2):
+        answer = server.ctl("reload")
+        assert all(f"{each.address} keeps its old lists" in answer for each in north)
+        wait_equal(server.routes, {"11.0.0.0/24": (64511,), "12.0.0.0/24": (64512,)})
+        assert [server.neighbor(each)["accepted"] for each in north] == [1, 1]
+    assert "keeps its old lists" in server.log()
+
+    assert server.ctl("reload", "--force") == "Reloaded.\n"
+    wait_equal(server.routes, {"12.0.0.0/24": (64512,)})
 
 
 @pytest.mark.parametrize("odd, complaint", [

@@ -47,6 +47,9 @@ struct SessionConfig {
 // Only where it was asked for does BFD end a session.
 enum class BfdUse : std::uint8_t { off, by_default, on };
 
+// The entries in each prefix list and list file, under a name that survives a reload.
+using PrefixListSizes = std::map<std::string, std::size_t>;
+
 struct NeighborConfig {
   // Unique; used in logs and by kestrelctl. The `name` key, or else the address, or else
   // address:port where several neighbors share an address.
@@ -77,6 +80,7 @@ struct NeighborConfig {
   std::vector<Address> next_hops;  // that a route server's client may give, besides its address
   std::shared_ptr<const Filter> import_filter;  // null accepts everything
   std::shared_ptr<const Filter> export_filter;
+  PrefixListSizes own_list_sizes;  // a route server's client has these apart from the others
 
   [[nodiscard]] bool may_ask_to_discard() const {
     return blackhole && (session.relationship == Relationship::customer ||
@@ -124,9 +128,6 @@ struct BmpConfig {
   bool after_policy = false;
 };
 
-// The entries in each prefix list and list file, under a name that survives a reload.
-using PrefixListSizes = std::map<std::string, std::size_t>;
-
 // Describes a list that has entries now and would have none. That is usually a failed download, so
 // such a reload is refused unless forced.
 std::optional<std::string> emptied_prefix_list(const PrefixListSizes& running,
@@ -154,5 +155,9 @@ struct Config {
   PrefixListSizes prefix_list_sizes;
   std::vector<std::string> warnings;  // of what is valid, but likely a mistake
 };
+
+// One member's failed download must not hold up the others. So a route server's client whose own
+// list would become empty keeps its import policy instead. Returns a warning for each.
+std::vector<std::string> keep_emptied_client_lists(const Config& running, Config& candidate);
 
 }  // namespace kestrel

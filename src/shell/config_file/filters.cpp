@@ -228,7 +228,8 @@ Rules FilterReader::baseline(const Section& section, const NeighborConfig& neigh
                          own_prefixes(!vetted), value->location());
 }
 
-Rules FilterReader::allowed_prefixes(const Value& files, const NeighborConfig& neighbor) {
+Rules FilterReader::allowed_prefixes(const Value& files, const NeighborConfig& neighbor,
+                                     PrefixListSizes& sizes) {
   Rules rules;
   const auto reject = [&](std::string_view what, std::vector<Condition> conditions) {
     rules.push_back(std::make_shared<const Rule>(
@@ -236,13 +237,14 @@ Rules FilterReader::allowed_prefixes(const Value& files, const NeighborConfig& n
              .outcome = Outcome::reject,
              .description = fmt::format("allow_prefixes_file ({}): {}", files.location(), what)}));
   };
-  const SharedPrefixList allowed = lists_.read({}, files.items());
-  config_.prefix_list_sizes["allow_prefixes_file of neighbor " + neighbor.name] = allowed->size();
+  const SharedPrefixList allowed = lists_.read({}, files.items(), false, sizes);
+  sizes["allow_prefixes_file of neighbor " + neighbor.name] = allowed->size();
   std::vector<Condition> is_unlisted{{match::PrefixIn{allowed}, false}};
   if (neighbor.may_ask_to_discard()) {
     is_unlisted.push_back(asks_to_discard(false));
     reject("a blackhole outside the listed prefixes",
-           {asks_to_discard(true), {match::PrefixIn{lists_.read({}, files.items(), true)}, false}});
+           {asks_to_discard(true),
+            {match::PrefixIn{lists_.read({}, files.items(), true, sizes)}, false}});
   }
   reject("prefix not listed", std::move(is_unlisted));
   return rules;
@@ -255,10 +257,13 @@ void FilterReader::read(const Section& section, NeighborConfig& neighbor) {
   const auto dropped = section.find("drop_attributes");
   const Rules dropping =
       read_dropped_attributes(dropped ? dropped : router_.find("drop_attributes"));
+  PrefixListSizes& sizes = session.relationship == Relationship::route_server_client
+                               ? neighbor.own_list_sizes
+                               : config_.prefix_list_sizes;
   if (const auto files = section.find("allow_prefixes_file")) {
-    append(imports, allowed_prefixes(*files, neighbor));
+    append(imports, allowed_prefixes(*files, neighbor, sizes));
   }
-  Rules own_rules = read_allowed_origins(section, config_);
+  Rules own_rules = read_allowed_origins(section, config_, sizes);
   append(own_rules, dropping);
   append(own_rules, read_chain(section, Direction::in, session.relationship));
   neighbor.max_origins = origin_limit(section, neighbor, own_rules);

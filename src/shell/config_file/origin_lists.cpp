@@ -33,7 +33,7 @@ void read_file(const std::filesystem::path& path, std::vector<NumberRange>& rang
 
 }  // namespace
 
-Rules read_allowed_origins(const Section& neighbor, Config& config) {
+Rules read_allowed_origins(const Section& neighbor, Config& config, PrefixListSizes& sizes) {
   const auto listed = neighbor.find("allow_origins");
   const auto files = neighbor.find("allow_origins_file");
   if (!listed && !files) return {};
@@ -43,7 +43,7 @@ Rules read_allowed_origins(const Section& neighbor, Config& config) {
     const std::size_t before = ranges.size();
     const std::filesystem::path path = file.path();
     file.blaming([&] { read_file(path, ranges); });
-    config.prefix_list_sizes[path.string()] = ranges.size() - before;
+    sizes[path.string()] = ranges.size() - before;
     if (ranges.size() == before)
       config.warnings.push_back(file.remark(path.string() + " is empty"));
   }

@@ -6,8 +6,8 @@
 
 namespace kestrel::config {
 
-// The rule for `allow_origins` and `allow_origins_file`, if the neighbor has either. `config` gains
-// the files' sizes, and warnings of empty ones.
-Rules read_allowed_origins(const Section& neighbor, Config& config);
+// The rule for `allow_origins` and `allow_origins_file`, if the neighbor has either. `sizes` gains
+// those of the files, and `config` warnings of empty ones.
+Rules read_allowed_origins(const Section& neighbor, Config& config, PrefixListSizes& sizes);
 
 }  // namespace kestrel::config

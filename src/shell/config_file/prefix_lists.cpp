@@ -58,12 +58,17 @@ SharedPrefixList PrefixLists::define(const Value& definition) {
 }
 
 SharedPrefixList PrefixLists::read(const std::vector<Value>& ranges,
-                                   const std::vector<Value>& files, bool with_parts) {
+                                   const std::vector<Value>& files, bool with_parts,
+                                   PrefixListSizes& sizes) {
   std::vector<std::filesystem::path> paths(files.size());
   std::ranges::transform(files, paths.begin(), &Value::path);
-  if (ranges.empty() && by_files_.contains({paths, with_parts}))
-    return by_files_[{paths, with_parts}];
+  if (const auto known = by_files_.find({paths, with_parts});
+      ranges.empty() && known != by_files_.end()) {
+    sizes.insert(known->second.sizes.begin(), known->second.sizes.end());
+    return known->second.list;
+  }
 
+  PrefixListSizes of_files;
   PrefixList::Builder builder;
   const auto add = [&](PrefixRange range) {
     if (builder.size() >= max_list_entries) {
@@ -76,12 +81,12 @@ SharedPrefixList PrefixLists::read(const std::vector<Value>& ranges,
   for (std::size_t i = 0; i < files.size(); ++i) {
     const std::size_t before = builder.size();
     files[i].blaming([&] { read_file(paths[i], add); });
-    sizes_[paths[i].string()] = builder.size() - before;
+    sizes[paths[i].string()] = of_files[paths[i].string()] = builder.size() - before;
     if (builder.size() == before && !with_parts)
       warnings_.push_back(files[i].remark(paths[i].string() + " is empty"));
   }
   auto list = std::make_shared<const PrefixList>(std::move(builder));
-  if (ranges.empty()) by_files_[{paths, with_parts}] = list;
+  if (ranges.empty()) by_files_[{paths, with_parts}] = {list, std::move(of_files)};
   return list;
 }
 
@@ -96,6 +101,27 @@ std::optional<std::string> emptied_prefix_list(const PrefixListSizes& running,
     }
   }
   return std::nullopt;
+}
+
+std::vector<std::string> keep_emptied_client_lists(const Config& running, Config& candidate) {
+  std::map<std::pair<std::string_view, Asn>, const NeighborConfig*> earlier;
+  for (const NeighborConfig& client : running.neighbors)
+    earlier[{client.name, client.session.asn}] = &client;
+  std::vector<std::string> warnings;
+  for (NeighborConfig& client : candidate.neighbors) {
+    const auto found = earlier.find({client.name, client.session.asn});
+    if (found == earlier.end()) continue;
+    const NeighborConfig& before = *found->second;
+    const auto emptied = emptied_prefix_list(before.own_list_sizes, client.own_list_sizes);
+    if (!emptied) continue;
+    client.import_filter = before.import_filter;
+    client.own_list_sizes = before.own_list_sizes;
+    warnings.push_back(
+        fmt::format("neighbor {} keeps its old lists and import rules, since {}; "
+                    "`kestrelctl reload --force` allows that",
+                    client.name, *emptied));
+  }
+  return warnings;
 }
 
 }  // namespace kestrel

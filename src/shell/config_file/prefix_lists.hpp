@@ -23,14 +23,24 @@ class PrefixLists {
   // The union of ranges written in the configuration, and of plain or JSON files.
   // `with_parts` adds every part of what they contain, except of a default route.
   SharedPrefixList read(const std::vector<Value>& ranges, const std::vector<Value>& files,
-                        bool with_parts = false);
+                        bool with_parts = false) {
+    return read(ranges, files, with_parts, sizes_);
+  }
+  // The same, with the files' sizes noted in `sizes`.
+  SharedPrefixList read(const std::vector<Value>& ranges, const std::vector<Value>& files,
+                        bool with_parts, PrefixListSizes& sizes);
 
  private:
+  struct ListOfFiles {
+    SharedPrefixList list;
+    PrefixListSizes sizes;
+  };
+
   SharedPrefixList define(const Value& definition);
 
   PrefixListSizes& sizes_;
   std::vector<std::string>& warnings_;
-  std::map<std::pair<std::vector<std::filesystem::path>, bool>, SharedPrefixList> by_files_;
+  std::map<std::pair<std::vector<std::filesystem::path>, bool>, ListOfFiles> by_files_;
   Named<SharedPrefixList> named_;
 };
 

@@ -10,6 +10,7 @@
 #include "shell/control/commands/waiting.hpp"
 #include "shell/control/commands/watch.hpp"
 #include "shell/control/plan/plan.hpp"
+#include "shell/control/text/record.hpp"
 #include "shell/control/usage.hpp"
 
 namespace kestrel::control {
@@ -87,7 +88,13 @@ Answer Commands::reload(Request& request) const {
   return [outcome, json = request.json](std::string& out, Instant) -> Resume {
     if (!*outcome) return never;
     if (!**outcome) throw CommandError{"nothing was changed: {}", (*outcome)->error()};
-    out += json ? "{\"reloaded\":true}\n" : "Reloaded.\n";
+    const std::vector<std::string>& warnings = ***outcome;
+    if (json) {
+      out += json_line({{"reloaded", true}, {"warnings", warnings}});
+      return finished;
+    }
+    for (const std::string& warning : warnings) out += "Warning: " + to_text(warning) + ".\n";
+    out += "Reloaded.\n";
     return finished;
   };
 }

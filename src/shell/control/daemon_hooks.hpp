@@ -9,7 +9,7 @@ namespace kestrel::control {
 
 // What commands need of the daemon, beyond its router.
 struct DaemonHooks {
-  using Outcome = std::expected<void, std::string>;
+  using Outcome = std::expected<std::vector<std::string>, std::string>;  // warnings, or an error
 
   std::filesystem::path config_path;
   std::function<void(bool force, std::function<void(Outcome)> done)> reload;

@@ -145,6 +145,8 @@ std::unique_ptr<control::Server> Daemon::serve_read_only(const Config& config) {
 Reloader::Outcome Daemon::apply(Config config, bool force) {
   if (auto checked = check_reload(config, force); !checked) return checked;
   const Config& running = router_.config();
+  std::vector<std::string> warnings;
+  if (!force) warnings = keep_emptied_client_lists(running, config);
   const bool moves_read_only = config.read_only_control != running.read_only_control;
   std::unique_ptr<control::Server> read_only_server;
   try {
@@ -165,7 +167,7 @@ Reloader::Outcome Daemon::apply(Config config, bool force) {
   discovery_.configure();
   roa_feed_.configure(router_.config().rpki_caches);
   monitors_.feed_collectors(router_.config().bmp);
-  return {};
+  return warnings;
 }
 
 // Returns whether there was any traffic to move.

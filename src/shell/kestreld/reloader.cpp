@@ -1,5 +1,7 @@
 #include "shell/kestreld/reloader.hpp"
 
+#include <algorithm>
+
 #include "shell/config_file/load.hpp"
 #include "shell/io/background.hpp"
 #include "shell/io/log.hpp"
@@ -27,6 +29,7 @@ void Reloader::finish() {
   const Outcome outcome =
       loaded_ ? apply_(std::move(*loaded_), requests.force) : std::unexpected(loaded_.error());
   last_succeeded_ = outcome.has_value();
+  if (outcome) std::ranges::for_each(*outcome, log_line);
   log_line(outcome ? "reloaded " + path_.string()
                    : "reload refused, nothing changed: " + outcome.error());
   if (next_.is_wanted) start();

@@ -14,7 +14,7 @@ namespace kestrel {
 // Reads the configuration again on a short-lived thread, so that a large one delays no keepalive.
 class Reloader {
  public:
-  using Outcome = std::expected<void, std::string>;
+  using Outcome = std::expected<std::vector<std::string>, std::string>;  // warnings, or an error
   using Done = std::function<void(Outcome)>;
   using Apply = std::function<Outcome(Config, bool force)>;
 

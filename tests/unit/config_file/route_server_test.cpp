@@ -65,7 +65,9 @@ TEST_F(RouteServerKeys, OriginListsArePooledFromTheKeyLinesAndBgpq4) {
   for (const std::uint32_t other : {6U, 31U, 64501U}) EXPECT_FALSE(accepts(other));
 
   write("bgpq4", "{\"NN\": []}");
-  EXPECT_TRUE(emptied_prefix_list(config.prefix_list_sizes, load(text).prefix_list_sizes));
+  Config emptied = load(text);
+  EXPECT_EQ(keep_emptied_client_lists(config, emptied).size(), 1);
+  EXPECT_EQ(emptied.neighbors[0].import_filter, config.neighbors[0].import_filter);
   for (const char* wrong :
        {"{\"NN\": [4294967296]}", R"({"NN": [{"prefix": 1}]})", "{\"NN\": [1"}) {
     write("bgpq4", wrong);

@@ -75,6 +75,7 @@ std::shared_ptr<const Candidate> CandidateReader::read(const std::filesystem::pa
   last_ = candidate;
   thread_ = run_in_background([candidate, path, running = std::move(running)] {
     if (auto loaded = load_config(path)) {
+      keep_emptied_client_lists(*running, *loaded);
       candidate->config = std::make_shared<const Config>(std::move(*loaded));
       try {
         compare_origination(*running, *candidate);
