@@ -24,7 +24,10 @@ class ExportRevision {
   // One slice; true when done.
   bool advance(Table& table, Outbox& outbox);
   [[nodiscard]] Bank bank() const { return bank_; }
-  [[nodiscard]] SlotMask recipients_in(Bank bank) const { return bank == bank_ ? recipients_ : 0; }
+  // Those for whom the walk may have passed a page.
+  [[nodiscard]] SlotMask recipients_in(Bank bank) const {
+    return bank == bank_ && walk_.has_started() ? recipients_ : 0;
+  }
   // Those who may still hold what an old filter made of a route.
   [[nodiscard]] SlotMask formerly_filtered() const { return before_.filter ? recipients_ : 0; }
 
