@@ -231,10 +231,11 @@ Columns sharers_of(Sources sources, const Offers& offers, Column best, unsigned 
     return compare_after_med(sources, offers[one], offers[other]).is_won();
   });
   for (const Column column : equals) {
-    const auto is_twin = [&](Column sharer) {
+    const auto is_same_router = [&](Column sharer) {
       return lead_to_one_router(sources, offers[sharer], offers[column]);
     };
-    if (sharers.size() < most && std::ranges::none_of(sharers, is_twin)) sharers.push_back(column);
+    if (sharers.size() < most && std::ranges::none_of(sharers, is_same_router))
+      sharers.push_back(column);
   }
   return sharers;
 }
@@ -274,8 +275,13 @@ Column choose_best_without(const Table& table, OfferIds offers, std::span<const 
   return best_of(table.sources, OtherOffers{{table.offers, offers}, without});
 }
 
-Column choose_served_without(const Table& table, OfferIds offers, std::span<const Column> without) {
-  return best_of(table.sources, OtherServedOffers{{{table.offers, offers}, without}});
+Column Ranking::at(std::size_t rank) {
+  while (columns_.size() <= rank) {
+    const std::span<const Column> ahead{columns_.data(), columns_.size()};
+    columns_.push_back(
+        best_of(table_.sources, OtherServedOffers{{{table_.offers, offers_}, ahead}}));
+  }
+  return columns_[rank];
 }
 
 bool is_better(const Table& table, OfferId one, OfferId other) {

@@ -31,8 +31,6 @@ using OfferIds = std::span<const std::uint32_t>;
 Column choose_best(const Table& table, OfferIds offers);
 // The best of the others, which is the backup for these.
 Column choose_best_without(const Table& table, OfferIds offers, std::span<const Column> without);
-// The same among the offers of a route server's clients.
-Column choose_served_without(const Table& table, OfferIds offers, std::span<const Column> without);
 // For two eligible offers, where no MED plays a part.
 bool is_better(const Table& table, OfferId one, OfferId other);
 // The same for offers that are in no table. `sources` are by slot.
@@ -45,6 +43,26 @@ Column revise_best(const Table& table, const RoutePage& page, RowIndex row, Colu
 
 using Columns = boost::container::small_vector<Column, 8>;
 
+// What a route server's clients choose from, the best first: `first`, and then the decision among
+// the clients' remaining offers, again and again. It is worked out only as far as it is read.
+class Ranking {
+ public:
+  Ranking(const Table& table, OfferIds offers, Column first)
+      : table_{table}, offers_{offers}, columns_{first} {}
+
+  // no_column past the end.
+  Column at(std::size_t rank);
+  OfferId offer_at(std::size_t rank) {
+    const Column column = at(rank);
+    return column == no_column ? OfferId::none : OfferId{offers_[column]};
+  }
+
+ private:
+  const Table& table_;
+  OfferIds offers_;
+  Columns columns_;
+};
+
 // The offers that share the traffic, at most `most`: the installed one, and then those that lose to
 // it on a tie-breaker alone, in the decision's order.
 Columns choose_sharers(const Table& table, OfferIds offers, Column best, unsigned most);
@@ -52,8 +70,7 @@ Columns choose_sharers(const Table& table, OfferIds offers, Column best, unsigne
 Columns choose_sharers(std::span<const Offer> offers, std::span<const Source> sources, Column best,
                        unsigned most);
 
-// Where an offer stands in what a route server's clients choose from: the installed route, and
-// then choose_served_without() again and again.
+// Where an offer stands in the Ranking.
 struct Precedence {
   boost::container::small_vector<OfferId, 8> surely_ahead;  // with that offer, and without it
   bool sways_others = false;                                // it may change their order, by its MED

@@ -19,16 +19,12 @@ void ClientRoutes::choose_with(OfferId first, Column without, const Recipients& 
                                PrefixGroup group, SlotMask clients, std::vector<ClientRoute>& out) {
   const RoutePage& page = table_.page(group.page);
   const RowIndex row = page.row_at(lowest_bit(group.prefixes));
-  Columns ranking{without};
+  Ranking ranking{table_, page.offers(row), without};
   waiting_.assign({{group.prefixes, clients, first == OfferId::none ? 1U : 0U}});
   while (!waiting_.empty()) {
     const Waiting next = waiting_.back();
     waiting_.pop_back();
-    if (next.rank == ranking.size()) {
-      ranking.push_back(
-          choose_served_without(table_, page.offers(row), {ranking.data(), ranking.size()}));
-    }
-    const OfferId offer = next.rank == 0 ? first : page.offer(row, ranking[next.rank]);
+    const OfferId offer = next.rank == 0 ? first : ranking.offer_at(next.rank);
     PrefixGroup alike{group.page, next.prefixes};
     if (offer == OfferId::none) {
       out.push_back({.clients = next.clients, .group = alike});
@@ -51,7 +47,7 @@ void ClientRoutes::choose_with(OfferId first, Column without, const Recipients& 
 void ClientRoutes::consider(PrefixGroup group, OfferId offer, OfferId other) {
   considered_group_ = group;
   considered_ = offer;
-  twin_ = OfferId::none;
+  lookalike_ = OfferId::none;
   has_only_moved_ = false;
   const RoutePage& page = table_.page(group.page);
   const RowIndex row = page.row_at(lowest_bit(group.prefixes));
@@ -64,7 +60,7 @@ void ClientRoutes::consider(PrefixGroup group, OfferId offer, OfferId other) {
   const Precedence others = precedence_of(table_, page, row, table_.offers[other]);
   if (others.is_exact && others.either_side.empty() &&
       others.surely_ahead.size() == precedence_.surely_ahead.size()) {
-    twin_ = other;
+    lookalike_ = other;
   }
 }
 
@@ -79,12 +75,11 @@ void ClientRoutes::consider_in_place(PrefixGroup group, OfferId offer) {
   precedence_ = {};
   const RoutePage& page = table_.page(group.page);
   const RowIndex row = page.row_at(lowest_bit(group.prefixes));
-  for (Columns ranking{page.best_column(row)};;) {
-    const OfferId ahead = page.offer(row, ranking.back());
+  Ranking ranking{table_, page.offers(row), page.best_column(row)};
+  for (std::size_t rank = 0;; ++rank) {
+    const OfferId ahead = ranking.offer_at(rank);
     if (ahead == offer || ahead == OfferId::none) return;
     precedence_.surely_ahead.push_back(ahead);
-    ranking.push_back(
-        choose_served_without(table_, page.offers(row), {ranking.data(), ranking.size()}));
   }
 }
 
@@ -118,7 +113,7 @@ std::span<const ClientPrefixes> ClientRoutes::affected(const Recipients& bank, S
     narrow_affected([&](PrefixGroup& group, SlotMask some) {
       some = takers(bank, considered_, group, some);
       if (has_only_moved_) return takers_of_passed(bank, group, some);
-      return twin_ == OfferId::none ? some : some & ~indifferent(bank, group, some);
+      return lookalike_ == OfferId::none ? some : some & ~indifferent(bank, group, some);
     });
   }
   return affected_;
@@ -135,9 +130,9 @@ SlotMask ClientRoutes::takers_of_passed(const Recipients& bank, PrefixGroup& gro
 // RFC 4271 §9.2: no repeats. A member may have changed only what its route says to another.
 SlotMask ClientRoutes::indifferent(const Recipients& bank, PrefixGroup& group, SlotMask clients) {
   const Steering one{bank, table_.offers[considered_]};
-  const Steering other{bank, table_.offers[twin_]};
+  const Steering other{bank, table_.offers[lookalike_]};
   SlotMask found = 0;
-  for (SlotMask rest = takers(bank, twin_, group, clients); rest != 0;) {
+  for (SlotMask rest = takers(bank, lookalike_, group, clients); rest != 0;) {
     const unsigned first = lowest_bit(rest);
     const unsigned prepends = one.prepends_for(first);
     const unsigned other_prepends = other.prepends_for(first);
@@ -148,7 +143,7 @@ SlotMask ClientRoutes::indifferent(const Recipients& bank, PrefixGroup& group, S
     rest &= ~alike;
     takes(bank[first].profile, considered_, prepends, group);
     sent_ = exported_.attributes();
-    takes(bank[first].profile, twin_, other_prepends, group);
+    takes(bank[first].profile, lookalike_, other_prepends, group);
     if (sent_ == exported_.attributes()) found |= alike;
   }
   return found;

@@ -24,7 +24,8 @@ struct ClientPrefixes {
   PrefixMask prefixes = 0;
 };
 
-// It reuses its memory from one row to the next.
+// Works out which route each client should hold, and whom a change to an offer affects. It reuses
+// its memory from one row to the next.
 class ClientRoutes {
  public:
   explicit ClientRoutes(const Table& table) : table_{table} {}
@@ -73,7 +74,8 @@ class ClientRoutes {
   std::vector<ClientPrefixes> affected_;
   PrefixGroup considered_group_;
   OfferId considered_ = OfferId::none;
-  OfferId twin_ = OfferId::none;  // the other offer, if some may be unable to tell the two apart
+  OfferId lookalike_ =
+      OfferId::none;  // the other offer, if some may be unable to tell the two apart
   bool has_only_moved_ = false;
   Precedence precedence_;
   Attributes unfiltered_;

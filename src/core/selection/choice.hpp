@@ -26,12 +26,9 @@ class Choice {
   // have.
   [[nodiscard]] Routes ranking() const {
     Routes routes;
-    Columns taken;
-    for (Column next = best_; next != no_column;
-         next = choose_served_without(*table_, offers(), {taken.data(), taken.size()})) {
-      routes.push_back(route_at(next));
-      taken.push_back(next);
-    }
+    Ranking ranking{*table_, offers(), best_};
+    while (ranking.at(routes.size()) != no_column)
+      routes.push_back(route_at(ranking.at(routes.size())));
     return routes;
   }
   // The equally good routes that share the traffic, at most `most`. The installed one is first.
