@@ -35,7 +35,7 @@ constexpr Duration quiet_after_bytes = Milliseconds{1500};
 constexpr Duration longest_ack_delay = Milliseconds{500};  // RFC 1122 §4.2.3.2
 // A third outage in this time is flapping. So a site pays for two returns a minute at most.
 constexpr Duration memory_of_an_outage = Seconds{60};
-// After a longer one it was right to withdraw, so it does not count, nor do those before it.
+// It was right to withdraw in a longer outage, so neither it nor those before it count as flapping.
 constexpr Duration longest_blip = Milliseconds{4500};
 
 }  // namespace
@@ -45,7 +45,7 @@ void LinkJudge::set_heartbeat(Heartbeat heartbeat, Instant now) {
   if (heartbeat == before) return;
   if (heartbeat == Heartbeat::heard) {
     end_alarm(now);
-    is_alarm_standing_ = false;
+    is_alarm_unanswered_ = false;
   }
   alarm_at_ = heartbeat == Heartbeat::heard ? never : now;
   due_ = now;
@@ -58,29 +58,29 @@ void LinkJudge::note_keepalive(Instant now) {
 bool LinkJudge::look(const ConnectionHealth& health, Circumstances circumstances, Instant now) {
   const bool has_delivered = std::exchange(delivered_, health.delivered) != health.delivered;
   if (has_delivered || !health.is_awaiting_ack) answered(now);
-  if (has_delivered) is_alarm_standing_ = false;
+  if (has_delivered) is_alarm_unanswered_ = false;
   const bool is_given_up = is_suspect() && !is_on_probation();
   if (now >= alarm_at_) {
     alarm_at_ = never;
-    is_alarm_standing_ = true;
-    if (!is_given_up && !std::exchange(is_alarmed_, true)) question_.reset();
+    is_alarm_unanswered_ = true;
+    if (!is_given_up && !std::exchange(is_alarmed_, true)) ack_wait_.reset();
     if (!outage_) outage_ = Outage{.began = now};
   }
-  const bool is_follow_up = question_.has_value();
+  const bool is_follow_up = ack_wait_.has_value();
   if (is_follow_up) {
     // If we were paused, so may the neighbor's host have been. One long gap is not enough.
     const Duration limit = patience(health);
-    question_->waited += std::min(now - std::exchange(question_->looked_at, now), limit / 2);
-    if (question_->waited >= limit && !is_about_to_be_quiet(health, now)) suspect(now);
+    ack_wait_->waited += std::min(now - std::exchange(ack_wait_->looked_at, now), limit / 2);
+    if (ack_wait_->waited >= limit && !is_about_to_be_quiet(health, now)) suspect(now);
   } else if (!is_given_up && (is_alarmed_ || (health.is_awaiting_ack && wants_keepalives()))) {
-    question_ = Question{.looked_at = now,
-                         .is_queued = health.is_send_limited,
-                         .follows_false_alarm = now < false_alarm_until_};
+    ack_wait_ = AckWait{.looked_at = now,
+                        .is_queued = health.is_send_limited,
+                        .follows_false_alarm = now < false_alarm_until_};
   }
   if (is_given_up) follow_later_outage(health, now);
   if (outage_) weigh_outage(health, circumstances, now);
   is_cut_ = outage_ && outage_->is_cut;
-  const bool is_in_doubt = is_alarmed_ || (is_follow_up && question_);
+  const bool is_in_doubt = is_alarmed_ || (is_follow_up && ack_wait_);
   if (now >= usable_at_ && !is_in_doubt) {
     reason_ = nullptr;
     usable_at_ = never;
@@ -99,15 +99,17 @@ std::optional<Instant> LinkJudge::unexplained_since() const {
   return outage_->began;
 }
 
-// Waiting for that spares a dead neighbor's routes a second pass through the table.
+// The silence will soon be long enough for a cut. Delaying the suspicion until then spares a dead
+// neighbor's routes a second pass through the table.
 bool LinkJudge::is_about_to_be_quiet(const ConnectionHealth& health, Instant now) const {
   return outage_ && health.silence >= now - outage_->began && health.silence < quiet_of_a_cut;
 }
 
-// One that begins while the link is suspect already, and TCP has yet to answer.
+// An outage that begins while the link is suspect already, and TCP has yet to answer.
 void LinkJudge::follow_later_outage(const ConnectionHealth& health, Instant now) {
-  // The neighbor's bytes or its closed window ended the last, and BFD has no new alarm to give.
-  if (!outage_ && is_alarm_standing_ && health.silence >= quiet_after_bytes)
+  // The last outage may have ended with the neighbor's bytes while BFD stayed down. No new alarm
+  // will come then, so the silence itself begins the next.
+  if (!outage_ && is_alarm_unanswered_ && health.silence >= quiet_after_bytes)
     outage_ = Outage{.began = now - health.silence};
   if (outage_ && now - outage_->began >= patience(health)) prove_outage(now);
 }
@@ -156,13 +158,13 @@ Duration LinkJudge::patience(const ConnectionHealth& health) const {
                                 : std::min(health.slow_round_trip, longest_wait_for_queueing);
   patience = std::max(patience + allowance, estimate);
   // With only TCP's own resending to go by, give it more tries.
-  return question_ && question_->is_queued ? 2 * patience : patience;
+  return ack_wait_ && ack_wait_->is_queued ? 2 * patience : patience;
 }
 
 // TCP's estimate may date from the last flood, and must not slow the verdict on a plain cut. So it
 // takes a second sign: the neighbor is still heard, or another alarm has just proved false.
 Duration LinkJudge::allowance_for_congestion(const ConnectionHealth& health) const {
-  if (!question_ || (health.silence >= question_->waited && !question_->follows_false_alarm)) {
+  if (!ack_wait_ || (health.silence >= ack_wait_->waited && !ack_wait_->follows_false_alarm)) {
     return {};
   }
   const Duration usual = std::max(slowest_delayed_ack, 4 * health.round_trip);
@@ -172,7 +174,7 @@ Duration LinkJudge::allowance_for_congestion(const ConnectionHealth& health) con
 
 void LinkJudge::end_alarm(Instant now) {
   if (std::exchange(is_alarmed_, false)) false_alarm_until_ = now + memory_of_a_false_alarm;
-  question_.reset();
+  ack_wait_.reset();
   outage_.reset();
 }
 
@@ -197,17 +199,17 @@ void LinkJudge::suspect(Instant now) {
                         : "TCP gets no acknowledgement";
   prove_outage(now);
   usable_at_ = never;
-  question_.reset();
+  ack_wait_.reset();
   is_alarmed_ = false;
 }
 
 void LinkJudge::schedule(const ConnectionHealth& health, Instant now) {
   due_ = alarm_at_;
   if (is_suspect()) due_ = std::min(due_, now + suspect_look_interval);
-  if (!question_) return;
+  if (!ack_wait_) return;
   const Duration limit = patience(health);
   const Duration left =
-      question_->waited < limit ? limit - question_->waited : quiet_of_a_cut - health.silence;
+      ack_wait_->waited < limit ? limit - ack_wait_->waited : quiet_of_a_cut - health.silence;
   due_ = std::min(due_, now + std::min(limit / looks_in_a_wait, left));
 }
 

@@ -26,15 +26,15 @@ struct Circumstances {
 //
 // There is one kind of proof: the neighbor's TCP leaves our bytes unacknowledged. Its kernel
 // answers even while its daemon is paused, and no filter stops that without stopping the session.
-// BFD says when to ask. While it is heard nothing is asked, since even a kernel may not answer for
-// as long as a starved daemon holds the socket's lock.
+// BFD says when to probe. While it is heard nothing is probed, since even a kernel may not answer
+// for as long as a starved daemon holds the socket's lock.
 //
 // A suspect link is only avoided, which is nearly free. It takes more to call it *cut*, since that
 // withdraws the prefixes that have no other way.
 class LinkJudge {
  public:
   void set_heartbeat(Heartbeat heartbeat, Instant now);
-  // A keepalive is a question too.
+  // A keepalive serves as a probe too.
   void note_keepalive(Instant now);
   [[nodiscard]] bool wants_look(Instant now) const { return now >= due_; }
   // Returns whether to send a probe: any byte that the neighbor's TCP has to acknowledge.
@@ -56,8 +56,8 @@ class LinkJudge {
   [[nodiscard]] const char* reason() const;
 
  private:
-  // Bytes of ours that have not been acknowledged.
-  struct Question {
+  // The wait for TCP to acknowledge bytes of ours.
+  struct AckWait {
     Instant looked_at;
     Duration waited{};
     bool is_queued = false;  // behind others, so that probes cannot leave
@@ -84,11 +84,11 @@ class LinkJudge {
   void schedule(const ConnectionHealth& health, Instant now);
 
   Heartbeat heartbeat_ = Heartbeat::absent;
-  bool is_alarmed_ = false;         // the heartbeat faltered, and TCP has not answered since
-  bool is_alarm_standing_ = false;  // since then BFD is unheard, and TCP has delivered nothing
+  bool is_alarmed_ = false;           // the heartbeat faltered, and TCP has not answered since
+  bool is_alarm_unanswered_ = false;  // since then BFD is unheard, and TCP has delivered nothing
   Instant alarm_at_ = never;
   Instant false_alarm_until_;
-  std::optional<Question> question_;
+  std::optional<AckWait> ack_wait_;
   std::optional<Outage> outage_;
   std::array<std::optional<Instant>, 2> earlier_outages_;  // the latest first
   std::uint32_t delivered_ = 0;

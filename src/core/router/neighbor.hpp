@@ -131,7 +131,8 @@ class Neighbor : private SessionListener {
   void take_more_updates(Bytes& input) override;
   void refresh_requested(Family family) override;
   [[nodiscard]] bool may_establish() const override { return parts_.rib.is_vacant(slot_); }
-  // A client's second choice is found only among loose offers.
+  // A route server offers no catalogs, since a client's second choice is found only among loose
+  // offers.
   [[nodiscard]] bool offers_catalogs() const override { return !parts_.settings.config->server; }
   [[nodiscard]] bool may_lengthen_hold_time() const override {
     return config_.is_hold_time_default;

@@ -9,7 +9,7 @@ namespace {
 // Most alarms are false, and the client itself ends them sooner than this.
 constexpr Duration wait_before_calling = Milliseconds{50};
 constexpr Duration time_between_collections = Milliseconds{10};
-// Later answers may only show that our port is back.
+// An answer after this does not count: our own port may have failed and come back meanwhile.
 constexpr Duration time_to_answer = Milliseconds{400};
 
 }  // namespace

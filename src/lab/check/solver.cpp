@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-// Passing a route on always makes it worse: its standing never rises, and it either grows longer
+// Passing a route on always makes it worse: its preference never rises, and it either grows longer
 // or turns internal. So, as in Dijkstra's algorithm, the best offers not yet taken are final, and
 // an exchange has exactly one stable state.
 
@@ -60,7 +60,7 @@ void Solver::originate(const Source& source) {
   const std::span routers{scenario_.members[source.member].routers};
   for (const RouterIndex router : source.is_fed ? routers.first(1) : routers) {
     if (!conditions_.is_present(router)) continue;
-    nodes_[router].best = {.standing = Standing::own, .from = router};
+    nodes_[router].best = {.preference = Preference::own, .from = router};
     take(router, source.exported);
   }
 }
@@ -79,16 +79,16 @@ void Solver::pass_on(RouterIndex router) {
   for (const Link& link : links_of(router)) {
     Node& neighbor = nodes_[link.neighbor];
     if (neighbor.is_final) continue;
-    Offer offer{Standing::provider, distance_outside, router};
-    if (link.relationship == Relationship::provider) offer.standing = Standing::customer;
-    if (link.relationship == Relationship::peer) offer.standing = Standing::peer;
+    Offer offer{Preference::provider, distance_outside, router};
+    if (link.relationship == Relationship::provider) offer.preference = Preference::customer;
+    if (link.relationship == Relationship::peer) offer.preference = Preference::peer;
     if (link.relationship == Relationship::internal)
-      offer = {best.standing, best.distance + 1, router};
+      offer = {best.preference, best.distance + 1, router};
     if (offer > neighbor.best || !may_send(router, link)) continue;
     if (marks_ != 0 && !offer.is_internal() && scenario_.routers[link.neighbor].rejects(marks_))
       continue;
     neighbor.best = offer;
-    auto& levels = offered_[std::to_underlying(offer.standing)];
+    auto& levels = offered_[std::to_underlying(offer.preference)];
     if (offer.distance >= levels.size()) levels.resize(offer.distance + 1);
     levels[offer.distance].push_back(link.neighbor);
   }
@@ -97,7 +97,7 @@ void Solver::pass_on(RouterIndex router) {
 bool Solver::may_send(RouterIndex router, const Link& link) const {
   const Offer& best = nodes_[router].best;
   if (link.relationship == Relationship::internal) return !best.is_internal();
-  if (link.relationship != Relationship::customer && best.standing > Standing::customer) {
+  if (link.relationship != Relationship::customer && best.preference > Preference::customer) {
     return false;
   }
   return !crosses(router, nodes_[link.neighbor].member);

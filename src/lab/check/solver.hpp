@@ -39,11 +39,11 @@ class Solver {
   [[nodiscard]] std::size_t count_advertisements() const;
 
  private:
-  enum class Standing : std::uint8_t { own, customer, peer, provider, none };
+  enum class Preference : std::uint8_t { own, customer, peer, provider, none };
 
   // The fields are in the order of the decision, and the least offer wins.
   struct Offer {
-    Standing standing = Standing::none;
+    Preference preference = Preference::none;
     std::uint32_t distance = 0;  // twice the path's length, and one more if it is internal
     RouterIndex from = 0;
 
@@ -70,8 +70,8 @@ class Solver {
   std::vector<std::size_t> first_links_;  // by router
   std::vector<Node> nodes_;
   std::vector<RouterIndex> routed_;
-  // The receivers of offers, by standing and distance.
-  std::array<std::vector<std::vector<RouterIndex>>, std::to_underlying(Standing::none)> offered_;
+  // The receivers of offers, by preference and distance.
+  std::array<std::vector<std::vector<RouterIndex>>, std::to_underlying(Preference::none)> offered_;
   Marks marks_ = 0;
 };
 
