@@ -95,7 +95,7 @@ SourceState LinkJudge::state() const {
 }
 
 std::optional<Instant> LinkJudge::unexplained_since() const {
-  if (!outage_ || outage_->blame != Culprit::unknown) return std::nullopt;
+  if (!outage_ || outage_->culprit != Culprit::unknown) return std::nullopt;
   return outage_->began;
 }
 
@@ -119,12 +119,12 @@ void LinkJudge::prove_outage(Instant now) {
   const auto third_latest =
       std::exchange(earlier_outages_.back(), std::exchange(earlier_outages_.front(), now));
   if (third_latest && now - *third_latest < memory_of_an_outage)
-    outage_->blame = Culprit::elsewhere;
+    outage_->culprit = Culprit::elsewhere;
 }
 
 void LinkJudge::weigh_outage(const ConnectionHealth& health, Circumstances circumstances,
                              Instant now) {
-  if (outage_->blame == Culprit::unknown) outage_->blame = circumstances.blame;
+  if (outage_->culprit == Culprit::unknown) outage_->culprit = circumstances.culprit;
   const Duration length = now - outage_->began;
   if (length > longest_blip && outage_->is_cut) earlier_outages_ = {};
   const bool has_bytes_arrived = health.silence < length;
@@ -136,7 +136,7 @@ void LinkJudge::weigh_outage(const ConnectionHealth& health, Circumstances circu
   const bool may_be_delayed =
       circumstances.may_delay_acks && length < longest_ack_delay + 3 * health.round_trip;
   outage_->is_cut =
-      outage_->is_proven && outage_->blame == Culprit::link && is_quiet && !may_be_delayed;
+      outage_->is_proven && outage_->culprit == Culprit::link && is_quiet && !may_be_delayed;
 }
 
 const char* LinkJudge::reason() const {

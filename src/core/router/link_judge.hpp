@@ -18,7 +18,7 @@ enum class Culprit : std::uint8_t {
 
 // What the judge cannot see for itself.
 struct Circumstances {
-  Culprit blame = Culprit::link;
+  Culprit culprit = Culprit::link;
   bool may_delay_acks = false;  // for as long as RFC 1122 allows
 };
 
@@ -48,7 +48,7 @@ class LinkJudge {
   [[nodiscard]] bool is_suspect() const { return reason_ != nullptr; }
   // Suspect, and worse than no way at all.
   [[nodiscard]] bool is_cut() const { return is_cut_; }
-  // When the alarm came, while it waits to be told where the blame lies.
+  // When the alarm came, while it waits to be told the culprit.
   [[nodiscard]] std::optional<Instant> unexplained_since() const;
   // Suspect still, but answering again.
   [[nodiscard]] bool is_on_probation() const { return usable_at_ != never; }
@@ -67,7 +67,7 @@ class LinkJudge {
   // From an alarm until anything is heard of the neighbor's BFD or TCP.
   struct Outage {
     Instant began;
-    Culprit blame = Culprit::unknown;
+    Culprit culprit = Culprit::unknown;
     bool is_proven = false;  // TCP has had its time to answer
     bool is_cut = false;
   };

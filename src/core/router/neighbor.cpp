@@ -117,10 +117,10 @@ Circumstances Neighbor::circumstances(const Connection& connection, Instant now)
   // A Kestrel runs on Linux, which answers a few probes promptly.
   Circumstances found{.may_delay_acks = !connection.agreement.theirs.is_from_kestrel()};
   const Relationship relationship = config_.session.relationship;
-  if (relationship == Relationship::route_server) found.blame = Culprit::elsewhere;
+  if (relationship == Relationship::route_server) found.culprit = Culprit::elsewhere;
   if (relationship == Relationship::route_server_client) {
     const std::optional<Instant> alarm = judge_.unexplained_since();
-    found.blame = alarm ? parts_.roll_call.blame(*alarm, now) : Culprit::unknown;
+    found.culprit = alarm ? parts_.roll_call.culprit(*alarm, now) : Culprit::unknown;
   }
   return found;
 }

@@ -14,7 +14,7 @@ constexpr Duration time_to_answer = Milliseconds{400};
 
 }  // namespace
 
-Culprit RollCall::blame(Instant alarm, Instant now) {
+Culprit RollCall::culprit(Instant alarm, Instant now) {
   if (now - alarm < wait_before_calling) return Culprit::unknown;
   if (now - collected_at_ >= time_between_collections) {
     collected_at_ = now;

@@ -18,7 +18,7 @@ class RollCall {
   void remove(Slot slot) { clients_.erase(slot); }
 
   // For a client that has been silent since `alarm`. Ask again while it is unknown.
-  Culprit blame(Instant alarm, Instant now);
+  Culprit culprit(Instant alarm, Instant now);
 
  private:
   struct Client {
