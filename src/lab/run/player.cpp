@@ -7,8 +7,10 @@
 namespace kestrel::lab {
 namespace {
 
-// By the clock, tables are read in the last part of a check's window.
+// By the clock, no check passes before this much of its window is over.
 constexpr double settling_share = 0.6;
+// After this long without a change, a host takes it that reading its tables slows nobody's repair.
+constexpr double quiet_seconds = 5;
 // A lab that starts this long after the agreed time takes the exchange to be under way.
 constexpr double late_seconds = 10;
 
@@ -156,15 +158,22 @@ void Player::converge(Verification& verification) {
   }
 }
 
-// Other hosts may still be at work when ours is quiet, so nothing is solved or read early.
+// Other hosts may still be at work when ours is quiet, so an early round only spares the later ones
+// the tables that stay as they are.
 void Player::converge_by_the_clock(Verification& verification, UnixTime begins, UnixTime ends) {
   const double window = ends - begins;
   const UnixTime last_round = ends - window * (1 - settling_share) / 2;
   // A host that overran would play its half of the next cuts late, and spoil the rest of the run.
   const UnixTime last_read = (last_round + ends) / 2;
-  wait_until(begins + window * settling_share);
+  const UnixTime settled = begins + window * settling_share;
+  const auto is_quiet = [&] {
+    return verification.looks_final() && unix_now() > verification.last_activity() + quiet_seconds;
+  };
+  wait(is_quiet, settled);
   // A host that was paused gets here late, with nothing to check and events to catch up on.
   if (!exchange_.fleet().present().empty()) verification.solve();
+  if (unix_now() < settled) verification.round(last_read);
+  wait_until(settled);
   while (true) {
     wait([&] { return verification.looks_final(); }, last_round);
     if (verification.round(last_read) || unix_now() >= last_round) break;
@@ -181,8 +190,10 @@ void Player::conclude(const Verification& verification, std::size_t step) {
   Check& check = record_.checks.emplace_back(verification.summary());
   check.step = step;
   Findings findings = verification.findings(std::exchange(restarted_, {}));
+  // A check that could not read every table has failed anyway, and may have no time left.
+  const bool reads_tables = findings.count(Flaw::unchecked) == 0;
   findings.merge(findings.empty() ? withdrawals_.all_is_right(verification.awaits_expiry())
-                                  : withdrawals_.search());
+                                  : withdrawals_.search_overdue(reads_tables));
   // A slow link moves the deadline, since the changes may not fit through it in the time.
   if (check.convergence > options_.deadline && exchange_.conditions().rate_limits().empty()) {
     findings.note(Flaw::slow_convergence, fmt::format("check {} took {:.1f} s to converge",
@@ -218,7 +229,7 @@ bool Player::wait(const std::function<bool()>& done, UnixTime deadline) {
   };
   while (!exchange_.wait(done_or_talk, std::min(deadline, withdrawals_.next_deadline()))) {
     if (unix_now() < withdrawals_.next_deadline()) return false;
-    record_.findings.merge(withdrawals_.search());
+    record_.findings.merge(withdrawals_.search_overdue(true));
   }
   return true;
 }

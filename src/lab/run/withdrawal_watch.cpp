@@ -68,8 +68,6 @@ Findings WithdrawalWatch::all_is_right(bool sessions_have_ended) {
   return findings;
 }
 
-Findings WithdrawalWatch::search() { return search_overdue(true); }
-
 Findings WithdrawalWatch::search_overdue(bool reads_tables) {
   Findings findings;
   for (; !losses_.empty() && losses_.front().at + allowance_ <= unix_now(); losses_.pop_front()) {

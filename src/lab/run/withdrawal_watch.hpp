@@ -24,7 +24,7 @@ class WithdrawalWatch {
 
   [[nodiscard]] UnixTime next_deadline() const;
   // Searches for the routes of all losses whose deadlines have passed.
-  Findings search();
+  Findings search_overdue(bool reads_tables);
   // In seconds past the deadline. A route that was late by less may have been missed, on a router
   // that keeps no history.
   [[nodiscard]] double longest_search() const { return longest_search_; }
@@ -47,7 +47,6 @@ class WithdrawalWatch {
   using Bans = std::map<RouterIndex, std::vector<Ban>>;
 
   void postpone_mended(UnixTime now);
-  Findings search_overdue(bool reads_tables);
   Findings search(const Loss& loss, bool reads_tables);
   [[nodiscard]] Findings search_table(RouterIndex router, const std::vector<Ban>& bans,
                                       const Loss& loss) const;
