@@ -9,16 +9,21 @@ from pathlib import Path
 from harness import origins
 from harness.isp import FullIsp
 from harness.network import Network, enter_user_namespace
+from harness.peers.frr_suite import DEBIAN_FRR
 
 from . import bfd_load, distant, failover, install, other_make, paths, withdrawal
 from .subjects import BirdSubject, FrrSubject, KestrelSubject, Subject
 from .testbed import Table, Testbed, logs_only_on_failure, set_sysctl
 
+ROUTERS = "kestrel, frr, the folder of another FRR's daemons, or the name or path of a BIRD"
+
 
 def make_subject(name: str, network: Network) -> Subject:
     if name == "kestrel":
         return KestrelSubject(network)
-    return FrrSubject(network) if name == "frr" else BirdSubject(network, name)
+    if name == "frr":
+        return FrrSubject(network, DEBIAN_FRR)
+    return FrrSubject(network, Path(name)) if Path(name).is_dir() else BirdSubject(network, name)
 
 
 def run_failover(options: argparse.Namespace) -> None:
@@ -129,7 +134,7 @@ def main() -> None:
                          default=["silence", "carrier"])
     command.add_argument("--compat-modes", type=int, nargs="+", choices=[0, 1], default=[1, 0])
     command.add_argument("--routers", nargs="+", default=["kestrel", "bird", "frr"],
-                         help="kestrel, frr, or the name or path of a BIRD")
+                         help=ROUTERS)
 
     command = add_losses(commands.add_parser("distant", help="a link further away is cut"),
                          lose_distant_link)
@@ -138,7 +143,7 @@ def main() -> None:
     command.add_argument("--twice", action="store_true", help="cut another link 1 s later")
 
     command = add_losses(commands.add_parser("other-make", help=other_make.__doc__), lose_table)
-    command.add_argument("--router", default="kestrel", help="or frr, or a BIRD: only IPv4")
+    command.add_argument("--router", default="kestrel", help=ROUTERS)
     command.add_argument("--twice", action="store_true", help="the next provider follows 1 s later")
     command.add_argument("--closes", action="store_true", help="it closes its session instead")
 

@@ -8,6 +8,7 @@ from harness.cable import Cable
 from harness.network import Network
 from harness.packets import forward_packets
 from harness.speaker import Speaker
+from harness.waiting import wait_for
 
 from .failover import wait_until_idle
 from .subjects import Subject
@@ -28,6 +29,8 @@ def measure(network: Network, subject: Subject, runs: Sequence[origins.Run], ver
     door = Cable(1, subject.host, sender).near
     forward_packets(subject.host)
     subject.start(providers)
+    wait_for(lambda: subject.host.run("ss", "--no-header", "--listening", "--tcp", "sport = :179"),
+             "the router to listen")
     load_began = time.monotonic()
     for provider, table in zip(providers, tables):
         provider.connect(subject.router)

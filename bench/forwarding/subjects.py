@@ -2,6 +2,7 @@
 
 from abc import ABC, abstractmethod
 from collections.abc import Sequence
+from pathlib import Path
 
 from harness.kestrel import Kestrel
 from harness.network import Network
@@ -88,25 +89,32 @@ class BirdSubject(Subject):
                 bfd on; connect delay time 1; connect retry time 2;
                 {distant.get(provider, "")}
                 ipv4 {{ import all; export none; }};
+                ipv6 {{ import all; export none; }};
             }}""" for provider in self.providers)
         merging = "merge paths;" if self.shares else ""
         return bird_config(self.host, f"""
             protocol kernel {{ scan time 3600; {merging} ipv4 {{ export all; }}; }}
+            protocol kernel {{ scan time 3600; {merging} ipv6 {{ export all; }}; }}
             protocol bfd {{ interface "*" {{ interval 300 ms; multiplier 3; }}; }}
             protocol static {{ ipv4; {loopbacks} }}
             {sessions}""", ONLY_TROUBLE)
 
 
 class FrrSubject(Subject):
-    def __init__(self, network: Network) -> None:
+    def __init__(self, network: Network, programs: Path) -> None:
         super().__init__(Router(network, OWN_ASN))
+        self.programs = programs
 
     def start(self, providers: Sequence[Provider | Speaker]) -> None:
         sessions = "".join(f"""
               neighbor {provider.address} remote-as {provider.asn}
               neighbor {provider.address} bfd
               neighbor {provider.address} timers connect 1
-              neighbor {provider.address} route-map nothing out""" for provider in providers)
+              neighbor {provider.address} route-map nothing out
+              address-family ipv6 unicast
+                neighbor {provider.address} activate
+                neighbor {provider.address} route-map nothing out
+              exit-address-family""" for provider in providers)
         start_frr_suite(self.host, f"""
             route-map nothing deny 1
             router bgp {OWN_ASN}
@@ -114,4 +122,4 @@ class FrrSubject(Subject):
               no bgp ebgp-requires-policy
               bgp bestpath compare-routerid
               {sessions}
-            """)
+            """, self.programs)
