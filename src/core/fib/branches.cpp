@@ -93,8 +93,7 @@ Branches::Set Branches::cut() {
     for (const auto& [node, members] : nodes) {
       // A branch may shrink to half, since a change rewrites all its routes.
       if (members.size() * stride * (branches_.contains(node) ? 2 : 1) < smallest_) continue;
-      if (!members.front()->has_backup && (!has_internal_neighbor() || are_mostly_covered(members)))
-        continue;
+      if (!members.front()->has_backup && !may_linger(members)) continue;
       found.insert(node);
       for (Sample* sample : members) sample->lineage.clear();
     }
@@ -108,11 +107,14 @@ bool Branches::has_internal_neighbor() const {
   });
 }
 
-bool Branches::are_mostly_covered(const std::vector<Sample*>& samples) const {
+// Whether these routes without a backup may stay in the kernel for a while after their loss.
+bool Branches::may_linger(const std::vector<Sample*>& samples) const {
+  if (!has_internal_neighbor())
+    return std::ranges::none_of(samples, [&](const Sample* each) { return is_covered(each->id); });
   std::size_t covered = 0;
   for (std::size_t index = 0; index < samples_for_cover; ++index)
     covered += is_covered(samples[index * samples.size() / samples_for_cover]->id) ? 1 : 0;
-  return 2 * covered >= samples_for_cover;
+  return 2 * covered < samples_for_cover;
 }
 
 // Whether its packets would still have a way if its neighbor were lost.

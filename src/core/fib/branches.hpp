@@ -15,8 +15,9 @@ namespace kestrel {
 // table has gathered. A subtree is then some whole branches, and a rest that is quick to rewrite.
 // There are never more than 64, whatever the paths.
 //
-// Routes without a backup are one branch at most, and only where an internal neighbor may be
-// keeping a better route to itself, and no covering route could take their packets meanwhile.
+// Routes without a backup are one branch at most. They linger after a loss, which keeps their
+// packets from any covering route. So none may have one, or fewer than half where an internal
+// neighbor may be keeping a route to itself.
 class Branches {
  public:
   Branches(Selection selection, const NetworkView& view, const FibConfig& config)
@@ -24,6 +25,8 @@ class Branches {
 
   // `none` if its routes are too few.
   [[nodiscard]] Branch find(Route best, const std::optional<Route>& backup) const;
+
+  [[nodiscard]] std::size_t smallest() const { return smallest_; }
 
   void note_changes(std::size_t prefixes) { changes_ += prefixes; }
   // Cuts the tree anew from a sample of the table, if that is due. True if the branches changed.
@@ -38,7 +41,7 @@ class Branches {
   [[nodiscard]] std::vector<Sample> take_samples(std::size_t stride) const;
   [[nodiscard]] Set cut();
   [[nodiscard]] bool has_internal_neighbor() const;
-  [[nodiscard]] bool are_mostly_covered(const std::vector<Sample*>& samples) const;
+  [[nodiscard]] bool may_linger(const std::vector<Sample*>& samples) const;
   [[nodiscard]] bool is_covered(PrefixId id) const;
 
   Selection selection_;

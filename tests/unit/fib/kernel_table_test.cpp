@@ -500,5 +500,35 @@ TEST(KernelTable, ATipMovesOnlyWhatTheTableHasMoved) {
   EXPECT_GT(moved, 10'000);
 }
 
+// Neighbor 3 alone offers the first `small` prefixes, and neighbor 2 the rest. A branch needs 200.
+class RouterWithoutBackups : public Router {
+ public:
+  explicit RouterWithoutBackups(PrefixId small) : Router{6400, 1, 4} {
+    for (Source& source : table.sources) source.relationship = Relationship::provider;
+    offer(3, 0, small);
+    offer(2, small, count);
+  }
+  void work_without_time_passing() {
+    while (submit() || !submitted.empty()) complete();
+  }
+};
+
+TEST(KernelTable, LostRoutesLingerOnlyIfNoCoveringRouteCouldTakeTheirPackets) {
+  for (const bool is_covered : {false, true}) {
+    RouterWithoutBackups router{0};
+    if (is_covered) {
+      router.view.add_route(
+          {.prefix = {Address::ipv4(0x14000000), 20}, .gateway = {address_of(1), 1}});
+    }
+    router.settle();
+    router.lose(2);
+    router.work_without_time_passing();
+    EXPECT_EQ(router.forwarding(6000), is_covered ? "none" : "10.0.0.2");
+    router.pass(2s);
+    router.work_without_time_passing();
+    EXPECT_THAT(router.kernel.routes, IsEmpty());
+  }
+}
+
 }  // namespace
 }  // namespace kestrel
