@@ -23,7 +23,7 @@ PathRules::PathRules(const Conditions& conditions) : conditions_{conditions} {
   }
 }
 
-Flaw PathRules::diagnose(RouterIndex router, const RouteGroup& routes) const {
+Flaw PathRules::diagnose(RouterIndex router, const AlikeRoutes& routes) const {
   const Asn holder = conditions_.scenario().routers[router].asn;
   if (std::ranges::find(routes.path, holder) != routes.path.end()) return Flaw::loop;
   std::vector<Asn> members;
@@ -52,7 +52,7 @@ bool PathRules::is_leak(Asn holder, std::span<const Asn> path) const {
   return false;
 }
 
-bool PathRules::is_dead(RouterIndex router, const RouteGroup& routes) const {
+bool PathRules::is_dead(RouterIndex router, const AlikeRoutes& routes) const {
   if (routes.neighbor == RouterId{}) return true;  // no longer originated
   const Link* link = conditions_.scenario().link_between(router, router_with(routes.neighbor));
   if (link == nullptr || !conditions_.is_usable(link->session)) return true;

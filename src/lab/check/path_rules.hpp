@@ -2,8 +2,8 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "lab/check/alike_routes.hpp"
 #include "lab/check/findings.hpp"
-#include "lab/check/route_group.hpp"
 #include "lab/scenario/conditions.hpp"
 
 namespace kestrel::lab {
@@ -14,7 +14,7 @@ class PathRules {
   explicit PathRules(const Conditions& conditions);
 
   // The most telling name for a route that `router` should not have.
-  [[nodiscard]] Flaw diagnose(RouterIndex router, const RouteGroup& routes) const;
+  [[nodiscard]] Flaw diagnose(RouterIndex router, const AlikeRoutes& routes) const;
   [[nodiscard]] bool are_connected(Asn a, Asn b) const;
 
  private:
@@ -27,7 +27,7 @@ class PathRules {
 
   [[nodiscard]] Adjacency adjacency(Asn receiver, Asn sender) const;
   [[nodiscard]] bool is_leak(Asn holder, std::span<const Asn> path) const;
-  [[nodiscard]] bool is_dead(RouterIndex router, const RouteGroup& routes) const;
+  [[nodiscard]] bool is_dead(RouterIndex router, const AlikeRoutes& routes) const;
 
   const Conditions& conditions_;
   boost::unordered_flat_map<std::pair<Asn, Asn>, Adjacency> adjacencies_;

@@ -11,7 +11,7 @@ TableCheck::TableCheck(const Oracle& oracle, const PathRules& rules, RouterIndex
       router_{router},
       seen_(scenario_.prefixes.size()) {}
 
-void TableCheck::add(const RouteGroup& routes) {
+void TableCheck::add(const AlikeRoutes& routes) {
   verdict_.reset();
   flaw_.reset();
   for_each_prefix(routes.family, routes.prefixes, [&](unsigned length, Bytes address) {
@@ -19,7 +19,7 @@ void TableCheck::add(const RouteGroup& routes) {
   });
 }
 
-void TableCheck::add(const Prefix& prefix, const RouteGroup& routes) {
+void TableCheck::add(const Prefix& prefix, const AlikeRoutes& routes) {
   ++routes_seen_;
   OriginClass origins = Oracle::without_origin;
   TailIndex tail = 0;
@@ -70,7 +70,7 @@ std::string TableCheck::describe_expected(OriginClass origins, TailIndex tail) c
   return neighbor ? describe_route(scenario_, *neighbor, expected_path(origins, tail)) : "none";
 }
 
-void PathCheck::add(const RouteGroup& routes) {
+void PathCheck::add(const AlikeRoutes& routes) {
   path_.assign(routes.path.begin(), routes.path.end());
   if (!seen_.insert(path_).second) return;
   const Flaw flaw = rules_.diagnose(router_, routes);

@@ -12,7 +12,7 @@ class TableCheck {
  public:
   TableCheck(const Oracle& oracle, const PathRules& rules, RouterIndex router);
 
-  void add(const RouteGroup& routes);
+  void add(const AlikeRoutes& routes);
   // Call once, after the whole table.
   Findings finish();
   [[nodiscard]] std::uint64_t routes_seen() const { return routes_seen_; }
@@ -24,7 +24,7 @@ class TableCheck {
     bool is_right = false;
   };
 
-  void add(const Prefix& prefix, const RouteGroup& routes);
+  void add(const Prefix& prefix, const AlikeRoutes& routes);
   [[nodiscard]] std::vector<Asn> expected_path(OriginClass origins, TailIndex tail) const;
   [[nodiscard]] std::string describe_expected(OriginClass origins, TailIndex tail) const;
 
@@ -46,7 +46,7 @@ class PathCheck {
   PathCheck(const PathRules& rules, const Scenario& scenario, RouterIndex router)
       : rules_{rules}, scenario_{scenario}, router_{router} {}
 
-  void add(const RouteGroup& routes);
+  void add(const AlikeRoutes& routes);
   // Each path counts once.
   [[nodiscard]] const Findings& findings() const { return findings_; }
 

@@ -69,7 +69,7 @@ void TableDigests::add_class(const Oracle& oracle, OriginClass origins, std::uin
   }
 }
 
-std::uint64_t TableDigests::of(const RouteGroup& routes) const {
+std::uint64_t TableDigests::of(const AlikeRoutes& routes) const {
   std::uint64_t sum = 0;
   for_each_prefix(routes.family, routes.prefixes, [&](unsigned length, Bytes address) {
     sum += hash(routes.family, length, address);

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "lab/check/alike_routes.hpp"
 #include "lab/check/oracle.hpp"
-#include "lab/check/route_group.hpp"
 
 namespace kestrel::lab {
 
@@ -15,7 +15,7 @@ class TableDigests {
   explicit TableDigests(const Oracle& oracle);
 
   // What the group adds to its table's digest.
-  [[nodiscard]] std::uint64_t of(const RouteGroup& routes) const;
+  [[nodiscard]] std::uint64_t of(const AlikeRoutes& routes) const;
   [[nodiscard]] std::uint64_t expected(RouterIndex router) const { return expected_[router]; }
 
  private:

@@ -4,7 +4,7 @@
 #include <memory>
 #include <optional>
 
-#include "lab/check/route_group.hpp"
+#include "lab/check/alike_routes.hpp"
 #include "lab/network/network.hpp"
 #include "lab/routers/query.hpp"
 

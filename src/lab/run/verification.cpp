@@ -122,19 +122,19 @@ void Verification::read_table(RouterIndex router, UnixTime deadline) {
   try {
     if (unix_now() > deadline) refuse("the check's window left no time to read its table");
     std::uint64_t digest = 0;
-    make.read_table(router, [&](const RouteGroup& routes) { digest += digests_->of(routes); });
+    make.read_table(router, [&](const AlikeRoutes& routes) { digest += digests_->of(routes); });
     result.routes = oracle_->route_count(router);
     if (digest == digests_->expected(router)) return;
 
     if (routes_compared_.fetch_add(scenario_.prefixes.size()) >= most_routes_compared) {
       PathCheck check{rules_, scenario_, router};
-      make.read_table(router, [&](const RouteGroup& routes) { check.add(routes); });
+      make.read_table(router, [&](const AlikeRoutes& routes) { check.add(routes); });
       result.findings = check.findings();
       result.findings.note(Flaw::wrong_table, scenario_.routers[router].name + "'s digest differs");
       return;
     }
     TableCheck check{*oracle_, rules_, router};
-    make.read_table(router, [&](const RouteGroup& routes) { check.add(routes); });
+    make.read_table(router, [&](const AlikeRoutes& routes) { check.add(routes); });
     result.findings = check.finish();
     result.routes = check.routes_seen();
   } catch (const Refusal& failure) {

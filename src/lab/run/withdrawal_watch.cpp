@@ -116,7 +116,7 @@ Findings WithdrawalWatch::search_table(RouterIndex router, const std::vector<Ban
                                        const Loss& loss) const {
   const Scenario& scenario = exchange_.scenario();
   Findings findings;
-  exchange_.fleet().make(router).read_table(router, [&](const RouteGroup& routes) {
+  exchange_.fleet().make(router).read_table(router, [&](const AlikeRoutes& routes) {
     if (!is_banned(bans, routes.neighbor, routes.path)) return;
     for_each_prefix(routes.family, routes.prefixes, [&](unsigned length, Bytes address) {
       findings.add(Flaw::late_withdrawal, [&] {

@@ -36,8 +36,8 @@ Findings check(const ScenarioText& text, RouterIndex router, const std::vector<R
     std::vector<Asn> path;
     path.reserve(route.path.size());
     for (const auto asn : route.path) path.push_back(Asn{asn});
-    const RouteGroup group{prefix.family(), route.from ? router_id(*route.from) : RouterId{}, path,
-                           nlri};
+    const AlikeRoutes group{prefix.family(), route.from ? router_id(*route.from) : RouterId{}, path,
+                            nlri};
     checker.add(group);
     paths.add(group);
     digest += digests.of(group);

@@ -8,13 +8,13 @@
 namespace kestrel::lab {
 
 // Installed routes that differ only in their prefixes, as a router reports them.
-struct RouteGroup {
+struct AlikeRoutes {
   Family family = Family::ipv4;
   RouterId neighbor{};  // 0 for the router's own, and for its feeder's
   std::span<const Asn> path;
   Bytes prefixes;  // in BGP's NLRI form
 };
 
-using RouteSink = std::function<void(const RouteGroup&)>;
+using RouteSink = std::function<void(const AlikeRoutes&)>;
 
 }  // namespace kestrel::lab
