@@ -6,7 +6,8 @@ from pathlib import Path
 
 from harness.kestrel import Kestrel
 from harness.network import Network
-from harness.peers.bird_daemon import ONLY_TROUBLE, bird_config, reconfigure_bird, start_bird
+from harness.peers.bird_daemon import (ONLY_TROUBLE, bird_config, bird_session, reconfigure_bird,
+                                       start_bird)
 from harness.peers.frr_suite import start_frr_suite
 from harness.router import Router
 from harness.speaker import Speaker
@@ -83,14 +84,12 @@ class BirdSubject(Subject):
             for provider, cost in self.costs.items())
         distant: dict[object, str] = {
             each: f"multihop; source address {each.cable.near.ipv4};" for each in self.costs}
-        sessions = "".join(f"""
-            protocol bgp {{
-                local as {OWN_ASN}; neighbor {provider.address} as {provider.asn};
-                bfd on; connect delay time 1; connect retry time 2;
-                {distant.get(provider, "")}
-                ipv4 {{ import all; export none; }};
-                ipv6 {{ import all; export none; }};
-            }}""" for provider in self.providers)
+        options = "bfd on; connect delay time 1; connect retry time 2; "
+        channel = "import all; export none;"
+        sessions = "".join(
+            bird_session(OWN_ASN, provider.address, provider.asn,
+                         options + distant.get(provider, ""), ipv4=channel, ipv6=channel)
+            for provider in self.providers)
         merging = "merge paths;" if self.shares else ""
         return bird_config(self.host, f"""
             protocol kernel {{ scan time 3600; {merging} ipv4 {{ export all; }}; }}

@@ -34,9 +34,9 @@ class Scene(Border):
         self.runs = origins.generated(SIZE, version)
         self.cut = [run for run in self.runs if run.origin % 2 == 0]
         self.spared = [run for run in self.runs if run.origin % 2 == 1]
-        self.colleague = Speaker(network, 64500)
+        self.internal = Speaker(network, 64500)
         if not has_backup:
-            self.colleague.attach(self.kestrel, None)
+            self.internal.attach(self.kestrel, None)
         if next_hop:
             self.host.ip(f"route add {next_hop} via {self.first.address}")
             self.kestrel.neighbors[0]["import"] = "distant"
@@ -45,8 +45,8 @@ class Scene(Border):
         if has_backup:
             self.offer(self.second, self.runs, 64502, 7, 7)
         else:
-            self.colleague.connect(self.kestrel)
-            end_table(self.colleague)
+            self.internal.connect(self.kestrel)
+            end_table(self.internal)
         self.offer(self.first, self.cut, 64501, 100)
         self.offer(self.first, self.spared, 64501, 101)
         self.wait_forwarding({self.first: self.runs})
@@ -143,17 +143,17 @@ def test_the_hosts_own_connections_move_with_a_latch(network: Network, version: 
 
 
 @BOTH_FAMILIES
-def test_without_a_backup_they_move_to_a_colleague_alike(network: Network, version: int) -> None:
+def test_without_a_backup_they_move_to_ibgp_alike(network: Network, version: int) -> None:
     scene = Scene(network, version, has_backup=False)
-    table = origins.announcements(scene.colleague, scene.runs, lambda _: [64502])
-    with scene.after_one_round_of_writes(scene.colleague, table, SIZE):
-        wait_equal(lambda: scene.gateways(scene.runs), {scene.colleague.host.address(version)})
-    scene.wait_forwarding({scene.colleague: scene.runs})
+    table = origins.announcements(scene.internal, scene.runs, lambda _: [64502])
+    with scene.after_one_round_of_writes(scene.internal, table, SIZE):
+        wait_equal(lambda: scene.gateways(scene.runs), {scene.internal.host.address(version)})
+    scene.wait_forwarding({scene.internal: scene.runs})
 
 
 @pytest.mark.parametrize("loses_session", [False, True])
-def test_routes_that_no_colleague_replaces_are_removed(network: Network,
-                                                       loses_session: bool) -> None:
+def test_routes_that_no_ibgp_route_replaces_are_removed(network: Network,
+                                                        loses_session: bool) -> None:
     scene = Scene(network, has_backup=False)
     if loses_session:
         scene.first.disconnect()

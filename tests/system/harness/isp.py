@@ -44,7 +44,7 @@ class Outage(NamedTuple):
 
 class FullIsp(Borders):
     """Both transits have the whole table, and speak standard BGP. Each has the shorter path to a
-    third of it, for which the other's border therefore offers its colleagues no backup."""
+    third of it, for which the other's border therefore offers the others no backup."""
 
     NAMES = ("transit-a", "transit-b")
 
