@@ -37,7 +37,8 @@ class Installer {
   // For loose prefixes, in place of any that they have. Their routes do not change, though their
   // offers' ids may.
   void set_label(PrefixGroup group, Label label);
-  // The same holds as the routes for which a catalog was cut, after they came, take its name.
+  // Gives routes that were in the table first the name of the catalog that was cut for them. They
+  // do not change either.
   void name_offers(const Catalog& catalog);
   // The state counts in every decision from now on. Then sweep() must visit each page, and
   // end_sweep() be called.

@@ -42,7 +42,8 @@ void Installer::spill(Catalog& catalog, Whereabouts some, PrefixId row) {
   });
 }
 
-// No route changes, but for a sweep that may have passed the rows and not the catalog.
+// No route changes. But a sweep may have passed the new rows and not yet the catalog, so they are
+// swept here.
 void Installer::spill_alike(Catalog& catalog, const Whereabouts& alike, RowRef bundle,
                             PrefixGroup rows) {
   const EntrySet entries = alike.entries();

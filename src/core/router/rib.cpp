@@ -5,7 +5,8 @@
 namespace kestrel {
 namespace {
 
-// A catalog outlasts its routes for two of these, so that it need not be fetched again after a cut.
+// A catalog outlasts its routes for two such intervals, so that it need not be fetched again after
+// a cut.
 constexpr Duration drop_interval = Seconds{60};
 
 }  // namespace

@@ -8,7 +8,7 @@
 namespace kestrel {
 namespace {
 
-// A twin's homes are searched one by one.
+// A twin's homes are searched one by one, so one neighbor must not be able to add many.
 constexpr std::ptrdiff_t most_homes_from_a_source = 64;
 
 // Starts loading what becoming a twin reads. Each load needs the one before it.
@@ -69,7 +69,8 @@ bool has_room_for_catalogs(const Table& table) {
 
 std::expected<Catalog*, ShelvingFault> shelve(Table& table, const CatalogBody& body, Slot from,
                                               std::vector<PrefixIndex::Repeat>& repeats) {
-  // Import knows a default route by its id, which a twin's place is not.
+  // A default route must stay loose: import recognizes it by its prefix id, and a twin is routed at
+  // another place.
   if (body.has_default_route || !has_room_for_catalogs(table)) {
     return std::unexpected(ShelvingFault::unwelcome);
   }
