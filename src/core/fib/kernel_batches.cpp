@@ -21,7 +21,7 @@ constexpr std::size_t groups_in_a_slice = 256;
 bool KernelTable::has_room() const { return flights_.size() < batches_in_flight; }
 
 KernelBatch KernelTable::take_batch() {
-  if (latches_.tip_what_is_ready(config_.smallest_branch)) reassess_broken();
+  tip_latches();
   // A batch of their own, so that their outcome does not wait for the removal of routes.
   KernelBatch batch{.nexthops = pool_.take_failovers()};
   if (!batch.empty()) {

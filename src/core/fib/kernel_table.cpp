@@ -369,9 +369,14 @@ PrefixMask KernelTable::broken_in(const Page& page) const {
   return broken;
 }
 
+// A walk of the kernel's table takes as long as writing a 32nd of it, which is a branch.
+void KernelTable::tip_latches() {
+  if (latches_.tip_what_is_ready(config_.smallest_branch, branches_.smallest())) reassess_broken();
+}
+
 Instant KernelTable::advance(Instant now) {
   if (branches_.advance(now)) reassess_all();
-  if (latches_.tip_what_is_ready(config_.smallest_branch)) reassess_broken();
+  tip_latches();
   if (latches_.advance(now)) reassess_broken();
   const auto assess_page = [&](PageId page) {
     assess({page, thorough_walks_owed_ > 0 ? ~PrefixMask{0} : broken_in(at(page))});

@@ -139,6 +139,7 @@ class KernelTable : public TableObserver {
   void reassess_all();
   void reassess_broken();
   [[nodiscard]] PrefixMask broken_in(const Page& page) const;
+  void tip_latches();
   void follow_resolver();
   void survey_own_links();
   void rewrite_all();

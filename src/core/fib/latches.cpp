@@ -7,8 +7,10 @@ namespace {
 
 // An internal neighbor's hold on loss, and time for a table to go there and back.
 constexpr Duration longest_postponement = Seconds{2};
-// Of the smallest branch. A tip costs the kernel as much as about a hundred routes.
+// Of the smallest branch. Tipping a group costs the kernel as much as about a hundred routes.
 constexpr std::size_t share_worth_a_tip = 8;
+// Longer than the gaps in a stream of UPDATEs.
+constexpr Duration lull = Milliseconds{100};
 
 }  // namespace
 
@@ -47,24 +49,27 @@ void Latches::has_left(PathId path, Fate fate) {
     tallies_.erase(path);
 }
 
-bool Latches::tip_what_is_ready(std::size_t smallest_branch) {
+bool Latches::tip_what_is_ready(std::size_t smallest_branch, std::size_t worth_a_walk) {
   bool must_reassess = false;
   for (auto& [path, tally] : tallies_) {
     const std::size_t commonest = tally.commonest_hop();
     const std::size_t moved = tally.routes.at(commonest);
-    const bool is_worth_it = moved * share_worth_a_tip >= smallest_branch &&
-                             3 * moved > 2 * pool_.users(path) &&
-                             pool_.can_tip(path, tally.hops.at(commonest));
+    const bool walks = pool_.is_latched_without_backup(path);
+    const bool is_worth_it =
+        (walks ? moved >= worth_a_walk : moved * share_worth_a_tip >= smallest_branch) &&
+        3 * moved > 2 * pool_.users(path) && pool_.can_tip(path, tally.hops.at(commonest));
     const bool is_ready = is_worth_it && moved == pool_.users(path);
-    const std::size_t before = std::exchange(tally.clears_for, is_worth_it ? commonest : 0);
+    const bool is_growing = tally.grows_until != never || moved > tally.most_moved;
+    const bool clears = is_worth_it && !(walks && is_growing);
+    const std::size_t before = std::exchange(tally.clears_for, clears ? commonest : 0);
     if (is_ready) {
       pool_.tip(path, tally.hops.at(commonest));
-    } else if (is_worth_it && before != commonest) {
+    } else if (clears && before != commonest) {
       pool_.close(path);
       must_reassess = true;
     }
     if (tally.routes.at(std::to_underlying(Fate::is_dropped)) >= smallest_branch &&
-        tally.postponed_until == never && pool_.is_latched_without_backup(path))
+        tally.postponed_until == never && walks)
       tally.postpones = true;
   }
   return must_reassess;
@@ -73,13 +78,19 @@ bool Latches::tip_what_is_ready(std::size_t smallest_branch) {
 bool Latches::advance(Instant now) {
   bool must_reassess = false;
   for (auto& [path, tally] : tallies_) {
+    const std::size_t moved = tally.routes.at(tally.commonest_hop());
+    if (moved > tally.most_moved && pool_.is_latched_without_backup(path)) {
+      tally.most_moved = moved;
+      tally.grows_until = now + lull;
+    }
+    if (now >= tally.grows_until) tally.grows_until = never;
     if (!tally.postpones) continue;
     tally.postponed_until = std::min(tally.postponed_until, now + longest_postponement);
     if (now < tally.postponed_until) continue;
     tally.postpones = false;
     pool_.close(path);
     // With its neighbor gone and nothing on the way, the routes can go along with their object.
-    if (tally.routes.at(tally.commonest_hop()) == 0) pool_.drop_if_stranded(path);
+    if (moved == 0) pool_.drop_if_stranded(path);
     must_reassess = true;
   }
   return must_reassess;
@@ -102,6 +113,7 @@ bool Latches::postpones_removals(PathId path) const {
 Instant Latches::deadline() const {
   Instant earliest = never;
   for (const auto& [path, tally] : tallies_) {
+    earliest = std::min(earliest, tally.grows_until);
     if (tally.postpones) earliest = std::min(earliest, tally.postponed_until);
   }
   return earliest;

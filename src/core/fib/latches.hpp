@@ -13,8 +13,11 @@ namespace kestrel {
 // sent all of them to one next hop. So no route moves before the table has moved it.
 //
 // When two thirds have gone one way, the others *block* the tip, and are written elsewhere first.
-// When a path without a backup loses many routes at once, their removal waits for a while, since an
-// internal neighbor is likely to offer them all, and one request can then move them.
+//
+// When a path without a backup loses many routes at once, their removal waits for a while, since
+// they may well be offered again, and one request can then move them. Linux walks its table for
+// that request, and all else waits. So it is made only for many routes, and none is taken off the
+// latch while more are still moving: those would be corrected only after the walk.
 class Latches {
  public:
   // Where the table has sent a route. The values after these index a path's next hops.
@@ -30,7 +33,7 @@ class Latches {
   void has_left(PathId path, Fate fate);
 
   // These return whether the routes of paths that are not whole must be looked at again.
-  bool tip_what_is_ready(std::size_t smallest_branch);
+  bool tip_what_is_ready(std::size_t smallest_branch, std::size_t worth_a_walk);
   bool advance(Instant now);
 
   [[nodiscard]] bool is_clearing(PathId path) const;
@@ -48,6 +51,8 @@ class Latches {
     std::size_t clears_for = 0;  // the fate of the two thirds
     bool postpones = false;      // removals
     Instant postponed_until = never;
+    std::size_t most_moved = 0;  // so far, if it has no backup
+    Instant grows_until = never;
 
     [[nodiscard]] std::size_t commonest_hop() const;
   };

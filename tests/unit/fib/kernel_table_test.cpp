@@ -511,6 +511,11 @@ class RouterWithoutBackups : public Router {
   void work_without_time_passing() {
     while (submit() || !submitted.empty()) complete();
   }
+  [[nodiscard]] bool is_writing(PrefixId id) const {
+    return std::ranges::any_of(submitted, [&](const KernelBatch& batch) {
+      return std::ranges::count(batch.routes, table.prefixes.prefix(id), &RouteRequest::prefix) > 0;
+    });
+  }
 };
 
 TEST(KernelTable, LostRoutesLingerOnlyIfNoCoveringRouteCouldTakeTheirPackets) {
@@ -528,6 +533,40 @@ TEST(KernelTable, LostRoutesLingerOnlyIfNoCoveringRouteCouldTakeTheirPackets) {
     router.work_without_time_passing();
     EXPECT_THAT(router.kernel.routes, IsEmpty());
   }
+}
+
+TEST(KernelTable, ALatchGetsAnotherGatewayOnlyForManyRoutes) {
+  for (const PrefixId moved : {150, 250}) {
+    RouterWithoutBackups router{250};
+    router.settle();
+    router.offer(3, moved, 250, false);
+    router.settle();
+    router.offer(1, 0, moved);
+    router.settle();
+    EXPECT_EQ(router.forwarding(0), "10.0.0.1");
+    EXPECT_EQ(router.kernel.changed_gateways, moved < 200 ? 0 : 1);
+  }
+}
+
+TEST(KernelTable, NoRouteIsTakenOffALatchWithoutABackupWhileMoreAreMoving) {
+  RouterWithoutBackups router{0};
+  router.settle();
+  const auto walk_and_submit = [&] {
+    for (int slices = 0; slices < 20; ++slices) router.fib.advance(router.now);
+    router.submit();
+  };
+  for (const PrefixId moved : {6000, 6100}) {
+    router.offer(1, 0, moved);
+    walk_and_submit();
+    router.now += 90ms;
+  }
+  EXPECT_FALSE(router.is_writing(6399));
+  router.now += 20ms;
+  walk_and_submit();
+  EXPECT_TRUE(router.is_writing(6399));
+  router.settle();
+  EXPECT_EQ(router.kernel.changed_gateways, 1);
+  EXPECT_EQ(router.forwarding(6399), "10.0.0.2");
 }
 
 }  // namespace

@@ -69,6 +69,7 @@ class ModelKernel {
   std::set<Prefix> refused_prefixes;
   std::set<Address> refused_gateways;
   bool refuses_groups = false;
+  unsigned changed_gateways = 0;  // each costs Linux a walk of its table
 
  private:
   int apply(const NexthopRequest& request) {
@@ -76,6 +77,7 @@ class ModelKernel {
       remove_nexthop(request.id);
     } else if (request.action == NexthopRequest::Action::set_gateway) {
       if (refused_gateways.contains(request.gateway.address)) return ENETDOWN;
+      changed_gateways += gateways.count(request.id);
       gateways[request.id] = request.gateway.address;
     } else {
       std::vector<NexthopId> members = request.sharers;
