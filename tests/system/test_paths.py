@@ -104,14 +104,14 @@ def test_multipath_is_planned_and_reloaded_without_a_reset(network: Network) -> 
     border.first.announce(PREFIX, "198.51.100.0/24")
     border.second.announce(PREFIX)
     wait_equal(lambda: len(reasons(kestrel, PREFIX)), 2)
-    for setting, sharers in ((2, [border.first, border.second]), (1, [border.first])):
+    for setting, ecmp_set in ((2, [border.first, border.second]), (1, [border.first])):
         kestrel.more_config = f"[fib]\nmultipath = {setting}"
         kestrel.write_config()
         in_kernel, total = kestrel.query("plan")
         assert (total["moved"], in_kernel["shared_differently"]) == (0, 1)
         assert "shared differently" in kestrel.ctl("plan")
         kestrel.reload()
-        wait_shared(border.host, PREFIX, *sharers)
+        wait_shared(border.host, PREFIX, *ecmp_set)
         assert kestrel.ctl("plan") == "No session or route would change.\n"
     kestrel.assert_never_reset(border.first, border.second)
 

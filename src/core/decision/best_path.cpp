@@ -210,11 +210,11 @@ bool lead_to_one_router(Sources sources, Offer one, Offer other) {
 }
 
 template <typename Offers>
-Columns sharers_of(Sources sources, const Offers& offers, Column best, unsigned most) {
+Columns ecmp_set_of(Sources sources, const Offers& offers, Column best, unsigned most) {
   if (best == no_column) return {};
-  Columns sharers{best};
+  Columns ecmp_set{best};
   if (most == 1 || offers[best].source() == local_slot || offers[best].assessment().discards)
-    return sharers;
+    return ecmp_set;
   Columns equals;
   for (Column column = 0; column < offers.size(); ++column) {
     if (column == best || !offers.has(column)) continue;
@@ -231,13 +231,13 @@ Columns sharers_of(Sources sources, const Offers& offers, Column best, unsigned 
     return compare_after_med(sources, offers[one], offers[other]).is_won();
   });
   for (const Column column : equals) {
-    const auto is_same_router = [&](Column sharer) {
-      return lead_to_one_router(sources, offers[sharer], offers[column]);
+    const auto is_same_router = [&](Column member) {
+      return lead_to_one_router(sources, offers[member], offers[column]);
     };
-    if (sharers.size() < most && std::ranges::none_of(sharers, is_same_router))
-      sharers.push_back(column);
+    if (ecmp_set.size() < most && std::ranges::none_of(ecmp_set, is_same_router))
+      ecmp_set.push_back(column);
   }
-  return sharers;
+  return ecmp_set;
 }
 
 // Notes what MEDs may do to two offers that are tied before them. Returns whether `other` wins.
@@ -354,13 +354,13 @@ Column revise_best(const Table& table, const RoutePage& page, RowIndex row, Colu
   return choose_best(table, page.offers(row));
 }
 
-Columns choose_sharers(const Table& table, OfferIds offers, Column best, unsigned most) {
-  return sharers_of(table.sources, StoredOffers{table.offers, offers}, best, most);
+Columns choose_ecmp_set(const Table& table, OfferIds offers, Column best, unsigned most) {
+  return ecmp_set_of(table.sources, StoredOffers{table.offers, offers}, best, most);
 }
 
-Columns choose_sharers(std::span<const Offer> offers, std::span<const Source> sources, Column best,
-                       unsigned most) {
-  return sharers_of(sources, UnstoredOffers{offers}, best, most);
+Columns choose_ecmp_set(std::span<const Offer> offers, std::span<const Source> sources, Column best,
+                        unsigned most) {
+  return ecmp_set_of(sources, UnstoredOffers{offers}, best, most);
 }
 
 DecisionStep step_lost_at(const Table& table, OfferIds ids, Column best, Column loser) {

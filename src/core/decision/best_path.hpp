@@ -65,10 +65,10 @@ class Ranking {
 
 // The offers that share the traffic, at most `most`: the installed one, and then those that lose to
 // it on a tie-breaker alone, in the decision's order.
-Columns choose_sharers(const Table& table, OfferIds offers, Column best, unsigned most);
+Columns choose_ecmp_set(const Table& table, OfferIds offers, Column best, unsigned most);
 // The same for offers that are in no table, by their indexes.
-Columns choose_sharers(std::span<const Offer> offers, std::span<const Source> sources, Column best,
-                       unsigned most);
+Columns choose_ecmp_set(std::span<const Offer> offers, std::span<const Source> sources, Column best,
+                        unsigned most);
 
 // Where an offer stands in the Ranking.
 struct Precedence {

@@ -71,7 +71,7 @@ std::vector<Branches::Sample> Branches::take_samples(std::size_t stride) const {
     const std::optional<Route> best = choice.forwarded();
     if (!best) continue;
     Sample& sample = samples.emplace_back(id);
-    if (!is_forwardable(*best) || choice.sharers(config_.multipath).size() > 1) continue;
+    if (!is_forwardable(*best) || choice.ecmp_set(config_.multipath).size() > 1) continue;
     const std::optional<Route> backup = forwardable_backup(choice, config_.multipath);
     sample.lineage = lineage_of(*best, backup);
     sample.has_backup = backup.has_value();

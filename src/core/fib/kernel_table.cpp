@@ -128,7 +128,8 @@ void KernelTable::follow_resolver() {
   for (const Slot source : affected) events_.resolution_changed(source);
 }
 
-// A route that names its gateway goes without a word with its link's last IPv4 address.
+// When a link loses its last IPv4 address, Linux silently removes the routes that name a gateway on
+// it.
 void KernelTable::address_removed() {
   follow_source_addresses();
   if (pool_.lose_inline_gateways()) reassess_broken();
@@ -225,7 +226,7 @@ OfferedHop KernelTable::next_hop_of(Route route) {
 
 OfferedHops KernelTable::wanted_hops(const Choice& choice) const {
   OfferedHops hops;
-  for (const Route route : choice.sharers(config_.multipath)) hops.push_back(next_hop_of(route));
+  for (const Route route : choice.ecmp_set(config_.multipath)) hops.push_back(next_hop_of(route));
   return hops;
 }
 

@@ -18,15 +18,15 @@ bool is_among(const OfferedHops& hops, const OfferedHop& hop) {
 
 }  // namespace
 
-PathId NexthopPool::path_for(const OfferedHops& sharers, const std::optional<OfferedHop>& backup,
+PathId NexthopPool::path_for(const OfferedHops& ecmp_set, const std::optional<OfferedHop>& backup,
                              Branch branch) {
-  const std::shared_ptr<Hop> best = hop_for(sharers.front());
+  const std::shared_ptr<Hop> best = hop_for(ecmp_set.front());
   if (!best) return PathId::none;
-  const Slot payer = payer_among(sharers, backup);
+  const Slot payer = payer_among(ecmp_set, backup);
   const bool may_add_group = has_room(spending_[payer].groups, most_groups);
-  Team hops = team_for(best, sharers, backup, may_add_group);
+  Team hops = team_for(best, ecmp_set, backup, may_add_group);
   const bool is_as_wanted = !hops.is_inline && hops.all.size() == (backup ? 2 : 1);
-  hops.branch = is_as_wanted && sharers.size() == 1 ? branch : Branch::none;
+  hops.branch = is_as_wanted && ecmp_set.size() == 1 ? branch : Branch::none;
   const auto is_new = [&] { return !path_ids_.contains(hops); };
   if (hops.branch != Branch::none && is_new() && !has_room(latched_.size(), most_latches))
     hops.branch = Branch::none;
@@ -36,7 +36,7 @@ PathId NexthopPool::path_for(const OfferedHops& sharers, const std::optional<Off
 }
 
 NexthopPool::Team NexthopPool::team_for(const std::shared_ptr<Hop>& best,
-                                        const OfferedHops& sharers,
+                                        const OfferedHops& ecmp_set,
                                         const std::optional<OfferedHop>& backup,
                                         bool may_add_hops) {
   Team hops{{best}, 1, Branch::none, best->alone == no_nexthop};
@@ -48,17 +48,18 @@ NexthopPool::Team NexthopPool::team_for(const std::shared_ptr<Hop>& best,
     if (auto hop = refused_.contains(name) ? nullptr : hop_for(name))
       hops.all.push_back(std::move(hop));
   };
-  std::for_each(sharers.begin() + 1, sharers.end(), enlist);
+  std::for_each(ecmp_set.begin() + 1, ecmp_set.end(), enlist);
   std::ranges::sort(hops.all, {}, &Hop::name);
-  hops.sharer_count = hops.all.size();
+  hops.ecmp_size = hops.all.size();
   if (backup) enlist(*backup);
   return hops;
 }
 
 // The neighbor with the most next hops, since it is the one that multiplies the groups.
-Slot NexthopPool::payer_among(const OfferedHops& sharers, const std::optional<OfferedHop>& backup) {
+Slot NexthopPool::payer_among(const OfferedHops& ecmp_set,
+                              const std::optional<OfferedHop>& backup) {
   const auto hops_of = [this](const OfferedHop& hop) { return spending_[hop.source].hops; };
-  const OfferedHop& most = *std::ranges::max_element(sharers, {}, hops_of);
+  const OfferedHop& most = *std::ranges::max_element(ecmp_set, {}, hops_of);
   return backup && hops_of(*backup) > hops_of(most) ? backup->source : most.source;
 }
 
@@ -109,7 +110,8 @@ bool NexthopPool::has_room(std::size_t used, std::size_t most) {
   return used < most;
 }
 
-// Only at half, so that a full budget does not cost a walk of the table for each change.
+// Routes that a budget held back are retried only once it is half free, or each change would cost a
+// walk of the table.
 void NexthopPool::note_room(std::size_t used, std::size_t most) {
   if (used == most / 2) has_room_again_ |= std::exchange(has_denied_, false);
 }
@@ -146,7 +148,7 @@ bool NexthopPool::is_whole(PathId id) const {
 bool NexthopPool::leads_to(PathId id, const OfferedHops& wanted) const {
   const auto is_wanted = [&](const auto& hop) { return hop->alive && is_among(wanted, hop->name); };
   return id > PathId::unreachable && at(id).alive && at(id).tip == Tip::none &&
-         std::ranges::all_of(at(id).hops.sharers(), is_wanted);
+         std::ranges::all_of(at(id).hops.ecmp_set(), is_wanted);
 }
 
 bool NexthopPool::fell_back_to(PathId id, const OfferedHops& wanted) const {
@@ -154,17 +156,17 @@ bool NexthopPool::fell_back_to(PathId id, const OfferedHops& wanted) const {
   const Hop* backup = hops.backup();
   const bool wants_backup = backup != nullptr && backup->alive && is_among(wanted, backup->name);
   if (at(id).alive && at(id).tip == Tip::done) return wants_backup;
-  if (!at(id).alive || std::ranges::all_of(hops.sharers(), is_alive)) return false;
+  if (!at(id).alive || std::ranges::all_of(hops.ecmp_set(), is_alive)) return false;
   const auto is_wanted_or_gone = [&](const auto& hop) {
     return hop->alive ? is_among(wanted, hop->name) : !leaving_.contains(hop->member);
   };
-  return std::ranges::all_of(hops.sharers(), is_wanted_or_gone) &&
-         (wants_backup || std::ranges::any_of(hops.sharers(), is_alive));
+  return std::ranges::all_of(hops.ecmp_set(), is_wanted_or_gone) &&
+         (wants_backup || std::ranges::any_of(hops.ecmp_set(), is_alive));
 }
 
 bool NexthopPool::is_worth_replacing(PathId id) const {
   return id > PathId::unreachable &&
-         !(at(id).alive && std::ranges::all_of(at(id).hops.sharers(), is_alive));
+         !(at(id).alive && std::ranges::all_of(at(id).hops.ecmp_set(), is_alive));
 }
 
 void NexthopPool::lose_source(Slot source) {
@@ -260,7 +262,7 @@ bool NexthopPool::note_outcome(const NexthopRequest& request, bool refused) {
   if (!refused) return confirm_tip(request);
   if (is_whole_group(request.id)) {
     const Team& hops = at(group_with(request.id)).hops;
-    const std::size_t blameless = hops.sharer_count == 1 ? 1 : 0;
+    const std::size_t blameless = hops.ecmp_size == 1 ? 1 : 0;
     for (const auto& hop : hops.all | std::views::drop(blameless)) refused_.insert(hop->name);
   }
   return lose_object(request.id);
@@ -370,8 +372,8 @@ std::vector<NexthopRequest> NexthopPool::take_requests() {
 
 NexthopRequest NexthopPool::group_request(const Path& path) {
   NexthopRequest request{.action = set_group, .id = path.object, .latch = path.latch};
-  for (const std::shared_ptr<Hop>& hop : path.hops.sharers())
-    request.sharers.push_back(hop->member);
+  for (const std::shared_ptr<Hop>& hop : path.hops.ecmp_set())
+    request.ecmp_set.push_back(hop->member);
   if (const Hop* backup = path.hops.backup()) request.backup = backup->member;
   return request;
 }

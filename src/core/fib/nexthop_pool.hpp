@@ -47,7 +47,7 @@ class NexthopPool {
   void take_ids_from(NexthopRange range) { ids_ = NexthopIds{range}; }
 
   // `none` if the first does not resolve. Retain the path before the next collect().
-  PathId path_for(const OfferedHops& sharers, const std::optional<OfferedHop>& backup,
+  PathId path_for(const OfferedHops& ecmp_set, const std::optional<OfferedHop>& backup,
                   Branch branch);
   void retain(PathId id) { ++at(id).users; }
   void release(PathId id);
@@ -59,7 +59,7 @@ class NexthopPool {
   [[nodiscard]] bool holds_routes(PathId id) const;
   // Whether it is open, and has lost nothing, not even its backup.
   [[nodiscard]] bool is_whole(PathId id) const;
-  // Whether the path has all its sharers, and they are among these.
+  // Whether the path has all its ECMP members, and they are among these.
   [[nodiscard]] bool leads_to(PathId id, const OfferedHops& wanted) const;
   // Whether it has lost next hops, and the kernel is known to have moved their traffic to these.
   [[nodiscard]] bool fell_back_to(PathId id, const OfferedHops& wanted) const;
@@ -115,21 +115,21 @@ class NexthopPool {
   };
   struct Team {
     boost::container::small_vector<std::shared_ptr<Hop>, 2>
-        all;  // the sharers, sorted, then a backup
-    std::size_t sharer_count = 0;
+        all;  // the ECMP members, sorted, then a backup
+    std::size_t ecmp_size = 0;
     Branch branch = Branch::none;
     bool is_inline = false;
 
-    [[nodiscard]] std::span<const std::shared_ptr<Hop>> sharers() const {
-      return {all.data(), sharer_count};
+    [[nodiscard]] std::span<const std::shared_ptr<Hop>> ecmp_set() const {
+      return {all.data(), ecmp_size};
     }
     [[nodiscard]] const Hop* backup() const {
-      return all.size() > sharer_count ? all.back().get() : nullptr;
+      return all.size() > ecmp_size ? all.back().get() : nullptr;
     }
     [[nodiscard]] bool is_group() const { return all.size() > 1; }
     bool operator<(const Team& other) const {
-      return std::tie(sharer_count, branch, is_inline, all) <
-             std::tie(other.sharer_count, other.branch, other.is_inline, other.all);
+      return std::tie(ecmp_size, branch, is_inline, all) <
+             std::tie(other.ecmp_size, other.branch, other.is_inline, other.all);
     }
   };
   enum class Tip : std::uint8_t { none, asked, done };
@@ -153,9 +153,9 @@ class NexthopPool {
   [[nodiscard]] Path& at(PathId id) { return paths_[std::to_underlying(id)]; }
   [[nodiscard]] const Path& at(PathId id) const { return paths_[std::to_underlying(id)]; }
   std::shared_ptr<Hop> hop_for(const OfferedHop& name);
-  Team team_for(const std::shared_ptr<Hop>& best, const OfferedHops& sharers,
+  Team team_for(const std::shared_ptr<Hop>& best, const OfferedHops& ecmp_set,
                 const std::optional<OfferedHop>& backup, bool may_add_hops);
-  Slot payer_among(const OfferedHops& sharers, const std::optional<OfferedHop>& backup);
+  Slot payer_among(const OfferedHops& ecmp_set, const std::optional<OfferedHop>& backup);
   PathId add_path(const Team& hops, Slot payer);
   bool has_room(std::size_t used, std::size_t most);
   void note_room(std::size_t used, std::size_t most);

@@ -30,9 +30,9 @@ struct NexthopRequest {
   Action action = Action::remove;
   NexthopId id{};
   Gateway gateway;
-  std::vector<NexthopId> sharers;  // of a group's traffic, evenly
-  NexthopId backup{};              // if there is one, it takes over when the last of them has gone
-  NexthopId latch{};               // if there is one, the backup also takes over when it has gone
+  std::vector<NexthopId> ecmp_set;  // of a group's traffic, evenly
+  NexthopId backup{};               // if there is one, it takes over when the last of them has gone
+  NexthopId latch{};                // if there is one, the backup also takes over when it has gone
 };
 
 struct RouteRequest {

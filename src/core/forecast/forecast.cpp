@@ -181,9 +181,9 @@ void Forecast::count_sharing(const Choice& live, PrefixMask prefixes, Slot winne
   if (most_before == 1 && most_after == 1) return;
   const auto best = std::ranges::find(offers_, winner, &Offer::source) - offers_.begin();
   const Columns after =
-      choose_sharers(offers_, after_.sources(), static_cast<Column>(best), most_after);
+      choose_ecmp_set(offers_, after_.sources(), static_cast<Column>(best), most_after);
   const auto source_at = [&](Column column) { return offers_[column].source(); };
-  if (!std::ranges::equal(live.sharers(most_before), after, {}, &Route::slot, source_at)) {
+  if (!std::ranges::equal(live.ecmp_set(most_before), after, {}, &Route::slot, source_at)) {
     shared_differently_ += count_bits(prefixes);
   }
 }

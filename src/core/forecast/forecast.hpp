@@ -43,7 +43,7 @@ class Forecast {
   void add(const Sample& sample);
 
   [[nodiscard]] const Tally& routes() const { return routes_; }
-  // Prefixes whose installed route stays with its neighbor, while other sharers come or go.
+  // Prefixes whose installed route stays with its neighbor, while other ECMP members come or go.
   [[nodiscard]] std::size_t shared_differently() const { return shared_differently_; }
   [[nodiscard]] NeighborTally tally(const SessionFate& fate) const;
 

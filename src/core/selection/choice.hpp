@@ -32,15 +32,15 @@ class Choice {
     return routes;
   }
   // The equally good routes that share the traffic, at most `most`. The installed one is first.
-  [[nodiscard]] Routes sharers(unsigned most) const {
+  [[nodiscard]] Routes ecmp_set(unsigned most) const {
     Routes routes;
     for (const Column column : sharing_columns(most)) routes.push_back(route_at(column));
     return routes;
   }
   // What would be installed without those.
-  [[nodiscard]] std::optional<Route> backup(unsigned most_sharers = 1) const {
+  [[nodiscard]] std::optional<Route> backup(unsigned most_paths = 1) const {
     if (!installed()) return std::nullopt;
-    const Columns taken = sharing_columns(most_sharers);
+    const Columns taken = sharing_columns(most_paths);
     return route_in(choose_best_without(*table_, offers(), {taken.data(), taken.size()}));
   }
 
@@ -101,7 +101,7 @@ class Choice {
   }
   [[nodiscard]] Column column_of(Slot source) const;
   [[nodiscard]] Columns sharing_columns(unsigned most) const {
-    return choose_sharers(*table_, offers(), best_, most);
+    return choose_ecmp_set(*table_, offers(), best_, most);
   }
   [[nodiscard]] Delivery delivery(Slot recipient) const {
     return has_state() ? page().delivery(state_.row, bank_of(recipient)) : Delivery{};

@@ -37,7 +37,7 @@ rtmsg& start_route(Netlink& netlink, std::uint16_t type, std::uint16_t flags,
 
 // A resilient group deals out its buckets by weight, and again when a member goes, by our request
 // or with its link's carrier. A lone bucket goes to the member at which the running weight reaches
-// half. So a backup gets none beside the sharers, or beside both a sharer and its latch.
+// half. So a backup gets none beside the ECMP members, or beside both a member and its latch.
 // The latch gets the bucket, since a connected socket keeps its route until that object is freed.
 std::vector<nexthop_grp> members_of(const NexthopRequest& group) {
   const auto member = [](NexthopId id, std::uint8_t weight) {
@@ -45,10 +45,10 @@ std::vector<nexthop_grp> members_of(const NexthopRequest& group) {
                        .weight = static_cast<std::uint8_t>(weight - 1)};
   };
   if (group.latch != no_nexthop)
-    return {member(group.sharers.front(), 2), member(group.latch, 3), member(group.backup, 4)};
+    return {member(group.ecmp_set.front(), 2), member(group.latch, 3), member(group.backup, 4)};
   std::vector<nexthop_grp> members;
-  members.reserve(group.sharers.size() + 1);
-  for (const NexthopId id : group.sharers) members.push_back(member(id, 255));
+  members.reserve(group.ecmp_set.size() + 1);
+  for (const NexthopId id : group.ecmp_set) members.push_back(member(id, 255));
   if (group.backup != no_nexthop) members.push_back(member(group.backup, 1));
   return members;
 }
@@ -68,11 +68,11 @@ void put_inline_gateway(nlmsghdr* request, const RouteRequest& route) {
   mnl_attr_put(request, RTA_VIA, sizeof(via), &via);
 }
 
-// With 128 or more, a backup beside the last sharer would be due half a bucket, and so get one.
-std::uint16_t buckets_for(std::size_t sharers) {
+// With 128 or more, a backup beside the last member would be due half a bucket, and so get one.
+std::uint16_t buckets_for(std::size_t ecmp_size) {
   constexpr std::size_t most = 127;
   static_assert(FibConfig::widest_multipath <= most);
-  return static_cast<std::uint16_t>(sharers == 1 ? 1 : most - most % sharers);
+  return static_cast<std::uint16_t>(ecmp_size == 1 ? 1 : most - most % ecmp_size);
 }
 
 }  // namespace
@@ -120,7 +120,7 @@ int Writer::apply(const NexthopRequest& wanted) {
       put_gateway(wanted, flags);
       break;
     case NexthopRequest::Action::set_group:
-      if (!std::ranges::all_of(wanted.sharers, is_ours)) return ENETUNREACH;
+      if (!std::ranges::all_of(wanted.ecmp_set, is_ours)) return ENETUNREACH;
       for (const NexthopId id : {wanted.backup, wanted.latch}) {
         if (id != no_nexthop && !is_ours(id)) return ENETUNREACH;
       }
@@ -158,7 +158,7 @@ void Writer::put_group(const NexthopRequest& wanted, std::uint16_t flags) {
   mnl_attr_put(request, NHA_GROUP, members.size() * sizeof(nexthop_grp), members.data());
   mnl_attr_put_u16(request, NHA_GROUP_TYPE, NEXTHOP_GRP_TYPE_RES);
   nlattr* settings = mnl_attr_nest_start(request, NHA_RES_GROUP);
-  mnl_attr_put_u16(request, NHA_RES_GROUP_BUCKETS, buckets_for(wanted.sharers.size()));
+  mnl_attr_put_u16(request, NHA_RES_GROUP_BUCKETS, buckets_for(wanted.ecmp_set.size()));
   mnl_attr_put_u32(request, NHA_RES_GROUP_IDLE_TIMER, 0);  // or a busy bucket would ignore a tip
   mnl_attr_nest_end(request, settings);
 }

@@ -165,12 +165,12 @@ TEST_F(PlantedFeatureBug, NoneIfAsManyShareAsMay) {
   expect_held({Rule::wrong_kernel_table});
 }
 
-TEST_F(PlantedFeatureBug, OneSharerTooFew) {
+TEST_F(PlantedFeatureBug, OneEcmpMemberTooFew) {
   share(1);
   expect_caught({Rule::wrong_kernel_table});
 }
 
-TEST_F(PlantedFeatureBug, OneSharerTooMany) {
+TEST_F(PlantedFeatureBug, OneEcmpMemberTooMany) {
   share(3);
   expect_caught({Rule::wrong_kernel_table});
 }

@@ -19,8 +19,8 @@ void Monitor::check_kernel(const Prefix& prefix, const std::optional<Route>& rou
   if (actual == right) return;
   // An equal route will do until the kernel has them all.
   if (const auto choice = router_.selection().find(prefix); choice && blueprint_.multipath > 1) {
-    for (const kestrel::Route sharer : choice->sharers(blueprint_.multipath)) {
-      if (("+" + actual + "+").contains("+" + gateway_of(sharer.next_hop().address) + "+")) return;
+    for (const kestrel::Route member : choice->ecmp_set(blueprint_.multipath)) {
+      if (("+" + actual + "+").contains("+" + gateway_of(member.next_hop().address) + "+")) return;
     }
   }
   fail(fmt::format("promise 3 or 4: its kernel has {} for {} instead of {}", actual,
@@ -30,7 +30,7 @@ void Monitor::check_kernel(const Prefix& prefix, const std::optional<Route>& rou
 void Monitor::check_sharing(const Prefix& prefix) const {
   if (kernel_ == nullptr) return;
   std::set<std::string> gateways;
-  for (const Address& hop : sharers_of(blueprint_, eligible(prefix))) {
+  for (const Address& hop : ecmp_set_of(blueprint_, eligible(prefix))) {
     gateways.insert(gateway_of(hop));
   }
   if (gateways.size() > 1) ++tally_.shared;

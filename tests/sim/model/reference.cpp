@@ -236,7 +236,7 @@ std::optional<Route> best_of(const Blueprint& router, std::vector<Route> routes)
   return std::move(routes.front());
 }
 
-std::vector<Address> sharers_of(const Blueprint& router, std::vector<Route> routes) {
+std::vector<Address> ecmp_set_of(const Blueprint& router, std::vector<Route> routes) {
   const auto audience = [&](const Route& route) {
     const Attributes& it = route.attributes;
     if (it.has(Community::no_advertise)) return "nobody";

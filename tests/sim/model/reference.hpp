@@ -45,7 +45,7 @@ std::vector<Prefix> live_prefixes(const Blueprint& router);
 std::optional<Route> imported(Side side, const Prefix& prefix, const Attributes& received);
 std::optional<Route> best_of(const Blueprint& router, std::vector<Route> routes);
 // The next hops that share the traffic.
-std::vector<Address> sharers_of(const Blueprint& router, std::vector<Route> routes);
+std::vector<Address> ecmp_set_of(const Blueprint& router, std::vector<Route> routes);
 std::optional<Attributes> exported(Side side, const Prefix& prefix, const Route& route);
 
 // For a route server: a client's route as another neighbor gets it, whatever its size.

@@ -23,7 +23,7 @@ Address address_of(Slot slot) { return Address::ipv4(0x0a000000 + slot); }
 class Router {
  public:
   explicit Router(PrefixId prefix_count, unsigned multipath = 1, std::size_t branch = no_latches)
-      : count{prefix_count}, most_sharers{multipath}, smallest_branch{branch} {
+      : count{prefix_count}, most_paths{multipath}, smallest_branch{branch} {
     view.set_link({1, "eth0", true, true});
     view.add_route({.prefix = {address_of(0), 24}, .gateway = {.interface = 1}});
     installer.feed().add_observer(fib);
@@ -45,7 +45,7 @@ class Router {
     route.next_hop = address_of(source);
     const bool resolves = source == local_slot || fib.resolves(source, route);
     const Rejection rejection = resolves ? Rejection::none : Rejection::unresolved_next_hop;
-    const std::uint32_t preference = 100 - (most_sharers == 1 ? source : std::min<Slot>(source, 1));
+    const std::uint32_t preference = 100 - (most_paths == 1 ? source : std::min<Slot>(source, 1));
     Offer::pack({.preference = preference, .source = source, .rejection = rejection}, route,
                 nullptr, table.sources[source].address, words);
     const OfferId id = table.offers.intern(words);
@@ -97,6 +97,10 @@ class Router {
     fib.advance(now);
     return standings[id];
   }
+  void judge(Slot source, SourceState state) {
+    table.sources[source].state = state;
+    fib.source_judged(source, state);
+  }
   [[nodiscard]] bool behind(PrefixId id) { return standing(id) != Standing::taken; }
   [[nodiscard]] bool failing(PrefixId id) { return standing(id) == Standing::failing; }
   void note_standing(PrefixGroup group, Standing standing) {
@@ -109,14 +113,14 @@ class Router {
   }
   [[nodiscard]] std::string installed(PrefixId id) const {
     std::vector<std::string> hops;
-    for (const Route route : Selection{table}.choice_for(id).sharers(most_sharers)) {
+    for (const Route route : Selection{table}.choice_for(id).ecmp_set(most_paths)) {
       hops.push_back(route.is_own() ? "unreachable" : to_string(address_of(route.slot())));
     }
     return hops.empty() ? "none" : fmt::format("{}", fmt::join(hops, "+"));
   }
 
   PrefixId count;
-  unsigned most_sharers;
+  unsigned most_paths;
   std::size_t smallest_branch;
   Attributes attributes;  // of the next offers
   Instant now;
@@ -128,7 +132,7 @@ class Router {
   std::vector<Standing> standings{count + page_size, Standing::taken};
   KernelTable fib{table,
                   view,
-                  {.multipath = most_sharers, .smallest_branch = smallest_branch},
+                  {.multipath = most_paths, .smallest_branch = smallest_branch},
                   {std::bind_front(&Router::note_standing, this),
                    [this](Slot source) { to_judge.insert(source); },
                    [this](const std::string& line) { log.push_back(line); }}};
@@ -174,7 +178,7 @@ TEST(KernelTable, LosingANeighborMovesEveryRouteInTwoRequests) {
   }
 }
 
-TEST(KernelTable, LosingASharerMovesItsTrafficInOneRequestAndTheBackupComesLast) {
+TEST(KernelTable, LosingAnEcmpMemberMovesItsTrafficInOneRequestAndTheBackupComesLast) {
   Router router{5000, 2};
   for (Slot source = 1; source <= neighbors; ++source) router.offer(source, 0, 5000);
   router.settle();
@@ -193,7 +197,7 @@ TEST(KernelTable, LosingASharerMovesItsTrafficInOneRequestAndTheBackupComesLast)
   }
 }
 
-TEST(KernelTable, AWithdrawnSharerIsCorrectedBeforeNewRoutesAreAdded) {
+TEST(KernelTable, AWithdrawnEcmpMemberIsCorrectedBeforeNewRoutesAreAdded) {
   Router router{5000, 2};
   router.offer(1, 4999, 5000);
   router.offer(2, 4999, 5000);
@@ -230,16 +234,14 @@ TEST(KernelTable, TrafficLeavesADoubtedLinkOnlyForABackup) {
   router.offer(1, 0, 2);
   router.offer(2, 0, 1);
   router.settle();
-  router.table.sources[1].state = SourceState::doubted;
-  router.fib.source_judged(1, SourceState::doubted);
+  router.judge(1, SourceState::doubted);
   for (int batch = 0; batch < 4; ++batch) {
     router.submit();
     router.complete();
     EXPECT_EQ(router.forwarding(0), "10.0.0.2");
     EXPECT_EQ(router.forwarding(1), "10.0.0.1");
   }
-  router.table.sources[1].state = SourceState::usable;
-  router.fib.source_judged(1, SourceState::usable);
+  router.judge(1, SourceState::usable);
   router.settle();
   EXPECT_EQ(router.forwarding(0), "10.0.0.1");
   EXPECT_EQ(router.forwarding(1), "10.0.0.1");

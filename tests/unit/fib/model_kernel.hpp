@@ -39,7 +39,7 @@ class ModelKernel {
     const auto group = groups.find(route->second);
     if (group == groups.end()) return to_string(gateways.at(route->second));
     if (latched_.contains(group->first)) {
-      // The backup outweighs either of the latch and the sharer, but not both.
+      // The backup outweighs either of the latch and the member, but not both.
       const std::vector<NexthopId>& left = group->second;
       return to_string(gateways.at(left.size() == 3 ? left[1] : left.back()));
     }
@@ -80,7 +80,7 @@ class ModelKernel {
       changed_gateways += gateways.count(request.id);
       gateways[request.id] = request.gateway.address;
     } else {
-      std::vector<NexthopId> members = request.sharers;
+      std::vector<NexthopId> members = request.ecmp_set;
       if (request.latch != no_nexthop) {
         members.push_back(request.latch);
         latched_.insert(request.id);

@@ -54,10 +54,10 @@ std::string outcome_of(const Entry& entry, Route accepted) {
 }
 
 // Empty unless several routes share the traffic.
-Routes sharers_of(const Router& router, const Entry& entry) {
+Routes ecmp_set_of(const Router& router, const Entry& entry) {
   if (!entry.forwarded()) return {};
-  Routes sharers = entry.sharers(router.config().fib.value_or(FibConfig{}).multipath);
-  return sharers.size() > 1 ? sharers : Routes{};
+  Routes ecmp_set = entry.ecmp_set(router.config().fib.value_or(FibConfig{}).multipath);
+  return ecmp_set.size() > 1 ? ecmp_set : Routes{};
 }
 
 std::string reason_for(const Router& router, const Entry& entry, Route route) {
@@ -92,12 +92,12 @@ std::string list_offers(const Router& router, const Entry& entry, bool json,
   Attributes attributes;
   std::string best = printer.heading();
   std::string others;
-  const Routes sharers = sharers_of(router, entry);
+  const Routes ecmp_set = ecmp_set_of(router, entry);
   entry.for_each_offer([&](Route route) {
     const bool is_best = route == entry.installed();
-    const bool shares = std::ranges::find(sharers, route) != sharers.end();
+    const bool shares = std::ranges::find(ecmp_set, route) != ecmp_set.end();
     std::string reason = reason_for(router, entry, route);
-    if (shares) reason += fmt::format("; carries 1/{} of the traffic", sharers.size());
+    if (shares) reason += fmt::format("; carries 1/{} of the traffic", ecmp_set.size());
     const Neighbor* neighbor = router.neighbor_at(route.slot());
     const Record name = neighbor != nullptr ? Record(neighbor->config().name) : Record{};
     entry.unpack(route, attributes);
