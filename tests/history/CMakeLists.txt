@@ -18,3 +18,10 @@ add_test(NAME history COMMAND history_test)
 # Its daemons have deadlines, so it keeps cores for them. It also keeps away the lab's tests, since
 # all network namespaces share one lock of the kernel's.
 set_tests_properties(history PROPERTIES PROCESSORS 12 RESOURCE_LOCK kernel_routes TIMEOUT 3600)
+
+add_executable(relay_test relay_test.cpp)
+target_link_libraries(relay_test history GTest::gtest_main)
+# A process each, since only one that has had no threads may enter a user namespace.
+foreach(story ASlowReader GoesOn)
+  add_test(NAME relay_${story} COMMAND relay_test --gtest_filter=*.${story}*)
+endforeach()

@@ -33,6 +33,7 @@ class BodyWatch {
 
   // These are places in the stream towards that end.
   void hold(std::uint16_t number, std::int64_t from) { holds_[number] = from; }
+  [[nodiscard]] bool is_holding() const { return !holds_.empty(); }
   [[nodiscard]] std::int64_t held_from() const {
     std::int64_t first = std::numeric_limits<std::int64_t>::max();
     for (const auto& [number, from] : holds_) first = std::min(first, from);

@@ -172,7 +172,7 @@ void Wire::dial(Connection& connection, Side side) {
 
 void Wire::read_from(Connection& connection, Side side) {
   End& end = connection.ends.at(side);
-  if (end.waiting.size() >= buffer_limit) return;
+  if (is_full(connection, side)) return;
   Bytes& block = context_.block;
   block.resize(buffer_limit);
   const auto size = recv(end.socket.get(), block.data(), block.size(), 0);
@@ -187,7 +187,7 @@ void Wire::read_from(Connection& connection, Side side) {
     take_messages(connection, side);
   }
   const bool lagging =
-      end.awaits_resend || end.waiting.size() >= buffer_limit || (end.lagging && size > 0);
+      end.awaits_resend || is_full(connection, side) || (end.lagging && size > 0);
   if (std::exchange(end.lagging, lagging) != lagging) {
     note(event(lagging ? Kind::lagging : Kind::caught_up, connection, side));
   }
@@ -249,6 +249,12 @@ void Wire::queue(Connection& connection, Side side, Kind kind, ByteView messages
   end.waiting.insert(end.waiting.end(), messages.begin(), messages.end());
 }
 
+// While each direction waits for a body from the other, both must be read on to find those.
+bool Wire::is_full(const Connection& connection, Side side) {
+  return connection.ends.at(side).waiting.size() >= buffer_limit &&
+         !(connection.ends[0].bodies.is_holding() && connection.ends[1].bodies.is_holding());
+}
+
 std::size_t Wire::forwardable(const Connection& connection, Side from) const {
   const Direction& direction = directions_.at(from);
   const End& receiver = connection.ends.at(other(from));
@@ -257,7 +263,8 @@ std::size_t Wire::forwardable(const Connection& connection, Side from) const {
   const std::int64_t end =
       std::min(sender.delivered + std::ssize(sender.waiting), receiver.bodies.held_from());
   const auto waiting = static_cast<std::size_t>(end - sender.delivered);
-  if (direction.rate == 0) return waiting;
+  // A real TCP would answer the slow reader's next bytes with a reset, and not keep it waiting.
+  if (direction.rate == 0 || sender.closed || sender.deaf) return waiting;
   return std::min(waiting, static_cast<std::size_t>(std::max<std::int64_t>(direction.budget, 0)));
 }
 
@@ -314,7 +321,7 @@ void Wire::close(Connection& connection, Side side, Closer closer) {
 void Wire::update_interest(Connection& connection, Side side) {
   End& end = connection.ends.at(side);
   if (!end.socket.is_open()) return;
-  const std::uint32_t interest = (end.waiting.size() < buffer_limit ? EPOLLIN : 0U) |
+  const std::uint32_t interest = (is_full(connection, side) ? 0U : EPOLLIN) |
                                  (forwardable(connection, other(side)) > 0 ? EPOLLOUT : 0U);
   watch(end.socket, std::exchange(end.interest, interest), interest);
 }

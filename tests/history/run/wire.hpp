@@ -83,6 +83,7 @@ class Wire {
   void close(Connection& connection, Side side, Closer closer);
   void update_interest(Connection& connection, Side side);
   void watch(const Descriptor& socket, std::uint32_t before, std::uint32_t after) const;
+  [[nodiscard]] static bool is_full(const Connection& connection, Side side);
   [[nodiscard]] std::size_t forwardable(const Connection& connection, Side from) const;
   void note(const Event& event, ByteView payload = {}) const;
   [[nodiscard]] bool is_far(Side side) const { return !context_.hosts.has(session_, side); }
