@@ -110,13 +110,14 @@ def test_no_invalid_route_goes_out_before_the_first_records(network: Network) ->
     cache = ScriptedCache(network)
     validator = Validator(network, cache)
     version = cache.next_query()
-    assert "waits for the first RPKI records" in validator.kestrel.ctl("explain", WRONG_AS)
-    assert not validator.kestrel.summary()["settled"]
+    explanation = validator.kestrel.ctl("explain", WRONG_AS)
+    was_settled = validator.kestrel.summary()["settled"]
 
     cache.answer(version, RECORDS)
 
     wait_equal(validator.customer.routes, VALIDATED)
     assert validator.ever_passed() == NOT_INVALID
+    assert "waits for the first RPKI records" in explanation and not was_settled
 
 
 def test_an_export_rule_waits_too_but_only_with_routes_that_it_tests(network: Network) -> None:
