@@ -43,3 +43,5 @@ Sessions reset, of 24 side by side, by one cut of 4 to 5 s at a random phase, wi
 
 Between Kestrels only a cut just before a keepalive did harm, and the random phases missed it. The test aims for that moment, and failed before.
 What remains is our own late resending on an old kernel, which no safe socket option hastens.
+
+That figure fits a hold timer with jitter, between 75 and 100% of the hold time. By arithmetic, the try that ends such a cut comes about 7.6 s after the last keepalive that arrived, and 38% of such timers have run out by then.

@@ -45,11 +45,44 @@ Earlier rounds ran from e17d932 on: 23 history campaigns and 8 lab runs with see
 | 2 | 9104 | a provider's catalog was named to another provider | a customer's route for one entry went to an internal neighbor under that name | mended, with a test |
 | 3 | `--liars` | a neighbor's questions kept `settled` false | rows that were only asked about counted as held | mended |
 | 4 | 9403 | routes went twice after a link-local address came | both a resend and a revision marked them. Version 0.2.0 has the same code | mended, with a test |
-| 5 | 9802, at 82f3d9a | **a daemon crashed** | `Holds::ask_about` asked about a route that had no catalog, as the address of the fault shows. Storing an offer anew, spelled out, drops its name without a change of route, which would explain it | guarded: such a route gets the timer. It came once in 30 campaigns, and has no test |
+| 5 | 9802, at 82f3d9a | **a daemon crashed** | `Holds::ask_about` asked about a route that had no catalog. In the 40 ms before the question, a rival that does not end in the tail has the backup spelled out, which drops its name without a change of route | mended: such a route gets the timer. `asking_test.cpp` plays it, and fails without that |
 | 6 | `liars_test.cpp` | waits for mute routers add up | each router's patience starts with its own hold | a miss; see below |
-| 7 | 9901 | a dead link stayed a last resort until its hold timer | one direction was cut 4 s before the other. The neighbor's bytes ended the outage, and BFD had no new alarm to give | open |
-| 8 | lab 9404 | routes outlived the deadline, in both runs | the routes that the report names were held from one BIRD; the rest were not traced. The mesh had 3.6 cores. With 1.2, it also missed promise 3 and reset 7 sessions | open |
-| 9 | 990500012 | a late router took a link for cut 0.14 s after it was mended, and took that back in the same turn | probably it judged before it was told of BFD's return | open |
+| 7 | 9901 | a dead link stayed a last resort until its hold timer | one direction was cut 4 s before the other. The neighbor's bytes ended the outage, and BFD had no new alarm to give | [mended](suspect-links.md#an-alarm-that-tcp-confirms-late), with a test |
+| 8 | lab 9404 | routes outlived the deadline, in both runs | mostly a fault of the lab; [see below](#lab-seed-9404) | the lab is mended, with a test |
+| 9 | 990500012 | a late router took a link for cut 0.14 s after it was mended, and took that back in the same turn | the simulator gave BFD's news after a turn's reads, which run timers. The daemon takes it before them | mended in the simulator. With that change alone the seed passes at f872041 |
+
+## Lab seed 9404
+
+The mesh was made again with `--routers 100 --prefixes 200000 --faults 40 --churn 10 --churn-seconds 4` and the realistic table with `--multi-origin 0.1`, and run with `--bird 0.25`.
+The machine had a load average of 100 to 500, so every run also missed promise 3 and reset sessions.
+
+In it a partition cuts off a router, which is paused 3.8 s later, and then the partition heals. Its kernel resends what it was given meanwhile, and its neighbors' hold timers start anew.
+The lab went on counting from the partition. Two Kestrels with one prefix are flagged in the same way, so it now counts from that resend.
+
+| the lab | late routes | whose |
+| --- | --- | --- |
+| before | 676,340 | those named were a Kestrel's, whose log shows the session ending 9 s after the resend would have come |
+| after | 2,407 | those named were a BIRD's |
+| after, and listing them all | not counted | four BIRDs, and one Kestrel that held them from one of those, on a session that was up |
+
+So no Kestrel was found late or wrong.
+
+## Fresh seeds after 7794685
+
+| build | seeds | failed | why |
+| --- | --- | --- | --- |
+| 7794685 | 13,950 from 1100100000, in ten sets of options | 12 | the first five rows below |
+| with a trial of a change for each | 13,462 from 1200100000 | 2 | the last two |
+
+| seeds | what happened | cause | now |
+| --- | --- | --- | --- |
+| 1100700201, 1100800065 | a cut without grounds | the simulator's, as in 9 above | mended |
+| 1100500000 `--overlaps --compare` | a route was repeated after a reload | a row that moved was marked for a revision that had yet to begin | mended |
+| 1100100930; 1100301620 `--features` | a neighbor that did not answer a name kept an old route without limit, once a blackhole request | a route that its source replaces had no deadline | **open** |
+| 1100500633 `--overlaps --compare`; 1100200994 `--liars --compare` | a backup was still held after a pause of over 2 s | on waking, the router first asks, although the hold has lasted its longest | **open**. Releasing such a row at once mends both |
+| 1100500187, 1100501204, 1100501405, 1100501441, 1100501545, all `--overlaps --compare` | a route was owed for over 2 s | one of the two rows above: each passes with both changes | as those |
+| 1200101104 | a route was repeated after a reload | a new import policy spills rows while a revision of exports is under way, and moved rows are marked without a comparison | **open**. It costs a needless UPDATE |
+| 1200500256 `--overlaps --compare` | a route was owed past its deadline | the monitor's: a pause kept it from clearing the deadline of an offer whose replacement looked the same to that neighbor | **open** |
 
 ## Routers that never answer, or falsely
 
@@ -70,8 +103,8 @@ The lies are made on the simulated wire, since a mode in the daemon would be cod
 | --- | --- | --- |
 | 9102, 950200008 | a catalog "whose body nobody has seen" | two routers had cut the same one. The relay now fetches it, and the simulator takes it from the router and checks the digest |
 | 9201, 9204 | an only route over a dead link | BFD had gone down while TCP still answered, so the link counts as one without BFD. The rule now says so, and has a planted test |
-| 9105 | a session stayed down for 17 s | the relay kept a killed router's close behind a slow reader's bytes. Not mended |
-| 9802 | a cold start of 40 s | the relay held both directions of one internal session until it expired, four times, probably to fetch a body. Not mended |
+| 9105 | a session stayed down for 17 s | the relay kept a killed router's close behind a slow reader's bytes. Those now pass at once, and `relay_test.cpp` plays it |
+| 9802 | a cold start of 40 s | the relay held both directions of one internal session until it expired, four times. Each waited for a body that lay unread behind the other's full buffer. It now reads on, and `relay_test.cpp` plays it. The record was not at hand to confirm that cause |
 | 9301 | a daemon ended | the script that chose the build died of a SIGHUP |
 
 ## Fault tests that had been rewritten

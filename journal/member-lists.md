@@ -17,3 +17,8 @@ it out would end a healthy session.
 bgpq4 cannot tell a vanished set from an empty one. Keeping the old lists in both cases would freeze every member that has one
 dead name among its sets, so they are kept only if they would lose something. One member's trouble still exits 0,
 because the documented `kestrel-members && kestrelctl reload` would otherwise update nobody.
+
+## An emptied list, in the daemon
+
+The tool never empties a list, but an exchange may run bgpq4 itself, and one empty file then had every reload refused. Now that client keeps its whole import filter, and the others are updated.
+Keeping just the list would need each file's entries in memory beside the compiled filters. Other neighbors' lists and named ones still refuse the reload, as 0.2.0's manual says.

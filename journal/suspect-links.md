@@ -140,3 +140,21 @@ estimate, unless there is a second sign of congestion. The congested paths above
 
 A link's third outage in a minute kept its only routes until the hold timer. A lab run that cut one link three times, for 5 s each, was then clean after 8.9 s
 where version 0.2.0 took 0.5. So an outage of over 4.5 s now clears the count: withdrawing was right then. The blips that the rule is for last up to 3 s.
+
+## An alarm that TCP confirms late
+
+BFD raises its alarms in a cut's first second. If the outage that they began was over before the link fell wholly silent, nothing began another, and the only routes stayed until the hold timer.
+
+| what ended it | seen in |
+| --- | --- |
+| the neighbor's bytes, when one direction was cut seconds before the other | history seed 9901 |
+| the neighbor's closed window, behind which TCP awaits no acknowledgement until three window probes have failed | `test_blips.py`, at 7794685. A member that dies on a saturated machine often has one, which would explain why some left only at the hold timer |
+
+An alarm now stands until BFD is heard or TCP delivers something, and a suspect link that is quiet for 1.5 s under it has a new outage. Keeping the first outage open
+was not built: a link that carries a keepalive now and then would have been cut and restored without end, where new outages count as flapping.
+
+## Who is a Kestrel
+
+A Kestrel acknowledges probes promptly, survives the end of its BFD, and may be starved for 8 minutes. That was first concluded from its offer of catalogs, so version 0.2.0 counted as another make:
+in a mesh that was being upgraded, a dead neighbor's only routes stayed about 0.35 s longer. Any version of the capability now counts. A route server and a neighbor with
+`route_groups = false` send none. The first loses nothing on this count, since its silence withdraws no route; the second still costs that delay.
