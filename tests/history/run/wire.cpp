@@ -186,8 +186,7 @@ void Wire::read_from(Connection& connection, Side side) {
     if (connection.number == 0) take_number(connection, side);
     take_messages(connection, side);
   }
-  const bool lagging =
-      end.awaits_resend || is_full(connection, side) || (end.lagging && size > 0);
+  const bool lagging = end.awaits_resend || is_full(connection, side) || (end.lagging && size > 0);
   if (std::exchange(end.lagging, lagging) != lagging) {
     note(event(lagging ? Kind::lagging : Kind::caught_up, connection, side));
   }
