@@ -7,5 +7,5 @@ target_include_directories(kestrel_bench PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
 add_executable(kestrel-bench main.cpp)
 target_link_libraries(kestrel-bench kestrel_bench CLI11::CLI11)
 add_test(NAME bench_smoke COMMAND kestrel-bench --ceiling --kestrel $<TARGET_FILE:kestreld>
-                                  --scale 0.01 transfer border ipv6 internal unshared originated
-                                  route-server route-server-filtered)
+                                  --scale 0.01 transfer border ipv6 internal inner unshared
+                                  originated route-server route-server-filtered)

@@ -58,8 +58,10 @@ Link::Link() {
       getpid(), router_namespace_.get(), up, cache_host.text(Family::ipv4),
       cache_host.text(Family::ipv6)));
   enter_router_side();
-  configure(fmt::format("{}address add {}/8 dev wire\naddress add {}/64 dev wire nodad", up,
-                        router_host.text(Family::ipv4), router_host.text(Family::ipv6)));
+  configure(
+      fmt::format("{}address add {}/8 dev wire\naddress add {}/64 dev wire nodad\n"
+                  "route add local 10.2.0.0/16 dev lo",
+                  up, router_host.text(Family::ipv4), router_host.text(Family::ipv6)));
   namespaces::enter_network(neighbor_namespace.get());
   checked(sched_setaffinity(0, sizeof(cpu_set_t), &neighbor_cores_), "sched_setaffinity");
 }

@@ -60,7 +60,7 @@ bool Speaker::dial() {
   set_option(socket(), SOL_SOCKET, SO_RCVTIMEO, timeval{.tv_sec = 5});
   if (is_slow()) set_option(socket(), SOL_SOCKET, SO_RCVBUF, 128 * 1024);
   const SocketAddress local{{peer_.host.address(family), 0}};
-  const SocketAddress router{{router_host.address(family), bgp_port}};
+  const SocketAddress router{{peer_.router.address(family), bgp_port}};
   checked(bind(socket(), local.get(), local.size), "bind");
   return connect(socket(), router.get(), router.size) == 0;
 }

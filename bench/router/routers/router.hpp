@@ -54,6 +54,8 @@ class Router {
   }
   // Lists every best route with its path, or else the offers for one prefix.
   [[nodiscard]] virtual Command show(std::optional<Key> key) const = 0;
+  // Whether it also runs the inner routers that some peers dial.
+  [[nodiscard]] virtual bool runs_inner_routers() const { return false; }
   [[nodiscard]] virtual PathHiding path_hiding() const { return PathHiding::never; }
 
  protected:

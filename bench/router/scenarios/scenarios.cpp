@@ -57,6 +57,20 @@ void run_border(const Context& context, Setup setup) {
   context.record("peak memory by the end, MiB", trial.process().peak_mebibytes());
 }
 
+void run_inner(const Context& context, Setup setup) {
+  if (!context.router.runs_inner_routers()) return;
+  std::uint32_t index = 0;
+  for (Peer& peer : setup.peers) peer.router = inner_host(index++);
+  Trial trial{context, std::move(setup)};
+  trial.bring_up();
+  trial.expect_best();
+  load_and_record(trial);
+  trial.expect_best(1);
+  const Cost failover = trial.time([&] { trial.crowd().close(0); });
+  context.record("failover, s", failover.seconds);
+  context.record("failover's CPU, s", failover.cpu_seconds);
+}
+
 void run_queries(const Context& context, Setup setup) {
   Trial trial{context, std::move(setup)};
   trial.bring_up();
@@ -151,6 +165,7 @@ const std::vector<Scenario>& all_scenarios() {
       {"independent", {.feeds = 4, .prefixes = full, .independent = true}, 36, run_border},
       {"ipv6", {.prefixes = {.ipv6 = 900'000}}, 1, run_load},
       {"internal", {.prefixes = full}, 8, run_internal},
+      {"inner", {.feeds = 4, .prefixes = full}, 3, run_inner},
       {"unshared", {.prefixes = full}, 8, run_unshared},
       {"unpacked", {.prefixes = full, .one_prefix_an_update = true}, 1, run_load},
       {"heavy", {.prefixes = full, .heavy_attributes = true}, 1, run_load},

@@ -25,6 +25,7 @@ struct Host {
   std::uint32_t number = 0;
 
   [[nodiscard]] std::uint32_t id() const { return 0x0a000000 + number; }
+  bool operator==(const Host&) const = default;
   [[nodiscard]] Address address(Family family) const {
     std::array<std::uint8_t, 16> bytes{0xfd};
     store_big_u32(&bytes[12], number);
@@ -40,6 +41,8 @@ constexpr Family transport(PerFamily<bool> families) {
 
 inline constexpr Host router_host{1};
 inline constexpr Host cache_host{2};
+// Another router of the same AS, whose only internal neighbor is the first.
+constexpr Host inner_host(std::uint32_t index) { return {0x20001 + index}; }
 
 // A neighbor of the router under test. An external feed is its provider, and an external
 // receiver its customer.
@@ -47,8 +50,9 @@ struct Peer {
   Host host;
   std::uint32_t asn = 0;
   bool feeds = false;
-  std::uint16_t tag = 0;  // if set, the router adds the community router_asn:tag for it alone
-  bool client = false;    // of the router as a route server: it feeds, and receives too
+  std::uint16_t tag = 0;      // if set, the router adds the community router_asn:tag for it alone
+  bool client = false;        // of the router as a route server: it feeds, and receives too
+  Host router = router_host;  // the one that it dials
 
   [[nodiscard]] bool receives() const { return client || !feeds; }
   [[nodiscard]] bool internal() const { return asn == router_asn; }
