@@ -39,9 +39,10 @@ void CatalogCutter::add_with_tail(std::span<const Prefix> prefixes, Offer offer)
 
 // With the label and the kind that are in hand.
 void CatalogCutter::pile_up(std::span<const Prefix> prefixes) {
+  if (!may_be_listed_) may_be_listed_ = table_.catalogs.size() != 0;
   Pile* pile = nullptr;
   for (const Prefix& prefix : prefixes) {
-    if (prefix.length() == 0 || is_listed(prefix)) continue;
+    if (prefix.length() == 0 || (*may_be_listed_ && is_listed(prefix))) continue;
     if (pile == nullptr || kind_.first != prefix.family()) {
       kind_.first = prefix.family();
       pile = &piles_[kind_];
@@ -75,6 +76,7 @@ bool CatalogCutter::is_listed(const Prefix& prefix) const {
 bool CatalogCutter::finish_some() {
   if (piles_.empty()) {
     remnants_ = 0;
+    may_be_listed_.reset();
     return true;
   }
   auto last = piles_.extract(piles_.begin());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "core/decision/installer.hpp"
@@ -43,6 +44,8 @@ class CatalogCutter {
   Installer& installer_;
   std::map<Kind, Pile> piles_;
   std::size_t remnants_ = 0;  // small catalogs, since the piles were last empty
+  // Whether there were catalogs then. No prefix comes twice, so those cut since need no search.
+  std::optional<bool> may_be_listed_;
   Kind kind_;
   Buffer label_;
 };
