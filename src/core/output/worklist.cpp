@@ -1,12 +1,25 @@
 #include "core/output/worklist.hpp"
 
+#include <array>
 #include <boost/sort/pdqsort/pdqsort.hpp>
+#include <numeric>
 
 namespace kestrel {
 namespace {
 
 constexpr unsigned bucket_shift = 32 + 13;  // some 500 routes, or 128 pages
+constexpr unsigned low_digit_bits = 7;
 constexpr std::size_t most_rows_in_one_bucket = 2048;
+
+// A stable counting sort by one digit.
+template <unsigned shift, unsigned bits>
+void distribute(std::span<const std::uint64_t> from, std::span<std::uint64_t> to) {
+  const auto digit = [](std::uint64_t entry) { return entry >> shift & ((1U << bits) - 1); };
+  std::array<std::uint32_t, 1U << bits> starts{};
+  for (const std::uint64_t entry : from) ++starts[digit(entry)];
+  std::exclusive_scan(starts.begin(), starts.end(), starts.begin(), 0U);
+  for (const std::uint64_t entry : from) to[starts[digit(entry)]++] = entry;
+}
 
 }  // namespace
 
@@ -16,10 +29,17 @@ inline void Worklist::Buckets::add(std::uint64_t entry, bool are_few) {
   buckets[bucket].push_back(entry);
 }
 
-Worklist::Entries Worklist::Buckets::take_sorted() {
+Worklist::Entries Worklist::Buckets::take_sorted(bool are_few) {
   Entries bucket = std::move(buckets[next++]);
   if (is_done()) *this = {};
-  boost::sort::pdqsort_branchless(bucket.begin(), bucket.end());
+  if (are_few) {
+    boost::sort::pdqsort_branchless(bucket.begin(), bucket.end());
+    return bucket;
+  }
+  // These keys differ only in their low bits, and a route's rows were gathered page by page.
+  Entries by_low_digit(bucket.size());
+  distribute<32, low_digit_bits>(bucket, by_low_digit);
+  distribute<32 + low_digit_bits, bucket_shift - 32 - low_digit_bits>(by_low_digit, bucket);
   return bucket;
 }
 
@@ -60,7 +80,7 @@ std::size_t Worklist::sort_slice(std::size_t rows) {
 
 // These two return how many entries they dealt with.
 std::size_t Worklist::group_next_bucket() {
-  const Entries bucket = by_route_.take_sorted();
+  const Entries bucket = by_route_.take_sorted(is_small());
   std::uint64_t route = ~std::uint64_t{0};
   for (const std::uint64_t row : bucket) {
     const auto prefix = static_cast<PrefixId>(row);
@@ -75,7 +95,7 @@ std::size_t Worklist::group_next_bucket() {
 }
 
 std::size_t Worklist::order_next_bucket() {
-  const Entries bucket = by_first_prefix_.take_sorted();
+  const Entries bucket = by_first_prefix_.take_sorted(is_small());
   for (const std::uint64_t route : bucket) {
     rows_.push_back(static_cast<PrefixId>(route >> 32));
     for (std::size_t at = static_cast<std::uint32_t>(route) + 1; !starts_route_[at]; ++at) {

@@ -46,7 +46,7 @@ class Worklist {
   struct Buckets {
     void add(std::uint64_t entry, bool are_few);
     [[nodiscard]] bool is_done() const { return next == buckets.size(); }
-    Entries take_sorted();
+    Entries take_sorted(bool are_few);
 
     std::vector<Entries> buckets;
     std::size_t next = 0;
