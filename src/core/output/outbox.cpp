@@ -85,7 +85,7 @@ void Outbox::invalidate(PageId id, RowIndex row, SlotMask stale, SlotMask audien
   if ((dirty & audience) != 0) schedule(id, row);
 }
 
-void Outbox::add_dirty(PageId id, RowIndex row, SlotMask stale) {
+[[gnu::flatten]] void Outbox::add_dirty(PageId id, RowIndex row, SlotMask stale) {
   RoutePage& page = table_.page(id);
   const Delivery delivery = page.delivery(row, recipients_.bank());
   deliveries_.set(page, row, table_.size_of({id, row}),
@@ -215,9 +215,13 @@ void Outbox::fill(SlotMask ready, bool additions_wait, std::size_t rows_in_a_sli
 bool Outbox::has_stale_holders() const { return (behind_ & pending()) != 0; }
 
 bool Outbox::has_urgent_news() const {
-  SlotMask owed = withdrawals_.any();
+  return with_room((withdrawals_.any() | owed_lone_changes()) & pending()) != 0;
+}
+
+SlotMask Outbox::owed_lone_changes() const {
+  SlotMask owed = 0;
   for (const LoneChange& change : lone_changes_) owed |= change.owed_to;
-  return with_room(owed & pending()) != 0;
+  return owed;
 }
 
 void Outbox::send_urgent_news(SlotMask ready) {
@@ -228,6 +232,14 @@ void Outbox::send_urgent_news(SlotMask ready) {
   if (withdrawing != 0) {
     withdraw_lone_changes(withdrawing & ~joining_);
     send_withdrawals(ready);
+    // The round may have gone on a search for what others' filters refuse, and made no room.
+    SlotMask passed_over =
+        withdrawing & withdrawals_.any() & owed_lone_changes() & recipients_.plain_external();
+    for (const unsigned position : SetBits{passed_over}) {
+      if (deliveries_.advertised(position) < held_before[position]) passed_over &= ~bit(position);
+    }
+    rows_this_round_ = 0;
+    if (passed_over != 0) send_withdrawals(passed_over);
     writer_.finish();
     rows_this_round_ = 0;  // one neighbor's withdrawals must not use up the others' round
   }
@@ -247,17 +259,18 @@ void Outbox::announce_lone_changes(SlotMask ready,
                                    const std::array<std::size_t, bank_size>& held_before) {
   for (LoneChange& change : lone_changes_) {
     const RoutePage& page = table_.page(page_of(change.id));
+    SlotMask without_room = 0;
     if (const RowIndex row = page.row_at(place_of(change.id)); row != no_row) {
-      SlotMask served = change.owed_to & ready & ~joining_;
+      const SlotMask served = change.owed_to & ready & ~joining_;
       const SlotMask growing = served & withdrawals_.any() & ~deliveries_.of(page, row).advertised;
       for (const unsigned position : SetBits{growing}) {
         const std::size_t held =
             deliveries_.advertised(position) + table_.size_of({page_of(change.id), row});
-        if (held > held_before[position]) served &= ~bit(position);
+        if (held > held_before[position]) without_room |= bit(position);
       }
-      send_row(page_of(change.id), row, served);
+      send_row(page_of(change.id), row, served & ~without_room);
     }
-    change.owed_to &= pending() & ~ready;
+    change.owed_to &= pending() & (~ready | without_room);
   }
   writer_.finish();
   std::erase_if(lone_changes_, [](const LoneChange& change) { return change.owed_to == 0; });
@@ -279,7 +292,8 @@ bool Outbox::send_row(PageId id, RowIndex row, SlotMask recipients, bool is_over
 
 SlotMask Outbox::pending() const {
   const SlotMask replacements = replacements_.pending.any() | replacements_.listed;
-  const SlotMask additions = (additions_.pending.any() | additions_.listed) & ~joining_;
+  const SlotMask waiting = joining_ | (revised_ == 0 ? 0 : revised_ & ~owed_lone_changes());
+  const SlotMask additions = (additions_.pending.any() | additions_.listed) & ~waiting;
   const SlotMask ends_of_rib = (in_first_transfer_ | owed_end_of_rib_) & ~names_.fetching();
   return recipients_.all() & (withdrawals_.any() | replacements | additions | ends_of_rib |
                               names_.owed() | catalog_writer_.has_messages());
@@ -462,7 +476,7 @@ void Outbox::leave_worklist(Lane& lane, SlotMask recipients) {
 }
 
 // Returns how many rows were dealt with.
-std::size_t Outbox::send_rows(std::span<const PrefixId> rows, SlotMask group) {
+[[gnu::flatten]] std::size_t Outbox::send_rows(std::span<const PrefixId> rows, SlotMask group) {
   constexpr std::size_t lead = 8;
   constexpr std::size_t typical_row_bytes = 96;
   for (std::size_t at = 0; at < rows.size(); ++at) {

@@ -107,6 +107,7 @@ class Outbox {
 
   [[nodiscard]] Ruling rule_on(PageId id, RowIndex row, SlotMask stale, SlotMask audience) const;
   [[nodiscard]] SlotMask fetching(PageId id, RowIndex row) const;
+  [[nodiscard]] SlotMask owed_lone_changes() const;
   void send_urgent_news(SlotMask ready);
   void withdraw_lone_changes(SlotMask ready);
   void announce_lone_changes(SlotMask ready, const std::array<std::size_t, bank_size>& held_before);

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "core/policy/rule_filter.hpp"
 #include "unit/router/busy_router.hpp"
 
 namespace kestrel::sim {
@@ -75,6 +76,28 @@ TEST_F(LongJob, APurgeAndFurtherLossesHoldUpNothingElse) {
   }
   finish();
   EXPECT_EQ(offers(), table_size + 10);
+}
+
+// The whole table is searched for what one filter refuses. The others' withdrawals lie at its end.
+TEST_F(LongJob, ANewRouteDoesNotWaitForTheWithdrawalsOfAnotherNeighbor) {
+  auto config = std::make_shared<Config>(stage.router.config());
+  const auto prepend = std::make_shared<const Rule>(Rule{.changes = {.prepend = 1}});
+  config->neighbors[bystander + 1].export_filter =
+      make_filter({prepend}, {config->asn, config->asn}).value();
+  stage.router.reconfigure(config, stage.now);
+  announce(preferred, 2 * unrelated, 1000, 1);
+  finish();
+  lose(preferred);
+  take_news();
+  std::size_t withdrawn = 0;
+  for (std::uint32_t turn = 0; turn < 20; ++turn) {
+    announce(bystander, unrelated + 100 + turn, 1, 1);
+    take_turn(1ms);
+    const News news = take_news();
+    EXPECT_EQ(news.announced.size(), 1) << "in turn " << turn;
+    withdrawn += news.withdrawn;
+  }
+  EXPECT_EQ(withdrawn, 1000);
 }
 
 TEST_F(LongJob, ASessionThatComesUpDoesNotFinishAPurgeInOneStep) {
