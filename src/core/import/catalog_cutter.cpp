@@ -3,7 +3,7 @@
 namespace kestrel {
 namespace {
 
-// A catalog ends after a prefix in 1,024, once it has this many.
+// One prefix in 1,024, chosen by its hash, ends a catalog that has at least this many.
 constexpr std::size_t usual_least = 2560;
 constexpr unsigned end_bits = 10;
 // Every router in the mesh pays for each catalog, so only a few may be small.
