@@ -15,8 +15,7 @@ a dense mesh or a chain, with up to 24 times the messages of its return. A simul
 | four bits for each neighbor and row | one set of open questions for each neighbor and catalog, outside the table | rows stay as small as they were, and a question cannot touch a delivery bit |
 | an *unsure* flag for internal neighbors | none: they get the backup if it avoids the blame, and otherwise a withdrawal | one flag and one state fewer. Its gain was not measured |
 | ask at once | ask after 40 ms | most dead backups are withdrawn by then. Not measured alone |
-| treat the silent source as another make | a prompt router stops asking anyone for 5 s; a late one goes on | in a cycle of providers the waits added up to 2.05 s. On a crowded host 500,000 rows timed out in one partition, and their sources were honest |
-| give up after 20 s | give up after 0.9 s plus a time for each hop, and 1.7 s at most | see below |
+| give up after 20 s, and treat that source as another make | the source says WAIT; silence starts the timer | [see below](#wait-when-to-give-up) |
 | a hold restarts with each loss | it never restarts; the timer doubles from the first loss | with restarts `Flapping.NeverLeavesADeadRouteAtASlowNeighborForLong` failed, at 1.8 s against 1.6 |
 
 Marking an asker as dirty, and answering with the route itself, would have needed no ANSWER and no state. It was not built: a refresh
@@ -45,7 +44,7 @@ Detection is 0.32 to 0.40 s of each cut. So the repair falls from 0.18 to 0.47 s
 | 600 tiered: a partition | 4.1 s, 30 | 5.3 to 5.6 s, 40 to 42 | 5.1 to 7.2 s, 38 to 54 |
 
 The chain's rows with catalogs had [a fault in naming](catalogs.md#wrong-guesses) that spelled out many routes; without it the partition took 6.6 s and 48.
-Asking and blame were not measured apart.
+These two tables are of the rule before WAIT.
 
 ## On small machines
 
@@ -68,8 +67,7 @@ The member with 10% is at the chain's far end, and its twins fall back along 50 
 In the dense runs the one machine that was looked at spent half a core on its tunnel. What else overloaded them was not traced.
 
 **The longer patience** gave the best partitions: on 8 cores 3.2 s against 6.6 for a chain of 400, and 4.0 to 4.3 s against 4.3 to 4.8 when tiered.
-It is not shipped, because it breaks the 2 s that the monitor allows an idle router, and a mute router would cost 8 s.
-The next thing to try is an answer that says "still waiting", so that only silence runs out.
+It is not shipped, because a mute router would cost 8 s. The patch applies to 7794685.
 
 ## Where real daemons differed from the simulator
 
@@ -85,8 +83,58 @@ The next thing to try is an answer that says "still waiting", so that only silen
   before that was fixed, and 0.39 to 0.54 s in all 6 after.
 - **Taking every ANNOUNCE for an answer** walked all of a catalog's twins again: 4 of 75 processor seconds in a heal. Now only where a question is open.
 
-## Missed
+## WAIT: when to give up
 
-With routers that never answer, a cut should be at most 1.5 s slower than without asking. In the simulator, with 24 members, it is up to 2.05 s slower when one
-in four is mute, and 3.3 s when all are: each router's patience starts when its own hold does. Liars cost at most 0.45 s.
-A flag for "I gave up", which sends those behind to the timer, would bound it. It was not built, since an honest but slow chain would raise it too, and then explore as before.
+At 7794685 a question ran out after 0.9 s plus a time for each hop, and 1.7 s at most; a prompt router then used the timer for 5 s. That was too soon on a
+crowded host and too late for a mute router. The figures here come from a build with [a patch](experiments/asking-trials.patch) that traces holds and
+lets a daemon be mute, lie, or do without asking or blame. The machine was shared, at a load of 80 to 750 on 24 cores, so **seconds are rough**;
+processor seconds and UPDATEs vary less. Each cell is one run.
+
+**What the last router waited for.** In the partition of a chain of 400 with the realistic table, 94,000 rows gave up at prompt routers and 23,000 at late ones,
+within 3 s of the first question. Each announced a backup that might be dead. The last 2 s of the repair were nearly all timers, at the routers that had stopped asking.
+
+| that partition | s | processor s | million UPDATEs | load |
+| --- | --- | --- | --- | --- |
+| 7794685 (2 runs) | 8.7, 6.4 | 39, 36 | 4.9, 4.4 | 223, 83 |
+| WAIT, 0.3 s to reply, 4 s at most (2 runs) | 4.3, 7.1 | 23, 30 | 2.5, 3.5 | 119, 266 |
+| 0.3 s; 8 s | 7.5 | 25 | 2.5 | 168 |
+| 1.5 s; 4 s | 3.2 | 21 | 2.3 | 161 |
+| 1.5 s; 8 s | 3.4 | 20 | 2.2 | 135 |
+| 0.3 s; 5 s, but 1.7 s after last running late | 7.2 | 23 | 2.6 | 174 |
+| 0.6 s; the same | 12.2 | 33 | 3.4 | 307 |
+| shipped, on about two cores' worth | 22.7, and a starved hub broke promise 2 | 50 | 4.4 | over 250 |
+
+Until the last row, a router that held its own backup sent no WAIT to one who asked about the old route, and so looked mute.
+
+| choice | why |
+| --- | --- |
+| WAIT carries a time, which those behind repeat and do not add to | a bare "still waiting" would go round a cycle of providers until the limit |
+| 0.3 s to reply | 1.5 s is about a tenth cheaper on a crowded host, where a starved source looks mute. But those waits add up for mute routers, and 0.3 s only just meets that target |
+| only a router's own lateness lifts the limit of 1.7 s | WAIT may be a lie. On a crowded host nearly every router runs late that often, so little is lost. Disbelieving a source that had reached the limit was dropped unmeasured: honest ones reach it too |
+| a neighbor's deadline ends the hold | with a short hold time, 5 s would outlast it, and cost a withdrawal |
+
+## Routers that misbehave
+
+A cut should be at most 1.5 s slower than without asking. In the simulator (`liars_test.cpp`), these are the worst of 60 repairs, in seconds over plain BGP:
+
+| routers | 6ad3b2b | with WAIT |
+| --- | --- | --- |
+| all honest, half the meshes with a cycle of providers | 1.10 | 0.59 |
+| one in four lies; all do | 0.81; 0.56 | 0.40; 0.28 |
+| one in four is mute; all are | **2.05; 3.30** | 0.90; 1.35 |
+| one in four says WAIT for ever; all do | | **2.04; 4.58** |
+
+On running daemons, 300 with 100,000 prefixes, against 102b5ac, the commit before asking. Cells are the seconds for a small member, the carrier, the member with 10% and a partition.
+They are of the trial builds above, before that last change.
+
+| | 102b5ac | with WAIT | load |
+| --- | --- | --- | --- |
+| chain, all mute (7794685: 3.8, 6.9, 2.5, 2.6) | 0.9, 1.1, 0.7, 0.7 | 2.3, 1.9, 1.1, 1.8 | 135 to 156 |
+| dense, all mute (7794685: 1.9, 1.4, 2.1, 3.2) | 0.7, 0.6, 0.7, 1.2 | 1.3, 0.9, 1.0, 2.4 | 173 to 242 |
+| chain, all honest | 7.7, 2.5, 6.7, 4.5 | 1.2, 0.9, 1.6, 2.4 | 505; 369 |
+| chain, 25% mute | the same | 1.6, **8.8, 14.5, 6.2** | 505; 751 |
+| dense, 25% mute | as for all mute | 1.1, 0.8, 1.8, **3.0** | 242; 426 |
+| chain, five cycles of providers | 2.4, 1.4, 10.2, 6.8 | 3.3, 1.2, 4.0, 8.2 | 450; 353 |
+| dense, 2% paused for 2 s | 1.4, 1.8, 1.3, 3.5 | 1.5, 1.0, 0.7, 2.7 | 462; 294 |
+
+All those kept every promise. A dense mesh with 25% BIRD, at a load of 300 and more, had not finished its cold start after 36 minutes.

@@ -13,7 +13,7 @@ local MARKER = string.rep("\255", 16)
 local MOST_ENTRIES, BLOCK_SIZE, LONGEST_LABEL = 4096, 64, 32
 local TAIL_MARK, LONGEST_TAIL = 0xffffffff, 32
 local kinds = { "NAME", "WANT", "BODY", "HAVE", "REFUSE", "FORGET", "HEAD", "ANNOUNCE", "WITHDRAW",
-                "BLAME", "ASK", "ANSWER" }
+                "BLAME", "ASK", "ANSWER", "WAIT" }
 local THESE, ALL_BUT, WORDS = 0, 1, 2
 local forms = { [THESE] = "these entries", [ALL_BUT] = "all entries but these", [WORDS] = "words" }
 local families = { "IPv4", "IPv6" }
@@ -32,6 +32,7 @@ local fields = {
   specimen = ProtoField.none("kcat.specimen", "Specimen"),
   asn = ProtoField.uint32("kcat.asn", "AS to which a link was lost"),
   several = ProtoField.bool("kcat.several", "Links to several ASes were lost", 8, nil, 1),
+  wait = ProtoField.uint16("kcat.wait", "Milliseconds to wait"),
 }
 kcat.fields = fields
 local malformed = ProtoExpert.new("kcat.malformed", "Malformed message about catalogs",
@@ -193,6 +194,7 @@ end
 
 local function read_record(kind, body, pinfo, tree)
   if kind == "HEAD" then return read_specimen(body, pinfo, tree) end
+  if kind == "WAIT" then return tree:add(fields.wait, body.take(2)) end
   if kind == "BLAME" then
     tree:add(fields.asn, body.take(4))
     return tree:add(fields.several, body.take(1))

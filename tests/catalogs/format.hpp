@@ -39,7 +39,8 @@ enum class Kind : std::uint8_t {
   withdraw,
   blame,
   ask,
-  answer
+  answer,
+  wait
 };
 
 enum class Family : std::uint8_t { ipv4 = 1, ipv6 };

@@ -162,8 +162,9 @@ inline std::vector<std::uint16_t> entries_of(const Set& set, std::size_t count) 
 
 inline Record read_record(Fields& fields) {
   Record record{.kind = Kind{static_cast<std::uint8_t>(fields.number(1))}};
-  require(record.kind >= Kind::name && record.kind <= Kind::answer, "a record's kind is unknown");
-  if (record.kind != Kind::head && record.kind != Kind::blame) record.number = fields.number(2);
+  require(record.kind >= Kind::name && record.kind <= Kind::wait, "a record's kind is unknown");
+  if (record.kind != Kind::head && record.kind != Kind::blame && record.kind != Kind::wait)
+    record.number = fields.number(2);
   switch (record.kind) {
     case Kind::name:
       record.serial = fields.number(2);
@@ -185,6 +186,9 @@ inline Record read_record(Fields& fields) {
     case Kind::blame:
       fields.take(4);
       require(fields.number(1) <= 1, "a BLAME has an unknown flag");
+      break;
+    case Kind::wait:
+      fields.take(2);
       break;
     case Kind::announce:
     case Kind::withdraw:

@@ -82,6 +82,10 @@ inline Body blame_record(std::uint32_t asn, std::uint8_t flags = 0) {
   return joined(number(std::to_underlying(Kind::blame), 1), number(asn, 4), number(flags, 1));
 }
 
+inline Body wait_record(std::uint16_t milliseconds) {
+  return begin_record(Kind::wait, milliseconds);
+}
+
 // An ANNOUNCE, WITHDRAW, ASK or ANSWER. Without a set, of all entries.
 inline Body set_record(Kind kind, std::uint16_t bound, const Set& set = {}) {
   const std::size_t form = std::to_underlying(set.form);

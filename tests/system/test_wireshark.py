@@ -80,6 +80,12 @@ def test_a_label_shows_its_tail(network: Network) -> None:
     assert values(host, capture, "kcat.label") == ["100:7 tail 9 4200000000"]
 
 
+def test_a_wait_shows_its_time(network: Network) -> None:
+    host = network.host()
+
+    assert values(host, capture_of(host, bytes.fromhex("0d 0258")), "kcat.wait") == ["600"]
+
+
 def test_a_set_shows_the_prefixes_that_it_meant_at_the_time(network: Network) -> None:
     host = network.host()
     specimen = bytes.fromhex("0000 0014 40010100 400206020100000009 4003040a000001 00")
@@ -107,7 +113,7 @@ def test_a_set_shows_the_prefixes_that_it_meant_at_the_time(network: Network) ->
 
 
 @pytest.mark.parametrize("records, complaint", [
-    (b"\x0d", "the kind is unknown"),
+    (b"\x0e", "the kind is unknown"),
     (record(WITHDRAW, 7, b"\xc0\0"), "the set's form is unknown"),
     (catalogs.body(7, TWO[:-1]), "a field overruns its container")])
 def test_a_malformed_message_is_marked(network: Network, records: bytes, complaint: str) -> None:

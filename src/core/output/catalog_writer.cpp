@@ -47,11 +47,20 @@ void CatalogWriter::encode_with_set(RecordKind kind, std::uint16_t number, const
   encode(entries, catalog.size, record_);
 }
 
-void CatalogWriter::write_if_room(RecordKind kind, std::uint16_t number, const Catalog& catalog,
-                                  const EntrySet& entries, unsigned position) {
+bool CatalogWriter::is_far_behind(unsigned position) const {
   const std::size_t unfinished =
       position < by_position_.size() ? by_position_[position].messages.size() : 0;
-  if (recipients_[position].out->size() + unfinished > most_bytes_before_a_question) return;
+  return recipients_[position].out->size() + unfinished > most_bytes_before_a_question;
+}
+
+void CatalogWriter::write_wait(Duration time, unsigned position) {
+  if (is_far_behind(position)) return;
+  write({.kind = RecordKind::wait, .time = std::chrono::ceil<Milliseconds>(time)}, bit(position));
+}
+
+void CatalogWriter::write_if_room(RecordKind kind, std::uint16_t number, const Catalog& catalog,
+                                  const EntrySet& entries, unsigned position) {
+  if (is_far_behind(position)) return;
   encode_with_set(kind, number, catalog, entries);
   make_room(position, record_.size()).messages.append(record_.bytes());
 }

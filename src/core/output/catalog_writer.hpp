@@ -22,10 +22,11 @@ class CatalogWriter {
 
   // One without a set.
   void write(const Record& record, SlotMask recipients);
-  // An ASK or an ANSWER, with `number` for the catalog. Nothing depends on it, so a neighbor that
-  // is far behind gets none.
+  // An ASK or an ANSWER, with `number` for the catalog, and a WAIT. Nothing depends on them, so a
+  // neighbor that is far behind gets none.
   void write_if_room(RecordKind kind, std::uint16_t number, const Catalog& catalog,
                      const EntrySet& entries, unsigned position);
+  void write_wait(Duration time, unsigned position);
   void withdraw(const Catalog& catalog, const EntrySet& entries, SlotMask recipients);
   // To recipients of one kind. `head` is a number that no other encoding has had.
   void announce(const Catalog& catalog, const EntrySet& entries, const ExportedRoute& route,
@@ -45,6 +46,7 @@ class CatalogWriter {
     Blame blame;
   };
 
+  [[nodiscard]] bool is_far_behind(unsigned position) const;
   // Its open message has room for `size` bytes more.
   Taker& make_room(unsigned position, std::size_t size);
   void encode_with_set(RecordKind kind, std::uint16_t number, const Catalog& catalog,

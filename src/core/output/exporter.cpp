@@ -94,6 +94,7 @@ void Exporter::remove_recipient(Slot slot) {
   bank.outbox.remove_recipient(position_of(slot));
   bank.removed |= mask_of(slot);
   holds_.questions().remove_neighbor(slot);
+  pacer().patience().remove_neighbor(slot);
   for (const Family family : all_families) {
     bank.requested.resend[family] &= ~mask_of(slot);
     bank.marking.resend[family] &= ~mask_of(slot);
@@ -309,6 +310,9 @@ Instant Exporter::run(Instant now, std::size_t rows_in_a_slice) {
   stale_routes_.collect_garbage(table_);
   if (now >= stale_routes_.next_search()) search_for_overdue(now, 8 * rows_in_a_slice);
   holds_.run(now);
+  pacer().reassure_askers(now, [&](Slot asker, Duration time) {
+    banks_[bank_of(asker)].outbox.catalog_writer().write_wait(time, position_of(asker));
+  });
   end_event();
   for (BankState& bank : banks_) advance_marking(bank, rows_in_a_slice);
   if (!revisions_.empty()) {
@@ -327,6 +331,7 @@ void Exporter::search_for_overdue(Instant now, std::size_t rows_in_a_slice) {
     for (BankState& bank : banks_) bank.outbox.note_slow_readers();
   }
   stale_routes_.search(table_, now, rows_in_a_slice, [&](PageId id, RowIndex row) {
+    holds_.end_at_deadline({id, row});
     for (BankState& bank : banks_) bank.outbox.mark_overdue(id, row);
   });
 }

@@ -8,9 +8,6 @@ namespace {
 using Cause = Hold::Cause;
 using Stage = Hold::Stage;
 
-// Waits for a mute router, or in a cycle of providers, would otherwise add up along a repair.
-constexpr Duration time_without_asking = Seconds{5};
-
 RowRef row_of(const RouteChange& change) { return {change.group.page, change.row}; }
 
 }  // namespace
@@ -20,6 +17,7 @@ void Holds::take_blame(Blame blame) {
 }
 
 void Holds::take_answer(Slot source, CatalogId catalog, const Record& record) {
+  if (record.kind == RecordKind::answer) pacer_.patience().take_answer(source);
   if (!pacer_.is_idle() || blames_.casts_doubt_on(catalog))
     questions_.take_answer(source, catalog, record);
 }
@@ -133,8 +131,7 @@ void Holds::release(RowRef row) {
 bool Holds::can_ask_about(RowRef row) const {
   const Offer route = table_.offers[table_.page(row.page).installed(row.row)];
   const Slot source = route.source();
-  return route.catalog() != no_catalog && table_.sources[source].is_usable() &&
-         asks_again_at_ <= now_;
+  return route.catalog() != no_catalog && table_.sources[source].is_usable();
 }
 
 void Holds::ask_about(RowRef row) {
@@ -146,7 +143,7 @@ void Holds::ask_about(RowRef row) {
     return;
   }
   questions_.ask(route.source(), route.catalog(), row);
-  pacer_.advance(page, row.row, Stage::asked, now_);
+  pacer_.note_asked(page, row.row, route.source(), now_);
 }
 
 void Holds::end_stage(RowRef row) {
@@ -161,9 +158,8 @@ void Holds::end_stage(RowRef row) {
     ask_about(row);
     return;
   }
-  if (stage == Stage::asked && pacer_.is_overdue(table_, row, now_)) {
-    asks_again_at_ = now_ + time_without_asking;
-  }
+  if (stage == Stage::asked)
+    pacer_.patience().give_up_on(table_.offers[page.installed(row.row)].source());
   release(row);
 }
 
@@ -173,6 +169,7 @@ Questions::Reply Holds::reply(Slot asker, RowRef row, bool is_new) {
   // Otherwise a withdrawal or an announcement says it.
   if ((delivery.advertised & ~delivery.dirty & mask_of(asker)) == 0 ||
       page.installed(row.row) == OfferId::none) {
+    if (is_new && page.hold(row.row).is_open()) pacer_.note_asker(asker, now_);
     return Questions::Reply::otherwise;
   }
   const Hold hold = page.hold(row.row);
@@ -184,6 +181,7 @@ Questions::Reply Holds::reply(Slot asker, RowRef row, bool is_new) {
     pacer_.begin(page, row, {.stage = can_ask_about(row) ? Stage::unasked : Stage::timed}, now_);
   }
   if (page.hold(row.row).stage == Stage::unasked) ask_about(row);
+  if (is_new) pacer_.note_asker(asker, now_);
   pacer_.note_awaited();
   return Questions::Reply::later;
 }

@@ -46,6 +46,11 @@ class Holds {
   void take_answer(Slot source, CatalogId catalog, const Record& record);
   [[nodiscard]] Questions& questions() { return questions_; }
 
+  // A neighbor must lose its old route now. The backup is better than none.
+  void end_at_deadline(RowRef row) {
+    if (table_.page(row.page).hold(row.row).stage == Hold::Stage::asked) release(row);
+  }
+
   // Call when all routes are decided. It may split rows.
   void run(Instant now);
 
@@ -73,7 +78,6 @@ class Holds {
   Blames blames_;
   Questions questions_;
   std::function<void(RowRef)> released_;
-  Instant asks_again_at_;
   Instant now_;
 };
 

@@ -15,11 +15,13 @@ constexpr Duration ordinary_lag = Milliseconds{15};  // our own slices, which sa
 // Most dead backups are withdrawn within this, and then cost no question.
 constexpr Duration shortest_wait_to_ask = Milliseconds{40};
 constexpr Duration longest_wait_to_ask = Milliseconds{200};
-constexpr Duration time_for_a_hop = Milliseconds{20};
-constexpr Duration longest_hold = Milliseconds{1700};
+// WAIT may be a lie, so only our own lateness lets a hold last longer than the first of these.
+constexpr Duration longest_prompt_hold = Milliseconds{1700};
+constexpr Duration longest_hold = Milliseconds{5000};
 constexpr Duration between_looks = Milliseconds{100};
 constexpr Duration tick = Milliseconds{10};
-static_assert(2 * longest_hold + Seconds{1} < last_hold * tick, "a number would be used twice");
+static_assert(longest_hold + longest_prompt_hold + Seconds{1} < last_hold * tick,
+              "a number would be used twice");
 constexpr Duration lag_memory = Seconds{3};
 // The last timers of a repair should end once the mesh is quiet again. So a router that has one
 // wakes this often, and forgets its lag when it has been on time for a few turns in a row.
@@ -41,7 +43,11 @@ void join_by_page(std::vector<PrefixGroup>& groups) {
 }  // namespace
 
 void Pacer::note_lag(Duration lag, Instant now) {
-  if (lag > ordinary_lag) prompt_probes_ = 0;
+  if (lag > ordinary_lag) {
+    prompt_probes_ = 0;
+    late_at_ = now;
+    patience_.renew(timer_for(lag - ordinary_lag), now);
+  }
   if (now >= next_probe_) {
     next_probe_ = now + probe_interval;
     if (lag <= ordinary_lag && ++prompt_probes_ >= prompt_probes_to_forget) worst_lag_ = {};
@@ -62,7 +68,7 @@ void Pacer::advance(RoutePage& page, RowIndex row, Stage stage, Instant now) {
   batch.stages |= mask_of(hold.stage = stage);
   if (stage == Stage::confirmed) {
     hold.cause = Hold::Cause::none;
-    batch.confirmed_until = now + std::clamp(now - batch.since, tick, longest_hold);
+    batch.confirmed_until = now + std::clamp(now - batch.since, tick, longest_prompt_hold);
   }
   page.set_hold(row, hold);
 }
@@ -80,21 +86,37 @@ Duration Pacer::excess_lag(Instant now) const {
   return now < worst_lag_until_ ? std::max(worst_lag_ - ordinary_lag, Duration{}) : Duration{};
 }
 
-// The far end may notice a loss most of a second after us, and its news then has the whole path to
-// come. So the router next to one that is mute gives up first, and answers those behind it.
-Duration Pacer::patience(std::size_t path_length, Instant now) const {
-  if (excess_lag(now) > Duration{}) return 2 * longest_hold;  // the others may just be as late
-  const Duration hop = time_for_a_hop + worst_round_trip_;
-  return longest_timer + hop * static_cast<Duration::rep>(path_length);
+Duration Pacer::timer_for(Duration lag) const {
+  return std::clamp(3 * worst_round_trip_ + busy_hops * lag, shortest_timer, longest_timer);
 }
 
-bool Pacer::is_overdue(const Table& table, RowRef row, Instant now) const {
-  const RoutePage& page = table.page(row.page);
-  const std::size_t path_length = table.offers[page.installed(row.row)].attributes().path().size();
-  return batch_of(page.hold(row.row)).since + patience(path_length, now) <= now;
+void Pacer::note_asked(RoutePage& page, RowIndex row, Slot source, Instant now) {
+  advance(page, row, Stage::asked, now);
+  Batch& batch = batches_[index_of(page.hold(row))];
+  batch.asked_at = now;
+  batch.add_answerer(source);
 }
 
-// For a question, the next time at which patience may have run out.
+void Pacer::note_asker(Slot asker, Instant now) {
+  patience_.note_asker(asker);
+  patience_.renew(timer_for(excess_lag(now)), now);
+}
+
+void Pacer::reassure_askers(Instant now, const Patience::Send& send) {
+  is_waiting() ? patience_.reassure(worst_round_trip_, now, send) : patience_.forget_askers();
+}
+
+Instant Pacer::limit_of(const Batch& batch) const {
+  return std::min(std::max(batch.since, late_at_) + longest_prompt_hold,
+                  batch.since + longest_hold);
+}
+
+Instant Pacer::end_of_question(Slot source, const Batch& batch, Instant now) const {
+  return std::min(patience_.silent_from(source, batch.asked_at) + timer_for(excess_lag(now)),
+                  limit_of(batch));
+}
+
+// For questions, the first time at which patience with some source may run out.
 Instant Pacer::end_of(Stage stage, const Batch& batch, Instant now) const {
   if (stage == Stage::confirmed) {
     return std::max(batch.since + longest_timer, batch.confirmed_until + between_looks);
@@ -103,13 +125,13 @@ Instant Pacer::end_of(Stage stage, const Batch& batch, Instant now) const {
     return batch.since + std::min(shortest_wait_to_ask + excess_lag(now), longest_wait_to_ask);
   }
   if (stage == Stage::asked) {
-    return std::max(batch.since + std::min(patience(1, now), longest_hold),
-                    batch.looked_at + between_looks);
+    Instant first = limit_of(batch);
+    for (const Slot source : batch.answerers)
+      first = std::min(first, end_of_question(source, batch, now));
+    return first;
   }
-  const Duration for_withdrawals =
-      std::max(3 * worst_round_trip_ + busy_hops * excess_lag(now), shortest_timer);
   const int factor = 1 << (std::to_underlying(stage) - std::to_underlying(Stage::timed));
-  return batch.since + std::min(factor * for_withdrawals, longest_timer);
+  return batch.since + std::min(factor * timer_for(excess_lag(now)), longest_timer);
 }
 
 Instant Pacer::next_look(const Batch& batch, Instant now) const {
@@ -133,11 +155,14 @@ void Pacer::look_at(Table& table, Batch& batch, Instant now, const Over& over) {
   for (auto stage = std::to_underlying(Stage::confirmed);
        stage <= std::to_underlying(Stage::timed_longest); ++stage)
     ended |= end_of(Stage{stage}, batch, now) <= now ? mask_of(Stage{stage}) : 0;
+  const auto source_of = [&](RowRef row) {
+    return table.offers[table.page(row.page).installed(row.row)].source();
+  };
   const auto is_over = [&](RowRef row, Stage stage) {
     return (ended & mask_of(stage)) != 0 &&
-           (stage != Stage::asked || batch.since + longest_hold <= now ||
-            is_overdue(table, row, now));
+           (stage != Stage::asked || end_of_question(source_of(row), batch, now) <= now);
   };
+  if ((ended & mask_of(Stage::asked)) != 0) batch.answerers.clear();
   std::vector<PrefixGroup> places = std::exchange(batch.places, {});
   join_by_page(places);
   batch.stages = 0;
@@ -154,10 +179,11 @@ void Pacer::look_at(Table& table, Batch& batch, Instant now, const Over& over) {
     if (page.hold(row.row).number != batch.number) return;
     if (is_over(row, page.hold(row.row).stage)) over(row);
     if (page.hold(row.row).stage == Stage::none) return;
+    if ((ended & mask_of(Stage::asked)) != 0 && page.hold(row.row).stage == Stage::asked)
+      batch.add_answerer(source_of(row));
     batch.stages |= mask_of(page.hold(row.row).stage);
     batch.add(page, row);
   });
-  batch.looked_at = now;
 }
 
 Instant Pacer::next_run(Instant now) const {

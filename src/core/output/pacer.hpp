@@ -1,10 +1,12 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <deque>
 #include <functional>
 #include <vector>
 
 #include "core/base/time.hpp"
+#include "core/output/patience.hpp"
 #include "core/table/table.hpp"
 
 namespace kestrel {
@@ -35,8 +37,12 @@ class Pacer {
     return hold.stage == Hold::Stage::confirmed && now <= batch_of(hold).confirmed_until;
   }
   void forget_confirmations();
-  // The answer about the row's route should have come by now, however long its path.
-  [[nodiscard]] bool is_overdue(const Table& table, RowRef row, Instant now) const;
+  // Its question goes to that source now.
+  void note_asked(RoutePage& page, RowIndex row, Slot source, Instant now);
+  // That neighbor's question must wait.
+  void note_asker(Slot asker, Instant now);
+  [[nodiscard]] Patience& patience() { return patience_; }
+  void reassure_askers(Instant now, const Patience::Send& send);
 
   // The row has come from another page, with its hold.
   void note_moved(const RoutePage& page, RowRef row);
@@ -58,10 +64,14 @@ class Pacer {
     unsigned number = 0;
     unsigned stages = 0;  // that its rows may be in
     bool holds_back = false;
-    Instant looked_at;
+    Instant asked_at;                                   // the last time
+    boost::container::small_vector<Slot, 4> answerers;  // who may owe its rows an answer
     Instant confirmed_until;
     std::vector<PrefixGroup> places;  // where its rows may be
 
+    void add_answerer(Slot source) {
+      if (std::ranges::count(answerers, source) == 0) answerers.push_back(source);
+    }
     // A row that splits keeps to its places, but part of a bundle gets another.
     void add(const RoutePage& page, RowRef row) {
       if (places.empty() || places.back().page != row.page) places.push_back({row.page, 0});
@@ -78,15 +88,19 @@ class Pacer {
   [[nodiscard]] Duration excess_lag(Instant now) const;
   [[nodiscard]] Instant end_of(Hold::Stage stage, const Batch& batch, Instant now) const;
   [[nodiscard]] Instant next_look(const Batch& batch, Instant now) const;
-  [[nodiscard]] Duration patience(std::size_t path_length, Instant now) const;
+  [[nodiscard]] Duration timer_for(Duration lag) const;
+  [[nodiscard]] Instant limit_of(const Batch& batch) const;
+  [[nodiscard]] Instant end_of_question(Slot source, const Batch& batch, Instant now) const;
   void look_at(Table& table, Batch& batch, Instant now, const Over& over);
 
+  Patience patience_;
   std::deque<Batch> batches_;
   std::size_t awaited_ = 0;  // so many of the first
   unsigned last_number_ = 0;
   Duration worst_round_trip_{};
   Duration worst_lag_{};
   Instant worst_lag_until_;
+  Instant late_at_;
   Instant next_probe_;
   unsigned prompt_probes_ = 0;
 };

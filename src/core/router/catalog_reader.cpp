@@ -43,6 +43,9 @@ CatalogReader::Outcome CatalogReader::take(const Record& record, CatalogImporter
     case RecordKind::blame:
       rib.exporter().holds().take_blame(blame = record.blame);
       break;
+    case RecordKind::wait:
+      rib.exporter().pacer().patience().take_wait(source, record.time, now);
+      break;
     case RecordKind::ask:
       if (EntrySet any; !record.set.decode(most_entries, any))
         return malformed_catalogs("a set is faulty");

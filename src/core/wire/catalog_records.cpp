@@ -12,12 +12,14 @@ constexpr std::uint8_t several_flag = 1;
 constexpr unsigned form_shift = 14;
 constexpr std::size_t word_size = sizeof(std::uint64_t);
 
-bool has_number(RecordKind kind) { return kind != head && kind != blame; }
+bool has_number(RecordKind kind) { return kind != head && kind != blame && kind != wait; }
 bool has_serial(RecordKind kind) {
   return kind == name || kind == want || kind == have || kind == refuse;
 }
 bool has_bytes(RecordKind kind) { return kind == body || kind == head; }
-bool has_set(RecordKind kind) { return kind == announce || kind == withdraw || kind >= ask; }
+bool has_set(RecordKind kind) {
+  return kind == announce || kind == withdraw || kind == ask || kind == answer;
+}
 
 // These return the rule that is broken, if any.
 const char* read_name(Reader& reader, CatalogName& name) {
@@ -67,7 +69,7 @@ std::unexpected<Notification> malformed_catalogs(std::string_view why) {
 
 std::expected<void, Notification> read_record(Reader& reader, Record& record) {
   const RecordKind kind = record.kind = RecordKind{reader.u8()};
-  if (kind < name || kind > answer) return malformed_catalogs("a record's kind is unknown");
+  if (kind < name || kind > wait) return malformed_catalogs("a record's kind is unknown");
   const char* fault = nullptr;
   if (has_number(kind)) record.number = reader.u16();
   if (has_serial(kind)) record.serial = reader.u16();
@@ -75,6 +77,7 @@ std::expected<void, Notification> read_record(Reader& reader, Record& record) {
   if (has_set(kind)) fault = read_set(reader, record.set);
   if (kind == name) fault = read_name(reader, record.name);
   if (kind == blame) fault = read_blame(reader, record.blame);
+  if (kind == wait) record.time = Milliseconds{reader.u16()};
   if (kind == head && record.bytes.size() > largest_specimen) fault = "a specimen is too long";
   if (!reader.ok()) fault = "a record is cut short";
   if (fault != nullptr) return malformed_catalogs(fault);
@@ -115,6 +118,8 @@ void encode(const Record& record, Buffer& out) {
   } else if (record.kind == blame) {
     out.u32(std::to_underlying(record.blame.asn));
     out.u8(record.blame.several ? several_flag : 0);
+  } else if (record.kind == wait) {
+    out.u16(static_cast<std::uint16_t>(record.time.count()));
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <expected>
 
+#include "core/base/time.hpp"
 #include "core/wire/catalog_body.hpp"
 #include "core/wire/message.hpp"
 
@@ -21,7 +22,8 @@ enum class RecordKind : std::uint8_t {
   withdraw,
   blame,
   ask,
-  answer
+  answer,
+  wait
 };
 
 // The receiver may have to copy a specimen for each entry, so a few bytes could cost it megabytes.
@@ -55,6 +57,7 @@ struct Record {
   Bytes bytes;  // a body or a specimen
   EncodedSet set;
   Blame blame;
+  Milliseconds time{};  // of a WAIT
 };
 
 std::unexpected<Notification> malformed_catalogs(std::string_view why);

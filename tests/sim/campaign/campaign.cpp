@@ -47,7 +47,8 @@ class Campaign {
     for (RouterIndex router = 0; router < net_.size(); ++router) {
       if (!dice_.one_in(odds)) continue;
       const bool is_mute = dice_.one_in(2);
-      net_.node(router).temper.conduct = is_mute ? Conduct::mute : Conduct::lying;
+      const Conduct silence = router % 2 == 0 ? Conduct::mute : Conduct::stalling;
+      net_.node(router).temper.conduct = is_mute ? silence : Conduct::lying;
       narrate(net_.world(), "r{} {}", router, is_mute ? "never answers" : "answers falsely");
     }
   }

@@ -5,11 +5,20 @@
 namespace kestrel::sim {
 namespace {
 
-// Longer than any pacing.
+// A little longer than the holds of docs/output.md: a prompt router's, and a late one's.
 constexpr Duration announcement_deadline = Seconds{2};
+constexpr Duration deadline_when_late = Milliseconds{5300};
 constexpr Duration review_interval = Milliseconds{500};
 // Each takes a pass over the whole history.
 constexpr std::size_t most_histories = 1000;
+
+// A router that has asked the route's source counts its wait from when it last ran late.
+Duration less_lateness(Duration wait, const Socket* source, Instant now) {
+  if (source == nullptr) return wait;
+  const Transcript& sent = source->out.transcript;
+  if (std::max(wait, now - sent.asked_at) >= deadline_when_late) return wait;
+  return std::min(wait, now - sent.late_at);
+}
 
 }  // namespace
 
@@ -267,6 +276,8 @@ bool Monitor::check_neighbor(const LiveSession& session, const Prefix& prefix,
   // So they do for the neighbor's own reply to a name, also after a withdrawal.
   if (now < std::min(told.must_go_by, deadline_of(told)))
     wait = std::min(wait, stream.transcript.awaited.free_for(prefix, now));
+  if (route && route->from != nullptr)
+    wait = less_lateness(wait, session_with(route->from->who.index), now);
   // That a replacement is too long for the neighbor shows only when it is encoded.
   const bool may_wait = due || (best && is_bulky(best->attributes));
   if (!may_wait || wait >= announcement_deadline) {

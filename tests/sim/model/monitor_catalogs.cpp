@@ -55,6 +55,7 @@ void Monitor::note_catalog_message(const LiveSession& session, Bytes message) tr
     if (record.kind == forget) ++tally_.forgotten;
     if (record.kind == ask) {
       ++tally_.questions;
+      transcript.asked_at = witness_.world.now();
       session.socket->in().transcript.asked_about.insert(record.number);
     }
     if (record.is_reply()) statement.replies.push_back(record);

@@ -100,6 +100,8 @@ struct Transcript {
   bool offers_catalogs = false;
   std::unique_ptr<CatalogBook> catalogs;  // from the first such message
   AwaitedNames awaited;
+  Instant asked_at;                     // the last ASK
+  Instant late_at;                      // the last turn for which its router was late
   std::set<std::uint16_t> asked_about;  // by the other end, for a Liar to answer
 };
 

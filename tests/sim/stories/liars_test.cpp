@@ -102,13 +102,13 @@ TEST_P(Liars, BreakNoPromiseAndLeaveTheTablesOfPlainBgp) {
   using enum Conduct;
   const Account plain = DeepMesh{GetParam(), {.has_catalogs = false}}.play();
   for (const auto& [conduct, one_in] :
-       {std::pair{honest, 1U}, {mute, 1U}, {mute, 4U}, {lying, 1U}, {lying, 4U}}) {
+       {std::pair{honest, 1U}, {mute, 1U}, {mute, 4U}, {lying, 1U}, {lying, 4U}, {stalling, 1U}}) {
     SCOPED_TRACE(fmt::format("conduct {}, one in {}", std::to_underlying(conduct), one_in));
     const Account account = DeepMesh{GetParam(), {.conduct = conduct, .one_in = one_in}}.play();
     EXPECT_GT(account.total.questions, 0);
     EXPECT_EQ(account.total.lies > 0, conduct != honest);
     EXPECT_EQ(account.paths, plain.paths);
-    if (conduct == mute) continue;  // waits for them add up: see journal/checks-of-catalogs.md
+    if (conduct == stalling) continue;  // waits for them add up: see journal/asking.md
     for (std::size_t fault = 0; fault < plain.repairs.size(); ++fault)
       EXPECT_LE((account.repairs[fault] - plain.repairs[fault]) / 1ms, 1500) << "fault " << fault;
   }

@@ -25,26 +25,33 @@ void Liar::falsify(Conduct conduct, Stream& stream, std::size_t position) {
       if (kind == Kind::announce || kind == Kind::withdraw)
         whims_until_ = witness_.world.now() + time_of_whims;
       if (kind == Kind::blame) {
-        std::ranges::copy(conduct == Conduct::mute ? catalogs::blame_record(0) : random_blame(),
+        std::ranges::copy(conduct == Conduct::lying ? random_blame() : catalogs::blame_record(0),
                           start);
         ++tally_.lies;
-      } else if (conduct == Conduct::mute && (kind == Kind::ask || kind == Kind::answer)) {
+      } else if (conduct != Conduct::lying && (kind == Kind::ask || kind == Kind::answer)) {
         // An ASK about an unbound number is as long, and is ignored.
         std::ranges::copy(catalogs::begin_record(Kind::ask, 0xffff), start);
         ++tally_.lies;
+      } else if (conduct != Conduct::lying && kind == Kind::wait) {
+        // So is a FORGET of one.
+        std::ranges::copy(conduct == Conduct::mute ? catalogs::forget_record(0xffff)
+                                                   : catalogs::wait_record(0xffff),
+                          start);
       }
     }
   }
 }
 
-Buffer Liar::invent(Socket& socket) {
+Buffer Liar::invent(Conduct conduct, Socket& socket) {
   Dice& dice = witness_.world.timing;
   Transcript& transcript = socket.out.transcript;
   std::set<std::uint16_t> numbers = std::exchange(transcript.asked_about, {});
   if (!transcript.offers_catalogs || !socket.in().transcript.offers_catalogs) return {};
   catalogs::Body records;
   const Instant now = witness_.world.now();
-  if (Instant& next = next_whim_[socket.cable->to]; next <= now && now < whims_until_) {
+  if (conduct == Conduct::stalling) {
+    if (!std::exchange(numbers, {}).empty()) records = catalogs::wait_record(0xffff);
+  } else if (Instant& next = next_whim_[socket.cable->to]; next <= now && now < whims_until_) {
     next = now + dice.up_to(Seconds{3});
     records = catalogs::joined(random_blame(), catalogs::set_record(Kind::ask, dice.below(8)));
     numbers.insert(dice.below(8));

@@ -10,8 +10,9 @@ namespace kestrel::sim {
 // How a router treats the questions of docs/catalogs.md. Its routes are always honest.
 enum class Conduct : std::uint8_t {
   honest,
-  mute,   // its ASK, ANSWER and BLAME records never arrive
-  lying,  // it says yes to every question at once, blames at random, and asks for no reason
+  mute,      // its ASK, ANSWER, WAIT and BLAME records never arrive
+  stalling,  // the same, but it says WAIT to every question
+  lying,     // it says yes to every question at once, blames at random, and asks for no reason
 };
 
 // Sits between a dishonest router and its sockets.
@@ -22,7 +23,7 @@ class Liar {
   // Changes the messages from that position on, in place, before they travel.
   void falsify(Conduct conduct, Stream& stream, std::size_t position);
   // A message to slip in, or nothing. It keeps the page's rules, so the session must survive it.
-  Buffer invent(Socket& socket);
+  Buffer invent(Conduct conduct, Socket& socket);
 
  private:
   catalogs::Body random_blame();

@@ -5,6 +5,7 @@
 namespace kestrel::sim {
 namespace {
 
+constexpr Duration ordinary_lag = Milliseconds{15};
 using enum Socket::State;
 
 constexpr Duration shortest_turn = std::chrono::microseconds{20};
@@ -15,6 +16,11 @@ constexpr unsigned most_turns_without_rest = 2000;
 constexpr Duration longest_work = Seconds{3};
 // A kernel takes only a few batches a turn. The monitor's patrol then stands in for those checks.
 constexpr Duration longest_work_with_a_kernel = Seconds{30};
+
+void note_lateness(const std::vector<Socket*>& sockets, Instant due, Instant now) {
+  if (due >= now - ordinary_lag) return;
+  for (Socket* socket : sockets) socket->out.transcript.late_at = now;
+}
 
 }  // namespace
 
@@ -151,7 +157,8 @@ void Node::take_turn() {
     kernel_->finish_batches(*kernel_table_);
   }
   end_leases();
-  Instant due = router_->run(now);
+  note_lateness(machine_.sockets, due_, now);
+  Instant due = due_ = router_->run(now);
   for (const auto& [prefix, announced] : loaded_.announced) {
     if (announced.lease_ends < due)
       world_.fail(fmt::format("r{} sleeps past a lease", loaded_.self.index));
@@ -166,7 +173,7 @@ void Node::take_turn() {
     world_.fail(fmt::format("promise 2: r{} does not catch up", loaded_.self.index));
   }
   if (due > now) monitor_->when_idle();
-  if (temper.conduct == Conduct::lying) tell_lies();
+  if (temper.conduct == Conduct::lying || temper.conduct == Conduct::stalling) tell_lies();
   for (const Socket* socket : machine_.sockets) {
     if (socket->in().read < socket->in().arrived && socket->cable->back->read_rate > 0) {
       due = std::min(due, std::max(now, socket->next_read));
@@ -191,7 +198,7 @@ void Node::tell_lies() {
         out.written != out.transcript.parsed) {
       continue;
     }
-    const Buffer lie = liar_.invent(*socket);
+    const Buffer lie = liar_.invent(temper.conduct, *socket);
     if (lie.empty() || lie.size() > socket->room()) continue;
     out.bytes.insert(out.bytes.end(), lie.bytes().begin(), lie.bytes().end());
     monitor_->after_encoding(*socket);

@@ -92,6 +92,7 @@ class Node : private Host {
   Instant running_since_ = never;
   Instant busy_since_ = never;
   Duration worst_lag_{};
+  Instant due_ = never;  // as the router last said
   Instant turn_at_ = never;
   unsigned turns_without_rest_ = 0;
 };

@@ -49,12 +49,23 @@ struct Asking : testing::TestWithParam<bool>, CatalogStage {
     });
   }
   void lose(const Body& blame = {}) { first.say(joined(blame, set_record(withdraw, bound))); }
+  void keep_waiting(Duration time) {
+    for (const Instant end = stage.now + time; stage.now < end; advance(100ms))
+      second.say(wait_record(200));
+  }
+  // The router's next turn is late, and the source has asked it to wait beyond that.
+  void oversleep(PlayedNeighbor& source) {
+    source.say(wait_record(2000));
+    stage.now += 1800ms;
+    stage.run();
+    third.listen();
+  }
   void watcher_asks() { third.say(set_record(ask, third.names_read.at(0).number)); }
 };
 
 TEST_P(Asking, ABackupWaitsForItsAnswer) {
   lose();
-  advance(800ms);
+  keep_waiting(800ms);
   EXPECT_EQ(second.records_read[ask], 1);
   EXPECT_EQ(held_via(1), 4);
   second.say(set_record(answer, bound, these({1, 3})));
@@ -66,7 +77,7 @@ TEST_P(Asking, ABackupWaitsForItsAnswer) {
 TEST_P(Asking, ADeadBackupIsNeverAnnounced) {
   const std::size_t announcements = third.records_read[announce];
   lose();
-  advance(800ms);
+  keep_waiting(800ms);
   second.say(set_record(withdraw, bound));
   third.listen();
   EXPECT_TRUE(third.told.routes().empty());
@@ -96,20 +107,20 @@ TEST_P(Asking, WhoeverLosesALinkBlamesItsFarEnd) {
 
 TEST_P(Asking, ABackupThroughTheBlamedNetworkWaits) {
   lose(blame_record(carrier));
-  advance(500ms);
+  keep_waiting(500ms);
   EXPECT_EQ(held_via(2), 0);
 }
 
 TEST_P(Asking, NoBackupIsSparedWhileSeveralAreBlamed) {
   lose(joined(blame_record(elsewhere + 1), blame_record(elsewhere)));
-  advance(500ms);
+  keep_waiting(500ms);
   EXPECT_EQ(held_via(2), 0);
 }
 
 TEST_P(Asking, AnOriginsWithdrawalIsNotPutDownToAnEarlierBlame) {
   first.say(blame_record(elsewhere));
   lose();
-  advance(500ms);
+  keep_waiting(500ms);
   EXPECT_EQ(held_via(2), 0);
 }
 
@@ -119,19 +130,71 @@ TEST_P(Asking, AFallbackAfterAWorseRouteWaitsOnlyInARepair) {
   first.say(announcement(worse, bound, these({0})));
   EXPECT_EQ(held_via(2), 1);
   first.say(joined(blame_record(carrier), announcement(worse, bound)));
-  advance(500ms);
+  keep_waiting(500ms);
   EXPECT_EQ(held_via(2), 1);
   second.say(set_record(answer, bound));
   EXPECT_EQ(held_via(2), 4);
 }
 
-TEST_P(Asking, AMuteSourceCostsOneWait) {
+TEST_P(Asking, AMuteSourceCostsOneWaitUntilItSpeaksAgain) {
   first.say(set_record(withdraw, bound, these({0})));
-  advance(1200ms);
-  EXPECT_EQ(held_via(2), 1);
-  lose();
+  advance(400ms);
+  EXPECT_EQ(held_via(2), 0);
   advance(200ms);
+  EXPECT_EQ(held_via(2), 1);
+  first.say(set_record(withdraw, bound, these({1})));
+  advance(200ms);
+  EXPECT_EQ(held_via(2), 2);
+  second.say(wait_record(1));
+  lose();
+  advance(400ms);
+  EXPECT_EQ(held_via(2), 2);
+}
+
+TEST_P(Asking, APromptRouterDoesNotWaitForEver) {
+  lose();
+  keep_waiting(1600ms);
+  EXPECT_EQ(held_via(2), 0);
+  keep_waiting(200ms);
   EXPECT_EQ(held_via(2), 4);
+}
+
+TEST_P(Asking, ALateRouterWaitsLongerButNotForEver) {
+  watcher_asks();
+  oversleep(first);
+  oversleep(first);
+  EXPECT_EQ(third.records_read[answer], 0);
+  oversleep(first);
+  EXPECT_EQ(third.records_read[answer], 1);
+}
+
+// These sessions have no hold time, so the lost route has 3 s.
+TEST_P(Asking, TheDeadlineEndsAHoldAndNothingIsWithdrawn) {
+  lose();
+  oversleep(second);
+  EXPECT_EQ(held_via(2), 0);
+  oversleep(second);
+  EXPECT_EQ(held_via(2), 4);
+  EXPECT_EQ(third.records_read[withdraw], 0);
+}
+
+TEST_P(Asking, OneWhoAsksAboutAHeldRouteIsToldToWait) {
+  lose();
+  watcher_asks();
+  third.listen();
+  EXPECT_EQ(third.records_read[wait], 1);
+}
+
+TEST_P(Asking, WaitIsPassedOnOnlyWhenItIsNews) {
+  watcher_asks();
+  third.listen();
+  EXPECT_EQ(third.records_read[wait], 1);
+  for (int times = 0; times < 50; ++times) first.say(wait_record(500));
+  third.listen();
+  EXPECT_EQ(third.records_read[wait], 1);
+  first.say(wait_record(1500));
+  third.listen();
+  EXPECT_EQ(third.records_read[wait], 2);
 }
 
 TEST_P(Asking, QuestionsArePassedOnOnceAndTheAnswerIsRememberedBriefly) {

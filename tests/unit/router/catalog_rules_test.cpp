@@ -221,7 +221,7 @@ std::vector<Case> broken_messages() {
   return {
       {"NoRecord", {}},
       {"KindZero", with_byte(with_set({}), 0, 0)},
-      {"KindThirteen", with_byte(with_set({}), 0, 13)},
+      {"KindFourteen", with_byte(with_set({}), 0, 14)},
       {"ByteAfterARecord", resized(fresh, 1)},
       {"NameCutShort", resized(fresh, -1)},
       {"NameOfFamilyThree", with_byte(fresh, 5, 3)},
@@ -236,6 +236,7 @@ std::vector<Case> broken_messages() {
       {"ReplyCutShort", resized(reply_record(have, 0, 0), -1)},
       {"ForgetCutShort", resized(forget_record(had), -1)},
       {"BlameWithAnUnknownFlag", blame_record(9, 2)},
+      {"WaitCutShort", resized(wait_record(9), -1)},
       {"BlameCutShort", resized(blame_record(9), -1)},
       {"AnnounceWithoutAHead", set_record(announce, had)},
       {"AnnounceOfAnUnboundNumber", announcement(route_from(1), unbound)},
