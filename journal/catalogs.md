@@ -43,5 +43,5 @@ With a tiny table the same daemon repaired in a sixth to a twelfth of the proces
 
 ## Not built
 
-Origins do not cut their catalogs again after churn, and spilled entries stay spilled, so the gains after hours of churn are not shown.
+Origins do not cut their catalogs again after churn, and spilled entries stay spilled, so [the gains do not last](catalogs-lasting.md).
 A filter that reads communities is judged for each label, and such a neighbor gets UPDATEs.

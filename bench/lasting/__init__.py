@@ -1,0 +1,1 @@
+"""Times a mesh's repairs when fresh and after churn, with and without filters."""
