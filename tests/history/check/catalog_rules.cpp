@@ -111,6 +111,10 @@ class Sender {
     if (is_body || is_name || catalogs::Bindings::needs_have(record.kind))
       read_replies(record, now);
     turns_.send(record);
+    if (record.kind == catalogs::Kind::forget) findings_.count(Tally::catalogs_forgotten);
+    if (record.kind == catalogs::Kind::ask) findings_.count(Tally::questions);
+    if (record.kind == catalogs::Kind::answer) findings_.count(Tally::answers);
+    if (record.kind == catalogs::Kind::wait) findings_.count(Tally::waits);
     if (is_name) {
       namings_[record.number] = {record.serial, now};
       check_privacy(record.name, now);
