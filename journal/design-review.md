@@ -24,7 +24,7 @@ latches. It found no wrong route. No change below alters what a daemon sends.
 
 | word | outcome |
 | --- | --- |
-| *colleague* | An internal neighbor. The tests say so too, but for one function of the campaign |
+| *colleague* | An internal neighbor. The tests say so too |
 | *standing*: the kernel's state, a route's preference in the lab, and an alarm | The last two are `Preference` and `is_alarm_unanswered_`. The first keeps the word for now, and should become `KernelState` |
 | *sharers* | Now the *ECMP set* |
 | *suspect*: a link that is avoided, but in `SourceState` one that is cut | Not done yet: that state should be `cut` |

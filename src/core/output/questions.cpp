@@ -8,7 +8,7 @@
 namespace kestrel {
 namespace {
 
-// On one of its bundles.
+// Whether one of the catalog's bundles has one.
 bool has_open_hold(const Table& table, const Catalog& catalog) {
   for (std::size_t index = 0; index < catalog.bundles.size(); ++index) {
     const RowRef bundle = row_of_bundle(catalog, index);
@@ -19,7 +19,8 @@ bool has_open_hold(const Table& table, const Catalog& catalog) {
 
 }  // namespace
 
-// A short list mostly names twins.
+// A set that is sent as a short list mostly names twins, so its catalog's bundles are not loaded
+// ahead.
 void Questions::Inbox::add(Slot neighbor, CatalogId catalog, const EncodedSet& set,
                            bool is_for_spilled) {
   heard.push_back({neighbor, catalog, set.form != EncodedSet::Form::list, is_for_spilled, set.form,
@@ -75,7 +76,8 @@ template <typename Visit>
 void Questions::read(Inbox& inbox, const Visit& visit) {
   if (inbox.bytes.empty() && inbox.heard.empty()) return;
   const Inbox all = std::exchange(inbox, {});
-  // The number of a question may have meant another catalog when it was sent.
+  // Entries past the catalog's end are no fault: we may have reused its number while a question was
+  // on its way.
   const auto decode = [&](const Heard& heard, EntrySet& entries) {
     const EncodedSet set{heard.form, all.bytes.bytes().subspan(heard.start, heard.size)};
     set.decode(table_.catalogs[heard.catalog].size, entries);

@@ -119,14 +119,14 @@ class Campaign {
   void churn_overlaps() {
     for (RouterIndex router = 0; router < net_.size(); ++router) {
       if (dice_.one_in(2)) origins_.announce(router);
-      if (dice_.one_in(4)) origins_.copy_to_a_colleague(router);
+      if (dice_.one_in(4)) origins_.copy_to_an_internal_neighbor(router);
     }
     net_.advance({});
     for (unsigned events = dice_.between(10, 40); events > 0; --events) {
       net_.advance(dice_.one_in(12) ? dice_.up_to(Seconds{150}) : short_or_long());
       const RouterIndex router = any_router();
       dice_.one_in(2) ? origins_.churn(router) : strike();
-      if (dice_.one_in(8)) origins_.copy_to_a_colleague(router);
+      if (dice_.one_in(8)) origins_.copy_to_an_internal_neighbor(router);
     }
   }
 

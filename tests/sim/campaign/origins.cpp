@@ -29,14 +29,14 @@ void Origins::churn(RouterIndex router) {
   }
 }
 
-void Origins::copy_to_a_colleague(RouterIndex router) {
+void Origins::copy_to_an_internal_neighbor(RouterIndex router) {
   const Blueprint& model = net_.node(router).edit();
-  std::vector<RouterIndex> colleagues;
+  std::vector<RouterIndex> internal;
   for (const auto& [index, plan] : model.neighbors) {
-    if (plan.relationship == Relationship::internal) colleagues.push_back(index);
+    if (plan.relationship == Relationship::internal) internal.push_back(index);
   }
-  if (colleagues.empty()) return;
-  const RouterIndex copier = dice_.pick(colleagues);
+  if (internal.empty()) return;
+  const RouterIndex copier = dice_.pick(internal);
   narrate(net_.world(), "r{} originates what r{} does", copier, router);
   net_.node(copier).edit().originated = model.originated;
 }

@@ -19,7 +19,7 @@ class Origins {
   void churn(RouterIndex router);
   // Gives up all its prefixes for ones that nobody has seen.
   // Both may then cut the same catalogs.
-  void copy_to_a_colleague(RouterIndex router);
+  void copy_to_an_internal_neighbor(RouterIndex router);
   void renumber(RouterIndex router);
   // Of those in use.
   [[nodiscard]] Prefix prefix_at(std::uint32_t place) const {
