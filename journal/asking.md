@@ -138,3 +138,24 @@ They are of the trial builds above, before that last change.
 | dense, 2% paused for 2 s | 1.4, 1.8, 1.3, 3.5 | 1.5, 1.0, 0.7, 2.7 | 462; 294 |
 
 All those kept every promise. A dense mesh with 25% BIRD, at a load of 300 and more, had not finished its cold start after 36 minutes.
+
+With the shipped rule, at a load of 150 to 250:
+
+| | seconds | thousand UPDATEs |
+| --- | --- | --- |
+| chain, 102b5ac | 1.6, 3.5, 2.0, 5.8 | 62, 29, 111, 678 |
+| chain, 25% mute | 1.2, 0.9, 1.3, 1.5 | 51, 22, 82, 339 |
+| chain, blame alone, with the timer | 1.0, 2.1, 1.3, 2.0 | 61, 27, 78, 460 |
+| chain, asking alone | 0.9, 0.9, 0.6, 0.8 | 46, 23, 67, 245 |
+| tiered, 102b5ac | 0.6, 0.7, 0.6, 9.0 | 17, 84, 46, 284 |
+| tiered, 25% mute | 0.8, 0.9, 1.6, 7.1 | 17, 67, 50, 259 |
+| tiered, 25% answer and blame falsely | 0.5, 0.6, 0.7, 8.3 | 17, 70, 48, 249 |
+
+So in a chain most of the gain is asking's. The tiered partition was slow in every build, and was not traced.
+
+**The floor.** A member with 10% that sells no transit is cut, without churn or second origins. Sets announced, withdrawn, asked for or answered, over one withdrawal
+on each session that carried them, come to 1.12 when tiered, 1.20 when dense and 1.09 as a chain; the target is 1.5. WAIT has no set and is not counted.
+On a starved host the chain still explores: 2.6 at a load of 630, and 10.6 at 1,500. Dense gave 1.15 at 690.
+
+**Not measured on running daemons:** other makes, routers that say WAIT for ever, liars but when tiered, cycles but in a chain, pauses but when dense,
+what asking and blame gain alone but in a chain, and what the last router of a dense mesh waits for.
