@@ -69,11 +69,30 @@ a moment later, as did the third border. No latch helps, as the new gateway is n
 lost carrier, before the table has it. So such routes stay for up to 2 s, and their one object is then given the new gateway. That delays a covering
 route, and so is done only where most have none.
 
-**Still missed.** The two replacements take turns at the shared kernel's lock, 0.55 s each.
+The two replacements take turns at the shared kernel's lock, 0.55 s each.
 
 Without BFD the cut took 1.5 s while any suspicion withdrew a link's routes. Once an only way was kept until the hold timer it took 8.6 s, as the internal
 neighbors had no reason to offer their route. So they now get a doubted route with preference 0: 0.72, 1.29 and 1.66 s with 60,000 routes, at a load average
 over 100. The price is that they are sent those routes twice for each blip. Withdrawing the routes from them would make each blip an outage again.
+
+## What the last packet waited for
+
+A log of each request to the kernel, set beside the probes, showed three needless waits. The load average was 110 to 700 throughout, with 900,000 routes.
+
+| the wait | the change | before, s | after |
+| --- | --- | --- | --- |
+| the router at the cut removed half its table, and held the lock for a second | its lost routes linger too, if no sampled one has a covering route (d79793e) | moved 1.35, dropped 1.89 | 0.31 to 0.43; 0.85 to 1.13 |
+| in examples/isp, a latch with 500 routes got a new gateway, for a walk of 0.11 to 0.22 s each | that needs a 32nd of the table (9ace8f0) | 4.02, 1.01, 2.40 | 0.71, 1.27, 0.71, 0.84, 0.55 |
+| those routes had been taken off the large latch while their UPDATEs were on the way | none is taken off until no more have moved for 0.1 s (9ace8f0) | | not timed apart |
+
+The last two rows are repeated cuts of one running network. Five fresh runs of the benchmark then gave 0.41, 1.51, 1.86, 0.64 and 1.81 s with BFD, and
+1.48, 1.40, 1.50, 0.97 and 3.23 s without. **So both targets are still missed on a busy machine.** In the slow cuts that were traced, the border at the cut got the lock first,
+while packets needed only the third border to move. Making the first wait would help only routers that share a kernel, so it was not done. The 4.02 s was not explained.
+
+One IPv6 run without BFD lost packets until 27.6 s after the cut, and left no log. One of seven traced cuts did so until 19.7 s: at a load average of 420 to 730, the
+links between the borders became suspect, and an internal session expired. Gateways changed at other times in that run, so OSPF probably lost its neighbors for lack of processor time. That was not proved.
+
+On the same busy machine, a lost neighbor took 21 to 51 ms after silence and 4 to 13 ms after a lost carrier, and a closed IPv6 session 11 to 43 ms. The first install took 1.03, 1.06, 1.24, 1.10 and 1.33 times a bare writer's.
 
 ## The drain
 

@@ -16,9 +16,9 @@ The manual gives figures, and this page what they were meant to be. Those of a w
 | [false suspicions](../docs/benchmarks-forwarding.md#false-suspicions) at 1% loss | none in an hour | met: none in 21.5 link-hours |
 | [a provider fails](../docs/benchmarks-forwarding.md#traffic-lost-when-a-provider-fails), with a backup | 100 ms, and a twentieth of other makes | met: 15 ms at worst |
 | [the first install](../docs/benchmarks-forwarding.md#the-first-install) | 1.3 times a bare writer | met: 1.19 at worst |
-| [a distant failure](../docs/benchmarks-forwarding.md#traffic-lost-after-a-distant-failure): routes that move; that are dropped; a real table | 1.0; 1.2; 2.0 s | met: 0.40; 0.82; 0.42 s. **Missed** when the router at the cut has `[fib]` too: 1.35; 1.89 s |
+| [a distant failure](../docs/benchmarks-forwarding.md#traffic-lost-after-a-distant-failure): routes that move; that are dropped; a real table | 1.0; 1.2; 2.0 s | met: 0.40; 0.82; 0.42 s, and 0.43; 1.13 s when the router at the cut has `[fib]` too. On a busy machine, dropping **missed** in one run of five: 2.02 s |
 | a provider of another make withdraws its table | 1.0 s | met: 0.13 s |
-| examples/isp: a transit is cut, with BFD; without | 1.5; 2.5 s | **missed** with BFD: up to 2.26 s. Met without: up to 1.66 s, but measured with 60,000 routes only |
+| examples/isp: a transit is cut, with BFD; without | 1.5; 2.5 s | both **missed** on a busy machine: up to 1.86; 3.23 s. Not measured on a quiet one since [the last changes](latches.md#what-the-last-packet-waited-for) |
 | a transit is drained | no packet lost | met |
 | [the forwarding lab](version-0.2/forwarding.md#the-lab), longest outage | 2 s | met with 3,000 prefixes, and **missed** with 10,000: 3.3 s |
 
