@@ -63,7 +63,7 @@ The lab went on counting from the partition. Two Kestrels with one prefix are fl
 | --- | --- | --- |
 | before | 676,340 | those named were a Kestrel's, whose log shows the session ending 9 s after the resend would have come |
 | after | 2,407 | those named were a BIRD's |
-| after, and listing them all | not counted | four BIRDs, and one Kestrel that held them from one of those, on a session that was up |
+| after, and listing them all | not counted | five BIRDs, and one Kestrel that held them from one of those, on a session that was up |
 
 So no Kestrel was found late or wrong.
 
@@ -72,15 +72,15 @@ So no Kestrel was found late or wrong.
 | build | seeds | failed | why |
 | --- | --- | --- | --- |
 | 7794685 | 13,950 from 1100100000, in ten sets of options | 12 | the first five rows below |
-| with a trial of a change for each | 13,462 from 1200100000 | 2 | the last two |
+| with a trial of a change for each | 13,950 from 1200100000 | 2 | the last two |
 
 | seeds | what happened | cause | now |
 | --- | --- | --- | --- |
 | 1100700201, 1100800065 | a cut without grounds | the simulator's, as in 9 above | mended |
 | 1100500000 `--overlaps --compare` | a route was repeated after a reload | a row that moved was marked for a revision that had yet to begin | mended |
-| 1100100930; 1100301620 `--features` | a neighbor that did not answer a name kept an old route without limit, once a blackhole request | a route that its source replaces had no deadline | **open** |
-| 1100500633 `--overlaps --compare`; 1100200994 `--liars --compare` | a backup was still held after a pause of over 2 s | on waking, the router first asks, although the hold has lasted its longest | **open**. Releasing such a row at once mends both |
-| 1100500187, 1100501204, 1100501405, 1100501441, 1100501545, all `--overlaps --compare` | a route was owed for over 2 s | one of the two rows above: each passes with both changes | as those |
+| 1100100930; 1100301620 `--features` | a neighbor that did not answer a name kept an old route without limit, once a blackhole request | a route that its source replaces had no deadline | mended, with a test |
+| 1100500633 `--overlaps --compare`; 1100200994 `--liars --compare` | a backup was still held after a pause of over 2 s | on waking, the router first asks, although the hold has lasted its longest | the second passes since 483a12d. The first is **open**; before that commit, releasing such a row at once mended both |
+| 1100500187, 1100501204, 1100501405, 1100501441, 1100501545, all `--overlaps --compare` | a route was owed for over 2 s | one of the two rows above: each passes with both changes | they pass |
 | 1200101104 | a route was repeated after a reload | a new import policy spills rows while a revision of exports is under way, and moved rows are marked without a comparison | **open**. It costs a needless UPDATE |
 | 1200500256 `--overlaps --compare` | a route was owed past its deadline | the monitor's: a pause kept it from clearing the deadline of an offer whose replacement looked the same to that neighbor | **open** |
 

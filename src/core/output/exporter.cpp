@@ -13,6 +13,15 @@ constexpr std::size_t most_rows_in_a_lone_change = 16;
 // Changes of policy that keep coming must not hold new routes back for ever.
 constexpr Duration longest_wait_for_revisions = Seconds{10};
 
+// A holder of the row's old route lacks the new one's catalog, and need never finish fetching it.
+bool may_wait_for_a_fetch(const Table& table, const Outbox& outbox, RowRef row) {
+  const CatalogId catalog = catalog_of(table, row);
+  if (catalog == no_catalog) return false;
+  const SlotMask lacking = outbox.names().strangers(catalog) | outbox.names().fetching(catalog);
+  return (table.page(row.page).delivery(row.row, outbox.recipients().bank()).stale() & lacking) !=
+         0;
+}
+
 }  // namespace
 
 Exporter::Exporter(Table& table) : table_{table} {
@@ -137,12 +146,8 @@ void Exporter::route_changed(const RouteChange& change) {
   StaleRoute before;
   if (change.had_route()) {
     const Slot source = table_.offers[change.before].source();
-    // An own route, such as a blackhole, must not outlast a fetch that the neighbor never ends.
-    const bool is_taken_back = change.lost || (source == local_slot && change.has_route() &&
-                                               table_.offers[change.before].catalog() !=
-                                                   table_.offers[change.after].catalog());
     before =
-        StaleRoute::of(table_, source, !is_taken_back || !table_.sources[source].is_usable(), now_);
+        StaleRoute::of(table_, source, !change.lost || !table_.sources[source].is_usable(), now_);
   }
   const Family family = page.family();
   for (BankState& bank : banks_) {
@@ -199,9 +204,13 @@ void Exporter::offer_changed(const OfferChange& change) {
     mark_clients(source, group, row, before);
   RoutePage& page = table_.page(group.page);
   if (page.stale_routes(row) == 0 || before == OfferId::none) return;
-  // One that its source replaces needs a deadline only if the kernel keeps the news from leaving.
+  const auto may_fetch = [&](const BankState& bank) {
+    return may_wait_for_a_fetch(table_, bank.outbox, {change.group.page, change.row});
+  };
+  // One that its source replaces needs a deadline only if something keeps the news from leaving.
   const bool is_offered = offer != OfferId::none && table_.offers[offer].is_eligible() &&
-                          (offer == before || page.standing(row) == Standing::taken);
+                          (offer == before || (page.standing(row) == Standing::taken &&
+                                               std::ranges::none_of(banks_, may_fetch)));
   stale_routes_.revise(page, row, StaleRoute::of(table_, source, is_offered, now_));
 }
 

@@ -144,6 +144,17 @@ TEST_F(PassingOn, AReplacementThatCannotWaitForItsCatalogGoesInAnUpdate) {
   for (const auto& [prefix, route] : second.told.routes()) EXPECT_EQ(route.path.back(), Asn{3});
 }
 
+TEST_F(PassingOn, ARouteThatItsSourceReplacesDoesNotOutlastAFetch) {
+  advance(Seconds{1});
+  second.reply.reset();
+  ASSERT_TRUE(first.supply(1, run_of(size - 10, 20)));
+  first.say(announcement(route_from(1, {red}), 1));
+  advance(Seconds{13});
+
+  EXPECT_EQ(stage.router.output().last_resort_withdrawals(), 0);
+  EXPECT_THAT(second.told.routes().at(numbered(size - 1)).communities, testing::Contains(red));
+}
+
 TEST_F(PassingOn, ARepeatedWantBringsNoSecondBody) {
   advance(Seconds{1});
   const catalogs::Record& given = second.names_read.at(0);
