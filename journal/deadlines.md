@@ -52,3 +52,9 @@ One run each, on a busy 32-core AMD EPYC virtual machine.
 | `kestrel-bench --scale 0.3 route-server`: processor time | 0.33 s | 0.32 s |
 | last resorts in seeds 1000 to 2999 | 357 | 266 |
 | the same in seeds 1 to 1600 with `--route-server` | 1,270 | 1,433 |
+
+## Overdue replacements in UPDATEs
+
+Route groups let any overdue replacement go out of turn, and catalogs at first only their own. So a few lost routes from another make, behind a long backlog, were withdrawn although their backups were ready.
+Sending all of them out of turn was not built: a router that is that far behind meets promise 2 only by withdrawing. So the first 1,024 rows after each search go as replacements.
+In `last_resort_test.cpp`, 100 such routes behind 29,900 other changes cost 100 withdrawals before, and none now. A whole table on a starved router is still withdrawn, where route groups replaced it.

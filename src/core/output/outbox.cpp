@@ -11,6 +11,8 @@ constexpr std::size_t effort_of_sending = 2;
 constexpr unsigned most_rounds_without_additions = 3;
 constexpr std::size_t rows_in_a_hurried_round = 512;
 constexpr std::size_t most_lone_changes = 64;
+// About a millisecond's work after each search. Withdrawals clear the rest several times faster.
+constexpr std::size_t most_rows_out_of_turn = 1024;
 // Worklists pack well when they are large. These bound the memory of one, and of all.
 constexpr std::size_t smallest_worklist_limit = 1U << 14;
 constexpr std::size_t largest_worklist_limit = 1U << 21;
@@ -95,6 +97,7 @@ void Outbox::invalidate(PageId id, RowIndex row, SlotMask stale, SlotMask audien
 
 // One look could meet a slow reader in the moment when it has room.
 void Outbox::note_slow_readers() {
+  rows_out_of_turn_ = 0;
   const SlotMask full = recipients_.all() & ~with_room(recipients_.all());
   slow_readers_ = full | std::exchange(full_, full);
 }
@@ -127,8 +130,10 @@ Outbox::Ruling Outbox::rule_on(PageId id, RowIndex row, SlotMask stale, SlotMask
     late &= (behind_ & ~slow_readers_) | fetching(id, row);
     // By name, a replacement out of turn costs little more than a withdrawal.
     ruling.send = late & names_.knowing(catalog_of(table_, {id, row}));
-    // So does a row in UPDATEs, for one that has yet to fetch the catalog.
-    if (!page.holds_bundles()) ruling.send |= late & fetching(id, row);
+    // So do a few rows in UPDATEs, and any for one that has yet to fetch the catalog.
+    if (!page.holds_bundles()) {
+      ruling.send |= late & (rows_out_of_turn_ < most_rows_out_of_turn ? late : fetching(id, row));
+    }
   }
   ruling.last_resort = late & ~ruling.send;
   ruling.withdraw |= ruling.last_resort;
@@ -346,7 +351,9 @@ void Outbox::withdraw_row(PageId id, RowIndex row, SlotMask stale) {
                             (filtered_while_held(page, row) |
                              (waiting & may_refuse(table_, recipients_, page.installed(row))));
   if (doubtful != 0) writer_.withdraw_if_refused({id, row}, doubtful);
-  if (replaced != 0) send_row(id, row, replaced, true);
+  if (replaced == 0) return;
+  ++rows_out_of_turn_;
+  send_row(id, row, replaced, true);
 }
 
 // They may refuse the new route, and that withdrawal must not wait for the hold to end.

@@ -138,9 +138,10 @@ class Outbox {
   std::vector<LoneChange> lone_changes_;
   PendingPages withdrawals_;
   std::uint64_t last_resort_withdrawals_ = 0;
-  SlotMask behind_ = 0;        // who still lacked replacements after the last round
-  SlotMask full_ = 0;          // whose socket had no room at the last search
-  SlotMask slow_readers_ = 0;  // at that or the one before
+  std::size_t rows_out_of_turn_ = 0;  // since the last search began
+  SlotMask behind_ = 0;               // who still lacked replacements after the last round
+  SlotMask full_ = 0;                 // whose socket had no room at the last search
+  SlotMask slow_readers_ = 0;         // at that or the one before
   Lane replacements_{.replaces = true};
   Lane additions_;
   bool has_met_a_hold_ = false;

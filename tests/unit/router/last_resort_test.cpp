@@ -111,6 +111,37 @@ TEST_F(ASlowRepair, EndsInWithdrawalsOfLooseRoutesThoughTheListenerTakesCatalogs
   EXPECT_EQ(listener().advertised(), count);
 }
 
+TEST_F(ASlowRepair, SendsAFewOverdueReplacementsAheadOfTheRest) {
+  constexpr std::uint32_t few = 100;
+  start(false);
+  lose(2);
+  lose(4);
+  work_for(2s);
+  Buffer input;
+  for (std::uint32_t index = 0; index < count - few; ++index) {
+    Attributes route = route_at(1, index);
+    route.communities = {community(1, 1)};
+    ScriptedRouter::append_message(MessageType::update, update_body(route, {prefix_at(index)}),
+                                   input);
+  }
+  script.router.received(lines[0], input.bytes(), false, script.now);
+  script.line(lines[3]).room = 0;
+  script.run();
+  Buffer nlri;
+  for (std::uint32_t index = count - few; index < count; ++index) encode(prefix_at(index), nlri);
+  input.clear();
+  encode_withdrawals({Family::ipv4, nlri.bytes()}, input);
+  script.send(lines[0], input.bytes());
+  script.line(lines[3]).room = std::numeric_limits<std::size_t>::max();
+  script.router.writable(lines[3], script.now);
+
+  starve_for(20s);
+  ASSERT_FALSE(script.router.output().is_settled());
+  EXPECT_EQ(last_resorts(), 0);
+  EXPECT_FALSE(script.router.selection().find(prefix_at(count - 1))->is_owed_to(listener().slot()));
+  EXPECT_EQ(listener().advertised(), count);
+}
+
 TEST_F(ASlowRepair, NeedsNoWithdrawalOfRoutesThatGoByName) {
   start_by_name();
   lose(2);
