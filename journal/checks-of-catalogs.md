@@ -4,7 +4,60 @@ Catalogs, asking and the new rules for suspect links replaced most of output at 
 by someone who had written none of it. The machine had 32 cores, at a load average of 10 to 190. [promises.md](../docs/promises.md) and
 [the history check's README](../tests/history/README.md) list the promises, and the check of each.
 
-## The last round, at f872041
+## The round after WAIT, at 90c0ff0
+
+The real daemons were 90c0ff0 with the first of the two changes below. Each campaign ran once, on 24 cores at a load average of about 30.
+The table is the realistic one, with a tenth of the prefixes at two origins, or 2% in 13102, 13103 and 13106. History campaigns have `--hold 9 --drop-packets`, except 13104 and 13111.
+
+| seed | daemons, prefixes, faults | with | verdict |
+| --- | --- | --- | --- |
+| 13101 | 40, 4,000, 100 | `--fib --multipath 4` | all held |
+| 13102 | 100, 30,000, 200 | | all held |
+| 13103 | 60, 20,000, 100 | standard BGP everywhere | all held |
+| 13104 | 60, 30,000, 200 | `--hold 3`, 35% on 5153fae without its route groups | all held |
+| 13105 | 80, 30,000, 200 | provider chains: 37,526 questions and 10,561 WAITs | all held |
+| 13106 | 60, 30,000, 200 | two route servers, 25% plain, `local_as`, commands, blackholes | all held |
+| 13107 | 50, 20,000, 100 | reloads, a route server, 25% plain | all held |
+| 13108 | 40, 30,000, 240 | four minutes of churn, in which 4,291 names were forgotten | all held |
+| 13109 | 60, 30,000, 100 | dense | all held |
+| 13111 | 40, 20,000, 100 | `--hold 9 --bfd` | all held |
+| lab 13121 | 80, 50,000, 30 | 30% on 5153fae, 20% on BIRD | all held |
+| lab 13122 | 80, 100,000, 30 | provider chains, a withdrawal and a partition | all held |
+
+Three campaigns on 13a36d7 (13051 to 13053) held too, although that build could spin. Only the simulator found that.
+
+| build | simulated seeds | failed |
+| --- | --- | --- |
+| 13a36d7 | 2,112 from 1305000000, in five sets of options | 4, all by the first fault below |
+| 90c0ff0 with the first change | 840 from 1306100000, and 7,162 from 1310000000 in twelve sets | 2: the second fault, and 1306130063 |
+| with both changes | 1,808 from 1320000000, in four sets | 0 |
+
+| seed | what happened | cause | the change that mends it |
+| --- | --- | --- | --- |
+| 1305110015 `--overlaps --compare` | **a router spun, and sent one neighbor nothing more** | the pages of lone changes used up the round, so no withdrawal made room for them. Since f0bee34 they then stay owed | the other withdrawals get a round of their own |
+| 1310000012 | after a reload, a new route slept until the next timer | since f0bee34, routes that wait for a revision are no work, and nothing asked for the turn that lets them go | `Exporter::run` asks for that turn |
+
+These seeds fail on 7794685 too, and were not traced to their end.
+
+| seed | what happened |
+| --- | --- |
+| 1306130063 `--overlaps --compare` | a replacement was owed past its deadline, to a neighbor whose link was cut |
+| 231800498 `--route-server` | an own route did not replace a learned one at an internal neighbor in time |
+| 231080427 `--features` | a route was withdrawn in spite of a backup, before a last resort was due |
+| 231500614 `--storms --features` | a kernel still shared a prefix's traffic with a second next hop |
+
+Every change to a checker or fault test from 7794685 to 90c0ff0 was read. These ask for less than before, each with cause.
+
+| change | finding |
+| --- | --- |
+| the simulator gives a late router that has asked 5.3 s, not 2 s | as `docs/output.md` now says. Any question to that source counts, and not only one about that prefix. Promise 2's own clock is unchanged |
+| the lab counts from a paused router's resend | the neighbor cannot know better. `docs/promises.md` now lists it |
+| the seeds of past failures went | d7e8eec says that they no longer replayed those failures, which was not tried again. More seeds run in their place |
+| `liars_test.cpp` does not time routers that keep saying WAIT | that case is new, and mute routers are now timed |
+
+A session that the relay itself stalls in both directions counts as lagging, so its reset is excused. Before ea0182c that hid 15 such resets in one cold start, which showed only in its length.
+
+## The round at f872041
 
 History campaigns have overlapping kills, power losses, pauses, cuts, partitions, resets and slow readers, with churn on the realistic table.
 All but 9902 have `--hold 9 --drop-packets`. Each ran once.
