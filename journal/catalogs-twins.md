@@ -92,5 +92,41 @@ that runs out of patience, but the cause was not found. The two figures of 4.6 a
 
 No function now has more than 5% of a repair, and the kernel has a fifth to a third. What remains is the number of twins' changes, times the
 dozen cache lines that each needs in import, the observers, holds and output. Tuning will not close that distance.
-Huge pages gave 15 to 30%, for 1.8 MiB a daemon. Beyond that, twins must stop being visited one by one. A first step would be to ask about
+Huge pages seemed to give 15 to 30%, for 1.8 MiB a daemon. Beyond that, twins must stop being visited one by one. A first step would be to ask about
 the bundle that has a twin's route, so that routers further up touch one row for a catalog.
+
+## A second look, at 7794685
+
+**Is it instructions, or memory?** All three of those and branches, in like shares. Under `callgrind`, a daemon with four or five sessions runs about 220 million instructions from a partition to its
+heal, with about 1.2 million wrong guesses of a branch and 0.8 million misses of a cache of 256 KiB. A twin that changes its route takes about 4,300 instructions in all stages, and a record about 4,500.
+
+**Is it exploration?** Little of it. For one daemon of 600, in 150 members:
+
+| | carrier | 10% member | partition | heal |
+| --- | --- | --- | --- | --- |
+| twins named in the records that it sent | 8,700 | 4,200 | 38,100 | 46,400 |
+| the floor: once for each twin and session on which anything changed | 8,000 | 3,300 | 26,500 | 30,600 |
+| turns | 46 | 48 | 150 | 148 |
+
+A turn costs about 105 µs whatever it reads, half of it in the kernel. In a cut that is half of the time, and half of those turns are the churn's.
+So no rule for output can gain more than a third, and [the churn](good-news.md) was the one place with a cheap gain.
+
+Each build below ran on a share of the daemons of one mesh. A daemon's samples were compared with its own in a run with one build, which resolves about 3%.
+
+| processor time, against 1 | cuts | churn alone | partition | heal | cold start | |
+| --- | --- | --- | --- | --- | --- | --- |
+| link-time optimization, more inlining and `-march=native` | 0.95 to 0.99 | | 0.97 | 0.99 | 1.02 | no |
+| the 687 hottest functions side by side | 1.03 | 0.99 | | | 0.99 | no |
+| huge pages for the heap | 0.94 to 0.98 | 0.97 | 0.97 | 0.98 | 1.06 to 1.14 | no |
+| no randomized addresses, so that daemons share the branch predictor's state | 0.91 to 0.97 | 0.93 | 0.98 | 0.98 | 0.98 | no: it would help only a test bed |
+| the last three together | 0.92 | 0.91 | | | 1.09 | |
+| output skips a change that concerns no neighbor | 1.01 | 0.99 | 0.97 | 0.99 | 0.99 | kept |
+| that, walks skip blank pages, and a turn allocates no callbacks | 0.98 | 1.00 | 0.97 | 1.00 | 1.00 | kept, though within noise |
+
+So the 15 to 30% that huge pages once seemed to give was the machine's noise.
+
+**Receipts** ([the patch](experiments/receipts.patch)) held a neighbor's announcements until it had said that it had read the last 30 records, so that more would collapse in the sender.
+A partition then had 5.5 million records against 5.9 to 6.1, and a heal 6.4 against 4.8 to 6.4, in no less time. Senders are as starved as receivers, and seldom get two rounds ahead.
+
+**What would be needed.** Twins cost nothing only if a neighbor can work out, from the routes of the two catalogs and our ranking of them, which one we have installed. That puts routes
+that are not installed on the wire, which promise 4 rules out as it stands. It was not built.

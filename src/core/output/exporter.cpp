@@ -139,9 +139,25 @@ void Exporter::follow_doubt(RowRef row) {
   }
 }
 
+// Nobody has the old route or may have the new one, as is usual for one from an internal neighbor.
+// But the loss of a route without a name starts a timer, which also holds back those that follow.
+bool Exporter::concerns_nobody(const RouteChange& change) const {
+  const RoutePage& page = table_.page(change.group.page);
+  if (page.has_pending_output(change.row)) return false;
+  for (const BankState& bank : banks_) {
+    const Recipients& recipients = bank.outbox.recipients();
+    if (page.delivery(change.row, recipients.bank()).advertised != 0 ||
+        recipients.audience(table_, page, change.row, page.family()) != 0) {
+      return false;
+    }
+  }
+  return !change.lost || table_.offers[change.before].catalog() != no_catalog;
+}
+
 void Exporter::route_changed(const RouteChange& change) {
   const PageId id = change.group.page;
   RoutePage& page = table_.page(id);
+  if (concerns_nobody(change)) return;
   holds_.route_changed(change);
   StaleRoute before;
   if (change.had_route()) {
@@ -363,9 +379,9 @@ void Exporter::advance_marking(BankState& bank, std::size_t rows_in_a_slice) {
 }
 
 void Exporter::mark_page(Outbox& outbox, const Marking& marking, PageId id) {
-  load_catalogs_ahead(table_, id, {.counts = true});
   const RoutePage& page = table_.page(id);
   if (page.row_count() == 0) return;
+  load_catalogs_ahead(table_, id, {.counts = true});
   const Family family = page.family();
   const Recipients& recipients = outbox.recipients();
   // Customers get nearly everything, so it is cheaper to leave the exceptions to the writer, which

@@ -122,6 +122,7 @@ class Exporter : public TableObserver {
     PageWalk walk;
   };
 
+  [[nodiscard]] bool concerns_nobody(const RouteChange& change) const;
   [[nodiscard]] bool look_alike_outside(const RouteChange& change);
   [[nodiscard]] SlotMask formerly_filtered(Bank bank) const;
   [[nodiscard]] static SlotMask ready(const Outbox& outbox);

@@ -54,9 +54,31 @@ void Holds::follow_replacement(const RouteChange& change) {
     if (hold.is_open() && !hold.is_timed()) hold_on_timer(row, hold.cause);
   } else if (is_doubtful_fallback(change)) {
     hold_named(row, std::max(hold.cause, Cause::fallback), blames_.blame() != Blame{});
+  } else if (is_early(row)) {
+    keep_back(row, hold.is_timed() ? hold.stage : Stage::timed,
+              std::max(hold.cause, Cause::fallback));
   } else if (hold.is_open()) {
     confirm(row);
   }
+}
+
+// Good news takes every way at once, and a worse route often comes first. This one is probably
+// such a route: more of its catalog goes a better way, by a neighbor that has yet to offer these
+// entries. Passing it on would have the mesh decide twice.
+bool Holds::is_early(RowRef row) const {
+  if (!table_.page(row.page).holds_bundles()) return false;
+  const Catalog& catalog = table_.catalog_of(row.page);
+  const Bundle& these = table_.bundle(row);
+  const auto largest = std::ranges::max_element(catalog.bundles, {}, &Bundle::count);
+  const RowRef rest = row_of_bundle(catalog, largest - catalog.bundles.begin());
+  const OfferId usual = table_.page(rest.page).installed(rest.row);
+  if (largest->count == these.count || usual == OfferId::none) return false;
+  const Slot source = table_.offers[usual].source();
+  const auto offers_these = [&](const CatalogOffer& offer) {
+    return offer.source == source && offer.entries.intersects(these.entries);
+  };
+  return source != local_slot && std::ranges::none_of(catalog.offers, offers_these) &&
+         is_better(table_, usual, table_.page(row.page).installed(row.row));
 }
 
 // The source has made its route worse, and another's offer from before the trouble has won.
@@ -195,8 +217,9 @@ void Holds::run(Instant now) {
     if (route == OfferId::none || table_.offers[route].source() != source) return;
     release(part.isolate_in(table_));
   });
-  pacer_.run(table_, now, std::bind_front(&Holds::end_stage, this));
-  questions_.review(std::bind_front(&Holds::reply, this));
+  pacer_.run(table_, now, [this](RowRef row) { end_stage(row); });
+  questions_.review(
+      [this](Slot asker, RowRef row, bool is_new) { return reply(asker, row, is_new); });
   questions_.send_questions();
   if (!pacer_.is_waiting()) questions_.clear();
 }

@@ -28,9 +28,10 @@ class Holds {
   void route_changed(const RouteChange& change) {
     const bool is_plain = table_.catalogs.size() == 0;
     const Hold hold = table_.page(change.group.page).hold(change.row);
+    if (hold.is_open()) pacer_.note_change();
     if (change.lost) {
       follow_loss(change);
-    } else if (hold.stage != Hold::Stage::none || (!is_plain && change.had_route())) {
+    } else if (hold.stage != Hold::Stage::none || !is_plain) {
       follow_replacement(change);
     }
   }
@@ -62,6 +63,7 @@ class Holds {
   void follow_loss(const RouteChange& change);
   void follow_replacement(const RouteChange& change);
   [[nodiscard]] bool is_doubtful_fallback(const RouteChange& change) const;
+  [[nodiscard]] bool is_early(RowRef row) const;
   void hold_named(RowRef row, Hold::Cause cause, bool is_blamed);
   void hold_on_timer(RowRef row, Hold::Cause cause);
   void keep_back(RowRef row, Hold::Stage stage, Hold::Cause cause);

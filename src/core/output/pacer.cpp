@@ -142,11 +142,25 @@ Instant Pacer::next_look(const Batch& batch, Instant now) const {
 }
 
 void Pacer::run(Table& table, Instant now, const Over& over) {
+  const bool has_changes = std::exchange(has_changes_, false);
   for (Batch& batch : batches_) {
+    if (has_changes && batch.places.size() == 1) recount_stages(table, batch);
     if (next_look(batch, now) <= now) look_at(table, batch, now, over);
   }
   for (; !batches_.empty() && batches_.front().stages == 0; batches_.pop_front()) {
     if (awaited_ > 0) --awaited_;
+  }
+}
+
+// A lone change's hold mostly ends with the next change, and is then not worth waking up for.
+void Pacer::recount_stages(const Table& table, Batch& batch) {
+  if (batch.stages < mask_of(Stage::unasked)) return;
+  const RoutePage& page = table.page(batch.places.front().page);
+  batch.stages = 0;
+  for (const RowIndex row : SetBits{page.rows_at(batch.places.front().prefixes)}) {
+    const Hold hold = page.hold(row);
+    if (hold.number == batch.number && hold.stage != Stage::none)
+      batch.stages |= mask_of(hold.stage);
   }
 }
 

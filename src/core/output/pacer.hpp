@@ -46,6 +46,8 @@ class Pacer {
 
   // The row has come from another page, with its hold.
   void note_moved(const RoutePage& page, RowRef row);
+  // A row that was waiting has another route, so its hold may be over.
+  void note_change() { has_changes_ = true; }
   // Some neighbor waits for a hold to end. Until then no hold is worth waking up for.
   void note_awaited() { awaited_ = batches_.size(); }
 
@@ -91,12 +93,14 @@ class Pacer {
   [[nodiscard]] Duration timer_for(Duration lag) const;
   [[nodiscard]] Instant limit_of(const Batch& batch) const;
   [[nodiscard]] Instant end_of_question(Slot source, const Batch& batch, Instant now) const;
+  static void recount_stages(const Table& table, Batch& batch);
   void look_at(Table& table, Batch& batch, Instant now, const Over& over);
 
   Patience patience_;
   std::deque<Batch> batches_;
   std::size_t awaited_ = 0;  // so many of the first
   unsigned last_number_ = 0;
+  bool has_changes_ = false;
   Duration worst_round_trip_{};
   Duration worst_lag_{};
   Instant worst_lag_until_;

@@ -102,9 +102,9 @@ Instant Rib::run(Instant now, std::size_t rows_in_a_slice) {
   if (is_settled()) exporter_.clear_deadlines();
   const Instant exporter_due = exporter_.run(now, rows_in_a_slice);
   const Instant catalogs_due = std::min(fetcher_.run(now), drop_unused_catalogs(now));
-  const Instant tidy_due =
-      std::min(table_.tidy(now, rows_in_a_slice / 2, std::bind_front(&Rib::may_free, this)),
-               table_.offers.tidy(now, rows_in_a_slice));
+  const Instant tidy_due = std::min(
+      table_.tidy(now, rows_in_a_slice / 2, [this](PrefixGroup ids) { return may_free(ids); }),
+      table_.offers.tidy(now, rows_in_a_slice));
   const bool is_busy = sweeper_.is_busy() || cutter_.is_walking() || originator_.is_busy() ||
                        !reassessing_.empty() || !to_reassess_.empty();
   return is_busy ? now : std::min({kernel_due, exporter_due, catalogs_due, tidy_due});

@@ -23,6 +23,7 @@ void Sweeper::run_slice() {
     return table_.sources[entry.first].was_lately(SourceState::doubted);
   });
   const auto sweep = [&](PageId id) {
+    if (table_.page(id).is_blank()) return;
     load_catalogs_ahead(table_, id, {.offers = true, .counts = true});
     exporter_.forget_removed(id);
     for (RowIndex row = 0; has_doubts && row < table_.page(id).row_count(); ++row)

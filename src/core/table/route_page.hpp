@@ -90,6 +90,8 @@ class RoutePage {
     if (use != use_) use_ = use;
   }
   [[nodiscard]] bool has_ids() const { return use_ <= PageUse::loose; }
+  // As most pages of entries are. One of bundles also stands for its catalog's offers.
+  [[nodiscard]] bool is_blank() const { return rows_ == 0 && !holds_bundles(); }
   [[nodiscard]] bool holds_bundles() const { return use_ == PageUse::bundles; }
 
   [[nodiscard]] Column column_count() const { return columns_; }

@@ -244,6 +244,52 @@ TEST_P(Asking, AQuestionAboutARouteThatDiesGetsNoYes) {
 INSTANTIATE_TEST_SUITE_P(InSetsAndInRows, Asking, testing::Bool());
 
 // A rival that does not end in the catalog's tail has the backup spelled out, without its name.
+// One entry has been withdrawn, and the other three go by the first customer.
+struct GoodNews : testing::Test, CatalogStage {
+  GoodNews() {
+    EXPECT_TRUE(first.supply(bound, run_of(0, 4)));
+    EXPECT_TRUE(second.supply(bound, run_of(0, 4)));
+    first.say(announcement(via(1, elsewhere), bound, these({0, 1, 2})));
+    second.say(announcement(via(2, carrier), bound, these({0, 1, 2})));
+    advance(5s);
+    EXPECT_EQ(held(), 3);
+  }
+
+  std::size_t held() {
+    third.listen();
+    return third.told.routes().size();
+  }
+};
+
+TEST_F(GoodNews, GoesOnAtOnceIfItCameTheUsualWay) {
+  first.say(announcement(via(1, elsewhere), bound, these({3})));
+  EXPECT_EQ(held(), 4);
+}
+
+TEST_F(GoodNews, GoesOnAtOnceIfItCameABetterWay) {
+  const Attributes direct{.path = {Asn{2}, Asn{origin}}, .next_hop = Address::ipv4(2)};
+  second.say(announcement(direct, bound, these({3})));
+  EXPECT_EQ(held(), 4);
+}
+
+TEST_F(GoodNews, WaitsForTheUsualWayAndIsThenAnnouncedOnce) {
+  const std::size_t announcements = third.records_read[announce];
+  second.say(announcement(via(2, carrier), bound, these({3})));
+  advance(50ms);
+  EXPECT_EQ(held(), 3);
+  first.say(announcement(via(1, elsewhere), bound, these({3})));
+  EXPECT_EQ(held(), 4);
+  advance(2s);
+  third.listen();
+  EXPECT_EQ(third.records_read[announce], announcements + 1);
+}
+
+TEST_F(GoodNews, GoesOnAfterTheTimerIfNoBetterComes) {
+  second.say(announcement(via(2, carrier), bound, these({3})));
+  advance(150ms);
+  EXPECT_EQ(held(), 4);
+}
+
 TEST(AskingAmongTails, ABackupThatLosesItsNameBeforeItIsAskedAboutGetsTheTimer) {
   CatalogStage net;
   const Body body = catalog_of({{numbered(0), {}, {Asn{origin}}}});

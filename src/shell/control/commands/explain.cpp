@@ -138,8 +138,11 @@ std::string refusals_in(const Router& router, const OwedRoute& owed) {
 std::string hold_reason(const Router& router, const Entry& entry) {
   const std::optional<Route> route = entry.installed();
   const Neighbor* source = route ? router.neighbor_at(route->slot()) : nullptr;
-  if (entry.hold().is_timed() || source == nullptr)
-    return "held back briefly, since its last route was lost";
+  if (entry.hold().is_timed() || source == nullptr) {
+    return entry.hold().cause == Hold::Cause::loss
+               ? "held back briefly, since its last route was lost"
+               : "held back briefly, since another route may soon replace it";
+  }
   return fmt::format("held back until {} confirms that the route works", source->config().name);
 }
 
