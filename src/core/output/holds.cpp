@@ -150,10 +150,11 @@ void Holds::release(RowRef row) {
   if (was_held) released_(row);
 }
 
+// The routes of a customer of another make bear the names of the catalogs that we cut for it.
 bool Holds::can_ask_about(RowRef row) const {
   const Offer route = table_.offers[table_.page(row.page).installed(row.row)];
-  const Slot source = route.source();
-  return route.catalog() != no_catalog && table_.sources[source].is_usable();
+  const Source& source = table_.sources[route.source()];
+  return route.catalog() != no_catalog && source.takes_catalogs && source.is_usable();
 }
 
 void Holds::ask_about(RowRef row) {

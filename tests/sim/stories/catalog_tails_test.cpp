@@ -103,6 +103,23 @@ TEST(CatalogTails, ACustomersUpdatesGoOnByNameWithOneHeadForEachThingThatAFilter
       testing::ElementsAre(Asn{64500}, Asn{64500}, Asn{64500}, Asn{1}, Asn{100}, Asn{1002}));
 }
 
+TEST(CatalogTails, ABackupFromACustomerOfAnotherMakeWaitsForNoAnswer) {
+  Mesh net{router_with({}), {0}};
+  Attributes longer = net.head(0);
+  longer.path.push_back(longer.path.front());
+  net.send_updates(0, longer, table_of(100));
+  net.settle();
+  net.send_updates(1, net.head(1), table_of(100));
+  net.settle();
+  const auto next_network = [&] { return net.at(2).told.routes().at(numbered(0)).path.at(1); };
+  ASSERT_EQ(next_network(), Asn{2});
+
+  net.withdraw(1, table_of(100));
+  net.stage.advance(Milliseconds{150});
+  net.at(2).listen();
+  EXPECT_EQ(next_network(), Asn{1});
+}
+
 TEST(CatalogTails, RoutesThatWereThereBeforeTheFirstKestrelGoByNameToo) {
   Mesh net{router_with({"max_prefixes = 100000"}), {0, 1, 2, 3, 4}};
   net.send_updates(0, net.head(0), table_of(40'000));
