@@ -348,7 +348,9 @@ Instant Exporter::run(Instant now, std::size_t rows_in_a_slice) {
   for (BankState& bank : banks_) {
     if (bank.outbox.take_met_holds()) pacer().note_awaited();
   }
-  return is_marking() ? now : std::min(pacer().next_run(now), stale_routes_.next_search());
+  // New routes that wait for a revision are let go by the first turn after it.
+  if (is_marking() || revising_since_ != never) return now;
+  return std::min(pacer().next_run(now), stale_routes_.next_search());
 }
 
 void Exporter::search_for_overdue(Instant now, std::size_t rows_in_a_slice) {

@@ -236,6 +236,7 @@ void Outbox::send_urgent_news(SlotMask ready) {
     held_before[position] = deliveries_.advertised(position);
   if (withdrawing != 0) {
     withdraw_lone_changes(withdrawing & ~joining_);
+    rows_this_round_ = 0;  // lone changes that stay owed must not use up every round
     send_withdrawals(ready);
     // The round may have gone on a search for what others' filters refuse, and made no room.
     SlotMask passed_over =
