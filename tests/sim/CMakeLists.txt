@@ -34,6 +34,10 @@ foreach(first RANGE 1 120 30)
   add_test(NAME sim_overlaps_${first}
            COMMAND kestrel-sim campaign --overlaps --features --first ${first} --seeds 30)
 endforeach()
+# Lone changes that stay owed, and new routes that wait for a new import policy.
+add_test(NAME sim_lone_changes
+         COMMAND kestrel-sim campaign --overlaps --compare --first 1305110015 --seeds 1)
+add_test(NAME sim_import_policy COMMAND kestrel-sim campaign --first 1310000012 --seeds 1)
 add_test(NAME sim_study COMMAND kestrel-sim study --routers 100 --trials 3)
 
 file(GLOB stories CONFIGURE_DEPENDS stories/*.cpp)
