@@ -27,8 +27,13 @@ void prefetch_first_homes(const Table& table, std::span<const PrefixIndex::Repea
   }
 }
 
+// A body that breaks a rule is an error, even if it would be refused too.
 std::optional<ShelvingFault> check(const Table& table, const Catalog& catalog,
+                                   const CatalogBody& body,
                                    std::span<const PrefixIndex::Repeat> repeats) {
+  // A default route must stay loose: import recognizes it by its prefix id, and a twin is routed at
+  // another place.
+  bool is_unwelcome = body.has_default_route;
   std::vector<PrefixId> ids;
   for (const auto [entry, id] : repeats) {
     if (table.catalogs.role(page_of(id)).catalog == catalog.id)
@@ -38,13 +43,11 @@ std::optional<ShelvingFault> check(const Table& table, const Catalog& catalog,
       return table.catalogs[home.catalog].fetched_from == catalog.fetched_from;
     };
     const Homes homes = table.twins.homes_of(first_of(whereabouts_of(table, group_of(id)).rows));
-    if (std::ranges::count_if(homes, is_from_the_source) >= most_homes_from_a_source) {
-      return ShelvingFault::unwelcome;
-    }
+    is_unwelcome |= std::ranges::count_if(homes, is_from_the_source) >= most_homes_from_a_source;
   }
   std::ranges::sort(ids);
   if (std::ranges::adjacent_find(ids) != ids.end()) return ShelvingFault::repeats_a_prefix;
-  return std::nullopt;
+  return is_unwelcome ? std::optional{ShelvingFault::unwelcome} : std::nullopt;
 }
 
 // Only the catalog that gave the prefix its id knows the way to the annex.
@@ -69,11 +72,7 @@ bool has_room_for_catalogs(const Table& table) {
 
 std::expected<Catalog*, ShelvingFault> shelve(Table& table, const CatalogBody& body, Slot from,
                                               std::vector<PrefixIndex::Repeat>& repeats) {
-  // A default route must stay loose: import recognizes it by its prefix id, and a twin is routed at
-  // another place.
-  if (body.has_default_route || !has_room_for_catalogs(table)) {
-    return std::unexpected(ShelvingFault::unwelcome);
-  }
+  if (!has_room_for_catalogs(table)) return std::unexpected(ShelvingFault::unwelcome);
   Catalog& catalog = table.catalogs.create(body.name);
   catalog.fetched_from = from;
   if (body.has_tails) {
@@ -90,7 +89,7 @@ std::expected<Catalog*, ShelvingFault> shelve(Table& table, const CatalogBody& b
   add_bundle_page(table, catalog);
   table.add_pages();
   prefetch_first_homes(table, repeats);
-  if (const auto fault = check(table, catalog, repeats)) {
+  if (const auto fault = check(table, catalog, body, repeats)) {
     for (const PageId page : unshelve(table, catalog)) {
       table.prefixes.release({page, ~PrefixMask{0}});  // nothing refers to them yet
     }

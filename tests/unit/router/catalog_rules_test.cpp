@@ -302,6 +302,8 @@ std::vector<Case> broken_bodies() {
       {"PrefixTooLong", one({{33, 10, 0, 0, 0, 0}})},
       {"BitPastAPrefixsLength", one({{7, 11}})},
       {"PrefixTwice", catalog_of({{numbered(10)}, {numbered(11)}, {numbered(10), {red}}})},
+      {"PrefixTwiceBesideADefaultRoute",
+       catalog_of({{numbered(10)}, {Prefix::default_route(Family::ipv4)}, {numbered(10)}})},
       {"StartPastTheLastEntry",
        joined(with_byte(one({ten}), lowest_starts, 2), Body{1, 0, 1, 0, 1})},
       {"StartOfTheSameLabel", resized(with_byte(one({ten}), lowest_starts, 1), 1)},
