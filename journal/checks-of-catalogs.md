@@ -37,7 +37,7 @@ Three campaigns on 13a36d7 (13051 to 13053) held too, although that build could 
 | 1305110015 `--overlaps --compare` | **a router spun, and sent one neighbor nothing more** | the pages of lone changes used up the round, so no withdrawal made room for them. Since f0bee34 they then stay owed | the other withdrawals get a round of their own |
 | 1310000012 | after a reload, a new route slept until the next timer | since f0bee34, routes that wait for a revision are no work, and nothing asked for the turn that lets them go | `Exporter::run` asks for that turn |
 
-Both changes are in b4d6e01, and both seeds are now tests. The history check has not run on that commit, which also has [the wait for a route that comes early](good-news.md).
+Both changes are in b4d6e01, and both seeds are now tests. That commit also has [the wait for a route that comes early](good-news.md). On 28bef31, just after it, one campaign held (seed 14001: 80 daemons, 30,000 prefixes, 150 faults), and so did 800 fresh seeds in four sets.
 
 These seeds fail on 7794685 too, and were not traced to their end.
 
