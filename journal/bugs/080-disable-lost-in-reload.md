@@ -25,5 +25,7 @@ place in a full range. And a reused name still beat address and AS if `local_add
 **The same kind:** A deleted neighbor of another AS whose session was up also took a caller's place in a full range. No neighbor
 from outside a range now does, unless it has the range's AS; `test_removed_live_neighbor_evicts_caller.py`.
 
-**Still open:** A neighbor without a `name` is named by its address, so a new one of another AS at that address inherits a disable
-or a drain. A model trying to break the fix found it; `test_unnamed_neighbor_inherits_disable.py` is expected to fail.
+**The same kind:** A neighbor without a `name` is named by its address, so a new one of another AS at that address inherited a
+disable or a drain. A model trying to break the fix found it. A default name now matches nothing, and a caller stays in a range only if
+the range keeps its AS; `test_unnamed_neighbor_inherits_disable.py`. The rule is in `core/config/succession.hpp`, for the reload, `plan` and
+the guard against emptied lists alike. An unnamed neighbor whose `asn` changes is now removed and added, so its counters start again.

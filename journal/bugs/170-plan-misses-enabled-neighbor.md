@@ -12,5 +12,5 @@
 
 **Cost.** None measured.
 
-**Still open:** A range that the file enables is not shown. A model trying to break the fix found it;
-`test_plan_misses_an_enabled_range.py` is expected to fail.
+**The same kind:** Ranges were compared by their prefixes alone, so one that the file enabled, disabled or gave to another AS was not
+shown. A model trying to break the fix found the first. All three are now; `test_plan_misses_an_enabled_range.py`.

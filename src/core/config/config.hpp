@@ -87,7 +87,7 @@ struct NeighborConfig {
   std::vector<Address> next_hops;  // that a route server's client may give, besides its address
   std::shared_ptr<const Filter> import_filter;  // null accepts everything
   std::shared_ptr<const Filter> export_filter;
-  PrefixListSizes own_list_sizes;  // a route server's client has these apart from the others
+  PrefixListSizes own_list_sizes;  // of its allow_prefixes_file and allow_origins_file
 
   [[nodiscard]] PerFamily<bool> may_send_default_route() const {
     if (!accept_default_route) return implies_default_route;
@@ -139,14 +139,6 @@ struct BmpConfig {
   bool after_policy = false;
 };
 
-// The key of a list file in PrefixListSizes, however its path is written.
-std::string list_key(const std::filesystem::path& path);
-
-// Describes a list that has entries now and would have none. That is usually a failed download, so
-// such a reload is refused unless forced.
-std::optional<std::string> emptied_prefix_list(const PrefixListSizes& running,
-                                               const PrefixListSizes& candidate);
-
 struct Config {
   Asn asn{};
   RouterId id{};
@@ -167,12 +159,8 @@ struct Config {
   std::optional<Endpoint> metrics_listen;
   BmpConfig bmp;
   std::size_t history_bytes = 128 << 10;
-  PrefixListSizes prefix_list_sizes;
+  PrefixListSizes prefix_list_sizes;  // but for those that only a route server's clients have
   std::vector<std::string> warnings;  // of what is valid, but likely a mistake
 };
-
-// One member's failed download must not hold up the others. So a route server's client whose own
-// list would become empty keeps its import policy instead. Returns a warning for each.
-std::vector<std::string> keep_emptied_client_lists(const Config& running, Config& candidate);
 
 }  // namespace kestrel

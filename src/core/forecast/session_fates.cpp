@@ -81,13 +81,30 @@ SessionFate fate_of(const Config& running, const Config& candidate, const Neighb
   return fate;
 }
 
-// Those that `config` has and `other` lacks.
-void note_ranges(const Config& config, const Config& other, SessionFate::Kind kind,
-                 std::vector<SessionFate>& fates) {
-  for (const NeighborConfig& entry : config.neighbors) {
-    if (entry.range &&
-        std::ranges::count(other.neighbors, entry.range, &NeighborConfig::range) == 0)
-      fates.push_back({entry.name, kind, "a range"});
+// The callers that a range has are neighbors, with fates of their own.
+void note_ranges(const Config& running, const Config& candidate, std::vector<SessionFate>& fates) {
+  const auto same_range_in = [](const Config& config, const NeighborConfig& range) {
+    const auto found = std::ranges::find(config.neighbors, range.range, &NeighborConfig::range);
+    return found != config.neighbors.end() && found->session.asn == range.session.asn ? &*found
+                                                                                      : nullptr;
+  };
+  for (const NeighborConfig& old : running.neighbors) {
+    if (!old.range || !old.enabled) continue;
+    const NeighborConfig* next = same_range_in(candidate, old);
+    if (next == nullptr) {
+      fates.push_back({old.name, removed, "a range"});
+    } else if (!next->enabled) {
+      fates.push_back({old.name, closed, "a range, with enabled = false"});
+    }
+  }
+  for (const NeighborConfig& next : candidate.neighbors) {
+    if (!next.range || !next.enabled) continue;
+    const NeighborConfig* old = same_range_in(running, next);
+    if (old == nullptr) {
+      fates.push_back({next.name, added, "a range"});
+    } else if (!old->enabled) {
+      fates.push_back({next.name, added, "a range, which would be enabled"});
+    }
   }
 }
 
@@ -112,8 +129,7 @@ std::vector<SessionFate> session_fates(const Router& router, const Config& candi
     if (std::ranges::find(predecessors, neighbor.get()) != predecessors.end()) continue;
     fates.push_back({neighbor->config().name, removed, {}, neighbor.get()});
   }
-  note_ranges(router.config(), candidate, removed, fates);
-  note_ranges(candidate, router.config(), added, fates);
+  note_ranges(router.config(), candidate, fates);
   return fates;
 }
 

@@ -6,6 +6,8 @@
 #include <ranges>
 #include <set>
 
+#include "core/config/succession.hpp"
+
 namespace kestrel {
 namespace {
 
@@ -86,19 +88,6 @@ Claim claim_to_a_range(const Neighbor& neighbor) {
   return neighbor.config().range ? Claim::has_called : Claim::none;
 }
 
-bool share_address_and_as(const NeighborConfig& one, const NeighborConfig& other) {
-  if (one.session.asn != other.session.asn) return false;
-  const bool share_a_link = one.session.interface == other.session.interface;
-  if (one.is_unnumbered || other.is_unnumbered) return share_a_link;
-  return one.session.address == other.session.address &&
-         (share_a_link || !one.session.address.is_link_local());
-}
-
-bool share_ends(const SessionConfig& one, const SessionConfig& other) {
-  return one.port == other.port && one.local_address == other.local_address &&
-         one.interface == other.interface;
-}
-
 }  // namespace
 
 void Roster::reconfigure(Instant now) {
@@ -149,8 +138,8 @@ void Roster::add_callers(const Config& config, std::vector<NeighborConfig>& want
       const Address& address = neighbor->config().session.address;
       const NeighborConfig* range = range_for(config, address);
       if (range == nullptr || !range->enabled) continue;
-      const bool is_of_its_as = range->session.asn == neighbor->config().session.asn;
-      if ((!neighbor->config().range && !is_of_its_as) || !taken.insert(address).second) continue;
+      if (range->session.asn != neighbor->config().session.asn || !taken.insert(address).second)
+        continue;
       if (++counts[*range->range] <= range->most_in_range)
         wanted.push_back(member_of(*range, address));
     }
@@ -160,27 +149,14 @@ void Roster::add_callers(const Config& config, std::vector<NeighborConfig>& want
 }
 
 std::vector<Neighbor*> Roster::predecessors(const std::vector<NeighborConfig>& wanted) const {
+  std::vector<const NeighborConfig*> old(neighbors_.size());
+  std::ranges::transform(neighbors_, old.begin(), [](const auto& one) { return &one->config(); });
+  std::vector<const NeighborConfig*> next(wanted.size());
+  std::ranges::transform(wanted, next.begin(), [](const auto& one) { return &one; });
   std::vector<Neighbor*> found(wanted.size());
-  std::vector<bool> is_taken(neighbors_.size());
-  const auto match_by = [&](auto are_alike) {
-    for (std::size_t i = 0; i < found.size(); ++i) {
-      for (std::size_t old = 0; old < neighbors_.size() && found[i] == nullptr; ++old) {
-        if (is_taken[old] || !are_alike(neighbors_[old]->config(), wanted[i])) continue;
-        is_taken[old] = true;
-        found[i] = neighbors_[old].get();
-      }
-    }
-  };
-  // From the surest sign to the weakest, as names can be swapped, and addresses shared.
-  match_by([](const auto& old, const auto& next) { return old.session == next.session; });
-  match_by([](const auto& old, const auto& next) {
-    return share_ends(old.session, next.session) && share_address_and_as(old, next);
+  std::ranges::transform(predecessors_among(old, next), found.begin(), [&](const auto& place) {
+    return place ? neighbors_[*place].get() : nullptr;
   });
-  match_by([](const auto& old, const auto& next) {
-    return old.name == next.name && share_address_and_as(old, next);
-  });
-  match_by(share_address_and_as);
-  match_by([](const auto& old, const auto& next) { return old.name == next.name; });
   return found;
 }
 

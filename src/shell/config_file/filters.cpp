@@ -213,7 +213,7 @@ Rules FilterReader::allowed_prefixes(const Value& files, const SharedPrefixList&
              .outcome = Outcome::reject,
              .description = fmt::format("allow_prefixes_file ({}): {}", files.location(), what)}));
   };
-  sizes["allow_prefixes_file of neighbor " + neighbor.name] = allowed->size();
+  sizes["allow_prefixes_file"] = allowed->size();
   std::vector<Condition> is_unlisted{{match::PrefixIn{allowed}, false}};
   if (neighbor.may_ask_to_discard()) {
     is_unlisted.push_back(asks_to_discard(false));
@@ -234,15 +234,18 @@ void FilterReader::read(const Section& section, NeighborConfig& neighbor) {
   const auto dropped = section.find("drop_attributes");
   const Rules dropping =
       read_dropped_attributes(dropped ? dropped : router_.find("drop_attributes"));
-  PrefixListSizes& sizes = session.relationship == Relationship::route_server_client
-                               ? neighbor.own_list_sizes
-                               : config_.prefix_list_sizes;
+  PrefixListSizes& sizes = neighbor.own_list_sizes;
   SharedPrefixList allowed;
   if (const auto files = section.find("allow_prefixes_file")) {
     allowed = lists_.read({}, files->items(), false, sizes);
     append(imports, allowed_prefixes(*files, allowed, neighbor, sizes));
   }
   Rules own_rules = read_allowed_origins(section, config_, sizes);
+  if (session.relationship != Relationship::route_server_client) {
+    std::ranges::copy_if(
+        sizes, std::inserter(config_.prefix_list_sizes, config_.prefix_list_sizes.end()),
+        [](const auto& entry) { return entry.first.starts_with('/'); });  // the files
+  }
   append(own_rules, dropping);
   append(own_rules, import_chain);
   neighbor.max_origins = origin_limit(neighbor, allowed.get(), own_rules);

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "shell/config_file/bgpq4.hpp"
+#include "shell/config_file/prefix_lists.hpp"
 #include "shell/config_file/rules.hpp"
 #include "shell/config_file/syntax.hpp"
 #include "shell/config_file/text_file.hpp"
@@ -39,6 +40,7 @@ Rules read_allowed_origins(const Section& neighbor, Config& config, PrefixListSi
   if (!listed && !files) return {};
   std::vector<NumberRange> ranges;
   if (listed) std::ranges::copy(read_asns(*listed).ranges(), std::back_inserter(ranges));
+  const std::size_t listed_count = ranges.size();
   for (const Value& file : neighbor.items("allow_origins_file")) {
     const std::size_t before = ranges.size();
     const std::filesystem::path path = file.path();
@@ -47,6 +49,7 @@ Rules read_allowed_origins(const Section& neighbor, Config& config, PrefixListSi
     if (ranges.size() == before)
       config.warnings.push_back(file.remark(path.string() + " is empty"));
   }
+  if (files) sizes["allow_origins_file"] = ranges.size() - listed_count;
   return {std::make_shared<const Rule>(Rule{
       .conditions = {{match::OriginAs{AsnSet{std::move(ranges)}}, false}},
       .outcome = Outcome::reject,

@@ -6,8 +6,7 @@
 #include "shell/config_file/syntax.hpp"
 #include "shell/config_file/text_file.hpp"
 
-namespace kestrel {
-namespace config {
+namespace kestrel::config {
 namespace {
 
 constexpr std::size_t largest_json_file = std::size_t{512} << 20U;
@@ -90,51 +89,9 @@ SharedPrefixList PrefixLists::read(const std::vector<Value>& ranges,
   return list;
 }
 
-}  // namespace config
-
 // Links are not followed, since one may lead to a new folder with each deployment.
 std::string list_key(const std::filesystem::path& path) {
   return std::filesystem::absolute(path).lexically_normal();
 }
 
-std::optional<std::string> emptied_prefix_list(const PrefixListSizes& running,
-                                               const PrefixListSizes& candidate) {
-  for (const auto& [name, size] : candidate) {
-    const auto before = running.find(name);
-    if (size == 0 && before != running.end() && before->second > 0) {
-      return fmt::format("{} would go from {} to 0 entries", name, before->second);
-    }
-  }
-  return std::nullopt;
-}
-
-std::vector<std::string> keep_emptied_client_lists(const Config& running, Config& candidate) {
-  // A client is known by its name, or else by its address.
-  std::map<std::pair<std::string, Asn>, const NeighborConfig*> earlier;
-  for (const NeighborConfig& client : running.neighbors) {
-    earlier[{client.name, client.session.asn}] = &client;
-    earlier.try_emplace({to_string(client.session.address), client.session.asn}, &client);
-  }
-  std::vector<std::string> warnings;
-  for (NeighborConfig& client : candidate.neighbors) {
-    auto found = earlier.find({client.name, client.session.asn});
-    if (found == earlier.end())
-      found = earlier.find({to_string(client.session.address), client.session.asn});
-    if (found == earlier.end()) continue;
-    const NeighborConfig& before = *found->second;
-    const auto emptied = emptied_prefix_list(before.own_list_sizes, client.own_list_sizes);
-    if (!emptied) continue;
-    client.import_filter = before.import_filter;
-    client.implies_default_route = before.implies_default_route;
-    client.blackhole =
-        client.blackhole && before.blackhole;  // or the filter would not vet requests
-    client.own_list_sizes = before.own_list_sizes;
-    warnings.push_back(
-        fmt::format("neighbor {} keeps its old lists and import rules, since {}; "
-                    "`kestrelctl reload --force` allows that",
-                    client.name, *emptied));
-  }
-  return warnings;
-}
-
-}  // namespace kestrel
+}  // namespace kestrel::config

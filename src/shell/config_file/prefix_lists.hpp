@@ -10,6 +10,9 @@ namespace kestrel::config {
 
 using SharedPrefixList = std::shared_ptr<const PrefixList>;
 
+// The key of a list file in PrefixListSizes, however its path is written.
+std::string list_key(const std::filesystem::path& path);
+
 // Builds prefix lists, each set of files once however many neighbors name it.
 class PrefixLists {
  public:

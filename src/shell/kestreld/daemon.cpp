@@ -6,6 +6,7 @@
 
 #include <csignal>
 
+#include "shell/config_file/emptied_lists.hpp"
 #include "shell/control/commands/servers.hpp"
 #include "shell/io/log.hpp"
 #include "shell/io/scheduling.hpp"
@@ -137,8 +138,7 @@ Reloader::Outcome Daemon::check_reload(const Config& config, bool force) const {
                                 : config.fib != running.fib) {
     return std::unexpected("a change to [fib] needs a restart, except to multipath and source");
   }
-  if (const auto emptied = emptied_prefix_list(running.prefix_list_sizes, config.prefix_list_sizes);
-      emptied && !force) {
+  if (const auto emptied = emptied_list(running, config); emptied && !force) {
     return std::unexpected(*emptied + "; `kestrelctl reload --force` allows that");
   }
   if (!has_room_for_own_routes(running, config)) {

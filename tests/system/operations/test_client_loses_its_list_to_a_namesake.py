@@ -32,6 +32,9 @@ def routes_after_failed_download(network: Network, change: str) -> set[str]:
     if change == "leaves a range":
         del entry["range"]
         entry |= {"address": second.address, "passive": True}
+    elif change == "enters a range":
+        del entry["address"], entry["name"], entry["passive"]
+        entry["range"] = "10.0.0.0/24"
     else:
         del server.neighbors[0]
         entry["name"] = "north-1" if change == "takes a name" else "north"
@@ -42,11 +45,29 @@ def routes_after_failed_download(network: Network, change: str) -> set[str]:
     return set(other.routes())
 
 
-@pytest.mark.parametrize("change", ["takes a name", "leaves a range"])
-@pytest.mark.xfail(reason="bug 160, the rest")
+@pytest.mark.parametrize("change", ["takes a name", "leaves a range", "enters a range"])
 def test_client_loses_its_list_to_a_namesake(network: Network, change: str) -> None:
     assert routes_after_failed_download(network, change) == {PREFIX}
 
 
 def test_client_loses_its_list_to_a_namesake_control(network: Network) -> None:
     assert routes_after_failed_download(network, "gets a new name") == {PREFIX}
+
+
+@pytest.mark.parametrize("key", ["allow_prefixes_file", "allow_origins_file"])
+@pytest.mark.parametrize("before, after, path", [
+    ("customer", "route-server-client", "list.txt"),
+    ("route-server-client", "customer", "list.txt"),
+    ("customer", "customer", "new.txt")])
+def test_a_list_that_cannot_be_kept_refuses_the_reload(network: Network, key: str, before: str,
+                                                       after: str, path: str) -> None:
+    kestrel = Kestrel(network)
+    kestrel.host.write("list.txt", PREFIX if key == "allow_prefixes_file" else "64501")
+    entry = kestrel.add_neighbor(Speaker(network, 64501), before, **{key: "list.txt"})
+    kestrel.start()
+    kestrel.host.write(path, "")
+    entry |= {"name": "shop", "relationship": after, key: path}
+    kestrel.write_config()
+    for command in ("plan", "reload"):
+        assert "would go from 1 to 0 entries" in kestrel.attempt(command).stderr
+    kestrel.reload("--force")

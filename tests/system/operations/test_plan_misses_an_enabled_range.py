@@ -23,10 +23,21 @@ def open_range(network: Network, was_listed: bool) -> None:
     assert RANGE in plan
 
 
-@pytest.mark.xfail(reason="bug 170, the rest")
 def test_plan_misses_an_enabled_range(network: Network) -> None:
     open_range(network, True)
 
 
 def test_plan_misses_an_enabled_range_control(network: Network) -> None:
     open_range(network, False)
+
+
+@pytest.mark.parametrize("change, fates", [({"enabled": False}, ["closed"]),
+                                           ({"asn": 64502}, ["removed", "added"])])
+def test_plan_names_a_range_that_shuts_its_callers_out(network: Network, change: dict[str, object],
+                                                       fates: list[str]) -> None:
+    kestrel = Kestrel(network)
+    kestrel.neighbors = [{"range": RANGE, "asn": 64501, "relationship": "customer"}]
+    kestrel.start()
+    kestrel.neighbors[0] |= change
+    kestrel.write_config()
+    assert [line["session"] for line in kestrel.query("plan") if line.get("name") == RANGE] == fates

@@ -34,7 +34,6 @@ def replace_customer(network: Network, command: tuple[str, ...], has_names: bool
 
 
 @pytest.mark.parametrize("command", COMMANDS, ids=" ".join)
-@pytest.mark.xfail(reason="bug 80, the rest")
 def test_unnamed_neighbor_inherits_disable(network: Network, command: tuple[str, ...]) -> None:
     replace_customer(network, command, False)
 

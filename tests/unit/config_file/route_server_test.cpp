@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "shell/config_file/emptied_lists.hpp"
 #include "unit/config_file/config_files.hpp"
 
 namespace kestrel {

@@ -1,4 +1,5 @@
 #include "core/policy/roa_table.hpp"
+#include "shell/config_file/emptied_lists.hpp"
 #include "unit/config_file/config_files.hpp"
 
 namespace kestrel {
@@ -334,21 +335,19 @@ TEST_F(Policy, SixtyFourPrefixTestsWorkAndOneMoreIsRefused) {
 }
 
 TEST_F(Policy, AListThatWouldBecomeEmptyIsNoticed) {
-  const auto sizes = [&](const std::string& keys) {
-    return load(router + customer + keys).prefix_list_sizes;
-  };
+  const auto with = [&](const std::string& keys) { return load(router + customer + keys); };
   write("a", "1.0.0.0/8");
   write("b", "2.0.0.0/8");
   write("none", "");
-  const auto running = sizes("allow_prefixes_file = ['a', 'b']\n[prefix_list.x]\nfile = 'a'");
-  EXPECT_FALSE(emptied_prefix_list(running, running));
-  EXPECT_FALSE(emptied_prefix_list(running, sizes("")));
-  EXPECT_THAT(emptied_prefix_list(running, sizes("allow_prefixes_file = 'none'")),
+  const auto running = with("allow_prefixes_file = ['a', 'b']\n[prefix_list.x]\nfile = 'a'");
+  EXPECT_FALSE(emptied_list(running, running));
+  EXPECT_FALSE(emptied_list(running, with("")));
+  EXPECT_THAT(emptied_list(running, with("allow_prefixes_file = 'none'")),
               Optional(HasSubstr("neighbor 10.0.0.2 would go from 2 to 0 entries")));
-  EXPECT_THAT(emptied_prefix_list(running, sizes("[prefix_list.x]\nprefixes = []")),
+  EXPECT_THAT(emptied_list(running, with("[prefix_list.x]\nprefixes = []")),
               Optional(HasSubstr("prefix_list.x")));
   write("b", "# the download failed");
-  EXPECT_THAT(emptied_prefix_list(running, sizes("allow_prefixes_file = ['a', 'b']")),
+  EXPECT_THAT(emptied_list(running, with("allow_prefixes_file = ['a', 'b']")),
               Optional(HasSubstr("/b would go")));
 }
 

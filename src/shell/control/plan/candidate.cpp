@@ -1,6 +1,7 @@
 #include "shell/control/plan/candidate.hpp"
 
 #include "core/router/host_routes.hpp"
+#include "shell/config_file/emptied_lists.hpp"
 #include "shell/config_file/load.hpp"
 #include "shell/control/answer.hpp"
 #include "shell/io/background.hpp"
