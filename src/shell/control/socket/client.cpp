@@ -36,8 +36,14 @@ Client::Client(EventLoop& loop, FileDescriptor socket, const Handler& handler,
       handler_{handler},
       on_finished_{std::move(on_finished)},
       watch_{loop, socket_.get(), EPOLLIN, [this](std::uint32_t events) { take_turn(events); }},
-      timer_{loop, [this] { watch_.set_events(EPOLLOUT); }} {
+      timer_{loop, [this] { await_room(); }} {
   timer_.set(stalled_since_ + request_wait);
+}
+
+// A Unix socket stops being writable long before a write to it is short.
+void Client::await_room() {
+  stalled_since_ = std::min(stalled_since_, Clock::now());
+  watch_.set_events(EPOLLOUT);
 }
 
 void Client::take_turn(std::uint32_t events) {
@@ -84,7 +90,7 @@ bool Client::read_request(Instant now) {
   if_memory_allows([&] { request.emplace(std::exchange(input_, {})); });
   request->wake = [this] {
     resume_at_ = {};  // in case a slice is still on its way out
-    watch_.set_events(EPOLLOUT);
+    await_room();
   };
   answer_ = handler_(*request);
   return true;

@@ -26,6 +26,7 @@ class Client {
 
   void produce(Instant now);
   void end_with(FrameKind kind, std::string_view message);
+  void await_room();
   void take_turn(std::uint32_t events);
 
   FileDescriptor socket_;
