@@ -135,6 +135,7 @@ class Session {
   // Closed connections live until the next run_timers(), since their callers still hold them.
   std::vector<std::unique_ptr<Connection>> closed_;
   Instant dial_at_;
+  unsigned unanswered_dials_ = 0;
   Instant refuse_until_;
   Instant established_at_ = never;
   Instant last_keepalive_;

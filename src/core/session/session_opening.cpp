@@ -13,6 +13,10 @@ namespace {
 using enum SessionState;
 
 constexpr Duration connect_retry = Seconds{2};
+// Every so often an attempt gets longer, or a path with a round trip of seconds would never
+// connect. Linux repeats the SYN meanwhile.
+constexpr unsigned dials_to_a_patient_one = 4;
+constexpr Duration further_wait = Seconds{3};
 constexpr Duration shortest_open_wait = Seconds{15};
 constexpr Duration shortest_collision_wait = Seconds{1};
 constexpr Duration time_to_read = Milliseconds{100};
@@ -74,6 +78,10 @@ std::unique_ptr<Connection> Session::add_connection(ConnectionId id) {
 void Session::dial(Instant now) {
   if (!listener_.may_establish()) {
     dial_at_ = now + readiness_poll;
+    return;
+  }
+  if (outbound_ && ++unanswered_dials_ % (dials_to_a_patient_one + 1) == dials_to_a_patient_one) {
+    dial_at_ = now + further_wait;
     return;
   }
   if (outbound_) drop(*outbound_, "connect: no answer", Weight::failed_dial, now);
@@ -147,6 +155,7 @@ void Session::establish(Connection& connection, Instant now) {
   if (Connection* rival = rival_of(connection)) fail(*rival, collision(), now);
   connection.state = SessionState::established;
   established_ = &connection;
+  unanswered_dials_ = 0;
   // After a pause, the whole handshake may have been waiting for longer than the hold time.
   connection.check_hold_timer_soon(now);
   // Attempts that failed before the neighbor first came up are no longer of interest, unless they
