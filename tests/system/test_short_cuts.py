@@ -105,3 +105,20 @@ def test_a_cut_of_twenty_seconds_within_a_long_hold_time(network: Network, is_pa
 
     wait_equal(far.routes, {PREFIX: (64500,)})
     near.assert_never_reset(far)
+
+
+def test_an_old_kernel_resends_soon_after_a_cut_of_almost_five_seconds(network: Network) -> None:
+    """BIRD's hold timer may be as short as three quarters of the hold time."""
+    kestrel = Kestrel(network)
+    other = Speaker(network, 64501).attach(kestrel, "peer")
+    kestrel.start(ON_AN_OLD_KERNEL)
+    other.connect(kestrel)
+    time.sleep(3)
+
+    def silence() -> float:
+        return tcp_figure(other.host, kestrel.host, "lastrcv") / 1000
+    wait_for(lambda: 0.5 < silence() < 0.8, "a gap between keepalives")
+    heard = time.monotonic() - silence()
+    cut(5, other.host)
+    wait_for(lambda: silence() < 4, "TCP to resend")
+    assert time.monotonic() - silence() - heard < 6.75

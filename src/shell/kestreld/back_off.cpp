@@ -5,10 +5,10 @@
 
 #include <algorithm>
 #include <limits>
+#include <string_view>
 #include <utility>
 
 #include "shell/io/socket_address.hpp"
-#include "shell/kestreld/tcp_options.hpp"
 
 namespace kestrel {
 namespace {
@@ -19,6 +19,18 @@ using QuarterSeconds = std::chrono::duration<std::int64_t, std::ratio<1, 4>>;
 bool set_limit(int socket, Milliseconds limit) {
   constexpr int tcp_rto_max_ms = 44;
   return set_option(socket, IPPROTO_TCP, tcp_rto_max_ms, static_cast<int>(limit.count()));
+}
+
+void set_linear(int socket, bool is_linear) {
+  set_option(socket, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, is_linear ? 1 : 0);
+}
+
+// Leaving repair mode sends one, even if the socket never entered it. That takes CAP_NET_ADMIN, and
+// clears SO_REUSEADDR, without which our next start could not listen.
+bool send_window_probe(int socket) {
+  if (!set_option(socket, IPPROTO_TCP, TCP_REPAIR, TCP_REPAIR_OFF)) return false;
+  set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
+  return true;
 }
 
 void set_patient(int socket, bool is_patient) {
@@ -38,8 +50,14 @@ bool is_cut(const tcp_info& info) {
 }  // namespace
 
 void BackOff::limit(int socket) {
-  set_option(socket, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
-  set_limit(socket, usual_limit);
+  if (set_limit(socket, usual_limit)) {
+    set_linear(socket, true);
+    return;
+  }
+  // Linux's usual one. Under BBR a quiet session never leaves slow start, so gets no linear
+  // timeouts.
+  constexpr std::string_view cubic = "cubic";
+  setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, cubic.data(), cubic.size());
 }
 
 // Linux gives up resending after ten to fourteen times the limit.
@@ -65,11 +83,40 @@ Instant BackOff::look(int socket, std::uint64_t written, Instant now) {
     limit = highest_limit;
   }
   if (std::exchange(limit_, limit) != limit) is_limited_ = set_limit(socket, limit);
+  if (!is_limited_) do_without_limit(socket, info, now);
   // Linux counts from the start of a recovery, however much has been delivered since.
   const bool is_patient =
       is_limited_ ? info.tcpi_ca_state >= TCP_CA_Recovery : info.tcpi_retransmits >= 2;
   if (std::exchange(is_patient_, is_patient) != is_patient) set_patient(socket, is_patient);
   return next_look_;
+}
+
+void BackOff::do_without_limit(int socket, const tcp_info& info, Instant now) {
+  // Linux grants them only among the first six tries, and each starts the doubling again.
+  const bool is_linear =
+      info.tcpi_retransmits > 0 && std::chrono::microseconds{info.tcpi_rto} > usual_limit * 6 / 5;
+  if (is_linear != is_linear_ && (is_linear || info.tcpi_retransmits == 0))
+    set_linear(socket, is_linear_ = is_linear);
+  probe_window(socket, info, now);
+}
+
+// Each answer puts off Linux's own next probe, which a window that is merely small waits for.
+void BackOff::probe_window(int socket, const tcp_info& info, Instant now) {
+  const Instant answered_at = now - Milliseconds{info.tcpi_last_ack_recv};
+  const bool is_closed =
+      info.tcpi_snd_wnd == 0 && (info.tcpi_notsent_bytes > 0 || info.tcpi_unacked > 0);
+  // Linux's clock ticks up to 10 ms apart, and a near neighbor answers within the same tick.
+  if (!is_closed || answered_at + Milliseconds{50} > first_probe_) first_probe_ = never;
+  const bool is_in_vain = first_probe_ != never && now - first_probe_ > usual_limit * 3 / 2;
+  probed_in_vain_at_ = is_in_vain ? first_probe_ : never;
+  if (is_in_vain) last_cut_ = now;
+  if (is_closed && now - answered_at > usual_limit / 2 && send_window_probe(socket))
+    first_probe_ = std::min(first_probe_, now);
+}
+
+bool BackOff::is_probing_in_vain(int socket, Instant now) const {
+  const Instant since = probed_in_vain_at_;
+  return since != never && now - Milliseconds{info_of(socket).tcpi_last_ack_recv} < since;
 }
 
 bool BackOff::may_explain_silence(int socket, Instant heard) const {

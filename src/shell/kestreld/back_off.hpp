@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "core/base/time.hpp"
+#include "shell/kestreld/tcp_options.hpp"
 
 namespace kestrel {
 
@@ -14,9 +15,13 @@ namespace kestrel {
 //
 // TCP_USER_TIMEOUT lengthens that patience, but is set only while Linux resends.
 // Linux 6.1 counts it from a connection's first stall, and would end the connection at the second.
+//
+// An older kernel has no such limit. There we probe a closed window ourselves, and save TCP's few
+// linear timeouts for when its gaps have grown long
+// (journal/bugs/030-short-cuts-on-old-kernels.md).
 class BackOff {
  public:
-  // For a new socket. An older kernel refuses, and backs off as usual.
+  // For a new socket.
   static void limit(int socket);
 
   explicit BackOff(Duration hold_time);
@@ -24,16 +29,24 @@ class BackOff {
   // `written` is the socket's bytes_written(), or more. Returns when to look again.
   Instant look(int socket, std::uint64_t written, Instant now);
   // Whether the link was cut after `heard`, and may be back with the neighbor's TCP yet to resend.
-  // Any thread may ask.
+  // Any thread may ask, here and below.
   [[nodiscard]] bool may_explain_silence(int socket, Instant heard) const;
+  // Whether our own probes of a closed window go unanswered.
+  [[nodiscard]] bool is_probing_in_vain(int socket, Instant now) const;
 
  private:
   static constexpr Milliseconds usual_limit{1000};
+
+  void do_without_limit(int socket, const tcp_info& info, Instant now);
+  void probe_window(int socket, const tcp_info& info, Instant now);
 
   Milliseconds resting_limit_;
   Milliseconds limit_{};     // the first look sets it
   bool is_limited_ = false;  // Linux took the last change of the limit
   bool is_patient_ = false;
+  bool is_linear_ = false;
+  Instant first_probe_ = never;  // since the last acknowledgement
+  std::atomic<Instant> probed_in_vain_at_{never};
   std::uint64_t acknowledged_ = 0;
   Instant next_look_;
   std::atomic<Instant> last_cut_;
