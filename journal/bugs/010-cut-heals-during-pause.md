@@ -24,6 +24,22 @@ proof of life, and each outage has a limit of its own. An outage during a link's
 `test_two_cuts_of_five_seconds.py`, `test_five_second_cut_on_a_long_line.py` and `test_second_cut_heals_during_pause.py` show
 these.
 
-**Still open:** If the paused daemon's kernel holds a backlog that takes over half a second to arrive, its tail counts as new, and
-the routes stayed 17.6 s. A live neighbor that is sending its table looks the same on the wire, and BFD may be filtered.
-`test_backlog_resent_during_pause.py` is expected to fail.
+**A backlog on a slow link:** If the paused daemon's kernel held bytes that took over half a second to arrive, their tail counted
+as new, and the routes stayed 17.6 s. With BFD times too slow to notice the cut, one resent message did the same (16.7 s). A live
+neighbor that is sending its table can look the same, so `LifeWatch` leaves the session to the hold timer, and only takes the routes
+out of use, at the same moment. It begins to doubt at a suspicion, when BFD falls silent, or, with slow BFD, when a keepalive has gone
+unanswered for a second. Any BFD packet ends the doubt, and so do short segments that follow a gap or other short ones, since TCP
+fills its segments while it has a queue. Otherwise the routes go once a keepalive is overdue after the last byte, or at once if
+there was a real cut, BFD stopped with it, and no more than 256 KiB have come. `test_backlog_resent_during_pause.py` has each
+case, and two with a live neighbor.
+
+Its cost: with BFD times of over 1 s, keepalives go every second. A live neighbor loses its routes for a while if BFD is filtered
+from a cut onwards while it fills a link of under 200 kbit/s.
+
+Two attempts failed on the way. The mean size of segments alone took repeated and reordered ones for short ones, and at 128 kbit/s
+about half were those. And any suspicion counted as a cut, though a slow link's queue causes suspicions too: with BFD filtered, a live
+neighbor's routes were withdrawn.
+
+**What nothing can mend:** Without both a cut and BFD to go by, a backlog that is still arriving some 12 s after the pause (under
+about 70 kbit/s between Kestrels, and sooner after a long cut) keeps the routes until a keepalive is overdue after its end: 14.6 s at
+64 kbit/s. Until then a live neighbor puts the very same bytes on the wire, and any answer of its own would queue behind them.

@@ -89,30 +89,30 @@ def test_new_settings_apply_to_the_running_session(network: Network, make: str) 
                      "BIRD to use the new times")
 
 
-@pytest.mark.parametrize("make", ["bird", "kestrel"])
-def test_plan_tells_when_bfd_would_stop_under_another_make(network: Network, make: str) -> None:
+@pytest.mark.parametrize("make", MAKES)
+def test_no_reload_that_stops_or_moves_bfd_ends_a_session(network: Network, make: str) -> None:
     kestrel, other = watched_by(network, make)
     neighbor = kestrel.neighbors[0]
     twin = neighbor | {"name": "twin", "port": 1179, "asn": 64502}
 
-    def foretold() -> list[tuple[str, bool]]:
-        return [(line["session"], "BFD" in line["reason"]) for line in planned_sessions(kestrel)
-                if line["name"] != "twin"]
-
-    expected = [("reset", True)] if make == "bird" else []
-    kestrel.settings["bfd_port"] = 5000
-    assert foretold() == expected
-    del kestrel.settings["bfd_port"]
-    for kestrel.neighbors in ([neighbor, twin], [neighbor | {"bfd_port": 5000}],
-                              [neighbor | {"bfd": False}]):
-        assert foretold() == expected
-
-    kestrel.reload()
-    if make == "bird":
-        wait_equal(lambda: kestrel.neighbor(other)["flaps"], 1)
-    else:
+    def reload() -> None:
+        assert [line for line in planned_sessions(kestrel) if line["name"] != "twin"] == []
+        kestrel.reload()
         time.sleep(LONGER_THAN_DETECTION)
         kestrel.assert_never_reset(other)
+
+    if make != "kestrel":  # which is told that BFD stops, but cannot be told of a move
+        kestrel.settings["bfd_port"] = 5000
+        reload()
+        del kestrel.settings["bfd_port"]
+    for kestrel.neighbors in ([neighbor, twin], [neighbor | {"bfd_port": 5000}],
+                              [neighbor | {"bfd": False}]):
+        reload()
+    assert kestrel.neighbor(other)["bfd"] == (None if make == "kestrel" else "up")
+
+    kestrel.ctl("reset", other.address)
+    wait_equal(lambda: kestrel.host.run("ss", "-Hlun", "sport", "3784"), "")
+    assert kestrel.neighbor(other)["bfd"] is None
 
 
 @pytest.mark.parametrize("make, transport", [*((make, 4) for make in MAKES), ("bird", 6)])

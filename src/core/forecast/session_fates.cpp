@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "core/router/bfd_use.hpp"
-
 namespace kestrel {
 namespace {
 
@@ -41,12 +39,8 @@ SessionFate newcomer(const NeighborConfig& config, std::string reason = {}) {
           .newcomer = std::make_shared<NeighborConfig>(config)};
 }
 
-std::uint16_t effective(std::uint16_t bfd_port) {
-  return bfd_port != 0 ? bfd_port : standard_bfd_port;
-}
-
 SessionFate fate_of(const Config& running, const Config& candidate, const Neighbor& neighbor,
-                    const NeighborConfig& next, bool uses_bfd) {
+                    const NeighborConfig& next) {
   if (!neighbor.session().is_enabled()) {
     return neighbor.is_enabled_by(neighbor.config(), next)
                ? newcomer(next, "it would be enabled")
@@ -55,12 +49,6 @@ SessionFate fate_of(const Config& running, const Config& candidate, const Neighb
   if (!next.enabled) return {next.name, closed, "enabled = false", &neighbor};
   const SessionConfig& old = neighbor.config().session;
   SessionFate fate{next.name, kept, {}, &neighbor, std::make_shared<NeighborConfig>(next)};
-  const bool keeps_bfd = uses_bfd && effective(running.bfd_port) == effective(candidate.bfd_port) &&
-                         effective(neighbor.config().bfd_port) == effective(next.bfd_port);
-  if (!keeps_bfd && depends_on_bfd(neighbor)) {
-    fate.kind = reset;
-    fate.reason = "its BFD session would end, and other makes then end BGP";
-  }
   if (candidate.server && neighbor.is_established() &&
       neighbor.session().established()->agreement.catalogs) {
     fate.kind = reset;
@@ -113,16 +101,12 @@ void note_ranges(const Config& running, const Config& candidate, std::vector<Ses
 std::vector<SessionFate> session_fates(const Router& router, const Config& candidate) {
   const std::vector<NeighborConfig> wanted = router.roster().wanted_under(candidate);
   const std::vector<Neighbor*> predecessors = router.roster().predecessors(wanted);
-  std::vector<const NeighborConfig*> configs;
-  configs.reserve(wanted.size());
-  for (const NeighborConfig& next : wanted) configs.push_back(&next);
-  const std::vector<bool> uses_bfd = bfd_users(configs);
   std::vector<SessionFate> fates;
   for (std::size_t i = 0; i < predecessors.size(); ++i) {
     const NeighborConfig& next = wanted[i];
     if (predecessors[i] == nullptr && !next.enabled) continue;
     fates.push_back(predecessors[i] != nullptr
-                        ? fate_of(router.config(), candidate, *predecessors[i], next, uses_bfd[i])
+                        ? fate_of(router.config(), candidate, *predecessors[i], next)
                         : newcomer(next));
   }
   for (const auto& neighbor : router.neighbors()) {

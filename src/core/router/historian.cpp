@@ -145,7 +145,7 @@ Event Historian::describe(Key key, const RouteChange& change) const {
   } else if (key.cause == Cause::session_lost) {
     event.detail = neighbor->session().last_error();
   } else if (neighbor->is_suspect()) {
-    event.detail = neighbor->judge().reason();
+    event.detail = neighbor->suspect_reason();
   }
   return event;
 }

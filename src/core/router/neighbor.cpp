@@ -13,6 +13,16 @@ bool have_same_limits(const NeighborConfig& one, const NeighborConfig& other) {
          one.stays_down_over_limit == other.stays_down_over_limit;
 }
 
+bool has_slow_bfd(const NeighborConfig& config) {
+  const Duration interval = config.bfd_interval.value_or(usual_bfd_interval(config.bfd));
+  return config.bfd != BfdUse::off && interval * config.bfd_multiplier > Seconds{1};
+}
+
+LifeWatch::Terms terms_of(const Connection& connection) {
+  const Duration hold_time = connection.agreement.hold_time;
+  return {hold_time, connection.agreement.theirs.is_from_kestrel() ? Seconds{1} : hold_time / 3};
+}
+
 }  // namespace
 
 std::string too_many_origins(std::uint64_t limit) {
@@ -114,21 +124,45 @@ Bytes Neighbor::receive(ConnectionId id, Bytes bytes, Instant now) {
 
 void Neighbor::set_heartbeat(Heartbeat heartbeat, Instant now) {
   judge_.set_heartbeat(heartbeat, now);
-  if (heartbeat == Heartbeat::heard && is_established()) session_.established()->note_alive();
-  if (judge_.wants_look(now)) timers_changed();
+  if (heartbeat == Heartbeat::heard && is_established()) {
+    session_.established()->note_alive();
+    life_.note_alive(now);
+  }
+  if (judge_.wants_look(now) || now >= life_.deadline()) timers_changed();
+}
+
+void Neighbor::set_bfd_silence(Instant since, Instant now) {
+  const Connection* connection = session_.established();
+  if (connection == nullptr || connection->agreement.hold_time == Seconds{0}) return;
+  if (since < connection->opened_at) since = never;
+  life_.set_bfd_silence(since, parts_.host.health(connection->id), terms_of(*connection), now);
+  timers_changed();
 }
 
 Instant Neighbor::run_timers(Instant now) {
-  const Instant next = session_.run_timers(now);
+  Instant next = session_.run_timers(now);
   Connection* connection = session_.established();
+  if (connection != nullptr && !is_session_logged_) {  // or the log's last word would stay "down"
+    const bool has_lasted = now - history_.last_up.value_or(now) >= Seconds{1};
+    if (has_lasted) log_start_if_allowed(now);
+    next = std::min(next, now + Seconds{1});
+  }
   // With a hold time of zero no keepalive may be sent, and silence is no fault.
   if (connection == nullptr || connection->agreement.hold_time == Seconds{0}) return next;
   if (std::exchange(noted_keepalive_, session_.last_keepalive()) != session_.last_keepalive()) {
     judge_.note_keepalive(now);
+    if (has_slow_bfd(config_))
+      life_.note_keepalive(parts_.host.health(connection->id), terms_of(*connection), now);
   }
+  const SourceState before = link_state();
   if (judge_.wants_look(now)) look_at_link(*connection, now);
-  const bool is_hasty = judge_.wants_keepalives() || connection->has_probed();
-  return std::min({next, judge_.deadline(), is_hasty ? session_.hasten_keepalive(now) : never});
+  if (now >= life_.deadline())
+    life_.look(parts_.host.health(connection->id), terms_of(*connection), now);
+  if (link_state() != before) report_link(before, now);
+  const bool is_hasty =
+      judge_.wants_keepalives() || has_slow_bfd(config_) || connection->has_probed();
+  return std::min({next, judge_.deadline(), life_.deadline(),
+                   is_hasty ? session_.hasten_keepalive(now) : never});
 }
 
 Circumstances Neighbor::circumstances(const Connection& connection, Instant now) {
@@ -144,21 +178,30 @@ Circumstances Neighbor::circumstances(const Connection& connection, Instant now)
 }
 
 void Neighbor::look_at_link(Connection& connection, Instant now) {
-  const SourceState before = judge_.state();
   const Circumstances around = circumstances(connection, now);
   const Instant last_outage = judge_.unanswered_since();
-  if (judge_.look(parts_.host.health(connection.id), around, now)) connection.probe();
-  if (judge_.unanswered_since() != last_outage)
-    connection.note_outage(judge_.unanswered_since(), now);
-  if (judge_.state() == before) return;
-  parts_.rib.set_state(slot_, judge_.state());
+  const ConnectionHealth health = parts_.host.health(connection.id);
+  if (judge_.look(health, around, now)) connection.probe();
+  if (judge_.unanswered_since() == last_outage) return;
+  connection.note_outage(judge_.unanswered_since(), now);
+  life_.note_outage(judge_.unanswered_since(), health, terms_of(connection), now);
+}
+
+const char* Neighbor::suspect_reason() const {
+  return life_.is_lifeless() ? "the neighbor has sent nothing new for longer than the hold time"
+                             : judge_.reason();
+}
+
+void Neighbor::report_link(SourceState before, Instant now) {
+  parts_.rib.set_state(slot_, link_state());
   if (before == SourceState::usable) {
     ++history_.suspicions;
     history_.last_suspect = now;
   }
-  log(is_suspect() ? fmt::format("the link is suspect: {}; {}", judge_.reason(),
-                                 judge_.is_cut() ? "its routes are out of use"
-                                                 : "its routes serve where there is no other")
+  log(is_suspect() ? fmt::format("the link is suspect: {}; {}", suspect_reason(),
+                                 link_state() == SourceState::suspect
+                                     ? "its routes are out of use"
+                                     : "its routes serve where there is no other")
                    : "the link is in use again");
   const bool stays_suspect = before != SourceState::usable && is_suspect();
   for (NeighborObserver* observer : parts_.observers)
@@ -230,16 +273,14 @@ void Neighbor::session_established(Instant now) {
   }
   ++history_.established_count;
   history_.last_up = now;
-  is_session_logged_ = session_lines_.allow(now);
-  if (is_session_logged_) {
-    log_session(fmt::format("established, hold time {} s", connection.agreement.hold_time.count()));
-  }
+  log_start_if_allowed(now);
   for (NeighborObserver* observer : parts_.observers) observer->neighbor_up(*this);
 }
 
 void Neighbor::session_lost(Instant now) {
   history_.last_down = now;
   judge_ = {};
+  life_ = {};
   reading_ = {};
   parts_.roll_call.remove(slot_);
   if (is_session_logged_ || session_lines_.allow(now)) {
@@ -323,6 +364,13 @@ void Neighbor::log_malformed(const Update& update, Bytes body) {
                   update.treat_as_withdraw ? "treated as a withdrawal" : "attribute discarded",
                   fmt::join(prefixes, " "),
                   fmt::join(body.first(std::min(body.size(), most_bytes)), "")));
+}
+
+void Neighbor::log_start_if_allowed(Instant now) {
+  is_session_logged_ = session_lines_.allow(now);
+  if (!is_session_logged_) return;
+  const Seconds hold_time = session_.established()->agreement.hold_time;
+  log_session(fmt::format("established, hold time {} s", hold_time.count()));
 }
 
 void Neighbor::log_session(std::string text) {

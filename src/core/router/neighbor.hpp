@@ -7,6 +7,7 @@
 #include "core/base/rate_limit.hpp"
 #include "core/router/agenda.hpp"
 #include "core/router/catalog_reader.hpp"
+#include "core/router/life_watch.hpp"
 #include "core/router/link_judge.hpp"
 #include "core/router/profiles.hpp"
 #include "core/router/rib.hpp"
@@ -97,6 +98,8 @@ class Neighbor : private SessionListener {
   // Runs the timers that are due, and says when to call again.
   Instant run_timers(Instant now);
   void set_heartbeat(Heartbeat heartbeat, Instant now);
+  // When its last BFD packet came, if they have stopped. Otherwise `never`.
+  void set_bfd_silence(Instant since, Instant now);
   void set_bfd_state(const char* state) { bfd_state_ = state; }
 
   [[nodiscard]] Slot slot() const { return slot_; }
@@ -110,11 +113,14 @@ class Neighbor : private SessionListener {
   [[nodiscard]] bool is_enabled_by(const NeighborConfig& before, const NeighborConfig& after) const;
   // It has sent an End-of-RIB for each family of the session.
   [[nodiscard]] bool has_sent_its_table() const { return still_sending_ == PerFamily<bool>{}; }
-  [[nodiscard]] bool is_suspect() const { return judge_.is_suspect(); }
+  [[nodiscard]] bool is_suspect() const { return link_state() != SourceState::usable; }
+  // Null unless suspect.
+  [[nodiscard]] const char* suspect_reason() const;
   [[nodiscard]] const LinkJudge& judge() const { return judge_; }
   // Null without BFD.
   [[nodiscard]] const char* bfd_state() const {
-    return config_.bfd != BfdUse::off ? bfd_state_ : nullptr;
+    const bool is_up = std::string_view{bfd_state_} == "up";  // as it may stay after a reload
+    return config_.bfd != BfdUse::off || is_up ? bfd_state_ : nullptr;
   }
   [[nodiscard]] std::size_t received() const;
   [[nodiscard]] std::size_t received_of(Family family) const;
@@ -156,8 +162,13 @@ class Neighbor : private SessionListener {
   void disable_if_told_to(Instant now);
   [[nodiscard]] ExportProfile export_profile(const Connection& connection) const;
   Circumstances circumstances(const Connection& connection, Instant now);
+  [[nodiscard]] SourceState link_state() const {
+    return life_.is_lifeless() ? SourceState::suspect : judge_.state();
+  }
   void look_at_link(Connection& connection, Instant now);
+  void report_link(SourceState before, Instant now);
   void log_malformed(const Update& update, Bytes body);
+  void log_start_if_allowed(Instant now);
   void log_session(std::string text);
   void log(std::string_view text);
 
@@ -166,6 +177,7 @@ class Neighbor : private SessionListener {
   NeighborConfig config_;
   Session session_;
   LinkJudge judge_;
+  LifeWatch life_;
   Instant noted_keepalive_;
   NeighborHistory history_;
   CatalogReader::Progress reading_;

@@ -12,10 +12,6 @@ constexpr Duration recheck_interval = Milliseconds{500};
 constexpr Duration longest_wait_for_resending = Seconds{3};
 constexpr Duration stall_check_interval = Seconds{1};
 constexpr Duration outage_check_interval = Milliseconds{200};
-constexpr Duration burst_length = Milliseconds{500};  // of resent bytes, besides some round trips
-// An outage is noticed up to a second after the cut, and a backup may be held for the rest of
-// promise 2's five.
-constexpr Duration credit_for_resent_bytes = Milliseconds{2300};
 
 }  // namespace
 
@@ -152,7 +148,7 @@ void Connection::follow_outage(const ConnectionHealth& health, Instant now) {
   const Instant arrival = now - health.silence;
   if (arrival <= outage_->noted_at) {
     outage_->quiet_at = now;
-  } else if (arrival > outage_->quiet_at + burst_length + 4 * health.round_trip) {
+  } else if (arrival > outage_->quiet_at + length_of_a_resent_burst(health)) {
     outage_.reset();
   }
 }

@@ -21,6 +21,14 @@ enum class SessionState : std::uint8_t {
 
 const char* to_string(SessionState state);
 
+// How long after an outage began the first bytes that follow it count as heard. An outage is
+// noticed up to a second after the cut, and a backup may be held for the rest of promise 2's five.
+inline constexpr Duration credit_for_resent_bytes = Milliseconds{2300};
+
+inline Duration length_of_a_resent_burst(const ConnectionHealth& health) {
+  return Milliseconds{500} + 4 * health.round_trip;
+}
+
 // One TCP connection of a session: its unread and unwritten bytes, and whether it is alive.
 class Connection {
  public:

@@ -57,8 +57,8 @@ Service::~Service() {
   thread_.join();
 }
 
-void Service::configure(std::vector<Peer> peers, std::uint16_t own_port) {
-  Setup setup{.sockets = {peers, own_port, latest_->sockets}};
+void Service::configure(std::vector<Peer> peers) {
+  Setup setup{.sockets = {peers, latest_->sockets}};
   std::erase_if(peers,
                 [&](const Peer& peer) { return setup.sockets.refusals().contains(peer.name); });
   for (const Peer& peer : peers) {
@@ -87,7 +87,7 @@ void Service::read_news() {
   for (const auto& [name, mailbox] : setup->mailboxes) {
     if (!mailbox->has_news.exchange(false)) continue;
     report_({name, mailbox->state, mailbox->failure.exchange(Failure::none), mailbox->failed_at,
-             mailbox->heartbeat});
+             mailbox->heartbeat, mailbox->silent_since});
   }
 }
 
@@ -155,6 +155,7 @@ void Service::tell(const Change& change) {
   Mailbox& mailbox = *found->second;
   mailbox.state = change.state;
   mailbox.heartbeat = change.heartbeat;
+  mailbox.silent_since = change.silent_since;
   if (change.failure != Failure::none) {
     mailbox.failed_at = change.when;
     mailbox.failure = change.failure;

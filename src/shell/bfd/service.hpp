@@ -31,7 +31,7 @@ class Service {
   ~Service();
 
   // Leaves out the peers whose sockets cannot be had, and sockets() says why.
-  void configure(std::vector<Peer> peers, std::uint16_t own_port);
+  void configure(std::vector<Peer> peers);
   [[nodiscard]] const Sockets& sockets() const { return latest_->sockets; }
   // Says that the peer's BGP session has come up or has ended.
   void follow_session(std::string_view name, bool is_established);
@@ -49,6 +49,7 @@ class Service {
     std::atomic<bool> has_news;
     std::atomic<State> state{State::down};
     std::atomic<Heartbeat> heartbeat;
+    std::atomic<Instant> silent_since{never};
     std::atomic<Instant> failed_at;
     std::atomic<Failure> failure;
   };

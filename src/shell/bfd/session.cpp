@@ -27,6 +27,7 @@ void Session::receive(const Packet& packet, Instant arrival) {
   }
   if (packet.poll) owes_final_ = true;
   last_heard_ = arrival;
+  has_fallen_silent_ = false;
   overdue_at_ = arrival + receive_interval();
   missed_ = 0;
   silent_at_ = arrival + packet.multiplier * receive_interval();
@@ -69,6 +70,7 @@ void Session::check_silence(Instant now, Instant port_ours_at) {
     return;
   }
   silent_at_ = never;
+  has_fallen_silent_ = !neighbor_is_admin_down();
   remote_ = {.required_receive = Microseconds{1}};
   if (state_ > State::down) enter(State::down, Diagnostic::detection_time_expired);
 }

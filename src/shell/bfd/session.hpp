@@ -54,6 +54,8 @@ class Session {
     return state_ == State::up && remote_.state != State::up;
   }
   [[nodiscard]] Heartbeat heartbeat() const;
+  // When the last packet came, if they have stopped without a farewell. Otherwise `never`.
+  [[nodiscard]] Instant silent_since() const { return has_fallen_silent_ ? last_heard_ : never; }
   [[nodiscard]] Diagnostic diagnostic() const { return diagnostic_; }
   [[nodiscard]] bool neighbor_is_admin_down() const { return remote_.state == State::admin_down; }
   [[nodiscard]] std::uint32_t discriminator() const { return discriminator_; }
@@ -82,6 +84,7 @@ class Session {
   int finals_for_new_pace_ = 0;  // that the neighbor may yet need before its Poll is an alarm
   std::int64_t missed_ = 0;      // in a row, of the neighbor's packets
   std::int64_t unheard_ = 0;     // and of ours, as its Polls say
+  bool has_fallen_silent_ = false;
   bool wants_rest_ = false;
   bool has_news_ = true;
   bool polling_ = false;

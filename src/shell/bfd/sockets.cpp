@@ -4,6 +4,7 @@
 #include <netinet/ip.h>
 
 #include <algorithm>
+#include <bit>
 #include <cstring>
 #include <utility>
 
@@ -123,9 +124,14 @@ Duration read_details(msghdr& message, Envelope& envelope) {
     if (detail->cmsg_level == SOL_SOCKET) {
       std::memcpy(&stamp, CMSG_DATA(detail), sizeof(stamp));
     } else if (detail->cmsg_level == IPPROTO_IP && detail->cmsg_type == IP_PKTINFO) {
-      envelope.interface = value_in<in_pktinfo>(*detail).ipi_ifindex;
+      const auto arrival = value_in<in_pktinfo>(*detail);
+      envelope.interface = arrival.ipi_ifindex;
+      envelope.destination = Address::ipv4(ntohl(arrival.ipi_addr.s_addr));
     } else if (detail->cmsg_level == IPPROTO_IPV6 && detail->cmsg_type == IPV6_PKTINFO) {
-      envelope.interface = value_in<in6_pktinfo>(*detail).ipi6_ifindex;
+      const auto arrival = value_in<in6_pktinfo>(*detail);
+      envelope.interface = arrival.ipi6_ifindex;
+      envelope.destination =
+          Address{Family::ipv6, std::bit_cast<std::array<std::uint8_t, 16>>(arrival.ipi6_addr)};
     } else {
       std::memcpy(&envelope.ttl, CMSG_DATA(detail), sizeof(envelope.ttl));
     }
@@ -166,8 +172,7 @@ std::size_t read_batch(int socket, bool single_hop, Instant last_drain,
 
 }  // namespace
 
-Sockets::Sockets(const std::vector<Peer>& peers, std::uint16_t own_port, const Sockets& earlier)
-    : own_port_{own_port} {
+Sockets::Sockets(const std::vector<Peer>& peers, const Sockets& earlier) {
   for (const Peer& peer : peers) {
     try {
       provide_for(peer, earlier);
@@ -185,18 +190,18 @@ Sockets::Sockets(const std::vector<Peer>& peers, std::uint16_t own_port, const S
 }
 
 // No address on the loopback needs ARP, so those neighbors share one.
-Sockets::Key Sockets::sender_for(const Peer& peer) const {
-  const Endpoint local{peer.local, own_port_};
-  if (peer.address.is_loopback()) return {local, 0, std::nullopt, own_port_ == 0};
+Sockets::Key Sockets::sender_for(const Peer& peer) {
+  const Endpoint local{peer.local, peer.own_port};
+  if (peer.address.is_loopback()) return {local, 0, std::nullopt, peer.own_port == 0};
   return {local, peer.interface, peer.address, true};
 }
 
 void Sockets::provide_for(const Peer& peer, const Sockets& earlier) {
-  std::vector<Key> keys{{{peer.local, own_port_}, scope_of(peer)}};
-  if (own_port_ == 0) {
+  std::vector<Key> keys{{{peer.local, peer.own_port}, scope_of(peer)}};
+  if (peer.own_port == 0) {
     keys = {{{peer.local, single_hop_port}, scope_of(peer)},
             {{peer.local, multihop_port}, scope_of(peer)}};
-  } else if (own_port_ == single_hop_port && peer.port == 0) {  // the default, written out
+  } else if (peer.own_port == single_hop_port && peer.port == 0) {  // the default, written out
     keys.push_back({{peer.local, multihop_port}, scope_of(peer)});
   }
   if (keys.front() != sender_for(peer)) keys.push_back(sender_for(peer));
@@ -213,26 +218,27 @@ void Sockets::provide_for(const Peer& peer, const Sockets& earlier) {
   }
   for (const Key& key : keys) {
     if (const auto own = sockets_.find(key); own != sockets_.end())
-      own->second.can_yield &= peer.is_optional;
+      own->second.can_yield &= peer.is_optional && peer.own_port == 0;
   }
 }
 
 Sockets::Key Sockets::add(const Key& key, const Peer& peer, const Sockets& earlier) {
   try {
-    sockets_.emplace(key, take_or_open(key, earlier));
+    sockets_.emplace(key, take_or_open(key, peer, earlier));
     return key;
   } catch (const std::system_error& error) {
-    if (!peer.must_stay || own_port_ != 0 || error.code() != std::errc::address_in_use) throw;
+    if (!peer.must_stay || peer.own_port != 0 || error.code() != std::errc::address_in_use) throw;
   }
   const Key connected{
       {peer.source.value_or(peer.local), key.local.port}, peer.interface, peer.address};
-  sockets_.emplace(connected, take_or_open(connected, earlier));
+  sockets_.emplace(connected, take_or_open(connected, peer, earlier));
   stayers_.insert(peer.name);
   return connected;
 }
 
-Sockets::Socket Sockets::take_or_open(const Key& key, const Sockets& earlier) const {
-  Socket socket{.can_yield = own_port_ == 0 && !key.only_sends && !key.neighbor};
+Sockets::Socket Sockets::take_or_open(const Key& key, const Peer& peer,
+                                      const Sockets& earlier) const {
+  Socket socket{.can_yield = peer.own_port == 0 && !key.only_sends && !key.neighbor};
   const auto kept = earlier.sockets_.find(key);
   if (kept == earlier.sockets_.end()) {
     socket.descriptor = std::make_shared<FileDescriptor>(open(key, earlier));

@@ -24,8 +24,8 @@ class Sockets {
   using Deliver = std::function<void(const Envelope&, Bytes, Instant arrival)>;
 
   Sockets() = default;
-  // Takes over from `earlier` those that it still needs. `own_port` is 0 for the standard ports.
-  Sockets(const std::vector<Peer>& peers, std::uint16_t own_port, const Sockets& earlier);
+  // Takes over from `earlier` those that it still needs.
+  Sockets(const std::vector<Peer>& peers, const Sockets& earlier);
 
   // Why a peer has no sockets, by its name.
   [[nodiscard]] const std::map<std::string, std::string>& refusals() const { return refusals_; }
@@ -54,19 +54,18 @@ class Sockets {
     auto operator<=>(const Key&) const = default;
   };
 
-  [[nodiscard]] Key sender_for(const Peer& peer) const;
+  [[nodiscard]] static Key sender_for(const Peer& peer);
   [[nodiscard]] bool has_rival(const Key& key, const Sockets& earlier) const;
   // These four throw std::system_error, naming the address.
   void provide_for(const Peer& peer, const Sockets& earlier);
   // Returns the key of the socket that will serve, which is another beside a rival.
   Key add(const Key& key, const Peer& peer, const Sockets& earlier);
-  [[nodiscard]] Socket take_or_open(const Key& key, const Sockets& earlier) const;
+  [[nodiscard]] Socket take_or_open(const Key& key, const Peer& peer, const Sockets& earlier) const;
   [[nodiscard]] FileDescriptor open(const Key& key, const Sockets& earlier) const;
 
   std::map<Key, Socket> sockets_;
   std::map<std::string, std::string> refusals_;
   std::set<std::string, std::less<>> stayers_;
-  std::uint16_t own_port_ = 0;
   bool lacks_resources_ = false;
 };
 

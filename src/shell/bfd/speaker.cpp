@@ -19,6 +19,13 @@ bool sent_by(const Envelope& envelope, const Peer& peer) {
           (peer.interface == 0 && !peer.address.is_link_local()));
 }
 
+// Whether the neighbor knows us by the packet's destination, if we can tell. RFC 5883 §4.1.
+std::optional<bool> is_sent_to(const Envelope& envelope, const Peer& peer) {
+  const Address ours = peer.source.value_or(peer.local);
+  if (!envelope.destination || ours.is_unspecified()) return std::nullopt;
+  return ours == envelope.destination;
+}
+
 }  // namespace
 
 // A neighbor that has just restarted says Down, and so does FRR when its BGP session comes up. If
@@ -38,7 +45,9 @@ void Speaker::configure(const std::vector<Peer>& peers, Instant now) {
     const bool is_current = entry.forget_at == never;
     if (successor != wanted.end()) {
       if (!is_current) continue;
+      const bool has_moved = entry.peer.adjacent != successor->second->adjacent;
       entry.peer = *successor->second;
+      if (has_moved && entry.session.state() != State::up) entry.single_hop = entry.peer.adjacent;
       entry.session.set_timing(entry.peer.timing);
       wanted.erase(successor);
     } else if (is_current) {
@@ -66,7 +75,9 @@ void Speaker::restart(std::string_view name, Instant now) {
       entry.session.shut_down();  // so that the neighbor sees no failure
       transmit(entry, now);
       entry.session = {unused_discriminator(), entry.peer.timing};
+      entry.single_hop = entry.peer.adjacent;
       entry.reported = Heartbeat::absent;
+      entry.reported_silence = never;
       report_({name, State::down, {}});
     }
     entry.is_hailed = false;
@@ -77,7 +88,10 @@ void Speaker::restart(std::string_view name, Instant now) {
 void Speaker::report_all() {
   for (const Entry& entry : entries_) {
     if (entry.forget_at != never) continue;
-    report_({.name = entry.peer.name, .state = entry.session.state(), .heartbeat = entry.reported});
+    report_({.name = entry.peer.name,
+             .state = entry.session.state(),
+             .heartbeat = entry.reported,
+             .silent_since = entry.reported_silence});
   }
 }
 
@@ -129,6 +143,8 @@ Instant Speaker::advance(Instant now) {
   for (Entry& entry : entries_) {
     const State before = entry.session.state();
     entry.session.check_silence(now, entry.peer.is_optional ? ports_ours_at_ : never);
+    // The neighbor may no longer be where it was when we took up its kind of session.
+    if (entry.session.silent_since() != never) entry.single_hop = entry.peer.adjacent;
     // Silence ends the neighbor's wish for fewer packets, so one may have just become due.
     const bool is_due = is_time_to_send || now >= entry.session.transmit_time(jitter_);
     if (is_due || entry.session.has_urgent_packet()) transmit(entry, now);
@@ -151,8 +167,13 @@ Speaker::Entry* Speaker::find(const Envelope& envelope, const Packet& packet) {
     const auto known = by_discriminator_.find(packet.your_discriminator);
     return known == by_discriminator_.end() ? nullptr : &entries_[known->second];
   }
-  const auto found = std::ranges::find_if(
-      entries_, [&](const Entry& entry) { return sent_by(envelope, entry.peer); });
+  const auto find_with = [&](std::optional<bool> is_our_address) {
+    return std::ranges::find_if(entries_, [&](const Entry& entry) {
+      return sent_by(envelope, entry.peer) && is_sent_to(envelope, entry.peer) == is_our_address;
+    });
+  };
+  auto found = find_with(true);
+  if (found == entries_.end()) found = find_with(std::nullopt);
   // What we send to a neighbor on this host may come back to us.
   const bool is_new =
       found != entries_.end() && found->session.discriminator() != packet.my_discriminator;
@@ -181,9 +202,13 @@ void Speaker::transmit(Entry& entry, Instant now) {
 
 void Speaker::report_change(Entry& entry, State before, Instant now) {
   const Session& session = entry.session;
-  if (session.state() == before && session.heartbeat() == entry.reported) return;
+  if (session.state() == before && session.heartbeat() == entry.reported &&
+      session.silent_since() == entry.reported_silence)
+    return;
+  entry.reported_silence = session.silent_since();
   entry.reported = session.heartbeat();
-  Change change{entry.peer.name, session.state(), Failure::none, now, entry.reported};
+  Change change{entry.peer.name, session.state(),       Failure::none, now,
+                entry.reported,  entry.reported_silence};
   // RFC 5882 §4.2: a neighbor that turns BFD off has not failed.
   if (before == State::up && session.state() != before && !session.neighbor_is_admin_down()) {
     change.failure = session.diagnostic() == Diagnostic::detection_time_expired

@@ -23,6 +23,8 @@ struct Peer {
   std::optional<Address> source;  // by which it knows us, if `local` is unspecified
   unsigned interface = 0;         // for an address that other links may have too
   std::uint16_t port = 0;         // theirs, if not a standard one; they then send from it too
+  std::uint16_t own_port = 0;     // ours, likewise
+  bool is_local_fixed = false;    // so another peer may differ only in `local`
   bool adjacent = false;  // a first guess: we follow the kind of session that the neighbor runs
   bool ttl_security = false;
   Timing timing;
@@ -36,7 +38,8 @@ struct Peer {
 
 // Two peers with the same one cannot be told apart.
 inline auto remote_end(const Peer& peer) {
-  return std::tuple{peer.address, peer.interface, peer.port};
+  return std::tuple{peer.address, peer.interface, peer.port,
+                    peer.is_local_fixed ? std::optional{peer.local} : std::nullopt};
 }
 
 // The outside of a received packet.
@@ -45,6 +48,7 @@ struct Envelope {
   unsigned interface = 0;  // on which it arrived
   bool single_hop = false;
   int ttl = 0;
+  std::optional<Address> destination{};
 };
 
 enum class Failure : std::uint8_t { none, silence, declared_down };
@@ -55,6 +59,7 @@ struct Change {
   Failure failure = Failure::none;
   Instant when;
   Heartbeat heartbeat = Heartbeat::absent;
+  Instant silent_since = never;
 
   // Whether it must end a BGP session that began at `since`.
   [[nodiscard]] bool ends_session(Instant since) const;
@@ -97,6 +102,7 @@ class Speaker {
     Instant forget_at = never;  // set once it is no longer configured
     bool is_hailed = false;
     Heartbeat reported = Heartbeat::absent;
+    Instant reported_silence = never;
 
     [[nodiscard]] bool is_running() const { return is_hailed || !peer.is_optional; }
   };

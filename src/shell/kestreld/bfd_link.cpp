@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
 #include <system_error>
 #include <utility>
 
@@ -53,16 +54,14 @@ BfdLink::BfdLink(EventLoop& loop, Router& router, LinkLookup& links)
 void BfdLink::configure() {
   is_configure_due_ = false;
   configure_timer_.set(never);
-  const std::vector<bfd::Peer> peers = wanted_peers();
-  const Refusals refusals = run(peers);
-  running_.clear();
-  for (const bfd::Peer& peer : peers) {
-    if (!refusals.contains(peer.name)) running_.emplace(peer.name, peer);
-  }
+  running_ = wanted_peers();
+  const auto peers = running_ | std::views::values;
+  const Refusals refusals = run({peers.begin(), peers.end()});
+  std::erase_if(running_, [&](const auto& entry) { return refusals.contains(entry.second.name); });
   auto earlier = std::exchange(known_as_, {});
   for (const auto& neighbor : router_.neighbors()) {
     known_as_.insert(earlier.extract(place_of(*neighbor)));
-    if (running_.contains(neighbor->config().name)) {
+    if (running_.contains(neighbor->slot())) {
       service_->follow_session(neighbor->config().name, neighbor->is_established());
     } else {
       do_without(*neighbor, refusals);
@@ -82,7 +81,7 @@ BfdLink::Refusals BfdLink::run(const std::vector<bfd::Peer>& peers) {
     configure_timer_.set(Clock::now() + retry_interval);
     return refusals;
   }
-  service_->configure(peers, router_.config().bfd_port);
+  service_->configure(peers);
   if (service_->sockets().lacks_resources()) configure_timer_.set(Clock::now() + retry_interval);
   const bool is_any_optional = std::ranges::any_of(peers, &bfd::Peer::is_optional);
   patrol_timer_.set(is_any_optional ? starvation_.next_sample() : never);
@@ -90,18 +89,44 @@ BfdLink::Refusals BfdLink::run(const std::vector<bfd::Peer>& peers) {
 }
 
 // Default BFD begins with the first BGP session, which shows that the neighbor is there.
-std::vector<bfd::Peer> BfdLink::wanted_peers() const {
+std::map<Slot, bfd::Peer> BfdLink::wanted_peers() {
   const auto& neighbors = router_.neighbors();
   std::vector<const NeighborConfig*> configs;
   configs.reserve(neighbors.size());
   for (const auto& neighbor : neighbors) configs.push_back(&neighbor->config());
   const std::vector<bool> uses_bfd = bfd_users(configs);
-  std::vector<bfd::Peer> peers;
+  const std::set<Slot> were_carried_on = std::exchange(carried_on_, {});
+  std::map<Slot, bfd::Peer> peers;
   for (std::size_t i = 0; i < neighbors.size(); ++i) {
-    if (uses_bfd[i] && (configs[i]->bfd == BfdUse::on || neighbors[i]->history().last_up))
-      peers.push_back(peer_for(*neighbors[i]));
+    const Neighbor& neighbor = *neighbors[i];
+    if (const std::optional<bfd::Peer> kept = carry_on(neighbor, uses_bfd[i])) {
+      peers.emplace(neighbor.slot(), *kept);
+      carried_on_.insert(neighbor.slot());
+      if (were_carried_on.contains(neighbor.slot())) continue;
+      log_line(
+          fmt::format("neighbor {}: BFD goes on as before until it or the session ends, since the "
+                      "neighbor would end BGP without it",
+                      kept->name));
+    } else if (uses_bfd[i] && (configs[i]->bfd == BfdUse::on || neighbor.history().last_up)) {
+      peers.emplace(neighbor.slot(), peer_for(neighbor));
+    }
   }
   return peers;
+}
+
+// The peer, if the settings would stop or move a BFD session on which BGP depends.
+std::optional<bfd::Peer> BfdLink::carry_on(const Neighbor& neighbor, bool is_wanted) const {
+  const auto running = running_.find(neighbor.slot());
+  if (running == running_.end() || !depends_on_bfd(neighbor)) return std::nullopt;
+  const bfd::Peer& before = running->second;
+  bfd::Peer peer = peer_for(neighbor);
+  const auto effective = [](std::uint16_t port) { return port != 0 ? port : standard_bfd_port; };
+  if (is_wanted && peer.port == before.port &&
+      effective(peer.own_port) == effective(before.own_port))
+    return std::nullopt;
+  peer.port = before.port;
+  peer.own_port = before.own_port;
+  return peer;
 }
 
 void BfdLink::do_without(Neighbor& neighbor, const Refusals& refusals) {
@@ -114,6 +139,7 @@ void BfdLink::do_without(Neighbor& neighbor, const Refusals& refusals) {
   }
   neighbor.set_bfd_state(has_tried && config.bfd != BfdUse::off ? unavailable : "down");
   neighbor.set_heartbeat(Heartbeat::absent, Clock::now());
+  neighbor.set_bfd_silence(never, Clock::now());
 }
 
 // Default BFD gives way to the routing, and to another daemon that wants its port.
@@ -158,6 +184,8 @@ bfd::Peer BfdLink::peer_for(const Neighbor& neighbor) const {
           .source = source,
           .interface = is_tied_to_link ? link : 0,
           .port = config.bfd_port,
+          .own_port = router_.config().bfd_port,
+          .is_local_fixed = session.local_address.has_value(),
           .adjacent = is_adjacent,
           .ttl_security = session.ttl_security,
           .timing = timing_for(config),
@@ -173,7 +201,9 @@ void BfdLink::changed(const bfd::Change& change) {
   if (change.failure == bfd::Failure::silence)
     neighbor->set_heartbeat(Heartbeat::missed, Clock::now());
   neighbor->set_heartbeat(change.heartbeat, Clock::now());
-  if (change.state != bfd::State::up && service_->sockets().stays_beside_rival(change.name)) {
+  neighbor->set_bfd_silence(change.silent_since, Clock::now());
+  if (change.state != bfd::State::up && (carried_on_.contains(neighbor->slot()) ||
+                                         service_->sockets().stays_beside_rival(change.name))) {
     configure_soon();
   }
   if (neighbor->config().bfd != BfdUse::on) {
@@ -195,7 +225,7 @@ void BfdLink::neighbor_up(const Neighbor& neighbor) {
   known_as_[place_of(neighbor)] = neighbor.session().established()->link.local.address;
   if (neighbor.config().bfd == BfdUse::off) return;
   const bfd::Peer peer = peer_for(neighbor);
-  const auto running = running_.find(peer.name);
+  const auto running = running_.find(neighbor.slot());
   if (running != running_.end() && running->second == peer) {
     service_->follow_session(peer.name, true);
   } else {
@@ -209,6 +239,7 @@ void BfdLink::configure_soon() {
 
 void BfdLink::neighbor_down(const Neighbor& neighbor) {
   if (service_) service_->follow_session(neighbor.config().name, false);
+  if (carried_on_.contains(neighbor.slot())) configure_soon();
 }
 
 }  // namespace kestrel

@@ -23,7 +23,8 @@ class BfdLink : private NeighborObserver {
  private:
   using Refusals = std::map<std::string, std::string>;  // why not, by neighbor
 
-  [[nodiscard]] std::vector<bfd::Peer> wanted_peers() const;
+  [[nodiscard]] std::map<Slot, bfd::Peer> wanted_peers();
+  [[nodiscard]] std::optional<bfd::Peer> carry_on(const Neighbor& neighbor, bool is_wanted) const;
   [[nodiscard]] bfd::Peer peer_for(const Neighbor& neighbor) const;
   Refusals run(const std::vector<bfd::Peer>& peers);
   static void do_without(Neighbor& neighbor, const Refusals& refusals);
@@ -39,7 +40,8 @@ class BfdLink : private NeighborObserver {
   LinkLookup& links_;
   // By a neighbor's address and interface: our address on its last session.
   std::map<std::pair<Address, std::string>, Address> known_as_;
-  std::map<std::string, bfd::Peer> running_;  // the neighbors that have a BFD session
+  std::map<Slot, bfd::Peer> running_;  // the neighbors that have a BFD session
+  std::set<Slot> carried_on_;          // those whose session is no longer what the settings say
   std::unique_ptr<bfd::Service> service_;
   EventLoop::Timer configure_timer_{loop_, [this] { configure(); }};
   bool is_configure_due_ = false;

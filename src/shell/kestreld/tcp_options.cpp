@@ -137,7 +137,10 @@ ConnectionHealth health_of(int socket) {
           .is_send_limited = info.tcpi_notsent_bytes > 0 && (info.tcpi_unacked > 0 || !has_window),
           .has_unread = unread > 0,
           .has_unsent = info.tcpi_notsent_bytes > 0,
-          .is_backed_up = std::cmp_greater_equal(unread, least_backlog)};
+          .is_backed_up = std::cmp_greater_equal(unread, least_backlog),
+          .bytes_received = info.tcpi_bytes_received,
+          .segments_received = info.tcpi_data_segs_in,
+          .segment_size = info.tcpi_snd_mss};
 }
 
 std::uint64_t bytes_written(int socket) {

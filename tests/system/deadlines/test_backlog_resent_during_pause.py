@@ -1,50 +1,103 @@
 """A paused neighbor's resent bytes keep no route past the deadline, however many they are."""
 
+import contextlib
 import signal
 import time
 
 import pytest
 
 from harness import tables
-from harness.firewall import dropping
+from harness.firewall import BFD, dropping
 from harness.kestrel import Kestrel
 from harness.network import Network
 from harness.speaker import Speaker, start_with
+from harness.waiting import wait_equal
 
 PREFIX = "192.0.2.0/24"
 DEADLINE = 14
 
 
-def seconds_until_gone_for_good(network: Network, changes: int) -> float:
-    origin = Kestrel(network, 64501, originate=[PREFIX], route_groups=False)
-    router = Kestrel(network, 64500)
-    origin.add_neighbor(router, "provider")
-    router.add_neighbor(origin, "customer")
-    feed = Speaker(network, 64503).attach(origin, "customer")
-    watcher = Speaker(network, 64502).attach(router, "customer")
-    network.switch.run(*"tc qdisc add dev port2 root tbf rate 512kbit burst 3k limit 200k".split())
-    start_with(origin, feed)
-    start_with(router, watcher)
-    watcher.wait_route(PREFIX)
-    time.sleep(2)
-    origin.ctl("announce", "203.0.113.0/24")  # restarts the hold timer
-    with dropping(router.host, f"ip saddr {origin.address}"):
-        feed.send(tables.announcements(feed, range(changes)))
+class SlowLink:
+    """feed - origin - router - watcher, where what the router is sent is slowed."""
+
+    def __init__(self, network: Network, kbit: int, **keys: object) -> None:
+        self.origin = Kestrel(network, 64501, originate=[PREFIX], route_groups=False)
+        self.router = Kestrel(network, 64500)
+        self.origin.add_neighbor(self.router, "provider", **keys)
+        self.router.add_neighbor(self.origin, "customer", max_prefixes=100_000, **keys)
+        self.feed = Speaker(network, 64503).attach(self.origin, "customer")
+        self.watcher = Speaker(network, 64502).attach(self.router, "customer")
+        network.switch.run(*f"tc qdisc add dev port2 root tbf rate {kbit}kbit burst 3k limit 200k"
+                           .split())
+        start_with(self.origin, self.feed)
+        start_with(self.router, self.watcher)
+        self.watcher.wait_route(PREFIX)
+        if keys.get("bfd", True):
+            wait_equal(lambda: self.router.neighbor(self.origin)["bfd"], "up")
+        time.sleep(2)
+        self.origin.ctl("announce", "203.0.113.0/24")  # restarts the hold timer
+
+    def cut(self) -> contextlib.AbstractContextManager[None]:
+        return dropping(self.router.host, f"ip saddr {self.origin.address}")
+
+    def flood(self, changes: int) -> None:
+        self.feed.send(tables.announcements(self.feed, range(changes)))
         time.sleep(0.15)
-        origin.process.send_signal(signal.SIGSTOP)
-        last = began = time.monotonic()
-        time.sleep(7)
-    while time.monotonic() < began + 20:
-        last = time.monotonic() if PREFIX in watcher.session.routes else last
-        time.sleep(0.02)
-    print(f"the neighbor last had the route after {last - began:.1f} s")
-    return last - began
+
+    def seconds_until_gone_for_good(self, changes: int, cut_for: float = 7) -> float:
+        with self.cut() if cut_for else contextlib.nullcontext():
+            self.flood(changes)
+            self.origin.process.send_signal(signal.SIGSTOP)
+            last = began = time.monotonic()
+            time.sleep(cut_for)
+        while time.monotonic() < began + DEADLINE + 3:
+            last = time.monotonic() if PREFIX in self.watcher.session.routes else last
+            time.sleep(0.02)
+        print(f"the neighbor last had the route after {last - began:.1f} s")
+        return last - began
 
 
-@pytest.mark.xfail(reason="bug 10, behind a slow link")
 def test_a_backlog_takes_a_second_to_arrive(network: Network) -> None:
-    assert seconds_until_gone_for_good(network, changes=10_000) < DEADLINE
+    assert SlowLink(network, 512).seconds_until_gone_for_good(changes=10_000) < DEADLINE
+
+
+def test_a_backlog_is_still_arriving_at_the_deadline(network: Network) -> None:
+    link = SlowLink(network, 64)
+    assert link.seconds_until_gone_for_good(changes=10_000) < DEADLINE
+    link.origin.process.send_signal(signal.SIGCONT)
+    link.watcher.wait_route(PREFIX)
+
+
+def test_a_backlog_without_a_cut(network: Network) -> None:
+    assert SlowLink(network, 96).seconds_until_gone_for_good(10_000, cut_for=0) < DEADLINE
+
+
+def test_a_backlog_without_bfd(network: Network) -> None:
+    assert SlowLink(network, 1024, bfd=False).seconds_until_gone_for_good(10_000) < DEADLINE
+
+
+def test_bfd_that_is_too_slow_to_notice_the_cut(network: Network) -> None:
+    link = SlowLink(network, 512, bfd_interval_ms=2000, bfd_multiplier=20)
+    assert link.seconds_until_gone_for_good(changes=10) < DEADLINE
 
 
 def test_control(network: Network) -> None:
-    assert seconds_until_gone_for_good(network, changes=10) < DEADLINE
+    assert SlowLink(network, 512).seconds_until_gone_for_good(changes=10) < DEADLINE
+
+
+@pytest.mark.parametrize("fault", ["cut", "filter"])
+def test_a_live_neighbor_that_sends_its_table_keeps_its_routes(network: Network,
+                                                               fault: str) -> None:
+    link = SlowLink(network, 64)
+    with contextlib.ExitStack() as faults:
+        if fault == "filter":
+            faults.enter_context(dropping(link.router.host, BFD))
+        with link.cut() if fault == "cut" else contextlib.nullcontext():
+            link.flood(30_000)
+            time.sleep(2)
+        time.sleep(5)
+        link.watcher.wait_route(PREFIX)
+        seen = len(link.watcher.session.updates)
+        time.sleep(9)
+    assert not [update for update in link.watcher.session.updates[seen:] if update.withdrawn]
+    link.router.assert_never_reset(link.origin)

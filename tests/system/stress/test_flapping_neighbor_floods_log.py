@@ -9,6 +9,7 @@ from harness import wire
 from harness.kestrel import Kestrel
 from harness.network import Network
 from harness.speaker import Speaker, start_with
+from harness.waiting import wait_for
 
 KEEPALIVE = wire.message(wire.KEEPALIVE)
 OVERRUNS = wire.message(wire.UPDATE, b"\xff\xff\0\0")
@@ -52,3 +53,15 @@ def test_flapping_neighbor_floods_log(network: Network) -> None:
 
 def test_flapping_neighbor_floods_log_control(network: Network) -> None:
     log_beside_a_faulty_neighbor(network, resets=False)
+
+
+def test_the_last_word_on_a_session_that_stays_up_is_established(network: Network) -> None:
+    kestrel = Kestrel(network)
+    flapping = Speaker(network, 64501).attach(kestrel, "peer")
+    start_with(kestrel, flapping)
+    for _ in range(12):
+        flapping.disconnect()
+        wait_for(lambda: bool(kestrel.neighbor(flapping)["state"] != "established"), "the loss")
+        flapping.connect(kestrel)
+        kestrel.wait_established(flapping)
+    wait_for(lambda: "established" in kestrel.log().splitlines()[-1], "the line")

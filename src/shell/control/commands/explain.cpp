@@ -79,7 +79,7 @@ std::string reason_for(const Router& router, const Entry& entry, Route route) {
   }
   if (const Neighbor* from = router.neighbor_at(route.slot());
       from != nullptr && from->is_suspect()) {
-    outcome += fmt::format(" ({})", from->judge().reason());
+    outcome += fmt::format(" ({})", from->suspect_reason());
   }
   return rule.empty() ? outcome : fmt::format("{}; accepted by {}", outcome, rule);
 }

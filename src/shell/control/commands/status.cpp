@@ -30,7 +30,7 @@ Record neighbor_record(const Neighbor& neighbor, const std::vector<std::size_t>&
       {"draining", neighbor.is_draining()},
       {"bfd", text_or_null(neighbor.bfd_state())},
       {"suspect", neighbor.is_suspect()},
-      {"suspect_reason", text_or_null(neighbor.judge().reason())},
+      {"suspect_reason", text_or_null(neighbor.suspect_reason())},
       {"suspicions", history.suspicions},
       {"last_suspect_ns", history.last_suspect ? Record(unix_ns(history.last_suspect)) : Record{}},
       {"received", neighbor.received()},

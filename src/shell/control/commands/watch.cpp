@@ -52,7 +52,7 @@ class Watcher : private monitor::Subscriber {
   void link_judged(const Neighbor& neighbor) override {
     const bool is_suspect = neighbor.is_suspect();
     note_session(neighbor, is_suspect ? "suspect" : "usable",
-                 is_suspect ? neighbor.judge().reason() : "");
+                 is_suspect ? neighbor.suspect_reason() : "");
   }
   void route_changed(const RouteChange& change) override {
     if (!wants_routes_) return;

@@ -1,0 +1,116 @@
+#include "core/router/life_watch.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "core/session/connection.hpp"
+
+namespace kestrel {
+namespace {
+
+constexpr Duration look_interval = Milliseconds{200};
+constexpr Duration longest_gap_in_a_backlog = Milliseconds{1500};
+constexpr Duration lateness_of_a_keepalive = Milliseconds{400};
+// A Kestrel's kernel holds up to 128 KiB unsent, and a slow link about as much. For other makes,
+// Linux's default limit is all that we know.
+constexpr std::uint64_t usual_backlog = 256 << 10;
+constexpr std::uint64_t largest_backlog = 4 << 20;
+
+}  // namespace
+
+void LifeWatch::note_outage(Instant began, const ConnectionHealth& health, Terms terms,
+                            Instant now) {
+  Doubt& current = doubt(began, health, terms, now);
+  current.delivered_at_outage = health.delivered;
+  current.first_arrival = never;
+}
+
+void LifeWatch::note_keepalive(const ConnectionHealth& health, Terms terms, Instant now) {
+  if (!health.is_awaiting_ack) {
+    keepalive_ = {};
+  } else if (keepalive_.sent_at == never || keepalive_.delivered != health.delivered) {
+    keepalive_ = {.sent_at = now, .delivered = health.delivered};
+  } else if (!std::exchange(keepalive_.follows_outage, true)) {
+    note_outage(keepalive_.sent_at, health, terms, now);
+  }
+}
+
+void LifeWatch::set_bfd_silence(Instant since, const ConnectionHealth& health, Terms terms,
+                                Instant now) {
+  const Instant before = std::exchange(bfd_silent_since_, since);
+  if (since == before) return;
+  if (before != never) note_alive(now);
+  if (since != never) doubt(since, health, terms, now).has_bfd_stopped = true;
+}
+
+void LifeWatch::note_alive(Instant now) {
+  doubt_.reset();
+  due_ = is_lifeless_ ? now : never;
+}
+
+void LifeWatch::look(const ConnectionHealth& health, Terms terms, Instant now) {
+  if (doubt_ && sees_sign_of_life(health, now)) doubt_.reset();
+  is_lifeless_ = doubt_ && is_overdue(health, terms, now);
+  if (doubt_ && !is_lifeless_ && now > doubt_->verdict_at + terms.hold_time) doubt_.reset();
+  due_ = doubt_ ? now + look_interval : never;
+}
+
+LifeWatch::Doubt& LifeWatch::doubt(Instant since, const ConnectionHealth& health, Terms terms,
+                                   Instant now) {
+  if (doubt_) return *doubt_;
+  due_ = std::min(due_, now + look_interval);
+  // Slow BFD reports late, and the neighbor must have had time for two keepalives.
+  const Instant verdict_at = std::max(since + terms.hold_time + credit_for_resent_bytes,
+                                      now + 2 * terms.hold_time / 3 + lateness_of_a_keepalive);
+  return doubt_.emplace(Doubt{.verdict_at = verdict_at,
+                              .first_arrival = since,
+                              .last_arrival = now - health.silence,
+                              .looked_at = now,
+                              .bytes_at_start = health.bytes_received,
+                              .bytes = health.bytes_received,
+                              .segments = health.segments_received});
+}
+
+// TCP fills its segments for as long as it has bytes queued, though on a slow link many are
+// repeated or out of order. If we look late, what has arrived counts as new.
+bool LifeWatch::sees_sign_of_life(const ConnectionHealth& health, Instant now) {
+  Doubt& seen = *doubt_;
+  const bool is_late = now - std::exchange(seen.looked_at, now) > longest_gap_in_a_backlog;
+  const std::uint64_t bytes = health.bytes_received - seen.bytes;
+  const std::uint64_t segments = health.segments_received - seen.segments;
+  seen.bytes = health.bytes_received;
+  seen.segments = health.segments_received;
+  if (bytes == 0) {
+    if (segments > 0) seen.last_arrival = now;
+    // A queue can leave our bytes unanswered too, but the neighbor's then keep coming.
+    if (seen.delivered_at_outage == health.delivered && now - seen.last_arrival > Seconds{1}) {
+      seen.was_cut = true;
+      seen.first_arrival = never;  // any so far were on their way already
+    }
+    return false;
+  }
+  const Instant arrival = now - health.silence;
+  const Duration gap = arrival - std::exchange(seen.last_arrival, arrival);
+  const bool are_short =
+      4 * bytes < 3 * segments * health.segment_size && bytes % health.segment_size != 0;
+  const bool were_short = std::exchange(seen.were_segments_short, are_short);
+  if (is_late || health.bytes_received - seen.bytes_at_start > largest_backlog) return true;
+  seen.first_arrival = std::min(seen.first_arrival, arrival);
+  const Duration burst = length_of_a_resent_burst(health);
+  if (arrival - seen.first_arrival <= burst) return false;
+  return are_short ? were_short || gap > burst : gap > std::max(burst, longest_gap_in_a_backlog);
+}
+
+bool LifeWatch::is_overdue(const ConnectionHealth& health, Terms terms, Instant now) const {
+  const std::uint64_t bytes = health.bytes_received - doubt_->bytes_at_start;
+  if (now < doubt_->verdict_at || bytes == 0) return false;  // mere silence is the hold timer's
+  // Only two signs together count against a neighbor whose bytes are still arriving.
+  if (doubt_->was_cut && doubt_->has_bfd_stopped && bytes <= usual_backlog) return true;
+  // The longer they came for, the likelier it is that they were no backlog.
+  const Duration run = doubt_->last_arrival - std::min(doubt_->first_arrival, doubt_->last_arrival);
+  const Duration wait =
+      std::min(terms.keepalive_interval + lateness_of_a_keepalive, run + longest_gap_in_a_backlog);
+  return now - doubt_->last_arrival >= wait && !health.is_backed_up;
+}
+
+}  // namespace kestrel
