@@ -33,7 +33,7 @@ move behind a cursor. That takes a thousand new lists or more, and an ordinary r
 A route server's client may hold a second choice, so its route is found by ranking the offers without the one that has just come.
 At first a client was taken to hold any offer that went and that it would have preferred. Seed 13161 with `--route-server` showed the mistake: when a suspect link's session ends,
 its offers go, but the clients left them long before. Where MEDs tangle the ranking, a reload has just changed the client's filter, or a link changes its state twice
-within one sweep, the ranking can still name the wrong source. No seed has shown that.
+within one sweep, the ranking can still name the wrong source. No seed showed that, but [a test did](bugs/013-deadline-of-the-wrong-source.md), and the source is now recorded.
 
 ## Slow readers
 

@@ -410,13 +410,11 @@ Precedence precedence_of(const Table& table, const RoutePage& page, RowIndex row
   MedRivals rivals{sources, offers};
   Precedence precedence;
   std::size_t ahead_of_ties = 0;
-  std::size_t others = 0;
   for (Column column = 0; column < offers.size(); ++column) {
     if (!offers.has(column) || page.source_of(column) == offer.source()) continue;
     const Offer other = offers[column];
     const bool is_listed = other.assessment().is_served || column == page.best_column(row);
     if (!is_listed || !is_eligible(sources, other)) continue;
-    ++others;
     const OfferId id = page.offer(row, column);
     const Outcome ahead = compare_at_worst(sources, other, offer);
     if (ahead.is_won()) {
@@ -434,7 +432,6 @@ Precedence precedence_of(const Table& table, const RoutePage& page, RowIndex row
     precedence.either_side.push_back(id);
   }
   if (precedence.sways_others) precedence.surely_ahead.resize(ahead_of_ties);
-  precedence.is_last = precedence.surely_ahead.size() == others;
   return precedence;
 }
 

@@ -77,7 +77,6 @@ struct Precedence {
   boost::container::small_vector<OfferId, 8> surely_ahead;  // with that offer, and without it
   bool sways_others = false;                                // it may change their order, by its MED
   bool is_exact = true;                                     // the rest are surely behind
-  bool is_last = false;                                     // there is no rest
   // Ahead or behind, by whether the sweep for a link's doubt, or for its end, has come to the row.
   boost::container::small_vector<OfferId, 8> either_side;
 };

@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "core/output/holdings.hpp"
 #include "core/output/stale_routes.hpp"
 
 namespace kestrel {
@@ -50,6 +51,9 @@ class Deliveries {
     }
   }
 
+  [[nodiscard]] Holdings& holdings() { return holdings_; }
+  [[nodiscard]] const Holdings& holdings() const { return holdings_; }
+
   // Both are in prefixes.
   [[nodiscard]] std::size_t advertised(unsigned position) const { return advertised_[position]; }
   [[nodiscard]] std::size_t backlog(unsigned position) const { return dirty_[position]; }
@@ -70,6 +74,7 @@ class Deliveries {
   StaleRoutes& stale_routes_;
   Totals advertised_;
   Totals dirty_;
+  Holdings holdings_;
 };
 
 }  // namespace kestrel

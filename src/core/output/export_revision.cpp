@@ -1,5 +1,8 @@
 #include "core/output/export_revision.hpp"
 
+#include <limits>
+
+#include "core/decision/best_path.hpp"
 #include "core/table/bundles.hpp"
 
 namespace kestrel {
@@ -19,17 +22,18 @@ PrefixMask fitting(const Table& table, PrefixGroup group, std::size_t room) {
   return found;
 }
 
-}  // namespace
-
-void put_out_of_date(Table& table, Outbox& outbox, PrefixGroup group, SlotMask recipients) {
-  if (recipients == 0) return;
+// It may split rows.
+void reconsider(Table& table, Outbox& outbox, PrefixGroup group, SlotMask clients) {
+  if (clients == 0) return;
   for_each_row(table, group, [&](PrefixGroup part, RowIndex /*row*/) {
     const RowIndex row = table.isolate(part);
-    const SlotMask audience = outbox.recipients().audience(table, table.page(group.page), row,
-                                                           table.prefixes.family(group.page));
-    outbox.invalidate(group.page, row, recipients, audience);
+    const RoutePage& page = table.page(group.page);
+    outbox.reconsider(group.page, row, clients,
+                      outbox.recipients().audience(table, page, row, page.family()));
   });
 }
+
+}  // namespace
 
 bool ExportRevision::try_include(Slot slot, const ExportProfile& before,
                                  const ExportProfile& after) {
@@ -88,36 +92,36 @@ bool ExportRevision::advance(Table& table, Outbox& outbox) {
   return false;
 }
 
-// A route server's client may hold any of the row's routes.
+// A route server's client may hold any of the row's routes. A change to that one concerns it, and
+// so does a change to one ahead.
 void ExportRevision::revise_for_clients(Table& table, Outbox& outbox, PageId id, RowIndex row) {
   const RoutePage& page = table.page(id);
-  const Recipients& bank = outbox.recipients();
-  const Family family = table.prefixes.family(id);
   const PrefixGroup group{id, page.members(row)};
-  ClientRoutes clients{table};
-  const auto revised = [&](PrefixGroup some, OfferId offer) {
-    return changed_prefixes(table, some, offer);
-  };
-  for (const ClientPrefixes stale : clients.affected_by_rules(bank, group, recipients_, revised))
-    put_out_of_date(table, outbox, {id, stale.prefixes}, stale.clients);
-
-  // Until a sweep has come, an offer may stand elsewhere than the ranking says.
-  effort::spend(page.column_count());
-  for (Column column = 0; column < page.column_count(); ++column) {
-    const OfferId offer = page.offer(page.row_at(lowest_bit(group.prefixes)), column);
-    if (offer == OfferId::none || !table.offers[offer].is_eligible()) continue;
-    if (table.sources[page.source_of(column)].is_steady()) continue;
-    if (!table.offers[offer].assessment().is_served &&
-        offer != page.installed(page.row_at(lowest_bit(group.prefixes)))) {
-      continue;
+  const SlotMask holders = recipients_ & page.delivery(row, bank_).advertised;
+  Holdings::List left = outbox.holdings().of(group, holders);
+  constexpr Slot nobody = std::numeric_limits<Slot>::max();
+  left.push_back({nobody, false, recipients_ & ~holders, group.prefixes});
+  Holdings::List concerned;
+  Ranking ranking{table, page.offers(row), page.best_column(row)};
+  for (std::size_t rank = 0; ranking.offer_at(rank) != OfferId::none; ++rank) {
+    const OfferId offer = ranking.offer_at(rank);
+    const Slot source = table.offers[offer].source();
+    const SlotMask audience = outbox.recipients().audience(table, offer, page.family());
+    PrefixMask asked = 0;
+    for (const Holding& part : left) asked |= (part.clients & audience) == 0 ? 0 : part.prefixes;
+    const PrefixMask changed = asked == 0 ? 0 : changed_prefixes(table, {id, asked}, offer);
+    for (Holding& part : left) {
+      if ((part.prefixes & changed) != 0 && (part.clients & audience) != 0) {
+        concerned.push_back(
+            {source, part.source == source, part.clients & audience, part.prefixes & changed});
+      }
+      if (part.source == source) part.clients = 0;
     }
-    const SlotMask audience = recipients_ & bank.audience(table, offer, family);
-    const PrefixMask changed = audience == 0 ? 0 : changed_prefixes(table, group, offer);
-    if (changed == 0) continue;
-    clients.consider_in_place({id, changed}, offer);
-    for (const ClientPrefixes stale : clients.affected(bank, audience, true)) {
-      put_out_of_date(table, outbox, {id, stale.prefixes}, stale.clients);
-    }
+    if (std::ranges::none_of(left, &Holding::clients)) break;
+  }
+  for (const Holding& part : concerned) {
+    if (part.is_outdated) outbox.holdings().outdate({id, part.prefixes}, part.clients);
+    reconsider(table, outbox, {id, part.prefixes}, part.clients);
   }
 }
 

@@ -4,9 +4,6 @@
 
 namespace kestrel {
 
-// It may split rows.
-void put_out_of_date(Table& table, Outbox& outbox, PrefixGroup group, SlotMask recipients);
-
 // After an export policy has changed, finds the routes that it really changes, so that only those
 // are sent.
 class ExportRevision {

@@ -123,10 +123,7 @@ void Exporter::forget_removed(PageId id) {
 
 void Exporter::end_forgetting(Slot slot) {
   if (bank_of(slot) >= banks_.size()) return;
-  BankState& bank = banks_[bank_of(slot)];
-  bank.removed &= ~mask_of(slot);
-  bank.out_of_use &= ~mask_of(slot);
-  if (table_.sources[slot].state == SourceState::suspect) bank.out_of_use |= mask_of(slot);
+  banks_[bank_of(slot)].removed &= ~mask_of(slot);
 }
 
 void Exporter::follow_return(PageId id) {
@@ -171,8 +168,8 @@ void Exporter::route_changed(const RouteChange& change) {
   StaleRoute before;
   if (change.had_route()) {
     const Slot source = table_.offers[change.before].source();
-    before =
-        StaleRoute::of(table_, source, !change.lost || !table_.sources[source].is_usable(), now_);
+    before = StaleRoute::of(table_, source, !change.lost || !table_.sources[source].is_usable(),
+                            now_, head_start_);
     before.is_cut_off |= holds_.is_cut_off(change.before);
   }
   const Family family = page.family();
@@ -191,17 +188,14 @@ void Exporter::route_changed(const RouteChange& change) {
         audience & recipients.plain_external() & delivery.advertised & ~delivery.dirty;
     if (!revisions_.empty()) unaffected &= ~formerly_filtered(recipients.bank());
     if (unaffected != 0 && !look_alike_outside(change)) unaffected = 0;
-    bank.outbox.invalidate(id, change.row, heeding & ~unaffected, audience);
+    bank.outbox.reconsider(id, change.row, heeding & ~unaffected, audience);
     const SlotMask stale = page.delivery(change.row, recipients.bank()).stale() & heeding;
     if (stale == 0) continue;
     // A bundle has no second choices.
     const SlotMask clients = page.holds_bundles() ? 0 : stale & recipients.clients();
     stale_routes_.note(page, change.row, recipients.bank(), stale & ~clients, before);
     if (before.is_cut_off) bank.outbox.schedule(id, change.row);
-    if (clients != 0) {
-      mark_by_route_held({change.group, recipients.bank(), clients, before}, change.before,
-                         change.lost ? no_column : page.best_column(change.row));
-    }
+    if (clients != 0) mark_by_route_held(bank.outbox, change.group, clients, before);
   }
   note_in_event(id, change.row);
 }
@@ -215,9 +209,9 @@ void Exporter::note_moved(RowRef row) {
   follow_doubt(row);
   for (BankState& bank : banks_) {
     const Recipients& recipients = bank.outbox.recipients();
-    recipients.refusals().note({row.page, ~PrefixMask{0}}, recipients.clients());
     SlotMask stale = bank.walk.has_started() ? bank.marking.resend[page.family()] : 0;
     if (bank.marking.recheck_audience) stale = recipients.all();
+    if (recipients.clients() != 0) stale |= recall_holdings(bank.outbox, row);
     for (ExportRevision& revision : revisions_) {
       if (revision.bank() == recipients.bank()) stale |= revision.outdated_on(table_, row);
     }
@@ -241,7 +235,7 @@ void Exporter::offer_changed(const OfferChange& change) {
   const bool is_offered = offer != OfferId::none && table_.offers[offer].is_eligible() &&
                           (offer == before || (page.standing(row) == Standing::taken &&
                                                std::ranges::none_of(banks_, may_fetch)));
-  const StaleRoute news = StaleRoute::of(table_, source, is_offered, now_);
+  const StaleRoute news = StaleRoute::of(table_, source, is_offered, now_, head_start_);
   stale_routes_.revise(page, row, news);
   if (!news.is_cut_off) return;
   for (BankState& bank : banks_) bank.outbox.schedule(group.page, row);
@@ -368,6 +362,7 @@ SlotMask Exporter::formerly_filtered(Bank bank) const {
 
 Instant Exporter::run(Instant now, std::size_t rows_in_a_slice) {
   stale_routes_.collect_garbage(table_);
+  head_start_ = time_to_withdraw_from_clients();
   if (now >= stale_routes_.next_search()) search_for_overdue(now, 8 * rows_in_a_slice);
   holds_.run(now);
   for (BankState& bank : banks_) bank.outbox.set_swamped(is_swamped());
@@ -452,6 +447,9 @@ SlotMask Exporter::ready(const Outbox& outbox) { return outbox.with_room(outbox.
 
 void Exporter::fill(Outbox::Scope scope, std::size_t rows_in_a_slice,
                     const std::function<void(const Outbox&, SlotMask)>& filled) {
+  // The rules of the clients that are done must not slow the withdrawals of the others.
+  if (std::ranges::any_of(banks_, &Outbox::has_overdue_clients, &BankState::outbox))
+    scope = Outbox::Scope::urgent_news;
   for (BankState& bank : banks_) {
     const SlotMask mask = ready(bank.outbox);
     if (mask == 0) continue;

@@ -111,17 +111,17 @@ class Exporter : public TableObserver {
     PrefixGroup group;
     Bank bank = 0;
     SlotMask clients = 0;
-    StaleRoute held;
+    std::optional<StaleRoute> held;
   };
+  struct ClientChange;
   struct BankState {
     BankState(Table& table, Bank bank, StaleRoutes& stale_routes, const Blames& blames)
         : outbox{table, bank, stale_routes, blames} {}
 
     Outbox outbox;
     SlotMask removed = 0;
-    SlotMask out_of_use = 0;  // as sources, at the end of their last sweep
-    SlotMask revised = 0;     // whose routes a change of policy is still being applied to
-    Marking requested;        // for the next walk
+    SlotMask revised = 0;  // whose routes a change of policy is still being applied to
+    Marking requested;     // for the next walk
     Marking marking;
     PageWalk walk;
   };
@@ -136,10 +136,12 @@ class Exporter : public TableObserver {
   void set_standing_of(RowRef row, Standing standing);
   void send_question(Slot slot, RecordKind kind, const Catalog& catalog, const EntrySet& entries);
   void release(RowRef row, Hold::Cause cause);
-  void mark_for_offer(PrefixGroup group, OfferId offer, OfferId other,
-                      std::optional<StaleRoute> held);
+  void mark_bank(Outbox& outbox, ClientChange& change);
+  void mark_holders(const StalePart& part, OfferId was, OfferId is);
+  void mark_by_route_held(Outbox& outbox, PrefixGroup group, SlotMask clients, StaleRoute before);
+  SlotMask recall_holdings(Outbox& outbox, RowRef row);
+  [[nodiscard]] Duration time_to_withdraw_from_clients() const;
   void mark_part(const StalePart& part);
-  void mark_by_route_held(const StalePart& part, OfferId first, Column newcomer);
   void mark_stale_parts();
   void note_in_event(PageId id, RowIndex row);
   void search_for_overdue(Instant now, std::size_t rows_in_a_slice);
@@ -153,13 +155,12 @@ class Exporter : public TableObserver {
   std::deque<BankState> banks_;
   std::list<ExportRevision> revisions_;
   ClientRoutes clients_{table_};
-  ClientRoutes earlier_choices_{table_};
-  std::vector<ClientRoute> held_by_clients_;
   std::vector<StalePart> stale_parts_;  // until the event ends
   Holds holds_{table_, stale_routes_, std::bind_front(&Exporter::send_question, this),
                std::bind_front(&Exporter::release, this)};
   std::vector<PrefixId> changed_in_event_;  // one for each row, up to one too many
   Instant now_;
+  Duration head_start_{};  // for StaleRoute::of()
   bool has_new_import_policy_ = false;
   Instant revising_since_ = never;
   bool is_resending_delayed_ = false;

@@ -61,7 +61,8 @@ void Outbox::remove_recipient(unsigned position) {
     lane->progress[position] = {};
   }
   rounds_without_additions_[position] = 0;
-  for (SlotMask* mask : {&joining_, &in_first_transfer_, &owed_end_of_rib_, &full_})
+  for (SlotMask* mask :
+       {&joining_, &in_first_transfer_, &owed_end_of_rib_, &full_, &overdue_clients_})
     *mask &= ~bit(position);
 }
 
@@ -75,7 +76,20 @@ void Outbox::forget(PageId id, SlotMask gone) {
   }
 }
 
+void Outbox::outdate_holdings(PageId id, RowIndex row, SlotMask stale) {
+  const RoutePage& page = table_.page(id);
+  stale &= recipients_.clients();
+  if (stale == 0 || page.holds_bundles()) return;
+  stale &= deliveries_.of(page, row).advertised;
+  if (stale != 0) holdings().outdate({id, page.members(row)}, stale);
+}
+
 void Outbox::invalidate(PageId id, RowIndex row, SlotMask stale, SlotMask audience) {
+  outdate_holdings(id, row, stale);
+  reconsider(id, row, stale, audience);
+}
+
+void Outbox::reconsider(PageId id, RowIndex row, SlotMask stale, SlotMask audience) {
   RoutePage& page = table_.page(id);
   Delivery delivery = page.delivery(row, recipients_.bank());
   const SlotMask dirty = (delivery.dirty | stale) & (delivery.advertised | audience);
@@ -89,6 +103,7 @@ void Outbox::invalidate(PageId id, RowIndex row, SlotMask stale, SlotMask audien
 }
 
 [[gnu::flatten]] void Outbox::add_dirty(PageId id, RowIndex row, SlotMask stale) {
+  outdate_holdings(id, row, stale);
   RoutePage& page = table_.page(id);
   const Delivery delivery = page.delivery(row, recipients_.bank());
   deliveries_.set(page, row, table_.size_of({id, row}),
@@ -96,11 +111,13 @@ void Outbox::invalidate(PageId id, RowIndex row, SlotMask stale, SlotMask audien
   schedule(id, row);
 }
 
-// One look could meet a slow reader in the moment when it has room.
+// One look could meet a slow reader in the moment when it has room. And none is the cause of a
+// delay while rules, and not bytes, end the rounds.
 void Outbox::note_slow_readers() {
   rows_out_of_turn_ = 0;
   const SlotMask full = recipients_.all() & ~with_room(recipients_.all());
   slow_readers_ = full | std::exchange(full_, full);
+  if (are_rules_slow_) slow_readers_ &= ~recipients_.filtered_clients();
 }
 
 void Outbox::mark_overdue(PageId id, RowIndex row) {
@@ -108,6 +125,7 @@ void Outbox::mark_overdue(PageId id, RowIndex row) {
   const SlotMask overdue = stale_routes_.overdue(page, row, recipients_.bank()) & recipients_.all();
   const Ruling ruling = rule_on(id, row, overdue, overdue);
   withdrawals_.mark(id, ruling.withdraw | ruling.send);
+  overdue_clients_ |= (ruling.withdraw | ruling.send) & recipients_.filtered_clients();
 }
 
 // The one rule for those who hold a route that is out of date. `audience` may have the new one.
@@ -238,11 +256,13 @@ void Outbox::fill(SlotMask ready, Scope scope, std::size_t rows_in_a_slice, effo
   send_urgent_news(ready);
   round_ = {};  // a stream of lone changes must not use up every round
   ready &= ~withdrawals_.any();
+  overdue_clients_ &= withdrawals_.any();
   // What the replacements withdraw leaves at the end of their round, so new routes take the next.
   making_room_ &= revised_ | replacements_.pending.any() | replacements_.listed;
   const SlotMask adding = scope != Scope::everything ? 0 : ready & ~joining_ & ~making_room_;
   const bool additions_first = is_turn_of_additions(adding & ~caught_up);
   if (!additions_first) send_replacements(ready, scope);
+  if (scope != Scope::urgent_news && round_.steps() != 0) are_rules_slow_ = is_spent();
   // A few changes for the others leave at once, and do not wait while one neighbor's table is made.
   const bool is_hurried = has_news && rows_this_round_ < rows_in_a_hurried_round;
   const bool adds = additions_first || !(is_hurried || is_round_over());
@@ -421,14 +441,16 @@ void Outbox::withdraw_row(PageId id, RowIndex row, SlotMask stale) {
                              (waiting & may_refuse(table_, recipients_, page.installed(row))));
   if (doubtful != 0) writer_.withdraw_if_refused({id, row}, doubtful);
   if (replaced == 0) return;
-  ++rows_out_of_turn_;
+  const effort::Meter meter;
   send_row(id, row, replaced, true);
+  rows_out_of_turn_ += std::max<std::size_t>(1, meter.rows());
 }
 
 // They may refuse the new route, and that withdrawal must not wait for the hold to end.
 SlotMask Outbox::filtered_while_held(const RoutePage& page, RowIndex row) const {
   const bool is_asked = page.is_held(row) && page.hold(row).cause != Hold::Cause::detour;
-  return !is_asked ? 0 : may_refuse(table_, recipients_, page.installed(row));
+  if (!is_asked) return 0;
+  return may_refuse(table_, recipients_, page.installed(row)) & ~unconcerned(page, row);
 }
 
 void Outbox::send_announcements(Lane& lane, SlotMask ready) {

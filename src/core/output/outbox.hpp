@@ -43,6 +43,8 @@ class Outbox {
 
   // Marks `stale` as out of date on a row that should now be held by exactly `audience`.
   void invalidate(PageId id, RowIndex row, SlotMask stale, SlotMask audience);
+  // The same, but a route server's client that is still owed the route that it holds gets nothing.
+  void reconsider(PageId id, RowIndex row, SlotMask stale, SlotMask audience);
   // Marks a row as out of date for recipients that may turn out not to be in its audience.
   void add_dirty(PageId id, RowIndex row, SlotMask stale);
   // Call before each search for overdue rows.
@@ -82,8 +84,11 @@ class Outbox {
   [[nodiscard]] SlotMask with_room(SlotMask recipients) const;
   [[nodiscard]] bool has_stale_holders() const;
   [[nodiscard]] bool has_urgent_news() const;
+  // A client with rules has room for withdrawals that its deadline has forced.
+  [[nodiscard]] bool has_overdue_clients() const { return with_room(overdue_clients_) != 0; }
 
   [[nodiscard]] const Deliveries& deliveries() const { return deliveries_; }
+  [[nodiscard]] Holdings& holdings() { return deliveries_.holdings(); }
   // Prefixes, once for each recipient.
   [[nodiscard]] std::uint64_t last_resort_withdrawals() const { return last_resort_withdrawals_; }
 
@@ -115,6 +120,7 @@ class Outbox {
     SlotMask send = 0;
   };
 
+  void outdate_holdings(PageId id, RowIndex row, SlotMask stale);
   [[nodiscard]] Ruling rule_on(PageId id, RowIndex row, SlotMask stale, SlotMask audience) const;
   [[nodiscard]] SlotMask fetching(PageId id, RowIndex row) const;
   [[nodiscard]] SlotMask awaiting_reply(PrefixId id) const;
@@ -170,7 +176,9 @@ class Outbox {
   Lane replacements_{.replaces = true};
   Lane additions_;
   bool is_swamped_ = false;
+  bool are_rules_slow_ = false;  // the last round of replacements ended by its work
   bool has_met_a_hold_ = false;
+  SlotMask overdue_clients_ = 0;
   SlotMask revised_ = 0;
   SlotMask making_room_ = 0;  // whose new routes wait
   SlotMask on_last_lap_ = 0;  // those of them whose worklist was begun after the walk

@@ -35,10 +35,7 @@ void Recipients::set(unsigned position, Recipient recipient) {
   index();
 }
 
-void Recipients::remove(unsigned position) {
-  set(position, {});
-  refusals_.forget(bit(position));
-}
+void Recipients::remove(unsigned position) { set(position, {}); }
 
 void Recipients::index() {
   masks_ = {};

@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "core/output/export_policy.hpp"
-#include "core/output/refusals.hpp"
 
 namespace kestrel {
 
@@ -64,8 +63,6 @@ class Recipients {
   [[nodiscard]] SlotMask plain_external() const { return masks_.plain_external; }
   // The recipients that can share an encoding.
   [[nodiscard]] const std::vector<SlotMask>& kinds() const { return kinds_; }
-  // Whoever asks the clients' rules notes it here.
-  [[nodiscard]] Refusals& refusals() const { return refusals_; }
 
  private:
   struct Masks {
@@ -99,7 +96,6 @@ class Recipients {
   Masks masks_;
   std::vector<SlotMask> kinds_;
   boost::unordered_flat_map<std::uint32_t, SlotMask> external_by_asn_;
-  mutable Refusals refusals_;
 };
 
 }  // namespace kestrel

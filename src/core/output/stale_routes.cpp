@@ -18,12 +18,14 @@ Instant whole_second(Instant time) { return std::chrono::floor<Seconds>(time); }
 
 }  // namespace
 
-StaleRoute StaleRoute::of(const Table& table, Slot source, bool is_offered, Instant now) {
+StaleRoute StaleRoute::of(const Table& table, Slot source, bool is_offered, Instant now,
+                          Duration head_start) {
   const Source& from = table.sources[source];
   if (is_offered && from.is_usable()) return {source};
   const Instant lost_at = from.is_usable() ? now : from.last_heard;
   return {source, !is_offered || from.state == SourceState::lost,
-          whole_second(std::max(lost_at + from.grace - time_to_withdraw, now + least_wait)),
+          whole_second(
+              std::max(lost_at + from.grace - time_to_withdraw - head_start, now + least_wait)),
           !from.is_usable()};
 }
 

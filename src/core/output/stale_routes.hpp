@@ -17,7 +17,9 @@ struct StaleRoute {
   bool is_cut_off = false;   // by a fault of our own link to the source
 
   // `is_offered`: the source has not taken the route back, whatever the state of its link.
-  static StaleRoute of(const Table& table, Slot source, bool is_offered, Instant now);
+  // `head_start` is the time that its withdrawal may take beyond the usual.
+  static StaleRoute of(const Table& table, Slot source, bool is_offered, Instant now,
+                       Duration head_start);
 
   bool operator==(const StaleRoute&) const = default;
 };

@@ -57,14 +57,16 @@ void UpdateWriter::announce_route(PageId id, RowIndex row, SlotMask targets, Slo
   // One pass, unless a filter or the message size treats the row's prefixes differently.
   for (PrefixMask rest = members; rest != 0;) {
     PrefixGroup group{id, rest};
-    const SlotMask accepted = encode_for(targets & audience_, group);
+    const SlotMask keeping = keeping_route(targets & audience_, row, group);
+    const SlotMask sent = encode_for(targets & audience_ & ~keeping, group);
+    const SlotMask accepted = keeping | sent;
     if (accepted != alike.recipients && alike.group.prefixes != 0) {
       record({id, table_.isolate(alike.group)}, targets, alike.recipients, choosers);
       alike.group.prefixes = 0;
     }
     alike = {{id, alike.group.prefixes | group.prefixes}, accepted};
     rest &= ~group.prefixes;
-    const SlotMask spelled = catalog_ == no_catalog ? accepted : announce_by_name(group, accepted);
+    const SlotMask spelled = catalog_ == no_catalog ? sent : announce_by_name(group, sent);
     if (spelled == 0) continue;
     if (announced_rows_.group.page != id || announced_rows_.recipients != spelled) {
       list_announced_rows();
@@ -82,6 +84,8 @@ void UpdateWriter::record(RowRef row, SlotMask targets, SlotMask accepted, SlotM
       targets & ~accepted & ~choosers & deliveries_.of(page, row.row).advertised;
   if (refused != 0) withdraw(row, refused, 0);
   const Delivery before = deliveries_.of(page, row.row);
+  if ((accepted & recipients_.clients()) != 0 && !page.holds_bundles())
+    note_holders({row.page, page.members(row.row)}, accepted | ~before.advertised);
   deliveries_.set(page, row.row, table_.size_of(row),
                   {before.advertised | accepted, before.dirty & ~targets});
 }

@@ -131,6 +131,8 @@ class UpdateWriter {
   void withdraw_bundle(RowRef row, SlotMask targets);
   void withdraw_bundle_if_refused(RowRef row, SlotMask targets);
   void add_withdrawn(PrefixGroup group, SlotMask targets);
+  SlotMask keeping_route(SlotMask targets, RowIndex row, PrefixGroup& group) const;
+  void note_holders(PrefixGroup group, SlotMask clients);
   void write_client_routes();
   void choose_for(SlotMask clients, PrefixGroup group);
   void choose_no_route_for(SlotMask clients, PrefixGroup group);

@@ -19,6 +19,22 @@ void UpdateWriter::choose_for(SlotMask clients, PrefixGroup group) {
   }
 }
 
+// The clients that already hold the route being announced. It may narrow the group.
+SlotMask UpdateWriter::keeping_route(SlotMask targets, RowIndex row, PrefixGroup& group) const {
+  targets &= recipients_.clients();
+  if (targets != 0) targets &= deliveries_.of(table_.page(group.page), row).advertised;
+  if (targets == 0) return 0;
+  return targets & deliveries_.holdings().having(table_.offers[offer_].source(), group);
+}
+
+// Those that hold nothing may be named too, which keeps the holdings few. Only a client's offer is
+// followed closely enough to know that it has stayed as it was sent.
+void UpdateWriter::note_holders(PrefixGroup group, SlotMask clients) {
+  const Assessment route = table_.offers[offer_].assessment();
+  deliveries_.holdings().note(group.page,
+                              {route.source, !route.is_served, clients, group.prefixes});
+}
+
 void UpdateWriter::write_client_routes() {
   std::ranges::sort(client_routes_, {}, [](const ClientRoute& route) {
     return std::tuple{route.offer, route.prepends, route.clients, route.group.page,

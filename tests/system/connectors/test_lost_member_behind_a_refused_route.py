@@ -72,7 +72,6 @@ def lose_the_biggest(network: Network, shunned_offers: bool) -> None:
     assert took < DEADLINE and not error, f"it took {took:.1f} s; the bystander's session: {error}"
 
 
-@pytest.mark.xfail(reason="bug 152, behind a refused route", strict=False)
 def test_lost_member_behind_a_refused_route(network: Network) -> None:
     lose_the_biggest(network, shunned_offers=True)
 

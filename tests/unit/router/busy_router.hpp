@@ -59,6 +59,12 @@ class BusyRouter {
     stage.line(lines[neighbor]).is_closed = true;
   }
 
+  // The router gets no turn.
+  void read_all(std::size_t neighbor) {
+    auto& [bytes, read] = waiting_[neighbor];
+    stage.router.received(lines[neighbor], bytes.bytes().subspan(std::exchange(read, bytes.size())),
+                          false, stage.now);
+  }
   // Reads from each neighbor and runs the router once, which takes `length`.
   void take_turn(Duration length, std::size_t bytes_in_a_read = 65536) {
     for (std::size_t at = 0; at < lines.size(); ++at) {

@@ -52,30 +52,32 @@ struct BusyServer : testing::Test, BusyRouter {
   // A turn that knows no bound asks over two million times.
   static constexpr std::size_t most_calls_in_a_turn = 1'000'000;
 
-  static Config config(std::size_t& calls) {
-    Config config = customers(clients);
+  static Config config(std::uint32_t count, Seconds hold_time) {
+    Config config = customers(count);
     config.server = std::make_shared<const ServerPolicy>();
     for (NeighborConfig& client : config.neighbors) {
       client.session.relationship = Relationship::route_server_client;
-      client.session.hold_time = 0s;
+      client.session.hold_time = hold_time;
       client.export_filter =
           std::make_shared<CountedFilter>(std::to_underlying(client.session.asn), Asn{0}, calls);
     }
     return config;
   }
 
-  BusyServer() : BusyRouter{config(calls)} {}
+  explicit BusyServer(std::uint32_t count = clients, Seconds hold_time = 0s)
+      : BusyRouter{config(count, hold_time)} {}
 
-  void load(std::size_t members) {
+  void load(std::size_t members, std::uint32_t in_a_set = set_size) {
     for (std::size_t member = 0; member < members; ++member)
-      announce(member, 0, table_size, set_size);
+      announce(member, 0, table_size, in_a_set);
     finish();
     take_news();
     calls = 0;
   }
   void let_the_last_refuse_up_to(Asn asn) {
     auto next = std::make_shared<Config>(stage.router.config());
-    next->neighbors.back().export_filter = std::make_shared<CountedFilter>(0, asn, calls);
+    next->neighbors.back().export_filter =
+        std::make_shared<CountedFilter>(500 + std::to_underlying(asn), asn, calls);
     stage.router.reconfigure(next, stage.now);
   }
   News finish_in_short_turns() {
@@ -144,6 +146,64 @@ TEST_F(BusyServer, KnowsThatAClientHoldsItsSecondChoice) {
   EXPECT_EQ(finish_in_short_turns().announced.size(), table_size);
   lose(0);
   EXPECT_TRUE(finish_in_short_turns().announced.empty());
+}
+
+TEST_F(BusyServer, AsksNoRuleWhileItReadsABetterTable) {
+  announce(1, 0, table_size, set_size);
+  finish();
+  take_news();
+  calls = 0;
+  announce(0, 0, table_size, set_size);
+  read_all(0);
+  EXPECT_EQ(calls, 0);
+  EXPECT_EQ(finish_in_short_turns().announced.size(), table_size);
+}
+
+TEST_F(BusyServer, RepeatsNothingToAClientThatRefusesTheNewcomer) {
+  let_the_last_refuse_up_to(Asn{1});
+  announce(1, 0, table_size, set_size);
+  finish();
+  take_news();
+  announce(0, 0, table_size, set_size);
+  EXPECT_TRUE(finish_in_short_turns().announced.empty());
+}
+
+struct ServerWithDeadlines : BusyServer {
+  ServerWithDeadlines() : BusyServer{clients, 9s} {}
+};
+
+TEST_F(ServerWithDeadlines, WithdrawsInTimeThoughEveryClientRefusesABetterRoute) {
+  auto next = std::make_shared<Config>(stage.router.config());
+  for (NeighborConfig& client : next->neighbors) {
+    client.export_filter = std::make_shared<CountedFilter>(
+        1000 + std::to_underlying(client.session.asn), Asn{1}, calls);
+  }
+  stage.router.reconfigure(next, stage.now);
+  load(2);
+  lose(1);
+  for (const Instant deadline = stage.now + 14s; stage.now < deadline;) {
+    take_turn(1ms);
+    stage.now += std::exchange(calls, 0) * 10us;
+  }
+  EXPECT_EQ(take_news().withdrawn, table_size);
+}
+
+struct SmallServer : BusyServer {
+  SmallServer() : BusyServer{3, 9s} {}
+};
+
+TEST_F(SmallServer, CountsADeadlineFromTheRouteThatAClientHeldUnderItsOldRules) {
+  let_the_last_refuse_up_to(Asn{1});
+  load(2, 1);
+  stage.line(lines.back()).room = 0;
+  let_the_last_refuse_up_to(Asn{0});
+  for (int turn = 0; turn < 200; ++turn) take_turn(1ms);
+  lose(1);
+  for (int turn = 0; turn < 200; ++turn) take_turn(1ms);
+  stage.line(lines.back()).room = std::numeric_limits<std::size_t>::max();
+  stage.router.writable(lines.back(), stage.now);
+  for (int turn = 0; turn < 10; ++turn) take_turn(2s);
+  EXPECT_GT(stage.router.output().last_resort_withdrawals(), 0);
 }
 
 }  // namespace
