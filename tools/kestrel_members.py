@@ -3,6 +3,7 @@
 
 import argparse
 import contextlib
+import fcntl
 import functools
 import ipaddress
 import json
@@ -28,6 +29,7 @@ Address = ipaddress.IPv4Address | ipaddress.IPv6Address
 Table = dict[str, Any]  # of TOML, or an entry of a prefix list
 
 ACL = "system.posix_acl_access"
+GAPS_FILE = "gaps.json"
 LONGEST_DESCRIPTION = 255
 LONGEST_PREFIX = {4: 24, 6: 48}
 QUERY_SECONDS = 600
@@ -211,6 +213,11 @@ def lost_to_gaps(previous: list[Table], ports: list[Port],
     return reasons
 
 
+def has_fewer_sessions(asn: int, previous: list[Table], ports: list[Port]) -> bool:
+    addresses = {port.address for port in ports if port.asn == asn and port.is_client}
+    return len(addresses) < [session.get("asn") for session in previous].count(asn)
+
+
 def read_export(options: argparse.Namespace, previous: list[Table],
                 usual_gaps: Table) -> tuple[list[Port], set[int]]:
     """The ports, and the ASes whose entries are faulty. `previous` are the last run's sessions.
@@ -242,6 +249,9 @@ def read_export(options: argparse.Namespace, previous: list[Table],
     lacking = {asn: [gap.split()[-1] for gap in each] for asn, each in gaps.items()}
     new_gaps = {asn: gap for asn, each in gaps.items() for gap, key in zip(each, lacking[asn])
                 if lacking[asn].count(key) > usual_gaps.get(f"AS{asn}", []).count(key)}
+    if not (options.folder / GAPS_FILE).exists():  # then no gap is known to be new
+        new_gaps = {asn: gap for asn, gap in new_gaps.items()
+                    if has_fewer_sessions(asn, previous, ports)}
     for asn, reason in lost_to_gaps(previous, ports, new_gaps).items():
         if asn not in faulty:
             warn(f"ignored a member's entry: {reason}")
@@ -326,8 +336,31 @@ def replacing(path: Path, content: str, secrets_from: Sequence[Path] = ()) -> It
             copy_access(secrets_from, draft)
         yield draft
         draft.replace(path)
+        with naming(path), opened_folder(path.parent) as folder:
+            os.fsync(folder)  # or a power cut could keep members.toml and lose a list that it names
     finally:
         draft.unlink(missing_ok=True)
+
+
+@contextlib.contextmanager
+def opened_folder(path: Path) -> Iterator[int]:
+    descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        yield descriptor
+    finally:
+        os.close(descriptor)
+
+
+@contextlib.contextmanager
+def sole_writer(folder: Path) -> Iterator[None]:
+    """Two runs would replace each other's drafts, and the slower could undo the newer."""
+    folder.mkdir(parents=True, exist_ok=True)
+    with opened_folder(folder) as descriptor:
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError as error:
+            raise BadInput(f"another kestrel-members is writing {folder}") from error
+        yield
 
 
 @contextlib.contextmanager
@@ -721,7 +754,7 @@ def convert(options: argparse.Namespace) -> None:
     target = options.folder / "members.toml"
     config = options.config or find_config(target)
     previous = read_toml(target).get("neighbor", []) if target.exists() else []
-    gaps_file = options.folder / "gaps.json"
+    gaps_file = options.folder / GAPS_FILE
     usual_gaps = read_record(gaps_file)
     members, faulty = read_members(options, previous, usual_gaps)
     overrides = read_overrides(options.overrides, members) if options.overrides else {}
@@ -764,8 +797,10 @@ def main() -> int:
     parser.add_argument("--no-fetch", action="store_true",
                         help="use the lists that are in the folder, and do not run bgpq4")
     os.umask(os.umask(0) & 0o022)  # the daemon runs as another user; passwords get their own mode
+    options = parser.parse_args()
     try:
-        convert(parser.parse_args())
+        with sole_writer(options.folder):
+            convert(options)
     except (BadInput, OSError) as error:
         warn(str(error))
         return 1

@@ -141,6 +141,14 @@ def test_a_member_may_originate_a_default_route(tmp_path: Path) -> None:
     assert run(tmp_path)["checks"][0]["routes"] == 2 * 11
 
 
+def test_a_router_gets_three_sessions_among_few_members_too(tmp_path: Path) -> None:
+    scenario = generated(tmp_path,
+                         "--routers 10 --prefixes 100 --shape chain --members 2 --seed 845")
+    ends = [name for line in (scenario / "sessions").read_text().splitlines()
+            if not line.startswith("#") for name in line.split()[:2]]
+    assert len(set(ends)) == 10 and min(map(ends.count, ends)) >= 3
+
+
 def test_generated_partitions(tmp_path: Path) -> None:
     scenario = generated(tmp_path, "--routers 20 --members 13 --prefixes 500 "
                                    "--cut partition,brief-partition --heal-after 2.5")

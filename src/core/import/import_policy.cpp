@@ -83,6 +83,13 @@ bool is_blackhole_request(const ImportProfile& profile, const Attributes& route)
   return route.has(Community::blackhole) && may_be_request(profile, route);
 }
 
+// What a request is and how far it goes was settled by the router that vetted it.
+void restore_marks_of_request(Asn own_asn, const Attributes& received, Attributes& route) {
+  route.add(customer_tag(own_asn));
+  route.add(discard_tag(own_asn));
+  if (received.has(Community::no_export_subconfed)) route.add(Community::no_export_subconfed);
+}
+
 // After the filter, which may have set another. What is discarded anyway need not resolve. False if
 // it rejects the route.
 bool check_next_hop(const ImportProfile& profile, const Attributes& route, Assessment& assessment) {
@@ -204,6 +211,8 @@ const Attributes& ImportPolicy::apply_filter(const ImportProfile& profile,
   // A rule may turn a route into a request, but none may turn a request into a usual route.
   assessment.is_blackhole_request |= is_blackhole_request(profile, filtered_);
   if (assessment.is_blackhole_request) filtered_.add(Community::blackhole);
+  if (assessment.is_blackhole_request && has_discard_tags(profile, received))
+    restore_marks_of_request(profile.own_asn, received, filtered_);
   if (profile.draining) filtered_.add(Community::graceful_shutdown);
   assessment.preference = filtered_.local_pref.value_or(assessment.preference);
   filtered_.local_pref = received.local_pref;

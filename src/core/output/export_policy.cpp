@@ -230,7 +230,12 @@ Verdict ExportedRoute::rewrite_for_internal(Offer offer, const Source& source,
   const bool is_tagged = asks_to_discard || assessment.reach == Reach::everyone ||
                          source.relationship == customer || assessment.source == local_slot ||
                          (is_reflected_ && has_customer_tag(attributes_, profile.own_asn));
+  const bool is_kept_inside =
+      attributes_.has(Community::blackhole) && attributes_.has(Community::no_export);
   const Verdict verdict = apply_filter(profile, prefix_class);
+  // Another make would pass the blackhole on to other ASes.
+  if (is_kept_inside && attributes_.has(Community::blackhole))
+    attributes_.add(Community::no_export);
   // While the neighbor prefers our route, it does not offer us its own.
   if (profile.draining || source.state == SourceState::doubted) attributes_.local_pref = 0;
   remove_tags(attributes_, profile.own_asn);

@@ -31,6 +31,7 @@ class TopologyBuilder {
     add_routers();
     for (MemberIndex member = 0; member < members_.size(); ++member) join(member);
     for (RouterIndex router = 0; router < routers_.size(); ++router) top_up(router, min_sessions);
+    for (RouterIndex router = 0; router < routers_.size(); ++router) top_up_in_turn(router);
     for (MemberIndex member = 0; member < core_; ++member) {
       top_up(members_[member][0], std::min(max_sessions, routers_.size() / 3));
     }
@@ -97,6 +98,14 @@ class TopologyBuilder {
          routers_[router].neighbors.size() < sessions && attempt < max_attempts * sessions;
          ++attempt) {
       add_session_for(router);
+    }
+  }
+
+  // Among few members, chance may never pick a router that is left.
+  void top_up_in_turn(RouterIndex router) {
+    for (RouterIndex other = 0; other < routers_.size(); ++other) {
+      if (routers_[router].neighbors.size() >= min_sessions) return;
+      connect(router, other, std::max(routers_[router].member, routers_[other].member) >= core_);
     }
   }
 

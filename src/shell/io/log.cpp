@@ -3,14 +3,17 @@
 #include <fmt/chrono.h>
 #include <fmt/format.h>
 #include <poll.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <csignal>
 #include <mutex>
 #include <string>
+#include <utility>
 
 #include "core/base/time.hpp"
+#include "shell/io/file_log.hpp"
 
 namespace kestrel {
 namespace {
@@ -54,8 +57,27 @@ ssize_t write_within(Duration patience, std::string_view bytes) {
   return written;
 }
 
+// Null unless the log is a file. It is never destroyed, as that would wait for the disk.
+FileLog* open_file_log() {
+  struct stat status{};
+  if (fstat(STDERR_FILENO, &status) != 0 || !S_ISREG(status.st_mode)) return nullptr;
+  // NOLINTNEXTLINE(cppcoreguidelines-owning-memory)
+  return new FileLog{[](std::string_view lines) {
+    return std::max<ssize_t>(write(STDERR_FILENO, lines.data(), lines.size()), 0);
+  }};
+}
+
 class Log {
  public:
+  Log() = default;
+  Log(const Log&) = delete;
+  Log& operator=(const Log&) = delete;
+  Log(Log&&) = delete;
+  Log& operator=(Log&&) = delete;
+  ~Log() {
+    if (file_ != nullptr) file_->flush(Clock::now() + Seconds{1});
+  }
+
   void add(std::string_view text) {
     const std::scoped_lock lock{mutex_};
     const Instant start = Clock::now();
@@ -70,6 +92,7 @@ class Log {
   bool begin_line(std::string_view text, Instant give_up) {
     unwritten_ = line_for(
         lost_ == 0 ? text : fmt::format("({} lines were lost to a full log) {}", lost_, text));
+    if (file_ != nullptr) return file_->add(std::exchange(unwritten_, {}), give_up);
     const std::size_t size = unwritten_.size();
     flush(give_up);
     if (unwritten_.size() < size) return true;
@@ -88,6 +111,7 @@ class Log {
   }
 
   std::mutex mutex_;
+  FileLog* file_ = open_file_log();
   std::string unwritten_;  // the rest of the last line, which goes ahead of the next
   std::size_t lost_ = 0;
   Instant waits_paid_at_;

@@ -46,10 +46,18 @@ std::expected<Options, int> parse_options(int argc, char** argv) {
 int clean_up(const std::filesystem::path& config) {
   const auto fib = load_fib_config(config);
   if (!fib) fmt::print(stderr, "{}\n", fib.error());
-  if (const std::optional<FibConfig> table = fib.value_or(std::nullopt))
-    clean_kernel(kernel::Ownership{*table});
-  for (const FibConfig& place : kernel::abandoned_places()) clean_kernel(kernel::Ownership{place});
-  return fib ? EXIT_SUCCESS : EXIT_FAILURE;
+  bool has_failed = !fib;
+  const auto clean = [&](const FibConfig& place) {
+    try {
+      clean_kernel(kernel::Ownership{place});
+    } catch (const std::runtime_error& error) {  // the other places are still to be cleaned
+      fmt::print(stderr, "kestreld: {}\n", error.what());
+      has_failed = true;
+    }
+  };
+  if (const std::optional<FibConfig> table = fib.value_or(std::nullopt)) clean(*table);
+  std::ranges::for_each(kernel::abandoned_places(), clean);
+  return has_failed ? EXIT_FAILURE : EXIT_SUCCESS;
 }
 
 int run(int argc, char** argv) {

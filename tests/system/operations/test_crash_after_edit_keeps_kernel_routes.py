@@ -49,3 +49,21 @@ def test_crash_after_edit_keeps_kernel_routes(network: Network, edited: str) -> 
 
 def test_crash_after_edit_keeps_kernel_routes_control(network: Network) -> None:
     assert left_after_crash(network, "[fib]\nmetric = 40\n") == set()
+
+
+def test_a_file_that_names_a_running_daemons_table_hides_no_other(network: Network) -> None:
+    crashed, provider = Kestrel(network), Kestrel(network, 64501, originate=PREFIX)
+    crashed.add_neighbor(provider, "provider")
+    provider.add_neighbor(crashed, "customer")
+    crashed.more_config = "[fib]\n"
+    provider.start()
+    crashed.start()
+    wait_equal(lambda: kernel_prefixes(crashed.host), {PREFIX})
+    crashed.kill()
+    crashed.neighbors, crashed.more_config = [], "[fib]\ntable = 100\n"
+    crashed.start()
+
+    result = crashed.host.attempt(KESTRELD, "--config", crashed.write_config(), "--clean-kernel")
+
+    assert result.returncode == 1 and "another kestreld is using" in result.stderr
+    assert kernel_prefixes(crashed.host) == set()

@@ -50,3 +50,11 @@ def test_members_gap_freezes_member(network: Network, gap: str, change: str) -> 
 @pytest.mark.parametrize("change", ["new address", "routeserver false"])
 def test_members_gap_freezes_member_control(network: Network, change: str) -> None:
     change_north(network, "none", change)
+
+
+def test_a_member_can_move_in_the_first_run_that_records_gaps(network: Network) -> None:
+    registry = Registry(network.host(), {64511: ["11.0.0.0/24"], 64512: ["12.0.0.0/24"]})
+    for address in ("192.0.2.11", "192.0.2.21"):
+        registry.convert(export_of(registry, north(address, True, "port without vlan_list"), SOUTH))
+        assert set(written(registry)) == {address, "192.0.2.12"}
+        (registry.host.folder / "members" / "gaps.json").unlink()  # 0.3.0 wrote none
