@@ -8,7 +8,6 @@ Models that tested the daemon or read a fix left these. None has been reproduced
 - Dialling gives up after about 2 s, so a path with a longer round trip may never connect.
 - Bug 10 may remain where the router's own BFD times are slow. With BIRD, two cuts of 2.9 s ended 3 sessions of 5 before its second fix.
 - After a burst of flaps, the log's last word on a session that stays up may be "down".
-- With a table of our own, a distant caller of a range has no `throw` route before it connects, so a learned route may lock it out.
 - VRFs are untested.
 
 ## Policy and reloads

@@ -18,6 +18,11 @@ elsewhere than to the neighbor or its gateway. One of the same length, and an ow
 neighbor, as a model testing the fix found. Refusing those would refuse the default route, so such a neighbor now has a `throw` route
 in our table (`tests/system/kernel/test_own_table_takes_distant_neighbor.py`).
 
-**Still open:** With a table of our own whose rule is narrower than the host's route to the neighbor, no `throw` route is written,
-since `OwnLinks` asks about that route's prefix and not the neighbor's address. A model trying to break the fix found it.
-`test_narrow_rule_takes_distant_neighbor.py` is expected to fail.
+With a rule narrower than the host's route, no `throw` route was written at first, since the rules were asked about that route's prefix.
+A model trying to break the fix found it. They are now asked about the neighbor's address. The same mistake let an own prefix hide a wider route of a
+later table, and a route be announced behind a dead one of an earlier table; both now go by each part that a rule names.
+A range's callers were locked out likewise before they could call. So the parts of a range that the host reaches by a later table
+have `throw` routes too, up to 4,096 for a range. All are in `tests/system/field/test_narrow_rule_takes_distant_neighbor.py`, but for the dead route (`test_dead_routes.py`).
+
+A learned route *within* a range is still installed until a neighbor there has called, in any table. Servers commonly announce addresses of the
+subnet that they call from, so refusing those would break working set-ups.

@@ -11,11 +11,12 @@ one.
 removed by name, and so does the last member of such groups. The sweep removes the large objects, then the other routes by name,
 then the small objects. With a lost carrier Linux removes the objects itself, so on a link where that would walk over 16 million
 routes, small next hops without a backup on another link get routes that name their gateway. And after lost notifications, an
-object is replaced only if the kernel's differs. Many distant next hops that move at once still take a walk each while
-`nexthop_compat_mode` is on.
+object is replaced only if the kernel's differs. A fifth way was a distant next hop that moves, while
+`nexthop_compat_mode` is on: replacing its objects takes a walk for each group in use. Now an object whose routes are not worth those walks keeps the old gateway, and its
+routes are written to a new one. The objects of a next hop with latches are still replaced, since that moves its packets at once.
 
 **Test.** `tests/system/kernel/test_many_next_hops_lost.py`, which has gained a lost carrier, and `test_lost_notifications.py`.
-`NextHopsWithFewRoutesAreLostWithoutAWalk` and `ACrowdedLinksCarrierTakesFewWalks` count the walks in `tests/unit/fib`.
+`NextHopsWithFewRoutesAreLostWithoutAWalk`, `NextHopsWithFewRoutesMoveWithoutAWalk` and `ACrowdedLinksCarrierTakesFewWalks` count the walks in `tests/unit/fib`.
 
 **Cost.** On a crowded link, the routes of a small next hop have no backup on that same link in the kernel, and move by a write
 each. With 900,000 routes the script's loss took under 0.1 s and its stop 4.3 s, in one run on a busy machine.

@@ -15,8 +15,9 @@ route get` under seeded changes.
 
 **Cost.** A listing in the background after each such edit.
 
-**Left.** Linux keeps the paths of an IPv6 multipath route where they were added, and lists them together. If its first path is
-dead and a route of another kind lies between the two, Linux takes that route, and Kestrel the second path. Seed 29 of the
-random test shows it. A router preference among IPv6 routes of one metric is not followed either.
+**What a listing does not show.** Linux keeps the paths of an IPv6 multipath route where they were added, and lists them together. If its first path is
+dead and a route of another kind lies between the two, Linux takes that route, and Kestrel took the second path (seed 29 of the
+random test). A router preference was not followed either. For such prefixes Linux is now asked which route it picks, after each listing, link
+event or removed path. The last two tests of `tests/system/kernel/test_dead_routes.py` show both.
 
-The last test of `tests/system/kernel/test_dead_routes.py` is that case, and is expected to fail. A listing does not give the order.
+Linux takes only an address, so two are tried, one in each half of the prefix. If other routes hide both, the listing's order stands.

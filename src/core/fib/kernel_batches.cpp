@@ -138,10 +138,10 @@ void KernelTable::note_yielding(PrefixId id, RouteRequest& request) {
 
 void KernelTable::request_exemptions(std::vector<RouteRequest>& requests) {
   using enum RouteRequest::Action;
-  const std::set<Address>& wanted = own_links_.neighbors_behind_ours();
+  const std::set<Prefix>& wanted = own_links_.neighbors_behind_ours();
   exempted_.insert(wanted.begin(), wanted.end());
-  for (const Address& neighbor : std::exchange(exempted_, wanted)) {
-    requests.push_back({.prefix = Prefix::host(neighbor),
+  for (const Prefix& neighbor : std::exchange(exempted_, wanted)) {
+    requests.push_back({.prefix = neighbor,
                         .action = wanted.contains(neighbor) ? replace : remove,
                         .yields = true,
                         .is_auxiliary = true});

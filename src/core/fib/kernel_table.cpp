@@ -64,7 +64,9 @@ void KernelTable::follow_source_addresses() {
   }
 }
 
-void KernelTable::set_neighbors(const std::vector<NeighborConfig>& neighbors) {
+void KernelTable::set_neighbors(const std::vector<NeighborConfig>& neighbors,
+                                std::vector<Prefix> ranges) {
+  ranges_ = std::move(ranges);
   neighbors_.clear();
   for (const NeighborConfig& neighbor : neighbors) neighbors_.push_back(neighbor.session.address);
   survey_own_links();
@@ -118,7 +120,7 @@ void KernelTable::network_changed() {
 
 // Any caller from a range comes here, so it must not cost a walk of the table.
 void KernelTable::survey_own_links() {
-  const OwnLinks before = std::exchange(own_links_, {view_, neighbors_, config_});
+  const OwnLinks before = std::exchange(own_links_, {view_, neighbors_, ranges_, config_});
   const bool hides_others = own_links_.hide_others_than(before);
   if (own_links_.differ_in_extent(before) || hides_others) {
     for (PageId id = 0; id < pages_.size(); ++id) {
@@ -179,16 +181,21 @@ void KernelTable::nexthop_removed(NexthopId id) {
 }
 
 void KernelTable::route_disturbed(const Prefix& prefix) {
-  const auto exempted = exempted_.lower_bound(prefix.address());
-  must_exempt_ |= exempted != exempted_.end() && prefix.contains(Prefix::host(*exempted));
+  const auto exempted = exempted_.lower_bound(prefix);
+  must_exempt_ |= exempted != exempted_.end() && prefix.contains(*exempted);
   disturb(find(prefix));
 }
 
-void KernelTable::removals_missed(NexthopId id) {
-  if (pool_.has_object(id)) doubt_everything();
-  if (id != no_nexthop) return;
-  dead_ends_lost();
-  if (pool_.lose_inline_gateways([](unsigned) { return true; })) reassess_broken();
+void KernelTable::removals_missed(Family family) {
+  must_exempt_ = true;
+  for (PageId id = 0; id < pages_.size(); ++id) {
+    Page& page = pages_[id];
+    for (const unsigned place : SetBits{~places_with(PathId::none, page.paths, ~PrefixMask{0})}) {
+      if (selection_.prefixes().prefix(prefix_id(id, place)).family() == family)
+        page.doubtful |= bit(place);
+    }
+  }
+  reassess_all();
 }
 
 void KernelTable::dead_ends_lost() {

@@ -42,7 +42,7 @@ class KernelTable : public TableObserver {
   // Call before the first batch.
   void take_ids_from(NexthopRange range) { pool_.take_ids_from(range); }
   // Whether or not their sessions are up. No route may take their traffic off their link.
-  void set_neighbors(const std::vector<NeighborConfig>& neighbors);
+  void set_neighbors(const std::vector<NeighborConfig>& neighbors, std::vector<Prefix> ranges);
   // The table, the protocol and the metric must be as before.
   void reconfigure(const FibConfig& config);
   // Until it is called again with false, every prefix is reported as behind.
@@ -65,6 +65,8 @@ class KernelTable : public TableObserver {
   // The sources whose routes must be decided again. Call it after advance().
   std::set<Slot> take_changed_costs() { return resolver_.take_changed_costs(); }
 
+  // Whether Linux walks its table for an object that is replaced: `nexthop_compat_mode`.
+  void set_replacements_walk(bool walk) { pool_.set_replacements_walk(walk); }
   void network_changed();
   // Routes lose their source with the address, even if it is back before network_changed().
   void follow_source_addresses();
@@ -72,7 +74,7 @@ class KernelTable : public TableObserver {
   void carrier_lost(unsigned interface);
   void nexthop_removed(NexthopId id);
   void route_disturbed(const Prefix& prefix);
-  void removals_missed(NexthopId id);  // of routes on that object, perhaps along with it
+  void removals_missed(Family family);  // so any of its routes may be gone
   void dead_ends_lost();  // the blackholes, and the unreachable routes of our own prefixes
   void doubt_everything();
 
@@ -180,10 +182,11 @@ class KernelTable : public TableObserver {
   Branches branches_{selection_, view_, config_};
   Latches latches_{pool_};
   std::vector<Address> neighbors_;
+  std::vector<Prefix> ranges_;
   OwnLinks own_links_;
-  std::set<Address> exempted_;  // the neighbors for which our table has a `throw` route
-  bool must_exempt_ = false;    // those are to be written again
-  bool may_yield_ = false;      // some page's `yielding` may be set
+  std::set<Prefix> exempted_;  // the neighbors for which our table has a `throw` route
+  bool must_exempt_ = false;   // those are to be written again
+  bool may_yield_ = false;     // some page's `yielding` may be set
   boost::container::deque<Page, void, LargeBlocks> pages_;
   std::vector<PageId> pages_with_news_;
   Backlog backlog_;

@@ -39,13 +39,12 @@ bool NetworkView::is_named_by_rule(Family family, std::uint32_t table) const {
 }
 
 // Those that Linux would come to, without the jumps. The local table is part of every lookup.
-std::vector<RoutingRule> NetworkView::rules_for(const Address& address) const {
-  if (rules_[address.family()].empty()) return {{.to = Prefix::default_route(address.family())}};
+std::vector<RoutingRule> NetworkView::rules_for(const Prefix& prefix) const {
+  if (rules_[prefix.family()].empty()) return {{.to = Prefix::default_route(prefix.family())}};
   std::vector<RoutingRule> found;
   std::uint32_t resume_at = 0;
-  for (const RoutingRule& rule : rules_[address.family()]) {
-    if (rule.priority < resume_at || rule.to.contains(Prefix::host(address)) == rule.is_inverted)
-      continue;
+  for (const RoutingRule& rule : rules_[prefix.family()]) {
+    if (rule.priority < resume_at || rule.to.contains(prefix) == rule.is_inverted) continue;
     if (rule.action == RoutingRule::Action::jump) {
       resume_at = rule.target;
     } else if (rule.action == RoutingRule::Action::refuse || rule.target != local_table) {
@@ -97,7 +96,7 @@ const OtherRoute* NetworkView::pick(const Prefix& prefix, std::uint32_t table,
 const OtherRoute* NetworkView::look_up(const Address& address, Defaults defaults,
                                        unsigned preferred_link) const {
   const unsigned shortest = defaults == Defaults::used ? 0 : 1;
-  for (const RoutingRule& rule : rules_for(address)) {
+  for (const RoutingRule& rule : rules_for(Prefix::host(address))) {
     if (rule.is_selective) continue;
     if (rule.action == RoutingRule::Action::refuse) {
       if (rule.to.length() >= shortest) return nullptr;
@@ -177,18 +176,18 @@ std::vector<OtherRoute> NetworkView::dead_routes_in_use() const {
 }
 
 bool NetworkView::suppresses_only_whole(const Prefix& prefix) const {
-  return std::ranges::any_of(rules_for(prefix.address()), [&](const RoutingRule& rule) {
-    return rule.target == own_table_ && rule.shortest == prefix.length() + 1;
-  });
+  return std::ranges::any_of(
+      rules_for(Prefix::host(prefix.address())), [&](const RoutingRule& rule) {
+        return rule.target == own_table_ && rule.shortest == prefix.length() + 1;
+      });
 }
 
-NetworkView::Turn NetworkView::turn_of(const OtherRoute& route) const {
+NetworkView::Turn NetworkView::turn_of(const OtherRoute& route, const Prefix& part) const {
   if (route.table == own_table_) return Turn::unrelated;
   bool has_met_ours = false;
   bool has_met_it = false;
-  for (const RoutingRule& rule : rules_for(route.prefix.address())) {
+  for (const RoutingRule& rule : rules_for(part)) {
     if (rule.action == RoutingRule::Action::refuse) break;
-    if (!rule.is_inverted && !rule.to.contains(route.prefix)) continue;
     has_met_ours |= rule.target == own_table_;
     if (has_met_ours && has_met_it) return Turn::earlier;
     has_met_it |= rule.target == route.table && route.prefix.length() >= rule.shortest;
@@ -197,8 +196,37 @@ NetworkView::Turn NetworkView::turn_of(const OtherRoute& route) const {
   return Turn::unrelated;
 }
 
+std::vector<Prefix> NetworkView::parts_in_turn(const OtherRoute& route, Turn turn) const {
+  if (turn_of(route, route.prefix) == turn) return {route.prefix};
+  std::vector<Prefix> parts;
+  for (const RoutingRule& rule : rules_[route.prefix.family()]) {
+    if (route.prefix.contains(rule.to) && turn_of(route, rule.to) == turn) parts.push_back(rule.to);
+  }
+  return parts;
+}
+
 bool NetworkView::is_behind_ours(const OtherRoute& route) const {
-  return (route.forwards || route.is_local) && turn_of(route) == Turn::later;
+  return (route.forwards || route.is_local) && !parts_in_turn(route, Turn::later).empty();
+}
+
+std::set<Prefix> NetworkView::parts_behind_ours(const Prefix& prefix, std::size_t most) const {
+  std::set<Prefix> parts;
+  const auto add_parts_of = [&](const Prefix& routed, const Prefix& within) {
+    for (const OtherRoute& route : routes_for(routed)) {
+      if (!is_live(route)) continue;
+      for (const Prefix& part : parts_in_turn(route, Turn::later)) {
+        if (within.contains(part)) parts.insert(part);
+      }
+      if (turn_of(route, within) == Turn::later) parts.insert(within);
+    }
+  };
+  for (unsigned length = 1; length < prefix.length(); ++length)
+    add_parts_of({prefix.address(), length}, prefix);
+  for (auto inner = behind_ours_.lower_bound(prefix);
+       inner != behind_ours_.end() && prefix.contains(*inner) && parts.size() < most; ++inner) {
+    if (inner->length() > 0) add_parts_of(*inner, *inner);
+  }
+  return parts;
 }
 
 bool NetworkView::has_route_behind_ours(const Prefix& prefix) const {

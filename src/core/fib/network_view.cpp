@@ -82,12 +82,12 @@ void NetworkView::remove_address(const LinkAddress& address) {
   });
 }
 
-void NetworkView::erase_address(LinkAddress address) {
-  using enum LinkAddress::Fitness;
-  for (const LinkAddress::Fitness fitness : {good, fading, tentative}) {
-    address.fitness = fitness;
-    (address.has_host_scope ? host_addresses_ : addresses_).erase(address);
-  }
+void NetworkView::erase_address(const LinkAddress& address) {
+  std::set<LinkAddress>& known = address.has_host_scope ? host_addresses_ : addresses_;
+  const auto found = known.lower_bound({address.local, address.subnet, address.interface});
+  if (found != known.end() && std::tie(found->local, found->subnet, found->interface) ==
+                                  std::tie(address.local, address.subnet, address.interface))
+    known.erase(found);
 }
 
 // As fib_table_insert() and fib6_add_rt2node() do.
@@ -140,8 +140,40 @@ bool NetworkView::remove_route(std::span<const OtherRoute> paths) {
       break;
     }
   }
-  if (routes_for(route.prefix).empty()) behind_ours_.erase(route.prefix);
+  if (routes_for(route.prefix).empty()) {
+    behind_ours_.erase(route.prefix);
+    with_several_paths_.erase(route.prefix);
+  }
   return is_clear;
+}
+
+void NetworkView::put_first(std::span<const OtherRoute> paths) {
+  const OtherRoute& route = paths.front();
+  const Routes peers = routes_at(route.prefix, route.table, route.metric);
+  if (peers.empty()) return;
+  const auto known =
+      std::ranges::find_if(peers, [&](const OtherRoute& each) { return is_among(paths, each); });
+  if (known != peers.end() && known->rank == peers.front().rank) return;
+  const std::int64_t rank = peers.front().rank - 1;
+  if (known != peers.end()) erase_route(OtherRoute{*known});
+  for (OtherRoute path : paths) {
+    path.rank = rank;
+    index_route(path);
+    routes_.insert(std::move(path));
+  }
+}
+
+std::set<Prefix> NetworkView::contested_prefixes() const {
+  const auto contest = [this](const OtherRoute& one, const OtherRoute& next) {
+    return one.table == next.table && one.metric == next.metric &&
+           (one.rank != next.rank || !is_live(one) || !is_live(next));
+  };
+  std::set<Prefix> found;
+  for (const Prefix& prefix : with_several_paths_) {
+    const Routes routes = routes_for(prefix);
+    if (std::ranges::adjacent_find(routes, contest) != routes.end()) found.insert(prefix);
+  }
+  return found;
 }
 
 void NetworkView::erase_route(const OtherRoute& path) {
@@ -157,6 +189,9 @@ bool NetworkView::set_skips_dead_routes(Family family, unsigned interface, bool 
 
 void NetworkView::index_route(const OtherRoute& route) {
   if (is_behind_ours(route)) behind_ours_.insert(route.prefix);
+  if (route.prefix.family() == Family::ipv6 && route.table != local_table &&
+      has_route(route.prefix, route.table, route.metric))
+    with_several_paths_.insert(route.prefix);
   note_if_on_dead_link(route);
 }
 
@@ -191,6 +226,7 @@ void NetworkView::take_routes_from(NetworkView other) {
   nexthops_ = std::move(other.nexthops_);
   rules_ = std::move(other.rules_);
   behind_ours_ = std::move(other.behind_ours_);
+  with_several_paths_ = std::move(other.with_several_paths_);
   skipping_dead_routes_ = std::move(other.skipping_dead_routes_);
   find_routes_on_dead_links();
 }

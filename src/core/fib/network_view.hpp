@@ -29,6 +29,7 @@ struct LinkAddress {
   unsigned interface = 0;
   Fitness fitness = Fitness::good;
   bool has_host_scope = false;  // as 127.0.0.1 has. It is answered for, but puts us on no link
+  std::uint32_t created = 0;    // in hundredths of a second since the host started
 
   auto operator<=>(const LinkAddress&) const = default;
 };
@@ -118,6 +119,8 @@ class NetworkView {
   [[nodiscard]] bool heeds(const RoutingRule& rule) const;
   // The setting `ignore_routes_with_linkdown`. Returns whether that is news.
   bool set_skips_dead_routes(Family family, unsigned interface, bool skips);
+  // The route that Linux has been seen to pick among those of its metric. It may be unknown so far.
+  void put_first(std::span<const OtherRoute> paths);
   void set_nexthop(NexthopId id, OtherNexthop nexthop) { nexthops_[id] = std::move(nexthop); }
   void remove_nexthop(NexthopId id);
   void take_links_from(NetworkView other);   // and the addresses
@@ -138,7 +141,14 @@ class NetworkView {
   }
   // Whether a rule for our table would take its halves, but not the prefix itself.
   [[nodiscard]] bool suppresses_only_whole(const Prefix& prefix) const;
-  [[nodiscard]] Turn turn_of(const OtherRoute& route) const;
+  // For packets to `part` of the route's prefix, since a rule may be narrower than the route.
+  [[nodiscard]] Turn turn_of(const OtherRoute& route, const Prefix& part) const;
+  [[nodiscard]] std::vector<Prefix> parts_in_turn(const OtherRoute& route, Turn turn) const;
+  // At most so many parts of it that the host reaches by a table after ours, defaults aside.
+  [[nodiscard]] std::set<Prefix> parts_behind_ours(const Prefix& prefix, std::size_t most) const;
+  // The IPv6 prefixes for which Linux goes by more than a listing shows: by a router preference, or
+  // by where the other paths of a dead one were added.
+  [[nodiscard]] std::set<Prefix> contested_prefixes() const;
   // The routes that Linux would pick for their prefix in their table, though they have no carrier.
   [[nodiscard]] std::vector<OtherRoute> dead_routes_in_use() const;
   // Whether a route within it forwards, which Linux consults only if our own table has no answer.
@@ -189,13 +199,13 @@ class NetworkView {
   [[nodiscard]] bool is_behind_ours(const OtherRoute& route) const;
   [[nodiscard]] bool is_dead_but_used(const OtherRoute& route) const;
   [[nodiscard]] bool is_named_by_rule(Family family, std::uint32_t table) const;
-  [[nodiscard]] std::vector<RoutingRule> rules_for(const Address& address) const;
+  [[nodiscard]] std::vector<RoutingRule> rules_for(const Prefix& prefix) const;
   [[nodiscard]] const OtherRoute* look_up(const Address& address, Defaults defaults,
                                           unsigned preferred_link) const;
   [[nodiscard]] const OtherRoute* dead_end_at(const OtherRoute& route) const;
   [[nodiscard]] const OtherRoute* pick(const Prefix& prefix, std::uint32_t table,
                                        unsigned preferred_link) const;
-  void erase_address(LinkAddress address);
+  void erase_address(const LinkAddress& address);
   [[nodiscard]] std::optional<Gateway> live_gateway(const OtherRoute& route) const;
   [[nodiscard]] std::optional<Gateway> live_gateway(NexthopId id) const;
 
@@ -210,6 +220,7 @@ class NetworkView {
   // These spare scans of all routes, and may say too much.
   std::set<Prefix> on_dead_links_;
   std::set<Prefix> behind_ours_;
+  std::set<Prefix> with_several_paths_;
 };
 
 }  // namespace kestrel

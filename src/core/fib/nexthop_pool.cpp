@@ -154,14 +154,6 @@ bool NexthopPool::holds_routes(PathId id) const {
          });
 }
 
-bool NexthopPool::has_object(NexthopId id) const {
-  const auto is_its = [&](const auto& entry) { return entry.second->alone == id; };
-  if (const PathId group = group_with(id); group != PathId::none)
-    return std::ranges::any_of(at(group).hops.all, is_alive);
-  return id != no_nexthop &&
-         (path_with_latch(id) != PathId::none || std::ranges::any_of(hops_, is_its));
-}
-
 bool NexthopPool::is_whole(PathId id) const {
   return at(id).is_open && std::ranges::all_of(at(id).hops.all, is_alive);
 }
@@ -179,7 +171,8 @@ bool NexthopPool::fell_back_to(PathId id, const OfferedHops& wanted) const {
   if (at(id).alive && at(id).tip == Tip::done) return wants_backup;
   if (!at(id).alive || std::ranges::all_of(hops.ecmp_set(), is_alive)) return false;
   const auto is_wanted_or_gone = [&](const auto& hop) {
-    return hop->alive ? is_among(wanted, hop->name) : !leaving_.contains(hop->member);
+    return hop->alive ? is_among(wanted, hop->name)
+                      : !hop->member_lingers && !leaving_.contains(hop->member);
   };
   return std::ranges::all_of(hops.ecmp_set(), is_wanted_or_gone) &&
          (wants_backup || std::ranges::any_of(hops.ecmp_set(), is_alive));
@@ -216,18 +209,25 @@ void NexthopPool::step_around(Slot source) {
 
 // To these groups the next hop is lost for good. It lives on with a new object for later ones.
 void NexthopPool::leave_groups(const std::shared_ptr<Hop>& hop, std::span<const PathId> groups) {
+  failovers_.push_back({remove, hop->member});
+  leaving_.insert(hop->member);
+  split_off(hop, &Hop::member, groups);
+  unwritten_members_.push_back(hop);
+}
+
+// These paths keep the object, as a lost next hop's, which is returned. `hop` gets a new one.
+NexthopPool::Hop& NexthopPool::split_off(const std::shared_ptr<Hop>& hop, NexthopId Hop::* object,
+                                         std::span<const PathId> paths) {
   const auto lost = std::make_shared<Hop>(*hop);
   lost->alive = false;
-  lost->paths = groups.size();
-  failovers_.push_back({remove, lost->member});
-  leaving_.insert(lost->member);
-  hop->member = ids_.take();
-  unwritten_members_.push_back(hop);
-  for (const PathId id : groups) {
+  lost->paths = paths.size();
+  (*hop).*object = ids_.take();
+  for (const PathId id : paths) {
     close(id);
     std::ranges::replace(at(id).hops.all, hop, lost);
     release(hop);
   }
+  return *lost;
 }
 
 void NexthopPool::set_suspect(Slot source, bool is_suspect) {
@@ -273,16 +273,57 @@ bool NexthopPool::drop_inline_path(const std::shared_ptr<Hop>& hop) {
 
 bool NexthopPool::follow_resolver() {
   bool has_dropped = false;
+  std::vector<std::shared_ptr<Hop>> moved;
   for (const auto& [name, hop] : hops_) {
     const Gateway gateway = resolver_.gateway(name).value_or(hop->gateway);
     if (std::exchange(hop->gateway, gateway) == gateway) continue;
     unwritten_hops_.push_back(hop);
+    moved.push_back(hop);
     has_dropped |= drop_inline_path(hop);
     std::ranges::copy_if(latched_, std::back_inserter(unwritten_latches_),
                          [&](PathId id) { return at(id).hops.all.front() == hop; });
   }
-  return lose_hops([&](const Hop& hop) { return !resolver_.gateway(hop.name); }, Objects::intact) ||
-         has_dropped;
+  has_dropped |=
+      lose_hops([&](const Hop& hop) { return !resolver_.gateway(hop.name); }, Objects::intact);
+  return (replacements_walk_ && !moved.empty() && retire_small_objects(moved)) || has_dropped;
+}
+
+bool NexthopPool::retire_small_objects(const std::vector<std::shared_ptr<Hop>>& moved) {
+  struct Use {
+    std::vector<PathId> paths;
+    std::size_t routes = 0;
+    bool is_beside_its_latch = false;  // which would tip without it
+  };
+  std::map<const Hop*, Use> alone;
+  std::map<const Hop*, Use> member;
+  std::size_t routes = 0;
+  for (std::uint32_t index = 0; index < paths_.size(); ++index) {
+    const Path& path = paths_[index];
+    if (path.hops.all.empty()) continue;
+    routes += path.users;
+    if (!path.alive) continue;
+    const auto count = [&](Use& use) {
+      use.paths.push_back(PathId{index});
+      use.routes += path.users;
+    };
+    const Hop* primary = path.hops.all.front().get();
+    if (path.object == primary->alone) count(alone[primary]);
+    if (!path.hops.is_group()) continue;
+    for (const std::shared_ptr<Hop>& hop : path.hops.all) count(member[hop.get()]);
+    member[primary].is_beside_its_latch |= is_latched(PathId{index});
+  }
+  const auto is_small = [&](const Use& use) {
+    return use.routes > 0 && !use.is_beside_its_latch &&
+           !is_worth_a_walk(use.routes, routes * use.paths.size());
+  };
+  bool has_retired = false;
+  for (const std::shared_ptr<Hop>& hop : moved) {
+    if (const Use& use = alone[hop.get()]; is_small(use))
+      has_retired = split_off(hop, &Hop::alone, use.paths).alone_lingers = true;
+    if (const Use& use = member[hop.get()]; is_small(use))
+      has_retired = split_off(hop, &Hop::member, use.paths).member_lingers = true;
+  }
+  return has_retired;
 }
 
 bool NexthopPool::note_outcome(const NexthopRequest& request, bool refused) {

@@ -36,6 +36,10 @@ enum class Branch : std::size_t { none };
 // Linux removes the objects itself. So where those walks would take seconds the link is *crowded*,
 // and the routes of its *minor* next hops name their gateway, unless they have a backup elsewhere.
 //
+// A next hop that moves has its objects replaced, which may take a walk for each path. An object
+// whose routes are not worth those walks is *retired* instead: it lingers with the old gateway
+// while they are written to a new one.
+//
 // A branch's path also has a *latch*: a third object for its next hop, which no other path uses. In
 // a group, removing it *tips* just that path to its backup. Without a backup, the routes point at
 // the latch itself, and a tip gives it another gateway.
@@ -51,6 +55,8 @@ class NexthopPool {
 
   void take_ids_from(NexthopRange range) { ids_ = NexthopIds{range}; }
 
+  void set_replacements_walk(bool walk) { replacements_walk_ = walk; }
+
   // `none` if the first does not resolve. Retain the path before the next collect().
   PathId path_for(const OfferedHops& ecmp_set, const std::optional<OfferedHop>& backup,
                   Branch branch);
@@ -65,7 +71,6 @@ class NexthopPool {
                                          PathId id) const;
   // False once a route on this path is gone from the kernel, or will be by the next batch.
   [[nodiscard]] bool holds_routes(PathId id) const;
-  [[nodiscard]] bool has_object(NexthopId id) const;  // that routes may point at
   // Whether it is open, and has lost nothing, not even its backup.
   [[nodiscard]] bool is_whole(PathId id) const;
   // Whether the path has all its ECMP members, and they are among these.
@@ -181,6 +186,9 @@ class NexthopPool {
   bool review_crowding();
   void let_small_objects_linger(const std::vector<std::shared_ptr<Hop>>& lost);
   void leave_groups(const std::shared_ptr<Hop>& hop, std::span<const PathId> groups);
+  Hop& split_off(const std::shared_ptr<Hop>& hop, NexthopId Hop::* object,
+                 std::span<const PathId> paths);
+  bool retire_small_objects(const std::vector<std::shared_ptr<Hop>>& moved);
   bool drop_inline_path(const std::shared_ptr<Hop>& hop);
   void request_removal(NexthopId id, std::vector<NexthopRequest>& requests);
   void drop_path(PathId id);
@@ -208,6 +216,7 @@ class NexthopPool {
   std::map<unsigned, std::size_t> crowded_;  // the links, with the table's size when they became so
   std::size_t changes_since_review_ = 0;
   std::size_t routes_at_review_ = 0;
+  bool replacements_walk_ = true;
   bool has_denied_ = false;
   bool has_room_again_ = false;
 

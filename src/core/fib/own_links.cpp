@@ -28,7 +28,7 @@ std::set<Item> difference_of(const auto& one, const auto& other) {
 }  // namespace
 
 OwnLinks::OwnLinks(const NetworkView& view, const std::vector<Address>& neighbors,
-                   const FibConfig& fib) {
+                   const std::vector<Prefix>& ranges, const FibConfig& fib) {
   for (const LinkAddress& address : view.addresses()) {
     if (view.is_connected(address)) subnets_.insert(address.subnet);
   }
@@ -38,8 +38,13 @@ OwnLinks::OwnLinks(const NetworkView& view, const std::vector<Address>& neighbor
     const std::optional<NetworkView::Match> match = view.route_to(neighbor, Defaults::ignored);
     neighbors_[neighbor] = match ? Way{match->prefix.length(), match->gateway.address} : Way{};
     if (match && match->gateway.address == neighbor) all.insert(match->prefix);
-    if (match && view.turn_of({match->prefix, match->table}) == NetworkView::Turn::later)
-      behind_.insert(neighbor);
+    const Prefix host = Prefix::host(neighbor);
+    if (match && view.turn_of({match->prefix, match->table}, host) == NetworkView::Turn::later)
+      behind_.insert(host);
+  }
+  // A range of all addresses says nothing of where its callers are.
+  for (const Prefix& range : ranges) {
+    if (range.length() > 0) behind_.merge(view.parts_behind_ours(range, max_neighbors));
   }
   outermost_ = outermost_of(all);
   find_dead_routes(view, fib);
@@ -53,8 +58,9 @@ void OwnLinks::find_dead_routes(const NetworkView& view, const FibConfig& fib) {
       const bool can_halve =
           prefix.length() < address_bits(prefix.family()) && !view.suppresses_only_whole(prefix);
       shadowing_.emplace(prefix, can_halve ? Overlap::shadowed : Overlap::hidden);
-    } else if (view.turn_of(route) == NetworkView::Turn::earlier) {
-      hiding.insert(prefix);
+    } else {
+      for (const Prefix& part : view.parts_in_turn(route, NetworkView::Turn::earlier))
+        hiding.insert(part);
     }
   }
   hiding_ = outermost_of(hiding);

@@ -22,7 +22,9 @@ class OwnLinks {
   };
 
   OwnLinks() = default;
-  OwnLinks(const NetworkView& view, const std::vector<Address>& neighbors, const FibConfig& fib);
+  // `ranges` are those from which further neighbors may call.
+  OwnLinks(const NetworkView& view, const std::vector<Address>& neighbors,
+           const std::vector<Prefix>& ranges, const FibConfig& fib);
 
   // Whether the host reaches it directly.
   [[nodiscard]] bool contain(const Prefix& prefix) const;
@@ -30,9 +32,9 @@ class OwnLinks {
   [[nodiscard]] bool concern(const Prefix& prefix) const;
   // Our own have no next hop, and one that discards has the unspecified address.
   [[nodiscard]] Overlap overlap(const Prefix& prefix, const std::optional<Address>& next_hop) const;
-  // The neighbors that the host reaches by a table after ours, where any route of ours would take
-  // them, however short.
-  [[nodiscard]] const std::set<Address>& neighbors_behind_ours() const { return behind_; }
+  // The neighbors and parts of ranges that the host reaches by a table after ours, where any route
+  // of ours would take them, however short.
+  [[nodiscard]] const std::set<Prefix>& neighbors_behind_ours() const { return behind_; }
 
   // False if contain() answers as it did, but for what changes_since() names.
   [[nodiscard]] bool differ_in_extent(const OwnLinks& before) const;
@@ -63,7 +65,7 @@ class OwnLinks {
   std::vector<Prefix> outermost_;  // of the subnets and the routes straight to neighbors, sorted
   std::map<Prefix, Overlap> shadowing_;  // routes without carrier in our table, ahead of ours
   std::vector<Prefix> hiding_;           // and the outermost of those in earlier tables
-  std::set<Address> behind_;
+  std::set<Prefix> behind_;
 };
 
 }  // namespace kestrel

@@ -2,9 +2,27 @@
 
 #include <fmt/format.h>
 
+#include <fstream>
+
 #include "shell/io/log.hpp"
 
 namespace kestrel {
+namespace {
+
+// Linux tells nobody when it is set.
+bool is_in_nexthop_compat_mode() {
+  return std::ifstream{"/proc/sys/net/ipv4/nexthop_compat_mode"}.get() != '0';
+}
+
+std::vector<Prefix> ranges_of(const Config& config) {
+  std::vector<Prefix> ranges;
+  for (const NeighborConfig& neighbor : config.neighbors) {
+    if (neighbor.range && neighbor.enabled) ranges.push_back(*neighbor.range);
+  }
+  return ranges;
+}
+
+}  // namespace
 
 void clean_kernel(const kernel::Ownership& ownership) {
   if (const std::size_t routes = ownership.sweep(); routes > 0) {
@@ -69,7 +87,10 @@ void KernelLink::neighbor_up(const Neighbor& neighbor) {
 }
 
 void KernelLink::host_changed() {
-  if (table_ != nullptr) table_->network_changed();
+  if (table_ != nullptr) {
+    table_->set_replacements_walk(is_in_nexthop_compat_mode());
+    table_->network_changed();
+  }
   router_.follow_host(view_);
 }
 
@@ -126,7 +147,7 @@ void KernelLink::renew_next_hops() {
 }
 
 void KernelLink::renew_next_hops(Neighbor& neighbor, Connection& connection) {
-  links_.follow_addresses(connection.link, table_ != nullptr);
+  links_.follow_addresses(connection.link, router_.config());
   const Agreement& agreement = connection.agreement;
   const bool wants_ipv6 = neighbor.config().session.families.ipv6 && agreement.theirs.families.ipv6;
   // Families are settled in the OPEN.
@@ -150,7 +171,7 @@ void KernelLink::write() {
   if (table_ == nullptr) return;
   if (const Roster& roster = router_.roster(); roster_revision_ != roster.revision()) {
     roster_revision_ = roster.revision();
-    table_->set_neighbors(roster.wanted_under(router_.config()));
+    table_->set_neighbors(roster.wanted_under(router_.config()), ranges_of(router_.config()));
   }
   for (KernelBatch batch; !(batch = table_->take_batch()).empty();)
     writer_->submit(std::move(batch));

@@ -44,13 +44,28 @@ Candidates addresses_on(unsigned interface, const NetworkView& view) {
   return found;
 }
 
-// The one in use stays unless another is fitter, since a change sends the whole table again.
+// Nothing else tells the router's own address from an anycast one beside it.
+bool is_named_as_ours(const Address& address, const Config& config) {
+  return address == Address::ipv4(std::to_underlying(config.id)) ||
+         (config.fib && config.fib->source[address.family()] == address) ||
+         std::ranges::any_of(config.neighbors, [&](const NeighborConfig& neighbor) {
+           return neighbor.session.local_address == address;
+         });
+}
+
+// The one in use stays unless another is fitter, since a change sends the whole table again. A
+// service's address is likely to have come after the router's.
 std::optional<LinkAddress> fittest(const std::vector<LinkAddress>& candidates,
-                                   const std::optional<Address>& in_use, unsigned direct_link) {
+                                   const std::optional<Address>& in_use, unsigned direct_link,
+                                   const Config& config) {
   const auto best = std::ranges::min_element(candidates, {}, [&](const LinkAddress& candidate) {
+    const bool is_on_link = candidate.interface == direct_link;
     return std::tuple{candidate.fitness == LinkAddress::Fitness::tentative,
-                      candidate.interface == direct_link && lacks_subnet(candidate),
-                      candidate.fitness, candidate.local != in_use};
+                      is_on_link && lacks_subnet(candidate),
+                      candidate.fitness,
+                      !is_on_link && !is_named_as_ours(candidate.local, config),
+                      candidate.local != in_use,
+                      candidate.created};
   });
   if (best == candidates.end() || best->fitness == LinkAddress::Fitness::tentative) return {};
   return *best;
@@ -68,7 +83,7 @@ bool has_namesake_elsewhere(const SessionConfig& neighbor, const Config& config)
          });
 }
 
-Link LinkLookup::link_of(int socket, bool forwards) {
+Link LinkLookup::link_of(int socket, const Config& config) {
   SocketAddress local;
   SocketAddress remote;
   checked(getsockname(socket, local.get(), &local.size), "getsockname");
@@ -77,9 +92,9 @@ Link LinkLookup::link_of(int socket, bool forwards) {
   const Address& own = link.local.address;
   link.bound_link = bound_link_of(socket, local);
   if (!own.is_link_local()) (own.family() == Family::ipv4 ? link.ipv4 : link.ipv6) = own;
-  link.can_forward.ipv6 = !forwards || own.family() == Family::ipv6;
+  link.can_forward.ipv6 = !config.fib || own.family() == Family::ipv6;
   if (const std::optional<kernel::Exit> exit = exit_of(link)) take(*exit, link);
-  follow_addresses(link, forwards);
+  follow_addresses(link, config);
   return link;
 }
 
@@ -173,7 +188,7 @@ unsigned LinkLookup::holder_of(const Link& link) const {
   return holder;
 }
 
-void LinkLookup::follow_addresses(Link& link, bool forwards) const {
+void LinkLookup::follow_addresses(Link& link, const Config& config) const {
   const Address& own = link.local.address;
   const unsigned direct = link.direct_link;
   const unsigned holder = own.is_link_local() ? link.bound_link : holder_of(link);
@@ -185,21 +200,23 @@ void LinkLookup::follow_addresses(Link& link, bool forwards) const {
     if (held.global[family].empty()) held.global[family] = on_link.global[family];
   }
   if (link.ipv4 != own) {
-    const std::optional<LinkAddress> ipv4 = fittest(held.global.ipv4, link.ipv4, direct);
+    const std::optional<LinkAddress> ipv4 = fittest(held.global.ipv4, link.ipv4, direct, config);
     link.ipv4 = ipv4.transform(local_of);
-    link.ipv4_lacks_subnet = ipv4 && ipv4->interface == direct && lacks_subnet(*ipv4);
+    link.ipv4_lacks_subnet = ipv4 && lacks_subnet(*ipv4) &&
+                             (ipv4->interface == direct || !is_named_as_ours(ipv4->local, config));
   }
   if (link.ipv6 != own)
-    link.ipv6 = fittest(held.global.ipv6, link.ipv6, direct).transform(local_of);
+    link.ipv6 = fittest(held.global.ipv6, link.ipv6, direct, config).transform(local_of);
   // A link-local address alone serves only a neighbor that is itself known by one.
   if (own.is_link_local()) {
     link.link_local = own;
   } else if (std::ranges::count(on_link.global.ipv6, link.ipv6, &LinkAddress::local) > 0) {
-    link.link_local = fittest(on_link.link_local, link.link_local, direct).transform(local_of);
+    link.link_local =
+        fittest(on_link.link_local, link.link_local, direct, config).transform(local_of);
   } else {
     link.link_local.reset();
   }
-  link.can_forward.ipv6 = !forwards || own.family() == Family::ipv6 || !held.global.ipv6.empty();
+  link.can_forward.ipv6 = !config.fib || own.family() == Family::ipv6 || !held.global.ipv6.empty();
 }
 
 }  // namespace kestrel

@@ -15,13 +15,13 @@ class LinkLookup {
  public:
   explicit LinkLookup(const NetworkView& view) : view_{view} {}
 
-  // A connected socket's ends, its link, and our other addresses there. A router that `forwards`
+  // A connected socket's ends, its link, and our other addresses there. A router with [fib]
   // takes only the families that have a real next hop.
-  Link link_of(int socket, bool forwards);
+  Link link_of(int socket, const Config& config);
   // Asks again. A connection keeps a link that has stopped working, and so can be ended with it.
   void follow_routes(Link& link);
   // Takes the addresses that its interface has now.
-  void follow_addresses(Link& link, bool forwards) const;
+  void follow_addresses(Link& link, const Config& config) const;
   // For one whose link has stopped working. True if it has moved straight onto another.
   bool leave_dead_link(Link& link);
   // What `Link::direct_link` would be for a new connection.

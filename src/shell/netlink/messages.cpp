@@ -129,7 +129,8 @@ std::optional<LinkAddress> read_address(const nlmsghdr& message) {
                      .subnet = {far_end, fields->ifa_prefixlen},
                      .interface = fields->ifa_index,
                      .fitness = fitness_of(fields->ifa_flags),
-                     .has_host_scope = fields->ifa_scope == RT_SCOPE_HOST};
+                     .has_host_scope = fields->ifa_scope == RT_SCOPE_HOST,
+                     .created = load<ifa_cacheinfo>(fields[IFA_CACHEINFO]).cstamp};
 }
 
 bool is_duplicate_address(const nlmsghdr& message) {

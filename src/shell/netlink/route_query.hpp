@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "core/fib/network_view.hpp"
 #include "shell/netlink/netlink.hpp"
 
 namespace kestrel::kernel {
@@ -24,5 +25,7 @@ struct Exit {
 std::optional<Exit> exit_of(Netlink& netlink, const Flow& flow);
 // Whether the route that it would take is for that one address.
 bool has_host_route(Netlink& netlink, const Flow& flow);
+// The paths of the route for just that prefix which Linux picks. None if other routes hide it.
+std::vector<OtherRoute> route_picked_for(Netlink& netlink, const Prefix& prefix);
 
 }  // namespace kestrel::kernel

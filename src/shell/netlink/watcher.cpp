@@ -13,6 +13,7 @@
 #include "shell/io/socket_address.hpp"
 #include "shell/netlink/messages.hpp"
 #include "shell/netlink/noise_filter.hpp"
+#include "shell/netlink/route_query.hpp"
 
 namespace kestrel::kernel {
 namespace {
@@ -28,7 +29,7 @@ constexpr Duration time_to_settle = Milliseconds{50};
 constexpr Duration rest_between_ways = Milliseconds{250};
 constexpr unsigned most_checks = 3;
 constexpr Duration rest_between_removals = Milliseconds{100};
-constexpr Duration longest_flood = Seconds{2};  // after which we have heard of its cause
+constexpr Duration longest_flood = Seconds{2};  // and the repair that it belongs to
 
 bool replaces_nexthop(const nlmsghdr& message) {
   return message.nlmsg_type == RTM_NEWNEXTHOP && (message.nlmsg_flags & NLM_F_REPLACE) != 0;
@@ -80,16 +81,13 @@ void Watcher::follow_routes() {
   filter_for(NetworkView{fib_->table});
   for (const int group : route_groups) netlink_.subscribe(group);
   if (writer_ != nullptr) {
-    removals_.emplace(loop_, rest_between_removals, std::bind_front(&Watcher::notice_removal, this),
-                      std::bind_front(&Watcher::end_removals, this));
-    pass_only_anonymous_removals(removals_->netlink().descriptor(), *fib_);
-    for (const int group : {RTNLGRP_IPV4_ROUTE, RTNLGRP_IPV6_ROUTE})
-      removals_->netlink().subscribe(group);
+    for (const Family family : all_families) follow_removals(family);
   }
   view_ = list_everything(route_listing_.emplace(), *fib_,
                           {std::bind_front(&Watcher::filter_for, this)});
   pollfd news{.fd = netlink_.descriptor(), .events = POLLIN};
   routes_are_doubtful_ = may_lack_routes_ = poll(&news, 1, 0) > 0;
+  settle_contests();
 }
 
 // No message comes from our own port, whereas 0 is the kernel's.
@@ -112,6 +110,7 @@ bool Watcher::has_carrier_now(unsigned interface) const {
 void Watcher::read() {
   take_notifications();
   if (!fib_) return;
+  settle_contests();
   events_.changed();
   relist_routes_if_doubtful();
 }
@@ -171,33 +170,36 @@ void Watcher::notice_setting(const nlmsghdr& message) {
 
 void Watcher::notice_route(const nlmsghdr& message) {
   const std::optional<RouteMessage> read = read_route(message);
-  if (!read || read->route.table != fib_->table) return;
+  if (!read) return;
+  // What lay between the paths of an IPv6 route may now come first.
+  if (message.nlmsg_type == RTM_DELROUTE && read->route.prefix.family() == Family::ipv6 &&
+      view_.has_route(read->route.prefix, read->route.table, read->route.metric))
+    contested_.insert(read->route.prefix);
+  if (read->route.table != fib_->table) return;
   const bool has_our_metric = read->route.metric == fib_->metric_for(read->route.prefix.family());
   if (is_ours(read->route, *fib_) || has_our_metric) events_.route_disturbed(owner_of(read->route));
 }
 
-// Most are of routes that went with their nexthop. Writing one of those again does no harm.
-void Watcher::notice_removal(const nlmsghdr& message) {
-  const std::optional<RouteMessage> read = read_route(message);
-  if (!read) return;
-  events_.route_disturbed(owner_of(read->route));
-  // Routes go with their source address too, and are then all written again anyway.
-  const Address& source = read->route.source;
-  if (source.is_unspecified() || view_.can_send_from(source)) sampled_.insert(read->route.nexthop);
-}
-
-void Watcher::end_removals(bool is_complete) {
-  if (!is_complete) {
-    flooded_.merge(sampled_);
-    flood_timer_.set(Clock::now() + longest_flood);
-  }
-  sampled_.clear();
+// Most are of routes that went with their nexthop. Writing one of those again does no harm. Among
+// those that a flood hides, any may be one that is still wanted.
+void Watcher::follow_removals(Family family) {
+  const auto notice = [this](const nlmsghdr& message) {
+    if (const auto read = read_route(message)) events_.route_disturbed(owner_of(read->route));
+  };
+  const auto end = [this, family](bool is_complete) {
+    if (!is_complete && flooded_.insert(family).second)
+      flood_timer_.set(Clock::now() + longest_flood);
+  };
+  Netlink& netlink = removals_[family].emplace(loop_, rest_between_removals, notice, end).netlink();
+  pass_only_anonymous_removals(netlink.descriptor(), *fib_);
+  netlink.subscribe(family == Family::ipv4 ? RTNLGRP_IPV4_ROUTE : RTNLGRP_IPV6_ROUTE);
 }
 
 void Watcher::notice_link(const nlmsghdr& message) {
   const std::optional<Interface> link = read_link(message);
   if (!link) return;
   const bool exists = message.nlmsg_type == RTM_NEWLINK;
+  must_find_contests_ = true;
   if (!(exists && link->carrier) && view_.has_carrier(link->index))
     events_.carrier_lost(link->index);
   if (fib_ && link->index == loopback_index) notice_ipv6_loss(link->index);  // it may lack ::1
@@ -234,6 +236,15 @@ void Watcher::notice_address(const nlmsghdr& message) {
 void Watcher::notice_ipv6_loss(unsigned interface) {
   routes_are_doubtful_ = true;
   if (interface == loopback_index) events_.dead_ends_lost();
+}
+
+void Watcher::settle_contests() {
+  if (std::exchange(must_find_contests_, false)) contested_.merge(view_.contested_prefixes());
+  for (const Prefix& prefix : std::exchange(contested_, {})) {
+    if (prefix.address().is_link_local()) continue;
+    const std::vector<OtherRoute> paths = route_picked_for(link_listing_, prefix);
+    if (!paths.empty() && !is_ours(paths.front(), *fib_)) view_.put_first(paths);
+  }
 }
 
 void Watcher::relist_links() {
@@ -280,6 +291,8 @@ void Watcher::adopt_routes(NetworkView view, Listing listing) {
   }
   if (checks_left_ == 0) may_lack_routes_ = missed_some_;
   view_.take_routes_from(std::move(view));
+  must_find_contests_ = true;
+  settle_contests();
   events_.changed();
   if (listing.missed_some) events_.missed_some();
   relist_routes_if_doubtful();

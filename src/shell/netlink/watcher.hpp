@@ -34,8 +34,7 @@ class Watcher {
     std::function<void(NexthopId)> nexthop_removed;  // or overwritten
     std::function<void()> dead_ends_lost;  // our blackholes and unreachable routes may be gone
     std::function<void()> missed_some;     // anything of ours may be gone
-    // Too many routes of this object were removed to name them. It may have gone itself.
-    std::function<void(NexthopId)> removals_missed;
+    std::function<void(Family)> removals_missed;  // too many of our routes went to name them
   };
 
   // Without `fib`, only links and addresses are followed. `writer` may be null.
@@ -61,12 +60,12 @@ class Watcher {
   void take_notifications();
   void notice_setting(const nlmsghdr& message);
   void notice_route(const nlmsghdr& message);
-  void notice_removal(const nlmsghdr& message);
-  void end_removals(bool is_complete);
+  void follow_removals(Family family);
   void notice(const nlmsghdr& message);
   void notice_link(const nlmsghdr& message);
   void notice_address(const nlmsghdr& message);
   void notice_ipv6_loss(unsigned interface);
+  void settle_contests();
   void relist_links();
   void relist_routes_if_doubtful();
   void adopt_routes(NetworkView view, Listing listing);
@@ -89,16 +88,17 @@ class Watcher {
   std::vector<std::vector<std::uint8_t>> since_listing_;  // the notifications, while it runs
   std::set<Prefix> mistakable_;   // whose notifications must not be applied twice, meanwhile
   std::set<Prefix> unconfirmed_;  // with a route that every listing since the doubt has lacked
+  std::set<Prefix> contested_;    // for which Linux is to be asked what it picks
+  bool must_find_contests_ = true;
   unsigned checks_left_ = 0;
   bool may_lack_routes_ = false;  // the view, so that checks go on even if none is unconfirmed
   EventLoop::Timer ways_timer_{loop_, [this] { events_.ways_changed(); }};
   Sampler ways_;
-  std::optional<Sampler> removals_;
-  std::set<NexthopId> sampled_;  // the objects in the last read of it
-  std::set<NexthopId> flooded_;  // and in those that were not complete
+  PerFamily<std::optional<Sampler>> removals_;
+  std::set<Family> flooded_;  // whose removals have not all been read
   EventLoop::Timer flood_timer_{loop_, [this] {
-                                  for (const NexthopId id : std::exchange(flooded_, {}))
-                                    events_.removals_missed(id);
+                                  for (const Family family : std::exchange(flooded_, {}))
+                                    events_.removals_missed(family);
                                 }};
   std::jthread route_lister_;
 };

@@ -25,8 +25,15 @@ def kernel_nexthops(host: Host, protocol: int = 186) -> list[dict[str, Any]]:
     return _listing(host, "nexthop", "show", "protocol", str(protocol))
 
 
-def _route_to(host: Host, address: str) -> dict[str, Any]:
-    result = host.attempt("ip", "-json", "route", "get", address)
+def route_to(host: Host, address: str, *options: str) -> dict[str, Any]:
+    """Empty if there is none."""
+    question = ("ip", "-json", "route", "get", *options, address)
+    result = host.attempt(*question)
+    # IPv6 routes on one nexthop object share a cached entry. Once the route that made it is gone,
+    # packets still take it, but `ip route get` fails until any route is written.
+    if result.returncode != 0 and ":" in address:
+        host.attempt("ip", "-6", "route", "replace", "unreachable", "default", "table", "4242")
+        result = host.attempt(*question)
     return dict(json.loads(result.stdout)[0]) if result.returncode == 0 else {}
 
 
@@ -36,7 +43,7 @@ def _gateway_of(route: dict[str, Any]) -> str | None:
 
 
 def gateway_to(host: Host, address: str) -> str | None:
-    return _gateway_of(_route_to(host, address))
+    return _gateway_of(route_to(host, address))
 
 
 def gateways_to(host: Host, prefix: str, count: int = 100) -> list[str | None]:
@@ -47,4 +54,4 @@ def gateways_to(host: Host, prefix: str, count: int = 100) -> list[str | None]:
 
 
 def interface_to(host: Host, address: str) -> str | None:
-    return _route_to(host, address).get("dev")
+    return route_to(host, address).get("dev")

@@ -38,11 +38,13 @@ def test_a_learned_route_stands_in_for_a_dead_static_one(network: Network, prefi
     wait_equal(lambda: kernel_prefixes(border.host), set())
 
 
-def test_a_route_behind_a_dead_one_in_an_earlier_table_is_withdrawn(network: Network) -> None:
+@pytest.mark.parametrize("selector", ["", f"to {PREFIX}"])
+def test_a_route_behind_a_dead_one_in_an_earlier_table_is_withdrawn(network: Network,
+                                                                    selector: str) -> None:
     border = Border(network)
     border.kestrel.more_config += "table = 100\n"
     cable = Cable(1, border.host, network.host())
-    border.host.ip("rule add pref 100 lookup main suppress_prefixlength 0",
+    border.host.ip(f"rule add pref 100 {selector} lookup main suppress_prefixlength 0",
                    "rule add pref 200 lookup 100",
                    f"route add 192.0.0.0/16 via {cable.far.ipv4}")
     border.start()
@@ -73,7 +75,6 @@ def test_no_halves_get_past_a_rule_that_suppresses_the_default(network: Network)
     assert gateway_to(border.host, INSIDE) == "10.0.0.99"
 
 
-@pytest.mark.xfail(reason="bug 98")
 def test_a_route_between_two_paths_follows_a_dead_first_one(network: Network) -> None:
     """Linux lists the two paths together, and so hides that the other route lies between."""
     border = Border(network)
@@ -88,3 +89,24 @@ def test_a_route_between_two_paths_follows_a_dead_first_one(network: Network) ->
     announce_via(border.first, PREFIX6, hop)
     border.customer.wait_route(PREFIX6)
     assert interface_to(border.host, INSIDE6) == "cable2"
+
+    cables[0].far.set_up(True)
+    wait_equal(lambda: interface_to(border.host, INSIDE6) in ("cable1", "cable3"), True)
+    cables[0].far.set_up(False)
+    wait_equal(lambda: interface_to(border.host, INSIDE6), "cable2")
+    cables[0].far.set_up(True)
+    wait_equal(lambda: interface_to(border.host, INSIDE6) in ("cable1", "cable3"), True)
+    border.host.ip(f"route delete {hop} via {cables[0].far.ipv6}")
+    wait_equal(lambda: interface_to(border.host, INSIDE6), "cable2")
+
+
+def test_a_router_preference_decides_among_routes_of_one_metric(network: Network) -> None:
+    border = Border(network)
+    border.host.run("sysctl", "net.ipv6.conf.all.forwarding=1")
+    cables = [Cable(number, border.host, network.host()) for number in (1, 2)]
+    border.host.ip("route append fd00:aa::/64 dev cable1 pref low")
+    border.start()
+    announce_via(border.first, PREFIX6, "fd00:aa::9")
+    wait_equal(lambda: interface_to(border.host, INSIDE6), "cable1")
+    border.host.ip(f"route append fd00:aa::/64 via {cables[1].far.ipv6} pref high")
+    border.wait_gateway(INSIDE6, cables[1].far.ipv6)

@@ -15,6 +15,7 @@ import pytest
 
 from harness.border import Border, announce_via
 from harness.cable import Cable
+from harness.kernel import route_to
 from harness.network import Network
 from harness.waiting import wait_equal
 
@@ -148,8 +149,8 @@ class Trial:
                         for path in paths_of(found)]
             return list(route.get("nexthops", [route]))
         return {(path["dev"], path.get("gateway", address))
-                for route in self.listed("route", "get", "fibmatch", address)
-                for path in paths_of(route) if "dev" in path and path["dev"] != "lo"}
+                for path in paths_of(route_to(self.host, address, "fibmatch"))
+                if "dev" in path and path["dev"] != "lo"}
 
     def faults(self) -> list[str]:
         working = {link["ifname"] for link in self.listed("link") if link["operstate"] == "UP"}

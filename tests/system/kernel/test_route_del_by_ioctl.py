@@ -8,7 +8,8 @@ import struct
 
 import pytest
 
-from harness.border import Border
+from harness.border import Border, announce_via
+from harness.cable import Cable
 from harness.kernel import gateway_to, kernel_prefixes
 from harness.network import Host, Network
 from harness.waiting import wait_equal
@@ -73,3 +74,22 @@ def test_more_removals_than_the_socket_holds(network: Network) -> None:
         route_del(border.host, prefix)
     border.kestrel.process.send_signal(signal.SIGCONT)
     wait_equal(lambda: kernel_prefixes(border.host), set(prefixes))
+
+
+@pytest.mark.parametrize("prefix, inside", CASES[1:])
+def test_route_del_amid_a_flood_of_the_kernels(network: Network, prefix: str, inside: str) -> None:
+    """Linux reports each IPv6 route that goes with a lost carrier."""
+    border = Border(network)
+    cable = Cable(1, border.host, network.host())
+    border.start()
+    border.first.announce(prefix)
+    for index in range(3000):
+        announce_via(border.second, f"2a00:{index + 1:x}::/32", cable.far.ipv6)
+    wait_equal(lambda: len(kernel_prefixes(border.host)), 3001)
+    border.kestrel.wait_settled()
+    border.kestrel.process.send_signal(signal.SIGSTOP)
+    cable.far.set_up(False)
+    wait_equal(lambda: kernel_prefixes(border.host), {prefix})
+    route_del(border.host, prefix)
+    border.kestrel.process.send_signal(signal.SIGCONT)
+    border.wait_gateway(inside, border.first.host.address(6 if ":" in prefix else 4))

@@ -62,6 +62,12 @@ class Router {
       }
     }
   }
+  // As an interior protocol would.
+  void route(const Prefix& next_hops, const Address& gateway) {
+    const OtherRoute route{.prefix = next_hops, .gateway = {gateway, 1}};
+    view.add_route({&route, 1}, NetworkView::Place::alone);
+    fib.network_changed();
+  }
   void lose(Slot source) {
     fib.source_lost(source);
     offer(source, 0, count, false);
@@ -114,8 +120,12 @@ class Router {
   [[nodiscard]] std::string installed(PrefixId id) const {
     std::vector<std::string> hops;
     for (const Route route : Selection{table}.choice_for(id).ecmp_set(most_paths)) {
-      hops.push_back(route.is_own() ? "unreachable" : to_string(address_of(route.slot())));
+      if (route.is_own()) return "unreachable";
+      hops.push_back(to_string(view.route_to(address_of(route.slot()), Defaults::used)
+                                   .value_or(NetworkView::Match{})
+                                   .gateway.address));
     }
+    std::ranges::sort(hops);
     return hops.empty() ? "none" : fmt::format("{}", fmt::join(hops, "+"));
   }
 
@@ -200,6 +210,25 @@ TEST(KernelTable, NextHopsWithFewRoutesAreLostWithoutAWalk) {
     EXPECT_EQ(router.kernel.routes.size(), 4800);
     EXPECT_EQ(router.kernel.gateways.size(), objects - std::size_t{400} * servers);
     EXPECT_EQ(router.kernel.flushes, 0);
+  }
+}
+
+TEST(KernelTable, NextHopsWithFewRoutesMoveWithoutAWalk) {
+  for (const bool replacements_walk : {true, false}) {
+    Router router{5000};
+    router.fib.set_replacements_walk(replacements_walk);
+    const Prefix everyone{address_of(0), 24};
+    router.route(everyone, address_of(251));
+    router.offer(3, 100, 5000);  // a backup for half of them
+    offer_by_many_next_hops(router, 1, 200);
+    router.settle();
+    const std::size_t objects = router.kernel.gateways.size();
+    router.route(everyone, address_of(252));
+    router.settle();
+    for (PrefixId id = 0; id < 5000; ++id) ASSERT_EQ(router.forwarding(id), "10.0.0.252") << id;
+    EXPECT_EQ(router.kernel.gateways.size(), objects);
+    EXPECT_EQ(router.kernel.flushes, 0);
+    EXPECT_EQ(router.kernel.replacement_walks, replacements_walk ? 1 : 301);
   }
 }
 
@@ -494,12 +523,21 @@ void disturb(Router& router, std::mt19937& random) {
 }
 
 TEST(KernelTable, AfterAnyHistoryTheKernelMatchesAndNothingLeaks) {
-  for (unsigned seed = 0; seed < 1200; ++seed) {
-    SCOPED_TRACE(seed);
+  for (unsigned run = 0; run < 1800; ++run) {
+    SCOPED_TRACE(run);
+    const bool moves_next_hops = run >= 1200;
+    const unsigned seed = moves_next_hops ? (run - 1200) * 2 + run % 2 : run;
     std::mt19937 random{seed};
     Router router{seed % 10 == 0 ? 1500U : 100U, seed % 600 < 300 ? 1 : 2 + seed % 2,
                   seed < 600 ? no_latches : 4};
-    for (int step = 0; step < 300; ++step) disturb(router, random);
+    for (int step = 0; step < 300; ++step) {
+      disturb(router, random);
+      if (moves_next_hops && random() % 8 == 0) {
+        const auto neighbor = static_cast<Slot>(1 + random() % neighbors);
+        router.route(Prefix::host(address_of(neighbor)),
+                     address_of(neighbor + 10 * (1 + random() % 3)));
+      }
+    }
     router.settle();
     for (PrefixId id = 0; id < router.count; ++id) {
       ASSERT_EQ(router.forwarding(id), router.failing(id) ? "none" : router.installed(id)) << id;

@@ -73,14 +73,28 @@ class ModelKernel {
   // Each of these costs Linux a walk of its table.
   unsigned changed_gateways = 0;
   unsigned flushes = 0;
+  std::size_t replacement_walks = 0;  // one for a replaced object, and each of its groups, in use
 
  private:
+  void count_walks_for(NexthopId replaced) {
+    if (!gateways.contains(replaced)) return;
+    std::set<NexthopId> walked;
+    for (const auto& [prefix, object] : routes) {
+      const auto group = groups.find(object);
+      if (object == replaced ||
+          (group != groups.end() && std::ranges::count(group->second, replaced) > 0))
+        walked.insert(object);
+    }
+    replacement_walks += walked.size();
+  }
+
   int apply(const NexthopRequest& request) {
     if (request.action == NexthopRequest::Action::remove) {
       remove_nexthop(request.id);
     } else if (request.action == NexthopRequest::Action::set_gateway) {
       if (refused_gateways.contains(request.gateway.address)) return ENETDOWN;
       changed_gateways += gateways.count(request.id);
+      count_walks_for(request.id);
       gateways[request.id] = request.gateway.address;
     } else {
       std::vector<NexthopId> members = request.ecmp_set;

@@ -19,7 +19,7 @@ HostForwarding host_forwarding(const Router& router, const Prefix& prefix) {
     neighbors.push_back(neighbor->config().session.address);
   }
   // Our unreachable route beats a covering one, but is never put on a connected link.
-  const bool has_route = OwnLinks{*host, neighbors, *router.config().fib}.contain(prefix) ||
+  const bool has_route = OwnLinks{*host, neighbors, {}, *router.config().fib}.contain(prefix) ||
                          std::ranges::any_of(host->routes(), [&](const OtherRoute& route) {
                            return prefix.contains(route.prefix) && host->is_live(route);
                          });
