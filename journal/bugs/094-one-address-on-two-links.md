@@ -13,8 +13,9 @@ to the neighbor on its link, and next hops resolve on that link first.
 
 **Cost.** None.
 
-**Left.** Calls from the neighbor on the second link still fail, since Linux routes the handshake of an unbound listener over the
-first. So we must dial. A listener for each such link would need `SO_REUSEPORT`, and to be made again with its link.
+Calls from the neighbor on the second link failed at first, since Linux routes the handshake of an unbound listener over the first. Our address on each
+such link now has a listener that is bound to the link, and is made again with it. It shares the port by `SO_REUSEPORT`, which the main listener gets only after
+its own `bind`, so a second daemon is still refused. It listens on that one address, lest a multihop session that arrives there be tied to the link (`test_both_may_call`).
 
 At first only TCP was bound, and with `bfd = true` both sessions flapped, as a model testing the fix found. BFD now sends on the
 neighbor's link, and sorts first packets by the link of arrival (`tests/system/kernel/test_bfd_of_namesakes.py`).

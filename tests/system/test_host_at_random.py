@@ -64,7 +64,8 @@ class Listing:
                 break
             if live := {path.get("gateway", next_hop) for path in route.get("nexthops", [route])
                         if path["dev"] in self.working and "dead" not in path["flags"]}:
-                return 0 if next_hop in live else route.get("metric", 0), live
+                is_on_link = next_hop in live and route["subnet"].num_addresses > 1
+                return 0 if is_on_link else route.get("metric", 0), live
         return 0, set()
 
     def is_connected(self, prefix: str) -> bool:

@@ -66,9 +66,9 @@ void KernelTable::follow_source_addresses() {
 
 void KernelTable::set_neighbors(const std::vector<NeighborConfig>& neighbors,
                                 std::vector<Prefix> ranges) {
-  ranges_ = std::move(ranges);
-  neighbors_.clear();
-  for (const NeighborConfig& neighbor : neighbors) neighbors_.push_back(neighbor.session.address);
+  neighbors_ = {.ranges = std::move(ranges)};
+  for (const NeighborConfig& neighbor : neighbors)
+    neighbors_.known.push_back({neighbor.session.address, neighbor.session.relationship});
   survey_own_links();
 }
 
@@ -120,7 +120,7 @@ void KernelTable::network_changed() {
 
 // Any caller from a range comes here, so it must not cost a walk of the table.
 void KernelTable::survey_own_links() {
-  const OwnLinks before = std::exchange(own_links_, {view_, neighbors_, ranges_, config_});
+  const OwnLinks before = std::exchange(own_links_, {view_, neighbors_, config_});
   const bool hides_others = own_links_.hide_others_than(before);
   if (own_links_.differ_in_extent(before) || hides_others) {
     for (PageId id = 0; id < pages_.size(); ++id) {
@@ -374,7 +374,9 @@ KernelTable::Overlaps KernelTable::find_overlaps(PrefixGroup group,
   Overlaps overlaps;
   for (const unsigned place : SetBits{group.prefixes & page.on_link}) {
     const OwnLinks::Overlap overlap = own_links_.overlap(prefix_at(place), next_hop);
-    if (overlap == OwnLinks::Overlap::covered) overlaps.covered |= bit(place);
+    const bool is_delivered = !next_hop && own_links_.lead_inward(prefix_at(place)) &&
+                              !asks_to_discard(prefix_id(group.page, place));
+    if (overlap == OwnLinks::Overlap::covered || is_delivered) overlaps.covered |= bit(place);
     if (overlap == OwnLinks::Overlap::shadowed) overlaps.shadowed |= bit(place);
     const bool is_hidden = overlap == OwnLinks::Overlap::hidden;
     if (overlap != OwnLinks::Overlap::hijack && !is_hidden) continue;
@@ -385,6 +387,13 @@ KernelTable::Overlaps KernelTable::find_overlaps(PrefixGroup group,
                            : ": it would take a neighbor's traffic off its link"));
   }
   return overlaps;
+}
+
+bool KernelTable::asks_to_discard(PrefixId id) const {
+  const UniformChoice choice = selection_.choice_for(id);
+  Attributes attributes;
+  if (const std::optional<Route> own = choice.forwarded()) choice.unpack(*own, attributes);
+  return attributes.has(Community::blackhole);
 }
 
 void KernelTable::catch_up(PrefixGroup group) {

@@ -144,6 +144,7 @@ class KernelTable : public TableObserver {
   void note_fate(PathId path, PrefixGroup group, bool stays, const OfferedHops& wanted);
   [[nodiscard]] PrefixMask blocking_in(PrefixGroup group) const;
   Overlaps find_overlaps(PrefixGroup group, const std::optional<Address>& next_hop);
+  [[nodiscard]] bool asks_to_discard(PrefixId id) const;  // for an own prefix
   void catch_up(PrefixGroup group);
   void note_news(PageId page);
   void report_standings();
@@ -181,8 +182,7 @@ class KernelTable : public TableObserver {
   NexthopPool pool_;
   Branches branches_{selection_, view_, config_};
   Latches latches_{pool_};
-  std::vector<Address> neighbors_;
-  std::vector<Prefix> ranges_;
+  OwnLinks::Neighbors neighbors_;
   OwnLinks own_links_;
   std::set<Prefix> exempted_;  // the neighbors for which our table has a `throw` route
   bool must_exempt_ = false;   // those are to be written again

@@ -125,6 +125,11 @@ std::optional<NetworkView::Match> NetworkView::route_to(const Address& address, 
   return Match{route->prefix, std::move(*gateway), route->metric, route->table};
 }
 
+std::optional<Gateway> NetworkView::default_gateway(Family family) const {
+  const OtherRoute* route = pick(Prefix::default_route(family), main_table, 0);
+  return route != nullptr && route->forwards ? live_gateway(*route) : std::nullopt;
+}
+
 std::optional<Gateway> NetworkView::resolve(const Address& next_hop,
                                             const std::optional<Address>& link_local,
                                             const Sender& sender, Defaults defaults) const {

@@ -36,6 +36,12 @@ bool merges(const OtherRoute& route) {
          !route.gateway.address.is_unspecified() && route.protocol != router_advertisement;
 }
 
+auto entries_for(const Address& local, const std::set<LinkAddress>& addresses) {
+  const auto first = addresses.lower_bound({.local = local});
+  const auto is_other = [&](const LinkAddress& each) { return each.local != local; };
+  return std::ranges::subrange{first, std::find_if(first, addresses.end(), is_other)};
+}
+
 bool is_one_route(const auto& paths) {
   return paths.empty() || paths.front().rank == paths.back().rank;
 }
@@ -82,12 +88,15 @@ void NetworkView::remove_address(const LinkAddress& address) {
   });
 }
 
+// A link has an IPv6 address once, and Linux changes its far end in place.
 void NetworkView::erase_address(const LinkAddress& address) {
   std::set<LinkAddress>& known = address.has_host_scope ? host_addresses_ : addresses_;
-  const auto found = known.lower_bound({address.local, address.subnet, address.interface});
-  if (found != known.end() && std::tie(found->local, found->subnet, found->interface) ==
-                                  std::tie(address.local, address.subnet, address.interface))
-    known.erase(found);
+  const auto held = entries_for(address.local, known);
+  const auto found = std::ranges::find_if(held, [&](const LinkAddress& each) {
+    return each.interface == address.interface &&
+           (each.subnet == address.subnet || address.local.family() == Family::ipv6);
+  });
+  if (found != held.end()) known.erase(found);
 }
 
 // As fib_table_insert() and fib6_add_rt2node() do.
@@ -268,15 +277,20 @@ bool NetworkView::answers_for(const Prefix& prefix) const {
 }
 
 bool NetworkView::has_address(const Address& address) const {
-  const auto found = addresses_.lower_bound({.local = address});
-  return found != addresses_.end() && found->local == address;
+  return !entries_for(address, addresses_).empty();
+}
+
+bool NetworkView::is_in_own_subnet(const Address& address) const {
+  return std::ranges::any_of(addresses_, [&](const LinkAddress& own) {
+    return own.subnet.contains(Prefix::host(address));
+  });
 }
 
 bool NetworkView::can_send_from(const Address& address) const {
   const auto is_among = [&](const std::set<LinkAddress>& addresses) {
-    const auto found = addresses.lower_bound({.local = address});
-    return found != addresses.end() && found->local == address &&
-           found->fitness != LinkAddress::Fitness::tentative;
+    return std::ranges::any_of(entries_for(address, addresses), [](const LinkAddress& each) {
+      return each.fitness != LinkAddress::Fitness::tentative;
+    });
   };
   return is_among(addresses_) || is_among(host_addresses_);
 }

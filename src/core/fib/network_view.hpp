@@ -154,6 +154,8 @@ class NetworkView {
   // Whether a route within it forwards, which Linux consults only if our own table has no answer.
   [[nodiscard]] bool has_route_behind_ours(const Prefix& prefix) const;
   [[nodiscard]] bool may_have_routes_behind_ours() const { return !behind_ours_.empty(); }
+  [[nodiscard]] std::optional<Gateway> live_gateway(const OtherRoute& route) const;
+  [[nodiscard]] std::optional<Gateway> default_gateway(Family family) const;  // in the main table
   // It forwards, over a link that works.
   [[nodiscard]] bool is_live(const OtherRoute& route) const {
     return route.forwards && live_gateway(route);
@@ -166,6 +168,7 @@ class NetworkView {
   // is dead, and its routes must give way.
   [[nodiscard]] bool discards(const Address& address) const;
   [[nodiscard]] bool has_address(const Address& address) const;
+  [[nodiscard]] bool is_in_own_subnet(const Address& address) const;  // even without carrier
   [[nodiscard]] bool can_send_from(const Address& address) const;
   [[nodiscard]] bool has_address_of(Family family, unsigned interface) const;
   // Whether packets for its subnet can go straight onto its link.
@@ -206,7 +209,6 @@ class NetworkView {
   [[nodiscard]] const OtherRoute* pick(const Prefix& prefix, std::uint32_t table,
                                        unsigned preferred_link) const;
   void erase_address(const LinkAddress& address);
-  [[nodiscard]] std::optional<Gateway> live_gateway(const OtherRoute& route) const;
   [[nodiscard]] std::optional<Gateway> live_gateway(NexthopId id) const;
 
   std::map<unsigned, Interface> links_;

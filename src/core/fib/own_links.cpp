@@ -18,6 +18,29 @@ bool is_within(const std::vector<Prefix>& outermost, const Prefix& prefix) {
   return after != outermost.begin() && std::prev(after)->contains(prefix);
 }
 
+// The neighbors that are sent our prefixes and do not deliver them, and the gateways to those.
+std::set<Address> outward_gateways(const NetworkView& view, const OwnLinks::Neighbors& neighbors) {
+  std::set<Address> gateways;
+  for (const auto& [address, relationship] : neighbors.known) {
+    if (relationship == Relationship::internal || relationship == Relationship::customer) continue;
+    gateways.insert(address);
+    if (const auto match = view.route_to(address, Defaults::used))
+      gateways.insert(match->gateway.address);
+  }
+  return gateways;
+}
+
+// Not one that has lost its own way: an interior protocol's route, or a link.
+bool may_need_default(const NetworkView& view, const OwnLinks::Neighbors::One& neighbor) {
+  return neighbor.relationship != Relationship::internal &&
+         !view.is_in_own_subnet(neighbor.address);
+}
+
+// They never leave the host or its links, but Linux would follow a longer route of ours.
+bool is_the_hosts(const Address& address) {
+  return address.is_link_local() || address.is_loopback() || address.is_multicast();
+}
+
 template <typename Item>
 std::set<Item> difference_of(const auto& one, const auto& other) {
   std::set<Item> changed;
@@ -27,27 +50,56 @@ std::set<Item> difference_of(const auto& one, const auto& other) {
 
 }  // namespace
 
-OwnLinks::OwnLinks(const NetworkView& view, const std::vector<Address>& neighbors,
-                   const std::vector<Prefix>& ranges, const FibConfig& fib) {
+OwnLinks::OwnLinks(const NetworkView& view, const Neighbors& neighbors, const FibConfig& fib) {
   for (const LinkAddress& address : view.addresses()) {
     if (view.is_connected(address)) subnets_.insert(address.subnet);
   }
   std::set<Prefix> all = subnets_;
-  for (const Address& neighbor : neighbors) {
+  const std::set<Address> outward = outward_gateways(view, neighbors);
+  for (const Neighbors::One& one : neighbors.known) {
+    const Address& neighbor = one.address;
     if (!neighbor.is_routable() || view.has_address(neighbor)) continue;
     const std::optional<NetworkView::Match> match = view.route_to(neighbor, Defaults::ignored);
     neighbors_[neighbor] = match ? Way{match->prefix.length(), match->gateway.address} : Way{};
+    if (!match && may_need_default(view, one)) {
+      const auto by_default = view.route_to(neighbor, Defaults::used);
+      neighbors_[neighbor].needs_default =
+          by_default && !outward.contains(by_default->gateway.address);
+    }
     if (match && match->gateway.address == neighbor) all.insert(match->prefix);
     const Prefix host = Prefix::host(neighbor);
     if (match && view.turn_of({match->prefix, match->table}, host) == NetworkView::Turn::later)
       behind_.insert(host);
   }
   // A range of all addresses says nothing of where its callers are.
-  for (const Prefix& range : ranges) {
+  for (const Prefix& range : neighbors.ranges) {
     if (range.length() > 0) behind_.merge(view.parts_behind_ours(range, max_neighbors));
   }
   outermost_ = outermost_of(all);
+  find_inward_routes(view, outward);
   find_dead_routes(view, fib);
+}
+
+void OwnLinks::find_inward_routes(const NetworkView& view, std::set<Address> outward) {
+  // More are another daemon's Internet table, which leads outward and is too large to scan.
+  constexpr std::size_t most_routes = 50'000;
+  constexpr PerFamily<unsigned> shortest{8, 16};  // as 0.0.0.0/1 and 2000::/3, others are defaults
+  if (view.routes().size() > most_routes) return;
+  for (const Family family : all_families) {
+    if (const auto gateway = view.default_gateway(family)) outward.insert(gateway->address);
+  }
+  std::set<Prefix> inward;
+  for (const OtherRoute& route : view.routes()) {
+    if (route.prefix.length() < shortest[route.prefix.family()] ||
+        route.prefix == Prefix::host(route.prefix.address()) ||
+        !(view.is_main_or_own(route.table) || route.table == local_table))
+      continue;
+    const std::optional<Gateway> gateway = view.live_gateway(route);
+    const bool leads_out =
+        gateway && !gateway->address.is_unspecified() && outward.contains(gateway->address);
+    if (gateway && (route.is_local || (route.forwards && !leads_out))) inward.insert(route.prefix);
+  }
+  inward_ = outermost_of(inward);
 }
 
 void OwnLinks::find_dead_routes(const NetworkView& view, const FibConfig& fib) {
@@ -68,17 +120,20 @@ void OwnLinks::find_dead_routes(const NetworkView& view, const FibConfig& fib) {
 
 bool OwnLinks::contain(const Prefix& prefix) const { return is_within(outermost_, prefix); }
 
+bool OwnLinks::lead_inward(const Prefix& prefix) const {
+  return prefix.length() > 0 && is_within(inward_, {prefix.address(), prefix.length() - 1});
+}
+
 bool OwnLinks::concern(const Prefix& prefix) const {
   const auto neighbor = neighbors_.lower_bound(prefix.address());
   return (neighbor != neighbors_.end() && prefix.contains(Prefix::host(neighbor->first))) ||
-         contain(prefix) || prefix.address().is_link_local() || shadowing_.contains(prefix) ||
-         is_within(hiding_, prefix);
+         contain(prefix) || lead_inward(prefix) || is_the_hosts(prefix.address()) ||
+         shadowing_.contains(prefix) || is_within(hiding_, prefix);
 }
 
 OwnLinks::Overlap OwnLinks::overlap(const Prefix& prefix,
                                     const std::optional<Address>& next_hop) const {
-  // Every link has these addresses, and sessions and gateways use them.
-  if (prefix.address().is_link_local()) return next_hop ? Overlap::hijack : Overlap::covered;
+  if (is_the_hosts(prefix.address())) return next_hop ? Overlap::hijack : Overlap::covered;
   if (next_hop ? subnets_.contains(prefix) : contain(prefix)) return Overlap::covered;
   const Overlap with_neighbors = overlap_with_neighbors(prefix, next_hop);
   if (with_neighbors != Overlap::none || !next_hop || next_hop->is_unspecified())
@@ -96,6 +151,8 @@ OwnLinks::Overlap OwnLinks::overlap_with_neighbors(const Prefix& prefix,
     const auto& [neighbor, way] = *entry;
     if (prefix.length() < way.length) continue;
     if (next_hop && next_hop->is_unspecified()) return Overlap::hijack;
+    if (!next_hop && (way.needs_default || prefix == Prefix::host(neighbor)))
+      return Overlap::covered;
     // The host has no way of its own, so the session may well depend on a learned one.
     if (way.length == 0) continue;
     if (!next_hop || prefix == Prefix::host(*next_hop)) return Overlap::covered;
@@ -108,9 +165,10 @@ OwnLinks::Overlap OwnLinks::overlap_with_neighbors(const Prefix& prefix,
 }
 
 bool OwnLinks::differ_in_extent(const OwnLinks& before) const {
-  return std::ranges::any_of(
-      difference_of<Prefix>(outermost_, before.outermost_),
-      [](const Prefix& prefix) { return prefix != Prefix::host(prefix.address()); });
+  return inward_ != before.inward_ ||
+         std::ranges::any_of(
+             difference_of<Prefix>(outermost_, before.outermost_),
+             [](const Prefix& prefix) { return prefix != Prefix::host(prefix.address()); });
 }
 
 std::set<Prefix> OwnLinks::changes_since(const OwnLinks& before) const {

@@ -21,13 +21,24 @@ class OwnLinks {
     hidden,    // Linux prefers a route without carrier to whatever we write
   };
 
+  struct Neighbors {
+    struct One {
+      Address address;
+      Relationship relationship = Relationship::customer;
+    };
+
+    std::vector<One> known;
+    std::vector<Prefix> ranges;  // from which more may call
+  };
+
   OwnLinks() = default;
-  // `ranges` are those from which further neighbors may call.
-  OwnLinks(const NetworkView& view, const std::vector<Address>& neighbors,
-           const std::vector<Prefix>& ranges, const FibConfig& fib);
+  OwnLinks(const NetworkView& view, const Neighbors& neighbors, const FibConfig& fib);
 
   // Whether the host reaches it directly.
   [[nodiscard]] bool contain(const Prefix& prefix) const;
+  // Whether a wider route of the host delivers it, or leads it further into our own network. An
+  // own prefix then has no unused space that could follow a default route.
+  [[nodiscard]] bool lead_inward(const Prefix& prefix) const;
   // A quick test. Other prefixes have no overlap.
   [[nodiscard]] bool concern(const Prefix& prefix) const;
   // Our own have no next hop, and one that discards has the unspecified address.
@@ -36,7 +47,7 @@ class OwnLinks {
   // of ours would take them, however short.
   [[nodiscard]] const std::set<Prefix>& neighbors_behind_ours() const { return behind_; }
 
-  // False if contain() answers as it did, but for what changes_since() names.
+  // False if contain() and lead_inward() answer as they did, but for what changes_since() names.
   [[nodiscard]] bool differ_in_extent(const OwnLinks& before) const;
   // If so, any prefix may have another overlap.
   [[nodiscard]] bool hide_others_than(const OwnLinks& before) const {
@@ -52,10 +63,12 @@ class OwnLinks {
   struct Way {
     unsigned length = 0;  // of its route, or 0 without one
     Address gateway;
+    bool needs_default = false;  // one that leads to no provider or peer, which would send it back
 
     auto operator<=>(const Way&) const = default;
   };
 
+  void find_inward_routes(const NetworkView& view, std::set<Address> outward);
   void find_dead_routes(const NetworkView& view, const FibConfig& fib);
   [[nodiscard]] Overlap overlap_with_neighbors(const Prefix& prefix,
                                                const std::optional<Address>& next_hop) const;
@@ -63,6 +76,7 @@ class OwnLinks {
   std::set<Prefix> subnets_;
   std::map<Address, Way> neighbors_;
   std::vector<Prefix> outermost_;  // of the subnets and the routes straight to neighbors, sorted
+  std::vector<Prefix> inward_;     // the outermost of those routes
   std::map<Prefix, Overlap> shadowing_;  // routes without carrier in our table, ahead of ours
   std::vector<Prefix> hiding_;           // and the outermost of those in earlier tables
   std::set<Prefix> behind_;

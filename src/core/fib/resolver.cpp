@@ -83,12 +83,18 @@ void Resolver::resolve(const OfferedHop& hop, Resolution& resolution) {
   if (gateway) note_cost(hop, *gateway);
 }
 
-// A next hop on one of our links costs nothing, whatever the metric of the link's subnet.
+// A next hop on one of our links costs nothing, whatever the metric of the link's subnet. An
+// adjacent router's loopback has a route of its own, and that has a cost.
 void Resolver::note_cost(const OfferedHop& hop, const Gateway& gateway) {
   const bool is_on_link = gateway.address == hop.address || gateway.address == hop.link_local;
-  const auto route = is_on_link ? std::nullopt : view_.route_to(hop.address, Defaults::used);
-  const NextHopCost cost = is_on_link ? NextHopCost{0, gateway.address, gateway.interface}
-                                      : NextHopCost{route ? route->metric : 0};
+  const auto route = gateway.address == hop.link_local
+                         ? std::nullopt
+                         : view_.route_to(hop.address, Defaults::used);
+  const bool has_cost = route && (!is_on_link || (route->prefix == Prefix::host(hop.address) &&
+                                                  !view_.is_in_own_subnet(hop.address)));
+  const std::uint32_t metric = has_cost ? route->metric : 0;
+  const NextHopCost cost =
+      is_on_link ? NextHopCost{metric, gateway.address, gateway.interface} : NextHopCost{metric};
   NextHopCosts& costs = *sources_.at(hop.source).costs;
   NextHopCost& known = costs.try_emplace({hop.address, hop.link_local}, cost).first->second;
   if (std::exchange(known, cost) != cost) changed_costs_.insert(hop.source);

@@ -63,7 +63,8 @@ FileDescriptor capture_signals() {
 Daemon::Daemon(const std::filesystem::path& config_path, std::shared_ptr<const Config> config,
                FileDescriptor signals)
     : router_{std::move(config), host_, secret_seed(), Clock::now()},
-      listeners_{loop_, [this](FileDescriptor socket) { host_.accepted(std::move(socket)); }},
+      listeners_{loop_, view_,
+                 [this](FileDescriptor socket) { host_.accepted(std::move(socket)); }},
       reloader_{loop_, config_path,
                 [this](Config loaded, bool force) { return apply(std::move(loaded), force); }},
       signals_{std::move(signals)},

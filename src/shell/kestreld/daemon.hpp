@@ -51,7 +51,12 @@ class Daemon {
   LinkLookup links_{view_};
   TcpHost host_{loop_, links_};
   Router router_;
-  KernelLink kernel_{loop_, router_, view_, links_, [this] { bfd_.configure_soon(); }};
+  KernelLink kernel_{loop_,
+                     router_,
+                     view_,
+                     links_,
+                     {.sessions_moved = [this] { bfd_.configure_soon(); },
+                      .addresses_changed = [this] { listeners_.follow_links(); }}};
   BfdLink bfd_{loop_, router_, links_};
   Discovery discovery_{loop_, router_, view_};
   rpki::RoaFeed roa_feed_{loop_, [this](auto roas) { router_.set_roas(std::move(roas)); }};

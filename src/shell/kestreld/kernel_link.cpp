@@ -31,12 +31,8 @@ void clean_kernel(const kernel::Ownership& ownership) {
 }
 
 KernelLink::KernelLink(EventLoop& loop, Router& router, NetworkView& view, LinkLookup& links,
-                       std::function<void()> sessions_moved)
-    : loop_{loop},
-      router_{router},
-      view_{view},
-      links_{links},
-      sessions_moved_{std::move(sessions_moved)} {
+                       Events events)
+    : loop_{loop}, router_{router}, view_{view}, links_{links}, events_{std::move(events)} {
   if (const std::optional<FibConfig>& fib = router.config().fib) {
     clean_kernel(ownership_.emplace(*fib));
     table_ = &router.use_kernel_table(view, *fib);
@@ -70,7 +66,11 @@ void KernelLink::configure(const Config& config) {
       writer_.get(),
       kernel::Watcher::Events{
           .carrier_lost = [this](unsigned interface) { carrier_lost(interface); },
-          .addresses_changed = [this] { renew_next_hops(); },
+          .addresses_changed =
+              [this] {
+                renew_next_hops();
+                events_.addresses_changed();
+              },
           .ways_changed = [this] { follow_sessions(); },
           .changed = [this] { host_changed(); },
           .address_removed = for_table(&KernelTable::address_removed),
@@ -134,7 +134,7 @@ void KernelLink::follow_sessions() {
 
 void KernelLink::note_move(Neighbor& neighbor, Connection& connection) {
   if (table_ != nullptr) table_->source_moved(neighbor.slot(), connection.link.direct_link);
-  sessions_moved_();
+  events_.sessions_moved();
   renew_next_hops(neighbor, connection);
 }
 

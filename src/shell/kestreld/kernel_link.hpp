@@ -13,10 +13,14 @@ namespace kestrel {
 // Joins a Router to Linux: lost carriers end sessions, and with [fib] its routes are installed.
 class KernelLink : private NeighborObserver {
  public:
+  struct Events {
+    std::function<void()> sessions_moved;
+    std::function<void()> addresses_changed;
+  };
+
   // With [fib], first removes whatever an earlier run left. Keeps `view` and each session's link
   // current.
-  KernelLink(EventLoop& loop, Router& router, NetworkView& view, LinkLookup& links,
-             std::function<void()> sessions_moved);
+  KernelLink(EventLoop& loop, Router& router, NetworkView& view, LinkLookup& links, Events events);
 
   // Starts watching if `config` needs it.
   void configure(const Config& config);
@@ -41,7 +45,7 @@ class KernelLink : private NeighborObserver {
   Router& router_;
   NetworkView& view_;
   LinkLookup& links_;
-  std::function<void()> sessions_moved_;
+  Events events_;
   KernelTable* table_ = nullptr;
   std::uint64_t roster_revision_ = 0;  // whose neighbors the table knows
   std::optional<kernel::Ownership> ownership_;

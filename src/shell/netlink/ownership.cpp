@@ -55,6 +55,10 @@ FileDescriptor try_lock(NexthopRange range) {
   return try_lock(fmt::format("kestrel-nexthops-{}", range.number));
 }
 
+FileDescriptor try_lock(const FibConfig& place) {
+  return try_lock(fmt::format("kestrel-fib-{}-{}", place.table, place.protocol));
+}
+
 // zebra gives every route one metric, and its discard routes no nexthop object.
 bool is_zebras(const OtherRoute& route, const FibConfig& config) {
   constexpr std::uint32_t zebras_metric = 20;
@@ -114,6 +118,9 @@ void remove(Netlink& netlink, FibConfig place, Leftovers& leftovers) {
     put_nexthop_removal(netlink, id);
     netlink.finish(0);
   };
+  // Groups first, since Linux waits for all processors when one loses a member.
+  std::ranges::stable_partition(
+      leftovers.nexthops, [](const NexthopMessage& each) { return !each.nexthop.members.empty(); });
   std::vector<NexthopId> small;
   for (const NexthopMessage& each : leftovers.nexthops) {
     const std::size_t count = leftovers.routes[each.id].count;
@@ -147,9 +154,7 @@ void require_privilege() {
 }  // namespace
 
 Ownership::Ownership(const FibConfig& config)
-    : config_{config},
-      range_{NexthopRange::usual_for(config)},
-      table_lock_{try_lock(fmt::format("kestrel-fib-{}-{}", config.table, config.protocol))} {
+    : config_{config}, range_{NexthopRange::usual_for(config)}, table_lock_{try_lock(config)} {
   if (!table_lock_) {
     throw std::runtime_error{fmt::format("another kestreld is using protocol {} in kernel table {}",
                                          config.protocol, config.table)};
@@ -188,17 +193,23 @@ std::vector<FibConfig> abandoned_places() {
     if (is_abandoned[range]) protocols[object.id] = object.protocol;
   });
   std::vector<FibConfig> places;
-  if (protocols.empty()) return places;
+  // Our dead ends have no object, but those of own prefixes have a metric that nobody else gives.
+  const auto is_left_over = [&](const OtherRoute& route, const FibConfig& place) {
+    if (route.nexthop == no_nexthop) {
+      return route.metric == unreachable_metric && !route.forwards &&
+             route.protocol > RTPROT_STATIC && try_lock(place);
+    }
+    const auto object = protocols.find(route.nexthop);
+    return object != protocols.end() && object->second == route.protocol &&
+           NexthopRange::of(route.nexthop) == NexthopRange::usual_for(place);
+  };
   for (const Family family : all_families) {
     netlink.dump_routes(family, [&](const nlmsghdr& message) {
       const std::optional<RouteMessage> read = read_route(message);
-      const auto object = read ? protocols.find(read->route.nexthop) : protocols.end();
-      if (object == protocols.end() || object->second != read->route.protocol) return;
-      const FibConfig place{.table = read->route.table, .protocol = object->second};
-      if (NexthopRange::of(object->first) == NexthopRange::usual_for(place) &&
-          std::ranges::count(places, place) == 0) {
+      if (!read) return;
+      const FibConfig place{.table = read->route.table, .protocol = read->route.protocol};
+      if (std::ranges::count(places, place) == 0 && is_left_over(read->route, place))
         places.push_back(place);
-      }
     });
   }
   return places;

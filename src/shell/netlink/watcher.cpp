@@ -101,8 +101,10 @@ void Watcher::filter_for(const NetworkView& view) {
 
 bool Watcher::has_carrier_now(unsigned interface) const {
   ethtool_value link{.cmd = ETHTOOL_GLINK};
+  // By its index, since a new link may have taken its name.
   ifreq request{};
-  view_.name_of(interface).copy(&request.ifr_name[0], IFNAMSIZ - 1);
+  request.ifr_ifindex = static_cast<int>(interface);
+  if (ioctl(netlink_.descriptor(), SIOCGIFNAME, &request) != 0) return false;
   request.ifr_data = reinterpret_cast<char*>(&link);
   return ioctl(netlink_.descriptor(), SIOCETHTOOL, &request) == 0 && link.data != 0;
 }

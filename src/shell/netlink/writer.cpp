@@ -21,6 +21,13 @@ bool has_object(const RouteRequest& route) {
   return route.via != no_nexthop && route.via != discard_nexthop && route.via != inline_nexthop;
 }
 
+// We know a gateway's link, and the kernel's own search would miss a device route of global scope.
+// But Linux 6.1 takes our word for an IPv6 one only if the longest match for it is on that link
+// too. Its own search keeps to the link, and so gets past a dead or a learned route.
+bool may_pass_a_search(const Gateway& gateway, int error) {
+  return error == EINVAL && gateway.address.family() == Family::ipv6;
+}
+
 std::uint8_t type_of(const RouteRequest& route) {
   if (route.via == no_nexthop) return route.yields ? RTN_THROW : RTN_UNREACHABLE;
   return route.via == discard_nexthop ? RTN_BLACKHOLE : RTN_UNICAST;
@@ -121,11 +128,16 @@ KernelOutcome Writer::apply(const KernelBatch& batch) {
       outcome.routes.push_back({index, ENETUNREACH});
       continue;
     }
-    put_route(wanted, batch.source[wanted.prefix.family()]);
+    put_route(wanted, batch.source[wanted.prefix.family()], RTNH_F_ONLINK);
     netlink_.finish(index);
   }
   for (const Refusal& refusal : netlink_.commit()) {
-    const bool removal = batch.routes.at(refusal.index).action == RouteRequest::Action::remove;
+    const RouteRequest& wanted = batch.routes.at(refusal.index);
+    if (wanted.via == inline_nexthop && may_pass_a_search(wanted.gateway, refusal.error)) {
+      put_route(wanted, batch.source[wanted.prefix.family()], 0);
+      if (send_one() == 0) continue;
+    }
+    const bool removal = wanted.action == RouteRequest::Action::remove;
     if (!removal || refusal.error != ESRCH) outcome.routes.push_back(refusal);
   }
   return outcome;
@@ -138,7 +150,7 @@ int Writer::apply(const NexthopRequest& wanted) {
   const auto is_ours = [&](NexthopId id) { return created_.contains(id); };
   switch (wanted.action) {
     case NexthopRequest::Action::set_gateway:
-      put_gateway(wanted, flags);
+      put_gateway(wanted, flags, RTNH_F_ONLINK);
       break;
     case NexthopRequest::Action::set_group:
       if (!std::ranges::all_of(wanted.ecmp_set, is_ours)) return ENETUNREACH;
@@ -152,12 +164,20 @@ int Writer::apply(const NexthopRequest& wanted) {
       put_nexthop_removal(netlink_, wanted.id);
       break;
   }
-  netlink_.finish(0);
-  const std::vector<Refusal> refusals = netlink_.commit();
-  const int error = refusals.empty() ? 0 : refusals.front().error;
+  int error = send_one();
+  if (may_pass_a_search(wanted.gateway, error)) {
+    put_gateway(wanted, flags, 0);
+    if (send_one() == 0) error = 0;
+  }
   if (wanted.action == NexthopRequest::Action::remove) return error == ENOENT ? 0 : error;
   if (error == 0) created_.insert(wanted.id);
   return error;
+}
+
+int Writer::send_one() {
+  netlink_.finish(0);
+  const std::vector<Refusal> refusals = netlink_.commit();
+  return refusals.empty() ? 0 : refusals.front().error;
 }
 
 // Asking is quick, whereas even a replacement that changes nothing may walk the table.
@@ -178,12 +198,12 @@ bool Writer::is_in_place(const NexthopRequest& wanted) {
   return is_same;
 }
 
-void Writer::put_gateway(const NexthopRequest& wanted, std::uint16_t flags) {
+void Writer::put_gateway(const NexthopRequest& wanted, std::uint16_t flags,
+                         unsigned gateway_flags) {
   auto& nexthop = netlink_.start<nhmsg>(RTM_NEWNEXTHOP, flags);
   nexthop.nh_family = socket_domain(wanted.gateway.address.family());
   nexthop.nh_protocol = config_.protocol;
-  // We know the link. The kernel's own search would miss a device route of global scope.
-  nexthop.nh_flags = RTNH_F_ONLINK;
+  nexthop.nh_flags = gateway_flags;
   netlink_.put_value(NHA_ID, wanted.id);
   netlink_.put_value(NHA_OIF, wanted.gateway.interface);
   netlink_.put(NHA_GATEWAY, wanted.gateway.address);
@@ -204,7 +224,8 @@ void Writer::put_group(const NexthopRequest& wanted, std::uint16_t flags) {
   netlink_.end_nest(settings);
 }
 
-void Writer::put_route(const RouteRequest& wanted, const std::optional<Address>& source) {
+void Writer::put_route(const RouteRequest& wanted, const std::optional<Address>& source,
+                       unsigned gateway_flags) {
   const bool unreachable = wanted.via == no_nexthop;
   FibConfig place = config_;
   place.metric = unreachable ? unreachable_metric : config_.metric_for(wanted.prefix.family());
@@ -216,7 +237,7 @@ void Writer::put_route(const RouteRequest& wanted, const std::optional<Address>&
   const std::uint16_t flags =
       wanted.action == RouteRequest::Action::add ? only_create : create_or_replace;
   const rtmsg route{.rtm_type = type_of(wanted),
-                    .rtm_flags = wanted.via == inline_nexthop ? RTNH_F_ONLINK : 0U};
+                    .rtm_flags = wanted.via == inline_nexthop ? gateway_flags : 0U};
   start_route(netlink_, RTM_NEWROUTE, flags, route, place, wanted.prefix);
   if (route.rtm_type != RTN_UNICAST) return;
   if (has_object(wanted)) {

@@ -27,9 +27,11 @@ class Writer {
  private:
   int apply(const NexthopRequest& wanted);
   bool is_in_place(const NexthopRequest& wanted);
-  void put_gateway(const NexthopRequest& wanted, std::uint16_t flags);
+  int send_one();  // the request that was just put. Returns its error
+  void put_gateway(const NexthopRequest& wanted, std::uint16_t flags, unsigned gateway_flags);
   void put_group(const NexthopRequest& wanted, std::uint16_t flags);
-  void put_route(const RouteRequest& wanted, const std::optional<Address>& source);
+  void put_route(const RouteRequest& wanted, const std::optional<Address>& source,
+                 unsigned gateway_flags);
 
   FibConfig config_;
   Netlink netlink_;

@@ -110,3 +110,14 @@ def test_a_router_preference_decides_among_routes_of_one_metric(network: Network
     wait_equal(lambda: interface_to(border.host, INSIDE6), "cable1")
     border.host.ip(f"route append fd00:aa::/64 via {cables[1].far.ipv6} pref high")
     border.wait_gateway(INSIDE6, cables[1].far.ipv6)
+
+
+def test_a_learned_route_over_another_link_costs_no_gateway(network: Network) -> None:
+    """Linux 6.1 refuses an `onlink` gateway whose longest match is on another link."""
+    border = Border(network)
+    Cable(1, border.host, network.host())
+    border.start()
+    border.first.announce("fd00:1::/80")
+    border.customer.wait_route("fd00:1::/80")
+    announce_via(border.second, PREFIX6, "fd00:1::9")
+    border.wait_gateway(INSIDE6, "fd00:1::9")

@@ -19,7 +19,7 @@ class DistantNeighbors : public testing::Test {
   }
 
   [[nodiscard]] OwnLinks::Overlap overlap(const char* text, const char* next_hop) const {
-    const OwnLinks links{view, {address("11.0.0.1"), address("12.0.0.1")}, {}, {}};
+    const OwnLinks links{view, {.known = {{address("11.0.0.1")}, {address("12.0.0.1")}}}, {}};
     const Prefix prefix = *Prefix::parse(text);
     return links.concern(prefix) ? links.overlap(prefix, Address::parse(next_hop)) : none;
   }

@@ -14,12 +14,12 @@ HostForwarding host_forwarding(const Router& router, const Prefix& prefix) {
     return prefix.contains(Prefix::host(own.local));
   });
   if (is_own_address) return {true, "this host has the address, and still takes its traffic"};
-  std::vector<Address> neighbors;
+  OwnLinks::Neighbors neighbors;
   for (const auto& neighbor : router.neighbors()) {
-    neighbors.push_back(neighbor->config().session.address);
+    neighbors.known.push_back({neighbor->config().session.address});
   }
   // Our unreachable route beats a covering one, but is never put on a connected link.
-  const bool has_route = OwnLinks{*host, neighbors, {}, *router.config().fib}.contain(prefix) ||
+  const bool has_route = OwnLinks{*host, neighbors, *router.config().fib}.contain(prefix) ||
                          std::ranges::any_of(host->routes(), [&](const OtherRoute& route) {
                            return prefix.contains(route.prefix) && host->is_live(route);
                          });
