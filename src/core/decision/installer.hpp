@@ -62,6 +62,7 @@ class Installer {
   void set_offer_in_form_of_rows(Slot slot, PrefixGroup rows, OfferId offer);
   void set_offer_in_rows(Slot slot, PrefixGroup group, OfferId offer);
   void set_listed_offer(Slot slot, PrefixGroup ids, OfferId offer);
+  bool try_set_own_twin(Whereabouts& some, OfferId offer);
   OfferId listed_form(Slot slot, Whereabouts& some, OfferId offer);
   void spill(Catalog& catalog, Whereabouts some, PrefixId row);
   void spill_alike(Catalog& catalog, const Whereabouts& alike, RowRef bundle, PrefixGroup rows);

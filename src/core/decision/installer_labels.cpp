@@ -68,9 +68,9 @@ void Installer::swap_offer(PrefixGroup alike, Column column, Offer::Words words)
 
 void Installer::name_offers(const Catalog& catalog) {
   std::map<PageId, PrefixMask> pages;
-  for (const Twin twin : catalog.twins) {
-    if (!twin.has_own_label) pages[page_of(twin.row)] |= bit(place_of(twin.row));
-  }
+  catalog.twins.for_each([&](Twin twin) {
+    if (!twin.has_other_tail) pages[page_of(twin.row)] |= bit(place_of(twin.row));
+  });
   std::vector<std::uint32_t> named = catalog.own_offer;
   Offer::name_after(catalog.id, named);
   for (const auto& [id, prefixes] : pages) {

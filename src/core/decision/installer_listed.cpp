@@ -3,6 +3,7 @@
 
 #include "core/decision/installer.hpp"
 #include "core/table/bundles.hpp"
+#include "core/table/catalog_loads.hpp"
 
 namespace kestrel {
 
@@ -11,7 +12,11 @@ std::expected<Catalog*, ShelvingFault> Installer::add_catalog(const CatalogBody&
   const auto added = shelve(table_, body, from, repeats);
   if (!added) return added;
   Catalog& catalog = **added;
-  for (const auto [entry, id] : repeats) {
+  const auto load = [&](PrefixIndex::Repeat repeat, unsigned step) {
+    start_loading_repeat(table_, repeat.id, step);
+  };
+  for_each_loaded<repeat_load_steps>(std::span{repeats}, load, [&](PrefixIndex::Repeat repeat) {
+    const auto [entry, id] = repeat;
     const Whereabouts first = whereabouts_of(table_, group_of(id));
     PrefixId row = first_of(first.rows);
     const Label label = table_.prefixes.label(catalog.place_of_entry(entry));
@@ -23,8 +28,11 @@ std::expected<Catalog*, ShelvingFault> Installer::add_catalog(const CatalogBody&
                (catalog.has_tails || table_.prefixes.label(id).empty())) {
       set_label(group_of(id), label);
     }
-    add_twin(table_, catalog, {row, entry, !is_same_label(label, table_.prefixes.label(row))});
-  }
+    const Label own = table_.prefixes.label(id);
+    const bool differs = !is_same_label(label, own);
+    add_twin(table_, catalog, {row, entry, differs && (catalog.has_tails || has_tail(own))});
+    if (differs) table_.twins.note_other_label(row);
+  });
   return added;
 }
 
@@ -80,6 +88,7 @@ void Installer::set_named_offer(Slot slot, Catalog& catalog, const EntrySet& ent
 
 void Installer::set_listed_offer(Slot slot, PrefixGroup ids, OfferId offer) {
   for_each_whereabouts(table_, ids, [&](Whereabouts& some) {
+    if (slot == local_slot && offer != OfferId::none && try_set_own_twin(some, offer)) return;
     const bool is_labelled = offer == OfferId::none || table_.offers[offer].is_labelled();
     const bool has_label = some.keep_alike_in(table_.prefixes.labels(some.rows.page).labelled());
     const bool fits = is_labelled || !has_label;
@@ -98,6 +107,30 @@ void Installer::set_listed_offer(Slot slot, PrefixGroup ids, OfferId offer) {
     }
     if (listed != OfferId::none && fits) table_.offers.release(listed);
   });
+}
+
+// Where other origins gave the prefix its label, our own route goes by the name of the catalog that
+// has it whole. It narrows the prefixes.
+bool Installer::try_set_own_twin(Whereabouts& some, OfferId offer) {
+  if (!some.keep_alike_in(table_.twins.with_several_labels(some.rows.page))) return false;
+  some.keep_alike_in(some.rows.prefixes & -some.rows.prefixes);
+  const PrefixId row = first_of(some.rows);
+  table_.offers[offer].spelled_out(table_.prefixes.label(row), whole_);
+  const Homes homes = table_.twins.homes_of(row);
+  const auto home = std::ranges::find_if(homes, [&](Home one) {
+    const Catalog& catalog = table_.catalogs[one.catalog];
+    if (catalog.own_offer.empty() || catalog.twins.find(one.entry).value().has_other_tail)
+      return false;
+    const Label label = table_.prefixes.label(catalog.place_of_entry(one.entry));
+    return std::ranges::equal(Offer{catalog.own_offer}.spelled_out(label, fitted_), whole_);
+  });
+  if (home == homes.end()) return false;
+  fitted_ = table_.catalogs[home->catalog].own_offer;
+  Offer::name_after(home->catalog, fitted_);
+  const OfferId named = table_.offers.intern(fitted_);
+  set_offer_in_form_of_rows(local_slot, some.rows, named);
+  if (named != OfferId::none) table_.offers.release(named);
+  return true;
 }
 
 // The offer as a catalog holds it, with a reference. A route bears a catalog's name if that
@@ -124,8 +157,9 @@ OfferId Installer::listed_form(Slot slot, Whereabouts& some, OfferId offer) {
   }
   const auto is_cut_for_it = [&](Home home) {
     const Catalog& catalog = table_.catalogs[home.catalog];
-    const Twin* twin = catalog.twin_at(home.entry);
-    return catalog.own_offer == fitted_ && (twin == nullptr || !twin->has_own_label);
+    return catalog.own_offer == fitted_ &&
+           is_same_label(table_.prefixes.label(catalog.place_of_entry(home.entry)),
+                         table_.prefixes.label(first_of(some.ids)));
   };
   if (const auto home = std::ranges::find_if(homes, is_cut_for_it); home != homes.end()) {
     Offer::name_after(home->catalog, fitted_);

@@ -2,6 +2,8 @@
 
 #include <array>
 
+#include "core/table/route_labels.hpp"
+
 namespace kestrel {
 
 void Assessor::begin(const ImportProfile& profile, const Attributes& received, PathFault fault,
@@ -42,15 +44,14 @@ void Assessor::for_each_class(PrefixGroup group, const Attributes& attributes,
 
 void Assessor::assess_by_class(PrefixGroup group, bool is_labelled) {
   if (is_labelled && reads_labels_) {
-    table_.prefixes.labels(group.page).for_each(group.prefixes, [&](PrefixMask part, Label label) {
-      assess_with({group.page, part}, label);
+    for_each_label(table_, catalog_, group, [&](PrefixMask part, Label label) {
+      assess_with({group.page, part}, label, catalog_ != no_catalog);
     });
     return;
   }
   for_each_class(group, *received_, [&](PrefixGroup part, PrefixClass prefix_class) {
     if (judged_class_ != prefix_class) judge(prefix_class);
     if (!is_labelled) {
-      is_for_own_label_ = false;
       assign_fitted(part, judged_);
       return;
     }
@@ -68,13 +69,14 @@ void Assessor::assess_by_class(PrefixGroup group, bool is_labelled) {
   });
 }
 
-void Assessor::assess_with(PrefixGroup group, Label label) {
+void Assessor::assess_with(PrefixGroup group, Label label, bool may_keep_name) {
   judged_class_.reset();
-  is_for_own_label_ = is_same_label(label, table_.prefixes.label(first_of(group)));
   whole_ = *received_;
   add_label_to(whole_, label);
   for_each_class(group, whole_, [&](PrefixGroup part, PrefixClass prefix_class) {
-    assign_fitted(part, policy_.judge(*profile_, whole_, fault_, prefix_class));
+    const Offer judged{policy_.judge(*profile_, whole_, fault_, prefix_class)};
+    if (!may_keep_name || !try_assign_named(part, judged, label))
+      assign_fitted(part, judged.words());
   });
 }
 
@@ -93,17 +95,19 @@ void Assessor::judge(PrefixClass prefix_class) {
   labelled_.clear();
 }
 
+// False if the policy has changed the label.
+bool Assessor::try_assign_named(PrefixGroup group, Offer offer, Label label) {
+  const Offer fitted{label.empty() ? offer.replace_lead(0, {}, true, fitted_)
+                                   : offer.fitted_to(label, fitted_)};
+  if (!fitted.is_labelled()) return false;
+  Offer::name_after(catalog_, fitted_);
+  assign(group, fitted_);
+  return true;
+}
+
 void Assessor::assign_fitted(PrefixGroup group, Offer::Words offer) {
   table_.prefixes.labels(group.page).for_each(group.prefixes, [&](PrefixMask part, Label label) {
-    const bool is_named = catalog_ != no_catalog && is_for_own_label_;
-    Offer::Words fitted = is_named && label.empty()
-                              ? Offer{offer}.replace_lead(0, {}, true, fitted_)
-                              : Offer{offer}.fitted_to(label, fitted_);
-    if (is_named && Offer{fitted}.is_labelled()) {
-      Offer::name_after(catalog_, fitted_);
-      fitted = fitted_;
-    }
-    assign({group.page, part}, fitted);
+    assign({group.page, part}, Offer{offer}.fitted_to(label, fitted_));
   });
 }
 

@@ -27,7 +27,7 @@ class Assessor {
     }
   }
   // These communities come before the route's.
-  void assess_with(PrefixGroup group, Label label);
+  void assess_with(PrefixGroup group, Label label, bool may_keep_name);
   // Starts loading what the policy will read about these prefixes.
   void prefetch(PrefixGroup group) {
     if (depends_on_prefix_) prefetch(*profile_, group);
@@ -40,6 +40,7 @@ class Assessor {
   template <typename Visit>
   void for_each_class(PrefixGroup group, const Attributes& attributes, const Visit& visit) const;
   void judge(PrefixClass prefix_class);
+  bool try_assign_named(PrefixGroup group, Offer offer, Label label);
   void assign_fitted(PrefixGroup group, Offer::Words offer);
   void assign(PrefixGroup group, Offer::Words offer);
 
@@ -51,7 +52,6 @@ class Assessor {
   PathFault fault_ = PathFault::none;
   OfferId current_ = OfferId::none;
   CatalogId catalog_ = no_catalog;
-  bool is_for_own_label_ = false;  // the route being fitted came with the label that the table has
   bool depends_on_prefix_ = false;
   bool reads_labels_ = false;
   std::optional<PrefixClass> judged_class_;  // what the two below are for

@@ -156,7 +156,7 @@ void CatalogImporter::store(const Change& change, EntrySet& entries) {
   installer_.set_named_offer(source_, catalog, entries, assignments_.offer_for(change.ticket));
 }
 
-// The route has the entry's label, and the table another.
+// The route has the entry's tail, and the table another.
 void CatalogImporter::assign_odd_twin(const Catalog& catalog, Twin twin, Ticket ticket) {
   if (ticket != Ticket::withdrawal) {
     const Label label = table_.prefixes.label(catalog.place_of_entry(twin.entry));
@@ -181,7 +181,7 @@ CatalogImporter::Outcome CatalogImporter::assess_each_entry(const Change& change
   };
   catalog.take_spilled(entries, assess, [&](Twin twin) {
     assessor_.assess_with(group_of(twin.row),
-                          table_.prefixes.label(catalog.place_of_entry(twin.entry)));
+                          table_.prefixes.label(catalog.place_of_entry(twin.entry)), false);
   });
   for_each_block(catalog, entries, assess);
   if (!assignments_.install(source_)) return table_is_full();

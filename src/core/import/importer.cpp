@@ -2,6 +2,8 @@
 
 #include <array>
 
+#include "core/table/route_labels.hpp"
+
 namespace kestrel {
 
 void Importer::add(const ImportProfile& profile, Update& update, Bytes body,
@@ -141,7 +143,7 @@ PrefixMask Importer::pick_by_attributes(const ImportProfile& profile, PrefixGrou
                                         OfferId offer, const AffectedRoutes& affected) {
   if (!affected.by_attributes) return 0;
   PrefixMask picked = 0;
-  table_.prefixes.labels(group.page).for_each(group.prefixes, [&](PrefixMask part, Label label) {
+  for_each_label(table_, table_.offers[offer].catalog(), group, [&](PrefixMask part, Label label) {
     table_.unpack_received(offer, received_, label);
     strip_foreign_parts(profile, received_);
     if (affected.by_attributes(received_)) picked |= part;

@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "core/import/import_policy.hpp"
+#include "core/table/route_labels.hpp"
 
 namespace kestrel {
 namespace {
@@ -226,7 +227,7 @@ std::vector<std::uint32_t> Originator::own_offer(const Prefix& prefix) const {
   if (offer == OfferId::none) return {};
   const Offer stored = table_.offers[offer];
   std::vector<std::uint32_t> whole;
-  stored.spelled_out(table_.prefixes.label(id), whole);
+  stored.spelled_out(label_of(table_, offer, id), whole);
   return whole;
 }
 

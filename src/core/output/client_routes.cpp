@@ -1,6 +1,7 @@
 #include "core/output/client_routes.hpp"
 
 #include "core/output/steering.hpp"
+#include "core/table/route_labels.hpp"
 
 namespace kestrel {
 
@@ -100,7 +101,7 @@ bool ClientRoutes::takes(const ExportProfile& profile, OfferId offer, unsigned p
   const PrefixIndex& prefixes = table_.prefixes;
   Label label;
   if (table_.offers[offer].is_labelled())
-    label = PageLabels::Cursor{prefixes.labels(group.page)}.narrow(group.prefixes);
+    label = narrow_to_label(table_, table_.offers[offer].catalog(), group);
   PrefixClass prefix_class{};
   if (profile.depends_on_prefix()) {
     table_.unpack(offer, unfiltered_, label);

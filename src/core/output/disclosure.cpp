@@ -3,22 +3,12 @@
 namespace kestrel {
 namespace {
 
-// An unreachable next hop is no verdict on the prefix.
-bool is_unwanted(Offer offer) {
-  return !offer.is_eligible() && offer.assessment().rejection != Rejection::unresolved_next_hop;
-}
-
-bool is_confined(Offer offer) {
-  const Reach reach = offer.assessment().reach;
-  return offer.is_eligible() && reach != Reach::customers && reach != Reach::everyone;
-}
-
 // False if there is none.
 bool are_all_unwanted(const Table& table, std::span<const std::uint32_t> offers) {
   bool has_any = false;
   for (const std::uint32_t id : offers) {
     if (OfferId{id} == OfferId::none) continue;
-    if (!is_unwanted(table.offers[OfferId{id}])) return false;
+    if (!is_unwanted(table.offers[OfferId{id}].assessment())) return false;
     has_any = true;
   }
   return has_any;
@@ -28,8 +18,10 @@ bool are_all_unwanted(const Table& table, std::span<const std::uint32_t> offers)
 
 SlotMask may_see_all_entries(const Table& table, const Recipients& bank, const Catalog& catalog,
                              Slot source, SlotMask recipients) {
+  if (!table.offers.has_restricted()) return recipients;
   const auto heed_marks = [&](OfferId id) {
-    if (id != OfferId::none && table.offers[id].source() == source && is_confined(table.offers[id]))
+    if (id != OfferId::none && table.offers[id].source() == source &&
+        is_confined(table.offers[id].assessment()))
       recipients &= bank.audience(table, id, catalog.family);
   };
   EntrySet rejected;
@@ -37,7 +29,7 @@ SlotMask may_see_all_entries(const Table& table, const Recipients& bank, const C
   for (const CatalogOffer& offer : catalog.offers) {
     if (offer.entries.empty()) continue;
     heed_marks(offer.id);
-    (is_unwanted(table.offers[offer.id]) ? rejected : wanted) |= offer.entries;
+    (is_unwanted(table.offers[offer.id].assessment()) ? rejected : wanted) |= offer.entries;
   }
   rejected -= wanted;
   if (!rejected.empty()) return 0;

@@ -4,6 +4,7 @@
 
 #include "core/decision/best_path.hpp"
 #include "core/table/bundles.hpp"
+#include "core/table/route_labels.hpp"
 
 namespace kestrel {
 namespace {
@@ -132,7 +133,7 @@ PrefixMask ExportRevision::changed_prefixes(const Table& table, PrefixGroup grou
     return changed_prefixes(table, group, offer, {});
   }
   PrefixMask changed = 0;
-  table.prefixes.labels(group.page).for_each(group.prefixes, [&](PrefixMask part, Label label) {
+  for_each_label(table, table.offers[offer].catalog(), group, [&](PrefixMask part, Label label) {
     changed |= changed_prefixes(table, {group.page, part}, offer, label);
   });
   return changed;

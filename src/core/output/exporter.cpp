@@ -344,6 +344,10 @@ bool Exporter::look_alike_outside(const RouteChange& change) {
                           table_.offers[change.after].attributes().path())) {
     return false;
   }
+  if (table_.offers[change.before].catalog() != table_.offers[change.after].catalog() &&
+      (table_.twins.with_several_labels(change.group.page) & change.group.prefixes) != 0) {
+    return false;
+  }
   const ExportProfile outside{.own_asn = table_.sources[local_slot].asn,
                               .relationship = Relationship::provider,
                               .next_hop = {.ipv4 = NextHop{}}};

@@ -2,6 +2,7 @@
 
 #include "core/output/exporter.hpp"
 #include "core/output/steering.hpp"
+#include "core/table/route_labels.hpp"
 
 namespace kestrel {
 
@@ -39,7 +40,7 @@ std::expected<const Attributes*, std::string_view> Exporter::preview(Slot slot, 
   if ((bank.audience(table_, offer, family) & mask_of(slot)) == 0) {
     return std::unexpected(bank.why_excluded(table_, offer, family, position_of(slot)));
   }
-  const Label label = table_.prefixes.label(id);
+  const Label label = label_of(table_, offer, id);
   if ((bank.on_tail(label) & mask_of(slot)) != 0 && table_.offers[offer].is_tailed()) {
     return std::unexpected("the neighbor's AS is in the path");
   }

@@ -126,7 +126,7 @@ void StaleRoutes::search(Table& table, Instant now, std::size_t rows_in_a_slice,
   searched_at_ = now;
   const auto search_page = [&](PageId id) {
     const RoutePage& page = table.page(id);
-    for (RowIndex row = 0; row < page.row_count(); ++row) {
+    for (const RowIndex row : SetBits{page.dirty_rows()}) {
       Instant earliest = never;
       for_each(page, row, [&](const Entry& entry) {
         const Instant deadline = entry.route.deadline;
@@ -138,7 +138,7 @@ void StaleRoutes::search(Table& table, Instant now, std::size_t rows_in_a_slice,
       found(id, row);
     }
   };
-  walk_.advance(table, search_page, rows_in_a_slice);
+  walk_.advance<PageWalk::Rows::dirty>(table, search_page, rows_in_a_slice);
 }
 
 void StaleRoutes::cancel_search() {

@@ -1,6 +1,7 @@
 #include "core/output/update_writer.hpp"
 
 #include "core/output/steering.hpp"
+#include "core/table/route_labels.hpp"
 
 #include <cstring>
 
@@ -104,7 +105,7 @@ void UpdateWriter::list_announced_rows() {
     sets_.back().nlri_end = announcing_.nlri.size();
   };
   if (is_labelled_) {
-    table_.prefixes.labels(group.page).for_each(group.prefixes, add_set);
+    for_each_label(table_, catalog_, group, add_set);
   } else {
     add_set(group.prefixes, {});
   }
@@ -254,7 +255,7 @@ void UpdateWriter::encode(SlotMask kind, Encoding& encoding, PrefixGroup& group)
     encoding.is_for_one_label = is_tailed_ || (is_labelled_ && profile.reads_labels());
   Label label;
   if (encoding.is_for_one_label) {
-    label = PageLabels::Cursor{table_.prefixes.labels(group.page)}.narrow(group.prefixes);
+    label = narrow_to_label(table_, catalog_, group);
   }
   PrefixClass prefix_class{};
   if (profile.depends_on_prefix()) {

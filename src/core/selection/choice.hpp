@@ -4,6 +4,7 @@
 
 #include "core/decision/best_path.hpp"
 #include "core/selection/route.hpp"
+#include "core/table/route_labels.hpp"
 #include "core/table/whereabouts.hpp"
 
 namespace kestrel {
@@ -123,10 +124,10 @@ class UniformChoice : public Choice {
  public:
   // After the import filter.
   void unpack(Route route, Attributes& attributes) const {
-    table().unpack(route.id(), attributes, label());
+    table().unpack(route.id(), attributes, label(route));
   }
   void unpack_received(Route route, Attributes& attributes) const {
-    table().unpack_received(route.id(), attributes, label());
+    table().unpack_received(route.id(), attributes, label(route));
   }
   // An offer with the effective attributes, which owes nothing to this table.
   void copy(Route route, Attributes& scratch, std::vector<std::uint32_t>& words) const {
@@ -139,7 +140,9 @@ class UniformChoice : public Choice {
 
   explicit UniformChoice(Choice choice) : Choice{std::move(choice)} {}
 
-  [[nodiscard]] Label label() const { return table().prefixes.label(first_of(group())); }
+  [[nodiscard]] Label label(Route route) const {
+    return label_of(table(), route.id(), first_of(group()));
+  }
 };
 
 }  // namespace kestrel

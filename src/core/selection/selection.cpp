@@ -21,6 +21,9 @@ std::optional<UniformChoice> Selection::find(const Prefix& prefix) const {
 }
 
 PrefixMask Selection::same_attributes_as_first(PrefixGroup group) const {
+  const PrefixMask varying = table_->twins.with_several_labels(group.page);
+  const PrefixMask first = group.prefixes & -group.prefixes;
+  group.prefixes &= (varying & first) != 0 ? first : ~varying;
   PageLabels::Cursor{prefixes().labels(group.page)}.narrow(group.prefixes);
   return group.prefixes;
 }

@@ -8,6 +8,7 @@
 
 #include "core/base/identity.hpp"
 #include "core/table/ids.hpp"
+#include "core/table/twin_list.hpp"
 #include "core/wire/catalog_body.hpp"
 
 namespace kestrel {
@@ -28,13 +29,6 @@ struct CatalogOffer {
 struct Bundle {
   StoredEntries entries;
   unsigned count = 0;  // zero while it is vacant
-};
-
-// An entry whose prefix is in another catalog too, or had its id before this one came.
-struct Twin {
-  PrefixId row = 0;  // where it is routed
-  Entry entry = 0;
-  bool has_own_label = false;  // the label there is another
 };
 
 // A neighbor's number for a catalog.
@@ -63,6 +57,7 @@ struct Catalog {
       : id{its_id},
         size{its_name.size},
         family{its_name.family},
+        twins{size},
         spilled{size},
         changed{size},
         name{its_name} {}
@@ -70,44 +65,18 @@ struct Catalog {
   [[nodiscard]] PrefixId place_of_entry(Entry entry) const {
     return prefix_id(pages[entry / block_size], entry % block_size);
   }
-  [[nodiscard]] std::ptrdiff_t twins_before(Entry entry) const {
-    // Without branches, which would be guessed wrong half the time.
-    std::size_t first = 0;
-    for (std::size_t count = twins.size(); count > 0; count /= 2) {
-      first += twins[first + count / 2].entry < entry ? count - count / 2 : 0;
-    }
-    return static_cast<std::ptrdiff_t>(first);
-  }
-  // Null unless it is one.
-  [[nodiscard]] const Twin* twin_at(Entry entry) const {
-    const auto found = twins.begin() + twins_before(entry);
-    return found != twins.end() && found->entry == entry ? &*found : nullptr;
-  }
-  [[nodiscard]] PrefixMask twins_in(unsigned block) const {
-    PrefixMask places = 0;
-    for (const Twin twin : std::span{twins}.subspan(twins_before(entry_at(block, 0)))) {
-      if (twin.entry / block_size != block) break;
-      places |= bit(twin.entry % block_size);
-    }
-    return places;
-  }
   // Takes the twins out of `entries`, and calls `visit(twin)` for each.
   template <typename Visit>
   void take_twins(EntrySet& entries, const Visit& visit) const {
-    if (entries.empty()) return;
-    for (const Twin twin : std::span{twins}.subspan(twins_before(entries.first()))) {
-      if (!entries.has(twin.entry)) continue;
-      visit(twin);
-      entries.remove(twin.entry);
-      if (entries.empty()) return;
-    }
+    twins.for_each_in(entries, visit);
+    entries -= twins.entries();
   }
   // Takes out all that are spilled, and calls `visit(rows)` with the places at which they are
-  // routed. For a twin with a label of its own it calls `visit_odd(twin)` instead.
+  // routed. For a twin with another tail it calls `visit_odd(twin)` instead.
   template <typename Visit, typename VisitOdd>
   void take_spilled(EntrySet& entries, const Visit& visit, const VisitOdd& visit_odd) const {
     take_twins(entries, [&](Twin twin) {
-      twin.has_own_label ? visit_odd(twin) : visit(group_of(twin.row));
+      twin.has_other_tail ? visit_odd(twin) : visit(group_of(twin.row));
     });
     if (!has_spilled_in_place) return;
     const EntrySet in_place{entries, spilled};
@@ -135,7 +104,7 @@ struct Catalog {
   bool has_spilled_in_place = false;
   bool has_tails = false;  // so the offers in its sets are tailed
   std::uint8_t idle_rounds = 0;
-  std::vector<Twin> twins;  // in the order of their entries
+  TwinList twins;
 
   StoredEntries spilled;
   StoredEntries changed;  // their offers have, and the decision is yet to follow

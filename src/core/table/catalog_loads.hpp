@@ -36,7 +36,7 @@ inline void load_lists(const Table& table, const Catalog& catalog, CatalogParts 
   };
   if (parts.offers) load(catalog.offers);
   if (parts.offers) catalog.changed.prefetch(blocks);
-  if (parts.twins) load(catalog.twins);
+  if (parts.twins) catalog.twins.prefetch_ranks(blocks);
   if (parts.bindings) load(catalog.bindings);
   if (parts.counts || parts.bundles) load(catalog.bundles);
   if (!parts.bundles) return;
@@ -67,6 +67,34 @@ inline void start_loading(const Table& table, CatalogId id, unsigned step, Catal
   for (const Bundle& bundle : catalog.bundles) bundle.entries.prefetch(blocks);
 }
 
+inline constexpr unsigned repeat_load_steps = 4;
+
+// For a prefix that another catalog has come to list. Becoming a twin reads its first catalog's
+// sets. One that is a twin already only gets another home.
+inline void start_loading_repeat(const Table& table, PrefixId id, unsigned step) {
+  const PageRole role = table.catalogs.role(page_of(id));
+  if (role.catalog == no_catalog) return;
+  const Catalog& catalog = table.catalogs[role.catalog];
+  const Entry entry = entry_at(role.block, place_of(id));
+  constexpr CatalogParts sets{.offers = true, .ranks = true, .bundles = true};
+  if (step == 0) {
+    load_fields(catalog, sets);
+    table.prefetch_page(id);
+    table.prefixes.prefetch_labels(page_of(id));
+  } else if (step == 1) {
+    catalog.twins.prefetch_ranks(bit(role.block));
+    catalog.spilled.prefetch(bit(role.block));
+    table.prefixes.labels(page_of(id)).prefetch();
+  } else if (!catalog.twins.entries().has(entry)) {
+    catalog.twins.prefetch_row(entry);
+    start_loading(table, role.catalog, step - 1, sets, bit(role.block));
+  } else if (step == 2) {
+    catalog.twins.prefetch_row(entry);
+  } else {
+    table.twins.prefetch_homes(catalog.twins.find(entry).value().row);
+  }
+}
+
 // For a walk in the order of the pages: call it on reaching each.
 inline void load_catalogs_ahead(const Table& table, PageId id, CatalogParts parts) {
   constexpr PageId lead = 3;
@@ -89,13 +117,13 @@ inline void load_rows(const Table& table, std::span<const PrefixId> places) {
 }
 
 // Calls `load(item, step)` for each step, and then `visit(items)`, for a few items at a time.
-template <typename Item, typename Load, typename Visit>
+template <unsigned steps = load_steps, typename Item, typename Load, typename Visit>
 void for_each_loaded_few(std::span<Item> items, const Load& load, const Visit& visit) {
   constexpr std::size_t together = 12;
   while (!items.empty()) {
     const std::span<Item> some = items.first(std::min(together, items.size()));
     items = items.subspan(some.size());
-    for (unsigned step = 0; step < load_steps; ++step) {
+    for (unsigned step = 0; step < steps; ++step) {
       for (Item& item : some) load(item, step);
     }
     visit(some);
@@ -103,10 +131,10 @@ void for_each_loaded_few(std::span<Item> items, const Load& load, const Visit& v
 }
 
 // The same with `visit(item)`.
-template <typename Item, typename Load, typename Visit>
+template <unsigned steps = load_steps, typename Item, typename Load, typename Visit>
 void for_each_loaded(std::span<Item> items, const Load& load, const Visit& visit) {
-  for_each_loaded_few(items, load,
-                      [&](std::span<Item> some) { std::ranges::for_each(some, visit); });
+  for_each_loaded_few<steps>(items, load,
+                             [&](std::span<Item> some) { std::ranges::for_each(some, visit); });
 }
 
 }  // namespace kestrel

@@ -15,6 +15,15 @@
 
 namespace kestrel {
 
+// An unreachable next hop is no verdict on the prefix.
+inline bool is_unwanted(Assessment of) {
+  return of.rejection != Rejection::none && of.rejection != Rejection::unresolved_next_hop;
+}
+inline bool is_confined(Assessment of) {
+  return of.rejection == Rejection::none && of.reach != Reach::customers &&
+         of.reach != Reach::everyone;
+}
+
 // Keeps one copy of each offer for as long as something refers to it. An id is the offer's position
 // in an arena, and offers never move.
 //
@@ -55,6 +64,8 @@ class OfferStore {
     if (id != OfferId::none) prefetch_bytes(record(id), 96);
   }
   [[nodiscard]] std::size_t size() const { return size_; }
+  // Whether any offer in use is unwanted or confined, and may be for a catalog's entry.
+  [[nodiscard]] bool has_restricted() const { return restricted_ != 0; }
   // Of the offers in use that are not tailed.
   [[nodiscard]] const OriginTally& origins() const { return origins_; }
   [[nodiscard]] std::size_t chunks_in_use() const { return chunks_.size() - vacant_chunks_.size(); }
@@ -109,11 +120,15 @@ class OfferStore {
     const Offer::Words path = offer.attributes().path();
     return path.empty() ? std::nullopt : std::optional{Asn{path.back()}};
   }
+  static bool is_restricted(Assessment of) {
+    return is_unwanted(of) || (is_confined(of) && of.reach != Reach::default_route_takers);
+  }
   static std::size_t bytes_for(Offer::Words words) {
     return (header_words + words.size()) * sizeof(std::uint32_t) + index_bytes;
   }
   void count_in(Offer offer) {
     ++size_;
+    if (is_restricted(offer.assessment())) ++restricted_;
     if (offer.source() >= bytes_by_source_.size()) bytes_by_source_.resize(offer.source() + 1);
     bytes_by_source_[offer.source()] += bytes_for(offer.words());
     bytes_ += bytes_for(offer.words());
@@ -121,6 +136,7 @@ class OfferStore {
   }
   void count_out(Offer offer) {
     --size_;
+    if (is_restricted(offer.assessment())) --restricted_;
     bytes_by_source_[offer.source()] -= bytes_for(offer.words());
     bytes_ -= bytes_for(offer.words());
     if (const auto origin = tallied_origin(offer)) origins_.remove(offer.source(), *origin);
@@ -150,6 +166,7 @@ class OfferStore {
   std::array<Erased, 32> erased_;
   std::size_t erased_count_ = 0;
   std::size_t size_ = 0;
+  std::size_t restricted_ = 0;
   std::size_t bytes_ = 0;
   std::vector<std::size_t> bytes_by_source_;
   std::size_t most_bytes_ = std::numeric_limits<std::size_t>::max();

@@ -61,9 +61,10 @@ void PageLabels::add(PrefixMask prefixes, Label label) {
   put(label, &bytes_[last_start_ + 1]);
 }
 
-void PageLabels::reserve(std::size_t added) {
+void PageLabels::reserve(std::size_t added, std::size_t spare) {
   if (size_ + added <= capacity_) return;
-  capacity_ = static_cast<std::uint16_t>((size_ + added + 23) / 16 * 16 - 8);  // as malloc rounds
+  capacity_ =
+      static_cast<std::uint16_t>((size_ + added + spare + 23) / 16 * 16 - 8);  // as malloc rounds
   auto larger = std::make_unique_for_overwrite<std::uint8_t[]>(capacity_);
   std::copy_n(bytes_.get(), size_, larger.get());
   bytes_ = PageBytes{std::move(larger)};

@@ -79,8 +79,9 @@ class PageLabels {
 
   // The prefixes must have no label yet, and this one must not be empty.
   void add(PrefixMask prefixes, Label label);
-  // Makes room for labels of this size, as a catalog's block lists them.
-  void reserve(std::size_t added);
+  // Makes room for labels of this size, as a catalog's block lists them. If it has to grow, it
+  // takes the `spare` bytes too.
+  void reserve(std::size_t added, std::size_t spare = 0);
   void remove(PrefixMask prefixes);
   // Moves these prefixes' labels to room of its own, and drops the others.
   void keep(PrefixMask prefixes) { rebuild(labelled_ & prefixes, 0, {}); }

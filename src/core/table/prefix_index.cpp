@@ -13,6 +13,8 @@ using namespace prefix_keys;
 
 // The last narrow key is read as a whole word too.
 constexpr std::size_t key_overread = 4;
+// A page of copies gets its labels one by one, and they would all be moved for each.
+constexpr std::size_t labels_in_a_step = 8;
 
 WideKey key_of(const Prefix& prefix) {
   WideKey key{static_cast<std::uint8_t>(prefix.length())};
@@ -310,7 +312,10 @@ PageId PrefixIndex::add_page_of_copies(PrefixId like) {
 void PrefixIndex::copy(PrefixId id, PrefixId place) {
   const Page& page = pages_[page_of(place)];
   store(key(id), page.cell_size, &page.keys[std::size_t{place_of(place)} * page.cell_size]);
-  if (const Label its = label(id); !its.empty()) add_label(group_of(place), its);
+  const Label its = label(id);
+  if (its.empty()) return;
+  labels_[page_of(place)].reserve(1 + its.size(), labels_in_a_step * its.size());
+  add_label(group_of(place), its);
 }
 
 void PrefixIndex::unpin(std::span<const PageId> pages) {

@@ -1,7 +1,8 @@
 #include "core/table/shelving.hpp"
 
+#include <boost/sort/pdqsort/pdqsort.hpp>
+
 #include "core/table/bundles.hpp"
-#include "core/table/catalog_loads.hpp"
 #include "core/table/tails.hpp"
 #include "core/table/whereabouts.hpp"
 
@@ -10,22 +11,7 @@ namespace {
 
 // A twin's homes are searched one by one, so one neighbor must not be able to add many.
 constexpr std::ptrdiff_t most_homes_from_a_source = 64;
-
-// Starts loading what becoming a twin reads. Each load needs the one before it.
-void prefetch_first_homes(const Table& table, std::span<const PrefixIndex::Repeat> repeats) {
-  for (unsigned step = 0; step < load_steps; ++step) {
-    for (const auto [entry, id] : repeats) {
-      const PageRole role = table.catalogs.role(page_of(id));
-      if (role.catalog == no_catalog) continue;
-      start_loading(table, role.catalog, step,
-                    {.offers = true, .ranks = true, .twins = true, .bundles = true},
-                    bit(role.block));
-      if (step == 0) table.prefetch_page(id);
-      step == 0 ? table.prefixes.prefetch_labels(page_of(id))
-                : table.prefixes.labels(page_of(id)).prefetch();
-    }
-  }
-}
+static_assert(most_homes_from_a_source <= Twins::countless);
 
 // A body that breaks a rule is an error, even if it would be refused too.
 std::optional<ShelvingFault> check(const Table& table, const Catalog& catalog,
@@ -39,13 +25,14 @@ std::optional<ShelvingFault> check(const Table& table, const Catalog& catalog,
     if (table.catalogs.role(page_of(id)).catalog == catalog.id)
       return ShelvingFault::repeats_a_prefix;
     ids.push_back(id);
+    if (table.twins.most_homes() < most_homes_from_a_source) continue;
     const auto is_from_the_source = [&](Home home) {
       return table.catalogs[home.catalog].fetched_from == catalog.fetched_from;
     };
     const Homes homes = table.twins.homes_of(first_of(whereabouts_of(table, group_of(id)).rows));
     is_unwelcome |= std::ranges::count_if(homes, is_from_the_source) >= most_homes_from_a_source;
   }
-  std::ranges::sort(ids);
+  boost::sort::pdqsort_branchless(ids.begin(), ids.end());
   if (std::ranges::adjacent_find(ids) != ids.end()) return ShelvingFault::repeats_a_prefix;
   return is_unwelcome ? std::optional{ShelvingFault::unwelcome} : std::nullopt;
 }
@@ -54,11 +41,13 @@ std::optional<ShelvingFault> check(const Table& table, const Catalog& catalog,
 void leave_annex(Table& table, PrefixId row) {
   const PrefixId id = table.twins.id_at(row);
   table.move_row(row, id);
+  const bool has_several_labels =
+      (table.twins.with_several_labels(page_of(row)) & bit(place_of(row))) != 0;
   for (const Home home : table.twins.homes_of(row)) {
-    Catalog& other = table.catalogs[home.catalog];
-    other.twins[other.twins_before(home.entry)].row = id;
+    table.catalogs[home.catalog].twins.move(home.entry, id);
     table.twins.remove_home(row, home.catalog);
     table.twins.add_home(id, home);
+    if (has_several_labels) table.twins.note_other_label(id);
   }
   if (table.twins.leave_annex(table.prefixes, row)) table.vacate_page(page_of(row));
 }
@@ -88,19 +77,17 @@ std::expected<Catalog*, ShelvingFault> shelve(Table& table, const CatalogBody& b
   }
   add_bundle_page(table, catalog);
   table.add_pages();
-  prefetch_first_homes(table, repeats);
   if (const auto fault = check(table, catalog, body, repeats)) {
     for (const PageId page : unshelve(table, catalog)) {
       table.prefixes.release({page, ~PrefixMask{0}});  // nothing refers to them yet
     }
     return std::unexpected(*fault);
   }
-  catalog.twins.reserve(repeats.size());
   return &catalog;
 }
 
 void add_twin(Table& table, Catalog& catalog, Twin twin) {
-  catalog.twins.insert(catalog.twins.begin() + catalog.twins_before(twin.entry), twin);
+  catalog.twins.add(twin);
   catalog.spilled.add(twin.entry);
   table.twins.add_home(twin.row, {catalog.id, twin.entry});
 }
@@ -124,13 +111,13 @@ bool is_unused(const Table& table, const Catalog& catalog) {
 
 std::vector<PageId> unshelve(Table& table, Catalog& catalog) {
   assert(catalog.offers.empty() && catalog.bundles.empty() && !catalog.is_changed);
-  for (const Twin twin : catalog.twins) {
+  catalog.twins.for_each([&](Twin twin) {
     table.twins.remove_home(twin.row, catalog.id);
     if (table.page(page_of(twin.row)).use() == PageUse::annex &&
         table.catalogs.role(page_of(table.twins.id_at(twin.row))).catalog == catalog.id) {
       leave_annex(table, twin.row);
     }
-  }
+  });
   std::vector<PageId> pages = std::move(catalog.pages);
   for (const PageId page : pages) {
     table.count_listed(-std::ptrdiff_t{count_bits(table.prefixes.used(page))});

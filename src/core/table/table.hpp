@@ -243,14 +243,20 @@ class PageWalk {
   PageWalk() = default;
   explicit PageWalk(PageId first) : next_{first} {}
 
+  enum class Rows : std::uint8_t { all, dirty };  // those that a visit reads
+
   // Returns true once every page has been visited, and then starts over.
-  template <typename Visit>
+  template <Rows read = Rows::all, typename Visit>
   bool advance(const Table& table, const Visit& visit, std::size_t rows_in_a_slice = 8192) {
     const effort::Meter meter;
     for (std::size_t rows = 0; next_ < table.page_count(); ++next_) {
       if (std::max(rows, meter.rows()) >= rows_in_a_slice) return false;
-      if (next_ + lead < table.page_count()) table.page(next_ + lead).prefetch_rows();
-      rows += 1 + table.page(next_).row_count();
+      if (next_ + lead < table.page_count()) {
+        const RoutePage& ahead = table.page(next_ + lead);
+        read == Rows::all ? ahead.prefetch_rows() : ahead.prefetch_rows(ahead.dirty_rows());
+      }
+      const RoutePage& page = table.page(next_);
+      rows += 1 + (read == Rows::all ? page.row_count() : count_bits(page.dirty_rows()));
       visit(next_);
     }
     next_ = 0;

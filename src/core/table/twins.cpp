@@ -12,53 +12,62 @@ Homes Twins::homes_of(PrefixId row) const {
   Homes homes;
   const Page* page = find(page_of(row));
   if (page == nullptr) return homes;
-  for (const Home home : page->at[place_of(row)].homes) {
+  const Place& place = page->at[place_of(row)];
+  for (const Home home : place.homes) {
     if (home.catalog != no_catalog) homes.push_back(home);
   }
-  if (homes.size() < 2 || further_homes_.empty()) return homes;
-  if (const auto further = further_homes_.find(row); further != further_homes_.end()) {
-    homes.insert(homes.end(), further->second.begin(), further->second.end());
+  for (std::uint32_t link = place.further; link != 0; link = further_[link].next) {
+    homes.push_back(further_[link].home);
   }
   return homes;
 }
 
-void Twins::store(PrefixId row, const Homes& homes) {
-  Page& page = grow_to(page_of(row));
-  std::array<Home, 2>& first = page.at[place_of(row)].homes = {};
-  std::copy_n(homes.begin(), std::min(homes.size(), first.size()), first.begin());
-  if (homes.size() > first.size()) {
-    further_homes_[row].assign(homes.begin() + std::ssize(first), homes.end());
-  } else if (!further_homes_.empty()) {
-    further_homes_.erase(row);
-  }
-  page.places = (page.places & ~bit(place_of(row))) | (homes.empty() ? 0 : bit(place_of(row)));
-  if ((page.places | page.annexed) == 0) pages_[page_of(row)].reset();
-}
-
 std::optional<Entry> Twins::leave_by(PrefixId row, CatalogId catalog) {
   if (find(page_of(row)) == nullptr) return std::nullopt;
-  std::array<Home, 2>& first = pages_[page_of(row)]->at[place_of(row)].homes;
-  if (first[1].catalog == catalog) std::swap(first[0], first[1]);
-  if (first[0].catalog == catalog) return first[0].entry;
-  Homes homes = homes_of(row);
-  const auto found = std::ranges::find(homes, catalog, &Home::catalog);
-  if (found == homes.end()) return std::nullopt;
-  std::swap(homes.front(), *found);
-  store(row, homes);
-  return homes.front().entry;
+  Place& place = pages_[page_of(row)]->at[place_of(row)];
+  auto& [first, second] = place.homes;
+  if (second.catalog == catalog) std::swap(first, second);
+  for (std::uint32_t link = place.further; first.catalog != catalog; link = further_[link].next) {
+    if (link == 0) return std::nullopt;
+    if (further_[link].home.catalog == catalog) std::swap(first, further_[link].home);
+  }
+  return first.entry;
 }
 
 void Twins::add_home(PrefixId row, Home home) {
-  Homes homes = homes_of(row);
-  homes.push_back(home);
-  store(row, homes);
+  Page& page = grow_to(page_of(row));
+  page.places |= bit(place_of(row));
+  Place& place = page.at[place_of(row)];
+  if (place.homes_added < countless) ++place.homes_added;
+  most_homes_ = std::max<unsigned>(most_homes_, place.homes_added);
+  if (auto& [first, second] = place.homes; second.catalog == no_catalog) {
+    (first.catalog == no_catalog ? first : second) = home;
+    return;
+  }
+  if (vacant_ == 0) {
+    vacant_ = static_cast<std::uint32_t>(further_.size());
+    further_.emplace_back();
+  }
+  const std::uint32_t link = std::exchange(vacant_, further_[vacant_].next);
+  further_[link] = {home, std::exchange(place.further, link)};
 }
 
 bool Twins::remove_home(PrefixId row, CatalogId catalog) {
-  Homes homes = homes_of(row);
-  homes.erase(std::ranges::find(homes, catalog, &Home::catalog));
-  store(row, homes);
-  return !homes.empty();
+  leave_by(row, catalog);
+  Page& page = *pages_[page_of(row)];
+  Place& place = page.at[place_of(row)];
+  auto& [first, second] = place.homes;
+  first = std::exchange(second, {});
+  if (const std::uint32_t link = place.further; link != 0) {
+    second = further_[link].home;
+    place.further = std::exchange(further_[link].next, std::exchange(vacant_, link));
+  }
+  if (first.catalog != no_catalog) return true;
+  place.homes_added = 0;
+  page.places &= ~bit(place_of(row));
+  page.with_several_labels &= page.places;
+  if ((page.places | page.annexed) == 0) pages_[page_of(row)].reset();
+  return false;
 }
 
 PrefixId Twins::annex(PrefixIndex& prefixes, PrefixId id) {

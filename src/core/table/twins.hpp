@@ -2,7 +2,7 @@
 
 #include <array>
 #include <boost/container/small_vector.hpp>
-#include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
 #include <memory>
 #include <vector>
 
@@ -16,7 +16,7 @@ struct Home {
   CatalogId catalog = no_catalog;
   Entry entry = 0;
 };
-using Homes = boost::container::small_vector<Home, 4>;
+using Homes = boost::container::small_vector<Home, 8>;
 
 // The way back from a twin's row to the catalogs that list it.
 //
@@ -29,6 +29,14 @@ class Twins {
   [[nodiscard]] PrefixMask in_page(PageId page) const {
     const Page* found = find(page);
     return found == nullptr ? 0 : found->places;
+  }
+  // Those of them whose catalogs may differ in their labels.
+  [[nodiscard]] PrefixMask with_several_labels(PageId page) const {
+    const Page* found = find(page);
+    return found == nullptr ? 0 : found->with_several_labels;
+  }
+  void note_other_label(PrefixId row) {
+    pages_[page_of(row)]->with_several_labels |= bit(place_of(row));
   }
   // The one by which its route last left comes first.
   [[nodiscard]] Homes homes_of(PrefixId row) const;
@@ -45,6 +53,14 @@ class Twins {
     if (const Page* page = find(page_of(row)))
       prefetch_bytes(&page->at[place_of(row)], sizeof(Place));
   }
+  // The same for adding a home.
+  void prefetch_homes(PrefixId row) const {
+    prefetch(row);
+    if (const Page* page = find(page_of(row))) prefetch_line(page);
+  }
+  // No twin has more, unless this is `countless`.
+  [[nodiscard]] unsigned most_homes() const { return most_homes_; }
+  static constexpr unsigned countless = 127;
   void prefetch_page(PageId id) const {
     if (const Page* page = find(id)) prefetch_bytes(page, sizeof(Page));
   }
@@ -62,22 +78,31 @@ class Twins {
   // Observers read the id when a route changes, and output reads the homes just after.
   struct Place {
     std::array<Home, 2> homes;
-    PrefixId id = 0;
+    PrefixId id : PrefixIndex::id_bits = 0;
+    unsigned homes_added : 7 = 0;
+    std::uint32_t further = 0;  // the first of its other homes
+  };
+  // A link of a list, so that adding a home reads none of the others.
+  struct FurtherHome {
+    Home home;
+    std::uint32_t next = 0;
   };
   struct Page {
     PrefixMask places = 0;
     PrefixMask annexed = 0;
-    std::array<Place, page_size> at;
+    PrefixMask with_several_labels = 0;
+    alignas(sizeof(Place)) std::array<Place, page_size> at;
   };
 
   [[nodiscard]] const Page* find(PageId page) const {
     return page < pages_.size() ? pages_[page].get() : nullptr;
   }
   Page& grow_to(PageId page);
-  void store(PrefixId row, const Homes& homes);
 
   ZeroedArray<std::unique_ptr<Page>> pages_;
-  boost::unordered_flat_map<PrefixId, std::vector<Home>> further_homes_;
+  std::deque<FurtherHome> further_{1};  // zero ends a list
+  std::uint32_t vacant_ = 0;            // the list of those
+  unsigned most_homes_ = 0;
   std::vector<PageId> open_annexes_;  // those with room
 };
 

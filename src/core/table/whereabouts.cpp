@@ -13,9 +13,10 @@ Whereabouts whereabouts_of(const Table& table, PrefixGroup among) {
   if (!some.keep_alike_in(catalog.spilled.in_block(role.block))) {
     some.catalog = role.catalog;
     some.block = role.block;
-  } else if (some.keep_alike_in(catalog.twins_in(role.block))) {
+  } else if (some.keep_alike_in(catalog.twins.entries().in_block(role.block))) {
     some.ids = group_of(first_of(among));
-    some.rows = group_of(catalog.twin_at(entry_at(role.block, lowest_bit(among.prefixes)))->row);
+    some.rows =
+        group_of(catalog.twins.find(entry_at(role.block, lowest_bit(among.prefixes))).value().row);
   }
   return some;
 }
