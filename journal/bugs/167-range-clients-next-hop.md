@@ -7,11 +7,16 @@ was rejected: "the next hop is not an address of the client's AS". With both lis
 
 **Cause.** The addresses of an AS were pooled when the configuration was read, and callers are not known then.
 
-**Fix.** The roster adds the callers to their AS's pool: when one is admitted or forgotten, and on a reload, which `plan` shares.
+**Fix.** The roster adds the callers to their AS's pool: when one has its first session or is forgotten, and on a reload, which `plan` shares.
 Routes are then judged again, so the order of the calls does not matter. This covers a listed client that names a caller, and
 a member with a range in each family. The range itself is not pooled, since it may cover hosts that are no clients. Nor are
 unnumbered clients, whose link-local addresses mean nothing on another link.
 
 **Test.** `tests/system/connectors/test_range_clients_next_hop.py`, and `RangeOfClients` in `tests/unit/router/range_test.cpp`.
+
+**Broken by the first attempt.** A model testing sessions and limits found that a caller counted before its OPEN had been
+checked, so a router of another AS became a valid next hop. And each caller was pooled by itself: 2,400 in one AS cost 50 s of
+processor time to admit, and 15 s in one turn to forget, which ended another session. An AS now gathers its changes for a
+millisecond for each client that it has. `test_refused_caller_is_a_next_hop.py` and `test_range_of_clients_stalls.py` show these.
 
 **Cost.** A new caller makes the server judge its AS's routes again.

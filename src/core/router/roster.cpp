@@ -14,6 +14,8 @@ namespace {
 // Longer than any back-off, so that a caller cannot shed one, and a flapping one keeps its counts.
 constexpr Duration longest_absence = Seconds{120};
 constexpr Duration expiry_interval = Seconds{10};
+// Each client of an AS takes up all its addresses, so a large one gathers its changes.
+constexpr Duration pooling_interval_per_client = Milliseconds{1};
 
 // The narrowest that covers the address, unless a neighbor is configured at that very address.
 const NeighborConfig* range_for(const Config& config, const Address& address) {
@@ -36,36 +38,20 @@ bool is_client(const NeighborConfig& neighbor) {
   return neighbor.session.relationship == Relationship::route_server_client;
 }
 
-// RFC 7948 §4.8: what the configuration allows the clients in that AS, and those that have called.
-std::vector<Address> next_hops_in(Asn asn, const Config& config, auto&& neighbors) {
-  const auto is_in_as = [&](const NeighborConfig& one) {
-    return is_client(one) && one.session.asn == asn;
-  };
-  std::vector<Address> hops;
-  for (const NeighborConfig& neighbor : neighbors) {
-    if (neighbor.range && is_in_as(neighbor)) hops.push_back(neighbor.session.address);
-  }
-  std::ranges::sort(hops);
-  if (const auto entry = std::ranges::find_if(config.neighbors, is_in_as);
-      entry != config.neighbors.end()) {
-    hops.insert(hops.end(), entry->next_hops.begin(), entry->next_hops.end());
-  }
-  return hops;
+// A caller counts once it has had a session, which shows that it is in the range's AS.
+bool is_client_from_range(const Neighbor& neighbor) {
+  return neighbor.config().range && is_client(neighbor.config()) && neighbor.history().last_up;
 }
 
-// Call when a neighbor from that range has come or gone.
-void pool_next_hops(const NeighborConfig& range, const Config& config,
-                    const Roster::Neighbors& neighbors, Instant now) {
-  if (!is_client(range)) return;
-  const auto hops =
-      next_hops_in(range.session.asn, config, neighbors | std::views::transform(&Neighbor::config));
-  for (const auto& neighbor : neighbors) {
-    if (!is_client(neighbor->config()) || neighbor->config().session.asn != range.session.asn)
-      continue;
-    NeighborConfig pooled = neighbor->config();
-    pooled.next_hops = hops;
-    neighbor->reconfigure(std::move(pooled), now);
-  }
+// RFC 7948 §4.8: what the configuration allows the clients in that AS, and those that have called.
+std::vector<Address> next_hops_in(Asn asn, const Config& config, std::vector<Address> callers) {
+  std::ranges::sort(callers);
+  const auto entry = std::ranges::find_if(config.neighbors, [&](const NeighborConfig& one) {
+    return is_client(one) && one.session.asn == asn;
+  });
+  if (entry != config.neighbors.end())
+    callers.insert(callers.end(), entry->next_hops.begin(), entry->next_hops.end());
+  return callers;
 }
 
 // By a command or by a limit. That would be forgotten with the neighbor.
@@ -131,6 +117,7 @@ std::vector<NeighborConfig> Roster::wanted_under(const Config& config) const {
 void Roster::add_callers(const Config& config, std::vector<NeighborConfig>& wanted) const {
   std::map<Prefix, std::size_t> counts;
   std::set<Address> taken;
+  std::map<Asn, std::vector<Address>> hops;
   for (const Claim claim :
        {Claim::held_back, Claim::has_session, Claim::held_back_outside, Claim::has_called}) {
     for (const auto& neighbor : neighbors_) {
@@ -140,12 +127,17 @@ void Roster::add_callers(const Config& config, std::vector<NeighborConfig>& want
       if (range == nullptr || !range->enabled) continue;
       if (range->session.asn != neighbor->config().session.asn || !taken.insert(address).second)
         continue;
-      if (++counts[*range->range] <= range->most_in_range)
-        wanted.push_back(member_of(*range, address));
+      if (++counts[*range->range] > range->most_in_range) continue;
+      wanted.push_back(member_of(*range, address));
+      if (is_client(*range) && neighbor->history().last_up)
+        hops[range->session.asn].push_back(address);
     }
   }
-  for (NeighborConfig& client : wanted | std::views::filter(is_client))
-    client.next_hops = next_hops_in(client.session.asn, config, wanted);
+  for (auto& [asn, callers] : hops) callers = next_hops_in(asn, config, std::move(callers));
+  for (NeighborConfig& client : wanted | std::views::filter(is_client)) {
+    if (const auto pool = hops.find(client.session.asn); pool != hops.end())
+      client.next_hops = pool->second;
+  }
 }
 
 std::vector<Neighbor*> Roster::predecessors(const std::vector<NeighborConfig>& wanted) const {
@@ -191,7 +183,6 @@ std::expected<void, std::string> Roster::admit(const Link& caller, Instant now) 
   neighbors_.back()->session().resume(back_off);
   back_offs_.erase(address);
   next_expiry_ = std::min(next_expiry_, now + expiry_interval);
-  pool_next_hops(*range, *parts_.settings.config, neighbors_, now);
   note_change();
   return {};
 }
@@ -218,7 +209,37 @@ bool Roster::sighted(const std::string& interface, const Address& address, Insta
 }
 
 Instant Roster::run_timers(Instant now) {
-  if (now < next_expiry_) return next_expiry_;
+  if (now >= next_expiry_) forget_absent(now);
+  if (now >= next_pooling_) {
+    for (const Asn asn : std::exchange(unpooled_, {})) pool_next_hops(asn, now);
+  }
+  return std::min(next_expiry_, unpooled_.empty() ? never : next_pooling_);
+}
+
+void Roster::neighbor_up(const Neighbor& neighbor) {
+  if (is_client_from_range(neighbor) && neighbor.history().established_count == 1)
+    unpooled_.insert(neighbor.config().session.asn);
+}
+
+void Roster::pool_next_hops(Asn asn, Instant now) {
+  auto clients = neighbors_ | std::views::filter([&](const auto& neighbor) {
+                   return is_client(neighbor->config()) && neighbor->config().session.asn == asn;
+                 });
+  std::vector<Address> hops;
+  for (const auto& client : clients) {
+    if (is_client_from_range(*client)) hops.push_back(client->config().session.address);
+  }
+  hops = next_hops_in(asn, *parts_.settings.config, std::move(hops));
+  for (const auto& client : clients) {
+    next_pooling_ = std::max(next_pooling_, now) + pooling_interval_per_client;
+    if (client->config().next_hops == hops) continue;
+    NeighborConfig pooled = client->config();
+    pooled.next_hops = hops;
+    client->reconfigure(std::move(pooled), now);
+  }
+}
+
+void Roster::forget_absent(Instant now) {
   next_expiry_ = never;
   for (std::size_t i = neighbors_.size(); i-- > 0;) {
     Neighbor& neighbor = *neighbors_[i];
@@ -228,7 +249,6 @@ Instant Roster::run_timers(Instant now) {
       next_expiry_ = now + expiry_interval;
     }
   }
-  return next_expiry_;
 }
 
 void Roster::shut_down(const Notification& reason, Instant now) {
@@ -290,10 +310,9 @@ void Roster::dismiss(Neighbor& neighbor, Instant now) {
 }
 
 void Roster::remove(Neighbor& neighbor, Instant now) {
-  const NeighborConfig gone = neighbor.config();
+  if (is_client_from_range(neighbor)) unpooled_.insert(neighbor.config().session.asn);
   dismiss(neighbor, now);
   neighbors_.erase(std::ranges::find(neighbors_, &neighbor, &std::unique_ptr<Neighbor>::get));
-  pool_next_hops(gone, *parts_.settings.config, neighbors_, now);
   note_change();
 }
 

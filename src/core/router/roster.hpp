@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "core/router/neighbor.hpp"
@@ -10,11 +11,13 @@ namespace kestrel {
 
 // A router's neighbors: those that the configuration names, and those that have called from one
 // of its ranges. A neighbor that is named by its interface alone gets its address here.
-class Roster {
+class Roster : private NeighborObserver {
  public:
   using Neighbors = std::vector<std::unique_ptr<Neighbor>>;
 
-  Roster(RouterParts& parts, std::uint64_t seed) : parts_{parts}, seed_{seed} {}
+  Roster(RouterParts& parts, std::uint64_t seed) : parts_{parts}, seed_{seed} {
+    parts.observers.push_back(this);
+  }
 
   // Takes up the configuration in the router's settings.
   void reconfigure(Instant now);
@@ -28,7 +31,8 @@ class Roster {
   std::expected<void, std::string> admit(const Link& caller, Instant now);
   // A router is at that link-local address. True if a neighbor has taken the address.
   bool sighted(const std::string& interface, const Address& address, Instant now);
-  // Forgets callers that have stayed away, and says when to call again.
+  // Forgets callers that have stayed away, shares clients' addresses as next hops, and says when to
+  // call again.
   Instant run_timers(Instant now);
   void shut_down(const Notification& reason, Instant now);
 
@@ -40,6 +44,10 @@ class Roster {
   [[nodiscard]] std::uint64_t revision() const { return revision_; }
 
  private:
+  void neighbor_up(const Neighbor& neighbor) override;
+  void neighbor_down(const Neighbor& /*neighbor*/) override {}
+  void pool_next_hops(Asn asn, Instant now);
+  void forget_absent(Instant now);
   void add_callers(const Config& config, std::vector<NeighborConfig>& wanted) const;
   [[nodiscard]] Instant last_seen(const Neighbor& caller) const;
   void keep_back_off(const Neighbor& caller);
@@ -57,6 +65,8 @@ class Roster {
   std::map<Address, Session::BackOff> back_offs_;  // of those that have given way in a full range
   RateLimit sighting_lines_{10, Seconds{10}};
   Instant next_expiry_ = never;
+  std::set<Asn> unpooled_;  // whose clients from a range have come or gone
+  Instant next_pooling_;
   std::uint64_t revision_ = 0;
   bool is_shut_ = false;
 };
