@@ -23,6 +23,11 @@ WarmUp::WarmUp(const Router& router, KernelTable& kernel, Instant now)
 Instant WarmUp::advance(Instant now) {
   bool waits = router_.originator().is_busy() || !kernel_.has_caught_up();
   waits |= awaits_validation();
+  const auto is_open_range = [](const NeighborConfig& entry) {
+    return entry.range && entry.enabled;
+  };
+  waits |= now < started_ + time_to_connect &&
+           std::ranges::any_of(router_.config().neighbors, is_open_range);
   for (const auto& neighbor : router_.neighbors()) waits |= awaits(*neighbor, now);
   if (waits && now < started_ + longest_warm_up) return now + check_interval;
   kernel_.postpone_announcements(false);
