@@ -51,7 +51,8 @@ struct ConnectionHealth {
   bool is_backed_up = false;  // so much is unread that the neighbor may be unable to send
   // The link was cut during the silence, and may be back with the neighbor's TCP yet to resend.
   bool may_be_backing_off = false;
-  std::uint64_t bytes_received = 0;     // in order, whether or not we have read them
+  bool has_dropped = false;          // after a long silence: our kernel has had to discard segments
+  std::uint64_t bytes_received = 0;  // in order, whether or not we have read them
   std::uint32_t segments_received = 0;  // that had bytes
   std::uint32_t segment_size = 0;       // of a full one
 };

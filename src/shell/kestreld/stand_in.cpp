@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/wire/message.hpp"
 #include "shell/io/scheduling.hpp"
 #include "shell/kestreld/tcp_options.hpp"
 
@@ -113,18 +114,38 @@ Instant StandIn::look_after(State& line, Duration work, Instant now) const {
   if (now < line.last_write + line.hold_time / 2) line.work_when_punctual = work;
   if (now < due) return due;
   if (work - line.work_when_punctual > most_work_covered ||
-      now - line.last_write > longest_cover(line) || !is_free_to_write(line)) {
+      now - line.last_write > longest_cover(line)) {
     return now + retry_interval;
   }
+  if (!(is_free_to_write(line) ? send_sign_of_life(line) : send_beside_call(line)))
+    return now + retry_interval;
+  line.last_sign_of_life = now;
+  return now + line.hold_time / 3;
+}
+
+bool StandIn::send_sign_of_life(State& line) {
   const Bytes sign = line.stream.sign_of_life();
   const ssize_t sent = ::send(line.socket, sign.data(), sign.size(), MSG_NOSIGNAL);
-  if (sent <= 0) return now + retry_interval;
+  if (sent <= 0) return false;
   line.written += sent;
   // With nothing unsent, only a kernel that is out of memory takes a part of a KEEPALIVE.
   if (!line.stream.note_sign_of_life(sent)) shutdown(line.socket, SHUT_RDWR);
-  if (std::cmp_less(sent, sign.size())) return now + retry_interval;
-  line.last_sign_of_life = now;
-  return now + line.hold_time / 3;
+  return std::cmp_equal(sent, sign.size());
+}
+
+// A call that has taken nothing may go on at any moment. If it has only whole messages, and the
+// socket is sure to take them all, a KEEPALIVE does no harm on either side of them.
+bool StandIn::send_beside_call(State& line) {
+  const auto has_taken_nothing = [&] {
+    return bytes_written_if_delivered(line.socket) == line.written;
+  };
+  if (line.in_call.size() < header_size || !line.stream.is_between_messages() ||
+      !has_taken_nothing() || !make_room_for(line.socket, line.in_call.size() + header_size)) {
+    return false;
+  }
+  const bool is_sent = has_taken_nothing() && send_sign_of_life(line);
+  limit_unsent_bytes(line.socket);
+  return is_sent;
 }
 
 Duration StandIn::longest_cover(const State& line) const {

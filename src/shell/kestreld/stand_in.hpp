@@ -82,6 +82,8 @@ class StandIn {
   [[nodiscard]] Duration longest_cover(const State& line) const;
   static Instant mind_back_off(State& line, Instant now);
   static bool is_free_to_write(State& line);
+  static bool send_sign_of_life(State& line);
+  static bool send_beside_call(State& line);
 
   MainThread main_;
   std::mutex listing_;

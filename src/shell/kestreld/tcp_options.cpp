@@ -1,5 +1,6 @@
 #include "shell/kestreld/tcp_options.hpp"
 
+#include <linux/sock_diag.h>
 #include <linux/sockios.h>
 #include <linux/tcp.h>
 #include <netinet/in.h>
@@ -27,6 +28,13 @@ constexpr int network_control_class = 0xc0;  // DSCP CS6
 template <typename Value>
 void require_option(int socket, int level, int name, const Value& value, const char* what) {
   checked(setsockopt(socket, level, name, &value, sizeof(value)), what);
+}
+
+bool has_dropped(int socket) {
+  std::array<std::uint32_t, SK_MEMINFO_VARS> figures{};
+  socklen_t size = sizeof(figures);
+  getsockopt(socket, SOL_SOCKET, SO_MEMINFO, figures.data(), &size);
+  return figures[SK_MEMINFO_DROPS] > 0;
 }
 
 }  // namespace
@@ -138,6 +146,7 @@ ConnectionHealth health_of(int socket) {
           .has_unread = unread > 0,
           .has_unsent = info.tcpi_notsent_bytes > 0,
           .is_backed_up = std::cmp_greater_equal(unread, least_backlog),
+          .has_dropped = Milliseconds{info.tcpi_last_data_recv} > Seconds{2} && has_dropped(socket),
           .bytes_received = info.tcpi_bytes_received,
           .segments_received = info.tcpi_data_segs_in,
           .segment_size = info.tcpi_snd_mss};
@@ -157,6 +166,23 @@ std::optional<std::uint64_t> bytes_written_if_delivered(int socket) {
   const tcp_info info = info_of(socket);
   if (info.tcpi_unacked > 0 || info.tcpi_notsent_bytes > 0) return std::nullopt;
   return info.tcpi_bytes_acked;
+}
+
+// Linux counts its own overhead against the buffer, and so doubles what it is asked for.
+bool make_room_for(int socket, std::size_t bytes) {
+  const int wanted = static_cast<int>(bytes) + most_unsent_bytes;
+  const auto has_room = [&] {
+    int buffer = 0;
+    socklen_t size = sizeof(buffer);
+    getsockopt(socket, SOL_SOCKET, SO_SNDBUF, &buffer, &size);
+    return std::cmp_greater_equal(buffer / 2, bytes);
+  };
+  if (!has_room()) set_option(socket, SOL_SOCKET, SO_SNDBUF, wanted);
+  return has_room() && set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, wanted);
+}
+
+void limit_unsent_bytes(int socket) {
+  set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, most_unsent_bytes);
 }
 
 bool is_answering(int socket, Duration within) {

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import platform
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -9,9 +10,11 @@ from .network import LIBC
 from .waiting import wait_for
 
 PTRACE_DETACH = 17
+PTRACE_SYSCALL = 24
 PTRACE_SEIZE = 0x4206
 PTRACE_INTERRUPT = 0x4207
 WAIT_FOR_THREADS = 0x40000000  # __WALL
+SENDTO = {"x86_64": "44", "aarch64": "206"}
 
 
 def threads_named(process: int, name: str) -> set[int]:
@@ -32,6 +35,16 @@ def frozen_thread(process: int, name: str) -> contextlib.AbstractContextManager[
     thread = min(threads_named(process, name))
     wait_for(lambda: is_asleep(thread), f"the thread {name} to sleep")
     return frozen_task(thread)
+
+
+def run_to_send(thread: int, least_bytes: int) -> None:
+    """A frozen thread goes on until it is about to send that much at once."""
+    while True:
+        LIBC.ptrace(PTRACE_SYSCALL, thread, None, None)
+        os.waitpid(thread, WAIT_FOR_THREADS)
+        call = Path(f"/proc/{thread}/syscall").read_text().split()
+        if call[0] == SENDTO[platform.machine()] and int(call[3], 16) >= least_bytes:
+            return
 
 
 @contextlib.contextmanager
