@@ -19,6 +19,10 @@ packet.
 **Failed attempts:** None was built. TCP_USER_TIMEOUT brings the next probe forward, but ends the connection if we are late. TCP
 keepalives do not run while bytes are queued. A second connection as a probe would be a collision for the neighbor.
 
-**Still open:** The first probe after the cut comes up to as long again as the window has been closed, where it took four to eight
-times that. So a window that has been closed for over 13 s can still hide a cut for more than 8 s, until the hold timer at the
-latest. `test_cut_behind_a_window_that_has_long_been_closed` shows it.
+**A window that has long been closed:** Linux's first probe after the cut still came up to as long again as the window had been
+closed. Turning `TCP_REPAIR` off sends a window probe, even on a socket that never had it on (`do_tcp_setsockopt` in 6.1.197). So the
+keepalive thread now sends one each second wherever Linux would not, and two unanswered ones count as Linux's three. The cut is
+noticed in 3 to 5 s, as on a new kernel. `test_cut_behind_a_window_that_has_long_been_closed` shows it.
+
+That option needs `CAP_NET_ADMIN`, which the packaged unit has. Without it no call makes an old kernel send anything into a closed
+window, and the first fix is all that applies.

@@ -6,7 +6,7 @@
 
 **Cause:** Each dial replaced the last one after 1.5 to 2 s.
 
-**Fix:** Every fourth unanswered dial gets 3 s more. Linux repeats the SYN meanwhile, so a healed path is found as soon as before.
+**Fix:** Every seventh unanswered dial gets 3 s more. Linux repeats the SYN meanwhile, so a healed path is found as soon as before.
 
 **Test:** `tests/system/sessions/test_round_trip_of_seconds.py`.
 

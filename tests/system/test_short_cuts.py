@@ -3,6 +3,7 @@
 import re
 import signal
 import socket
+import threading
 import time
 
 import pytest
@@ -35,10 +36,9 @@ def tcp_figure(host: Host, other: Host, name: str) -> int:
     return int(found[1]) if found else 0  # ss leaves out zeros
 
 
-@pytest.mark.parametrize("kernel", KERNELS)
-def test_a_cut_behind_a_window_that_closed_on_bytes_in_flight(network: Network,
-                                                              kernel: str) -> None:
-    kestrel = Kestrel(network, hold_time=90)
+def behind_a_shrunk_window(network: Network, kernel: str,
+                           hold_time: int) -> tuple[Kestrel, Speaker]:
+    kestrel = Kestrel(network, hold_time=hold_time)
     feed = Speaker(network, 64501).attach(kestrel, "provider")
     slow = Speaker(network, 64502).attach(kestrel, "customer")
     network.switch.ip(*(f"link set port{number} mtu 9000" for number in (1, 2, 3)))
@@ -53,14 +53,35 @@ def test_a_cut_behind_a_window_that_closed_on_bytes_in_flight(network: Network,
     feed.send(tables.announcements(feed, range(4000), per_set=2))
     wait_for(lambda: tcp_figure(kestrel.host, slow.host, "snd_wnd") == 0
              and tcp_figure(kestrel.host, slow.host, "unacked") > 0, "the window to shrink")
+    return kestrel, slow
 
-    cut(4, kestrel.host, slow.host)
 
+def assert_reads_on(kestrel: Kestrel, slow: Speaker) -> None:
     slow.session.connection.tcp.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 17)
     slow.reading.set()
     kestrel.assert_never_reset(slow)
     wait_equal(lambda: len(slow.routes()), 4000)
     kestrel.assert_never_reset(slow)
+
+
+@pytest.mark.parametrize("kernel", KERNELS)
+def test_a_cut_behind_a_window_that_closed_on_bytes_in_flight(network: Network,
+                                                              kernel: str) -> None:
+    kestrel, slow = behind_a_shrunk_window(network, kernel, hold_time=90)
+    cut(4, kestrel.host, slow.host)
+    assert_reads_on(kestrel, slow)
+
+
+@pytest.mark.parametrize("closed_for", [0, 4])
+def test_such_a_cut_while_the_daemon_is_paused(network: Network, closed_for: int) -> None:
+    kestrel, slow = behind_a_shrunk_window(network, "new", hold_time=9)
+    time.sleep(closed_for)
+    kestrel.process.send_signal(signal.SIGSTOP)
+    resume = threading.Timer(2.8, kestrel.process.send_signal, [signal.SIGCONT])
+    resume.start()
+    cut(3, kestrel.host, slow.host)
+    resume.join()
+    assert_reads_on(kestrel, slow)
 
 
 @pytest.mark.parametrize("near_kernel", KERNELS)

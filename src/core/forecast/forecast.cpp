@@ -39,11 +39,12 @@ Link likely_link(const Router& router, const SessionConfig& session) {
       view->route_to(session.address, Defaults::ignored, view->index_of(session.interface));
   const unsigned interface =
       way && way->gateway.address == session.address ? way->gateway.interface : 0;
-  link.can_forward.ipv6 =
+  const bool has_ipv6 =
       interface == 0 || std::ranges::any_of(view->addresses(), [&](const LinkAddress& own) {
         return own.interface == interface && own.local.family() == Family::ipv6 &&
                !own.local.is_link_local();
       });
+  if (!has_ipv6) link.ipv6.reset();
   return link;
 }
 
@@ -89,7 +90,7 @@ Forecast::NeighborTally Forecast::tally(const SessionFate& fate) const {
 
 void Forecast::add_newcomer(const NeighborConfig& config) {
   const Link link = likely_link(router_, config.session);
-  const Open ours = make_open(settings_.self_towards(config.session), config.session, link, false);
+  const Open ours = make_open(settings_.self_towards(config.session), config.session, false);
   newcomers_[config.name].alone.set(
       0,
       {make_export_profile(settings_, config, link, full_agreement(ours), false), &unused_output_});
@@ -147,7 +148,7 @@ Agreement Forecast::agreement_after_reset(const Neighbor& neighbor,
   const Connection& connection = *neighbor.session().established();
   const SessionConfig& session = successor.session;
   Agreement next = connection.agreement;
-  next.ours = make_open(settings_.self_towards(session), session, connection.link, false);
+  next.ours = make_open(settings_.self_towards(session), session, false);
   if (const auto agreed = negotiate(next.ours, next.theirs, session); !agreed) {
     unknowns_.insert(fmt::format("whether {} returns, as its present OPEN would be refused: {}",
                                  successor.name, agreed.error().detail));

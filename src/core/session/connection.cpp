@@ -133,7 +133,11 @@ bool Connection::has_hold_time_expired(const ConnectionHealth& health, Instant n
     end = std::min(end, heard > outage_->noted_at ? outage_->hold_end : outage_->earlier_end);
   if (now >= std::min(end, heard + hold_time_)) {
     if (health.is_backed_up) excuse_silence(now);
-    end = std::max(end, excused_until_);
+    // If our kernel had to drop its bytes, the neighbor's TCP resends them only by its timer.
+    const bool is_answering = !health.is_awaiting_ack || now - stalled_since_ < recheck_interval;
+    const bool may_resend = health.has_dropped && is_answering && now >= heard + hold_time_;
+    end = std::max(
+        end, backed_up_at_ + (may_resend ? longest_wait_for_resending : 2 * recheck_interval));
     hold_check_ = std::min(now + recheck_interval, end);
   } else {
     hold_check_ = end;
@@ -154,7 +158,7 @@ void Connection::follow_outage(const ConnectionHealth& health, Instant now) {
 }
 
 // A silence that we impose by not reading lasts until we have, and the neighbor has noticed.
-void Connection::excuse_silence(Instant now) { excused_until_ = now + 2 * recheck_interval; }
+void Connection::excuse_silence(Instant now) { backed_up_at_ = now; }
 
 Instant Connection::next_hold_check() const { return std::min(hold_check_, stall_check_); }
 

@@ -129,7 +129,7 @@ class Connection {
   Duration round_trip_{};
   Instant hold_check_ = never;
   Instant last_message_;
-  Instant excused_until_;
+  Instant backed_up_at_;
   std::optional<Outage> outage_;
   std::optional<Calls> calls_;  // since the neighbor last answered on this connection
   std::uint32_t delivered_ = 0;

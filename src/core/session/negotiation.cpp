@@ -47,18 +47,15 @@ bool takes_catalogs(const Open& open) {
 
 }  // namespace
 
-Open make_open(Speaker self, const SessionConfig& neighbor, const Link& link,
-               bool offers_catalogs) {
+Open make_open(Speaker self, const SessionConfig& neighbor, bool offers_catalogs) {
   Open open{.asn = self.asn,
             .hold_time = static_cast<std::uint16_t>(neighbor.hold_time.count()),
             .id = self.id,
             .four_byte_as = true,
             .route_refresh = true,
             .extended_messages = true};
-  const bool forwards = neighbor.relationship != Relationship::route_server_client;
-  for (const Family family : all_families) {
-    open.families[family] = neighbor.families[family] && (link.can_forward[family] || !forwards);
-  }
+  // Also one for which the link has no address yet, since only a reset could add it later.
+  open.families = neighbor.families;
   open.extended_next_hop = open.families.ipv4 && neighbor.address.family() == Family::ipv6;
   if (const auto roles = roles_for(neighbor.relationship)) open.role = roles->ours;
   open.catalogs = neighbor.route_groups && offers_catalogs;

@@ -15,14 +15,20 @@ using enum SessionState;
 constexpr Duration connect_retry = Seconds{2};
 // Every so often an attempt gets longer, or a path with a round trip of seconds would never
 // connect. Linux repeats the SYN meanwhile.
-constexpr unsigned dials_to_a_patient_one = 4;
+constexpr unsigned dials_to_a_patient_one = 7;
 constexpr Duration further_wait = Seconds{3};
 constexpr Duration shortest_open_wait = Seconds{15};
+// A neighbor that hung and was then power-cycled sends no reset, and promise 3 allows a minute.
+constexpr Duration longest_open_wait = Seconds{45};
 constexpr Duration shortest_collision_wait = Seconds{1};
 constexpr Duration time_to_read = Milliseconds{100};
 constexpr Duration readiness_poll = Milliseconds{2};
 
 Notification collision() { return {ErrorCode::connection_collision}; }
+
+Duration wait_for_confirmation(Duration hold_time) {
+  return hold_time == Duration::zero() ? longest_open_wait : std::min(hold_time, longest_open_wait);
+}
 
 }  // namespace
 
@@ -95,8 +101,9 @@ void Session::send_open(Connection& connection, const Link& link, Instant now) {
   connection.opened_at = now;
   connection.configured_send_hold_time = config_.send_hold_time;
   listener_.timers_changed();
-  connection.agreement.ours = make_open(self_, terms(), link, listener_.offers_catalogs());
-  connection.start_hold_timers(std::max<Duration>(shortest_open_wait, config_.hold_time), now);
+  connection.agreement.ours = make_open(self_, terms(), listener_.offers_catalogs());
+  connection.start_hold_timers(
+      std::clamp<Duration>(config_.hold_time, shortest_open_wait, longest_open_wait), now);
   encode(connection.agreement.ours, connection.output());
   connection.flush(now);
 }
@@ -111,7 +118,7 @@ std::expected<void, Notification> Session::handle_open(Connection& connection, B
   connection.agreement = *agreement;
   connection.their_open.assign(body.begin(), body.end());
   connection.state = open_confirm;
-  connection.start_hold_timers(agreement->hold_time, now);
+  connection.start_hold_timers(wait_for_confirmation(agreement->hold_time), now);
 
   // RFC 4271 §6.8, RFC 6286 §2.3: the connection dialled by the higher identifier survives.
   const bool ours_survives = std::tie(self_.id, self_.asn) > std::tie(open->id, open->asn);
@@ -128,7 +135,8 @@ std::expected<void, Notification> Session::handle_open(Connection& connection, B
   } else {
     // Confirming now could let the neighbor establish on the loser and close the winner. Its hold
     // timer may have run since our OPEN, so the wait for its answer on the winner has a limit.
-    const Duration most_of_the_hold_time = Duration{agreement->hold_time} * 2 / 3;
+    const Duration most_of_the_hold_time =
+        std::min<Duration>(agreement->hold_time, longest_open_wait) * 2 / 3;
     connection.confirm_at =
         std::max(now + shortest_collision_wait, connection.opened_at + most_of_the_hold_time);
   }
@@ -156,6 +164,9 @@ void Session::establish(Connection& connection, Instant now) {
   connection.state = SessionState::established;
   established_ = &connection;
   unanswered_dials_ = 0;
+  if (const Duration hold_time = connection.agreement.hold_time;
+      hold_time != wait_for_confirmation(hold_time))
+    connection.start_hold_timers(hold_time, now);
   // After a pause, the whole handshake may have been waiting for longer than the hold time.
   connection.check_hold_timer_soon(now);
   // Attempts that failed before the neighbor first came up are no longer of interest, unless they

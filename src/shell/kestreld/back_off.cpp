@@ -14,6 +14,7 @@ namespace kestrel {
 namespace {
 
 constexpr Milliseconds highest_limit = Seconds{120};
+constexpr Milliseconds least_resting_limit{1800};
 using QuarterSeconds = std::chrono::duration<std::int64_t, std::ratio<1, 4>>;
 
 bool set_limit(int socket, Milliseconds limit) {
@@ -50,7 +51,7 @@ bool is_cut(const tcp_info& info) {
 }  // namespace
 
 void BackOff::limit(int socket) {
-  if (set_limit(socket, usual_limit)) {
+  if (set_limit(socket, least_resting_limit)) {
     set_linear(socket, true);
     return;
   }
@@ -60,10 +61,11 @@ void BackOff::limit(int socket) {
   setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, cubic.data(), cubic.size());
 }
 
-// Linux gives up resending after ten to fourteen times the limit.
+// Linux gives up resending after ten to fourteen times the limit, or twice if the window shrinks.
 BackOff::BackOff(Duration hold_time)
-    : resting_limit_{
-          std::clamp(std::chrono::ceil<Milliseconds>(hold_time / 9), usual_limit, highest_limit)} {}
+    : longest_pause_{std::chrono::ceil<Milliseconds>(hold_time / 3 + QuarterSeconds{2})},
+      resting_limit_{std::clamp(std::chrono::ceil<Milliseconds>(hold_time / 9), least_resting_limit,
+                                highest_limit)} {}
 
 Instant BackOff::look(int socket, std::uint64_t written, Instant now) {
   if (now < next_look_) return next_look_;
@@ -74,16 +76,12 @@ Instant BackOff::look(int socket, std::uint64_t written, Instant now) {
   acknowledged_ = info.tcpi_bytes_acked;
   if (is_cut(info)) last_cut_ = now;
 
-  const bool is_resending = info.tcpi_retransmits > 0;
-  Milliseconds limit = is_resending || info.tcpi_backoff > 0 ? usual_limit : resting_limit_;
-  if (has_window_shrunk(info)) {  // Linux gives up after a silence of twice the limit
-    limit = std::clamp(Milliseconds{info.tcpi_last_ack_recv}, usual_limit, highest_limit);
+  const Milliseconds limit = std::clamp(limit_for(info), usual_limit, highest_limit);
+  if (has_window_shrunk(info))
     next_look_ = std::chrono::floor<QuarterSeconds>(now) + QuarterSeconds{1};
-  } else if (info.tcpi_probes >= 8) {  // and after 15 unanswered window probes
-    limit = highest_limit;
-  }
   if (std::exchange(limit_, limit) != limit) is_limited_ = set_limit(socket, limit);
-  if (!is_limited_) do_without_limit(socket, info, now);
+  if (!is_limited_) time_linear_timeouts(socket, info);
+  probe_window(socket, info, now);
   // Linux counts from the start of a recovery, however much has been delivered since.
   const bool is_patient =
       is_limited_ ? info.tcpi_ca_state >= TCP_CA_Recovery : info.tcpi_retransmits >= 2;
@@ -91,26 +89,37 @@ Instant BackOff::look(int socket, std::uint64_t written, Instant now) {
   return next_look_;
 }
 
-void BackOff::do_without_limit(int socket, const tcp_info& info, Instant now) {
+// We may be paused before the next look, and Linux must not give up meanwhile.
+Milliseconds BackOff::limit_for(const tcp_info& info) const {
+  // It does so after a silence of twice the limit.
+  if (has_window_shrunk(info)) return (Milliseconds{info.tcpi_last_ack_recv} + longest_pause_) / 2;
+  // And after 15 unanswered window probes, of which the rest must outlast the hold time.
+  if (info.tcpi_probes >= 8) return longest_pause_ / 2;
+  return info.tcpi_retransmits > 0 || info.tcpi_backoff > 0 ? usual_limit : resting_limit_;
+}
+
+void BackOff::time_linear_timeouts(int socket, const tcp_info& info) {
   // Linux grants them only among the first six tries, and each starts the doubling again.
   const bool is_linear =
       info.tcpi_retransmits > 0 && std::chrono::microseconds{info.tcpi_rto} > usual_limit * 6 / 5;
   if (is_linear != is_linear_ && (is_linear || info.tcpi_retransmits == 0))
     set_linear(socket, is_linear_ = is_linear);
-  probe_window(socket, info, now);
 }
 
-// Each answer puts off Linux's own next probe, which a window that is merely small waits for.
+// Wherever Linux would not do so each second. An answer puts off its own next probe, which a window
+// that is merely small waits for.
 void BackOff::probe_window(int socket, const tcp_info& info, Instant now) {
   const Instant answered_at = now - Milliseconds{info.tcpi_last_ack_recv};
-  const bool is_closed =
-      info.tcpi_snd_wnd == 0 && (info.tcpi_notsent_bytes > 0 || info.tcpi_unacked > 0);
+  const bool is_stalled =
+      info.tcpi_probes > 0 ||
+      (info.tcpi_snd_wnd == 0 && (info.tcpi_notsent_bytes > 0 || info.tcpi_unacked > 0));
+  const bool is_wanted = is_stalled && (!is_limited_ || limit_ > usual_limit);
   // Linux's clock ticks up to 10 ms apart, and a near neighbor answers within the same tick.
-  if (!is_closed || answered_at + Milliseconds{50} > first_probe_) first_probe_ = never;
+  if (!is_wanted || answered_at + Milliseconds{50} > first_probe_) first_probe_ = never;
   const bool is_in_vain = first_probe_ != never && now - first_probe_ > usual_limit * 3 / 2;
   probed_in_vain_at_ = is_in_vain ? first_probe_ : never;
   if (is_in_vain) last_cut_ = now;
-  if (is_closed && now - answered_at > usual_limit / 2 && send_window_probe(socket))
+  if (is_wanted && now - answered_at > usual_limit / 2 && send_window_probe(socket))
     first_probe_ = std::min(first_probe_, now);
 }
 

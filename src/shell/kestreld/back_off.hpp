@@ -37,9 +37,11 @@ class BackOff {
  private:
   static constexpr Milliseconds usual_limit{1000};
 
-  void do_without_limit(int socket, const tcp_info& info, Instant now);
+  [[nodiscard]] Milliseconds limit_for(const tcp_info& info) const;
+  void time_linear_timeouts(int socket, const tcp_info& info);
   void probe_window(int socket, const tcp_info& info, Instant now);
 
+  Milliseconds longest_pause_;  // that must end no session
   Milliseconds resting_limit_;
   Milliseconds limit_{};     // the first look sets it
   bool is_limited_ = false;  // Linux took the last change of the limit

@@ -148,9 +148,12 @@ ConnectionHealth TcpHost::health(ConnectionId connection) {
   const Socket& socket = *find(connection);
   ConnectionHealth health = health_of(socket.descriptor.get());
   if (!socket.put_off.empty()) health.has_unread = health.is_backed_up = true;
+  if (!socket.covered) return health;
+  const BackOff& back_off = socket.covered->back_off();
+  const Instant now = Clock::now();
+  health.is_awaiting_ack |= back_off.is_probing_in_vain(socket.descriptor.get(), now);
   health.may_be_backing_off =
-      socket.covered && socket.covered->back_off().may_explain_silence(
-                            socket.descriptor.get(), Clock::now() - health.silence);
+      back_off.may_explain_silence(socket.descriptor.get(), now - health.silence);
   return health;
 }
 

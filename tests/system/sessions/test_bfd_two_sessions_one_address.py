@@ -9,6 +9,7 @@ import pytest
 
 from harness.kestrel import Kestrel
 from harness.network import Network
+from harness.peers.bird import Bird
 from harness.peers.bird_daemon import QUICK_RETRIES, bird_config, bird_session, start_bird
 from harness.router import Router
 from harness.waiting import wait_equal
@@ -49,3 +50,16 @@ def test_bfd_two_sessions_one_address(network: Network, make: str) -> None:
 @pytest.mark.parametrize("make", ["kestrel", "bird"])
 def test_bfd_two_sessions_one_address_control(network: Network, make: str) -> None:
     run(network, make, ("10.0.0.2", "10.0.0.102"), {"bfd": True})
+
+
+def test_a_neighbor_also_watches_our_second_address(network: Network) -> None:
+    """There is one BGP session, and BFD's default."""
+    kestrel, bird = Kestrel(network), Bird(network, 64501, options="bfd on;")
+    bird.bfd_options = 'neighbor 10.0.0.101 dev "eth0";'
+    kestrel.host.ip("address add 10.0.0.101/24 dev eth0")
+    kestrel.add_neighbor(bird, "customer")
+    kestrel.start()
+    bird.start(kestrel)
+    wait_equal(lambda: kestrel.neighbor(bird)["bfd"], "up")
+    time.sleep(8)
+    kestrel.assert_never_reset(bird)

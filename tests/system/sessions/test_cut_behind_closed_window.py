@@ -3,8 +3,6 @@
 import signal
 import time
 
-import pytest
-
 from harness import tables
 from harness.firewall import dropping
 from harness.kestrel import Kestrel
@@ -43,7 +41,6 @@ def test_cut_behind_closed_window(network: Network) -> None:
     run(network, ON_AN_OLD_KERNEL)
 
 
-@pytest.mark.xfail(reason="bug 117: an old kernel's next window probe is as far off as its first")
 def test_cut_behind_a_window_that_has_long_been_closed(network: Network) -> None:
     run(network, ON_AN_OLD_KERNEL, closed_for=15)
 

@@ -37,6 +37,20 @@ TEST(HoldTimer, SilenceBehindOurOwnFullBufferIsExcusedUntilWeHaveReadIt) {
   EXPECT_EQ(connection.check_hold_timers(start + 21s), ErrorCode::hold_timer_expired);
 }
 
+TEST(HoldTimer, BytesThatOurFullBufferDroppedGetThreeSecondsToBeResent) {
+  StatedHealth host;
+  Connection connection{host, ConnectionId{1}};
+  const Instant start{1h};
+  connection.start_hold_timers(9s, start);
+
+  host.stated = {.silence = 20s, .has_unread = true, .is_backed_up = true, .has_dropped = true};
+  EXPECT_EQ(connection.check_hold_timers(start + 20s), std::nullopt);
+  host.stated = {.silence = 22500ms, .has_dropped = true};
+  EXPECT_EQ(connection.check_hold_timers(start + 22500ms), std::nullopt);
+  host.stated = {.silence = 23s, .has_dropped = true};
+  EXPECT_EQ(connection.check_hold_timers(start + 23s), ErrorCode::hold_timer_expired);
+}
+
 TEST(HoldTimer, TcpGetsThreeSecondsMoreToResendAfterACut) {
   StatedHealth host;
   Connection connection{host, ConnectionId{1}};
