@@ -1,6 +1,7 @@
 #include "core/decision/catalog_installer.hpp"
 
 #include "core/decision/best_path.hpp"
+#include "core/decision/lingering.hpp"
 #include "core/table/bundles.hpp"
 #include "core/table/catalog_loads.hpp"
 #include "core/table/tails.hpp"
@@ -135,18 +136,45 @@ void CatalogInstaller::drop_empty_offers(Catalog& catalog) {
 void CatalogInstaller::decide(Catalog& catalog) {
   // With MEDs, which of two offers is the better depends on the others that are there.
   const bool has_meds = std::ranges::any_of(catalog.offers, &CatalogOffer::has_med);
+  const bool has_lingering = std::ranges::any_of(
+      catalog.offers, [&](const CatalogOffer& offer) { return lingers(table_, offer.id); });
   contenders_.resize(catalog.offers.size());
   while (!catalog.changed.empty()) {
     EntrySet won{catalog.changed};
-    if (has_meds) keep_same_offers_as_first(catalog, won);
+    if (has_meds || has_lingering) keep_same_offers_as_first(catalog, won);
     std::ranges::transform(catalog.offers, contenders_.begin(), [&](const CatalogOffer& offer) {
       return std::to_underlying(offer.entries.intersects(won) ? offer.id : OfferId::none);
     });
-    const Column best = choose_best(table_, contenders_);
+    Column best = choose_best(table_, contenders_);
+    if (has_lingering)
+      best = linger_or(table_, contenders_, keep_one_installed(catalog, won), best);
     if (best != no_column) won &= catalog.offers[best].entries;
     catalog.changed -= won;
     install_winner(catalog, best == no_column ? OfferId::none : catalog.offers[best].id, won);
   }
+}
+
+// Narrows the entries to those with the first one's installed route, and finds the contender that
+// has its source.
+Column CatalogInstaller::keep_one_installed(const Catalog& catalog, EntrySet& entries) const {
+  const Entry first = entries.first();
+  OfferId installed = OfferId::none;
+  for (std::size_t index = 0; index < catalog.bundles.size(); ++index) {
+    const StoredEntries& members = catalog.bundles[index].entries;
+    if (!members.has(first)) {
+      entries -= members;
+      continue;
+    }
+    entries &= members;
+    const RowRef bundle = row_of_bundle(catalog, index);
+    installed = table_.page(bundle.page).installed(bundle.row);
+  }
+  if (installed == OfferId::none) return no_column;
+  const auto found = std::ranges::find_if(contenders_, [&](std::uint32_t id) {
+    return OfferId{id} != OfferId::none &&
+           table_.offers[OfferId{id}].source() == table_.offers[installed].source();
+  });
+  return found == contenders_.end() ? no_column : static_cast<Column>(found - contenders_.begin());
 }
 
 void CatalogInstaller::install_winner(Catalog& catalog, OfferId winner, EntrySet entries) {

@@ -41,6 +41,7 @@ class CatalogInstaller {
   void take(Catalog& catalog, CatalogOffer& offer, const EntrySet& entries);
   void note_change(Catalog& catalog, const EntrySet& entries, Slot source, OfferId before);
 
+  Column keep_one_installed(const Catalog& catalog, EntrySet& entries) const;
   void install_winner(Catalog& catalog, OfferId winner, EntrySet entries);
   void replace(Catalog& catalog, RowRef bundle, const EntrySet& part, OfferId after);
   void install(RowRef bundle, RouteChange change);

@@ -1,9 +1,18 @@
 #include "core/decision/installer.hpp"
 
 #include "core/decision/best_path.hpp"
+#include "core/decision/lingering.hpp"
 #include "core/table/tails.hpp"
 
 namespace kestrel {
+namespace {
+
+Column decide(const Table& table, const RoutePage& page, RowIndex row) {
+  return linger_or(table, page.offers(row), page.best_column(row),
+                   choose_best(table, page.offers(row)));
+}
+
+}  // namespace
 
 [[gnu::always_inline]] inline void Installer::install(RoutePage& page, RouteChange change,
                                                       unsigned prefix_count, Column best) {
@@ -46,9 +55,12 @@ void Installer::set_offer_in_rows(Slot slot, PrefixGroup group, OfferId offer) {
                              offer != OfferId::none && !is_eligible};
     page.set_offer(row, column, offer);
     if (offer != OfferId::none) feed_.count_in(offer, page.family(), prefix_count);
+    // Otherwise the installed route is known to have been the best.
+    const bool decides_afresh = is_sweeping_ || lingers(table_, change.before) ||
+                                (old_best == column && lingers(table_, offer));
     install(page, change, prefix_count,
-            is_sweeping_ ? choose_best(table_, page.offers(row))
-                         : revise_best(table_, page, row, column, replaced));
+            decides_afresh ? decide(table_, page, row)
+                           : revise_best(table_, page, row, column, replaced));
     feed_.offer_changed({slot, part, row, replaced, offer});
     if (replaced != OfferId::none) feed_.count_out(replaced, page.family(), prefix_count);
   }
@@ -94,8 +106,7 @@ inline void Installer::sweep_row(PageId id, RowIndex row) {
   }
   const PrefixGroup group{id, page.members(row)};
   const unsigned prefix_count = count_bits(group.prefixes);
-  install(page, {group, row, page.installed(row)}, prefix_count,
-          choose_best(table_, page.offers(row)));
+  install(page, {group, row, page.installed(row)}, prefix_count, decide(table_, page, row));
   for (; column != swept_columns_.end(); ++column) {
     const OfferId offer = page.offer(row, *column);
     OfferChange change{page.source_of(*column), group, row, offer, offer};

@@ -153,6 +153,22 @@ std::uint32_t lift_own_route(std::uint32_t local_pref) {
   return std::min(local_pref, highest - own_route_preference) + own_route_preference;
 }
 
+// For a drain of ours, or of another of our routers. Returns whether the route is to be tagged.
+bool drain(const ImportProfile& profile, const Attributes& received, Assessment& assessment) {
+  const bool may_linger = assessment.reach == Reach::everyone;
+  if (!profile.draining) {
+    if (may_linger && received.local_pref == lingering_local_pref &&
+        received.has(Community::graceful_shutdown)) {
+      assessment.linger = Linger::in_our_as;
+    }
+    return false;
+  }
+  if (may_linger) assessment.linger = profile.linger;
+  // Any other keeps its preference until our other routers have moved.
+  if (may_linger || profile.linger != Linger::for_our_routers) assessment.preference = 0;
+  return assessment.linger != Linger::for_our_routers;
+}
+
 }  // namespace
 
 const char* to_string(Rejection rejection) {
@@ -213,7 +229,6 @@ const Attributes& ImportPolicy::apply_filter(const ImportProfile& profile,
   if (assessment.is_blackhole_request) filtered_.add(Community::blackhole);
   if (assessment.is_blackhole_request && has_discard_tags(profile, received))
     restore_marks_of_request(profile.own_asn, received, filtered_);
-  if (profile.draining) filtered_.add(Community::graceful_shutdown);
   assessment.preference = filtered_.local_pref.value_or(assessment.preference);
   filtered_.local_pref = received.local_pref;
   const Attributes& effective = verdict.accepted && filtered_ != received ? filtered_ : received;
@@ -256,14 +271,17 @@ Offer::Words ImportPolicy::judge(const ImportProfile& profile, const Attributes&
   }
 
   if (received.path.empty()) assessment.preference = lift_own_route(assessment.preference);
-  if (has_well_known &&
-      (profile.lingers ? received : *effective).has(Community::graceful_shutdown)) {
+  if (has_well_known && effective->has(Community::graceful_shutdown))
     assessment.preference = 0;  // RFC 8326 §4
-  }
   const Reach usual = business_reach(profile, received, prefix_class.default_route_of.has_value());
   assessment.reach =
       reach_of(profile, usual, *effective, has_well_known, assessment.is_blackhole_request);
   assessment.is_served = profile.server != nullptr;
+  if (assessment.rejection == Rejection::none && (profile.draining || has_well_known) &&
+      drain(profile, received, assessment) && !effective->has(Community::graceful_shutdown)) {
+    filtered_.add(Community::graceful_shutdown);
+    effective = &filtered_;
+  }
   return Offer::pack_into(assessment, received, effective == &received ? nullptr : effective,
                           profile.neighbor_address, words_);
 }

@@ -25,7 +25,7 @@ struct ImportProfile {
   std::optional<Address> other_local_address{};  // our next hop for the other family
   Relationship relationship = Relationship::internal;
   bool draining = false;
-  bool lingers = false;           // the drain tags its routes, but leaves them their preference
+  Linger linger = Linger::no;     // the step of that drain
   bool takes_blackholes = false;  // this customer's, or this internal neighbor's own
   PerFamily<bool> may_send_default_route{true, true};
   std::shared_ptr<const Filter> filter;

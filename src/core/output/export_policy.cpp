@@ -221,6 +221,10 @@ Verdict ExportedRoute::rewrite_for_internal(Offer offer, const Source& source,
   // RFC 8326 §4: also while a drain leaves it its preference here, as not every make acts on the
   // tag.
   if (!is_own && attributes_.has(Community::graceful_shutdown)) attributes_.local_pref = 0;
+  if (assessment.linger >= Linger::in_our_as) {
+    attributes_.add(Community::graceful_shutdown);
+    attributes_.local_pref = lingering_local_pref;
+  }
   const bool asks_to_discard = is_request(offer, attributes_);
   if (asks_to_discard) {
     mark_request(attributes_, offer, true);  // for the rules to see

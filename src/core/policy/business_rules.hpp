@@ -11,6 +11,9 @@ namespace kestrel {
 
 inline constexpr std::uint32_t own_route_preference = 400;
 
+// Beside GRACEFUL_SHUTDOWN on an internal session, in place of 0: let the route linger.
+inline constexpr std::uint32_t lingering_local_pref = 1;
+
 constexpr std::uint32_t default_preference(Relationship from) {
   if (from == Relationship::customer) return 300;
   return from == Relationship::provider || from == Relationship::internal ? 100 : 200;

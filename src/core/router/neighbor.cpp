@@ -90,7 +90,7 @@ void Neighbor::update_profiles() {
   Rib& rib = parts_.rib;
   rib.set_reflector_client(slot_, config_.reflector_client);
   ImportProfile profile =
-      make_import_profile(parts_.settings, config_, slot_, *connection, draining_);
+      make_import_profile(parts_.settings, config_, slot_, *connection, draining_, linger_);
   if (const ImportProfile& before = rib.import_profile(slot_); !judge_alike(profile, before)) {
     rib.reassess(slot_, differences(before, profile));
   }
@@ -105,8 +105,10 @@ ExportProfile Neighbor::export_profile(const Connection& connection) const {
                              draining_ || parts_.is_departing);
 }
 
-void Neighbor::set_draining(bool draining) {
+void Neighbor::set_draining(bool draining, Linger linger) {
+  if (draining && !draining_) ++history_.drains;
   draining_ = draining;
+  linger_ = linger;
   update_profiles();
 }
 
@@ -263,7 +265,7 @@ void Neighbor::session_established(Instant now) {
                 .takes_catalogs = connection.agreement.catalogs};
   if (parts_.rib.kernel()) source.costs = parts_.rib.kernel()->source_up(slot_, config_.session);
   parts_.rib.add_neighbor(
-      source, make_import_profile(parts_.settings, config_, slot_, connection, draining_),
+      source, make_import_profile(parts_.settings, config_, slot_, connection, draining_, linger_),
       {export_profile(connection), &connection.output(), &history_.sent,
        connection.agreement.catalogs});
   still_sending_ = connection.agreement.families;

@@ -73,6 +73,7 @@ struct NeighborHistory {
   std::uint64_t established_count = 0;
   std::optional<Instant> last_up;
   std::optional<Instant> last_down;
+  std::uint64_t drains = 0;
   std::uint64_t suspicions = 0;
   std::optional<Instant> last_suspect;
   std::uint64_t updates_received = 0;
@@ -92,7 +93,7 @@ class Neighbor : private SessionListener {
   void enable(Instant now);
   void disable(const Notification& reason, Instant now);
   // RFC 8326, in both directions. It outlasts the session, but not disable().
-  void set_draining(bool draining);
+  void set_draining(bool draining, Linger linger = Linger::no);
   // Returns the bytes that are left for a later call.
   Bytes receive(ConnectionId id, Bytes bytes, Instant now);
   // Runs the timers that are due, and says when to call again.
@@ -182,6 +183,7 @@ class Neighbor : private SessionListener {
   NeighborHistory history_;
   CatalogReader::Progress reading_;
   bool draining_ = false;
+  Linger linger_ = Linger::no;  // counts only while it is draining
   bool is_down_over_limit_ = false;
   PerFamily<bool> still_sending_;
   const char* bfd_state_ = "down";

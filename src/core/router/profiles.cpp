@@ -47,7 +47,8 @@ PerFamily<std::optional<NextHop>> own_next_hops(const Link& link, const Agreemen
 }  // namespace
 
 ImportProfile make_import_profile(const RouterSettings& router, const NeighborConfig& neighbor,
-                                  Slot slot, const Connection& connection, bool draining) {
+                                  Slot slot, const Connection& connection, bool draining,
+                                  Linger linger) {
   const auto server = server_for(*router.config, neighbor);
   return {.source = slot,
           .own_asn = router.config->asn,
@@ -60,7 +61,7 @@ ImportProfile make_import_profile(const RouterSettings& router, const NeighborCo
           .other_local_address = other_family_address(connection.link),
           .relationship = neighbor.session.relationship,
           .draining = draining,
-          .lingers = draining && router.lingering.contains(slot),
+          .linger = draining ? linger : Linger::no,
           .takes_blackholes = takes_blackholes_from(*router.config, neighbor),
           .may_send_default_route = neighbor.may_send_default_route(),
           .filter = neighbor.import_filter,
@@ -99,7 +100,7 @@ bool judge_alike(const ImportProfile& one, const ImportProfile& other) {
     return std::tuple{of.cluster_id,
                       of.other_local_address,
                       of.draining,
-                      of.lingers,
+                      of.linger,
                       of.takes_blackholes,
                       of.may_send_default_route,
                       of.roas.get(),

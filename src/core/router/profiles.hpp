@@ -1,7 +1,5 @@
 #pragma once
 
-#include <set>
-
 #include "core/config/config.hpp"
 #include "core/import/import_policy.hpp"
 #include "core/output/export_policy.hpp"
@@ -17,7 +15,6 @@ struct RouterSettings {
   std::shared_ptr<const RoaTable> roas;
   std::function<bool(Slot, const Attributes&)> resolves_next_hop;
   std::function<bool(Slot, const Attributes&)> discards_next_hop;
-  std::set<Slot> lingering;  // neighbors whose routes a drain does not yet demote here
 
   [[nodiscard]] Speaker self() const { return {config->asn, config->id}; }
   [[nodiscard]] Speaker self_towards(const SessionConfig& neighbor) const {
@@ -27,7 +24,8 @@ struct RouterSettings {
 };
 
 ImportProfile make_import_profile(const RouterSettings& router, const NeighborConfig& neighbor,
-                                  Slot slot, const Connection& connection, bool draining);
+                                  Slot slot, const Connection& connection, bool draining,
+                                  Linger linger = Linger::no);
 ExportProfile make_export_profile(const RouterSettings& router, const NeighborConfig& neighbor,
                                   const Link& link, const Agreement& agreement, bool draining);
 // Whether every route gets the same assessment under both.

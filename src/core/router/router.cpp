@@ -72,12 +72,6 @@ KernelTable& Router::use_kernel_table(const NetworkView& view, const FibConfig& 
   return kernel;
 }
 
-void Router::set_lingering(Slot slot, bool lingers) {
-  std::set<Slot>& lingering = parts_.settings.lingering;
-  const bool has_changed = lingers ? lingering.insert(slot).second : lingering.erase(slot) > 0;
-  if (has_changed && roster_.at(slot) != nullptr) roster_.at(slot)->update_profiles();
-}
-
 void Router::announce_departure(Instant now) {
   set_time(now);
   parts_.is_departing = true;

@@ -24,8 +24,6 @@ class Router {
   KernelTable& use_kernel_table(const NetworkView& view, const FibConfig& fib);
   // For [[originate]]. Call it whenever the host changes; a reload looks at the same view again.
   void follow_host(const NetworkView& host);
-  // While it is set, a drain of that neighbor moves our other routers, but not this one.
-  void set_lingering(Slot slot, bool lingers);
   // Asks every neighbor to prefer other routes to ours (RFC 8326), for good.
   void announce_departure(Instant now);
   // Tells every neighbor, and closes every session for good.

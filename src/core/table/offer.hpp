@@ -36,14 +36,26 @@ enum class Reach : std::uint8_t {
   chosen_clients  // as the route's control communities say
 };
 
+// The steps of a drain, in which a route that may go to everyone does not yet yield to one that may
+// not. Else our providers would get a withdrawal before they had seen the tag.
+enum class Linger : std::uint8_t {
+  no,
+  here,            // on this router
+  in_our_as,       // and on our other routers
+  for_our_routers  // as well, it yields to no internal route, and only internal neighbors see the
+                   // tag
+};
+
 // What import made of a route.
-struct Assessment {
+struct Assessment {  // NOLINT(cppcoreguidelines-pro-type-member-init)
   std::uint32_t preference = 0;
   Slot source : 13 = local_slot;
   bool is_served : 1 = false;             // from a route server's client, so only for other clients
   bool discards : 1 = false;              // its traffic is dropped here
   bool is_blackhole_request : 1 = false;  // one that all routers of our AS should honor
-  Rejection rejection = Rejection::none;
+  // Braces make these zero. GCC 12 cannot convert braces if such a field has a default.
+  Rejection rejection : 6;
+  Linger linger : 2;
   Reach reach = Reach::nobody;
 
   [[nodiscard]] bool is_steered() const { return reach == Reach::chosen_clients; }
@@ -70,7 +82,7 @@ class Offer {
 
   [[nodiscard]] Words words() const { return words_; }
   [[nodiscard]] Assessment assessment() const {
-    Assessment assessment;
+    Assessment assessment{};
     std::memcpy(static_cast<void*>(&assessment), words_.data(), sizeof(assessment));
     return assessment;
   }

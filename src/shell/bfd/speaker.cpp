@@ -26,6 +26,12 @@ std::optional<bool> is_sent_to(const Envelope& envelope, const Peer& peer) {
   return ours == envelope.destination;
 }
 
+// The same end, with the standard port written out if it was not, or left out if it was.
+auto respelled_end(Peer peer) {
+  if (peer.port == 0 || peer.port == single_hop_port) peer.port = single_hop_port - peer.port;
+  return remote_end(peer);
+}
+
 }  // namespace
 
 // A neighbor that has just restarted says Down, and so does FRR when its BGP session comes up. If
@@ -41,8 +47,15 @@ void Speaker::configure(const std::vector<Peer>& peers, Instant now) {
   for (const Peer& peer : peers) wanted[remote_end(peer)] = &peer;
   std::set<std::string> hailed;  // one whose remote end changes has its BGP session up still
   for (Entry& entry : std::exchange(entries_, {})) {
-    const auto successor = wanted.find(remote_end(entry.peer));
+    auto successor = wanted.find(remote_end(entry.peer));
     const bool is_current = entry.forget_at == never;
+    if (successor == wanted.end() && is_current && entry.session.state() == State::up) {
+      const auto respelled = wanted.find(respelled_end(entry.peer));
+      if (respelled != wanted.end() && respelled->second->name == entry.peer.name) {
+        successor = respelled;
+        entry.port_while_up = entry.destination_port();
+      }
+    }
     if (successor != wanted.end()) {
       if (!is_current) continue;
       const bool has_moved = entry.peer.adjacent != successor->second->adjacent;
@@ -193,11 +206,11 @@ std::uint32_t Speaker::unused_discriminator() { return static_cast<std::uint32_t
 void Speaker::transmit(Entry& entry, Instant now) {
   if (!entry.is_running()) return;
   entry.session.set_resting(is_resting_ && entry.peer.is_optional);
-  const std::uint16_t standard_port = entry.single_hop ? single_hop_port : multihop_port;
   while (const std::optional<Packet> packet = entry.session.poll_transmit(now)) {
-    send_(entry.peer, entry.peer.port != 0 ? entry.peer.port : standard_port, *packet);
+    send_(entry.peer, entry.destination_port(), *packet);
     jitter_ = std::uniform_real_distribution{0.7, 1.0}(random_);  // late, for fewer packets
   }
+  if (entry.session.state() == State::down) entry.port_while_up = 0;
 }
 
 void Speaker::report_change(Entry& entry, State before, Instant now) {

@@ -103,7 +103,13 @@ class Speaker {
     bool is_hailed = false;
     Heartbeat reported = Heartbeat::absent;
     Instant reported_silence = never;
+    std::uint16_t port_while_up = 0;  // one that works, from before a reload
 
+    [[nodiscard]] std::uint16_t destination_port() const {
+      if (port_while_up != 0) return port_while_up;
+      if (peer.port != 0) return peer.port;
+      return single_hop ? single_hop_port : multihop_port;
+    }
     [[nodiscard]] bool is_running() const { return is_hailed || !peer.is_optional; }
   };
 

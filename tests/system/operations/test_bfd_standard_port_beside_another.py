@@ -1,5 +1,7 @@
 """Two routers that name their BFD ports, as docs/links.md says, have BFD, whichever those are."""
 
+import time
+
 import pytest
 
 from harness.kestrel import Kestrel
@@ -37,3 +39,21 @@ def test_bfd_standard_port_beside_another(network: Network, is_routed: bool) -> 
 def test_bfd_standard_port_beside_another_control(network: Network, ports: tuple[int, int],
                                                   is_routed: bool) -> None:
     meet(network, ports, is_routed)
+
+
+def test_writing_out_the_standard_port_keeps_bfd_up_beside_our_own(network: Network) -> None:
+    kestrel, other = Kestrel(network, bfd_port=3785), Kestrel(network, 64501)
+    entry = kestrel.add_neighbor(other, "peer", bfd=True)
+    other.add_neighbor(kestrel, "peer", bfd=True, bfd_port=3785)
+    other.start()
+    kestrel.start()
+
+    def states() -> list[str]:
+        return [kestrel.neighbor(other)["bfd"], other.neighbor(kestrel)["bfd"]]
+
+    wait_equal(states, ["up", "up"])
+    for kestrel.neighbors in [entry | {"bfd_port": 3784}], [entry]:
+        kestrel.reload()
+        end = time.monotonic() + 1.5
+        while time.monotonic() < end:
+            assert states() == ["up", "up"]

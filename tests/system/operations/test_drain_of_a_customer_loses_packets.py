@@ -110,7 +110,6 @@ def lost_in_a_drain(network: Network, we_have_a_backup: bool) -> int:
     return sent - len(arrived)
 
 
-@pytest.mark.xfail(reason="bug 158")
 def test_drain_of_a_customer_loses_packets(network: Network) -> None:
     assert lost_in_a_drain(network, True) == 0
 

@@ -43,6 +43,10 @@ std::string why_best(const Entry& entry, Route best) {
 
 std::string outcome_of(const Entry& entry, Route accepted) {
   if (!accepted.source().is_eligible()) return "ineligible: its link is suspect";
+  if (const auto best = entry.installed(); best && best->assessment().linger != Linger::no) {
+    if (accepted == best) return "best: it is being drained, and stays until others have moved";
+    if (accepted.assessment().preference > 0) return "waits for a drain's next step";
+  }
   if (accepted == entry.installed()) return why_best(entry, accepted);
   if (accepted.is_served() && entry.forwarded()) return "lost: a client's route ranks below others";
   const DecisionStep step = entry.step_lost_at(accepted);

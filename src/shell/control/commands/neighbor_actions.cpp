@@ -1,5 +1,7 @@
 #include "shell/control/commands/neighbor_actions.hpp"
 
+#include <deque>
+
 #include "shell/control/commands/table_walk.hpp"
 #include "shell/control/text/record.hpp"
 #include "shell/io/log.hpp"
@@ -32,33 +34,27 @@ Notification farewell(ErrorCode code, Request& request, std::string_view otherwi
   return Notification::with_message(code, request.take_option("--message").value_or(otherwise));
 }
 
-// Our other routers must stop sending to this one before it sends to them, or packets circle.
-// So for as long as this lives, the neighbor's routes keep their preference here.
-class Lingering {
- public:
-  Lingering(Router& router, Slot slot) : router_{router}, slot_{slot} {
-    router_.set_lingering(slot_, true);
+// The steps before the last, in each of which others move while this router does not. Our other
+// routers must stop sending to this one before it sends to them, or packets circle. Providers and
+// peers must leave a customer's route before we withdraw it, or they lose packets.
+std::deque<Linger> first_steps(const Router& router, const Neighbor& drained) {
+  using enum Relationship;
+  const auto has_any = [&](std::initializer_list<Relationship> kinds) {
+    return std::ranges::any_of(router.neighbors(), [&](const auto& neighbor) {
+      return neighbor->is_established() &&
+             std::ranges::count(kinds, neighbor->config().session.relationship) != 0;
+    });
+  };
+  const Relationship relationship = drained.config().session.relationship;
+  if (relationship == internal || drained.is_draining()) return {};
+  const bool forwards_inside = router.config().fib && has_any({internal});
+  if (relationship != customer) {
+    return forwards_inside ? std::deque{Linger::for_our_routers} : std::deque<Linger>{};
   }
-  Lingering(const Lingering&) = delete;
-  Lingering& operator=(const Lingering&) = delete;
-  Lingering(Lingering&&) = delete;
-  Lingering& operator=(Lingering&&) = delete;
-  ~Lingering() { router_.set_lingering(slot_, false); }
-
-  static bool is_needed(const Router& router, const Neighbor& drained) {
-    const auto is_internal = [](const Neighbor& neighbor) {
-      return neighbor.config().session.relationship == Relationship::internal;
-    };
-    return router.config().fib && !is_internal(drained) && !drained.is_draining() &&
-           std::ranges::any_of(router.neighbors(), [&](const auto& neighbor) {
-             return is_internal(*neighbor) && neighbor->is_established();
-           });
-  }
-
- private:
-  Router& router_;
-  Slot slot_;
-};
+  if (forwards_inside) return {Linger::for_our_routers, Linger::here};
+  return has_any({internal, provider, peer, route_server}) ? std::deque{Linger::in_our_as}
+                                                           : std::deque<Linger>{};
+}
 
 class Drain {
  public:
@@ -69,10 +65,24 @@ class Drain {
         wait_{request.take_seconds("--wait").value_or(Seconds{5})},
         farewell_{farewell(ErrorCode::administrative_shutdown, request, "drained for maintenance")},
         neighbor_{router, only_neighbor_in(router, request)},
+        slot_{neighbor_->slot()},
         session_number_{neighbor_->history().established_count} {}
+  Drain(const Drain&) = delete;
+  Drain& operator=(const Drain&) = delete;
+  Drain(Drain&&) = delete;
+  Drain& operator=(Drain&&) = delete;
+  // If it is interrupted, the neighbor stays drained, and nothing lingers.
+  ~Drain() {
+    if (steps_.empty()) return;
+    if (Neighbor* neighbor = router_.neighbor_at(slot_); neighbor != nullptr && is_ours(*neighbor))
+      neighbor->set_draining(true);
+  }
 
   Resume operator()(std::string& out, Instant now) {
     router_.set_time(now);
+    const bool is_called_off = started_ != never && !is_ours(*neighbor_);
+    if (is_called_off && neighbor_->session().is_enabled())
+      throw CommandError{"the drain was called off by `enable`"};
     if (!neighbor_->is_established() || neighbor_->history().established_count != session_number_) {
       if (!keeps_session_) return close(out, now);
       if (!neighbor_->is_draining()) throw CommandError{"the session is not established"};
@@ -80,19 +90,20 @@ class Drain {
     }
     if (started_ == never) {
       started_ = now;
-      if (Lingering::is_needed(router_, *neighbor_))
-        lingering_ = std::make_shared<Lingering>(router_, neighbor_->slot());
-      neighbor_->set_draining(true);
+      steps_ = first_steps(router_, *neighbor_);
+      if (!neighbor_->is_draining()) take_step();
+      drain_number_ = neighbor_->history().drains;
       out += report(*neighbor_, "draining", json_);
     }
-    if (!neighbor_->is_draining()) throw CommandError{"the drain was called off by `enable`"};
     if (moved_at_ == never) {
       // A slow neighbor must not hold up the drain for ever.
       if (!router_.is_table_settled() && now < started_ + Seconds{30}) return now + Milliseconds{5};
       moved_at_ = now + wait_;
     }
     if (now < moved_at_) return moved_at_;
-    if (std::exchange(lingering_, nullptr)) {
+    if (!steps_.empty()) {
+      steps_.pop_front();
+      take_step();
       moved_at_ = never;
       return started_ = now;
     }
@@ -104,6 +115,11 @@ class Drain {
   }
 
  private:
+  [[nodiscard]] bool is_ours(const Neighbor& neighbor) const {
+    return neighbor.is_draining() && neighbor.history().drains == drain_number_;
+  }
+  void take_step() { neighbor_->set_draining(true, steps_.empty() ? Linger::no : steps_.front()); }
+
   void list(PageId id, std::string& out) {
     const Selection selection = router_.selection();
     selection.for_each_choice(selection.known_prefixes(id), [&](const Choice& choice) {
@@ -130,10 +146,12 @@ class Drain {
   Duration wait_;
   Notification farewell_;
   NeighborRef neighbor_;
+  Slot slot_;  // which a reload that renames it leaves
   std::uint64_t session_number_;
   Instant started_ = never;
   Instant moved_at_ = never;
-  std::shared_ptr<Lingering> lingering_;
+  std::uint64_t drain_number_ = 0;
+  std::deque<Linger> steps_;  // this one first
   Answer listing_;
   std::size_t stranded_ = 0;
 };
@@ -182,6 +200,8 @@ Answer refresh_neighbor(Router& router, Request& request) {
   return answer_with(report(neighbor, "asked for its routes again", request.json));
 }
 
-Answer drain_neighbor(Router& router, Request& request) { return Drain{router, request}; }
+Answer drain_neighbor(Router& router, Request& request) {
+  return std::bind_front(&Drain::operator(), std::make_unique<Drain>(router, request));
+}
 
 }  // namespace kestrel::control

@@ -1,0 +1,108 @@
+"""A drained customer's route yields at once to one that may go as far, and only later to others.
+
+    provider - far - near - customer      (one AS, or `near` alone)
+                |
+               peer                       (which also offers the prefix)
+"""
+
+import subprocess
+
+import pytest
+
+from harness import wire
+from harness.border import end_table
+from harness.kestrel import Kestrel
+from harness.network import Network
+from harness.paths import KESTRELCTL
+from harness.speaker import Speaker
+from harness.waiting import wait_equal, wait_for
+
+PREFIX = "11.0.0.0/24"
+GRACEFUL_SHUTDOWN = wire.u16(65535, 0)
+
+
+class Carrier:
+    def __init__(self, network: Network, routers: int, has_fib: bool) -> None:
+        self.routers = [Kestrel(network) for _ in range(routers)]
+        self.near, self.far = self.routers[0], self.routers[-1]
+        if routers == 2:
+            self.near.add_neighbor(self.far, None)
+            self.far.add_neighbor(self.near, None)
+        for router in self.routers:
+            router.more_config = "[fib]\n" * has_fib + "[[policy.spare]]\nset_preference = 150\n"
+        self.customer = Speaker(network, 64505).attach(self.near, "customer")
+        self.provider = Speaker(network, 64501).attach(self.far, "provider")
+        self.peer = Speaker(network, 64502).attach(self.far, "peer")
+        self.links = [(self.customer, self.near), (self.provider, self.far), (self.peer, self.far)]
+
+    def start(self) -> None:
+        for router in self.routers:
+            router.start()
+        for speaker, router in self.links:
+            speaker.connect(router)
+            end_table(speaker)
+        self.customer.announce(PREFIX)
+        self.provider.wait_route(PREFIX)
+
+    def drain(self, *options: str) -> subprocess.Popen[bytes]:
+        return self.near.host.start([KESTRELCTL, "--socket", self.near.socket, "drain", *options,
+                                     self.customer.address])
+
+    def told_to_provider(self) -> list[str]:
+        told = []
+        for update in list(self.provider.session.updates):
+            if PREFIX in update.withdrawn:
+                told.append("withdrawn")
+            elif PREFIX in update.announced:
+                is_tagged = update.announced[PREFIX].value(wire.COMMUNITIES) == GRACEFUL_SHUTDOWN
+                told.append("tagged" if is_tagged else "plain")
+        return told
+
+
+@pytest.mark.parametrize("has_fib", [False, True])
+@pytest.mark.parametrize("routers", [1, 2])
+def test_the_provider_sees_the_tag_before_the_withdrawal(network: Network, routers: int,
+                                                         has_fib: bool) -> None:
+    carrier = Carrier(network, routers, has_fib)
+    carrier.start()
+    carrier.peer.announce(PREFIX, path=[64502, 64505])
+    wait_equal(lambda: carrier.far.neighbor(carrier.peer)["accepted"], 1)
+
+    drain = carrier.drain("--keep", "--wait", "600")
+    wait_equal(carrier.told_to_provider, ["plain", "tagged"])
+    assert "waits for a drain's next step" in carrier.far.ctl("explain", PREFIX)
+    drain.kill()  # which ends the steps
+
+    wait_equal(carrier.told_to_provider, ["plain", "tagged", "withdrawn"])
+    for router in carrier.routers:
+        wait_equal(router.routes, {PREFIX: (64502, 64505)})
+
+
+@pytest.mark.parametrize("has_fib", [False, True])
+@pytest.mark.parametrize("routers, place", [(1, 0), (2, 0), (2, 1)])
+def test_a_second_link_takes_over_at_once(network: Network, routers: int, place: int,
+                                          has_fib: bool) -> None:
+    carrier = Carrier(network, routers, has_fib)
+    router = carrier.routers[place]
+    spare = Speaker(network, 64505).attach(router, "customer", **{"import": "spare"})
+    carrier.links.append((spare, router))
+    carrier.start()
+    spare.announce(PREFIX, path=[64505, 64505])
+    wait_equal(lambda: router.neighbor(spare)["accepted"], 1)
+
+    carrier.drain("--wait", "600")
+
+    wait_equal(carrier.provider.routes, {PREFIX: (64500, 64505, 64505)})
+    assert carrier.told_to_provider() == ["plain", "plain"]
+
+
+def test_a_drain_that_was_called_off_does_not_end_the_next(network: Network) -> None:
+    carrier = Carrier(network, 1, False)
+    carrier.start()
+    first = carrier.drain("--wait", "2")
+    wait_for(lambda: carrier.near.neighbor(carrier.customer)["draining"], "the drain")
+    carrier.near.ctl("enable", carrier.customer.address)
+    carrier.near.ctl("drain", "--keep", "--wait", "0", carrier.customer.address)
+
+    assert first.wait() == 1
+    carrier.near.assert_never_reset(carrier.customer)
