@@ -15,7 +15,7 @@ from harness.kestrel import Kestrel
 from harness.network import Network
 from harness.paths import KESTRELCTL
 from harness.speaker import Speaker
-from harness.waiting import wait_equal, wait_for
+from harness.waiting import wait_equal
 
 PREFIX = "11.0.0.0/24"
 GRACEFUL_SHUTDOWN = wire.u16(65535, 0)
@@ -100,7 +100,7 @@ def test_a_drain_that_was_called_off_does_not_end_the_next(network: Network) -> 
     carrier = Carrier(network, 1, False)
     carrier.start()
     first = carrier.drain("--wait", "2")
-    wait_for(lambda: carrier.near.neighbor(carrier.customer)["draining"], "the drain")
+    wait_equal(lambda: carrier.near.neighbor(carrier.customer)["draining"], True)
     carrier.near.ctl("enable", carrier.customer.address)
     carrier.near.ctl("drain", "--keep", "--wait", "0", carrier.customer.address)
 

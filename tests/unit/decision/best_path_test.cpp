@@ -36,10 +36,11 @@ class Contest {
 
   void offer(Slot slot, const Candidate& candidate) {
     std::vector<std::uint32_t> words;
-    Offer::pack({.preference = candidate.preference,
-                 .source = slot,
-                 .rejection = candidate.is_rejected ? Rejection::filter : Rejection::none},
-                candidate.attributes, nullptr, {}, words);
+    Offer::pack(
+        Assessment{.preference = candidate.preference,
+                   .source = slot,
+                   .rejection = candidate.is_rejected ? Rejection::filter : Rejection::none},
+        candidate.attributes, nullptr, {}, words);
     const OfferId id = table_.offers.intern(words);
     installer_.set_offer(slot, {0, 1}, id);
     table_.offers.release(id);

@@ -9,10 +9,10 @@ OfferId random_offer(Table& table, Dice& dice, Slot slot) {
   Attributes attributes{.path = {Asn{dice.between(1, 5)}}, .med = dice.below(4)};
   if (dice.one_in(4)) attributes.path.push_back(Asn{9});
   std::vector<std::uint32_t> words;
-  Offer::pack({.preference = dice.one_in(8) ? 0U : 100U,
-               .source = slot,
-               .is_served = true,
-               .rejection = dice.one_in(12) ? Rejection::filter : Rejection::none},
+  Offer::pack(Assessment{.preference = dice.one_in(8) ? 0U : 100U,
+                         .source = slot,
+                         .is_served = true,
+                         .rejection = dice.one_in(12) ? Rejection::filter : Rejection::none},
               attributes, nullptr, {}, words);
   return table.offers.intern(words);
 }

@@ -46,8 +46,8 @@ class Router {
     const bool resolves = source == local_slot || fib.resolves(source, route);
     const Rejection rejection = resolves ? Rejection::none : Rejection::unresolved_next_hop;
     const std::uint32_t preference = 100 - (most_paths == 1 ? source : std::min<Slot>(source, 1));
-    Offer::pack({.preference = preference, .source = source, .rejection = rejection}, route,
-                nullptr, table.sources[source].address, words);
+    Offer::pack(Assessment{.preference = preference, .source = source, .rejection = rejection},
+                route, nullptr, table.sources[source].address, words);
     const OfferId id = table.offers.intern(words);
     for (PrefixId each = first; each < std::min(end, count); ++each) {
       installer.set_offer(source, {page_of(each), bit(place_of(each))},
