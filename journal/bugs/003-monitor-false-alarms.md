@@ -22,5 +22,6 @@ and no longer excuses a dead link whose directions were cut at different times (
 **Failed attempts:** Stopping the monitor's clock during the router's own pause also made seed 231800498 pass, but a model that
 read the change found it looser than need be.
 
-**Still open:** The history check still lets a fault explain a later reset while its own relay lags, where it should give no
-verdict.
+**Resets:** The history check let a fault explain any later reset while its relay lagged. Now an end must also have been handed nothing for a
+hold time (`PlantedSuspicion.SessionEndsLongAfterACutThatItSurvivedWhileTheRelayLags`). The lab let a cut of any length explain one. Now it must outlast a third of the
+hold time, unless there is BFD (`test_a_short_cut_explains_no_reset`).

@@ -105,17 +105,18 @@ def routes_at(socket: Path) -> int:
     return int(ask(socket, "show", "summary")["routes"])
 
 
-def test_a_later_reset_of_a_session_with_bird_is_no_collision(tmp_path: Path) -> None:
+def report_after_a_reset(tmp_path: Path, events: str, cue: str, *options: str) -> Report:
+    """Resets the only session behind the lab's back, once the lab has said `cue`."""
     scenario = scenario_of(tmp_path, routers="a 1\nb 2\n", sessions="a b peer\n",
-                           prefixes="10.0.0.0/24 1\n", events="0 withdraw 1 0 1\n3 check\n")
-    with subprocess.Popen([LAB, "run", scenario, "--json", "--bird", "0.5", "--work-dir",
-                           tmp_path / "work"],
+                           prefixes="10.0.0.0/24 1\n", events=events)
+    with subprocess.Popen([LAB, "run", scenario, "--json", "--work-dir", tmp_path / "work",
+                           *options],
                           stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as running:
-        assert running.stderr and any("withdraw 1" in line for line in running.stderr)
+        assert running.stderr and any(cue in line for line in running.stderr)
         running.send_signal(signal.SIGSTOP)
         try:
-            [socket] = [config.with_suffix(".sock") for config in tmp_path.glob("work/*.conf")
-                        if "[router]" in config.read_text()]
+            socket = min(config.with_suffix(".sock") for config in tmp_path.glob("work/*.conf")
+                         if "[router]" in config.read_text())
             before = ask(socket, "show", "neighbors")
             wait_for(lambda: time.time_ns() > before["last_up_ns"] + 3e9)
             subprocess.check_call([BIN / "kestrelctl", "--socket", socket, "reset", before["name"],
@@ -123,7 +124,19 @@ def test_a_later_reset_of_a_session_with_bird_is_no_collision(tmp_path: Path) ->
             wait_for(lambda: ask(socket, "show", "neighbors")["last_up_ns"] > before["last_up_ns"])
         finally:
             running.send_signal(signal.SIGCONT)
-        report = json.loads(running.communicate()[0])
+        report: Report = json.loads(running.communicate()[0])
+    return report
+
+
+def test_a_later_reset_of_a_session_with_bird_is_no_collision(tmp_path: Path) -> None:
+    report = report_after_a_reset(tmp_path, "0 withdraw 1 0 1\n3 check\n", "withdraw 1",
+                                  "--bird", "0.5")
+    assert report["healthy_resets"] == 1 and not report["passed"]
+
+
+def test_a_short_cut_explains_no_reset(tmp_path: Path) -> None:
+    events = "0 cut-link a b\n0.2 restore-link a b\n0.5 withdraw 1 0 1\n3 check\n"
+    report = report_after_a_reset(tmp_path, events, "restore-link", "--hold", "30")
     assert report["healthy_resets"] == 1 and not report["passed"]
 
 

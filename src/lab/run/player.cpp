@@ -39,7 +39,7 @@ Player::Player(Exchange& exchange, const RunOptions& options, const std::vector<
       options_{options},
       steps_{steps},
       stopwatch_{exchange},
-      audit_{exchange, options.hold_seconds, !options.by_the_clock()},
+      audit_{exchange, options},
       withdrawals_{exchange, options.hold_seconds},
       record_{blank_record(exchange.scenario(), options)} {}
 

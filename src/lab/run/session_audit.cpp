@@ -16,12 +16,13 @@ SessionStatuses read_sessions(Exchange& exchange, const std::vector<RouterIndex>
   return statuses;
 }
 
-SessionAudit::SessionAudit(const Exchange& exchange, unsigned hold_seconds, bool is_on_one_host)
+SessionAudit::SessionAudit(const Exchange& exchange, const RunOptions& options)
     : fleet_{exchange.fleet()},
       conditions_{exchange.conditions()},
       scenario_{exchange.scenario()},
-      hold_seconds_{hold_seconds},
-      is_on_one_host_{is_on_one_host},
+      hold_seconds_{options.hold_seconds},
+      has_bfd_{options.bfd},
+      is_on_one_host_{!options.by_the_clock()},
       entries_(scenario_.sessions.size()) {}
 
 void SessionAudit::Excuse::add(std::uint64_t more, UnixTime begins, UnixTime ends) {
@@ -43,10 +44,24 @@ void SessionAudit::note(const Step& step, const Effect& effect) {
     for (const Link& link : scenario_.routers[router].links)
       suspicions_at(router, link.session) = 0;
   }
-  for (const SessionIndex session : effect.lost) entries_[session].excuse.add(1, from, until);
+  for (const SessionIndex session : effect.lost) {
+    entries_[session].excuse.add(1, from, until);
+    note_loss(session, effect.at);
+  }
+  for (const Event& event : step.events) {
+    if (event.only_silences() || event.changes_originations()) continue;
+    for (SessionIndex session = 0; session < entries_.size(); ++session) {
+      if (breaks(event, session)) entries_[session].silent_since = 0;
+    }
+  }
   for (const SessionIndex session : effect.regained) {
-    entries_[session].excuse.until = until;
-    entries_[session].disturbed_until = unix_now();
+    Entry& entry = entries_[session];
+    entry.disturbed_until = unix_now();
+    if (has_bfd_ || entry.disturbed_until - entry.silent_since > hold_seconds_ / 3.0) {
+      entry.excuse.until = until;
+    } else if (entry.excuse.resets > 0) {
+      --entry.excuse.resets;
+    }
   }
   for (const Event& event : step.events) {
     if (event.verb != Verb::slow) continue;
@@ -55,6 +70,24 @@ void SessionAudit::note(const Step& step, const Effect& effect) {
     if (was_choked) entry.disturbed_until = unix_now();
     if (was_choked || entry.is_choked) entry.excuse.add(Excuse::any_number, from, until);
   }
+}
+
+// A session needs a moment between two faults, or they act as one.
+void SessionAudit::note_loss(SessionIndex session, UnixTime at) {
+  constexpr double recovery = 0.5;
+  Entry& entry = entries_[session];
+  if (at > entry.disturbed_until + recovery) entry.silent_since = at;
+}
+
+// Whether it may end the session however soon it is undone.
+bool SessionAudit::breaks(const Event& event, SessionIndex session) const {
+  const auto is_struck = [&](RouterIndex end) {
+    return (event.verb == Verb::kill && end == event.router) ||
+           (event.verb == Verb::reset_member && scenario_.routers[end].member == event.member);
+  };
+  // The lab does not know how long a host's fault really lasts.
+  return event.concerns_hosts() || is_struck(scenario_.sessions[session].a) ||
+         is_struck(scenario_.sessions[session].b);
 }
 
 void SessionAudit::excuse_all() {

@@ -12,7 +12,7 @@ SessionStatuses read_sessions(Exchange& exchange, const std::vector<RouterIndex>
 // them.
 class SessionAudit {
  public:
-  SessionAudit(const Exchange& exchange, unsigned hold_seconds, bool is_on_one_host);
+  SessionAudit(const Exchange& exchange, const RunOptions& options);
 
   void note(const Step& step, const Effect& effect);
   // For a host that joins a running exchange, whose neighbors may still hold its old sessions.
@@ -26,7 +26,7 @@ class SessionAudit {
 
  private:
   // The faults since the last check. Each explains one reset, while it lasts or shortly after,
-  // when the hold timer can still expire.
+  // when the hold timer can still expire. A short cut or pause explains none.
   struct Excuse {
     static constexpr std::uint64_t any_number = 1U << 30;
 
@@ -41,10 +41,13 @@ class SessionAudit {
     std::array<std::uint64_t, 2> starts{1, 1};  // as each end last counted them
     Excuse excuse;
     std::array<std::uint64_t, 2> suspicions{};
+    UnixTime silent_since = 0;     // 0 if the disturbance is more than a silence
     UnixTime disturbed_until = 0;  // when the last disturbance ended
     bool is_choked = false;        // as of its last `slow`
   };
 
+  void note_loss(SessionIndex session, UnixTime at);
+  [[nodiscard]] bool breaks(const Event& event, SessionIndex session) const;
   // As that end last counted them.
   std::uint64_t& suspicions_at(RouterIndex end, SessionIndex session);
   void review_suspicions(RouterIndex router, SessionIndex session, const SessionStatus& status,
@@ -61,6 +64,7 @@ class SessionAudit {
   const Conditions& conditions_;
   const Scenario& scenario_;
   unsigned hold_seconds_;
+  bool has_bfd_;
   bool is_on_one_host_;
   std::vector<Entry> entries_;
 };

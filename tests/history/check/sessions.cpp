@@ -18,10 +18,14 @@ bool had_cause_to_end(const Record& record, const SessionLife& life, const Conne
   };
   const auto explains_it = [&](const Periods::Period& fault) {
     const Millis over = std::min(fault.until, ended);
+    // The relay's own lag can hide when a close came, but not that a hold time had run out.
+    const bool has_starved = std::ranges::any_of(connection.ends, [&](const ConnectionEnd& end) {
+      return end.starved.overlaps(fault.from, over);
+    });
     return over - fault.from >= shortest_fatal_fault(record.settings) &&
            over >= std::min(connection.ends[0].opened, connection.ends[1].opened) &&
            std::ranges::any_of(connection.ends, [&](const ConnectionEnd& end) {
-             return end.stalls.time_outside(over, ended) <= grace;
+             return (has_starved ? end.stalls : end.paused).time_outside(over, ended) <= grace;
            });
   };
   return std::ranges::any_of(connection.ends, struck_down) ||

@@ -49,6 +49,21 @@ void find_loss(const Record& record, const Events& events, Side side, const Peri
   end.lost = paused.time_outside(heard, struck) < record.settings.hold() ? struck : heard;
 }
 
+Periods trace_starvation(const Record& record, const Events& events, Side side,
+                         const ConnectionEnd& end) {
+  Periods starved;
+  Millis heard = std::min(end.opened, record.end);
+  const auto hear = [&](Millis now) {
+    if (now - heard >= record.settings.hold() - recovery) starved.add({heard, now});
+    heard = std::max(heard, now);
+  };
+  for (const Event* event : events) {
+    if (event->kind == Kind::delivered && event->side != side) hear(event->millis());
+  }
+  hear(std::min(end.gone(), record.end));
+  return starved;
+}
+
 ConnectionEnd trace_end(const Events& events, Side side, const RouterLife& life) {
   ConnectionEnd end;
   Periods lagging;
@@ -64,6 +79,7 @@ ConnectionEnd trace_end(const Events& events, Side side, const RouterLife& life)
     }
   }
   end.killed = life.down.contains(end.opened) ? end.opened : life.down.next_start(end.opened);
+  end.paused = life.paused;
   end.stalls = Periods::join({&lagging, &life.paused});
   for (const Event* event : events) {
     if (event->side != side || event->kind != Kind::sent) continue;
@@ -123,7 +139,8 @@ SessionLife trace_session_life(const Record& record, const Timeline& timeline, S
   for (const auto& [number, events] : by_connection) {
     Connection& connection = life.connections[number];
     for (const Side side : both_sides) {
-      connection.ends.at(side) = trace_end(events, side, *ends.at(side));
+      ConnectionEnd& end = connection.ends.at(side) = trace_end(events, side, *ends.at(side));
+      end.starved = trace_starvation(record, events, side, end);
     }
     for (const Side side : both_sides) {
       find_loss(record, events, side, ends.at(side)->paused, silenced.at(other(side)), connection);

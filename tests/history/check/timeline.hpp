@@ -24,6 +24,8 @@ struct ConnectionEnd {
   Millis lost = forever;
   // While the router is paused, or its neighbor does not keep up, its deadlines do not run.
   Periods stalls;
+  Periods paused;
+  Periods starved;  // it was handed nothing for about a hold time, or longer
   Millis longest_silence = 0;
   Millis last_sent = forever;
   std::string notification;

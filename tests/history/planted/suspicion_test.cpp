@@ -65,14 +65,14 @@ class PlantedSuspicion : public PlantedBug {
   }
 
   // The session ends 6 s after a cut began, and the router's TCP has yet to resend.
-  void expire_after_a_cut_of(Millis length) {
-    cut(6'000, 6'000 - length);
+  void expire_after_a_cut_of(Millis length, Millis ago = 6'000) {
+    cut(ago, ago - length);
     Event event{.kind = Kind::lagging,
                 .side = spot.link.side,
                 .subject = spot.link.session,
                 .connection = spot.connection};
     const auto asked = static_cast<Millis>(last_table(spot.router)->value);
-    forgery.add(event, asked - 6'000);
+    forgery.add(event, asked - ago);
     event.kind = Kind::closed;
     forgery.add(event, asked);
   }
@@ -189,6 +189,11 @@ TEST_F(PlantedSuspicion, RouteSentAgainAfterTheLinkReturned) {
   expect_held({Rule::needless_repeat});
   forgery.say(to, announcement);
   expect_caught({Rule::needless_repeat});
+}
+
+TEST_F(PlantedSuspicion, SessionEndsLongAfterACutThatItSurvivedWhileTheRelayLags) {
+  expire_after_a_cut_of(record.settings.hold() * 2 / 3, record.settings.deadline());
+  expect_caught({Rule::healthy_session_reset});
 }
 
 TEST_F(PlantedSuspicion, SessionEndsWhileTcpBacksOff) {

@@ -29,17 +29,18 @@ def compare(network: Network, lags: bool) -> None:
     wait_for(lambda: GONE not in kestrel.routes(), "the withdrawal")
     time.sleep(5)
     command = "show", "advertised", customer.address, "--within", "8.0.0.0/5"
-    shown = {line["prefix"]: line.get("pending", tuple(line["as_path"]))
+    shown = {line["prefix"]: (line.get("pending"), tuple(line["as_path"]))
              for line in kestrel.query(*command)}
     held = {prefix: path for prefix, path in customer.routes().items() if prefix in (GONE, CHANGED)}
     if lags:
         assert held == {GONE: (64500, 64501), CHANGED: (64500, 64501)}
-        assert shown == {GONE: "withdrawal", CHANGED: "update"}
+        assert shown == {GONE: ("withdrawal", ()), CHANGED: ("update", (64500, 64501, 7))}
         assert kestrel.ctl(*command).count("(about to be ") == 2
         customer.reading.set()
         wait_equal(lambda: [line.get("pending") for line in kestrel.query(*command)], [None])
     else:
-        assert shown == held
+        assert held == {CHANGED: (64500, 64501, 7)}
+        assert shown == {CHANGED: (None, held[CHANGED])}
 
 
 def test_show_advertised_is_not_held(network: Network) -> None:
