@@ -400,7 +400,11 @@ void Ranking::rank_the_rest() {
 }
 
 bool is_better(const Table& table, OfferId one, OfferId other) {
-  return compare(table.sources, {table.offers[one]}, {table.offers[other]}).is_won();
+  const auto contender = [&](OfferId it, OfferId rival) -> Contender {
+    const bool is_beaten = has_lower_med(table.offers[rival], table.offers[it]);
+    return {table.offers[it], is_beaten ? OnMed::beaten : OnMed::survives};
+  };
+  return compare(table.sources, contender(one, other), contender(other, one)).is_won();
 }
 
 Precedence precedence_of(const Table& table, const RoutePage& page, RowIndex row, Offer offer) {

@@ -31,7 +31,7 @@ using OfferIds = std::span<const std::uint32_t>;
 Column choose_best(const Table& table, OfferIds offers);
 // The best of the others, which is the backup for these.
 Column choose_best_without(const Table& table, OfferIds offers, std::span<const Column> without);
-// For two eligible offers, where no MED plays a part.
+// For two eligible offers, as if there were no others.
 bool is_better(const Table& table, OfferId one, OfferId other);
 // The same for offers that are in no table. `sources` are by slot.
 std::optional<Offer> choose_best(std::span<const Offer> offers, std::span<const Source> sources);
