@@ -21,6 +21,10 @@ class Originator {
   [[nodiscard]] bool is_busy() const {
     return is_walking() || live_.has_changes() || has_room_again();
   }
+  // Some prefixes may have gained a community that lets them out, and others have yet to go.
+  [[nodiscard]] bool is_swapping() const {
+    return target_ && (pass_ == Pass::changing || pass_ == Pass::withdrawing);
+  }
   void run_slice(std::size_t rows_in_a_slice);
 
   [[nodiscard]] LiveRoutes& live() { return live_; }

@@ -16,8 +16,8 @@ void CatalogNames::remove_recipient(unsigned position) {
     *mask &= ~bit(position);
   }
   for (Audience& audience : by_catalog_) {
-    for (SlotMask* mask :
-         {&audience.knowing, &audience.fetching, &audience.wanting, &audience.excluded}) {
+    for (SlotMask* mask : {&audience.knowing, &audience.fetching, &audience.tardy,
+                           &audience.wanting, &audience.excluded}) {
       *mask &= ~bit(position);
     }
   }
@@ -27,6 +27,10 @@ void CatalogNames::name(const Catalog& catalog, SlotMask recipients) {
   Audience& audience = grow_to(catalog.id);
   audience.fetching |= recipients;
   fetching_ |= recipients;
+  if (const auto earlier = delays_.find(catalog.id); earlier != delays_.end()) {
+    earlier->second.once &= ~recipients;
+    earlier->second.twice &= ~recipients;
+  }
   for (const unsigned position : SetBits{recipients}) ++by_position_[position].unanswered;
   writer_.write({RecordKind::name, catalog.id, audience.serial, catalog.name}, recipients);
 }
@@ -37,24 +41,42 @@ void CatalogNames::reconsider(unsigned position) {
 
 void CatalogNames::forget(CatalogId id) {
   Audience& audience = grow_to(id);
-  const SlotMask fetching = audience.fetching;
-  if ((audience.knowing | fetching) != 0) {
-    writer_.write({RecordKind::forget, id}, audience.knowing | fetching);
-  }
-  end_fetch(audience, fetching);
+  if (const SlotMask bound = audience.knowing | audience.unanswered(); bound != 0)
+    writer_.write({RecordKind::forget, id}, bound);
+  end_fetch(audience, audience.fetching);
   audience = {.serial = static_cast<std::uint16_t>(audience.serial + 1)};
 }
 
 void CatalogNames::end_fetch(Audience& audience, SlotMask recipients) {
-  audience.fetching &= ~recipients;
-  audience.wanting &= ~recipients;
-  for (const unsigned position : SetBits{recipients}) {
+  for (const unsigned position : SetBits{recipients & audience.fetching}) {
     if (--by_position_[position].unanswered == 0) fetching_ &= ~bit(position);
+  }
+  audience.fetching &= ~recipients;
+}
+
+void CatalogNames::end_long_fetches(SlotMask reading,
+                                    const std::function<void(CatalogId, SlotMask)>& released) {
+  const auto earlier = std::exchange(delays_, {});
+  // UPDATEs would be no quicker for one that is still being sent bodies.
+  const SlotMask idle = reading & ~owed_bodies_;
+  for (std::size_t index = 0; fetching_ != 0 && index < by_catalog_.size(); ++index) {
+    Audience& audience = by_catalog_[index];
+    if (audience.fetching == 0) continue;
+    const auto id = static_cast<CatalogId>(index);
+    const Delays before = earlier.contains(id) ? earlier.at(id) : Delays{};
+    const SlotMask owing = audience.fetching & idle;
+    delays_[id] = {before.once | owing, before.twice | (before.once & owing)};
+    const SlotMask tardy = owing & before.twice;
+    if (tardy == 0) continue;
+    end_fetch(audience, tardy);
+    audience.tardy |= tardy;
+    released(id, tardy);
   }
 }
 
 bool CatalogNames::take_reply(unsigned position, const Record& reply) {
-  if ((fetching(reply.number) & bit(position)) == 0 || of(reply.number).serial != reply.serial) {
+  if ((of(reply.number).unanswered() & bit(position)) == 0 ||
+      of(reply.number).serial != reply.serial) {
     return false;
   }
   Audience& audience = by_catalog_[reply.number];
@@ -66,6 +88,8 @@ bool CatalogNames::take_reply(unsigned position, const Record& reply) {
     return false;
   }
   end_fetch(audience, bit(position));
+  audience.tardy &= ~bit(position);
+  audience.wanting &= ~bit(position);
   (reply.kind == RecordKind::have ? audience.knowing : audience.excluded) |= bit(position);
   return true;
 }

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <deque>
+#include <functional>
 #include <vector>
 
 #include "core/output/catalog_writer.hpp"
@@ -28,7 +28,7 @@ class CatalogNames {
   // It has not been named to them, and might be.
   [[nodiscard]] SlotMask strangers(CatalogId id) const {
     const Audience& audience = of(id);
-    return takers_ & ~(audience.knowing | audience.fetching | audience.excluded);
+    return takers_ & ~(audience.knowing | audience.unanswered() | audience.excluded);
   }
   void prefetch(CatalogId id) const { prefetch_bytes(&of(id), sizeof(Audience)); }
   void name(const Catalog& catalog, SlotMask recipients);
@@ -36,6 +36,10 @@ class CatalogNames {
   void exclude(CatalogId id, SlotMask recipients) { grow_to(id).excluded |= recipients; }
   void reconsider(unsigned position);
   void forget(CatalogId id);
+
+  // Call every few seconds, with those whose sockets have room. Routes cease to wait for whoever
+  // has owed a reply at three calls: `released(catalog, recipients)`. A later reply still counts.
+  void end_long_fetches(SlotMask reading, const std::function<void(CatalogId, SlotMask)>& released);
 
   // A WANT, HAVE or REFUSE. Returns whether the catalog's routes have ceased to wait.
   bool take_reply(unsigned position, const Record& reply);
@@ -50,9 +54,17 @@ class CatalogNames {
   struct Audience {
     SlotMask knowing = 0;
     SlotMask fetching = 0;
-    SlotMask wanting = 0;  // of those. Each is sent the body once
+    SlotMask tardy = 0;    // they have yet to reply too, but get UPDATEs meanwhile
+    SlotMask wanting = 0;  // of both. Each is sent the body once
     SlotMask excluded = 0;
     std::uint16_t serial = 0;
+
+    [[nodiscard]] SlotMask unanswered() const { return fetching | tardy; }
+  };
+  // Who was fetching at the last call of end_long_fetches(), and at the last two.
+  struct Delays {
+    SlotMask once = 0;
+    SlotMask twice = 0;
   };
   struct OwedReply {
     RecordKind kind{};
@@ -78,6 +90,7 @@ class CatalogNames {
   const Table& table_;
   CatalogWriter& writer_;
   std::vector<Audience> by_catalog_;
+  boost::unordered_flat_map<CatalogId, Delays> delays_;
   std::vector<Taker> by_position_;
   SlotMask takers_ = 0;
   SlotMask fetching_ = 0;

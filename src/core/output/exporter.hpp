@@ -62,6 +62,12 @@ class Exporter : public TableObserver {
 
   // Does one slice of marking and ends the holds that are due. Says when to call again.
   Instant run(Instant now, std::size_t rows_in_a_slice);
+  // Call after run(). Notes who is slow to read or to reply, and says when to call again.
+  Instant watch_recipients(Instant now) {
+    Instant due = never;
+    for (BankState& bank : banks_) due = std::min(due, bank.outbox.watch_recipients(now));
+    return due;
+  }
   // Meanwhile a new recipient, or one that asks, is not sent the table.
   void delay_resending(bool is_delayed) { is_resending_delayed_ = is_delayed; }
   // Appends one round of messages for each recipient whose buffer is empty.

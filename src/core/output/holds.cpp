@@ -136,6 +136,8 @@ void Holds::follow_replacement(const RouteChange& change) {
 bool Holds::is_early(RowRef row) const {
   if (!table_.page(row.page).holds_bundles()) return false;
   const Catalog& catalog = table_.catalog_of(row.page);
+  // Filters have cut such a catalog up, so that its largest bundle says nothing.
+  if (catalog.bundles.size() > page_size) return false;
   const Bundle& these = table_.bundle(row);
   const auto largest = std::ranges::max_element(catalog.bundles, {}, &Bundle::count);
   const RowRef rest = row_of_bundle(catalog, largest - catalog.bundles.begin());

@@ -10,6 +10,11 @@ namespace {
 constexpr std::size_t effort_of_sending = 2;
 constexpr unsigned most_rounds_without_additions = 3;
 constexpr std::size_t rows_in_a_hurried_round = 512;
+// Promise 3. A name holds its routes back for two or three of these.
+constexpr Duration between_looks_at_fetches = Seconds{10};
+constexpr std::size_t most_bundles_to_load = 8;
+constexpr unsigned most_unfinished_vettings = 3;
+constexpr unsigned most_laps_of_first_transfer = 3;
 constexpr std::size_t most_lone_changes = 64;
 // About a millisecond's work after each search. Withdrawals clear the rest several times faster.
 constexpr std::size_t most_rows_out_of_turn = 1024;
@@ -17,6 +22,11 @@ constexpr std::size_t most_rows_out_of_turn = 1024;
 constexpr std::size_t smallest_worklist_limit = 1U << 14;
 constexpr std::size_t largest_worklist_limit = 1U << 21;
 constexpr std::size_t listed_rows_limit = 1U << 22;
+
+void load_catalog(const Table& table, CatalogId id, unsigned step, bool is_bundle) {
+  if (step + 1 == load_steps && table.catalogs[id].bundles.size() > most_bundles_to_load) return;
+  start_loading(table, id, step, {.bundles = is_bundle}, ~0ULL);
+}
 
 void load_catalogs(const Table& table, const CatalogNames& names, std::span<const PrefixId> rows) {
   for (unsigned step = 0; step < load_steps; ++step) {
@@ -29,7 +39,7 @@ void load_catalogs(const Table& table, const CatalogNames& names, std::span<cons
       if (is_bundle) catalog = table.catalogs.role(page_of(row)).catalog;
       if (catalog == no_catalog) continue;
       if (step == 0) names.prefetch(catalog);
-      start_loading(table, catalog, step, {.bundles = is_bundle}, ~0ULL);
+      load_catalog(table, catalog, step, is_bundle);
     }
   }
 }
@@ -60,7 +70,7 @@ void Outbox::remove_recipient(unsigned position) {
     lane->listed &= ~bit(position);
     lane->progress[position] = {};
   }
-  rounds_without_additions_[position] = 0;
+  rounds_without_additions_[position] = laps_of_first_transfer_[position] = 0;
   for (SlotMask* mask :
        {&joining_, &in_first_transfer_, &owed_end_of_rib_, &full_, &overdue_clients_})
     *mask &= ~bit(position);
@@ -205,7 +215,8 @@ void Outbox::schedule(PageId id, RowIndex row) {
   Delivery delivery = page.delivery(row, recipients_.bank());
   delivery.dirty &= free;
   failovers_.pending.mark(id, free & stale_routes_.cut_off(page, row, recipients_.bank()));
-  replacements_.pending.mark(id, delivery.dirty & delivery.advertised);
+  replacements_.pending.mark(id, delivery.stale());
+  unvetted_.mark(id, delivery.stale());
   additions_.pending.mark(id, delivery.dirty & ~delivery.advertised);
 }
 
@@ -229,6 +240,17 @@ void Outbox::schedule(const Catalog& catalog, SlotMask recipients) {
   std::erase_if(lone_changes_awaiting_replies_, std::mem_fn(&LoneChange::is_done));
 }
 
+Instant Outbox::watch_recipients(Instant now) {
+  const SlotMask backlogged = behind_ & recipients_.filtered() & ~found_full_;
+  found_full_ |= backlogged & ~with_room(backlogged);
+  if (names_.fetching() == 0) return never;
+  if (now < next_look_at_fetches_) return next_look_at_fetches_;
+  names_.end_long_fetches(with_room(recipients_.all()), [&](CatalogId id, SlotMask released) {
+    schedule(table_.catalogs[id], released);
+  });
+  return next_look_at_fetches_ = now + between_looks_at_fetches;
+}
+
 // Those for whom the row's announcement waits until they have its catalog.
 SlotMask Outbox::fetching(PageId id, RowIndex row) const {
   return names_.fetching() == 0 ? 0 : names_.fetching(catalog_of(table_, {id, row}));
@@ -242,7 +264,6 @@ void Outbox::end_joining(SlotMask recipients) {
 void Outbox::set_revised(SlotMask recipients) {
   revised_ = recipients;
   making_room_ |= recipients;
-  on_last_lap_ &= ~recipients;
 }
 
 void Outbox::fill(SlotMask ready, Scope scope, std::size_t rows_in_a_slice, effort::Steps steps) {
@@ -257,9 +278,9 @@ void Outbox::fill(SlotMask ready, Scope scope, std::size_t rows_in_a_slice, effo
   round_ = {};  // a stream of lone changes must not use up every round
   ready &= ~withdrawals_.any();
   overdue_clients_ &= withdrawals_.any();
-  // What the replacements withdraw leaves at the end of their round, so new routes take the next.
-  making_room_ &= revised_ | replacements_.pending.any() | replacements_.listed;
-  const SlotMask adding = scope != Scope::everything ? 0 : ready & ~joining_ & ~making_room_;
+  SlotMask adding = scope != Scope::everything ? 0 : ready & ~joining_ & ~revised_;
+  if (scope != Scope::urgent_news) ready &= ~withdraw_refused(ready, adding);
+  adding &= ready;
   const bool additions_first = is_turn_of_additions(adding & ~caught_up);
   if (!additions_first) send_replacements(ready, scope);
   if (scope != Scope::urgent_news && round_.steps() != 0) are_rules_slow_ = is_spent();
@@ -275,6 +296,47 @@ void Outbox::fill(SlotMask ready, Scope scope, std::size_t rows_in_a_slice, effo
   were_fetching_ |= names_.fetching();
   send_end_of_rib(adding & ~names_.fetching());
   behind_ = replacements_.pending.any() | replacements_.listed;
+  found_full_ &= behind_;
+}
+
+// The replacements' lane would find what a filter refuses, but a slow reader must not wait for that
+// lane, and no new route may go before those withdrawals. Returns those who must wait for the rest.
+SlotMask Outbox::withdraw_refused(SlotMask ready, SlotMask adding) {
+  const SlotMask growing = adding & (additions_.pending.any() | additions_.listed);
+  making_room_ &= revised_ | unvetted_.any();
+  const SlotMask vetting =
+      unvetted_.any() &
+      ((recipients_.filtered() & (growing | (ready & found_full_))) | (making_room_ & adding));
+  if (vetting == 0) return 0;
+  restart_round();
+  const auto vet = [&](PageId id) {
+    const SlotMask marked = unvetted_.in(id)&vetting;
+    if (id < next_to_vet_ || is_round_over()) return marked;
+    next_to_vet_ = id + 1;
+    const RoutePage& page = table_.page(id);
+    rows_this_round_ += count_bits(page.dirty_rows());
+    for (RowIndex row = 0; row < page.row_count(); ++row) withdraw_if_refused(id, row, marked);
+    return SlotMask{0};
+  };
+  PendingPages::Lap lap = PendingPages::come_to(next_to_vet_);
+  unvetted_.scan(table_, vetting, lap, vet, [&] { return !is_round_over(); });
+  const bool has_lapped = !is_round_over();
+  writer_.finish();
+  restart_round();
+  SlotMask waiting = vetting & unvetted_.any();
+  if (has_lapped || waiting == 0) next_to_vet_ = 0;
+  if (has_lapped && ++unfinished_vettings_ > most_unfinished_vettings) waiting = 0;
+  if (waiting == 0) unfinished_vettings_ = 0;
+  making_room_ &= revised_ | ~vetting | waiting;
+  return waiting;
+}
+
+void Outbox::withdraw_if_refused(PageId id, RowIndex row, SlotMask recipients) {
+  const RoutePage& page = table_.page(id);
+  recipients &= deliveries_.of(page, row).stale();
+  if (recipients == 0 || page.installed(row) == OfferId::none) return;
+  recipients &= sendable(page, row) & may_refuse(table_, recipients_, page.installed(row));
+  if (recipients != 0) writer_.withdraw_if_refused({id, row}, recipients);
 }
 
 void Outbox::send_replacements(SlotMask ready, Scope scope) {
@@ -324,7 +386,9 @@ void Outbox::send_urgent_news(SlotMask ready) {
     writer_.finish();
     restart_round();  // one neighbor's withdrawals must not use up the others' round
   }
-  if (!lone_changes_.empty()) announce_lone_changes(ready, held_before);
+  if (lone_changes_.empty()) return;
+  withdraw_refused_lone_changes(ready & recipients_.filtered());
+  announce_lone_changes(ready, held_before);
 }
 
 void Outbox::withdraw_lone_changes(SlotMask ready) {
@@ -332,6 +396,15 @@ void Outbox::withdraw_lone_changes(SlotMask ready) {
     if (const SlotMask owed = change.owed_to & ready; owed != 0)
       withdraw_page(page_of(change.id), owed);
   }
+}
+
+void Outbox::withdraw_refused_lone_changes(SlotMask filtered) {
+  if (filtered == 0 || lone_changes_.size() == 1) return;
+  for (const LoneChange& change : lone_changes_) {
+    const RowIndex row = table_.page(page_of(change.id)).row_at(place_of(change.id));
+    if (row != no_row) withdraw_if_refused(page_of(change.id), row, change.owed_to & filtered);
+  }
+  writer_.finish();
 }
 
 // A neighbor may limit its prefixes. So while it is owed withdrawals, it gets new routes only in
@@ -469,7 +542,6 @@ void Outbox::start_worklist(Lane& lane, SlotMask recipients) {
     lane.progress[position] = {.worklist = worklist};
   lane.listed |= recipients;
   if (!lane.replaces) were_fetching_ &= ~recipients | names_.fetching();
-  if (&lane == &replacements_) on_last_lap_ |= recipients & ~revised_;
 }
 
 // A page stays marked until a worklist finds nothing in it, so a row that splits meanwhile is not
@@ -560,11 +632,15 @@ void Outbox::follow_worklist(Lane& lane, const Worklist& worklist, SlotMask foll
   const std::size_t reached = start + send_rows(worklist.rows().subspan(start, end - start), group);
   for (const unsigned position : SetBits{group}) lane.progress[position].position = reached;
   if (reached < worklist.size()) return;
-  // Under churn there may never be a moment with nothing to send.
+  // Under churn there may never be a moment with nothing to send. But one lap may miss what has
+  // been split off a listed row.
   if (!lane.replaces && worklist.covers_all) {
-    owed_end_of_rib_ |= group & in_first_transfer_ & ~were_fetching_ & ~names_.fetching();
+    const SlotMask lapping = group & in_first_transfer_ & ~were_fetching_ & ~names_.fetching();
+    for (const unsigned position : SetBits{lapping}) {
+      if (++laps_of_first_transfer_[position] == most_laps_of_first_transfer)
+        owed_end_of_rib_ |= bit(position);
+    }
   }
-  if (&lane == &replacements_ && worklist.covers_all) making_room_ &= ~(group & on_last_lap_);
   leave_worklist(lane, group);
 }
 

@@ -41,6 +41,9 @@ class Outbox {
   // Notes that they may be owed announcements of any of the catalog's entries.
   void schedule(const Catalog& catalog, SlotMask recipients);
 
+  // Call in each turn. Says when it must be called again.
+  Instant watch_recipients(Instant now);
+
   // Marks `stale` as out of date on a row that should now be held by exactly `audience`.
   void invalidate(PageId id, RowIndex row, SlotMask stale, SlotMask audience);
   // The same, but a route server's client that is still owed the route that it holds gets nothing.
@@ -65,7 +68,7 @@ class Outbox {
 
   // A walk over the table may yet find routes that a new policy takes from these recipients. So
   // that none is taken over its limit on prefixes, their new routes wait for the walk, and then for
-  // the replacements, among which the writer finds what their filters refuse.
+  // the withdrawal of what their filters refuse.
   void set_revised(SlotMask recipients);
 
   // Internal neighbors then lose what was cut off at once, and its backup waits with the new
@@ -130,6 +133,7 @@ class Outbox {
   [[nodiscard]] SlotMask owed_failovers() const;
   void send_urgent_news(SlotMask ready);
   void withdraw_lone_changes(SlotMask ready);
+  void withdraw_refused_lone_changes(SlotMask filtered);
   void announce_lone_changes(SlotMask ready, const std::array<std::size_t, bank_size>& held_before);
   [[nodiscard]] SlotMask keeping_old_route(const RoutePage& page, RowIndex row,
                                            SlotMask audience) const;
@@ -141,6 +145,8 @@ class Outbox {
   void withdraw_page(PageId id, SlotMask ready);
   void withdraw_row(PageId id, RowIndex row, SlotMask stale);
   [[nodiscard]] SlotMask filtered_while_held(const RoutePage& page, RowIndex row) const;
+  SlotMask withdraw_refused(SlotMask ready, SlotMask adding);
+  void withdraw_if_refused(PageId id, RowIndex row, SlotMask recipients);
   void send_replacements(SlotMask ready, Scope scope);
   void send_announcements(Lane& lane, SlotMask ready);
   void start_worklist(Lane& lane, SlotMask recipients);
@@ -167,6 +173,9 @@ class Outbox {
   std::vector<LoneChange> lone_changes_;
   std::vector<LoneChange> lone_changes_awaiting_replies_;  // to the names of their catalogs
   PendingPages withdrawals_;
+  PendingPages unvetted_;  // replacements that a filter may turn into withdrawals
+  PageId next_to_vet_ = 0;
+  unsigned unfinished_vettings_ = 0;  // laps in a row that input has outrun
   std::uint64_t last_resort_withdrawals_ = 0;
   std::size_t rows_out_of_turn_ = 0;  // since the last search began
   SlotMask behind_ = 0;               // who still lacked replacements after the last round
@@ -181,7 +190,7 @@ class Outbox {
   SlotMask overdue_clients_ = 0;
   SlotMask revised_ = 0;
   SlotMask making_room_ = 0;  // whose new routes wait
-  SlotMask on_last_lap_ = 0;  // those of them whose worklist was begun after the walk
+  SlotMask found_full_ = 0;   // since they last had no replacement to wait for
   SlotMask joining_ = 0;
   SlotMask in_first_transfer_ = 0;
   SlotMask owed_end_of_rib_ = 0;
@@ -189,8 +198,10 @@ class Outbox {
   std::size_t rows_in_a_round_ = 0;
   std::size_t rows_this_round_ = 0;
   effort::Steps steps_in_a_round_ = 0;
+  Instant next_look_at_fetches_;
   effort::Meter round_;
   std::array<unsigned, bank_size> rounds_without_additions_{};
+  std::array<std::uint8_t, bank_size> laps_of_first_transfer_{};
 };
 
 }  // namespace kestrel

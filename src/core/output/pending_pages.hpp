@@ -33,6 +33,10 @@ class PendingPages {
     std::uint32_t start = 0;
     std::uint32_t done = 0;
   };
+  // One from the first page, that has come about as far as this.
+  static Lap come_to(PageId page) {
+    return {.done = static_cast<std::uint32_t>(page / group_size)};
+  }
   // A lap that begins where this one has come to.
   [[nodiscard]] Lap after(Lap lap) const { return {.start = group_at(lap)}; }
 

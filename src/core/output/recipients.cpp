@@ -56,7 +56,7 @@ void Recipients::index() {
     include_if(is_internal || profile.takes_blackholes, masks_.blackhole_takers);
     const bool is_client = profile.server != nullptr;
     include_if(is_client, masks_.clients);
-    include_if(is_client && profile.filter, masks_.filtered_clients);
+    include_if(profile.filter != nullptr, masks_.filtered);
     include_if(!is_internal && !is_client && !profile.filter, masks_.plain_external);
     for (const Family family : all_families) {
       // A reflected route keeps its next hop, and a rule may give or keep one.

@@ -55,7 +55,8 @@ class Recipients {
   }
   // Of a route server.
   [[nodiscard]] SlotMask clients() const { return masks_.clients; }
-  [[nodiscard]] SlotMask filtered_clients() const { return masks_.filtered_clients; }
+  [[nodiscard]] SlotMask filtered_clients() const { return masks_.filtered & masks_.clients; }
+  [[nodiscard]] SlotMask filtered() const { return masks_.filtered; }
   [[nodiscard]] SlotMask in_as(Asn asn) const;
   // Those in the audience of a tailed offer who still must not get it for a prefix with this label.
   [[nodiscard]] SlotMask on_tail(Label label) const;
@@ -75,7 +76,7 @@ class Recipients {
     SlotMask plain_external = 0;
     PerFamily<SlotMask> families;
     SlotMask clients = 0;
-    SlotMask filtered_clients = 0;
+    SlotMask filtered = 0;
     PerFamily<SlotMask> clients_by_family;  // we need no next hop of our own for them
     // Few ASes on a path are neighbors, and this rules out most of the others at a glance.
     std::bitset<2048> asn_hashes;

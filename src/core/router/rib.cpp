@@ -8,6 +8,8 @@ namespace {
 // A catalog outlasts its routes for two such intervals, so that it need not be fetched again after
 // a cut.
 constexpr Duration drop_interval = Seconds{60};
+constexpr Duration between_looks_at_forgotten = Seconds{1};
+constexpr std::size_t pages_dropped_in_a_slice = 512;
 
 }  // namespace
 
@@ -81,10 +83,21 @@ void Rib::decide() {
   exporter_.end_event();
 }
 
+// Other communities can let a prefix out as a new policy does, so new routes wait in the same way.
+void Rib::originate_slice(std::size_t rows_in_a_slice) {
+  if (!originator_.is_busy()) return;
+  const std::uint64_t changes_before = installer_.feed().change_count();
+  originator_.run_slice(rows_in_a_slice);
+  installer_.commit();
+  is_swapping_ = originator_.is_swapping() &&
+                 (is_swapping_ || installer_.feed().change_count() != changes_before);
+  if (is_swapping_) exporter_.note_new_import_policy();
+  exporter_.end_event();
+}
+
 Instant Rib::run(Instant now, std::size_t rows_in_a_slice) {
   decide();
-  if (originator_.is_busy()) originator_.run_slice(rows_in_a_slice);
-  decide();
+  originate_slice(rows_in_a_slice);
   work_ = Work::sweeping;
   sweeper_.run_slice();
   exporter_.end_event();
@@ -105,7 +118,8 @@ Instant Rib::run(Instant now, std::size_t rows_in_a_slice) {
   }
   if (is_settled()) exporter_.clear_deadlines();
   const Instant exporter_due = exporter_.run(now, rows_in_a_slice);
-  const Instant catalogs_due = std::min(fetcher_.run(now), drop_unused_catalogs(now));
+  const Instant catalogs_due =
+      std::min({exporter_.watch_recipients(now), fetcher_.run(now), drop_unused_catalogs(now)});
   const Instant tidy_due = std::min(
       table_.tidy(now, rows_in_a_slice / 2, [this](PrefixGroup ids) { return may_free(ids); }),
       table_.offers.tidy(now, rows_in_a_slice));
@@ -123,28 +137,47 @@ PrefixMask Rib::may_free(PrefixGroup group) {
 Instant Rib::drop_unused_catalogs(Instant now) {
   if (table_.catalogs.size() == 0) return next_drop_ = never;
   if (next_drop_ == never) next_drop_ = now + drop_interval;
-  if (now < next_drop_) return next_drop_;
+  if (now < next_drop_ && (forgotten_.empty() || now < next_look_at_forgotten_)) return next_drop_;
   if (originator_.is_busy() || is_revising() || !to_reassess_.empty()) return now;
-  constexpr std::size_t pages_in_a_slice = 512;
+  if (now >= next_drop_) {
+    forget_unused_catalogs();
+    next_drop_ = now + drop_interval;
+  }
+  // The neighbors forget on clocks of their own. Their FORGET brings a turn, as a KEEPALIVE does.
   std::size_t pages = 0;
-  for (; next_to_drop_ < table_.catalogs.all().size(); ++next_to_drop_) {
-    Catalog* catalog = table_.catalogs.all()[next_to_drop_].get();
-    if (pages >= pages_in_a_slice) return now;
+  std::erase_if(forgotten_, [&](CatalogId id) {
+    Catalog& catalog = table_.catalogs[id];
+    if (pages >= pages_dropped_in_a_slice || !catalog.bindings.empty()) return false;
+    if (is_unused(table_, catalog)) pages += drop(catalog);
+    return true;
+  });
+  if (pages >= pages_dropped_in_a_slice) return next_look_at_forgotten_ = now;
+  next_look_at_forgotten_ = now + between_looks_at_forgotten;
+  return next_drop_;
+}
+
+void Rib::forget_unused_catalogs() {
+  forgotten_.clear();
+  for (const auto& catalog : table_.catalogs.all()) {
     if (catalog == nullptr) continue;
     catalog->idle_rounds = is_unused(table_, *catalog) ? std::min(catalog->idle_rounds + 1, 2) : 0;
     if (catalog->idle_rounds < 2) continue;
     exporter_.forget(*catalog);
-    if (!catalog->bindings.empty()) continue;
-    fetcher_.note_dropped(*catalog);
-    // At once, or the catalog's return would find all its prefixes' ids taken.
-    for (const PageId id : unshelve(table_, *catalog)) {
-      table_.collect(id, std::bind_front(&Rib::may_free, this));
-      table_.mark_untidy(id);
-      ++pages;
-    }
+    forgotten_.push_back(catalog->id);
   }
-  next_to_drop_ = 0;
-  return next_drop_ = now + drop_interval;
+}
+
+// Returns how many pages it had.
+std::size_t Rib::drop(Catalog& catalog) {
+  exporter_.forget(catalog);  // it may have been named again meanwhile
+  fetcher_.note_dropped(catalog);
+  const auto pages = unshelve(table_, catalog);
+  // At once, or the catalog's return would find all its prefixes' ids taken.
+  for (const PageId id : pages) {
+    table_.collect(id, std::bind_front(&Rib::may_free, this));
+    table_.mark_untidy(id);
+  }
+  return pages.size();
 }
 
 bool Rib::is_settled() const {

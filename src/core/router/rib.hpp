@@ -83,8 +83,11 @@ class Rib {
     bool is_for_annexes = false;  // a second lap, for offers that moved behind the first
   };
 
+  void originate_slice(std::size_t rows_in_a_slice);
   void reassess_slice();
   Instant drop_unused_catalogs(Instant now);
+  void forget_unused_catalogs();
+  std::size_t drop(Catalog& catalog);
   PrefixMask may_free(PrefixGroup group);
 
   Table table_;
@@ -95,7 +98,8 @@ class Rib {
   Exporter exporter_{table_};
   CatalogFetcher fetcher_{table_, installer_, std::bind_front(&Exporter::owe_reply, &exporter_)};
   Instant next_drop_ = never;
-  std::size_t next_to_drop_ = 0;
+  std::vector<CatalogId> forgotten_;  // unused, and dropped once the neighbors have forgotten them
+  Instant next_look_at_forgotten_;
   std::unique_ptr<KernelTable> kernel_;
   std::function<void(PrefixGroup)> before_freeing_;
   std::vector<ImportProfile> import_profiles_;  // by slot
@@ -104,6 +108,7 @@ class Rib {
   std::map<Slot, std::optional<AffectedRoutes>> to_reassess_;  // in the next walk
   Reassessment reassessment_;
   bool has_new_policy_ = false;  // is a reason for the reassessment
+  bool is_swapping_ = false;     // our own list, and that has changed a route
   bool is_starting_ = true;
   Work work_ = Work::offers;
 };

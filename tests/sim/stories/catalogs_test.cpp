@@ -64,6 +64,18 @@ TEST_F(LabeledShop, EndlessNewPrefixesStillGoByNameAndOldNamesAreForgotten) {
   EXPECT_GE(net.tally(shop).forgotten, 2 * (generations - 3));
 }
 
+// Each router drops a catalog only once its neighbors have forgotten it, on clocks of their own.
+TEST_F(LabeledShop, TheirMemoryIsBackAboutTwoMinutesAfterTheLastRoute) {
+  for (Duration phase{}; phase < Seconds{60}; phase += Seconds{7}) {
+    net.advance(phase);
+    net.node(shop).edit().originated.clear();
+    net.advance(Seconds{132});  // the table is tidied 10 s after the change
+    for (const RouterIndex router : {north, south, shop, reader})
+      ASSERT_LT(net.node(router).monitor().ids_in_use(), table_size) << phase / Seconds{1};
+    originate_from(0);
+  }
+}
+
 TEST(Catalogs, MemoryStaysFlatAlongAChainUnderEndlessNewPrefixes) {
   constexpr RouterIndex routers = 5;
   constexpr std::uint32_t table_size = 2000;

@@ -35,6 +35,23 @@ TEST_F(ListedRoutes, ABeatenOneThatDiesHasADeadlineWhileANameIsUnanswered) {
   EXPECT_THAT(third.told.routes(), testing::IsEmpty());
 }
 
+TEST_F(ListedRoutes, GoInUpdatesIfANameIsNeverAnsweredAndByNameOnceItIs) {
+  third.reply.reset();
+  ASSERT_TRUE(first.supply(1, run_of(0, 10)));
+  first.say(announcement(route_from(1), 1));
+  advance(15s);
+  EXPECT_THAT(third.told.routes(), testing::IsEmpty());
+  advance(30s);
+  EXPECT_EQ(third.told.routes().size(), 10);
+  EXPECT_TRUE(stage.router.is_settled());
+
+  const catalogs::Record name = third.names_read.at(0);
+  third.say(reply_record(catalogs::Kind::have, name.number, name.serial));
+  first.say(announcement(route_from(1, {red}), 1));
+  advance(1s);
+  EXPECT_EQ(third.records_read[catalogs::Kind::announce], 1);
+}
+
 TEST_F(ListedRoutes, AreDecidedForAReaderBetweenTwoTurns) {
   ASSERT_TRUE(first.supply(1, run_of(0, 10)));
   deliver(stage, first, announcement(route_from(1), 1));
