@@ -128,7 +128,7 @@ def test_a_route_turns_into_a_blackhole_and_back(network: Network, prefix: str, 
         border.customer.announce(prefix)
         border.wait_gateway(inside, border.customer.host.address(version))
         border.customer.announce(prefix, more=BLACKHOLE)
-        wait_equal(lambda: [route.get("nhid") for route in kernel_routes(border.host)], [None])
+        wait_equal(lambda: [route.get("dev") for route in kernel_routes(border.host)], ["lo"])
         assert discarded(border.host) == {prefix}
     border.customer.disconnect()
     border.wait_gateway(inside, border.first.host.address(version))

@@ -38,6 +38,7 @@ KernelBatch KernelTable::take_batch() {
   }
   if (pool_.collect()) reassess_all();
   batch.source = source_;
+  batch.dead_ends = dead_ends_;
   if (std::exchange(must_exempt_, false)) request_exemptions(batch.routes);
   Flight flight;
   for (std::size_t groups = 0;

@@ -42,6 +42,11 @@ KernelTable::KernelTable(const Table& table, const NetworkView& view, const FibC
       resolver_{view},
       pool_{resolver_} {}
 
+void KernelTable::take_ids_from(NexthopRange range) {
+  pool_.take_ids_from(range);
+  dead_ends_ = range.dead_ends();
+}
+
 void KernelTable::reconfigure(const FibConfig& config) {
   if (std::exchange(config_, config).multipath != config.multipath) {
     branches_.note_changes(selection_.prefixes().size());
@@ -177,6 +182,7 @@ void KernelTable::carrier_lost(unsigned interface) {
 }
 
 void KernelTable::nexthop_removed(NexthopId id) {
+  if (id == dead_ends_.ipv4 || id == dead_ends_.ipv6) dead_ends_lost();
   if (pool_.lose_object(id)) reassess_broken();
 }
 

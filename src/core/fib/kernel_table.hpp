@@ -40,7 +40,7 @@ class KernelTable : public TableObserver {
   KernelTable(const Table& table, const NetworkView& view, const FibConfig& config, Events events);
 
   // Call before the first batch.
-  void take_ids_from(NexthopRange range) { pool_.take_ids_from(range); }
+  void take_ids_from(NexthopRange range);
   // Whether or not their sessions are up. No route may take their traffic off their link.
   void set_neighbors(const std::vector<NeighborConfig>& neighbors, std::vector<Prefix> ranges);
   // The table, the protocol and the metric must be as before.
@@ -180,6 +180,7 @@ class KernelTable : public TableObserver {
   Events events_;
   Resolver resolver_;
   NexthopPool pool_;
+  PerFamily<NexthopId> dead_ends_{};
   Branches branches_{selection_, view_, config_};
   Latches latches_{pool_};
   OwnLinks::Neighbors neighbors_;

@@ -22,7 +22,7 @@ struct Gateway {
 // Names a kernel nexthop object: a gateway, or a group of them.
 enum class NexthopId : std::uint32_t {};
 inline constexpr NexthopId no_nexthop{};
-inline constexpr NexthopId discard_nexthop{0xffff'ffff};  // no object: a blackhole route
+inline constexpr NexthopId discard_nexthop{0xffff'ffff};  // a blackhole route
 inline constexpr NexthopId inline_nexthop{0xffff'fffe};   // no object: the route names its gateway
 
 // To remove an IPv4 object along with its routes, Linux walks the whole table. That costs as much
@@ -60,6 +60,8 @@ struct KernelBatch {
   std::vector<NexthopRequest> nexthops;
   std::vector<RouteRequest> routes;
   PerFamily<std::optional<Address>> source;  // for the host's own packets on these routes
+  PerFamily<NexthopId>
+      dead_ends{};  // ids for the writer's own objects, of routes that lead nowhere
 
   [[nodiscard]] bool empty() const { return nexthops.empty() && routes.empty(); }
 };

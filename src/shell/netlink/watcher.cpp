@@ -18,7 +18,6 @@
 namespace kestrel::kernel {
 namespace {
 
-constexpr unsigned loopback_index = 1;
 constexpr int reads_per_turn = 256;
 constexpr int receive_buffer = 4 << 20;  // a limit, not an allocation
 constexpr std::array route_groups{RTNLGRP_IPV4_ROUTE,  RTNLGRP_IPV6_ROUTE, RTNLGRP_NEXTHOP,

@@ -33,6 +33,11 @@ std::uint8_t type_of(const RouteRequest& route) {
   return route.via == discard_nexthop ? RTN_BLACKHOLE : RTN_UNICAST;
 }
 
+bool is_dead_end(const RouteRequest& route) {
+  return route.action != RouteRequest::Action::remove && type_of(route) != RTN_UNICAST &&
+         type_of(route) != RTN_THROW;
+}
+
 // `route` has its type, scope, flags and type of service.
 void start_route(Netlink& netlink, std::uint16_t type, std::uint16_t flags, rtmsg route,
                  const FibConfig& place, const Prefix& prefix) {
@@ -121,6 +126,7 @@ KernelOutcome Writer::apply(const KernelBatch& batch) {
   for (std::size_t index = 0; index < batch.nexthops.size(); ++index) {
     if (const int error = apply(batch.nexthops[index])) outcome.nexthops.push_back({index, error});
   }
+  dead_ends_ = make_dead_ends(batch);
   for (std::size_t index = 0; index < batch.routes.size(); ++index) {
     const RouteRequest& wanted = batch.routes[index];
     if (wanted.action != RouteRequest::Action::remove && has_object(wanted) &&
@@ -128,13 +134,13 @@ KernelOutcome Writer::apply(const KernelBatch& batch) {
       outcome.routes.push_back({index, ENETUNREACH});
       continue;
     }
-    put_route(wanted, batch.source[wanted.prefix.family()], RTNH_F_ONLINK);
+    put_route(wanted, batch, RTNH_F_ONLINK);
     netlink_.finish(index);
   }
   for (const Refusal& refusal : netlink_.commit()) {
     const RouteRequest& wanted = batch.routes.at(refusal.index);
     if (wanted.via == inline_nexthop && may_pass_a_search(wanted.gateway, refusal.error)) {
-      put_route(wanted, batch.source[wanted.prefix.family()], 0);
+      put_route(wanted, batch, 0);
       if (send_one() == 0) continue;
     }
     const bool removal = wanted.action == RouteRequest::Action::remove;
@@ -172,6 +178,31 @@ int Writer::apply(const NexthopRequest& wanted) {
   if (wanted.action == NexthopRequest::Action::remove) return error == ENOENT ? 0 : error;
   if (error == 0) created_.insert(wanted.id);
   return error;
+}
+
+// When zebra starts, it takes the routes of our default protocol for its own and keeps copies of
+// them for good, unless they are on an object. Linux allows none while the loopback is down.
+PerFamily<NexthopId> Writer::make_dead_ends(const KernelBatch& batch) {
+  PerFamily<NexthopId> made{};
+  for (const Family family : all_families) {
+    const auto needs_it = [&](const RouteRequest& route) {
+      return route.prefix.family() == family && is_dead_end(route);
+    };
+    if (std::ranges::none_of(batch.routes, needs_it)) continue;
+    const NexthopRequest object{NexthopRequest::Action::set_gateway,
+                                batch.dead_ends[family],
+                                {.interface = loopback_index}};
+    if (!is_in_place(object)) {
+      auto& nexthop = netlink_.start<nhmsg>(RTM_NEWNEXTHOP, only_create);
+      nexthop.nh_family = socket_domain(family);
+      nexthop.nh_protocol = config_.protocol;
+      netlink_.put_value(NHA_ID, object.id);
+      netlink_.put_value(NHA_OIF, loopback_index);
+      if (send_one() != 0) continue;
+    }
+    made[family] = object.id;
+  }
+  return made;
 }
 
 int Writer::send_one() {
@@ -224,11 +255,12 @@ void Writer::put_group(const NexthopRequest& wanted, std::uint16_t flags) {
   netlink_.end_nest(settings);
 }
 
-void Writer::put_route(const RouteRequest& wanted, const std::optional<Address>& source,
+void Writer::put_route(const RouteRequest& wanted, const KernelBatch& batch,
                        unsigned gateway_flags) {
+  const Family family = wanted.prefix.family();
   const bool unreachable = wanted.via == no_nexthop;
   FibConfig place = config_;
-  place.metric = unreachable ? unreachable_metric : config_.metric_for(wanted.prefix.family());
+  place.metric = unreachable ? unreachable_metric : config_.metric_for(family);
   if (wanted.is_auxiliary) place.metric = auxiliary_metric;
   if (wanted.action == RouteRequest::Action::remove) {
     put_route_removal(netlink_, place, wanted.prefix);
@@ -239,13 +271,16 @@ void Writer::put_route(const RouteRequest& wanted, const std::optional<Address>&
   const rtmsg route{.rtm_type = type_of(wanted),
                     .rtm_flags = wanted.via == inline_nexthop ? gateway_flags : 0U};
   start_route(netlink_, RTM_NEWROUTE, flags, route, place, wanted.prefix);
+  if (is_dead_end(wanted) && dead_ends_[family] != no_nexthop)
+    netlink_.put_value(RTA_NH_ID, dead_ends_[family]);
   if (route.rtm_type != RTN_UNICAST) return;
   if (has_object(wanted)) {
     netlink_.put_value(RTA_NH_ID, wanted.via);
   } else {
     put_inline_gateway(netlink_, wanted);
   }
-  if (source) netlink_.put(RTA_PREFSRC, *source);
+  if (const std::optional<Address>& source = batch.source[family])
+    netlink_.put(RTA_PREFSRC, *source);
 }
 
 }  // namespace kestrel::kernel

@@ -8,6 +8,7 @@
 
 namespace kestrel::kernel {
 
+inline constexpr unsigned loopback_index = 1;
 // Our own prefixes' unreachable routes yield to every other route for the same prefix.
 inline constexpr std::uint32_t unreachable_metric = 0xffff'fff0;
 inline constexpr std::uint32_t auxiliary_metric = unreachable_metric + 1;
@@ -30,11 +31,12 @@ class Writer {
   int send_one();  // the request that was just put. Returns its error
   void put_gateway(const NexthopRequest& wanted, std::uint16_t flags, unsigned gateway_flags);
   void put_group(const NexthopRequest& wanted, std::uint16_t flags);
-  void put_route(const RouteRequest& wanted, const std::optional<Address>& source,
-                 unsigned gateway_flags);
+  PerFamily<NexthopId> make_dead_ends(const KernelBatch& batch);
+  void put_route(const RouteRequest& wanted, const KernelBatch& batch, unsigned gateway_flags);
 
   FibConfig config_;
   Netlink netlink_;
+  PerFamily<NexthopId> dead_ends_{};  // those that the batch at hand can use
   // An id that someone else holds is never replaced, removed or pointed at.
   boost::unordered_flat_set<NexthopId, std::hash<NexthopId>> created_;
 };

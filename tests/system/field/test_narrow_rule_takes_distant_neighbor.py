@@ -59,6 +59,14 @@ def test_a_ranges_caller_has_its_way_before_it_calls(network: Network, selector:
     wait_equal(lambda: gateway_to(edge.host, LOOPBACK), provider.address)
 
 
+def test_an_own_prefix_cuts_off_no_range(network: Network) -> None:
+    edge = edge_with(network, "", "11.0.0.0/8")
+    edge.neighbors.append({"range": "11.0.0.0/24", "asn": 64501, "relationship": "customer"})
+    edge.settings["originate"] = ["11.0.0.0/24"]
+    learn_a_default(network, edge)
+    assert gateway_to(edge.host, LOOPBACK) == GATEWAY
+
+
 def test_an_own_prefix_hides_no_route_that_is_wider_than_the_rule(network: Network) -> None:
     edge = edge_with(network, "to 11.0.0.0/24", "11.0.0.0/20")
     edge.settings["originate"] = ["11.0.0.0/16"]

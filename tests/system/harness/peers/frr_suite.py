@@ -23,3 +23,8 @@ def _start(host: Host, program: Path, config: str, *options: str) -> None:
                 "--pid_file", host.folder / f"{daemon}.pid", "--socket", host.folder / "zserv",
                 "--vty_socket", host.folder, "--vty_port", "0", *options])
     wait_for((host.folder / f"{daemon}.vty").exists, f"{daemon} to start")
+
+
+def start_zebra_alone(host: Host) -> None:
+    host.write("vtysh.conf", "")
+    _start(host, DEBIAN_FRR / "zebra", "")

@@ -1,0 +1,20 @@
+# When FRR started beside Kestrel, a lifted blackhole went on discarding
+
+**Found by.** A model testing the kernel's table.
+
+**How it showed.** zebra 8.4.4 started while Kestrel had a `blackhole` or `unreachable` route, and wrote a copy at metric 20. The copy outlived the request,
+the own prefix and Kestrel itself.
+
+**Cause.** zebra takes the routes of protocol 186 for its own leftovers, and installs them before it sweeps. It passes over routes on objects that it does not know.
+
+**Fix.** Dead ends keep their type, and point at an object on `lo`, one for each family. While the loopback is down Linux allows none, so they then go without.
+
+**Test.** `tests/system/kernel/test_zebra_copies_discard_routes.py`.
+
+**Cost.** `ip route` shows `nhid N dev lo` on such routes, and the two objects stay until the daemon stops.
+
+**Failed attempts.** A copy that is deleted is written again by zebra at once. A blackhole object makes `unreachable` routes silent in IPv6. Another default protocol would break
+what selects `proto bgp`, and zebra logs an error for each route on an object that it does not know.
+
+**Still open.** Routes that name their gateway, beyond the budget of objects or on a crowded link, are copied too. They exist in order to have no object.
+Another `protocol` avoids that. The file's last test is expected to fail.
