@@ -12,22 +12,8 @@ Models that tested the daemon or read a fix left these. None has been reproduced
 
 ## Policy and reloads
 
-- A reflector's import rule that adds `OUR_ASN:1:1` may widen exports. An internal import rule that removes `OUR_ASN:*:*` may keep blackhole requests from providers.
-- A rule on an internal session can strip NO_EXPORT from a BLACKHOLE route that is no request, or NO_EXPORT_SUBCONFED from a request.
-- A customer listed with `0.0.0.0/0 le 24` can blackhole both /1s.
-- The guard against emptied lists misses a customer that becomes a client, and perhaps an `allow_origins_file` that moves to an empty path.
 - A ninth overlapping change of export policy still sends the whole table again.
-- `drain`, `enable` and `drain --keep` within the first wait may let the first drain close the session.
 - The count of origins stays too high after it overflows. `ecmp_set_of` and `precedence_of` are quadratic in the offers.
-- One oversized RPKI cache may get a healthy one's records refused. Own routes from `announce` are never refused for memory.
-
-## Tools
-
-- `kestrel-members` has no `fsync` and no lock, and misses a nested AS set that vanishes. bgpq4 1.9 silently dropped an entry such as `13.0.0.0/23^24`.
-- Before its first `gaps.json`, a member with a spare port that changes its address may stay frozen.
-- `--clean-kernel` stops before other tables if the file names a running daemon's table.
-- `postinst` restarts without checking the file, and may fail on a masked unit. The package has not been installed, nor its unit run under systemd.
-- `generate --routers 10 --prefixes 100 --shape chain --members 2 --seed 845` gives a router only two sessions (seen).
 
 ## The checks
 

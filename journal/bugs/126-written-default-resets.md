@@ -18,4 +18,5 @@ together.
 
 **Broken by the first attempt.** A model testing the fixes found that BFD never came up between a router on port 3784
 and one on 3785: the latter dropped its neighbor's port, and answered to 4784. A router on a port of its own keeps the
-written 3784, so there, adding that key still restarts BFD (`test_bfd_standard_port_beside_another.py`).
+written 3784. There, adding or removing that key still restarted BFD. A session that is up now passes from one spelling to the other, and
+keeps sending to the port that works until it falls (`test_bfd_standard_port_beside_another.py`).

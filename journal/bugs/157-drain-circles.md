@@ -18,3 +18,7 @@ old LOCAL_PREF. A router that does not act on the tag therefore moved last.
 order, and only a tunnel or a protocol that orders them could prevent that. And a tag that the neighbor sends is acted on at once,
 with no wait for our other routers. Both last for milliseconds, which the brief allows, but the manual had promised that no packet
 circles.
+
+Neither was mended along with 158, and no code was tried. Inner routers would have to know their order on each other's paths (RFC 6976), which BGP does not
+tell them. For a neighbor's tag, routes could linger as in 158, but only on a timer for each route, since tags come singly and the
+neighbor does not say how long it will wait. Waiting too long would turn a few circling packets into lost ones.

@@ -1,4 +1,4 @@
-# Draining a customer loses packets at our provider (open)
+# Draining a customer lost packets at our provider
 
 **Found by:** a model testing the operator's tools.
 
@@ -7,16 +7,24 @@
 **Cause:** The drain lowers the customer's routes at once. A peer's route displaces them, which may not go to a provider, so the
 provider gets a bare withdrawal and never sees the tag.
 
-**Fix:** None yet.
+**Fix:** The drain has a step before the last, in which the route has preference 0 but *lingers* (`core/decision/lingering.hpp`): while
+it is installed, it yields only to a route that may go to everyone too. So a second link takes over at once, whatever its preference, and
+no tag is seen outside. Otherwise providers get the tag, and the withdrawal a wait later. Internal neighbors get LOCAL_PREF 1 in that
+step, on which a Kestrel does the same, until any of our routers offers another route. Other makes and older Kestrels move at once, as before.
 
-**Test:** `tests/system/operations/test_drain_of_a_customer_loses_packets.py`, expected to fail.
+The wait for internal neighbors under `[fib]` did have the fault of the failed attempt: a provider on another router lost the prefix for
+5 s beside a second link. It is now a step of the same kind, in which only internal neighbors see the tag.
 
-**Cost:** None.
+**Test:** `test_drain_of_a_customer_loses_packets.py` and `test_drain_steps.py`, in `tests/system/operations`.
+
+**Cost:** Draining a customer takes one more wait, 5 s by default. In that time `plan` counts the lingering routes as moving.
 
 **Failed attempts:** The customer's routes kept their preference during a first wait, and went out tagged. That passed the test,
 and was undone: a model that tried to break it drained one of a customer's two links, and the provider, which now saw the tag,
 took a peer's route and withdrew the prefix upstream for the whole 5 s. `test_drain_of_one_link_cuts_off_customer.py` guards that.
-It also did nothing where the provider is on another of our routers.
 
-**Still open:** A tagged route should yield at once to one that may go as far, and only later to one that may not, on every router
-of the AS. By the code, the wait for internal neighbors under `[fib]` has the fault of the failed attempt too.
+Two designs were dropped on paper. A preference between a peer's and a customer's has the same fault with a second link of low preference.
+A rule that does not ask what is installed oscillates, if one router has that second link and another a peer's route that beats it.
+
+**Not covered:** A second link that loses to a peer's route on another router still leads to a withdrawal without a tag. So do a tag that
+the customer sends, a drain of an internal neighbor, and a stop. Each costs packets for as long as a withdrawal travels.

@@ -229,6 +229,11 @@ const Attributes& ImportPolicy::apply_filter(const ImportProfile& profile,
   if (assessment.is_blackhole_request) filtered_.add(Community::blackhole);
   if (assessment.is_blackhole_request && has_discard_tags(profile, received))
     restore_marks_of_request(profile.own_asn, received, filtered_);
+  // Were we to reflect it without, another make would pass the blackhole on to other ASes.
+  if (profile.relationship == internal && !assessment.is_blackhole_request &&
+      received.has(Community::no_export) && filtered_.has(Community::blackhole)) {
+    filtered_.add(Community::no_export);
+  }
   assessment.preference = filtered_.local_pref.value_or(assessment.preference);
   filtered_.local_pref = received.local_pref;
   const Attributes& effective = verdict.accepted && filtered_ != received ? filtered_ : received;

@@ -39,14 +39,16 @@ def test_a_request_for_our_routers_alone_stays_inside(network: Network, removed:
     assert not is_passed_to_provider(network, removed, BLACKHOLE + NO_EXPORT + SUBCONFED)
 
 
-@pytest.mark.parametrize("relationship", ["customer", None])
+@pytest.mark.parametrize("relationship, direction",
+                         [("customer", "export"), (None, "export"), (None, "import")])
 @pytest.mark.parametrize("removed", ["no-export", "7:7"])
 def test_a_blackhole_that_we_do_not_honor_has_no_export_inside(
-        network: Network, relationship: str | None, removed: str) -> None:
+        network: Network, relationship: str | None, direction: str, removed: str) -> None:
     kestrel = Kestrel(network)
     kestrel.more_config = f'[[policy.scrub]]\nremove_communities = "{removed}"\n'
     source = Speaker(network, 64501 if relationship else 64500).attach(kestrel, relationship)
-    inside = Speaker(network, 64500).attach(kestrel, None, export="scrub", reflector_client=True)
+    inside = Speaker(network, 64500).attach(kestrel, None, reflector_client=True)
+    kestrel.neighbors[direction == "export"][direction] = "scrub"
     start_with(kestrel, source, inside)
     source.announce(HOST, path=[64501],
                     more={wire.COMMUNITIES: BLACKHOLE + (b"" if relationship else NO_EXPORT)})

@@ -116,6 +116,26 @@ def test_large_requests_cost_only_their_clients(network: Network) -> None:
     assert_unharmed(kestrel, feed)
 
 
+def test_announcements_that_do_not_fit_are_refused(network: Network) -> None:
+    kestrel = Kestrel(network)
+    feed = Speaker(network, 64501).attach(kestrel, "provider", families="ipv6")
+    kestrel.start(["prlimit", f"--data={40 * MIB}"])
+    feed.connect(kestrel)
+    communities = [f"1:2:{number}" for number in range(240)]
+
+    def refusal(index: int) -> str:
+        client = RawClient.asking(kestrel, "announce", tables.prefix(index), f"9:9:{index}",
+                                  *communities)
+        list(client.output())
+        client.close()
+        assert client.ending, "the daemon has died"
+        return client.ending[1]
+
+    assert "not enough memory" in next(filter(None, map(refusal, range(20_000))))
+    assert refusal(0) == ""
+    kestrel.assert_never_reset(feed)
+
+
 def test_a_limit_that_is_set_later_counts(network: Network) -> None:
     kestrel = Kestrel(network)
     greedy = Speaker(network, 64502).attach(kestrel, "peer")

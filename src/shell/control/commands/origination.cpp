@@ -4,6 +4,7 @@
 #include "shell/control/commands/own_blackhole.hpp"
 #include "shell/control/text/record.hpp"
 #include "shell/io/log.hpp"
+#include "shell/io/memory.hpp"
 
 namespace kestrel::control {
 namespace {
@@ -46,6 +47,15 @@ void expect_unlisted(const Router& router, const Prefix& prefix) {
   throw CommandError{"the file originates {}; change that, and reload", to_string(prefix)};
 }
 
+// A lease can always be renewed.
+void expect_room_for(const Router& router, const Prefix& prefix) {
+  if (router.originator().live().announced().contains(prefix)) return;
+  const MemoryUse use = memory_use();
+  const std::int64_t least = memory_margin() / 2;
+  if (memory_left(use) < least && memory_left(use, spare_heap_bytes()) < least)
+    throw CommandError{"there is not enough memory for another route"};
+}
+
 Attributes communities_in(const Request& request) {
   try {
     return config::parse_own_attributes(request.rest());
@@ -62,6 +72,7 @@ Answer announce(Router& router, Request& request) {
   const Prefix prefix = prefix_in(request.take("PREFIX"));
   Attributes attributes = communities_in(request);
   expect_unlisted(router, prefix);
+  expect_room_for(router, prefix);
   const bool is_blackhole = attributes.has(Community::blackhole);
   const bool has_changed = router.live_routes().announce(prefix, std::move(attributes),
                                                          lease ? router.time() + *lease : never);
