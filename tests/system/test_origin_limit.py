@@ -56,6 +56,21 @@ def test_one_origin_too_many_ends_the_session_and_never_goes_out(network: Networ
                for update in carrier.provider.session.updates)
 
 
+def test_a_leak_that_is_over_does_not_count_against_a_later_limit(network: Network) -> None:
+    carrier = Carrier(network, max_prefixes=20_000)
+    carrier.announce(range(3 * LIMIT))
+    carrier.wait_passed_on(3 * LIMIT)
+    carrier.customer.send(b"".join(
+        carrier.customer.announcement([prefix_of(number)], [64501, 100_000 + number, 7])
+        for number in range(3 * LIMIT)))
+    wait_equal(lambda: {path[-1] for path in carrier.provider.routes().values()}, {7})
+
+    del carrier.kestrel.neighbors[0]["max_prefixes"]
+    carrier.kestrel.reload()
+
+    carrier.wait_passed_on(3 * LIMIT)
+
+
 def test_origins_that_have_gone_do_not_count(network: Network) -> None:
     carrier = Carrier(network)
     for first in range(0, 3 * LIMIT, LIMIT):

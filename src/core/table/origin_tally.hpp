@@ -13,8 +13,10 @@ namespace kestrel {
 // once, however many prefixes use it, and removes it once when the path goes.
 class OriginTally {
  public:
-  // It counts no further, so that a whole table costs it neither time nor memory.
+  // Above any limit, so a count that starts afresh need go no further.
   static constexpr std::size_t ceiling = 10'000;
+  // This one cannot start afresh. So it overflows only at twice the Internet's number.
+  static constexpr std::size_t most_kept = 200'000;
 
   explicit OriginTally(std::uint64_t seed) : seed_{seed} {}
 
@@ -29,7 +31,7 @@ class OriginTally {
     ++tally.paths;
     if (tally.has_overflowed) return;
     ++tally.paths_by_origin[key_of(origin)];
-    if (tally.paths_by_origin.size() == ceiling) tally = {tally.paths, true};
+    if (tally.paths_by_origin.size() == most_kept) tally = {tally.paths, true};
   }
   void remove(Slot source, Asn origin) {
     Tally& tally = by_source_[source];
