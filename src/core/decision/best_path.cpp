@@ -279,19 +279,33 @@ class MedRivals {
   MedRivals(Sources sources, StoredOffers offers) : sources_{sources}, offers_{offers} {}
 
   bool beat(Offer offer) {
-    const std::uint32_t med = offer.attributes().med();
-    if (med == 0) return false;
-    if (sorted_.empty()) sort();
-    const std::uint32_t asn = neighboring_as(offer);
-    return std::any_of(
-        std::ranges::lower_bound(sorted_, Rival{asn, 0, 0}),
-        std::ranges::lower_bound(sorted_, Rival{asn, med, 0}),
-        [&](const Rival& rival) { return beats_on_med(sources_, offers_[get<2>(rival)], offer); });
+    return std::ranges::any_of(with_lower_med(offer), [&](const Rival& rival) {
+      return beats_on_med(sources_, offers_[get<2>(rival)], offer);
+    });
+  }
+  Columns beating(Offer offer) {
+    Columns found;
+    for (const auto& [asn, med, column] : with_lower_med(offer)) {
+      // No prefix has two offers from one source.
+      if (offers_[column].source() != offer.source() &&
+          beats_on_med(sources_, offers_[column], offer))
+        found.push_back(column);
+    }
+    return found;
   }
 
  private:
   using Rival = std::tuple<std::uint32_t, std::uint32_t, Column>;  // after its AS and its MED
 
+  std::span<const Rival> with_lower_med(Offer offer) {
+    const std::uint32_t med = offer.attributes().med();
+    if (med == 0) return {};
+    if (sorted_.empty()) sort();
+    const std::uint32_t asn = neighboring_as(offer);
+    const std::span<const Rival> all{sorted_.data(), sorted_.size()};
+    return {std::ranges::lower_bound(all, Rival{asn, 0, 0}),
+            std::ranges::lower_bound(all, Rival{asn, med, 0})};
+  }
   void sort() {
     effort::spend(steps_to_sort(offers_.size()));
     for (Column column = 0; column < offers_.size(); ++column) {
@@ -340,6 +354,33 @@ Column choose_best(const Table& table, OfferIds offers) {
 Column choose_best_without(const Table& table, OfferIds offers, std::span<const Column> without) {
   table.prefetch_offers(offers);
   return best_of(table.sources, OtherOffers{{table.offers, offers}, without});
+}
+
+void for_each_contender(const Table& table, OfferIds ids,
+                        const std::function<bool(Column, const MedRivalsOf&)>& visit) {
+  const Sources sources = table.sources;
+  const StoredOffers offers{table.offers, ids};
+  MedRivals rivals{sources, offers};
+  Column column = no_column;
+  const MedRivalsOf rivals_of = [&] { return rivals.beating(offers[column]); };
+  if (ids.size() > few_offers) table.prefetch_offers(ids);
+  effort::spend(ids.size());
+  // One mostly takes all, and then nothing is sorted.
+  column = first_of_all(sources, offers);
+  if (column == no_column || !visit(column, rivals_of)) return;
+  Columns rest;
+  for (Column other = 0; other < offers.size(); ++other) {
+    if (other != column && offers.has(other) && is_eligible(sources, offers[other]))
+      rest.push_back(other);
+  }
+  effort::spend(steps_to_sort(rest.size()));
+  std::ranges::sort(rest, [&](Column one, Column other) {
+    return compare(sources, {offers[one]}, {offers[other]}).is_won();
+  });
+  for (const Column next : rest) {
+    column = next;
+    if (!visit(column, rivals_of)) return;
+  }
 }
 
 Column Ranking::at(std::size_t rank) {

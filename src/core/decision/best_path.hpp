@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/container/small_vector.hpp>
+#include <functional>
 
 #include "core/table/table.hpp"
 
@@ -42,6 +43,13 @@ Column revise_best(const Table& table, const RoutePage& page, RowIndex row, Colu
                    OfferId replaced);
 
 using Columns = boost::container::small_vector<Column, 8>;
+
+// The decision for many prefixes at once, of which each has only some of the offers. It calls
+// `visit(column, rivals)` for the eligible ones, the best first, until that returns false. A prefix
+// goes to the first that it has without any of the `rivals()`, which beat that one on MED.
+using MedRivalsOf = std::function<Columns()>;
+void for_each_contender(const Table& table, OfferIds ids,
+                        const std::function<bool(Column, const MedRivalsOf&)>& visit);
 
 // What a route server's clients choose from, the best first: `first`, and then the decision among
 // the clients' remaining offers, again and again. It is worked out only as far as it is read.

@@ -1,5 +1,6 @@
 #include "core/decision/catalog_installer.hpp"
 
+#include "core/base/effort.hpp"
 #include "core/decision/best_path.hpp"
 #include "core/decision/lingering.hpp"
 #include "core/table/bundles.hpp"
@@ -10,15 +11,11 @@
 namespace kestrel {
 namespace {
 
-// Each decision reads all of a catalog's offers, so a source's further ones spill their entries.
+// Each change reads all of a catalog's offers, so a source's further ones spill their entries. Its
+// share is smaller once the catalog has many.
 constexpr std::ptrdiff_t most_offers_of_a_source = 64;
-
-void keep_same_offers_as_first(const Catalog& catalog, EntrySet& entries) {
-  const Entry first = entries.first();
-  for (const CatalogOffer& offer : catalog.offers) {
-    offer.entries.has(first) ? entries &= offer.entries : entries -= offer.entries;
-  }
-}
+constexpr std::ptrdiff_t many_offers = 256;
+constexpr std::ptrdiff_t most_offers_among_many = 8;
 
 // Narrows the entries to those for which the source offers what it does for the first.
 OfferId keep_one_offer_of(Slot source, const Catalog& catalog, EntrySet& entries) {
@@ -43,8 +40,12 @@ bool CatalogInstaller::can_hold(const Catalog& catalog, Slot source, OfferId off
   const auto is_rival = [&](const CatalogOffer& other) {
     return other.source == source && other.id != offer && !other.entries.empty();
   };
-  return std::ssize(catalog.offers) < most_offers_of_a_source ||
-         std::ranges::count_if(catalog.offers, is_rival) < most_offers_of_a_source;
+  const std::ptrdiff_t count = std::ssize(catalog.offers);
+  if (count < most_offers_of_a_source ||
+      std::ranges::find(catalog.offers, offer, &CatalogOffer::id) != catalog.offers.end())
+    return true;
+  return std::ranges::count_if(catalog.offers, is_rival) <
+         (count < many_offers ? most_offers_of_a_source : most_offers_among_many);
 }
 
 void CatalogInstaller::set_offer(Slot source, Catalog& catalog, const EntrySet& entries,
@@ -107,6 +108,8 @@ void CatalogInstaller::sweep(Catalog& catalog, const std::vector<bool>& is_being
       note_change(catalog, EntrySet{offer.entries}, offer.source, offer.id);
     }
   }
+  // One that may take more than a page of rows is decided at once, so that its work ends the slice.
+  if (catalog.offers.size() * catalog.bundles.size() > page_size) decide(catalog);
 }
 
 void CatalogInstaller::commit() {
@@ -133,57 +136,76 @@ void CatalogInstaller::drop_empty_offers(Catalog& catalog) {
   });
 }
 
-void CatalogInstaller::decide(Catalog& catalog) {
-  // With MEDs, which of two offers is the better depends on the others that are there.
-  const bool has_meds = std::ranges::any_of(catalog.offers, &CatalogOffer::has_med);
-  const bool has_lingering = std::ranges::any_of(
-      catalog.offers, [&](const CatalogOffer& offer) { return lingers(table_, offer.id); });
-  contenders_.resize(catalog.offers.size());
-  while (!catalog.changed.empty()) {
-    EntrySet won{catalog.changed};
-    if (has_meds || has_lingering) keep_same_offers_as_first(catalog, won);
-    std::ranges::transform(catalog.offers, contenders_.begin(), [&](const CatalogOffer& offer) {
-      return std::to_underlying(offer.entries.intersects(won) ? offer.id : OfferId::none);
-    });
-    Column best = choose_best(table_, contenders_);
-    if (has_lingering)
-      best = linger_or(table_, contenders_, keep_one_installed(catalog, won), best);
-    if (best != no_column) won &= catalog.offers[best].entries;
-    catalog.changed -= won;
-    install_winner(catalog, best == no_column ? OfferId::none : catalog.offers[best].id, won);
+// What the exception for lingering routes needs to know of a catalog.
+struct CatalogInstaller::Drain {
+  Drain(const Table& table, const Catalog& catalog) {
+    for (const CatalogOffer& offer : catalog.offers) {
+      if (lingers(table, offer.id)) lingering.push_back(&offer);
+    }
+    if (lingering.empty()) return;
+    for (const CatalogOffer& offer : catalog.offers) {
+      if (!shows_a_move(table, offer.id)) continue;
+      moved |= offer.entries;
+      a_move = offer.id;
+    }
   }
+
+  std::vector<const CatalogOffer*> lingering;
+  EntrySet moved;
+  OfferId a_move = OfferId::none;
+};
+
+void CatalogInstaller::decide(Catalog& catalog) {
+  if (catalog.changed.empty()) return;
+  contenders_.resize(catalog.offers.size());
+  std::ranges::transform(catalog.offers, contenders_.begin(), [&](const CatalogOffer& offer) {
+    return std::to_underlying(offer.entries.intersects(catalog.changed) ? offer.id : OfferId::none);
+  });
+  const Drain drain{table_, catalog};
+  for_each_contender(table_, contenders_, [&](Column column, const MedRivalsOf& rivals) {
+    const CatalogOffer& offer = catalog.offers[column];
+    EntrySet won{catalog.changed, offer.entries};
+    if (won.empty()) return true;
+    if (offer.has_med) {
+      for (const Column rival : rivals()) won -= catalog.offers[rival].entries;
+    }
+    catalog.changed -= won;
+    keep_lingering(catalog, drain, offer.id, won);
+    install_winner(catalog, offer.id, won);
+    return !catalog.changed.empty();
+  });
+  const EntrySet unreached{catalog.changed};
+  catalog.changed.clear();
+  install_winner(catalog, OfferId::none, unreached);
 }
 
-// Narrows the entries to those with the first one's installed route, and finds the contender that
-// has its source.
-Column CatalogInstaller::keep_one_installed(const Catalog& catalog, EntrySet& entries) const {
-  const Entry first = entries.first();
-  OfferId installed = OfferId::none;
-  for (std::size_t index = 0; index < catalog.bundles.size(); ++index) {
-    const StoredEntries& members = catalog.bundles[index].entries;
-    if (!members.has(first)) {
-      entries -= members;
-      continue;
-    }
-    entries &= members;
-    const RowRef bundle = row_of_bundle(catalog, index);
-    installed = table_.page(bundle.page).installed(bundle.row);
+// Takes from the winner those entries that stay with the source of their installed route.
+void CatalogInstaller::keep_lingering(Catalog& catalog, const Drain& drain, OfferId winner,
+                                      EntrySet& won) {
+  for (const CatalogOffer* offer : drain.lingering) {
+    const auto stays_beside = [&](OfferId other) {
+      const std::array offers{std::to_underlying(offer->id), std::to_underlying(winner),
+                              std::to_underlying(other)};
+      return linger_or(table_, offers, 0, 1) == 0;
+    };
+    if (offer->id == winner || !stays_beside(OfferId::none)) continue;
+    EntrySet candidates{won, offer->entries};
+    if (!stays_beside(drain.a_move)) candidates -= drain.moved;
+    EntrySet staying;
+    take_bundled(catalog, candidates, [&](RowRef bundle, const EntrySet& part) {
+      const OfferId installed = table_.page(bundle.page).installed(bundle.row);
+      if (installed != OfferId::none && table_.offers[installed].source() == offer->source)
+        staying |= part;
+    });
+    won -= staying;
+    install_winner(catalog, offer->id, staying);
   }
-  if (installed == OfferId::none) return no_column;
-  const auto found = std::ranges::find_if(contenders_, [&](std::uint32_t id) {
-    return OfferId{id} != OfferId::none &&
-           table_.offers[OfferId{id}].source() == table_.offers[installed].source();
-  });
-  return found == contenders_.end() ? no_column : static_cast<Column>(found - contenders_.begin());
 }
 
 void CatalogInstaller::install_winner(Catalog& catalog, OfferId winner, EntrySet entries) {
-  for (std::size_t index = 0; index < catalog.bundles.size() && !entries.empty(); ++index) {
-    const EntrySet part{entries, catalog.bundles[index].entries};
-    if (part.empty()) continue;
-    entries -= part;
-    replace(catalog, row_of_bundle(catalog, index), part, winner);
-  }
+  take_bundled(catalog, entries, [&](RowRef bundle, const EntrySet& part) {
+    replace(catalog, bundle, part, winner);
+  });
   if (entries.empty() || winner == OfferId::none) return;
   install(add_bundle(table_, catalog, entries), {.after = winner});
 }
@@ -215,6 +237,7 @@ void CatalogInstaller::replace(Catalog& catalog, RowRef bundle, const EntrySet& 
 }
 
 void CatalogInstaller::install(RowRef bundle, RouteChange change) {
+  effort::spend(effort::in_a_row);
   set_installed(table_, bundle, change.after);
   table_.mark_untidy(bundle.page);
   change.group = {bundle.page, bit(bundle.row)};
@@ -246,17 +269,17 @@ void CatalogInstaller::report(const Ended& ended) {
       tell(isolate(table_, row, some), offer_of(table_, first_of(some.ids), source));
     });
   });
-  for (std::size_t index = 0; index < catalog.bundles.size() && !rest.empty(); ++index) {
-    const RowRef bundle = row_of_bundle(catalog, index);
-    while (is_stale(bundle) && rest.intersects(catalog.bundles[index].entries)) {
-      EntrySet part{rest, catalog.bundles[index].entries};
+  take_bundled(catalog, rest, [&](RowRef bundle, const EntrySet& in_bundle) {
+    if (!is_stale(bundle)) return;
+    for (EntrySet left{in_bundle}; !left.empty();) {
+      EntrySet part{left};
       const OfferId after = keep_one_offer_of(source, catalog, part);
-      rest -= part;
+      left -= part;
       const RowRef row = isolate(table_, bundle, part);
       tell(row, after);
       merge_bundle(table_, row);
     }
-  }
+  });
 }
 
 }  // namespace kestrel

@@ -41,7 +41,8 @@ class CatalogInstaller {
   void take(Catalog& catalog, CatalogOffer& offer, const EntrySet& entries);
   void note_change(Catalog& catalog, const EntrySet& entries, Slot source, OfferId before);
 
-  Column keep_one_installed(const Catalog& catalog, EntrySet& entries) const;
+  struct Drain;
+  void keep_lingering(Catalog& catalog, const Drain& drain, OfferId winner, EntrySet& won);
   void install_winner(Catalog& catalog, OfferId winner, EntrySet entries);
   void replace(Catalog& catalog, RowRef bundle, const EntrySet& part, OfferId after);
   void install(RowRef bundle, RouteChange change);

@@ -60,11 +60,11 @@ CatalogImporter::Outcome CatalogImporter::take(Slot source, CatalogId catalog,
   return add(change);
 }
 
-// Sets take a block at a time, and rows an entry.
+// Sets take a block or a bundle at a time, and rows an entry.
 std::size_t CatalogImporter::effort_of(const Change& change) const {
   if (change.set.form == EncodedSet::Form::list) return change.set.bytes.size() / sizeof(Entry);
   const Catalog& catalog = table_.catalogs[change.catalog];
-  return 1 + blocks_for(catalog.size) / 8 +
+  return 1 + std::max<std::size_t>(blocks_for(catalog.size) / 8, catalog.bundles.size()) +
          (catalog.has_spilled_in_place ? catalog.spilled.count() : catalog.twins.size());
 }
 

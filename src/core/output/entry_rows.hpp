@@ -55,11 +55,8 @@ void for_each_row_part(const Table& table, const Catalog& catalog, const EntrySe
     visit(RowPart{
         row, {twin.entry / block_size, bit(twin.entry % block_size)}, bit(place_of(twin.row))});
   });
-  for (std::size_t index = 0; index < catalog.bundles.size() && !rest.empty(); ++index) {
-    const EntrySet part{rest, catalog.bundles[index].entries};
-    rest -= part;
-    if (!part.empty()) visit(RowPart{row_of_bundle(catalog, index), part});
-  }
+  take_bundled(catalog, rest,
+               [&](RowRef bundle, const EntrySet& part) { visit(RowPart{bundle, part}); });
   if (!catalog.has_spilled_in_place) return;
   const EntrySet in_place{rest, catalog.spilled};
   for (const unsigned block : SetBits{in_place.blocks()}) {

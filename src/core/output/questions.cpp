@@ -8,8 +8,9 @@
 namespace kestrel {
 namespace {
 
-// Whether one of the catalog's bundles has one.
-bool has_open_hold(const Table& table, const Catalog& catalog) {
+// Whether one of the catalog's bundles has one. It is asked for each answer, so many are not read.
+bool may_have_open_hold(const Table& table, const Catalog& catalog) {
+  if (catalog.bundles.size() > page_size) return true;
   for (std::size_t index = 0; index < catalog.bundles.size(); ++index) {
     const RowRef bundle = row_of_bundle(catalog, index);
     if (table.page(bundle.page).hold(bundle.row).is_open()) return true;
@@ -114,7 +115,7 @@ void Questions::read(Inbox& inbox, const Visit& visit) {
 
 void Questions::read_answers(const std::function<void(Slot, const RowPart&)>& visit) {
   std::erase_if(answers_.heard, [&](const Heard& answer) {
-    return !answer.is_for_spilled && !has_open_hold(table_, table_.catalogs[answer.catalog]);
+    return !answer.is_for_spilled && !may_have_open_hold(table_, table_.catalogs[answer.catalog]);
   });
   read(answers_, [&](const Heard& answer, const EntrySet& entries) {
     for_each_row_part(table_, table_.catalogs[answer.catalog], entries,

@@ -115,6 +115,7 @@ class UpdateWriter {
   bool announce_bundle(RowRef row, SlotMask targets);
   // Returns those for whom the route must wait.
   SlotMask name_catalog(const Catalog& catalog, SlotMask targets);
+  SlotMask passing_other_offers(const Catalog& catalog, OfferId naming, SlotMask recipients);
   SlotMask introduce(const Catalog& catalog, OfferId offer, SlotMask strangers);
   void add_named(const Catalog& catalog, const EntrySet& entries, SlotMask recipients);
   // For rows whose route bears a catalog's name.

@@ -8,6 +8,12 @@
 #include "core/table/bundles.hpp"
 
 namespace kestrel {
+namespace {
+
+// Each is searched for among the others, so a bundle is split into no more at a time.
+constexpr std::size_t most_shares = 64;
+
+}  // namespace
 
 // An internal neighbor judges by a route under that name who else may see the catalog.
 SlotMask UpdateWriter::taking_name_of(const Catalog& catalog) const {
@@ -31,7 +37,7 @@ bool UpdateWriter::announce_bundle(RowRef row, SlotMask targets) {
     }
     add_share(accepted, part);
     rest -= part;
-  } while (!rest.empty() && !has_written_enough());
+  } while (!rest.empty() && !has_written_enough() && shares_.size() < most_shares);
 
   for (const auto& [accepted, entries] : shares_) {
     const RowRef part = isolate(table_, row, entries);
@@ -155,6 +161,35 @@ SlotMask UpdateWriter::name_catalog(const Catalog& catalog, SlotMask targets) {
   return audience_ & names_.fetching(catalog.id);
 }
 
+// Those whose filters also pass what the naming offer's source really offers for each entry.
+SlotMask UpdateWriter::passing_other_offers(const Catalog& catalog, OfferId naming,
+                                            SlotMask recipients) {
+  SlotMask asked = recipients & recipients_.filtered();
+  if (asked == 0) return recipients;
+  recipients &= ~asked;
+  const Slot source = table_.offers[naming].source();
+  const auto judge = [&](OfferId offer, PrefixGroup rest) {
+    if (offer == naming || offer == OfferId::none || !table_.offers[offer].is_eligible()) return;
+    start_route(offer, catalog.family);
+    while (rest.prefixes != 0 && asked != 0) {
+      PrefixGroup places = rest;
+      asked = encode_for(asked, places);
+      rest.prefixes &= ~places.prefixes;
+    }
+  };
+  for (const CatalogOffer& offer : catalog.offers) {
+    if (offer.source == source)
+      for_each_block(catalog, offer.entries, [&](PrefixGroup places) { judge(offer.id, places); });
+  }
+  catalog.for_each_spilled([&](PrefixGroup rows) {
+    const RoutePage& page = table_.page(rows.page);
+    for_each_row(table_, rows, [&](PrefixGroup part, RowIndex row) {
+      if (row != no_row) judge(page.offer(row, page.column_of(source)), part);
+    });
+  });
+  return recipients | asked;
+}
+
 // A body shows every entry. So a catalog is named only to those who may have this offer, whose
 // filters would pass it for any entry, and from whom none must be kept. Returns those on whom that
 // is settled.
@@ -171,6 +206,7 @@ SlotMask UpdateWriter::introduce(const Catalog& catalog, OfferId offer, SlotMask
     if ((passing & discerning_) == 0) break;
     rest.remove(lowest_bit(rest.blocks()), places.prefixes);
   }
+  passing = passing_other_offers(catalog, offer, passing);
   names_.name(catalog, passing);
   names_.exclude(catalog.id, allowed & ~passing);
   return allowed;
@@ -200,9 +236,9 @@ void UpdateWriter::withdraw_bundle_if_refused(RowRef row, SlotMask targets) {
         (targets & discerning_) == 0 ? rest : EntrySet{lowest_bit(rest.blocks()), places.prefixes};
     if (refused != 0) add_share(refused, part);
     rest -= part;
-  }
-  for (const auto& [refused, entries] : shares_) {
-    withdraw(isolate(table_, row, entries), refused, 0);
+    if (!rest.empty() && shares_.size() < most_shares) continue;
+    for (const auto& [those, entries] : shares_) withdraw(isolate(table_, row, entries), those, 0);
+    shares_.clear();
   }
 }
 

@@ -6,7 +6,29 @@ namespace {
 // A bundle's row has one column, for its installed route.
 constexpr Column only_column = 0;
 
+template <typename Entries>
+void note_entries(Catalog& catalog, std::size_t index, const Entries& entries) {
+  if (catalog.bundle_of_entry.empty()) return;
+  for (const unsigned block : SetBits{entries.blocks()}) {
+    for (const unsigned place : SetBits{entries.in_block(block)})
+      catalog.bundle_of_entry[entry_at(block, place)] = static_cast<std::uint16_t>(index);
+  }
+}
+
+// The first that is vacant, or the number of bundles.
+std::size_t find_vacancy(Catalog& catalog) {
+  const std::size_t count = catalog.bundles.size();
+  for (const std::size_t page : SetBits{~catalog.full_bundle_pages}) {
+    for (std::size_t index = page * page_size; index < (page + 1) * page_size; ++index) {
+      if (index == count || catalog.bundles[index].count == 0) return index;
+    }
+    catalog.full_bundle_pages |= bit(page);
+  }
+  return count;
+}
+
 void vacate(Table& table, RowRef row) {
+  table.catalog_of(row.page).full_bundle_pages &= ~bit(table.catalogs.role(row.page).block);
   Bundle& bundle = table.bundle(row);
   bundle.entries.clear();
   bundle.count = 0;
@@ -26,8 +48,13 @@ void add_bundle_page(Table& table, Catalog& catalog) {
 }
 
 RowRef add_bundle(Table& table, Catalog& catalog, const EntrySet& entries) {
-  const std::size_t index =
-      std::ranges::find(catalog.bundles, 0U, &Bundle::count) - catalog.bundles.begin();
+  const std::size_t index = find_vacancy(catalog);
+  if (index == page_size && catalog.bundle_of_entry.empty()) {
+    catalog.bundle_of_entry.resize(catalog.size);
+    for (std::size_t at = 0; at < index; ++at)
+      note_entries(catalog, at, catalog.bundles[at].entries);
+  }
+  note_entries(catalog, index, entries);
   if (index == catalog.bundle_pages.size() * page_size) add_bundle_page(table, catalog);
   const RowRef row = row_of_bundle(catalog, index);
   if (index == catalog.bundles.size()) {
@@ -78,6 +105,8 @@ void merge_bundle(Table& table, RowRef bundle) {
   for (RowIndex row = 0; row < page.row_count(); ++row) {
     if (row == bundle.row || !page.are_equal(row, bundle.row)) continue;
     Bundle& into = table.bundle({bundle.page, row});
+    Catalog& catalog = table.catalog_of(bundle.page);
+    note_entries(catalog, &into - catalog.bundles.data(), merged.entries);
     into.entries |= merged.entries;
     into.count += merged.count;
     vacate(table, bundle);
@@ -97,6 +126,7 @@ bool tidy_bundles(Table& table, PageId id) {
     table.page(row_of_bundle(catalog, catalog.bundles.size() - 1).page).drop_last_row();
     catalog.bundles.pop_back();
   }
+  if (catalog.bundles.size() <= page_size) catalog.bundle_of_entry = std::vector<std::uint16_t>{};
   return is_pending;
 }
 

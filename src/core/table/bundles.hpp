@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "core/table/table.hpp"
 
 // A catalog's bundles. Each has a place in one of the catalog's bundle pages, and the row with the
@@ -26,6 +28,37 @@ void set_installed(Table& table, RowRef bundle, OfferId offer);
 void merge_bundle(Table& table, RowRef bundle);
 // The same for all of a page. Returns whether output is still pending.
 bool tidy_bundles(Table& table, PageId id);
+
+// For a catalog that has `bundle_of_entry`.
+inline std::optional<std::size_t> look_up_bundle(const Catalog& catalog, Entry entry) {
+  const std::size_t index = catalog.bundle_of_entry[entry];
+  if (index >= catalog.bundles.size() || !catalog.bundles[index].entries.has(entry)) return {};
+  return index;
+}
+
+// Takes out the entries that are in bundles, and calls `visit(bundle, part)` for each that has
+// some. That may split the part off, and merge it into another.
+template <typename Visit>
+void take_bundled(const Catalog& catalog, EntrySet& entries, const Visit& visit) {
+  const auto take = [&](std::size_t index) {
+    const EntrySet part{entries, catalog.bundles[index].entries};
+    if (part.empty()) return;
+    entries -= part;
+    visit(row_of_bundle(catalog, index), part);
+  };
+  if (catalog.bundle_of_entry.empty()) {
+    for (std::size_t index = 0; index < catalog.bundles.size() && !entries.empty(); ++index)
+      take(index);
+    return;
+  }
+  for (const unsigned block : SetBits{entries.blocks()}) {
+    for (const unsigned place : SetBits{entries.in_block(block)}) {
+      const Entry entry = entry_at(block, place);
+      if (!entries.has(entry)) continue;
+      if (const auto index = look_up_bundle(catalog, entry)) take(*index);
+    }
+  }
+}
 
 // Calls `visit(group)` for each block that has some of the entries. A twin's place gives its
 // prefix and its label, but may not be its id.

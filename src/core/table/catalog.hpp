@@ -117,6 +117,10 @@ struct Catalog {
   std::vector<Binding> bindings;
   std::vector<std::uint32_t> own_offer;  // that we have cut it for, if we have
   CatalogName name;
+  // Only with more than a page of bundles: the one that each entry was last put in, and a bit for
+  // each of those pages that is known to have no vacant one.
+  std::vector<std::uint16_t> bundle_of_entry;
+  std::uint64_t full_bundle_pages = 0;
   // See tails.hpp.
   std::vector<std::uint64_t> ases_in_tails;
   mutable boost::container::flat_map<Asn, bool> ases_looked_for;

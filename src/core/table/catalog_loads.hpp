@@ -57,12 +57,14 @@ inline void start_loading(const Table& table, CatalogId id, unsigned step, Catal
     load_lists(table, catalog, parts, blocks);
     return;
   }
-  for (const CatalogOffer& offer :
-       parts.offers ? std::span{catalog.offers} : std::span<const CatalogOffer>{}) {
+  // More would only push each other out of the cache.
+  constexpr std::size_t most_sets = 64;
+  for (const CatalogOffer& offer : std::span{catalog.offers}.first(
+           parts.offers ? std::min(catalog.offers.size(), most_sets) : 0)) {
     offer.entries.prefetch(blocks & offer.entries.blocks());
     if (parts.ranks) table.offers.prefetch(offer.id);
   }
-  if (!parts.bundles) return;
+  if (!parts.bundles || catalog.bundles.size() > most_sets) return;
   table.page(catalog.bundle_pages.front()).prefetch_rows();
   for (const Bundle& bundle : catalog.bundles) bundle.entries.prefetch(blocks);
 }

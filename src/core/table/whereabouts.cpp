@@ -29,6 +29,19 @@ RowRef keep_one_state(const Table& table, Whereabouts& some) {
     return {some.rows.page, row};
   }
   const Catalog& catalog = table.catalogs[some.catalog];
+  if (!catalog.bundle_of_entry.empty()) {
+    const auto bundle_at = [&](unsigned place) {
+      return look_up_bundle(catalog, entry_at(some.block, place));
+    };
+    if (const auto index = bundle_at(lowest_bit(some.rows.prefixes))) {
+      some.keep_alike_in(catalog.bundles[*index].entries.in_block(some.block));
+      return row_of_bundle(catalog, *index);
+    }
+    for (const unsigned place : SetBits{some.rows.prefixes}) {
+      if (bundle_at(place)) some.keep_alike_in(bit(place));
+    }
+    return {};
+  }
   for (std::size_t index = 0; index < catalog.bundles.size(); ++index) {
     if (some.keep_alike_in(catalog.bundles[index].entries.in_block(some.block))) {
       return row_of_bundle(catalog, index);
