@@ -198,9 +198,15 @@ bool NetworkView::set_skips_dead_routes(Family family, unsigned interface, bool 
 
 void NetworkView::index_route(const OtherRoute& route) {
   if (is_behind_ours(route)) behind_ours_.insert(route.prefix);
-  if (route.prefix.family() == Family::ipv6 && route.table != local_table &&
-      has_route(route.prefix, route.table, route.metric))
-    with_several_paths_.insert(route.prefix);
+  // Each may cost a question at every link event, and another daemon's table may all be multipath.
+  // So there is a bound, with room left for the rare metric that has several routes.
+  constexpr std::size_t most_multipath = 1024;
+  if (route.prefix.family() == Family::ipv6 && route.table != local_table) {
+    const Routes peers = routes_at(route.prefix, route.table, route.metric);
+    const bool has_rival = !peers.empty() && (peers.front().rank != route.rank || !is_one_route(peers));
+    if (!peers.empty() && with_several_paths_.size() < (has_rival ? 2 : 1) * most_multipath)
+      with_several_paths_.insert(route.prefix);
+  }
   note_if_on_dead_link(route);
 }
 

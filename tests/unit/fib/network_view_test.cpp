@@ -98,5 +98,21 @@ TEST_F(View, AnExternalNeighborsLinkLocalNextHopYieldsOnlyToARouteOnItsLink) {
   EXPECT_EQ(resolve("fd00:2::7", "fe80::7", 2), "fe80::7%2");
 }
 
+TEST_F(View, AnotherDaemonsMultipathTableAsksForFewQuestions) {
+  const auto add = [&](const Prefix& prefix, const char* gateway, unsigned link) {
+    view.add_route({.prefix = prefix, .gateway = {address(gateway), link}});
+  };
+  for (unsigned index = 0; index < 5000; ++index) {
+    const Prefix prefix = *Prefix::parse("2a00:" + std::to_string(index) + "::/32");
+    add(prefix, "fe80::1", 1);
+    add(prefix, "fe80::2", 2);
+  }
+  const Prefix contested = *Prefix::parse("fd00:1::/64");
+  add(contested, "fe80::2", 2);
+  EXPECT_THAT(view.contested_prefixes(), testing::ElementsAre(contested));
+  set_link(2, true, false);
+  EXPECT_LE(view.contested_prefixes().size(), 2048);
+}
+
 }  // namespace
 }  // namespace kestrel
