@@ -21,3 +21,6 @@ random test). A router preference was not followed either. For such prefixes Lin
 event or removed path. The last two tests of `tests/system/kernel/test_dead_routes.py` show both.
 
 Linux takes only an address, so two are tried, one in each half of the prefix. If other routes hide both, the listing's order stands.
+
+**Broken by that fix:** beside another program's 200,000 multipath routes with a dead path, each link event stopped the routing thread for 2 s, as a model trying to break
+it found. At most 1,024 multipath prefixes are now asked about, and as many again with several routes at one metric (`AnotherDaemonsMultipathTableAsksForFewQuestions`).

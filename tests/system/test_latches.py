@@ -269,3 +269,20 @@ def test_groups_beyond_a_neighbors_budget_are_not_made(network: Network) -> None
     border.first.send(tables.withdrawals(range(3000)))
     wait_equal(lambda: sum("nexthops" in route for route in kernel_routes(border.host)),
                count - 3000)
+
+
+@pytest.mark.xfail(reason="bug 39")
+def test_a_moved_branch_has_its_next_backup_at_once(network: Network) -> None:
+    scene = Scene(network)
+    third = Speaker(network, 64504).attach(scene.kestrel, "provider")
+    scene.kestrel.reload()
+    third.connect(scene.kestrel)
+    scene.offer(third, scene.runs, 64504, 7, 7, 7)
+    wait_equal(lambda: scene.kestrel.neighbor(third)["received"], SIZE)
+    scene.wait_forwarding({scene.first: scene.runs})
+    with scene.after_one_round_of_writes(scene.first, origins.withdrawals(scene.runs), 0):
+        wait_equal(lambda: scene.gateways(scene.runs), {scene.second.address})
+        objects = {each["id"]: each for each in kernel_nexthops(scene.host)}
+        for route in kernel_routes(scene.host):
+            members = objects[route["nhid"]].get("group", [])
+            assert third.address in [objects[member["id"]]["gateway"] for member in members]

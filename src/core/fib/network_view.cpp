@@ -203,7 +203,8 @@ void NetworkView::index_route(const OtherRoute& route) {
   constexpr std::size_t most_multipath = 1024;
   if (route.prefix.family() == Family::ipv6 && route.table != local_table) {
     const Routes peers = routes_at(route.prefix, route.table, route.metric);
-    const bool has_rival = !peers.empty() && (peers.front().rank != route.rank || !is_one_route(peers));
+    const bool has_rival =
+        !peers.empty() && (peers.front().rank != route.rank || !is_one_route(peers));
     if (!peers.empty() && with_several_paths_.size() < (has_rival ? 2 : 1) * most_multipath)
       with_several_paths_.insert(route.prefix);
   }
