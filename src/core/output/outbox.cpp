@@ -660,12 +660,14 @@ void Outbox::leave_worklist(Lane& lane, SlotMask recipients) {
     if (at + 3 * lead < rows.size()) {
       table_.prefetch_page(rows[at + 3 * lead]);
       table_.prefixes.prefetch_page(page_of(rows[at + 3 * lead]));
+      table_.prefixes.prefetch_labels(page_of(rows[at + 3 * lead]));
     }
     if (at + 2 * lead < rows.size()) {
       const PrefixId soon = rows[at + 2 * lead];
       const RoutePage& page = table_.page(page_of(soon));
       page.prefetch_row(page.row_at(place_of(soon)));
       if (page.has_ids()) table_.prefixes.prefetch_run(soon, typical_row_bytes);
+      if (page.use() == PageUse::loose) table_.prefixes.labels(page_of(soon)).prefetch();
     }
     if (at + lead < rows.size()) table_.offers.prefetch_whole(table_.installed(rows[at + lead]));
     if (at % lead == 0 && table_.catalogs.size() != 0) {

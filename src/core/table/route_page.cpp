@@ -26,8 +26,10 @@ std::uint8_t short_hash(std::span<const std::uint32_t> cells) {
 RowIndex RoutePage::split(PrefixMask part) {
   assert(rows_ < page_size);
   if (rows_ == row_capacity_) {
-    reshape(std::min(page_size, grown(row_capacity_, first_row_capacity)), column_capacity_,
-            banks_);
+    // Nearly every twin comes to have a row of its own.
+    const unsigned wanted =
+        use_ == PageUse::annex ? 4 * row_capacity_ : grown(row_capacity_, first_row_capacity);
+    reshape(std::clamp(wanted, first_row_capacity, page_size), column_capacity_, banks_);
   }
   const RowIndex origin = row_at(lowest_bit(part));
   const RowIndex row = rows_++;

@@ -80,7 +80,7 @@ RowIndex Table::isolate(PrefixGroup group) {
     return row;
   }
   mark_untidy(group.page);
-  ++splits_;
+  if (routes.use() != PageUse::annex) ++splits_;  // twins seldom merge again
   return routes.split(group.prefixes);
 }
 
