@@ -132,6 +132,14 @@ void Exporter::follow_return(PageId id) {
   }
 }
 
+void Exporter::follow_cut(PageId id, std::span<const Asn> networks) {
+  RoutePage& page = table_.page(id);
+  for (const unsigned row : SetBits{page.dirty_rows()}) {
+    if (!stale_routes_.cut_exits(page, row, networks)) continue;
+    for (BankState& bank : banks_) bank.outbox.schedule(id, row);
+  }
+}
+
 void Exporter::follow_doubt(RowRef row) {
   const RoutePage& page = table_.page(row.page);
   const OfferId offer = page.installed(row.row);
@@ -171,6 +179,7 @@ void Exporter::route_changed(const RouteChange& change) {
     before = StaleRoute::of(table_, source, !change.lost || !table_.sources[source].is_usable(),
                             now_, head_start_);
     before.is_cut_off |= holds_.is_cut_off(change.before);
+    if (!before.is_cut_off) before.exit = colleagues_exit(table_, table_.offers[change.before]);
   }
   const Family family = page.family();
   for (BankState& bank : banks_) {

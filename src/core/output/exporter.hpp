@@ -43,6 +43,9 @@ class Exporter : public TableObserver {
   void follow_doubt(RowRef row);
   // Call for each page when a source is eligible again. Its routes were passed over meanwhile.
   void follow_return(PageId id);
+  // Call for each page when links to those networks have failed. Colleagues may have lost theirs
+  // first.
+  void follow_cut(PageId id, std::span<const Asn> networks);
 
   // Holds count from here.
   void set_time(Instant now) { holds_.set_time(now_ = now); }

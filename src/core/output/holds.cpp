@@ -8,12 +8,20 @@ namespace {
 using Cause = Hold::Cause;
 using Stage = Hold::Stage;
 
+constexpr Duration time_to_make_way = Seconds{6};
+// A storm's blames are news again every few seconds, and it must not pause anew for each.
+constexpr Duration between_storms = Seconds{10};
+
 RowRef row_of(const RouteChange& change) { return {change.group.page, change.row}; }
 
 }  // namespace
 
 void Holds::take_blame(Blame blame) {
-  if (blames_.accuse(blame)) pacer_.forget_confirmations();
+  if (!blames_.accuse(blame)) return;
+  pacer_.forget_confirmations();
+  if (!blames_.blame().several) return;
+  if (now_ >= std::exchange(several_lost_until_, now_ + between_storms))
+    making_way_until_ = now_ + time_to_make_way;
 }
 
 void Holds::take_answer(Slot source, CatalogId catalog, const Record& record) {
@@ -73,19 +81,17 @@ void Holds::follow_cut(const RouteChange& change) {
 }
 
 bool Holds::is_swamped() const {
-  return pacer_.is_behind(now_) && (!cut_until_.empty() || blames_.blame() != Blame{});
+  return is_making_way() ||
+         (pacer_.is_behind(now_) && (!cut_until_.empty() || blames_.blame() != Blame{}));
 }
 
 // A cut often takes all of a member's links to one network, and then a colleague's route to that
-// network is as old as ours, though we hear of its end later.
+// network is as old as ours, though we may hear of its end earlier or later.
 bool Holds::is_cut_off(OfferId offer) const {
   if (cut_until_.empty()) return false;
   const Offer route = table_.offers[offer];
-  const Source& source = table_.sources[route.source()];
-  if (!source.is_usable()) return true;
-  const auto path = route.attributes().path();
-  if (source.relationship != Relationship::internal || path.empty()) return false;
-  const auto cut = cut_until_.find(Asn{path.front()});
+  if (!table_.sources[route.source()].is_usable()) return true;
+  const auto cut = cut_until_.find(colleagues_exit(table_, route));
   return cut != cut_until_.end() && now_ < cut->second;
 }
 
@@ -235,7 +241,7 @@ void Holds::ask_about(RowRef row) {
     pacer_.advance(page, row.row, Stage::timed, now_);
     return;
   }
-  questions_.ask(route.source(), route.catalog(), row);
+  if (!is_swamped()) questions_.ask(route.source(), route.catalog(), row);
   pacer_.note_asked(page, row.row, route.source(), now_);
 }
 

@@ -42,8 +42,12 @@ class Holds {
     if (!cut_until_.empty()) follow_cut(change);
   }
 
-  // The router is behind with its input, and a link has failed lately: one of ours, or one that a
-  // neighbor blames.
+  void set_crowded(bool is_crowded) { is_crowded_ = is_crowded; }
+  // The host is crowded, and links to several networks have just failed. What we announce would
+  // take a processor from the routers that have a deadline to keep.
+  [[nodiscard]] bool is_making_way() const { return is_crowded_ && now_ < making_way_until_; }
+  // That, or the router is behind with its input and a link has failed lately: one of ours, or one
+  // that a neighbor blames.
   [[nodiscard]] bool is_swamped() const;
   // Whether the route came by a link of ours that has failed, or probably by one like it.
   [[nodiscard]] bool is_cut_off(OfferId offer) const;
@@ -101,6 +105,9 @@ class Holds {
   std::function<void(RowRef, Hold::Cause)> released_;
   RouterId own_id_{};
   std::map<Asn, Instant> cut_until_;  // the networks to which links have failed lately
+  bool is_crowded_ = false;
+  Instant making_way_until_;
+  Instant several_lost_until_;
   Instant now_;
 };
 

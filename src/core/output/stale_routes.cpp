@@ -18,6 +18,12 @@ Instant whole_second(Instant time) { return std::chrono::floor<Seconds>(time); }
 
 }  // namespace
 
+Asn colleagues_exit(const Table& table, Offer route) {
+  if (table.sources[route.source()].relationship != Relationship::internal) return {};
+  const auto path = route.attributes().path();
+  return path.empty() ? Asn{} : Asn{path.front()};
+}
+
 StaleRoute StaleRoute::of(const Table& table, Slot source, bool is_offered, Instant now,
                           Duration head_start) {
   const Source& from = table.sources[source];
@@ -30,9 +36,9 @@ StaleRoute StaleRoute::of(const Table& table, Slot source, bool is_offered, Inst
 }
 
 std::size_t StaleRoutes::Hash::operator()(const Entry& entry) const {
-  return boost::hash_value(std::tuple{entry.holders,
-                                      entry.route.deadline.time_since_epoch().count(),
-                                      std::uint64_t{entry.rest} << 16 ^ entry.route.source});
+  return boost::hash_value(std::tuple{
+      entry.holders, entry.route.deadline.time_since_epoch().count(),
+      std::uint64_t{entry.rest} << 16 ^ entry.route.source, std::to_underlying(entry.route.exit)});
 }
 
 StaleRoutes::List StaleRoutes::intern(const Entry& entry) {
@@ -79,18 +85,36 @@ void StaleRoutes::forget(RoutePage& page, RowIndex row, Bank bank, SlotMask reci
                         }));
 }
 
-void StaleRoutes::revise(RoutePage& page, RowIndex row, StaleRoute news) {
-  const auto revised = [&](StaleRoute route) {
-    if (route.source != news.source || route.is_gone) return route;
-    if (news.deadline == never) return news;
-    return StaleRoute{news.source, news.is_gone, std::min(route.deadline, news.deadline),
-                      news.is_cut_off || route.is_cut_off};
-  };
+template <typename Revised>
+bool StaleRoutes::revise_each(RoutePage& page, RowIndex row, const Revised& revised) {
   bool is_news = false;
   for_each(page, row, [&](const Entry& entry) { is_news |= revised(entry.route) != entry.route; });
-  if (!is_news) return;
+  if (!is_news) return false;
   page.set_stale_routes(row, rebuild(entries_, page.stale_routes(row),
                                      [&](Entry& entry) { entry.route = revised(entry.route); }));
+  return true;
+}
+
+void StaleRoutes::revise(RoutePage& page, RowIndex row, StaleRoute news) {
+  revise_each(page, row, [&](StaleRoute route) {
+    if (route.source != news.source || route.is_gone) return route;
+    // A colleague's replacement does not mend the exit that its old route took.
+    if (news.deadline == never && route.deadline == never) return route;
+    StaleRoute revised = news;
+    revised.exit = route.exit;
+    if (news.deadline == never) return revised;
+    revised.deadline = std::min(route.deadline, news.deadline);
+    revised.is_cut_off |= route.is_cut_off;
+    return revised;
+  });
+}
+
+bool StaleRoutes::cut_exits(RoutePage& page, RowIndex row, std::span<const Asn> networks) {
+  return revise_each(page, row, [&](StaleRoute route) {
+    route.is_cut_off =
+        route.is_cut_off || (route.exit != Asn{} && std::ranges::count(networks, route.exit) != 0);
+    return route;
+  });
 }
 
 SlotMask StaleRoutes::due_by(const RoutePage& page, RowIndex row, Bank bank, Instant time) const {

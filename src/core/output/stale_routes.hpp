@@ -9,12 +9,16 @@
 
 namespace kestrel {
 
+// The network by which a route from an internal neighbor leaves ours. Zero for any other route.
+Asn colleagues_exit(const Table& table, Offer route);
+
 // Whose route a recipient still holds, and when promise 2 requires it to be gone.
 struct StaleRoute {
   Slot source = local_slot;
   bool is_gone = false;      // for good, whereas a suspect link may return
   Instant deadline = never;  // none while the source still offers it
-  bool is_cut_off = false;   // by a fault of our own link to the source
+  bool is_cut_off = false;   // by a fault of our own link to the source, or to its exit
+  Asn exit{};                // of a colleague's route
 
   // `is_offered`: the source has not taken the route back, whatever the state of its link.
   // `head_start` is the time that its withdrawal may take beyond the usual.
@@ -37,6 +41,8 @@ class StaleRoutes {
   void forget(RoutePage& page, RowIndex row, Bank bank, SlotMask recipients);
   // This is what has become of the routes of one source. No deadline moves later.
   void revise(RoutePage& page, RowIndex row, StaleRoute news);
+  // Our own links to those networks have failed. Returns whether that is news for the row.
+  bool cut_exits(RoutePage& page, RowIndex row, std::span<const Asn> networks);
 
   // The stale holders whose deadline is at or before `time`.
   [[nodiscard]] SlotMask due_by(const RoutePage& page, RowIndex row, Bank bank, Instant time) const;
@@ -87,6 +93,10 @@ class StaleRoutes {
   // Returns `list` with `change` applied to each entry, and without those that nobody holds.
   template <typename Change>
   List rebuild(const std::vector<Entry>& entries, List list, const Change& change);
+  // Replaces each of the row's routes with `revised(route)`. Returns whether any that is held
+  // differs.
+  template <typename Revised>
+  bool revise_each(RoutePage& page, RowIndex row, const Revised& revised);
   // Calls `visit(entry)` for those of the row's entries that someone still holds.
   template <typename Visit>
   void for_each(const RoutePage& page, RowIndex row, const Visit& visit) const;

@@ -177,7 +177,7 @@ bool Router::is_catching_up(Instant now) {
     announcing_from_ = now + longest_catching_up;
     announcing_until_ = never;
   }
-  if (now < announcing_from_) return true;
+  if (now < announcing_from_ || exporter.holds().is_making_way()) return true;
   announcing_until_ = std::min(announcing_until_, now + time_to_announce);
   return false;
 }

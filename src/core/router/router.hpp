@@ -44,6 +44,8 @@ class Router {
   // Runs the timers, one slice of table work and one round of output. Says when to call again,
   // which is `now` while there is more to do.
   Instant run(Instant now);
+  // Whether the host's processors have far more to do than they can.
+  void set_crowded(bool is_crowded) { parts_.rib.exporter().holds().set_crowded(is_crowded); }
 
   // No input, decision or output is pending.
   [[nodiscard]] bool is_settled() const;

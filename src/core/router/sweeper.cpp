@@ -1,6 +1,7 @@
 #include "core/router/sweeper.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 #include "core/table/catalog_loads.hpp"
 
@@ -33,6 +34,10 @@ void Sweeper::run_slice() {
     const Source& source = table_.sources[entry.first];
     return source.is_eligible() && source.was_lately(SourceState::suspect);
   });
+  std::vector<Asn> cut_off;
+  for (const Slot source : std::views::keys(ends_)) {
+    if (!table_.sources[source].is_usable()) cut_off.push_back(table_.sources[source].asn);
+  }
   const auto sweep = [&](PageId id) {
     if (table_.page(id).is_blank()) return;
     load_catalogs_ahead(table_, id, {.offers = true, .counts = true});
@@ -41,6 +46,7 @@ void Sweeper::run_slice() {
       exporter_.follow_doubt({id, row});
     installer_.sweep(id);
     if (has_returns) exporter_.follow_return(id);
+    if (!cut_off.empty()) exporter_.follow_cut(id, cut_off);
   };
   const auto advance = [&](std::size_t rows) {
     PageWalk walk{cursor_.page};

@@ -1,5 +1,6 @@
 #include "shell/io/event_loop.hpp"
 
+#include <poll.h>
 #include <sys/eventfd.h>
 
 #include <algorithm>
@@ -14,17 +15,25 @@ constexpr Duration long_round = Milliseconds{100};
 
 bool is_urgent(const epoll_event& event) { return (event.data.u64 & urgent_mark) != 0; }
 
+int in_milliseconds(Duration time) {
+  return static_cast<int>(std::chrono::ceil<Milliseconds>(time).count());
+}
+
 }  // namespace
 
 EventLoop::Watch::Watch(EventLoop& loop, int descriptor, std::uint32_t events, Handler handler)
-    : loop_{loop}, descriptor_{descriptor}, events_{events}, token_{loop.next_token_++} {
+    : loop_{loop},
+      descriptor_{descriptor},
+      events_{events},
+      token_{loop.next_token_++},
+      handler_{std::make_shared<Handler>(std::move(handler))} {
   control(EPOLL_CTL_ADD);
-  loop_.handlers_.emplace(token_, std::make_shared<Handler>(std::move(handler)));
+  loop_.watches_.emplace(token_, this);
 }
 
 EventLoop::Watch::~Watch() {
   epoll_ctl(loop_.epoll_.get(), EPOLL_CTL_DEL, descriptor_, nullptr);
-  loop_.handlers_.erase(token_);
+  loop_.watches_.erase(token_);
 }
 
 void EventLoop::Watch::set_events(std::uint32_t events) {
@@ -54,9 +63,8 @@ EventLoop::EventLoop()
       wake_watch_{*this, wake_.get(), EPOLLIN, [this](std::uint32_t) { run_posted(); }} {}
 
 void EventLoop::run_once(Instant deadline) {
-  if (!timers_.empty()) deadline = std::min(deadline, timers_.begin()->first);
   const Instant now = Clock::now();
-  const auto ready = poll(ready_, std::clamp(deadline, now, now + std::chrono::hours{1}) - now);
+  const auto ready = poll(ready_, time_until(deadline, now));
   std::ranges::partition(ready, is_urgent);
   Instant polled = ready.size() > 1 ? Clock::now() : now;
   for (const epoll_event& event : ready) {
@@ -68,17 +76,34 @@ void EventLoop::run_once(Instant deadline) {
   run_timers();
 }
 
+void EventLoop::rest(Instant deadline) {
+  if (!poll(ready_, {}).empty()) return;
+  std::vector<pollfd> awaited;
+  for (const auto& [token, watch] : watches_) {
+    const bool wants_input = (watch->events_ & EPOLLIN) != 0 && !watch->may_input_wait_;
+    const int events =
+        (wants_input ? POLLIN : 0) | ((watch->events_ & EPOLLOUT) != 0 ? POLLOUT : 0);
+    if (events != 0) awaited.push_back({watch->descriptor_, static_cast<std::int16_t>(events)});
+  }
+  ::poll(awaited.data(), awaited.size(), in_milliseconds(time_until(deadline, Clock::now())));
+}
+
+Duration EventLoop::time_until(Instant deadline, Instant now) const {
+  if (!timers_.empty()) deadline = std::min(deadline, timers_.begin()->first);
+  return std::clamp(deadline, now, now + std::chrono::hours{1}) - now;
+}
+
 std::span<epoll_event> EventLoop::poll(std::vector<epoll_event>& events, Duration wait) {
-  events.resize(handlers_.size());
+  events.resize(watches_.size());
   const int count = epoll_wait(epoll_.get(), events.data(), static_cast<int>(events.size()),
-                               static_cast<int>(std::chrono::ceil<Milliseconds>(wait).count()));
+                               in_milliseconds(wait));
   return std::span{events}.first(std::max(count, 0));
 }
 
 void EventLoop::dispatch(const epoll_event& event) {
-  const auto found = handlers_.find(event.data.u64 & ~urgent_mark);
-  if (found == handlers_.end()) return;
-  const std::shared_ptr<Handler> handler = found->second;  // it may destroy its own watch
+  const auto found = watches_.find(event.data.u64 & ~urgent_mark);
+  if (found == watches_.end()) return;
+  const std::shared_ptr<Handler> handler = found->second->handler_;  // it may destroy its own watch
   (*handler)(event.events);
 }
 

@@ -35,15 +35,21 @@ class EventLoop {
     // An urgent one goes first in a round, and does not wait for the end of a long one. Its handler
     // must be brief, and may be called in vain.
     void set_urgent(bool is_urgent);
+    // Its input does not end a rest.
+    void let_input_wait() { may_input_wait_ = true; }
 
    private:
+    friend class EventLoop;
+
     void control(int operation);
 
     EventLoop& loop_;
     int descriptor_;
     std::uint32_t events_;
     std::uint64_t token_;
+    std::shared_ptr<Handler> handler_;
     bool is_urgent_ = false;
+    bool may_input_wait_ = false;
   };
 
   // Calls back once, at or after the time last set. Destroying it cancels the call.
@@ -76,6 +82,9 @@ class EventLoop {
 
   // Waits for events until `deadline` at the latest, then runs their handlers and the due timers.
   void run_once(Instant deadline);
+  // If nothing is ready, lets the input that may wait gather: until `deadline`, a timer or any
+  // other event. It runs no handler.
+  void rest(Instant deadline);
   // Runs `task` on the loop's thread. The only member that other threads may call.
   void post(std::function<void()> task);
 
@@ -85,6 +94,7 @@ class EventLoop {
     Posted* earlier = nullptr;
   };
 
+  [[nodiscard]] Duration time_until(Instant deadline, Instant now) const;
   std::span<epoll_event> poll(std::vector<epoll_event>& events, Duration wait);
   void dispatch(const epoll_event& event);
   void serve_urgent();
@@ -93,7 +103,7 @@ class EventLoop {
   void run_posted();
 
   FileDescriptor epoll_;
-  boost::unordered_flat_map<std::uint64_t, std::shared_ptr<Handler>> handlers_;
+  boost::unordered_flat_map<std::uint64_t, const Watch*> watches_;
   std::uint64_t next_token_ = 0;
   std::vector<epoll_event> ready_;
   std::multimap<Instant, Timer*> timers_;

@@ -9,6 +9,7 @@
 #include "shell/config_file/emptied_lists.hpp"
 #include "shell/control/commands/servers.hpp"
 #include "shell/io/log.hpp"
+#include "shell/io/main_thread.hpp"
 #include "shell/io/scheduling.hpp"
 #include "shell/io/service_manager.hpp"
 #include "shell/io/system_error.hpp"
@@ -101,7 +102,14 @@ void Daemon::take_turn(Instant latest) {
   heap_.follow_growth();
   host_.look_at_memory();
   kernel_.write();  // first, so that a failover waits for no table work
-  loop_.run_once(std::min(latest, router_.run(Clock::now())));
+  const Instant due = std::min(latest, router_.run(Clock::now()));
+  const Instant now = Clock::now();
+  if (crowding_.wants_look(now)) crowding_.look(main_thread_waited(), now);
+  const Duration rest = crowding_.rest();
+  router_.set_crowded(rest > Duration{});
+  if (rest > Duration{} && due > now && !host_.is_in_bulk(now))
+    loop_.rest(std::min(latest, now + rest));
+  loop_.run_once(due);
 }
 
 bool Daemon::is_settled() const {

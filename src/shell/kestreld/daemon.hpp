@@ -7,6 +7,7 @@
 #include "shell/control/socket/server.hpp"
 #include "shell/io/event_loop.hpp"
 #include "shell/kestreld/bfd_link.hpp"
+#include "shell/kestreld/crowding.hpp"
 #include "shell/kestreld/discovery.hpp"
 #include "shell/kestreld/heap.hpp"
 #include "shell/kestreld/kernel_link.hpp"
@@ -47,6 +48,7 @@ class Daemon {
 
   EventLoop loop_;
   Heap heap_{loop_};
+  Crowding crowding_;
   NetworkView view_;
   LinkLookup links_{view_};
   TcpHost host_{loop_, links_};

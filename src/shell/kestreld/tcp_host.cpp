@@ -21,6 +21,7 @@ constexpr std::size_t bytes_in_a_step = 16 << 10;
 // With catalogs, a read can stand for millions of routes. In processor time, since on a crowded
 // host the clock runs on while other daemons work.
 constexpr Duration most_work_in_a_read = Milliseconds{10};
+constexpr Duration bulk_memory = Seconds{1};
 constexpr Duration time_to_read_a_notification = Seconds{60};
 
 FileDescriptor start_connecting(const SessionConfig& neighbor, const Config& config) {
@@ -222,7 +223,9 @@ void TcpHost::read(ConnectionId id) {
   if (count < 0 && errno == EAGAIN) return;
   if (count > 0) {
     socket->watch->set_urgent(false);
+    if (socket->covered) socket->watch->let_input_wait();
     const Bytes bytes{input_.get(), static_cast<std::size_t>(count)};
+    if (bytes.size() == bytes_in_a_read) in_bulk_until_ = Clock::now() + bulk_memory;
     hand_over(id, bytes, bytes.size() == bytes_in_a_read);
     return;
   }

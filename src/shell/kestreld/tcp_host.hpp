@@ -24,6 +24,8 @@ class TcpHost : public Host {
   void serve(Router& router) { router_ = &router; }
   void accepted(FileDescriptor descriptor);
   void look_at_memory() { memory_guard_.look(*router_, Clock::now()); }
+  // Some neighbor has lately sent more than a read takes, and may be waiting for room.
+  [[nodiscard]] bool is_in_bulk(Instant now) const { return now < in_bulk_until_; }
   // Whether a neighbor has yet to read the end of a connection.
   [[nodiscard]] bool is_closing() const { return !closing_.empty(); }
 
@@ -66,6 +68,7 @@ class TcpHost : public Host {
   StandIn stand_in_;
   boost::unordered_flat_map<ConnectionId, std::unique_ptr<Socket>> sockets_;
   std::uint64_t last_id_ = 0;
+  Instant in_bulk_until_;
   std::unique_ptr<std::uint8_t[]> input_;  // shared: the router keeps only a partial message
   ClosingSockets closing_{loop_};
   MemoryGuard memory_guard_;

@@ -179,6 +179,14 @@ TEST_P(Asking, ARouterThatIsBehindDoesNotHoldWhatItsOwnLinkCarried) {
   EXPECT_EQ(held_via(2), 4);
 }
 
+TEST_P(Asking, OnACrowdedHostNothingIsAskedAfterSeveralCuts) {
+  stage.router.set_crowded(true);
+  lose(joined(blame_record(carrier), blame_record(elsewhere)));
+  keep_waiting(500ms);
+  EXPECT_EQ(second.records_read[ask], 0);
+  EXPECT_EQ(held_via(1), 4);
+}
+
 // These sessions have no hold time, so the lost route has 3 s.
 TEST_P(Asking, TheDeadlineEndsAHoldAndNothingIsWithdrawn) {
   lose();
