@@ -2,6 +2,7 @@
 
 #include "core/output/entry_rows.hpp"
 #include "core/table/catalog_loads.hpp"
+#include "core/table/whereabouts.hpp"
 
 namespace kestrel {
 namespace {
@@ -42,6 +43,28 @@ void load_catalogs(const Table& table, const CatalogNames& names, std::span<cons
       load_catalog(table, catalog, step, is_bundle);
     }
   }
+}
+
+// Returns how many more rows that counts as.
+std::size_t add_row(const Table& table, RowRef row, SlotMask owed, Worklist& worklist) {
+  const RoutePage& page = table.page(row.page);
+  if (!worklist.names_every_prefix) {
+    worklist.add(page.installed(row.row), first_of({row.page, page.members(row.row)}), owed);
+    return 0;
+  }
+  const auto add = [&](PrefixGroup group) {
+    for (const unsigned place : SetBits{group.prefixes})
+      worklist.add(page.installed(row.row), prefix_id(group.page, place), owed);
+  };
+  page.holds_bundles() ? for_each_block(table.catalog_of(row.page), table.bundle(row).entries, add)
+                       : add({row.page, page.members(row.row)});
+  return table.size_of(row);
+}
+
+RowRef listed_row(const Table& table, PrefixId place, bool is_prefix) {
+  if (!is_prefix) return {page_of(place), table.page(page_of(place)).row_at(place_of(place))};
+  Whereabouts one = whereabouts_of(table, group_of(place));
+  return keep_one_state(table, one);
 }
 
 // Only the writer can tell whether they take the row's route: by their filters, or because their AS
@@ -538,8 +561,12 @@ void Outbox::send_announcements(Lane& lane, SlotMask ready) {
 void Outbox::start_worklist(Lane& lane, SlotMask recipients) {
   const auto worklist =
       std::make_shared<Worklist>(recipients, lane.progress[lowest_bit(recipients)].next_lap);
-  for (const unsigned position : SetBits{recipients})
+  for (const unsigned position : SetBits{recipients}) {
     lane.progress[position] = {.worklist = worklist};
+    worklist->names_every_prefix |=
+        !lane.replaces && (bit(position) & in_first_transfer_ & ~names_.fetching()) != 0 &&
+        laps_of_first_transfer_[position] + 1 == most_laps_of_first_transfer;
+  }
   lane.listed |= recipients;
   if (!lane.replaces) were_fetching_ &= ~recipients | names_.fetching();
 }
@@ -565,8 +592,9 @@ void Outbox::gather(Lane& lane, Worklist& worklist) {
       owed &= ~waiting;
       if (owed == 0) continue;
       in_page |= owed;
-      worklist.add(page.installed(row), prefix_id(id, lowest_bit(page.members(row))), owed);
+      rows_this_round_ += add_row(table_, {id, static_cast<RowIndex>(row)}, owed, worklist);
     }
+    worklist.end_page(in_page);
     return in_page;
   };
   const auto is_full = [&] {
@@ -601,6 +629,9 @@ void Outbox::advance_worklist(Lane& lane, SlotMask candidates) {
 
   if (worklist->stage() == Worklist::Stage::gathering) {
     gather(lane, *worklist);
+    // They get a short one of their own.
+    leave_worklist(lane, followers & worklist->owed_little());
+    followers &= ~worklist->owed_little();
     if (worklist->stage() == Worklist::Stage::gathering) return;
     leave_worklist(lane, followers & ~worklist->owed_to());
     followers &= worklist->owed_to();
@@ -629,11 +660,12 @@ void Outbox::follow_worklist(Lane& lane, const Worklist& worklist, SlotMask foll
     }
   }
 
-  const std::size_t reached = start + send_rows(worklist.rows().subspan(start, end - start), group);
+  const std::size_t reached = start + send_rows(worklist.rows().subspan(start, end - start), group,
+                                                worklist.names_every_prefix);
   for (const unsigned position : SetBits{group}) lane.progress[position].position = reached;
   if (reached < worklist.size()) return;
   // Under churn there may never be a moment with nothing to send. But one lap may miss what has
-  // been split off a listed row.
+  // been split off a listed row, so the last names every prefix.
   if (!lane.replaces && worklist.covers_all) {
     const SlotMask lapping = group & in_first_transfer_ & ~were_fetching_ & ~names_.fetching();
     for (const unsigned position : SetBits{lapping}) {
@@ -653,7 +685,8 @@ void Outbox::leave_worklist(Lane& lane, SlotMask recipients) {
 }
 
 // Returns how many rows were dealt with.
-[[gnu::flatten]] std::size_t Outbox::send_rows(std::span<const PrefixId> rows, SlotMask group) {
+[[gnu::flatten]] std::size_t Outbox::send_rows(std::span<const PrefixId> rows, SlotMask group,
+                                               bool are_prefixes) {
   constexpr std::size_t lead = 8;
   constexpr std::size_t typical_row_bytes = 96;
   for (std::size_t at = 0; at < rows.size(); ++at) {
@@ -674,10 +707,9 @@ void Outbox::leave_worklist(Lane& lane, SlotMask recipients) {
       load_catalogs(table_, names_, rows.subspan(at, std::min(lead, rows.size() - at)));
     }
 
-    const PageId id = page_of(rows[at]);
-    const RoutePage& page = table_.page(id);
-    const RowIndex row = page.row_at(place_of(rows[at]));
+    const auto [id, row] = listed_row(table_, rows[at], are_prefixes);
     if (row == no_row) continue;
+    const RoutePage& page = table_.page(id);
     if (is_round_over() && (is_spent() || !writer_.continues_message(page.installed(row))))
       return at;
     rows_this_round_ += effort_of_sending;

@@ -155,7 +155,7 @@ class Outbox {
   void advance_worklist(Lane& lane, SlotMask candidates);
   void follow_worklist(Lane& lane, const Worklist& worklist, SlotMask followers);
   static void leave_worklist(Lane& lane, SlotMask recipients);
-  std::size_t send_rows(std::span<const PrefixId> rows, SlotMask group);
+  std::size_t send_rows(std::span<const PrefixId> rows, SlotMask group, bool are_prefixes);
   bool send_split_rows(PageId id, OfferId route, SlotMask recipients);
   void send_end_of_rib(SlotMask ready);
   void restart_round();

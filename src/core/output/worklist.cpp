@@ -45,6 +45,16 @@ Worklist::Entries Worklist::Buckets::take_sorted(bool are_few) {
 
 bool Worklist::is_small() const { return size_ <= most_rows_in_one_bucket; }
 
+SlotMask Worklist::owed_little() const {
+  if (is_small()) return 0;
+  const std::uint32_t little = std::ranges::max(pages_owed_) / 8;
+  SlotMask found = 0;
+  for (const unsigned position : SetBits{recipients}) {
+    if (pages_owed_[position] < little) found |= bit(position);
+  }
+  return found;
+}
+
 void Worklist::end_gathering_slice(bool was_last) {
   if (!is_small()) {
     for (const std::uint64_t row : fresh_) by_route_.add(row, false);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <span>
 #include <utility>
 #include <vector>
@@ -26,6 +27,10 @@ class Worklist {
     owed_to_ |= owed;
     ++size_;
   }
+  // Call after the rows of each page, with those who are owed any.
+  void end_page(SlotMask owed) {
+    for (const unsigned position : SetBits{owed}) ++pages_owed_[position];
+  }
   void end_gathering_slice(bool was_last);
   // Sorts about `rows` more, and returns how many.
   std::size_t sort_slice(std::size_t rows);
@@ -33,11 +38,15 @@ class Worklist {
   [[nodiscard]] Stage stage() const { return stage_; }
   [[nodiscard]] std::size_t size() const { return size_; }
   [[nodiscard]] SlotMask owed_to() const { return owed_to_; }
+  // Those for whom it has become long with the rows of others.
+  [[nodiscard]] SlotMask owed_little() const;
   [[nodiscard]] std::span<const PrefixId> rows() const { return rows_; }
 
   const SlotMask recipients;
   PendingPages::Lap lap;
   bool covers_all = false;
+  // It names each prefix of a row, and so misses none that is split off or moves meanwhile.
+  bool names_every_prefix = false;
 
  private:
   using Entries = std::vector<std::uint64_t>;
@@ -69,6 +78,7 @@ class Worklist {
   std::vector<PrefixId> rows_;
   std::size_t size_ = 0;
   SlotMask owed_to_ = 0;
+  std::array<std::uint32_t, bank_size> pages_owed_{};
 };
 
 }  // namespace kestrel
