@@ -35,5 +35,5 @@ it cannot see when a reload or a record takes effect, so it would have had to al
 | run each neighbor's filter as a row is marked | the filter runs twice for each route, and the walk may still find additions first. Not built |
 | **new routes wait for the walk, and then for one lap of replacements** | they are late by the time of the reload |
 
-Lone changes from input do not wait. Walks that follow each other hold new routes back for 10 s at most, after which a limit that is just
-high enough may be passed. The wait for replacements has no such bound, as it ends with one lap, however slowly the neighbor reads.
+Lone changes from input do not wait. Walks that follow each other are [bug 41](bugs/041-endless-reloads-trip-a-limit.md).
+The wait for replacements has no such bound, as it ends with one lap, however slowly the neighbor reads.

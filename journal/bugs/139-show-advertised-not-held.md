@@ -9,10 +9,10 @@ the neighbor still had it.
 bounds the cost of a slow reader.
 
 **Fix.** Each prefix that the neighbor holds is listed, and a line that is out of date says so. A pending withdrawal has
-no attributes, so a filter on attributes leaves it out. While a reload's new export rules are still being run, a line
-may be out of date before it is marked.
+no attributes, so a filter on attributes leaves it out. While a reload's new export rules are still being run for
+that neighbor, the marks are incomplete, so the listing waits.
 
 **Test.** `tests/system/operations/test_show_advertised_is_not_held.py`. As first written it asked for the earlier path;
-it now asks for the marks.
+it now asks for the marks. `test_endless_reloads.py` lists during a reload.
 
 **Cost.** None measured.

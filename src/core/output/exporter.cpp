@@ -12,8 +12,11 @@ namespace {
 constexpr std::size_t most_rows_in_a_lone_change = 16;
 constexpr std::ptrdiff_t most_revisions_in_a_row = 8;
 constexpr effort::Steps steps_in_a_round = 2'000'000;  // for all banks together
-// Changes of policy that keep coming must not hold new routes back for ever.
-constexpr Duration longest_wait_for_revisions = Seconds{10};
+// Changes of policy that keep coming must not hold new routes back for ever. So reloads are asked
+// to pause until the walks have ended, and a little longer. The limit is for what cannot be asked.
+constexpr Duration revising_before_a_pause = Seconds{10};
+constexpr Duration pause_after_revising = Seconds{1};
+constexpr Duration longest_wait_for_revisions = Seconds{30};
 
 // A holder of the row's old route lacks the new one's catalog, and need never finish fetching it.
 bool may_wait_for_a_fetch(const Table& table, const Outbox& outbox, RowRef row) {
@@ -88,12 +91,25 @@ void Exporter::follow_revisions(Instant now) {
   const bool is_revising = is_for_all || std::ranges::any_of(banks_, &BankState::revised);
   revising_since_ = is_revising ? std::min(revising_since_, now) : never;
   const bool may_wait = is_revising && now < revising_since_ + longest_wait_for_revisions;
+  if (may_wait && now >= revising_since_ + revising_before_a_pause)
+    pause_until_ = now + pause_after_revising;
   for (BankState& bank : banks_) {
     const SlotMask revised = is_for_all ? bank.outbox.recipients().all() : bank.revised;
     bank.outbox.set_revised(may_wait ? revised : 0);
     // Only now, since a short walk is over before the outbox has heard of it.
     if (!is_marking()) bank.revised = 0;
   }
+}
+
+bool Exporter::is_revising(Slot slot) const {
+  if (bank_of(slot) >= banks_.size()) return false;
+  const BankState& bank = banks_[bank_of(slot)];
+  const auto may_mark = [&](const Marking& marking) {
+    return marking.recheck_audience ||
+           ((marking.resend.ipv4 | marking.resend.ipv6) & bank.revised & mask_of(slot)) != 0;
+  };
+  return may_mark(bank.requested) || may_mark(bank.marking) ||
+         std::ranges::any_of(revisions_, [&](const auto& one) { return one.includes(slot); });
 }
 
 // A request during a walk waits for the next one, so it always leads to a complete re-send.

@@ -84,6 +84,10 @@ class Exporter : public TableObserver {
   [[nodiscard]] bool has_stale_holders() const;
   // Some neighbor that has room may be owed a withdrawal or a lone change.
   [[nodiscard]] bool has_urgent_news() const;
+  // A new policy has yet to mark some of the routes that it puts out of date for this recipient.
+  [[nodiscard]] bool is_revising(Slot slot) const;
+  // New routes have waited long for changes of policy, so no further one should come before this.
+  [[nodiscard]] Instant pause_until() const { return pause_until_; }
   // Nothing is pending, for anyone.
   [[nodiscard]] bool is_settled() const;
 
@@ -172,6 +176,7 @@ class Exporter : public TableObserver {
   Duration head_start_{};  // for StaleRoute::of()
   bool has_new_import_policy_ = false;
   Instant revising_since_ = never;
+  Instant pause_until_;
   bool is_resending_delayed_ = false;
   ExportedRoute before_;
   ExportedRoute after_;

@@ -67,7 +67,8 @@ Daemon::Daemon(const std::filesystem::path& config_path, std::shared_ptr<const C
       listeners_{loop_, view_,
                  [this](FileDescriptor socket) { host_.accepted(std::move(socket)); }},
       reloader_{loop_, config_path,
-                [this](Config loaded, bool force) { return apply(std::move(loaded), force); }},
+                [this](Config loaded, bool force) { return apply(std::move(loaded), force); },
+                [this] { return router_.output().pause_until(); }},
       signals_{std::move(signals)},
       signal_watch_{loop_, signals_.get(), EPOLLIN, [this](std::uint32_t) { read_signal(); }} {
   host_.serve(router_);

@@ -18,6 +18,14 @@ void Reloader::request(bool force, Done done) {
 
 void Reloader::start() {
   running_ = std::exchange(next_, {});
+  read();
+}
+
+void Reloader::read() {
+  if (Clock::now() < pause_until_()) {
+    pause_.set(pause_until_());
+    return;
+  }
   reader_ = run_in_background([this] {
     if (!run_if_memory_allows([this] { loaded_ = load_config(path_); })) {
       loaded_ = std::unexpected("there is not enough memory to read " + path_.string());
@@ -28,6 +36,10 @@ void Reloader::start() {
 
 void Reloader::finish() {
   reader_ = {};
+  if (loaded_ && Clock::now() < pause_until_()) {
+    read();  // afresh, since the file may have been mended by then
+    return;
+  }
   const Requests requests = std::exchange(running_, {});
   const Outcome outcome =
       loaded_ ? apply_(std::move(*loaded_), requests.force) : std::unexpected(loaded_.error());

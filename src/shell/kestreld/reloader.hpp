@@ -18,8 +18,13 @@ class Reloader {
   using Done = std::function<void(Outcome)>;
   using Apply = std::function<Outcome(Config, bool force)>;
 
-  Reloader(EventLoop& loop, std::filesystem::path path, Apply apply)
-      : loop_{loop}, path_{std::move(path)}, apply_{std::move(apply)} {}
+  // No reload takes effect before the time that `pause_until` gives.
+  Reloader(EventLoop& loop, std::filesystem::path path, Apply apply,
+           std::function<Instant()> pause_until)
+      : loop_{loop},
+        path_{std::move(path)},
+        apply_{std::move(apply)},
+        pause_until_{std::move(pause_until)} {}
 
   // A request during a reload leads to another, since the file may have changed after it was read.
   void request(bool force, Done done);
@@ -35,11 +40,14 @@ class Reloader {
   };
 
   void start();
+  void read();
   void finish();
 
   EventLoop& loop_;
   std::filesystem::path path_;
   Apply apply_;
+  std::function<Instant()> pause_until_;
+  EventLoop::Timer pause_{loop_, [this] { read(); }};
   bool last_succeeded_ = true;
   Requests running_;
   Requests next_;

@@ -146,7 +146,12 @@ Answer show_advertised(const Router& router, Request& request) {
       list_advertised(listing, output, slot, choice, {group.page, bit(place)}, out);
     }
   };
-  return list_choices(router, request, list);
+  // Until the marks are complete, a route that was never sent would look as if it had been.
+  return [recipient, &output = router.output(), listing = list_choices(router, request, list)](
+             std::string& out, Instant now) mutable -> Resume {
+    if (output.is_revising(recipient->slot())) return now;
+    return listing(out, now);
+  };
 }
 
 }  // namespace kestrel::control

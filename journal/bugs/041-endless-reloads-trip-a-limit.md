@@ -1,0 +1,18 @@
+# Reloads that followed each other for over 10 s tripped a neighbor's limit
+
+**Found by.** The project's own journal.
+
+**How it showed.** Reloads swapped one half of a table for the other, faster than the table could be walked. After 10 s the provider,
+whose `max_prefixes` fitted either half, ended the session.
+
+**Cause.** New routes wait for the walk, but after 10 s they went anyway, from a table that was judged by a mixture of policies.
+
+**Fix.** After 10 s it is the next reload that waits, until the walks have ended and for a second more. New routes then leave from a
+table of one policy. Earlier reloads do not wait, so a mistake can be taken back before its routes leave.
+
+**Test.** `tests/system/operations/test_endless_reloads.py`.
+
+**Cost.** Under such a stream, new routes wait for 10 s and the walks under way, and so does a reload for those walks.
+
+**What remains.** New routes go anyway after 30 s, as they must not wait for ever. It takes walks of over 20 s, or RPKI changes without a
+break, to get there.
