@@ -38,7 +38,8 @@ from a cut onwards while it fills a link of under 200 kbit/s.
 
 Two attempts failed on the way. The mean size of segments alone took repeated and reordered ones for short ones, and at 128 kbit/s
 about half were those. And any suspicion counted as a cut, though a slow link's queue causes suspicions too: with BFD filtered, a live
-neighbor's routes were withdrawn.
+neighbor's routes were withdrawn. A model that tried to break the result put the cut in the middle of the backlog, when the link was
+suspect already, and its gap passed for an empty queue. The watch now sees for itself whether TCP is answered during a gap.
 
 **What nothing can mend:** Without both a cut and BFD to go by, a backlog that is still arriving some 12 s after the pause (under
 about 70 kbit/s between Kestrels, and sooner after a long cut) keeps the routes until a keepalive is overdue after its end: 14.6 s at

@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration look_interval = Milliseconds{200};
 constexpr Duration longest_gap_in_a_backlog = Milliseconds{1500};
+constexpr Duration slowest_ack = Milliseconds{500};  // RFC 1122 §4.2.3.2
 constexpr Duration lateness_of_a_keepalive = Milliseconds{400};
 // A Kestrel's kernel holds up to 128 KiB unsent, and a slow link about as much. For other makes,
 // Linux's default limit is all that we know.
@@ -20,9 +21,7 @@ constexpr std::uint64_t largest_backlog = 4 << 20;
 
 void LifeWatch::note_outage(Instant began, const ConnectionHealth& health, Terms terms,
                             Instant now) {
-  Doubt& current = doubt(began, health, terms, now);
-  current.delivered_at_outage = health.delivered;
-  current.first_arrival = never;
+  doubt(began, health, terms, now).first_arrival = never;
 }
 
 void LifeWatch::note_keepalive(const ConnectionHealth& health, Terms terms, Instant now) {
@@ -66,9 +65,11 @@ LifeWatch::Doubt& LifeWatch::doubt(Instant since, const ConnectionHealth& health
                               .first_arrival = since,
                               .last_arrival = now - health.silence,
                               .looked_at = now,
+                              .answered_at = now,
                               .bytes_at_start = health.bytes_received,
                               .bytes = health.bytes_received,
-                              .segments = health.segments_received});
+                              .segments = health.segments_received,
+                              .delivered = health.delivered});
 }
 
 // TCP fills its segments for as long as it has bytes queued, though on a slow link many are
@@ -80,10 +81,14 @@ bool LifeWatch::sees_sign_of_life(const ConnectionHealth& health, Instant now) {
   const std::uint64_t segments = health.segments_received - seen.segments;
   seen.bytes = health.bytes_received;
   seen.segments = health.segments_received;
+  if (std::exchange(seen.delivered, health.delivered) != health.delivered ||
+      !health.is_awaiting_ack)
+    seen.answered_at = now;
   if (bytes == 0) {
     if (segments > 0) seen.last_arrival = now;
     // A queue can leave our bytes unanswered too, but the neighbor's then keep coming.
-    if (seen.delivered_at_outage == health.delivered && now - seen.last_arrival > Seconds{1}) {
+    const bool is_unanswered = now - seen.answered_at > slowest_ack + 3 * health.round_trip;
+    if (is_unanswered && now - seen.last_arrival > Seconds{1}) {
       seen.was_cut = true;
       seen.first_arrival = never;  // any so far were on their way already
     }

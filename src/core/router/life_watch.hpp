@@ -39,10 +39,11 @@ class LifeWatch {
     Instant first_arrival;  // `never` while the neighbor's TCP has yet to resend
     Instant last_arrival;
     Instant looked_at;
+    Instant answered_at;  // when its TCP last took bytes of ours, or owed us nothing
     std::uint64_t bytes_at_start = 0;
     std::uint64_t bytes = 0;
     std::uint32_t segments = 0;
-    std::optional<std::uint32_t> delivered_at_outage{};
+    std::uint32_t delivered = 0;
     bool were_segments_short = false;
     bool was_cut = false;
     bool has_bfd_stopped = false;

@@ -47,10 +47,17 @@ class SlowLink:
     def seconds_until_gone_for_good(self, changes: int, cut_for: float = 7) -> float:
         with self.cut() if cut_for else contextlib.nullcontext():
             self.flood(changes)
-            self.origin.process.send_signal(signal.SIGSTOP)
-            last = began = time.monotonic()
+            began = self.pause()
             time.sleep(cut_for)
-        while time.monotonic() < began + DEADLINE + 3:
+        return self.seconds_with_route(began)
+
+    def pause(self) -> float:
+        self.origin.process.send_signal(signal.SIGSTOP)
+        return time.monotonic()
+
+    def seconds_with_route(self, began: float) -> float:
+        last = began
+        while time.monotonic() < began + DEADLINE + 6:
             last = time.monotonic() if PREFIX in self.watcher.session.routes else last
             time.sleep(0.02)
         print(f"the neighbor last had the route after {last - began:.1f} s")
@@ -68,6 +75,19 @@ def test_a_backlog_is_still_arriving_at_the_deadline(network: Network) -> None:
     link.watcher.wait_route(PREFIX)
 
 
+@pytest.mark.parametrize("kbit", [384, 512])
+def test_a_cut_in_the_middle_of_a_backlog(network: Network, kbit: int) -> None:
+    link = SlowLink(network, kbit)
+    link.flood(30_000)
+    time.sleep(0.15)
+    began = link.pause()
+    time.sleep(0.5)
+    with link.cut():
+        time.sleep(6)
+    assert link.seconds_with_route(began) < DEADLINE
+
+
+@pytest.mark.timed  # BFD waits in the same queue, which leaves half a second to spare
 def test_a_backlog_without_a_cut(network: Network) -> None:
     assert SlowLink(network, 96).seconds_until_gone_for_good(10_000, cut_for=0) < DEADLINE
 
