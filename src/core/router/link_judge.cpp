@@ -43,9 +43,10 @@ constexpr Duration longest_blip = Milliseconds{4500};
 void LinkJudge::set_heartbeat(Heartbeat heartbeat, Instant now) {
   const Heartbeat before = std::exchange(heartbeat_, heartbeat);
   if (heartbeat == before) return;
+  if (heartbeat != Heartbeat::absent) has_bfd_failed_ = heartbeat != Heartbeat::heard;
   if (heartbeat == Heartbeat::heard) {
     end_alarm(now);
-    is_alarm_unanswered_ = false;
+    unanswered_alarm_ = never;
   }
   alarm_at_ = heartbeat == Heartbeat::heard ? never : now;
   due_ = now;
@@ -58,11 +59,11 @@ void LinkJudge::note_keepalive(Instant now) {
 bool LinkJudge::look(const ConnectionHealth& health, Circumstances circumstances, Instant now) {
   const bool has_delivered = std::exchange(delivered_, health.delivered) != health.delivered;
   if (has_delivered || !health.is_awaiting_ack) answered(now);
-  if (has_delivered) is_alarm_unanswered_ = false;
+  if (has_delivered) note_delivery(health, now);
   const bool is_given_up = is_suspect() && !is_on_probation();
   if (now >= alarm_at_) {
     alarm_at_ = never;
-    is_alarm_unanswered_ = true;
+    unanswered_alarm_ = now;
     if (!is_given_up && !std::exchange(is_alarmed_, true)) ack_wait_.reset();
     if (!outage_) outage_ = Outage{.began = now};
   }
@@ -113,7 +114,7 @@ bool LinkJudge::is_about_to_be_quiet(const ConnectionHealth& health, Instant now
 void LinkJudge::follow_later_outage(const ConnectionHealth& health, Instant now) {
   // The last outage may have ended with the neighbor's bytes while BFD stayed down. No new alarm
   // will come then, so the silence itself begins the next.
-  if (!outage_ && is_alarm_unanswered_ && health.silence >= quiet_after_bytes)
+  if (!outage_ && unanswered_alarm_ != never && health.silence >= quiet_after_bytes)
     outage_ = Outage{.began = now - health.silence};
   if (outage_ && now - outage_->began >= patience(health)) prove_outage(now);
 }
@@ -174,6 +175,11 @@ Duration LinkJudge::allowance_for_congestion(const ConnectionHealth& health) con
   const Duration usual = std::max(slowest_delayed_ack, 4 * health.round_trip);
   return std::clamp(waits_for_queueing * (health.slow_round_trip - usual), Duration{},
                     longest_wait_for_queueing);
+}
+
+// A hung daemon's kernel acknowledges too, and its BFD will have nothing to say of a later cut.
+void LinkJudge::note_delivery(const ConnectionHealth& health, Instant now) {
+  if (!has_bfd_failed_ || now - health.silence >= unanswered_alarm_) unanswered_alarm_ = never;
 }
 
 void LinkJudge::end_alarm(Instant now) {

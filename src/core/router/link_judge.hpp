@@ -81,14 +81,17 @@ class LinkJudge {
   void prove_outage(Instant now);
   [[nodiscard]] Duration patience(const ConnectionHealth& health) const;
   [[nodiscard]] Duration allowance_for_congestion(const ConnectionHealth& health) const;
+  void note_delivery(const ConnectionHealth& health, Instant now);
   void end_alarm(Instant now);
   void answered(Instant now);
   void suspect(Instant now);
   void schedule(const ConnectionHealth& health, Instant now);
 
   Heartbeat heartbeat_ = Heartbeat::absent;
-  bool is_alarmed_ = false;           // the heartbeat faltered, and TCP has not answered since
-  bool is_alarm_unanswered_ = false;  // since then BFD is unheard, and TCP has delivered nothing
+  bool is_alarmed_ = false;  // the heartbeat faltered, and TCP has not answered since
+  // When it last faltered, unless it has been heard since, or TCP has worked in both directions.
+  Instant unanswered_alarm_ = never;
+  bool has_bfd_failed_ = false;  // as opposed to being turned off
   Instant alarm_at_ = never;
   Instant false_alarm_until_;
   std::optional<AckWait> ack_wait_;
