@@ -22,8 +22,7 @@ struct Link {
   std::string interface;  // by which its packets leave
   std::optional<Address> ipv4;
   std::optional<Address> ipv6;
-  std::optional<Address> link_local;        // only if the neighbor is on the same link
-  PerFamily<bool> can_forward{true, true};  // a family that cannot is not offered
+  std::optional<Address> link_local;  // only if the neighbor is on the same link
   std::vector<std::string> other_interface_names{};
   unsigned direct_link = 0;        // the interface's index, if there is no router in between
   unsigned bound_link = 0;         // the one that the socket is tied to, if any

@@ -36,13 +36,13 @@ KernelLink::KernelLink(EventLoop& loop, Router& router, NetworkView& view, LinkL
   if (const std::optional<FibConfig>& fib = router.config().fib) {
     clean_kernel(ownership_.emplace(*fib));
     table_ = &router.use_kernel_table(view, *fib);
-    router.add_observer(*this);
     table_->take_ids_from(ownership_->range());
     warm_up_.emplace(router, *table_, Clock::now());
     warm_up_timer_.set(Clock::now());
     writer_ = std::make_unique<kernel::WriterThread>(
         loop, *fib, [this](const KernelOutcome& outcome) { table_->finish_batch(outcome); });
   }
+  router.add_observer(*this);
   configure(router.config());
   if (table_ != nullptr) table_->follow_source_addresses();
 }
@@ -82,8 +82,14 @@ void KernelLink::configure(const Config& config) {
   router_.follow_host(view_);
 }
 
+// Its link is as it was when TCP connected, and the host may have changed since.
 void KernelLink::neighbor_up(const Neighbor& neighbor) {
-  table_->source_moved(neighbor.slot(), neighbor.session().established()->link.direct_link);
+  Connection& connection = *neighbor.session().established();
+  if (table_ != nullptr) table_->source_moved(neighbor.slot(), connection.link.direct_link);
+  if (!watcher_) return;
+  Neighbor& same = *router_.neighbor_at(neighbor.slot());
+  follow_session(same, connection);
+  renew_next_hops(same, connection);
 }
 
 void KernelLink::host_changed() {
@@ -125,11 +131,14 @@ void KernelLink::follow_sessions() {
   router_.set_time(Clock::now());
   for (const auto& neighbor : router_.neighbors()) {
     Connection* connection = neighbor->session().established();
-    if (connection == nullptr) continue;
-    const unsigned before = connection->link.direct_link;
-    links_.follow_routes(connection->link);
-    if (connection->link.direct_link != before) note_move(*neighbor, *connection);
+    if (connection != nullptr) follow_session(*neighbor, *connection);
   }
+}
+
+void KernelLink::follow_session(Neighbor& neighbor, Connection& connection) {
+  const unsigned before = connection.link.direct_link;
+  links_.follow_routes(connection.link);
+  if (connection.link.direct_link != before) note_move(neighbor, connection);
 }
 
 void KernelLink::note_move(Neighbor& neighbor, Connection& connection) {
@@ -148,15 +157,7 @@ void KernelLink::renew_next_hops() {
 
 void KernelLink::renew_next_hops(Neighbor& neighbor, Connection& connection) {
   links_.follow_addresses(connection.link, router_.config());
-  const Agreement& agreement = connection.agreement;
-  const bool wants_ipv6 = neighbor.config().session.families.ipv6 && agreement.theirs.families.ipv6;
-  // Families are settled in the OPEN.
-  if (wants_ipv6 && !agreement.ours.families.ipv6 && connection.link.can_forward.ipv6) {
-    neighbor.session().reset({ErrorCode::configuration_changed, "the link can now carry IPv6"},
-                             router_.time());
-  } else {
-    neighbor.update_profiles();
-  }
+  neighbor.update_profiles();
 }
 
 void KernelLink::warm_up() {

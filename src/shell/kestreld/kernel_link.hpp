@@ -36,6 +36,7 @@ class KernelLink : private NeighborObserver {
   void carrier_lost(unsigned interface);
   [[nodiscard]] bool is_lost_with(unsigned interface, Neighbor& neighbor);
   void follow_sessions();
+  void follow_session(Neighbor& neighbor, Connection& connection);
   void note_move(Neighbor& neighbor, Connection& connection);
   void renew_next_hops();
   void renew_next_hops(Neighbor& neighbor, Connection& connection);

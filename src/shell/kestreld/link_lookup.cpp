@@ -92,7 +92,6 @@ Link LinkLookup::link_of(int socket, const Config& config) {
   const Address& own = link.local.address;
   link.bound_link = bound_link_of(socket, local);
   if (!own.is_link_local()) (own.family() == Family::ipv4 ? link.ipv4 : link.ipv6) = own;
-  link.can_forward.ipv6 = !config.fib || own.family() == Family::ipv6;
   if (const std::optional<kernel::Exit> exit = exit_of(link)) take(*exit, link);
   follow_addresses(link, config);
   return link;
@@ -216,7 +215,6 @@ void LinkLookup::follow_addresses(Link& link, const Config& config) const {
   } else {
     link.link_local.reset();
   }
-  link.can_forward.ipv6 = !config.fib || own.family() == Family::ipv6 || !held.global.ipv6.empty();
 }
 
 }  // namespace kestrel

@@ -15,8 +15,7 @@ class LinkLookup {
  public:
   explicit LinkLookup(const NetworkView& view) : view_{view} {}
 
-  // A connected socket's ends, its link, and our other addresses there. A router with [fib]
-  // takes only the families that have a real next hop.
+  // A connected socket's ends, its link, and our other addresses there.
   Link link_of(int socket, const Config& config);
   // Asks again. A connection keeps a link that has stopped working, and so can be ended with it.
   void follow_routes(Link& link);

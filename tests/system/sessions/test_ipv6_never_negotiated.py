@@ -3,8 +3,6 @@
 import signal
 import time
 
-import pytest
-
 from harness.kestrel import Kestrel
 from harness.network import Network
 from harness.waiting import wait_equal
@@ -63,7 +61,6 @@ def add_ipv6_around_the_open(network: Network, while_opening: bool) -> None:
     wait_equal(lambda: set(far.routes()), {V4, V6})
 
 
-@pytest.mark.xfail(reason="a change during the opening is lost", run=False)
 def test_address_comes_while_opening(network: Network) -> None:
     add_ipv6_around_the_open(network, while_opening=True)
 
