@@ -7,6 +7,7 @@ import pytest
 from harness import wire
 from harness.cable import Cable
 from harness.control import failure
+from harness.firewall import dropping
 from harness.kernel import gateway_to
 from harness.kestrel import Kestrel, Record
 from harness.network import Host, Network
@@ -172,6 +173,22 @@ def test_an_unnumbered_link_to_frr_carries_both_families(network: Network) -> No
     kestrel.reload()
     [neighbor] = kestrel.query("show", "neighbor", "cable1")
     assert (neighbor["address"], neighbor["established_count"]) == ("fe80::2", 1)
+
+
+def test_a_silent_unnumbered_neighbor_gives_way_before_a_long_hold_time(network: Network) -> None:
+    near = unnumbered(network, 64500, [], hold_time=240)
+    far = unnumbered(network, 64501, ["198.51.100.0/24"], hold_time=240)
+    near.neighbors[0]["asn"], far.neighbors[0]["asn"] = far.asn, near.asn
+    unnumbered_cable(near.host, far.host)
+    near.start()
+    far.start()
+    wait_equal(lambda: gateway_to(near.host, "198.51.100.1"), "fe80::2")
+
+    with dropping(near.host, "ip6 saddr fe80::2"):
+        far.kill()
+        far.host.ip("address del fe80::2/64 dev cable1", "address add fe80::7/64 dev cable1 nodad")
+        far.start()
+        wait_equal(lambda: gateway_to(near.host, "198.51.100.1"), "fe80::7")
 
 
 def test_an_unnumbered_neighbor_is_found_again_at_a_new_address(network: Network) -> None:

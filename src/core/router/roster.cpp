@@ -54,6 +54,13 @@ std::vector<Address> next_hops_in(Asn asn, const Config& config, std::vector<Add
   return callers;
 }
 
+// With a long hold time, promise 3 cannot wait for the session to end.
+bool has_left(const Neighbor& neighbor, Instant now) {
+  constexpr Duration longest_silence = Seconds{15};
+  return neighbor.is_suspect() && !neighbor.judge().is_on_probation() &&
+         now - neighbor.history().last_suspect.value_or(now) >= longest_silence;
+}
+
 // By a command or by a limit. That would be forgotten with the neighbor.
 bool is_held_back(const Neighbor& neighbor) {
   return neighbor.config().enabled && (!neighbor.session().is_enabled() || neighbor.is_draining());
@@ -194,9 +201,10 @@ bool Roster::sighted(const std::string& interface, const Address& address, Insta
   });
   if (found == neighbors_.end()) return false;
   NeighborConfig config = (*found)->config();
-  // A second router on the link does not displace one whose OPEN we have accepted.
+  // A second router on the link does not displace one whose OPEN we have accepted, while it
+  // answers.
   if (config.session.address == address ||
-      (*found)->session().state(now) >= SessionState::open_confirm) {
+      ((*found)->session().state(now) >= SessionState::open_confirm && !has_left(**found, now))) {
     return false;
   }
   const bool is_move = !std::exchange(config.session.address, address).is_unspecified();
