@@ -22,6 +22,8 @@ namespace {
 constexpr int most_unsent_bytes = 64 << 10;
 constexpr int receive_buffer_bytes = 192 << 10;
 constexpr Duration near_round_trip = Milliseconds{1};  // such a buffer then carries 1.5 Gbit/s
+// A jumbo frame's. TCP cannot slow below one segment, so larger ones can jam a narrow tunnel.
+constexpr int largest_segment = 9176;
 constexpr int highest_ttl = 255;
 constexpr int network_control_class = 0xc0;  // DSCP CS6
 
@@ -76,6 +78,7 @@ void set_neighbor_options(int socket, const SessionConfig& neighbor) {
   } else if (neighbor.ttl_security) {
     require_option(socket, IPPROTO_IPV6, IPV6_MINHOPCOUNT, highest_ttl, "IPV6_MINHOPCOUNT");
   }
+  if (!neighbor.address.is_loopback()) set_option(socket, IPPROTO_TCP, TCP_MAXSEG, largest_segment);
   if (neighbor.hold_time != Seconds{0}) BackOff::limit(socket);
 }
 
