@@ -6,6 +6,7 @@ import time
 
 import pytest
 
+from harness.firewall import dropping
 from harness.kestrel import Kestrel, Record
 from harness.network import Host, Network
 from harness.peers.bird import Bird
@@ -39,6 +40,19 @@ def watched_by(network: Network, make: str, transport: int = 4) -> tuple[Kestrel
     wait_equal(lambda: kestrel.neighbor(other)["bfd"], "up")
     time.sleep(1)  # a neighbor may excuse what happens as the session opens
     return kestrel, other
+
+
+def test_the_first_session_with_frr_holds_if_its_bfd_is_there_sooner(network: Network) -> None:
+    kestrel, frr = Kestrel(network), Frr(network, 64501, 4, "bfd")
+    kestrel.add_neighbor(frr, "provider", bfd=True)
+    frr.start(kestrel)
+    with dropping(kestrel.host, "meta l4proto tcp"):
+        kestrel.start()
+        time.sleep(1)
+    kestrel.wait_established(frr)
+    wait_equal(lambda: kestrel.neighbor(frr)["bfd"], "up")
+    time.sleep(1)
+    kestrel.assert_never_reset(frr)
 
 
 def test_the_first_poll_of_a_neighbor_is_answered_before_it_asks_a_third_time(
@@ -101,10 +115,11 @@ def test_no_reload_that_stops_or_moves_bfd_ends_a_session(network: Network, make
         time.sleep(LONGER_THAN_DETECTION)
         kestrel.assert_never_reset(other)
 
+    kestrel.settings["bfd_port"] = 5000
+    assert planned_sessions(kestrel) == []
     if make != "kestrel":  # which is told that BFD stops, but cannot be told of a move
-        kestrel.settings["bfd_port"] = 5000
         reload()
-        del kestrel.settings["bfd_port"]
+    del kestrel.settings["bfd_port"]
     for kestrel.neighbors in ([neighbor, twin], [neighbor | {"bfd_port": 5000}],
                               [neighbor | {"bfd": False}]):
         reload()

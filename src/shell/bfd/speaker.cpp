@@ -94,6 +94,7 @@ void Speaker::restart(std::string_view name, Instant now) {
       report_({name, State::down, {}});
     }
     entry.is_hailed = false;
+    entry.first_heard = never;
   }
   index_entries();
 }
@@ -143,6 +144,8 @@ void Speaker::receive(const Envelope& envelope, Bytes bytes, Instant arrival) {
   // afar touches a running single-hop session (RFC 5881 §5).
   if (before != State::up) entry->single_hop = envelope.single_hop;
   if (entry->single_hop && envelope.ttl != full_ttl) return;
+  entry->first_heard = std::min(entry->first_heard, arrival);
+  if (!entry->is_hailed && arrival < entry->first_heard + entry->peer.head_start_of_bgp) return;
   entry->session.receive(*packet, arrival);
   report_change(*entry, before, arrival);
 }

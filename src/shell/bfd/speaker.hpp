@@ -32,6 +32,8 @@ struct Peer {
   bool is_optional = false;
   // The neighbor would end BGP if we stopped, so it keeps its own packets beside another daemon.
   bool must_stay = false;
+  // How long its packets go unanswered while BGP is not up, so that BGP comes up first if it can.
+  Seconds head_start_of_bgp{};
 
   bool operator==(const Peer&) const = default;
 };
@@ -101,6 +103,7 @@ class Speaker {
     bool single_hop = false;
     Instant forget_at = never;  // set once it is no longer configured
     bool is_hailed = false;
+    Instant first_heard = never;  // since BGP last ended
     Heartbeat reported = Heartbeat::absent;
     Instant reported_silence = never;
     std::uint16_t port_while_up = 0;  // one that works, from before a reload

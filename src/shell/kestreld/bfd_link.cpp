@@ -15,6 +15,9 @@ namespace {
 
 constexpr Duration gathering_time = Milliseconds{50};  // sessions come up in crowds
 constexpr Duration retry_interval = Seconds{2};        // for descriptors that were lacking
+// FRR makes its BFD session anew as BGP comes up, and ends BGP if the old one was up. Other routers
+// may wait for BFD, so this is only two redials.
+constexpr Seconds head_start_of_bgp{4};
 constexpr const char* unavailable = "unavailable";
 
 bfd::Timing timing_for(const NeighborConfig& neighbor) {
@@ -190,7 +193,8 @@ bfd::Peer BfdLink::peer_for(const Neighbor& neighbor) const {
           .ttl_security = session.ttl_security,
           .timing = timing_for(config),
           .is_optional = config.bfd != BfdUse::on,
-          .must_stay = depends_on_bfd(neighbor)};
+          .must_stay = depends_on_bfd(neighbor),
+          .head_start_of_bgp = head_start_of_bgp};
 }
 
 void BfdLink::changed(const bfd::Change& change) {
