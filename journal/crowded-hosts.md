@@ -96,7 +96,7 @@ So the least round trip is read again before each read, until the buffer is fixe
 | BIRD 2.0.12 | 0.69 | 0.78 | 1.70 | 5.00 |
 
 15 MB over 200 ms took 0.1.0 11.9 s, and now 2.3 s, against BIRD's 2.2 to 2.3. Socket memory with many
-distant neighbors on a crowded host is bounded only by the kernel's own limits, and was not measured.
+distant neighbors on a crowded host is bounded only by the kernel's own limits, and [was measured later](bugs/025-socket-memory.md).
 
 ## Memory and idle neighbors
 

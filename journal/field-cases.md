@@ -18,7 +18,7 @@ KESTREL_BUILD=OLD/build KESTREL_PATIENCE=25 /usr/bin/python3 -m pytest tests/sys
 | 49. a route server loses its port | the same: `members_keep_their_routes_when_the_server_loses_its_port` | 6 to 8 routes change at each router |
 | 50. a healthy link looks cut | the same: `a_providers_own_flood_is_no_cut`, `a_lost_bfd_packet_and_delayed_acknowledgements_are_no_cut` | 96 to 3,086 needless changes; the only route goes and returns |
 | 51. short cuts end sessions | `test_short_cuts.py` | a reset in 3 of 4 variants. The fourth is the old kernel, which never had the first fault |
-| 52. a reload takes BFD down | `test_bfd_changes.py`: `new_settings_apply_to_the_running_session`, `plan_tells_when_bfd_would_stop_under_another_make` | BIRD and FRR reset; `plan` is silent |
+| 52. a reload takes BFD down | `test_bfd_changes.py`: `new_settings_apply_to_the_running_session`, `no_reload_that_stops_or_moves_bfd_ends_a_session` | BIRD and FRR reset; `plan` is silent |
 | 53. a second BFD daemon starts | the same: `a_second_bfd_daemon_starts_while_we_are_busy` | a reset, in all 4 variants |
 | 54. the capability is refused | `test_refused_capability.py`: `the_open_after_a_refusal_lacks_only_the_private_capability` | it is offered again, in all 7 variants |
 | 55. code for version 0.1 leaks | `test_leaks.py`: `an_untagged_empty_path_stays_inside_whatever_its_sender_can_do` | the route goes out |

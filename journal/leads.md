@@ -4,10 +4,8 @@ Models that tested the daemon or read a fix left these. None has been reproduced
 
 ## Sessions and links
 
+- A carrier that bounces while its first report is being read may be missed.
 - The fix of 68 has not run on a real Linux 6.1, and neither have the system tests or the fixes to the kernel's table.
-- Dialling gives up after about 2 s, so a path with a longer round trip may never connect.
-- Bug 10 may remain where the router's own BFD times are slow. With BIRD, two cuts of 2.9 s ended 3 sessions of 5 before its second fix.
-- After a burst of flaps, the log's last word on a session that stays up may be "down".
 - VRFs are untested.
 
 ## Policy and reloads

@@ -14,9 +14,6 @@ unnumbered clients, whose link-local addresses mean nothing on another link.
 
 **Test.** `tests/system/connectors/test_range_clients_next_hop.py`, and `RangeOfClients` in `tests/unit/router/range_test.cpp`.
 
-**Broken by the first attempt.** A model testing sessions and limits found that a caller counted before its OPEN had been
-checked, so a router of another AS became a valid next hop. And each caller was pooled by itself: 2,400 in one AS cost 50 s of
-processor time to admit, and 15 s in one turn to forget, which ended another session. An AS now gathers its changes for a
-millisecond for each client that it has. `test_refused_caller_is_a_next_hop.py` and `test_range_of_clients_stalls.py` show these.
+**Broken by the first attempt.** It caused [184](184-range-of-clients-stalls.md) and [186](186-refused-caller-is-a-next-hop.md).
 
 **Cost.** A new caller makes the server judge its AS's routes again.

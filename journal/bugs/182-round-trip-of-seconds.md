@@ -1,6 +1,6 @@
 # No session came up over a round trip of more than 2 s
 
-**Found by:** a reading of the code; repeated on two daemons with a round trip of 2.3 s.
+**Found by:** a reading of the code, and a model testing sessions; repeated on two daemons with a round trip of 2.3 s.
 
 **How it showed:** `connect: no answer`, for ever.
 
