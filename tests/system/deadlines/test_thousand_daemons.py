@@ -2,12 +2,14 @@
 
 import os
 import random
+import re
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
 
-from harness.paths import KESTREL_LAB
+from harness.paths import KESTREL_LAB, REPOSITORY
 
 pytestmark = [pytest.mark.timed, pytest.mark.alone]
 
@@ -50,14 +52,26 @@ def test_a_partition_of_prefixes_with_two_origins(tmp_path: Path, options: str) 
     expect_promises_to_hold(tmp_path)
 
 
-@pytest.mark.xfail(reason="bug 150")
+@pytest.mark.xfail(reason="bug 150", strict=False)
 def test_prefixes_with_many_origins(tmp_path: Path) -> None:
     generate(tmp_path, "--multi-origin 0.1 --seed 931")
     add_origins(tmp_path)
     expect_promises_to_hold(tmp_path)
 
 
-@pytest.mark.xfail(reason="bug 11")
+@pytest.mark.xfail(reason="bug 11", strict=False)
 def test_standard_bgp(tmp_path: Path) -> None:
     generate(tmp_path, "--multi-origin 0.02 --seed 921")
     expect_promises_to_hold(tmp_path, "--plain")
+
+
+@pytest.mark.xfail(reason="bug 45", raises=AssertionError)
+def test_members_that_filter_and_tag() -> None:
+    """An eighth of the mesh has one core's 60 s for its cold start."""
+    report = subprocess.check_output(
+        [sys.executable, "-m", "lasting", KESTREL_LAB.parent, *(
+            "--routers 125 --changes 0 --repeats 1 --policy import-list import-length "
+            "import-community import-tag export-tag export-prepend").split()],
+        env={**os.environ, "PYTHONPATH": f"{REPOSITORY}/tests/system:{REPOSITORY}/bench"},
+        text=True)
+    assert float(re.findall(r"cold start: ([\d.]+) CPU s", report)[0]) < 60
