@@ -123,7 +123,7 @@ def test_a_link_local_next_hop_is_on_the_neighbors_link(border: Border) -> None:
     border.wait_gateway(INSIDE6, "fe80::77")
 
 
-def test_a_family_is_offered_only_while_it_can_be_forwarded(border: Border) -> None:
+def test_a_family_is_announced_only_while_it_can_be_forwarded(border: Border) -> None:
     border.host.ip(f"address delete {border.host.ipv6}/64 dev eth0")
     border.kestrel.settings["originate"] = [PREFIX, PREFIX6]
     border.start()
@@ -131,8 +131,6 @@ def test_a_family_is_offered_only_while_it_can_be_forwarded(border: Border) -> N
     wait_equal(border.customer.routes, {PREFIX: (64500,)})
 
     border.host.ip(f"address add {border.host.ipv6}/64 dev eth0")
-    border.customer.wait_notification()
-    border.customer.connect(border.kestrel)
     border.customer.wait_route(PREFIX6)
     border.host.ip(f"address delete {border.host.ipv6}/64 dev eth0")
     border.customer.wait_withdrawn(PREFIX6)
