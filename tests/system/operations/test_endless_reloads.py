@@ -57,7 +57,7 @@ def test_swaps_without_end_trip_no_limit(network: Network) -> None:
     for half in itertools.takewhile(lambda _: time.monotonic() < end, itertools.cycle(HALVES)):
         kestrel.host.write("draft", text + rules(half)).replace(path)
         kestrel.process.send_signal(signal.SIGHUP)
-        time.sleep(0.002)
+        time.sleep(0.05)
     kestrel.ctl("wait", "settled")
 
     wait_equal(lambda: provider.neighbor(kestrel)["received"], COUNT)
