@@ -14,3 +14,5 @@ at the socket's path. What cannot be tried without a change is reported as not k
 **Test.** `tests/system/operations/test_plan_misses_failures.py`.
 
 **Cost.** A second walk of the table, if a customer without a list has more prefixes than its limit on origins.
+
+**Fresh seeds.** `test_a_plan_comes_true` and `test_the_fates_come_true` plan random edits, apply them and compare. Both passed seeds 9100 to 9123 at cc5d12d.
