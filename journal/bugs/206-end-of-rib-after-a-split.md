@@ -13,4 +13,4 @@ send, so End-of-RIB followed one complete worklist.
 
 **Cost:** While new routes keep coming, End-of-RIB is two worklists later.
 
-**Failed attempts:** Three ordinary worklists. Each can be split in turn, and the test does that.
+**Failed attempts:** Three ordinary worklists. By reading, each can be split in turn.

@@ -25,6 +25,8 @@ class ExportRevision {
   // One slice; true when done.
   bool advance(Table& table, Outbox& outbox);
   [[nodiscard]] Bank bank() const { return bank_; }
+  [[nodiscard]] SlotMask recipients() const { return recipients_; }
+  [[nodiscard]] bool has_started() const { return walk_.has_started(); }
   // For a row that has come from another page, perhaps to one that the walk has passed: those whose
   // route for it may have changed.
   SlotMask outdated_on(const Table& table, RowRef row);

@@ -86,6 +86,23 @@ void Exporter::note_new_import_policy() {
   changed_in_event_.clear();
 }
 
+// Revisions run one after another, so the common wait may be over before a neighbor's begins. Its
+// new routes then wait again while that runs, unless they have just waited for the one before.
+void Exporter::advance_revision(Instant now) {
+  const bool is_new = revisions_.empty() || !revisions_.front().has_started();
+  if (is_new) walk_began_ = now;
+  for (BankState& bank : banks_) {
+    const bool is_its_turn =
+        !revisions_.empty() && revisions_.front().bank() == bank.outbox.recipients().bank();
+    const SlotMask walked = is_its_turn ? revisions_.front().recipients() : 0;
+    if (is_new) bank.in_revision = walked & ~std::exchange(bank.last_walked, walked);
+    if (now >= walk_began_ + longest_wait_for_revisions) bank.in_revision = 0;
+  }
+  if (revisions_.empty()) return;
+  ExportRevision& revision = revisions_.front();
+  if (revision.advance(table_, banks_[revision.bank()].outbox)) revisions_.pop_front();
+}
+
 void Exporter::follow_revisions(Instant now) {
   const bool is_for_all = std::exchange(has_new_import_policy_, false);
   const bool is_revising = is_for_all || std::ranges::any_of(banks_, &BankState::revised);
@@ -95,7 +112,7 @@ void Exporter::follow_revisions(Instant now) {
     pause_until_ = now + pause_after_revising;
   for (BankState& bank : banks_) {
     const SlotMask revised = is_for_all ? bank.outbox.recipients().all() : bank.revised;
-    bank.outbox.set_revised(may_wait ? revised : 0);
+    bank.outbox.set_revised(may_wait ? revised : bank.in_revision);
     // Only now, since a short walk is over before the outbox has heard of it.
     if (!is_marking()) bank.revised = 0;
   }
@@ -400,10 +417,7 @@ Instant Exporter::run(Instant now, std::size_t rows_in_a_slice) {
   });
   end_event();
   for (BankState& bank : banks_) advance_marking(bank, rows_in_a_slice);
-  if (!revisions_.empty()) {
-    ExportRevision& revision = revisions_.front();
-    if (revision.advance(table_, banks_[revision.bank()].outbox)) revisions_.pop_front();
-  }
+  advance_revision(now);
   follow_revisions(now);
   for (BankState& bank : banks_) {
     if (bank.outbox.take_met_holds()) pacer().note_awaited();

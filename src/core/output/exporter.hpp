@@ -133,8 +133,10 @@ class Exporter : public TableObserver {
 
     Outbox outbox;
     SlotMask removed = 0;
-    SlotMask revised = 0;  // whose routes a change of policy is still being applied to
-    Marking requested;     // for the next walk
+    SlotMask revised = 0;      // whose routes a change of policy is still being applied to
+    SlotMask in_revision = 0;  // those whose own walk is under way, and is waited for
+    SlotMask last_walked = 0;
+    Marking requested;  // for the next walk
     Marking marking;
     PageWalk walk;
   };
@@ -158,6 +160,7 @@ class Exporter : public TableObserver {
   void mark_stale_parts();
   void note_in_event(PageId id, RowIndex row);
   void search_for_overdue(Instant now, std::size_t rows_in_a_slice);
+  void advance_revision(Instant now);
   void follow_revisions(Instant now);
   void advance_marking(BankState& bank, std::size_t rows_in_a_slice);
   void mark_page(Outbox& outbox, const Marking& marking, PageId id);
@@ -176,6 +179,7 @@ class Exporter : public TableObserver {
   Duration head_start_{};  // for StaleRoute::of()
   bool has_new_import_policy_ = false;
   Instant revising_since_ = never;
+  Instant walk_began_;  // of the first revision
   Instant pause_until_;
   bool is_resending_delayed_ = false;
   ExportedRoute before_;

@@ -88,5 +88,30 @@ TEST(SharedWorklists, APeersNewRoutesDoNotWaitForTheCustomersRepair) {
   EXPECT_LE(longest_wait, 20);
 }
 
+// The last neighbor's turn comes after 30 s. Its new routes lie before those that it loses.
+TEST(ExportRevisions, ASwapNeverPassesThroughMorePrefixesThoughOthersAreRevisedFirst) {
+  constexpr std::uint32_t table_size = 1 << 16;
+  Config config = with_takers(Relationship::customer);
+  config.neighbors.back().export_filter = std::make_shared<HalvingFilter>(15);
+  BusyRouter busy{config};
+  busy.announce(BusyRouter::preferred, 0, table_size, 4);
+  busy.finish();
+  const Neighbor& last = *busy.stage.router.neighbors().back();
+  ASSERT_EQ(last.advertised(), table_size / 2);
+
+  for (std::size_t at = first_taker; at < config.neighbors.size(); ++at)
+    config.neighbors[at].export_filter = std::make_shared<HalvingFilter>(at);
+  busy.stage.router.reconfigure(std::make_shared<const Config>(config), busy.stage.now);
+  const Instant start = busy.stage.now;
+  std::size_t most = 0;
+  do {
+    busy.take_turn(600ms);
+    most = std::max(most, last.advertised());
+  } while (!busy.is_done() && busy.stage.now < start + 300s);
+  EXPECT_GT(busy.stage.now, start + 36s);
+  EXPECT_EQ(most, table_size / 2);
+  EXPECT_EQ(last.advertised(), table_size / 2);
+}
+
 }  // namespace
 }  // namespace kestrel::sim
