@@ -1,18 +1,19 @@
-# RPKI fails open
+# RPKI fails open (partly open)
 
-**Found by.** the project's own manual
+**Found by.** The project's own manual.
 
-**How it showed.** Invalid routes are accepted if no cache answers within 30 s of a start, once the records have
-expired, and after a reload that first names a cache
+**How it showed.** Invalid routes were accepted after a reload that first names a cache, if no cache answers within 30 s of a start, and once the records have expired.
 
-**Cause.** Without records, every route is not-found
+**Cause.** Without records, every route is not-found.
 
-**Fix.** Open. After a reload that first names a cache, sessions that are up keep their routes until the records
-come; new sessions could wait as after a start, which has not been done. As for the other two: a router without records cannot tell an invalid route from any other, so it can only
-take all or none. Taking none would break promise 3 for every route whenever a cache is away, and RFC 8210 §6 forbids
-keeping records past their expiry. An operator who prefers that can reject `not-found`. What shortened the records' life
-or the way to a cache is mended: see `140-rtr-stays-at-version-0.md` and `164-cache-name-doubles-redial.md`
+**Fix.** A reload that first names a cache now begins the same wait as a start. A route that arrives meanwhile, or that was rejected before, waits for the records. One that was already accepted
+stays until they come, since withdrawing a working table would cost more than it saves. For that reason the `export` rules of a session that is up do not wait either.
 
-**Test.** `test_no_invalid_route_passes_while_every_cache_is_away` in `tests/system/test_rpki.py`, expected to fail
+**Test.** `test_new_routes_wait_for_the_records_after_a_reload_turns_rpki_on` in `tests/system/test_rpki.py`.
 
-**Cost.** None
+**Cost.** During that wait, of 30 s at most, a prefix whose route changes is without it.
+
+**Still open.** The other two cases cannot be mended. A router without records cannot tell an invalid route from any other, so it can only take all or none. Taking none would break promise 3
+for every route whenever the caches are away, and RFC 8210 §6 forbids keeping records past their expiry. An operator who prefers that can reject `not-found`.
+`test_no_invalid_route_passes_while_every_cache_is_away` shows it, and is expected to fail. What shortened the records' life
+or the way to a cache is mended: see [140](140-rtr-stays-at-version-0.md) and [164](164-cache-name-doubles-redial.md).

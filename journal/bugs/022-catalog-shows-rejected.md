@@ -10,7 +10,12 @@
 would pass it on without knowing. An unresolved next hop does not count.
 
 **What remains.** A body that has been sent cannot be taken back. So an entry is still shown if it is first offered, or first
-rejected, after the catalog was named; and so are those that the origin has withdrawn.
+rejected, after the catalog was named; and so are those that the origin has withdrawn. The first cannot be mended.
+`test_withdrawn_prefix_in_catalog` in `tests/system/catalogs/test_no_export_in_catalog.py` shows the second, and is expected to fail.
+
+**Failed attempts.** Naming no catalog that has an entry without a route. Under churn most have one, so a session that returns gets them in UPDATEs. With 9432fff, in a lab of 40 daemons and
+100,000 prefixes (`--cut small,carrier --churn 10`, one run each), two members' returns took 23,521 and 98,351 UPDATEs in place of 860 and 1,804. Large meshes miss
+promise 3 in UPDATEs, so that would trade a promise of the brief for hiding prefixes that were on offer shortly before. Cutting catalogs again would bound how long they show, and was not tried for this.
 
 **Test.** `ListedRoutes.ACatalogWithAnEntryThatWeRejectIsNamedToNobody`.
 

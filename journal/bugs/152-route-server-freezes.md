@@ -18,8 +18,8 @@ asked about a route that had gone.
 - A revision goes down the ranking once, and stops at what the clients hold.
 - `Holdings` records whose route each client was sent. So input and sweeps ask no rule: they mark who may be concerned, and the writer
   sends nothing to a client that is still owed what it holds. Every row has its deadline within a sweep that costs no more than without rules.
-- At the deadline the withdrawals ask no rule either. The few replacements that go out of turn are counted by their work. A full socket
-  no longer excuses a client while rules end the rounds, and the other clients' rounds wait for those withdrawals.
+- At the deadline the withdrawals ask no rule either. The few replacements that go out of turn are counted by their work. A socket
+  that they fill does not make a client a slow reader while rules end the rounds, and the other clients' rounds wait for those withdrawals.
 - The last resort comes a second earlier for each 170,000,000 of prefixes times clients with rules. Withdrawing 900,000 prefixes from
   600 clients took 0.9 s on two cores.
 
@@ -36,3 +36,5 @@ finding that 600 clients have no other route takes as long as sending one.
 
 **Failed attempts.** Noting only where clients had refused some route spared the rules elsewhere, but nothing in those pages. There a row
 had no deadline until the slow sweep reached it.
+
+At first no client with rules counted as a slow reader while rules ended its bank's rounds. A model testing that saw others' churn cost a slow client up to 186,000 routes that had a backup.

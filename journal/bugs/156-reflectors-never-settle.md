@@ -1,4 +1,4 @@
-# Two reflectors and a provider's MEDs never settle (open)
+# Two reflectors and a provider's MEDs never settled
 
 **Found by:** a model checking a record of the core against the promises.
 
@@ -6,16 +6,21 @@
 
 **Cause:** The oscillation of RFC 3345. The left reflector has A (AS X, MED 20) and B (AS Y) from its clients, the right one C (AS
 X, MED 10), and by identifier A beats B and B beats C. While left offers A, right installs and offers C. C removes A, so left
-offers B. Right then installs B, and withdraws C. That brings A back.
+offers B. Right then installs B, and withdraws C. That brings A back. The standard decision has no fixed point there.
 
-**Fix:** None. Those four steps are all that the two routers can do, so this AS has no state in which each router has its policy's
-pick (promise 3) and advertises only what it has installed (promise 4). Every cure changes one of the two: advertising a route
-that is not installed, by ADD-PATH or as the best of the clients'; comparing MEDs between ASes; or ranking a client's route first.
-The last two change the documented decision, and with it where released configurations send traffic. The manual now names the
-danger, and the remedy of removing MEDs on import.
+**Fix:** A reflector watches for that cycle (`oscillation_watch.hpp`). After twelve rounds, the client's routes from that AS win what MEDs leave
+undecided, so right keeps C and left keeps B. Each still advertises only what it has installed, and nothing changes on the wire.
 
-**Test:** `tests/system/deadlines/test_reflectors_never_settle.py`, expected to fail.
+No rule that reads only the present offers could do this and keep what released files do. Right's offers B and C are also those of
+the same AS without A, which is at rest with B. So the rule waits for the repetition, and an AS that settles is decided as before.
 
-**Cost:** None.
+**Test:** `tests/system/deadlines/test_reflectors_never_settle.py` and `tests/unit/router/oscillation_test.cpp`.
 
-**Still open:** Besides the oscillation, its pace: nothing slows a prefix that keeps being replaced.
+**Cost:** Until that session ends, the reflector also prefers that client's other routes from that AS to nearer exits, and shares no traffic between them and
+others. A neighbor that really alternates twelve times between such two routes has the same effect.
+
+**What remains:** It takes a Kestrel in the place of the right reflector. Among reflectors of other makes the cycle goes on, and a Kestrel beside them passes each change on, since
+nothing slows a prefix that keeps being replaced. Only this topology has been run; nothing proves that every hierarchy of reflectors settles.
+
+**Not chosen:** Advertising a route that is not installed, by ADD-PATH or as the best of the clients', breaks promise 4. Comparing MEDs between ASes, or always ranking a client's route first, moves
+the traffic of networks that settle today.

@@ -290,6 +290,28 @@ def test_exchanging_the_only_cache_lets_no_invalid_route_in(network: Network) ->
     assert validator.kestrel.summary()["changes"] == changes
 
 
+def test_new_routes_wait_for_the_records_after_a_reload_turns_rpki_on(network: Network) -> None:
+    kestrel, cache = Kestrel(network), ScriptedCache(network)
+    provider = Speaker(network, 64501).attach(kestrel, "provider")
+    customer = Speaker(network, 64502).attach(kestrel, "customer")
+    start_with(kestrel, provider, customer)
+    provider.announce(VALID, path=[64501, ORIGIN])
+    customer.wait_route(VALID)
+
+    kestrel.neighbors[0]["import"] = kestrel.neighbors[1]["export"] = "rpki"
+    kestrel.more_config = (f'[rpki]\ncaches = ["{cache.endpoint}"]\n'
+                           '[[policy.rpki]]\nif.rpki = "invalid"\nthen = "reject"')
+    kestrel.reload()
+    for prefix in (WRONG_AS, UNKNOWN):
+        provider.announce(prefix, path=[64501, ORIGIN])
+    wait_equal(lambda: kestrel.neighbor(provider)["received"], 3)
+    assert set(kestrel.routes()) == {VALID}
+
+    cache.answer(cache.next_query(), RECORDS)
+    wait_equal(lambda: set(customer.routes()), {VALID, UNKNOWN})
+    assert not any(update.withdrawn for update in customer.session.updates)
+
+
 @pytest.mark.xfail(reason="bug 20")
 def test_no_invalid_route_passes_while_every_cache_is_away(network: Network) -> None:
     validator = Validator(network, StayRtr(network, RECORDS))  # it is never started

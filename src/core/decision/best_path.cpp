@@ -95,6 +95,14 @@ Outcome compare_at_worst(Sources sources, Offer one, Offer other) {
   const auto is_internal = [&](Offer it) {
     return it.source() != local_slot && from(it).relationship == Relationship::internal;
   };
+  const auto may_yield = [&](Offer it) {
+    const std::vector<std::uint32_t>& ases = from(it).oscillating_ases;
+    if (ases.empty()) [[likely]]
+      return true;
+    const auto path = it.attributes().path();
+    return path.empty() || !from(it).reflector_client ||
+           std::ranges::count(ases, path.front()) == 0;
+  };
   const auto distance = [&](Offer it) { return from(it).cost_of(it); };
   const auto router = [&](Offer it) { return it.attributes().originator().value_or(from(it).id); };
   const auto clusters = [](Offer it) { return it.attributes().cluster_list_length(); };
@@ -103,6 +111,7 @@ Outcome compare_at_worst(Sources sources, Offer one, Offer other) {
   };
 
   Outcome outcome = at_step(external, one, other, is_internal);
+  if (outcome.is_tied()) outcome = at_step(oscillation, one, other, may_yield);
   if (outcome.is_tied()) outcome = at_step(cost, one, other, distance);
   if (outcome.is_tied()) outcome = at_step(identifier, one, other, router);
   if (outcome.is_tied()) outcome = at_step(cluster_list, one, other, clusters);
@@ -339,6 +348,7 @@ const char* to_string(DecisionStep step) {
                              "origin",
                              "MED",
                              "external over internal",
+                             "an oscillation on MEDs",
                              "cost to the next hop",
                              "BGP identifier",
                              "cluster list length",
@@ -446,6 +456,16 @@ bool is_better(const Table& table, OfferId one, OfferId other) {
     return {table.offers[it], is_beaten ? OnMed::beaten : OnMed::survives};
   };
   return compare(table.sources, contender(one, other), contender(other, one)).is_won();
+}
+
+bool beats_on_med(const Table& table, OfferId one, OfferId other) {
+  return beats_on_med(table.sources, table.offers[one], table.offers[other]);
+}
+
+bool loses_after_med(const Table& table, OfferId one, OfferId other) {
+  const Outcome outcome = compare(table.sources, {table.offers[other]}, {table.offers[one]});
+  return outcome.is_won() && outcome.step > DecisionStep::med && !beats_on_med(table, one, other) &&
+         !beats_on_med(table, other, one);
 }
 
 Precedence precedence_of(const Table& table, const RoutePage& page, RowIndex row, Offer offer) {

@@ -2,6 +2,8 @@
 
 #include <array>
 
+#include "core/policy/roa_table.hpp"
+
 #include "core/table/route_labels.hpp"
 
 namespace kestrel {
@@ -9,6 +11,13 @@ namespace kestrel {
 void Assessor::begin(const ImportProfile& profile, const Attributes& received, PathFault fault,
                      OfferId current, CatalogId catalog) {
   profile_ = &profile;
+  // A reload that turns RPKI on must not withdraw a working table while the records are awaited.
+  if (current != OfferId::none && profile.roas == RoaTable::awaited() &&
+      table_.offers[current].is_eligible()) {
+    without_records_ = profile;
+    without_records_.roas = nullptr;
+    profile_ = &without_records_;
+  }
   received_ = &received;
   fault_ = fault;
   current_ = current;

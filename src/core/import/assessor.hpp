@@ -48,6 +48,7 @@ class Assessor {
   Assignments& assignments_;
   ImportPolicy policy_;
   const ImportProfile* profile_ = nullptr;
+  ImportProfile without_records_;
   const Attributes* received_ = nullptr;
   PathFault fault_ = PathFault::none;
   OfferId current_ = OfferId::none;

@@ -144,13 +144,13 @@ void Outbox::reconsider(PageId id, RowIndex row, SlotMask stale, SlotMask audien
   schedule(id, row);
 }
 
-// One look could meet a slow reader in the moment when it has room. And none is the cause of a
-// delay while rules, and not bytes, end the rounds.
+// One look could meet a slow reader in the moment when it has room. But a client whose socket its
+// last resorts have filled must not be left to slow rules for the rest.
 void Outbox::note_slow_readers() {
   rows_out_of_turn_ = 0;
   const SlotMask full = recipients_.all() & ~with_room(recipients_.all());
   slow_readers_ = full | std::exchange(full_, full);
-  if (are_rules_slow_) slow_readers_ &= ~recipients_.filtered_clients();
+  if (are_rules_slow_) slow_readers_ &= ~overdue_clients_;
 }
 
 void Outbox::mark_overdue(PageId id, RowIndex row) {

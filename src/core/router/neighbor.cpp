@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "core/policy/roa_table.hpp"
 #include "core/table/tails.hpp"
 
 namespace kestrel {
@@ -95,7 +96,13 @@ void Neighbor::update_profiles() {
     rib.reassess(slot_, differences(before, profile));
   }
   rib.change_import_profile(std::move(profile));
-  rib.exporter().change_profile(slot_, export_profile(*connection));
+  ExportProfile exporting = export_profile(*connection);
+  // A wait for the first records that begins now must not withdraw what the neighbor holds.
+  if (const ExportProfile* before = rib.exporter().profile(slot_);
+      exporting.roas == RoaTable::awaited() && before != nullptr && !before->roas) {
+    exporting.roas = nullptr;
+  }
+  rib.exporter().change_profile(slot_, exporting);
 }
 
 // A departing router's own choices stay as they are. With every preference at zero, a peer's route
@@ -148,6 +155,12 @@ Instant Neighbor::run_timers(Instant now) {
     const bool has_lasted = now - history_.last_up.value_or(now) >= Seconds{1};
     if (has_lasted) log_start_if_allowed(now);
     next = std::min(next, now + Seconds{1});
+  }
+  for (const std::uint32_t asn : parts_.rib.take_oscillations(slot_)) {
+    log(
+        fmt::format("its routes from AS {} oscillated on MEDs (RFC 3345), and now win over "
+                    "other internal routes that tie with them",
+                    asn));
   }
   // With a hold time of zero no keepalive may be sent, and silence is no fault.
   if (connection == nullptr || connection->agreement.hold_time == Seconds{0}) return next;

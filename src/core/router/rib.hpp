@@ -4,6 +4,7 @@
 #include <map>
 #include <vector>
 
+#include "core/decision/oscillation_watch.hpp"
 #include "core/fib/kernel_table.hpp"
 #include "core/import/catalog_fetcher.hpp"
 #include "core/import/customer_cutter.hpp"
@@ -29,9 +30,9 @@ class Rib {
   void add_neighbor(const Source& source, ImportProfile import_profile, Recipient recipient);
   void remove_neighbor(Slot slot, Instant now);
   void note_heard(Slot slot, Instant now) { table_.sources[slot].last_heard = now; }
-  void set_reflector_client(Slot slot, bool is_client) {
-    table_.sources[slot].reflector_client = is_client;
-  }
+  void set_reflector_client(Slot slot, bool is_client);
+  // The neighboring ASes whose routes from this client were found to oscillate since the last call.
+  std::vector<std::uint32_t> take_oscillations(Slot slot);
   // What is known of a neighbor's link. It applies from this moment, and the offers are kept.
   void set_state(Slot slot, SourceState wanted);
   // False while the offers of the slot's last session are being removed.
@@ -84,6 +85,7 @@ class Rib {
   };
 
   void originate_slice(std::size_t rows_in_a_slice);
+  void end_oscillations(Instant now);
   void reassess_slice();
   Instant drop_unused_catalogs(Instant now);
   void forget_unused_catalogs();
@@ -97,6 +99,8 @@ class Rib {
   CustomerCutter cutter_{table_, installer_};
   Exporter exporter_{table_};
   CatalogFetcher fetcher_{table_, installer_, std::bind_front(&Exporter::owe_reply, &exporter_)};
+  std::optional<OscillationWatch> oscillations_;  // only at a reflector
+  std::map<Slot, std::vector<std::uint32_t>> untold_oscillations_;
   Instant next_drop_ = never;
   std::vector<CatalogId> forgotten_;  // unused, and dropped once the neighbors have forgotten them
   Instant next_look_at_forgotten_;

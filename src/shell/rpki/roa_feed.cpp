@@ -88,14 +88,6 @@ struct RoaFeed::Build {
   }
 };
 
-void RoaFeed::start(std::span<const Server> servers) {
-  if (servers.empty()) return;
-  awaits_first_records_ = true;
-  first_wait_.set(Clock::now() + longest_first_wait);
-  publish_(RoaTable::awaited());
-  configure(servers);
-}
-
 void RoaFeed::stop_waiting_for_empty_caches() {
   const auto may_send = [](const Cache& cache) {
     return !cache.is_removed && (!cache.connection->is_up() || !cache.pending.empty());
@@ -114,6 +106,11 @@ void RoaFeed::stop_waiting() {
 
 void RoaFeed::configure(std::span<const Server> servers) {
   constexpr Seconds longest_handover{30};
+  if (caches_.empty() && !servers.empty() && !table_) {
+    awaits_first_records_ = true;
+    first_wait_.set(Clock::now() + longest_first_wait);
+    publish_(RoaTable::awaited());
+  }
   for (auto& [server, cache] : caches_) cache.is_removed = true;
   for (const Server& server : servers) {
     Cache& cache = caches_[server];

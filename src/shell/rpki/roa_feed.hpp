@@ -25,9 +25,9 @@ class RoaFeed {
 
   RoaFeed(EventLoop& loop, Publish publish) : loop_{loop}, publish_{std::move(publish)} {}
 
-  // Instead of the first configure(). Publishes RoaTable::awaited(), which stands until there are
-  // records, every cache has said that it has none, or `longest_first_wait` has passed.
-  void start(std::span<const Server> servers);
+  void start(std::span<const Server> servers) { configure(servers); }
+  // With the first cache it publishes RoaTable::awaited(), which stands until there are records,
+  // every cache has said that it has none, or `longest_first_wait` has passed.
   // Caches that stay keep their connection and records. Removed ones serve on, briefly, until one
   // of `servers` has sent its records, so that exchanging a cache lets no invalid route in.
   void configure(std::span<const Server> servers);

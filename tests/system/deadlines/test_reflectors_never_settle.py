@@ -51,7 +51,6 @@ def updates_a_minute_later(network: Network, meds: tuple[int, int], reflects: bo
     return count
 
 
-@pytest.mark.xfail(reason="bug 156")
 def test_reflectors_never_settle(network: Network) -> None:
     assert updates_a_minute_later(network, (20, 10), reflects=True) == 0
 
