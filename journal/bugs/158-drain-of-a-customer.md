@@ -28,3 +28,8 @@ A rule that does not ask what is installed oscillates, if one router has that se
 
 **Not covered:** A second link that loses to a peer's route on another router still leads to a withdrawal without a tag. So do a tag that
 the customer sends, a drain of an internal neighbor, and a stop. Each costs packets for as long as a withdrawal travels.
+
+**Still open:** A model trying to break the fix put the provider and the peer on one of two reflectors. Each reflector moves to the other's
+copy, which is still untagged, and so withdraws its own. The lingering route is then not the installed one, and the peer's wins, as it did before the fix.
+No fix has been tried; a test in `test_drain_steps.py` is expected to fail. Letting a lingering route win when the installed one came from
+inside and is lost may do, if it cannot bring back the oscillation above.

@@ -106,3 +106,27 @@ def test_a_drain_that_was_called_off_does_not_end_the_next(network: Network) -> 
 
     assert first.wait() == 1
     carrier.near.assert_never_reset(carrier.customer)
+
+
+@pytest.mark.xfail(reason="bug 158, between two reflectors", strict=False)
+def test_the_tag_comes_first_on_one_of_two_reflectors(network: Network) -> None:
+    carrier = Carrier(network, 2, False)
+    near, far, twin = carrier.near, carrier.far, Kestrel(network)
+    far.neighbors[0]["reflector_client"] = True
+    twin.add_neighbor(near, None, reflector_client=True)
+    for one, other in (near, twin), (far, twin), (twin, far):
+        one.add_neighbor(other, None)
+    carrier.routers.append(twin)
+    carrier.start()
+    carrier.peer.announce(PREFIX, path=[64502, 64505])
+    wait_equal(lambda: far.neighbor(carrier.peer)["accepted"], 1)
+
+    for _ in range(4):  # it is a race
+        wait_equal(lambda: far.neighbor(twin)["accepted"], 1)
+        carrier.provider.wait_route(PREFIX)
+        start = len(carrier.told_to_provider())
+        near.ctl("drain", "--keep", "--wait", "1", carrier.customer.address)
+        carrier.provider.wait_withdrawn(PREFIX)
+        assert carrier.told_to_provider()[start:] == ["tagged", "withdrawn"]
+        near.ctl("enable", carrier.customer.address)
+        wait_equal(twin.routes, {PREFIX: (64505,)})
