@@ -43,8 +43,10 @@ class Holds {
   }
 
   void set_crowded(bool is_crowded) { is_crowded_ = is_crowded; }
-  // The host is crowded, and links to several networks have just failed. What we announce would
-  // take a processor from the routers that have a deadline to keep.
+  // Links to several networks have failed lately, as in a partition.
+  [[nodiscard]] bool is_in_a_storm() const { return now_ < several_lost_until_; }
+  // A storm has just begun on a crowded host. What we announce would take a processor from the
+  // routers that have a deadline to keep.
   [[nodiscard]] bool is_making_way() const { return is_crowded_ && now_ < making_way_until_; }
   // That, or the router is behind with its input and a link has failed lately: one of ours, or one
   // that a neighbor blames.

@@ -10,8 +10,8 @@ constexpr Duration between_looks = Milliseconds{20};
 constexpr Duration memory = Seconds{1};
 constexpr Duration most_counted = memory / 3;  // so that one unlucky turn makes no crowd
 constexpr Duration ordinary_wait = Milliseconds{20};
-constexpr Duration longest_wait =
-    Milliseconds{200};  // that counts, so that a crowd is soon forgotten
+// No longer wait counts, so that a crowd is soon forgotten.
+constexpr Duration longest_wait = Milliseconds{200};
 constexpr int rest_for_a_wait = 20;
 constexpr Duration longest_rest = Milliseconds{500};
 

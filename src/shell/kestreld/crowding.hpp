@@ -8,7 +8,8 @@ namespace kestrel {
 //
 // A turn costs much the same for a few bytes as for a few thousand, and wakes every neighbor that
 // it writes to. In a storm, half of a crowded host's time goes on such turns, and is taken from the
-// routers that have a deadline to keep. So there a router with little to do rests between turns.
+// routers that have a deadline to keep. So in a storm a router with little to do rests between
+// turns.
 class Crowding {
  public:
   [[nodiscard]] bool wants_look(Instant now) const;

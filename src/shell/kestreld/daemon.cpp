@@ -108,7 +108,7 @@ void Daemon::take_turn(Instant latest) {
   if (crowding_.wants_look(now)) crowding_.look(main_thread_waited(), now);
   const Duration rest = crowding_.rest();
   router_.set_crowded(rest > Duration{});
-  if (rest > Duration{} && due > now && !host_.is_in_bulk(now))
+  if (rest > Duration{} && due > now && router_.output().is_in_a_storm() && !host_.is_in_bulk(now))
     loop_.rest(std::min(latest, now + rest));
   loop_.run_once(due);
 }
