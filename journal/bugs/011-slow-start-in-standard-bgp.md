@@ -19,7 +19,15 @@ state needs 957. Counted by the changes that outdated what had been sent:
 
 So even with no route sent twice, a start would take an estimated 45 s.
 
-**Fix:** None. Loading a row's labels before its UPDATEs are written took 2 s off 140.
+**Fix,** in part: Loading a row's labels before its UPDATEs are written took 2 s off 140. And a router that runs 0.2 s late no longer lets new routes wait for more input,
+unless it is swamped. That change has only these runs, and no test; none of them had a partition. The first two pairs ran side by side, with no wait for any router. The third ran in turn on another
+idle machine, whose host kept the first run's processors waiting for 7.6 s.
+
+| | processor s, with the wait; without | million UPDATEs | clean, s |
+| --- | --- | --- | --- |
+| 250 daemons on 2 cores | 141; 119 | 132; 126 | |
+| the same, with the cores swapped | 169; 158 | 131; 128 | |
+| 1,000 on 8, from 9f91996 | 688; 554 | 567; 559 | 89.7; 71.5 |
 
 **Test:** `test_standard_bgp` in `tests/system/deadlines/test_thousand_daemons.py`, expected to fail.
 

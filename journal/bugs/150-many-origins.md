@@ -1,6 +1,6 @@
 # Prefixes with many origins make a cold start far too slow
 
-**Mended to the edge of the promise, without slack.** [Standard BGP](011-slow-start-in-standard-bgp.md) has a file of its own.
+**Mended only in part:** the start takes 61 to 68 s, where it took 108. [Standard BGP](011-slow-start-in-standard-bgp.md) has a file of its own.
 
 **Found by:** a model testing the core as a whole mesh.
 
@@ -36,6 +36,10 @@ Cold starts of `--multi-origin 0.1 --seed 931` with the further origins, one run
 | 9432fff | 107.7 | 835 | 42 | 2,994 | 29.7 |
 | cbc0d0c | 60.8 | 467 | 16 | 129 | 26.2 |
 | cbc0d0c, without the further origins | 48.1 | 369 | 14 | 40 | 24.4 |
+| 9f91996, on another such machine | 77.3 | 582 | 19 | 6,399 | 26.5 |
+| there, and a late router [waits for no more input](011-slow-start-in-standard-bgp.md) | 68.2 | 524 | 16 | 202 | 26.2 |
+
+Whether that machine was slower, or a commit between the two, is not known.
 
 Then 500 daemons on 4 cores, whose 28 others were compiling and testing. That moved one build by up to 1.4 times, so each part's own functions say more than the total.
 

@@ -299,6 +299,9 @@ void Router::send_to_clients(Bank bank, SlotMask clients, const SharedMessages& 
 bool Router::should_finish_reading(Instant now) {
   // Once the wait is over, announcements go on beside the input until they have caught up.
   if (!std::exchange(is_input_waiting_, false)) return false;
+  // A late router's turn has gathered enough, and waiting for another only costs more UPDATEs.
+  Exporter& exporter = parts_.rib.exporter();
+  if (exporter.pacer().excess_lag(now) >= longest_gathering && !exporter.is_swamped()) return false;
   reading_.since = std::min(reading_.since, now);
   return now - reading_.since < longest_reading && reading_.bytes < most_bytes_before_announcing;
 }
