@@ -20,7 +20,10 @@ dead and a route of another kind lies between the two, Linux takes that route, a
 random test). A router preference was not followed either. For such prefixes Linux is now asked which route it picks, after each listing, link
 event or removed path. The last two tests of `tests/system/kernel/test_dead_routes.py` show both.
 
-Linux takes only an address, so two are tried, one in each half of the prefix. If other routes hide both, the listing's order stands.
+Linux takes only an address, so two are tried, one in each half of the prefix. **Still open:** if other routes or rules hide both, the listing's order stands.
+Seed 29 still fails, apparently in that way, and so does the expected failure in `test_dead_routes.py`. Asking about each next hop itself was not built.
+
+Seed 2019 showed another fault, now mended: an `unreachable` route behind a dead one counted, although Linux takes the dead one, which a rule may then suppress.
 
 **Broken by that fix:** beside another program's 200,000 multipath routes with a dead path, each link event stopped the routing thread for 2 s, as a model trying to break
 it found. At most 1,024 multipath prefixes are now asked about, and as many again with several routes at one metric (`AnotherDaemonsMultipathTableAsksForFewQuestions`).

@@ -14,3 +14,7 @@ refused.
 
 **Cost.** The host's routes are scanned at each change. With over 50,000 of them, which is another daemon's Internet table, none
 counts.
+
+**Broken by the first attempt.** A model trying to break it had unused space circle with the provider in five ways: by a nearer learned or static route that leads out, by the provider's
+address of the other family (also for [189](189-own-prefix-takes-neighbor.md)), and by a learned default in a table of our own. In any doubt the `unreachable` route now stays. So it does under a
+route without a gateway, or of a later table. `tests/system/kernel/test_own_prefix_left_out_loops.py` has them.

@@ -31,6 +31,17 @@ void for_each_path(const auto& paths, PrefixMask places, const auto& visit) {
   }
 }
 
+// Such a route would take the packets before the host's wider one, and may lead them out again.
+bool has_learned_route_between(const Selection& selection, const OwnLinks& links, Prefix prefix) {
+  while (links.lead_inward(prefix)) {
+    prefix = {prefix.address(), prefix.length() - 1};
+    const std::optional<UniformChoice> wider = selection.find(prefix);
+    const std::optional<Route> route = wider ? wider->forwarded() : std::nullopt;
+    if (route && !route->is_own()) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 KernelTable::KernelTable(const Table& table, const NetworkView& view, const FibConfig& config,
@@ -182,7 +193,7 @@ void KernelTable::carrier_lost(unsigned interface) {
 }
 
 void KernelTable::nexthop_removed(NexthopId id) {
-  if (id == dead_ends_.ipv4 || id == dead_ends_.ipv6) dead_ends_lost();
+  if (std::ranges::count(dead_ends_, id) > 0) dead_ends_lost();
   if (pool_.lose_object(id)) reassess_broken();
 }
 
@@ -246,6 +257,23 @@ void KernelTable::route_changed(const RouteChange& change) {
     if (choice.installed() && !choice.forwarded()) served_ += count_bits(choice.group().prefixes);
     assess(choice);
   });
+  const bool was_learned = before && !before->is_own();
+  const PrefixMask not_ours = change.group.prefixes & (was_learned ? ~PrefixMask{0} : ~page.own);
+  for (const unsigned place : SetBits{not_ours & page.on_link})
+    reassess_own_within(selection_.prefixes().prefix(prefix_id(change.group.page, place)));
+}
+
+// A learned route for it may have come or gone between them and a route of the host.
+void KernelTable::reassess_own_within(const Prefix& wider) {
+  if (wider == Prefix::host(wider.address()) ||
+      !own_links_.lead_inward({wider.address(), wider.length() + 1}))
+    return;
+  for (PageId id = 0; id < pages_.size(); ++id) {
+    PrefixMask within = 0;
+    for (const unsigned place : SetBits{pages_[id].own & pages_[id].on_link})
+      within |= wider.contains(selection_.prefixes().prefix(prefix_id(id, place))) ? bit(place) : 0;
+    assess({id, within});
+  }
 }
 
 void KernelTable::offer_changed(const OfferChange& change) {
@@ -380,8 +408,10 @@ KernelTable::Overlaps KernelTable::find_overlaps(PrefixGroup group,
   Overlaps overlaps;
   for (const unsigned place : SetBits{group.prefixes & page.on_link}) {
     const OwnLinks::Overlap overlap = own_links_.overlap(prefix_at(place), next_hop);
-    const bool is_delivered = !next_hop && own_links_.lead_inward(prefix_at(place)) &&
-                              !asks_to_discard(prefix_id(group.page, place));
+    const bool is_delivered =
+        !next_hop && own_links_.lead_inward(prefix_at(place)) &&
+        !has_learned_route_between(selection_, own_links_, prefix_at(place)) &&
+        !asks_to_discard(prefix_id(group.page, place));
     if (overlap == OwnLinks::Overlap::covered || is_delivered) overlaps.covered |= bit(place);
     if (overlap == OwnLinks::Overlap::shadowed) overlaps.shadowed |= bit(place);
     const bool is_hidden = overlap == OwnLinks::Overlap::hidden;

@@ -148,6 +148,7 @@ class KernelTable : public TableObserver {
   void catch_up(PrefixGroup group);
   void note_news(PageId page);
   void report_standings();
+  void reassess_own_within(const Prefix& wider);
   void reassess_all();
   void reassess_broken();
   [[nodiscard]] PrefixMask broken_in(const Page& page) const;
@@ -180,7 +181,7 @@ class KernelTable : public TableObserver {
   Events events_;
   Resolver resolver_;
   NexthopPool pool_;
-  PerFamily<NexthopId> dead_ends_{};
+  DeadEndIds dead_ends_{};
   Branches branches_{selection_, view_, config_};
   Latches latches_{pool_};
   OwnLinks::Neighbors neighbors_;

@@ -80,7 +80,7 @@ const OtherRoute* NetworkView::pick(const Prefix& prefix, std::uint32_t table,
     if (route.table != table && !(joins_ours && route.table == own_table_ && !route.throws))
       continue;
     if (const OtherRoute* end = dead_end_at(route)) {
-      unusable = end;
+      if (unusable == nullptr) unusable = end;
       break;
     }
     if (const std::optional<Gateway> gateway = live_gateway(route)) {

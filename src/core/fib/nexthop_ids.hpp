@@ -22,9 +22,9 @@ struct NexthopRange {
   static NexthopRange of(NexthopId id) { return {(std::to_underlying(id) - lowest_id) / size}; }
   [[nodiscard]] NexthopRange next() const { return {(number + 1) % count}; }
   [[nodiscard]] std::uint32_t first_id() const { return lowest_id + number * size; }
-  // The last two, for the objects that routes which lead nowhere point at.
-  [[nodiscard]] PerFamily<NexthopId> dead_ends() const {
-    return {NexthopId{first_id() + size - 2}, NexthopId{first_id() + size - 1}};
+  [[nodiscard]] DeadEndIds dead_ends() const {
+    const std::uint32_t end = first_id() + size;
+    return {NexthopId{end - 3}, NexthopId{end - 2}, NexthopId{end - 1}};
   }
 
   auto operator<=>(const NexthopRange&) const = default;
@@ -35,10 +35,9 @@ struct NexthopRange {
 // Goes round a range, so that an id is reused only long after it was given back.
 class NexthopIds {
  public:
-  explicit NexthopIds(NexthopRange range)
-      : first_{range.first_id()},
-        next_{first_},
-        taken_{range.dead_ends().ipv4, range.dead_ends().ipv6} {}
+  explicit NexthopIds(NexthopRange range) : first_{range.first_id()}, next_{first_} {
+    for (const NexthopId id : range.dead_ends()) taken_.insert(id);
+  }
 
   NexthopId take() {
     while (true) {

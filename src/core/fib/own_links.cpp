@@ -30,6 +30,29 @@ std::set<Address> outward_gateways(const NetworkView& view, const OwnLinks::Neig
   return gateways;
 }
 
+// Beside those gateways, any on their links that may be another address of theirs.
+class Exits {
+ public:
+  Exits(const NetworkView& view, std::set<Address> gateways) : gateways_{std::move(gateways)} {
+    for (const Address& gateway : gateways_) {
+      if (const auto match = view.route_to(gateway, Defaults::ignored))
+        links_.emplace(match->gateway.interface, gateway.family());
+    }
+  }
+
+  [[nodiscard]] bool may_include(const Gateway& gateway) const {
+    const Address& address = gateway.address;
+    return gateways_.contains(address) || std::ranges::any_of(all_families, [&](Family family) {
+             return links_.contains({gateway.interface, family}) &&
+                    (family != address.family() || !address.is_routable());
+           });
+  }
+
+ private:
+  std::set<Address> gateways_;
+  std::set<std::pair<unsigned, Family>> links_;
+};
+
 // Not one that has lost its own way: an interior protocol's route, or a link.
 bool may_need_default(const NetworkView& view, const OwnLinks::Neighbors::One& neighbor) {
   return neighbor.relationship != Relationship::internal &&
@@ -56,6 +79,7 @@ OwnLinks::OwnLinks(const NetworkView& view, const Neighbors& neighbors, const Fi
   }
   std::set<Prefix> all = subnets_;
   const std::set<Address> outward = outward_gateways(view, neighbors);
+  const Exits exits{view, outward};
   for (const Neighbors::One& one : neighbors.known) {
     const Address& neighbor = one.address;
     if (!neighbor.is_routable() || view.has_address(neighbor)) continue;
@@ -63,8 +87,7 @@ OwnLinks::OwnLinks(const NetworkView& view, const Neighbors& neighbors, const Fi
     neighbors_[neighbor] = match ? Way{match->prefix.length(), match->gateway.address} : Way{};
     if (!match && may_need_default(view, one)) {
       const auto by_default = view.route_to(neighbor, Defaults::used);
-      neighbors_[neighbor].needs_default =
-          by_default && !outward.contains(by_default->gateway.address);
+      neighbors_[neighbor].needs_default = by_default && !exits.may_include(by_default->gateway);
     }
     if (match && match->gateway.address == neighbor) all.insert(match->prefix);
     const Prefix host = Prefix::host(neighbor);
@@ -73,7 +96,11 @@ OwnLinks::OwnLinks(const NetworkView& view, const Neighbors& neighbors, const Fi
   }
   // A range of all addresses says nothing of where its callers are.
   for (const Prefix& range : neighbors.ranges) {
-    if (range.length() > 0) behind_.merge(view.parts_behind_ours(range, max_neighbors));
+    if (range.length() == 0) continue;
+    for (const Prefix& part : view.parts_behind_ours(range, max_neighbors)) {
+      behind_.insert(part);
+      if (part != Prefix::host(part.address())) all.insert(part);
+    }
   }
   outermost_ = outermost_of(all);
   find_inward_routes(view, outward);
@@ -88,17 +115,29 @@ void OwnLinks::find_inward_routes(const NetworkView& view, std::set<Address> out
   for (const Family family : all_families) {
     if (const auto gateway = view.default_gateway(family)) outward.insert(gateway->address);
   }
+  const Exits exits{view, std::move(outward)};
   std::set<Prefix> inward;
+  std::set<Prefix> leading_out;
   for (const OtherRoute& route : view.routes()) {
     if (route.prefix.length() < shortest[route.prefix.family()] ||
         route.prefix == Prefix::host(route.prefix.address()) ||
         !(view.is_main_or_own(route.table) || route.table == local_table))
       continue;
     const std::optional<Gateway> gateway = view.live_gateway(route);
-    const bool leads_out =
-        gateway && !gateway->address.is_unspecified() && outward.contains(gateway->address);
-    if (gateway && (route.is_local || (route.forwards && !leads_out))) inward.insert(route.prefix);
+    if (!gateway || (!route.is_local && !route.forwards)) continue;
+    // Any route of ours, even a default, comes before a later table.
+    if (!view.parts_in_turn(route, NetworkView::Turn::later).empty()) continue;
+    const bool has_gateway = !gateway->address.is_unspecified();
+    if (route.is_local || (has_gateway && !exits.may_include(*gateway))) {
+      inward.insert(route.prefix);
+    } else if (has_gateway || !subnets_.contains(route.prefix)) {
+      leading_out.insert(route.prefix);
+    }
   }
+  std::erase_if(inward, [&](const Prefix& prefix) {
+    const auto inner = leading_out.lower_bound(prefix);
+    return inner != leading_out.end() && prefix.contains(*inner);
+  });
   inward_ = outermost_of(inward);
 }
 
@@ -127,7 +166,7 @@ bool OwnLinks::lead_inward(const Prefix& prefix) const {
 bool OwnLinks::concern(const Prefix& prefix) const {
   const auto neighbor = neighbors_.lower_bound(prefix.address());
   return (neighbor != neighbors_.end() && prefix.contains(Prefix::host(neighbor->first))) ||
-         contain(prefix) || lead_inward(prefix) || is_the_hosts(prefix.address()) ||
+         contain(prefix) || is_within(inward_, prefix) || is_the_hosts(prefix.address()) ||
          shadowing_.contains(prefix) || is_within(hiding_, prefix);
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -24,6 +25,10 @@ enum class NexthopId : std::uint32_t {};
 inline constexpr NexthopId no_nexthop{};
 inline constexpr NexthopId discard_nexthop{0xffff'ffff};  // a blackhole route
 inline constexpr NexthopId inline_nexthop{0xffff'fffe};   // no object: the route names its gateway
+
+// The objects of routes that lead nowhere: IPv4's, IPv6's unreachable ones, and IPv6's blackholes.
+// Linux caches one fate for all IPv6 routes on an object.
+using DeadEndIds = std::array<NexthopId, 3>;
 
 // To remove an IPv4 object along with its routes, Linux walks the whole table. That costs as much
 // as removing a 32nd of the table by name.
@@ -60,8 +65,7 @@ struct KernelBatch {
   std::vector<NexthopRequest> nexthops;
   std::vector<RouteRequest> routes;
   PerFamily<std::optional<Address>> source;  // for the host's own packets on these routes
-  PerFamily<NexthopId>
-      dead_ends{};  // ids for the writer's own objects, of routes that lead nowhere
+  DeadEndIds dead_ends{};                    // the writer makes them
 
   [[nodiscard]] bool empty() const { return nexthops.empty() && routes.empty(); }
 };

@@ -38,6 +38,11 @@ bool is_dead_end(const RouteRequest& route) {
          type_of(route) != RTN_THROW;
 }
 
+std::size_t kind_of_dead_end(const RouteRequest& route) {
+  if (route.prefix.family() == Family::ipv4) return 0;
+  return route.via == discard_nexthop ? 2 : 1;
+}
+
 // `route` has its type, scope, flags and type of service.
 void start_route(Netlink& netlink, std::uint16_t type, std::uint16_t flags, rtmsg route,
                  const FibConfig& place, const Prefix& prefix) {
@@ -182,25 +187,25 @@ int Writer::apply(const NexthopRequest& wanted) {
 
 // When zebra starts, it takes the routes of our default protocol for its own and keeps copies of
 // them for good, unless they are on an object. Linux allows none while the loopback is down.
-PerFamily<NexthopId> Writer::make_dead_ends(const KernelBatch& batch) {
-  PerFamily<NexthopId> made{};
-  for (const Family family : all_families) {
-    const auto needs_it = [&](const RouteRequest& route) {
-      return route.prefix.family() == family && is_dead_end(route);
-    };
-    if (std::ranges::none_of(batch.routes, needs_it)) continue;
+DeadEndIds Writer::make_dead_ends(const KernelBatch& batch) {
+  DeadEndIds made{};
+  for (std::size_t kind = 0; kind < made.size(); ++kind) {
+    const auto route = std::ranges::find_if(batch.routes, [&](const RouteRequest& each) {
+      return is_dead_end(each) && kind_of_dead_end(each) == kind;
+    });
+    if (route == batch.routes.end()) continue;
     const NexthopRequest object{NexthopRequest::Action::set_gateway,
-                                batch.dead_ends[family],
+                                batch.dead_ends.at(kind),
                                 {.interface = loopback_index}};
     if (!is_in_place(object)) {
       auto& nexthop = netlink_.start<nhmsg>(RTM_NEWNEXTHOP, only_create);
-      nexthop.nh_family = socket_domain(family);
+      nexthop.nh_family = socket_domain(route->prefix.family());
       nexthop.nh_protocol = config_.protocol;
       netlink_.put_value(NHA_ID, object.id);
       netlink_.put_value(NHA_OIF, loopback_index);
       if (send_one() != 0) continue;
     }
-    made[family] = object.id;
+    made.at(kind) = object.id;
   }
   return made;
 }
@@ -271,8 +276,9 @@ void Writer::put_route(const RouteRequest& wanted, const KernelBatch& batch,
   const rtmsg route{.rtm_type = type_of(wanted),
                     .rtm_flags = wanted.via == inline_nexthop ? gateway_flags : 0U};
   start_route(netlink_, RTM_NEWROUTE, flags, route, place, wanted.prefix);
-  if (is_dead_end(wanted) && dead_ends_[family] != no_nexthop)
-    netlink_.put_value(RTA_NH_ID, dead_ends_[family]);
+  if (const NexthopId object = dead_ends_.at(kind_of_dead_end(wanted));
+      is_dead_end(wanted) && object != no_nexthop)
+    netlink_.put_value(RTA_NH_ID, object);
   if (route.rtm_type != RTN_UNICAST) return;
   if (has_object(wanted)) {
     netlink_.put_value(RTA_NH_ID, wanted.via);

@@ -31,12 +31,12 @@ class Writer {
   int send_one();  // the request that was just put. Returns its error
   void put_gateway(const NexthopRequest& wanted, std::uint16_t flags, unsigned gateway_flags);
   void put_group(const NexthopRequest& wanted, std::uint16_t flags);
-  PerFamily<NexthopId> make_dead_ends(const KernelBatch& batch);
+  DeadEndIds make_dead_ends(const KernelBatch& batch);
   void put_route(const RouteRequest& wanted, const KernelBatch& batch, unsigned gateway_flags);
 
   FibConfig config_;
   Netlink netlink_;
-  PerFamily<NexthopId> dead_ends_{};  // those that the batch at hand can use
+  DeadEndIds dead_ends_{};  // those that the batch at hand can use
   // An id that someone else holds is never replaced, removed or pointed at.
   boost::unordered_flat_set<NexthopId, std::hash<NexthopId>> created_;
 };

@@ -121,3 +121,17 @@ def test_a_learned_route_over_another_link_costs_no_gateway(network: Network) ->
     border.customer.wait_route("fd00:1::/80")
     announce_via(border.second, PREFIX6, "fd00:1::9")
     border.wait_gateway(INSIDE6, "fd00:1::9")
+
+
+@pytest.mark.xfail(reason="bug 98, behind a narrow rule")
+def test_a_router_preference_in_a_table_that_only_a_narrow_rule_names(network: Network) -> None:
+    border = Border(network)
+    border.host.run("sysctl", "net.ipv6.conf.all.forwarding=1")
+    for number, preference in ((1, "low"), (2, "high")):
+        Cable(number, border.host, network.host())
+        border.host.ip(f"route append fd00:aa::/64 dev cable{number} table 7 pref {preference}")
+    border.host.run("ip", "-6", "rule", "add", "to", "fd00:aa::9", "lookup", "7")
+    border.start()
+    announce_via(border.first, PREFIX6, "fd00:aa::9")
+    border.customer.wait_route(PREFIX6)
+    assert interface_to(border.host, INSIDE6) == "cable2"

@@ -19,7 +19,8 @@ from harness.kernel import route_to
 from harness.network import Network
 from harness.waiting import wait_equal
 
-SEEDS = range(int(os.environ.get("KESTREL_HOST_SEEDS", 4)))
+# In seed 2019 a rule suppresses a dead route that has an unreachable one behind it.
+SEEDS = sorted({2019, *range(int(os.environ.get("KESTREL_HOST_SEEDS", 4)))})
 ROUNDS = 30
 CABLES = (1, 2, 3)
 HOPS = {4: ["172.16.0.9", "172.16.1.9", "172.16.16.9"],

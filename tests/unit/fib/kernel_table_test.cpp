@@ -523,10 +523,10 @@ void disturb(Router& router, std::mt19937& random) {
 }
 
 TEST(KernelTable, AfterAnyHistoryTheKernelMatchesAndNothingLeaks) {
-  for (unsigned run = 0; run < 1500; ++run) {
+  for (unsigned run = 0; run < 1800; ++run) {
     SCOPED_TRACE(run);
     const bool moves_next_hops = run >= 1200;
-    const unsigned seed = moves_next_hops ? (run - 1200) * 4 + run % 4 : run;
+    const unsigned seed = moves_next_hops ? (run - 1200) * 2 + run % 2 : run;
     std::mt19937 random{seed};
     Router router{seed % 10 == 0 ? 1500U : 100U, seed % 600 < 300 ? 1 : 2 + seed % 2,
                   seed < 600 ? no_latches : 4};
