@@ -5,8 +5,10 @@ Models that tested the daemon or read a fix left these. None has been reproduced
 ## Sessions and links
 
 - A carrier that bounces while its first report is being read may be missed.
-- The fix of 68 has not run on a real Linux 6.1, and neither have the system tests or the fixes to the kernel's table.
+- On Linux 6.1, [only some system tests have run](linux-6.1.md), and none with a full table.
 - VRFs are untested.
+- An IPv6 route whose `expires` has passed is used for next hops until Linux collects it (seen).
+- BIRD's kernel metric is 32 like ours, so a prefix that both install may be refused.
 
 ## Policy and reloads
 

@@ -16,7 +16,7 @@ only while Linux resends under the lowered limit, which an older kernel never do
 
 **Test:** `test_linux_gets_no_timeout_to_count_from_a_first_stall` in `tests/system/sessions/test_second_short_cut.py` reads the
 option from the daemon's sockets, and fails on any kernel without the fix. The two scripts that need a real 6.1 are beside it, and
-were not run on one after the fix. `test_a_cut_of_twenty_seconds_within_a_long_hold_time`,
+[pass on one](../linux-6.1.md). `test_a_cut_of_twenty_seconds_within_a_long_hold_time`,
 `test_a_stuck_reader_is_closed_also_if_the_kernel_has_all_its_bytes` and the unit test `SendHoldTimer` guard what the option used
 to do.
 

@@ -7,8 +7,8 @@
 **Cause.** The lowest address of the interface was taken, whatever its length.
 
 **Fix.** On the session's link, addresses with a subnet come first, in both families. An IPv4 /32 there is used only if the
-neighbor takes no IPv6 next hop. On a loopback, the address that the configuration names as ours comes first: the identifier, `[fib]`'s
-`source` or a `local_address`. Then comes the one in use, and then the oldest, since a service's address is added after the router's. An IPv4 /32 that is not so
+neighbor takes no IPv6 next hop. On a loopback, the address that the configuration names as ours comes first: the identifier or `[fib]`'s
+`source`. Then comes the one in use, then a `local_address`, and then the oldest, since a service's address is added after the router's. An IPv4 /32 that is not so
 named comes after an IPv6 next hop that the neighbor takes.
 
 **Test.** `tests/system/field/test_host_address_as_next_hop.py`.

@@ -53,6 +53,15 @@ class Exits {
   std::set<std::pair<unsigned, Family>> links_;
 };
 
+// A range of all addresses says nothing of where its callers are.
+std::set<Prefix> parts_behind_ours(const NetworkView& view, const std::vector<Prefix>& ranges) {
+  std::set<Prefix> parts;
+  for (const Prefix& range : ranges) {
+    if (range.length() > 0) parts.merge(view.parts_behind_ours(range, max_neighbors));
+  }
+  return parts;
+}
+
 // Not one that has lost its own way: an interior protocol's route, or a link.
 bool may_need_default(const NetworkView& view, const OwnLinks::Neighbors::One& neighbor) {
   return neighbor.relationship != Relationship::internal &&
@@ -94,13 +103,9 @@ OwnLinks::OwnLinks(const NetworkView& view, const Neighbors& neighbors, const Fi
     if (match && view.turn_of({match->prefix, match->table}, host) == NetworkView::Turn::later)
       behind_.insert(host);
   }
-  // A range of all addresses says nothing of where its callers are.
-  for (const Prefix& range : neighbors.ranges) {
-    if (range.length() == 0) continue;
-    for (const Prefix& part : view.parts_behind_ours(range, max_neighbors)) {
-      behind_.insert(part);
-      if (part != Prefix::host(part.address())) all.insert(part);
-    }
+  for (const Prefix& part : parts_behind_ours(view, neighbors.ranges)) {
+    behind_.insert(part);
+    if (part != Prefix::host(part.address())) all.insert(part);
   }
   outermost_ = outermost_of(all);
   find_inward_routes(view, outward);

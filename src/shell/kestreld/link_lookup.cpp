@@ -45,9 +45,14 @@ Candidates addresses_on(unsigned interface, const NetworkView& view) {
 }
 
 // Nothing else tells the router's own address from an anycast one beside it.
-bool is_named_as_ours(const Address& address, const Config& config) {
+bool is_the_routers(const Address& address, const Config& config) {
   return address == Address::ipv4(std::to_underlying(config.id)) ||
-         (config.fib && config.fib->source[address.family()] == address) ||
+         (config.fib && config.fib->source[address.family()] == address);
+}
+
+// A weaker sign, since a session may run from a service's address.
+bool is_named_as_ours(const Address& address, const Config& config) {
+  return is_the_routers(address, config) ||
          std::ranges::any_of(config.neighbors, [&](const NeighborConfig& neighbor) {
            return neighbor.session.local_address == address;
          });
@@ -63,8 +68,9 @@ std::optional<LinkAddress> fittest(const std::vector<LinkAddress>& candidates,
     return std::tuple{candidate.fitness == LinkAddress::Fitness::tentative,
                       is_on_link && lacks_subnet(candidate),
                       candidate.fitness,
-                      !is_on_link && !is_named_as_ours(candidate.local, config),
+                      !is_on_link && !is_the_routers(candidate.local, config),
                       candidate.local != in_use,
+                      !is_on_link && !is_named_as_ours(candidate.local, config),
                       candidate.created};
   });
   if (best == candidates.end() || best->fitness == LinkAddress::Fitness::tentative) return {};
