@@ -299,12 +299,11 @@ A seed fixes the faults but not the timing. So 515 may not have met the same del
 
 ## Kernel tables after the fixes to the host's view
 
-At babc9cf, on two cores, with `generate --routers 24 --prefixes 5000`. Everything that was checked held in both.
+At babc9cf, on two cores, with `generate --routers 24 --prefixes 5000`. Everything that was checked held in both. Seed 3103, with the options of 3101, held on the code of 7a769b8.
 
 | seed | options |
 | --- | --- |
 | 3101 | `--faults 100 --fib --multipath 4 --bfd --commands --blackholing` |
 | 3102 | `--faults 200 --fib --multipath 2 --drop-packets` |
 
-`test_lookups_at_random.py` passed seeds 1000 to 1059. Of about 115 more (29, and from 2000), three failed: 29 and 2019 ([bug 98](bugs/098-routes-with-one-metric.md)), and one
-whose number was lost when the run was cut short.
+`test_lookups_at_random.py` passed seeds 1000 to 1059. Of about 115 more (29, and from 2000), three failed: 29, 2019 and 2085 ([bug 98](bugs/098-routes-with-one-metric.md)).

@@ -21,7 +21,8 @@ random test). A router preference was not followed either. For such prefixes Lin
 event or removed path. The last two tests of `tests/system/kernel/test_dead_routes.py` show both.
 
 Linux takes only an address, so two are tried, one in each half of the prefix. **Still open:** if other routes or rules hide both, the listing's order stands.
-Seed 29 still fails, apparently in that way, and so does the expected failure in `test_dead_routes.py`. Asking about each next hop itself was not built.
+The expected failure in `test_dead_routes.py` shows it. Nor does Linux name the route if it is an `unreachable` or `throw` route that lies between two paths.
+Seeds 29 and 2085 of the random test still fail, apparently in one of these ways. Asking about each next hop itself was not built.
 
 Seed 2019 showed another fault, now mended: an `unreachable` route behind a dead one counted, although Linux takes the dead one, which a rule may then suppress.
 
