@@ -13,7 +13,7 @@ Models that tested the daemon or read a fix left these. None has been reproduced
 ## Policy and reloads
 
 - A ninth overlapping change of export policy still sends the whole table again.
-- The count of origins stays too high after it overflows. `ecmp_set_of` and `precedence_of` are quadratic in the offers.
+- `ecmp_set_of` and `precedence_of` are quadratic in the offers.
 
 ## The checks
 
