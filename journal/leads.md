@@ -17,7 +17,5 @@ Models that tested the daemon or read a fix left these. None has been reproduced
 
 ## The checks
 
-- The lab lets a cut of any length explain a reset, so it would pass a session that falls to a short one.
-- The simulator never makes a router *behind*, and its own link always skips dead routes, which is not Linux's default.
-- `Liars.BreakNoPromise` is within milliseconds of its limit, so a harmless change in the order of messages can fail it.
-- `test_show_advertised_is_not_held.py` does not check the path on a pending line.
+- The simulator's own link always skips dead routes, which is not Linux's default.
+- Two seeds with `--behind` [were not traced](bugs/003-monitor-false-alarms.md#fresh-seeds), and that option has had few seeds.

@@ -121,4 +121,4 @@ delivered nothing for 9 s after it had injected a record.
 | 2aa8416 | 51,730 | 19 | 15 late replacements, 3 repeated routes and 1 cut link in use. Three of them still fail at 90c0ff0, such as `--first 103080389` |
 | 90c0ff0 | 114,639 | 259 | 201 routers that spin, such as `--overlaps --compare --first 230680829`. Of about 100 that were replayed without f0bee34, 3 still failed |
 
-**Each fuzzer** had about an hour of processor time at 90c0ff0. Seven found nothing. `fuzz_catalogs` found a body that lists a prefix twice, and does not end the session.
+**Each fuzzer** had about an hour of processor time at 90c0ff0. Seven found nothing. `fuzz_catalogs` found a body that lists a prefix twice, and did not end the session. 225f45c [mended that](bugs/021-prefix-twice-in-a-body.md).

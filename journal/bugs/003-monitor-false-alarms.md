@@ -25,3 +25,13 @@ read the change found it looser than need be.
 **Resets:** The history check let a fault explain any later reset while its relay lagged. Now an end must also have been handed nothing for a
 hold time (`PlantedSuspicion.SessionEndsLongAfterACutThatItSurvivedWhileTheRelayLags`). The lab let a cut of any length explain one. Now it must outlast a third of the
 hold time, unless there is BFD (`test_a_short_cut_explains_no_reset`).
+
+**Tightened since:** A read that ends a session moves a deadline only for what that neighbor changed in it. A withdrawn route has promise 2's deadline however busy the kernel is.
+A former `multipath` counts only until the kernel is first idle.
+
+## Fresh seeds
+
+2,000 from 3000000000 and 3001000000, in 13 sets of options, while the monitor was being [tightened](new-false-detours.md). None spun. Seven failed. Four were lawful detours.
+One, with `--behind`, seems to be a late preference 0 that the monitor timed from the route's last change. It was not replayed.
+
+**Still open:** `--storms --behind` with `--liars --first 3001029004` and with `--features --first 3001053003` each left a neighbor with a stale route for too long, and were not traced. Crowded hosts have since changed those seeds' meaning.

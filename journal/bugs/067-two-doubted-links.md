@@ -14,7 +14,7 @@ It needs no signal, so it also works between two providers that peer. Two router
 each time that their holds end, so the one with the lower AS or identifier announces first.
 
 **Test.** `test_two_doubted_links.py`, `test_two_reflectors_withdraw.py` and `test_distant_repair_withdraws.py` in `tests/system/deadlines`, and the
-story `SharedDoubt`. The simulator's monitor now gives such a withdrawal the time of a replacement.
+story `SharedDoubt`.
 
 **Cost.** In those cases the other neighbors hear of the change up to 0.9 s later, or after a question if the backup came by
 catalog. Their packets take one more hop meanwhile. A link that BFD shows to be cut is not affected.
@@ -26,8 +26,5 @@ longer than the first provider's hold (`test_detour_through_the_upstream.py`). T
 **Not built.** Ranking a doubted route above internal ones of preference 0 does nothing when both routers doubt at once, and would
 prefer a link that may be dead to one that is only being drained. Waiting before the move would slow every failover without BFD.
 
-**The monitor:** It lets a withdrawal after such a detour wait as a replacement does. A model that read the change found it looser
-than the manual. A withdrawal to an internal backup's own source is now due at once again. An external source may keep our route
-if its own is roundabout, which the monitor does not yet tell apart: demanding it of all failed 10 of 103 seeds, which were not
-traced. It also allows 2 s where the manual mostly says 0.9, excuses a real loss within 5.3 s of a detour, and counts a better
-internal route as one.
+**The monitor:** At first it let any withdrawal within 5.3 s of a detour wait for 2 s. It now follows the manual's table for each neighbor, to the
+tick. That showed [four faults of the daemon](new-false-detours.md).

@@ -13,6 +13,10 @@ endforeach()
 foreach(first RANGE 1 12 2)
   add_test(NAME sim_storms_${first} COMMAND kestrel-sim campaign --storms --first ${first} --seeds 2)
 endforeach()
+foreach(first RANGE 1 6 2)
+  add_test(NAME sim_behind_${first}
+           COMMAND kestrel-sim campaign --storms --behind --first ${first} --seeds 2)
+endforeach()
 foreach(first RANGE 1 250 50)
   add_test(NAME sim_features_${first}
            COMMAND kestrel-sim campaign --features --first ${first} --seeds 50)

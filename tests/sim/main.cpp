@@ -20,6 +20,7 @@ struct CampaignOptions {
   bool has_features = false;
   bool has_route_server = false;
   bool has_liars = false;
+  bool falls_behind = false;
   bool compares = false;
   bool is_narrated = false;
 };
@@ -40,6 +41,7 @@ Tally run_seed(Seed seed, const CampaignOptions& options) {
                             .has_features = options.has_features,
                             .has_route_server = options.has_route_server,
                             .has_liars = options.has_liars,
+                            .falls_behind = options.falls_behind,
                             .is_narrated = options.is_narrated,
                             .records_tables = options.compares};
   if (options.has_reloads) settings.weather = Weather::reloading;
@@ -59,11 +61,11 @@ int run_campaigns(const CampaignOptions& options) {
   Tally total;
   for (std::uint64_t seed = options.first; seed < options.first + options.seeds; ++seed) {
     replay_hint = fmt::format(
-        "  replay: kestrel-sim campaign{}{}{}{}{}{}{} --first {} --narrate\n",
+        "  replay: kestrel-sim campaign{}{}{}{}{}{}{}{} --first {} --narrate\n",
         options.has_storms ? " --storms" : "", options.has_overlaps ? " --overlaps" : "",
         options.has_reloads ? " --reloads" : "", options.has_features ? " --features" : "",
         options.has_route_server ? " --route-server" : "", options.has_liars ? " --liars" : "",
-        options.compares ? " --compare" : "", seed);
+        options.falls_behind ? " --behind" : "", options.compares ? " --compare" : "", seed);
     try {
       total += run_seed(Seed{seed}, options);
     } catch (const BrokenPromise& broken) {
@@ -81,6 +83,7 @@ int run_campaigns(const CampaignOptions& options) {
              total.blackholes, total.shared, total.leases_ended);
   fmt::print("{} second choices sent to a route server's clients\n", total.second_choices);
   fmt::print("{} questions asked; {} lies told\n", total.questions, total.lies);
+  fmt::print("{} turns taken while behind after a failure\n", total.swamped_turns);
   fmt::print("{} of {} seeds failed\n", failures, options.seeds);
   return failures == 0 ? 0 : 1;
 }
@@ -124,6 +127,8 @@ int main(int argc, char** argv) try {
   campaign->add_flag("--overlaps", options.has_overlaps, "let many origins' catalogs overlap")
       ->excludes("--storms", "--reloads");
   campaign->add_flag("--liars", options.has_liars, "some routers never answer, or falsely");
+  campaign->add_flag("--behind", options.falls_behind, "late routers fall behind their input")
+      ->needs("--storms");
   campaign->add_flag("--compare", options.compares, "the tables with catalogs and without");
   campaign->add_flag("--narrate", options.is_narrated, "print the faults and the routers' logs");
   StudyOptions study;

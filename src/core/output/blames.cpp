@@ -12,6 +12,12 @@ constexpr Duration memory = Seconds{4};
 
 }  // namespace
 
+bool passes_through(const Table& table, Offer route, Asn asn) {
+  return std::ranges::count(route.attributes().path(), std::to_underlying(asn)) > 0 ||
+         (route.is_tailed() && (route.catalog() == no_catalog ||
+                                is_in_a_tail(table, table.catalogs[route.catalog()], asn)));
+}
+
 bool Blames::accuse(Blame blame) {
   if (blame.asn == Asn{}) return false;
   const bool is_remembered = now_ < blamed_until_;
@@ -40,10 +46,25 @@ Blame Blames::blame() const {
 }
 
 bool Blames::spares(const Table& table, Offer route) const {
-  return now_ < blamed_until_ && now_ >= several_until_ &&
-         std::ranges::count(route.attributes().path(), std::to_underlying(asn_)) == 0 &&
-         !(route.is_tailed() && (route.catalog() == no_catalog ||
-                                 is_in_a_tail(table, table.catalogs[route.catalog()], asn_)));
+  return now_ < blamed_until_ && now_ >= several_until_ && !passes_through(table, route, asn_);
+}
+
+void Blames::note_doubt(Asn asn) {
+  const auto [doubt, is_new] = doubted_until_.insert_or_assign(asn, now_ + memory);
+  if (is_new) std::erase_if(doubted_until_, [&](const auto& old) { return old.second <= now_; });
+}
+
+bool Blames::is_roundabout(Offer route) const {
+  const auto path = route.attributes().path();
+  const auto doubted = std::ranges::find_if(path, [&](std::uint32_t asn) {
+    const auto doubt = doubted_until_.find(Asn{asn});
+    return doubt != doubted_until_.end() && now_ < doubt->second;
+  });
+  const auto is_recent = [&](const auto& doubt) { return now_ < doubt.second; };
+  const bool may_be_in_the_tail =
+      route.is_tailed() && std::ranges::any_of(doubted_until_, is_recent);
+  return (doubted != path.end() || may_be_in_the_tail) &&
+         std::any_of(path.begin(), doubted, [&](std::uint32_t asn) { return asn != path.front(); });
 }
 
 }  // namespace kestrel

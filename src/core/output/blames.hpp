@@ -1,6 +1,6 @@
 #pragma once
 
-#include <algorithm>
+#include <map>
 #include <vector>
 
 #include "core/base/time.hpp"
@@ -8,6 +8,9 @@
 #include "core/wire/catalog_records.hpp"
 
 namespace kestrel {
+
+// For a route that stands for many tails, whether any does.
+[[nodiscard]] bool passes_through(const Table& table, Offer route, Asn asn);
 
 // The network to which a link was lost, by us or as neighbors tell. A route that avoids it was not
 // hurt by that loss. Being wrong here only skips or forces a question.
@@ -35,13 +38,10 @@ class Blames {
   }
   // There is just one culprit, and the route does not pass through it.
   [[nodiscard]] bool spares(const Table& table, Offer route) const;
-  // The route passes through a further network between its source and the culprit.
-  [[nodiscard]] bool is_roundabout(Offer route) const {
-    const auto path = route.attributes().path();
-    return std::ranges::any_of(
-        std::ranges::subrange{path.begin(), std::ranges::find(path, std::to_underlying(asn_))},
-        [&](std::uint32_t asn) { return asn != path.front(); });
-  }
+  // Our own link to that network is in doubt.
+  void note_doubt(Asn asn);
+  // The route passes through a further network between its source and the first that we doubt.
+  [[nodiscard]] bool is_roundabout(Offer route) const;
 
  private:
   struct Losses {
@@ -58,6 +58,7 @@ class Blames {
   Asn asn_{};
   Instant blamed_until_;
   Instant several_until_;
+  std::map<Asn, Instant> doubted_until_;
   std::vector<Losses> losses_;  // by catalog
 };
 

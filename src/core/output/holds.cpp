@@ -54,7 +54,8 @@ void Holds::follow_loss(const RouteChange& change) {
   const Cause cause = has_crossed ? Cause::detour : Cause::loss;
   if (source.state == SourceState::doubted && is_backup_mutual(change) &&
       (source_of(change.after).relationship == Relationship::internal ||
-       !blames_.spares(table_, table_.offers[change.after]))) {
+       passes_through(table_, table_.offers[change.after], source.asn))) {
+    blames_.note_doubt(source.asn);
     // A roundabout backup may rest on another router's direct detour, and must outlast that.
     const bool is_short = source_of(change.after).relationship != Relationship::internal &&
                           !blames_.is_roundabout(table_.offers[change.after]);
@@ -99,8 +100,13 @@ bool Holds::is_cut_off(OfferId offer) const {
 // at the same moment, and if both withdrew their routes from everyone, none would be left.
 bool Holds::is_backup_mutual(const RouteChange& change) const {
   if (!change.has_route()) return false;
+  const RoutePage& page = table_.page(change.group.page);
+  // The old one was itself a backup that has yet to be announced, so nothing that works is at
+  // stake.
+  if (page.hold(change.row).cause == Cause::loss && stale_routes_.is_any_gone(page, change.row))
+    return false;
   const Slot source = table_.offers[change.after].source();
-  const Delivery delivery = table_.page(change.group.page).delivery(change.row, bank_of(source));
+  const Delivery delivery = page.delivery(change.row, bank_of(source));
   return source != local_slot && (delivery.advertised & mask_of(source)) != 0;
 }
 

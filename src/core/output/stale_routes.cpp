@@ -134,6 +134,12 @@ SlotMask StaleRoutes::cut_off(const RoutePage& page, RowIndex row, Bank bank) co
   return found;
 }
 
+bool StaleRoutes::is_any_gone(const RoutePage& page, RowIndex row) const {
+  bool found = false;
+  for_each(page, row, [&](const Entry& entry) { found |= entry.route.is_gone; });
+  return found;
+}
+
 bool StaleRoutes::is_counting_down(const Table& table, RowRef row, Instant now) const {
   bool found = false;
   for_each(table.page(row.page), row.row, [&](const Entry& entry) {

@@ -18,6 +18,10 @@ class Campaign {
       features_.emplace(net_, layout_, origins_, std::bind_front(&Campaign::undo_later, this));
     }
     if (settings_.has_liars) choose_liars();
+    for (RouterIndex router = 0; router < net_.size() && settings_.falls_behind; ++router) {
+      net_.node(router).temper.is_slow_to_read = !dice_.one_in(4);
+      net_.node(router).temper.is_crowded = dice_.one_in(3);
+    }
     if (settings_.weather == Weather::ordinary) strike_in_turn();
     if (settings_.weather == Weather::stormy) strike_in_storms();
     if (settings_.weather == Weather::reloading) reload_in_bursts();

@@ -8,6 +8,11 @@ namespace {
 // A little longer than the holds of docs/output.md: a prompt router's, and a late one's.
 constexpr Duration announcement_deadline = Seconds{2};
 constexpr Duration deadline_when_late = Milliseconds{5300};
+// "A router that is behind", in the same page.
+constexpr Duration long_round_of_reads = Milliseconds{150};
+constexpr Duration memory_of_being_behind = Seconds{3};
+constexpr Duration longest_catching_up = Seconds{4};
+constexpr Duration time_to_make_way = Seconds{6};
 constexpr Duration review_interval = Milliseconds{500};
 // Each takes a pass over the whole history.
 constexpr std::size_t most_histories = 1000;
@@ -28,7 +33,7 @@ Tally& Tally::operator+=(const Tally& other) {
         &Tally::sessions_lost, &Tally::held, &Tally::announced_by_name, &Tally::bodies,
         &Tally::refusals, &Tally::forgotten, &Tally::last_resorts, &Tally::suspicions,
         &Tally::blackholes, &Tally::shared, &Tally::leases_ended, &Tally::second_choices,
-        &Tally::questions, &Tally::lies}) {
+        &Tally::questions, &Tally::swamped_turns, &Tally::lies}) {
     this->*counter += other.*counter;
   }
   return *this;
@@ -43,7 +48,20 @@ Monitor::Monitor(Witness& witness, const Blueprint& blueprint, Router& router,
 
 void Monitor::after_reconfiguring() {
   has_all_changed_ = true;
+  reconsidered_at_ = witness_.world.now();
   kernels_multipath_ = std::max(kernels_multipath_, blueprint_.multipath);
+}
+
+void Monitor::after_running(Duration reading, bool is_crowded) {
+  is_crowded_ = is_crowded;
+  const Instant now = witness_.world.now();
+  if (reading >= long_round_of_reads) behind_until_ = now + memory_of_being_behind;
+  if (!router_.output().is_swamped()) return;
+  const bool is_behind = now < behind_until_ && now < troubled_until_;
+  const bool makes_way = is_crowded && now < blamed_at_ + time_to_make_way;
+  if (!is_behind && !makes_way) fail("puts off announcements without cause");
+  ++tally_.swamped_turns;
+  swamped_at_ = now;
 }
 
 void Monitor::neighbor_up(const Neighbor& neighbor) {
@@ -65,7 +83,7 @@ void Monitor::neighbor_down(const Neighbor& neighbor) {
   // A reload may already have given it a range's port.
   const auto is_it = [&](const auto& entry) { return entry.second.neighbor == &neighbor; };
   const RouterIndex index = std::ranges::find_if(sessions_, is_it)->first;
-  const Socket& socket = *sessions_.at(index).socket;
+  Socket& socket = *sessions_.at(index).socket;
   const Instant suspect_deadline = sessions_.at(index).suspect_deadline;
   sessions_.erase(index);
   ++tally_.sessions_lost;
@@ -77,7 +95,8 @@ void Monitor::neighbor_down(const Neighbor& neighbor) {
                      neighbor.session().last_error()));
   }
   reconsider_offers(socket);
-  std::ranges::sort(being_read_);
+  std::vector<Prefix>& just_ended = socket.in().transcript.just_ended;
+  std::ranges::sort(just_ended);
   const NeighborPlan& plan = blueprint_.neighbors.at(index);
   const Instant deadline = std::max(last_heard_[index] + plan.hold_time, now) + time_to_repair;
   last_loss_due_ = std::max(last_loss_due_, deadline);
@@ -86,9 +105,10 @@ void Monitor::neighbor_down(const Neighbor& neighbor) {
   for (const auto& [other, session] : sessions_) {
     for (auto& [prefix, told] : session.socket->out.transcript.told) {
       if (told.from == &plan) {
+        told.is_cut_off = told.stale_since == never && told.due_by == never;
         // One that the neighbor withdrew or replaced in its last words counts from then.
         const bool is_just_ended =
-            told.due_by == never && std::ranges::binary_search(being_read_, prefix);
+            told.due_by == never && std::ranges::binary_search(just_ended, prefix);
         told.must_go_by = std::min(
             told.must_go_by, is_just_ended ? now + plan.hold_time + time_to_repair : deadline);
         last_loss_due_ = std::max(last_loss_due_, told.must_go_by);
@@ -108,6 +128,12 @@ void Monitor::route_changed(const RouteChange& change) {
   const auto is_ours = [&](std::uint32_t asn) {
     return witness_.member_of(Asn{asn}) == blueprint_.self.asn;
   };
+  if (const auto before = selection.route_before(change);
+      change.lost && before && !before->source().is_usable()) {
+    blamed_at_ = witness_.world.now();
+    troubled_until_ = std::max(troubled_until_,
+                               witness_.world.now() + plan_of(*before)->hold_time + time_to_repair);
+  }
   selection.for_each_choice(change.group, [&](const auto& choice) {
     const auto route = choice.installed();
     if (route && std::ranges::any_of(route->path(), is_ours)) {
@@ -121,38 +147,6 @@ void Monitor::route_changed(const RouteChange& change) {
   note_detours(change);
   note_change(change.group);
   if (witness_.on_route_change) witness_.on_route_change(blueprint_.self.index);
-}
-
-// A route that still works has yielded to that of a neighbor which holds it: for a doubt about its
-// link, or to an internal neighbor's. Only then may a withdrawal wait, as a replacement does.
-void Monitor::note_detours(const RouteChange& change) {
-  const Selection selection = router_.selection();
-  const auto before = selection.route_before(change);
-  if (!before) return;
-  const bool is_doubted = before->source().state == SourceState::doubted;
-  selection.for_each_choice(change.group, [&](const Choice& choice) {
-    const auto after = choice.installed();
-    if (!after || after->is_own() || after->slot() == before->slot()) return;
-    if (!is_doubted && (change.lost || after->source().relationship != Relationship::internal))
-      return;
-    const Socket* source = session_with(index_of(after->source().port));
-    for (const unsigned place : SetBits{choice.group().prefixes}) {
-      const Prefix prefix = selection.prefixes().prefix(prefix_id(change.group.page, place));
-      if (source != nullptr && source->out.transcript.told.contains(prefix))
-        detour_at_[prefix] = witness_.world.now();
-    }
-  });
-}
-
-bool Monitor::may_withdraw_late(const LiveSession& session, const Prefix& prefix,
-                                const Route& best) const {
-  // That a replacement is too long for the neighbor shows only when it is encoded.
-  if (is_bulky(best.attributes)) return true;
-  // Or each would forward to the other.
-  if (best.from == session.plan && session.plan->relationship == Relationship::internal)
-    return false;
-  const auto began = detour_at_.find(prefix);
-  return began != detour_at_.end() && witness_.world.now() - began->second < deadline_when_late;
 }
 
 void Monitor::offer_changed(const OfferChange& change) {
@@ -194,11 +188,11 @@ std::optional<Route> Monitor::installed(const Prefix& prefix) const {
 }
 
 Route Monitor::read(const UniformChoice& choice, kestrel::Route offer) const {
-  Route route{.preference = offer.assessment().preference,
+  Route route{.from = plan_of(offer),
+              .preference = offer.assessment().preference,
               .is_request = offer.assessment().is_blackhole_request,
               .discards = offer.discards(),
               .stays_at_server = offer.is_served() && offer.assessment().reach == Reach::nobody};
-  if (!offer.is_own()) route.from = &blueprint_.neighbors.at(index_of(offer.source().port));
   route.is_last_resort = route.from != nullptr && is_suspect(route.from->who.index);
   choice.unpack(offer, route.attributes);
   if (route.from == nullptr) route.attributes.next_hop = {};
@@ -243,7 +237,8 @@ std::vector<Route> Monitor::eligible(const Prefix& prefix) const {
   return routes;
 }
 
-void Monitor::when_idle() {
+void Monitor::when_idle(Instant until) {
+  sleeps_until_ = until;
   const Instant now = witness_.world.now();
   const bool is_audit = now >= audit_at_;
   const bool has_reloaded = std::exchange(has_all_changed_, false);
@@ -256,8 +251,9 @@ void Monitor::when_idle() {
   } else {
     for (const auto& [prefix, is_touched] : touched_) check_prefix(prefix, {});
   }
+  review_detours();
   for (const auto& [index, session] : sessions_) check_limits(session);
-  if (kernel_ != nullptr && kernel_->idle_for() >= announcement_deadline && !has_reloaded)
+  if (kernel_ != nullptr && kernel_->next_outcome() == never)
     kernels_multipath_ = blueprint_.multipath;
   if (!touched_.empty()) touched_ = {};
   if (is_audit) audit_at_ = never;
@@ -299,6 +295,18 @@ bool Monitor::confirm(Transcript::Told& told, const Route& route, Duration age) 
   return told.deadline == never && told.earlier.empty();
 }
 
+// The replacements for its own failed links leave at once even then.
+Duration Monitor::less_catching_up(Duration wait, const LiveSession& session,
+                                   const Transcript::Told& told, bool is_announcement) const {
+  const Instant now = witness_.world.now();
+  if (!swamped_at_ || !is_announcement || told.is_cut_off) return wait;
+  // The route may have become due, or found room, just after its turn.
+  const Instant since = std::max(
+      {session.socket->out.blocked_at, *session.neighbor->history().last_up, reconsidered_at_});
+  const Duration pause = longest_catching_up + (is_crowded_ ? time_to_make_way : Duration{});
+  return std::max(std::min(wait, now - since) - pause, std::min(wait, now - *swamped_at_));
+}
+
 // A neighbor without room in its socket is left out: it is told as fast as it reads.
 bool Monitor::check_neighbor(const LiveSession& session, const Prefix& prefix,
                              const std::optional<Route>& best, Duration age) {
@@ -324,9 +332,10 @@ bool Monitor::check_neighbor(const LiveSession& session, const Prefix& prefix,
   // So they do for the neighbor's own reply to a name, also after a withdrawal.
   if (now < latest_time_for(told))
     wait = std::min(wait, stream.transcript.awaited.free_for(prefix, now));
+  wait = less_catching_up(wait, session, told, due.has_value());
   if (route && route->from != nullptr)
     wait = less_lateness(wait, session_with(route->from->who.index), now);
-  const bool may_wait = due || (best && may_withdraw_late(session, prefix, *best));
+  const bool may_wait = due || (best && may_withdraw_late(session, told, *best));
   if (!may_wait || wait >= announcement_deadline) {
     fail(fmt::format("promise 2 or 3: for {} left r{} with {} instead of sending {}, having {}",
                      to_string(prefix), session.plan->who.index, describe(held),

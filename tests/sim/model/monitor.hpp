@@ -25,6 +25,7 @@ struct Tally {
   std::uint64_t leases_ended = 0;
   std::uint64_t second_choices = 0;  // sent to a route server's client in place of the best
   std::uint64_t questions = 0;
+  std::uint64_t swamped_turns = 0;
   std::uint64_t lies = 0;  // records lost, changed or invented
 
   Tally& operator+=(const Tally& other);
@@ -59,10 +60,12 @@ class Monitor : private NeighborObserver, private TableObserver {
   // Promise 4, on each new message in the socket's stream.
   void after_encoding(Socket& socket);
   void before_reading(Socket& socket, std::size_t count);
-  void after_reading(const Socket& socket);
+  void after_reading(Socket& socket);
   void after_reconfiguring();
+  // It takes itself for swamped only with cause. `reading` is how long the turn's reads took.
+  void after_running(Duration reading, bool is_crowded);
   // The router has no work left: its choices are right, and it owes no withdrawal.
-  void when_idle();
+  void when_idle(Instant until);
   // It has noticed each silent neighbor and each broken link, and forgiven each mended one.
   void check_links(Instant running_since, Duration worst_lag) const;
   // Promise 2's second half, however busy the router is.
@@ -95,8 +98,17 @@ class Monitor : private NeighborObserver, private TableObserver {
   [[nodiscard]] bool follows_offers() const override { return true; }
   void offer_changed(const OfferChange& change) override;
   void note_detours(const RouteChange& change);
-  [[nodiscard]] bool may_withdraw_late(const LiveSession& session, const Prefix& prefix,
+  void begin_detour(const Prefix& prefix, const NeighborPlan* from,
+                    const Transcript::Detour& detour);
+  void lose_backup(const Prefix& prefix, const std::optional<kestrel::Route>& next);
+  [[nodiscard]] std::optional<Transcript::Detour> detour_of(const Prefix& prefix, bool is_lost,
+                                                            kestrel::Route before,
+                                                            kestrel::Route after) const;
+  [[nodiscard]] bool has_become_worse(const Prefix& prefix, kestrel::Route before) const;
+  [[nodiscard]] static Instant end_of(const Transcript::Detour& detour, const LiveSession& session);
+  [[nodiscard]] bool may_withdraw_late(const LiveSession& session, const Transcript::Told& told,
                                        const Route& best) const;
+  void review_detours();
   void note_change(PrefixGroup group);
   void note_equal_backup(const Prefix& prefix);
 
@@ -117,6 +129,7 @@ class Monitor : private NeighborObserver, private TableObserver {
                          const Transcript::Told& told);
   [[nodiscard]] Instant deadline_of(const Transcript::Told& told) const;
   [[nodiscard]] Instant latest_time_for(const Transcript::Told& told) const;
+  void set_deadlines(const Prefix& prefix, const NeighborPlan* from, bool is_lost);
   void note_end_of_offer(const OfferChange& change);
   [[nodiscard]] std::vector<Route> eligible(const Prefix& prefix) const;
   [[nodiscard]] std::string gateway_of(const Address& hop) const;
@@ -135,8 +148,11 @@ class Monitor : private NeighborObserver, private TableObserver {
   bool confirm(Transcript::Told& told, const Route& route, Duration age) const;
   bool check_neighbor(const LiveSession& session, const Prefix& prefix,
                       const std::optional<Route>& best, Duration age);
+  [[nodiscard]] Duration less_catching_up(Duration wait, const LiveSession& session,
+                                          const Transcript::Told& told, bool is_announcement) const;
   void check_counters(const LiveSession& session) const;
   [[nodiscard]] std::optional<Route> expected(const Prefix& prefix) const;
+  [[nodiscard]] const NeighborPlan* plan_of(kestrel::Route route) const;  // null for its own
   [[nodiscard]] Route read(const UniformChoice& choice, kestrel::Route offer) const;
   // These two are the same but for a route server's client, which may have a second choice.
   [[nodiscard]] std::optional<Route> installed_for(const LiveSession& session,
@@ -155,7 +171,6 @@ class Monitor : private NeighborObserver, private TableObserver {
   Tally& tally_;
   std::uint64_t last_resorts_ = 0;
   std::map<RouterIndex, Instant> last_heard_;
-  std::vector<Prefix> being_read_;  // those that the present read speaks of
   UpdateDecoder decoder_;
   std::map<RouterIndex, LiveSession> sessions_;
   ByPrefix<Instant> changed_at_;    // of every prefix that the router has met
@@ -163,7 +178,15 @@ class Monitor : private NeighborObserver, private TableObserver {
   // These tell a new offer from a new state. An id alone would not, as it may be used again.
   std::map<Slot, ByPrefix<std::pair<OfferId, Attributes>>> last_offers_;
   unsigned kernels_multipath_ = blueprint_.multipath;  // the widest that it may still have
-  ByPrefix<Instant> detour_at_;
+  ByPrefix<bool> detours_;  // for which a withdrawal may still be waiting
+  Instant next_detour_end_ = never;
+  Instant sleeps_until_;
+  Instant reconsidered_at_;  // when settings or a link last changed what neighbors are due
+  Instant behind_until_;
+  bool is_crowded_ = false;
+  Instant blamed_at_;
+  Instant troubled_until_;  // by a link that has failed, its own or a blamed one
+  std::optional<Instant> swamped_at_;
   ByPrefix<bool> touched_;
   ByPrefix<bool> unreviewed_;  // changed or withdrawn, and not yet seen right at every neighbor
   Instant review_at_;

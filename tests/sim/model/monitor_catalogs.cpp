@@ -63,7 +63,9 @@ void Monitor::note_catalog_message(const LiveSession& session, Bytes message) tr
     }
     if (record.is_reply()) statement.replies.push_back(record);
   }
-  if (!statement.replies.empty()) transcript.under_way.push_back(std::move(statement));
+  statement.blames = std::ranges::count(meaning.records, blame, &catalogs::Record::kind) > 0;
+  if (!statement.replies.empty() || statement.blames)
+    transcript.under_way.push_back(std::move(statement));
   if (!meaning.routes.empty()) ++tally_.messages;
   for (auto& [prefixes, attributes] : meaning.routes) {
     if (attributes) tally_.announced_by_name += prefixes.size();

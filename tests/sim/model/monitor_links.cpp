@@ -45,6 +45,7 @@ void Monitor::link_judged(const Neighbor& neighbor) {
 void Monitor::link_regraded(const Neighbor& neighbor) {
   const LiveSession& session = sessions_.at(index_of(neighbor.config().session.port));
   reconsider_offers(*session.socket);
+  reconsidered_at_ = witness_.world.now();
   if (neighbor.judge().is_cut()) check_grounds_for_cut(session);
 }
 

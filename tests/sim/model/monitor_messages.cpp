@@ -7,6 +7,8 @@
 namespace kestrel::sim {
 namespace {
 
+constexpr Duration memory_of_blame = Seconds{4};
+
 std::vector<Prefix> prefixes_of(Nlri nlri) {
   std::vector<Prefix> prefixes;
   for_each_prefix(nlri, [&](const Prefix& prefix) { prefixes.push_back(prefix); });
@@ -84,8 +86,8 @@ void Monitor::note_routes(const LiveSession& session, std::vector<Prefix> prefix
 }
 
 // A read that ends the session is no sign of life.
-void Monitor::after_reading(const Socket& socket) {
-  being_read_.clear();
+void Monitor::after_reading(Socket& socket) {
+  socket.in().transcript.just_ended.clear();
   if (session_with(socket.cable->to) == &socket)
     last_heard_[socket.cable->to] = witness_.world.now();
 }
@@ -96,7 +98,11 @@ void Monitor::before_reading(Socket& socket, std::size_t count) {
        !pending.empty() && pending.front().end <= socket.in().read + count; pending.pop_front()) {
     const Transcript::Statement& statement = pending.front();
     for (const Prefix& prefix : statement.prefixes) {
-      being_read_.push_back(prefix);
+      if (const auto old = transcript.heard.find(prefix);
+          old != transcript.heard.end() &&
+          (!statement.attributes || *old->second != *statement.attributes)) {
+        transcript.just_ended.push_back(prefix);
+      }
       touched_[prefix] = true;
       changed_at_.try_emplace(prefix);
       if (statement.attributes) {
@@ -106,6 +112,10 @@ void Monitor::before_reading(Socket& socket, std::size_t count) {
       }
     }
     hear_replies(socket, statement);
+    if (statement.blames) {
+      blamed_at_ = witness_.world.now();
+      troubled_until_ = std::max(troubled_until_, blamed_at_ + memory_of_blame);
+    }
     if (!statement.refresh) continue;
     for (auto& [prefix, told] : socket.out.transcript.told) {
       if (prefix.family() == statement.refresh) told.is_owed_again = true;

@@ -65,7 +65,29 @@ Instant Monitor::latest_time_for(const Transcript::Told& told) const {
   return latest;
 }
 
-// It was withdrawn, rejected or replaced. Only those who hold that source's route get a deadline.
+// Only those who hold that source's route get one.
+void Monitor::set_deadlines(const Prefix& prefix, const NeighborPlan* from, bool is_lost) {
+  const Instant from_now = witness_.world.now() + time_to_repair +
+                           (from == nullptr ? hold_time_of_own_routes : Duration{from->hold_time});
+  const Instant deadline =
+      std::min(from_now, from == nullptr ? never : sessions_.at(from->who.index).suspect_deadline);
+  for (const auto& [index, session] : sessions_) {
+    auto& all = session.socket->out.transcript.told;
+    const auto found = all.find(prefix);
+    if (found == all.end() || !found->second.came_from(from)) continue;
+    Transcript::Told& told = found->second;
+    told.deadline = std::min(told.deadline, deadline);
+    unreviewed_[prefix] = true;
+    if (told.from != from) continue;
+    told.due_by = std::min(told.due_by, deadline);
+    if (!is_lost) continue;
+    // Not even a busy kernel may then keep it at the neighbor.
+    told.must_go_by = std::min(told.must_go_by, from_now);
+    last_loss_due_ = std::max(last_loss_due_, from_now);
+  }
+}
+
+// It was withdrawn, rejected or replaced.
 void Monitor::note_end_of_offer(const OfferChange& change) {
   const Selection selection = router_.selection();
   const Source& source = selection.sources()[change.source];
@@ -75,10 +97,6 @@ void Monitor::note_end_of_offer(const OfferChange& change) {
   }
   const NeighborPlan* from =
       change.source == local_slot ? nullptr : &blueprint_.neighbors.at(index_of(source.port));
-  const Instant deadline =
-      std::min(witness_.world.now() + time_to_repair +
-                   (from == nullptr ? hold_time_of_own_routes : Duration{from->hold_time}),
-               from == nullptr ? never : sessions_.at(from->who.index).suspect_deadline);
   selection.for_each_choice(change.group, [&](const Choice& choice) {
     const auto offer = choice.offered_by(change.source);
     for (const unsigned place : SetBits{choice.group().prefixes}) {
@@ -91,15 +109,7 @@ void Monitor::note_end_of_offer(const OfferChange& change) {
       }
       const auto before = std::exchange(last_offers_[change.source][prefix], after);
       if (before.first == OfferId::none || before == after) continue;
-      for (const auto& [index, session] : sessions_) {
-        auto& all = session.socket->out.transcript.told;
-        const auto told = all.find(prefix);
-        if (told == all.end() || !told->second.came_from(from)) continue;
-        told->second.deadline = std::min(told->second.deadline, deadline);
-        if (told->second.from == from)
-          told->second.due_by = std::min(told->second.due_by, deadline);
-        unreviewed_[prefix] = true;
-      }
+      set_deadlines(prefix, from, !offer || !offer->is_accepted());
       note_equal_backup(prefix);
     }
   });

@@ -69,11 +69,19 @@ struct Transcript {
     SharedAttributes attributes;  // null withdraws them
     std::optional<Family> refresh;
     std::vector<catalogs::Record> replies;
+    bool blames = false;
+  };
+  // The route still works, but has yielded to a mutual backup.
+  struct Detour {
+    Instant began;
+    bool may_ask = false;  // the backup's source, in place of a timer
+    Asn doubted{};         // the AS whose link is in doubt, if that is the cause
   };
   struct Told {
     SharedAttributes attributes;
     const NeighborPlan* from = nullptr;
-    Instant must_go_by = never;   // once the session that it came by has ended
+    Instant must_go_by = never;   // once it is withdrawn, or its session has ended
+    bool is_cut_off = false;      // it was right until that session ended
     bool is_owed_again = false;   // after a refresh request
     Instant stale_since = never;  // when it was first seen not to be the installed route
     // Promise 2's, from when the offer behind it ended. The router may also count from the end of
@@ -83,6 +91,7 @@ struct Transcript {
     // Earlier sources of the very same route. Until the router has had time to send, it may still
     // count the route as theirs.
     std::vector<const NeighborPlan*> earlier;
+    std::optional<Detour> detour;
 
     [[nodiscard]] bool came_from(const NeighborPlan* source) const {
       return from == source || std::ranges::count(earlier, source) > 0;
@@ -91,6 +100,7 @@ struct Transcript {
       if (source != from && std::ranges::count(earlier, from) == 0) earlier.push_back(from);
       from = source;
       must_go_by = due_by = never;
+      is_cut_off = false;
     }
   };
 
@@ -98,6 +108,7 @@ struct Transcript {
   ByPrefix<Told> told;  // as of the last message encoded
   std::list<Statement> under_way;
   ByPrefix<SharedAttributes> heard;  // as of the last message read
+  std::vector<Prefix> just_ended;    // withdrawn or replaced by the present read
   PerFamily<unsigned> ends_of_rib;
   bool offers_catalogs = false;
   std::unique_ptr<CatalogBook> catalogs;  // from the first such message

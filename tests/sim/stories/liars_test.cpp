@@ -115,6 +115,8 @@ TEST_P(Liars, BreakNoPromiseAndLeaveTheTablesOfPlainBgp) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Liars, testing::Range<std::uint64_t>(1, 13));
+// These miss the limit: see journal/bugs/new-waits-add-up.md.
+INSTANTIATE_TEST_SUITE_P(DISABLED_LongRepairs, Liars, testing::Values(30, 48));
 
 }  // namespace
 }  // namespace kestrel::sim

@@ -78,6 +78,7 @@ void Node::crash(bool with_fin) {
   monitor_.reset();
   kernel_.reset();
   tally_.held = 0;
+  reading_since_ = reading_until_ = never;
   machine_.listening_since = never;
   if (!with_fin) witness_.network.cut_power(edited_.self.index);
   while (!machine_.sockets.empty()) witness_.network.close(*machine_.sockets.back());
@@ -130,9 +131,14 @@ void Node::end_leases() {
 
 // A turn that is already on its way is not hastened by more input.
 void Node::wake(Instant due) {
-  if (due == never || turn_at_ <= due + shortest_turn + temper.lag) return;
+  if (reading_until_ != never) {
+    is_woken_ = true;
+    return;
+  }
+  const Duration lag = temper.is_slow_to_read ? Duration{} : temper.lag;
+  if (due == never || turn_at_ <= due + shortest_turn + lag) return;
   worst_lag_ = std::max(worst_lag_, temper.lag);
-  turn_at_ = due + shortest_turn + world_.timing.up_to(temper.lag);
+  turn_at_ = due + shortest_turn + world_.timing.up_to(lag);
   world_.at(turn_at_, [this] {
     if (turn_at_ != world_.now()) return;
     turn_at_ = never;
@@ -142,6 +148,7 @@ void Node::wake(Instant due) {
 
 void Node::take_turn() {
   const Instant now = world_.now();
+  router_->set_crowded(temper.is_crowded);
   report_heartbeats();  // the daemon's loop takes that news ahead of any read
   if (std::exchange(is_edited_, false)) reload();
   std::vector<Socket*> sockets = machine_.sockets;
@@ -150,7 +157,22 @@ void Node::take_turn() {
   }
   bool had_input = false;
   for (Socket* socket : sockets) had_input = serve(*socket) || had_input;
+  if (!temper.is_slow_to_read || !had_input) {
+    finish_turn(had_input);
+    return;
+  }
+  reading_since_ = std::min(reading_since_, now);
+  reading_until_ = now + world_.timing.up_to(temper.lag);
+  world_.at(reading_until_, [this] {
+    if (reading_until_ != world_.now()) return;
+    reading_until_ = never;
+    if (has_run_for({})) finish_turn(true);
+    if (std::exchange(is_woken_, false)) wake(world_.now());
+  });
+}
 
+void Node::finish_turn(bool had_input) {
+  const Instant now = world_.now();
   report_heartbeats();  // for the sessions that have just come up
   if (kernel_) {
     had_input = had_input || kernel_->next_outcome() <= now;
@@ -159,6 +181,8 @@ void Node::take_turn() {
   end_leases();
   note_lateness(machine_.sockets, due_, now);
   Instant due = due_ = router_->run(now);
+  monitor_->after_running(now - std::min(std::exchange(reading_since_, never), now),
+                          temper.is_crowded);
   for (const auto& [prefix, announced] : loaded_.announced) {
     if (announced.lease_ends < due)
       world_.fail(fmt::format("r{} sleeps past a lease", loaded_.self.index));
@@ -172,7 +196,7 @@ void Node::take_turn() {
   if (busy_since_ < now - (kernel_ ? longest_work_with_a_kernel : longest_work)) {
     world_.fail(fmt::format("promise 2: r{} does not catch up", loaded_.self.index));
   }
-  if (due > now) monitor_->when_idle();
+  if (due > now) monitor_->when_idle(due);
   if (temper.conduct == Conduct::lying || temper.conduct == Conduct::stalling) tell_lies();
   for (const Socket* socket : machine_.sockets) {
     if (socket->in().read < socket->in().arrived && socket->cable->back->read_rate > 0) {

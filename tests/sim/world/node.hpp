@@ -12,6 +12,8 @@ struct Temper {
   bool splits_bytes = false;
   std::optional<Duration> kernel_time;  // for each route; without it, the router has no [fib]
   Conduct conduct = Conduct::honest;
+  bool is_slow_to_read = false;  // the lag passes during the reads, so it can fall behind
+  bool is_crowded = false;
 };
 
 // One machine with its router: the daemon's event loop, on simulated sockets.
@@ -65,6 +67,7 @@ class Node : private Host {
 
   void wake(Instant due);
   void take_turn();
+  void finish_turn(bool had_input);
   void report_heartbeats();
   void tell_lies();
   void reload();
@@ -94,6 +97,9 @@ class Node : private Host {
   Duration worst_lag_{};
   Instant due_ = never;  // as the router last said
   Instant turn_at_ = never;
+  Instant reading_since_ = never;
+  Instant reading_until_ = never;
+  bool is_woken_ = false;  // while it reads
   unsigned turns_without_rest_ = 0;
 };
 

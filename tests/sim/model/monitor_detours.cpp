@@ -1,0 +1,153 @@
+// The monitor's judgment of withdrawals that wait: "A mutual backup" in docs/output.md.
+
+#include "sim/model/monitor.hpp"
+
+namespace kestrel::sim {
+namespace {
+
+constexpr Duration tick = Milliseconds{10};  // to which a hold's start is rounded up
+constexpr Duration longest_timer = Milliseconds{900};
+constexpr Duration longest_prompt_hold = Milliseconds{1700};
+constexpr Duration longest_hold = Seconds{5};
+
+bool is_internal(kestrel::Route route) {
+  return route.source().relationship == Relationship::internal;
+}
+
+bool is_doubted(kestrel::Route route) { return route.source().state == SourceState::doubted; }
+
+// It reaches that AS through a further network.
+bool is_roundabout(const Route& route, Asn asn) {
+  const std::vector<Asn>& path = route.attributes.path;
+  const auto found = std::ranges::find(path, asn);
+  return route.from->relationship != Relationship::internal && found != path.end() &&
+         std::any_of(path.begin(), found, [&](Asn one) { return one != path.front(); });
+}
+
+}  // namespace
+
+const NeighborPlan* Monitor::plan_of(kestrel::Route route) const {
+  return route.is_own() ? nullptr : &blueprint_.neighbors.at(index_of(route.source().port));
+}
+
+// Whether the old route, as it was, would still have won.
+bool Monitor::has_become_worse(const Prefix& prefix, kestrel::Route before) const {
+  const auto offers = last_offers_.find(before.slot());
+  if (before.is_own() || offers == last_offers_.end() || !offers->second.contains(prefix))
+    return false;
+  const Route old{.from = plan_of(before),
+                  .preference = before.assessment().preference,
+                  .attributes = offers->second.at(prefix).second,
+                  .is_last_resort = is_doubted(before)};
+  return best_of(blueprint_, {old, installed(prefix).value()}) == old;
+}
+
+// The rows of the manual's table.
+std::optional<Transcript::Detour> Monitor::detour_of(const Prefix& prefix, bool is_lost,
+                                                     kestrel::Route before,
+                                                     kestrel::Route after) const {
+  const Socket* source = after.is_own() ? nullptr : session_with(plan_of(after)->who.index);
+  if (source == nullptr || after.slot() == before.slot() ||
+      !source->out.transcript.told.contains(prefix)) {
+    return std::nullopt;
+  }
+  Transcript::Detour detour{.began = witness_.world.now()};
+  if (!is_lost) {
+    if (!is_internal(after) || !has_become_worse(prefix, before)) return std::nullopt;
+    detour.may_ask = after.offer().catalog() != no_catalog;
+    return detour;
+  }
+  detour.doubted = before.source().asn;
+  const bool shares_the_doubt =
+      is_internal(after) || installed(prefix).value().attributes.path_contains(detour.doubted);
+  if (!is_doubted(before) || !shares_the_doubt) return std::nullopt;
+  return detour;
+}
+
+void Monitor::note_detours(const RouteChange& change) {
+  const Selection selection = router_.selection();
+  const auto before = selection.route_before(change);
+  if (!before) return;
+  selection.for_each_choice(change.group, [&](const Choice& choice) {
+    const auto after = choice.installed();
+    // The backup's source has done the same, and this router returns to what it had.
+    const bool has_crossed = after && (is_internal(*before) || is_doubted(*after));
+    for (const unsigned place : SetBits{choice.group().prefixes}) {
+      const Prefix prefix = selection.prefixes().prefix(prefix_id(change.group.page, place));
+      const auto detour = after ? detour_of(prefix, change.lost, *before, *after) : std::nullopt;
+      if (detour) {
+        begin_detour(prefix, plan_of(*before), *detour);
+      } else if (change.lost && detours_.contains(prefix)) {
+        lose_backup(prefix, has_crossed ? after : std::nullopt);
+      }
+    }
+  });
+}
+
+void Monitor::begin_detour(const Prefix& prefix, const NeighborPlan* from,
+                           const Transcript::Detour& detour) {
+  for (const auto& [index, session] : sessions_) {
+    const auto found = session.socket->out.transcript.told.find(prefix);
+    if (found == session.socket->out.transcript.told.end()) continue;
+    Transcript::Told& told = found->second;
+    const bool was_right = told.from == from && told.stale_since == never;
+    if (!was_right && told.detour && detour.began < end_of(*told.detour, session)) {
+      // A hold is never restarted.
+      told.detour->may_ask |= detour.may_ask;
+      if (detour.doubted != Asn{}) told.detour->doubted = detour.doubted;
+    } else if (told.came_from(from) || told.must_go_by == never) {
+      told.detour = detour;
+    }
+  }
+  detours_.try_emplace(prefix);
+  next_detour_end_ = {};
+}
+
+// The wait ends, unless the routers have crossed. Then it is that for the next route.
+void Monitor::lose_backup(const Prefix& prefix, const std::optional<kestrel::Route>& next) {
+  for (const auto& [index, session] : sessions_) {
+    const auto found = session.socket->out.transcript.told.find(prefix);
+    if (found == session.socket->out.transcript.told.end()) continue;
+    std::optional<Transcript::Detour>& detour = found->second.detour;
+    if (!next) detour.reset();
+    if (detour) detour->may_ask |= next->offer().catalog() != no_catalog;
+  }
+}
+
+Instant Monitor::end_of(const Transcript::Detour& detour, const LiveSession& session) {
+  const Instant began = detour.began + tick;
+  if (!detour.may_ask) return began + longest_timer;
+  return std::min(std::max(began, session.socket->out.transcript.late_at) + longest_prompt_hold,
+                  began + longest_hold);
+}
+
+// It must have asked to run again by the end of the hold.
+bool Monitor::may_withdraw_late(const LiveSession& session, const Transcript::Told& told,
+                                const Route& best) const {
+  // That a replacement is too long for the neighbor shows only when it is encoded.
+  if (is_bulky(best.attributes)) return true;
+  if (!told.detour) return false;
+  // Or each would forward to the other.
+  if (best.from == session.plan && !is_roundabout(best, told.detour->doubted)) return false;
+  return sleeps_until_ <= end_of(*told.detour, session);
+}
+
+void Monitor::review_detours() {
+  if (sleeps_until_ <= next_detour_end_) return;
+  next_detour_end_ = never;
+  boost::unordered::erase_if(detours_, [&](const auto& entry) {
+    check_prefix(entry.first, {});
+    Instant end = never;
+    for (const auto& [index, session] : sessions_) {
+      const auto& told = session.socket->out.transcript.told;
+      const auto found = told.find(entry.first);
+      if (found == told.end() || !found->second.detour) continue;
+      if (const Instant its = end_of(*found->second.detour, session); its >= sleeps_until_)
+        end = std::min(end, its);
+    }
+    next_detour_end_ = std::min(next_detour_end_, end);
+    return end == never;
+  });
+}
+
+}  // namespace kestrel::sim
