@@ -204,6 +204,7 @@ bool Exporter::concerns_nobody(const RouteChange& change) const {
 void Exporter::route_changed(const RouteChange& change) {
   const PageId id = change.group.page;
   RoutePage& page = table_.page(id);
+  if (change.lost) holds_.storm().note_loss(table_.size_of({id, change.row}));
   if (concerns_nobody(change)) return;
   holds_.route_changed(change);
   StaleRoute before;

@@ -93,7 +93,7 @@ class Exporter : public TableObserver {
 
   [[nodiscard]] Holds& holds() { return holds_; }
   [[nodiscard]] Pacer& pacer() { return holds_.pacer(); }
-  [[nodiscard]] bool is_in_a_storm() const { return holds_.is_in_a_storm(); }
+  [[nodiscard]] bool is_in_a_storm() const { return holds_.storm().is_raging(now_); }
   [[nodiscard]] bool is_swamped() const { return holds_.is_swamped(); }
   [[nodiscard]] Duration lag() const { return holds_.pacer().excess_lag(now_); }
   [[nodiscard]] std::size_t advertised(Slot slot) const;

@@ -8,10 +8,6 @@ namespace {
 using Cause = Hold::Cause;
 using Stage = Hold::Stage;
 
-constexpr Duration time_to_make_way = Seconds{6};
-// A storm's blames are news again every few seconds, and it must not pause anew for each.
-constexpr Duration between_storms = Seconds{10};
-
 RowRef row_of(const RouteChange& change) { return {change.group.page, change.row}; }
 
 }  // namespace
@@ -19,9 +15,7 @@ RowRef row_of(const RouteChange& change) { return {change.group.page, change.row
 void Holds::take_blame(Blame blame) {
   if (!blames_.accuse(blame)) return;
   pacer_.forget_confirmations();
-  if (!blames_.blame().several) return;
-  if (now_ >= std::exchange(several_lost_until_, now_ + between_storms))
-    making_way_until_ = now_ + time_to_make_way;
+  if (blames_.blame().several) storm_.note_several_cuts(now_);
 }
 
 void Holds::take_answer(Slot source, CatalogId catalog, const Record& record) {
@@ -118,12 +112,11 @@ bool Holds::is_internal_detour(const RouteChange& change) const {
          is_better(table_, change.before, change.after);
 }
 
+// It lasts until the source can have shown that it left its own route too. A question would go on
+// to the origin, and wait for other detours at each step.
 void Holds::hold_detour(const RouteChange& change) {
-  if (table_.offers[change.after].catalog() != no_catalog && can_ask_about(row_of(change))) {
-    hold_named(row_of(change), Cause::detour, blames_.blame() != Blame{});
-  } else {
-    keep_back(row_of(change), Stage::timed_four_times, Cause::detour);
-  }
+  const bool is_named = table_.offers[change.after].catalog() != no_catalog;
+  keep_back(row_of(change), is_named ? Stage::timed : Stage::timed_four_times, Cause::detour);
 }
 
 void Holds::follow_replacement(const RouteChange& change) {

@@ -7,6 +7,7 @@
 #include "core/output/pacer.hpp"
 #include "core/output/questions.hpp"
 #include "core/output/stale_routes.hpp"
+#include "core/output/storm.hpp"
 
 namespace kestrel {
 
@@ -43,11 +44,11 @@ class Holds {
   }
 
   void set_crowded(bool is_crowded) { is_crowded_ = is_crowded; }
-  // Links to several networks have failed lately, as in a partition.
-  [[nodiscard]] bool is_in_a_storm() const { return now_ < several_lost_until_; }
+  [[nodiscard]] Storm& storm() { return storm_; }
+  [[nodiscard]] const Storm& storm() const { return storm_; }
   // A storm has just begun on a crowded host. What we announce would take a processor from the
   // routers that have a deadline to keep.
-  [[nodiscard]] bool is_making_way() const { return is_crowded_ && now_ < making_way_until_; }
+  [[nodiscard]] bool is_making_way() const { return is_crowded_ && storm_.is_young(now_); }
   // That, or the router is behind with its input and a link has failed lately: one of ours, or one
   // that a neighbor blames.
   [[nodiscard]] bool is_swamped() const;
@@ -103,13 +104,12 @@ class Holds {
   const StaleRoutes& stale_routes_;
   Pacer pacer_;
   Blames blames_;
+  Storm storm_;
   Questions questions_;
   std::function<void(RowRef, Hold::Cause)> released_;
   RouterId own_id_{};
   std::map<Asn, Instant> cut_until_;  // the networks to which links have failed lately
   bool is_crowded_ = false;
-  Instant making_way_until_;
-  Instant several_lost_until_;
   Instant now_;
 };
 

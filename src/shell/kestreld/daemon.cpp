@@ -75,7 +75,7 @@ Daemon::Daemon(const std::filesystem::path& config_path, std::shared_ptr<const C
   listeners_.configure(router_.config());
   discovery_.configure();
   read_only_server_ = serve_read_only(router_.config());
-  roa_feed_.start(router_.config().rpki_caches);
+  roa_feed_.configure(router_.config().rpki_caches);
   monitors_.serve_metrics(router_.config().metrics_listen);
   monitors_.feed_collectors(router_.config().bmp);
   commands_.add("show bmp", std::bind_front(control::show_bmp, std::cref(monitors_)));

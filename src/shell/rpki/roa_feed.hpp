@@ -25,7 +25,6 @@ class RoaFeed {
 
   RoaFeed(EventLoop& loop, Publish publish) : loop_{loop}, publish_{std::move(publish)} {}
 
-  void start(std::span<const Server> servers) { configure(servers); }
   // With the first cache it publishes RoaTable::awaited(), which stands until there are records,
   // every cache has said that it has none, or `longest_first_wait` has passed.
   // Caches that stay keep their connection and records. Removed ones serve on, briefly, until one

@@ -181,7 +181,11 @@ TEST_P(Asking, ARouterThatIsBehindDoesNotHoldWhatItsOwnLinkCarried) {
 
 TEST_P(Asking, OnACrowdedHostNothingIsAskedAfterSeveralCuts) {
   stage.router.set_crowded(true);
-  lose(joined(blame_record(carrier), blame_record(elsewhere)));
+  EXPECT_TRUE(first.supply(bound + 2, run_of(100, 4096)));
+  first.say(announcement(via(1, elsewhere), bound + 2));
+  first.say(joined(blame_record(carrier), blame_record(elsewhere)));
+  first.say(set_record(withdraw, bound + 2));
+  lose(blame_record(carrier));
   keep_waiting(500ms);
   EXPECT_EQ(second.records_read[ask], 0);
   EXPECT_EQ(held_via(1), 4);

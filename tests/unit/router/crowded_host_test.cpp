@@ -15,10 +15,12 @@ using namespace std::chrono_literals;
 struct CrowdedHost : testing::Test, BusyRouter {
   static constexpr std::size_t colleague = 2;
   static constexpr std::size_t bystander = 3;
+  static constexpr std::size_t small_provider = 5;
+  static constexpr std::uint32_t table_size = 5000;
   static constexpr std::uint32_t count = 200;
 
   static Config with_colleague() {
-    Config config = usual_config(5);
+    Config config = usual_config(6);
     SessionConfig& session = config.neighbors[colleague].session;
     session.relationship = Relationship::internal;
     session.asn = config.asn;
@@ -27,8 +29,9 @@ struct CrowdedHost : testing::Test, BusyRouter {
 
   CrowdedHost() : BusyRouter{with_colleague()} {
     announce(preferred, 1000, 10, 1);
-    announce(bystander, 2000, 10, 1);
-    announce(bystander + 1, 2010, 10, 1);
+    announce(small_provider, 2000, 10, 1);
+    announce(bystander, 10'000, table_size, 100);
+    announce(bystander + 1, 20'000, table_size, 100);
     announce(backup, 0, count, 1);
     offer_from_colleague(stage.settings(preferred).asn);
     finish();
@@ -62,12 +65,20 @@ TEST_F(CrowdedHost, AfterOneNetworksCutNothingWaits) {
   EXPECT_EQ(take_news().announced.size(), count);
 }
 
+TEST_F(CrowdedHost, NorAfterCutsThatTakeFewRoutes) {
+  lose(preferred);
+  lose(small_provider);
+  announce(backup, 3000, count, 1);
+  run_for(100ms);
+  EXPECT_EQ(announced_via(stage.settings(backup).asn), count);
+}
+
 TEST_F(CrowdedHost, AfterSeveralNetworksCutsNewRoutesWaitAFewSeconds) {
   lose_two_networks();
   announce(backup, 3000, count, 1);
   run_for(5s);
   const News news = take_news();
-  EXPECT_EQ(news.withdrawn, 20);
+  EXPECT_EQ(news.withdrawn, 2 * table_size);
   EXPECT_EQ(news.announced.size(), 0);
   run_for(2s);
   EXPECT_EQ(take_news().announced.size(), count);

@@ -1,0 +1,48 @@
+// A route that yields to a colleague's is kept at the others only briefly.
+
+#include "unit/router/catalog_stage.hpp"
+
+namespace kestrel::sim {
+namespace {
+
+using namespace catalogs;
+using namespace std::chrono_literals;
+
+constexpr std::uint16_t bound = 7;
+
+// The first neighbor is a customer, and the other two are internal.
+struct Detour : testing::Test, CatalogStage {
+  static Config with_colleagues() {
+    Config config = usual_config();
+    for (const std::size_t at : {1, 2}) {
+      config.neighbors[at].session.asn = config.asn;
+      config.neighbors[at].session.relationship = Relationship::internal;
+    }
+    return config;
+  }
+
+  Detour() : CatalogStage{with_colleagues()} {
+    EXPECT_TRUE(first.supply(bound, run_of(0, 4)));
+    EXPECT_TRUE(second.supply(bound, run_of(0, 4)));
+    first.say(announcement(route_from(1), bound));
+    second.say(
+        announcement({.path = {Asn{9}}, .next_hop = Address::ipv4(2), .local_pref = 300}, bound));
+    advance(5s);
+    EXPECT_EQ(third.told.routes().size(), 4);
+  }
+};
+
+TEST_F(Detour, ItDoesNotWaitForAColleagueWhoWaitsInTurn) {
+  Attributes longer = route_from(1);
+  longer.path.push_back(Asn{8});
+  first.say(announcement(longer, bound));
+  advance(50ms);
+  EXPECT_EQ(second.told.routes().size(), 0);
+  EXPECT_EQ(third.told.routes().size(), 4);
+  second.say(wait_record(2000));
+  advance(200ms);
+  EXPECT_EQ(third.told.routes().size(), 0);
+}
+
+}  // namespace
+}  // namespace kestrel::sim
