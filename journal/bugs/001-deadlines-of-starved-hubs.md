@@ -1,6 +1,6 @@
 # Dead routes outlived the deadline in a partition of 1,000 daemons
 
-This also covers bugs 2, 8, 40 and 43. **It is mended only in part.**
+This also covers bugs 2, 8, 40 and 43. **It is mended for catalogs, and open for standard BGP.**
 
 **Found by:** the lab, on small machines and on 8 cores of one.
 
@@ -14,6 +14,9 @@ gets 13 to 18 ms of processor time a second, and its turn took 2 to 8 s. Beside 
 3. A route had often moved to a colleague's link to the same network, unseen by neighbors. Its end then counted as a new loss, or as none.
 4. A starved hub looked mute, so its neighbors announced dead backups. The hubs' own announcements kept every other daemon busy, which starved the hubs. Questions took a quarter of their time.
 5. Routers that had lost most of their links buried their colleagues under dead backups.
+6. Over a third of the host's time went on turns of under 0.8 ms, and 60% if nothing was announced. Such a turn meets cold caches, and wakes every neighbor that it writes to.
+   These routers were never *behind*, so they also went on announcing. Those with a deadline to keep were left 6 ms a second.
+7. Part 3 missed a colleague's route if the colleague replaced it, or noticed the cut before we did.
 
 **Fix:** In the same order:
 
@@ -22,18 +25,49 @@ gets 13 to 18 ms of processor time a second, and its turn took 2 to 8 s. Beside 
 3. A colleague's route to a network to which our own link has failed counts as cut off too.
 4. A router that keeps running late takes no source for mute. One that is behind after a cut ignores questions, and sends other announcements only every 4 s.
 5. It withdraws from internal neighbors first.
+6. The daemon reads from the scheduler how long its turns wait. In a *storm* on a crowded host it rests for up to 0.5 s between small turns, and for the first 6 s acts as one that is behind, and asks nothing.
+7. A stale route remembers its exit, and the sweep of our own cut marks it.
 
-**Cost:** A router that is behind after a cut delays other announcements by up to 4 s, and its neighbors hold their backups for up to 5 s. The dense mesh's partition was no slower for it:
-21 to 35 s against 30 to 36.
+**Cost:** A router that is behind after a cut delays other announcements by up to 4 s, and its neighbors hold their backups for up to 5 s. In a storm on a crowded host that is 6 s, in which
+an internal neighbor can be without the backup, and each hop takes up to 0.5 s longer. The dense mesh's partition is no slower for it: 20 to 25 s, against 30 to 36 with e131e18.
 
 **Test:** `WhatALostLinkCarriedIsReplacedBeforeAllElse` and `AfterACutARouterThatIsBehindWithdrawsAtOnceAndAnnouncesEveryFewSeconds` in `long_job_test.cpp`, and
-`ARouterThatIsBehindDoesNotHoldWhatItsOwnLinkCarried` in `asking_test.cpp`. Parts 3 and 5 have only the runs below. The simulator reads in no time, so its routers are never behind.
+`ARouterThatIsBehindDoesNotHoldWhatItsOwnLinkCarried` in `asking_test.cpp`. `crowded_host_test.cpp`, `crowding_test.cpp` and `Resting` in `event_loop_test.cpp` have parts 6 and 7, and `kestrel-sim campaign --storms --behind` simulates such routers.
+`tests/system/deadlines/test_thousand_daemons.py` has the meshes, and runs with `--full-size`.
 
 ## Runs
 
-All have 1,000 daemons on 8 cores of an AMD EPYC virtual machine whose other 24 were compiling and testing. That moved the cold start of the same mesh between 30 and 45 s, so single runs
-are rough. *Latest* is the last dead route to leave a lost link's end or its neighbor, by a lab that listed them all; the deadline is 14 s. Each figure is one partition of `--shape dense --seed 911`,
-and some runs repeated that partition. Each row includes those above it, unless it says otherwise.
+All have 1,000 daemons on 8 cores of an AMD EPYC virtual machine whose other 24 were compiling and testing. That moved the processor time of one mesh's cold start between 280 and 450 s, so single runs
+are rough. *Latest* is the last dead route to leave a lost link's end or its neighbor, by a lab that listed them all; the deadline is 14 s.
+
+With all seven parts, and `--cut small,carrier,large,partition,withdrawal`, one run each:
+
+RUNS
+
+Not run: `--faults`, `--equal-shares`, most fresh seeds, the history check at this size, and a search for the density up to which the promises hold.
+
+### The way to parts 6 and 7
+
+One partition each of `--shape dense --seed 911`. The processor time of the cold start shows how slow the machine was.
+
+| build | cold start, processor s | latest, s | last resorts |
+| --- | --- | --- | --- |
+| 9432fff, with parts 1 to 5 | 323; 402 | over 14; 16.7 | 265,182; 7,152 |
+| no rest, but no announcement for 10 s after any blame, and failovers after 5 s; after 10 s | 358; 305 | 13.9; 14.4 | 6; 1,533 |
+| rests alone | 283; 341 | 7.3; 13.3 | 0; 31,293 |
+| rests that a session's timer ends | 364 | 13.7 | 21,552 |
+| rests, a crowded router counts as behind, and it asks nothing | 337 | 8.2 | 42 |
+| the same, but it asks; but a session's timer ends the rest | 395; 344 | 13.1; 13.8 | 199; 627,638 |
+| the same, with pauses of 7 s and not 4 | 382; 367 | 16.8; 11.5 | 525; 13,459 |
+| pauses of 8 s; and rests of 1.2 s | 324; 359 | 12.0; 12.9 | 38,799; 96,134 |
+| pauses of 6 s, and part 7 | 452 | 9.5 | 1,277 |
+| one such pause, only once several networks are blamed | 348 | 9.8 | 120 |
+
+With the long pauses nearly all routes had gone by 6 s, and the few late ones were those of part 7.
+
+### The way to parts 1 to 5
+
+The same partition, which some runs repeated. Each row includes those above it, unless it says otherwise.
 
 | build | cold start, s | latest, s | late routes | million UPDATEs | last resorts |
 | --- | --- | --- | --- | --- | --- |
@@ -50,11 +84,9 @@ and some runs repeated that partition. Each row includes those above it, unless 
 | all, the same | 30 | 12.2; 13.6 | 0; 0 | 19; 22 | 7,416; 9,290 |
 | all, with 0.1 s of lag | 30 | 11.3 | 0 | 19 | 5,117 |
 | *behind* means a long round of reads, and only then is no source mute | 42 | 27.3; 20.5 | 529; 103 | | |
-| **shipped:** the same, but no source is mute for any late router. Other tests took about a quarter of these cores | 39 | 20.5 | 687 | | |
+| parts 1 to 5: the same, but no source is mute for any late router. Other tests took about a quarter of these cores | 39 | 20.5 | 687 | | |
 | beside those tests, *behind* by 0.1 s of lag again; by a round of reads of 0.03 s | 39 | 24.5; 23.3 | 711; 581 | | |
-| **shipped,** on cores of its own | 38 | 17.4 | 44 | 20 | 21,380 |
-
-So the deadline held only in the run with the quickest cold start. The earlier rule fails too with less processor time. Whether the shipped rule is as good as that one is not known.
+| parts 1 to 5, on cores of its own | 38 | 17.4 | 44 | 20 | 21,380 |
 
 The other meshes ran once each, with every kind of cut, and with *behind* by 0.1 s of lag:
 
@@ -63,15 +95,17 @@ The other meshes ran once each, with every kind of cut, and with *behind* by 0.1
 | `--multi-origin 0.1 --seed 931` | 48 | 3.0, 6.7, 5.2; **21.3** | 2,941 | 38 |
 | `--seed 921`, run with `--plain` | **73** | 3.5, 13.3, 7.4; **24.0** | 5.3 million | 51 |
 
-On the shipped build, `--shape chain --seed 925` with only the partition kept every promise: a cold start of 44 s, a latest of 12.0 s, a repair of 46 s, and no last resort.
+With parts 1 to 5, `--shape chain --seed 925` with only the partition kept every promise: a cold start of 44 s, a latest of 12.0 s, a repair of 46 s, and no last resort.
 
-No run that was played to its end reset a healthy session or suspected a healthy link. Fresh seeds, `--faults`, `--equal-shares` and the history check were not run.
+No run that was played to its end reset a healthy session or suspected a healthy link.
 
 ## What is left
 
-The late routes are now mostly at small routers on the cut-off side, which get 4 to 6 ms a second. A hub there has lost most of its links, and sends failovers that are nearly all dead.
-Its later withdrawals lie behind 100 to 200 KB of those, which take such a reader three turns of 4 to 7 s. Two designs are untried: bounding the unread announcements on a session, and
-withdrawing in place of an unconfirmed failover while swamped. `tests/system/deadlines/test_thousand_daemons.py` has the meshes, and runs with `--full-size`.
+Standard BGP. `--seed 921` with `--plain` loses 474 million routes in its partition. Their withdrawals alone come to about 6 GB, and cost about 15 ms a MB to write and read: an estimated 12 s
+of all 8 cores, after 2 s to notice the cut. With rests the latest was 27.6 s, with 6.4 million last resorts. Readers that are starved look slow, and so get replacements, of 25 times the bytes, in place of a last resort.
+
+A trial build began its last resorts earlier, by a turn's length for each 14,000 lost prefixes, and spared no slow reader. The latest was 18.8 s, with 45.7 million last resorts and the same harm (1,679 router-seconds against 1,623).
+The machine was about 1.3 times slower than when idle. It was not kept, since it did not keep the promise either, but it is the next thing to work on.
 
 ## Failed attempts
 
@@ -83,3 +117,5 @@ withdrawing in place of an unconfirmed failover while swamped. `tests/system/dea
 | let announcements wait whenever the router is late, with no cut | heals took 19 to 27 s against 14, as good news hunts more |
 | count the 4 s from when output last caught up | 17.5 s. A turn of over 4 s then never waits |
 | take lag alone for being behind | the simulator's late routers, which have time to spare, broke its limit of 2 s for a replacement in 15 of 16 storms |
+| count a crowded router as behind after any cut, with pauses of 6 s throughout | the chain's partition took 57.7 s, against 32.5 with one pause |
+| rest whenever the host is crowded | a chain with 60,000 prefixes started in 17.8 s against 12.2, with half as many UPDATEs again, as holds ran out during rests |

@@ -16,8 +16,7 @@ each time that their holds end, so the one with the lower AS or identifier annou
 **Test.** `test_two_doubted_links.py`, `test_two_reflectors_withdraw.py` and `test_distant_repair_withdraws.py` in `tests/system/deadlines`, and the
 story `SharedDoubt`.
 
-**Cost.** In those cases the other neighbors hear of the change up to 0.9 s later, or after a question if the backup came by
-catalog. Their packets take one more hop meanwhile. A link that BFD shows to be cut is not affected.
+**Cost.** In those cases the other neighbors hear of the change up to 0.9 s later. Their packets take one more hop meanwhile. A link that BFD shows to be cut is not affected.
 
 **Failed attempts.** The first version always withdrew from the backup's source. A model testing it found a circle of three: a second provider
 took the common upstream's route, which was the first provider's kept one, and withdrew its own from the upstream. Such a source now keeps our route too, for
