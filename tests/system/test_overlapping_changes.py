@@ -86,16 +86,6 @@ def test_a_removed_export_rule_ends_also_for_routes_that_change_meanwhile(networ
     wait_equal(lambda: communities().count(False), LARGE)
 
 
-def most_held(neighbor: Speaker) -> int:
-    held: set[str] = set()
-    most = 0
-    for update in neighbor.session.updates:
-        held.difference_update(update.withdrawn)
-        held.update(update.announced)
-        most = max(most, len(held))
-    return most
-
-
 SWAPS = pytest.mark.parametrize(("old", "new"), [
     (range(LIMIT), range(LIMIT, 2 * LIMIT)), (range(LIMIT, 2 * LIMIT), range(LIMIT))],
     ids=["for-later-ones", "for-earlier-ones"])
@@ -118,7 +108,7 @@ def test_a_swap_of_own_prefixes_keeps_a_neighbors_limit(
     kestrel.reload()
     wait_holding(plain, new)
     wait_equal(lambda: set(strict.routes()), prefixes(new))
-    assert most_held(plain) == LIMIT
+    assert plain.most_held() == LIMIT
     strict.assert_never_reset(kestrel)
 
 
@@ -144,4 +134,4 @@ def test_a_swap_of_prefix_lists_keeps_a_neighbors_limit(
     kestrel.host.write("some.txt", "\n".join(prefixes(new)))
     kestrel.reload()
     wait_holding(neighbor, new)
-    assert most_held(neighbor) == LIMIT
+    assert neighbor.most_held() == LIMIT

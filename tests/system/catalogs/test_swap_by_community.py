@@ -14,16 +14,6 @@ RULE = '[[policy.out]]\nif.community = "64500:1"\nthen = "reject"'
 NOT_TO_PROVIDER = {wire.COMMUNITIES: wire.u16(64500, 1)}
 
 
-def most_held(neighbor: Speaker) -> int:
-    held: set[str] = set()
-    most = 0
-    for update in neighbor.session.updates:
-        held.difference_update(update.withdrawn)
-        held.update(update.announced)
-        most = max(most, len(held))
-    return most
-
-
 def swap(network: Network, who: str, make: str, count: int, tagged: str) -> None:
     """`who` is "customer", or the community that keeps our own prefixes from the provider.
     `tagged` says which prefixes exist, with that community, while the provider may not have them.
@@ -62,7 +52,7 @@ def swap(network: Network, who: str, make: str, count: int, tagged: str) -> None
     offer(new, old, []) if "old" in tagged else offer(new, [], old)
     wait_equal(lambda: set(provider.routes()), set(new))
     if isinstance(provider, Speaker):
-        assert most_held(provider) == count
+        assert provider.most_held() == count
     else:
         assert [line for line in provider.log().splitlines() if "limit" in line] == []
 

@@ -44,8 +44,8 @@ def expect_promises_to_hold(mesh: Path, *options: str) -> None:
     assert done.returncode == 0, done.stdout + done.stderr
 
 
-@pytest.mark.xfail(reason="bug 1", strict=False)
 @pytest.mark.parametrize("options", ["--shape dense --multi-origin 0.02 --seed 911",
+                                     "--shape chain --multi-origin 0.02 --seed 925",
                                      "--multi-origin 0.1 --seed 931"])
 def test_a_partition_of_prefixes_with_two_origins(tmp_path: Path, options: str) -> None:
     generate(tmp_path, options)
@@ -59,7 +59,7 @@ def test_prefixes_with_many_origins(tmp_path: Path) -> None:
     expect_promises_to_hold(tmp_path)
 
 
-@pytest.mark.xfail(reason="bug 11", strict=False)
+@pytest.mark.xfail(reason="bugs 1 and 11", strict=False)
 def test_standard_bgp(tmp_path: Path) -> None:
     generate(tmp_path, "--multi-origin 0.02 --seed 921")
     expect_promises_to_hold(tmp_path, "--plain")

@@ -223,6 +223,16 @@ class Speaker(Router):
     def routes(self) -> dict[str, AsPath]:
         return {prefix: route.path for prefix, route in self.session.routes.copy().items()}
 
+    def most_held(self) -> int:
+        """The most prefixes that it has held at once in this session."""
+        held: set[str] = set()
+        most = 0
+        for update in self.session.updates:
+            held.difference_update(update.withdrawn)
+            held.update(update.announced)
+            most = max(most, len(held))
+        return most
+
     def wait_route(self, prefix: str) -> wire.Route:
         return wait_for(lambda: self.session.routes.get(prefix), f"{prefix} at {self.address}")
 
