@@ -31,6 +31,7 @@ struct RefusableWork {
   std::size_t bytes = 0;
   std::size_t next_look = bytes_between_looks;
   std::optional<std::int64_t> left_at_first;
+  bool is_large = false;
   bool is_refused = false;
 };
 
@@ -38,6 +39,7 @@ struct RefusableWork {
 std::atomic<std::int64_t> most_address_space = unlimited;
 std::atomic<std::int64_t> most_data = unlimited;
 std::atomic<std::int64_t> most_resident = unlimited;
+std::atomic<std::uint64_t> large_works = 0;
 thread_local RefusableWork* refusable_work = nullptr;
 // NOLINTEND(cppcoreguidelines-avoid-non-const-global-variables)
 
@@ -71,7 +73,8 @@ std::int64_t physical_limit() {
 // NOLINTBEGIN(cppcoreguidelines-no-malloc)
 void* allocate_if_there_is_room(RefusableWork& work, std::size_t bytes) {
   work.next_look = work.bytes + bytes_between_looks;
-  const std::int64_t kept = memory_margin() / (work.bytes <= small_work ? 8 : 2);
+  if (work.bytes > small_work && !std::exchange(work.is_large, true)) ++large_works;
+  const std::int64_t kept = memory_margin() / (work.is_large ? 2 : 8);
   const std::int64_t left = memory_left(memory_use());
   if (!work.left_at_first) work.left_at_first = left;
   if (std::cmp_greater_equal(left - kept, bytes)) return std::malloc(bytes);
@@ -122,6 +125,8 @@ std::int64_t memory_left(MemoryUse use, std::size_t spare) {
 }
 
 std::int64_t memory_margin() { return std::max(least_margin, memory_left({}) / 8); }
+
+std::uint64_t large_refusable_works() { return large_works; }
 
 bool run_if_memory_allows(const std::function<void()>& work) {
   RefusableWork state;

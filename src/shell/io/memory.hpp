@@ -30,6 +30,8 @@ std::int64_t memory_margin();
 // For work that can be refused, such as reading a file. False if it was abandoned, by
 // std::bad_alloc, because it would have taken more than half of the margin.
 bool run_if_memory_allows(const std::function<void()>& work);
+// How many such works, in any thread, have come to take more than a little.
+std::uint64_t large_refusable_works();
 // The daemon's operator new, by which such work is abandoned.
 void* allocate(std::size_t bytes);
 

@@ -37,6 +37,9 @@ void MemoryGuard::look(Router& router, Instant now) {
   if (now < next_look_ && refused.empty()) return;
   router.set_time(std::max(now, router.time()));
   const MemoryUse use = memory_use();
+  // Such work may take half the margin, and that is no fault of whoever grew before it.
+  if (const auto works = large_refusable_works(); std::exchange(large_works_, works) != works)
+    forget_charges(router);
   const auto resident = static_cast<std::int64_t>(use.resident);
   const bool has_grown = resident - last_resident_ >= least_growth_to_share;
   if (has_grown && now >= next_reading_of_limits_) {
@@ -112,6 +115,12 @@ void MemoryGuard::share_out(Router& router, std::int64_t growth) {
     add(account.charge, static_cast<std::int64_t>(static_cast<double>(account.more) * rate));
     account.charge = std::min(account.charge, account.stored * most_underestimate);
   }
+}
+
+void MemoryGuard::forget_charges(Router& router) {
+  share_out(router, 0);
+  for (Account& account : accounts_) account.charge = 0;
+  unexplained_ = 0;
 }
 
 // The next verdict rests only on what grows from now on.

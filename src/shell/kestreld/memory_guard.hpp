@@ -35,6 +35,7 @@ class MemoryGuard {
 
   [[nodiscard]] std::int64_t left_with_spare(const MemoryUse& use, Instant now);
   void share_out(Router& router, std::int64_t growth);
+  void forget_charges(Router& router);
   void end_greediest_session(Router& router, std::int64_t left);
 
   Instant next_look_;
@@ -48,7 +49,8 @@ class MemoryGuard {
   Alarm alarm_;
   Alarm alarm_without_spare_;      // which may be in pieces too small to use
   std::vector<Account> accounts_;  // by slot
-  std::int64_t unexplained_ = 0;   // kept like a charge
+  std::uint64_t large_works_ = 0;
+  std::int64_t unexplained_ = 0;  // kept like a charge
   std::int64_t growth_since_halving_ = 0;
 };
 
