@@ -1,17 +1,16 @@
-# RPKI fails open (partly open)
+# RPKI fails open
 
 **Found by.** The project's own manual.
 
-**How it showed.** Invalid routes were accepted after a reload that first names a cache, if no cache answers within 30 s of a start, and once the records have expired.
+**How it showed.** Invalid routes are accepted after a reload that first names a cache, if no cache answers within 30 s of a start, and once the records have expired.
 
 **Cause.** Without records, every route is not-found.
 
-**Fix.** A reload that first names a cache now begins the same wait as a start. A route that arrives meanwhile, or that was rejected before, waits for the records. One that was already accepted
-stays until they come, since withdrawing a working table would cost more than it saves. For that reason the `export` rules of a session that is up do not wait either.
+**Fix.** Open. After a reload that first names a cache, every route is not-found until the records come.
 
-**Test.** `test_new_routes_wait_for_the_records_after_a_reload_turns_rpki_on` in `tests/system/test_rpki.py`.
+**Test.** `test_new_routes_wait_for_the_records_after_a_reload_turns_rpki_on` in `tests/system/test_rpki.py`, expected to fail.
 
-**Cost.** During that wait, of 30 s at most, a prefix whose route changes is without it.
+**Failed attempts.** a4b56e8 began the same wait as a start, and exempted accepted routes. That withdrew each route that was sent again, and was undone: see [210](210-rpki-wait-withdraws-working-routes.md).
 
 **Still open.** The other two cases cannot be mended. A router without records cannot tell an invalid route from any other, so it can only take all or none. Taking none would break promise 3
 for every route whenever the caches are away, and RFC 8210 §6 forbids keeping records past their expiry. An operator who prefers that can reject `not-found`.

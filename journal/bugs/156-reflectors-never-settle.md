@@ -1,4 +1,4 @@
-# Two reflectors and a provider's MEDs never settled
+# Two reflectors and a provider's MEDs never settled (partly open)
 
 **Found by:** a model checking a record of the core against the promises.
 
@@ -19,8 +19,12 @@ the same AS without A, which is at rest with B. So the rule waits for the repeti
 **Cost:** Until that session ends, the reflector also prefers that client's other routes from that AS to nearer exits, and shares no traffic between them and
 others. A neighbor that really alternates twelve times between such two routes has the same effect.
 
-**What remains:** It takes a Kestrel in the place of the right reflector. Among reflectors of other makes the cycle goes on, and a Kestrel beside them passes each change on, since
-nothing slows a prefix that keeps being replaced. Only this topology has been run; nothing proves that every hierarchy of reflectors settles.
+**Still open:** The cycle goes on among the clients of one reflector, as a model testing the fix found. One border router has providers X (MED 20) and Y, another has X (MED 10), and after 61 s a
+customer still gets about 5 UPDATEs a second. Two reflectors of which one is the other's client had not settled after 30 s either. `OscillationWatch::route_changed` returns if the winner is a client's, and
+`keeps_another_down` skips clients. No fix has been tried. `tests/system/deadlines/test_one_reflector_never_settles.py` shows it, and is expected to fail.
+
+The fix also takes a Kestrel in the place of the right reflector. Among reflectors of other makes the cycle goes on, and a Kestrel beside them passes each change on, since
+nothing slows a prefix that keeps being replaced.
 
 **Not chosen:** Advertising a route that is not installed, by ADD-PATH or as the best of the clients', breaks promise 4. Comparing MEDs between ASes, or always ranking a client's route first, moves
 the traffic of networks that settle today.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/policy/roa_table.hpp"
 #include "core/router/host_routes.hpp"
 
 namespace kestrel {
@@ -60,6 +61,8 @@ void Router::follow_host(const NetworkView& host) {
 }
 
 void Router::set_roas(std::shared_ptr<const RoaTable> roas) {
+  // A wait that a reload began would withdraw each working route that is sent again.
+  if (roas == RoaTable::awaited() && change_count() > 0) return;
   parts_.settings.roas = std::move(roas);
   for (const auto& neighbor : neighbors()) neighbor->update_profiles();
 }

@@ -1,0 +1,39 @@
+"""After a reload turns RPKI on, a working route that is sent again stays in use."""
+
+import time
+
+import pytest
+
+from harness import tables
+from harness.kestrel import Kestrel
+from harness.network import Network
+from harness.speaker import Speaker, start_with
+from harness.waiting import wait_equal
+
+PREFIXES = [tables.prefix(index) for index in range(1000)]
+
+
+@pytest.mark.parametrize("case", ["refresh", "providers_reload"])
+def test_working_routes_stay_while_rpki_is_awaited(network: Network, case: str) -> None:
+    kestrel, provider = Kestrel(network), Kestrel(network, 64501, originate=PREFIXES)
+    kestrel.add_neighbor(provider, "provider")
+    provider.add_neighbor(kestrel, "customer")
+    customer = Speaker(network, 64502).attach(kestrel, "customer")
+    provider.start()
+    start_with(kestrel, customer)
+    wait_equal(lambda: len(customer.routes()), len(PREFIXES))
+
+    kestrel.neighbors[0]["import"] = "rpki"
+    kestrel.more_config = (f'[rpki]\ncaches = ["{network.host().ipv4}:323"]\n'  # it is not up yet
+                           '[[policy.rpki]]\nif.rpki = "invalid"\nthen = "reject"')
+    kestrel.reload()
+    time.sleep(1)
+    if case == "refresh":
+        kestrel.ctl("refresh", provider.address)
+    else:
+        provider.neighbors[0]["export"] = "tag"
+        provider.more_config = "[[policy.tag]]\nadd_communities = '7:1'\n"
+        provider.reload()
+    time.sleep(3)
+    assert len(customer.routes()) == len(PREFIXES)
+    assert not any(update.withdrawn for update in customer.session.updates)
