@@ -18,3 +18,13 @@ counts.
 **Broken by the first attempt.** A model trying to break it had unused space circle with the provider in five ways: by a nearer learned or static route that leads out, by the provider's
 address of the other family (also for [189](189-own-prefix-takes-neighbor.md)), and by a learned default in a table of our own. In any doubt the `unreachable` route now stays. So it does under a
 route without a gateway, or of a later table. `tests/system/kernel/test_own_prefix_left_out_loops.py` has them.
+
+**Too narrow after that.** A model trying to break it found the prefix discarded again if a route that leads out lay anywhere in the block, or if
+our other border router announced the block. Now the nearest wider route decides (`is_led_inward`). An internal neighbor's route for the block itself is passed over if
+the host's has the better metric in the same table. Another AS's still counts, since the block may then not be ours. `tests/system/kernel/test_own_prefix_discards_again.py` has the cases.
+See also [211](211-own-prefix-stays-unreachable.md).
+
+**Still open.**
+- A block that is a `dev` route without a gateway (`block_on_a_device`, marked `xfail`). Nothing says who answers on that link: it may be the provider, at
+  the end of a tunnel or by proxy ARP, and packets would circle. Not attempted again. Give the route a gateway.
+- By reading: an internal neighbor's route for the block still keeps the `unreachable` route if the host's is in an earlier table than ours.

@@ -31,13 +31,19 @@ void for_each_path(const auto& paths, PrefixMask places, const auto& visit) {
   }
 }
 
-// Such a route would take the packets before the host's wider one, and may lead them out again.
-bool has_learned_route_between(const Selection& selection, const OwnLinks& links, Prefix prefix) {
+// Whether the nearest wider route is the host's and leads inward. A learned one may lead the
+// packets out again, and a block that another AS announces may not be ours.
+bool is_led_inward(const Selection& selection, const OwnLinks& links, Prefix prefix) {
+  using Lead = OwnLinks::Lead;
   while (links.lead_inward(prefix)) {
     prefix = {prefix.address(), prefix.length() - 1};
+    const Lead lead = links.lead_of(prefix);
     const std::optional<UniformChoice> wider = selection.find(prefix);
     const std::optional<Route> route = wider ? wider->forwarded() : std::nullopt;
-    if (route && !route->is_own()) return true;
+    if (route && !route->is_own())
+      return lead == Lead::inward_first &&
+             selection.sources()[route->slot()].relationship == Relationship::internal;
+    if (lead != Lead::none) return lead != Lead::outward;
   }
   return false;
 }
@@ -259,7 +265,8 @@ void KernelTable::route_changed(const RouteChange& change) {
   });
   const bool was_learned = before && !before->is_own();
   const PrefixMask not_ours = change.group.prefixes & (was_learned ? ~PrefixMask{0} : ~page.own);
-  for (const unsigned place : SetBits{not_ours & page.on_link})
+  // A withdrawn prefix is not located anew, so its `on_link` may be older than the host's route.
+  for (const unsigned place : SetBits{not_ours & (page.on_link | ~page.located)})
     reassess_own_within(selection_.prefixes().prefix(prefix_id(change.group.page, place)));
 }
 
@@ -408,10 +415,9 @@ KernelTable::Overlaps KernelTable::find_overlaps(PrefixGroup group,
   Overlaps overlaps;
   for (const unsigned place : SetBits{group.prefixes & page.on_link}) {
     const OwnLinks::Overlap overlap = own_links_.overlap(prefix_at(place), next_hop);
-    const bool is_delivered =
-        !next_hop && own_links_.lead_inward(prefix_at(place)) &&
-        !has_learned_route_between(selection_, own_links_, prefix_at(place)) &&
-        !asks_to_discard(prefix_id(group.page, place));
+    const bool is_delivered = !next_hop &&
+                              is_led_inward(selection_, own_links_, prefix_at(place)) &&
+                              !asks_to_discard(prefix_id(group.page, place));
     if (overlap == OwnLinks::Overlap::covered || is_delivered) overlaps.covered |= bit(place);
     if (overlap == OwnLinks::Overlap::shadowed) overlaps.shadowed |= bit(place);
     const bool is_hidden = overlap == OwnLinks::Overlap::hidden;

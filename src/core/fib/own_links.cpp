@@ -73,6 +73,18 @@ bool is_the_hosts(const Address& address) {
   return address.is_link_local() || address.is_loopback() || address.is_multicast();
 }
 
+bool may_be_a_block(const NetworkView& view, const OtherRoute& route) {
+  constexpr PerFamily<unsigned> shortest{8, 16};  // as 0.0.0.0/1 and 2000::/3, others are defaults
+  return route.prefix.length() >= shortest[route.prefix.family()] &&
+         route.prefix != Prefix::host(route.prefix.address()) &&
+         (route.is_local || route.forwards) &&
+         (view.is_main_or_own(route.table) || route.table == local_table);
+}
+
+bool is_ahead_of_ours(const OtherRoute& route, const FibConfig& fib) {
+  return route.table == fib.table && route.metric < fib.metric_for(route.prefix.family());
+}
+
 template <typename Item>
 std::set<Item> difference_of(const auto& one, const auto& other) {
   std::set<Item> changed;
@@ -108,14 +120,14 @@ OwnLinks::OwnLinks(const NetworkView& view, const Neighbors& neighbors, const Fi
     if (part != Prefix::host(part.address())) all.insert(part);
   }
   outermost_ = outermost_of(all);
-  find_inward_routes(view, outward);
   find_dead_routes(view, fib);
+  find_inward_routes(view, outward, fib);
 }
 
-void OwnLinks::find_inward_routes(const NetworkView& view, std::set<Address> outward) {
+void OwnLinks::find_inward_routes(const NetworkView& view, std::set<Address> outward,
+                                  const FibConfig& fib) {
   // More are another daemon's Internet table, which leads outward and is too large to scan.
   constexpr std::size_t most_routes = 50'000;
-  constexpr PerFamily<unsigned> shortest{8, 16};  // as 0.0.0.0/1 and 2000::/3, others are defaults
   if (view.routes().size() > most_routes) return;
   for (const Family family : all_families) {
     if (const auto gateway = view.default_gateway(family)) outward.insert(gateway->address);
@@ -124,33 +136,32 @@ void OwnLinks::find_inward_routes(const NetworkView& view, std::set<Address> out
   std::set<Prefix> inward;
   std::set<Prefix> leading_out;
   for (const OtherRoute& route : view.routes()) {
-    if (route.prefix.length() < shortest[route.prefix.family()] ||
-        route.prefix == Prefix::host(route.prefix.address()) ||
-        !(view.is_main_or_own(route.table) || route.table == local_table))
-      continue;
+    if (!may_be_a_block(view, route)) continue;
     const std::optional<Gateway> gateway = view.live_gateway(route);
-    if (!gateway || (!route.is_local && !route.forwards)) continue;
+    if (!gateway) continue;
     // Any route of ours, even a default, comes before a later table.
     if (!view.parts_in_turn(route, NetworkView::Turn::later).empty()) continue;
     const bool has_gateway = !gateway->address.is_unspecified();
     if (route.is_local || (has_gateway && !exits.may_include(*gateway))) {
       inward.insert(route.prefix);
+      Lead& lead = leads_.emplace(route.prefix, Lead::inward).first->second;
+      if (is_ahead_of_ours(route, fib) && !shadowing_.contains(route.prefix))
+        lead = Lead::inward_first;
     } else if (has_gateway || !subnets_.contains(route.prefix)) {
       leading_out.insert(route.prefix);
     }
   }
-  std::erase_if(inward, [&](const Prefix& prefix) {
-    const auto inner = leading_out.lower_bound(prefix);
-    return inner != leading_out.end() && prefix.contains(*inner);
-  });
   inward_ = outermost_of(inward);
+  for (const Prefix& prefix : leading_out) {
+    if (is_within(inward_, prefix)) leads_[prefix] = Lead::outward;
+  }
 }
 
 void OwnLinks::find_dead_routes(const NetworkView& view, const FibConfig& fib) {
   std::set<Prefix> hiding;
   for (const OtherRoute& route : view.dead_routes_in_use()) {
     const Prefix& prefix = route.prefix;
-    if (route.table == fib.table && route.metric < fib.metric_for(prefix.family())) {
+    if (is_ahead_of_ours(route, fib)) {
       const bool can_halve =
           prefix.length() < address_bits(prefix.family()) && !view.suppresses_only_whole(prefix);
       shadowing_.emplace(prefix, can_halve ? Overlap::shadowed : Overlap::hidden);
@@ -166,6 +177,11 @@ bool OwnLinks::contain(const Prefix& prefix) const { return is_within(outermost_
 
 bool OwnLinks::lead_inward(const Prefix& prefix) const {
   return prefix.length() > 0 && is_within(inward_, {prefix.address(), prefix.length() - 1});
+}
+
+OwnLinks::Lead OwnLinks::lead_of(const Prefix& prefix) const {
+  const auto found = leads_.find(prefix);
+  return found == leads_.end() ? Lead::none : found->second;
 }
 
 bool OwnLinks::concern(const Prefix& prefix) const {
@@ -209,7 +225,7 @@ OwnLinks::Overlap OwnLinks::overlap_with_neighbors(const Prefix& prefix,
 }
 
 bool OwnLinks::differ_in_extent(const OwnLinks& before) const {
-  return inward_ != before.inward_ ||
+  return leads_ != before.leads_ ||
          std::ranges::any_of(
              difference_of<Prefix>(outermost_, before.outermost_),
              [](const Prefix& prefix) { return prefix != Prefix::host(prefix.address()); });

@@ -21,6 +21,14 @@ class OwnLinks {
     hidden,    // Linux prefers a route without carrier to whatever we write
   };
 
+  // Where the host's routes for exactly one prefix lead.
+  enum class Lead : std::uint8_t {
+    none,
+    inward,        // to the host itself, or further into our own network
+    inward_first,  // and Linux prefers that to a learned route for the same prefix
+    outward,       // perhaps
+  };
+
   struct Neighbors {
     struct One {
       Address address;
@@ -36,9 +44,10 @@ class OwnLinks {
 
   // Whether the host reaches it directly.
   [[nodiscard]] bool contain(const Prefix& prefix) const;
-  // Whether a wider route of the host delivers it, or leads it further into our own network. An
-  // own prefix then has no unused space that could follow a default route.
+  // Whether any wider route of the host leads inward, though a nearer one may lead out.
   [[nodiscard]] bool lead_inward(const Prefix& prefix) const;
+  // Known only within the routes that lead inward.
+  [[nodiscard]] Lead lead_of(const Prefix& prefix) const;
   // A quick test. Other prefixes have no overlap.
   [[nodiscard]] bool concern(const Prefix& prefix) const;
   // Our own have no next hop, and one that discards has the unspecified address.
@@ -47,7 +56,7 @@ class OwnLinks {
   // of ours would take them, however short.
   [[nodiscard]] const std::set<Prefix>& neighbors_behind_ours() const { return behind_; }
 
-  // False if contain() and lead_inward() answer as they did, but for what changes_since() names.
+  // False if contain() and lead_of() answer as they did, but for what changes_since() names.
   [[nodiscard]] bool differ_in_extent(const OwnLinks& before) const;
   // If so, any prefix may have another overlap.
   [[nodiscard]] bool hide_others_than(const OwnLinks& before) const {
@@ -68,7 +77,7 @@ class OwnLinks {
     auto operator<=>(const Way&) const = default;
   };
 
-  void find_inward_routes(const NetworkView& view, std::set<Address> outward);
+  void find_inward_routes(const NetworkView& view, std::set<Address> outward, const FibConfig& fib);
   void find_dead_routes(const NetworkView& view, const FibConfig& fib);
   [[nodiscard]] Overlap overlap_with_neighbors(const Prefix& prefix,
                                                const std::optional<Address>& next_hop) const;
@@ -76,7 +85,8 @@ class OwnLinks {
   std::set<Prefix> subnets_;
   std::map<Address, Way> neighbors_;
   std::vector<Prefix> outermost_;  // of the subnets and the routes straight to neighbors, sorted
-  std::vector<Prefix> inward_;     // the outermost of those routes
+  std::vector<Prefix> inward_;     // the outermost of the routes that lead inward
+  std::map<Prefix, Lead> leads_;   // of the routes within those
   std::map<Prefix, Overlap> shadowing_;  // routes without carrier in our table, ahead of ours
   std::vector<Prefix> hiding_;           // and the outermost of those in earlier tables
   std::set<Prefix> behind_;

@@ -4,10 +4,11 @@ import time
 
 import pytest
 
-from harness.border import Border
+from harness.border import Border, end_table
 from harness.kernel import route_to
 from harness.network import Network
 from harness.packets import forward_packets, who_answers
+from harness.speaker import Speaker
 
 OWN, UNUSED = "203.0.113.0/24", "203.0.113.77"
 OWN6, UNUSED6 = "2001:db9:1::/48", "2001:db9:1::77"
@@ -105,3 +106,32 @@ def test_the_route_inward_serves_again_once_the_aggregate_is_gone(network: Netwo
         border.wait_gateway(UNUSED, None)
         border.first.withdraw(aggregate)
     border.wait_gateway(UNUSED, "10.0.0.98")
+
+
+def test_an_internal_route_for_the_block_has_the_better_metric(network: Network) -> None:
+    border = Border(network)
+    twin = Speaker(network, 64500).attach(border.kestrel, None)
+    border.host.ip("route add 203.0.112.0/22 via 10.0.0.98 metric 100")
+    border.kestrel.settings["originate"] = [OWN]
+    border.start()
+    twin.connect(border.kestrel)
+    end_table(twin)
+    border.wait_gateway(UNUSED, "10.0.0.98")
+    twin.announce("203.0.112.0/22")
+    border.wait_gateway(UNUSED, None)
+
+
+def test_the_nearest_wider_route_decides(network: Network) -> None:
+    border = Border(network)
+    border.host.ip("route add 203.0.0.0/16 via 10.0.0.98")
+    border.kestrel.settings["originate"] = [OWN]
+    border.start()
+    border.first.announce("203.0.112.0/20")
+    border.wait_gateway("203.0.120.1", border.first.address)
+    border.wait_gateway(UNUSED, None)
+    border.host.ip("route add 203.0.112.0/22 via 10.0.0.97")
+    border.wait_gateway(UNUSED, "10.0.0.97")
+    border.host.ip(f"route add 203.0.112.0/23 via {border.first.address}")
+    border.wait_gateway(UNUSED, None)
+    border.host.ip("route del 203.0.112.0/23")
+    border.wait_gateway(UNUSED, "10.0.0.97")
