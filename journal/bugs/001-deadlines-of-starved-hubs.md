@@ -1,6 +1,6 @@
 # Dead routes outlived the deadline in a partition of 1,000 daemons
 
-This also covers bugs 2, 8, 40 and 43. **It is mended for catalogs, and open for standard BGP.**
+This also covers bugs 2, 8, 40 and 43. **It is mended for catalogs, but with no slack where a tenth of the prefixes have two origins. It is open for standard BGP.**
 
 **Found by:** the lab, on small machines and on 8 cores of one.
 
@@ -42,9 +42,18 @@ are rough. *Latest* is the last dead route to leave a lost link's end or its nei
 
 With all seven parts, and `--cut small,carrier,large,partition,withdrawal`, one run each:
 
-RUNS
+| mesh | cold start, s | latest after the small member, the carrier, the large member; the partition | the partition's repair, s | last resorts | promises |
+| --- | --- | --- | --- | --- | --- |
+| `--shape dense --seed 911` | 36 | 3.0, 5.3, 5.4; 9.3 | 20 | 1 | held |
+| `--shape dense --seed 27011` | 45 | 5.2, 5.0, 5.9; 10.8 | 23 | 11,164 | held |
+| `--shape chain --seed 925` | 49 | at most 4.7 | 38 | 0 | held |
+| `--multi-origin 0.1 --seed 931` | **65** | 2.1, 6.5, 6.7; 10.8 | 21 | 32 | **3 broke** in the start, which took 48 s on an idle machine |
+| `--multi-origin 0.1 --seed 27013` | 54 | 3.5, 8.8, 4.5; **14.06** | 23 | 15 | **2 broke,** for one path at one router |
+| `--faults 100 --seed 27012`, in place of the cuts | 27 | 11.8 of all faults | | 0 | held |
 
-Not run: `--faults`, `--equal-shares`, most fresh seeds, the history check at this size, and a search for the density up to which the promises hold.
+None reset a healthy session or suspected a healthy link. They ran on builds between 84d2fe7 and 7896b3a.
+
+Not run: `--equal-shares`, more fresh seeds, the history check at this size, and a search for the density up to which the promises hold.
 
 ### The way to parts 6 and 7
 
@@ -101,7 +110,9 @@ No run that was played to its end reset a healthy session or suspected a healthy
 
 ## What is left
 
-Standard BGP. `--seed 921` with `--plain` loses 474 million routes in its partition. Their withdrawals alone come to about 6 GB, and cost about 15 ms a MB to write and read: an estimated 12 s
+With `--multi-origin 0.1`, the routers with deadlines still need nearly all the time that there is.
+
+Standard BGP: `--seed 921` with `--plain` loses 474 million routes in its partition. Their withdrawals alone come to about 6 GB, and cost about 15 ms a MB to write and read: an estimated 12 s
 of all 8 cores, after 2 s to notice the cut. With rests the latest was 27.6 s, with 6.4 million last resorts. Readers that are starved look slow, and so get replacements, of 25 times the bytes, in place of a last resort.
 
 A trial build began its last resorts earlier, by a turn's length for each 14,000 lost prefixes, and spared no slow reader. The latest was 18.8 s, with 45.7 million last resorts and the same harm (1,679 router-seconds against 1,623).
