@@ -54,15 +54,7 @@ void SessionAudit::note(const Step& step, const Effect& effect) {
       if (breaks(event, session)) entries_[session].silent_since = 0;
     }
   }
-  for (const SessionIndex session : effect.regained) {
-    Entry& entry = entries_[session];
-    entry.disturbed_until = unix_now();
-    if (has_bfd_ || entry.disturbed_until - entry.silent_since > hold_seconds_ / 3.0) {
-      entry.excuse.until = until;
-    } else if (entry.excuse.resets > 0) {
-      --entry.excuse.resets;
-    }
-  }
+  for (const SessionIndex session : effect.regained) note_return(session, until);
   for (const Event& event : step.events) {
     if (event.verb != Verb::slow) continue;
     Entry& entry = entries_[event.session];
@@ -77,6 +69,16 @@ void SessionAudit::note_loss(SessionIndex session, UnixTime at) {
   constexpr double recovery = 0.5;
   Entry& entry = entries_[session];
   if (at > entry.disturbed_until + recovery) entry.silent_since = at;
+}
+
+void SessionAudit::note_return(SessionIndex session, UnixTime excused_until) {
+  Entry& entry = entries_[session];
+  entry.disturbed_until = unix_now();
+  if (has_bfd_ || entry.disturbed_until - entry.silent_since > hold_seconds_ / 3.0) {
+    entry.excuse.until = excused_until;
+  } else if (entry.excuse.resets > 0) {
+    --entry.excuse.resets;
+  }
 }
 
 // Whether it may end the session however soon it is undone.

@@ -47,6 +47,7 @@ class SessionAudit {
   };
 
   void note_loss(SessionIndex session, UnixTime at);
+  void note_return(SessionIndex session, UnixTime excused_until);
   [[nodiscard]] bool breaks(const Event& event, SessionIndex session) const;
   // As that end last counted them.
   std::uint64_t& suspicions_at(RouterIndex end, SessionIndex session);
