@@ -1,6 +1,6 @@
 # What the fixes cost a mesh of 2,400 daemons
 
-Commit 07c1293 and e131e18 ran in turn, twice each, on 32 otherwise idle cores of an AMD EPYC virtual machine, under 07c1293's lab.
+Commit 8dafb13 and e131e18 ran in turn, three times each, on 32 otherwise idle cores of an AMD EPYC virtual machine, under 8dafb13's lab.
 
 ```sh
 kestrel-lab generate mesh --routers 2400 --members 600 --prefixes 900000 --set-size 6.5 --heavy-tail --ipv6 0.2 \
@@ -8,18 +8,18 @@ kestrel-lab generate mesh --routers 2400 --members 600 --prefixes 900000 --set-s
 kestrel-lab run mesh
 ```
 
-Promises 1 to 4 held in all four runs, with no reset or suspicion without cause, and no last resort. No router was restarted.
+Promises 1 to 4 held in all six runs, with no reset or suspicion without cause. The only last resorts were 19 in one cold start of e131e18. No router was restarted.
 
-| seconds until clean | 07c1293 | e131e18 |
-| --- | --- | --- |
-| cold start | 22.1; 20.1 | 18.3; 18.3 |
-| the cuts of three members | 3.0 to 4.2; 2.7 to 3.5 | 1.2 to 1.6; 1.3 to 1.5 |
-| their returns | 3.4 to 3.6; 1.9 to 3.6 | 0.7 to 2.2; 1.0 to 1.6 |
-| partition | 12.6; 12.3 | 5.6; 5.6 |
-| heal | 9.8; 9.3 | 7.4; 6.8 |
-| *longest gap in the partition* | 10.4; 11.0 | 5.2; 5.2 |
-| *processor seconds, whole run* | 1,922; 1,792 | 1,547; 1,501 |
-| *GiB at the peak* | 44.3; 44.3 | 44.0; 43.9 |
+| seconds until clean | 8dafb13 | e131e18 | 07c1293, twice, on another machine |
+| --- | --- | --- | --- |
+| cold start | 17.9 to 19.1 | 17.5 to 25.1 | 20.1 to 22.1 |
+| the cuts of three members | 2.5 to 4.4 | 1.2 to 1.4 | 2.7 to 4.2 |
+| their returns | 1.5 to 3.5 | 0.9 to 2.7 | 1.9 to 3.6 |
+| partition | 11.4 to 11.9 | 4.6 to 4.9 | 12.3 to 12.6 |
+| heal | 7.0 to 8.1 | 6.2 to 7.1 | 9.3 to 9.8 |
+| *longest gap in the partition* | 10.4 to 10.5 | 4.2 to 4.4 | 10.4 to 11.0 |
+| *processor seconds, whole run* | 1,526 to 1,626 | 1,341 to 1,631 | 1,792 to 1,922 |
+| *GiB at the peak* | 45.2 to 45.3 | 44.1 to 44.2 | 44.3 |
 
-So repairs take about twice as long, and a partition twice the processor time. Which fix does that was not traced. The first suspects are the
-wait of a router that is behind (bug 1), and the hold on a mutual backup (67).
+So repairs take two to two and a half times as long. Mending [208](bugs/208-detours-add-up.md) did not change that here. The suspects left are the pauses of a router that is behind or makes way (bug 1),
+and the rest of the hold on a mutual backup (67). Neither was measured by itself.
