@@ -29,6 +29,8 @@ Address = ipaddress.IPv4Address | ipaddress.IPv6Address
 Table = dict[str, Any]  # of TOML, or an entry of a prefix list
 
 ACL = "system.posix_acl_access"
+DEBUG_MESSAGE = re.compile(r"(?m)^DEBUG: .*\n(?:(?![\w ]+:).*\n)*")
+DROPPED_RANGE = re.compile(r"parsed prefix-range (\S+)\^\d+ as (\d+)-0 \(maxlen: (\d+)\)")
 GAPS_FILE = "gaps.json"
 LONGEST_DESCRIPTION = 255
 LONGEST_PREFIX = {4: 24, 6: 48}
@@ -447,15 +449,29 @@ def entries_of(text: bytes) -> list[Any]:
     return [entry for each in lists.values() for entry in each]
 
 
-def query(command: list[str]) -> list[Any]:
+def dropped_ranges(trace: str, widen_to: int) -> Iterator[Table]:
+    """bgpq4 takes 13.0.0.0/23^24 for the lengths from 24 to 0, and says so only under -d."""
+    for text, length, most in sorted(set(DROPPED_RANGE.findall(trace))):
+        try:
+            network = ipaddress.ip_network(text, strict=False)
+        except ValueError:
+            warn(f"ignored a route set's entry: {text!a:.60} is no prefix")
+            continue
+        if network.prefixlen < int(length) <= int(most):
+            yield {"prefix": str(network), "exact": False, "greater-equal": int(length),
+                   "less-equal": max(int(length), min(widen_to, int(most)))}
+
+
+def query(command: list[str], widen_to: int = 0) -> list[Any]:
     result = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True,
                             timeout=QUERY_SECONDS)
-    complaint = result.stderr.decode(errors="replace").strip()
+    trace = result.stderr.decode(errors="replace")
+    complaint = DEBUG_MESSAGE.sub("", trace).strip()
     # Where the registry answers with an error, bgpq4 prints the rest of the list, and exits 0.
     if result.returncode != 0 or re.search("(Error|Multiple keys) expanding", complaint):
         raise BadInput(f"{shlex.join(command)} failed: {complaint!a:.200}")
     try:
-        return entries_of(result.stdout)
+        return [*entries_of(result.stdout), *dropped_ranges(trace, widen_to)]
     except ValueError as error:
         raise BadInput(f"{shlex.join(command)} printed no valid JSON: {error}") from error
 
@@ -491,8 +507,9 @@ def covers(entries: list[Table], others: list[Table]) -> bool:
 def ask_registry(member: Member, options: argparse.Namespace) -> Lists:
     """Asks for each set by itself too, since bgpq4 passes over an unknown one without a word."""
     def prefixes_of(*words: str, version: int = member.version) -> list[Table]:
-        longer = ["-R", str(LONGEST_PREFIX[version])] if options.more_specifics else []
-        return query([*options.bgpq4, f"-{version}", "-j", "-A", *longer, *words])
+        widen_to = LONGEST_PREFIX[version] if options.more_specifics else 0
+        longer = ["-R", str(widen_to)] if widen_to else []
+        return query([*options.bgpq4, f"-{version}", "-j", "-A", *longer, *words], widen_to)
 
     names = member.irr_objects()
     route_sets = [name for name in names if re.search("(^|:)RS-", name)]
@@ -504,7 +521,7 @@ def ask_registry(member: Member, options: argparse.Namespace) -> Lists:
         if name in route_sets:
             # Given RIPE::RS-X, bgpq4 skips the sets within it, and spoils its JSON.
             source, _, bare = name.rpartition("::")
-            words = ["-S", source, bare] if source else [bare]
+            words = ["-d", "-S", source, bare] if source else ["-d", bare]
             of_route_sets += (found := prefixes_of(*words))
             if not found and not prefixes_of(*words, version=4 if member.version == 6 else 6):
                 void_sets[name] = "prefixes"

@@ -10,7 +10,7 @@ failed neither an upgrade nor a removal. bgpq4 1.9 does drop `13.0.0.0/23^24`, w
 **Cause.** bgpq4 reports neither that entry nor a nested set that is gone, and either leaves the list shorter, never wider. A
 nested set that is gone looks like one that its owner has deleted.
 
-**Fix.** None. The manual names the two cases of bgpq4.
+**Fix.** None, but for [the dropped entry](260-range-of-one-length.md). The manual names the other case.
 
 **Test.** None; all but the first and the nested set were tried once on real programs.
 

@@ -240,6 +240,29 @@ def test_a_customers_prefix_in_a_route_set_passes(network: Network, server: Kest
     wait_equal(server.routes, {"20.0.0.0/24": (64511, 64520)})
 
 
+@pytest.mark.parametrize("options", [(), ("--more-specifics",),
+                                     ("--bgpq4", "bgpq4 -p -h 127.0.0.1 -m 24")])
+def test_a_range_of_one_length_in_a_route_set_passes(network: Network, server: Kestrel,
+                                                     registry: Registry,
+                                                     options: tuple[str, ...]) -> None:
+    north = Speaker(network, 64511)
+    registry.route_sets = {"RS-NORTH": ["13.0.0.0/23^24", "RS-INNER", "2001:db8::/47^48"],
+                           "RS-INNER": ["14.0.0.0/21^22", "15.0.0.0/24^24", "16.0.0.0/24^33"]}
+    assert not update(registry, member(64511, north.address, as_macro="RS-NORTH"), options=options)
+    start_with(server, north)
+    passed = ["13.0.1.0/24", "14.0.4.0/22", "15.0.0.0/24"]
+    north.announce(*passed, "13.0.0.0/23", "13.0.0.0/25", "14.0.0.0/21", "14.0.0.0/24")
+    wait_equal(lambda: set(server.routes()),
+               {*passed, *["14.0.0.0/24"] * ("--more-specifics" in options)})
+
+
+def test_an_ipv6_range_of_one_length_is_listed(registry: Registry) -> None:
+    registry.route_sets = {"RS-NORTH": ["2001:db8::/32^48"]}
+    update(registry, member(64511, "2001:db8:ffff::11", as_macro="RS-NORTH"))
+    assert listed(registry, "lists/AS64511-ipv6-prefixes.json") == [
+        {"prefix": "2001:db8::/32", "exact": False, "greater-equal": 48, "less-equal": 48}]
+
+
 def test_a_new_name_that_gives_nothing_freezes_nothing(registry: Registry) -> None:
     update(registry, NORTH, SOUTH)
     update(registry, member(64511, "192.0.2.11", as_macro="AS-MISTYPED"), SOUTH)
