@@ -42,13 +42,16 @@ def watched_by(network: Network, make: str, transport: int = 4) -> tuple[Kestrel
     return kestrel, other
 
 
-def test_the_first_session_with_frr_holds_if_its_bfd_is_there_sooner(network: Network) -> None:
+@pytest.mark.parametrize("seconds", [
+    1, pytest.param(7, marks=pytest.mark.xfail(reason="bug 42, with FRR"))])
+def test_the_first_session_with_frr_holds_if_its_bfd_is_there_sooner(network: Network,
+                                                                     seconds: int) -> None:
     kestrel, frr = Kestrel(network), Frr(network, 64501, 4, "bfd")
     kestrel.add_neighbor(frr, "provider", bfd=True)
     frr.start(kestrel)
     with dropping(kestrel.host, "meta l4proto tcp"):
         kestrel.start()
-        time.sleep(1)
+        time.sleep(seconds)
     kestrel.wait_established(frr)
     wait_equal(lambda: kestrel.neighbor(frr)["bfd"], "up")
     time.sleep(1)

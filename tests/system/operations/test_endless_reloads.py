@@ -4,6 +4,8 @@ import itertools
 import signal
 import time
 
+import pytest
+
 from harness.kestrel import Kestrel
 from harness.network import Network
 from harness.router import Router
@@ -62,6 +64,30 @@ def test_swaps_without_end_trip_no_limit(network: Network) -> None:
 
     wait_equal(lambda: provider.neighbor(kestrel)["received"], COUNT)
     provider.assert_never_reset(kestrel)
+
+
+@pytest.mark.parametrize("seconds", [1, pytest.param(31, marks=pytest.mark.xfail(reason="bug 41"))])
+@pytest.mark.parametrize("direction", ["import", "export"])
+def test_a_swap_that_is_held_up_trips_no_limit(network: Network, direction: str,
+                                               seconds: int) -> None:
+    provider = Speaker(network, 64502)
+    kestrel, customer = with_one_half(network, provider, direction)
+    customer.settings["hold_time"] = 90
+    customer.reload()
+    kestrel.more_config = rules(HALVES[1])  # so that the walk comes to the new routes first
+    start_with(kestrel, provider)
+    wait_passed_on(kestrel, customer)
+    wait_equal(lambda: len(provider.session.routes), COUNT)
+
+    kestrel.more_config = rules(HALVES[0])
+    kestrel.reload()
+    kestrel.process.send_signal(signal.SIGSTOP)
+    time.sleep(seconds)
+    kestrel.process.send_signal(signal.SIGCONT)
+
+    kestrel.wait_settled()
+    wait_equal(lambda: {prefix[:2] for prefix in provider.routes()}, {str(HALVES[0])})
+    assert provider.most_held() == COUNT
 
 
 def test_show_advertised_marks_what_new_rules_have_yet_to_send(network: Network) -> None:

@@ -3,6 +3,8 @@
 import signal
 import time
 
+import pytest
+
 from harness import tables
 from harness.firewall import dropping
 from harness.kestrel import Kestrel
@@ -11,8 +13,10 @@ from harness.old_kernel import ON_AN_OLD_KERNEL
 from harness.speaker import Speaker
 from harness.waiting import wait_for
 
+UNPRIVILEGED = ["setpriv", "--bounding-set", "-net_admin", "--inh-caps", "-net_admin"]
 
-def run(network: Network, kernel: Command, closed_for: float = 9) -> None:
+
+def run(network: Network, kernel: Command, closed_for: float = 9, limit: float = 8) -> None:
     near = Kestrel(network, hold_time=90)  # docs/links.md advises a longer one for that kernel
     far = Kestrel(network, 64502, hold_time=90, route_groups=False)
     feed = Speaker(network, 64501).attach(near, "provider")
@@ -34,7 +38,7 @@ def run(network: Network, kernel: Command, closed_for: float = 9) -> None:
         took = time.monotonic() - began
 
     print(f"suspect after {took:.1f} s")
-    assert took < 8
+    assert took < limit
 
 
 def test_cut_behind_closed_window(network: Network) -> None:
@@ -48,3 +52,13 @@ def test_cut_behind_a_window_that_has_long_been_closed(network: Network) -> None
 def test_cut_behind_closed_window_control(network: Network) -> None:
     """This needs Linux 6.15 or later."""
     run(network, [])
+
+
+@pytest.mark.xfail(reason="bug 33, behind a closed window")
+def test_a_cut_behind_a_closed_window_is_noticed_as_soon_as_any(network: Network) -> None:
+    run(network, [], closed_for=4, limit=3)
+
+
+@pytest.mark.xfail(reason="bug 117, without CAP_NET_ADMIN")
+def test_a_window_that_has_long_been_closed_without_privilege(network: Network) -> None:
+    run(network, [*UNPRIVILEGED, *ON_AN_OLD_KERNEL], closed_for=15)

@@ -1,0 +1,47 @@
+"""A memory limit that is lowered under a running daemon costs sessions, and not the daemon."""
+
+import contextlib
+import resource
+import time
+
+import pytest
+
+from harness import tables
+from harness.kestrel import Kestrel
+from harness.network import Network
+from harness.speaker import Speaker, start_with
+from harness.waiting import wait_equal, wait_for
+
+pytestmark = pytest.mark.memory
+
+MIB = 1 << 20
+ROUTES = 200_000
+
+
+def survives(network: Network, limit: int) -> bool:
+    kestrel = Kestrel(network)
+    feed = Speaker(network, 64501).attach(kestrel, "provider")
+    start_with(kestrel, feed)
+    feed.send(tables.announcements(feed, range(ROUTES), per_set=2))
+    wait_equal(lambda: kestrel.neighbor(feed)["received"], ROUTES)
+    more = tables.announcements(feed, range(ROUTES, 3 * ROUTES), per_set=2)
+
+    resource.prlimit(kestrel.process.pid, resource.RLIMIT_DATA, (limit, limit))
+    time.sleep(1.5)
+    with contextlib.suppress(OSError):
+        feed.send(more)
+
+    wait_for(lambda: feed.session.ended.is_set()
+             or f'"received":{3 * ROUTES}' in kestrel.attempt("--json", "show", "neighbors").stdout,
+             "the routes to be taken or refused")
+    time.sleep(1)
+    return kestrel.process.poll() is None
+
+
+@pytest.mark.xfail(reason="bug 17, the rest")
+def test_a_limit_below_what_the_table_takes(network: Network) -> None:
+    assert survives(network, 8 * MIB)
+
+
+def test_lowered_limit_control(network: Network) -> None:
+    assert survives(network, 512 * MIB)
