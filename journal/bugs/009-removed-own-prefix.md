@@ -1,20 +1,29 @@
-# A removed own prefix stays announced on a starved router
-
-**Still open.**
+# A removed own prefix stayed announced on a starved router
 
 **Found by:** the history check.
 
-**How it showed:** With 900,000 lines in `originate_file` and a hundredth of a core, a removed prefix was withdrawn after 21.6 s.
+**How it showed:** With 900,000 lines in `originate_file` and a hundredth of a core, a removed prefix was withdrawn after 21.6 to 28.5 s.
 
-**Cause:** A file with an error must change nothing, so nothing is withdrawn before all of it has been read. That takes about 0.2 s of processor time, where the
-deadline allows this router 0.14. About a third is the table of communities' spellings, a quarter is parsing prefixes, and the rest is sorting and placing them.
+**Cause:** A file with an error must change nothing, so nothing is withdrawn before all of it has been read. That took about 0.2 s of processor time, where the
+deadline allows this router 0.14.
 
-**Fix:** None.
+**Fix:** A reload parses only what has changed. The file is cut into stretches of about 32 lines, which end where a line's own hash says, so an edit moves no
+other boundary. The running configuration keeps each stretch's hash and prefixes. Only the prefixes of new and lost stretches are grouped again, with the lines that they still have
+elsewhere, so a repeated prefix and a conflict are judged as before. The other groups share their prefixes with the running configuration. The prefix now goes after 4.5 s.
 
-**Test:** `tests/system/deadlines/test_removed_own_prefix.py`, expected to fail.
+| a reload that removes one line of 900,000 | processor time, first and later | memory after eight |
+| --- | --- | --- |
+| before | 258 ms; 152 to 222 | 80 MiB |
+| parsing only changed stretches | 117 ms; 66 to 95 | 96 MiB |
+| and sharing stretches and groups, with a cheaper hash of prefixes | 29 ms; 31 to 37 | 53 MiB |
+
+**Test:** `test_a_removed_own_prefix` in `tests/system/deadlines/test_removed_own_prefix.py`. The unit test `EditedList` compares such a reading with a fresh one, errors too, under random edits.
+
+**Cost:** About 11 bytes for each own IPv4 prefix: that daemon starts with 43 MiB in place of 33.
+
+**What remains:** Where new and lost stretches hold over an eighth of the prefixes, the file is parsed whole, as before: 31 s for the same router when the lines are reordered
+(`test_a_removed_own_prefix_of_a_reordered_file`, expected to fail). A file whose every line is new has to be checked in full, so no method keeps a deadline at every share of a
+processor. Prefix lists, also the one that `internet_baseline` makes of our own prefixes, are still built anew by each reload.
 
 **Failed attempts:** A request stopped a long reading that was under way, and started it over, once. It took 23.5 s beside the unchanged daemon's 21.6: the starved
-daemon takes the test's two signals for one, so a single reading is already too slow.
-
-Untried: keep a hash and the prefixes of each stretch of lines, and parse only the stretches that have changed. It would cost about 8 bytes a prefix. Hashing the file, and copying and comparing
-the lists, would still take an estimated 60 ms, so it would move the limit by three times and not remove it.
+daemon takes the test's two signals for one, so a single reading was already too slow.

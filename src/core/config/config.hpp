@@ -99,11 +99,35 @@ struct NeighborConfig {
   }
 };
 
+// Sorted. Copies share them, so a reload pays only for the groups that it changes.
+class SharedPrefixes {
+ public:
+  using value_type = Prefix;
+  using const_iterator = const Prefix*;
+
+  SharedPrefixes() = default;
+  SharedPrefixes(std::initializer_list<Prefix> prefixes) : SharedPrefixes{std::vector(prefixes)} {}
+  explicit SharedPrefixes(std::vector<Prefix> prefixes) : size_{prefixes.size()} {
+    const auto owner = std::make_shared<const std::vector<Prefix>>(std::move(prefixes));
+    first_ = {owner, owner->data()};
+  }
+
+  [[nodiscard]] const Prefix* begin() const { return first_.get(); }
+  [[nodiscard]] const Prefix* end() const { return begin() + size_; }
+  [[nodiscard]] std::size_t size() const { return size_; }
+  [[nodiscard]] bool empty() const { return size_ == 0; }
+  bool operator==(const SharedPrefixes& other) const { return std::ranges::equal(*this, other); }
+
+ private:
+  std::shared_ptr<const Prefix> first_;
+  std::size_t size_ = 0;
+};
+
 // Our own prefixes that carry the same communities. No prefix is in two groups.
 struct OriginatedGroup {
   std::vector<Community> communities;
   std::vector<LargeCommunity> large_communities;  // sorted, without duplicates
-  std::vector<Prefix> prefixes;                   // sorted
+  SharedPrefixes prefixes;
 
   [[nodiscard]] Attributes attributes() const {
     return {.communities = communities, .large_communities = large_communities};
@@ -139,6 +163,8 @@ struct BmpConfig {
   bool after_policy = false;
 };
 
+struct OriginatedLines;
+
 struct Config {
   Asn asn{};
   RouterId id{};
@@ -150,6 +176,7 @@ struct Config {
   std::uint16_t bfd_port = 0;                      // ours, if not the standard one
   std::vector<OriginatedGroup> originated;         // sorted by communities, then large communities
   std::optional<std::size_t> originate_file_size;  // in entries
+  std::shared_ptr<const OriginatedLines> originated_lines;  // spares the next reading work
   std::vector<Origination> originations;
   std::vector<NeighborConfig> neighbors;
   std::optional<FibConfig> fib;

@@ -22,7 +22,7 @@ auto key(const OriginatedGroup& of) { return std::tie(of.communities, of.large_c
 
 void subtract(Prefixes some, Prefixes others, std::vector<Prefix>& difference) {
   difference.clear();
-  if (some.empty()) return;
+  if (some.empty() || (some.data() == others.data() && some.size() <= others.size())) return;
   const Prefixes nearby{std::ranges::lower_bound(others, some.front()), others.end()};
   if (std::ranges::equal(some, nearby.first(std::min(some.size(), nearby.size())))) return;
   std::ranges::set_difference(some, nearby, std::back_inserter(difference));

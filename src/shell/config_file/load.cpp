@@ -123,7 +123,7 @@ FibConfig read_fib(const Section& section) {
   return fib;
 }
 
-Config read_config(const Section& file) {
+Config read_config(const Section& file, const Config* running) {
   const Section router = file.require("router").section(router_keys);
   Config config;
   config.asn = router.require("asn").asn();
@@ -154,7 +154,7 @@ Config read_config(const Section& file) {
     const Section bmp = value->section(bmp_keys);
     config.bmp = {read_servers(bmp, "collectors", read_endpoint), bmp.flag("after_policy")};
   }
-  config.originated = read_originated(router, config);
+  read_originated(router, running, config);
   config.originations = read_originations(file);
   config.neighbors = read_neighbors(file, router, config);
   return config;
@@ -165,20 +165,23 @@ Config read_config(const Section& file) {
 
 std::expected<Config, std::string> parse_config(std::string_view text,
                                                 const std::filesystem::path& path,
-                                                const std::optional<Draft>& draft) {
+                                                const std::optional<Draft>& draft,
+                                                const Config* running) {
   try {
     toml::table root = config::parse_toml(text, path);
     config::take_in_includes(root, config::largest_file, draft);
-    return config::read_config(config::Value{root, ""}.section(config::file_keys));
+    return config::read_config(config::Value{root, ""}.section(config::file_keys), running);
   } catch (const config::Error& error) {
     return std::unexpected{error.what()};
   }
 }
 
 std::expected<Config, std::string> load_config(const std::filesystem::path& path,
-                                               const std::optional<Draft>& draft) {
+                                               const std::optional<Draft>& draft,
+                                               const Config* running) {
   try {
-    return parse_config(config::TextFile{path}.read_all(config::largest_file), path, draft);
+    return parse_config(config::TextFile{path}.read_all(config::largest_file), path, draft,
+                        running);
   } catch (const config::Error& error) {
     return std::unexpected{error.what()};
   }

@@ -17,14 +17,16 @@ struct Draft {
 };
 
 // Reads a configuration file and the files that it names. An error reads "FILE:LINE: what is
-// wrong". Any thread may call it.
+// wrong". Any thread may call it. `running` only saves work, where little has changed since.
 std::expected<Config, std::string> load_config(const std::filesystem::path& path,
-                                               const std::optional<Draft>& draft = {});
+                                               const std::optional<Draft>& draft = {},
+                                               const Config* running = nullptr);
 
 // The same for text already read. `path` names it in errors, and relative paths start beside it.
 std::expected<Config, std::string> parse_config(std::string_view text,
                                                 const std::filesystem::path& path,
-                                                const std::optional<Draft>& draft = {});
+                                                const std::optional<Draft>& draft = {},
+                                                const Config* running = nullptr);
 
 // Only the file's [fib], whatever is wrong with its other keys or with the files that they name.
 std::expected<std::optional<FibConfig>, std::string> load_fib_config(

@@ -5,9 +5,9 @@
 
 namespace kestrel::config {
 
-// Reads `originate` and `originate_file`. `config` gains that file's size, and a warning if it is
-// 0.
-std::vector<OriginatedGroup> read_originated(const Section& router, Config& config);
+// Reads `originate` and `originate_file` into `config`, with a warning if that file is empty.
+// `running` may be null, and only saves work.
+void read_originated(const Section& router, const Config* running, Config& config);
 
 // Communities, separated by spaces. Throws Error.
 Attributes parse_own_attributes(std::string_view text);

@@ -4,8 +4,12 @@
 #include <fmt/core.h>
 #include <sys/stat.h>
 
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
 #include <algorithm>
 #include <system_error>
+#include <utility>
 
 #include "shell/config_file/error.hpp"
 
@@ -14,6 +18,7 @@ namespace {
 
 constexpr std::size_t block_size = std::size_t{32} * 1024;
 constexpr std::size_t longest_line = std::size_t{64} * 1024;
+constexpr std::size_t usual_lines_in_a_stretch = 32;
 
 Error cannot_read(const std::filesystem::path& path, std::string_view why) {
   return Error{fmt::format("cannot read {}: {}", path.string(), why)};
@@ -59,30 +64,54 @@ std::string TextFile::read_all(std::size_t limit) {
 }
 
 void TextFile::for_each_line(const std::function<void(std::string_view)>& visit) {
+  for_each_stretch([&](Stretch stretch) { for_each_line(stretch, visit); });
+}
+
+void TextFile::for_each_stretch(const std::function<void(Stretch)>& visit) {
+  std::size_t first_number = 1;
   std::size_t number = 1;
+  std::size_t line = 0;
   for (bool more = true; more;) {
     more = read_block();
     if (!more) unread_ += '\n';
-    std::string_view rest = unread_;
-    std::string_view line;
-    try {
-      for (std::size_t end = 0; (end = rest.find('\n')) != std::string_view::npos; ++number) {
-        line = trimmed(rest.substr(0, end));
-        rest.remove_prefix(end + 1);
-        if (line.contains('\r')) throw Error{lone_cr_problem};
-        line = trimmed(line.substr(0, line.find('#')));
-        if (!line.empty()) visit(line);
-      }
-      if (rest.size() > longest_line) throw Error{"the line is longer than 64 KiB"};
-    } catch (const Error& error) {
-      const bool is_ascii =
-          std::ranges::all_of(line, [](unsigned char byte) { return byte < 0x80; });
-      throw Error{fmt::format(
-          "{}:{}: {}{}", path_.string(), number, error.what(),
-          is_ascii ? ""
-                   : "; the line has a character that is not ASCII, such as a no-break space")};
+    const std::string_view text = unread_;
+    std::size_t start = 0;
+    const auto end_stretch = [&] {
+      visit({text.substr(start, line - start), std::exchange(first_number, number)});
+      start = line;
+    };
+    for (std::size_t end = 0; (end = text.find('\n', line)) != std::string_view::npos;) {
+      const bool is_last = XXH3_64bits(&text[line], end - line) % usual_lines_in_a_stretch == 0;
+      line = end + 1;
+      ++number;
+      if (is_last || line - start >= block_size) end_stretch();
     }
-    unread_.erase(0, unread_.size() - rest.size());
+    const bool is_too_long = text.size() - line > longest_line;
+    if (!more || is_too_long) end_stretch();
+    if (is_too_long)
+      throw Error{fmt::format("{}:{}: the line is longer than 64 KiB", path_.string(), number)};
+    unread_.erase(0, start);
+    line -= start;
+  }
+}
+
+void TextFile::for_each_line(Stretch stretch,
+                             const std::function<void(std::string_view)>& visit) const {
+  auto& [rest, number] = stretch;
+  std::string_view line;
+  try {
+    for (std::size_t end = 0; (end = rest.find('\n')) != std::string_view::npos; ++number) {
+      line = trimmed(rest.substr(0, end));
+      rest.remove_prefix(end + 1);
+      if (line.contains('\r')) throw Error{lone_cr_problem};
+      line = trimmed(line.substr(0, line.find('#')));
+      if (!line.empty()) visit(line);
+    }
+  } catch (const Error& error) {
+    const bool is_ascii = std::ranges::all_of(line, [](unsigned char byte) { return byte < 0x80; });
+    throw Error{fmt::format(
+        "{}:{}: {}{}", path_.string(), number, error.what(),
+        is_ascii ? "" : "; the line has a character that is not ASCII, such as a no-break space")};
   }
 }
 

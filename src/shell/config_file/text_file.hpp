@@ -12,6 +12,12 @@ namespace kestrel::config {
 // A regular file of UTF-8 text, read in blocks so that its size costs no memory. Throws Error.
 class TextFile {
  public:
+  // Whole lines, and the number of the first.
+  struct Stretch {
+    std::string_view lines;
+    std::size_t number = 1;
+  };
+
   explicit TextFile(std::filesystem::path path);
 
   // The first byte that is not white space, or 0 if the first block has none.
@@ -20,6 +26,10 @@ class TextFile {
   // Visits each line that has content, without its `#` comment and the white space around it.
   // An Error from `visit` gains the file's name and the line's number.
   void for_each_line(const std::function<void(std::string_view)>& visit);
+  // The same in two steps. The lines' own text says where a stretch ends, so an edit changes only
+  // those around it.
+  void for_each_stretch(const std::function<void(Stretch)>& visit);
+  void for_each_line(Stretch stretch, const std::function<void(std::string_view)>& visit) const;
 
  private:
   bool read_block();

@@ -66,7 +66,7 @@ Daemon::Daemon(const std::filesystem::path& config_path, std::shared_ptr<const C
     : router_{std::move(config), host_, secret_seed(), Clock::now()},
       listeners_{loop_, view_,
                  [this](FileDescriptor socket) { host_.accepted(std::move(socket)); }},
-      reloader_{loop_, config_path,
+      reloader_{loop_, config_path, [this]() -> const Config& { return router_.config(); },
                 [this](Config loaded, bool force) { return apply(std::move(loaded), force); },
                 [this] { return router_.output().pause_until(); }},
       signals_{std::move(signals)},

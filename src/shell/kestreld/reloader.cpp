@@ -26,8 +26,8 @@ void Reloader::read() {
     pause_.set(pause_until_());
     return;
   }
-  reader_ = run_in_background([this] {
-    if (!run_if_memory_allows([this] { loaded_ = load_config(path_); })) {
+  reader_ = run_in_background([this, config = &config_()] {
+    if (!run_if_memory_allows([&] { loaded_ = load_config(path_, {}, config); })) {
       loaded_ = std::unexpected("there is not enough memory to read " + path_.string());
     }
     loop_.post([this] { finish(); });

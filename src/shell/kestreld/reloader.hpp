@@ -19,10 +19,12 @@ class Reloader {
   using Apply = std::function<Outcome(Config, bool force)>;
 
   // No reload takes effect before the time that `pause_until` gives.
-  Reloader(EventLoop& loop, std::filesystem::path path, Apply apply,
-           std::function<Instant()> pause_until)
+  // Only `apply` may replace what `running` gives, since the reading thread uses it.
+  Reloader(EventLoop& loop, std::filesystem::path path, std::function<const Config&()> running,
+           Apply apply, std::function<Instant()> pause_until)
       : loop_{loop},
         path_{std::move(path)},
+        config_{std::move(running)},
         apply_{std::move(apply)},
         pause_until_{std::move(pause_until)} {}
 
@@ -45,6 +47,7 @@ class Reloader {
 
   EventLoop& loop_;
   std::filesystem::path path_;
+  std::function<const Config&()> config_;
   Apply apply_;
   std::function<Instant()> pause_until_;
   EventLoop::Timer pause_{loop_, [this] { read(); }};

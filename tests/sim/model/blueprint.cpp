@@ -175,7 +175,8 @@ std::shared_ptr<const Config> make_config(const Blueprint& blueprint) {
   std::map<Communities, std::vector<Prefix>> groups;
   for (const auto& [prefix, tags] : blueprint.originated) groups[tags].push_back(prefix);
   for (auto& [communities, prefixes] : groups) {
-    config.originated.push_back({.communities = communities, .prefixes = std::move(prefixes)});
+    config.originated.push_back(
+        {.communities = communities, .prefixes = SharedPrefixes{std::move(prefixes)}});
   }
   return std::make_shared<const Config>(std::move(config));
 }

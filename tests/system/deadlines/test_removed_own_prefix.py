@@ -31,7 +31,8 @@ def busy_core() -> Iterator[int]:
         hog.wait()
 
 
-def remove_own_prefix(network: Network, others: int, core: int) -> float:
+def remove_own_prefix(network: Network, others: int, core: int,
+                      reorders: bool = False) -> float:
     router = Kestrel(network, originate_file="own")
     lines = "".join(f"{tables.prefix(n)} 1:{n // 6 % 60000}\n" for n in range(others))
     router.host.write("own", f"{lines}{PREFIX}\n")
@@ -40,6 +41,8 @@ def remove_own_prefix(network: Network, others: int, core: int) -> float:
     start_with(router, watcher)
     watcher.wait_route(PREFIX)
     router.wait_settled()
+    if reorders:
+        lines = "".join(reversed(lines.splitlines(keepends=True)))
     for thread in map(int, os.listdir(f"/proc/{router.process.pid}/task")):  # a crowded host
         os.sched_setaffinity(thread, {core})
     router.process.send_signal(signal.SIGHUP)  # an earlier reload is under way
@@ -52,9 +55,13 @@ def remove_own_prefix(network: Network, others: int, core: int) -> float:
     return time.monotonic() - began
 
 
-@pytest.mark.xfail(reason="bug 9")
 def test_a_removed_own_prefix(network: Network, busy_core: int) -> None:
     assert remove_own_prefix(network, 900_000, busy_core) < DEADLINE
+
+
+@pytest.mark.xfail(reason="bug 9, if the whole file is new")
+def test_a_removed_own_prefix_of_a_reordered_file(network: Network, busy_core: int) -> None:
+    assert remove_own_prefix(network, 900_000, busy_core, reorders=True) < DEADLINE
 
 
 def test_removed_own_prefix_control(network: Network, busy_core: int) -> None:

@@ -154,7 +154,8 @@ TEST_F(Load, AFileOfManyBlocksLosesNoLine) {
     text += to_string(expected.back()) + "\n";
   }
   write("own.txt", text);
-  EXPECT_EQ(load(router + "originate_file = 'own.txt'").originated.at(0).prefixes, expected);
+  EXPECT_EQ(load(router + "originate_file = 'own.txt'").originated.at(0).prefixes,
+            SharedPrefixes{expected});
   write("own.txt", text + "oops");
   EXPECT_THAT(error(router + "originate_file = 'own.txt'"), HasSubstr("own.txt:20001: "));
 }
