@@ -79,13 +79,5 @@ For each set of filters, all builds ended with the same number of routes.
 So in 7794685 filters take away nearly the whole gain. An export filter that touches communities gets UPDATEs even if it passes everything, and an import
 filter runs for each entry of every announcement.
 
-**A catalog of what does pass was not built.** Most members have a second provider, and would get the whole catalog from that one. All those prefixes would be twins
-there and behind it, whereas an UPDATE that fits an entry goes into the sets. Naming the whole catalog without its body was rejected too, since a digest lets a neighbor test a guess at the hidden entries.
-
-**Running a filter once for each class of entries** ([the patch](experiments/classes-of-entries.patch), written on d79793e) keeps most of the gain where filters pass everything. It is not shipped
-only because it has not run under the sanitizers, the system tests or the history check. It should be the next step. In CPU seconds, one run each:
-
-| with the patch | carrier | 10% member | partition | heal | MiB a daemon |
-| --- | --- | --- | --- | --- | --- |
-| passing | 3.5 | 1.2 | 8.0 | 9.3 | 20 |
-| dropping | 13 | 1.5 | 29 | 52 | 34 |
+[Bug 45](bugs/045-filters-undo-catalogs.md) has the fix: filters run once for each class of entries, and a neighbor is named a catalog of what does pass.
+Naming the whole catalog without its body was rejected, since a digest lets a neighbor test a guess at the hidden entries.

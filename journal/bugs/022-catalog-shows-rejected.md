@@ -8,6 +8,7 @@
 
 **Fix.** A catalog is named to nobody while every route to one of its entries is rejected. That includes internal neighbors, which
 would pass it on without knowing. An unresolved next hop does not count.
+Since [bug 45](045-filters-undo-catalogs.md), an edition without those entries is named instead, if they are at most a quarter. That ended the cost below.
 
 **What remains.** A body that has been sent cannot be taken back. So an entry is still shown if it is first offered, or first
 rejected, after the catalog was named; and so are those that the origin has withdrawn. The first cannot be mended.

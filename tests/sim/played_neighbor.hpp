@@ -66,6 +66,7 @@ class PlayedNeighbor {
   HeardRoutes offered;  // to the router
   HeardRoutes told;     // by it
   std::map<catalogs::Kind, std::size_t> records_read;
+  std::map<catalogs::Kind, catalogs::Set> last_set_read;
   std::vector<catalogs::Record> names_read;
   std::optional<ErrorCode> closed_with;
   // To a NAME. Nothing leaves it unanswered.
@@ -96,6 +97,7 @@ class PlayedNeighbor {
   Body take(const catalogs::Record& record) {
     using enum catalogs::Kind;
     ++records_read[record.kind];
+    last_set_read[record.kind] = record.set;
     if (record.is_reply()) offered.turns().hear(record);
     if (record.kind == body) return reply_record(have, record.number, serials_[record.number]);
     if (record.kind != catalogs::Kind::name) return {};

@@ -55,6 +55,14 @@ class BasicEntrySet {
     }
     return false;
   }
+  template <typename Other>
+  [[nodiscard]] bool includes(const BasicEntrySet<Other>& other) const {
+    // NOLINTNEXTLINE(readability-use-anyofallof): as above
+    for (const unsigned block : SetBits{other.blocks_}) {
+      if ((other.words_[block] & ~in_block(block)) != 0) return false;
+    }
+    return true;
+  }
 
   void add(unsigned block, std::uint64_t places) { set(block, in_block(block) | places); }
   void add(Entry entry) { add(entry / block_size, bit(entry % block_size)); }

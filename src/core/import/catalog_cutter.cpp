@@ -59,14 +59,8 @@ void CatalogCutter::pile_up(std::span<const Prefix> prefixes) {
 
 bool CatalogCutter::is_listed(const Prefix& prefix) const {
   const PrefixId id = table_.prefixes.find(prefix);
-  if (id == PrefixIndex::absent || !table_.is_listed(id)) {
-    return false;
-  }
-  Homes homes = table_.twins.homes_of(first_of(whereabouts_of(table_, group_of(id)).rows));
-  if (const PageRole role = table_.catalogs.role(page_of(id)); role.catalog != no_catalog) {
-    homes.push_back({role.catalog, entry_at(role.block, place_of(id))});
-  }
-  return std::ranges::any_of(homes, [&](Home home) {
+  if (id == PrefixIndex::absent) return false;
+  return std::ranges::any_of(homes_of_prefix(table_, id), [&](Home home) {
     const Catalog& catalog = table_.catalogs[home.catalog];
     return catalog.own_offer == kind_.second &&
            is_same_label(table_.prefixes.label(catalog.place_of_entry(home.entry)), label_.bytes());

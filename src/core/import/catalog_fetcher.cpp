@@ -47,13 +47,18 @@ CatalogFetcher::Outcome CatalogFetcher::name(Slot source, const Record& record,
     return malformed_catalogs("a number is bound twice");
   }
   const Namer namer{source, record.number, record.serial};
-  const CatalogId known = table_.catalogs.find(record.name);
+  CatalogId known = table_.catalogs.find(record.name);
+  std::shared_ptr<const Edition> edition;
+  if (const auto found = editions_.find(record.name);
+      known == no_catalog && found != editions_.end()) {
+    edition = found->second.lock();
+    known = edition->catalog();
+  }
   const auto fetch = fetches_.find(record.name);
   // One number for a catalog is enough, and more would lengthen lists that others' records search.
-  const bool is_repeat =
-      (known != no_catalog && table_.catalogs[known].binding_of(source) != nullptr) ||
-      (fetch != fetches_.end() &&
-       std::ranges::count(fetch->second.namers, source, &Namer::source) != 0);
+  const bool is_repeat = (known != no_catalog && is_bound_to(known, source)) ||
+                         (fetch != fetches_.end() &&
+                          std::ranges::count(fetch->second.namers, source, &Namer::source) != 0);
   if (is_repeat || !is_within(limits, source, record.name, known != no_catalog)) {
     reply(RecordKind::refuse, namer);
     return {};
@@ -62,7 +67,7 @@ CatalogFetcher::Outcome CatalogFetcher::name(Slot source, const Record& record,
   if (record.number >= names.bound.size()) names.bound.resize(record.number + 1, no_catalog);
   if (known != no_catalog) {
     charge_orphan(table_.catalogs[known], -1);
-    bind(namer, table_.catalogs[known]);
+    bind(namer, table_.catalogs[known], edition);
     return {};
   }
   names.unanswered.emplace(record.number, record.name);
@@ -90,10 +95,15 @@ CatalogFetcher::Outcome CatalogFetcher::body(Slot source, const Record& record, 
   if (!body) return malformed_catalogs("a body is faulty: " + std::string{body.error()});
   if (body->name != name) return malformed_catalogs("a body does not match its name");
 
-  const CatalogId cut_here = table_.catalogs.find(name);
-  if (cut_here != no_catalog) charge_orphan(table_.catalogs[cut_here], -1);
+  CatalogId known = table_.catalogs.find(name);  // we may have cut it meanwhile
+  const auto edition = known == no_catalog ? edition_in(*body) : nullptr;
+  if (edition) {
+    known = edition->catalog();
+    editions_.emplace(name, edition);
+  }
+  if (known != no_catalog) charge_orphan(table_.catalogs[known], -1);
   const auto catalog =
-      cut_here != no_catalog ? &table_.catalogs[cut_here] : installer_.add_catalog(*body, source);
+      known != no_catalog ? &table_.catalogs[known] : installer_.add_catalog(*body, source);
   if (!catalog) {
     if (catalog.error() == ShelvingFault::repeats_a_prefix) {
       return malformed_catalogs("a body has a prefix twice");
@@ -102,8 +112,15 @@ CatalogFetcher::Outcome CatalogFetcher::body(Slot source, const Record& record, 
     return {};
   }
   for (const Namer namer : fetches_.at(name).namers) {
-    sources_[namer.source].unanswered.erase(namer.number);
-    bind(namer, **catalog);
+    SourceNames& names = sources_[namer.source];
+    names.unanswered.erase(namer.number);
+    // While we fetched what we have now cut ourselves, it may have named an edition of that.
+    if (is_bound_to((*catalog)->id, namer.source)) {
+      names.named.add(name, -1);
+      reply(RecordKind::refuse, namer);
+      continue;
+    }
+    bind(namer, **catalog, edition);
   }
   end_fetch(name);
   return {};
@@ -115,8 +132,11 @@ void CatalogFetcher::forget(Slot source, std::uint16_t number, Instant now) {
   if (const CatalogId id = catalog_of(source, number); id != no_catalog) {
     Catalog& catalog = table_.catalogs[id];
     names.bound[number] = no_catalog;
-    names.named.add(catalog.name, -1);
-    std::erase_if(catalog.bindings, [&](Binding binding) { return binding.source == source; });
+    const std::shared_ptr<const Edition>& edition = catalog.binding_of(source)->edition;
+    names.named.add(edition ? edition->name() : catalog.name, -1);
+    if (edition.use_count() == 1) editions_.erase(edition->name());
+    std::erase_if(catalog.bindings,
+                  [&](const Binding& binding) { return binding.source == source; });
     charge_orphan(catalog, 1);
   } else if (names.unanswered.contains(number)) {
     give_up(source, number, now);
@@ -147,9 +167,23 @@ void CatalogFetcher::end_fetch(const CatalogName& name) {
   fetches_.erase(name);
 }
 
-void CatalogFetcher::bind(Namer namer, Catalog& catalog) {
+bool CatalogFetcher::is_bound_to(CatalogId catalog, Slot source) const {
+  return table_.catalogs[catalog].binding_of(source) != nullptr;
+}
+
+// A neighbor has one number for a catalog. So if it names two lists that are alike, they are twins.
+std::shared_ptr<const Edition> CatalogFetcher::edition_in(const CatalogBody& body) const {
+  const auto edition = Edition::recognize(table_, body);
+  const auto is_bound = [&](Namer namer) { return is_bound_to(edition->catalog(), namer.source); };
+  return edition && std::ranges::none_of(fetches_.at(body.name).namers, is_bound) ? edition
+                                                                                  : nullptr;
+}
+
+void CatalogFetcher::bind(Namer namer, Catalog& catalog,
+                          const std::shared_ptr<const Edition>& edition) {
   sources_[namer.source].bound[namer.number] = catalog.id;
-  catalog.bindings.push_back({namer.source, namer.number});
+  catalog.bindings.push_back({namer.source, namer.number, edition});
+  catalog.has_had_editions |= edition != nullptr;
   reply(RecordKind::have, namer);
 }
 

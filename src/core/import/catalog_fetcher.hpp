@@ -30,7 +30,8 @@ class CatalogFetcher {
       : table_{table},
         installer_{installer},
         reply_{std::move(reply)},
-        fetches_{0, table.catalogs.name_hash()} {}
+        fetches_{0, table.catalogs.name_hash()},
+        editions_{0, table.catalogs.name_hash()} {}
 
   void remove_source(Slot source, Instant now);
   Outcome name(Slot source, const Record& record, const Limits& limits, Instant now);
@@ -40,6 +41,11 @@ class CatalogFetcher {
   [[nodiscard]] CatalogId catalog_of(Slot source, std::uint16_t number) const {
     const bool is_listed = source < sources_.size() && number < sources_[source].bound.size();
     return is_listed ? sources_[source].bound[number] : no_catalog;
+  }
+  // Null if the number stands for the catalog itself. It must be bound.
+  [[nodiscard]] const Edition* edition_of(Slot source, std::uint16_t number) const {
+    if (editions_.empty()) return nullptr;
+    return table_.catalogs[catalog_of(source, number)].binding_of(source)->edition.get();
   }
   [[nodiscard]] std::size_t entries_named(Slot source) const {
     if (source >= sources_.size()) return 0;
@@ -85,7 +91,9 @@ class CatalogFetcher {
   [[nodiscard]] bool is_within(const Limits& limits, Slot source, const CatalogName& name,
                                bool is_known) const;
   void end_fetch(const CatalogName& name);
-  void bind(Namer namer, Catalog& catalog);
+  [[nodiscard]] bool is_bound_to(CatalogId catalog, Slot source) const;
+  [[nodiscard]] std::shared_ptr<const Edition> edition_in(const CatalogBody& body) const;
+  void bind(Namer namer, Catalog& catalog, const std::shared_ptr<const Edition>& edition);
   void reply(RecordKind kind, Namer namer);
   void ask_next(Fetch& fetch, Instant now);
   Namer give_up(Slot source, std::uint16_t number, Instant now);
@@ -97,6 +105,8 @@ class CatalogFetcher {
   std::vector<SourceNames> sources_{1};  // by slot
   boost::unordered_flat_map<CatalogName, Fetch, CatalogNameHash> fetches_;
   std::size_t entries_to_come_ = 0;  // in those
+  // Each lasts while a neighbor has a number bound to it.
+  boost::unordered_flat_map<CatalogName, std::weak_ptr<const Edition>, CatalogNameHash> editions_;
   Instant next_look_ = never;
   Buffer padded_;
 };

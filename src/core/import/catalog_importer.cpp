@@ -27,7 +27,7 @@ CatalogImporter::Outcome CatalogImporter::head(const ImportProfile& profile, Upd
   if (announcement == nullptr) return malformed_catalogs("a specimen is not just a default route");
   profile_ = &profile;
   family_ = announcement->nlri.family;
-  is_for_each_entry_ =
+  tells_entries_apart_ =
       !specimen.treat_as_withdraw && (profile.depends_on_prefix() || profile.reads_labels());
   offer_.clear();
   specimen_ = nullptr;
@@ -35,7 +35,7 @@ CatalogImporter::Outcome CatalogImporter::head(const ImportProfile& profile, Upd
   specimen.attributes.next_hop = announcement->next_hop;
   specimen.attributes.link_local_next_hop = announcement->link_local_next_hop;
   specimen_ = &specimen;
-  if (is_for_each_entry_) return {};
+  if (tells_entries_apart_) return {};
   const Offer judged{policy_.judge(profile, specimen.attributes, specimen.path_fault, {})};
   judged.replace_lead(0, {}, true, offer_);
   return {};
@@ -50,14 +50,61 @@ CatalogImporter::Outcome CatalogImporter::take(Slot source, CatalogId catalog,
   if (record.kind != RecordKind::withdraw) {
     if (profile_ == nullptr) return malformed_catalogs("an announcement has no head");
     change.family = family_;
-    if (specimen_ != nullptr && table_.catalogs.has_tails(catalog)) return take_by_class(change);
-    if (is_for_each_entry_) return assess_each_entry(change);
+    // Validity depends on the head and on the records of the moment, so it has no lasting classes.
+    if (tells_entries_apart_ && (profile_->server || profile_->filter->uses_rpki()))
+      return assess_each_entry(change);
+    if (tells_entries_apart_ || (specimen_ != nullptr && table_.catalogs.has_tails(catalog)))
+      return take_by_class(change);
     if (!offer_.empty()) {
       Offer::name_after(catalog, offer_);
       change.ticket = assignments_.use(assignments_.ticket_for(offer_));
     }
   }
   return add(change);
+}
+
+CatalogImporter::Outcome CatalogImporter::take_extras(Slot source, const Edition& edition,
+                                                      RecordKind kind, const EntrySet& entries) {
+  const auto is_meant = [&](const Edition::Extra& extra) { return entries.has(extra.entry); };
+  effort_ += edition.extras().size() / block_size;
+  if (std::ranges::none_of(edition.extras(), is_meant)) return {};
+  source_ = source;
+  if (kind == RecordKind::announce) {
+    if (profile_ == nullptr) return malformed_catalogs("an announcement has no head");
+    if (family_ != edition.name().family)
+      return malformed_catalogs("a catalog is not of its head's family");
+  }
+  Outcome outcome = store_changes();
+  if (!outcome) return outcome;
+  const bool withdraws = kind == RecordKind::withdraw || specimen_ == nullptr;
+  if (!withdraws) {
+    assessor_.begin(*profile_, specimen_->attributes, specimen_->path_fault, OfferId::none,
+                    edition.catalog());
+  }
+  for (const Edition::Extra& extra : edition.extras() | std::views::filter(is_meant)) {
+    ++effort_;
+    PrefixId id = table_.prefixes.find(extra.prefix);
+    if (withdraws) {
+      if (id != PrefixIndex::absent) assignments_.add(group_of(id), Ticket::withdrawal);
+      continue;
+    }
+    if (id == PrefixIndex::absent) id = add_prefix(extra.prefix, edition.label_of(extra));
+    if (id == PrefixIndex::absent) {
+      outcome = table_is_full();
+      break;
+    }
+    assessor_.assess_with(group_of(id), edition.label_of(extra), false);
+  }
+  return assignments_.install(source) ? outcome : table_is_full();
+}
+
+// With their labels, an edition's extras share an offer and a row. Only catalogs have tails.
+PrefixId CatalogImporter::add_prefix(const Prefix& prefix, Label label) {
+  const PrefixId id = table_.prefixes.find_or_insert(prefix);
+  table_.add_pages();
+  if (id != PrefixIndex::absent && !label.empty() && !has_tail(label))
+    table_.prefixes.add_label(group_of(id), label);
+  return id;
 }
 
 // Sets take a block or a bundle at a time, and rows an entry.
@@ -76,38 +123,59 @@ CatalogImporter::Outcome CatalogImporter::add(const Change& change) {
 // Of the rules that no filter can override, only the one on loops reads a tail.
 LabelClasses CatalogImporter::classes_for_policy(const Catalog& catalog) const {
   const Filter* filter = profile_->filter.get();
-  if (filter != nullptr && !filter->depends_on_label()) filter = nullptr;
+  const bool reads_labels = filter != nullptr && filter->depends_on_label();
+  if (filter != nullptr && !reads_labels && !filter->depends_on_prefix()) filter = nullptr;
   Fingerprint policy;
   policy.add(profile_->own_asn, filter != nullptr ? filter->fingerprint() : 0);
   policy.add_each(profile_->other_asns);
   const auto is_ours = [this](std::uint32_t asn) {
     return Asn{asn} == profile_->own_asn || std::ranges::count(profile_->other_asns, Asn{asn}) != 0;
   };
-  return classes_of(table_, catalog, policy.value(),
-                    [is_ours, filter](LabelParts label) -> std::optional<std::uint64_t> {
-                      if (std::ranges::any_of(words_in(label.tail), is_ours)) return std::nullopt;
-                      return filter != nullptr ? filter->classify(label) : 0;
-                    });
+  ClassifyLabel classify;
+  if (reads_labels || catalog.has_tails) {
+    classify = [=](LabelParts label) -> std::optional<std::uint64_t> {
+      if (std::ranges::any_of(words_in(label.tail), is_ours)) return std::nullopt;
+      return reads_labels ? filter->classify(label) : 0;
+    };
+  }
+  return classes_of(table_, catalog, policy.value(), classify,
+                    filter != nullptr ? filter->prefix_tests() : nullptr);
 }
 
-// The policy runs on a whole route, once for each class of labels.
+// The policy runs on a whole route, once for each class of entries.
 CatalogImporter::Outcome CatalogImporter::take_by_class(Change change) {
-  classes_.push_back(classes_for_policy(table_.catalogs[change.catalog]));
-  for (const auto& [entries, example] : *classes_.back()) {
+  Catalog& catalog = table_.catalogs[change.catalog];
+  classes_.push_back(classes_for_policy(catalog));
+  EntrySet announced;
+  if (Outcome decoded = decode(change, announced); !decoded) return decoded;
+  EntrySet rejected;
+  bool is_any_accepted = false;
+  for (const auto& [entries, example, prefix_tests] : *classes_.back()) {
     ++effort_;
     change.among = &entries;
-    if (!example.empty()) {
+    const bool is_announced = announced.intersects(entries);
+    Outcome outcome;
+    if (example) {
       received_ = specimen_->attributes;
-      add_label_to(received_, example);
-      const Offer judged{policy_.judge(*profile_, received_, specimen_->path_fault, {})};
-      [[maybe_unused]] const Offer tailed{judged.fitted_to(example, fitted_)};
-      assert(tailed.is_tailed());
+      add_label_to(received_, *example);
+      const Offer judged{
+          policy_.judge(*profile_, received_, specimen_->path_fault, {prefix_tests})};
+      is_any_accepted |= judged.is_eligible();
+      if (is_unwanted(judged.assessment())) rejected |= entries;
+      if (!is_announced) continue;
+      [[maybe_unused]] const Offer labelled{example->empty() ? judged.without_name(fitted_)
+                                                             : judged.fitted_to(*example, fitted_)};
+      assert(labelled.is_labelled() && labelled.is_tailed() == catalog.has_tails);
       Offer::name_after(change.catalog, fitted_);
       change.ticket = assignments_.use(assignments_.ticket_for(fitted_));
+      outcome = add(change);
+    } else if (is_announced) {
+      outcome = assess_each_entry(change);
     }
-    const Outcome outcome = example.empty() ? assess_each_entry(change) : add(change);
     if (!outcome) return outcome;
   }
+  // Their routes may come in a later message, after we have named the catalog to others.
+  if (is_any_accepted) catalog.unwanted |= rejected;
   return {};
 }
 

@@ -26,6 +26,9 @@ class CatalogImporter {
   Outcome head(const ImportProfile& profile, Update& specimen);
   // An ANNOUNCE or a WITHDRAW. Its bytes must last until end_message() too.
   Outcome take(Slot source, CatalogId catalog, const Record& record);
+  // The same for the edition's extras among these entries. They are routed like any loose prefix.
+  Outcome take_extras(Slot source, const Edition& edition, RecordKind kind,
+                      const EntrySet& entries);
   // Stores what has been taken. Call it after an error too.
   Outcome end_message();
   // Grows by about one for each entry that is dealt with by itself. A record of five bytes may have
@@ -62,6 +65,7 @@ class CatalogImporter {
   Outcome add(const Change& change);
   Outcome take_by_class(Change change);
   [[nodiscard]] LabelClasses classes_for_policy(const Catalog& catalog) const;
+  PrefixId add_prefix(const Prefix& prefix, Label label);
   Outcome store_changes();
   void store(const Change& change, EntrySet& entries);
   void assign_odd_twin(const Catalog& catalog, Twin twin, Ticket ticket);
@@ -77,7 +81,7 @@ class CatalogImporter {
 
   const ImportProfile* profile_ = nullptr;  // null while there is no head
   Family family_ = Family::ipv4;
-  bool is_for_each_entry_ = false;
+  bool tells_entries_apart_ = false;
   std::vector<std::uint32_t> offer_;  // otherwise. Empty if it stands for a withdrawal
   Slot source_ = local_slot;
   std::vector<Change> changes_;

@@ -20,11 +20,78 @@ void CatalogNames::remove_recipient(unsigned position) {
                            &audience.wanting, &audience.excluded}) {
       *mask &= ~bit(position);
     }
+    unbind(static_cast<CatalogId>(&audience - by_catalog_.data()), bit(position));
   }
 }
 
-void CatalogNames::name(const Catalog& catalog, SlotMask recipients) {
+// Forgets what was named to them, and why.
+void CatalogNames::unbind(CatalogId id, SlotMask recipients) {
+  Audience& audience = by_catalog_[id];
+  audience.for_customers &= ~recipients;
+  audience.for_everyone &= ~recipients;
+  if ((audience.abridged & recipients) == 0) return;
+  audience.abridged &= ~recipients;
+  std::vector<Readers>& editions = editions_.at(id);
+  for (Readers& readers : editions) readers.recipients &= ~recipients;
+  std::erase_if(editions, [](const Readers& readers) { return readers.recipients == 0; });
+  if (editions.empty()) editions_.erase(id);
+}
+
+const Edition* CatalogNames::abridge(const Catalog& catalog, const EntrySet& shown,
+                                     SlotMask recipients) {
+  std::vector<Readers>& editions = editions_[catalog.id];
+  auto same = std::ranges::find_if(editions, [&](const Readers& readers) {
+    return readers.edition->name().size == shown.count() &&
+           readers.edition->shared().includes(shown);
+  });
+  if (same == editions.end()) {
+    auto edition = Edition::abridge(table_, catalog, shown);
+    if (!edition) {
+      if (editions.empty()) editions_.erase(catalog.id);
+      return nullptr;
+    }
+    same = editions.insert(same, {std::move(edition)});
+  }
+  same->recipients |= recipients;
+  grow_to(catalog.id).abridged |= recipients;
+  return same->edition.get();
+}
+
+const Edition* CatalogNames::edition_of(CatalogId id, unsigned position) const {
+  const Edition* found = nullptr;
+  for_each_edition(id, bit(position),
+                   [&](const Edition& edition, SlotMask /*those*/) { found = &edition; });
+  return found;
+}
+
+SlotMask CatalogNames::knowing(CatalogId id, const EntrySet& entries) const {
+  SlotMask found = knowing(id);
+  for_each_edition(id, found, [&](const Edition& edition, SlotMask those) {
+    if (!edition.shared().includes(entries)) found &= ~those;
+  });
+  return found;
+}
+
+SlotMask CatalogNames::named_for(CatalogId id, Reach reach) const {
+  if (reach <= Reach::internal) return ~SlotMask{0};
+  return of(id).for_everyone | (reach == Reach::customers ? of(id).for_customers : 0);
+}
+
+void CatalogNames::name(const Catalog& catalog, const EntrySet& shown, Reach reach,
+                        SlotMask recipients) {
+  if (recipients == 0) return;
+  const CatalogName* name = &catalog.name;
+  if (shown.count() != catalog.size) {
+    const Edition* edition = abridge(catalog, shown, recipients);
+    if (edition == nullptr) {
+      exclude(catalog.id, recipients);
+      return;
+    }
+    name = &edition->name();
+  }
   Audience& audience = grow_to(catalog.id);
+  if (reach == Reach::customers) audience.for_customers |= recipients;
+  if (reach == Reach::everyone) audience.for_everyone |= recipients;
   audience.fetching |= recipients;
   fetching_ |= recipients;
   if (const auto earlier = delays_.find(catalog.id); earlier != delays_.end()) {
@@ -32,7 +99,7 @@ void CatalogNames::name(const Catalog& catalog, SlotMask recipients) {
     earlier->second.twice &= ~recipients;
   }
   for (const unsigned position : SetBits{recipients}) ++by_position_[position].unanswered;
-  writer_.write({RecordKind::name, catalog.id, audience.serial, catalog.name}, recipients);
+  writer_.write({RecordKind::name, catalog.id, audience.serial, *name}, recipients);
 }
 
 void CatalogNames::reconsider(unsigned position) {
@@ -44,6 +111,7 @@ void CatalogNames::forget(CatalogId id) {
   if (const SlotMask bound = audience.knowing | audience.unanswered(); bound != 0)
     writer_.write({RecordKind::forget, id}, bound);
   end_fetch(audience, audience.fetching);
+  editions_.erase(id);
   audience = {.serial = static_cast<std::uint16_t>(audience.serial + 1)};
 }
 
@@ -91,6 +159,7 @@ bool CatalogNames::take_reply(unsigned position, const Record& reply) {
   audience.tardy &= ~bit(position);
   audience.wanting &= ~bit(position);
   (reply.kind == RecordKind::have ? audience.knowing : audience.excluded) |= bit(position);
+  if (reply.kind == RecordKind::refuse) unbind(reply.number, bit(position));
   return true;
 }
 
@@ -122,7 +191,9 @@ void CatalogNames::send_bodies(SlotMask ready) {
       const CatalogId id = taker.bodies[taker.bodies_sent++];
       if ((of(id).wanting & bit(position)) == 0) continue;
       body.clear();
-      write_body(table_, table_.catalogs[id], body);
+      const Edition* edition = edition_of(id, position);
+      edition != nullptr ? edition->write_body(table_, body)
+                         : write_body(table_, table_.catalogs[id], body);
       writer_.write({.kind = RecordKind::body, .number = id, .bytes = body.bytes()}, bit(position));
       sent += body.size();
     }

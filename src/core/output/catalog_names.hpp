@@ -31,7 +31,34 @@ class CatalogNames {
     return takers_ & ~(audience.knowing | audience.unanswered() | audience.excluded);
   }
   void prefetch(CatalogId id) const { prefetch_bytes(&of(id), sizeof(Audience)); }
-  void name(const Catalog& catalog, SlotMask recipients);
+  // On behalf of a route with that reach. Unless all is shown they are named an edition, under the
+  // catalog's number, or are excluded if there can be none.
+  void name(const Catalog& catalog, const EntrySet& shown, Reach reach, SlotMask recipients);
+  // Those to whom it was named on behalf of a route that goes at least as far.
+  [[nodiscard]] SlotMask named_for(CatalogId id, Reach reach) const;
+  // Calls `visit(edition, those)` for each that some of the recipients were named.
+  template <typename Visit>
+  void for_each_edition(CatalogId id, SlotMask recipients, const Visit& visit) const {
+    if ((recipients &= of(id).abridged) == 0) return;
+    for (const auto& [edition, readers] : editions_.at(id)) {
+      if ((readers & recipients) != 0) visit(*edition, readers & recipients);
+    }
+  }
+  // Null unless that recipient was named one.
+  [[nodiscard]] const Edition* edition_of(CatalogId id, unsigned position) const;
+  // Those who know a list that has all these entries.
+  [[nodiscard]] SlotMask knowing(CatalogId id, const EntrySet& entries) const;
+  // Calls `visit(set, those)` with what each list that the recipients know has of the entries.
+  template <typename Visit>
+  void for_each_set(const Catalog& catalog, const EntrySet& entries, SlotMask recipients,
+                    const Visit& visit) const {
+    for_each_edition(catalog.id, recipients, [&](const Edition& edition, SlotMask those) {
+      recipients &= ~those;
+      if (const EntrySet theirs = edition.from_catalog(entries); !theirs.empty())
+        visit(NamedSet{theirs, edition.name().size}, those);
+    });
+    if (recipients != 0) visit(NamedSet{entries, catalog.size}, recipients);
+  }
   // They get its routes in UPDATEs, until reconsider().
   void exclude(CatalogId id, SlotMask recipients) { grow_to(id).excluded |= recipients; }
   void reconsider(unsigned position);
@@ -57,9 +84,16 @@ class CatalogNames {
     SlotMask tardy = 0;    // they have yet to reply too, but get UPDATEs meanwhile
     SlotMask wanting = 0;  // of both. Each is sent the body once
     SlotMask excluded = 0;
+    SlotMask abridged = 0;
+    SlotMask for_customers = 0;  // these two: see named_for()
+    SlotMask for_everyone = 0;
     std::uint16_t serial = 0;
 
     [[nodiscard]] SlotMask unanswered() const { return fetching | tardy; }
+  };
+  struct Readers {
+    std::shared_ptr<const Edition> edition;
+    SlotMask recipients = 0;
   };
   // Who was fetching at the last call of end_long_fetches(), and at the last two.
   struct Delays {
@@ -86,10 +120,13 @@ class CatalogNames {
     return by_catalog_[id];
   }
   void end_fetch(Audience& audience, SlotMask recipients);
+  const Edition* abridge(const Catalog& catalog, const EntrySet& shown, SlotMask recipients);
+  void unbind(CatalogId id, SlotMask recipients);
 
   const Table& table_;
   CatalogWriter& writer_;
   std::vector<Audience> by_catalog_;
+  boost::unordered_flat_map<CatalogId, std::vector<Readers>> editions_;
   boost::unordered_flat_map<CatalogId, Delays> delays_;
   std::vector<Taker> by_position_;
   SlotMask takers_ = 0;

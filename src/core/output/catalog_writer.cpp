@@ -40,11 +40,10 @@ void CatalogWriter::write(const Record& record, SlotMask recipients) {
   }
 }
 
-void CatalogWriter::encode_with_set(RecordKind kind, std::uint16_t number, const Catalog& catalog,
-                                    const EntrySet& entries) {
+void CatalogWriter::encode_with_set(RecordKind kind, std::uint16_t number, NamedSet set) {
   record_.clear();
   encode({kind, number}, record_);
-  encode(entries, catalog.size, record_);
+  encode(set.entries, set.size, record_);
 }
 
 std::size_t CatalogWriter::queued(unsigned position) const {
@@ -62,10 +61,10 @@ void CatalogWriter::write_wait(Duration time, unsigned position) {
   write({.kind = RecordKind::wait, .time = std::chrono::ceil<Milliseconds>(time)}, bit(position));
 }
 
-void CatalogWriter::write_if_room(RecordKind kind, std::uint16_t number, const Catalog& catalog,
-                                  const EntrySet& entries, unsigned position) {
+void CatalogWriter::write_if_room(RecordKind kind, std::uint16_t number, NamedSet set,
+                                  unsigned position) {
   if (is_far_behind(position)) return;
-  encode_with_set(kind, number, catalog, entries);
+  encode_with_set(kind, number, set);
   make_room(position, record_.size()).messages.append(record_.bytes());
 }
 
@@ -78,24 +77,24 @@ void CatalogWriter::append_route(unsigned position, Taker& taker, Blame blame, u
   recipients_[position].counters->prefixes += count;
 }
 
-void CatalogWriter::withdraw(const Catalog& catalog, const EntrySet& entries, SlotMask recipients) {
+void CatalogWriter::withdraw(const Catalog& catalog, NamedSet set, SlotMask recipients) {
   const Blame blame = blames_.blame_for_losses_in(catalog.id);
-  encode_with_set(RecordKind::withdraw, catalog.id, catalog, entries);
-  const unsigned count = entries.count();
+  encode_with_set(RecordKind::withdraw, catalog.id, set);
+  const unsigned count = set.entries.count();
   for (const unsigned position : SetBits{recipients}) {
     append_route(position, make_room(position, room_for_blame + record_.size()), blame, count);
   }
 }
 
-void CatalogWriter::announce(const Catalog& catalog, const EntrySet& entries,
-                             const ExportedRoute& route, std::uint64_t head, SlotMask recipients) {
+void CatalogWriter::announce(const Catalog& catalog, NamedSet set, const ExportedRoute& route,
+                             std::uint64_t head, SlotMask recipients) {
   if (std::exchange(specimen_head_, head) != head) {
     constexpr std::array<std::uint8_t, 1> default_route{0};
     specimen_.clear();
     route.message().write(default_route, extended_message_limit, specimen_);
   }
-  encode_with_set(RecordKind::announce, catalog.id, catalog, entries);
-  const unsigned count = entries.count();
+  encode_with_set(RecordKind::announce, catalog.id, set);
+  const unsigned count = set.entries.count();
   for (const unsigned position : SetBits{recipients}) {
     Taker& taker =
         make_room(position, room_for_head + specimen_.size() + room_for_blame + record_.size());

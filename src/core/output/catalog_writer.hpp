@@ -12,6 +12,12 @@ namespace kestrel {
 // About as much as a socket should queue.
 inline constexpr std::size_t bytes_in_a_round = 60'000;
 
+// Some entries, numbered as in the list that a neighbor knows.
+struct NamedSet {
+  const EntrySet& entries;
+  std::size_t size = 0;  // of the list
+};
+
 // Puts the records of docs/catalogs.md into messages, for one bank.
 class CatalogWriter {
  public:
@@ -24,12 +30,11 @@ class CatalogWriter {
   void write(const Record& record, SlotMask recipients);
   // An ASK or an ANSWER, with `number` for the catalog, and a WAIT. Nothing depends on them, so a
   // neighbor that is far behind gets none.
-  void write_if_room(RecordKind kind, std::uint16_t number, const Catalog& catalog,
-                     const EntrySet& entries, unsigned position);
+  void write_if_room(RecordKind kind, std::uint16_t number, NamedSet set, unsigned position);
   void write_wait(Duration time, unsigned position);
-  void withdraw(const Catalog& catalog, const EntrySet& entries, SlotMask recipients);
+  void withdraw(const Catalog& catalog, NamedSet set, SlotMask recipients);
   // To recipients of one kind. `head` is a number that no other encoding has had.
-  void announce(const Catalog& catalog, const EntrySet& entries, const ExportedRoute& route,
+  void announce(const Catalog& catalog, NamedSet set, const ExportedRoute& route,
                 std::uint64_t head, SlotMask recipients);
 
   // Hands the messages to the recipients.
@@ -51,8 +56,7 @@ class CatalogWriter {
   [[nodiscard]] bool is_far_behind(unsigned position) const;
   // Its open message has room for `size` bytes more.
   Taker& make_room(unsigned position, std::size_t size);
-  void encode_with_set(RecordKind kind, std::uint16_t number, const Catalog& catalog,
-                       const EntrySet& entries);
+  void encode_with_set(RecordKind kind, std::uint16_t number, NamedSet set);
   void append_route(unsigned position, Taker& taker, Blame blame, unsigned count);
 
   const Recipients& recipients_;

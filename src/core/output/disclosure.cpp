@@ -1,46 +1,36 @@
 #include "core/output/disclosure.hpp"
 
-namespace kestrel {
-namespace {
+#include "core/output/entry_rows.hpp"
 
-// False if there is none.
-bool are_all_unwanted(const Table& table, std::span<const std::uint32_t> offers) {
-  bool has_any = false;
-  for (const std::uint32_t id : offers) {
-    if (OfferId{id} == OfferId::none) continue;
-    if (!is_unwanted(table.offers[OfferId{id}].assessment())) return false;
-    has_any = true;
-  }
-  return has_any;
+namespace kestrel {
+
+EntrySet entries_named_by(const Table& table, const Catalog& catalog, Slot source) {
+  if (!catalog.has_had_editions || !table.sources[source].takes_catalogs)
+    return EntrySet::all(catalog.size);
+  const Binding* binding = catalog.binding_of(source);
+  if (binding == nullptr) return {};  // its routes have outlasted its number
+  return binding->edition ? EntrySet{binding->edition->shared()} : EntrySet::all(catalog.size);
 }
 
-}  // namespace
-
-SlotMask may_see_all_entries(const Table& table, const Recipients& bank, const Catalog& catalog,
-                             Slot source, SlotMask recipients) {
-  if (!table.offers.has_restricted()) return recipients;
-  const auto heed_marks = [&](OfferId id) {
-    if (id != OfferId::none && table.offers[id].source() == source &&
-        is_confined(table.offers[id].assessment()))
-      recipients &= bank.audience(table, id, catalog.family);
-  };
-  EntrySet rejected;
+SlotMask may_see_entries(const Table& table, const Recipients& bank, const Catalog& catalog,
+                         Slot source, SlotMask recipients, EntrySet& shown) {
+  if (!table.offers.has_restricted() && catalog.unwanted.empty()) return recipients;
+  EntrySet rejected{catalog.unwanted};
   EntrySet wanted;
-  for (const CatalogOffer& offer : catalog.offers) {
-    if (offer.entries.empty()) continue;
-    heed_marks(offer.id);
-    (is_unwanted(table.offers[offer.id].assessment()) ? rejected : wanted) |= offer.entries;
-  }
-  rejected -= wanted;
-  if (!rejected.empty()) return 0;
-  catalog.for_each_spilled([&](PrefixGroup rows) {
-    for_each_row(table, rows, [&](PrefixGroup /*part*/, RowIndex row) {
-      if (row == no_row) return;
-      const auto offers = table.page(rows.page).offers(row);
-      for (const std::uint32_t id : offers) heed_marks(OfferId{id});
-      if (are_all_unwanted(table, offers)) recipients = 0;
-    });
+  const auto heed = [&](OfferId id, const auto& entries) {
+    if (id == OfferId::none || entries.empty()) return;
+    const Assessment assessment = table.offers[id].assessment();
+    if (assessment.source == source && is_confined(assessment))
+      recipients &= bank.audience(table, id, catalog.family);
+    (is_unwanted(assessment) ? rejected : wanted) |= entries;
+  };
+  for (const CatalogOffer& offer : catalog.offers) heed(offer.id, offer.entries);
+  for_each_row_part(table, catalog, EntrySet{catalog.spilled}, [&](const RowPart& part) {
+    for (const std::uint32_t id : table.page(part.row.page).offers(part.row.row))
+      heed(OfferId{id}, part.entries);
   });
+  rejected -= wanted;
+  shown -= rejected;
   return recipients;
 }
 

@@ -152,8 +152,9 @@ Verdict ExportedRoute::encode(const Table& table, OfferId offer, Family family,
 }
 
 Verdict ExportedRoute::encode_head(const Table& table, OfferId offer, Family family,
-                                   const ExportProfile& profile, Label label) {
-  const Verdict verdict = rewrite(table, offer, family, profile, {}, label);
+                                   const ExportProfile& profile, PrefixClass prefix_class,
+                                   Label label) {
+  const Verdict verdict = rewrite(table, offer, family, profile, prefix_class, label);
   if (verdict.accepted) {
     take_label_from(attributes_, label);
     message_.set(attributes_, family, profile.four_byte_as);

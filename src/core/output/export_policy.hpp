@@ -75,9 +75,9 @@ class ExportedRoute {
   // The same, and encodes them too.
   Verdict encode(const Table& table, OfferId offer, Family family, const ExportProfile& profile,
                  PrefixClass prefix_class, Label label = {}, unsigned prepends = 0);
-  // For a tailed offer: encodes all but the label, which the profile must leave as it is.
+  // For a labelled offer: encodes all but the label, which the profile must leave as it is.
   Verdict encode_head(const Table& table, OfferId offer, Family family,
-                      const ExportProfile& profile, Label label);
+                      const ExportProfile& profile, PrefixClass prefix_class, Label label);
 
   [[nodiscard]] const Attributes& attributes() const { return attributes_; }
   [[nodiscard]] const UpdateTemplate& message() const { return message_; }

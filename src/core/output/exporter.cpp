@@ -298,17 +298,38 @@ void Exporter::owe_reply(Slot slot, const Record& reply) {
 void Exporter::take_question(Slot slot, const Record& question) {
   // The answer would come too late, and such work is a quarter of a hub's.
   if (is_swamped()) return;
-  if ((banks_[bank_of(slot)].outbox.names().knowing(question.number) & mask_of(slot)) != 0)
-    holds_.questions().take_question(slot, question.number, question.set);
+  const CatalogNames& names = banks_[bank_of(slot)].outbox.names();
+  if ((names.knowing(question.number) & mask_of(slot)) == 0) return;
+  EncodedSet set = question.set;
+  Buffer translated;
+  if (const Edition* edition = edition_named(slot, question.number)) {
+    EntrySet theirs;
+    set.decode(edition->name().size, theirs);
+    if (theirs.empty()) return;
+    set = as_read(edition->to_catalog(theirs), table_.catalogs[question.number].size, translated);
+  }
+  holds_.questions().take_question(slot, question.number, set);
 }
 
 void Exporter::send_question(Slot slot, RecordKind kind, const Catalog& catalog,
                              const EntrySet& entries) {
-  const Binding* binding = catalog.binding_of(slot);
-  if (kind == RecordKind::ask && binding == nullptr) return;
-  const std::uint16_t number = kind == RecordKind::ask ? binding->number : catalog.id;
-  banks_[bank_of(slot)].outbox.catalog_writer().write_if_room(kind, number, catalog, entries,
-                                                              position_of(slot));
+  Outbox& outbox = banks_[bank_of(slot)].outbox;
+  const auto write = [&](std::uint16_t number, const Edition* edition) {
+    const EntrySet theirs = edition != nullptr ? edition->from_catalog(entries) : entries;
+    if (theirs.empty()) return;
+    outbox.catalog_writer().write_if_room(
+        kind, number, {theirs, edition != nullptr ? edition->name().size : catalog.size},
+        position_of(slot));
+  };
+  if (kind != RecordKind::ask) {
+    write(catalog.id, edition_named(slot, catalog.id));
+  } else if (const Binding* binding = catalog.binding_of(slot)) {
+    write(binding->number, binding->edition.get());
+  }
+}
+
+const Edition* Exporter::edition_named(Slot slot, CatalogId catalog) const {
+  return banks_[bank_of(slot)].outbox.names().edition_of(catalog, position_of(slot));
 }
 
 void Exporter::release(RowRef row, Hold::Cause cause) {

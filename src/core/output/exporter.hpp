@@ -55,6 +55,8 @@ class Exporter : public TableObserver {
   void take_reply(Slot slot, const Record& reply);
   void owe_reply(Slot slot, const Record& reply);
   void take_question(Slot slot, const Record& question);
+  // Null unless that neighbor was named one in the catalog's place.
+  [[nodiscard]] const Edition* edition_named(Slot slot, CatalogId catalog) const;
   // Call for a catalog that is unused, before it leaves the table.
   void forget(const Catalog& catalog);
   // Call after each event that may have changed routes. If they were few, they wait for no long

@@ -58,6 +58,7 @@ void Recipients::index() {
     include_if(is_client, masks_.clients);
     include_if(profile.filter != nullptr, masks_.filtered);
     include_if(!is_internal && !is_client && !profile.filter, masks_.plain_external);
+    include_if(profile.depends_on_prefix() || profile.reads_labels(), masks_.discerning);
     for (const Family family : all_families) {
       // A reflected route keeps its next hop, and a rule may give or keep one.
       const bool may_have_hop = profile.next_hop[family] || is_internal || profile.filter;

@@ -62,6 +62,8 @@ class Recipients {
   [[nodiscard]] SlotMask on_tail(Label label) const;
   // External, no client, and without an export filter.
   [[nodiscard]] SlotMask plain_external() const { return masks_.plain_external; }
+  // Those whose export filters read prefixes or communities.
+  [[nodiscard]] SlotMask discerning() const { return masks_.discerning; }
   // The recipients that can share an encoding.
   [[nodiscard]] const std::vector<SlotMask>& kinds() const { return kinds_; }
 
@@ -74,6 +76,7 @@ class Recipients {
     SlotMask default_route_takers = 0;
     SlotMask blackhole_takers = 0;
     SlotMask plain_external = 0;
+    SlotMask discerning = 0;
     PerFamily<SlotMask> families;
     SlotMask clients = 0;
     SlotMask filtered = 0;

@@ -28,11 +28,13 @@ bool UpdateWriter::announce(RowRef row, SlotMask targets, bool is_overdue) {
   if (catalog != no_catalog && !is_overdue) {
     targets &= ~name_catalog(table_.catalogs[catalog], targets);
   }
-  if (targets != 0 && catalog != no_catalog && is_tailed_) {
-    targets = announce_tailed(row, table_.catalogs[catalog], targets);
-  }
   if (targets == 0) return true;
   if (page.holds_bundles()) return announce_bundle(row, targets);
+  if (catalog != no_catalog && by_class(targets) != 0) {
+    const EntrySet entries = entries_at({row.page, page.members(row.row)});
+    targets = announce_by_class(row, table_.catalogs[catalog], entries, targets);
+    if (targets == 0) return true;
+  }
   const PrefixMask members = page.members(row.row);
   const PrefixGroup some = within_a_round({row.page, members});
   announce_route(row.page, some.prefixes == members ? row.row : table_.isolate(some), targets,

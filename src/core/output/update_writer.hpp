@@ -4,10 +4,10 @@
 #include <vector>
 
 #include "core/output/catalog_names.hpp"
+#include "core/output/class_heads.hpp"
 #include "core/output/client_routes.hpp"
 #include "core/output/deliveries.hpp"
 #include "core/output/shared_messages.hpp"
-#include "core/output/tailed_heads.hpp"
 
 namespace kestrel {
 
@@ -63,14 +63,14 @@ class UpdateWriter {
     Label label;
     std::uint64_t number = 0;  // no other has had it
     Block block;
-    TailedHeads heads;
+    ClassHeads heads;
   };
   // The kinds whose heads are those of the route being announced, for this catalog.
   struct Heads {
     const Catalog* catalog = nullptr;
     SlotMask encoded = 0;
-    SlotMask headed = 0;
-    SlotMask refused = 0;
+    SlotMask decided = 0;   // for each class
+    SlotMask refusing = 0;  // of those, for some
   };
   // Rows of one page that go to the same recipients. Together they are in the order of their ids,
   // which is the order that a neighbor expects.
@@ -111,21 +111,41 @@ class UpdateWriter {
   PrefixGroup within_a_round(PrefixGroup group);
   void start_route(OfferId offer, Family family, unsigned prepends = 0);
   void announce_route(PageId id, RowIndex row, SlotMask targets, SlotMask choosers);
-  [[nodiscard]] SlotMask taking_name_of(const Catalog& catalog) const;
+  [[nodiscard]] SlotMask taking_name_of(const Catalog& catalog, const EntrySet& entries) const;
   bool announce_bundle(RowRef row, SlotMask targets);
+  void keep_alike_for(SlotMask targets, const Catalog& catalog, EntrySet& entries);
+  bool announce_alike(RowRef row, const EntrySet& entries, SlotMask targets);
   // Returns those for whom the route must wait.
   SlotMask name_catalog(const Catalog& catalog, SlotMask targets);
-  SlotMask passing_other_offers(const Catalog& catalog, OfferId naming, SlotMask recipients);
+  SlotMask passing_other_offers(const Catalog& catalog, OfferId naming, const EntrySet& shown,
+                                SlotMask recipients);
   SlotMask introduce(const Catalog& catalog, OfferId offer, SlotMask strangers);
   void add_named(const Catalog& catalog, const EntrySet& entries, SlotMask recipients);
   // For rows whose route bears a catalog's name.
   [[nodiscard]] EntrySet entries_at(PrefixGroup rows);
-  void encode_heads(const Catalog& catalog, SlotMask targets);
-  SlotMask taking_all_tails(const Catalog& catalog, SlotMask strangers);
+  // Those for whom the route is encoded once for each class of a catalog's entries, if it can be.
+  [[nodiscard]] SlotMask by_class(SlotMask targets) const {
+    return is_tailed_ ? targets : targets & recipients_.discerning() & names_.takers();
+  }
+  // Returns those of them for whom it could be. The next two are for those.
+  SlotMask encode_heads(const Catalog& catalog, SlotMask targets);
+  // Calls `visit(those, refused)` for each kind that refuses some entries.
+  template <typename Visit>
+  void for_each_refusal(SlotMask targets, const Visit& visit) const {
+    targets &= heads_.refusing;
+    for (std::size_t kind = 0; targets != 0; targets &= ~recipients_.kinds()[kind++]) {
+      if (const SlotMask those = targets & recipients_.kinds()[kind]; those != 0)
+        visit(those, encodings_[kind].heads.refused());
+    }
+  }
+  [[nodiscard]] SlotMask passing_all(SlotMask targets, const EntrySet& entries) const;
+  [[nodiscard]] SlotMask in_a_tail(const Catalog& catalog, SlotMask targets) const;
   // These return the recipients for whom it must be spelled out.
-  SlotMask announce_tailed(RowRef row, const Catalog& catalog, SlotMask targets);
+  SlotMask announce_by_class(RowRef row, const Catalog& catalog, const EntrySet& entries,
+                             SlotMask targets);
   SlotMask announce_by_name(PrefixGroup rows, SlotMask recipients);
   SlotMask withdraw_by_name(PrefixGroup rows, SlotMask recipients);
+  void write_withdrawal(const Catalog& catalog, const EntrySet& entries, SlotMask recipients);
   void write_withdrawn_entries();
   void add_share(SlotMask recipients, const EntrySet& entries);
   void flush_named();

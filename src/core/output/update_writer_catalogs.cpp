@@ -4,6 +4,7 @@
 #include <boost/sort/pdqsort/pdqsort.hpp>
 
 #include "core/output/disclosure.hpp"
+#include "core/output/entry_rows.hpp"
 #include "core/output/update_writer.hpp"
 #include "core/table/bundles.hpp"
 
@@ -15,19 +16,69 @@ constexpr std::size_t most_shares = 64;
 
 }  // namespace
 
-// An internal neighbor judges by a route under that name who else may see the catalog.
-SlotMask UpdateWriter::taking_name_of(const Catalog& catalog) const {
-  return names_.knowing(catalog.id) & ~(catalog_ == catalog.id ? 0 : recipients_.internal());
+// An internal neighbor judges by a route under that name who else may see the list that it knows.
+// So that must hold no more than the route's source named, unless it may go as far anyway.
+SlotMask UpdateWriter::taking_name_of(const Catalog& catalog, const EntrySet& entries) const {
+  const SlotMask knowing = names_.knowing(catalog.id, entries);
+  if (catalog_ != catalog.id) return knowing & ~recipients_.internal();
+  if (!catalog.has_had_editions) return knowing;
+  const Assessment route = table_.offers[offer_].assessment();
+  SlotMask misled = knowing & recipients_.internal() & ~names_.named_for(catalog.id, route.reach);
+  if (misled == 0) return knowing;
+  const EntrySet named = entries_named_by(table_, catalog, route.source);
+  if (named.count() == catalog.size) return knowing;
+  names_.for_each_edition(catalog.id, misled, [&](const Edition& edition, SlotMask those) {
+    if (named.includes(edition.shared())) misled &= ~those;
+  });
+  return knowing & ~misled;
 }
 
 bool UpdateWriter::announce_bundle(RowRef row, SlotMask targets) {
   const Catalog& catalog = table_.catalog_of(row.page);
   EntrySet rest{table_.bundle(row).entries};
+  for (std::size_t parts = 1;; ++parts) {
+    EntrySet alike{rest};
+    keep_alike_for(targets & audience_, catalog, alike);
+    rest -= alike;
+    if (!announce_alike(isolate(table_, row, alike), alike, targets)) {
+      has_split_rows_ |= !rest.empty();
+      return false;
+    }
+    if (rest.empty()) return true;
+    effort::spend(effort::in_a_row);
+    if (parts == most_shares || has_written_enough()) return false;
+  }
+}
+
+// Narrows the entries to those that each target knows or lacks, and passes or refuses, as it does
+// the first.
+void UpdateWriter::keep_alike_for(SlotMask targets, const Catalog& catalog, EntrySet& entries) {
+  const auto keep_alike_in = [&](const StoredEntries& some) {
+    some.has(entries.first()) ? entries &= some : entries -= some;
+  };
+  names_.for_each_edition(catalog.id, targets, [&](const Edition& edition, SlotMask /*those*/) {
+    keep_alike_in(edition.shared());
+  });
+  for_each_refusal(
+      encode_heads(catalog, targets),
+      [&](SlotMask /*those*/, const StoredEntries& refused) { keep_alike_in(refused); });
+}
+
+// The entries are the bundle's.
+bool UpdateWriter::announce_alike(RowRef row, const EntrySet& entries, SlotMask targets) {
+  const Catalog& catalog = table_.catalog_of(row.page);
+  if (by_class(targets) != 0) targets = announce_by_class(row, catalog, entries, targets);
+  if (targets == 0) {
+    merge_bundle(table_, row);
+    return true;
+  }
+  const SlotMask taking_name = taking_name_of(catalog, entries);
+  EntrySet rest{entries};
   shares_.clear();
   do {
     PrefixGroup places = within_a_round(first_block(catalog, rest));
     const SlotMask accepted = encode_for(targets & audience_, places);
-    const SlotMask by_name = accepted & taking_name_of(catalog) & ~spelling_;
+    const SlotMask by_name = accepted & taking_name & ~spelling_;
     const bool is_whole = accepted == by_name && (targets & discerning_) == 0;
     const EntrySet part = is_whole ? rest : EntrySet{lowest_bit(rest.blocks()), places.prefixes};
     add_named(catalog, part, by_name);
@@ -39,8 +90,8 @@ bool UpdateWriter::announce_bundle(RowRef row, SlotMask targets) {
     rest -= part;
   } while (!rest.empty() && !has_written_enough() && shares_.size() < most_shares);
 
-  for (const auto& [accepted, entries] : shares_) {
-    const RowRef part = isolate(table_, row, entries);
+  for (const auto& [accepted, share] : shares_) {
+    const RowRef part = isolate(table_, row, share);
     record(part, targets, accepted);
     merge_bundle(table_, part);
   }
@@ -65,8 +116,11 @@ EntrySet UpdateWriter::entries_at(PrefixGroup rows) {
 }
 
 SlotMask UpdateWriter::announce_by_name(PrefixGroup rows, SlotMask recipients) {
-  const SlotMask by_name = recipients & names_.knowing(catalog_) & ~spelling_;
-  if (by_name != 0) add_named(table_.catalogs[catalog_], entries_at(rows), by_name);
+  SlotMask by_name = recipients & names_.knowing(catalog_) & ~spelling_;
+  if (by_name == 0) return recipients;
+  const EntrySet entries = entries_at(rows);
+  by_name &= taking_name_of(table_.catalogs[catalog_], entries);
+  add_named(table_.catalogs[catalog_], entries, by_name);
   return recipients & ~by_name;
 }
 
@@ -75,8 +129,9 @@ SlotMask UpdateWriter::announce_by_name(PrefixGroup rows, SlotMask recipients) {
 SlotMask UpdateWriter::withdraw_by_name(PrefixGroup rows, SlotMask recipients) {
   const PageRole role = table_.catalogs.role(rows.page);
   if (role.catalog != no_catalog) {
-    if (const SlotMask knowing = recipients & names_.knowing(role.catalog); knowing != 0) {
-      catalogs_.withdraw(table_.catalogs[role.catalog], {role.block, rows.prefixes}, knowing);
+    const EntrySet entries{role.block, rows.prefixes};
+    if (const SlotMask knowing = recipients & names_.knowing(role.catalog, entries); knowing != 0) {
+      write_withdrawal(table_.catalogs[role.catalog], entries, knowing);
       recipients &= ~knowing;
     }
   }
@@ -89,7 +144,8 @@ SlotMask UpdateWriter::withdraw_by_name(PrefixGroup rows, SlotMask recipients) {
     const PrefixId row = prefix_id(rows.page, place);
     SlotMask left = takers;
     const auto withdraw_from = [&](Home home) {
-      const SlotMask knowing = left & names_.knowing(home.catalog);
+      const SlotMask knowing = left & names_.knowing(home.catalog, {home.entry / block_size,
+                                                                    bit(home.entry % block_size)});
       if (knowing != 0) withdrawn_entries_.push_back({knowing, home});
       left &= ~knowing;
     };
@@ -98,6 +154,13 @@ SlotMask UpdateWriter::withdraw_by_name(PrefixGroup rows, SlotMask recipients) {
     if (left != 0) add_withdrawn({rows.page, bit(place)}, left);
   }
   return recipients & ~takers;
+}
+
+void UpdateWriter::write_withdrawal(const Catalog& catalog, const EntrySet& entries,
+                                    SlotMask recipients) {
+  names_.for_each_set(catalog, entries, recipients, [&](NamedSet set, SlotMask those) {
+    catalogs_.withdraw(catalog, set, those);
+  });
 }
 
 void UpdateWriter::write_withdrawn_entries() {
@@ -115,7 +178,7 @@ void UpdateWriter::write_withdrawn_entries() {
     const WithdrawnEntry& first = *next;
     EntrySet entries;
     for (; next != all.end() && key(*next) == key(first); ++next) entries.add(next->home.entry);
-    catalogs_.withdraw(table_.catalogs[first.home.catalog], entries, first.recipients);
+    write_withdrawal(table_.catalogs[first.home.catalog], entries, first.recipients);
   }
 }
 
@@ -137,11 +200,14 @@ void UpdateWriter::flush_named() {
     left &= ~members;
     const auto announce = [&](const EntrySet& part, const ExportedRoute& head,
                               std::uint64_t number) {
-      catalogs_.announce(*named_.catalog, part, head, number, members);
+      names_.for_each_set(*named_.catalog, part, members, [&](NamedSet set, SlotMask those) {
+        catalogs_.announce(*named_.catalog, set, head, number, those);
+      });
     };
     const Encoding& encoding = encodings_[kind];
-    is_tailed_ ? encoding.heads.for_each(named_.entries, announce)
-               : announce(named_.entries, encoding.route, encoding.number);
+    named_.catalog == heads_.catalog && (members & heads_.decided) != 0
+        ? encoding.heads.for_each(named_.entries, announce)
+        : announce(named_.entries, encoding.route, encoding.number);
   }
   named_.entries.clear();
 }
@@ -163,71 +229,93 @@ SlotMask UpdateWriter::name_catalog(const Catalog& catalog, SlotMask targets) {
 
 // Those whose filters also pass what the naming offer's source really offers for each entry.
 SlotMask UpdateWriter::passing_other_offers(const Catalog& catalog, OfferId naming,
-                                            SlotMask recipients) {
+                                            const EntrySet& shown, SlotMask recipients) {
   SlotMask asked = recipients & recipients_.filtered();
   if (asked == 0) return recipients;
   recipients &= ~asked;
   const Slot source = table_.offers[naming].source();
-  const auto judge = [&](OfferId offer, PrefixGroup rest) {
-    if (offer == naming || offer == OfferId::none || !table_.offers[offer].is_eligible()) return;
-    start_route(offer, catalog.family);
-    while (rest.prefixes != 0 && asked != 0) {
+  const auto is_other = [&](OfferId offer) {
+    return offer != naming && offer != OfferId::none && table_.offers[offer].is_eligible();
+  };
+  const auto passing = [&](SlotMask those, PrefixGroup rest) {
+    while (rest.prefixes != 0 && those != 0) {
       PrefixGroup places = rest;
-      asked = encode_for(asked, places);
+      those = encode_for(those, places);
       rest.prefixes &= ~places.prefixes;
     }
+    return those;
   };
   for (const CatalogOffer& offer : catalog.offers) {
-    if (offer.source == source)
-      for_each_block(catalog, offer.entries, [&](PrefixGroup places) { judge(offer.id, places); });
+    if (offer.source != source || !is_other(offer.id)) continue;
+    const EntrySet entries{offer.entries, shown};
+    start_route(offer.id, catalog.family);
+    const SlotMask decided = encode_heads(catalog, asked);
+    SlotMask others = asked & ~decided;
+    for_each_block(catalog, entries, [&](PrefixGroup places) { others = passing(others, places); });
+    asked = others | passing_all(decided, entries);
   }
-  catalog.for_each_spilled([&](PrefixGroup rows) {
-    const RoutePage& page = table_.page(rows.page);
-    for_each_row(table_, rows, [&](PrefixGroup part, RowIndex row) {
-      if (row != no_row) judge(page.offer(row, page.column_of(source)), part);
-    });
+  for_each_row_part(table_, catalog, EntrySet{catalog.spilled, shown}, [&](const RowPart& part) {
+    const RoutePage& page = table_.page(part.row.page);
+    const OfferId offer = page.offer(part.row.row, page.column_of(source));
+    if (!is_other(offer)) return;
+    start_route(offer, catalog.family);
+    asked = passing(asked, {part.row.page, part.places});
   });
   return recipients | asked;
 }
 
-// A body shows every entry. So a catalog is named only to those who may have this offer, whose
-// filters would pass it for any entry, and from whom none must be kept. Returns those on whom that
-// is settled.
+// A body shows all its entries. So a neighbor who may have this offer is named only those for which
+// its filter would pass it, and that need not be kept from it. Nobody is named a list whose AS is
+// in one of its tails. Returns those on whom that is settled.
 SlotMask UpdateWriter::introduce(const Catalog& catalog, OfferId offer, SlotMask strangers) {
   start_route(offer, catalog.family);
   const SlotMask allowed = strangers & audience_;
   if (allowed == 0) return 0;
-  SlotMask passing =
-      may_see_all_entries(table_, recipients_, catalog, table_.offers[offer].source(), allowed);
-  if (is_tailed_) passing = taking_all_tails(catalog, passing);
-  for (EntrySet rest = EntrySet::all(catalog.size); !rest.empty() && passing != 0 && !is_tailed_;) {
+  const Assessment route = table_.offers[offer].assessment();
+  EntrySet shown = entries_named_by(table_, catalog, route.source);
+  SlotMask passing = may_see_entries(table_, recipients_, catalog, route.source, allowed, shown);
+  passing &= ~in_a_tail(catalog, passing);
+  const SlotMask decided = encode_heads(catalog, passing);
+  passing = is_tailed_ ? 0 : passing & ~decided;
+  for (EntrySet rest{shown}; !rest.empty() && passing != 0;) {
     PrefixGroup places = first_block(catalog, rest);
     passing = encode_for(passing, places) & ~spelling_;
     if ((passing & discerning_) == 0) break;
     rest.remove(lowest_bit(rest.blocks()), places.prefixes);
   }
-  passing = passing_other_offers(catalog, offer, passing);
-  names_.name(catalog, passing);
-  names_.exclude(catalog.id, allowed & ~passing);
+  shares_.clear();
+  shares_.push_back({passing | (decided & ~heads_.refusing), shown});
+  for_each_refusal(decided, [&](SlotMask those, const StoredEntries& refused) {
+    shares_.push_back({those, shown});
+    shares_.back().entries -= refused;
+  });
+  for (const auto& [those, entries] : shares_) {
+    const SlotMask named = passing_other_offers(catalog, offer, entries, those);
+    names_.name(catalog, entries, route.reach, named);
+  }
+  names_.exclude(catalog.id, allowed & names_.strangers(catalog.id));
   return allowed;
 }
 
 void UpdateWriter::withdraw_bundle(RowRef row, SlotMask targets) {
   const Catalog& catalog = table_.catalog_of(row.page);
-  const Bundle& bundle = table_.bundle(row);
+  const EntrySet entries{table_.bundle(row).entries};
+  const auto spell_out = [&](const EntrySet& some, SlotMask those) {
+    for_each_block(catalog, some, [&](PrefixGroup places) { add_withdrawn(places, those); });
+  };
   const SlotMask by_name = targets & names_.knowing(catalog.id);
-  if (by_name != 0) catalogs_.withdraw(catalog, EntrySet{bundle.entries}, by_name);
-  if (by_name == targets) return;
-  for_each_block(catalog, bundle.entries,
-                 [&](PrefixGroup places) { add_withdrawn(places, targets & ~by_name); });
+  write_withdrawal(catalog, entries, by_name);
+  names_.for_each_edition(catalog.id, by_name, [&](const Edition& edition, SlotMask those) {
+    EntrySet lacking{entries};
+    lacking -= edition.shared();
+    spell_out(lacking, those);
+  });
+  if (by_name != targets) spell_out(entries, targets & ~by_name);
 }
 
 void UpdateWriter::withdraw_bundle_if_refused(RowRef row, SlotMask targets) {
   const Catalog& catalog = table_.catalog_of(row.page);
-  if (is_tailed_) {
-    encode_heads(catalog, targets);
-    targets &= ~heads_.headed;
-  }
+  targets &= ~passing_all(encode_heads(catalog, targets), EntrySet{table_.bundle(row).entries});
   shares_.clear();
   for (EntrySet rest{table_.bundle(row).entries}; !rest.empty();) {
     PrefixGroup places = first_block(catalog, rest);

@@ -57,9 +57,8 @@ class Filter {
   [[nodiscard]] virtual bool touches_communities() const = 0;
   // False when every label has class 0.
   [[nodiscard]] virtual bool depends_on_label() const = 0;
-  // Routes that differ only in labels of one class get the same verdict and the same changes, which
-  // leave the labels as they are. Nothing if that cannot be said of this label. It must have a
-  // tail.
+  // Routes of one prefix class that differ only in labels of one class get the same verdict and the
+  // same changes, which leave the labels as they are. Nothing if that cannot be said of this label.
   [[nodiscard]] virtual std::optional<std::uint64_t> classify(LabelParts label) const = 0;
   // `roas` is null if there is no RPKI data, and none is awaited.
   [[nodiscard]] virtual PrefixClass classify(const Prefix& prefix, const Attributes& attributes,
@@ -75,6 +74,15 @@ class Filter {
   // Where this filter may decide otherwise than `before`; nothing if that may be anywhere.
   [[nodiscard]] virtual std::optional<AffectedRoutes> differences_from(
       const Filter& before) const = 0;
+
+  // Gives the tests that a prefix passes. Null if there are none. The filter must not use RPKI.
+  [[nodiscard]] std::function<std::uint64_t(const Prefix&)> prefix_tests() const {
+    if (!depends_on_prefix()) return nullptr;
+    return [this](const Prefix& prefix) {
+      static const Attributes any;
+      return classify(prefix, any, nullptr).tests_passed;
+    };
+  }
 };
 
 }  // namespace kestrel

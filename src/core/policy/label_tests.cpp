@@ -11,6 +11,7 @@ namespace {
 std::optional<std::size_t> share_in(const Condition::Test& test, LabelParts label) {
   using Share = std::optional<std::size_t>;
   const auto tail = words_in(label.tail);
+  if (tail.empty() && !std::holds_alternative<match::HasCommunity>(test)) return 0;
   return std::visit(
       boost::hana::overload(
           [&](const match::HasCommunity& has) -> Share {
@@ -33,7 +34,8 @@ std::optional<std::size_t> share_in(const Condition::Test& test, LabelParts labe
 
 void LabelTests::add(const Rule& rule) {
   for (const Condition& condition : rule.conditions) {
-    if (!std::holds_alternative<match::HasExtendedCommunity>(condition.test)) {
+    if (!condition.depends_on_prefix() &&
+        !std::holds_alternative<match::HasExtendedCommunity>(condition.test)) {
       tests_.push_back(&condition.test);
     }
   }

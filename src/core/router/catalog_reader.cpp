@@ -83,6 +83,23 @@ CatalogReader::Outcome CatalogReader::take(const Record& record, CatalogImporter
 CatalogReader::Outcome CatalogReader::take_set(const Record& record, CatalogImporter& importer) {
   const CatalogId catalog = rib.fetcher().catalog_of(source, record.number);
   if (catalog == no_catalog) return malformed_catalogs("a number is used before our HAVE");
+  const Edition* edition = rib.fetcher().edition_of(source, record.number);
+  if (record.kind != RecordKind::answer) ++updates;
+  if (edition == nullptr) return take_entries(catalog, record, importer);
+  EntrySet named;
+  if (!record.set.decode(edition->name().size, named)) return malformed_catalogs("a set is faulty");
+  if (const EntrySet ours = edition->to_catalog(named); !ours.empty()) {
+    Record translated = record;
+    translated.set =
+        as_read(ours, rib.table().catalogs[catalog].size, translated_sets.emplace_front());
+    if (Outcome taken = take_entries(catalog, translated, importer); !taken) return taken;
+  }
+  if (record.kind == RecordKind::answer) return {};
+  return importer.take_extras(source, *edition, record.kind, named);
+}
+
+CatalogReader::Outcome CatalogReader::take_entries(CatalogId catalog, const Record& record,
+                                                   CatalogImporter& importer) {
   Holds& holds = rib.exporter().holds();
   if (record.kind == RecordKind::announce) holds.take_announcement(catalog, progress.blame);
   record.kind == RecordKind::withdraw ? holds.take_withdrawal(catalog, progress.blame)
@@ -92,7 +109,6 @@ CatalogReader::Outcome CatalogReader::take_set(const Record& record, CatalogImpo
     if (record.set.decode(rib.table().catalogs[catalog].size, entries)) return {};
     return malformed_catalogs("a set is faulty");
   }
-  ++updates;
   return importer.take(source, catalog, record);
 }
 

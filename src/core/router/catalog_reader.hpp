@@ -1,5 +1,6 @@
 #pragma once
 
+#include <forward_list>
 #include <functional>
 
 #include "core/router/rib.hpp"
@@ -31,11 +32,13 @@ struct CatalogReader {
   std::uint64_t& updates;  // counts the announcements and withdrawals
   Instant now;
   Progress& progress;
+  std::forward_list<Buffer> translated_sets{};  // the importer reads them until the message ends
 
  private:
   Outcome read_one(Reader& reader, CatalogImporter& importer);
   Outcome take(const Record& record, CatalogImporter& importer);
   Outcome take_set(const Record& record, CatalogImporter& importer);
+  Outcome take_entries(CatalogId catalog, const Record& record, CatalogImporter& importer);
 };
 
 }  // namespace kestrel

@@ -3,10 +3,12 @@
 #include <algorithm>
 #include <boost/container/flat_map.hpp>
 #include <boost/container/small_vector.hpp>
+#include <optional>
 #include <span>
 #include <vector>
 
 #include "core/base/identity.hpp"
+#include "core/table/edition.hpp"
 #include "core/table/ids.hpp"
 #include "core/table/twin_list.hpp"
 #include "core/wire/catalog_body.hpp"
@@ -35,12 +37,14 @@ struct Bundle {
 struct Binding {
   Slot source = local_slot;
   std::uint16_t number = 0;
+  std::shared_ptr<const Edition> edition;  // null if it has named the catalog itself
 };
 
-// Entries whose labels a policy cannot tell apart, so that one of them stands for all.
+// Entries that a policy cannot tell apart, so that one of them stands for all.
 struct LabelClass {
   StoredEntries entries;
-  Label example;  // empty for those that must each be judged
+  std::optional<Label> example;    // nothing for those that must each be judged
+  std::uint64_t prefix_tests = 0;  // that they pass
 };
 using LabelClasses = std::shared_ptr<const std::vector<LabelClass>>;
 
@@ -60,7 +64,8 @@ struct Catalog {
         twins{size},
         spilled{size},
         changed{size},
-        name{its_name} {}
+        name{its_name},
+        unwanted{size} {}
 
   [[nodiscard]] PrefixId place_of_entry(Entry entry) const {
     return prefix_id(pages[entry / block_size], entry % block_size);
@@ -102,7 +107,8 @@ struct Catalog {
   Family family;
   bool is_changed = false;
   bool has_spilled_in_place = false;
-  bool has_tails = false;  // so the offers in its sets are tailed
+  bool has_tails = false;         // so the offers in its sets are tailed
+  bool has_had_editions = false;  // from neighbors
   std::uint8_t idle_rounds = 0;
   TwinList twins;
 
@@ -117,6 +123,8 @@ struct Catalog {
   std::vector<Binding> bindings;
   std::vector<std::uint32_t> own_offer;  // that we have cut it for, if we have
   CatalogName name;
+  StoredEntries
+      unwanted;  // an import filter has singled them out, whether or not they were offered
   // Only with more than a page of bundles: the one that each entry was last put in, and a bit for
   // each of those pages that is known to have no vacant one.
   std::vector<std::uint16_t> bundle_of_entry;

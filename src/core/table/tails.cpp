@@ -1,5 +1,6 @@
 #include "core/table/tails.hpp"
 
+#include "core/base/effort.hpp"
 #include "core/table/bundles.hpp"
 
 namespace kestrel {
@@ -76,24 +77,40 @@ bool is_in_a_tail(const Table& table, const Catalog& catalog, Asn asn) {
 }
 
 LabelClasses classes_of(const Table& table, const Catalog& catalog, std::uint64_t policy,
-                        const ClassifyLabel& classify) {
+                        const ClassifyLabel& classify, const ClassifyPrefix& test_prefix) {
   auto& remembered = catalog.classes_by_policy;
   for (const auto& [its_policy, classes] : remembered) {
     if (its_policy == policy) return classes;
   }
   auto classes = std::make_shared<std::vector<LabelClass>>();
-  std::vector<std::optional<std::uint64_t>> values;
-  const auto sort = [&](unsigned block, PrefixMask places, Label label) {
-    auto value = classify(parts_of(label));
-    if (values.size() >= most_classes && std::ranges::count(values, value) == 0) value.reset();
-    const auto index = static_cast<std::size_t>(std::ranges::find(values, value) - values.begin());
-    if (index == values.size()) {
-      values.push_back(value);
-      classes->push_back({StoredEntries{catalog.size}, value ? label : Label{}});
+  std::vector<std::optional<std::pair<std::uint64_t, std::uint64_t>>> keys;
+  const auto add = [&](unsigned block, PrefixMask places, Label label,
+                       std::optional<std::uint64_t> value, std::uint64_t tests) {
+    auto key = value.transform([&](std::uint64_t of_label) { return std::pair{of_label, tests}; });
+    if (keys.size() >= most_classes && std::ranges::count(keys, key) == 0) key.reset();
+    const auto index = static_cast<std::size_t>(std::ranges::find(keys, key) - keys.begin());
+    if (index == keys.size()) {
+      keys.push_back(key);
+      classes->push_back(
+          {StoredEntries{catalog.size}, key ? std::optional{label} : std::nullopt, tests});
     }
     (*classes)[index].entries.add(block, places);
   };
-  if (classify) {
+  std::vector<std::uint64_t> tests(catalog.size);
+  for (Entry entry = 0; test_prefix && entry < catalog.size; ++entry)
+    tests[entry] = test_prefix(table.prefixes.prefix(catalog.place_of_entry(entry)));
+  const auto sort = [&](unsigned block, PrefixMask places, Label label) {
+    const std::optional<std::uint64_t> value = classify ? classify(parts_of(label)) : 0;
+    while (places != 0) {
+      PrefixMask alike = places;
+      const std::uint64_t passed =
+          keep_alike(alike, [&](unsigned place) { return tests[entry_at(block, place)]; });
+      add(block, alike, label, value, passed);
+      places &= ~alike;
+    }
+  };
+  if (classify || test_prefix) {
+    effort::spend(2UZ * catalog.size);
     for_each_label(table, catalog, sort);
   } else {
     classes->push_back(

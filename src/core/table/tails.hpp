@@ -4,7 +4,7 @@
 
 #include "core/table/table.hpp"
 
-// What the stages ask about the paths that are in labels, without reading each of them every time.
+// What the stages ask about labels and the paths in them, without reading each of them every time.
 
 namespace kestrel {
 
@@ -13,10 +13,11 @@ void index_tails(Catalog& catalog, const CatalogBody& body);
 
 // Labels with equal values are in one class. Those without a value must each be judged.
 using ClassifyLabel = std::function<std::optional<std::uint64_t>(LabelParts)>;
-// Divides a catalog that has tails. It remembers the answer for `policy`, which must stand for all
-// that `classify` depends on. Without that function there is one class.
+using ClassifyPrefix = std::function<std::uint64_t(const Prefix&)>;
+// Divides a catalog. It remembers the answer for `policy`, which must stand for all that the two
+// functions depend on. Either may be null.
 LabelClasses classes_of(const Table& table, const Catalog& catalog, std::uint64_t policy,
-                        const ClassifyLabel& classify);
+                        const ClassifyLabel& classify, const ClassifyPrefix& test_prefix);
 
 // Call for each prefix that gets a tailed offer: with its label, or for some that have theirs.
 void note_origin(const Table& table, Offer offer, Label label);

@@ -32,6 +32,8 @@ RowRef keep_one_state(const Table& table, Whereabouts& some);
 // After that: the row that has just them.
 RowRef isolate(Table& table, RowRef state, const Whereabouts& some);
 OfferId offer_of(const Table& table, PrefixId id, Slot source);
+// All the entries that list it.
+Homes homes_of_prefix(const Table& table, PrefixId id);
 
 // Calls `visit(whereabouts)` until each prefix has been in one. It may narrow them.
 template <typename Visit>

@@ -79,6 +79,15 @@ bool starts_label(std::span<const ListedPrefix> entries, std::size_t at) {
 
 }  // namespace
 
+decltype(CatalogName::digest) digest_of(Bytes body) {
+  decltype(CatalogName::digest) digest{};
+  sha256_ctx hash{};
+  sha256_init(&hash);
+  sha256_update(&hash, body.size(), body.data());
+  sha256_digest(&hash, digest.size(), digest.data());
+  return digest;
+}
+
 std::expected<CatalogBody, std::string_view> read_body(Bytes bytes) {
   Reader reader{bytes};
   const std::optional<Family> family = family_of(reader.u8(), unicast_safi);
@@ -99,10 +108,7 @@ std::expected<CatalogBody, std::string_view> read_body(Bytes bytes) {
   }
   if (!reader.empty()) return std::unexpected("bytes follow its last block");
 
-  sha256_ctx hash{};
-  sha256_init(&hash);
-  sha256_update(&hash, bytes.size(), bytes.data());
-  sha256_digest(&hash, body.name.digest.size(), body.name.digest.data());
+  body.name.digest = digest_of(bytes);
   return body;
 }
 

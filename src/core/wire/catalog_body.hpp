@@ -54,6 +54,8 @@ struct CatalogBody {
   bool has_tails = false;  // in every label, or else in none
 };
 
+decltype(CatalogName::digest) digest_of(Bytes body);
+
 // An error names the rule that is broken.
 std::expected<CatalogBody, std::string_view> read_body(Bytes bytes);
 

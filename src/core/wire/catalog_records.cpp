@@ -140,4 +140,12 @@ void encode(const EntrySet& entries, std::size_t size, Buffer& out) {
   }
 }
 
+EncodedSet as_read(const EntrySet& entries, std::size_t size, Buffer& room) {
+  encode(entries, size, room);
+  Reader reader{room.bytes()};
+  EncodedSet set;
+  read_set(reader, set);
+  return set;
+}
+
 }  // namespace kestrel

@@ -67,5 +67,7 @@ std::expected<void, Notification> read_record(Reader& reader, Record& record);
 void encode(const Record& record, Buffer& out);
 // In the shortest form. `size` is its catalog's.
 void encode(const EntrySet& entries, std::size_t size, Buffer& out);
+// The set as if it had been read. It points into `room`, which must be empty.
+EncodedSet as_read(const EntrySet& entries, std::size_t size, Buffer& room);
 
 }  // namespace kestrel

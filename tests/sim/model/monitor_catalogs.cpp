@@ -25,12 +25,12 @@ bool passes_every_entry(Side side, const catalogs::Catalog& catalog, const std::
 // Two routers may cut the same catalog, whose body then crosses no wire. So it is taken from the
 // router that names it, which the digest keeps from cheating.
 const catalogs::Catalog& catalog_named(const catalogs::Name& name, const Table& table,
-                                       catalogs::Library& library) {
+                                       const Edition* edition, catalogs::Library& library) {
   if (const auto known = library.find(name)) return *known;
   const CatalogId id = table.catalogs.find({name.digest, name.count, family_of(name.family)});
-  catalogs::require(id != no_catalog, "it names a catalog that it lacks");
+  catalogs::require(id != no_catalog || edition != nullptr, "it names a catalog that it lacks");
   Buffer body;
-  write_body(table, table.catalogs[id], body);
+  id != no_catalog ? write_body(table, table.catalogs[id], body) : edition->write_body(table, body);
   catalogs::require(catalogs::name_of(body.bytes()) == name, "a body does not match its name");
   return library.add(body.bytes());
 }
@@ -77,8 +77,9 @@ void Monitor::note_catalog_message(const LiveSession& session, Bytes message) tr
 }
 
 void Monitor::note_name(const LiveSession& session, const catalogs::Record& record) {
-  const catalogs::Catalog& catalog =
-      catalog_named(record.name, router_.rib().table(), witness_.library);
+  const catalogs::Catalog& catalog = catalog_named(
+      record.name, router_.rib().table(),
+      router_.output().edition_named(session.neighbor->slot(), record.number), witness_.library);
   check_privacy(session, catalog);
   std::vector<Prefix> prefixes;
   prefixes.reserve(catalog.entries.size());
