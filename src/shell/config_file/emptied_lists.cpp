@@ -76,6 +76,13 @@ std::vector<const NeighborConfig*> earlier_entries(NeighborConfigs unclaimed,
     return {predecessor};
   std::vector<const NeighborConfig*> found = overlapping(unclaimed, next);
   if (predecessor != nullptr) found.push_back(predecessor);
+  // An unnamed neighbor whose AS changes has no predecessor.
+  if (found.empty() && !next.range) {
+    std::ranges::copy_if(unclaimed, std::back_inserter(found), [&](const NeighborConfig* old) {
+      return !old->range && old->session.address == next.session.address &&
+             succession::share_ends(old->session, next.session);
+    });
+  }
   return found;
 }
 

@@ -71,3 +71,15 @@ def test_a_list_that_cannot_be_kept_refuses_the_reload(network: Network, key: st
     for command in ("plan", "reload"):
         assert "would go from 1 to 0 entries" in kestrel.attempt(command).stderr
     kestrel.reload("--force")
+
+
+def test_an_unnamed_customer_whose_as_changes_does_not_lose_its_list(network: Network) -> None:
+    kestrel = Kestrel(network)
+    kestrel.host.write("list.txt", PREFIX)
+    entry = kestrel.add_neighbor(Speaker(network, 64501), "customer",
+                                 allow_prefixes_file="list.txt")
+    kestrel.start()
+    kestrel.host.write("list.txt", "")
+    entry["asn"] = 64502
+    kestrel.write_config()
+    assert "would go from 1 to 0 entries" in kestrel.attempt("reload").stderr
