@@ -26,10 +26,13 @@ took a peer's route and withdrew the prefix upstream for the whole 5 s. `test_dr
 Two designs were dropped on paper. A preference between a peer's and a customer's has the same fault with a second link of low preference.
 A rule that does not ask what is installed oscillates, if one router has that second link and another a peer's route that beats it.
 
-**Not covered:** A second link that loses to a peer's route on another router still leads to a withdrawal without a tag. So do a tag that
-the customer sends, a drain of an internal neighbor, and a stop. Each costs packets for as long as a withdrawal travels.
+**Between two reflectors**, as a model trying to break the fix found, each moved to the other's copy, which was still untagged, and so withdrew its own. The lingering route was then not the installed one, and
+the peer's won. Now a lingering route does not yield to a copy from the same router of ours. Only an installed route lingers, as before.
 
-**Still open:** A model trying to break the fix put the provider and the peer on one of two reflectors. Each reflector moves to the other's
-copy, which is still untagged, and so withdraws its own. The lingering route is then not the installed one, and the peer's wins, as it did before the fix.
-No fix has been tried; a test in `test_drain_steps.py` is expected to fail. Letting a lingering route win when the installed one came from
-inside and is lost may do, if it cannot bring back the oscillation above.
+**A stop** sent LOCAL_PREF 0 inside, with the same result. A router that stops now asks the others to let its own customers' routes linger. They move when its sessions close, and its kernel
+forwards for at least 1 s more. Both cases have a test in `test_drain_steps.py`.
+
+**Not covered:** A second link that loses to a peer's route on another router still leads to a withdrawal without a tag. So does a drain of an internal neighbor.
+Each costs packets for as long as a withdrawal travels.
+
+**Still open:** So does a tag that the customer sends; a test in `test_drain_steps.py` is expected to fail. No code was tried. The route would have to linger on a timer of its own, as [157](157-drain-circles.md) says.

@@ -138,21 +138,26 @@ void CatalogInstaller::drop_empty_offers(Catalog& catalog) {
 
 // What the exception for lingering routes needs to know of a catalog.
 struct CatalogInstaller::Drain {
+  struct Lingering {
+    const CatalogOffer* offer = nullptr;
+    EntrySet moved;
+    OfferId a_move = OfferId::none;
+  };
+
   Drain(const Table& table, const Catalog& catalog) {
     for (const CatalogOffer& offer : catalog.offers) {
-      if (lingers(table, offer.id)) lingering.push_back(&offer);
-    }
-    if (lingering.empty()) return;
-    for (const CatalogOffer& offer : catalog.offers) {
-      if (!shows_a_move(table, offer.id)) continue;
-      moved |= offer.entries;
-      a_move = offer.id;
+      if (!lingers(table, offer.id)) continue;
+      Lingering& one = lingering.emplace_back();
+      one.offer = &offer;
+      for (const CatalogOffer& other : catalog.offers) {
+        if (!shows_a_move(table, other.id, offer.id)) continue;
+        one.moved |= other.entries;
+        one.a_move = other.id;
+      }
     }
   }
 
-  std::vector<const CatalogOffer*> lingering;
-  EntrySet moved;
-  OfferId a_move = OfferId::none;
+  std::vector<Lingering> lingering;
 };
 
 void CatalogInstaller::decide(Catalog& catalog) {
@@ -182,7 +187,8 @@ void CatalogInstaller::decide(Catalog& catalog) {
 // Takes from the winner those entries that stay with the source of their installed route.
 void CatalogInstaller::keep_lingering(Catalog& catalog, const Drain& drain, OfferId winner,
                                       EntrySet& won) {
-  for (const CatalogOffer* offer : drain.lingering) {
+  for (const Drain::Lingering& one : drain.lingering) {
+    const CatalogOffer* offer = one.offer;
     const auto stays_beside = [&](OfferId other) {
       const std::array offers{std::to_underlying(offer->id), std::to_underlying(winner),
                               std::to_underlying(other)};
@@ -190,7 +196,7 @@ void CatalogInstaller::keep_lingering(Catalog& catalog, const Drain& drain, Offe
     };
     if (offer->id == winner || !stays_beside(OfferId::none)) continue;
     EntrySet candidates{won, offer->entries};
-    if (!stays_beside(drain.a_move)) candidates -= drain.moved;
+    if (!stays_beside(one.a_move)) candidates -= one.moved;
     EntrySet staying;
     take_bundled(catalog, candidates, [&](RowRef bundle, const EntrySet& part) {
       const OfferId installed = table_.page(bundle.page).installed(bundle.row);

@@ -13,7 +13,7 @@ inline bool lingers(const Table& table, OfferId offer) {
 }
 
 // One of our routers has moved. Packets on their way to it must not be sent back.
-bool shows_a_move(const Table& table, OfferId offer);
+bool shows_a_move(const Table& table, OfferId offer, OfferId drained);
 
 // `best` is the decision's choice, and `installed` the column whose source had the installed route.
 Column linger_or(const Table& table, std::span<const std::uint32_t> offers, Column installed,

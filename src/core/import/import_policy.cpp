@@ -158,7 +158,8 @@ bool drain(const ImportProfile& profile, const Attributes& received, Assessment&
   const bool may_linger = assessment.reach == Reach::everyone;
   if (!profile.draining) {
     if (may_linger && received.local_pref == lingering_local_pref &&
-        received.has(Community::graceful_shutdown)) {
+        received.has(Community::graceful_shutdown) &&
+        has_tag(received, linger_tag(profile.own_asn))) {
       assessment.linger = Linger::in_our_as;
     }
     return false;

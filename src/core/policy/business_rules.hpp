@@ -26,6 +26,9 @@ constexpr LargeCommunity customer_tag(Asn own) { return {std::to_underlying(own)
 // Beside the customer tag, marks a request to discard that one of our routers has vetted.
 constexpr LargeCommunity discard_tag(Asn own) { return {std::to_underlying(own), 1, 666}; }
 
+// Beside `lingering_local_pref`, which an operator may use too.
+constexpr LargeCommunity linger_tag(Asn own) { return {std::to_underlying(own), 1, 8326}; }
+
 inline bool has_tag(const Attributes& attributes, LargeCommunity tag) {
   return std::ranges::binary_search(attributes.large_communities, tag);
 }
@@ -37,7 +40,8 @@ inline bool has_customer_tag(const Attributes& attributes, Asn own) {
 // No tag crosses the border of the AS.
 inline void remove_tags(Attributes& attributes, Asn own) {
   std::erase_if(attributes.large_communities, [&](LargeCommunity community) {
-    return community == customer_tag(own) || community == discard_tag(own);
+    return community == customer_tag(own) || community == discard_tag(own) ||
+           community == linger_tag(own);
   });
 }
 

@@ -108,7 +108,6 @@ def test_a_drain_that_was_called_off_does_not_end_the_next(network: Network) -> 
     carrier.near.assert_never_reset(carrier.customer)
 
 
-@pytest.mark.xfail(reason="bug 158, between two reflectors", strict=False)
 def test_the_tag_comes_first_on_one_of_two_reflectors(network: Network) -> None:
     carrier = Carrier(network, 2, False)
     near, far, twin = carrier.near, carrier.far, Kestrel(network)
@@ -130,3 +129,26 @@ def test_the_tag_comes_first_on_one_of_two_reflectors(network: Network) -> None:
         assert carrier.told_to_provider()[start:] == ["tagged", "withdrawn"]
         near.ctl("enable", carrier.customer.address)
         wait_equal(twin.routes, {PREFIX: (64505,)})
+
+
+def carrier_with_a_peers_route(network: Network) -> Carrier:
+    carrier = Carrier(network, 2, False)
+    carrier.start()
+    carrier.peer.announce(PREFIX, path=[64502, 64505])
+    wait_equal(lambda: carrier.far.neighbor(carrier.peer)["accepted"], 1)
+    return carrier
+
+
+def test_the_tag_comes_first_when_one_of_our_routers_stops(network: Network) -> None:
+    carrier = carrier_with_a_peers_route(network)
+    carrier.near.stop()
+    carrier.provider.wait_withdrawn(PREFIX)
+    assert carrier.told_to_provider() == ["plain", "tagged", "withdrawn"]
+
+
+@pytest.mark.xfail(reason="bug 158, when the customer drains")
+def test_the_tag_comes_first_when_the_customer_sends_it(network: Network) -> None:
+    carrier = carrier_with_a_peers_route(network)
+    carrier.customer.announce(PREFIX, more={wire.COMMUNITIES: GRACEFUL_SHUTDOWN})
+    carrier.provider.wait_withdrawn(PREFIX)
+    assert carrier.told_to_provider() == ["plain", "tagged", "withdrawn"]
