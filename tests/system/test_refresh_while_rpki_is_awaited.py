@@ -14,18 +14,21 @@ PREFIXES = [tables.prefix(index) for index in range(1000)]
 
 
 @pytest.mark.parametrize("case", ["refresh", "providers_reload"])
-def test_working_routes_stay_while_rpki_is_awaited(network: Network, case: str) -> None:
+@pytest.mark.parametrize("has_cache_from_the_start", [False, True])
+def test_working_routes_stay_while_rpki_is_awaited(network: Network, case: str,
+                                                   has_cache_from_the_start: bool) -> None:
     kestrel, provider = Kestrel(network), Kestrel(network, 64501, originate=PREFIXES)
     kestrel.add_neighbor(provider, "provider")
     provider.add_neighbor(kestrel, "customer")
     customer = Speaker(network, 64502).attach(kestrel, "customer")
+    caches = f'[rpki]\ncaches = ["{network.host().ipv4}:323"]\n'  # it is not up yet
+    kestrel.more_config = caches * has_cache_from_the_start
     provider.start()
     start_with(kestrel, customer)
     wait_equal(lambda: len(customer.routes()), len(PREFIXES))
 
     kestrel.neighbors[0]["import"] = "rpki"
-    kestrel.more_config = (f'[rpki]\ncaches = ["{network.host().ipv4}:323"]\n'  # it is not up yet
-                           '[[policy.rpki]]\nif.rpki = "invalid"\nthen = "reject"')
+    kestrel.more_config = caches + '[[policy.rpki]]\nif.rpki = "invalid"\nthen = "reject"'
     kestrel.reload()
     time.sleep(1)
     if case == "refresh":

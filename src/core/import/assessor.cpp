@@ -11,8 +11,8 @@ namespace kestrel {
 void Assessor::begin(const ImportProfile& profile, const Attributes& received, PathFault fault,
                      OfferId current, CatalogId catalog) {
   profile_ = &profile;
-  // A reload that turns RPKI on must not withdraw a working table while the records are awaited.
-  if (current != OfferId::none && profile.roas == RoaTable::awaited() &&
+  // A reload that turns RPKI on takes no backup away while the records are awaited.
+  if (current != OfferId::none && profile.roas && profile.roas->is_awaited() &&
       table_.offers[current].is_eligible()) {
     without_records_ = profile;
     without_records_.roas = nullptr;
@@ -121,6 +121,8 @@ void Assessor::assign_fitted(PrefixGroup group, Offer::Words offer) {
 }
 
 void Assessor::assign(PrefixGroup group, Offer::Words offer) {
+  if (current_ != OfferId::none && table_.offers[current_].assessment().is_pinned)
+    offer = Offer{offer}.with_pin(true, pinned_);
   if (current_ != OfferId::none && std::ranges::equal(offer, table_.offers[current_].words())) {
     return;
   }

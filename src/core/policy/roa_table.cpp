@@ -1,6 +1,7 @@
 #include "core/policy/roa_table.hpp"
 
 #include <bit>
+#include <boost/container_hash/hash.hpp>
 
 namespace kestrel {
 
@@ -18,6 +19,12 @@ RoaTable::RoaTable(std::span<const Roa> records, const std::shared_ptr<const Roa
   for (const Roa& roa : changed) builder.add(PrefixRange::or_longer(roa.prefix));
   changes_ = std::make_shared<const PrefixList>(std::move(builder));
   previous_ = previous;
+}
+
+std::size_t RoaTable::Routes::digest(const Prefix& prefix, Asn origin) {
+  const auto bytes = prefix.address().bytes();
+  return boost::hash_value(std::tuple{boost::hash_range(bytes.begin(), bytes.end()),
+                                      prefix.family(), prefix.length(), origin});
 }
 
 template <typename Test>

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <memory>
+#include <optional>
 #include <span>
 
 #include "core/policy/prefix_list.hpp"
@@ -31,12 +33,33 @@ class RoaTable {
     whole_ = std::move(whole);
   }
 
-  // Stands in for the first records after a start. A route that needs them is refused meanwhile.
+  // Some prefixes, each with an origin.
+  class Routes {
+   public:
+    void add(const Prefix& prefix, Asn origin) { digests_.insert(digest(prefix, origin)); }
+    [[nodiscard]] bool has(const Prefix& prefix, Asn origin) const {
+      return digests_.contains(digest(prefix, origin));
+    }
+
+   private:
+    static std::size_t digest(const Prefix& prefix, Asn origin);
+
+    boost::unordered_flat_set<std::size_t> digests_;
+  };
+  // Stands in for the first records. A route that needs them is refused meanwhile, unless it was in
+  // use before. Then it is not-found.
+  explicit RoaTable(Routes in_use) : RoaTable{std::span<const Roa>{}} {
+    in_use_ = std::move(in_use);
+  }
+  // The same after a start.
   static const std::shared_ptr<const RoaTable>& awaited() {
-    static const auto table = std::make_shared<const RoaTable>(std::span<const Roa>{});
+    static const auto table = std::make_shared<const RoaTable>(Routes{});
     return table;
   }
-  [[nodiscard]] bool is_awaited() const { return this == awaited().get(); }
+  [[nodiscard]] bool is_awaited() const { return in_use_.has_value(); }
+  [[nodiscard]] bool keeps_waiting(const Prefix& prefix, Asn origin) const {
+    return in_use_ && !in_use_->has(prefix, origin);
+  }
 
   // The prefixes whose validity may have changed, or null if this is no successor to `earlier`.
   [[nodiscard]] std::shared_ptr<const PrefixList> changes_since(const RoaTable& earlier) const {
@@ -67,6 +90,7 @@ class RoaTable {
   std::shared_ptr<const RoaTable> whole_;  // if set, the index has the records that are left out
   std::weak_ptr<const RoaTable> previous_;
   std::shared_ptr<const PrefixList> changes_;
+  std::optional<Routes> in_use_;
 };
 
 }  // namespace kestrel

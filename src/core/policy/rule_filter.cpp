@@ -59,10 +59,10 @@ class RuleFilter final : public Filter {
     for (const Gate& gate : gates_) {
       if (gate.test.failures(bits) == 0) return PrefixClass{bits & gate.bits_so_far};
     }
-    if (uses_rpki() && roas != nullptr && roas->is_awaited()) {
+    const Asn origin = attributes.origin_as(context_.own_asn);
+    if (uses_rpki() && roas != nullptr && roas->keeps_waiting(prefix, origin)) {
       return {.tests_passed = bits, .awaits_validation = true};
     }
-    const Asn origin = attributes.origin_as(context_.own_asn);
     const Validity validity = uses_rpki() && roas != nullptr ? roas->validate(prefix, origin, false)
                                                              : Validity::not_found;
     return {.tests_passed = bits | bits_of_validity_[std::to_underlying(validity)],

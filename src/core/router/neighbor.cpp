@@ -92,24 +92,31 @@ void Neighbor::update_profiles() {
   rib.set_reflector_client(slot_, config_.reflector_client);
   ImportProfile profile =
       make_import_profile(parts_.settings, config_, slot_, *connection, draining_, linger_);
+  // A test that is new must not withdraw what is in use, and an older one goes on as it began.
+  const auto continue_wait = [&](std::shared_ptr<const RoaTable>& roas,
+                                 const std::shared_ptr<const RoaTable>& before) {
+    if (roas && roas->is_awaited())
+      roas = before && before->is_awaited() ? before : rib.awaited_roas();
+  };
+  continue_wait(profile.roas, rib.import_profile(slot_).roas);
   if (const ImportProfile& before = rib.import_profile(slot_); !judge_alike(profile, before)) {
     rib.reassess(slot_, differences(before, profile));
   }
   rib.change_import_profile(std::move(profile));
   ExportProfile exporting = export_profile(*connection);
-  // A wait for the first records that begins now must not withdraw what the neighbor holds.
-  if (const ExportProfile* before = rib.exporter().profile(slot_);
-      exporting.roas == RoaTable::awaited() && before != nullptr && !before->roas) {
-    exporting.roas = nullptr;
-  }
+  if (const ExportProfile* before = rib.exporter().profile(slot_))
+    continue_wait(exporting.roas, before->roas);
   rib.exporter().change_profile(slot_, exporting);
 }
 
 // A departing router's own choices stay as they are. With every preference at zero, a peer's route
 // could displace a customer's, which providers would then lose.
 ExportProfile Neighbor::export_profile(const Connection& connection) const {
-  return make_export_profile(parts_.settings, config_, connection.link, connection.agreement,
-                             draining_ || parts_.is_departing);
+  ExportProfile profile =
+      make_export_profile(parts_.settings, config_, connection.link, connection.agreement,
+                          draining_ || parts_.is_departing);
+  profile.departing = parts_.is_departing && !draining_;
+  return profile;
 }
 
 void Neighbor::set_draining(bool draining, Linger linger) {
@@ -156,11 +163,9 @@ Instant Neighbor::run_timers(Instant now) {
     if (has_lasted) log_start_if_allowed(now);
     next = std::min(next, now + Seconds{1});
   }
-  for (const std::uint32_t asn : parts_.rib.take_oscillations(slot_)) {
-    log(
-        fmt::format("its routes from AS {} oscillated on MEDs (RFC 3345), and now win over "
-                    "other internal routes that tie with them",
-                    asn));
+  if (const std::optional<Prefix> prefix = parts_.rib.take_oscillation(slot_)) {
+    log(fmt::format("the route to {} oscillated (RFC 3345), so this neighbor's now wins ties",
+                    to_string(*prefix)));
   }
   // With a hold time of zero no keepalive may be sent, and silence is no fault.
   if (connection == nullptr || connection->agreement.hold_time == Seconds{0}) return next;

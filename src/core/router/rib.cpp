@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "core/policy/roa_table.hpp"
+#include "core/table/route_labels.hpp"
+
 namespace kestrel {
 namespace {
 
@@ -43,7 +46,6 @@ void Rib::add_neighbor(const Source& source, ImportProfile import_profile, Recip
   import_profiles_.resize(table_.sources.size());
   table_.sources[slot] = source;
   set_reflector_client(slot, source.reflector_client);
-  untold_oscillations_.erase(slot);
   import_profiles_[slot] = std::move(import_profile);
   exporter_.add_recipient(slot, std::move(recipient));
   cutter_.sources_changed();
@@ -63,23 +65,13 @@ void Rib::remove_neighbor(Slot slot, Instant now) {
 
 void Rib::set_reflector_client(Slot slot, bool is_client) {
   table_.sources[slot].reflector_client = is_client;
-  if (is_client && !oscillations_) add_observer(oscillations_.emplace(table_));
+  if (table_.sources[slot].relationship != Relationship::internal) return;
+  if (!oscillations_) add_observer(oscillations_.emplace(table_, installer_));
+  if (is_client) oscillations_->note_reflector_client();
 }
 
-void Rib::end_oscillations(Instant now) {
-  if (!oscillations_) return;
-  for (const auto [client, asn] : oscillations_->look(now)) {
-    Source& source = table_.sources[client];
-    if (!source.is_eligible() || std::ranges::count(source.oscillating_ases, asn) != 0) continue;
-    source.oscillating_ases.push_back(asn);
-    untold_oscillations_[client].push_back(asn);
-    sweeper_.change_state(client, source.state);
-  }
-}
-
-std::vector<std::uint32_t> Rib::take_oscillations(Slot slot) {
-  auto untold = untold_oscillations_.extract(slot);
-  return untold.empty() ? std::vector<std::uint32_t>{} : std::move(untold.mapped());
+std::optional<Prefix> Rib::take_oscillation(Slot slot) {
+  return oscillations_ ? oscillations_->take_finding(slot) : std::nullopt;
 }
 
 void Rib::set_state(Slot slot, SourceState wanted) {
@@ -99,6 +91,36 @@ void Rib::change_import_profile(ImportProfile profile) {
 void Rib::reassess(Slot slot, std::optional<AffectedRoutes> affected) {
   const auto [entry, is_new] = to_reassess_.try_emplace(slot, std::move(affected));
   if (!is_new) entry->second.reset();  // two changes have piled up
+}
+
+std::shared_ptr<const RoaTable> Rib::awaited_roas() {
+  decide();
+  const std::uint64_t changes = installer_.feed().change_count();
+  if (changes == 0) return RoaTable::awaited();
+  if (auto made = awaited_roas_.lock(); made && changes == changes_in_awaited_roas_) return made;
+  RoaTable::Routes in_use;
+  Attributes attributes;
+  const auto add = [&](Whereabouts& some) {
+    const RowRef row = keep_one_state(table_, some);
+    const OfferId route =
+        row.row == no_row ? OfferId::none : table_.page(row.page).installed(row.row);
+    if (route == OfferId::none) return;
+    const bool is_tailed = table_.offers[route].is_tailed();
+    table_.unpack_received(route, attributes);
+    for (const unsigned place : SetBits{some.ids.prefixes}) {
+      const PrefixId id = prefix_id(some.ids.page, place);
+      if (is_tailed) table_.unpack_received(route, attributes, label_of(table_, route, id));
+      in_use.add(table_.prefixes.prefix(id), attributes.origin_as(table_.sources[local_slot].asn));
+    }
+  };
+  for (PageId id = 0; id < table_.page_count(); ++id) {
+    if (table_.page(id).has_ids())
+      for_each_whereabouts(table_, {id, table_.prefixes.used(id)}, add);
+  }
+  auto made = std::make_shared<const RoaTable>(std::move(in_use));
+  awaited_roas_ = made;
+  changes_in_awaited_roas_ = changes;
+  return made;
 }
 
 void Rib::decide() {
@@ -121,7 +143,6 @@ void Rib::originate_slice(std::size_t rows_in_a_slice) {
 Instant Rib::run(Instant now, std::size_t rows_in_a_slice) {
   decide();
   originate_slice(rows_in_a_slice);
-  end_oscillations(now);
   work_ = Work::sweeping;
   sweeper_.run_slice();
   exporter_.end_event();
@@ -130,6 +151,7 @@ Instant Rib::run(Instant now, std::size_t rows_in_a_slice) {
   installer_.commit();
   if (has_new_policy_) exporter_.note_new_import_policy();
   work_ = Work::offers;
+  const Instant watch_due = oscillations_ ? oscillations_->run(now) : never;
   cutter_.run();
   // A first End-of-RIB must follow our own prefixes.
   is_starting_ = is_starting_ && originator_.is_busy();
@@ -149,7 +171,7 @@ Instant Rib::run(Instant now, std::size_t rows_in_a_slice) {
       table_.offers.tidy(now, rows_in_a_slice));
   const bool is_busy = sweeper_.is_busy() || cutter_.is_walking() || originator_.is_busy() ||
                        !reassessing_.empty() || !to_reassess_.empty();
-  return is_busy ? now : std::min({kernel_due, exporter_due, catalogs_due, tidy_due});
+  return is_busy ? now : std::min({watch_due, kernel_due, exporter_due, catalogs_due, tidy_due});
 }
 
 PrefixMask Rib::may_free(PrefixGroup group) {

@@ -41,7 +41,7 @@ bool WarmUp::awaits_validation() {
     const auto& filter = neighbor->config().import_filter;
     return neighbor->is_established() && filter && filter->uses_rpki();
   };
-  const bool lacks_records = router_.settings().roas == RoaTable::awaited() &&
+  const bool lacks_records = router_.settings().roas && router_.settings().roas->is_awaited() &&
                              std::ranges::any_of(router_.neighbors(), is_validated);
   return std::exchange(lacked_records_, lacks_records) || lacks_records ||
          router_.rib().is_revising();
