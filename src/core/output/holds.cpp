@@ -48,7 +48,8 @@ void Holds::follow_loss(const RouteChange& change) {
   const Cause cause = has_crossed ? Cause::detour : Cause::loss;
   if (source.state == SourceState::doubted && is_backup_mutual(change) &&
       (source_of(change.after).relationship == Relationship::internal ||
-       passes_through(table_, table_.offers[change.after], source.asn))) {
+       (source.relationship != Relationship::internal &&
+        passes_through(table_, table_.offers[change.after], source.asn)))) {
     blames_.note_doubt(source.asn);
     // A roundabout backup may rest on another router's direct detour, and must outlast that.
     const bool is_short = source_of(change.after).relationship != Relationship::internal &&
@@ -126,7 +127,9 @@ void Holds::follow_replacement(const RouteChange& change) {
   if (!change.has_route() || table_.offers[change.after].catalog() == no_catalog) {
     if (hold.is_open() && !hold.is_timed()) hold_on_timer(row, hold.cause);
   } else if (is_doubtful_fallback(change)) {
-    hold_named(row, std::max(hold.cause, Cause::fallback), blames_.blame() != Blame{});
+    // A question would keep a detour's withdrawals waiting beyond its timer.
+    hold_named(row, std::max(hold.cause, Cause::fallback), blames_.blame() != Blame{},
+               hold.cause != Cause::detour || !hold.is_timed());
   } else if (is_early(row)) {
     keep_back(row, hold.is_timed() ? hold.stage : Stage::timed,
               std::max(hold.cause, Cause::fallback));
@@ -170,13 +173,13 @@ bool Holds::is_doubtful_fallback(const RouteChange& change) const {
 }
 
 // For a route that came under a catalog's name.
-void Holds::hold_named(RowRef row, Cause cause, bool is_blamed) {
+void Holds::hold_named(RowRef row, Cause cause, bool is_blamed, bool may_ask) {
   RoutePage& page = table_.page(row.page);
   const Offer route = table_.offers[page.installed(row.row)];
   if (is_blamed) blames_.note_new_routes(route.catalog(), true);
   if (route.source() == local_slot || (is_blamed && blames_.spares(table_, route))) {
     if (page.hold(row.row).is_open()) confirm(row);
-  } else if (can_ask_about(row)) {
+  } else if (may_ask && can_ask_about(row)) {
     // Whoever has asked about the old route may be owed no update, and must not be forgotten.
     if (page.hold(row.row).is_open()) questions_.note_progress(route.catalog());
     keep_back(row, Stage::unasked, cause);

@@ -90,7 +90,7 @@ class Holds {
   void follow_replacement(const RouteChange& change);
   [[nodiscard]] bool is_doubtful_fallback(const RouteChange& change) const;
   [[nodiscard]] bool is_early(RowRef row) const;
-  void hold_named(RowRef row, Hold::Cause cause, bool is_blamed);
+  void hold_named(RowRef row, Hold::Cause cause, bool is_blamed, bool may_ask = true);
   void hold_on_timer(RowRef row, Hold::Cause cause);
   void keep_back(RowRef row, Hold::Stage stage, Hold::Cause cause);
   void confirm(RowRef row);

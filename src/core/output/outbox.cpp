@@ -306,6 +306,7 @@ void Outbox::fill(SlotMask ready, Scope scope, std::size_t rows_in_a_slice, effo
   adding &= ready;
   const bool additions_first = is_turn_of_additions(adding & ~caught_up);
   if (!additions_first) send_replacements(ready, scope);
+  if (scope == Scope::urgent_news) withdraw_refused(ready & owed_urgent_vetting(), 0);
   if (scope != Scope::urgent_news && round_.steps() != 0) are_rules_slow_ = is_spent();
   // A few changes for the others leave at once, and do not wait while one neighbor's table is made.
   const bool is_hurried = has_news && rows_this_round_ < rows_in_a_hurried_round;
@@ -329,7 +330,8 @@ SlotMask Outbox::withdraw_refused(SlotMask ready, SlotMask adding) {
   making_room_ &= revised_ | unvetted_.any();
   const SlotMask vetting =
       unvetted_.any() &
-      ((recipients_.filtered() & (growing | (ready & found_full_))) | (making_room_ & adding));
+      ((recipients_.filtered() & (growing | (ready & (found_full_ | owed_urgent_vetting())))) |
+       (making_room_ & adding));
   if (vetting == 0) return 0;
   restart_round();
   const auto vet = [&](PageId id) {
@@ -369,6 +371,12 @@ void Outbox::send_replacements(SlotMask ready, Scope scope) {
 
 SlotMask Outbox::owed_failovers() const { return failovers_.pending.any() | failovers_.listed; }
 
+// A swamped router puts its replacements off, and they may hide withdrawals. A route server does
+// not.
+SlotMask Outbox::owed_urgent_vetting() const {
+  return is_swamped_ ? unvetted_.any() & recipients_.filtered() & ~recipients_.clients() : 0;
+}
+
 bool Outbox::is_turn_of_additions(SlotMask waiting) const {
   unsigned most = 0;
   for (const unsigned position : SetBits{waiting})
@@ -379,7 +387,7 @@ bool Outbox::is_turn_of_additions(SlotMask waiting) const {
 bool Outbox::has_stale_holders() const { return (behind_ & pending()) != 0; }
 
 bool Outbox::has_urgent_news() const {
-  const SlotMask failovers = is_swamped_ ? owed_failovers() : 0;
+  const SlotMask failovers = is_swamped_ ? owed_failovers() | owed_urgent_vetting() : 0;
   return with_room((withdrawals_.any() | owed_lone_changes() | failovers) & pending()) != 0;
 }
 

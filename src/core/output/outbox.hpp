@@ -146,6 +146,7 @@ class Outbox {
   void withdraw_row(PageId id, RowIndex row, SlotMask stale);
   [[nodiscard]] SlotMask filtered_while_held(const RoutePage& page, RowIndex row) const;
   SlotMask withdraw_refused(SlotMask ready, SlotMask adding);
+  [[nodiscard]] SlotMask owed_urgent_vetting() const;
   void withdraw_if_refused(PageId id, RowIndex row, SlotMask recipients);
   void send_replacements(SlotMask ready, Scope scope);
   void send_announcements(Lane& lane, SlotMask ready);

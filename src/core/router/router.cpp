@@ -173,10 +173,14 @@ Instant Router::run(Instant now) {
 bool Router::is_catching_up(Instant now) {
   Exporter& exporter = parts_.rib.exporter();
   if (config().server || !exporter.is_swamped()) {
-    announcing_from_ = announcing_until_ = never;
+    on_time_since_ = std::min(on_time_since_, now);
     return false;
   }
-  if (announcing_from_ == never || now >= announcing_until_) {
+  // A moment on time, in which the backlog did not leave, must not begin the pause anew.
+  const Instant since = std::exchange(on_time_since_, never);
+  const bool has_announced =
+      since != never && (caught_up_at_ >= since || now >= since + time_to_announce);
+  if (has_announced || announcing_from_ == never || now >= announcing_until_) {
     announcing_from_ = now + longest_catching_up;
     announcing_until_ = never;
   }

@@ -126,6 +126,7 @@ class Router {
   Instant next_survey_;              // of all round trips, so that the worst can fall
   Instant caught_up_at_;             // when a round last left nothing to send
   Instant first_read_at_ = never;    // since the last run()
+  Instant on_time_since_ = never;    // while it is not swamped
   Instant announcing_from_ = never;  // these two while it is swamped
   Instant announcing_until_ = never;
   bool is_input_waiting_ = false;

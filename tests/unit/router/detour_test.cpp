@@ -44,5 +44,38 @@ TEST_F(Detour, ItDoesNotWaitForAColleagueWhoWaitsInTurn) {
   EXPECT_EQ(third.told.routes().size(), 0);
 }
 
+// The first neighbor is a customer and the second internal. The others may not have their routes.
+TEST(DetourThatEndsAtAPeer, KeepsNoWithdrawalWaitingForAnAnswer) {
+  Config config = CatalogStage::usual_config();
+  config.neighbors.push_back(config.neighbors[0]);
+  config.neighbors[1].session.asn = config.asn;
+  config.neighbors[1].session.relationship = Relationship::internal;
+  config.neighbors[2].session.relationship = Relationship::provider;
+  config.neighbors[3].name = "4";
+  config.neighbors[3].session.address = Address::ipv4(4);
+  config.neighbors[3].session.asn = Asn{4};
+  config.neighbors[3].session.relationship = Relationship::peer;
+  CatalogStage net{config};
+  PlayedNeighbor peer{net.stage, net.library, 3};
+  for (PlayedNeighbor* source : {&net.first, &net.second, &peer})
+    ASSERT_TRUE(source->supply(bound, run_of(0, 4)));
+  Attributes own = route_from(1);
+  Attributes colleagues{.path = {Asn{9}}, .next_hop = Address::ipv4(2), .local_pref = 300};
+  net.first.say(announcement(own, bound));
+  net.second.say(announcement(colleagues, bound));
+  peer.say(announcement(route_from(4), bound));
+  net.advance(5s);
+
+  own.communities = {Community::graceful_shutdown};
+  net.first.say(announcement(own, bound));
+  net.advance(50ms);
+  ASSERT_EQ(net.third.told.routes().size(), 4);
+  colleagues.local_pref = 100;
+  net.second.say(joined(blame_record(4), announcement(colleagues, bound)));
+  peer.say(wait_record(2000));
+  net.advance(900ms);
+  EXPECT_EQ(net.third.told.routes().size(), 0);
+}
+
 }  // namespace
 }  // namespace kestrel::sim
