@@ -34,4 +34,11 @@ A former `multipath` counts only until the kernel is first idle.
 2,000 from 3000000000 and 3001000000, in 13 sets of options, while the monitor was being [tightened](new-false-detours.md). None spun. Seven failed. Four were lawful detours.
 One, with `--behind`, seems to be a late preference 0 that the monitor timed from the route's last change. It was not replayed.
 
-**Still open:** `--storms --behind` with `--liars --first 3001029004` and with `--features --first 3001053003` each left a neighbor with a stale route for too long, and were not traced. Crowded hosts have since changed those seeds' meaning.
+`--storms --behind --liars --first 3001029004`, replayed without crowded hosts, was [bug 270](270-detour-asks.md). With `--features --first 3001053003` it no longer fails, even so replayed, and was not traced.
+Nor does `--route-server --first 7385`.
+
+Two more false alarms, both with `--storms --behind`, are mended. A swamped router holds a backup without asking, and the monitor allowed the 5 s only after an ASK (4200005002, and 4200010007 with `--liars`).
+And it timed the answer to a refresh from the route's last change (4200022005 with `--liars`).
+
+**Still open:** `--storms --behind --liars --first 4200022006`. A neighbor that has stopped reading holds a colleague's route, which an own route that reads the same has beaten. When that one gets other
+communities, the monitor expects a deadline. The router still counts the route as the colleague's, which is only beaten and has none. That looks lawful, but no patch has confirmed it.

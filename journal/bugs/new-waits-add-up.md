@@ -14,3 +14,6 @@ messages decided whether there were four of them or five. A question that goes r
 **Failed attempts:** On a router that runs on time, let the first 0.1 s of the timer overlap the time to reply. In `Pacer::end_of_question` alone, that left a mesh with a cycle and a few liars at 1.45 s.
 With the same in `Pacer::note_asker`, all 60 passed: the worst was at 1.34 s, and of the first 12 at 1.03 s. But an honest source then has 0.1 s less before its unconfirmed route
 is announced, and two cases of the unit test `Asking` require that time. The waits would still add up along a longer chain.
+
+Counting the 40 ms before the question as part of the timer kept `Asking`, and mended 48. But 30 stayed at 1.52 s, and 64 and 80 failed too, so it was not kept.
+A router cannot tell a mute source from one whose link has just been cut in less than the time to reply, so only not asking would end the sum. No promise is broken: each hold keeps its limit.

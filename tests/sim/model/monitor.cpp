@@ -13,6 +13,7 @@ constexpr Duration long_round_of_reads = Milliseconds{150};
 constexpr Duration memory_of_being_behind = Seconds{3};
 constexpr Duration longest_catching_up = Seconds{4};
 constexpr Duration time_to_make_way = Seconds{6};
+constexpr std::size_t routes_lost_in_a_storm = 4096;
 constexpr Duration review_interval = Milliseconds{500};
 // Each takes a pass over the whole history.
 constexpr std::size_t most_histories = 1000;
@@ -53,12 +54,14 @@ void Monitor::after_reconfiguring() {
 }
 
 void Monitor::after_running(Duration reading, bool is_crowded) {
-  is_crowded_ = is_crowded;
   const Instant now = witness_.world.now();
   if (reading >= long_round_of_reads) behind_until_ = now + memory_of_being_behind;
   if (!router_.output().is_swamped()) return;
   const bool is_behind = now < behind_until_ && now < troubled_until_;
-  const bool makes_way = is_crowded && now < blamed_at_ + time_to_make_way;
+  const bool makes_way = is_crowded && now < blamed_at_ + time_to_make_way &&
+                         latest_losses_.size() == routes_lost_in_a_storm &&
+                         now < latest_losses_.front() + time_to_make_way;
+  if (makes_way) made_way_at_ = now;
   if (!is_behind && !makes_way) fail("puts off announcements without cause");
   ++tally_.swamped_turns;
   swamped_at_ = now;
@@ -128,14 +131,17 @@ void Monitor::route_changed(const RouteChange& change) {
   const auto is_ours = [&](std::uint32_t asn) {
     return witness_.member_of(Asn{asn}) == blueprint_.self.asn;
   };
-  if (const auto before = selection.route_before(change);
-      change.lost && before && !before->source().is_usable()) {
+  const auto before = selection.route_before(change);
+  if (change.lost && before && !before->source().is_usable()) {
     blamed_at_ = witness_.world.now();
     troubled_until_ = std::max(troubled_until_,
                                witness_.world.now() + plan_of(*before)->hold_time + time_to_repair);
   }
+  bool is_named_backup = false;
   selection.for_each_choice(change.group, [&](const auto& choice) {
     const auto route = choice.installed();
+    is_named_backup |= route && before && route->slot() != before->slot() &&
+                       route->offer().catalog() != no_catalog;
     if (route && std::ranges::any_of(route->path(), is_ours)) {
       fail("promise 1: installed a path with its own AS");
     }
@@ -143,6 +149,11 @@ void Monitor::route_changed(const RouteChange& change) {
   for (const unsigned place : SetBits{change.group.prefixes}) {
     installed_at_[selection.prefixes().prefix(prefix_id(change.group.page, place))] =
         witness_.world.now();
+    if (is_named_backup)
+      backup_since_[selection.prefixes().prefix(prefix_id(change.group.page, place))] =
+          witness_.world.now();
+    if (change.lost) latest_losses_.push_back(witness_.world.now());
+    if (latest_losses_.size() > routes_lost_in_a_storm) latest_losses_.pop_front();
   }
   note_detours(change);
   note_change(change.group);
@@ -295,16 +306,50 @@ bool Monitor::confirm(Transcript::Told& told, const Route& route, Duration age) 
   return told.deadline == never && told.earlier.empty();
 }
 
+// A swamped router holds a backup as if it had asked about it.
+Duration Monitor::less_unasked_hold(Duration wait, const LiveSession& session,
+                                    const Prefix& prefix) const {
+  const auto since = backup_since_.find(prefix);
+  if (!swamped_at_ || since == backup_since_.end() || *swamped_at_ < since->second) return wait;
+  const Instant late_at = std::min(session.socket->out.transcript.late_at,
+                                   since->second + deadline_when_late - announcement_deadline);
+  return std::min(wait, witness_.world.now() - late_at);
+}
+
 // The replacements for its own failed links leave at once even then.
 Duration Monitor::less_catching_up(Duration wait, const LiveSession& session,
                                    const Transcript::Told& told, bool is_announcement) const {
   const Instant now = witness_.world.now();
-  if (!swamped_at_ || !is_announcement || told.is_cut_off) return wait;
+  if (!swamped_at_ || !is_announcement || told.is_cut_off || now >= latest_time_for(told) ||
+      router_.config().server) {
+    return wait;
+  }
   // The route may have become due, or found room, just after its turn.
-  const Instant since = std::max(
+  Instant since = std::max(
       {session.socket->out.blocked_at, *session.neighbor->history().last_up, reconsidered_at_});
-  const Duration pause = longest_catching_up + (is_crowded_ ? time_to_make_way : Duration{});
+  if (told.is_owed_again && told.stale_since == never)
+    since = std::max(since, session.socket->out.transcript.refresh_read_at);
+  const bool has_made_way =
+      made_way_at_ && now - *made_way_at_ < longest_catching_up + announcement_deadline;
+  const Duration pause = longest_catching_up + (has_made_way ? time_to_make_way : Duration{});
   return std::max(std::min(wait, now - since) - pause, std::min(wait, now - *swamped_at_));
+}
+
+Duration Monitor::less_excuses(Duration wait, const LiveSession& session, const Prefix& prefix,
+                               const Transcript::Told& told, const std::optional<Route>& route,
+                               bool is_announcement) const {
+  const Instant now = witness_.world.now();
+  // Routes wait for the kernel, but only for as long as promise 2 allows.
+  if (kernel_ != nullptr && now < told.must_go_by) wait = std::min(wait, kernel_->idle_for());
+  // So they do for the neighbor's own reply to a name, also after a withdrawal.
+  if (now < latest_time_for(told))
+    wait = std::min(wait, session.socket->out.transcript.awaited.free_for(prefix, now));
+  if (!told.is_cut_off && now < latest_time_for(told))
+    wait = less_unasked_hold(wait, session, prefix);
+  wait = less_catching_up(wait, session, told, is_announcement);
+  if (route && route->from != nullptr && !told.is_cut_off)
+    wait = less_lateness(wait, session_with(route->from->who.index), now);
+  return wait;
 }
 
 // A neighbor without room in its socket is left out: it is told as fast as it reads.
@@ -327,14 +372,7 @@ bool Monitor::check_neighbor(const LiveSession& session, const Prefix& prefix,
   if (is_stale) told.stale_since = stale_since;
   // A route that keeps changing must not keep a stale one at the neighbor.
   Duration wait = std::max(age, is_stale ? now - stale_since : Duration{});
-  // Routes wait for the kernel, but only for as long as promise 2 allows.
-  if (kernel_ != nullptr && now < told.must_go_by) wait = std::min(wait, kernel_->idle_for());
-  // So they do for the neighbor's own reply to a name, also after a withdrawal.
-  if (now < latest_time_for(told))
-    wait = std::min(wait, stream.transcript.awaited.free_for(prefix, now));
-  wait = less_catching_up(wait, session, told, due.has_value());
-  if (route && route->from != nullptr)
-    wait = less_lateness(wait, session_with(route->from->who.index), now);
+  wait = less_excuses(wait, session, prefix, told, route, due.has_value());
   const bool may_wait = due || (best && may_withdraw_late(session, told, *best));
   if (!may_wait || wait >= announcement_deadline) {
     fail(fmt::format("promise 2 or 3: for {} left r{} with {} instead of sending {}, having {}",

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "core/router/router.hpp"
 #include "sim/model/reference.hpp"
 #include "sim/world/network.hpp"
@@ -148,6 +150,12 @@ class Monitor : private NeighborObserver, private TableObserver {
   bool confirm(Transcript::Told& told, const Route& route, Duration age) const;
   bool check_neighbor(const LiveSession& session, const Prefix& prefix,
                       const std::optional<Route>& best, Duration age);
+  [[nodiscard]] Duration less_excuses(Duration wait, const LiveSession& session,
+                                      const Prefix& prefix, const Transcript::Told& told,
+                                      const std::optional<Route>& route,
+                                      bool is_announcement) const;
+  [[nodiscard]] Duration less_unasked_hold(Duration wait, const LiveSession& session,
+                                           const Prefix& prefix) const;
   [[nodiscard]] Duration less_catching_up(Duration wait, const LiveSession& session,
                                           const Transcript::Told& told, bool is_announcement) const;
   void check_counters(const LiveSession& session) const;
@@ -178,12 +186,14 @@ class Monitor : private NeighborObserver, private TableObserver {
   // These tell a new offer from a new state. An id alone would not, as it may be used again.
   std::map<Slot, ByPrefix<std::pair<OfferId, Attributes>>> last_offers_;
   unsigned kernels_multipath_ = blueprint_.multipath;  // the widest that it may still have
-  ByPrefix<bool> detours_;  // for which a withdrawal may still be waiting
+  ByPrefix<bool> detours_;          // for which a withdrawal may still be waiting
+  ByPrefix<Instant> backup_since_;  // when it last moved to another source's route in a catalog
   Instant next_detour_end_ = never;
   Instant sleeps_until_;
   Instant reconsidered_at_;  // when settings or a link last changed what neighbors are due
   Instant behind_until_;
-  bool is_crowded_ = false;
+  std::deque<Instant> latest_losses_;  // one for each route, as many as make a storm
+  std::optional<Instant> made_way_at_;
   Instant blamed_at_;
   Instant troubled_until_;  // by a link that has failed, its own or a blamed one
   std::optional<Instant> swamped_at_;

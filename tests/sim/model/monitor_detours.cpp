@@ -54,7 +54,6 @@ std::optional<Transcript::Detour> Monitor::detour_of(const Prefix& prefix, bool 
   Transcript::Detour detour{.began = witness_.world.now()};
   if (!is_lost) {
     if (!is_internal(after) || !has_become_worse(prefix, before)) return std::nullopt;
-    detour.may_ask = after.offer().catalog() != no_catalog;
     return detour;
   }
   detour.doubted = before.source().asn;
@@ -93,7 +92,6 @@ void Monitor::begin_detour(const Prefix& prefix, const NeighborPlan* from,
     const bool was_right = told.from == from && told.stale_since == never;
     if (!was_right && told.detour && detour.began < end_of(*told.detour, session)) {
       // A hold is never restarted.
-      told.detour->may_ask |= detour.may_ask;
       if (detour.doubted != Asn{}) told.detour->doubted = detour.doubted;
     } else if (told.came_from(from) || told.must_go_by == never) {
       told.detour = detour;

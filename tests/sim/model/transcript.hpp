@@ -115,8 +115,9 @@ struct Transcript {
   AwaitedNames awaited;
   std::map<std::uint16_t, Instant> wanted;  // the bodies that are owed, by when the WANT was read
   Instant asked_at;                         // the last ASK
-  Instant late_at;                          // the last turn for which its router was late
-  std::set<std::uint16_t> asked_about;      // by the other end, for a Liar to answer
+  Instant refresh_read_at;
+  Instant late_at;                      // the last turn for which its router was late
+  std::set<std::uint16_t> asked_about;  // by the other end, for a Liar to answer
 };
 
 }  // namespace kestrel::sim

@@ -36,6 +36,12 @@ TEST_F(CrowdingTest, LongWaitsBringRestsOfHalfASecondAtMost) {
   EXPECT_EQ(crowding.rest(), 500ms);
 }
 
+TEST_F(CrowdingTest, ACrowdIsSoonForgottenHoweverLongItsWaitsWere) {
+  take_turns(10, 0ms, 5s);
+  take_turns(150, 20ms, 0ms);
+  EXPECT_EQ(crowding.rest(), Duration{});
+}
+
 TEST_F(CrowdingTest, RestsDoNotKeepThemselvesGoing) {
   take_turns(10, 0ms, 1s);
   take_turns(10, 500ms, 0ms);
