@@ -20,9 +20,10 @@ dead and a route of another kind lies between the two, Linux takes that route, a
 random test). A router preference was not followed either. For such prefixes Linux is now asked which route it picks, after each listing, link
 event or removed path. The last two tests of `tests/system/kernel/test_dead_routes.py` show both.
 
-Linux takes only an address, so two are tried, one in each half of the prefix. **Still open:** if other routes or rules hide both, the listing's order stands.
-The expected failure in `test_dead_routes.py` shows it. Nor does Linux name the route if it is an `unreachable` or `throw` route that lies between two paths.
-Seeds 29 and 2085 of the random test still fail, apparently in one of these ways. Asking about each next hop itself was not built.
+Linux takes only an address. At first two were tried, one in each half of the prefix, and narrow rules or longer routes could hide both. Now each stretch that those mark
+off is tried too, up to 128 addresses, until every table with the prefix has answered (`network_contests.cpp`). Linux does not name a route that is `unreachable`, throws or is suppressed,
+which failed seeds 29 and 2085. Each route is then tried in first place, and the order that best explains Linux's answers is kept. Both seeds now always run, and
+`test_dead_routes.py` has the plain cases. Asking about each next hop itself was not needed, and would have come only after its first route was installed.
 
 Seed 2019 showed another fault, now mended: an `unreachable` route behind a dead one counted, although Linux takes the dead one, which a rule may then suppress.
 

@@ -172,19 +172,6 @@ void NetworkView::put_first(std::span<const OtherRoute> paths) {
   }
 }
 
-std::set<Prefix> NetworkView::contested_prefixes() const {
-  const auto contest = [this](const OtherRoute& one, const OtherRoute& next) {
-    return one.table == next.table && one.metric == next.metric &&
-           (one.rank != next.rank || !is_live(one) || !is_live(next));
-  };
-  std::set<Prefix> found;
-  for (const Prefix& prefix : with_several_paths_) {
-    const Routes routes = routes_for(prefix);
-    if (std::ranges::adjacent_find(routes, contest) != routes.end()) found.insert(prefix);
-  }
-  return found;
-}
-
 void NetworkView::erase_route(const OtherRoute& path) {
   const Routes peers = routes_at(path.prefix, path.table, path.metric);
   const auto paths = std::ranges::equal_range(peers, path.rank, {}, &OtherRoute::rank);

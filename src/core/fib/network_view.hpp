@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <ranges>
@@ -100,6 +101,9 @@ class NetworkView {
   enum class Place : std::uint8_t { alone, first, last, instead };
   // When Linux consults a route of another table, compared with our own.
   enum class Turn : std::uint8_t { earlier, later, unrelated };
+  // Asks Linux for the paths of its route to an address. There are none if it has no way there, and
+  // there is no answer if the route is ours.
+  using Question = std::function<std::optional<std::vector<OtherRoute>>(const Address&)>;
   static constexpr unsigned all_links = ~0U;
 
   NetworkView() = default;
@@ -119,8 +123,8 @@ class NetworkView {
   [[nodiscard]] bool heeds(const RoutingRule& rule) const;
   // The setting `ignore_routes_with_linkdown`. Returns whether that is news.
   bool set_skips_dead_routes(Family family, unsigned interface, bool skips);
-  // The route that Linux has been seen to pick among those of its metric. It may be unknown so far.
-  void put_first(std::span<const OtherRoute> paths);
+  // Puts first, among the routes of one metric, the one that Linux picks for a contested prefix.
+  void settle_contest(const Prefix& prefix, const Question& ask);
   void set_nexthop(NexthopId id, OtherNexthop nexthop) { nexthops_[id] = std::move(nexthop); }
   void remove_nexthop(NexthopId id);
   void take_links_from(NetworkView other);   // and the addresses
@@ -191,11 +195,15 @@ class NetworkView {
 
  private:
   using Routes = std::ranges::subrange<std::set<OtherRoute>::const_iterator>;
+  using Answers = std::map<Address, std::vector<OtherRoute>>;
 
   [[nodiscard]] Routes routes_for(const Prefix& prefix) const;
   [[nodiscard]] Routes routes_at(const Prefix& prefix, std::uint32_t table,
                                  std::uint32_t metric) const;
   void erase_route(const OtherRoute& path);  // with its other paths
+  void put_first(std::span<const OtherRoute> paths);  // of a route that may be unknown so far
+  [[nodiscard]] std::vector<Address> probes_for(const Prefix& prefix) const;
+  void infer_first(const Prefix& prefix, std::uint32_t table, const Answers& answers);
   void index_route(const OtherRoute& route);
   void find_routes_on_dead_links();
   void note_if_on_dead_link(const OtherRoute& route);

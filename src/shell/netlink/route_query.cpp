@@ -25,27 +25,15 @@ void start_query(Netlink& netlink, const Flow& flow, unsigned flags) {
   netlink.put_value<std::uint16_t>(RTA_DPORT, htons(flow.remote.port));
 }
 
-Address address_within(const Prefix& prefix, std::uint8_t filling) {
-  std::array<std::uint8_t, address_size(Family::ipv6)> bytes{};
-  std::ranges::copy(prefix.address().bytes(), bytes.begin());
-  for (unsigned place = prefix.length(); place < address_bits(prefix.family()); ++place)
-    bytes.at(place / 8) |= filling & (0x80 >> (place % 8));
-  return {prefix.family(), bytes};
-}
-
 }  // namespace
 
-// Linux takes only an address. One of each half is tried, far from where longer prefixes gather.
-std::vector<OtherRoute> route_picked_for(Netlink& netlink, const Prefix& prefix) {
+std::vector<OtherRoute> route_picked_for(Netlink& netlink, const Address& address) {
+  start_query(netlink, {.remote = {address}}, RTM_F_FIB_MATCH);
   std::vector<OtherRoute> paths;
-  for (const std::uint8_t filling : {0x55, 0xaa}) {
-    start_query(netlink, {.remote = {address_within(prefix, filling)}}, RTM_F_FIB_MATCH);
-    netlink.ask([&](const nlmsghdr& message) {
-      const std::optional<RouteMessage> read = read_route(message);
-      if (read && read->route.prefix == prefix) paths = read_paths(message, read->route);
-    });
-    if (!paths.empty()) break;
-  }
+  netlink.ask([&](const nlmsghdr& message) {
+    if (const std::optional<RouteMessage> read = read_route(message))
+      paths = read_paths(message, read->route);
+  });
   return paths;
 }
 

@@ -25,7 +25,7 @@ struct Exit {
 std::optional<Exit> exit_of(Netlink& netlink, const Flow& flow);
 // Whether the route that it would take is for that one address.
 bool has_host_route(Netlink& netlink, const Flow& flow);
-// The paths of the route for just that prefix which Linux picks. None if other routes hide it.
-std::vector<OtherRoute> route_picked_for(Netlink& netlink, const Prefix& prefix);
+// The paths of the route that it picks. None if that leads nowhere.
+std::vector<OtherRoute> route_picked_for(Netlink& netlink, const Address& address);
 
 }  // namespace kestrel::kernel

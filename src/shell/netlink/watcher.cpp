@@ -241,10 +241,13 @@ void Watcher::notice_ipv6_loss(unsigned interface) {
 
 void Watcher::settle_contests() {
   if (std::exchange(must_find_contests_, false)) contested_.merge(view_.contested_prefixes());
+  const NetworkView::Question ask = [this](const Address& address) {
+    std::vector<OtherRoute> paths = route_picked_for(link_listing_, address);
+    return paths.empty() || !is_ours(paths.front(), *fib_) ? std::optional{std::move(paths)}
+                                                           : std::nullopt;
+  };
   for (const Prefix& prefix : std::exchange(contested_, {})) {
-    if (prefix.address().is_link_local()) continue;
-    const std::vector<OtherRoute> paths = route_picked_for(link_listing_, prefix);
-    if (!paths.empty() && !is_ours(paths.front(), *fib_)) view_.put_first(paths);
+    if (!prefix.address().is_link_local()) view_.settle_contest(prefix, ask);
   }
 }
 

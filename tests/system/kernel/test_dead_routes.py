@@ -123,15 +123,41 @@ def test_a_learned_route_over_another_link_costs_no_gateway(network: Network) ->
     border.wait_gateway(INSIDE6, "fd00:1::9")
 
 
-@pytest.mark.xfail(reason="bug 98, behind a narrow rule")
-def test_a_router_preference_in_a_table_that_only_a_narrow_rule_names(network: Network) -> None:
+@pytest.mark.parametrize("hider", ["narrow rule", "longer routes"])
+def test_a_router_preference_counts_for_a_small_part_of_its_prefix(network: Network,
+                                                                   hider: str) -> None:
     border = Border(network)
     border.host.run("sysctl", "net.ipv6.conf.all.forwarding=1")
     for number, preference in ((1, "low"), (2, "high")):
         Cable(number, border.host, network.host())
         border.host.ip(f"route append fd00:aa::/64 dev cable{number} table 7 pref {preference}")
-    border.host.run("ip", "-6", "rule", "add", "to", "fd00:aa::9", "lookup", "7")
+    to = "fd00:aa::9" if hider == "narrow rule" else "fd00:aa::/64"
+    border.host.run("ip", "-6", "rule", "add", "to", to, "lookup", "7")
+    if hider == "longer routes":
+        for part in ("fd00:aa::/125", "fd00:aa::4000:0:0:0/66", "fd00:aa::8000:0:0:0/65"):
+            border.host.ip(f"route add {part} dev eth0 table 7")
     border.start()
     announce_via(border.first, PREFIX6, "fd00:aa::9")
     border.customer.wait_route(PREFIX6)
     assert interface_to(border.host, INSIDE6) == "cable2"
+
+
+@pytest.mark.parametrize("kind, link", [("unreachable", None), ("throw", "cable2")])
+def test_a_dead_end_between_two_paths_follows_a_dead_first_one(network: Network, kind: str,
+                                                               link: str | None) -> None:
+    border = Border(network)
+    hop = "fd00:aa::9"
+    border.host.run("sysctl", "net.ipv6.conf.default.ignore_routes_with_linkdown=1")
+    cables = [Cable(number, border.host, network.host()) for number in (1, 2, 3)]
+    border.host.run("ip", "-6", "rule", "add", "lookup", "7")
+    border.host.ip(f"route append {hop} table 7 via {cables[0].far.ipv6}",
+                   f"route append {kind} {hop} table 7",
+                   f"route append {hop} table 7 via {cables[2].far.ipv6}",
+                   f"route add {hop} via {cables[1].far.ipv6}")
+    border.start()
+    announce_via(border.first, PREFIX6, hop)
+    for _ in range(2):
+        wait_equal(lambda: interface_to(border.host, INSIDE6) in ("cable1", "cable3"), True)
+        cables[0].far.set_up(False)
+        wait_equal(lambda: [interface_to(border.host, each) for each in (hop, INSIDE6)], [link] * 2)
+        cables[0].far.set_up(True)

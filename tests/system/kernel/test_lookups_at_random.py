@@ -19,8 +19,9 @@ from harness.kernel import route_to
 from harness.network import Network
 from harness.waiting import wait_equal
 
-# In seed 2019 a rule suppresses a dead route that has an unreachable one behind it.
-SEEDS = sorted({2019, *range(int(os.environ.get("KESTREL_HOST_SEEDS", 4)))})
+# In seed 2019 a rule suppresses a dead route that has an unreachable one behind it. In 29 and
+# 2085, Linux picks a route that leads nowhere, and so does not name it.
+SEEDS = sorted({29, 2019, 2085, *range(int(os.environ.get("KESTREL_HOST_SEEDS", 4)))})
 ROUNDS = 30
 CABLES = (1, 2, 3)
 HOPS = {4: ["172.16.0.9", "172.16.1.9", "172.16.16.9"],
