@@ -12,7 +12,7 @@ elsewhere than to the neighbor or its gateway. One of the same length, and an ow
 
 **Test.** `tests/system/kernel/test_blackhole_of_a_distant_neighbor.py`. `tests/unit/fib/own_links_test.cpp`.
 
-**Cost.** A learned prefix that holds a distant neighbor, inside a wider static route to it, is no longer used.
+**Cost.** A learned prefix that holds a distant neighbor, inside a wider static route to it, was no longer used, until [exemptions](222-own-prefix-takes-internal-neighbor.md) came.
 
 **Failed attempts.** Lengths compare only within one table. With a table of our own ahead of main, any covering route still took the
 neighbor, as a model testing the fix found. Refusing those would refuse the default route, so such a neighbor now has a `throw` route

@@ -13,5 +13,11 @@ named comes after an IPv6 next hop that the neighbor takes.
 
 **Test.** `tests/system/field/test_host_address_as_next_hop.py`.
 
-**Cost.** Between IPv6 loopbacks with RFC 8950, IPv4 routes get an IPv6 next hop unless the IPv4 address is so named. An anycast address that is older
-than the router's, where neither is named, is still taken; nothing on the host tells them apart.
+**Cost.** Between IPv6 loopbacks with RFC 8950, IPv4 routes get an IPv6 next hop unless the IPv4 address is so named.
+
+**An anycast address that is older than the router's**, where neither is named, was still taken. Kestrel's own two ways to offer a service now tell it apart. An address that is announced with a
+lease gives way at once, and is not taken again when the lease ends. One that `[[originate]]` names is passed over unless it is in use.
+
+**Still open** without any such sign, and no fix is possible. Take two hosts with the same two addresses on `lo`, added in the same order, and the same file. If the first address is shared with other hosts
+in one network and the second in the other, both daemons see the same, and one must be wrong. Sending no route would lose every router that the guess serves today. Name ours by `source` or `local_address`.
+The last test of that file has the three cases, and the one without a sign is expected to fail.

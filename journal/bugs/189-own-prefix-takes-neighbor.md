@@ -12,7 +12,7 @@ no subnet of ours, and the default leads to no provider or peer.
 
 **Test.** `tests/system/kernel/test_own_prefix_takes_neighbor.py`.
 
-**Cost.** While such a neighbor has only the default, the prefix's unused space follows it too.
+**Cost.** While such a neighbor had only the default, the prefix's unused space followed it too. [Exemptions](222-own-prefix-takes-internal-neighbor.md) have since replaced that rule.
 
 **Failed attempts.** Leaving the route out for every neighbor without a way was not built. An aggregate would then circle with the
 provider whenever an inner router or a customer's link is down.

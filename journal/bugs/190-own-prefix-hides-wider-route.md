@@ -24,7 +24,8 @@ our other border router announced the block. Now the nearest wider route decides
 the host's has the better metric in the same table. Another AS's still counts, since the block may then not be ours. `tests/system/kernel/test_own_prefix_discards_again.py` has the cases.
 See also [211](211-own-prefix-stays-unreachable.md).
 
-**Still open.**
-- A block that is a `dev` route without a gateway (`block_on_a_device`, marked `xfail`). Nothing says who answers on that link: it may be the provider, at
-  the end of a tunnel or by proxy ARP, and packets would circle. Not attempted again. Give the route a gateway.
-- By reading: an internal neighbor's route for the block still keeps the `unreachable` route if the host's is in an earlier table than ours.
+**A block that is a `dev` route** was left out at first, since nothing says who answers on that link. It now leads inward. On an Ethernet only an address's owner answers, as in a connected subnet, and
+a provider that routes the prefix to us over that link does not stand in for it by proxy ARP (the last test of `test_own_prefix_left_out_loops.py`). It still leads out on `lo`, on a tunnel that also
+leads to a provider, a peer or the default, and on the link of a default without a gateway. What is left is the doubt that any unknown gateway has: it may be a provider that we have no session with there.
+
+An internal neighbor's route for a block that the host has in an earlier table does keep the `unreachable` route, but Linux never comes to it. `test_own_prefix_discards_again.py` has all of these.

@@ -39,7 +39,7 @@ KernelBatch KernelTable::take_batch() {
   if (pool_.collect()) reassess_all();
   batch.source = source_;
   batch.dead_ends = dead_ends_;
-  if (std::exchange(must_exempt_, false)) request_exemptions(batch.routes);
+  request_exemptions(batch.routes);
   Flight flight;
   for (std::size_t groups = 0;
        has_room() && groups < groups_in_a_slice && batch.routes.size() < routes_in_a_batch;
@@ -137,18 +137,6 @@ void KernelTable::note_yielding(PrefixId id, RouteRequest& request) {
   may_yield_ |= request.yields;
 }
 
-void KernelTable::request_exemptions(std::vector<RouteRequest>& requests) {
-  using enum RouteRequest::Action;
-  const std::set<Prefix>& wanted = own_links_.neighbors_behind_ours();
-  exempted_.insert(wanted.begin(), wanted.end());
-  for (const Prefix& neighbor : std::exchange(exempted_, wanted)) {
-    requests.push_back({.prefix = neighbor,
-                        .action = wanted.contains(neighbor) ? replace : remove,
-                        .yields = true,
-                        .is_auxiliary = true});
-  }
-}
-
 void KernelTable::write_halves(bool are_wanted, Write& write, std::vector<RouteRequest>& requests) {
   using enum RouteRequest::Action;
   Page& page = pages_[page_of(write.id)];
@@ -193,11 +181,13 @@ void KernelTable::take_refusal(const Refusal& refusal, Flight& flight) {
   const auto after = std::ranges::upper_bound(flight.writes, refusal.index, {}, &Write::request);
   if (after == flight.writes.begin()) return;
   Write& write = *std::prev(after);
+  const PathId path = at(page_of(write.id)).paths.at(place_of(write.id));
+  // At that metric, the other route is the same one from another daemon that originates the prefix.
+  if (path == PathId::unreachable && refusal.error == EEXIST) return;
   if (write.request == refusal.index) {
     write.halves = 0;
     undo(write, refusal.error);
   } else if (write.halves != 0 && refusal.index >= write.halves) {
-    const PathId path = at(page_of(write.id)).paths.at(place_of(write.id));
     if (!pool_.is_worth_replacing(path)) put_to_rest(write.id, refusal.error);
   }
 }

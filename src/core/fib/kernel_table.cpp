@@ -17,10 +17,6 @@ PrefixMask places_with(PathId path, const auto& paths, PrefixMask among) {
   return found;
 }
 
-Address address_of(const OfferedHop& hop) {
-  return hop.address.is_unspecified() ? hop.link_local.value_or(hop.address) : hop.address;
-}
-
 // Calls `visit(path, places)` for each path that those places have.
 void for_each_path(const auto& paths, PrefixMask places, const auto& visit) {
   while (places != 0) {
@@ -88,9 +84,13 @@ void KernelTable::follow_source_addresses() {
 
 void KernelTable::set_neighbors(const std::vector<NeighborConfig>& neighbors,
                                 std::vector<Prefix> ranges) {
-  neighbors_ = {.ranges = std::move(ranges)};
-  for (const NeighborConfig& neighbor : neighbors)
-    neighbors_.known.push_back({neighbor.session.address, neighbor.session.relationship});
+  neighbors_.ranges = std::move(ranges);
+  neighbors_.set_known(neighbors);
+  survey_own_links();
+}
+
+void KernelTable::set_locked_out_callers(std::vector<Address> callers) {
+  neighbors_.callers = std::move(callers);
   survey_own_links();
 }
 
@@ -101,6 +101,7 @@ void KernelTable::postpone_announcements(bool postpones) {
 
 std::shared_ptr<const NextHopCosts> KernelTable::source_up(Slot source,
                                                            const SessionConfig& neighbor) {
+  note_session(source, &neighbor);
   return resolver_.add_source(source,
                               {neighbor.address, 0, neighbor.relationship == Relationship::internal,
                                !neighbor.interface.empty()});
@@ -111,6 +112,7 @@ void KernelTable::source_moved(Slot source, unsigned link) {
 }
 
 void KernelTable::source_lost(Slot source) {
+  note_session(source, nullptr);
   resolver_.remove_source(source);
   pool_.lose_source(source);
 }
@@ -151,7 +153,8 @@ void KernelTable::survey_own_links() {
     }
   }
   if (hides_others) reassess_all();
-  must_exempt_ |= own_links_.neighbors_behind_ours() != exempted_;
+  must_survey_ = false;
+  must_review_exemptions_ = true;
   for (const Prefix& prefix : own_links_.changes_since(before)) {
     const PrefixGroup group = find(prefix);
     if (group.prefixes != 0) grow_to(group.page).located &= ~group.prefixes;
@@ -190,22 +193,27 @@ void KernelTable::follow_resolver() {
 void KernelTable::address_removed(const LinkAddress& address) {
   follow_source_addresses();
   if (view_.has_address_of(address.local.family(), address.interface)) return;
+  must_exempt_ = true;
   if (pool_.lose_inline_gateways([&](unsigned link) { return link == address.interface; }))
     reassess_broken();
 }
 
 void KernelTable::carrier_lost(unsigned interface) {
+  must_exempt_ = true;
   if (pool_.lose_interface(interface)) reassess_broken();
 }
 
 void KernelTable::nexthop_removed(NexthopId id) {
-  if (std::ranges::count(dead_ends_, id) > 0) dead_ends_lost();
+  // Another daemon's too, since its route for a prefix that both originate stands in for ours.
+  const NexthopRange range = NexthopRange::of(id);
+  if (range.number < NexthopRange::count && std::ranges::count(range.dead_ends(), id) > 0)
+    dead_ends_lost();
   if (pool_.lose_object(id)) reassess_broken();
 }
 
 void KernelTable::route_disturbed(const Prefix& prefix) {
   const auto exempted = exempted_.lower_bound(prefix);
-  must_exempt_ |= exempted != exempted_.end() && prefix.contains(*exempted);
+  must_exempt_ |= exempted != exempted_.end() && prefix.contains(exempted->first);
   disturb(find(prefix));
 }
 
@@ -320,6 +328,12 @@ OfferedHop KernelTable::next_hop_of(Route route) {
   return {route.slot(), hop.address, hop.link_local};
 }
 
+Address KernelTable::address_of(Route route) {
+  if (route.discards()) return {};
+  const OfferedHop hop = next_hop_of(route);
+  return hop.address.is_unspecified() ? hop.link_local.value_or(hop.address) : hop.address;
+}
+
 OfferedHops KernelTable::wanted_hops(const Choice& choice) const {
   OfferedHops hops;
   for (const Route route : choice.ecmp_set(config_.multipath)) hops.push_back(next_hop_of(route));
@@ -361,10 +375,10 @@ void KernelTable::assess(const Choice& choice) {
   right &= ~page.resting & ~(page.behind & (page.in_flight | page.doubtful));
 
   Overlaps overlaps;
-  if (best) {
-    const Address next_hop = is_dead_end ? Address{} : address_of(wanted.front());
-    overlaps = find_overlaps(group, best->is_own() ? std::nullopt : std::optional{next_hop});
-  }
+  if (best)
+    overlaps =
+        find_overlaps(group, best->is_own() ? std::nullopt : std::optional{address_of(*best)});
+  must_review_exemptions_ |= (group.prefixes & page.on_link) != 0;
   right = (right & ~overlaps.hijacks) | overlaps.covered;
   page.kept_out = (page.kept_out & ~group.prefixes) | overlaps.covered | overlaps.hijacks;
   page.failing |= overlaps.hijacks;
@@ -486,6 +500,7 @@ void KernelTable::tip_latches() {
 }
 
 Instant KernelTable::advance(Instant now) {
+  if (must_survey_) survey_own_links();
   if (branches_.advance(now)) reassess_all();
   tip_latches();
   if (latches_.advance(now)) reassess_broken();
@@ -502,7 +517,8 @@ Instant KernelTable::advance(Instant now) {
     retry_at_ = now + retry_interval_;
   }
   report_standings();
-  const bool can_write = pool_.has_requests() || (has_room() && !backlog_.empty());
+  const bool can_write =
+      must_review_exemptions_ || pool_.has_requests() || (has_room() && !backlog_.empty());
   return walks_owed_ > 0 || can_write
              ? now
              : std::min({retry_at_, branches_.deadline(), latches_.deadline()});

@@ -43,6 +43,10 @@ class KernelTable : public TableObserver {
   void take_ids_from(NexthopRange range);
   // Whether or not their sessions are up. No route may take their traffic off their link.
   void set_neighbors(const std::vector<NeighborConfig>& neighbors, std::vector<Prefix> ranges);
+  // Those from a range, on our links, who have missed our answer. It must go to them directly.
+  void set_locked_out_callers(std::vector<Address> callers);
+  // Whether, for the sake of these in place of those, other installed routes would be refused.
+  [[nodiscard]] bool would_refuse_others(const std::vector<NeighborConfig>& neighbors) const;
   // The table, the protocol and the metric must be as before.
   void reconfigure(const FibConfig& config);
   // Until it is called again with false, every prefix is reported as behind.
@@ -137,6 +141,7 @@ class KernelTable : public TableObserver {
   [[nodiscard]] PrefixGroup find(const Prefix& prefix) const;
   void disturb(PrefixGroup group);
   static OfferedHop next_hop_of(Route route);
+  static Address address_of(Route route);  // of its next hop, or unspecified if it discards
   [[nodiscard]] OfferedHops wanted_hops(const Choice& choice) const;
   static PathId dead_end_of(Route route);  // `none` if it leads somewhere
   void assess(PrefixGroup group);
@@ -166,6 +171,8 @@ class KernelTable : public TableObserver {
   void request(const Prefix& prefix, PathId before, PathId after, bool doubtful,
                std::vector<RouteRequest>& requests) const;
   void note_yielding(PrefixId id, RouteRequest& request);
+  void note_session(Slot source, const SessionConfig* neighbor);  // null once it is lost
+  [[nodiscard]] bool would_take(const Prefix& target, const OwnLinks::DistantWay& way) const;
   void request_exemptions(std::vector<RouteRequest>& requests);
   void write_halves(bool are_wanted, Write& write, std::vector<RouteRequest>& requests);
   bool judge_gateway(const NexthopRequest& asked, int error);
@@ -185,10 +192,13 @@ class KernelTable : public TableObserver {
   Branches branches_{selection_, view_, config_};
   Latches latches_{pool_};
   OwnLinks::Neighbors neighbors_;
+  std::map<Slot, Address> outward_sessions_;
   OwnLinks own_links_;
-  std::set<Prefix> exempted_;  // the neighbors for which our table has a `throw` route
-  bool must_exempt_ = false;   // those are to be written again
-  bool may_yield_ = false;     // some page's `yielding` may be set
+  bool must_survey_ = false;
+  bool must_review_exemptions_ = false;
+  OwnLinks::Exemptions exempted_;  // for which our table has a route
+  bool must_exempt_ = false;       // those are to be written again
+  bool may_yield_ = false;         // some page's `yielding` may be set
   boost::container::deque<Page, void, LargeBlocks> pages_;
   std::vector<PageId> pages_with_news_;
   Backlog backlog_;

@@ -56,7 +56,8 @@ std::vector<Address> NetworkView::probes_for(const Prefix& prefix) const {
     add(address_after(rule.to));
   }
   auto inner = routes_for(prefix).end();
-  for (; inner != routes_.end() && prefix.contains(inner->prefix) && probes.size() < most; ++inner) {
+  for (; inner != routes_.end() && prefix.contains(inner->prefix) && probes.size() < most;
+       ++inner) {
     if (inner->throws) add(inner->prefix.address());
     add(address_after(inner->prefix));
   }

@@ -8,8 +8,13 @@
 namespace kestrel {
 
 bool NetworkView::heeds(const RoutingRule& rule) const {
-  return !rule.is_selective || (rule.action == RoutingRule::Action::look_up &&
-                                rule.target == own_table_ && own_table_ != main_table);
+  if (!rule.is_selective) return true;
+  if (rule.action != RoutingRule::Action::look_up || rule.target == 0) return false;
+  if (rule.target == own_table_) return own_table_ != main_table;
+  return std::ranges::any_of(rules_[rule.to.family()], [&](const RoutingRule& other) {
+    return other.action == RoutingRule::Action::look_up && other.target == own_table_ &&
+           other.priority <= rule.priority;
+  });
 }
 
 void NetworkView::add_rule(const RoutingRule& rule) {
@@ -27,8 +32,11 @@ std::set<std::uint32_t> NetworkView::tables() const {
 }
 
 bool NetworkView::reads_table(std::uint32_t table) const {
-  return is_main_or_own(table) || table == local_table || is_named_by_rule(Family::ipv4, table) ||
-         is_named_by_rule(Family::ipv6, table);
+  const auto names_it = [&](const RoutingRule& rule) {
+    return rule.action == RoutingRule::Action::look_up && rule.target == table;
+  };
+  return is_main_or_own(table) || table == local_table ||
+         std::ranges::any_of(rules_.ipv4, names_it) || std::ranges::any_of(rules_.ipv6, names_it);
 }
 
 bool NetworkView::is_named_by_rule(Family family, std::uint32_t table) const {
@@ -45,6 +53,7 @@ std::vector<RoutingRule> NetworkView::rules_for(const Prefix& prefix) const {
   std::uint32_t resume_at = 0;
   for (const RoutingRule& rule : rules_[prefix.family()]) {
     if (rule.priority < resume_at || rule.to.contains(prefix) == rule.is_inverted) continue;
+    if (rule.is_selective && rule.target != own_table_) continue;
     if (rule.action == RoutingRule::Action::jump) {
       resume_at = rule.target;
     } else if (rule.action == RoutingRule::Action::refuse || rule.target != local_table) {
@@ -74,11 +83,13 @@ const OtherRoute* NetworkView::pick(const Prefix& prefix, std::uint32_t table,
   if (local != routes.end()) return &*local;
   // No rule for all packets need name our own table, as when it is a VRF's.
   const bool joins_ours = table == main_table && !is_named_by_rule(prefix.family(), own_table_);
+  const auto counts = [&](const OtherRoute& route) {
+    return !route.is_dead &&
+           (route.table == table || (joins_ours && route.table == own_table_ && !route.throws));
+  };
   const OtherRoute* live = nullptr;
   const OtherRoute* unusable = nullptr;
-  for (const OtherRoute& route : routes) {
-    if (route.table != table && !(joins_ours && route.table == own_table_ && !route.throws))
-      continue;
+  for (const OtherRoute& route : routes | std::views::filter(counts)) {
     if (const OtherRoute* end = dead_end_at(route)) {
       if (unusable == nullptr) unusable = end;
       break;
@@ -122,7 +133,7 @@ std::optional<NetworkView::Match> NetworkView::route_to(const Address& address, 
   std::optional<Gateway> gateway = live_gateway(*route);
   if (!gateway) return {};
   if (gateway->address.is_unspecified()) gateway->address = address;
-  return Match{route->prefix, std::move(*gateway), route->metric, route->table};
+  return Match{route->prefix, std::move(*gateway), route->metric, route->table, route->source};
 }
 
 std::optional<Gateway> NetworkView::default_gateway(Family family) const {
@@ -133,10 +144,13 @@ std::optional<Gateway> NetworkView::default_gateway(Family family) const {
 std::optional<Gateway> NetworkView::resolve(const Address& next_hop,
                                             const std::optional<Address>& link_local,
                                             const Sender& sender, Defaults defaults) const {
-  std::optional<Gateway> routed =
-      route_to(next_hop, defaults, sender.is_tied_to_link ? sender.link : 0)
-          .transform([](const Match& match) { return match.gateway; });
-  if (routed && routed->address == next_hop) return routed;
+  const auto match = route_to(next_hop, defaults, sender.is_tied_to_link ? sender.link : 0);
+  std::optional<Gateway> routed = match.transform([](const Match& way) { return way.gateway; });
+  // A wide route over another device, as a VPN's, does not say that the address is there.
+  if (routed && routed->address == next_hop &&
+      (routed->interface == sender.link || match->prefix == Prefix::host(next_hop) ||
+       is_in_own_subnet(next_hop)))
+    return routed;
   const std::optional<Address> on_link = next_hop.is_link_local() ? next_hop : link_local;
   if (!on_link || !on_link->is_link_local() || !has_carrier(sender.link)) return routed;
   // By RFC 2545 §3 it is on the sender's link. But BIRD passes on another router's next hop whole,
@@ -211,7 +225,14 @@ std::vector<Prefix> NetworkView::parts_in_turn(const OtherRoute& route, Turn tur
 }
 
 bool NetworkView::is_behind_ours(const OtherRoute& route) const {
-  return (route.forwards || route.is_local) && !parts_in_turn(route, Turn::later).empty();
+  const auto selects_it = [&](const RoutingRule& rule) {
+    return rule.is_selective && rule.target == route.table && !is_main_or_own(route.table) &&
+           route.prefix.length() >= rule.shortest &&
+           (rule.to.contains(route.prefix) || route.prefix.contains(rule.to));
+  };
+  return (route.forwards || route.is_local) &&
+         (std::ranges::any_of(rules_[route.prefix.family()], selects_it) ||
+          !parts_in_turn(route, Turn::later).empty());
 }
 
 std::set<Prefix> NetworkView::parts_behind_ours(const Prefix& prefix, std::size_t most) const {

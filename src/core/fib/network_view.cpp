@@ -19,8 +19,10 @@ bool is_same_path(const OtherRoute& one, const OtherRoute& other) {
   const auto type_of = [](const OtherRoute& route) {
     return std::tie(route.forwards, route.discards, route.is_local, route.throws);
   };
-  return std::tie(one.nexthop, one.gateway, one.protocol, one.source) ==
-             std::tie(other.nexthop, other.gateway, other.protocol, other.source) &&
+  // An IPv6 route outlives its source.
+  return std::tie(one.nexthop, one.gateway, one.protocol) ==
+             std::tie(other.nexthop, other.gateway, other.protocol) &&
+         (one.source == other.source || one.prefix.family() == Family::ipv6) &&
          (one.nexthop != no_nexthop || type_of(one) == type_of(other));
 }
 
@@ -228,6 +230,7 @@ void NetworkView::take_routes_from(NetworkView other) {
   routes_ = std::move(other.routes_);
   nexthops_ = std::move(other.nexthops_);
   rules_ = std::move(other.rules_);
+  next_expiry_ = other.next_expiry_;
   behind_ours_ = std::move(other.behind_ours_);
   with_several_paths_ = std::move(other.with_several_paths_);
   skipping_dead_routes_ = std::move(other.skipping_dead_routes_);
@@ -328,6 +331,11 @@ bool NetworkView::is_up(unsigned interface) const {
 bool NetworkView::has_carrier(unsigned interface) const {
   const auto link = links_.find(interface);
   return link != links_.end() && link->second.carrier;
+}
+
+bool NetworkView::resolves_addresses(unsigned interface) const {
+  const auto link = links_.find(interface);
+  return link != links_.end() && link->second.resolves_addresses;
 }
 
 std::vector<unsigned> NetworkView::links_with_carrier() const {

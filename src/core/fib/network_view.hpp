@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "core/base/time.hpp"
 #include "core/fib/requests.hpp"
 
 namespace kestrel {
@@ -19,7 +20,10 @@ struct Interface {
   bool up = false;       // by the operator's wish
   bool carrier = false;  // and able to carry packets
   std::vector<std::string> other_names{};
+  bool resolves_addresses = true;  // by ARP and NDP, unlike a tunnel
 };
+
+inline constexpr unsigned loopback_index = 1;
 
 struct LinkAddress {
   // As a next hop, the best first.
@@ -50,10 +54,10 @@ struct OtherRoute {
   Gateway gateway;        // without an address if the prefix is on the link
   std::uint8_t protocol = 0;
   bool discards = false;  // a blackhole, and not its like
-  Address source;         // an IPv4 route's, with which Linux removes it
+  Address source;         // Linux removes an IPv4 route along with it
   bool is_local = false;  // the host itself answers for its addresses
   bool throws = false;    // Linux goes on to its next rule
-  bool is_dead = false;   // Linux has given this path up, and uses the route's others
+  bool is_dead = false;   // Linux has given this path up, or it has expired, and Linux uses others
 
   auto operator<=>(const OtherRoute&) const = default;
 };
@@ -95,6 +99,7 @@ class NetworkView {
     Gateway gateway;  // the address itself, if it is on the link
     std::uint32_t metric = 0;
     std::uint32_t table = 0;
+    Address source;
   };
 
   // Where a new route goes among those of its metric.
@@ -118,7 +123,8 @@ class NetworkView {
   bool add_route(std::span<const OtherRoute> paths, Place place);
   bool remove_route(std::span<const OtherRoute> paths);
   void add_route(const OtherRoute& route) { add_route({&route, 1}, Place::last); }
-  // In order, and before the routes. A selective one counts only as a way into our own table.
+  // In order, and before the routes. A selective one counts only as a way into our own table, or
+  // into one behind it.
   void add_rule(const RoutingRule& rule);
   [[nodiscard]] bool heeds(const RoutingRule& rule) const;
   // The setting `ignore_routes_with_linkdown`. Returns whether that is news.
@@ -127,6 +133,8 @@ class NetworkView {
   void settle_contest(const Prefix& prefix, const Question& ask);
   void set_nexthop(NexthopId id, OtherNexthop nexthop) { nexthops_[id] = std::move(nexthop); }
   void remove_nexthop(NexthopId id);
+  // An IPv6 route expires, and is renewed, without a notification.
+  void note_expiry(Instant when) { next_expiry_ = std::min(next_expiry_, when); }
   void take_links_from(NetworkView other);   // and the addresses
   void take_routes_from(NetworkView other);  // and the nexthops, rules and settings
   void copy_routes_from(const NetworkView& other, const Prefix& prefix);
@@ -135,6 +143,7 @@ class NetworkView {
   // Those with host scope, which addresses() leaves out.
   [[nodiscard]] const std::set<LinkAddress>& host_addresses() const { return host_addresses_; }
   [[nodiscard]] const std::set<OtherRoute>& routes() const { return routes_; }
+  [[nodiscard]] Instant next_expiry() const { return next_expiry_; }
   [[nodiscard]] bool has_path(const OtherRoute& path) const;
   [[nodiscard]] bool has_discarding_nexthop() const;
   // The main and local tables, our own, and those that the rules name.
@@ -182,6 +191,7 @@ class NetworkView {
   [[nodiscard]] unsigned index_of(const std::string& name) const;  // by any of them, or 0
   [[nodiscard]] bool is_up(unsigned interface) const;
   [[nodiscard]] bool has_carrier(unsigned interface) const;
+  [[nodiscard]] bool resolves_addresses(unsigned interface) const;
   [[nodiscard]] std::vector<unsigned> links_with_carrier() const;
   [[nodiscard]] bool has_route(const Prefix& prefix, std::uint32_t table,
                                std::uint32_t metric) const;
@@ -200,7 +210,7 @@ class NetworkView {
   [[nodiscard]] Routes routes_for(const Prefix& prefix) const;
   [[nodiscard]] Routes routes_at(const Prefix& prefix, std::uint32_t table,
                                  std::uint32_t metric) const;
-  void erase_route(const OtherRoute& path);  // with its other paths
+  void erase_route(const OtherRoute& path);           // with its other paths
   void put_first(std::span<const OtherRoute> paths);  // of a route that may be unknown so far
   [[nodiscard]] std::vector<Address> probes_for(const Prefix& prefix) const;
   void infer_first(const Prefix& prefix, std::uint32_t table, const Answers& answers);
@@ -227,6 +237,7 @@ class NetworkView {
   std::uint32_t own_table_ = main_table;
   PerFamily<std::vector<RoutingRule>> rules_;
   std::set<std::pair<Family, unsigned>> skipping_dead_routes_;
+  Instant next_expiry_ = never;
   // These spare scans of all routes, and may say too much.
   std::set<Prefix> on_dead_links_;
   std::set<Prefix> behind_ours_;

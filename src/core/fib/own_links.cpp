@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/fib/exits.hpp"
+
 namespace kestrel {
 namespace {
 
@@ -18,41 +20,6 @@ bool is_within(const std::vector<Prefix>& outermost, const Prefix& prefix) {
   return after != outermost.begin() && std::prev(after)->contains(prefix);
 }
 
-// The neighbors that are sent our prefixes and do not deliver them, and the gateways to those.
-std::set<Address> outward_gateways(const NetworkView& view, const OwnLinks::Neighbors& neighbors) {
-  std::set<Address> gateways;
-  for (const auto& [address, relationship] : neighbors.known) {
-    if (relationship == Relationship::internal || relationship == Relationship::customer) continue;
-    gateways.insert(address);
-    if (const auto match = view.route_to(address, Defaults::used))
-      gateways.insert(match->gateway.address);
-  }
-  return gateways;
-}
-
-// Beside those gateways, any on their links that may be another address of theirs.
-class Exits {
- public:
-  Exits(const NetworkView& view, std::set<Address> gateways) : gateways_{std::move(gateways)} {
-    for (const Address& gateway : gateways_) {
-      if (const auto match = view.route_to(gateway, Defaults::ignored))
-        links_.emplace(match->gateway.interface, gateway.family());
-    }
-  }
-
-  [[nodiscard]] bool may_include(const Gateway& gateway) const {
-    const Address& address = gateway.address;
-    return gateways_.contains(address) || std::ranges::any_of(all_families, [&](Family family) {
-             return links_.contains({gateway.interface, family}) &&
-                    (family != address.family() || !address.is_routable());
-           });
-  }
-
- private:
-  std::set<Address> gateways_;
-  std::set<std::pair<unsigned, Family>> links_;
-};
-
 // A range of all addresses says nothing of where its callers are.
 std::set<Prefix> parts_behind_ours(const NetworkView& view, const std::vector<Prefix>& ranges) {
   std::set<Prefix> parts;
@@ -62,10 +29,26 @@ std::set<Prefix> parts_behind_ours(const NetworkView& view, const std::vector<Pr
   return parts;
 }
 
-// Not one that has lost its own way: an interior protocol's route, or a link.
-bool may_need_default(const NetworkView& view, const OwnLinks::Neighbors::One& neighbor) {
-  return neighbor.relationship != Relationship::internal &&
-         !view.is_in_own_subnet(neighbor.address);
+// It is then in a subnet of ours that is narrower than its way, which is not meant for it.
+bool has_lost_its_link(const NetworkView& view, const Address& neighbor, const Prefix& way) {
+  return std::ranges::any_of(view.addresses(), [&](const LinkAddress& own) {
+    return own.subnet.length() > way.length() && own.subnet.contains(Prefix::host(neighbor)) &&
+           (way.length() == 0 || !view.has_carrier(own.interface));
+  });
+}
+
+// As 0.0.0.0/1 and 2000::/3 are.
+bool is_like_a_default(const Prefix& prefix) {
+  constexpr PerFamily<unsigned> shortest_block{8, 16};
+  return prefix.length() < shortest_block[prefix.family()];
+}
+
+OwnLinks::Exemption copy_of(const NetworkView& view, const NetworkView::Match& way,
+                            const Address& target) {
+  OwnLinks::Exemption exemption{way.gateway};
+  if (way.gateway.address == target) exemption.gateway.address = {};
+  if (view.can_send_from(way.source)) exemption.source = way.source;
+  return exemption;
 }
 
 // They never leave the host or its links, but Linux would follow a longer route of ours.
@@ -74,9 +57,7 @@ bool is_the_hosts(const Address& address) {
 }
 
 bool may_be_a_block(const NetworkView& view, const OtherRoute& route) {
-  constexpr PerFamily<unsigned> shortest{8, 16};  // as 0.0.0.0/1 and 2000::/3, others are defaults
-  return route.prefix.length() >= shortest[route.prefix.family()] &&
-         route.prefix != Prefix::host(route.prefix.address()) &&
+  return !is_like_a_default(route.prefix) && route.prefix != Prefix::host(route.prefix.address()) &&
          (route.is_local || route.forwards) &&
          (view.is_main_or_own(route.table) || route.table == local_table);
 }
@@ -94,45 +75,85 @@ std::set<Item> difference_of(const auto& one, const auto& other) {
 
 }  // namespace
 
+void OwnLinks::Neighbors::set_known(const std::vector<NeighborConfig>& neighbors) {
+  known.clear();
+  for (const NeighborConfig& neighbor : neighbors) {
+    const SessionConfig& session = neighbor.session;
+    known.push_back({session.address, session.relationship, session.interface});
+  }
+}
+
 OwnLinks::OwnLinks(const NetworkView& view, const Neighbors& neighbors, const FibConfig& fib) {
   for (const LinkAddress& address : view.addresses()) {
     if (view.is_connected(address)) subnets_.insert(address.subnet);
   }
+  exempt_callers(view, neighbors);
   std::set<Prefix> all = subnets_;
-  const std::set<Address> outward = outward_gateways(view, neighbors);
-  const Exits exits{view, outward};
-  for (const Neighbors::One& one : neighbors.known) {
-    const Address& neighbor = one.address;
-    if (!neighbor.is_routable() || view.has_address(neighbor)) continue;
-    const std::optional<NetworkView::Match> match = view.route_to(neighbor, Defaults::ignored);
-    neighbors_[neighbor] = match ? Way{match->prefix.length(), match->gateway.address} : Way{};
-    if (!match && may_need_default(view, one)) {
-      const auto by_default = view.route_to(neighbor, Defaults::used);
-      neighbors_[neighbor].needs_default = by_default && !exits.may_include(by_default->gateway);
-    }
-    if (match && match->gateway.address == neighbor) all.insert(match->prefix);
-    const Prefix host = Prefix::host(neighbor);
-    if (match && view.turn_of({match->prefix, match->table}, host) == NetworkView::Turn::later)
-      behind_.insert(host);
+  Exits exits{view, neighbors};
+  for (const Neighbors::One& neighbor : neighbors.known) {
+    if (const std::optional<Prefix> link = add_neighbor(view, neighbor, exits)) all.insert(*link);
   }
+  for (const Prefix& range : neighbors.ranges) add_range(view, range, exits);
   for (const Prefix& part : parts_behind_ours(view, neighbors.ranges)) {
-    behind_.insert(part);
+    exemptions_[part] = {};
     if (part != Prefix::host(part.address())) all.insert(part);
   }
   outermost_ = outermost_of(all);
   find_dead_routes(view, fib);
-  find_inward_routes(view, outward, fib);
+  exits.add_defaults();
+  find_inward_routes(view, exits, fib);
 }
 
-void OwnLinks::find_inward_routes(const NetworkView& view, std::set<Address> outward,
+std::optional<Prefix> OwnLinks::add_neighbor(const NetworkView& view,
+                                             const Neighbors::One& neighbor, const Exits& exits) {
+  const Address& address = neighbor.address;
+  if (!address.is_routable() || view.has_address(address)) return {};
+  neighbors_[address] = {};
+  std::optional<NetworkView::Match> way = view.route_to(address, Defaults::ignored);
+  if (!way) way = view.route_to(address, Defaults::used);
+  if (!way || has_lost_its_link(view, address, way->prefix)) return {};
+  const Prefix host = Prefix::host(address);
+  const unsigned length = way->prefix.length();
+  if (length > 0 && view.turn_of({way->prefix, way->table}, host) == NetworkView::Turn::later)
+    exemptions_[host] = {};
+  const Exemption copy = copy_of(view, *way, address);
+  const bool leads_out = exits.may_include(copy.gateway);
+  const bool is_near = is_adjacent(view, address, *way);
+  // A provider would only send its packets back.
+  if (!is_near && leads_out && is_like_a_default(way->prefix) && !is_outward(neighbor.relationship))
+    return {};
+  if (length > 0) neighbors_[address] = {length, way->gateway.address, is_near};
+  if (!is_near) distant_[host] = {length, copy, length > 0};
+  const bool is_link = is_near || (way->gateway.address == address && length > 0 && !leads_out);
+  return is_link ? std::optional{way->prefix} : std::nullopt;
+}
+
+void OwnLinks::add_range(const NetworkView& view, const Prefix& range, const Exits& exits) {
+  const auto way = view.route_to(range.address(), Defaults::used);
+  if (!way || !way->prefix.contains(range) || view.is_in_own_subnet(range.address())) return;
+  const Exemption copy = copy_of(view, *way, range.address());
+  if (!exits.may_include(copy.gateway))
+    distant_.emplace(range, DistantWay{way->prefix.length(), copy});
+}
+
+// Only its own address is taken from our routes, since it has yet to prove itself. A route for just
+// that one is left out.
+void OwnLinks::exempt_callers(const NetworkView& view, const Neighbors& neighbors) {
+  for (const Address& caller : neighbors.callers) {
+    const auto way = view.route_to(caller, Defaults::ignored);
+    if (!way || way->gateway.address != caller ||
+        std::ranges::count(neighbors.known, caller, &Neighbors::One::address) > 0)
+      continue;
+    subnets_.insert(Prefix::host(caller));
+    exemptions_[Prefix::host(caller)] = copy_of(view, *way, caller);
+  }
+}
+
+void OwnLinks::find_inward_routes(const NetworkView& view, const Exits& exits,
                                   const FibConfig& fib) {
   // More are another daemon's Internet table, which leads outward and is too large to scan.
   constexpr std::size_t most_routes = 50'000;
   if (view.routes().size() > most_routes) return;
-  for (const Family family : all_families) {
-    if (const auto gateway = view.default_gateway(family)) outward.insert(gateway->address);
-  }
-  const Exits exits{view, std::move(outward)};
   std::set<Prefix> inward;
   std::set<Prefix> leading_out;
   for (const OtherRoute& route : view.routes()) {
@@ -141,13 +162,13 @@ void OwnLinks::find_inward_routes(const NetworkView& view, std::set<Address> out
     if (!gateway) continue;
     // Any route of ours, even a default, comes before a later table.
     if (!view.parts_in_turn(route, NetworkView::Turn::later).empty()) continue;
-    const bool has_gateway = !gateway->address.is_unspecified();
-    if (route.is_local || (has_gateway && !exits.may_include(*gateway))) {
+    const bool is_subnet = gateway->address.is_unspecified() && subnets_.contains(route.prefix);
+    if (route.is_local || (!is_subnet && !exits.may_include(*gateway))) {
       inward.insert(route.prefix);
       Lead& lead = leads_.emplace(route.prefix, Lead::inward).first->second;
       if (is_ahead_of_ours(route, fib) && !shadowing_.contains(route.prefix))
         lead = Lead::inward_first;
-    } else if (has_gateway || !subnets_.contains(route.prefix)) {
+    } else if (!is_subnet) {
       leading_out.insert(route.prefix);
     }
   }
@@ -186,7 +207,9 @@ OwnLinks::Lead OwnLinks::lead_of(const Prefix& prefix) const {
 
 bool OwnLinks::concern(const Prefix& prefix) const {
   const auto neighbor = neighbors_.lower_bound(prefix.address());
-  return (neighbor != neighbors_.end() && prefix.contains(Prefix::host(neighbor->first))) ||
+  const auto distant = distant_.lower_bound(prefix);
+  return (distant != distant_.end() && prefix.contains(distant->first)) ||
+         (neighbor != neighbors_.end() && prefix.contains(Prefix::host(neighbor->first))) ||
          contain(prefix) || is_within(inward_, prefix) || is_the_hosts(prefix.address()) ||
          shadowing_.contains(prefix) || is_within(hiding_, prefix);
 }
@@ -211,15 +234,18 @@ OwnLinks::Overlap OwnLinks::overlap_with_neighbors(const Prefix& prefix,
     const auto& [neighbor, way] = *entry;
     if (prefix.length() < way.length) continue;
     if (next_hop && next_hop->is_unspecified()) return Overlap::hijack;
-    if (!next_hop && (way.needs_default || prefix == Prefix::host(neighbor)))
-      return Overlap::covered;
-    // The host has no way of its own, so the session may well depend on a learned one.
-    if (way.length == 0) continue;
-    if (!next_hop || prefix == Prefix::host(*next_hop)) return Overlap::covered;
-    if (way.gateway == neighbor) return Overlap::hijack;
+    const bool is_exact = prefix == Prefix::host(neighbor);
+    if (!next_hop && is_exact) return Overlap::covered;
+    // Without a way of the host's, the session may well depend on a learned one.
+    if (!next_hop || way.length == 0) continue;
+    if (prefix == Prefix::host(*next_hop)) return Overlap::covered;
+    if (way.is_adjacent) return Overlap::hijack;
     if (*next_hop == neighbor || *next_hop == way.gateway) continue;
-    if (prefix.length() > way.length) return Overlap::hijack;
-    found = Overlap::covered;
+    if (prefix.length() == way.length) {
+      found = Overlap::covered;
+    } else if (is_exact) {
+      return Overlap::hijack;  // no exemption could be longer
+    }
   }
   return found;
 }
@@ -234,6 +260,12 @@ bool OwnLinks::differ_in_extent(const OwnLinks& before) const {
 std::set<Prefix> OwnLinks::changes_since(const OwnLinks& before) const {
   std::set<Prefix> changed = difference_of<Prefix>(subnets_, before.subnets_);
   changed.merge(rewrites_since(before));
+  for (const auto& [target, way] : distant_) {
+    const auto old = before.distant_.find(target);
+    if (old != before.distant_.end() && old->second.length == way.length) continue;
+    for (unsigned length = way.length; length <= target.length(); ++length)
+      changed.emplace(target.address(), length);
+  }
   for (const auto& [neighbor, way] :
        difference_of<std::pair<Address, Way>>(neighbors_, before.neighbors_)) {
     for (unsigned length = way.length; length <= address_bits(neighbor.family()); ++length)

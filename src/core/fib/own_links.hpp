@@ -9,6 +9,8 @@
 
 namespace kestrel {
 
+class Exits;
+
 // Where our routes meet the host's: which must stay out of the kernel for the sake of a link or a
 // neighbor, and which Linux would pass over.
 class OwnLinks {
@@ -33,10 +35,31 @@ class OwnLinks {
     struct One {
       Address address;
       Relationship relationship = Relationship::customer;
+      std::string interface{};  // if the configuration names it
     };
 
     std::vector<One> known;
-    std::vector<Prefix> ranges;  // from which more may call
+    std::vector<Prefix> ranges;          // from which more may call
+    std::vector<Address> callers;        // from those, on our links, who have missed our answer
+    std::multiset<Address> established;  // of the providers and peers
+
+    void set_known(const std::vector<NeighborConfig>& neighbors);
+  };
+
+  // A route of ours that keeps the host's way. Without a link, it throws to the next table.
+  struct Exemption {
+    Gateway gateway;
+    std::optional<Address> source;
+
+    bool operator==(const Exemption&) const = default;
+  };
+  using Exemptions = std::map<Prefix, Exemption>;
+
+  // To a neighbor or a range that is in no subnet of ours.
+  struct DistantWay {
+    unsigned length = 0;  // of the host's route
+    Exemption exemption;
+    bool outranks_learned = false;  // routes too, and not only own prefixes
   };
 
   OwnLinks() = default;
@@ -52,9 +75,11 @@ class OwnLinks {
   [[nodiscard]] bool concern(const Prefix& prefix) const;
   // Our own have no next hop, and one that discards has the unspecified address.
   [[nodiscard]] Overlap overlap(const Prefix& prefix, const std::optional<Address>& next_hop) const;
-  // The neighbors and parts of ranges that the host reaches by a table after ours, where any route
-  // of ours would take them, however short.
-  [[nodiscard]] const std::set<Prefix>& neighbors_behind_ours() const { return behind_; }
+  // For callers, and for the neighbors and parts of ranges that the host reaches by a table after
+  // ours, where any route of ours would take them, however short.
+  [[nodiscard]] const Exemptions& exemptions() const { return exemptions_; }
+  // These need one only while a longer route of ours would take them.
+  [[nodiscard]] const std::map<Prefix, DistantWay>& distant() const { return distant_; }
 
   // False if contain() and lead_of() answer as they did, but for what changes_since() names.
   [[nodiscard]] bool differ_in_extent(const OwnLinks& before) const;
@@ -72,24 +97,30 @@ class OwnLinks {
   struct Way {
     unsigned length = 0;  // of its route, or 0 without one
     Address gateway;
-    bool needs_default = false;  // one that leads to no provider or peer, which would send it back
+    bool is_adjacent = false;
 
     auto operator<=>(const Way&) const = default;
   };
 
-  void find_inward_routes(const NetworkView& view, std::set<Address> outward, const FibConfig& fib);
+  // Returns the route that leads straight to it, if that may count as a link of ours.
+  std::optional<Prefix> add_neighbor(const NetworkView& view, const Neighbors::One& neighbor,
+                                     const Exits& exits);
+  void add_range(const NetworkView& view, const Prefix& range, const Exits& exits);
+  void exempt_callers(const NetworkView& view, const Neighbors& neighbors);
+  void find_inward_routes(const NetworkView& view, const Exits& exits, const FibConfig& fib);
   void find_dead_routes(const NetworkView& view, const FibConfig& fib);
   [[nodiscard]] Overlap overlap_with_neighbors(const Prefix& prefix,
                                                const std::optional<Address>& next_hop) const;
 
-  std::set<Prefix> subnets_;
+  std::set<Prefix> subnets_;  // and the callers
   std::map<Address, Way> neighbors_;
   std::vector<Prefix> outermost_;  // of the subnets and the routes straight to neighbors, sorted
   std::vector<Prefix> inward_;     // the outermost of the routes that lead inward
   std::map<Prefix, Lead> leads_;   // of the routes within those
   std::map<Prefix, Overlap> shadowing_;  // routes without carrier in our table, ahead of ours
   std::vector<Prefix> hiding_;           // and the outermost of those in earlier tables
-  std::set<Prefix> behind_;
+  Exemptions exemptions_;
+  std::map<Prefix, DistantWay> distant_;
 };
 
 }  // namespace kestrel

@@ -54,10 +54,14 @@ struct RouteRequest {
   Prefix prefix;
   Action action = Action::add;
   NexthopId via{};      // no_nexthop: the unreachable route that backs one of our own prefixes
-  Gateway gateway;      // with inline_nexthop
+  Gateway gateway;      // with inline_nexthop. Without an address, the prefix is on the link
   bool yields = false;  // with no_nexthop: it only sends Linux on to its next table
-  // Half of a shadowed prefix, or a neighbor's exemption. These have a metric behind all others.
+  // Half of a shadowed prefix, or a neighbor's or caller's exemption. These have a metric behind
+  // all others.
   bool is_auxiliary = false;
+  // An exemption keeps the source of the host's own route, if any, since sessions depend on it.
+  bool is_exemption = false;
+  std::optional<Address> source{};
 };
 
 // Applied in order, nexthops first.

@@ -17,7 +17,7 @@ bool LiveRoutes::announce(const Prefix& prefix, Attributes attributes, Instant l
   const auto [entry, is_new] = announced_.try_emplace(prefix);
   LiveRoute& route = entry->second;
   const bool has_changed = is_new || route.attributes != attributes;
-  leases_.erase({route.lease_ends, prefix});
+  if (leases_.erase({route.lease_ends, prefix}) == 0 && lease_ends != never) ++leases_begun_;
   if (lease_ends != never) leases_.emplace(lease_ends, prefix);
   route = {std::move(attributes), "kestrelctl announce", lease_ends};
   if (has_changed) note_change(prefix);

@@ -35,6 +35,7 @@ class LiveRoutes {
   [[nodiscard]] const LiveRoute* find(const Prefix& prefix) const;
   [[nodiscard]] bool empty() const { return from_host_.empty() && announced_.empty(); }
   [[nodiscard]] const LiveRouteMap& announced() const { return announced_; }
+  [[nodiscard]] std::uint64_t leases_begun() const { return leases_begun_; }  // renewals aside
 
   // The prefixes for which the table has yet to be brought up to date.
   [[nodiscard]] bool has_changes() const { return !changed_.empty(); }
@@ -45,6 +46,7 @@ class LiveRoutes {
   LiveRouteMap from_host_;
   LiveRouteMap announced_;
   std::set<std::pair<Instant, Prefix>> leases_;
+  std::uint64_t leases_begun_ = 0;
   std::set<Prefix> changed_;
 };
 

@@ -39,7 +39,7 @@ PerFamily<std::optional<NextHop>> own_next_hops(const Link& link, const Agreemen
     return {NextHop{link.local.address}, std::nullopt};
   // RFC 2545 §3: the link-local address goes second, and only to a neighbor on that link.
   const NextHop ipv6{link.ipv6.value_or(link.local.address.mapped_to_ipv6()), link.link_local};
-  if (link.ipv4 && !(link.ipv4_lacks_subnet && has_extended_next_hop(agreement)))
+  if (link.ipv4 && !(link.ipv4_is_doubtful && has_extended_next_hop(agreement)))
     return {NextHop{*link.ipv4}, ipv6};
   return {has_extended_next_hop(agreement) ? std::optional{ipv6} : std::nullopt, ipv6};
 }

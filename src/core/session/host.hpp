@@ -24,10 +24,10 @@ struct Link {
   std::optional<Address> ipv6;
   std::optional<Address> link_local;  // only if the neighbor is on the same link
   std::vector<std::string> other_interface_names{};
-  unsigned direct_link = 0;        // the interface's index, if there is no router in between
-  unsigned bound_link = 0;         // the one that the socket is tied to, if any
-  bool is_within_host = false;     // so that the neighbor has all our addresses too
-  bool ipv4_lacks_subnet = false;  // it is a /32 on the link, which the neighbor may not reach
+  unsigned direct_link = 0;       // the interface's index, if there is no router in between
+  unsigned bound_link = 0;        // the one that the socket is tied to, if any
+  bool is_within_host = false;    // so that the neighbor has all our addresses too
+  bool ipv4_is_doubtful = false;  // the neighbor may have no way to it
 
   [[nodiscard]] bool is_on(const std::string& name) const {
     return name == interface || std::ranges::count(other_interface_names, name) > 0;

@@ -156,7 +156,7 @@ void KernelLink::renew_next_hops() {
 }
 
 void KernelLink::renew_next_hops(Neighbor& neighbor, Connection& connection) {
-  links_.follow_addresses(connection.link, router_.config());
+  links_.follow_addresses(connection.link, router_);
   neighbor.update_profiles();
 }
 
@@ -168,12 +168,22 @@ void KernelLink::warm_up() {
   log_line("kernel: ready to forward, so announcements begin");
 }
 
+void KernelLink::follow_roster() {
+  const Config& config = router_.config();
+  const std::vector<Prefix> ranges = ranges_of(config);
+  table_->set_neighbors(router_.roster().wanted_under(config), ranges);
+  if (!locked_out_ && !ranges.empty())
+    locked_out_.emplace(loop_, view_,
+                        std::bind_front(&KernelTable::set_locked_out_callers, table_));
+  if (locked_out_) locked_out_->configure(ranges, config.listen);
+}
+
 void KernelLink::write() {
+  const std::uint64_t leases = router_.originator().live().leases_begun();
+  if (std::exchange(leases_begun_, leases) != leases && watcher_) renew_next_hops();
   if (table_ == nullptr) return;
-  if (const Roster& roster = router_.roster(); roster_revision_ != roster.revision()) {
-    roster_revision_ = roster.revision();
-    table_->set_neighbors(roster.wanted_under(router_.config()), ranges_of(router_.config()));
-  }
+  const std::uint64_t revision = router_.roster().revision();
+  if (std::exchange(roster_revision_, revision) != revision) follow_roster();
   for (KernelBatch batch; !(batch = table_->take_batch()).empty();)
     writer_->submit(std::move(batch));
 }

@@ -6,6 +6,7 @@
 
 #include <cstring>
 
+#include "core/router/router.hpp"
 #include "shell/io/socket_address.hpp"
 #include "shell/io/system_error.hpp"
 
@@ -27,6 +28,11 @@ unsigned bound_link_of(int socket, const SocketAddress& local) {
 // Nothing tells a neighbor that such an address is on its link.
 bool lacks_subnet(const LinkAddress& address) {
   return address.subnet == Prefix::host(address.local);
+}
+
+// In 169.254.0.0/16, from which a host takes one when no DHCP server answers.
+bool is_automatic(const LinkAddress& address) {
+  return Prefix{Address::ipv4(0xa9fe'0000), 16} == address.subnet;
 }
 
 struct Candidates {
@@ -58,19 +64,37 @@ bool is_named_as_ours(const Address& address, const Config& config) {
          });
 }
 
+// A health check offers a service's address, and never the router's own.
+bool is_leased(const Address& address, const Router& router) {
+  const LiveRoute* route = router.originator().live().find(Prefix::host(address));
+  return route != nullptr && route->lease_ends != never &&
+         !route->attributes.has(Community::blackhole);
+}
+
+// A weaker sign of a service's address: it is announced only while the host has it.
+bool is_expected_to_go(const Address& address, const Config& config) {
+  return std::ranges::any_of(config.originations, [&](const Origination& origination) {
+    return std::ranges::count(origination.prefixes, Prefix::host(address),
+                              &ConditionalPrefix::prefix) > 0;
+  });
+}
+
 // The one in use stays unless another is fitter, since a change sends the whole table again. A
 // service's address is likely to have come after the router's.
 std::optional<LinkAddress> fittest(const std::vector<LinkAddress>& candidates,
                                    const std::optional<Address>& in_use, unsigned direct_link,
-                                   const Config& config) {
+                                   const Router& router) {
+  const Config& config = router.config();
   const auto best = std::ranges::min_element(candidates, {}, [&](const LinkAddress& candidate) {
     const bool is_on_link = candidate.interface == direct_link;
     return std::tuple{candidate.fitness == LinkAddress::Fitness::tentative,
-                      is_on_link && lacks_subnet(candidate),
+                      is_on_link && (lacks_subnet(candidate) || is_automatic(candidate)),
                       candidate.fitness,
                       !is_on_link && !is_the_routers(candidate.local, config),
+                      is_leased(candidate.local, router),
                       candidate.local != in_use,
                       !is_on_link && !is_named_as_ours(candidate.local, config),
+                      is_expected_to_go(candidate.local, config),
                       candidate.created};
   });
   if (best == candidates.end() || best->fitness == LinkAddress::Fitness::tentative) return {};
@@ -89,7 +113,7 @@ bool has_namesake_elsewhere(const SessionConfig& neighbor, const Config& config)
          });
 }
 
-Link LinkLookup::link_of(int socket, const Config& config) {
+Link LinkLookup::link_of(int socket, const Router& router) {
   SocketAddress local;
   SocketAddress remote;
   checked(getsockname(socket, local.get(), &local.size), "getsockname");
@@ -99,7 +123,7 @@ Link LinkLookup::link_of(int socket, const Config& config) {
   link.bound_link = bound_link_of(socket, local);
   if (!own.is_link_local()) (own.family() == Family::ipv4 ? link.ipv4 : link.ipv6) = own;
   if (const std::optional<kernel::Exit> exit = exit_of(link)) take(*exit, link);
-  follow_addresses(link, config);
+  follow_addresses(link, router);
   return link;
 }
 
@@ -193,7 +217,7 @@ unsigned LinkLookup::holder_of(const Link& link) const {
   return holder;
 }
 
-void LinkLookup::follow_addresses(Link& link, const Config& config) const {
+void LinkLookup::follow_addresses(Link& link, const Router& router) const {
   const Address& own = link.local.address;
   const unsigned direct = link.direct_link;
   const unsigned holder = own.is_link_local() ? link.bound_link : holder_of(link);
@@ -205,19 +229,22 @@ void LinkLookup::follow_addresses(Link& link, const Config& config) const {
     if (held.global[family].empty()) held.global[family] = on_link.global[family];
   }
   if (link.ipv4 != own) {
-    const std::optional<LinkAddress> ipv4 = fittest(held.global.ipv4, link.ipv4, direct, config);
+    const std::optional<LinkAddress> ipv4 = fittest(held.global.ipv4, link.ipv4, direct, router);
     link.ipv4 = ipv4.transform(local_of);
-    link.ipv4_lacks_subnet = ipv4 && lacks_subnet(*ipv4) &&
-                             (ipv4->interface == direct || !is_named_as_ours(ipv4->local, config));
+    // Nothing says that the other end of an unnumbered link is in a subnet that ours has.
+    link.ipv4_is_doubtful =
+        ipv4 && (own.is_link_local() || is_automatic(*ipv4) ||
+                 (lacks_subnet(*ipv4) &&
+                  (ipv4->interface == direct || !is_named_as_ours(ipv4->local, router.config()))));
   }
   if (link.ipv6 != own)
-    link.ipv6 = fittest(held.global.ipv6, link.ipv6, direct, config).transform(local_of);
+    link.ipv6 = fittest(held.global.ipv6, link.ipv6, direct, router).transform(local_of);
   // A link-local address alone serves only a neighbor that is itself known by one.
   if (own.is_link_local()) {
     link.link_local = own;
   } else if (std::ranges::count(on_link.global.ipv6, link.ipv6, &LinkAddress::local) > 0) {
     link.link_local =
-        fittest(on_link.link_local, link.link_local, direct, config).transform(local_of);
+        fittest(on_link.link_local, link.link_local, direct, router).transform(local_of);
   } else {
     link.link_local.reset();
   }

@@ -6,6 +6,8 @@
 
 namespace kestrel {
 
+class Router;
+
 // Whether a neighbor on another interface has its address, so that routes cannot tell them apart.
 bool has_namesake_elsewhere(const SessionConfig& neighbor, const Config& config);
 
@@ -16,11 +18,11 @@ class LinkLookup {
   explicit LinkLookup(const NetworkView& view) : view_{view} {}
 
   // A connected socket's ends, its link, and our other addresses there.
-  Link link_of(int socket, const Config& config);
+  Link link_of(int socket, const Router& router);
   // Asks again. A connection keeps a link that has stopped working, and so can be ended with it.
   void follow_routes(Link& link);
   // Takes the addresses that its interface has now.
-  void follow_addresses(Link& link, const Config& config) const;
+  void follow_addresses(Link& link, const Router& router) const;
   // For one whose link has stopped working. True if it has moved straight onto another.
   bool leave_dead_link(Link& link);
   // What `Link::direct_link` would be for a new connection.

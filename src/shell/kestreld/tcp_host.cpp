@@ -61,7 +61,7 @@ void TcpHost::accepted(FileDescriptor descriptor) {
   const ConnectionId id{++last_id_};
   Link link;
   try {
-    link = links_.link_of(descriptor.get(), router_->config());
+    link = links_.link_of(descriptor.get(), *router_);
     add(id, std::move(descriptor), Phase::open);
   } catch (const std::system_error& error) {
     if (error.code() != std::errc::not_connected) log(fmt::format("accept: {}", error.what()));
@@ -204,7 +204,7 @@ void TcpHost::finish_connecting(ConnectionId id, Socket& socket) {
     socklen_t size = sizeof(error);
     getsockopt(socket.descriptor.get(), SOL_SOCKET, SO_ERROR, &error, &size);
     if (error != 0) throw std::system_error{error, std::generic_category(), "connect"};
-    link = links_.link_of(socket.descriptor.get(), router_->config());
+    link = links_.link_of(socket.descriptor.get(), *router_);
   } catch (const std::system_error& error) {
     router_->closed(id, error.what(), Clock::now());
     return;

@@ -13,6 +13,9 @@
 namespace kestrel::kernel {
 namespace {
 
+constexpr Duration wait_for_renewal = Seconds{3};  // of a route that has expired
+constexpr Duration tick = Milliseconds{50};        // at least one of the kernel's clock
+
 NetworkView::Place place_of(const nlmsghdr& message, Family family) {
   using enum NetworkView::Place;
   const unsigned flags = message.nlmsg_flags;
@@ -30,7 +33,13 @@ std::optional<Prefix> record_route(NetworkView& view, const nlmsghdr& message,
     return {};
   }
   const Prefix& prefix = read->route.prefix;
-  const std::vector<OtherRoute> paths = read_paths(message, read->route);
+  std::vector<OtherRoute> paths = read_paths(message, read->route);
+  // Each path has a time of its own, and Linux tells the first one's.
+  if (read->time_left && message.nlmsg_type == RTM_NEWROUTE) {
+    const bool has_expired = *read->time_left < Duration{};
+    paths.front().is_dead |= has_expired;
+    view.note_expiry(Clock::now() + (has_expired ? wait_for_renewal : *read->time_left + tick));
+  }
   const bool is_clear = message.nlmsg_type == RTM_NEWROUTE
                             ? view.add_route(paths, place_of(message, prefix.family()))
                             : view.remove_route(paths);

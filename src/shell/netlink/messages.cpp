@@ -118,7 +118,8 @@ std::optional<Interface> read_link(const nlmsghdr& message) {
                    .name = text_in(fields[IFLA_IFNAME]),
                    .up = (fields->ifi_flags & IFF_UP) != 0,
                    .carrier = (fields->ifi_flags & working) == working,
-                   .other_names = names_in(fields[IFLA_PROP_LIST])};
+                   .other_names = names_in(fields[IFLA_PROP_LIST]),
+                   .resolves_addresses = (fields->ifi_flags & (IFF_NOARP | IFF_POINTOPOINT)) == 0};
 }
 
 std::optional<LinkAddress> read_address(const nlmsghdr& message) {
@@ -148,8 +149,7 @@ std::optional<RouteMessage> read_route(const nlmsghdr& message) {
   const Fields<rtmsg> fields{payload_of(message)};
   const std::optional<Family> family = family_of(fields->rtm_family);
   if (!family || fields->rtm_src_len != 0 || (fields->rtm_flags & RTM_F_CLONED) != 0) return {};
-  // An IPv6 route outlives its source, and would then seem to be another.
-  const Bytes source = family == Family::ipv4 ? fields[RTA_PREFSRC] : Bytes{};
+  const std::int32_t ticks_left = load<rta_cacheinfo>(fields[RTA_CACHEINFO]).rta_expires;
   return RouteMessage{
       .route = {.prefix = {Address{*family, fields[RTA_DST]}, fields->rtm_dst_len},
                 .table = fields.u32(RTA_TABLE),
@@ -158,10 +158,11 @@ std::optional<RouteMessage> read_route(const nlmsghdr& message) {
                 .nexthop = NexthopId{fields.u32(RTA_NH_ID)},
                 .protocol = fields->rtm_protocol,
                 .discards = fields->rtm_type == RTN_BLACKHOLE,
-                .source = address_in(source),
+                .source = address_in(fields[RTA_PREFSRC]),
                 .is_local = fields->rtm_type == RTN_LOCAL || fields->rtm_type == RTN_ANYCAST,
                 .throws = fields->rtm_type == RTN_THROW},
-      .type_of_service = fields->rtm_tos};
+      .type_of_service = fields->rtm_tos,
+      .time_left = ticks_left != 0 ? std::optional{Milliseconds{10} * ticks_left} : std::nullopt};
 }
 
 std::vector<OtherRoute> read_paths(const nlmsghdr& message, const OtherRoute& route) {

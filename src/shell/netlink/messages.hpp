@@ -14,6 +14,7 @@ namespace kestrel::kernel {
 struct RouteMessage {
   OtherRoute route;  // without a gateway
   std::uint8_t type_of_service = 0;
+  std::optional<Duration> time_left;  // below 0 until Linux has collected it
 };
 
 struct NexthopMessage {

@@ -24,7 +24,7 @@ int error_in(const nlmsghdr& message) {
 
 }  // namespace
 
-Netlink::Netlink() : socket_{mnl_socket_open2(NETLINK_ROUTE, SOCK_CLOEXEC), mnl_socket_close} {
+Netlink::Netlink(int bus) : socket_{mnl_socket_open2(bus, SOCK_CLOEXEC), mnl_socket_close} {
   checked(socket_ ? mnl_socket_bind(socket_.get(), 0, MNL_SOCKET_AUTOPID) : -1, "netlink socket");
   set_option(descriptor(), SOL_NETLINK, NETLINK_CAP_ACK, 1);
 }
@@ -106,6 +106,10 @@ void Netlink::ask(const MessageHandler& answer) {
 bool Netlink::dump(std::uint16_t type, std::size_t header_size, const MessageHandler& handler,
                    std::uint8_t family) {
   static_cast<rtgenmsg*>(start(type, NLM_F_DUMP, header_size))->rtgen_family = family;
+  return list(handler);
+}
+
+bool Netlink::list(const MessageHandler& handler) {
   transmit();
   bool done = false;
   bool consistent = true;

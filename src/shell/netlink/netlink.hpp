@@ -13,10 +13,11 @@ namespace kestrel::kernel {
 
 using MessageHandler = std::function<void(const nlmsghdr&)>;
 
-// An rtnetlink socket. Failures of the socket itself throw std::system_error.
+// A netlink socket. Failures of the socket itself throw std::system_error.
 class Netlink {
  public:
-  Netlink();
+  Netlink() : Netlink{NETLINK_ROUTE} {}
+  explicit Netlink(int bus);
 
   [[nodiscard]] int descriptor() const { return mnl_socket_get_fd(socket_.get()); }
   [[nodiscard]] std::uint32_t port() const { return mnl_socket_get_portid(socket_.get()); }
@@ -48,6 +49,8 @@ class Netlink {
   bool dump(std::uint16_t type, std::size_t header_size, const MessageHandler& handler,
             std::uint8_t family = AF_UNSPEC);
   bool dump_routes(Family family, const MessageHandler& handler);
+  // The same for a request that was started with NLM_F_DUMP.
+  bool list(const MessageHandler& handler);
 
   enum class Read : std::uint8_t { messages, nothing, overrun };
   // Handles one datagram, if there is one. After an overrun, some messages have been lost.

@@ -26,6 +26,7 @@ constexpr std::array route_groups{RTNLGRP_IPV4_ROUTE,  RTNLGRP_IPV6_ROUTE, RTNLG
 // One command may change several routes, and what holds in between must not move a session.
 constexpr Duration time_to_settle = Milliseconds{50};
 constexpr Duration rest_between_ways = Milliseconds{250};
+constexpr Duration rest_between_expiries = Seconds{1};
 constexpr unsigned most_checks = 3;
 constexpr Duration rest_between_removals = Milliseconds{100};
 constexpr Duration longest_flood = Seconds{2};  // and the repair that it belongs to
@@ -87,6 +88,7 @@ void Watcher::follow_routes() {
   pollfd news{.fd = netlink_.descriptor(), .events = POLLIN};
   routes_are_doubtful_ = may_lack_routes_ = poll(&news, 1, 0) > 0;
   settle_contests();
+  expiry_timer_.set(view_.next_expiry());
 }
 
 // No message comes from our own port, whereas 0 is the kernel's.
@@ -178,7 +180,11 @@ void Watcher::notice_route(const nlmsghdr& message) {
     contested_.insert(read->route.prefix);
   if (read->route.table != fib_->table) return;
   const bool has_our_metric = read->route.metric == fib_->metric_for(read->route.prefix.family());
-  if (is_ours(read->route, *fib_) || has_our_metric) events_.route_disturbed(owner_of(read->route));
+  // Another daemon's route at one of our fixed metrics may have stood in for ours.
+  const bool was_shared =
+      message.nlmsg_type == RTM_DELROUTE && read->route.metric >= unreachable_metric;
+  if (is_ours(read->route, *fib_) || has_our_metric || was_shared)
+    events_.route_disturbed(owner_of(read->route));
 }
 
 // Most are of routes that went with their nexthop. Writing one of those again does no harm. Among
@@ -261,7 +267,12 @@ void Watcher::relist_links() {
 }
 
 void Watcher::relist_routes_if_doubtful() {
-  if (is_listing_ || (!routes_are_doubtful_ && checks_left_ == 0)) return;
+  if (is_listing_) return;
+  if (!routes_are_doubtful_ && checks_left_ == 0) {
+    expiry_timer_.set(std::max(view_.next_expiry(), listed_at_ + rest_between_expiries));
+    return;
+  }
+  expiry_timer_.set(never);
   is_listing_ = true;
   const Listing listing{.missed_some = std::exchange(missed_some_, false),
                         .pauses_writer = checks_left_ > 0 || may_lack_routes_ || writer_ == nullptr,
@@ -281,6 +292,7 @@ void Watcher::adopt_routes(NetworkView view, Listing listing) {
   route_lister_ = {};
   take_notifications();
   is_listing_ = false;
+  listed_at_ = Clock::now();
   bool is_whole = listing.pauses_writer && !missed_some_;
   for (const std::vector<std::uint8_t>& bytes : std::exchange(since_listing_, {})) {
     const auto& message = *reinterpret_cast<const nlmsghdr*>(bytes.data());

@@ -93,6 +93,11 @@ class Watcher {
   unsigned checks_left_ = 0;
   bool may_lack_routes_ = false;  // the view, so that checks go on even if none is unconfirmed
   EventLoop::Timer ways_timer_{loop_, [this] { events_.ways_changed(); }};
+  EventLoop::Timer expiry_timer_{loop_, [this] {
+                                   routes_are_doubtful_ = true;
+                                   relist_routes_if_doubtful();
+                                 }};
+  Instant listed_at_;
   Sampler ways_;
   PerFamily<std::optional<Sampler>> removals_;
   std::set<Family> flooded_;  // whose removals have not all been read

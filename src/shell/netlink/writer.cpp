@@ -85,6 +85,7 @@ void put_inline_gateway(Netlink& netlink, const RouteRequest& route) {
   const Address& address = route.gateway.address;
   netlink.put_value(RTA_OIF, route.gateway.interface);
   put_encapsulation(netlink, route.gateway, RTA_ENCAP_TYPE, RTA_ENCAP);
+  if (address.is_unspecified()) return;
   if (address.family() == route.prefix.family()) {
     netlink.put(RTA_GATEWAY, address);
     return;
@@ -273,8 +274,9 @@ void Writer::put_route(const RouteRequest& wanted, const KernelBatch& batch,
   }
   const std::uint16_t flags =
       wanted.action == RouteRequest::Action::add ? only_create : create_or_replace;
-  const rtmsg route{.rtm_type = type_of(wanted),
-                    .rtm_flags = wanted.via == inline_nexthop ? gateway_flags : 0U};
+  const bool names_gateway =
+      wanted.via == inline_nexthop && !wanted.gateway.address.is_unspecified();
+  const rtmsg route{.rtm_type = type_of(wanted), .rtm_flags = names_gateway ? gateway_flags : 0U};
   start_route(netlink_, RTM_NEWROUTE, flags, route, place, wanted.prefix);
   if (const NexthopId object = dead_ends_.at(kind_of_dead_end(wanted));
       is_dead_end(wanted) && object != no_nexthop)
@@ -285,7 +287,8 @@ void Writer::put_route(const RouteRequest& wanted, const KernelBatch& batch,
   } else {
     put_inline_gateway(netlink_, wanted);
   }
-  if (const std::optional<Address>& source = batch.source[family])
+  if (const std::optional<Address>& source =
+          wanted.is_exemption ? wanted.source : batch.source[family])
     netlink_.put(RTA_PREFSRC, *source);
 }
 

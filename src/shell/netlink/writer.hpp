@@ -8,7 +8,6 @@
 
 namespace kestrel::kernel {
 
-inline constexpr unsigned loopback_index = 1;
 // Our own prefixes' unreachable routes yield to every other route for the same prefix.
 inline constexpr std::uint32_t unreachable_metric = 0xffff'fff0;
 inline constexpr std::uint32_t auxiliary_metric = unreachable_metric + 1;

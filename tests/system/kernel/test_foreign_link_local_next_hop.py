@@ -5,6 +5,8 @@
 The router has a static route to cable1's subnet, as an interior protocol would give it.
 """
 
+from harness import wire
+from harness.border import Border
 from harness.cable import Cable
 from harness.kernel import gateway_to
 from harness.kestrel import Kestrel
@@ -55,3 +57,17 @@ def test_foreign_link_local_next_hop(network: Network) -> None:
 
 def test_foreign_link_local_next_hop_control(network: Network) -> None:
     check(network, "next hop self;")
+
+
+def test_a_wide_device_route_does_not_beat_the_link_local_next_hop(network: Network) -> None:
+    border = Border(network)
+    Cable(1, border.host, network.host())
+    border.host.ip("route add fd00::/8 dev cable1")  # as a VPN's
+    border.start()
+    values = border.first.attributes(None)
+    del values[wire.NEXT_HOP]
+    values[wire.MP_REACH] = wire.mp_reach(6, wire.packed("fd77::1") + wire.packed("fe80::77"),
+                                          wire.nlri([PREFIX]))
+    border.first.send(wire.update(b"".join(wire.attribute(*item) for item in values.items())))
+    border.customer.wait_route(PREFIX)
+    assert gateway_to(border.host, INSIDE) == "fe80::77"

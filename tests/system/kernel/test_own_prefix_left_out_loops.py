@@ -135,3 +135,12 @@ def test_the_nearest_wider_route_decides(network: Network) -> None:
     border.wait_gateway(UNUSED, None)
     border.host.ip("route del 203.0.112.0/23")
     border.wait_gateway(UNUSED, "10.0.0.97")
+
+
+def test_the_block_is_on_the_link_of_a_provider_with_proxy_arp(network: Network) -> None:
+    border = Border(network)
+    border.host.ip("route add 203.0.112.0/22 dev eth0")
+    border.first.host.run("sysctl", "net.ipv4.conf.all.proxy_arp=1")
+    border.kestrel.settings["originate"] = [OWN]
+    border.start()
+    assert_no_loop(border, OWN, UNUSED)

@@ -1,22 +1,77 @@
-"""A learned route for part of a range's LAN keeps its callers from ever getting a session."""
+"""A learned route for part of a range must not keep its callers from ever getting a session."""
+
+import socket
+import time
 
 import pytest
 
-from harness.border import Border
-from harness.kernel import gateway_to
+from harness.border import OTHER, Border
+from harness.cable import Cable
+from harness.kernel import gateway_to, kernel_prefixes
 from harness.kestrel import Kestrel
 from harness.network import Network
+from harness.packets import forward_packets
 from harness.waiting import wait_equal
 
 
-@pytest.mark.parametrize("key", [pytest.param("range", marks=pytest.mark.xfail(reason="bug 197")),
-                                 pytest.param("address", id="control")])
-def test_route_locks_out_a_range(network: Network, key: str) -> None:
-    border, server = Border(network), Kestrel(network, 64510)
-    where = "10.0.0.0/24" if key == "range" else server.address
-    border.kestrel.neighbors.append({key: where, "asn": 64510, "relationship": "customer"})
+def take_by_route(border: Border, callers: str, prefix: str) -> None:
+    """The server has yet to call when the provider announces its address."""
+    border.kestrel.neighbors.append({"range": callers, "asn": 64510, "relationship": "customer"})
     border.start()
-    border.first.announce(f"{server.address}/32")
-    wait_equal(lambda: border.kestrel.neighbor(border.first)["received"], 1)
-    border.kestrel.wait_settled()
-    assert gateway_to(border.host, server.address) is None  # or no SYN-ACK reaches it
+    border.first.announce(prefix)
+    border.customer.wait_route(prefix)
+
+
+@pytest.mark.parametrize("table", [254, 100])
+@pytest.mark.parametrize("version, callers, prefix", [
+    (4, "192.168.1.0/24", "192.168.1.2/32"), (4, "192.168.1.0/24", "192.168.1.2/31"),
+    (6, "fd00:1::/64", "fd00:1::2/128"), (6, "fd00:1::/64", "fd00:1::/80")])
+def test_a_caller_gets_past_a_learned_route(network: Network, version: int, callers: str,
+                                            prefix: str, table: int) -> None:
+    border, server = Border(network), Kestrel(network, 64510, originate=[OTHER])
+    cable = Cable(1, border.host, server.host)
+    border.kestrel.more_config += f"table = {table}\n"
+    border.host.run("ip", f"-{version}", "rule", "add", "lookup", str(table))
+    take_by_route(border, callers, prefix)
+    ours, its = (end.ipv4 if version == 4 else end.ipv6 for end in (cable.near, cable.far))
+    server.add_neighbor(border.kestrel, "provider", address=ours)
+    server.start()
+    border.customer.wait_route(OTHER)
+    wait_equal(lambda: prefix in border.customer.routes(), False)
+    assert gateway_to(border.host, its) is None
+
+
+def test_a_caller_on_the_link_of_the_routes_gateway(network: Network) -> None:
+    border, server = Border(network), Kestrel(network, 64510, originate=[OTHER])
+    take_by_route(border, "10.0.0.0/24", f"{server.address}/32")
+    server.add_neighbor(border.kestrel, "provider")
+    server.start()
+    wait_equal(lambda: kernel_prefixes(border.host), {OTHER})
+    assert gateway_to(border.host, server.address) is None
+
+
+def test_a_call_from_an_address_that_nobody_has_moves_no_route(network: Network) -> None:
+    border, service = Border(network), "10.0.0.200"
+    take_by_route(border, "10.0.0.0/24", f"{service}/32")
+    with border.second.host.entered(), socket.socket() as stray:
+        stray.setsockopt(socket.SOL_IP, socket.IP_TRANSPARENT, 1)
+        stray.bind((service, 0))
+        stray.setblocking(False)
+        stray.connect_ex((border.host.ipv4, 179))
+        wait_equal(lambda: service in border.host.run("ip", "neighbor"), True)
+        time.sleep(2)
+        assert gateway_to(border.host, service) == border.first.address
+
+
+@pytest.mark.xfail(reason="bug 197, behind a gateway")
+def test_a_distant_caller_gets_past_a_learned_route(network: Network) -> None:
+    border, server = Border(network), Kestrel(network, 64510, originate=[OTHER])
+    router = network.host()
+    cable = Cable(1, router, server.host)
+    forward_packets(router)
+    server.host.ip("link set eth0 down", f"route add default via {cable.near.ipv4}")
+    border.host.ip(f"route add 192.168.1.0/24 via {router.ipv4}")
+    take_by_route(border, "192.168.1.0/24", f"{cable.far.ipv4}/32")
+    server.add_neighbor(border.kestrel, "provider")
+    server.start()
+    wait_equal(lambda: OTHER in border.customer.routes(), True, patience=10)

@@ -60,4 +60,13 @@ def test_zebra_copies_no_route_that_names_its_gateway(network: Network) -> None:
         border.first.announce(f"20.{index >> 8}.{index & 255}.0/24",
                               more=via(f"10.8.{1 + index // 200}.{1 + index % 200}"))
     wait_equal(lambda: border.kestrel.summary()["kernel_routes"], 2100)
-    assert copies_of_a_new_zebra(border) == []
+    # zebra's sweep catches those that it has worked through by then, which may be a few thousand.
+    for block in range(100):
+        border.first.announce(*(f"21.{block}.{index}.0/24" for index in range(200)),
+                              more=via("10.8.99.1"))
+    wait_equal(lambda: border.kestrel.summary()["kernel_routes"], 22_100)
+    start_zebra_alone(border.host)
+    wait_for(lambda: kernel_nexthops(border.host, 11), "zebra's first objects")
+    for _ in range(10):
+        time.sleep(1)
+        assert not any(route["metric"] == 20 for route in kernel_routes(border.host))

@@ -35,11 +35,20 @@ TEST_F(DistantNeighbors, NoDiscardRouteTakesOne) {
 }
 
 TEST_F(DistantNeighbors, NoRouteLeadsOneOffTheHostsWay) {
-  EXPECT_EQ(overlap("11.0.0.0/25", "10.0.0.7"), hijack);
+  EXPECT_EQ(overlap("11.0.0.1/32", "10.0.0.7"), hijack);
   EXPECT_EQ(overlap("11.0.0.0/24", "10.0.0.7"), covered);
-  EXPECT_EQ(overlap("11.0.0.0/25", "own"), covered);
+  EXPECT_EQ(overlap("11.0.0.1/32", "own"), covered);
   EXPECT_EQ(overlap("11.0.0.0/25", "11.0.0.1"), none);
   EXPECT_EQ(overlap("11.0.0.0/25", "10.0.0.9"), none);
+}
+
+TEST_F(DistantNeighbors, AWiderRouteIsWrittenBesideAnExemption) {
+  EXPECT_EQ(overlap("11.0.0.0/25", "10.0.0.7"), none);
+  EXPECT_EQ(overlap("11.0.0.0/25", "own"), none);
+  const OwnLinks links{view, {.known = {{address("11.0.0.1")}}}, {}};
+  const OwnLinks::DistantWay& way = links.distant().at(*Prefix::parse("11.0.0.1/32"));
+  EXPECT_EQ(way.exemption.gateway.address, address("10.0.0.9"));
+  EXPECT_TRUE(way.outranks_learned);
 }
 
 TEST_F(DistantNeighbors, ALearnedRouteMayReplaceTheDefault) {

@@ -78,8 +78,13 @@ std::string reason_for(const Router& router, const Entry& entry, Route route) {
                        host_forwarding(router, prefix_of(router, entry)).reason);
   }
   if (const Assessment assessment = route.assessment(); assessment.discards) {
-    outcome += assessment.is_blackhole_request ? "; a blackhole, which discards"
-                                               : "; its next hop has a discard route";
+    outcome +=
+        assessment.is_blackhole_request ? "; a blackhole" : "; its next hop has a discard route";
+    if (is_passed_over(router, prefix_of(router, entry))) {
+      outcome += ", but a route of this host comes first and still forwards it";
+    } else if (assessment.is_blackhole_request) {
+      outcome += ", which discards";
+    }
   }
   if (const Neighbor* from = router.neighbor_at(route.slot());
       from != nullptr && from->is_suspect()) {

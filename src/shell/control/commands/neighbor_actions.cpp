@@ -125,7 +125,9 @@ class Drain {
     selection.for_each_choice(selection.known_prefixes(id), [&](const Choice& choice) {
       const auto route = choice.installed();
       if (!route || route->slot() != neighbor_->slot()) return;
-      if (const auto backup = choice.backup(); backup && !backup->is_made_up()) return;
+      if (const auto backup = choice.backup();
+          backup && !backup->is_made_up() && (route->is_served() || !backup->is_served()))
+        return;
       for (const unsigned place : SetBits{choice.group().prefixes}) {
         const std::string prefix = to_string(selection.prefixes().prefix(prefix_id(id, place)));
         out += json_ ? fmt::format("{{\"prefix\":\"{}\"}}\n", prefix)

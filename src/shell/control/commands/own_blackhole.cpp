@@ -19,12 +19,24 @@ HostForwarding host_forwarding(const Router& router, const Prefix& prefix) {
     neighbors.known.push_back({neighbor->config().session.address});
   }
   // Our unreachable route beats a covering one, but is never put on a connected link.
-  const bool has_route = OwnLinks{*host, neighbors, *router.config().fib}.contain(prefix) ||
+  const bool has_route = is_passed_over(router, prefix) ||
+                         OwnLinks{*host, neighbors, *router.config().fib}.contain(prefix) ||
                          std::ranges::any_of(host->routes(), [&](const OtherRoute& route) {
                            return prefix.contains(route.prefix) && host->is_live(route);
                          });
   if (has_route) return {true, "a route of this host still forwards it"};
   return {false, "no route of this host forwards it"};
+}
+
+bool is_passed_over(const Router& router, const Prefix& prefix) {
+  const NetworkView* host = router.host_view();
+  const std::optional<FibConfig>& fib = router.config().fib;
+  if (!fib || host == nullptr) return false;
+  const auto way = host->route_to(prefix.address(), Defaults::used);
+  if (!way || !way->prefix.contains(prefix)) return false;
+  if (way->table == fib->table)
+    return way->prefix == prefix && way->metric < fib->metric_for(prefix.family());
+  return host->turn_of({way->prefix, way->table}, prefix) == NetworkView::Turn::earlier;
 }
 
 std::vector<std::string> recipients_of(const Router& router, const Prefix& prefix) {

@@ -153,6 +153,10 @@ class Plan {
   [[nodiscard]] std::vector<std::string> unknowns() const {
     std::vector<std::string> all = unknowns_outside(*running_, *candidate_->config);
     std::ranges::copy(forecast_->unknowns(), std::back_inserter(all));
+    const KernelTable* kernel = router_.kernel();
+    if (kernel != nullptr &&
+        kernel->would_refuse_others(router_.roster().wanted_under(*candidate_->config)))
+      all.emplace_back("which routes are refused, since they would take a neighbor's address");
     return all;
   }
 

@@ -1,0 +1,13 @@
+# An IPv4 subnet on one end of an unnumbered link lost all IPv4 over it
+
+**Found by.** A model testing the set-ups that operators have.
+
+**How it showed.** One end got 169.254.7.7/16, or a port's subnet. It became the next hop of every IPv4 route, and the other end sent their packets to its default gateway.
+
+**Cause.** Any IPv4 address with a subnet came before the IPv6 next hop.
+
+**Fix.** Between link-local addresses, a neighbor that takes an IPv6 next hop always gets one. So does any such neighbor in place of an address of 169.254.0.0/16.
+
+**Test.** `tests/system/kernel/test_unnumbered_link_with_ipv4_subnet.py`.
+
+**Cost.** Such sessions have IPv6 next hops even where both ends share an IPv4 subnet. Between global IPv6 addresses the link is still taken to have the same subnets at both ends.
