@@ -38,11 +38,14 @@ internal neighbor that would then show more.
 | six policies, with the fix | 40; 1,882 | 12; 117 | 21; 536 | 21.1 |
 | all nine, with the fix | 40; 1,795 | 11; 116 | 17; 483 | 21.0 |
 
-Both builds ended with 111,609,563 routes under the six. The parts were not measured apart on this mesh.
+Both builds ended with 111,609,563 routes under the six. With all nine and 30 daemons, every route of every table was equal in all its attributes. The parts were not measured apart on this mesh.
+
+Two faults of the first version were found by fresh seeds of the simulator (`--overlaps`, 84083; and with `--features --compare`, 81022). An edition could be named for a route
+that was not in it, and such a route waited for the reply to that name.
 
 **Test:** `test_members_that_filter_and_tag`, and `catalog_filters_test.cpp`. The simulator's monitor checks each edition's body against the export filter, as it does any other.
 
-**Cost:** A router fetches each edition that it is named: 1,882 MB, where a mesh without filters sends about 1,000. A daemon of 0.3.0 that is named two editions
+**Cost:** A router fetches each edition that it is named: 1,882 MB, where a mesh without filters would send about 950, going by the 45 daemons above. A daemon of 0.3.0 that is named two editions
 makes twins of their prefixes, which costs it time and memory but changes no route.
 
 **Still slow:** import filters that use RPKI run for each entry; export filters that use it, or that remove a label's communities, and filters that reject over a quarter of a catalog, lead to UPDATEs.

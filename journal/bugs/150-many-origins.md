@@ -55,6 +55,8 @@ The run of 236 s, under a profiler that took call graphs, lost one healthy sessi
 ## Still open
 
 - No function has over 8% now. Each twin still has a row, and is visited by itself. `Outbox::schedule` visits all of a catalog's twins for each reply to its name, which with the gathering that follows is 5%.
+- With the fix of bug 45, 250 daemons on two cores that compilers shared took 160 processor seconds, where promise 3 allows 120, and the start took 86 s. Of all samples, making twins had about a fifth (the loads for
+  them 7%), the kernel 15%, and marking and gathering the rows that wait for a name 6%. No one part is large enough to close the gap, and none was changed.
 - Where the labels differ and one has a tail, the route is still spelled out and travels in UPDATEs, since offers are ranked without their tails.
 
 ## Failed attempts

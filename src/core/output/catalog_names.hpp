@@ -39,7 +39,8 @@ class CatalogNames {
   // Calls `visit(edition, those)` for each that some of the recipients were named.
   template <typename Visit>
   void for_each_edition(CatalogId id, SlotMask recipients, const Visit& visit) const {
-    if ((recipients &= of(id).abridged) == 0) return;
+    recipients &= of(id).abridged;
+    if (recipients == 0) return;
     for (const auto& [edition, readers] : editions_.at(id)) {
       if ((readers & recipients) != 0) visit(*edition, readers & recipients);
     }

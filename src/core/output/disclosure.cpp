@@ -1,5 +1,6 @@
 #include "core/output/disclosure.hpp"
 
+#include "core/base/effort.hpp"
 #include "core/output/entry_rows.hpp"
 
 namespace kestrel {
@@ -15,6 +16,7 @@ EntrySet entries_named_by(const Table& table, const Catalog& catalog, Slot sourc
 SlotMask may_see_entries(const Table& table, const Recipients& bank, const Catalog& catalog,
                          Slot source, SlotMask recipients, EntrySet& shown) {
   if (!table.offers.has_restricted() && catalog.unwanted.empty()) return recipients;
+  effort::spend(catalog.spilled.count());
   EntrySet rejected{catalog.unwanted};
   EntrySet wanted;
   const auto heed = [&](OfferId id, const auto& entries) {

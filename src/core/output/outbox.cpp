@@ -1,5 +1,6 @@
 #include "core/output/outbox.hpp"
 
+#include "core/output/awaited_names.hpp"
 #include "core/output/entry_rows.hpp"
 #include "core/table/catalog_loads.hpp"
 #include "core/table/whereabouts.hpp"
@@ -276,7 +277,7 @@ Instant Outbox::watch_recipients(Instant now) {
 
 // Those for whom the row's announcement waits until they have its catalog.
 SlotMask Outbox::fetching(PageId id, RowIndex row) const {
-  return names_.fetching() == 0 ? 0 : names_.fetching(catalog_of(table_, {id, row}));
+  return awaiting_name(table_, names_, {id, row});
 }
 
 void Outbox::end_joining(SlotMask recipients) {

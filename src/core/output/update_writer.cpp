@@ -1,5 +1,6 @@
 #include "core/output/update_writer.hpp"
 
+#include "core/output/awaited_names.hpp"
 #include "core/output/steering.hpp"
 #include "core/table/route_labels.hpp"
 
@@ -26,7 +27,8 @@ bool UpdateWriter::announce(RowRef row, SlotMask targets, bool is_overdue) {
   const CatalogId catalog =
       page.holds_bundles() ? table_.catalogs.role(row.page).catalog : catalog_;
   if (catalog != no_catalog && !is_overdue) {
-    targets &= ~name_catalog(table_.catalogs[catalog], targets);
+    const SlotMask fetching = name_catalog(table_.catalogs[catalog], row, targets);
+    if (fetching != 0) targets &= ~(fetching & awaiting_name(table_, names_, row));
   }
   if (targets == 0) return true;
   if (page.holds_bundles()) return announce_bundle(row, targets);

@@ -116,10 +116,11 @@ class UpdateWriter {
   void keep_alike_for(SlotMask targets, const Catalog& catalog, EntrySet& entries);
   bool announce_alike(RowRef row, const EntrySet& entries, SlotMask targets);
   // Returns those for whom the route must wait.
-  SlotMask name_catalog(const Catalog& catalog, SlotMask targets);
+  SlotMask name_catalog(const Catalog& catalog, RowRef row, SlotMask targets);
   SlotMask passing_other_offers(const Catalog& catalog, OfferId naming, const EntrySet& shown,
                                 SlotMask recipients);
-  SlotMask introduce(const Catalog& catalog, OfferId offer, SlotMask strangers);
+  SlotMask introduce(const Catalog& catalog, OfferId offer, const EntrySet& due,
+                     SlotMask strangers);
   void add_named(const Catalog& catalog, const EntrySet& entries, SlotMask recipients);
   // For rows whose route bears a catalog's name.
   [[nodiscard]] EntrySet entries_at(PrefixGroup rows);

@@ -3,6 +3,7 @@
 
 #include <boost/sort/pdqsort/pdqsort.hpp>
 
+#include "core/output/awaited_names.hpp"
 #include "core/output/disclosure.hpp"
 #include "core/output/entry_rows.hpp"
 #include "core/output/update_writer.hpp"
@@ -40,7 +41,9 @@ bool UpdateWriter::announce_bundle(RowRef row, SlotMask targets) {
     EntrySet alike{rest};
     keep_alike_for(targets & audience_, catalog, alike);
     rest -= alike;
-    if (!announce_alike(isolate(table_, row, alike), alike, targets)) {
+    const RowRef part = isolate(table_, row, alike);
+    const SlotMask due = targets & ~(audience_ & awaiting_name(table_, names_, part));
+    if (due != 0 && !announce_alike(part, alike, due)) {
       has_split_rows_ |= !rest.empty();
       return false;
     }
@@ -212,16 +215,19 @@ void UpdateWriter::flush_named() {
   named_.entries.clear();
 }
 
-SlotMask UpdateWriter::name_catalog(const Catalog& catalog, SlotMask targets) {
+SlotMask UpdateWriter::name_catalog(const Catalog& catalog, RowRef row, SlotMask targets) {
   SlotMask strangers = targets & audience_ & names_.strangers(catalog.id);
   if (strangers == 0) return audience_ & names_.fetching(catalog.id);
   const OfferId route = offer_;
-  if (catalog_ == catalog.id) strangers &= ~introduce(catalog, route, strangers);
+  EntrySet due;
+  for_each_entry_of(table_, row, catalog.id,
+                    [&](unsigned block, std::uint64_t places) { due.add(block, places); });
+  if (catalog_ == catalog.id) strangers &= ~introduce(catalog, route, due, strangers);
   // A route that came in UPDATEs may go by a name that another route could disclose.
   for (const CatalogOffer& offer : catalog.offers) {
     if (strangers == 0 || !offer.is_eligible || table_.offers[offer.id].catalog() != catalog.id)
       continue;
-    strangers &= ~introduce(catalog, offer.id, strangers);
+    strangers &= ~introduce(catalog, offer.id, due, strangers);
   }
   start_route(route, catalog.family);
   return audience_ & names_.fetching(catalog.id);
@@ -267,7 +273,8 @@ SlotMask UpdateWriter::passing_other_offers(const Catalog& catalog, OfferId nami
 // A body shows all its entries. So a neighbor who may have this offer is named only those for which
 // its filter would pass it, and that need not be kept from it. Nobody is named a list whose AS is
 // in one of its tails. Returns those on whom that is settled.
-SlotMask UpdateWriter::introduce(const Catalog& catalog, OfferId offer, SlotMask strangers) {
+SlotMask UpdateWriter::introduce(const Catalog& catalog, OfferId offer, const EntrySet& due,
+                                 SlotMask strangers) {
   start_route(offer, catalog.family);
   const SlotMask allowed = strangers & audience_;
   if (allowed == 0) return 0;
@@ -289,12 +296,18 @@ SlotMask UpdateWriter::introduce(const Catalog& catalog, OfferId offer, SlotMask
     shares_.push_back({those, shown});
     shares_.back().entries -= refused;
   });
+  SlotMask settled = allowed;
   for (const auto& [those, entries] : shares_) {
+    // A list is named only along with a route for one of its entries.
+    if (!entries.empty() && !entries.intersects(due)) {
+      settled &= ~those;
+      continue;
+    }
     const SlotMask named = passing_other_offers(catalog, offer, entries, those);
     names_.name(catalog, entries, route.reach, named);
   }
-  names_.exclude(catalog.id, allowed & names_.strangers(catalog.id));
-  return allowed;
+  names_.exclude(catalog.id, settled & names_.strangers(catalog.id));
+  return settled;
 }
 
 void UpdateWriter::withdraw_bundle(RowRef row, SlotMask targets) {

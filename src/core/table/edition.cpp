@@ -112,7 +112,8 @@ void Edition::write_body(const Table& table, Buffer& out) const {
         }
         rest &= ~alike | (alike + (rest & -rest));  // just those that are adjacent to the first
       }
-    } while (++run != runs_.end() && run->in_edition % block_size != 0);
+      ++run;
+    } while (run != runs_.end() && run->in_edition % block_size != 0);
     store_big_u64(out.data() + starts_at, starts);
     out.append(labels.bytes());
   }

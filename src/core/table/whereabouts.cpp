@@ -70,7 +70,6 @@ OfferId offer_of(const Table& table, PrefixId id, Slot source) {
 }
 
 Homes homes_of_prefix(const Table& table, PrefixId id) {
-  if (!table.is_listed(id)) return {};
   Homes homes = table.twins.homes_of(first_of(whereabouts_of(table, group_of(id)).rows));
   if (const PageRole role = table.catalogs.role(page_of(id)); role.catalog != no_catalog) {
     homes.push_back({role.catalog, entry_at(role.block, place_of(id))});

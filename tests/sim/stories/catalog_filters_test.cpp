@@ -81,6 +81,30 @@ TEST(CatalogFilters, AHiddenEntryThatIsAcceptedLaterGoesInAnUpdate) {
   EXPECT_EQ(updates_to(net, 1), 4);
 }
 
+TEST(CatalogFilters, AHiddenEntryDoesNotWaitForTheReplyToTheName) {
+  Mesh net{router_with({"import = [{if.prefix = '10.0.70.0/24', then = 'reject'}]"}), {}};
+  net.at(1).reply.reset();
+  ASSERT_TRUE(net.at(0).supply(0, catalog_of(own_table_of(100))));
+  net.at(0).say(announcement(net.head(0), 0));
+  net.settle(Seconds{1});
+  net.stage.router.reconfigure(std::make_shared<const Config>(router_with({})), net.stage.now);
+  net.stage.run();
+  net.settle(Seconds{2});
+  EXPECT_EQ(net.at(1).told.routes().size(), 1);
+  EXPECT_TRUE(net.at(1).told.routes().contains(numbered(70)));
+}
+
+TEST(CatalogFilters, ARouteForAHiddenEntryAloneNamesNothing) {
+  Mesh net{router_with({"", "export = [{if.prefix = '10.0.70.0/24', then = 'reject'}]"}), {}};
+  ASSERT_TRUE(net.at(0).supply(0, catalog_of(own_table_of(100))));
+  net.at(0).say(announcement(net.head(0), 0, these({70})));
+  net.settle();
+  EXPECT_THAT(net.at(1).names_read, testing::IsEmpty());
+  net.at(0).say(announcement(net.head(0), 0));
+  net.settle();
+  EXPECT_EQ(net.shown_to(1).size(), 99);
+}
+
 TEST(CatalogFilters, EditionsOfACatalogMakeNoTwins) {
   for (const auto& all : {table_of(500), own_table_of(500)}) {
     Mesh net{router_with({}), {}};

@@ -68,7 +68,6 @@ def test_standard_bgp(tmp_path: Path) -> None:
     expect_promises_to_hold(tmp_path, "--plain")
 
 
-@pytest.mark.xfail(reason="bug 45", raises=AssertionError)
 def test_members_that_filter_and_tag() -> None:
     """An eighth of the mesh has one core's 60 s for its cold start."""
     report = subprocess.check_output(
