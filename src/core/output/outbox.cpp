@@ -90,13 +90,14 @@ void Outbox::remove_recipient(unsigned position) {
   recipients_.remove(position);
   names_.remove_recipient(position);
   catalog_writer_.remove_recipient(position);
+  late_routes_.forget(position);
   for (Lane* lane : {&failovers_, &replacements_, &additions_}) {
     lane->listed &= ~bit(position);
     lane->progress[position] = {};
   }
   rounds_without_additions_[position] = laps_of_first_transfer_[position] = 0;
-  for (SlotMask* mask :
-       {&joining_, &in_first_transfer_, &owed_end_of_rib_, &full_, &overdue_clients_})
+  for (SlotMask* mask : {&joining_, &in_first_transfer_, &transferred_, &owed_end_of_rib_, &full_,
+                         &overdue_clients_})
     *mask &= ~bit(position);
 }
 
@@ -267,6 +268,10 @@ void Outbox::schedule(const Catalog& catalog, SlotMask recipients) {
 Instant Outbox::watch_recipients(Instant now) {
   const SlotMask backlogged = behind_ & recipients_.filtered() & ~found_full_;
   found_full_ |= backlogged & ~with_room(backlogged);
+  if (const SlotMask served = late_routes_.take_served(); served != 0) {
+    owed_end_of_rib_ |= served;
+    return now;
+  }
   if (names_.fetching() == 0) return never;
   if (now < next_look_at_fetches_) return next_look_at_fetches_;
   names_.end_long_fetches(with_room(recipients_.all()), [&](CatalogId id, SlotMask released) {
@@ -679,7 +684,7 @@ void Outbox::follow_worklist(Lane& lane, const Worklist& worklist, SlotMask foll
     const SlotMask lapping = group & in_first_transfer_ & ~were_fetching_ & ~names_.fetching();
     for (const unsigned position : SetBits{lapping}) {
       if (++laps_of_first_transfer_[position] == most_laps_of_first_transfer)
-        owed_end_of_rib_ |= bit(position);
+        transferred_ |= bit(position);
     }
   }
   leave_worklist(lane, group);
@@ -743,8 +748,11 @@ bool Outbox::send_split_rows(PageId id, OfferId route, SlotMask recipients) {
 }
 
 void Outbox::send_end_of_rib(SlotMask ready) {
-  const SlotMask due =
-      ready & (owed_end_of_rib_ | (in_first_transfer_ & ~additions_.pending.any()));
+  const SlotMask ended = ready & in_first_transfer_ & (transferred_ | ~additions_.pending.any());
+  if (ended != 0) late_routes_.begin(ended);
+  in_first_transfer_ &= ~ended;
+  transferred_ &= ~ended;
+  const SlotMask due = (ready & owed_end_of_rib_) | (ended & ~late_routes_.waiting());
   for (const unsigned position : SetBits{due}) {
     const Recipient& recipient = recipients_[position];
     SharedMessages& shared = writer_.shared();
@@ -755,7 +763,6 @@ void Outbox::send_end_of_rib(SlotMask ready) {
     }
     if (is_client) shared.address(bit(position));
   }
-  in_first_transfer_ &= ~due;
   owed_end_of_rib_ &= ~due;
 }
 

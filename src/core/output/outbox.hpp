@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "core/output/late_routes.hpp"
 #include "core/output/update_writer.hpp"
 #include "core/output/worklist.hpp"
 
@@ -171,6 +172,7 @@ class Outbox {
   const Blames& blames_;
   CatalogNames names_{table_, catalog_writer_};
   UpdateWriter writer_{table_, recipients_, deliveries_, names_, catalog_writer_};
+  LateRoutes late_routes_{table_, deliveries_};
   std::vector<LoneChange> lone_changes_;
   std::vector<LoneChange> lone_changes_awaiting_replies_;  // to the names of their catalogs
   PendingPages withdrawals_;
@@ -194,6 +196,7 @@ class Outbox {
   SlotMask found_full_ = 0;   // since they last had no replacement to wait for
   SlotMask joining_ = 0;
   SlotMask in_first_transfer_ = 0;
+  SlotMask transferred_ = 0;  // all but the late routes
   SlotMask owed_end_of_rib_ = 0;
   SlotMask were_fetching_ = 0;  // at some time since their worklist of additions began
   std::size_t rows_in_a_round_ = 0;

@@ -20,7 +20,7 @@ def end_of_rib(reader: Speaker) -> int | None:
 
 
 @pytest.mark.parametrize("flapping", [
-    pytest.param(range(300), id="trigger", marks=pytest.mark.xfail(reason="bug 212")),
+    pytest.param(range(300), id="trigger"),
     pytest.param(range(COUNT, COUNT + 300), id="control")])
 def test_end_of_rib_follows_the_table(network: Network, flapping: range) -> None:
     kestrel = Kestrel(network)
