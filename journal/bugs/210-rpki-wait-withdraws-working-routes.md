@@ -7,12 +7,9 @@
 **Cause.** The reload began the wait for the first records. `Assessor::begin` exempts only an offer that is judged again in place. An arriving route is judged without regard to the offer that it
 replaces, so it waited, for up to 30 s, and the old one was gone.
 
-**Fix.** The wait after a reload is undone: `Router::set_roas` begins none once the router has had a route. That also covers a session that is reset meanwhile.
+**Fix.** The wait after a reload was first undone. It is back, and exempts routes by prefix and origin: see [20](020-rpki-fails-open.md).
+The same happened within the wait after a start, if a reload gave a neighbor its first `rpki` test. That neighbor now gets such an exemption of its own.
 
 **Test.** `tests/system/test_refresh_while_rpki_is_awaited.py`.
 
-**Cost.** That part of [bug 20](020-rpki-fails-open.md) is open again: invalid routes pass between such a reload and the first records.
-
-**Not chosen.** Exempting each prefix that has an eligible offer from the same neighbor. Loose routes and catalogs would both need it, and a reset session would still wait.
-
-**Still open.** By reading, the same can happen within the wait after a start, if a reload in those 30 s adds an `rpki` test to the rules of a neighbor whose routes are in use.
+**Not covered.** If a neighbor already has an `rpki` test, and a reload during the wait makes more of its routes reach that test, those wait once they are sent again.

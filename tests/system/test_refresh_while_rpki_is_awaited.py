@@ -40,3 +40,30 @@ def test_working_routes_stay_while_rpki_is_awaited(network: Network, case: str,
     time.sleep(3)
     assert len(customer.routes()) == len(PREFIXES)
     assert not any(update.withdrawn for update in customer.session.updates)
+
+
+@pytest.mark.parametrize("place", ["import", "export"])
+def test_only_routes_that_were_in_use_pass_while_rpki_is_awaited(network: Network,
+                                                                 place: str) -> None:
+    kestrel = Kestrel(network)
+    provider = Speaker(network, 64501).attach(kestrel, "provider")
+    customer = Speaker(network, 64502).attach(kestrel, "customer")
+    start_with(kestrel, provider, customer)
+    kept, taken_over, new = PREFIXES[:3]
+    for prefix in kept, taken_over:
+        provider.announce(prefix, path=[64501, 7])
+        customer.wait_route(prefix)
+
+    kestrel.neighbors[place == "export"][place] = "rpki"
+    kestrel.more_config = (f'[rpki]\ncaches = ["{network.host().ipv4}:323"]\n'
+                           '[[policy.rpki]]\nif.rpki = "invalid"\nthen = "reject"')
+    kestrel.reload()
+    kestrel.ctl("reset", provider.address)
+    wait_equal(customer.routes, {})
+    provider.connect(kestrel)
+    provider.announce(new, path=[64501, 7])
+    provider.announce(taken_over, path=[64501, 8])
+    provider.announce(kept, path=[64501, 9, 7])
+    customer.wait_route(kept)
+    time.sleep(1)  # `wait settled` would wait for the records
+    assert set(customer.routes()) == {kept}

@@ -290,7 +290,6 @@ def test_exchanging_the_only_cache_lets_no_invalid_route_in(network: Network) ->
     assert validator.kestrel.summary()["changes"] == changes
 
 
-@pytest.mark.xfail(reason="bug 20")
 def test_new_routes_wait_for_the_records_after_a_reload_turns_rpki_on(network: Network) -> None:
     kestrel, cache = Kestrel(network), ScriptedCache(network)
     provider = Speaker(network, 64501).attach(kestrel, "provider")

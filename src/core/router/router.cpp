@@ -61,8 +61,7 @@ void Router::follow_host(const NetworkView& host) {
 }
 
 void Router::set_roas(std::shared_ptr<const RoaTable> roas) {
-  // A wait that a reload began would withdraw each working route that is sent again.
-  if (roas == RoaTable::awaited() && change_count() > 0) return;
+  if (roas == RoaTable::awaited()) roas = parts_.rib.awaited_roas();
   parts_.settings.roas = std::move(roas);
   for (const auto& neighbor : neighbors()) neighbor->update_profiles();
 }
