@@ -19,4 +19,8 @@ what selects `proto bgp`, and zebra logs an error for each route on an object th
 At first IPv6 had one object, and Linux caches one fate for all routes on it. So blackholes answered with ICMP, as a model trying to break the fix found (`test_dead_ends_share_a_cache.py`).
 
 **Still open.** Routes that name their gateway, beyond the budget of objects or on a crowded link, are copied too. They exist in order to have no object.
-Another `protocol` avoids that. The file's last test is expected to fail.
+Another `protocol` avoids that. No other fix is possible: in FRR 8.4.4's `rt_netlink.c`, zebra takes every route of protocol 186 in its tables for its own, whatever its metric, scope or flags, and
+passes over only those on an object that it does not know. Giving just these routes another protocol would hide them from whatever selects `proto bgp`, which the manual promises. Giving each an
+object brings back the table walks of [87](087-many-next-hops-lost.md).
+
+The file's last test is expected to fail. It passed at times, since zebra's sweep at its start removes the routes that it has worked through by then. With 20,000 such routes it failed 12 times of 12.

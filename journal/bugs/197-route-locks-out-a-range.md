@@ -9,12 +9,12 @@ the server never got a session.
 
 **Fix.** With `[fib]` and a range, Linux is asked each second for unfinished handshakes whose SYN-ACK it has had to repeat (`sock_diag`). If the host's own way to such a caller is
 on a link, and somebody there claims the address by ARP or NDP, that one address gets a route onto the link, until 10 s after its last call. A learned route for just that address is left out
-meanwhile, and still announced. So a forged SYN at worst sends an address's packets to the host that holds it.
+meanwhile, and still announced. So a forged SYN at worst sends an address's packets to the host that holds it. With a `password` the SYN is proof enough, and the caller may be behind a gateway.
 
-**Still open** for a caller behind a gateway. Nothing there shows that the call is real, and a forged SYN would take any service address of the range off its route.
+**Still open** for a caller behind a gateway, without a password. Nothing there shows that the call is real, and a forged SYN would take any service address of the range off its route.
 A rule for our TCP port alone would be harmless, but needs a second table with copies of the host's routes, and was not built. A caller whose address is blackholed stays out too.
 
-**Test.** `tests/system/kernel/test_route_locks_out_a_range.py`. It first asked that the route be refused before anyone called, and now has a real caller. Its last test is expected to fail.
+**Test.** `tests/system/kernel/test_route_locks_out_a_range.py`. It first asked that the route be refused before anyone called, and now has a real caller. Its last case is expected to fail.
 
 **Cost.** A walk of Linux's table of connections each second, and two more descriptors. Such a caller waits about 3 s.
 

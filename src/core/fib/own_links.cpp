@@ -141,9 +141,7 @@ void OwnLinks::add_range(const NetworkView& view, const Prefix& range, const Exi
 void OwnLinks::exempt_callers(const NetworkView& view, const Neighbors& neighbors) {
   for (const Address& caller : neighbors.callers) {
     const auto way = view.route_to(caller, Defaults::ignored);
-    if (!way || way->gateway.address != caller ||
-        std::ranges::count(neighbors.known, caller, &Neighbors::One::address) > 0)
-      continue;
+    if (!way || std::ranges::count(neighbors.known, caller, &Neighbors::One::address) > 0) continue;
     subnets_.insert(Prefix::host(caller));
     exemptions_[Prefix::host(caller)] = copy_of(view, *way, caller);
   }

@@ -3,6 +3,17 @@
 #include <utility>
 
 namespace kestrel {
+namespace {
+
+// As 0.0.0.0/1 and 2000::/3 are.
+bool is_by_part_of_a_default(const NetworkView& view, const Address& address,
+                             const Gateway& gateway) {
+  constexpr unsigned longest = 3;
+  const auto route = view.route_to(address, Defaults::ignored);
+  return route && route->prefix.length() <= longest && route->gateway == gateway;
+}
+
+}  // namespace
 
 std::shared_ptr<const NextHopCosts> Resolver::add_source(Slot source, const Sender& sender) {
   return (sources_[source] = {sender}).costs;
@@ -75,7 +86,10 @@ void Resolver::resolve(const OfferedHop& hop, Resolution& resolution) {
   const Sender& sender = sources_.at(hop.source).sender;
   auto& [gateway, is_specific, is_usable, discards] = resolution;
   gateway = view_.resolve(hop.address, hop.link_local, sender, Defaults::ignored);
-  if (std::exchange(is_specific, gateway.has_value()) && !gateway) fallen_.insert(hop.address);
+  const bool is_by_default = gateway && is_by_part_of_a_default(view_, hop.address, *gateway);
+  if (std::exchange(is_specific, gateway && !is_by_default) && !is_specific)
+    fallen_.insert(hop.address);
+  if (is_by_default && fallen_.contains(hop.address)) gateway.reset();
   if (!gateway && !fallen_.contains(hop.address))
     gateway = view_.resolve(hop.address, hop.link_local, sender, Defaults::used);
   is_usable = gateway && !refused_.contains(*gateway);

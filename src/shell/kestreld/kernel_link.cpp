@@ -175,7 +175,7 @@ void KernelLink::follow_roster() {
   if (!locked_out_ && !ranges.empty())
     locked_out_.emplace(loop_, view_,
                         std::bind_front(&KernelTable::set_locked_out_callers, table_));
-  if (locked_out_) locked_out_->configure(ranges, config.listen);
+  if (locked_out_) locked_out_->configure(config);
 }
 
 void KernelLink::write() {

@@ -170,6 +170,8 @@ void LinkLookup::follow_routes(Link& link) {
   if (!view_.can_send_from(link.local.address)) return;
   const std::optional<kernel::Exit> exit = exit_of(link);
   if (!exit || (exit->is_direct && exit->link == link.direct_link)) return;
+  // No lost carrier would ever end its stay on a link that has none.
+  if (exit->is_direct && !has_flag(exit->link, IFF_RUNNING)) return;
   if (link.direct_link == 0 || has_flag(link.direct_link, IFF_RUNNING)) take(*exit, link);
 }
 

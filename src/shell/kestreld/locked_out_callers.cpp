@@ -21,9 +21,13 @@ LockedOutCallers::LockedOutCallers(EventLoop& loop, const NetworkView& view, Cha
   timer_.set(Clock::now() + between_looks);
 }
 
-void LockedOutCallers::configure(std::vector<Prefix> ranges, std::vector<Endpoint> listening) {
-  ranges_ = std::move(ranges);
-  listening_ = std::move(listening);
+void LockedOutCallers::configure(const Config& config) {
+  ranges_.clear();
+  for (const NeighborConfig& neighbor : config.neighbors) {
+    if (neighbor.range && neighbor.enabled)
+      ranges_[*neighbor.range] = !neighbor.session.password.empty();
+  }
+  listening_ = config.listen;
 }
 
 void LockedOutCallers::look() {
@@ -32,7 +36,8 @@ void LockedOutCallers::look() {
                        return now > caller.second + remembered_for;
                      }) > 0;
   try {
-    for (const Address& caller : kernel::unanswered_callers(sockets_, listening_)) {
+    for (const Address& caller :
+         ranges_.empty() ? std::set<Address>{} : kernel::unanswered_callers(sockets_, listening_)) {
       if (is_credible(caller)) has_changed |= last_seen_.insert_or_assign(caller, now).second;
     }
     timer_.set(now + between_looks);
@@ -45,8 +50,10 @@ void LockedOutCallers::look() {
 }
 
 bool LockedOutCallers::is_credible(const Address& caller) {
-  const auto has_it = [&](const Prefix& range) { return range.contains(Prefix::host(caller)); };
-  if (std::ranges::none_of(ranges_, has_it)) return false;
+  const auto has_it = [&](const auto& range) { return range.first.contains(Prefix::host(caller)); };
+  auto ranges = ranges_ | std::views::filter(has_it) | std::views::values;
+  if (ranges.empty()) return false;
+  if (std::ranges::count(ranges, true) > 0) return true;  // or Linux would have dropped its SYN
   const auto way = view_.route_to(caller, Defaults::ignored);
   return way && way->gateway.address == caller &&
          kernel::is_on_link(neighbors_, caller, way->gateway.interface);

@@ -11,14 +11,14 @@
 namespace kestrel {
 
 // Looks out for callers from a range whom our answers do not reach, as when a learned route takes
-// their address. A SYN can be forged, so only one that is on the host's link counts.
+// their address. A SYN can be forged, so only a signed one counts, or one from the host's link.
 class LockedOutCallers {
  public:
   using Changed = std::function<void(std::vector<Address> callers)>;
 
   LockedOutCallers(EventLoop& loop, const NetworkView& view, Changed changed);
 
-  void configure(std::vector<Prefix> ranges, std::vector<Endpoint> listening);
+  void configure(const Config& config);
 
  private:
   void look();
@@ -26,7 +26,7 @@ class LockedOutCallers {
 
   const NetworkView& view_;
   Changed changed_;
-  std::vector<Prefix> ranges_;
+  std::map<Prefix, bool> ranges_;  // and whether they have a password
   std::vector<Endpoint> listening_;
   std::map<Address, Instant> last_seen_;
   // Kept open, since descriptors may have run out when they are needed.

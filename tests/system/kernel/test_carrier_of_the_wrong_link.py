@@ -74,3 +74,23 @@ def test_carrier_of_the_wrong_link(network: Network, case: str) -> None:
 @pytest.mark.parametrize("case", CASES)
 def test_carrier_of_the_wrong_link_control(network: Network, case: str) -> None:
     CASES[case](network, False)
+
+
+def test_a_session_does_not_stay_with_an_idle_link_that_it_once_fell_on(network: Network) -> None:
+    """As a container bridge's subnet catches the neighbor while its own route is gone."""
+    router, other = Kestrel(network, 64500), Kestrel(network, 64501)
+    router.more_config = "[fib]\n"
+    cable = Cable(1, router.host, network.host())
+    route = f"172.31.0.2/32 via {other.host.ipv4}"
+    router.host.run("sysctl", "net.ipv6.conf.cable1.disable_ipv6=1")
+    router.host.ip("address add 172.16.9.1/12 dev cable1", f"route add {route}")
+    cable.far.set_up(False)
+    other.host.ip("address add 172.31.0.2/32 dev lo")
+    connect(router, other, router.host.ipv4, "172.31.0.2")
+    for verb in ("delete", "add"):
+        router.host.ip(f"route {verb} {route}")
+        time.sleep(1)
+    cable.far.set_up(True)
+    time.sleep(1)
+    cable.far.set_up(False)
+    assert flaps_soon(router) == 0

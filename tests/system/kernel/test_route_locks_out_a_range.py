@@ -14,9 +14,10 @@ from harness.packets import forward_packets
 from harness.waiting import wait_equal
 
 
-def take_by_route(border: Border, callers: str, prefix: str) -> None:
+def take_by_route(border: Border, callers: str, prefix: str, **settings: str) -> None:
     """The server has yet to call when the provider announces its address."""
-    border.kestrel.neighbors.append({"range": callers, "asn": 64510, "relationship": "customer"})
+    border.kestrel.neighbors.append(
+        {"range": callers, "asn": 64510, "relationship": "customer", **settings})
     border.start()
     border.first.announce(prefix)
     border.customer.wait_route(prefix)
@@ -63,15 +64,19 @@ def test_a_call_from_an_address_that_nobody_has_moves_no_route(network: Network)
         assert gateway_to(border.host, service) == border.first.address
 
 
-@pytest.mark.xfail(reason="bug 197, behind a gateway")
-def test_a_distant_caller_gets_past_a_learned_route(network: Network) -> None:
+@pytest.mark.parametrize("settings", [
+    pytest.param({"password": "secret"}, id="signed"),
+    pytest.param({}, id="unsigned", marks=pytest.mark.xfail(reason="bug 197, behind a gateway"))])
+def test_a_distant_caller_gets_past_a_learned_route(network: Network,
+                                                    settings: dict[str, str]) -> None:
     border, server = Border(network), Kestrel(network, 64510, originate=[OTHER])
     router = network.host()
     cable = Cable(1, router, server.host)
     forward_packets(router)
     server.host.ip("link set eth0 down", f"route add default via {cable.near.ipv4}")
     border.host.ip(f"route add 192.168.1.0/24 via {router.ipv4}")
-    take_by_route(border, "192.168.1.0/24", f"{cable.far.ipv4}/32")
+    take_by_route(border, "192.168.1.0/24", f"{cable.far.ipv4}/32", **settings)
     server.add_neighbor(border.kestrel, "provider")
+    server.neighbors[0].update(settings)
     server.start()
-    wait_equal(lambda: OTHER in border.customer.routes(), True, patience=10)
+    wait_equal(lambda: OTHER in border.customer.routes(), True, patience=60 if settings else 10)
