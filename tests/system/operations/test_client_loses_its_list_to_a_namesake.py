@@ -79,7 +79,7 @@ def test_an_unnamed_customer_whose_as_changes_does_not_lose_its_list(network: Ne
     entry = kestrel.add_neighbor(Speaker(network, 64501), "customer",
                                  allow_prefixes_file="list.txt")
     kestrel.start()
-    kestrel.host.write("list.txt", "")
-    entry["asn"] = 64502
+    kestrel.host.write("64502.txt", "")
+    entry |= {"asn": 64502, "allow_prefixes_file": "64502.txt"}
     kestrel.write_config()
     assert "would go from 1 to 0 entries" in kestrel.attempt("reload").stderr
