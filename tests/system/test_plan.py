@@ -125,7 +125,7 @@ def test_a_plan_names_the_sessions_that_would_fall(network: Network) -> None:
     kestrel.assert_never_reset(*speakers)
 
 
-def test_a_plan_foretells_that_a_route_server_gives_up_catalogs(network: Network) -> None:
+def test_a_plan_foretells_that_a_first_client_resets_no_session(network: Network) -> None:
     kestrel = Kestrel(network, 64500)
     peers = {"named": Kestrel(network, 64501), "plain": Kestrel(network, 64502, route_groups=False)}
     for name, peer in peers.items():
@@ -143,9 +143,10 @@ def test_a_plan_foretells_that_a_route_server_gives_up_catalogs(network: Network
                               "relationship": "route-server-client"})
     kestrel.write_config()
     assert {line["name"]: line["session"] for line in kestrel.query("plan")
-            if "session" in line} == {"named": "reset", "client": "added"}
+            if "session" in line} == {"client": "added"}
     kestrel.reload()
-    wait_equal(sessions, {"named": 2, "plain": 1, "client": 0})
+    wait_equal(sessions, {"named": 1, "plain": 1, "client": 0})
+    kestrel.assert_never_reset(*peers.values())
 
 
 def test_a_plan_counts_what_a_new_neighbor_would_be_sent(network: Network) -> None:

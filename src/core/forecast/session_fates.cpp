@@ -49,11 +49,6 @@ SessionFate fate_of(const Config& running, const Config& candidate, const Neighb
   if (!next.enabled) return {next.name, closed, "enabled = false", &neighbor};
   const SessionConfig& old = neighbor.config().session;
   SessionFate fate{next.name, kept, {}, &neighbor, std::make_shared<NeighborConfig>(next)};
-  if (candidate.server && neighbor.is_established() &&
-      neighbor.session().established()->agreement.catalogs) {
-    fate.kind = reset;
-    fate.reason = "it uses catalogs, which a route server does not";
-  }
   const Speaker self{next.session.local_as.value_or(candidate.asn), candidate.id};
   if (!neighbor.session().can_go_on_with(self, next.session)) {
     fate.kind = reset;

@@ -138,7 +138,9 @@ void Session::reconfigure(Speaker self, const SessionConfig& config, bool passiv
   passive_ = passive;
   listener_.timers_changed();
   for (Connection* connection : {outbound_.get(), inbound_.get()}) {
-    if (connection == nullptr || listener_.offers_catalogs()) continue;
+    // One that is established goes on with them.
+    if (connection == nullptr || connection == established() || listener_.offers_catalogs())
+      continue;
     // Until the neighbor's OPEN is read, it may yet take up our offer.
     const Agreement& agreement = connection->agreement;
     if (connection->state == open_sent ? agreement.ours.catalogs : agreement.catalogs)
