@@ -116,7 +116,29 @@ Standard BGP: `--seed 921` with `--plain` loses 474 million routes in its partit
 of all 8 cores, after 2 s to notice the cut. With rests the latest was 27.6 s, with 6.4 million last resorts. Readers that are starved look slow, and so get replacements, of 25 times the bytes, in place of a last resort.
 
 A trial build began its last resorts earlier, by a turn's length for each 14,000 lost prefixes, and spared no slow reader. The latest was 18.8 s, with 45.7 million last resorts and the same harm (1,679 router-seconds against 1,623).
-The machine was about 1.3 times slower than when idle. It was not kept, since it did not keep the promise either, but it is the next thing to work on.
+The machine was about 1.3 times slower than when idle. It was not kept, since it did not keep the promise either.
+
+### Putting off a flood
+
+Counters in each daemon showed that about half of that partition's withdrawals, 610 million, come from the ends of lost links, and take about 65 of the 100 processor seconds before the deadline. The rest only pass the news on,
+and have later deadlines. So in [this design](../experiments/putting-off-a-flood.patch) a router on a crowded host that loses many routes in UPDATEs sends only what its own links carried, and puts the other withdrawals off.
+One partition each, on a machine where the unchanged daemon's start took 78 to 93 s:
+
+| others' withdrawals wait for | own failovers become last resorts | latest, s | paths after 14 s | harm, router-seconds |
+| --- | --- | --- | --- | --- |
+| unchanged | at their deadline | over 14 | 7,053 | 1,364 |
+| 6 s | at their deadline | 29.7 | 5,549 | 1,477 |
+| 11 s | at their deadline | 30.5 | 701 | 1,612 |
+| 11 s | at once | 25.3 | 476 | 1,679 |
+| 11 s | after 4 s | 29.0 | 656 | 1,590 |
+| 13 s, and with [214](214-colleague-carried-all.md) mended | at once | **12.7** | 0 | 1,973 |
+| 11 s, while turns wait 100 ms and not 20, as in the patch | by the router's lateness | 22.4 | 852 | 1,221 |
+| 12 s, while turns wait 50 ms | the same, but sooner | 26.3 | 1,345 | 1,739 |
+
+The last to finish are small routers, which get 10 ms of a processor a second and must read 2 million withdrawals at 0.1 µs each. They are in time only if nearly every other daemon stands still for the whole deadline.
+
+So one setting kept promise 2, once. **It was not kept.** A daemon cannot tell whether its host is crowded by the mesh or by other work. On any border whose turns wait 20 ms, it would keep a withdrawn table at its neighbors for 13 s at each hop, and withdraw
+every route that has a backup after a cut. That would be worse, and more common, than the miss. A profile of the partition has no function over 7%, so there is no one piece of work to remove either.
 
 ## Failed attempts
 

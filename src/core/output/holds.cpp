@@ -34,7 +34,8 @@ void Holds::follow_loss(const RouteChange& change) {
   const Source& source = table_.sources[lost.source()];
   if (!source.is_usable()) {
     take_blame({source.asn});
-    cut_until_[source.asn] = now_ + source.grace;
+    note_cut(source);
+    troubled_until_ = std::max(troubled_until_, now_ + source.grace);
   }
   if (!source.is_usable() || lost.source() == local_slot)
     blames_.note_loss(lost.catalog(), !source.is_usable());
@@ -78,7 +79,7 @@ void Holds::follow_cut(const RouteChange& change) {
 
 bool Holds::is_swamped() const {
   return is_making_way() ||
-         (pacer_.is_behind(now_) && (!cut_until_.empty() || blames_.blame() != Blame{}));
+         (pacer_.is_behind(now_) && (now_ < troubled_until_ || blames_.blame() != Blame{}));
 }
 
 // A cut often takes all of a member's links to one network, and then a colleague's route to that

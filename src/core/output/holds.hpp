@@ -52,6 +52,8 @@ class Holds {
   // That, or the router is behind with its input and a link has failed lately: one of ours, or one
   // that a neighbor blames.
   [[nodiscard]] bool is_swamped() const;
+  // Our link to that source has failed, or may have.
+  void note_cut(const Source& source) { cut_until_[source.asn] = now_ + source.grace; }
   // Whether the route came by a link of ours that has failed, or probably by one like it.
   [[nodiscard]] bool is_cut_off(OfferId offer) const;
 
@@ -109,6 +111,7 @@ class Holds {
   std::function<void(RowRef, Hold::Cause)> released_;
   RouterId own_id_{};
   std::map<Asn, Instant> cut_until_;  // the networks to which links have failed lately
+  Instant troubled_until_;            // by an installed route that such a link carried
   bool is_crowded_ = false;
   Instant now_;
 };

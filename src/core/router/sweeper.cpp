@@ -21,7 +21,11 @@ void Sweeper::change_state(Slot source, SourceState state) {
   if (ends_.empty()) cursor_ = end_of_losses_ = {};
   ends_[source] = {cursor_.lap + 1, cursor_.page};
   const Source& before = table_.sources[source];
-  if (before.is_eligible() && state > before.state) end_of_losses_ = ends_[source];
+  if (before.is_eligible() && state > before.state) {
+    end_of_losses_ = ends_[source];
+    // Also if none of its routes is installed: a colleague's link may have carried them all.
+    if (before.received > 0) exporter_.holds().note_cut(before);
+  }
   installer_.change_state(source, state);
 }
 

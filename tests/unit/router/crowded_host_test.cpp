@@ -111,5 +111,17 @@ TEST_F(CrowdedHost, AColleaguesRouteThroughTheLostNetworkGoesFirstIfTheyNoticedB
   EXPECT_EQ(announced_via(stage.settings(backup).asn), count);
 }
 
+TEST_F(CrowdedHost, AColleaguesRouteThroughTheLostNetworkGoesFirstIfOurLinkCarriedNothing) {
+  withdraw(preferred, 1000, 10);
+  announce(preferred, 0, count, 1);
+  finish();
+  lose_two_networks();
+  lose(preferred);
+  run_for(100ms);
+  withdraw(colleague, 0, count);
+  run_for(2s);
+  EXPECT_EQ(announced_via(stage.settings(backup).asn), count);
+}
+
 }  // namespace
 }  // namespace kestrel::sim
