@@ -16,7 +16,7 @@ A rule for our TCP port alone would be harmless, but needs a second table with c
 
 **Test.** `tests/system/kernel/test_route_locks_out_a_range.py`. It first asked that the route be refused before anyone called, and now has a real caller. Its last case is expected to fail.
 
-**Cost.** A walk of Linux's table of connections each second, and two more descriptors. Such a caller waits about 3 s.
+**Cost.** A walk of Linux's table of connections each second while there is a range, and two more descriptors with `[fib]`. Such a caller waits about 3 s.
 
 **Failed attempts.** Refusing every learned route within a range cannot be told from breaking it: servers announce service
 addresses of the subnet that they call from, by the same UPDATE. A listener bound to the link, as for

@@ -37,6 +37,7 @@ KernelLink::KernelLink(EventLoop& loop, Router& router, NetworkView& view, LinkL
     clean_kernel(ownership_.emplace(*fib));
     table_ = &router.use_kernel_table(view, *fib);
     table_->take_ids_from(ownership_->range());
+    locked_out_.emplace(loop, view, std::bind_front(&KernelTable::set_locked_out_callers, table_));
     warm_up_.emplace(router, *table_, Clock::now());
     warm_up_timer_.set(Clock::now());
     writer_ = std::make_unique<kernel::WriterThread>(
@@ -170,12 +171,8 @@ void KernelLink::warm_up() {
 
 void KernelLink::follow_roster() {
   const Config& config = router_.config();
-  const std::vector<Prefix> ranges = ranges_of(config);
-  table_->set_neighbors(router_.roster().wanted_under(config), ranges);
-  if (!locked_out_ && !ranges.empty())
-    locked_out_.emplace(loop_, view_,
-                        std::bind_front(&KernelTable::set_locked_out_callers, table_));
-  if (locked_out_) locked_out_->configure(config);
+  table_->set_neighbors(router_.roster().wanted_under(config), ranges_of(config));
+  locked_out_->configure(config);
 }
 
 void KernelLink::write() {

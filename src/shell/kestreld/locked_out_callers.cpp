@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <system_error>
+#include <utility>
 
 #include "shell/io/log.hpp"
 #include "shell/netlink/callers.hpp"
@@ -17,17 +18,16 @@ constexpr Duration remembered_for = Seconds{10};
 }  // namespace
 
 LockedOutCallers::LockedOutCallers(EventLoop& loop, const NetworkView& view, Changed changed)
-    : view_{view}, changed_{std::move(changed)}, timer_{loop, [this] { look(); }} {
-  timer_.set(Clock::now() + between_looks);
-}
+    : view_{view}, changed_{std::move(changed)}, timer_{loop, [this] { look(); }} {}
 
 void LockedOutCallers::configure(const Config& config) {
-  ranges_.clear();
+  const bool was_idle = std::exchange(ranges_, {}).empty();
   for (const NeighborConfig& neighbor : config.neighbors) {
     if (neighbor.range && neighbor.enabled)
       ranges_[*neighbor.range] = !neighbor.session.password.empty();
   }
   listening_ = config.listen;
+  if (was_idle && !ranges_.empty()) timer_.set(Clock::now() + between_looks);
 }
 
 void LockedOutCallers::look() {
@@ -36,11 +36,10 @@ void LockedOutCallers::look() {
                        return now > caller.second + remembered_for;
                      }) > 0;
   try {
-    for (const Address& caller :
-         ranges_.empty() ? std::set<Address>{} : kernel::unanswered_callers(sockets_, listening_)) {
+    for (const Address& caller : kernel::unanswered_callers(sockets_, listening_)) {
       if (is_credible(caller)) has_changed |= last_seen_.insert_or_assign(caller, now).second;
     }
-    timer_.set(now + between_looks);
+    if (!ranges_.empty() || !last_seen_.empty()) timer_.set(now + between_looks);
   } catch (const std::system_error& error) {
     log_line(fmt::format("kernel: cannot list unfinished calls: {}", error.what()));
     timer_.set(now + std::chrono::minutes{10});
