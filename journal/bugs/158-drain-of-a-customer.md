@@ -29,10 +29,10 @@ A rule that does not ask what is installed oscillates, if one router has that se
 **Between two reflectors**, as a model trying to break the fix found, each moved to the other's copy, which was still untagged, and so withdrew its own. The lingering route was then not the installed one, and
 the peer's won. Now a lingering route does not yield to a copy from the same router of ours. Only an installed route lingers, as before.
 
-**A stop** sent LOCAL_PREF 0 inside, with the same result. A router that stops now asks the others to let its own customers' routes linger. They move when its sessions close, and its kernel
-forwards for at least 1 s more. Both cases have a test in `test_drain_steps.py`.
-
 **Not covered:** A second link that loses to a peer's route on another router still leads to a withdrawal without a tag. So does a drain of an internal neighbor.
 Each costs packets for as long as a withdrawal travels.
 
 **Still open:** So does a tag that the customer sends; a test in `test_drain_steps.py` is expected to fail. No code was tried. The route would have to linger on a timer of its own, as [157](157-drain-circles.md) says.
+
+So does a stop, which sends LOCAL_PREF 0 inside; that test is expected to fail too. Asking the others to let its customers' routes linger passed it, and was undone: their traffic then stayed
+on the stopping router until its sessions closed, which `test_planned_stop.py` forbids. A stop would need two steps within its 10 s, and that was not tried.

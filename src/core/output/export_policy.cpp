@@ -58,7 +58,6 @@ bool ExportProfile::encodes_like(const ExportProfile& other) const {
                       of.relationship,
                       of.remove_private_as,
                       of.draining,
-                      of.departing,
                       of.four_byte_as,
                       of.extended_next_hop,
                       of.message_limit,
@@ -244,14 +243,8 @@ Verdict ExportedRoute::rewrite_for_internal(Offer offer, const Source& source,
     attributes_.add(Community::no_export);
   // While the neighbor prefers our route, it does not offer us its own.
   if (profile.draining || source.state == SourceState::doubted) attributes_.local_pref = 0;
-  // Our kernel's routes outlast the sessions, so the others can wait until they end.
-  const bool lingers_to_the_end = profile.departing && source.relationship != internal &&
-                                  assessment.preference != 0 &&
-                                  assessment.reach == Reach::everyone && source.is_usable();
-  if (lingers_to_the_end) attributes_.local_pref = lingering_local_pref;
   remove_tags(attributes_, profile.own_asn);
-  if (lingers_to_the_end || assessment.linger >= Linger::in_our_as)
-    attributes_.add(linger_tag(profile.own_asn));
+  if (assessment.linger >= Linger::in_our_as) attributes_.add(linger_tag(profile.own_asn));
   if (is_tagged) attributes_.add(customer_tag(profile.own_asn));
   if (asks_to_discard) attributes_.add(discard_tag(profile.own_asn));
   return verdict;

@@ -41,7 +41,6 @@ struct ExportProfile {
   bool takes_blackholes = false;
   bool remove_private_as = false;
   bool draining = false;
-  bool departing = false;  // the router stops, and that alone drains this neighbor
   bool four_byte_as = true;
   bool extended_next_hop = false;  // it takes IPv4 routes with IPv6 next hops
   std::size_t message_limit = classic_message_limit;

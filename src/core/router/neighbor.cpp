@@ -112,11 +112,8 @@ void Neighbor::update_profiles() {
 // A departing router's own choices stay as they are. With every preference at zero, a peer's route
 // could displace a customer's, which providers would then lose.
 ExportProfile Neighbor::export_profile(const Connection& connection) const {
-  ExportProfile profile =
-      make_export_profile(parts_.settings, config_, connection.link, connection.agreement,
-                          draining_ || parts_.is_departing);
-  profile.departing = parts_.is_departing && !draining_;
-  return profile;
+  return make_export_profile(parts_.settings, config_, connection.link, connection.agreement,
+                             draining_ || parts_.is_departing);
 }
 
 void Neighbor::set_draining(bool draining, Linger linger) {

@@ -139,6 +139,7 @@ def carrier_with_a_peers_route(network: Network) -> Carrier:
     return carrier
 
 
+@pytest.mark.xfail(reason="bug 158, when a router stops")
 def test_the_tag_comes_first_when_one_of_our_routers_stops(network: Network) -> None:
     carrier = carrier_with_a_peers_route(network)
     carrier.near.stop()
