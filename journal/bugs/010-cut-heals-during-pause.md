@@ -44,3 +44,5 @@ suspect already, and its gap passed for an empty queue. The watch now sees for i
 **What nothing can mend:** Without both a cut and BFD to go by, a backlog that is still arriving some 12 s after the pause (under
 about 70 kbit/s between Kestrels, and sooner after a long cut) keeps the routes until a keepalive is overdue after its end: 14.6 s at
 64 kbit/s. Until then a live neighbor puts the very same bytes on the wire, and any answer of its own would queue behind them.
+
+`test_a_backlog_that_outlasts_the_deadline` shows both cases at 48 kbit/s, and is expected to fail: the route was still there after 20 s.

@@ -21,3 +21,6 @@ now excuses 3 s.
 **What remains:** A thread that loses the processor inside the call holds the socket's lock, so no other can send. A call that
 follows a probe, or half a message, is not covered either, as no KEEPALIVE fits on both of its sides. The lab's runs with thousands
 of daemons were not repeated for this fix.
+
+`test_stalled_before_the_rest_of_a_message` stops the thread at such a call, and is expected to fail. No other thread can write there: the call may go on at any moment, and
+would then repeat whatever had been sent in its place. Nor can the call be cancelled, since nothing tells whether it has already looked its descriptor up.

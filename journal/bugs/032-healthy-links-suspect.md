@@ -18,3 +18,5 @@ the start of a cut. Only waiting tells them apart, and every real cut would lose
 kept small instead: such a link's only routes stay in use while any of the neighbor's bytes arrive.
 
 **Not reproduced:** The two suspicions between Kestrels within one machine. They need thousands of daemons, and none was run for this.
+
+**Test:** `tests/system/sessions/test_growing_queue.py` delays every packet by a further second, and loses none. It is expected to fail.

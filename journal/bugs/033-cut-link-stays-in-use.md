@@ -11,3 +11,6 @@
 | after a slow handshake | not run again. The wait takes at most 2 s of TCP's estimate, and its cause in seed 515 is still unproved |
 
 Promise 2's deadline holds in each case.
+
+**Tests,** expected to fail: `test_a_cut_behind_a_closed_window_is_noticed_as_soon_as_any` (4.9 s) and `test_cut_behind_a_proxy.py` (9.4 s, by the hold timer), in
+`tests/system/sessions`.

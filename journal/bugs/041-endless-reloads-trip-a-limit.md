@@ -16,3 +16,7 @@ table of one policy. Earlier reloads do not wait, so a mistake can be taken back
 
 **What remains.** New routes go anyway after 30 s, as they must not wait for ever. It takes walks of over 20 s, or RPKI changes without a
 break, to get there.
+
+`test_a_swap_that_is_held_up_trips_no_limit` pauses the daemon for 31 s during the walk, and is expected to fail: the provider held 71,872 prefixes for an import rule, and 77,084 for
+an export rule, in place of 60,000. A walk of over 60 s must break either this or promise 3. For a shorter one or a pause, a fix seems possible and has not been tried: let the 30 s
+run only while further changes come, and let RPKI records wait as reloads do.

@@ -21,6 +21,8 @@ story `SharedDoubt`.
 **Failed attempts.** The first version always withdrew from the backup's source. A model testing it found a circle of three: a second provider
 took the common upstream's route, which was the first provider's kept one, and withdrew its own from the upstream. Such a source now keeps our route too, for
 longer than the first provider's hold (`test_detour_through_the_upstream.py`). The three may still forward in a circle for about 0.4 s, while both links are silent.
+`tests/system/deadlines/test_circle_of_three.py` shows it with real packets, and is expected to fail. The first provider's route is kept at the upstream so that it need not withdraw
+it from the world; withdrawing it at once ends the circle and brings this bug back.
 
 **Not built.** Ranking a doubted route above internal ones of preference 0 does nothing when both routers doubt at once, and would
 prefer a link that may be dead to one that is only being drained. Waiting before the move would slow every failover without BFD.
