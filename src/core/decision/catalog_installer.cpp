@@ -16,6 +16,21 @@ namespace {
 constexpr std::ptrdiff_t most_offers_of_a_source = 64;
 constexpr std::ptrdiff_t many_offers = 256;
 constexpr std::ptrdiff_t most_offers_among_many = 8;
+constexpr std::size_t many_ended = 1024;
+
+// Changes that come in a scattered order would each take a whole set until the next commit.
+template <typename Ended>
+void join_alike(std::vector<Ended>& all) {
+  std::map<std::pair<CatalogId, OfferId>, std::size_t> places;
+  std::vector<Ended> joined;
+  for (const Ended& one : all) {
+    const auto [place, is_new] = places.try_emplace({one.catalog, one.offer}, joined.size());
+    if (is_new) joined.emplace_back(one.catalog, one.offer);
+    joined[place->second].entries |= one.entries;
+  }
+  all = std::move(joined);
+  all.reserve(2 * all.size());
+}
 
 // Narrows the entries to those for which the source offers what it does for the first.
 OfferId keep_one_offer_of(Slot source, const Catalog& catalog, EntrySet& entries) {
@@ -91,8 +106,10 @@ void CatalogInstaller::note_change(Catalog& catalog, const EntrySet& entries, Sl
   mark(catalog);
   catalog.changed |= entries;
   if (before != OfferId::none) {
-    if (ended_.empty() || ended_.back().catalog != catalog.id || ended_.back().offer != before)
+    if (ended_.empty() || ended_.back().catalog != catalog.id || ended_.back().offer != before) {
+      if (ended_.size() >= many_ended && ended_.size() == ended_.capacity()) join_alike(ended_);
       ended_.emplace_back(catalog.id, before);
+    }
     ended_.back().entries |= entries;
   }
   if (!feed_.are_offers_followed()) return;

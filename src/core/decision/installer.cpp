@@ -30,7 +30,7 @@ void Installer::set_offer_in_rows(Slot slot, PrefixGroup group, OfferId offer) {
   Column column = last_column_ = page.column_of(slot, last_column_);
   if (column == no_column) {
     if (offer == OfferId::none) return;
-    column = page.add_column(slot);
+    reshape_for(slot, group.page, [&] { column = page.add_column(slot); });
   }
   const bool is_eligible = offer != OfferId::none && table_.offers[offer].is_eligible();
   if (offer != OfferId::none && table_.offers[offer].is_tailed())
@@ -43,7 +43,8 @@ void Installer::set_offer_in_rows(Slot slot, PrefixGroup group, OfferId offer) {
     const OfferId replaced = row == no_row ? OfferId::none : page.offer(row, column);
     if (replaced == offer) continue;
 
-    if (row == no_row || part.prefixes != members) row = table_.isolate(part);
+    if (row == no_row || part.prefixes != members)
+      reshape_for(slot, group.page, [&] { row = table_.isolate(part); });
     table_.mark_untidy(group.page);
     const unsigned prefix_count = count_bits(part.prefixes);
     const Column old_best = page.best_column(row);

@@ -77,10 +77,18 @@ void Installer::spill_alike(Catalog& catalog, const Whereabouts& alike, RowRef b
   if (is_sweeping_) sweep(rows.page);
 }
 
+// A further offer takes a set, and a bundle too if it is installed.
+void Installer::set_offer_in_sets(Slot slot, Catalog& catalog, const EntrySet& entries,
+                                  OfferId offer) {
+  const std::size_t before = catalog.offers.size();
+  sets_.set_offer(slot, catalog, entries, offer);
+  if (catalog.offers.size() > before) note_growth(slot, sizeof(CatalogOffer) + catalog.size / 8);
+}
+
 void Installer::set_named_offer(Slot slot, Catalog& catalog, const EntrySet& entries,
                                 OfferId offer) {
   if (sets_.can_hold(catalog, slot, offer)) {
-    sets_.set_offer(slot, catalog, entries, offer);
+    set_offer_in_sets(slot, catalog, entries, offer);
     return;
   }
   for_each_block(catalog, entries, [&](PrefixGroup ids) { set_offer(slot, ids, offer); });
@@ -97,9 +105,9 @@ void Installer::set_listed_offer(Slot slot, PrefixGroup ids, OfferId offer) {
     if (some.is_in_sets()) {
       Catalog& catalog = table_.catalogs[some.catalog];
       if (fits && sets_.can_hold(catalog, slot, listed)) {
-        sets_.set_offer(slot, catalog, some.entries(), listed);
+        set_offer_in_sets(slot, catalog, some.entries(), listed);
       } else {
-        spill(catalog, some, first_of(some.ids));
+        reshape_for(slot, some.ids.page, [&] { spill(catalog, some, first_of(some.ids)); });
         set_offer_in_form_of_rows(slot, some.rows, listed);
       }
     } else {

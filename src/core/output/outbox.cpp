@@ -24,6 +24,7 @@ constexpr std::size_t most_rows_out_of_turn = 1024;
 constexpr std::size_t smallest_worklist_limit = 1U << 14;
 constexpr std::size_t largest_worklist_limit = 1U << 21;
 constexpr std::size_t listed_rows_limit = 1U << 22;
+constexpr std::size_t bytes_to_sort_a_row = 32;
 
 void load_catalog(const Table& table, CatalogId id, unsigned step, bool is_bundle) {
   if (step + 1 == load_steps && table.catalogs[id].bundles.size() > most_bundles_to_load) return;
@@ -627,7 +628,8 @@ std::size_t Outbox::worklist_limit() const {
       listed += worklist->size() / worklist.use_count();
     }
   }
-  return std::min(largest_worklist_limit, listed_rows_limit - std::min(listed, listed_rows_limit));
+  return std::min({largest_worklist_limit, listed_rows_limit - std::min(listed, listed_rows_limit),
+                   table_.offers.scratch_bytes() / bytes_to_sort_a_row});
 }
 
 // Recipients lead in turn, and the leader's worklist is the one that moves on.

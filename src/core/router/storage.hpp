@@ -11,7 +11,7 @@ class Storage {
  public:
   explicit Storage(Router& router) : rib_{router.rib()} {}
 
-  // For an established neighbor. Labels, rows, kernel routes and history may take some times more.
+  // For an established neighbor. Labels, kernel routes and history may take some times more.
   [[nodiscard]] std::size_t bytes_for(const Neighbor& neighbor) const {
     constexpr std::size_t bytes_for_a_prefix = 24;
     const Slot slot = neighbor.slot();
@@ -19,12 +19,19 @@ class Storage {
            (neighbor.received() + rib_.fetcher().entries_named(slot)) * bytes_for_a_prefix +
            neighbor.session().established()->output().size();
   }
+  // The rows and sets that a slot's routes have added so far. What is freed is nobody's, and is not
+  // taken off.
+  [[nodiscard]] std::uint64_t growth_by(Slot slot) const {
+    return rib_.installer().growth_by(slot);
+  }
   // Removing routes takes memory before it frees any.
   [[nodiscard]] std::size_t bytes_to_empty() const { return rib_.offers().bytes_to_empty(); }
   // Neighbors' offers may grow by so much until the next call.
   void allow_growth(std::size_t bytes, bool is_short) {
     rib_.offers().allow_growth(bytes, is_short);
   }
+  // Output may take about so much more, for work that only goes faster with it.
+  void allow_scratch(std::size_t bytes) { rib_.offers().allow_scratch(bytes); }
   // Those whose routes found no room, and whose sessions must therefore end.
   std::vector<Slot> take_refused() { return rib_.offers().take_refused(); }
 

@@ -81,6 +81,9 @@ class OfferStore {
     is_memory_short_ = is_short;
     excess_by_source_.clear();
   }
+  // The same for lists of routes to send.
+  void allow_scratch(std::size_t bytes) { scratch_bytes_ = bytes; }
+  [[nodiscard]] std::size_t scratch_bytes() const { return scratch_bytes_; }
   // Like intern(), for what a source brings. It keeps within that allowance, and notes a refusal.
   OfferId admit(Offer::Words words, std::uint32_t hash);
   // The table lacks routes of these, so their sessions must end.
@@ -172,6 +175,7 @@ class OfferStore {
   std::size_t most_bytes_ = std::numeric_limits<std::size_t>::max();
   std::map<Slot, std::size_t> excess_by_source_;  // brought since the allowance ran out
   std::vector<Slot> refused_;
+  std::size_t scratch_bytes_ = SIZE_MAX;
   bool is_memory_short_ = false;
   std::size_t least_waste_ = 0;  // since the last tidying, which cannot free it all
   Instant tidy_at_ = never;

@@ -94,6 +94,10 @@ class RoutePage {
   [[nodiscard]] bool is_blank() const { return rows_ == 0 && !holds_bundles(); }
   [[nodiscard]] bool holds_bundles() const { return use_ == PageUse::bundles; }
 
+  [[nodiscard]] std::size_t bytes_in_cells() const {
+    return (column_capacity_ + row_capacity_ * stride()) * sizeof(std::uint32_t);
+  }
+
   [[nodiscard]] Column column_count() const { return columns_; }
   [[nodiscard]] Slot source_of(Column column) const { return static_cast<Slot>(cells_[column]); }
   [[nodiscard]] Column column_of(Slot source) const {

@@ -14,6 +14,21 @@
 #include "shell/control/usage.hpp"
 
 namespace kestrel::control {
+namespace {
+
+constexpr auto reading_verbs =
+    std::to_array<std::string_view>({"show", "explain", "history", "watch", "wait", "dump"});
+
+bool only_reads(std::string_view words) {
+  return std::ranges::count(reading_verbs, words.substr(0, words.find(' '))) > 0;
+}
+
+// What changes nothing can be abandoned at any point.
+void run(bool is_refusable, const std::function<void()>& work) {
+  is_refusable ? run_or_refuse(work) : work();
+}
+
+}  // namespace
 
 Commands::Commands(Router& router, DaemonHooks daemon)
     : router_{router}, daemon_{std::move(daemon)}, tracker_{router} {
@@ -25,7 +40,7 @@ Commands::Commands(Router& router, DaemonHooks daemon)
   });
   add("show neighbors", on_router(show_neighbors));
   add("show neighbor", on_router(show_neighbor));
-  add("show routes", on_router(show_routes));
+  add("show routes", std::bind_front(show_routes, std::cref(router), std::ref(stamps_)));
   add("show route", on_router(show_route));
   add("show received", on_router(show_received));
   add("show advertised", on_router(show_advertised));
@@ -61,20 +76,23 @@ Answer Commands::answer(Request& request) {
     if (!request.take_command(name)) continue;
     router_.set_time(Clock::now());
     router_.decide();
-    return [this, answer = handler(request)](std::string& out, Instant now) mutable {
+    Answer answer;
+    run(only_reads(name), [&] { answer = handler(request); });
+    return [this, is_refusable = only_reads(name) || name == "plan", answer = std::move(answer)](
+               std::string& out, Instant now) mutable {
       router_.decide();
-      return answer(out, now);
+      Resume resume;
+      run(is_refusable, [&] { resume = answer(out, now); });
+      return resume;
     };
   }
   throw CommandError{"unknown command {}; see kestrelctl --help", quote(request.rest())};
 }
 
 Answer Commands::answer_read_only(Request& request) {
-  constexpr auto verbs =
-      std::to_array<std::string_view>({"show", "explain", "history", "watch", "wait", "dump"});
-  const std::string words = request.rest();
-  if (std::ranges::count(verbs, words.substr(0, words.find(' '))) == 0) {
-    throw CommandError{"this socket is read-only, and takes only: {}", fmt::join(verbs, ", ")};
+  if (!only_reads(request.rest())) {
+    throw CommandError{"this socket is read-only, and takes only: {}",
+                       fmt::join(reading_verbs, ", ")};
   }
   return answer(request);
 }

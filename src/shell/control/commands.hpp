@@ -4,6 +4,7 @@
 
 #include "shell/control/commands/arguments.hpp"
 #include "shell/control/commands/change_tracker.hpp"
+#include "shell/control/commands/history.hpp"
 #include "shell/control/daemon_hooks.hpp"
 #include "shell/control/plan/candidate.hpp"
 #include "shell/control/socket/client.hpp"
@@ -28,6 +29,7 @@ class Commands {
   DaemonHooks daemon_;
   ChangeTracker tracker_;
   CandidateReader candidates_;
+  std::weak_ptr<Ages::Stamps> stamps_;
   std::map<std::string_view, Handler> handlers_;
 };
 

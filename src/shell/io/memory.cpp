@@ -30,6 +30,7 @@ constexpr std::size_t small_work = 512 << 10;
 struct RefusableWork {
   std::size_t bytes = 0;
   std::size_t next_look = bytes_between_looks;
+  std::size_t next_count_of_spare = 0;
   std::optional<std::int64_t> left_at_first;
   bool is_large = false;
   bool is_refused = false;
@@ -39,7 +40,8 @@ struct RefusableWork {
 std::atomic<std::int64_t> most_address_space = unlimited;
 std::atomic<std::int64_t> most_data = unlimited;
 std::atomic<std::int64_t> most_resident = unlimited;
-std::atomic<std::uint64_t> large_works = 0;
+std::atomic<std::uint64_t> large_works_begun = 0;
+std::atomic<std::uint64_t> large_works_ended = 0;
 thread_local RefusableWork* refusable_work = nullptr;
 // NOLINTEND(cppcoreguidelines-avoid-non-const-global-variables)
 
@@ -73,12 +75,17 @@ std::int64_t physical_limit() {
 // NOLINTBEGIN(cppcoreguidelines-no-malloc)
 void* allocate_if_there_is_room(RefusableWork& work, std::size_t bytes) {
   work.next_look = work.bytes + bytes_between_looks;
-  if (work.bytes > small_work && !std::exchange(work.is_large, true)) ++large_works;
-  const std::int64_t kept = memory_margin() / (work.is_large ? 2 : 8);
+  if (work.bytes > small_work && !std::exchange(work.is_large, true)) ++large_works_begun;
+  const std::int64_t kept = memory_margin() * (work.is_large ? 6 : 1) / 8;
   const std::int64_t left = memory_left(memory_use());
   if (!work.left_at_first) work.left_at_first = left;
   if (std::cmp_greater_equal(left - kept, bytes)) return std::malloc(bytes);
   if (bytes > small_work && bytes > spare_heap_bytes()) return nullptr;
+  // The routes may need that too. Counting it is slow.
+  if (work.is_large && work.bytes >= work.next_count_of_spare) {
+    work.next_count_of_spare = work.bytes + memory_margin() / 8;
+    if (memory_left(memory_use(), spare_heap_bytes()) < kept) return nullptr;
+  }
   void* const memory = std::malloc(bytes);
   MemoryUse use = memory_use();
   use.resident += bytes;  // once it is written
@@ -126,20 +133,27 @@ std::int64_t memory_left(MemoryUse use, std::size_t spare) {
 
 std::int64_t memory_margin() { return std::max(least_margin, memory_left({}) / 8); }
 
-std::uint64_t large_refusable_works() { return large_works; }
+LargeWorks large_refusable_works() {
+  const std::uint64_t ended = large_works_ended;
+  return {large_works_begun, ended};
+}
 
 bool run_if_memory_allows(const std::function<void()>& work) {
   RefusableWork state;
   RefusableWork* const outer = std::exchange(refusable_work, &state);
+  const auto end = [&] {
+    refusable_work = outer;
+    if (state.is_large) ++large_works_ended;
+  };
   try {
     work();
   } catch (const std::bad_alloc&) {
     state.is_refused = true;
   } catch (...) {
-    refusable_work = outer;
+    end();
     throw;
   }
-  refusable_work = outer;
+  end();
   return !state.is_refused;  // also if a library has swallowed the exception
 }
 

@@ -28,10 +28,17 @@ std::int64_t memory_left(MemoryUse use, std::size_t spare = 0);
 std::int64_t memory_margin();
 
 // For work that can be refused, such as reading a file. False if it was abandoned, by
-// std::bad_alloc, because it would have taken more than half of the margin.
+// std::bad_alloc, because it would have taken more than a quarter of the margin.
 bool run_if_memory_allows(const std::function<void()>& work);
-// How many such works, in any thread, have come to take more than a little.
-std::uint64_t large_refusable_works();
+// Counts such works, in any thread, that have come to take more than a little.
+struct LargeWorks {
+  std::uint64_t begun = 0;
+  std::uint64_t ended = 0;
+
+  [[nodiscard]] bool is_any_running() const { return begun != ended; }
+  bool operator==(const LargeWorks&) const = default;
+};
+LargeWorks large_refusable_works();
 // The daemon's operator new, by which such work is abandoned.
 void* allocate(std::size_t bytes);
 

@@ -1,6 +1,7 @@
 #include "shell/kestreld/memory_guard.hpp"
 
 #include <algorithm>
+#include <thread>
 #include <utility>
 
 #include "core/router/storage.hpp"
@@ -14,9 +15,22 @@ constexpr std::int64_t most_growth_in_a_microsecond = 8 << 10;
 constexpr Duration shortest_look_interval = std::chrono::microseconds{100};
 constexpr Duration longest_look_interval = Milliseconds{100};
 constexpr Duration limits_interval = Seconds{1};
+constexpr Duration refill_memory = Seconds{1};
+constexpr Duration longest_wait_for_works = Milliseconds{500};
 constexpr int time_for_each_count_of_spare = 20;
 constexpr std::int64_t least_growth_to_share = 128 << 10;
 constexpr std::int64_t most_underestimate = 16;  // by Storage
+
+// This far into the margin they are refused, and soon give their memory back. Meanwhile no input
+// may take more. False if they have not ended.
+bool await_large_works() {
+  const Instant limit = Clock::now() + longest_wait_for_works;
+  while (large_refusable_works().is_any_running()) {
+    if (Clock::now() >= limit) return false;
+    std::this_thread::sleep_for(Milliseconds{1});
+  }
+  return true;
+}
 
 void end_session(Neighbor& neighbor, Instant now) {
   neighbor.session().reset({ErrorCode::out_of_resources, "memory is running out"}, now);
@@ -37,33 +51,45 @@ void MemoryGuard::look(Router& router, Instant now) {
   if (now < next_look_ && refused.empty()) return;
   router.set_time(std::max(now, router.time()));
   const MemoryUse use = memory_use();
-  // Such work may take half the margin, and that is no fault of whoever grew before it.
+  // Such work may take some of the margin, and that is no fault of whoever grew before it.
   if (const auto works = large_refusable_works(); std::exchange(large_works_, works) != works)
     forget_charges(router);
   const auto resident = static_cast<std::int64_t>(use.resident);
-  const bool has_grown = resident - last_resident_ >= least_growth_to_share;
-  if (has_grown && now >= next_reading_of_limits_) {
+  if (now >= next_reading_of_limits_) {
     next_reading_of_limits_ = now + limits_interval;
     read_memory_limits();
   }
   const std::int64_t margin = memory_margin();
   const std::int64_t plain_left = memory_left(use);
   const std::int64_t left = plain_left < margin ? left_with_spare(use, now) : plain_left;
+  // While it runs, a neighbor is to blame only for taking more than that.
+  const std::int64_t line = large_works_.is_any_running() ? margin * 3 / 8 : margin;
   const std::int64_t least_to_carry_on =
-      std::max(margin / 2, margin / 4 + static_cast<std::int64_t>(storage.bytes_to_empty()));
+      large_works_.is_any_running()
+          ? line
+          : std::max(margin / 2, margin / 4 + static_cast<std::int64_t>(storage.bytes_to_empty()));
 
   // Within the margin, what takes up spare memory counts too.
   const std::int64_t growth =
       std::max(resident - last_resident_, plain_left < margin ? last_left_ - left : 0);
   const bool is_shared = growth >= least_growth_to_share;
-  if (is_shared) share_out(router, growth);
+  if (is_shared) {
+    share_out(router, growth);
+  } else if (now >= next_forgetting_) {
+    next_forgetting_ = now + refill_memory;
+    forget_refills(router);
+  }
   last_resident_ = is_shared ? resident : std::min(last_resident_, resident);
   last_left_ = is_shared ? left : std::max(last_left_, left);
 
-  const bool rings = alarm_.rings(left, margin);
+  const bool rings = alarm_.rings(left, line);
   // While the process takes no more, its spare memory is evidently of use.
   const bool has_moved = std::exchange(last_plain_left_, plain_left) != plain_left;
   if ((has_moved && alarm_without_spare_.rings(plain_left, least_to_carry_on)) || rings) {
+    if (refused.empty() && large_works_.is_any_running() && await_large_works()) {
+      next_look_ = next_count_of_spare_ = {};
+      return;
+    }
     if (refused.empty()) end_greediest_session(router, plain_left);
   }
   for (const Slot slot : refused) {
@@ -72,6 +98,7 @@ void MemoryGuard::look(Router& router, Instant now) {
   }
   // One message can stand for more than the whole margin.
   storage.allow_growth(std::max(left / 2, margin / 8), left < margin);
+  storage.allow_scratch(std::max<std::int64_t>(plain_left - margin, 0) / 2);
   next_look_ =
       now + std::clamp<Duration>(std::chrono::microseconds{(plain_left - least_to_carry_on) /
                                                            most_growth_in_a_microsecond},
@@ -96,10 +123,16 @@ void MemoryGuard::share_out(Router& router, std::int64_t growth) {
     const Neighbor* neighbor = router.neighbor_at(static_cast<Slot>(slot));
     const Connection* connection = neighbor ? neighbor->session().established() : nullptr;
     const ConnectionId id = connection != nullptr ? connection->id : ConnectionId{};
-    if (account.connection != id) account = {id};
+    const std::uint64_t rows = Storage{router}.growth_by(static_cast<Slot>(slot));
+    if (account.connection != id) account = {.connection = id, .rows_seen = account.rows_seen};
+    const auto new_rows = static_cast<std::int64_t>(rows - std::exchange(account.rows_seen, rows));
     const std::int64_t stored =
         connection != nullptr ? static_cast<std::int64_t>(Storage{router}.bytes_for(*neighbor)) : 0;
     account.more = std::max<std::int64_t>(stored - std::exchange(account.stored, stored), 0);
+    if (connection != nullptr) {
+      account.more += new_rows;
+      account.rows += new_rows;
+    }
     all_more += account.more;
   }
   const std::int64_t explained = std::min(growth, all_more * most_underestimate);
@@ -107,13 +140,27 @@ void MemoryGuard::share_out(Router& router, std::int64_t growth) {
   growth_since_halving_ += growth;
   const bool halves = growth_since_halving_ >= memory_margin();
   if (halves) growth_since_halving_ = 0;
+  // Only now, so that the latest growth always counts, however slow it is.
+  const Instant second = std::chrono::floor<Seconds>(router.time());
+  const auto seconds = (second - std::exchange(last_shared_, second)) / Seconds{1};
+  const auto halvings = std::min<std::int64_t>(seconds + (halves ? 1 : 0), 63);
   const auto add = [&](std::int64_t& charge, std::int64_t more) {
-    charge = (halves ? charge / 2 : charge) + more;
+    charge = (charge >> halvings) + more;
   };
   add(unexplained_, growth - explained);
   for (Account& account : accounts_) {
     add(account.charge, static_cast<std::int64_t>(static_cast<double>(account.more) * rate));
-    account.charge = std::min(account.charge, account.stored * most_underestimate);
+    account.charge = std::min(account.charge, (account.stored + account.rows) * most_underestimate);
+  }
+}
+
+// Rows that have made the process no larger have only taken the place of others.
+void MemoryGuard::forget_refills(Router& router) {
+  accounts_.resize(router.selection().sources().size());
+  for (std::size_t slot = 0; slot < accounts_.size(); ++slot) {
+    const std::uint64_t rows = Storage{router}.growth_by(static_cast<Slot>(slot));
+    std::uint64_t& seen = accounts_[slot].rows_seen;
+    seen = rows - std::min<std::uint64_t>(rows - seen, 2 * least_growth_to_share);
   }
 }
 

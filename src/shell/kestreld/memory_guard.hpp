@@ -20,9 +20,11 @@ class MemoryGuard {
  private:
   struct Account {
     ConnectionId connection{};
-    std::int64_t stored = 0;  // when growth was last shared out
-    std::int64_t more = 0;    // since then
-    std::int64_t charge = 0;  // halved with each margin's worth of growth
+    std::int64_t stored = 0;      // when growth was last shared out
+    std::uint64_t rows_seen = 0;  // Storage::growth_by() then
+    std::int64_t rows = 0;        // how much of that this connection has added
+    std::int64_t more = 0;        // since then
+    std::int64_t charge = 0;      // halved with each second, and each margin's worth of growth
   };
   // A lost session's memory takes a while to free. Meanwhile only further growth ends another.
   class Alarm {
@@ -35,11 +37,14 @@ class MemoryGuard {
 
   [[nodiscard]] std::int64_t left_with_spare(const MemoryUse& use, Instant now);
   void share_out(Router& router, std::int64_t growth);
+  void forget_refills(Router& router);
   void forget_charges(Router& router);
   void end_greediest_session(Router& router, std::int64_t left);
 
   Instant next_look_;
   Instant next_reading_of_limits_;
+  Instant next_forgetting_;
+  Instant last_shared_;
   Instant next_count_of_spare_;
   std::size_t spare_ = 0;
   // When growth was last shared out, or memory has since been at its least.
@@ -49,7 +54,7 @@ class MemoryGuard {
   Alarm alarm_;
   Alarm alarm_without_spare_;      // which may be in pieces too small to use
   std::vector<Account> accounts_;  // by slot
-  std::uint64_t large_works_ = 0;
+  LargeWorks large_works_;
   std::int64_t unexplained_ = 0;  // kept like a charge
   std::int64_t growth_since_halving_ = 0;
 };

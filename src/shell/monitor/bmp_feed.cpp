@@ -74,7 +74,7 @@ void Feed::offer_changed(const OfferChange& change) {
   peer.last_change = router_.time();
   if (!peer.next_page || group.page < *peer.next_page) {
     if (peer.changed.empty()) peer.behind_since = Clock::now();
-    peer.changed.mark(group);
+    mark(peer.changed, group);
   }
   have_news();
 }

@@ -11,10 +11,13 @@ namespace kestrel::monitor {
 // it gets to them, so any number of changes to a prefix cost one bit.
 class ChangedPrefixes {
  public:
-  void mark(PrefixGroup group) {
+  // Returns whether the page is new here.
+  bool mark(PrefixGroup group) {
     PrefixMask& marked = masks_[group.page];
-    if (marked == 0) order_.push_back(group.page);
+    const bool is_new = marked == 0;
+    if (is_new) order_.push_back(group.page);
     marked |= group.prefixes;
+    return is_new;
   }
   PrefixGroup take() {
     const PrefixGroup group{order_.front(), in_page(order_.front())};

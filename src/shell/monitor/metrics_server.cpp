@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "shell/io/memory.hpp"
 #include "shell/io/system_error.hpp"
 #include "shell/io/tcp.hpp"
 
@@ -74,7 +75,9 @@ bool MetricsServer::write(Scrape& scrape) {
 
 std::string MetricsServer::respond(std::string_view request) const {
   if (request.starts_with("GET /metrics ") || request.starts_with("GET /metrics?")) {
-    return response("200 OK", metrics_());
+    std::string answer;
+    if (run_if_memory_allows([&] { answer = response("200 OK", metrics_()); })) return answer;
+    return response("503 Service Unavailable", "There is not enough memory for it.\n");
   }
   return response(request.starts_with("GET ") ? "404 Not Found" : "405 Method Not Allowed",
                   "Only GET /metrics is served.\n");

@@ -1,12 +1,14 @@
 #include "shell/monitor/subscriber.hpp"
 
 #include "shell/io/log.hpp"
+#include "shell/io/memory.hpp"
 
 namespace kestrel::monitor {
 namespace {
 
 // Without a limit, a stream of ever new prefixes would grow the table for a reader that is stuck.
 constexpr std::size_t most_withdrawn_prefixes_held = 2'000'000;
+constexpr std::size_t pages_between_looks_at_memory = 2048;
 
 }  // namespace
 
@@ -23,6 +25,16 @@ Subscriber::~Subscriber() {
 
 void Subscriber::have_news() {
   if (std::exchange(is_caught_up_, false)) on_news_();
+}
+
+// It goes ahead of the margin, in which sessions end.
+void Subscriber::mark(ChangedPrefixes& backlog, PrefixGroup group) {
+  if (has_fallen_behind_ || !backlog.mark(group)) return;
+  ++pages_marked_;
+  if (pages_marked_ % pages_between_looks_at_memory == 0 &&
+      memory_left(memory_use()) < memory_margin() * 3 / 2) {
+    fall_behind();
+  }
 }
 
 void Subscriber::fall_behind() const {

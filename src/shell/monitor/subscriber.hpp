@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/router/router.hpp"
+#include "shell/monitor/changed_prefixes.hpp"
 
 namespace kestrel::monitor {
 
@@ -25,7 +26,12 @@ class Subscriber : protected TableObserver, protected NeighborObserver {
   void catch_up_with_input() { router_.decide(); }
   // Calls `on_news`, once between two calls of caught_up().
   void have_news();
-  void caught_up() { is_caught_up_ = true; }
+  void caught_up() {
+    is_caught_up_ = true;
+    pages_marked_ = 0;
+  }
+  // The reader falls behind if its backlog grows while memory is nearly short.
+  void mark(ChangedPrefixes& backlog, PrefixGroup group);
   void fall_behind() const;
 
  private:
@@ -34,6 +40,7 @@ class Subscriber : protected TableObserver, protected NeighborObserver {
   Router& router_;
   std::function<void()> on_news_;
   bool is_caught_up_ = false;
+  std::size_t pages_marked_ = 0;  // since then
   // Found out while the table collects ids.
   mutable bool has_fallen_behind_ = false;
   mutable PageId last_page_asked_ = 0;

@@ -234,18 +234,22 @@ Answer history(const Router& router, Request& request) {
   });
 }
 
+Ages::Ages(std::weak_ptr<Stamps>& shared) : stamps_{shared.lock()} {
+  if (!stamps_) shared = stamps_ = std::make_shared<Stamps>();
+  stamps_->stale_at = {};
+}
+
 void Ages::print(const RoutePrinter& printer, const Router& router, PrefixGroup group,
                  std::string& out) {
   // Under churn, taking them anew for every slice would cost more than the listing.
-  if (changes_ != router.change_count() && Clock::now() >= stale_at_) {
-    stamps_ = router.change_log().stamps();
-    horizon_ = router.change_log().horizon();
-    changes_ = router.change_count();
-    stale_at_ = Clock::now() + Seconds{1};
-    shown_.reset();
+  if (stamps_->changes != router.change_count() && Clock::now() >= stamps_->stale_at) {
+    *stamps_ = {};  // so that there are never two
+    *stamps_ = {router.change_log().stamps(), router.change_log().horizon(),
+                Clock::now() + Seconds{1}, router.change_count()};
   }
+  if (std::exchange(horizon_, stamps_->horizon) != stamps_->horizon) shown_.reset();
   const auto page_in = [](const ChangeLog::Stamp& stamp) { return stamp.group.page; };
-  for (const auto& stamp : std::ranges::equal_range(stamps_, group.page, {}, page_in)) {
+  for (const auto& stamp : std::ranges::equal_range(stamps_->by_page, group.page, {}, page_in)) {
     const PrefixMask part = stamp.group.prefixes & group.prefixes;
     if (part != 0) print_part(printer, router, {group.page, part}, stamp.time, out);
     group.prefixes &= ~part;

@@ -1,7 +1,6 @@
 #include "shell/control/commands/routes.hpp"
 
 #include "shell/control/commands/deciding_rule.hpp"
-#include "shell/control/commands/history.hpp"
 #include "shell/control/commands/owed_route.hpp"
 #include "shell/control/commands/route_filter.hpp"
 #include "shell/control/commands/table_walk.hpp"
@@ -17,16 +16,16 @@ struct Listing {
   RoutePrinter printer;
   Attributes attributes;
   ExportedRoute exported;
-  Ages ages;
 };
 
 // Calls `list(listing, choice, out)` for the prefixes that pass the filter.
 template <typename List>
-Answer list_choices(const Router& router, Request& request, const List& list) {
+Answer list_choices(const Router& router, Request& request, List list) {
   Listing listing{router.selection(), {router, request}, RoutePrinter{request.json}};
   request.expect_end();
   std::string heading = listing.printer.heading();
-  auto visit = [listing = std::move(listing), list](PageId id, std::string& out) mutable {
+  auto visit = [listing = std::move(listing), list = std::move(list)](PageId id,
+                                                                      std::string& out) mutable {
     const Selection& selection = listing.selection;
     const PrefixMask wanted =
         listing.filter.select(selection.prefixes(), selection.known_prefixes(id));
@@ -97,14 +96,15 @@ ShownRoute shown_offer(Route offer, const Attributes& attributes) {
   return {attributes, &offer.source().address, offer.assessment().preference};
 }
 
-Answer show_routes(const Router& router, Request& request) {
-  const auto list = [&router](Listing& listing, const UniformChoice& choice, std::string& out) {
+Answer show_routes(const Router& router, std::weak_ptr<Ages::Stamps>& stamps, Request& request) {
+  const auto list = [&router, ages = Ages{stamps}](Listing& listing, const UniformChoice& choice,
+                                                   std::string& out) mutable {
     const auto route = choice.installed();
     if (!route) return;
     choice.unpack(*route, listing.attributes);
     if (!listing.filter.matches(route->slot(), listing.attributes)) return;
     listing.printer.set_route(shown_offer(*route, listing.attributes));
-    listing.ages.print(listing.printer, router, choice.group(), out);
+    ages.print(listing.printer, router, choice.group(), out);
   };
   return list_choices(router, request, list);
 }

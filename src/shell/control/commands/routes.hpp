@@ -1,11 +1,12 @@
 #pragma once
 
 #include "shell/control/commands/arguments.hpp"
+#include "shell/control/commands/history.hpp"
 #include "shell/control/text/route_printer.hpp"
 
 namespace kestrel::control {
 
-Answer show_routes(const Router& router, Request& request);
+Answer show_routes(const Router& router, std::weak_ptr<Ages::Stamps>& stamps, Request& request);
 Answer show_received(const Router& router, Request& request);
 Answer show_advertised(const Router& router, Request& request);
 

@@ -59,7 +59,8 @@ class Watcher : private monitor::Subscriber {
     const PrefixMask wanted =
         prefixes_within(within_, router_.selection().prefixes(), change.group);
     if (wanted == 0) return;
-    changed_.mark({change.group.page, wanted});
+    mark(changed_, {change.group.page, wanted});
+    if (has_fallen_behind() && !changed_.empty()) changed_ = {};  // a stalled client lingers
     have_news();
   }
   [[nodiscard]] PrefixMask unreported(PageId page) const override { return changed_.in_page(page); }

@@ -55,7 +55,7 @@ bool Client::advance() {
   const Instant now = Clock::now();
   const auto fail = [this](const std::exception& error) {
     std::string{}.swap(input_);
-    output_.clear();
+    std::string{}.swap(output_);
     end_with(FrameKind::failure, error.what());
   };
   try {
@@ -75,10 +75,7 @@ bool Client::read_request(Instant now) {
   if (count < 0 && errno != EAGAIN) return false;
   const std::string_view bytes{block.data(), static_cast<std::size_t>(std::max<ssize_t>(count, 0))};
   const std::size_t end = bytes.find('\n');
-  const auto if_memory_allows = [](const std::function<void()>& work) {
-    if (!run_if_memory_allows(work)) throw CommandError{"there is not enough memory for it"};
-  };
-  if_memory_allows([&] { input_ += bytes.substr(0, end); });
+  run_or_refuse([&] { input_ += bytes.substr(0, end); });
   if (input_.size() > largest_request) {
     throw CommandError{"a request may have at most {} MiB", largest_request >> 20};
   }
@@ -87,7 +84,7 @@ bool Client::read_request(Instant now) {
     throw CommandError{"no whole request arrived in {} s", request_wait.count()};
   }
   std::optional<Request> request;
-  if_memory_allows([&] { request.emplace(std::exchange(input_, {})); });
+  run_or_refuse([&] { request.emplace(std::exchange(input_, {})); });
   request->wake = [this] {
     resume_at_ = {};  // in case a slice is still on its way out
     await_room();
@@ -132,6 +129,10 @@ bool Client::send(Instant now) {
   watch_.set_events(is_waiting ? 0U : EPOLLOUT);
   timer_.set(is_waiting ? std::min(resume_at_, last_sent_ + heartbeat_interval) : never);
   return true;
+}
+
+void run_or_refuse(const std::function<void()>& work) {
+  if (!run_if_memory_allows(work)) throw CommandError{"there is not enough memory for it"};
 }
 
 void refuse_client(const FileDescriptor& socket, std::string_view reason) {

@@ -46,4 +46,7 @@ class Client {
 
 void refuse_client(const FileDescriptor& socket, std::string_view reason);
 
+// Throws CommandError if the work would take too much of the memory that is left.
+void run_or_refuse(const std::function<void()>& work);
+
 }  // namespace kestrel::control
