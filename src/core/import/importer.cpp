@@ -5,6 +5,14 @@
 #include "core/table/route_labels.hpp"
 
 namespace kestrel {
+namespace {
+
+void spend_on_classes(const ImportProfile& profile, PrefixMask prefixes) {
+  if (profile.depends_on_prefix())
+    effort::spend(effort::Steps{profile.roas ? 12U : 4U} * count_bits(prefixes));
+}
+
+}  // namespace
 
 void Importer::add(const ImportProfile& profile, Update& update, Bytes body,
                    PerFamily<bool> families) {
@@ -85,14 +93,18 @@ std::size_t Importer::reassess(const ImportProfile& profile, PageId id,
   const std::size_t labels = reads_labels ? table_.prefixes.labels(id).count() : 0;
   if (page.use() == PageUse::entries) {
     catalogs_.reassess(profile, id, [&](OfferId offer, PrefixGroup places) {
-      if (!affected) return places.prefixes;
-      return pick_by_prefix(places, *affected) |
-             pick_by_attributes(profile, places, offer, *affected);
+      if (affected) {
+        places.prefixes = pick_by_prefix(places, *affected) |
+                          pick_by_attributes(profile, places, offer, *affected);
+      }
+      spend_on_classes(profile, places.prefixes);
+      return places.prefixes;
     });
   }
   const Column column = page.column_of(profile.source);
   if (column == no_column) return labels;
   const PrefixMask picked = pick_out(profile, id, affected);
+  spend_on_classes(profile, picked);
   assessor_.prefetch(profile, {id, picked});
   for_each_row(table_, {id, picked}, [&](PrefixGroup part, RowIndex row) {
     const OfferId old = page.offer(row, column);
@@ -128,6 +140,7 @@ PrefixMask Importer::pick_out(const ImportProfile& profile, PageId id,
 
 PrefixMask Importer::pick_by_prefix(PrefixGroup group, const AffectedRoutes& affected) {
   if (!affected.by_prefix) return 0;
+  effort::spend(count_bits(group.prefixes));
   // A step of its own, so that the look-ups that follow are close enough together to overlap.
   for (const unsigned place : SetBits{group.prefixes}) {
     page_prefixes_[place] = table_.prefixes.prefix(prefix_id(group.page, place));

@@ -4,6 +4,8 @@
 #include <bit>
 #include <boost/sort/pdqsort/pdqsort.hpp>
 #include <numeric>
+#include <ranges>
+#include <span>
 #include <tuple>
 #include <vector>
 
@@ -13,9 +15,10 @@
 // Finds the entries whose prefix contains a given one, which is what prefix lists and origin
 // validation both ask.
 //
-// Entries lie in one array in address order, each linked to the nearest earlier one that contains
-// it. Whatever contains a prefix is then its predecessor in that order, or one of the predecessor's
-// ancestors. The predecessor is found through the first address of each block of entries, and a
+// Entries lie in one array in address order, each linked to the nearest earlier one that is wider
+// and contains it. Whatever contains a prefix is then its predecessor in that order, one of the
+// predecessor's ancestors, or in the run of entries for the same prefix that ends with one of
+// those. The predecessor is found through the first address of each block of entries, and a
 // directory on those addresses' leading bits. Both are small enough to stay in the cache, so that a
 // look-up waits for memory about once, where a trie would wait at each level.
 
@@ -47,7 +50,7 @@ class FamilyIndex {
     const Key key = key_of(prefix);
     const std::uint8_t length = length_of(prefix);
     for (std::uint32_t at = last_at_or_before(key); at != none; at = nodes_[at].ancestor) {
-      if (nodes_[at].contains(key, length) && test(nodes_[at].payload)) return true;
+      if (nodes_[at].contains(key, length) && test(run_ending_at(at))) return true;
     }
     return false;
   }
@@ -88,6 +91,9 @@ class FamilyIndex {
     Payload payload;
 
     [[nodiscard]] auto value() const { return std::tie(key, length, payload); }
+    [[nodiscard]] bool has_prefix_of(const Node& other) const {
+      return key == other.key && length == other.length;
+    }
     [[nodiscard]] bool contains(Key other, std::uint8_t other_length) const {
       return length <= other_length && (length == 0 || (key ^ other) >> (key_bits - length) == 0);
     }
@@ -106,9 +112,21 @@ class FamilyIndex {
     }
   }
 
+  // The payloads. Nearly every run is short, but one may have millions.
+  [[nodiscard]] auto run_ending_at(std::uint32_t last) const {
+    const auto is_other = [&](const Node& node) { return !node.has_prefix_of(nodes_[last]); };
+    std::size_t reach = 1;
+    while (reach <= last && !is_other(nodes_[last - reach])) reach *= 2;
+    const auto near =
+        std::span{nodes_}.first(last + 1).last(std::min<std::size_t>(reach, last + 1));
+    return std::span{std::ranges::partition_point(near, is_other), near.end()} |
+           std::views::transform(&Node::payload);
+  }
+
   void link_ancestors() {
     for (std::uint32_t i = 1; i < nodes_.size(); ++i) {
       std::uint32_t at = i - 1;
+      if (nodes_[at].has_prefix_of(nodes_[i])) at = nodes_[at].ancestor;
       while (at != none && !nodes_[at].contains(nodes_[i].key, nodes_[i].length)) {
         at = nodes_[at].ancestor;
       }
@@ -174,7 +192,7 @@ struct CoveringIndex {
     ipv4.seal();
     ipv6.seal();
   }
-  // Whether `test` holds for the payload of some entry that contains `prefix`.
+  // Whether `test` holds for the sorted payloads of some prefix that contains `prefix`.
   template <typename Test>
   bool any_covering(const Prefix& prefix, const Test& test) const {
     return prefix.family() == Family::ipv4 ? ipv4.any_covering(prefix, test)

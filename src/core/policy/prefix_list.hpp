@@ -48,8 +48,10 @@ class PrefixList {
       const std::uint32_t bit = bit_of(prefix);
       return (bitmap_[bit / 64] >> (bit % 64) & 1U) != 0;
     }
-    return index_.any_covering(prefix, [length = prefix.length()](Lengths lengths) {
-      return lengths.shortest <= length && length <= lengths.longest;
+    return index_.any_covering(prefix, [length = prefix.length()](const auto& run) {
+      return std::ranges::any_of(run, [&](Lengths lengths) {
+        return lengths.shortest <= length && length <= lengths.longest;
+      });
     });
   }
   // By an entry of its own, and not as one of a range such as "0.0.0.0/0 le 24".

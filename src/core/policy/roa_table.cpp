@@ -7,7 +7,7 @@ namespace kestrel {
 
 RoaTable::RoaTable(std::span<const Roa> records) {
   for (const Roa& roa : records) {
-    index_.add(roa.prefix, {roa.max_length, std::bit_cast<decltype(Grant::asn)>(roa.asn)});
+    index_.add(roa.prefix, {std::bit_cast<decltype(Grant::asn)>(roa.asn), roa.max_length});
   }
   index_.seal();
 }
@@ -27,34 +27,27 @@ std::size_t RoaTable::Routes::digest(const Prefix& prefix, Asn origin) {
                                       prefix.family(), prefix.length(), origin});
 }
 
-template <typename Test>
-std::size_t RoaTable::count(const Prefix& prefix, const Test& test) const {
-  std::size_t own = 0;
-  index_.any_covering(prefix, [&](const Grant& grant) {
-    own += test(grant) ? 1 : 0;
+RoaTable::Tally RoaTable::tally(const Prefix& prefix, Asn origin, std::uint8_t length) const {
+  const Grant least{std::bit_cast<decltype(Grant::asn)>(origin), length};
+  const auto is_origins = [&](const Grant& grant) { return grant.asn == least.asn; };
+  Tally own;
+  index_.any_covering(prefix, [&](const auto& grants) {
+    const auto first = std::ranges::lower_bound(grants, least);
+    own.covering += grants.size();
+    own.matching += std::ranges::partition_point(first, grants.end(), is_origins) - first;
     return false;
   });
-  return whole_ ? whole_->count(prefix, test) - own : own;
+  if (!whole_) return own;
+  const Tally all = whole_->tally(prefix, origin, length);
+  return {all.covering - own.covering, all.matching - own.matching};
 }
 
 // RFC 6811 §2.
 Validity RoaTable::validate(const Prefix& prefix, Asn origin, bool at_any_length) const {
-  const auto matches = [&](const Grant& grant) {
-    return std::bit_cast<Asn>(grant.asn) == origin && origin != Asn{0} &&
-           (prefix.length() <= grant.max_length || at_any_length);
-  };
-  if (whole_) [[unlikely]] {
-    if (count(prefix, matches) > 0) return Validity::valid;
-    return count(prefix, [](const Grant&) { return true; }) > 0 ? Validity::invalid
-                                                                : Validity::not_found;
-  }
-  bool covered = false;
-  const bool matched = index_.any_covering(prefix, [&](const Grant& grant) {
-    covered = true;
-    return matches(grant);
-  });
-  if (matched) return Validity::valid;
-  return covered ? Validity::invalid : Validity::not_found;
+  const Tally found =
+      tally(prefix, origin, static_cast<std::uint8_t>(at_any_length ? 0 : prefix.length()));
+  if (found.matching > 0 && origin != Asn{0}) return Validity::valid;
+  return found.covering > 0 ? Validity::invalid : Validity::not_found;
 }
 
 }  // namespace kestrel

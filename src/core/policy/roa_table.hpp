@@ -76,15 +76,19 @@ class RoaTable {
  private:
   // Unaligned, so that an IPv4 entry takes 16 bytes.
   struct Grant {
-    std::uint8_t max_length;
     std::array<std::uint8_t, 4> asn;
+    std::uint8_t max_length;
 
     auto operator<=>(const Grant&) const = default;
   };
 
-  // Of the records that cover the prefix and pass the test.
-  template <typename Test>
-  std::size_t count(const Prefix& prefix, const Test& test) const;
+  struct Tally {
+    std::size_t covering = 0;
+    std::size_t matching = 0;
+  };
+
+  // Of the records that cover the prefix, and that allow `origin` at least `length`.
+  [[nodiscard]] Tally tally(const Prefix& prefix, Asn origin, std::uint8_t length) const;
 
   CoveringIndex<Grant> index_;
   std::shared_ptr<const RoaTable> whole_;  // if set, the index has the records that are left out
