@@ -12,9 +12,10 @@ namespace kestrel {
 namespace {
 
 constexpr std::size_t prefixes_in_a_step = 512;
-constexpr std::size_t changes_in_a_slice = 4096;
+constexpr std::size_t fewest_changes_in_a_slice = 4096;
 // Comparing is far less work than changing, and most of a reload.
 constexpr std::size_t comparisons_for_a_row = 8;
+constexpr std::size_t comparisons_for_a_live_route = 32;
 
 using Prefixes = std::span<const Prefix>;
 
@@ -28,19 +29,35 @@ void subtract(Prefixes some, Prefixes others, std::vector<Prefix>& difference) {
   std::ranges::set_difference(some, nearby, std::back_inserter(difference));
 }
 
+bool lists(const Config& config, const Prefix& prefix) {
+  return std::ranges::any_of(config.originated, [&](const OriginatedGroup& group) {
+    return std::ranges::binary_search(Prefixes{group.prefixes}, prefix);
+  });
+}
+
 }  // namespace
 
 void Originator::run_slice(std::size_t rows_in_a_slice) {
   if (!is_walking() && has_room_again()) offer_all_again();
   const std::size_t most_compared = comparisons_for_a_row * rows_in_a_slice;
+  const std::size_t most_changed = std::max(fewest_changes_in_a_slice, rows_in_a_slice);
   for (std::size_t compared = 0, changed = 0;
-       compared < most_compared && changed < changes_in_a_slice && is_walking();) {
+       compared < most_compared && changed < most_changed && is_walking();) {
     difference_.clear();
     compared += 1 + step();
     if (!difference_.empty()) changed += 1 + difference_.size();
   }
   apply_batch();
-  if (!is_walking() && live_.has_changes()) follow_live_routes();
+  if (live_.has_changes()) follow_live_routes(most_compared);
+}
+
+void Originator::set_target(std::shared_ptr<const Config> config) {
+  next_ = std::move(config);
+  review_awaiting_list();
+}
+
+void Originator::review_awaiting_list() {
+  for (const Prefix& prefix : std::exchange(awaiting_list_, {})) live_.note_change(prefix);
 }
 
 void Originator::apply_batch() {
@@ -61,18 +78,26 @@ bool Originator::is_listed(const Prefix& prefix) const {
          Offer{offer}.assessment().reach != Reach::default_route_takers;
 }
 
-void Originator::follow_live_routes() {
-  for (std::size_t done = 0; done < prefixes_in_a_step && live_.has_changes(); ++done) {
+void Originator::follow_live_routes(std::size_t most_compared) {
+  const Config* const coming = next_ ? next_.get() : target_.get();
+  for (std::size_t compared = 0; compared < most_compared && live_.has_changes();) {
+    compared += comparisons_for_a_live_route;
     const Prefix prefix = live_.take_change();
     if (is_listed(prefix)) continue;
     if (const LiveRoute* route = live_.find(prefix)) {
       offered_live_.insert(prefix);
       pack_own(route->attributes, offer_words_);
-    } else if (offered_live_.erase(prefix) > 0) {
-      offer_words_.clear();
-      if (prefix.length() == 0 && wants_default(*applied_)) pack_default(offer_words_);
     } else {
-      continue;
+      if (!offered_live_.contains(prefix)) continue;
+      if (coming != nullptr) compared += coming->originated.size();
+      if (coming != nullptr && lists(*coming, prefix)) {
+        awaiting_list_.insert(prefix);
+        continue;
+      }
+      offered_live_.erase(prefix);
+      offer_words_.clear();
+      if (prefix.length() == 0 && wants_default(coming != nullptr ? *coming : *applied_))
+        pack_default(offer_words_);
     }
     enter({&prefix, 1}, offer_words_);
   }
@@ -138,6 +163,7 @@ void Originator::end_pass() {
   } else {
     offer_default_routes();
     applied_ = std::exchange(target_, nullptr);
+    review_awaiting_list();
   }
 }
 

@@ -11,13 +11,13 @@ namespace kestrel {
 
 // Keeps this router's own offers in step with its configuration's list and its live routes, in
 // slices. The list wins where both have a prefix, and passing from one to the other withdraws
-// nothing.
+// nothing. Live routes do not wait for a change of the list.
 class Originator {
  public:
   Originator(Table& table, Installer& installer)
       : table_{table}, batch_{table, installer}, cutter_{table, installer} {}
 
-  void set_target(std::shared_ptr<const Config> config) { next_ = std::move(config); }
+  void set_target(std::shared_ptr<const Config> config);
   [[nodiscard]] bool is_busy() const {
     return is_walking() || live_.has_changes() || has_room_again();
   }
@@ -53,7 +53,8 @@ class Originator {
   void offer_difference(const OriginatedGroup& group);
   std::span<const Prefix> counterpart(const Config& config, const OriginatedGroup& group);
   bool hand_over(const Prefix& prefix);
-  void follow_live_routes();
+  void follow_live_routes(std::size_t most_compared);
+  void review_awaiting_list();
   void offer_default_routes();
   void enter(std::span<const Prefix> prefixes, Offer::Words offer);
   Offer::Words offer_for(const OriginatedGroup& group);
@@ -80,6 +81,7 @@ class Originator {
   std::vector<Prefix> difference_;
   LiveRoutes live_;
   std::set<Prefix> offered_live_;
+  std::set<Prefix> awaiting_list_;  // no longer live, but about to be listed
 };
 
 }  // namespace kestrel

@@ -38,5 +38,62 @@ TEST(Originator, OwnPrefixesThatMetAFullTableEnterOnceThereIsRoom) {
   EXPECT_TRUE(is_offered(announced));
 }
 
+// A long list is on its way in, while one live route is offered.
+struct OriginatorWithALongList : testing::Test {
+  static constexpr std::uint32_t length = 50'000;
+
+  OriginatorWithALongList() {
+    originator.live().announce(service, {}, never);
+    originator.run_slice(1000);
+  }
+  void list(std::uint32_t count) {
+    std::vector<Prefix> prefixes;
+    for (std::uint32_t number = 0; number < count; ++number) prefixes.push_back(prefix(number));
+    originator.set_target(std::make_shared<const Config>(
+        Config{.originated = {{.prefixes = SharedPrefixes{std::move(prefixes)}}}}));
+    originator.run_slice(1000);
+  }
+  [[nodiscard]] bool is_offered(const Prefix& own) const {
+    const PrefixId id = table.prefixes.find(own);
+    return id != PrefixIndex::absent && offer_of(table, id, local_slot) != OfferId::none;
+  }
+
+  Table table{1};
+  Installer installer{table};
+  Originator originator{table, installer};
+  Prefix service = prefix(length);
+};
+
+TEST_F(OriginatorWithALongList, LiveRoutesDoNotWaitForIt) {
+  list(length);
+  originator.live().withdraw(service);
+  originator.live().announce(prefix(length + 1), {}, never);
+  originator.run_slice(1000);
+
+  EXPECT_TRUE(originator.is_busy());
+  EXPECT_FALSE(is_offered(service));
+  EXPECT_TRUE(is_offered(prefix(length + 1)));
+}
+
+TEST_F(OriginatorWithALongList, ARouteThatPassesToItIsNeverWithdrawn) {
+  list(length + 1);
+  originator.live().withdraw(service);
+  while (originator.is_busy()) {
+    originator.run_slice(1000);
+    ASSERT_TRUE(is_offered(service));
+  }
+  EXPECT_TRUE(originator.is_listed(service));
+}
+
+TEST_F(OriginatorWithALongList, ARouteGoesOnceTheNextListLacksIt) {
+  list(length);
+  list(length + 1);
+  originator.live().withdraw(service);
+  originator.run_slice(1000);
+  ASSERT_TRUE(is_offered(service));
+  list(length);
+  EXPECT_FALSE(is_offered(service));
+}
+
 }  // namespace
 }  // namespace kestrel
