@@ -13,6 +13,7 @@ namespace {
 constexpr Duration drop_interval = Seconds{60};
 constexpr Duration between_looks_at_forgotten = Seconds{1};
 constexpr std::size_t pages_dropped_in_a_slice = 512;
+constexpr std::size_t fewest_rows_reassessed = 4096;
 
 }  // namespace
 
@@ -147,7 +148,7 @@ Instant Rib::run(Instant now, std::size_t rows_in_a_slice) {
   sweeper_.run_slice();
   exporter_.end_event();
   work_ = Work::reassessing;
-  reassess_slice();
+  reassess_slice(std::max(fewest_rows_reassessed, rows_in_a_slice));
   installer_.commit();
   if (has_new_policy_) exporter_.note_new_import_policy();
   work_ = Work::offers;
@@ -232,7 +233,7 @@ bool Rib::is_settled() const {
          exporter_.is_settled() && (!kernel_ || kernel_->is_settled());
 }
 
-void Rib::reassess_slice() {
+void Rib::reassess_slice(std::size_t rows_in_a_slice) {
   if (reassessing_.empty()) {
     reassessing_.swap(to_reassess_);
     reassessment_ = {.annexations_before = installer_.annexation_count()};
@@ -265,7 +266,7 @@ void Rib::reassess_slice() {
     rows += 1 + page.row_count() * std::max<std::size_t>(neighbors, 1);
   };
   const effort::Meter meter;
-  while (rows + meter.rows() < 4096 && !reassessing_.empty()) {
+  while (rows + meter.rows() < rows_in_a_slice && !reassessing_.empty()) {
     if (!reassessment_.walk.advance(table_, reassess_page, 1)) continue;
     // From here on the sets hold only what has been judged, so one more lap is enough.
     if (std::exchange(reassessment_.is_for_annexes, true) ||

@@ -89,7 +89,7 @@ class Rib {
   };
 
   void originate_slice(std::size_t rows_in_a_slice);
-  void reassess_slice();
+  void reassess_slice(std::size_t rows_in_a_slice);
   Instant drop_unused_catalogs(Instant now);
   void forget_unused_catalogs();
   std::size_t drop(Catalog& catalog);
