@@ -5,6 +5,18 @@
 
 namespace kestrel::rpki {
 
+std::vector<RoaBatch> join(std::vector<RoaBatch> batches) {
+  std::vector<RoaBatch> joined;
+  for (RoaBatch& batch : batches) {
+    if (joined.empty() || joined.back().replaces_all || batch.replaces_all) {
+      joined.push_back(std::move(batch));
+    } else {
+      std::ranges::copy(batch.changes, std::back_inserter(joined.back().changes));
+    }
+  }
+  return joined;
+}
+
 BatchResult apply_batch(RoaBatch batch, std::vector<Roa>& records) {
   boost::sort::spinsort(batch.changes.begin(), batch.changes.end(),
                         [](auto& left, auto& right) { return left.roa < right.roa; });

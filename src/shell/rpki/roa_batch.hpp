@@ -31,6 +31,9 @@ struct BatchResult {
   bool consistent = true;
 };
 
+// Makes one batch of each run of incremental ones, since a batch costs a pass over all records.
+std::vector<RoaBatch> join(std::vector<RoaBatch> batches);
+
 // `records` is sorted, without duplicates, and stays so.
 BatchResult apply_batch(RoaBatch batch, std::vector<Roa>& records);
 

@@ -61,7 +61,7 @@ struct RoaFeed::Build {
     for (std::size_t i = 0; i < sources.size(); ++i) {
       Source& source = sources[i];
       if (source.has_news) renewed[i] = *source.records;
-      for (RoaBatch& batch : source.batches) {
+      for (RoaBatch& batch : join(std::move(source.batches))) {
         const BatchResult result = apply_batch(std::move(batch), renewed[i]);
         changed.insert(changed.end(), result.changed.begin(), result.changed.end());
         source.consistent = source.consistent && result.consistent;

@@ -216,6 +216,12 @@ TEST(RoaBatch, ChangesApplyInOrderAndMisfitsAreNoticed) {
   EXPECT_THAT(records, ElementsAre(roa(1), roa(3)));
 }
 
+TEST(RoaBatch, OnlyIncrementalOnesAreJoined) {
+  const RoaBatch whole{.replaces_all = true, .changes = {{roa(1), true}}};
+  EXPECT_THAT(join({whole, {.changes = {{roa(2), true}}}, {.changes = {{roa(2), false}}}, whole}),
+              ElementsAre(whole, RoaBatch{.changes = {{roa(2), true}, {roa(2), false}}}, whole));
+}
+
 TEST(RoaBatch, ALongBatchKeepsEachRecordsChangesInOrder) {
   RoaBatch batch;
   for (unsigned round = 0; round < 41; ++round) {
