@@ -4,12 +4,10 @@
 
 #include "core/decision/best_path.hpp"
 #include "core/table/bundles.hpp"
-#include "core/table/route_labels.hpp"
 
 namespace kestrel {
 namespace {
 
-constexpr std::size_t rows_in_a_slice = 2048;
 // A filter may read each prefix of a row, and a bundle has thousands.
 constexpr unsigned prefixes_worth_a_row = 16;
 
@@ -38,13 +36,15 @@ void reconsider(Table& table, Outbox& outbox, PrefixGroup group, SlotMask client
 
 bool ExportRevision::try_include(Slot slot, const ExportProfile& before,
                                  const ExportProfile& after) {
-  const bool is_alike = bank_of(slot) == bank_ && !walk_.has_started() &&
-                        before.encodes_like(before_) && after.encodes_like(after_);
+  const bool is_alike = bank_of(slot) == bank_ && !has_started_ &&
+                        !(survey_ && survey_->has_started()) && before.encodes_like(before_) &&
+                        after.encodes_like(after_);
   if (is_alike) recipients_ |= mask_of(slot);
   return is_alike;
 }
 
 SlotMask ExportRevision::outdated_on(const Table& table, RowRef row) {
+  if (survey_) survey_->note_moved(table, row);
   if (row.page >= walk_.next() || recipients_ == 0) return 0;
   const RoutePage& page = table.page(row.page);
   const OfferId offer = page.installed(row.row);
@@ -60,7 +60,13 @@ SlotMask ExportRevision::outdated_on(const Table& table, RowRef row) {
   return has_changed ? recipients_ : 0;
 }
 
-bool ExportRevision::advance(Table& table, Outbox& outbox) {
+bool ExportRevision::advance(Table& table, Outbox& outbox, std::size_t& rows_left) {
+  has_started_ = true;
+  if (recipients_ == 0) return true;
+  if (survey_ && !survey_->is_done()) {
+    survey_->advance(table, std::exchange(rows_left, 0));
+    return false;
+  }
   const effort::Meter meter;
   std::size_t rows_done = 0;
   const auto revise_page = [&](PageId id) {
@@ -87,17 +93,21 @@ bool ExportRevision::advance(Table& table, Outbox& outbox) {
         outbox.invalidate(changed.page, changed.row, recipients_, audience);
     }
   };
-  while (std::max(rows_done, meter.rows()) < rows_in_a_slice) {
-    if (recipients_ == 0 || walk_.advance(table, revise_page, 1)) return true;
+  bool is_done = false;
+  while (!is_done && std::max(rows_done, meter.rows()) < rows_left) {
+    if (survey_) walk_ = PageWalk{survey_->next_page(table, walk_.next())};
+    is_done = walk_.advance(table, revise_page, 1);
   }
-  return false;
+  rows_left -= std::min(rows_left, std::max(rows_done, meter.rows()));
+  return is_done;
 }
 
 // A route server's client may hold any of the row's routes. A change to that one concerns it, and
 // so does a change to one ahead.
 void ExportRevision::revise_for_clients(Table& table, Outbox& outbox, PageId id, RowIndex row) {
   const RoutePage& page = table.page(id);
-  const PrefixGroup group{id, page.members(row)};
+  const PrefixGroup group{id, page.members(row) & in_question(id)};
+  if (group.prefixes == 0) return;
   const SlotMask holders = recipients_ & page.delivery(row, bank_).advertised;
   Holdings::List left = outbox.holdings().of(group, holders);
   constexpr Slot nobody = std::numeric_limits<Slot>::max();
@@ -127,15 +137,13 @@ void ExportRevision::revise_for_clients(Table& table, Outbox& outbox, PageId id,
 }
 
 PrefixMask ExportRevision::changed_prefixes(const Table& table, PrefixGroup group, OfferId offer) {
-  const bool is_read =
-      table.offers[offer].is_tailed() || before_.reads_labels() || after_.reads_labels();
-  if (!table.offers[offer].is_labelled() || !is_read) {
-    return changed_prefixes(table, group, offer, {});
-  }
+  group.prefixes &= in_question(group.page);
+  if (group.prefixes == 0) return 0;
   PrefixMask changed = 0;
-  for_each_label(table, table.offers[offer].catalog(), group, [&](PrefixMask part, Label label) {
-    changed |= changed_prefixes(table, {group.page, part}, offer, label);
-  });
+  for_each_exported_label(table, offer, group, before_.reads_labels() || after_.reads_labels(),
+                          [&](PrefixGroup part, Label label) {
+                            changed |= changed_prefixes(table, part, offer, label);
+                          });
   return changed;
 }
 

@@ -56,7 +56,7 @@ void Exporter::change_profile(Slot slot, const ExportProfile& profile) {
     // A revision must not send the same change again.
     if (std::exchange(before.next_hop[family], profile.next_hop[family]) !=
         profile.next_hop[family]) {
-      resend(slot, family);
+      resend_revised(slot, family);
       recheck_audiences();
     }
   }
@@ -70,11 +70,27 @@ void Exporter::change_profile(Slot slot, const ExportProfile& profile) {
   const auto is_under_way = [&](const ExportRevision& revision) { return revision.includes(slot); };
   if (obeys_others || std::ranges::count_if(revisions_, is_under_way) == most_revisions_in_a_row) {
     for (ExportRevision& revision : revisions_) revision.exclude(slot);
-    for (const Family family : all_families) resend(slot, family);
+    for (const Family family : all_families) resend_revised(slot, family);
     return;
   }
   const auto includes = [&](auto& revision) { return revision.try_include(slot, before, profile); };
-  if (std::ranges::none_of(revisions_, includes)) revisions_.emplace_back(slot, before, profile);
+  if (std::ranges::none_of(revisions_, includes))
+    revisions_.emplace_back(slot, before, profile, survey_for(before, profile));
+}
+
+void Exporter::resend_revised(Slot slot, Family family) {
+  resend(slot, family);
+  banks_[bank_of(slot)].requested.revised |= mask_of(slot);
+}
+
+std::shared_ptr<ExportSurvey> Exporter::survey_for(const ExportProfile& before,
+                                                   const ExportProfile& after) {
+  auto needed = ExportSurvey::of(before, after);
+  if (!needed) return nullptr;
+  for (const ExportRevision& revision : revisions_) {
+    if (revision.survey() && revision.survey()->try_share(*needed)) return revision.survey();
+  }
+  return needed;
 }
 
 void Exporter::recheck_audiences() {
@@ -88,19 +104,34 @@ void Exporter::note_new_import_policy() {
 
 // Revisions run one after another, so the common wait may be over before a neighbor's begins. Its
 // new routes then wait again while that runs, unless they have just waited for the one before.
-void Exporter::advance_revision(Instant now) {
-  const bool is_new = revisions_.empty() || !revisions_.front().has_started();
-  if (is_new) walk_began_ = now;
+void Exporter::advance_revisions(Instant now, std::size_t rows_in_a_slice) {
   for (BankState& bank : banks_) {
-    const bool is_its_turn =
-        !revisions_.empty() && revisions_.front().bank() == bank.outbox.recipients().bank();
-    const SlotMask walked = is_its_turn ? revisions_.front().recipients() : 0;
-    if (is_new) bank.in_revision = walked & ~std::exchange(bank.last_walked, walked);
-    if (now >= walk_began_ + longest_wait_for_revisions) bank.in_revision = 0;
+    const bool goes_on = !revisions_.empty() && revisions_.front().has_started() &&
+                         revisions_.front().bank() == bank.outbox.recipients().bank() &&
+                         now < walk_began_ + longest_wait_for_revisions;
+    bank.in_revision &= goes_on ? revisions_.front().recipients() : 0;
+    if (revisions_.empty()) bank.last_walked = 0;
   }
-  if (revisions_.empty()) return;
-  ExportRevision& revision = revisions_.front();
-  if (revision.advance(table_, banks_[revision.bank()].outbox)) revisions_.pop_front();
+  while (!revisions_.empty() && rows_in_a_slice > 0) {
+    ExportRevision& revision = revisions_.front();
+    if (!revision.has_started()) {
+      walk_began_ = now;
+      for (BankState& bank : banks_) {
+        const SlotMask walked =
+            revision.bank() == bank.outbox.recipients().bank() ? revision.recipients() : 0;
+        bank.in_revision |= walked & ~std::exchange(bank.last_walked, walked);
+      }
+    }
+    if (!revision.advance(table_, banks_[revision.bank()].outbox, rows_in_a_slice)) return;
+    revisions_.pop_front();
+  }
+}
+
+// A table that is sent for any other reason is no part of this, as a neighbor can ask for ever.
+bool Exporter::is_applying_policy() const {
+  return !revisions_.empty() || std::ranges::any_of(banks_, [](const BankState& bank) {
+    return bank.requested.may_revise(~SlotMask{0}) || bank.marking.may_revise(~SlotMask{0});
+  });
 }
 
 void Exporter::follow_revisions(Instant now) {
@@ -114,18 +145,14 @@ void Exporter::follow_revisions(Instant now) {
     const SlotMask revised = is_for_all ? bank.outbox.recipients().all() : bank.revised;
     bank.outbox.set_revised(may_wait ? revised : bank.in_revision);
     // Only now, since a short walk is over before the outbox has heard of it.
-    if (!is_marking()) bank.revised = 0;
+    if (!is_applying_policy()) bank.revised = 0;
   }
 }
 
 bool Exporter::is_revising(Slot slot) const {
   if (bank_of(slot) >= banks_.size()) return false;
   const BankState& bank = banks_[bank_of(slot)];
-  const auto may_mark = [&](const Marking& marking) {
-    return marking.recheck_audience ||
-           ((marking.resend.ipv4 | marking.resend.ipv6) & bank.revised & mask_of(slot)) != 0;
-  };
-  return may_mark(bank.requested) || may_mark(bank.marking) ||
+  return bank.requested.may_revise(mask_of(slot)) || bank.marking.may_revise(mask_of(slot)) ||
          std::ranges::any_of(revisions_, [&](const auto& one) { return one.includes(slot); });
 }
 
@@ -144,6 +171,8 @@ void Exporter::remove_recipient(Slot slot) {
     bank.requested.resend[family] &= ~mask_of(slot);
     bank.marking.resend[family] &= ~mask_of(slot);
   }
+  bank.requested.revised &= ~mask_of(slot);
+  bank.marking.revised &= ~mask_of(slot);
   if (bank.marking == Marking{}) bank.walk = {};
   for (ExportRevision& revision : revisions_) revision.exclude(slot);
 }
@@ -439,7 +468,7 @@ Instant Exporter::run(Instant now, std::size_t rows_in_a_slice) {
   });
   end_event();
   for (BankState& bank : banks_) advance_marking(bank, rows_in_a_slice);
-  advance_revision(now);
+  advance_revisions(now, rows_in_a_slice);
   follow_revisions(now);
   for (BankState& bank : banks_) {
     if (bank.outbox.take_met_holds()) pacer().note_awaited();

@@ -88,6 +88,10 @@ class Exporter : public TableObserver {
   [[nodiscard]] bool has_urgent_news() const;
   // A new policy has yet to mark some of the routes that it puts out of date for this recipient.
   [[nodiscard]] bool is_revising(Slot slot) const;
+  // Further RPKI records should wait meanwhile, or their walks could pile up.
+  [[nodiscard]] bool is_applying_roas() const {
+    return std::ranges::any_of(revisions_, &ExportRevision::is_for_new_roas);
+  }
   // New routes have waited long for changes of policy, so no further one should come before this.
   [[nodiscard]] Instant pause_until() const { return pause_until_; }
   // Nothing is pending, for anyone.
@@ -119,7 +123,11 @@ class Exporter : public TableObserver {
   struct Marking {
     PerFamily<SlotMask> resend;
     bool recheck_audience = false;
+    SlotMask revised = 0;  // those whose resend is due to a change of policy
 
+    [[nodiscard]] bool may_revise(SlotMask recipients) const {
+      return recheck_audience || (revised & recipients) != 0;
+    }
     bool operator==(const Marking&) const = default;
   };
   // Some of a row's prefixes, on which clients are out of date. An observer may not split the row.
@@ -163,7 +171,10 @@ class Exporter : public TableObserver {
   void mark_stale_parts();
   void note_in_event(PageId id, RowIndex row);
   void search_for_overdue(Instant now, std::size_t rows_in_a_slice);
-  void advance_revision(Instant now);
+  void resend_revised(Slot slot, Family family);
+  std::shared_ptr<ExportSurvey> survey_for(const ExportProfile& before, const ExportProfile& after);
+  void advance_revisions(Instant now, std::size_t rows_in_a_slice);
+  [[nodiscard]] bool is_applying_policy() const;
   void follow_revisions(Instant now);
   void advance_marking(BankState& bank, std::size_t rows_in_a_slice);
   void mark_page(Outbox& outbox, const Marking& marking, PageId id);

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string_view>
@@ -74,6 +75,11 @@ class Filter {
   // Where this filter may decide otherwise than `before`; nothing if that may be anywhere.
   [[nodiscard]] virtual std::optional<AffectedRoutes> differences_from(
       const Filter& before) const = 0;
+  // A filter that refuses every route without BLACKHOLE that this one may judge otherwise than
+  // `other`, or than no filter at all. Equal edits of different rules give equal ones. May be null.
+  [[nodiscard]] virtual std::shared_ptr<const Filter> telltale(const Filter* /*other*/) const {
+    return nullptr;
+  }
 
   // Gives the tests that a prefix passes. Null if there are none. The filter must not use RPKI.
   [[nodiscard]] std::function<std::uint64_t(const Prefix&)> prefix_tests() const {

@@ -13,4 +13,8 @@ namespace kestrel {
 std::optional<AffectedRoutes> difference(const Rules& before, const Rules& after,
                                          FilterContext context);
 
+// The same as rules, which reject the routes that may be judged differently. They do not depend on
+// what the rules that have stayed test. A route that comes with BLACKHOLE may be missed.
+std::optional<Rules> telltale_rules(const Rules& before, const Rules& after, FilterContext context);
+
 }  // namespace kestrel

@@ -52,6 +52,13 @@ class RuleFilter final : public Filter {
     return difference(old->rules_, rules_, context_);
   }
 
+  [[nodiscard]] std::shared_ptr<const Filter> telltale(const Filter* other) const override {
+    const auto* old = dynamic_cast<const RuleFilter*>(other);
+    if (other != nullptr && (old == nullptr || old->context_ != context_)) return nullptr;
+    const auto rules = telltale_rules(old != nullptr ? old->rules_ : Rules{}, rules_, context_);
+    return rules ? make_filter(*rules, context_).value_or(nullptr) : nullptr;
+  }
+
   [[nodiscard]] PrefixClass classify(const Prefix& prefix, const Attributes& attributes,
                                      const RoaTable* roas) const override {
     std::uint64_t bits = 0;

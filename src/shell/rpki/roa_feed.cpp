@@ -150,7 +150,13 @@ void RoaFeed::drop_removed() {
 void RoaFeed::start_build() {
   const auto has_news = [](const auto& entry) { return !entry.second.pending.empty(); };
   if (is_building() || Clock::now() < next_build_) return;
+  is_gathering_ = false;
   if (!(lost_a_cache_ || std::ranges::any_of(caches_, has_news))) return;
+  if (is_being_applied_()) {
+    is_gathering_ = true;
+    retry_.set(next_build_ = Clock::now() + Milliseconds{100});
+    return;
+  }
   build_ = std::make_shared<Build>();
   build_->lost_a_cache = std::exchange(lost_a_cache_, false);
   build_->lost = std::exchange(lost_, {});

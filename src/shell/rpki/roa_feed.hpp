@@ -23,7 +23,9 @@ class RoaFeed {
   // Called on the loop's thread with each new table, which is null when there are no records.
   using Publish = std::function<void(std::shared_ptr<const RoaTable>)>;
 
-  RoaFeed(EventLoop& loop, Publish publish) : loop_{loop}, publish_{std::move(publish)} {}
+  // While the last table `is_being_applied`, changes gather for the next.
+  RoaFeed(EventLoop& loop, Publish publish, std::function<bool()> is_being_applied)
+      : loop_{loop}, publish_{std::move(publish)}, is_being_applied_{std::move(is_being_applied)} {}
 
   // With the first cache it publishes RoaTable::awaited(), which stands until there are records,
   // every cache has said that it has none, or `longest_first_wait` has passed.
@@ -32,7 +34,9 @@ class RoaFeed {
   void configure(std::span<const Server> servers);
 
   [[nodiscard]] std::vector<CacheStatus> status() const;
-  [[nodiscard]] bool is_settled() const { return !is_building() && !awaits_first_records_; }
+  [[nodiscard]] bool is_settled() const {
+    return !is_building() && !is_gathering_ && !awaits_first_records_;
+  }
 
  private:
   using Records = std::shared_ptr<std::vector<Roa>>;
@@ -56,11 +60,13 @@ class RoaFeed {
 
   EventLoop& loop_;
   Publish publish_;
+  std::function<bool()> is_being_applied_;
   std::map<Server, Cache> caches_;
   EventLoop::Timer handover_{loop_, [this] { drop_removed(); }};
   EventLoop::Timer first_wait_{loop_, [this] { stop_waiting(); }};
   EventLoop::Timer retry_{loop_, [this] { start_build(); }};
-  Instant next_build_;  // after one that did not fit in memory
+  Instant next_build_;  // after one that had to wait, or did not fit in memory
+  bool is_gathering_ = false;
   bool is_handing_over_ = false;
   bool awaits_first_records_ = false;
   bool lost_a_cache_ = false;

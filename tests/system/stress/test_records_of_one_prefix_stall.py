@@ -28,7 +28,7 @@ def add_records(network: Network, records: bytes) -> None:
     cache.add(records)
     began = time.monotonic()
     wait_equal(lambda: kestrel.query("--patience", "200", "show", "summary")[0]["routes"], 0, 200)
-    print(f"judged after {time.monotonic() - began:.1f} s")
+    assert time.monotonic() - began < 9, "it was gone for a hold time"
 
     time.sleep(1)
     peer.assert_never_reset(kestrel)

@@ -89,5 +89,26 @@ TEST_F(RuleChanges, EveryRouteThatIsJudgedDifferentlyIsPickedOut) {
   EXPECT_GT(spared, 10'000);
 }
 
+TEST_F(RuleChanges, TheTelltaleRefusesEveryRouteThatIsJudgedDifferently) {
+  unsigned spared = 0;
+  for (int round = 0; round < 3000; ++round) {
+    Rules rules(3 + below(3));
+    std::ranges::generate(rules, [&] { return rule(); });
+    const Rules changed = edited(rules);
+    const auto before = filter(rules);
+    const auto after = filter(changed);
+    const auto telltale = after->telltale(before.get());
+    for (int i = 0; telltale && i < 30; ++i) {
+      const Prefix asked{Address::ipv4((1 + below(3)) << 24U), 8};
+      const Attributes received = route();
+      if (!judge(*telltale, asked, received)) continue;
+      ++spared;
+      ASSERT_EQ(judge(*before, asked, received), judge(*after, asked, received))
+          << fmt::format("{}\nto\n{}", fmt::join(rules, "\n"), fmt::join(changed, "\n"));
+    }
+  }
+  EXPECT_GT(spared, 10'000);
+}
+
 }  // namespace
 }  // namespace kestrel

@@ -48,6 +48,7 @@ struct OriginatorWithALongList : testing::Test {
   }
   void list(std::uint32_t count) {
     std::vector<Prefix> prefixes;
+    prefixes.reserve(count);
     for (std::uint32_t number = 0; number < count; ++number) prefixes.push_back(prefix(number));
     originator.set_target(std::make_shared<const Config>(
         Config{.originated = {{.prefixes = SharedPrefixes{std::move(prefixes)}}}}));

@@ -90,9 +90,9 @@ TEST(SharedWorklists, APeersNewRoutesDoNotWaitForTheCustomersRepair) {
 
 // The last neighbor's turn comes after 30 s. Its new routes lie before those that it loses.
 TEST(ExportRevisions, ASwapNeverPassesThroughMorePrefixesThoughOthersAreRevisedFirst) {
-  constexpr std::uint32_t table_size = 1 << 16;
+  constexpr std::uint32_t table_size = 1 << 19;
   Config config = with_takers(Relationship::customer);
-  config.neighbors.back().export_filter = std::make_shared<HalvingFilter>(15);
+  config.neighbors.back().export_filter = std::make_shared<HalvingFilter>(18);
   BusyRouter busy{config};
   busy.announce(BusyRouter::preferred, 0, table_size, 4);
   busy.finish();

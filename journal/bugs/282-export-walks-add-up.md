@@ -1,0 +1,24 @@
+# Export walks for neighbors with rules of their own took minutes
+
+**Found by:** two models, one testing under stress and one testing whole meshes.
+
+**How it showed:** With 900,000 routes, one new RPKI record took 71 s to reach 600 clients that each had a rule of their own. Six took 131 s with 200 clients, and eight took 176 s with 39 customers.
+
+**Cause:** Each distinct profile and each change had an `ExportRevision` of the whole table, and they ran one after another, in fixed slices.
+
+**Fix:**
+- An `ExportSurvey` first finds the prefixes that a change may affect, and revisions look only at those. For new records it compares validity. For an edit it runs a *telltale* filter, made of the
+  conditions of the edited rules and the differences of changed lists. Neither depends on the rules that stayed, so all neighbors with the same edit share one survey.
+- `RoaFeed` builds no further table while export is still applying the last, so records cannot queue walks.
+- Revisions' slices grow with input and lag, and several short ones fit in a turn.
+
+The first two cases take 0.2 s and 0.1 s.
+
+**Tests:** `test_export_walks_add_up.py` and `test_roa_changes_queue_export_walks.py` in `tests/system/stress`; the unit tests `ExportChange` and `RuleChanges`.
+
+**Cost:** A survey takes 8 bytes a page while it lasts, and is one more pass if the change does affect every route. A second change of records waits for the first one's export walks, on import too.
+
+**What remains:** A change with no survey still takes a whole walk for each distinct profile: one that is not of rules or records, or an edited rule without a condition that can be tested
+apart from the rules before it. Edits that all differ have a survey each, and at a route server such a survey leaves rows with over two offers to the revision.
+
+**Not done:** Merging a neighbor's queued walks into one from the first profile to the last would miss a route that was sent under a profile in between.
