@@ -149,9 +149,19 @@ def in_a_control_group(most: int) -> Command:
             f'echo {most} > /sys/fs/cgroup/memory.max && exec "$@"', "sh"]
 
 
+def in_a_version_1_group(most: int) -> Command:
+    """Likewise. The limit is on the group above ours."""
+    top = "/sys/fs/cgroup"
+    return ["unshare", "--mount", "sh", "-c",
+            f"mount -t tmpfs groups {top} && mkdir -p {top}/memory/a/b && "
+            f"echo {most} > {top}/memory/a/memory.limit_in_bytes && "
+            f"printf '5:cpu:/\\n4:memory:/a/b\\n0::/\\n' > {top}/ours && "
+            f'mount --bind {top}/ours /proc/$$/cgroup && exec "$@"', "sh"]
+
+
 LIMIT = 96 * MIB
 LIMITS = {"data": ["prlimit", f"--data={LIMIT}"], "address-space": ["prlimit", f"--as={3 * LIMIT}"],
-          "control-group": in_a_control_group(LIMIT)}
+          "control-group": in_a_control_group(LIMIT), "version-1": in_a_version_1_group(LIMIT)}
 
 
 @unless_sanitized

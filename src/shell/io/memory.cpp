@@ -12,6 +12,7 @@
 #include <filesystem>
 #include <fstream>
 #include <limits>
+#include <map>
 #include <new>
 #include <optional>
 #include <utility>
@@ -51,24 +52,31 @@ std::int64_t resource_limit(__rlimit_resource resource) {
   return static_cast<std::int64_t>(std::min<rlim_t>(limit.rlim_cur, unlimited));
 }
 
-// The machine's memory, or the least `memory.max` of our control group and those above it.
+// The least that the file of that name says, in a control group and those above it.
+std::int64_t group_limit(std::filesystem::path folder, const std::filesystem::path& group,
+                         std::string_view file) {
+  std::int64_t least = unlimited;
+  for (const auto& part : group) {
+    folder /= part.relative_path();
+    if (std::int64_t most = 0; std::ifstream{folder / file} >> most) least = std::min(least, most);
+  }
+  return least;
+}
+
+// The machine's memory, or the limit of our control group, of version 2 or 1.
 std::int64_t physical_limit() {
   std::int64_t least = sysconf(_SC_PHYS_PAGES) * getpagesize();
   std::ifstream file{"/proc/self/cgroup"};
   if (!file) return std::min(least, most_resident.load());  // descriptors have run out
-  std::string group;
-  while (std::getline(file, group) && !group.starts_with("0::")) {
+  std::map<std::string, std::string> groups;                // by controllers
+  for (std::string id, controllers;
+       std::getline(file, id, ':') && std::getline(file, controllers, ':');) {
+    std::getline(file, groups[controllers]);
   }
   file.close();
-  if (!group.starts_with("0::")) return least;
-  std::filesystem::path folder = "/sys/fs/cgroup";
-  for (const auto& part : std::filesystem::path{group.substr(3)}) {
-    folder /= part.relative_path();
-    if (std::int64_t most = 0; std::ifstream{folder / "memory.max"} >> most) {
-      least = std::min(least, most);
-    }
-  }
-  return least;
+  return std::min(
+      {least, group_limit("/sys/fs/cgroup", groups[""], "memory.max"),
+       group_limit("/sys/fs/cgroup/memory", groups["memory"], "memory.limit_in_bytes")});
 }
 
 // Without room under the limit, the heap may still have enough to spare. Only trying tells.
