@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/policy/business_rules.hpp"
+
 namespace kestrel {
 
 namespace {
@@ -18,6 +20,13 @@ bool is_stale_copy(const Table& table, Offer offer, Offer drained) {
   };
   return is_internal(table, offer) && is_internal(table, drained) &&
          offer.assessment().linger == Linger::no && exit(offer) == exit(drained);
+}
+
+// Our AS originates it, so it would have won without the drain too.
+bool is_own(Offer offer) {
+  return offer.attributes().path().empty() &&
+         offer.assessment().preference >= own_route_preference &&
+         offer.assessment().reach != Reach::default_route_takers;
 }
 
 }  // namespace
@@ -37,7 +46,10 @@ Column linger_or(const Table& table, std::span<const std::uint32_t> offers, Colu
   }
   const Offer drained = table.offers[OfferId{offers[installed]}];
   const Offer winner = table.offers[OfferId{offers[best]}];
-  if (!table.sources[drained.source()].is_usable() || winner.assessment().discards) return best;
+  if (!table.sources[drained.source()].is_usable() || winner.assessment().discards ||
+      is_own(winner)) {
+    return best;
+  }
   const auto is_move = [&](std::uint32_t id) {
     return shows_a_move(table, OfferId{id}, OfferId{offers[installed]});
   };

@@ -153,3 +153,18 @@ def test_the_tag_comes_first_when_the_customer_sends_it(network: Network) -> Non
     carrier.customer.announce(PREFIX, more={wire.COMMUNITIES: GRACEFUL_SHUTDOWN})
     carrier.provider.wait_withdrawn(PREFIX)
     assert carrier.told_to_provider() == ["plain", "tagged", "withdrawn"]
+
+
+@pytest.mark.parametrize("community", ["65535:65281", "65535:666"], ids=["no_export", "blackhole"])
+@pytest.mark.parametrize("routers, place", [(1, 0), (2, 0), (2, 1)])
+def test_an_own_prefix_takes_over_at_once(network: Network, routers: int, place: int,
+                                          community: str) -> None:
+    carrier = Carrier(network, routers, False)
+    carrier.start()
+    carrier.drain("--wait", "600")
+    wait_equal(carrier.told_to_provider, ["plain", "tagged"])
+
+    carrier.routers[place].ctl("announce", PREFIX, community)
+
+    for router in carrier.routers:
+        wait_equal(router.routes, {PREFIX: ()})
