@@ -22,7 +22,6 @@ Models that tested the daemon or read a fix left these. None has been reproduced
 
 - A ninth overlapping change of export policy still sends the whole table again.
 - `ecmp_set_of` and `precedence_of` are quadratic in the offers.
-- `announce`, just after a `reload` that took the prefix out of a long `originate_file`, was refused with "the file originates" (seen once).
 
 ## The checks
 

@@ -2,11 +2,12 @@
 
 import pytest
 
-from harness import wire
+from harness import tables, wire
 from harness.border import OTHER, PREFIX, PREFIX6, Border, withdrawn_from
 from harness.cable import Cable
 from harness.control import failure
 from harness.kernel import kernel_prefixes
+from harness.kestrel import Kestrel
 from harness.network import Network
 from harness.waiting import wait_equal
 
@@ -93,6 +94,24 @@ def test_announcements_outlive_reloads_and_pass_to_the_file_unbroken(border: Bor
     kestrel.ctl("withdraw", PREFIX)
     wait_originated(border)
     assert not kestrel.query("withdraw", PREFIX)[0]["changed"]
+
+
+def test_a_prefix_can_be_announced_as_soon_as_a_reload_has_unlisted_it(network: Network) -> None:
+    count = 300_000
+    last = tables.prefix(count - 1)
+    kestrel = Kestrel(network, originate_file="own")
+    kestrel.host.write("own", "\n".join(f"{tables.prefix(n)} 1:1:{n}" for n in range(count)))
+    kestrel.start()
+    wait_equal(lambda: kestrel.summary()["routes"], count)
+
+    kestrel.host.write("own", "")
+    kestrel.reload()
+    kestrel.ctl("announce", last)
+
+    wait_equal(lambda: kestrel.summary()["routes"], 1)
+    kestrel.wait_settled()
+    [route] = kestrel.query("show", "routes")
+    assert route["prefix"] == last and "large_communities" not in route
 
 
 def test_bad_commands_and_settings_change_nothing(network: Network) -> None:

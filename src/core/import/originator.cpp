@@ -78,8 +78,12 @@ bool Originator::is_listed(const Prefix& prefix) const {
          Offer{offer}.assessment().reach != Reach::default_route_takers;
 }
 
+bool Originator::stays_listed(const Prefix& prefix) const {
+  return is_listed(prefix) && (!is_walking() || lists(*coming_list(), prefix));
+}
+
 void Originator::follow_live_routes(std::size_t most_compared) {
-  const Config* const coming = next_ ? next_.get() : target_.get();
+  const Config* const coming = coming_list();
   for (std::size_t compared = 0; compared < most_compared && live_.has_changes();) {
     compared += comparisons_for_a_live_route;
     const Prefix prefix = live_.take_change();

@@ -31,6 +31,8 @@ class Originator {
   [[nodiscard]] const LiveRoutes& live() const { return live_; }
   // Whether our offer for the prefix comes from the list.
   [[nodiscard]] bool is_listed(const Prefix& prefix) const;
+  // And the latest list has it too.
+  [[nodiscard]] bool stays_listed(const Prefix& prefix) const;
 
   static void pack_own(const Attributes& attributes, std::vector<std::uint32_t>& offer);
   static void pack_default(std::vector<std::uint32_t>& offer);
@@ -43,6 +45,7 @@ class Originator {
   enum class Pass : std::uint8_t { cutting, changing, withdrawing, adding };
 
   [[nodiscard]] bool is_walking() const { return target_ || next_; }
+  [[nodiscard]] const Config* coming_list() const { return next_ ? next_.get() : target_.get(); }
   [[nodiscard]] bool has_room_again() const { return table_.prefixes.size() < prefixes_when_full_; }
   void offer_all_again();
   void apply_batch();

@@ -43,7 +43,7 @@ Answer report_blackhole(const Router& router, const Prefix& prefix, Record repor
 }
 
 void expect_unlisted(const Router& router, const Prefix& prefix) {
-  if (!router.originator().is_listed(prefix)) return;
+  if (!router.originator().stays_listed(prefix)) return;
   throw CommandError{"the file originates {}; change that, and reload", to_string(prefix)};
 }
 
