@@ -10,6 +10,6 @@ refused for memory.
 **Fix.** Listings share one copy of the ages. Every command that only reads, each slice of a `plan` and each scrape of the metrics runs under
 `run_if_memory_allows`, and ends with an error if it does not fit.
 
-**Test.** `tests/system/stress/test_listings_pass_memory_guard.py`. Both cases failed before. The scrape has no test.
+**Test.** `tests/system/stress/test_listings_pass_memory_guard.py`. Both cases failed before. The scrape is in `test_readers_near_the_memory_limit.py`.
 
 **Cost.** That dump is refused, though a prefix at a time would fit.

@@ -9,6 +9,6 @@
 **Fix.** A collector or `watch` looks at the memory with each 2,048 pages that it falls behind, and is dropped if less than one and a half margins are
 left.
 
-**Test.** `tests/system/stress/test_stalled_collectors_cost_sessions.py`. It failed before.
+**Test.** `tests/system/stress/test_stalled_collectors_cost_sessions.py`. It failed before. A stalled `watch` is in `test_readers_near_the_memory_limit.py`.
 
 **Cost.** That near the limit, a reader that would have caught up is dropped too.

@@ -1,6 +1,5 @@
 """Metrics, MRT dumps and BMP, each read by the program that operators use."""
 
-import http.client
 import json
 import socket
 import time
@@ -11,7 +10,8 @@ import pytest
 from harness import tables, wire
 from harness.control import dump_mrt, failure
 from harness.kestrel import Kestrel
-from harness.network import Host, Network
+from harness.metrics import fetch
+from harness.network import Network
 from harness.pmacct import BMP_PORT, Pmacct
 from harness.recordings import bgpdump
 from harness.speaker import Speaker, start_with
@@ -32,14 +32,6 @@ def two_neighbors(kestrel: Kestrel, network: Network) -> tuple[Speaker, Speaker]
     carrier.announce(LOOPED, path=[64502, 64500])
     wait_equal(lambda: [n["received"] for n in kestrel.query("show", "neighbors")], [2, 3])
     return shop, carrier
-
-
-def fetch(host: Host, port: int, path: str = "/metrics") -> tuple[int, str]:
-    connection = http.client.HTTPConnection("127.0.0.1", port, timeout=PATIENCE)
-    with host.entered():
-        connection.request("GET", path)
-    with connection.getresponse() as response:
-        return response.status, response.read().decode()
 
 
 def test_metrics_pass_promtool_and_follow_reloads(network: Network) -> None:

@@ -4,8 +4,10 @@ import contextlib
 import json
 import os
 import re
+import resource
 import signal
 import subprocess
+import time
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
@@ -124,6 +126,16 @@ class Kestrel(Router):
         """Resident memory, less the program's own code."""
         status = Path(f"/proc/{self.process.pid}/status").read_text()
         return int(re.findall(r"RssAnon:\s*(\d+)", status)[0])
+
+    def leave_memory(self, room: int) -> None:
+        """Sets its limit so many bytes above what it has now."""
+        time.sleep(1)  # a thread may still be starting, and its stack counts
+        status = Path(f"/proc/{self.process.pid}/status").read_text()
+        limit = (int(re.findall(r"VmData:\s*(\d+)", status)[0]) << 10) + room
+        resource.prlimit(self.process.pid, resource.RLIMIT_DATA, (limit, resource.RLIM_INFINITY))
+        for _ in range(3):  # it reads the limits each second, while it has something to do
+            time.sleep(0.6)
+            self.summary()
 
     def cpu_seconds(self) -> float:
         nanoseconds = Path(f"/proc/{self.process.pid}/schedstat").read_text().split()[0]
