@@ -18,6 +18,12 @@ bool passes_through(const Table& table, Offer route, Asn asn) {
                                 is_in_a_tail(table, table.catalogs[route.catalog()], asn)));
 }
 
+bool is_relayed(const Table& table, Offer route) {
+  return table.sources[route.source()].relationship == Relationship::route_server ||
+         (route.attributes().originator() &&
+          std::ranges::none_of(table.sources, &Source::reflector_client));
+}
+
 bool Blames::accuse(Blame blame) {
   if (blame.asn == Asn{}) return false;
   const bool is_remembered = now_ < blamed_until_;

@@ -12,6 +12,10 @@ namespace kestrel {
 // For a route that stands for many tails, whether any does.
 [[nodiscard]] bool passes_through(const Table& table, Offer route, Asn asn);
 
+// It came by a route server, or by a reflector to a router that reflects nothing. Such a source
+// only passes on another router's route, and carries none of our packets.
+[[nodiscard]] bool is_relayed(const Table& table, Offer route);
+
 // The network to which a link was lost, by us or as neighbors tell. A route that avoids it was not
 // hurt by that loss. Being wrong here only skips or forces a question.
 class Blames {

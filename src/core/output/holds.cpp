@@ -1,5 +1,7 @@
 #include "core/output/holds.hpp"
 
+#include <boost/container_hash/hash.hpp>
+
 #include "core/decision/best_path.hpp"
 
 namespace kestrel {
@@ -8,7 +10,18 @@ namespace {
 using Cause = Hold::Cause;
 using Stage = Hold::Stage;
 
+// A route's source may flap once or twice for reasons of its own.
+constexpr unsigned returns_in_lockstep = 3;
+
 RowRef row_of(const RouteChange& change) { return {change.group.page, change.row}; }
+
+// `route` reaches, through another network, the one with which `direct` begins.
+bool leads_through_first_as(Offer route, Offer direct) {
+  const auto path = route.attributes().path();
+  const auto first = direct.attributes().path();
+  return !path.empty() && !first.empty() && path.front() != first.front() &&
+         std::ranges::count(path, first.front()) != 0;
+}
 
 }  // namespace
 
@@ -52,15 +65,13 @@ void Holds::follow_loss(const RouteChange& change) {
        (source.relationship != Relationship::internal &&
         passes_through(table_, table_.offers[change.after], source.asn)))) {
     blames_.note_doubt(source.asn);
-    // A roundabout backup may rest on another router's direct detour, and must outlast that.
-    const bool is_short = source_of(change.after).relationship != Relationship::internal &&
-                          !blames_.is_roundabout(table_.offers[change.after]);
-    keep_back(row, is_short ? Stage::timed_four_times : Stage::timed_longest, Cause::detour);
-  } else if (has_crossed && source_of(change.after).state == SourceState::doubted) {
-    // One of the two speaks first, or they would cross again.
-    const bool is_first =
-        std::pair{table_.sources[local_slot].asn, own_id_} < std::pair{source.asn, source.id};
-    is_first ? confirm(row) : keep_back(row, Stage::timed_longest, cause);
+    hold_detour(change, true);
+  } else if (const std::optional<Stage> turn = take_turn(change, has_crossed)) {
+    if (*turn != Stage::confirmed) {
+      keep_back(row, *turn, cause);
+    } else if (table_.page(row.page).hold(row.row).is_open()) {
+      confirm(row);
+    }
   } else if (change.has_route() && table_.offers[change.after].catalog() != no_catalog) {
     hold_named(row, cause,
                !source.is_usable() || change.is_rejected ||
@@ -70,6 +81,47 @@ void Holds::follow_loss(const RouteChange& change) {
   } else {
     hold_on_timer(row, cause);
   }
+}
+
+// Routers that have left their routes for each other's must not announce them again together, or
+// they would do so for ever. Returns how long we wait, if the loss looks like that.
+std::optional<Stage> Holds::take_turn(const RouteChange& change, bool has_crossed) {
+  const Offer lost = table_.offers[change.before];
+  const Offer next = change.has_route() ? table_.offers[change.after] : lost;
+  const bool is_withdrawn =
+      source_of(change.before).state == SourceState::usable && lost.source() != local_slot;
+  const unsigned returns = is_withdrawn ? returns_.count(first_of(change.group), next, now_) : 0;
+  if (returns >= returns_in_lockstep) {
+    // Even a router that is left with no route tosses, since its hold could hide another's toss.
+    if (wins_toss(returns)) return Stage::confirmed;
+    if (change.has_route()) return Stage::timed_longest;
+  }
+  const bool has_returned =
+      has_crossed ? source_of(change.after).state == SourceState::doubted
+                  : is_withdrawn && leads_through_first_as(lost, next) &&
+                        table_.page(change.group.page).hold(change.row).cause == Cause::detour;
+  if (!has_returned) return std::nullopt;
+  return is_first(change.before) ? Stage::confirmed : Stage::timed_longest;
+}
+
+// Of us and the router that chose that route, which may be behind a route server or a reflector.
+bool Holds::is_first(OfferId rival) const {
+  const Source& source = source_of(rival);
+  const auto attributes = table_.offers[rival].attributes();
+  const bool is_served =
+      source.relationship == Relationship::route_server && !attributes.path().empty();
+  return std::pair{table_.sources[local_slot].asn, own_id_} <
+         std::pair{is_served ? Asn{attributes.path().front()} : source.asn,
+                   attributes.originator().value_or(source.id)};
+}
+
+// It differs between routers and between rounds, but not between prefixes, which so settle
+// together.
+bool Holds::wins_toss(unsigned round) const {
+  std::size_t hash = round;
+  boost::hash_combine(hash, std::to_underlying(table_.sources[local_slot].asn));
+  boost::hash_combine(hash, std::to_underlying(own_id_));
+  return hash % 2 == 0;
 }
 
 void Holds::follow_cut(const RouteChange& change) {
@@ -106,19 +158,67 @@ bool Holds::is_backup_mutual(const RouteChange& change) const {
   return source != local_slot && (delivery.advertised & mask_of(source)) != 0;
 }
 
-// The route has only become worse, and an internal neighbor's older one has won.
-bool Holds::is_internal_detour(const RouteChange& change) const {
-  return change.had_route() && is_backup_mutual(change) &&
-         source_of(change.after).relationship == Relationship::internal &&
-         &source_of(change.before) != &source_of(change.after) &&
-         is_better(table_, change.before, change.after);
+// The old route still works, and that of a neighbor who holds it has won.
+bool Holds::is_detour(const RouteChange& change) {
+  if (!change.had_route() || !is_backup_mutual(change) ||
+      &source_of(change.before) == &source_of(change.after)) {
+    return false;
+  }
+  if (source_of(change.after).relationship == Relationship::internal)
+    return is_better(table_, change.before, change.after) || is_withdrawn_inside(change);
+  // A network has lost preference with us, as it may have with the other that leads to it.
+  const Offer before = table_.offers[change.before];
+  const Offer after = table_.offers[change.after];
+  return before.assessment().preference > after.assessment().preference &&
+         !before.assessment().is_served && !after.assessment().is_served &&
+         leads_through_first_as(after, before);
+}
+
+// Another of our routers holds the old route and may not have the winner from us. Our withdrawal
+// could reach it before the winner does, and leave it with nothing.
+bool Holds::is_withdrawn_inside(const RouteChange& change) {
+  const Offer winner = table_.offers[change.after];
+  if (source_of(change.after).reflector_client) return false;
+  if (!meshed_) {
+    meshed_.emplace();
+    for (std::size_t slot = local_slot + 1; slot < table_.sources.size(); ++slot) {
+      const Source& source = table_.sources[slot];
+      if (source.relationship == Relationship::internal && !source.reflector_client)
+        meshed_->push_back(static_cast<Slot>(slot));
+    }
+  }
+  const RoutePage& page = table_.page(change.group.page);
+  const auto holds_it = [&](Slot slot) {
+    return slot != winner.source() &&
+           (page.delivery(change.row, bank_of(slot)).advertised & mask_of(slot)) != 0;
+  };
+  return std::ranges::any_of(*meshed_, holds_it) && !is_relayed(table_, winner);
 }
 
 // It lasts until the source can have shown that it left its own route too. A question would go on
 // to the origin, and wait for other detours at each step.
-void Holds::hold_detour(const RouteChange& change) {
-  const bool is_named = table_.offers[change.after].catalog() != no_catalog;
-  keep_back(row_of(change), is_named ? Stage::timed : Stage::timed_four_times, Cause::detour);
+void Holds::hold_detour(const RouteChange& change, bool is_doubted) {
+  const Offer backup = table_.offers[change.after];
+  const Relationship source_is = source_of(change.after).relationship;
+  Stage stage = Stage::timed_four_times;
+  if (!is_doubted) {
+    if (backup.catalog() != no_catalog) stage = Stage::timed;
+  } else if (source_is == Relationship::internal || blames_.is_roundabout(backup)) {
+    // A roundabout backup may rest on another router's direct detour, and must outlast that.
+    stage = Stage::timed_longest;
+  }
+  // A source that relays keeps our route, so the other router learns nothing until the hold ends.
+  // One of the two must end first.
+  if (source_is == Relationship::route_server) {
+    if (is_first(change.after)) {
+      is_doubted ? hold_on_timer(row_of(change), Cause::loss) : follow_replacement(change);
+      return;
+    }
+    stage = Stage::timed_longest;
+  } else if (is_doubted && is_relayed(table_, backup) && is_first(change.after)) {
+    stage = Stage::timed_four_times;
+  }
+  keep_back(row_of(change), stage, Cause::detour);
 }
 
 void Holds::follow_replacement(const RouteChange& change) {
@@ -215,7 +315,7 @@ void Holds::keep_back(RowRef row, Stage stage, Cause cause) {
 void Holds::confirm(RowRef row) {
   RoutePage& page = table_.page(row.page);
   const CatalogId catalog = catalog_of(table_, row);
-  if (catalog == no_catalog) {
+  if (catalog == no_catalog || page.installed(row.row) == OfferId::none) {
     page.set_hold(row.row, {});
     return;
   }
@@ -290,6 +390,7 @@ Questions::Reply Holds::reply(Slot asker, RowRef row, bool is_new) {
 
 void Holds::run(Instant now) {
   set_time(now);
+  returns_.expire(now);
   std::erase_if(cut_until_, [&](const auto& cut) { return cut.second <= now; });
   questions_.read_answers([&](Slot source, const RowPart& part) {
     const RoutePage& page = table_.page(part.row.page);

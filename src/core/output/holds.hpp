@@ -1,11 +1,14 @@
 #pragma once
 
 #include <map>
+#include <optional>
+#include <vector>
 
 #include "core/decision/table_observer.hpp"
 #include "core/output/blames.hpp"
 #include "core/output/pacer.hpp"
 #include "core/output/questions.hpp"
+#include "core/output/returns.hpp"
 #include "core/output/stale_routes.hpp"
 #include "core/output/storm.hpp"
 
@@ -28,14 +31,17 @@ class Holds {
         released_{std::move(released)} {}
 
   void set_own_id(RouterId id) { own_id_ = id; }
-  void set_time(Instant now) { blames_.set_time(now_ = now); }
+  void set_time(Instant now) {
+    blames_.set_time(now_ = now);
+    meshed_.reset();
+  }
   void route_changed(const RouteChange& change) {
     const bool is_plain = table_.catalogs.size() == 0;
     const Hold hold = table_.page(change.group.page).hold(change.row);
     if (hold.is_open()) pacer_.note_change();
     if (change.lost) {
       follow_loss(change);
-    } else if (is_internal_detour(change)) {
+    } else if (is_detour(change)) {
       hold_detour(change);
     } else if (hold.stage != Hold::Stage::none || !is_plain) {
       follow_replacement(change);
@@ -84,8 +90,12 @@ class Holds {
   void follow_cut(const RouteChange& change);
   void follow_loss(const RouteChange& change);
   [[nodiscard]] bool is_backup_mutual(const RouteChange& change) const;
-  [[nodiscard]] bool is_internal_detour(const RouteChange& change) const;
-  void hold_detour(const RouteChange& change);
+  [[nodiscard]] bool is_detour(const RouteChange& change);
+  [[nodiscard]] bool is_withdrawn_inside(const RouteChange& change);
+  std::optional<Hold::Stage> take_turn(const RouteChange& change, bool has_crossed);
+  [[nodiscard]] bool is_first(OfferId rival) const;
+  [[nodiscard]] bool wins_toss(unsigned round) const;
+  void hold_detour(const RouteChange& change, bool is_doubted = false);
   [[nodiscard]] const Source& source_of(OfferId offer) const {
     return table_.sources[table_.offers[offer].source()];
   }
@@ -107,11 +117,14 @@ class Holds {
   Pacer pacer_;
   Blames blames_;
   Storm storm_;
+  Returns returns_;
   Questions questions_;
   std::function<void(RowRef, Hold::Cause)> released_;
   RouterId own_id_{};
   std::map<Asn, Instant> cut_until_;  // the networks to which links have failed lately
   Instant troubled_until_;            // by an installed route that such a link carried
+  // The internal neighbors that are no clients of ours, found at most once in a turn.
+  std::optional<std::vector<Slot>> meshed_;
   bool is_crowded_ = false;
   Instant now_;
 };

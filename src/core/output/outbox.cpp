@@ -199,8 +199,9 @@ SlotMask Outbox::keeping_old_route(const RoutePage& page, RowIndex row, SlotMask
     const Offer route = table_.offers[page.installed(row)];
     const Slot source = route.source();
     // Its source may only be keeping the route of a third router, and will need ours.
-    if (table_.sources[source].relationship != Relationship::internal &&
-        blames_.is_roundabout(route))
+    if (is_relayed(table_, route) ||
+        (table_.sources[source].relationship != Relationship::internal &&
+         blames_.is_roundabout(route)))
       return ~SlotMask{0};
     return bank_of(source) == recipients_.bank() ? ~mask_of(source) : ~SlotMask{0};
   }

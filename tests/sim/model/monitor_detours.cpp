@@ -16,6 +16,20 @@ bool is_internal(kestrel::Route route) {
 
 bool is_doubted(kestrel::Route route) { return route.source().state == SourceState::doubted; }
 
+// The backup has a lower preference than the old route had, and leads through its first AS.
+bool is_demoted(kestrel::Route before, kestrel::Route after) {
+  const auto old_path = before.offer().attributes().path();
+  const auto new_path = after.offer().attributes().path();
+  return before.assessment().preference > after.assessment().preference && !old_path.empty() &&
+         !new_path.empty() && std::ranges::count(new_path.subspan(1), old_path.front()) != 0;
+}
+
+// To a router that has no clients of its own.
+bool is_reflected(const Route& route, const auto& sessions) {
+  const auto is_client = [](const auto& entry) { return entry.second.plan->reflector_client; };
+  return route.attributes.originator && std::ranges::none_of(sessions, is_client);
+}
+
 // It reaches that AS through a further network.
 bool is_roundabout(const Route& route, Asn asn) {
   const std::vector<Asn>& path = route.attributes.path;
@@ -53,8 +67,18 @@ std::optional<Transcript::Detour> Monitor::detour_of(const Prefix& prefix, bool 
   }
   Transcript::Detour detour{.began = witness_.world.now()};
   if (!is_lost) {
-    if (!is_internal(after) || !has_become_worse(prefix, before)) return std::nullopt;
-    return detour;
+    const auto is_third = [&](const auto& entry) {
+      const LiveSession& other = entry.second;
+      return other.socket != source && other.plan->relationship == Relationship::internal &&
+             !other.plan->reflector_client && other.socket->out.transcript.told.contains(prefix);
+    };
+    const bool is_due = !is_internal(after)
+                            ? is_demoted(before, after)
+                            : has_become_worse(prefix, before) ||
+                                  (!after.source().reflector_client &&
+                                   !is_reflected(installed(prefix).value(), sessions_) &&
+                                   std::ranges::any_of(sessions_, is_third));
+    return is_due ? std::optional{detour} : std::nullopt;
   }
   detour.doubted = before.source().asn;
   const bool shares_the_doubt =
@@ -125,8 +149,11 @@ bool Monitor::may_withdraw_late(const LiveSession& session, const Transcript::To
   // That a replacement is too long for the neighbor shows only when it is encoded.
   if (is_bulky(best.attributes)) return true;
   if (!told.detour) return false;
+  const bool is_relayed =
+      session.plan->relationship == Relationship::route_server || is_reflected(best, sessions_);
   // Or each would forward to the other.
-  if (best.from == session.plan && !is_roundabout(best, told.detour->doubted)) return false;
+  if (best.from == session.plan && !is_relayed && !is_roundabout(best, told.detour->doubted))
+    return false;
   return sleeps_until_ <= end_of(*told.detour, session);
 }
 
