@@ -1,4 +1,4 @@
-# Reflectors and a provider's MEDs never settled
+# Two reflectors and a provider's MEDs never settled (partly open)
 
 **Found by:** a model checking a record of the core against the promises.
 
@@ -8,32 +8,39 @@
 X, MED 10), and by identifier A beats B and B beats C. While left offers A, right installs and offers C. C removes A, so left
 offers B. Right then installs B, and withdraws C. That brings A back. The standard decision has no fixed point there.
 
-The cycle also runs among the clients of one reflector, and in a hierarchy, as a model testing the first fix found.
-
-**Fix:** Every router with internal neighbors watches for a route that keeps losing on a step after MED (`oscillation_watch.hpp`), and pins it: a bit in that prefix's offer, which wins those steps.
-Each still advertises only what it has installed, and nothing changes on the wire. A winner that flaps looks the same, so the pin is taken out once when all is quiet, and stays only if the cycle returns.
+**Fix:** A reflector watches for that cycle (`oscillation_watch.hpp`). After twelve rounds, the client's routes from that AS win what MEDs leave
+undecided, so right keeps C and left keeps B. Each still advertises only what it has installed, and nothing changes on the wire.
 
 No rule that reads only the present offers could do this and keep what released files do. Right's offers B and C are also those of
-the same AS without A, which is at rest with B.
+the same AS without A, which is at rest with B. So the rule waits for the repetition, and an AS that settles is decided as before.
 
-The rule was chosen on a throwaway model of 3 to 9 routers, with random hierarchies, MEDs, costs and delays. That is no proof.
+**Test:** `tests/system/deadlines/test_reflectors_never_settle.py` and `tests/unit/router/oscillation_test.cpp`.
 
-| who pins | the pin wins before | oscillating cases | left |
-| --- | --- | --- | --- |
-| reflectors | the cost | 2,338 | 20 |
-| reflectors | external over internal | 2,338 | 12 |
-| every router | the cost | 2,338 | 1 |
-| reflectors, and others against a route that MEDs let out again | external over internal | 5,565 | 0 |
+**Cost:** Until that session ends, the reflector also prefers that client's other routes from that AS to nearer exits, and shares no traffic between them and
+others. A neighbor that really alternates twelve times between such two routes has the same effect.
 
-**Test:** `test_reflectors_never_settle.py`, `test_one_reflector_never_settles.py` and `test_random_meds_settle.py` in `tests/system/deadlines`, and `tests/unit/router/oscillation_test.cpp`.
+**Still open:** The cycle goes on among the clients of one reflector, as a model testing the fix found. One border router has providers X (MED 20) and Y, another has X (MED 10), and after 61 s a
+customer still gets about 5 UPDATEs a second. Two reflectors of which one is the other's client had not settled after 30 s either. `OscillationWatch::route_changed` returns if the winner is a client's, and
+`keeps_another_down` skips clients. `test_one_reflector_never_settles.py` and `test_random_meds_settle.py` show it, and are expected to fail.
 
-**Cost:** A pinned route may lead to a farther exit, and shares no traffic. While a tied route flaps quickly at a reflector, and for three cycles after, the steady one stays installed.
-A flap that pauses and resumes just as the pin is tried can leave it in. So can a cause that goes away out of this router's sight.
+The fix outlasts its cause: `test_after_the_highest_med_goes` in `test_best_route_returns.py` is expected to fail. It also wins before the cost, at one router, so by the code it can make a loop like
+that of [250](250-flaps-leave-a-loop.md). That was not run. Unlike the pin below, it needs MEDs that really compete.
 
-**Not covered:** Ending it takes about 15 cycles, and more where several routers try their pins. Cycles of several seconds, as beside routers with an advertisement interval, can make that longer than 60 s.
+The fix also takes a Kestrel in the place of the right reflector. Among reflectors of other makes the cycle goes on, and a Kestrel beside them passes each change on, since
+nothing slows a prefix that keeps being replaced.
 
-**Failed attempts:** The first fix favored all routes of one client and AS, and only over non-clients. That cannot be widened to clients: two prefixes can need opposite orders of the same two offers.
-With a wait of three times the longest cycle, and a new trial at each change, the routers' trials set each other off, and random MEDs took about 45 s to settle.
+**Failed attempt:** d50db53 *pinned* one prefix's route at any router where it kept losing on a step after MED, so that it won those steps. When all was quiet the pin was taken out once, and it stayed if the
+losses returned. That ended all 5,565 oscillating cases of a throwaway model, and passed the two tests above. It was undone for [250](250-flaps-leave-a-loop.md) and [251](251-pin-outlives-its-cause.md), which are worse and need no MEDs.
+
+Three repairs were weighed on paper, and none was built:
+
+| repair | why it is not enough |
+| --- | --- |
+| pin only where MEDs compete | a rightful pin still outlives its cause, and can loop |
+| let every pin expire within 60 s | a pin hides its own cause, so only taking it out can tell. A lasting cause would then start the cycle again each minute, and the AS would never converge |
+| let the pin win only after the cost | no loop, but cycles in which a cost decides go on |
+
+The present fix cannot be widened to clients either: two prefixes can need opposite orders of the same two offers.
 
 **Not chosen:** Advertising a route that is not installed, by ADD-PATH or as the best of the clients', breaks promise 4. Comparing MEDs between ASes, or always ranking a client's route first, moves
 the traffic of networks that settle today.

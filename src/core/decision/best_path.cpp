@@ -95,7 +95,14 @@ Outcome compare_at_worst(Sources sources, Offer one, Offer other) {
   const auto is_internal = [&](Offer it) {
     return it.source() != local_slot && from(it).relationship == Relationship::internal;
   };
-  const auto may_yield = [](Offer it) { return !it.assessment().is_pinned; };
+  const auto may_yield = [&](Offer it) {
+    const std::vector<std::uint32_t>& ases = from(it).oscillating_ases;
+    if (ases.empty()) [[likely]]
+      return true;
+    const auto path = it.attributes().path();
+    return path.empty() || !from(it).reflector_client ||
+           std::ranges::count(ases, path.front()) == 0;
+  };
   const auto distance = [&](Offer it) { return from(it).cost_of(it); };
   const auto router = [&](Offer it) { return it.attributes().originator().value_or(from(it).id); };
   const auto clusters = [](Offer it) { return it.attributes().cluster_list_length(); };
@@ -103,8 +110,8 @@ Outcome compare_at_worst(Sources sources, Offer one, Offer other) {
     return std::tuple{from(it).address, from(it).port, from(it).asn, it.source()};
   };
 
-  Outcome outcome = at_step(oscillation, one, other, may_yield);
-  if (outcome.is_tied()) outcome = at_step(external, one, other, is_internal);
+  Outcome outcome = at_step(external, one, other, is_internal);
+  if (outcome.is_tied()) outcome = at_step(oscillation, one, other, may_yield);
   if (outcome.is_tied()) outcome = at_step(cost, one, other, distance);
   if (outcome.is_tied()) outcome = at_step(identifier, one, other, router);
   if (outcome.is_tied()) outcome = at_step(cluster_list, one, other, clusters);
@@ -340,8 +347,8 @@ const char* to_string(DecisionStep step) {
                              "AS path length",
                              "origin",
                              "MED",
-                             "an oscillation",
                              "external over internal",
+                             "an oscillation on MEDs",
                              "cost to the next hop",
                              "BGP identifier",
                              "cluster list length",
@@ -451,18 +458,14 @@ bool is_better(const Table& table, OfferId one, OfferId other) {
   return compare(table.sources, contender(one, other), contender(other, one)).is_won();
 }
 
-bool ties_before_med(const Table& table, OfferId one, OfferId other) {
-  return compare_before_med(table.sources, table.offers[one], table.offers[other]).is_tied();
+bool beats_on_med(const Table& table, OfferId one, OfferId other) {
+  return beats_on_med(table.sources, table.offers[one], table.offers[other]);
 }
 
 bool loses_after_med(const Table& table, OfferId one, OfferId other) {
-  const Offer loser = table.offers[one];
-  const Offer winner = table.offers[other];
-  if (!ties_before_med(table, one, other) || has_lower_med(loser, winner) ||
-      has_lower_med(winner, loser) || winner.assessment().is_pinned) {
-    return false;
-  }
-  return loser.assessment().is_pinned || compare_after_med(table.sources, winner, loser).is_won();
+  const Outcome outcome = compare(table.sources, {table.offers[other]}, {table.offers[one]});
+  return outcome.is_won() && outcome.step > DecisionStep::med && !beats_on_med(table, one, other) &&
+         !beats_on_med(table, other, one);
 }
 
 Precedence precedence_of(const Table& table, const RoutePage& page, RowIndex row, Offer offer) {

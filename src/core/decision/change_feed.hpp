@@ -25,8 +25,6 @@ class ChangeFeed {
     std::erase(observers_, &observer);
     are_offers_followed_.reset();
   }
-  // One of them has begun or ceased to follow offers.
-  void ask_observers_again() { are_offers_followed_.reset(); }
 
   // For a row of prefixes.
   void route_changed(const RouteChange& change, unsigned count) {

@@ -254,7 +254,7 @@ void Forecast::import_offer(const Sample& sample, Route live, PrefixMask& alike)
     const PrefixClass prefix_class = narrow(future.import, attributes_, sample.prefixes, alike);
     const Offer::Words words =
         policy_.judge(future.import, attributes_, path_fault_of(live.offer()), prefix_class);
-    Offer{words}.with_pin(live.offer().assessment().is_pinned, intake.words);
+    intake.words.assign(words.begin(), words.end());
   }
 }
 

@@ -121,8 +121,6 @@ void Assessor::assign_fitted(PrefixGroup group, Offer::Words offer) {
 }
 
 void Assessor::assign(PrefixGroup group, Offer::Words offer) {
-  if (current_ != OfferId::none && table_.offers[current_].assessment().is_pinned)
-    offer = Offer{offer}.with_pin(true, pinned_);
   if (current_ != OfferId::none && std::ranges::equal(offer, table_.offers[current_].words())) {
     return;
   }

@@ -61,7 +61,6 @@ class Assessor {
   Assignments::Ticket usual_{};  // for `labelled_`, if the policy treats all prefixes alike
   std::optional<std::uint64_t> usual_batch_;
   std::vector<std::uint32_t> fitted_;
-  std::vector<std::uint32_t> pinned_;
   std::vector<Prefix> prefixes_;
   Attributes whole_;
 };

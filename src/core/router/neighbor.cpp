@@ -160,9 +160,11 @@ Instant Neighbor::run_timers(Instant now) {
     if (has_lasted) log_start_if_allowed(now);
     next = std::min(next, now + Seconds{1});
   }
-  if (const std::optional<Prefix> prefix = parts_.rib.take_oscillation(slot_)) {
-    log(fmt::format("the route to {} oscillated (RFC 3345), so this neighbor's now wins ties",
-                    to_string(*prefix)));
+  for (const std::uint32_t asn : parts_.rib.take_oscillations(slot_)) {
+    log(
+        fmt::format("its routes from AS {} oscillated on MEDs (RFC 3345), and now win over "
+                    "other internal routes that tie with them",
+                    asn));
   }
   // With a hold time of zero no keepalive may be sent, and silence is no fault.
   if (connection == nullptr || connection->agreement.hold_time == Seconds{0}) return next;

@@ -47,6 +47,7 @@ void Rib::add_neighbor(const Source& source, ImportProfile import_profile, Recip
   import_profiles_.resize(table_.sources.size());
   table_.sources[slot] = source;
   set_reflector_client(slot, source.reflector_client);
+  untold_oscillations_.erase(slot);
   import_profiles_[slot] = std::move(import_profile);
   exporter_.add_recipient(slot, std::move(recipient));
   cutter_.sources_changed();
@@ -66,13 +67,23 @@ void Rib::remove_neighbor(Slot slot, Instant now) {
 
 void Rib::set_reflector_client(Slot slot, bool is_client) {
   table_.sources[slot].reflector_client = is_client;
-  if (table_.sources[slot].relationship != Relationship::internal) return;
-  if (!oscillations_) add_observer(oscillations_.emplace(table_, installer_));
-  if (is_client) oscillations_->note_reflector_client();
+  if (is_client && !oscillations_) add_observer(oscillations_.emplace(table_));
 }
 
-std::optional<Prefix> Rib::take_oscillation(Slot slot) {
-  return oscillations_ ? oscillations_->take_finding(slot) : std::nullopt;
+void Rib::end_oscillations(Instant now) {
+  if (!oscillations_) return;
+  for (const auto [client, asn] : oscillations_->look(now)) {
+    Source& source = table_.sources[client];
+    if (!source.is_eligible() || std::ranges::count(source.oscillating_ases, asn) != 0) continue;
+    source.oscillating_ases.push_back(asn);
+    untold_oscillations_[client].push_back(asn);
+    sweeper_.change_state(client, source.state);
+  }
+}
+
+std::vector<std::uint32_t> Rib::take_oscillations(Slot slot) {
+  auto untold = untold_oscillations_.extract(slot);
+  return untold.empty() ? std::vector<std::uint32_t>{} : std::move(untold.mapped());
 }
 
 void Rib::set_state(Slot slot, SourceState wanted) {
@@ -144,6 +155,7 @@ void Rib::originate_slice(std::size_t rows_in_a_slice) {
 Instant Rib::run(Instant now, std::size_t rows_in_a_slice) {
   decide();
   originate_slice(rows_in_a_slice);
+  end_oscillations(now);
   work_ = Work::sweeping;
   sweeper_.run_slice();
   exporter_.end_event();
@@ -152,7 +164,6 @@ Instant Rib::run(Instant now, std::size_t rows_in_a_slice) {
   installer_.commit();
   if (has_new_policy_) exporter_.note_new_import_policy();
   work_ = Work::offers;
-  const Instant watch_due = oscillations_ ? oscillations_->run(now) : never;
   cutter_.run();
   // A first End-of-RIB must follow our own prefixes.
   is_starting_ = is_starting_ && originator_.is_busy();
@@ -172,7 +183,7 @@ Instant Rib::run(Instant now, std::size_t rows_in_a_slice) {
       table_.offers.tidy(now, rows_in_a_slice));
   const bool is_busy = sweeper_.is_busy() || cutter_.is_walking() || originator_.is_busy() ||
                        !reassessing_.empty() || !to_reassess_.empty();
-  return is_busy ? now : std::min({watch_due, kernel_due, exporter_due, catalogs_due, tidy_due});
+  return is_busy ? now : std::min({kernel_due, exporter_due, catalogs_due, tidy_due});
 }
 
 PrefixMask Rib::may_free(PrefixGroup group) {

@@ -31,8 +31,8 @@ class Rib {
   void remove_neighbor(Slot slot, Instant now);
   void note_heard(Slot slot, Instant now) { table_.sources[slot].last_heard = now; }
   void set_reflector_client(Slot slot, bool is_client);
-  // For the log: a prefix whose route from this neighbor has been pinned since the last call.
-  std::optional<Prefix> take_oscillation(Slot slot);
+  // The neighboring ASes whose routes from this client were found to oscillate since the last call.
+  std::vector<std::uint32_t> take_oscillations(Slot slot);
   // What is known of a neighbor's link. It applies from this moment, and the offers are kept.
   void set_state(Slot slot, SourceState wanted);
   // False while the offers of the slot's last session are being removed.
@@ -67,8 +67,7 @@ class Rib {
     before_freeing_ = std::move(listener);
   }
 
-  // Only the stages write the table, and only import, the sweep and the watch for oscillations
-  // drive the installer.
+  // Only the stages write the table, and only import and the sweep drive the installer.
   [[nodiscard]] const Table& table() const { return table_; }
   [[nodiscard]] OfferStore& offers() { return table_.offers; }  // for its allowance
   [[nodiscard]] const Installer& installer() const { return installer_; }
@@ -90,6 +89,7 @@ class Rib {
 
   void originate_slice(std::size_t rows_in_a_slice);
   void reassess_slice(std::size_t rows_in_a_slice);
+  void end_oscillations(Instant now);
   Instant drop_unused_catalogs(Instant now);
   void forget_unused_catalogs();
   std::size_t drop(Catalog& catalog);
@@ -102,7 +102,8 @@ class Rib {
   CustomerCutter cutter_{table_, installer_};
   Exporter exporter_{table_};
   CatalogFetcher fetcher_{table_, installer_, std::bind_front(&Exporter::owe_reply, &exporter_)};
-  std::optional<OscillationWatch> oscillations_;  // only with internal neighbors
+  std::optional<OscillationWatch> oscillations_;  // only at a reflector
+  std::map<Slot, std::vector<std::uint32_t>> untold_oscillations_;
   std::weak_ptr<const RoaTable> awaited_roas_;
   std::uint64_t changes_in_awaited_roas_ = 0;
   Instant next_drop_ = never;

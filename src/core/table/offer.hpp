@@ -54,9 +54,8 @@ struct Assessment {  // NOLINT(cppcoreguidelines-pro-type-member-init)
   bool discards : 1 = false;              // its traffic is dropped here
   bool is_blackhole_request : 1 = false;  // one that all routers of our AS should honor
   // Braces make these zero. GCC 12 cannot convert braces if such a field has a default.
-  Rejection rejection : 5;
+  Rejection rejection : 6;
   Linger linger : 2;
-  bool is_pinned : 1 = false;  // to end an oscillation, it wins what MEDs leave undecided
   Reach reach = Reach::nobody;
 
   [[nodiscard]] bool is_steered() const { return reach == Reach::chosen_clients; }
@@ -129,15 +128,6 @@ class Offer {
     if ((words[2] & named_flag) == 0) words.emplace_back();
     words[2] |= named_flag;
     words.back() = catalog;
-  }
-
-  // The offer, written to `out`, with a pin or without.
-  Words with_pin(bool is_pinned, std::vector<std::uint32_t>& out) const {
-    Assessment changed = assessment();
-    changed.is_pinned = is_pinned;
-    out.assign(words_.begin(), words_.end());
-    std::memcpy(out.data(), &changed, sizeof(changed));
-    return out;
   }
 
   // After the import filter.

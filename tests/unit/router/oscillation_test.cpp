@@ -61,32 +61,6 @@ TEST_F(Reflector, DecidesAsEverIfTheOtherRouteOnlyFlaps) {
   EXPECT_FALSE(has_clients_route());
 }
 
-TEST_F(Reflector, DecidesAsEverSoonAfterChangesThatOnlyLookedLikeACycle) {
-  alternate(route(64501, 20), 15, 10ms);
-  stage.advance(2s);
-  EXPECT_FALSE(has_clients_route());
-}
-
-TEST_F(Reflector, KeepsTheRouteIfTheCycleReturnsWithoutItUntilTheOffersChange) {
-  alternate(route(64501, 20), 15, 10ms);
-  stage.advance(1500ms);
-  alternate(route(64501, 20), 3, 10ms);
-  stage.advance(60s);
-  EXPECT_TRUE(has_clients_route());
-
-  stage.announce(other, prefix, route(64503, 0));
-  stage.advance(2s);
-  EXPECT_FALSE(has_clients_route());
-}
-
-TEST_F(Reflector, DecidesAsEverForTheClientsOtherPrefixes) {
-  alternate(route(64501, 20), 15, 10ms);
-  const Prefix calm{Address::ipv4(0x0b000100), 24};
-  stage.announce(client, calm, route(64501, 10));
-  stage.announce(other, calm, route(64502, 0));
-  EXPECT_FALSE(stage.router.selection().find(calm)->installed()->source().reflector_client);
-}
-
 TEST_F(Reflector, DecidesAsEverIfChangesAreFarApart) {
   alternate(route(64501, 20), 20, 60s);
   EXPECT_FALSE(has_clients_route());
