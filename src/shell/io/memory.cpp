@@ -28,9 +28,15 @@ constexpr std::size_t bytes_between_looks = 32 << 10;
 // It may take more of the margin, since it may be the reload that mends the shortage.
 constexpr std::size_t small_work = 512 << 10;
 
+// To destroy an array or object, the JSON library allocates a stack of values, where it cannot
+// throw.
+constexpr std::size_t size_of_a_json_value = 16;
+
 struct RefusableWork {
+  bool builds_json = false;
   std::size_t bytes = 0;
   std::size_t next_look = bytes_between_looks;
+  std::size_t next_look_for_stacks = bytes_between_looks;
   std::size_t next_count_of_spare = 0;
   std::optional<std::int64_t> left_at_first;
   bool is_large = false;
@@ -81,16 +87,19 @@ std::int64_t physical_limit() {
 
 // Without room under the limit, the heap may still have enough to spare. Only trying tells.
 // NOLINTBEGIN(cppcoreguidelines-no-malloc)
-void* allocate_if_there_is_room(RefusableWork& work, std::size_t bytes) {
-  work.next_look = work.bytes + bytes_between_looks;
+void* allocate_if_there_is_room(RefusableWork& work, std::size_t bytes, bool may_be_a_stack) {
+  work.next_look_for_stacks = work.bytes + bytes_between_looks;
+  if (!may_be_a_stack) work.next_look = work.next_look_for_stacks;
   if (work.bytes > small_work && !std::exchange(work.is_large, true)) ++large_works_begun;
-  const std::int64_t kept = memory_margin() * (work.is_large ? 6 : 1) / 8;
+  // What may be such a stack is refused only at the very end. Building needs other sizes too.
+  const std::int64_t kept =
+      may_be_a_stack ? memory_margin() / 16 : memory_margin() * (work.is_large ? 6 : 1) / 8;
   const std::int64_t left = memory_left(memory_use());
   if (!work.left_at_first) work.left_at_first = left;
   if (std::cmp_greater_equal(left - kept, bytes)) return std::malloc(bytes);
   if (bytes > small_work && bytes > spare_heap_bytes()) return nullptr;
   // The routes may need that too. Counting it is slow.
-  if (work.is_large && work.bytes >= work.next_count_of_spare) {
+  if (!may_be_a_stack && work.is_large && work.bytes >= work.next_count_of_spare) {
     work.next_count_of_spare = work.bytes + memory_margin() / 8;
     if (memory_left(memory_use(), spare_heap_bytes()) < kept) return nullptr;
   }
@@ -146,8 +155,9 @@ LargeWorks large_refusable_works() {
   return {large_works_begun, ended};
 }
 
-bool run_if_memory_allows(const std::function<void()>& work) {
+bool run_if_memory_allows(const std::function<void()>& work, bool builds_json) {
   RefusableWork state;
+  state.builds_json = builds_json;
   RefusableWork* const outer = std::exchange(refusable_work, &state);
   const auto end = [&] {
     refusable_work = outer;
@@ -167,10 +177,13 @@ bool run_if_memory_allows(const std::function<void()>& work) {
 
 void* allocate(std::size_t bytes) {
   RefusableWork* const work = refusable_work;
+  const bool may_be_a_stack =
+      work != nullptr && work->builds_json && bytes % size_of_a_json_value == 0;
   // Once it is refused, unwinding may need a little.
   const bool looks =
-      work != nullptr && !work->is_refused && (work->bytes += bytes) >= work->next_look;
-  void* const memory = looks ? allocate_if_there_is_room(*work, bytes)
+      work != nullptr && !work->is_refused &&
+      (work->bytes += bytes) >= (may_be_a_stack ? work->next_look_for_stacks : work->next_look);
+  void* const memory = looks ? allocate_if_there_is_room(*work, bytes, may_be_a_stack)
                              : std::malloc(bytes);  // NOLINT(cppcoreguidelines-no-malloc)
   if (memory != nullptr) return memory;
   if (work != nullptr) work->is_refused = true;

@@ -29,7 +29,7 @@ std::int64_t memory_margin();
 
 // For work that can be refused, such as reading a file. False if it was abandoned, by
 // std::bad_alloc, because it would have taken more than a quarter of the margin.
-bool run_if_memory_allows(const std::function<void()>& work);
+bool run_if_memory_allows(const std::function<void()>& work, bool builds_json = false);
 // Counts such works, in any thread, that have come to take more than a little.
 struct LargeWorks {
   std::uint64_t begun = 0;

@@ -10,6 +10,14 @@ namespace {
 constexpr std::size_t most_withdrawn_prefixes_held = 2'000'000;
 constexpr std::size_t pages_between_looks_at_memory = 2048;
 
+// Spare heap counts, but may be in pieces too small to use.
+bool is_memory_nearly_short() {
+  const MemoryUse use = memory_use();
+  const std::int64_t line = memory_margin() * 3 / 2;
+  if (memory_left(use) >= line) return false;
+  return memory_left(use) < memory_margin() * 5 / 8 || memory_left(use, spare_heap_bytes()) < line;
+}
+
 }  // namespace
 
 Subscriber::Subscriber(Router& router, std::function<void()> on_news)
@@ -31,10 +39,7 @@ void Subscriber::have_news() {
 void Subscriber::mark(ChangedPrefixes& backlog, PrefixGroup group) {
   if (has_fallen_behind_ || !backlog.mark(group)) return;
   ++pages_marked_;
-  if (pages_marked_ % pages_between_looks_at_memory == 0 &&
-      memory_left(memory_use()) < memory_margin() * 3 / 2) {
-    fall_behind();
-  }
+  if (pages_marked_ % pages_between_looks_at_memory == 0 && is_memory_nearly_short()) fall_behind();
 }
 
 void Subscriber::fall_behind() const {

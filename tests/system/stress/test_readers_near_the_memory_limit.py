@@ -47,7 +47,7 @@ def test_a_stalled_watch_is_dropped_before_a_session(network: Network, is_short:
     wait_equal(lambda: kestrel.summary()["routes"], len(routes))
     stalled = RawClient.asking(kestrel, "watch")
     next(stalled.records())
-    kestrel.leave_memory(MARGIN * 11 // 8 if is_short else 4 * MARGIN)
+    kestrel.leave_memory(MARGIN * 9 // 8 if is_short else 4 * MARGIN)
     send(2)
 
     assert ("a reader fell too far behind" in kestrel.log()) == is_short

@@ -132,7 +132,8 @@ bool Client::send(Instant now) {
 }
 
 void run_or_refuse(const std::function<void()>& work) {
-  if (!run_if_memory_allows(work)) throw CommandError{"there is not enough memory for it"};
+  if (!run_if_memory_allows(work, /*builds_json=*/true))
+    throw CommandError{"there is not enough memory for it"};
 }
 
 void refuse_client(const FileDescriptor& socket, std::string_view reason) {
