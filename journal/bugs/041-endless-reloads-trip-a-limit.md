@@ -14,9 +14,10 @@ table of one policy. Earlier reloads do not wait, so a mistake can be taken back
 
 **Cost.** Under such a stream, new routes wait for 10 s and the walks under way, and so does a reload for those walks.
 
-**What remains.** New routes go anyway after 30 s, as they must not wait for ever. It takes walks of over 20 s, or RPKI changes without a
-break, to get there.
+**A swap that was held up.** New routes still went after 30 s, so a daemon that was paused for 31 s during the walk left 71,872 prefixes at the provider for an import rule,
+and 77,084 for an export rule, in place of 60,000 (`test_a_swap_that_is_held_up_trips_no_limit`). A walk has an end, so time alone no longer ends the wait: only a change that
+comes 30 s or more into it does. RPKI records now wait as reloads do, except a first cache's first ones, and both wait until 60 s into it. After 30 s a neighbor
+waits only for walks that concern it. The cost is that a reload or a change of records can wait for 51 s behind a very slow walk, where a reload waited for 21 s.
 
-`test_a_swap_that_is_held_up_trips_no_limit` pauses the daemon for 31 s during the walk, and is expected to fail: the provider held 71,872 prefixes for an import rule, and 77,084 for
-an export rule, in place of 60,000. A walk of over 60 s must break either this or promise 3. For a shorter one or a pause, a fix seems possible and has not been tried: let the 30 s
-run only while further changes come, and let RPKI records wait as reloads do.
+**What remains.** A change that is not made to wait can still let new routes go early, as they must not wait for ever: a `drain`, an `enable` or a next hop's change after 30 s,
+or any change after 60 s. The waiting of RPKI records has no test of its own.

@@ -12,9 +12,11 @@ namespace {
 constexpr std::size_t most_rows_in_a_lone_change = 16;
 constexpr std::ptrdiff_t most_revisions_in_a_row = 8;
 constexpr effort::Steps steps_in_a_round = 2'000'000;  // for all banks together
-// Changes of policy that keep coming must not hold new routes back for ever. So reloads are asked
-// to pause until the walks have ended, and a little longer. The limit is for what cannot be asked.
+// Changes of policy that keep coming must not hold new routes back for ever. So reloads and RPKI
+// records are asked to pause until the walks have ended, and a little longer. A change that comes
+// after the longest wait all the same ends it. Time alone does not, since a walk has an end.
 constexpr Duration revising_before_a_pause = Seconds{10};
+constexpr Duration revising_after_which_none_pauses = Seconds{60};
 constexpr Duration pause_after_revising = Seconds{1};
 constexpr Duration longest_wait_for_revisions = Seconds{30};
 
@@ -63,6 +65,7 @@ void Exporter::change_profile(Slot slot, const ExportProfile& profile) {
   if (before.encodes_like(profile)) return;
   outbox.names().reconsider(position_of(slot));
   banks_[bank_of(slot)].revised |= mask_of(slot);
+  note_further_change();
   const bool obeys_others = !are_equal(before.server, profile.server);
 
   // Halfway through an earlier change, it holds a mixture. Each revision finds its own part of what
@@ -94,6 +97,7 @@ std::shared_ptr<ExportSurvey> Exporter::survey_for(const ExportProfile& before,
 }
 
 void Exporter::recheck_audiences() {
+  note_further_change();
   for (BankState& bank : banks_) bank.requested.recheck_audience = true;
 }
 
@@ -103,12 +107,13 @@ void Exporter::note_new_import_policy() {
 }
 
 // Revisions run one after another, so the common wait may be over before a neighbor's begins. Its
-// new routes then wait again while that runs, unless they have just waited for the one before.
+// new routes then wait again while that runs, unless they have just waited for the one before
+// and changes keep coming.
 void Exporter::advance_revisions(Instant now, std::size_t rows_in_a_slice) {
   for (BankState& bank : banks_) {
     const bool goes_on = !revisions_.empty() && revisions_.front().has_started() &&
                          revisions_.front().bank() == bank.outbox.recipients().bank() &&
-                         now < walk_began_ + longest_wait_for_revisions;
+                         last_change_ < walk_began_ + longest_wait_for_revisions;
     bank.in_revision &= goes_on ? revisions_.front().recipients() : 0;
     if (revisions_.empty()) bank.last_walked = 0;
   }
@@ -119,7 +124,8 @@ void Exporter::advance_revisions(Instant now, std::size_t rows_in_a_slice) {
       for (BankState& bank : banks_) {
         const SlotMask walked =
             revision.bank() == bank.outbox.recipients().bank() ? revision.recipients() : 0;
-        bank.in_revision |= walked & ~std::exchange(bank.last_walked, walked);
+        const SlotMask last_walked = std::exchange(bank.last_walked, walked);
+        bank.in_revision |= do_changes_keep_coming() ? walked & ~last_walked : walked;
       }
     }
     if (!revision.advance(table_, banks_[revision.bank()].outbox, rows_in_a_slice)) return;
@@ -134,15 +140,25 @@ bool Exporter::is_applying_policy() const {
   });
 }
 
+bool Exporter::do_changes_keep_coming() const {
+  return revising_since_ != never && last_change_ >= revising_since_ + longest_wait_for_revisions;
+}
+
 void Exporter::follow_revisions(Instant now) {
   const bool is_for_all = std::exchange(has_new_import_policy_, false);
   const bool is_revising = is_for_all || std::ranges::any_of(banks_, &BankState::revised);
   revising_since_ = is_revising ? std::min(revising_since_, now) : never;
-  const bool may_wait = is_revising && now < revising_since_ + longest_wait_for_revisions;
-  if (may_wait && now >= revising_since_ + revising_before_a_pause)
+  const bool may_wait = is_revising && !do_changes_keep_coming();
+  const Duration waited = may_wait ? now - revising_since_ : Duration{};
+  if (waited >= revising_before_a_pause && waited < revising_after_which_none_pauses)
     pause_until_ = now + pause_after_revising;
   for (BankState& bank : banks_) {
-    const SlotMask revised = is_for_all ? bank.outbox.recipients().all() : bank.revised;
+    // In the end nobody waits for the walks of others.
+    const bool waits = waited < longest_wait_for_revisions ||
+                       bank.requested.may_revise(bank.revised) ||
+                       bank.marking.may_revise(bank.revised);
+    const SlotMask for_export = waits ? bank.revised : bank.in_revision;
+    const SlotMask revised = is_for_all ? bank.outbox.recipients().all() : for_export;
     bank.outbox.set_revised(may_wait ? revised : bank.in_revision);
     // Only now, since a short walk is over before the outbox has heard of it.
     if (!is_applying_policy()) bank.revised = 0;

@@ -31,6 +31,8 @@ class Exporter : public TableObserver {
   // Call in each turn in which import judges offers by a new policy, before run(). What that has
   // changed is no lone change.
   void note_new_import_policy();
+  // Call for each change that import has to judge offers again for.
+  void note_further_change() { last_change_ = now_; }
   void resend(Slot slot, Family family);
   // Then forget_removed() must visit every page, and end_forgetting() be called, before the slot
   // is used again.
@@ -175,6 +177,7 @@ class Exporter : public TableObserver {
   std::shared_ptr<ExportSurvey> survey_for(const ExportProfile& before, const ExportProfile& after);
   void advance_revisions(Instant now, std::size_t rows_in_a_slice);
   [[nodiscard]] bool is_applying_policy() const;
+  [[nodiscard]] bool do_changes_keep_coming() const;
   void follow_revisions(Instant now);
   void advance_marking(BankState& bank, std::size_t rows_in_a_slice);
   void mark_page(Outbox& outbox, const Marking& marking, PageId id);
@@ -193,6 +196,7 @@ class Exporter : public TableObserver {
   Duration head_start_{};  // for StaleRoute::of()
   bool has_new_import_policy_ = false;
   Instant revising_since_ = never;
+  Instant last_change_;
   Instant walk_began_;  // of the first revision
   Instant pause_until_;
   bool is_resending_delayed_ = false;

@@ -103,6 +103,7 @@ void Rib::change_import_profile(ImportProfile profile) {
 void Rib::reassess(Slot slot, std::optional<AffectedRoutes> affected) {
   const auto [entry, is_new] = to_reassess_.try_emplace(slot, std::move(affected));
   if (!is_new) entry->second.reset();  // two changes have piled up
+  exporter_.note_further_change();
 }
 
 std::shared_ptr<const RoaTable> Rib::awaited_roas() {

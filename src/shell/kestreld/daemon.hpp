@@ -62,7 +62,10 @@ class Daemon {
   BfdLink bfd_{loop_, router_, links_};
   Discovery discovery_{loop_, router_, view_};
   rpki::RoaFeed roa_feed_{loop_, [this](auto roas) { router_.set_roas(std::move(roas)); },
-                          [this] { return router_.output().is_applying_roas(); }};
+                          [this] {
+                            return router_.output().is_applying_roas() ||
+                                   Clock::now() < router_.output().pause_until();
+                          }};
   Listeners listeners_;
   Reloader reloader_;
   monitor::Monitors monitors_{loop_, router_, std::bind_front(&Daemon::metrics, this)};

@@ -152,7 +152,7 @@ void RoaFeed::start_build() {
   if (is_building() || Clock::now() < next_build_) return;
   is_gathering_ = false;
   if (!(lost_a_cache_ || std::ranges::any_of(caches_, has_news))) return;
-  if (is_being_applied_()) {
+  if (!awaits_first_records_ && is_being_applied_()) {
     is_gathering_ = true;
     retry_.set(next_build_ = Clock::now() + Milliseconds{100});
     return;

@@ -23,7 +23,7 @@ class RoaFeed {
   // Called on the loop's thread with each new table, which is null when there are no records.
   using Publish = std::function<void(std::shared_ptr<const RoaTable>)>;
 
-  // While the last table `is_being_applied`, changes gather for the next.
+  // While the last table or another policy `is_being_applied`, changes gather for the next.
   RoaFeed(EventLoop& loop, Publish publish, std::function<bool()> is_being_applied)
       : loop_{loop}, publish_{std::move(publish)}, is_being_applied_{std::move(is_being_applied)} {}
 

@@ -66,7 +66,7 @@ def test_swaps_without_end_trip_no_limit(network: Network) -> None:
     provider.assert_never_reset(kestrel)
 
 
-@pytest.mark.parametrize("seconds", [1, pytest.param(31, marks=pytest.mark.xfail(reason="bug 41"))])
+@pytest.mark.parametrize("seconds", [1, 31])
 @pytest.mark.parametrize("direction", ["import", "export"])
 def test_a_swap_that_is_held_up_trips_no_limit(network: Network, direction: str,
                                                seconds: int) -> None:
