@@ -23,7 +23,15 @@ Models that tested the daemon or read a fix left these. None has been reproduced
 - A ninth overlapping change of export policy still sends the whole table again.
 - `ecmp_set_of` and `precedence_of` are quadratic in the offers.
 
+## Memory
+
+- Each answer that allocates 512 KiB in all wipes the guard's charges, so slow growth under frequent polling may go unexplained until the last quarter of the margin.
+- While a large work is stuck, as on a frozen disk, each alarm sleeps 0.5 s on the routing thread.
+- Worklists' scratch space does not count spare heap, so it may stay small after a neighbor was closed for memory.
+
 ## The checks
 
 - The simulator's own link always skips dead routes, which is not Linux's default.
+- The lab once blamed a session between two BIRDs for a reset, as it came back on a crowded host. Both last logged a collision, and the logs are lost. The lab excuses only a collision that ends within 2 s,
+  and BIRD has been seen to take 1.3 s, so the verdict may be false. Ten resets of a member among 40 BIRDs did not show it again.
 - Two seeds with `--behind` [were not traced](bugs/003-monitor-false-alarms.md#fresh-seeds), and that option has had few seeds.
