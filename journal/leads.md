@@ -9,6 +9,17 @@ Models that tested the daemon or read a fix left these. None has been reproduced
 - On Linux 6.1, [only some system tests have run](linux-6.1.md), and none with a full table.
 - VRFs, bonds, VLANs, GRE and WireGuard are untested, and so is `skip_notify_on_dev_down`.
 - The models that tried to break the fixes did not try IPv6 on a link without it, the pooled next hops of a range, the listeners of neighbors at one address, or route-server clients that are Kestrels with BFD.
+- A customer that tags both links with GRACEFUL_SHUTDOWN at two providers that peer was withdrawn from others for 0.1 to 0.2 s, in 9 of 14 meshes (seen once, before the fix of [246](bugs/246-two-backups-never-settle.md)).
+- A random run with RPKI, route servers and 0.3.0 had gaps of 3.4 s after a one-way cut of 2.1 s (seen once, and not examined).
+
+## Catalogs
+
+These were seen on a busy machine, with 40 providers, one hub and 900,000 prefixes.
+
+- If each provider rejects another 2%, a hub of 0.3.0 takes 12 to 14 processor seconds to start, about 300 MB, and 7 to 15 s to pass on the origin's loss. With 0.3.0 all round it is 0.2 s, 17 MB and 0.3 s.
+- If each rejects 23 to 24.5%, a current hub takes 400 to 440 MB, against 207 before editions. From the origin's death to the last withdrawal is 14 to 19 s, against 16 to 23.
+  The providers' withdrawals took 10 s to leave, so it is no clear break of promise 2.
+- What an edition's body reveals has not been checked on the wire.
 
 ## The kernel's table
 
@@ -22,16 +33,23 @@ Models that tested the daemon or read a fix left these. None has been reproduced
 
 - A ninth overlapping change of export policy still sends the whole table again.
 - `ecmp_set_of` and `precedence_of` are quadratic in the offers.
+- A stop joins the thread that builds the RPKI table, so a long build may take it past 10 s.
+- Each export revision that waits keeps two RPKI tables alive, and `show advertised` waits for as long as that neighbor's revision is queued.
+- `plan` counts routes that are refused for a neighbor's sake as gained or altered (seen).
+- A router of 0.3.0 does not know `OUR_ASN:1:8326`, so it would pass that to other networks during a drain.
 
 ## Memory
 
 - Each answer that allocates 512 KiB in all wipes the guard's charges, so slow growth under frequent polling may go unexplained until the last quarter of the margin.
 - While a large work is stuck, as on a frozen disk, each alarm sleeps 0.5 s on the routing thread.
 - Worklists' scratch space does not count spare heap, so it may stay small after a neighbor was closed for memory.
+- Sixteen stalled scrapes each keep a whole response, which is megabytes with thousands of neighbors.
+- The models that tried to break the guard used only `RLIMIT_DATA`, and never `memory.max`.
 
 ## The checks
 
 - The simulator's own link always skips dead routes, which is not Linux's default.
 - The lab once blamed a session between two BIRDs for a reset, as it came back on a crowded host. Both last logged a collision, and the logs are lost. The lab excuses only a collision that ends within 2 s,
   and BIRD has been seen to take 1.3 s, so the verdict may be false. Ten resets of a member among 40 BIRDs did not show it again.
-- Two seeds with `--behind` [were not traced](bugs/003-monitor-false-alarms.md#fresh-seeds), and that option has had few seeds.
+- [One seed](bugs/003-monitor-false-alarms.md#fresh-seeds) with `--behind` looks like a false alarm, and [two others](reading-the-checks.md#seeds-that-still-fail) still fail.
+- The random meshes did not try FRR, a slow reader's third lap while catalogs are dropped, or the watch for oscillations under ordinary flapping.

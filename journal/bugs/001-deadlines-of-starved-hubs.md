@@ -55,6 +55,8 @@ None reset a healthy session or suspected a healthy link. They ran on builds bet
 
 Not run: `--equal-shares`, more fresh seeds, the history check at this size, and a search for the density up to which the promises hold.
 
+Later runs on a busy machine all broke promise 3. The cold start took 69 s with `--multi-origin 0.1`, and 61.5 s with [many origins](150-many-origins.md). In standard BGP it took 78 to 93 s, and a heal 66 s.
+
 ### The way to parts 6 and 7
 
 One partition each of `--shape dense --seed 911`. The processor time of the cold start shows how slow the machine was.

@@ -12,4 +12,4 @@
 
 **Cost:** If a neighbor's walk is under way when the common wait ends, its new routes wait until that walk ends.
 
-**Still open:** A single walk that takes over 30 s.
+A single walk of over 30 s was left open, and has since been mended as part of [41](041-endless-reloads-trip-a-limit.md).
