@@ -6,7 +6,7 @@
 
 **Cause.** The lost neighbor's address fell under a wider static route. That way was then protected, and, for a peer, its gateway taken for an exit.
 
-**Fix.** A learned route is written beside an [exemption](222-own-prefix-takes-internal-neighbor.md). The gateway to a distant provider or peer is an exit only while the session is up, since it has our prefixes only then.
+**Fix.** A learned route is written beside an [exemption](222-own-prefix-takes-internal-neighbor.md). The gateway to a distant provider or peer is no exit once the neighbor has lost its own way ([234](234-idle-provider-opens-own-prefix.md)).
 A neighbor in a subnet without carrier has no way to protect.
 
 **Test.** `tests/system/kernel/test_shut_link_takes_other_routes.py`.

@@ -3,6 +3,30 @@
 #include <algorithm>
 
 namespace kestrel {
+namespace {
+
+// For a distant neighbor without a session. Its router still learns our prefixes from others, but
+// once its own link or route is gone, its address falls under any wider route.
+bool is_meant_for(const NetworkView& view, const OwnLinks::Neighbors& neighbors,
+                  const Address& address, const NetworkView::Match& way) {
+  if (has_lost_its_link(view, address, way.prefix)) return false;
+  if (const auto usual = neighbors.usual_ways.find(address); usual != neighbors.usual_ways.end()) {
+    if (usual->second.gateway != way.gateway) return false;
+    if (usual->second.had_session) return true;
+  }
+  return way.prefix.length() > 0 && std::ranges::none_of(neighbors.known, [&](const auto& other) {
+           return other.address == way.gateway.address && !is_outward(other.relationship);
+         });
+}
+
+}  // namespace
+
+bool has_lost_its_link(const NetworkView& view, const Address& neighbor, const Prefix& way) {
+  return std::ranges::any_of(view.addresses(), [&](const LinkAddress& own) {
+    return own.subnet.length() > way.length() && own.subnet.contains(Prefix::host(neighbor)) &&
+           (way.length() == 0 || !view.has_carrier(own.interface));
+  });
+}
 
 bool is_adjacent(const NetworkView& view, const Address& address, const NetworkView::Match& way) {
   return way.gateway.address == address &&
@@ -13,8 +37,8 @@ Exits::Exits(const NetworkView& view, const OwnLinks::Neighbors& neighbors) : vi
   for (const auto& [address, relationship, interface] : neighbors.known) {
     if (!is_outward(relationship)) continue;
     const auto way = view.route_to(address, Defaults::used);
-    // With its link down, a neighbor's address falls under any wider route.
-    if (way && !is_adjacent(view, address, *way) && !neighbors.established.contains(address))
+    if (way && !is_adjacent(view, address, *way) && !neighbors.established.contains(address) &&
+        !is_meant_for(view, neighbors, address, *way))
       continue;
     add(address, view.index_of(interface));
     if (way) add(way->gateway.address, way->gateway.interface);

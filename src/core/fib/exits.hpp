@@ -12,6 +12,9 @@ inline bool is_outward(Relationship relationship) {
 // Whether that way goes straight to the address, and by more than a wide route over a device.
 bool is_adjacent(const NetworkView& view, const Address& address, const NetworkView::Match& way);
 
+// It is then in a subnet of ours that is narrower than its way, which is not meant for it.
+bool has_lost_its_link(const NetworkView& view, const Address& neighbor, const Prefix& way);
+
 // The ways of the host by which a packet for one of our own prefixes may come back.
 class Exits {
  public:

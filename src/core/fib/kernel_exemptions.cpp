@@ -16,6 +16,8 @@ void KernelTable::note_session(Slot source, const SessionConfig* neighbor) {
   if (neighbor == nullptr || !is_outward(neighbor->relationship)) return;
   outward_sessions_.emplace(source, neighbor->address);
   neighbors_.established.insert(neighbor->address);
+  neighbors_.usual_ways.erase(neighbor->address);
+  neighbors_.note_way(view_, neighbor->address);
   note_change(neighbor->address);
 }
 

@@ -144,6 +144,7 @@ void KernelTable::network_changed() {
 
 // Any caller from a range comes here, so it must not cost a walk of the table.
 void KernelTable::survey_own_links() {
+  neighbors_.note_ways(view_);
   const OwnLinks before = std::exchange(own_links_, {view_, neighbors_, config_});
   const bool hides_others = own_links_.hide_others_than(before);
   if (own_links_.differ_in_extent(before) || hides_others) {

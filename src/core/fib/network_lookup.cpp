@@ -6,6 +6,12 @@
 #include "core/fib/network_view.hpp"
 
 namespace kestrel {
+namespace {
+
+// Each is looked at whenever the host changes.
+constexpr std::size_t most_single_throws = 256;
+
+}  // namespace
 
 bool NetworkView::heeds(const RoutingRule& rule) const {
   if (!rule.is_selective) return true;
@@ -151,14 +157,22 @@ std::optional<Gateway> NetworkView::resolve(const Address& next_hop,
       (routed->interface == sender.link || match->prefix == Prefix::host(next_hop) ||
        is_in_own_subnet(next_hop)))
     return routed;
+  return resolve_link_local(next_hop, link_local, sender, routed ? routed->interface : 0)
+      .or_else([&] { return routed; });
+}
+
+std::optional<Gateway> NetworkView::resolve_link_local(const Address& next_hop,
+                                                       const std::optional<Address>& link_local,
+                                                       const Sender& sender,
+                                                       unsigned routed_link) const {
   const std::optional<Address> on_link = next_hop.is_link_local() ? next_hop : link_local;
-  if (!on_link || !on_link->is_link_local() || !has_carrier(sender.link)) return routed;
+  if (!on_link || !on_link->is_link_local() || !has_carrier(sender.link)) return {};
   // By RFC 2545 §3 it is on the sender's link. But BIRD passes on another router's next hop whole,
   // so beside a global address it counts only if that is likely to be the sender's own.
   const bool is_senders = !next_hop.is_routable() || next_hop == sender.address ||
                           on_link == sender.address ||
-                          (!sender.is_internal && !(routed && routed->interface == sender.link));
-  return is_senders ? Gateway{*on_link, sender.link} : routed;
+                          (!sender.is_internal && routed_link != sender.link);
+  return is_senders ? std::optional{Gateway{*on_link, sender.link}} : std::nullopt;
 }
 
 bool NetworkView::discards(const Address& address) const {
@@ -224,15 +238,40 @@ std::vector<Prefix> NetworkView::parts_in_turn(const OtherRoute& route, Turn tur
   return parts;
 }
 
+bool NetworkView::is_behind_ours_for_all(const OtherRoute& route) const {
+  return (route.forwards || route.is_local) && !parts_in_turn(route, Turn::later).empty();
+}
+
 bool NetworkView::is_behind_ours(const OtherRoute& route) const {
   const auto selects_it = [&](const RoutingRule& rule) {
     return rule.is_selective && rule.target == route.table && !is_main_or_own(route.table) &&
            route.prefix.length() >= rule.shortest &&
            (rule.to.contains(route.prefix) || route.prefix.contains(rule.to));
   };
-  return (route.forwards || route.is_local) &&
-         (std::ranges::any_of(rules_[route.prefix.family()], selects_it) ||
-          !parts_in_turn(route, Turn::later).empty());
+  return is_behind_ours_for_all(route) ||
+         ((route.forwards || route.is_local) &&
+          std::ranges::any_of(rules_[route.prefix.family()], selects_it));
+}
+
+std::vector<Prefix> NetworkView::prefixes_behind_ours_for_some() const {
+  const auto is_for_some = [this](const OtherRoute& route) {
+    return is_behind_ours(route) && !is_behind_ours_for_all(route);
+  };
+  std::vector<Prefix> found;
+  if (behind_ours_.size() > most_single_throws) return found;
+  for (const Prefix& prefix : behind_ours_) {
+    if (prefix.length() > 0 && std::ranges::any_of(routes_for(prefix), is_for_some))
+      found.push_back(prefix);
+  }
+  return found;
+}
+
+unsigned NetworkView::longest_cover_in_own_table(const Prefix& prefix) const {
+  unsigned length = prefix.length();
+  while (length > 0 && std::ranges::count(routes_for({prefix.address(), length}), own_table_,
+                                          &OtherRoute::table) == 0)
+    --length;
+  return length;
 }
 
 std::set<Prefix> NetworkView::parts_behind_ours(const Prefix& prefix, std::size_t most) const {
@@ -256,7 +295,11 @@ std::set<Prefix> NetworkView::parts_behind_ours(const Prefix& prefix, std::size_
 }
 
 bool NetworkView::has_route_behind_ours(const Prefix& prefix) const {
-  const auto is_behind = [this](const OtherRoute& route) { return is_behind_ours(route); };
+  const bool has_single_throws = prefix.length() > 0 && behind_ours_.size() <= most_single_throws;
+  const auto is_behind = [&](const OtherRoute& route) {
+    return has_single_throws && route.prefix != prefix ? is_behind_ours_for_all(route)
+                                                       : is_behind_ours(route);
+  };
   for (auto inner = behind_ours_.lower_bound(prefix);
        inner != behind_ours_.end() && prefix.contains(*inner); ++inner) {
     if (std::ranges::any_of(routes_for(*inner), is_behind)) return true;

@@ -165,7 +165,11 @@ class NetworkView {
   // The routes that Linux would pick for their prefix in their table, though they have no carrier.
   [[nodiscard]] std::vector<OtherRoute> dead_routes_in_use() const;
   // Whether a route within it forwards, which Linux consults only if our own table has no answer.
+  // Narrower ones that prefixes_behind_ours_for_some() names count only for a default.
   [[nodiscard]] bool has_route_behind_ours(const Prefix& prefix) const;
+  // Those of tables that a selective rule picks after ours, defaults aside. None if they are many.
+  [[nodiscard]] std::vector<Prefix> prefixes_behind_ours_for_some() const;
+  [[nodiscard]] unsigned longest_cover_in_own_table(const Prefix& prefix) const;  // or 0
   [[nodiscard]] bool may_have_routes_behind_ours() const { return !behind_ours_.empty(); }
   [[nodiscard]] std::optional<Gateway> live_gateway(const OtherRoute& route) const;
   [[nodiscard]] std::optional<Gateway> default_gateway(Family family) const;  // in the main table
@@ -199,6 +203,11 @@ class NetworkView {
   [[nodiscard]] std::optional<Gateway> resolve(const Address& next_hop,
                                                const std::optional<Address>& link_local,
                                                const Sender& sender, Defaults defaults) const;
+  // By its link-local address alone. `routed_link` is that of the route to the global one, or 0.
+  [[nodiscard]] std::optional<Gateway> resolve_link_local(const Address& next_hop,
+                                                          const std::optional<Address>& link_local,
+                                                          const Sender& sender,
+                                                          unsigned routed_link) const;
   // Of several routes for one prefix, one on `preferred_link` wins.
   [[nodiscard]] std::optional<Match> route_to(const Address& address, Defaults defaults,
                                               unsigned preferred_link = 0) const;
@@ -218,6 +227,7 @@ class NetworkView {
   void find_routes_on_dead_links();
   void note_if_on_dead_link(const OtherRoute& route);
   [[nodiscard]] bool is_behind_ours(const OtherRoute& route) const;
+  [[nodiscard]] bool is_behind_ours_for_all(const OtherRoute& route) const;  // packets
   [[nodiscard]] bool is_dead_but_used(const OtherRoute& route) const;
   [[nodiscard]] bool is_named_by_rule(Family family, std::uint32_t table) const;
   [[nodiscard]] std::vector<RoutingRule> rules_for(const Prefix& prefix) const;

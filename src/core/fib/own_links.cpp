@@ -1,6 +1,7 @@
 #include "core/fib/own_links.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "core/fib/exits.hpp"
 
@@ -27,14 +28,6 @@ std::set<Prefix> parts_behind_ours(const NetworkView& view, const std::vector<Pr
     if (range.length() > 0) parts.merge(view.parts_behind_ours(range, max_neighbors));
   }
   return parts;
-}
-
-// It is then in a subnet of ours that is narrower than its way, which is not meant for it.
-bool has_lost_its_link(const NetworkView& view, const Address& neighbor, const Prefix& way) {
-  return std::ranges::any_of(view.addresses(), [&](const LinkAddress& own) {
-    return own.subnet.length() > way.length() && own.subnet.contains(Prefix::host(neighbor)) &&
-           (way.length() == 0 || !view.has_carrier(own.interface));
-  });
 }
 
 // As 0.0.0.0/1 and 2000::/3 are.
@@ -83,6 +76,23 @@ void OwnLinks::Neighbors::set_known(const std::vector<NeighborConfig>& neighbors
   }
 }
 
+void OwnLinks::Neighbors::note_ways(const NetworkView& view) {
+  std::map<Address, UsualWay> before = std::exchange(usual_ways, {});
+  for (const One& neighbor : known) {
+    if (!is_outward(neighbor.relationship)) continue;
+    usual_ways.insert(before.extract(neighbor.address));
+    note_way(view, neighbor.address);
+  }
+}
+
+void OwnLinks::Neighbors::note_way(const NetworkView& view, const Address& address) {
+  const auto way = view.route_to(address, Defaults::used);
+  UsualWay& usual = usual_ways[address];
+  if (!way || way->prefix.length() < usual.length) return;
+  usual = {way->prefix.length(), way->gateway,
+           established.contains(address) || (usual.had_session && usual.gateway == way->gateway)};
+}
+
 OwnLinks::OwnLinks(const NetworkView& view, const Neighbors& neighbors, const FibConfig& fib) {
   for (const LinkAddress& address : view.addresses()) {
     if (view.is_connected(address)) subnets_.insert(address.subnet);
@@ -94,6 +104,9 @@ OwnLinks::OwnLinks(const NetworkView& view, const Neighbors& neighbors, const Fi
     if (const std::optional<Prefix> link = add_neighbor(view, neighbor, exits)) all.insert(*link);
   }
   for (const Prefix& range : neighbors.ranges) add_range(view, range, exits);
+  // If the whole own prefix threw, all packets for its unused space could reach a later default.
+  for (const Prefix& prefix : view.prefixes_behind_ours_for_some())
+    distant_.emplace(prefix, DistantWay{.length = view.longest_cover_in_own_table(prefix)});
   for (const Prefix& part : parts_behind_ours(view, neighbors.ranges)) {
     exemptions_[part] = {};
     if (part != Prefix::host(part.address())) all.insert(part);

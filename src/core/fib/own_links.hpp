@@ -38,12 +38,22 @@ class OwnLinks {
       std::string interface{};  // if the configuration names it
     };
 
+    // The longest that the host has had to a provider or peer since its session last came up.
+    struct UsualWay {
+      unsigned length = 0;
+      Gateway gateway;
+      bool had_session = false;
+    };
+
     std::vector<One> known;
     std::vector<Prefix> ranges;          // from which more may call
     std::vector<Address> callers;        // from those, on our links, who have missed our answer
     std::multiset<Address> established;  // of the providers and peers
+    std::map<Address, UsualWay> usual_ways;
 
     void set_known(const std::vector<NeighborConfig>& neighbors);
+    void note_ways(const NetworkView& view);  // and forgets those of former neighbors
+    void note_way(const NetworkView& view, const Address& address);
   };
 
   // A route of ours that keeps the host's way. Without a link, it throws to the next table.
@@ -55,7 +65,7 @@ class OwnLinks {
   };
   using Exemptions = std::map<Prefix, Exemption>;
 
-  // To a neighbor or a range that is in no subnet of ours.
+  // To a neighbor or a range that is in no subnet of ours, or to a later table for some packets.
   struct DistantWay {
     unsigned length = 0;  // of the host's route
     Exemption exemption;
