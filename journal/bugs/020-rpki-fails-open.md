@@ -6,12 +6,12 @@
 
 **Cause.** Without records, every route is not-found.
 
-**Fix.** A reload that first names a cache begins the same wait as a start. The table that stands in for the records lists the prefix and origin of each route that was installed then, and those are not-found meanwhile.
+**Fix.** A reload that first names a cache begins the same wait as a start. The table that stands in for the records lists the prefix and origin of each route that was accepted then ([215](215-rpki-wait-withdraws-second-choices.md)), and those are not-found meanwhile.
 It depends on no offer, so it holds for a route that is sent again, after a reset, in catalogs and on export.
 
 **Test.** `test_new_routes_wait_for_the_records_after_a_reload_turns_rpki_on` in `tests/system/test_rpki.py`, and `tests/system/test_refresh_while_rpki_is_awaited.py`.
 
-**Cost.** That reload makes one pass over the installed routes, in one turn, and keeps a digest of each until the records come. New routes wait for up to 30 s.
+**Cost.** That reload makes one pass over the routes, in one turn, and keeps a digest of each until the records come. New routes wait for up to 30 s.
 
 **Failed attempts.** a4b56e8 began the same wait as a start, and exempted accepted routes. That withdrew each route that was sent again, and was undone: see [210](210-rpki-wait-withdraws-working-routes.md).
 

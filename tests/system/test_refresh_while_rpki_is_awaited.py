@@ -67,3 +67,30 @@ def test_only_routes_that_were_in_use_pass_while_rpki_is_awaited(network: Networ
     customer.wait_route(kept)
     time.sleep(1)  # `wait settled` would wait for the records
     assert set(customer.routes()) == {kept}
+
+
+@pytest.mark.parametrize("place", ["import", "export"])
+@pytest.mark.parametrize("origin", [8, pytest.param(7, id="control")])
+def test_a_clients_second_choice_stays_while_rpki_is_awaited(
+        network: Network, place: str, origin: int) -> None:
+    prefix = PREFIXES[0]
+    server = Kestrel(network)
+    best, second, reader = (Speaker(network, asn).attach(server, "route-server-client")
+                            for asn in (64501, 64502, 64503))
+    start_with(server, best, second, reader)
+    not_to_reader = {8: bytes(2) + reader.asn.to_bytes(2, "big")}  # the community 0:64503
+    best.announce(prefix, path=[64501, 7], more=not_to_reader)
+    second.announce(prefix, path=[64502, 9, origin])
+    assert reader.wait_route(prefix).path == (64502, 9, origin)
+    server.wait_settled()
+
+    for neighbor in server.neighbors:
+        neighbor[place] = "rpki"
+    server.more_config = (f'[rpki]\ncaches = ["{network.host().ipv4}:323"]\n'  # it is not up yet
+                          '[[policy.rpki]]\nif.rpki = "invalid"\nthen = "reject"')
+    server.reload()
+    time.sleep(1)
+    if place == "import":
+        second.announce(prefix, path=[64502, 9, origin])  # as after a refresh
+    time.sleep(3)
+    assert prefix in reader.routes()

@@ -1,8 +1,10 @@
 #include "core/router/rib.hpp"
 
 #include <algorithm>
+#include <boost/container/flat_set.hpp>
 
 #include "core/policy/roa_table.hpp"
+#include "core/selection/selection.hpp"
 #include "core/table/route_labels.hpp"
 
 namespace kestrel {
@@ -113,23 +115,23 @@ std::shared_ptr<const RoaTable> Rib::awaited_roas() {
   if (auto made = awaited_roas_.lock(); made && changes == changes_in_awaited_roas_) return made;
   RoaTable::Routes in_use;
   Attributes attributes;
-  const auto add = [&](Whereabouts& some) {
-    const RowRef row = keep_one_state(table_, some);
-    const OfferId route =
-        row.row == no_row ? OfferId::none : table_.page(row.page).installed(row.row);
-    if (route == OfferId::none) return;
-    const bool is_tailed = table_.offers[route].is_tailed();
-    table_.unpack_received(route, attributes);
-    for (const unsigned place : SetBits{some.ids.prefixes}) {
-      const PrefixId id = prefix_id(some.ids.page, place);
-      if (is_tailed) table_.unpack_received(route, attributes, label_of(table_, route, id));
-      in_use.add(table_.prefixes.prefix(id), attributes.origin_as(table_.sources[local_slot].asn));
+  const auto add = [&](const Choice& choice) {
+    // Not only the installed one: a route server's client may use another, and so may a repair.
+    boost::container::small_flat_set<Asn, 4> origins;
+    const PrefixGroup group = choice.group();
+    choice.for_each_offer([&](Route route) {
+      if (!route.is_accepted()) return;
+      table_.unpack_received(route.id(), attributes, label_of(table_, route.id(), first_of(group)));
+      origins.insert(attributes.origin_as(table_.sources[local_slot].asn));
+    });
+    for (const unsigned place : SetBits{group.prefixes}) {
+      for (const Asn origin : origins)
+        in_use.add(table_.prefixes.prefix(prefix_id(group.page, place)), origin);
     }
   };
-  for (PageId id = 0; id < table_.page_count(); ++id) {
-    if (table_.page(id).has_ids())
-      for_each_whereabouts(table_, {id, table_.prefixes.used(id)}, add);
-  }
+  const Selection selection{table_};
+  for (PageId id = 0; id < table_.page_count(); ++id)
+    selection.for_each_choice(selection.known_prefixes(id), add);
   auto made = std::make_shared<const RoaTable>(std::move(in_use));
   awaited_roas_ = made;
   changes_in_awaited_roas_ = changes;

@@ -44,7 +44,7 @@ class Rib {
     return import_profiles_[slot];
   }
 
-  // Stands in for RPKI records, and lets the routes that are installed now do without them.
+  // Stands in for RPKI records, and lets the routes that are accepted now do without them.
   std::shared_ptr<const RoaTable> awaited_roas();
 
   // A catalog's offers are otherwise decided by the next run(). Call it before reading the table
