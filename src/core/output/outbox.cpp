@@ -309,8 +309,9 @@ void Outbox::fill(SlotMask ready, Scope scope, std::size_t rows_in_a_slice, effo
   round_ = {};  // a stream of lone changes must not use up every round
   ready &= ~withdrawals_.any();
   overdue_clients_ &= withdrawals_.any();
-  SlotMask adding = scope != Scope::everything ? 0 : ready & ~joining_ & ~revised_;
-  if (scope != Scope::urgent_news) ready &= ~withdraw_refused(ready, adding);
+  SlotMask adding = ready & ~joining_ & ~revised_;
+  if (scope != Scope::everything) adding &= colleagues_lacking_backups();
+  if (scope != Scope::urgent_news || adding != 0) ready &= ~withdraw_refused(ready, adding);
   adding &= ready;
   const bool additions_first = is_turn_of_additions(adding & ~caught_up);
   if (!additions_first) send_replacements(ready, scope);
@@ -378,6 +379,15 @@ void Outbox::send_replacements(SlotMask ready, Scope scope) {
 }
 
 SlotMask Outbox::owed_failovers() const { return failovers_.pending.any() | failovers_.listed; }
+
+// What was cut off has been withdrawn from them, so its backups are among their new routes. After
+// the loss of several networks most of those are dead, and wait like the rest.
+SlotMask Outbox::colleagues_lacking_backups() const {
+  const Blame blame = blames_.blame();
+  if (!is_swamped_ || blame.asn == Asn{} || blame.several) return 0;
+  return recipients_.internal() & ~in_first_transfer_ &
+         (additions_.pending.any() | additions_.listed);
+}
 
 // A swamped router puts its replacements off, and they may hide withdrawals. A route server does
 // not.

@@ -132,6 +132,7 @@ class Outbox {
   static void keep(std::vector<LoneChange>& changes, LoneChange change);
   [[nodiscard]] SlotMask owed_lone_changes() const;
   [[nodiscard]] SlotMask owed_failovers() const;
+  [[nodiscard]] SlotMask colleagues_lacking_backups() const;
   void send_urgent_news(SlotMask ready);
   void withdraw_lone_changes(SlotMask ready);
   void withdraw_refused_lone_changes(SlotMask filtered);

@@ -20,7 +20,7 @@ pytestmark = pytest.mark.heavy
 PREFIXES = [tables.prefix(500_000 + index) for index in range(5000)]
 
 
-def seconds_without_route(network: Network, is_paused: bool) -> float:
+def seconds_without_route(network: Network, is_paused: bool, loses_two: bool = False) -> float:
     border, inner = Kestrel(network), Kestrel(network)
     border.add_neighbor(inner, None, bfd=False)
     inner.add_neighbor(border, None, bfd=False, **{"import": "few"})
@@ -28,11 +28,14 @@ def seconds_without_route(network: Network, is_paused: bool) -> float:
     best, backup, feed = (Speaker(network, asn).attach(border, "provider")
                           for asn in (64501, 64502, 64504))
     customer = Speaker(network, 64503).attach(inner, "customer")
+    others = [Speaker(network, 64505).attach(border, "provider")] if loses_two else []
     start_with(inner, customer)
-    start_with(border, best, backup, feed)
+    start_with(border, best, backup, feed, *others)
     best.send(tables.announcements(best, range(500_000, 505_000)))
     backup.send(tables.announcements(backup, range(500_000, 505_000), version=2))
     wait_equal(lambda: len(customer.routes()), len(PREFIXES))
+    for provider in others:
+        provider.send(tables.announcements(provider, range(600_000, 605_000)))
     churn = tables.announcements(feed, range(20_000), per_set=1)
     other = tables.announcements(feed, range(20_000), per_set=2)
     time.sleep(2)
@@ -53,7 +56,8 @@ def seconds_without_route(network: Network, is_paused: bool) -> float:
     for thread in threads:
         thread.start()
     time.sleep(4)
-    best.disconnect()
+    for provider in best, *others:
+        provider.disconnect()
     without = 0.0
     while time.monotonic() < end:
         time.sleep(0.05)
@@ -66,9 +70,13 @@ def seconds_without_route(network: Network, is_paused: bool) -> float:
     return without
 
 
-@pytest.mark.xfail(reason="bug 175")
 def test_busy_border_withdraws_inside(network: Network) -> None:
     assert seconds_without_route(network, is_paused=True) < 2.5
+
+
+@pytest.mark.xfail(reason="bug 175, after the loss of several networks")
+def test_busy_border_loses_two_providers(network: Network) -> None:
+    assert seconds_without_route(network, is_paused=True, loses_two=True) < 2.5
 
 
 def test_busy_border_withdraws_inside_control(network: Network) -> None:
