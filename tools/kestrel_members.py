@@ -220,6 +220,29 @@ def has_fewer_sessions(asn: int, previous: list[Table], ports: list[Port]) -> bo
     return len(addresses) < [session.get("asn") for session in previous].count(asn)
 
 
+def addresses_in(entry: Any, options: argparse.Namespace) -> set[str] | None:
+    """None if the entry does not say."""
+    with contextlib.suppress(BadInput):
+        node = Node(entry, "")
+        addresses = {str(port.address) for port in read_ports(node, 0, options)}
+        return None if node.gaps else addresses
+    return None
+
+
+def possible_owners(nameless: list[set[str] | None], missing: list[Table],
+                    usual_gaps: Table) -> set[int]:
+    """The ASes that seem to have left, but may be behind an entry without a valid AS number.
+
+    `nameless` has the addresses of each such entry, and `missing` the sessions of those ASes.
+    """
+    blank = ["asnum"] * nameless.count(None)
+    if missing and len(blank) > len(usual_gaps.get("AS0", [])):
+        return {session.get("asn", 0) for session in missing}
+    usual_gaps["AS0"] = blank
+    return {session.get("asn", 0) for session in missing
+            if any(session.get("address") in addresses for addresses in nameless if addresses)}
+
+
 def read_export(options: argparse.Namespace, previous: list[Table],
                 usual_gaps: Table) -> tuple[list[Port], set[int]]:
     """The ports, and the ASes whose entries are faulty. `previous` are the last run's sessions.
@@ -233,7 +256,7 @@ def read_export(options: argparse.Namespace, previous: list[Table],
         raise BadInput(f"{path} is no valid JSON: {error}") from error
     ports: list[Port] = []
     faulty: set[int] = set()
-    unnamed = {session.get("asn", 0) for session in previous}
+    nameless: list[set[str] | None] = []
     gaps: dict[int, list[str]] = {}
     for index, entry in enumerate(export.need("member_list", list)):
         asn = 0
@@ -241,12 +264,13 @@ def read_export(options: argparse.Namespace, previous: list[Table],
             asn = Node(entry, f"{path}, member_list[{index}]").need("asnum", int)
             if not is_asn_number(asn):
                 raise BadInput(f"{path}, member_list[{index}]: {asn} is no AS number")
-            unnamed.discard(asn)
             ports += read_ports(Node(entry, f"{path}: AS{asn}", gaps.setdefault(asn, [])),
                                 asn, options)
         except BadInput as error:
             warn(f"ignored a member's entry: {error}")
             faulty.add(asn)
+            if not is_asn_number(asn):
+                nameless.append(addresses_in(entry, options))
     demand_ids(ports, options)
     lacking = {asn: [gap.split()[-1] for gap in each] for asn, each in gaps.items()}
     new_gaps = {asn: gap for asn, each in gaps.items() for gap, key in zip(each, lacking[asn])
@@ -259,8 +283,8 @@ def read_export(options: argparse.Namespace, previous: list[Table],
             warn(f"ignored a member's entry: {reason}")
             faulty.add(asn)
     usual_gaps |= {f"AS{asn}": keys for asn, keys in lacking.items() if asn not in faulty}
-    # An entry without a valid AS number may be that of any member that seems to have left.
-    return ports, faulty if all(map(is_asn_number, faulty)) else faulty | unnamed
+    missing = [session for session in previous if session.get("asn") not in gaps]
+    return ports, faulty | possible_owners(nameless, missing, usual_gaps)
 
 
 def read_members(options: argparse.Namespace, previous: list[Table],

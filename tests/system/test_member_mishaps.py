@@ -177,7 +177,7 @@ def test_an_odd_entry_costs_only_its_member(server: Kestrel, registry: Registry,
 
 
 @pytest.mark.parametrize("faulty", [member(64511, "192.0.2.11", max_prefix="many"),
-                                    NORTH | {"asnum": "n/a"}])
+                                    NORTH | {"asnum": "n/a"}, {"asnum": None}])
 def test_a_member_whose_entry_turns_faulty_keeps_its_sessions(registry: Registry,
                                                               faulty: object) -> None:
     update(registry, NORTH, SOUTH)
@@ -186,6 +186,19 @@ def test_a_member_whose_entry_turns_faulty_keeps_its_sessions(registry: Registry
     assert "AS64511 at 192.0.2.11 keeps its old settings" in warnings
     after = written(registry)
     assert after.pop("192.0.2.20") and after == before
+    assert "AS64511 at 192.0.2.11 keeps its old settings" in update(registry, faulty, SOUTH)
+
+
+@pytest.mark.parametrize("is_reassigned", [False, True])
+@pytest.mark.parametrize("odd", [{"asnum": None, "connection_list": []},
+                                 {"asnum": 0, "connection_list": []}, {"name": "an associate"},
+                                 member(0, "192.0.2.99")])
+def test_an_entry_without_an_as_keeps_no_leaver(registry: Registry, odd: object,
+                                                is_reassigned: bool) -> None:
+    update(registry, NORTH, SOUTH, odd)
+    successors = [member(64520, "192.0.2.12")] * is_reassigned
+    update(registry, NORTH, *successors, odd)
+    assert [keys["asn"] for keys in written(registry).values()] == [64511, *[64520] * is_reassigned]
 
 
 @pytest.mark.parametrize("include", ["members/members.toml", "members/*.toml"])
