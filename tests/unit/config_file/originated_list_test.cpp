@@ -17,9 +17,8 @@ class EditedList : public ConfigFiles, public testing::WithParamInterface<unsign
 
   std::string line(std::size_t number) {
     const std::size_t group = number % 50;
-    std::string text = number % 7 == 0
-                                 ? fmt::format("2001:db8:{:x}::/48", number)
-                                 : fmt::format("10.{}.{}.0/24", number / 256, number % 256);
+    std::string text = number % 7 == 0 ? fmt::format("2001:db8:{:x}::/48", number)
+                                       : fmt::format("10.{}.{}.0/24", number / 256, number % 256);
     if (group == 0) return text;
     return below(2) == 0 ? fmt::format("{} 1:{} 1:2:{}", text, group / 5, group)
                          : fmt::format("{} 1:2:{} 1:{} # or so", text, group, group / 5);
