@@ -16,15 +16,15 @@ constexpr std::size_t routes_in_a_batch = 512;
 constexpr std::size_t batches_in_flight = 4;
 constexpr std::size_t groups_in_a_slice = 256;
 
-std::array<Prefix, 2> halves_of(const Prefix& prefix) {
+}  // namespace
+
+std::array<Prefix, 2> KernelTable::halves_of(const Prefix& prefix) {
   std::array<std::uint8_t, address_size(Family::ipv6)> upper{};
   std::ranges::copy(prefix.address().bytes(), upper.begin());
   upper.at(prefix.length() / 8) |= 0x80 >> (prefix.length() % 8);
   return {Prefix{prefix.address(), prefix.length() + 1},
           Prefix{Address{prefix.family(), upper}, prefix.length() + 1}};
 }
-
-}  // namespace
 
 bool KernelTable::has_room() const { return flights_.size() < batches_in_flight; }
 

@@ -36,9 +36,9 @@ bool KernelTable::would_refuse_others(const std::vector<NeighborConfig>& neighbo
   });
 }
 
-// Our longest route for it decides.
+// Our longest route for it decides. A learned one may also beat the host's for the same prefix.
 bool KernelTable::would_take(const Prefix& target, const OwnLinks::DistantWay& way) const {
-  for (unsigned length = target.length(); length > way.length; --length) {
+  for (unsigned length = target.length() + 1; length-- > way.length;) {
     const Prefix prefix{target.address(), length};
     const PrefixGroup group = find(prefix);
     if (group.prefixes == 0) continue;
@@ -47,16 +47,27 @@ bool KernelTable::would_take(const Prefix& target, const OwnLinks::DistantWay& w
     const std::optional<Route> route = choice ? choice->forwarded() : std::nullopt;
     if (route && (page.kept_out & group.prefixes) == 0) {
       if (prefix == target) return false;
-      if (route->is_own()) return true;
-      const Address next_hop = address_of(*route);
-      return way.outranks_learned && next_hop != target.address() &&
-             next_hop != way.exemption.gateway.address;
+      if (route->is_own()) return length > way.length;
+      const auto leads_elsewhere = [&](Route path) {
+        const Address next_hop = address_of(path);
+        return next_hop != target.address() && next_hop != way.exemption.gateway.address;
+      };
+      return way.outranks_learned &&
+             (leads_elsewhere(*route) ||
+              std::ranges::any_of(choice->ecmp_set(config_.multipath), leads_elsewhere));
     }
     const bool is_leaving = page.paths.at(lowest_bit(group.prefixes)) != PathId::none ||
                             (page.in_flight & group.prefixes) != 0;
     if (is_leaving && exempted_.contains(target)) return true;
   }
   return false;
+}
+
+bool KernelTable::is_unreachable(const Prefix& prefix) const {
+  const PrefixGroup group = find(prefix);
+  const Page& page = at(group.page);
+  return (group.prefixes & page.own & ~page.kept_out) != 0 &&
+         !asks_to_discard(prefix_id(group.page, lowest_bit(group.prefixes)));
 }
 
 void KernelTable::request_exemptions(std::vector<RouteRequest>& requests) {
@@ -66,6 +77,8 @@ void KernelTable::request_exemptions(std::vector<RouteRequest>& requests) {
   OwnLinks::Exemptions wanted = own_links_.exemptions();
   for (const auto& [target, way] : own_links_.distant()) {
     if (would_take(target, way)) wanted.emplace(target, way.exemption);
+    if (!way.may_be_halved || !is_unreachable(target)) continue;
+    for (const Prefix& half : halves_of(target)) wanted.emplace(half, way.exemption);
   }
   OwnLinks::Exemptions before = std::exchange(exempted_, std::move(wanted));
   for (const auto& [prefix, exemption] : exempted_) {

@@ -64,6 +64,13 @@ std::vector<Address> NetworkView::probes_for(const Prefix& prefix) const {
   return probes;
 }
 
+void NetworkView::note_lifetime(const Prefix& prefix) {
+  constexpr std::size_t most = 128;
+  if (lifetime_probes_.size() >= most) return;
+  for (const std::uint8_t filling : {0x55, 0xaa})
+    lifetime_probes_.insert(address_within(prefix, filling));
+}
+
 void NetworkView::settle_contest(const Prefix& prefix, const Question& ask) {
   std::set<std::uint32_t> unsettled;
   for (const OtherRoute& route : routes_for(prefix)) unsettled.insert(route.table);
@@ -86,7 +93,7 @@ void NetworkView::infer_first(const Prefix& prefix, std::uint32_t table, const A
   const auto count_wrong = [&] {
     return std::ranges::count_if(answers, [&](const auto& answer) {
       const auto& [address, paths] = answer;
-      const OtherRoute* ours = look_up(address, Defaults::used, 0);
+      const OtherRoute* ours = look_up(Prefix::host(address), Defaults::used, 0);
       if (ours == nullptr || !(ours->forwards || ours->is_local)) return !paths.empty();
       return paths.empty() || paths[0].prefix != ours->prefix || paths[0].table != ours->table;
     });

@@ -110,19 +110,18 @@ const OtherRoute* NetworkView::pick(const Prefix& prefix, std::uint32_t table,
   return live != nullptr ? live : unusable;
 }
 
-const OtherRoute* NetworkView::look_up(const Address& address, Defaults defaults,
+const OtherRoute* NetworkView::look_up(const Prefix& target, Defaults defaults,
                                        unsigned preferred_link) const {
   const unsigned shortest = defaults == Defaults::used ? 0 : 1;
-  for (const RoutingRule& rule : rules_for(Prefix::host(address))) {
+  for (const RoutingRule& rule : rules_for(target)) {
     if (rule.is_selective) continue;
     if (rule.action == RoutingRule::Action::refuse) {
       if (rule.to.length() >= shortest) return nullptr;
       continue;
     }
     const OtherRoute* route = nullptr;
-    for (unsigned length = address_bits(address.family()) + 1;
-         route == nullptr && length-- > shortest;) {
-      route = pick({address, length}, rule.target, preferred_link);
+    for (unsigned length = target.length() + 1; route == nullptr && length-- > shortest;) {
+      route = pick({target.address(), length}, rule.target, preferred_link);
     }
     if (route == nullptr || route->throws) continue;
     const bool can_be_suppressed = route->forwards || route->is_local;
@@ -133,12 +132,19 @@ const OtherRoute* NetworkView::look_up(const Address& address, Defaults defaults
 
 std::optional<NetworkView::Match> NetworkView::route_to(const Address& address, Defaults defaults,
                                                         unsigned preferred_link) const {
-  if (!address.is_routable() || has_address(address)) return {};
-  const OtherRoute* route = look_up(address, defaults, preferred_link);
+  if (has_address(address)) return {};
+  std::optional<Match> way = route_over(Prefix::host(address), defaults, preferred_link);
+  if (way && way->gateway.address.is_unspecified()) way->gateway.address = address;
+  return way;
+}
+
+std::optional<NetworkView::Match> NetworkView::route_over(const Prefix& target, Defaults defaults,
+                                                          unsigned preferred_link) const {
+  if (!target.address().is_routable()) return {};
+  const OtherRoute* route = look_up(target, defaults, preferred_link);
   if (route == nullptr || !route->forwards || route->table == local_table) return {};
   std::optional<Gateway> gateway = live_gateway(*route);
   if (!gateway) return {};
-  if (gateway->address.is_unspecified()) gateway->address = address;
   return Match{route->prefix, std::move(*gateway), route->metric, route->table, route->source};
 }
 
@@ -176,7 +182,7 @@ std::optional<Gateway> NetworkView::resolve_link_local(const Address& next_hop,
 }
 
 bool NetworkView::discards(const Address& address) const {
-  const OtherRoute* route = look_up(address, Defaults::ignored, 0);
+  const OtherRoute* route = look_up(Prefix::host(address), Defaults::ignored, 0);
   return route != nullptr && route->discards && route->prefix == Prefix::host(address) &&
          !has_address(address);
 }

@@ -231,6 +231,7 @@ void NetworkView::take_routes_from(NetworkView other) {
   nexthops_ = std::move(other.nexthops_);
   rules_ = std::move(other.rules_);
   next_expiry_ = other.next_expiry_;
+  lifetime_probes_ = std::move(other.lifetime_probes_);
   behind_ours_ = std::move(other.behind_ours_);
   with_several_paths_ = std::move(other.with_several_paths_);
   skipping_dead_routes_ = std::move(other.skipping_dead_routes_);
@@ -259,6 +260,14 @@ bool NetworkView::forwards(const Prefix& prefix) const {
     if (!is_main_or_own(route.table) || route.throws) continue;
     if (!route.forwards) return false;
     if (is_live(route)) return true;
+  }
+  return false;
+}
+
+bool NetworkView::forwards_any_of(const Prefix& prefix) const {
+  for (auto route = routes_for(prefix).begin();
+       route != routes_.end() && prefix.contains(route->prefix); ++route) {
+    if (route->forwards && route->gateway.interface != loopback_index) return true;
   }
   return false;
 }

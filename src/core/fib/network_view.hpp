@@ -135,6 +135,7 @@ class NetworkView {
   void remove_nexthop(NexthopId id);
   // An IPv6 route expires, and is renewed, without a notification.
   void note_expiry(Instant when) { next_expiry_ = std::min(next_expiry_, when); }
+  void note_lifetime(const Prefix& prefix);  // that a route for it has one
   void take_links_from(NetworkView other);   // and the addresses
   void take_routes_from(NetworkView other);  // and the nexthops, rules and settings
   void copy_routes_from(const NetworkView& other, const Prefix& prefix);
@@ -144,6 +145,8 @@ class NetworkView {
   [[nodiscard]] const std::set<LinkAddress>& host_addresses() const { return host_addresses_; }
   [[nodiscard]] const std::set<OtherRoute>& routes() const { return routes_; }
   [[nodiscard]] Instant next_expiry() const { return next_expiry_; }
+  // Addresses for which Linux is likely to pick the routes that have a lifetime.
+  [[nodiscard]] const std::set<Address>& lifetime_probes() const { return lifetime_probes_; }
   [[nodiscard]] bool has_path(const OtherRoute& path) const;
   [[nodiscard]] bool has_discarding_nexthop() const;
   // The main and local tables, our own, and those that the rules name.
@@ -179,6 +182,8 @@ class NetworkView {
   }
   // By a route for exactly this prefix, in the main table or our own.
   [[nodiscard]] bool forwards(const Prefix& prefix) const;
+  // By a route for it or a part of it, over any link but the loopback.
+  [[nodiscard]] bool forwards_any_of(const Prefix& prefix) const;
   // For all of it, by a local route other than the default, on a link that works.
   [[nodiscard]] bool answers_for(const Prefix& prefix) const;
   // Only by a route for that one address. A next hop that is left with an aggregate's discard route
@@ -211,6 +216,9 @@ class NetworkView {
   // Of several routes for one prefix, one on `preferred_link` wins.
   [[nodiscard]] std::optional<Match> route_to(const Address& address, Defaults defaults,
                                               unsigned preferred_link = 0) const;
+  // The longest for all of it. The gateway has no address if it is on the link.
+  [[nodiscard]] std::optional<Match> route_over(const Prefix& target, Defaults defaults,
+                                                unsigned preferred_link = 0) const;
 
  private:
   using Routes = std::ranges::subrange<std::set<OtherRoute>::const_iterator>;
@@ -231,7 +239,7 @@ class NetworkView {
   [[nodiscard]] bool is_dead_but_used(const OtherRoute& route) const;
   [[nodiscard]] bool is_named_by_rule(Family family, std::uint32_t table) const;
   [[nodiscard]] std::vector<RoutingRule> rules_for(const Prefix& prefix) const;
-  [[nodiscard]] const OtherRoute* look_up(const Address& address, Defaults defaults,
+  [[nodiscard]] const OtherRoute* look_up(const Prefix& target, Defaults defaults,
                                           unsigned preferred_link) const;
   [[nodiscard]] const OtherRoute* dead_end_at(const OtherRoute& route) const;
   [[nodiscard]] const OtherRoute* pick(const Prefix& prefix, std::uint32_t table,
@@ -248,6 +256,7 @@ class NetworkView {
   PerFamily<std::vector<RoutingRule>> rules_;
   std::set<std::pair<Family, unsigned>> skipping_dead_routes_;
   Instant next_expiry_ = never;
+  std::set<Address> lifetime_probes_;
   // These spare scans of all routes, and may say too much.
   std::set<Prefix> on_dead_links_;
   std::set<Prefix> behind_ours_;

@@ -142,11 +142,16 @@ std::optional<Prefix> OwnLinks::add_neighbor(const NetworkView& view,
 }
 
 void OwnLinks::add_range(const NetworkView& view, const Prefix& range, const Exits& exits) {
-  const auto way = view.route_to(range.address(), Defaults::used);
-  if (!way || !way->prefix.contains(range) || view.is_in_own_subnet(range.address())) return;
-  const Exemption copy = copy_of(view, *way, range.address());
-  if (!exits.may_include(copy.gateway))
-    distant_.emplace(range, DistantWay{way->prefix.length(), copy});
+  const auto way = view.route_over(range, Defaults::used);
+  const auto holds_it = [&](const LinkAddress& own) { return own.subnet.contains(range); };
+  if (!way || std::ranges::any_of(view.addresses(), holds_it)) return;
+  const Exemption copy = copy_of(view, *way, {});
+  if (exits.may_include(copy.gateway)) return;
+  // That leaves nothing of the own prefix's route, so only if callers can be nowhere else.
+  const bool may_be_halved = range != Prefix::host(range.address()) && !view.forwards_any_of(range);
+  distant_.emplace(range, DistantWay{.length = way->prefix.length(),
+                                     .exemption = copy,
+                                     .may_be_halved = may_be_halved});
 }
 
 // Only its own address is taken from our routes, since it has yet to prove itself. A route for just

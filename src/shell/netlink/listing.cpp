@@ -8,6 +8,7 @@
 #include <system_error>
 
 #include "shell/netlink/messages.hpp"
+#include "shell/netlink/route_query.hpp"
 #include "shell/netlink/writer.hpp"
 
 namespace kestrel::kernel {
@@ -38,6 +39,7 @@ std::optional<Prefix> record_route(NetworkView& view, const nlmsghdr& message,
   if (read->time_left && message.nlmsg_type == RTM_NEWROUTE) {
     const bool has_expired = *read->time_left < Duration{};
     paths.front().is_dead |= has_expired;
+    view.note_lifetime(prefix);
     view.note_expiry(Clock::now() + (has_expired ? wait_for_renewal : *read->time_left + tick));
   }
   const bool is_clear = message.nlmsg_type == RTM_NEWROUTE
@@ -87,6 +89,13 @@ std::optional<Prefix> record(NetworkView& view, const nlmsghdr& message,
     return record_route(view, message, *fib);
   }
   return {};
+}
+
+void review_lifetimes(NetworkView& view, Netlink& netlink) {
+  for (const Address& probe : view.lifetime_probes()) {
+    if (const std::optional<Duration> left = time_left_of_route_to(netlink, probe))
+      view.note_expiry(Clock::now() + *left + tick);
+  }
 }
 
 NetworkView list_links(Netlink& netlink) {

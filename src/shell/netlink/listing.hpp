@@ -15,6 +15,9 @@ namespace kestrel::kernel {
 std::optional<Prefix> record(NetworkView& view, const nlmsghdr& message,
                              const std::optional<FibConfig>& fib);
 
+// A router advertisement shortens a route's lifetime without a notification.
+void review_lifetimes(NetworkView& view, Netlink& netlink);
+
 NetworkView list_links(Netlink& netlink);
 
 struct ListingAids {

@@ -89,6 +89,18 @@ void Watcher::follow_routes() {
   routes_are_doubtful_ = may_lack_routes_ = poll(&news, 1, 0) > 0;
   settle_contests();
   expiry_timer_.set(view_.next_expiry());
+  plan_look_at_lifetimes();
+}
+
+void Watcher::plan_look_at_lifetimes() {
+  if (!view_.lifetime_probes().empty() && !std::exchange(will_look_at_lifetimes_, true))
+    lifetime_timer_.set(Clock::now() + rest_between_expiries);
+}
+
+void Watcher::look_at_lifetimes() {
+  will_look_at_lifetimes_ = false;
+  review_lifetimes(view_, link_listing_);
+  relist_routes_if_doubtful();
 }
 
 // No message comes from our own port, whereas 0 is the kernel's.
@@ -267,6 +279,7 @@ void Watcher::relist_links() {
 }
 
 void Watcher::relist_routes_if_doubtful() {
+  plan_look_at_lifetimes();
   if (is_listing_) return;
   if (!routes_are_doubtful_ && checks_left_ == 0) {
     expiry_timer_.set(std::max(view_.next_expiry(), listed_at_ + rest_between_expiries));

@@ -66,6 +66,8 @@ class Watcher {
   void notice_address(const nlmsghdr& message);
   void notice_ipv6_loss(unsigned interface);
   void settle_contests();
+  void plan_look_at_lifetimes();
+  void look_at_lifetimes();
   void relist_links();
   void relist_routes_if_doubtful();
   void adopt_routes(NetworkView view, Listing listing);
@@ -97,6 +99,8 @@ class Watcher {
                                    routes_are_doubtful_ = true;
                                    relist_routes_if_doubtful();
                                  }};
+  EventLoop::Timer lifetime_timer_{loop_, [this] { look_at_lifetimes(); }};
+  bool will_look_at_lifetimes_ = false;
   Instant listed_at_;
   Sampler ways_;
   PerFamily<std::optional<Sampler>> removals_;

@@ -1,0 +1,18 @@
+# A range inside an own prefix got no exemption if the host had anything at its first address
+
+**Found by.** A model testing the fixes of the kernel's table. It is the rest of [222](222-own-prefix-takes-internal-neighbor.md).
+
+**How it showed.** A caller behind the default never got a session when a subnet or a static route began where the range does, or when the range was the whole own prefix.
+
+**Cause.** Only the way to the range's first address was asked for. And an exemption for the own prefix itself would lose to the `unreachable` route by its metric.
+
+**Fix.** The longest route over the whole range is copied. A range that is just the own prefix gets an exemption for each half, if the host has no route for it or a part of it.
+
+**Still open** where the range is the whole own prefix, the host has a route into it, and other callers are behind the default. The halves would leave nothing of the `unreachable` route,
+and the unused space of a set-up that works today could circle with the default's gateway. A narrower `range`, or a route for those callers, lets them in.
+
+**Test.** `tests/system/kernel/test_range_in_own_prefix_stays_locked_out.py`. One case is expected to fail.
+
+**Cost.** The unused part of such a range follows the default, as in 222.
+
+**Not tried.** An exemption for each caller, as in [197](197-route-locks-out-a-range.md), needs an unfinished handshake to look at, and Linux keeps none for a SYN that it has no route to answer.

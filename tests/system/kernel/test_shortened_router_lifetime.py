@@ -1,0 +1,37 @@
+"""A route whose lifetime an advertisement has shortened is followed within about 3 s of its end."""
+
+import socket
+import struct
+import time
+
+import pytest
+
+from harness.border import INSIDE6, PREFIX6, Border, announce_via
+from harness.cable import Cable
+from harness.network import Network
+from harness.kernel import gateway_to
+from harness.waiting import wait_equal
+
+HOP, SPARE = "2001:db9::9", "fd00::99"
+
+
+@pytest.mark.parametrize("first_lifetime", [1800, pytest.param(3, id="control")])
+def test_next_hops_follow(network: Network, first_lifetime: int) -> None:
+    border, router = Border(network), network.host()
+    cable = Cable(1, border.host, router)
+    border.host.ip(f"route add ::/0 via {SPARE} metric 2000")
+
+    def advertise(lifetime: int) -> None:
+        with router.entered(), socket.socket(socket.AF_INET6, socket.SOCK_RAW, 58) as icmp:
+            icmp.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_MULTICAST_HOPS, 255)
+            icmp.sendto(struct.pack("!BBHBBHII", 134, 0, 0, 64, 0, lifetime, 0, 0),
+                        ("ff02::1", 0, 0, cable.far.index))
+    border.start()
+    border.kestrel.wait_settled()
+    advertise(first_lifetime)
+    announce_via(border.first, PREFIX6, HOP)
+    border.wait_gateway(INSIDE6, cable.far.link_local)
+    time.sleep(1)
+    advertise(3)
+    wait_equal(lambda: gateway_to(border.host, HOP), SPARE)
+    wait_equal(lambda: gateway_to(border.host, INSIDE6), SPARE, patience=6)
