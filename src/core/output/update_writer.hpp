@@ -117,6 +117,7 @@ class UpdateWriter {
   bool announce_alike(RowRef row, const EntrySet& entries, SlotMask targets);
   // Returns those for whom the route must wait.
   SlotMask name_catalog(const Catalog& catalog, RowRef row, SlotMask targets);
+  SlotMask passing_each(SlotMask recipients, PrefixGroup group);
   SlotMask passing_other_offers(const Catalog& catalog, OfferId naming, const EntrySet& shown,
                                 SlotMask recipients);
   SlotMask introduce(const Catalog& catalog, OfferId offer, const EntrySet& due,

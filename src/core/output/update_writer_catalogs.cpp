@@ -223,14 +223,32 @@ SlotMask UpdateWriter::name_catalog(const Catalog& catalog, RowRef row, SlotMask
   for_each_entry_of(table_, row, catalog.id,
                     [&](unsigned block, std::uint64_t places) { due.add(block, places); });
   if (catalog_ == catalog.id) strangers &= ~introduce(catalog, route, due, strangers);
-  // A route that came in UPDATEs may go by a name that another route could disclose.
-  for (const CatalogOffer& offer : catalog.offers) {
-    if (strangers == 0 || !offer.is_eligible || table_.offers[offer.id].catalog() != catalog.id)
-      continue;
-    strangers &= ~introduce(catalog, offer.id, due, strangers);
+  const auto bears_the_name = [&](const CatalogOffer& offer) {
+    return offer.is_eligible && table_.offers[offer.id].catalog() == catalog.id;
+  };
+  // A route that came in UPDATEs may go by a name that another route could disclose. But whoever is
+  // refused the installed route has no use for that name.
+  if (strangers != 0 && std::ranges::any_of(catalog.offers, bears_the_name)) {
+    start_route(route, catalog.family);
+    for_each_block(catalog, due,
+                   [&](PrefixGroup places) { strangers = passing_each(strangers, places); });
+    for (const CatalogOffer& offer : catalog.offers) {
+      if (strangers != 0 && bears_the_name(offer))
+        strangers &= ~introduce(catalog, offer.id, due, strangers);
+    }
   }
   start_route(route, catalog.family);
   return audience_ & names_.fetching(catalog.id);
+}
+
+// Those who take the route being announced for all of the prefixes.
+SlotMask UpdateWriter::passing_each(SlotMask recipients, PrefixGroup group) {
+  while (group.prefixes != 0 && recipients != 0) {
+    PrefixGroup places = group;
+    recipients = encode_for(recipients, places);
+    group.prefixes &= ~places.prefixes;
+  }
+  return recipients;
 }
 
 // Those whose filters also pass what the naming offer's source really offers for each entry.
@@ -243,21 +261,13 @@ SlotMask UpdateWriter::passing_other_offers(const Catalog& catalog, OfferId nami
   const auto is_other = [&](OfferId offer) {
     return offer != naming && offer != OfferId::none && table_.offers[offer].is_eligible();
   };
-  const auto passing = [&](SlotMask those, PrefixGroup rest) {
-    while (rest.prefixes != 0 && those != 0) {
-      PrefixGroup places = rest;
-      those = encode_for(those, places);
-      rest.prefixes &= ~places.prefixes;
-    }
-    return those;
-  };
   for (const CatalogOffer& offer : catalog.offers) {
     if (offer.source != source || !is_other(offer.id)) continue;
     const EntrySet entries{offer.entries, shown};
     start_route(offer.id, catalog.family);
     const SlotMask decided = encode_heads(catalog, asked);
     SlotMask others = asked & ~decided;
-    for_each_block(catalog, entries, [&](PrefixGroup places) { others = passing(others, places); });
+    for_each_block(catalog, entries, [&](PrefixGroup places) { others = passing_each(others, places); });
     asked = others | passing_all(decided, entries);
   }
   for_each_row_part(table_, catalog, EntrySet{catalog.spilled, shown}, [&](const RowPart& part) {
@@ -265,7 +275,7 @@ SlotMask UpdateWriter::passing_other_offers(const Catalog& catalog, OfferId nami
     const OfferId offer = page.offer(part.row.row, page.column_of(source));
     if (!is_other(offer)) return;
     start_route(offer, catalog.family);
-    asked = passing(asked, {part.row.page, part.places});
+    asked = passing_each(asked, {part.row.page, part.places});
   });
   return recipients | asked;
 }

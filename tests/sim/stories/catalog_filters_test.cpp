@@ -105,6 +105,23 @@ TEST(CatalogFilters, ARouteForAHiddenEntryAloneNamesNothing) {
   EXPECT_EQ(net.shown_to(1).size(), 99);
 }
 
+TEST(CatalogFilters, ABeatenRouteNamesNothingToANeighborThatIsRefusedTheWinner) {
+  Mesh net{router_with({"import = [{add_communities = '9:9'}]",
+                        "export = [{if.community = '9:9', then = 'reject'}]"}),
+           {0}};
+  const std::vector<Listing> listings = own_table_of(20);
+  announce(net, 2, listings);
+  net.send_updates(0, net.head(0), listings);
+  net.connect(1);
+  net.settle();
+  EXPECT_EQ(net.at(1).told.routes().size(), 0);
+  EXPECT_THAT(net.at(1).names_read, testing::IsEmpty());
+  net.withdraw(0, listings);
+  net.settle();
+  EXPECT_EQ(net.at(1).told.routes().size(), 20);
+  EXPECT_EQ(net.shown_to(1).size(), 20);
+}
+
 TEST(CatalogFilters, EditionsOfACatalogMakeNoTwins) {
   for (const auto& all : {table_of(500), own_table_of(500)}) {
     Mesh net{router_with({}), {}};
