@@ -267,7 +267,8 @@ SlotMask UpdateWriter::passing_other_offers(const Catalog& catalog, OfferId nami
     start_route(offer.id, catalog.family);
     const SlotMask decided = encode_heads(catalog, asked);
     SlotMask others = asked & ~decided;
-    for_each_block(catalog, entries, [&](PrefixGroup places) { others = passing_each(others, places); });
+    for_each_block(catalog, entries,
+                   [&](PrefixGroup places) { others = passing_each(others, places); });
     asked = others | passing_all(decided, entries);
   }
   for_each_row_part(table_, catalog, EntrySet{catalog.spilled, shown}, [&](const RowPart& part) {

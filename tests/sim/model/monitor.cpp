@@ -147,11 +147,13 @@ void Monitor::route_changed(const RouteChange& change) {
     }
   });
   for (const unsigned place : SetBits{change.group.prefixes}) {
-    installed_at_[selection.prefixes().prefix(prefix_id(change.group.page, place))] =
-        witness_.world.now();
-    if (is_named_backup)
-      backup_since_[selection.prefixes().prefix(prefix_id(change.group.page, place))] =
-          witness_.world.now();
+    const Prefix prefix = selection.prefixes().prefix(prefix_id(change.group.page, place));
+    installed_at_[prefix] = witness_.world.now();
+    if (is_named_backup && (change.lost || has_become_worse(prefix, *before))) {
+      backup_since_[prefix] = witness_.world.now();
+    } else {
+      backup_since_.erase(prefix);
+    }
     if (change.lost) latest_losses_.push_back(witness_.world.now());
     if (latest_losses_.size() > routes_lost_in_a_storm) latest_losses_.pop_front();
   }
@@ -327,8 +329,7 @@ Duration Monitor::less_catching_up(Duration wait, const LiveSession& session,
   // The route may have become due, or found room, just after its turn.
   Instant since = std::max(
       {session.socket->out.blocked_at, *session.neighbor->history().last_up, reconsidered_at_});
-  if (told.is_owed_again && told.stale_since == never)
-    since = std::max(since, session.socket->out.transcript.refresh_read_at);
+  if (told.is_owed_again && told.stale_since == never) since = std::max(since, told.asked_again_at);
   const bool has_made_way =
       made_way_at_ && now - *made_way_at_ < longest_catching_up + announcement_deadline;
   const Duration pause = longest_catching_up + (has_made_way ? time_to_make_way : Duration{});

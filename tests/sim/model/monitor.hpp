@@ -187,7 +187,7 @@ class Monitor : private NeighborObserver, private TableObserver {
   std::map<Slot, ByPrefix<std::pair<OfferId, Attributes>>> last_offers_;
   unsigned kernels_multipath_ = blueprint_.multipath;  // the widest that it may still have
   ByPrefix<bool> detours_;          // for which a withdrawal may still be waiting
-  ByPrefix<Instant> backup_since_;  // when it last moved to another source's route in a catalog
+  ByPrefix<Instant> backup_since_;  // when it fell back on its route, if that is in a catalog
   Instant next_detour_end_ = never;
   Instant sleeps_until_;
   Instant reconsidered_at_;  // when settings or a link last changed what neighbors are due

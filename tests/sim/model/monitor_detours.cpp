@@ -21,13 +21,20 @@ bool is_demoted(kestrel::Route before, kestrel::Route after) {
   const auto old_path = before.offer().attributes().path();
   const auto new_path = after.offer().attributes().path();
   return before.assessment().preference > after.assessment().preference && !old_path.empty() &&
-         !new_path.empty() && std::ranges::count(new_path.subspan(1), old_path.front()) != 0;
+         !new_path.empty() && new_path.front() != old_path.front() &&
+         std::ranges::count(new_path.subspan(1), old_path.front()) != 0;
 }
 
 // To a router that has no clients of its own.
 bool is_reflected(const Route& route, const auto& sessions) {
   const auto is_client = [](const auto& entry) { return entry.second.plan->reflector_client; };
   return route.attributes.originator && std::ranges::none_of(sessions, is_client);
+}
+
+// Of two that meet at a route server, the lower AS withdraws at once.
+bool goes_first(const Blueprint& router, const Route& route) {
+  return route.from != nullptr && route.from->relationship == Relationship::route_server &&
+         router.self.asn < route.attributes.path.front();
 }
 
 // It reaches that AS through a further network.
@@ -62,7 +69,8 @@ std::optional<Transcript::Detour> Monitor::detour_of(const Prefix& prefix, bool 
                                                      kestrel::Route after) const {
   const Socket* source = after.is_own() ? nullptr : session_with(plan_of(after)->who.index);
   if (source == nullptr || after.slot() == before.slot() ||
-      !source->out.transcript.told.contains(prefix)) {
+      !source->out.transcript.told.contains(prefix) ||
+      goes_first(blueprint_, installed(prefix).value())) {
     return std::nullopt;
   }
   Transcript::Detour detour{.began = witness_.world.now()};
@@ -150,7 +158,8 @@ bool Monitor::may_withdraw_late(const LiveSession& session, const Transcript::To
   if (is_bulky(best.attributes)) return true;
   if (!told.detour) return false;
   const bool is_relayed =
-      session.plan->relationship == Relationship::route_server || is_reflected(best, sessions_);
+      (session.plan->relationship == Relationship::route_server && !goes_first(blueprint_, best)) ||
+      is_reflected(best, sessions_);
   // Or each would forward to the other.
   if (best.from == session.plan && !is_relayed && !is_roundabout(best, told.detour->doubted))
     return false;

@@ -117,9 +117,9 @@ void Monitor::before_reading(Socket& socket, std::size_t count) {
       troubled_until_ = std::max(troubled_until_, blamed_at_ + memory_of_blame);
     }
     if (!statement.refresh) continue;
-    socket.out.transcript.refresh_read_at = witness_.world.now();
     for (auto& [prefix, told] : socket.out.transcript.told) {
-      if (prefix.family() == statement.refresh) told.is_owed_again = true;
+      if (prefix.family() == statement.refresh && !std::exchange(told.is_owed_again, true))
+        told.asked_again_at = witness_.world.now();
     }
   }
 }

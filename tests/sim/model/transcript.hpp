@@ -83,6 +83,7 @@ struct Transcript {
     Instant must_go_by = never;   // once it is withdrawn, or its session has ended
     bool is_cut_off = false;      // it was right until that session ended
     bool is_owed_again = false;   // after a refresh request
+    Instant asked_again_at;       // when the first of those was read
     Instant stale_since = never;  // when it was first seen not to be the installed route
     // Promise 2's, from when the offer behind it ended. The router may also count from the end of
     // an earlier offer that read the same, so `deadline` is the earliest, and `due_by` the latest.
@@ -115,9 +116,8 @@ struct Transcript {
   AwaitedNames awaited;
   std::map<std::uint16_t, Instant> wanted;  // the bodies that are owed, by when the WANT was read
   Instant asked_at;                         // the last ASK
-  Instant refresh_read_at;
-  Instant late_at;                      // the last turn for which its router was late
-  std::set<std::uint16_t> asked_about;  // by the other end, for a Liar to answer
+  Instant late_at;                          // the last turn for which its router was late
+  std::set<std::uint16_t> asked_about;      // by the other end, for a Liar to answer
 };
 
 }  // namespace kestrel::sim
