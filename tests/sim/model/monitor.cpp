@@ -116,6 +116,7 @@ void Monitor::neighbor_down(const Neighbor& neighbor) {
             told.must_go_by, is_just_ended ? now + plan.hold_time + time_to_repair : deadline);
         last_loss_due_ = std::max(last_loss_due_, told.must_go_by);
       }
+      told.limit_earlier({&plan, deadline});
       if (told.came_from(&plan)) told.deadline = std::min(told.deadline, earliest);
     }
   }
@@ -184,7 +185,9 @@ void Monitor::note_equal_backup(const Prefix& prefix) {
   for (const auto& [index, session] : sessions_) {
     auto& told = session.socket->out.transcript.told;
     const auto found = told.find(prefix);
-    if (found == told.end() || (latest_time_for(found->second) == never && kernel_ == nullptr))
+    if (found == told.end()) continue;
+    if (latest_time_for(found->second) == never && found->second.earlier.empty() &&
+        kernel_ == nullptr)
       continue;
     const std::optional<Route> route = installed_for(session, prefix);
     if (!route || (route->from != nullptr && !is_usable(route->from->who.index))) continue;
@@ -341,7 +344,8 @@ Duration Monitor::less_excuses(Duration wait, const LiveSession& session, const 
                                bool is_announcement) const {
   const Instant now = witness_.world.now();
   // Routes wait for the kernel, but only for as long as promise 2 allows.
-  if (kernel_ != nullptr && now < told.must_go_by) wait = std::min(wait, kernel_->idle_for());
+  if (kernel_ != nullptr && now < told.weakest_claim().must_go_by)
+    wait = std::min(wait, kernel_->idle_for());
   // So they do for the neighbor's own reply to a name, also after a withdrawal.
   if (now < latest_time_for(told))
     wait = std::min(wait, session.socket->out.transcript.awaited.free_for(prefix, now));
@@ -391,7 +395,7 @@ void Monitor::check_lost_routes() const {
     const Stream& stream = session.socket->out;
     if (stream.is_blocked || now - stream.blocked_at < announcement_deadline) continue;
     for (const auto& [prefix, told] : stream.transcript.told) {
-      if (told.must_go_by > now) continue;
+      if (told.weakest_claim().must_go_by > now) continue;
       const std::optional<Route> route = expected_for(session, prefix, expected(prefix));
       if (route && exported(side_of(session), prefix, *route) == *told.attributes) continue;
       fail(fmt::format("promise 2: left r{} with the lost route to {}", index, to_string(prefix)));

@@ -102,6 +102,8 @@ class Monitor : private NeighborObserver, private TableObserver {
   void note_detours(const RouteChange& change);
   void begin_detour(const Prefix& prefix, const NeighborPlan* from,
                     const Transcript::Detour& detour);
+  void for_each_detour(const Prefix& prefix,
+                       const std::function<void(std::optional<Transcript::Detour>&)>& visit);
   void lose_backup(const Prefix& prefix, const std::optional<kestrel::Route>& next);
   [[nodiscard]] std::optional<Transcript::Detour> detour_of(const Prefix& prefix, bool is_lost,
                                                             kestrel::Route before,

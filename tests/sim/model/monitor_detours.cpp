@@ -74,6 +74,7 @@ std::optional<Transcript::Detour> Monitor::detour_of(const Prefix& prefix, bool 
     return std::nullopt;
   }
   Transcript::Detour detour{.began = witness_.world.now()};
+  if (is_doubted(before)) detour.doubted = before.source().asn;
   if (!is_lost) {
     const auto is_third = [&](const auto& entry) {
       const LiveSession& other = entry.second;
@@ -88,7 +89,6 @@ std::optional<Transcript::Detour> Monitor::detour_of(const Prefix& prefix, bool 
                                    std::ranges::any_of(sessions_, is_third));
     return is_due ? std::optional{detour} : std::nullopt;
   }
-  detour.doubted = before.source().asn;
   const bool shares_the_doubt =
       is_internal(after) || installed(prefix).value().attributes.path_contains(detour.doubted);
   if (!is_doubted(before) || !shares_the_doubt) return std::nullopt;
@@ -110,6 +110,8 @@ void Monitor::note_detours(const RouteChange& change) {
         begin_detour(prefix, plan_of(*before), *detour);
       } else if (change.lost && detours_.contains(prefix)) {
         lose_backup(prefix, has_crossed ? after : std::nullopt);
+      } else if (after && after->offer().catalog() != no_catalog && detours_.contains(prefix)) {
+        for_each_detour(prefix, [](auto& running) { running->may_be_over = true; });
       }
     }
   });
@@ -122,7 +124,8 @@ void Monitor::begin_detour(const Prefix& prefix, const NeighborPlan* from,
     if (found == session.socket->out.transcript.told.end()) continue;
     Transcript::Told& told = found->second;
     const bool was_right = told.from == from && told.stale_since == never;
-    if (!was_right && told.detour && detour.began < end_of(*told.detour, session)) {
+    if (!was_right && told.detour && !told.detour->may_be_over &&
+        detour.began < end_of(*told.detour, session)) {
       // A hold is never restarted.
       if (detour.doubted != Asn{}) told.detour->doubted = detour.doubted;
     } else if (told.came_from(from) || told.must_go_by == never) {
@@ -135,12 +138,18 @@ void Monitor::begin_detour(const Prefix& prefix, const NeighborPlan* from,
 
 // The wait ends, unless the routers have crossed. Then it is that for the next route.
 void Monitor::lose_backup(const Prefix& prefix, const std::optional<kestrel::Route>& next) {
-  for (const auto& [index, session] : sessions_) {
-    const auto found = session.socket->out.transcript.told.find(prefix);
-    if (found == session.socket->out.transcript.told.end()) continue;
-    std::optional<Transcript::Detour>& detour = found->second.detour;
+  for_each_detour(prefix, [&](auto& detour) {
     if (!next) detour.reset();
     if (detour) detour->may_ask |= next->offer().catalog() != no_catalog;
+  });
+}
+
+void Monitor::for_each_detour(
+    const Prefix& prefix, const std::function<void(std::optional<Transcript::Detour>&)>& visit) {
+  for (const auto& [index, session] : sessions_) {
+    auto& told = session.socket->out.transcript.told;
+    if (const auto found = told.find(prefix); found != told.end() && found->second.detour)
+      visit(found->second.detour);
   }
 }
 

@@ -58,7 +58,8 @@ Instant Monitor::deadline_of(const Transcript::Told& told) const {
 }
 
 Instant Monitor::latest_time_for(const Transcript::Told& told) const {
-  Instant latest = std::min(told.must_go_by, told.due_by);
+  const Transcript::Claim claim = told.weakest_claim();
+  Instant latest = std::min(claim.must_go_by, claim.due_by);
   for (const auto& [index, session] : sessions_) {
     if (told.from == session.plan) latest = std::min(latest, session.suspect_deadline);
   }
@@ -78,12 +79,12 @@ void Monitor::set_deadlines(const Prefix& prefix, const NeighborPlan* from, bool
     Transcript::Told& told = found->second;
     told.deadline = std::min(told.deadline, deadline);
     unreviewed_[prefix] = true;
+    told.limit_earlier({from, is_lost ? from_now : never, deadline});
+    if (is_lost) last_loss_due_ = std::max(last_loss_due_, from_now);
     if (told.from != from) continue;
     told.due_by = std::min(told.due_by, deadline);
-    if (!is_lost) continue;
     // Not even a busy kernel may then keep it at the neighbor.
-    told.must_go_by = std::min(told.must_go_by, from_now);
-    last_loss_due_ = std::max(last_loss_due_, from_now);
+    if (is_lost) told.must_go_by = std::min(told.must_go_by, from_now);
   }
 }
 

@@ -74,8 +74,15 @@ struct Transcript {
   // The route still works, but has yielded to a mutual backup.
   struct Detour {
     Instant began;
-    bool may_ask = false;  // the backup's source, in place of a timer
-    Asn doubted{};         // the AS whose link is in doubt, if that is the cause
+    bool may_ask = false;      // the backup's source, in place of a timer
+    Asn doubted{};             // the AS whose link is in doubt, if that is the cause
+    bool may_be_over = false;  // a route in a catalog has won since, and needs no hold
+  };
+  // A source of the route that a neighbor holds, and the times that `Told` had for it.
+  struct Claim {
+    const NeighborPlan* from = nullptr;
+    Instant must_go_by = never;
+    Instant due_by = never;
   };
   struct Told {
     SharedAttributes attributes;
@@ -91,14 +98,34 @@ struct Transcript {
     Instant due_by = never;
     // Earlier sources of the very same route. Until the router has had time to send, it may still
     // count the route as theirs.
-    std::vector<const NeighborPlan*> earlier;
+    std::vector<Claim> earlier;
     std::optional<Detour> detour;
 
     [[nodiscard]] bool came_from(const NeighborPlan* source) const {
-      return from == source || std::ranges::count(earlier, source) > 0;
+      return from == source || std::ranges::count(earlier, source, &Claim::from) > 0;
+    }
+    // The latest that any of its sources allows.
+    [[nodiscard]] Claim weakest_claim() const {
+      Claim weakest{from, must_go_by, due_by};
+      for (const Claim& claim : earlier) {
+        const Instant its_end = std::min(claim.must_go_by, claim.due_by);
+        weakest.must_go_by = std::max(weakest.must_go_by, its_end);
+        weakest.due_by = std::max(weakest.due_by, its_end);
+      }
+      return weakest;
+    }
+    void limit_earlier(const Claim& limit) {
+      for (Claim& claim : earlier) {
+        if (claim.from != limit.from) continue;
+        claim.must_go_by = std::min(claim.must_go_by, limit.must_go_by);
+        claim.due_by = std::min(claim.due_by, limit.due_by);
+      }
     }
     void credit_to(const NeighborPlan* source) {
-      if (source != from && std::ranges::count(earlier, from) == 0) earlier.push_back(from);
+      if (source != from) {
+        std::erase_if(earlier, [&](const Claim& claim) { return claim.from == source; });
+        earlier.push_back({from, must_go_by, due_by});
+      }
       from = source;
       must_go_by = due_by = never;
       is_cut_off = false;
