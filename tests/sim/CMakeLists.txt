@@ -42,6 +42,9 @@ endforeach()
 add_test(NAME sim_lone_changes
          COMMAND kestrel-sim campaign --overlaps --compare --first 1305110015 --seeds 1)
 add_test(NAME sim_import_policy COMMAND kestrel-sim campaign --first 1310000012 --seeds 1)
+# A route whose session has ended, and two changes before the sweep.
+add_test(NAME sim_detour_before_the_sweep
+         COMMAND kestrel-sim campaign --route-server --first 9000004939)
 add_test(NAME sim_study COMMAND kestrel-sim study --routers 100 --trials 3)
 
 file(GLOB stories CONFIGURE_DEPENDS stories/*.cpp)

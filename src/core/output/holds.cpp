@@ -151,7 +151,8 @@ bool Holds::is_backup_mutual(const RouteChange& change) const {
   const RoutePage& page = table_.page(change.group.page);
   // The old one was itself a backup that has yet to be announced, so nothing that works is at
   // stake.
-  if (page.hold(change.row).cause == Cause::loss && stale_routes_.is_any_gone(page, change.row))
+  if (page.hold(change.row).cause == Cause::loss &&
+      stale_routes_.is_any_gone(table_, row_of(change)))
     return false;
   const Slot source = table_.offers[change.after].source();
   const Delivery delivery = page.delivery(change.row, bank_of(source));

@@ -134,9 +134,12 @@ SlotMask StaleRoutes::cut_off(const RoutePage& page, RowIndex row, Bank bank) co
   return found;
 }
 
-bool StaleRoutes::is_any_gone(const RoutePage& page, RowIndex row) const {
+bool StaleRoutes::is_any_gone(const Table& table, RowRef row) const {
   bool found = false;
-  for_each(page, row, [&](const Entry& entry) { found |= entry.route.is_gone; });
+  for_each(table.page(row.page), row.row, [&](const Entry& entry) {
+    // The sweep of a lost session may have yet to come to the row.
+    found |= entry.route.is_gone || table.sources[entry.route.source].state == SourceState::lost;
+  });
   return found;
 }
 

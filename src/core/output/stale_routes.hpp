@@ -53,7 +53,7 @@ class StaleRoutes {
   // Those whose route came by a link of ours that has failed.
   [[nodiscard]] SlotMask cut_off(const RoutePage& page, RowIndex row, Bank bank) const;
   // Someone holds a route that will not return.
-  [[nodiscard]] bool is_any_gone(const RoutePage& page, RowIndex row) const;
+  [[nodiscard]] bool is_any_gone(const Table& table, RowRef row) const;
   // Some stale holder whose link is sound has a deadline that is yet to come.
   [[nodiscard]] bool is_counting_down(const Table& table, RowRef row, Instant now) const;
 
