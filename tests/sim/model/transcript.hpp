@@ -108,9 +108,8 @@ struct Transcript {
     [[nodiscard]] Claim weakest_claim() const {
       Claim weakest{from, must_go_by, due_by};
       for (const Claim& claim : earlier) {
-        const Instant its_end = std::min(claim.must_go_by, claim.due_by);
-        weakest.must_go_by = std::max(weakest.must_go_by, its_end);
-        weakest.due_by = std::max(weakest.due_by, its_end);
+        weakest.must_go_by = std::max(weakest.must_go_by, claim.must_go_by);
+        weakest.due_by = std::max(weakest.due_by, std::min(claim.must_go_by, claim.due_by));
       }
       return weakest;
     }
