@@ -45,6 +45,8 @@ add_test(NAME sim_import_policy COMMAND kestrel-sim campaign --first 1310000012 
 # A route whose session has ended, and two changes before the sweep.
 add_test(NAME sim_detour_before_the_sweep
          COMMAND kestrel-sim campaign --route-server --first 9000004939)
+# A neighbor on a suspect link that has yet to be sent the last backup.
+add_test(NAME sim_detour_after_a_loss COMMAND kestrel-sim campaign --first 9000019806)
 add_test(NAME sim_study COMMAND kestrel-sim study --routers 100 --trials 3)
 
 file(GLOB stories CONFIGURE_DEPENDS stories/*.cpp)

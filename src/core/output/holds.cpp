@@ -149,9 +149,8 @@ bool Holds::is_cut_off(OfferId offer) const {
 bool Holds::is_backup_mutual(const RouteChange& change) const {
   if (!change.has_route()) return false;
   const RoutePage& page = table_.page(change.group.page);
-  // The old one was itself a backup that has yet to be announced, so nothing that works is at
-  // stake.
-  if (page.hold(change.row).cause == Cause::loss &&
+  // The old one was itself a backup that has yet to reach someone, whose withdrawal must not wait.
+  if (page.hold(change.row).cause != Cause::detour &&
       stale_routes_.is_any_gone(table_, row_of(change)))
     return false;
   const Slot source = table_.offers[change.after].source();
