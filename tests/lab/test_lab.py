@@ -170,6 +170,18 @@ def test_real_packets_reach_every_member_but_the_cut_one(tmp_path: Path) -> None
     assert report["checks"][1]["delivered"] < report["checks"][1]["probes"]
 
 
+def test_own_prefixes_may_lie_within_each_other(tmp_path: Path) -> None:
+    (tmp_path / "routers").write_text("m0r0 1000\nm0r1 1000\nm1r0 1001\n")
+    (tmp_path / "sessions").write_text("m0r0 m0r1 internal\nm0r0 m1r0 peer\n")
+    (tmp_path / "prefixes").write_text(
+        "65.204.32.0/19 1000\n65.204.50.0/23 1000\n65.204.32.0/24 1000\n"
+        "2a00:1::/32 1000\n2a00:1:5::/48 1000\n65.204.48.0/21 1001\n")
+    # The other member's prefix lies between two of them, until it goes. Then the widest goes.
+    (tmp_path / "events").write_text("0 withdraw 1001 0 1\n0 check\n0 withdraw 1000 0 1\n0 check\n"
+                                     "0 announce 1001 0 1\n")
+    assert len(run(tmp_path, "--forwarding")["checks"]) == 4
+
+
 @pytest.mark.parametrize("sabotage, events, findings", [
     ("sed -i /fib/d $2", "", {"wrong kernel route", "packet lost or misdelivered"}),
     # What the crash left survives the restart, in a table that is not swept.

@@ -50,6 +50,18 @@ RouterIndex Destinations::end_of(const Oracle& oracle, Flow flow) const {
   return nowhere;
 }
 
+bool Destinations::is_delivered_by_a_wider(const Oracle& oracle, RouterIndex router,
+                                           PrefixIndex prefix) const {
+  if (oracle.next_hop(oracle.class_of(prefix), router) != router) return false;
+  for (const PrefixIndex match : matches_[prefix]) {
+    if (scenario_.prefixes[match].length() >= scenario_.prefixes[prefix].length()) continue;
+    const RouterIndex next = oracle.next_hop(oracle.class_of(match), router);
+    if (next != Oracle::no_route && next != router) return false;
+    if (owned_.contains({scenario_.routers[router].member, match})) return true;
+  }
+  return false;
+}
+
 std::optional<PrefixIndex> Destinations::find(const Prefix& prefix) const {
   const auto found = indexes_.find(prefix);
   return found == indexes_.end() ? std::nullopt : std::optional{found->second};

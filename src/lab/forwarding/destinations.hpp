@@ -24,6 +24,9 @@ class Destinations {
   // No packet can be sent to a multicast or loopback address, wherever it is routed.
   [[nodiscard]] bool can_probe(PrefixIndex prefix) const;
   [[nodiscard]] RouterIndex end_of(const Oracle& oracle, Flow flow) const;
+  // The prefix is the router's own, and the nearest wider route is a `local` one of its host.
+  [[nodiscard]] bool is_delivered_by_a_wider(const Oracle& oracle, RouterIndex router,
+                                             PrefixIndex prefix) const;
   [[nodiscard]] std::optional<PrefixIndex> find(const Prefix& prefix) const;
 
  private:

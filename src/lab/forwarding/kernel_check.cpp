@@ -70,8 +70,9 @@ Findings check_kernel(const Oracle& oracle, const Destinations& destinations, Ro
     }
   });
   for (PrefixIndex prefix = 0; prefix < found.size(); ++prefix) {
+    const bool is_left_out = destinations.is_delivered_by_a_wider(oracle, router, prefix);
     compare(scenario.prefixes[prefix], found[prefix],
-            oracle.next_hop(oracle.class_of(prefix), router));
+            is_left_out ? Oracle::no_route : oracle.next_hop(oracle.class_of(prefix), router));
   }
   return findings;
 }
