@@ -160,9 +160,10 @@ void RouterReplay::orphan_advertisements(PrefixId prefix, const Offer& ended, bo
 
 void RouterReplay::adopt_advertisements(PrefixId prefix, const Offer& offer) {
   for (std::size_t link = 0; link < self_.links.size(); ++link) {
-    if (backs(offer, advertisement(prefix, link), link) && may_send(offer, link)) {
-      stop_clock(prefix, link);
-    }
+    Advertisement& held = advertisement(prefix, link);
+    if (held.orphaned == forever || !backs(offer, held, link) || !may_send(offer, link)) continue;
+    held.lapsed = lost_since(held, window_of(feed_of_link_[link], now_));
+    stop_clock(prefix, link);
   }
 }
 

@@ -30,18 +30,23 @@ void RouterReplay::judge_withdrawal(PrefixId prefix, std::size_t link) {
   });
 }
 
+// An offer that returns lifts no deadline until the neighbor has been sent the route again.
+Millis RouterReplay::lost_since(const Advertisement& held, Window window) const {
+  if (held.lapsed != forever && held.lapsed >= window.since) return held.lapsed;
+  return held.orphaned - (held.by_loss ? longest_unheard() : 0);
+}
+
 // The earliest that the route which the neighbor holds can have been lost or suspect.
 Millis RouterReplay::out_of_date_since(PrefixId prefix, std::size_t link, Window window) {
   const Advertisement& held = advertisement(prefix, link);
-  // A router counts a link's loss from the last that it heard, which may be a keepalive earlier.
-  const Millis unheard = record_.settings.hold() / 3;
-  Millis earliest = std::min(held.orphaned - (held.by_loss ? unheard : 0), now_);
+  Millis earliest = std::min(lost_since(held, window), now_);
   for (const Offer& offer : offers_[prefix]) {
     if (!backs(offer, held, link) || offer.until < window.since) continue;
     const Feed& feed = feeds_[offer.feed];
     earliest = std::min(earliest, feed.surely_up_until);
     const auto doubt = feed.doubts.last_begun_by(now_);
-    if (doubt && doubt->until > window.since) earliest = std::min(earliest, doubt->from - unheard);
+    if (doubt && doubt->until > window.since)
+      earliest = std::min(earliest, doubt->from - longest_unheard());
   }
   return earliest;
 }

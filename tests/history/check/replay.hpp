@@ -41,6 +41,7 @@ class RouterReplay {
   struct Advertisement {
     RouteId route = 0;
     Millis orphaned = forever;  // when the last offer behind it ended
+    Millis lapsed = forever;    // since when it was out of date, before an offer returned
     bool by_loss = false;
     Source source{};          // as an internal neighbor was told
     bool is_doubted = false;  // likewise
@@ -125,6 +126,9 @@ class RouterReplay {
 
   // gaps.cpp
   void judge_withdrawal(PrefixId prefix, std::size_t link);
+  // A router counts a link's loss from the last that it heard, which may be a keepalive earlier.
+  [[nodiscard]] Millis longest_unheard() const { return record_.settings.hold() / 3; }
+  [[nodiscard]] Millis lost_since(const Advertisement& held, Window window) const;
   Millis out_of_date_since(PrefixId prefix, std::size_t link, Window window);
   void judge_gap(PrefixId prefix, std::size_t link);
   [[nodiscard]] bool was_owed_throughout(PrefixId prefix, std::size_t link, Window window) const;

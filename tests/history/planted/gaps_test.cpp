@@ -33,8 +33,9 @@ class PlantedGap : public PlantedBug {
   }
 
   // A router loses the bait, and tells its customer after `wait` that it has no route. It has one.
-  void withdraw_in_spite_of_a_backup(Millis wait) {
-    const Millis offered = record.settings.deadline() + 300;
+  // If it `flaps`, the bait is back for a moment shortly before the end.
+  void withdraw_in_spite_of_a_backup(Millis wait, bool flaps = false) {
+    const Millis offered = std::max(wait, record.settings.deadline()) + 300;
     const auto [to, from] = two_calm_spots(Relation::customer, offered);
     forgery.hear(before(from, offered),
                  {.announced = {scenario.bait}, .path = {stranger, stranger}});
@@ -42,6 +43,10 @@ class PlantedGap : public PlantedBug {
     forgery.say(before(to, offered - 1),
                 {.announced = {scenario.bait}, .path = {asn_of(to.router), stranger}});
     forgery.hear(before(to, wait), {.withdrawn = {scenario.bait}});
+    if (flaps) {
+      forgery.hear(before(to, 1'700), offer);
+      forgery.hear(before(to, 900), {.withdrawn = {scenario.bait}});
+    }
     forgery.say(to, {.withdrawn = {scenario.bait}});
   }
 
@@ -94,6 +99,21 @@ TEST_F(PlantedGap, AsALastResortIsOnlyCounted) {
   const Findings findings = forgery.check();
   EXPECT_FALSE(findings.was_broken(Rule::needless_withdrawal)) << findings.report();
   EXPECT_GT(findings.tally(Tally::last_resorts), 0);
+}
+
+TEST_F(PlantedGap, NoneAtTheDeadlineOfALossFromWhichTheRouteReturned) {
+  withdraw_in_spite_of_a_backup(record.settings.deadline() - last_resort + 100, true);
+  expect_held({Rule::needless_withdrawal});
+}
+
+TEST_F(PlantedGap, JustBeforeThatDeadline) {
+  withdraw_in_spite_of_a_backup(record.settings.deadline() - last_resort - 100, true);
+  expect_caught({Rule::needless_withdrawal});
+}
+
+TEST_F(PlantedGap, JustAfterThatDeadline) {
+  withdraw_in_spite_of_a_backup(record.settings.deadline() + 100, true);
+  expect_caught({Rule::needless_withdrawal});
 }
 
 TEST_F(PlantedGap, AtAnInternalNeighborJustPastTheLimit) {
