@@ -114,6 +114,23 @@ def test_a_prefix_can_be_announced_as_soon_as_a_reload_has_unlisted_it(network: 
     assert route["prefix"] == last and "large_communities" not in route
 
 
+def test_withdraw_fails_for_an_announced_prefix_that_is_now_listed(network: Network) -> None:
+    kestrel = Kestrel(network)
+    kestrel.start()
+    kestrel.ctl("announce", OTHER)
+    kestrel.settings["originate"] = [OTHER]
+    kestrel.reload()
+    kestrel.wait_settled()
+
+    assert "the file originates" in failure(kestrel, "withdraw", OTHER)
+
+    kestrel.wait_settled()
+    assert OTHER in kestrel.routes()
+    kestrel.settings["originate"] = []
+    kestrel.reload()
+    wait_equal(kestrel.routes, {})
+
+
 def test_bad_commands_and_settings_change_nothing(network: Network) -> None:
     border = Border(network)
     kestrel = border.kestrel

@@ -85,14 +85,14 @@ Answer withdraw(Router& router, Request& request) {
   const Prefix prefix = prefix_in(request.take("PREFIX"));
   request.expect_end();
   LiveRoutes& live = router.live_routes();
-  if (!live.announced().contains(prefix)) {
-    expect_unlisted(router, prefix);
-    if (const LiveRoute* route = live.find(prefix)) {
-      throw CommandError{"{} follows the host, and not `announce`: {}", to_string(prefix),
-                         route->cause};
-    }
+  // Also for a listed prefix, or the announcement would return when the file drops it.
+  const bool was_announced = live.withdraw(prefix);
+  expect_unlisted(router, prefix);
+  if (const LiveRoute* route = live.find(prefix); route != nullptr && !was_announced) {
+    throw CommandError{"{} follows the host, and not `announce`: {}", to_string(prefix),
+                       route->cause};
   }
-  return answer_with(print(report(prefix, "withdrawn", live.withdraw(prefix)), request.json));
+  return answer_with(print(report(prefix, "withdrawn", was_announced), request.json));
 }
 
 std::optional<std::string> cause_of_origination(const Router& router, const Prefix& prefix) {
