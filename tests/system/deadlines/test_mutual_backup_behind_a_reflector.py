@@ -3,7 +3,10 @@
     provider = near, distant - reflector - far - customer     (`distant` is 80 ms away)
 """
 
+import itertools
 import time
+
+import pytest
 
 from harness.kestrel import Kestrel
 from harness.long_line import LongLine
@@ -14,21 +17,26 @@ PREFIX = "11.0.0.0/24"
 ROUND_TRIP = 0.08
 
 
-def test_behind_a_reflector(network: Network) -> None:
+@pytest.mark.parametrize("reflected", [True, False], ids=["reflector", "control_full_mesh"])
+def test_the_customer_keeps_its_route(network: Network, reflected: bool) -> None:
     """The provider's way gets longer. It says so on the main link, and soon after on the other."""
     near, distant, far = borders = [Kestrel(network, 64500) for _ in range(3)]
     reflector = Kestrel(network, 64500)
-    for border in borders:
-        reflector.add_neighbor(border, None, reflector_client=True)
-        border.add_neighbor(reflector, None)
-    LongLine(distant.host, reflector.host, ROUND_TRIP)
+    if reflected:
+        for border in borders:
+            reflector.add_neighbor(border, None, reflector_client=True)
+            border.add_neighbor(reflector, None)
+    else:
+        for one, other in itertools.permutations(borders, 2):
+            one.add_neighbor(other, None)
+    LongLine(distant.host, (reflector if reflected else near).host, ROUND_TRIP)
     main = Speaker(network, 64501).attach(near, "provider")
     spare = Speaker(network, 64501).attach(distant, "provider")
     customer = Speaker(network, 64502).attach(far, "customer")
     for border, speaker in zip(borders, (main, spare, customer)):
         start_with(border, speaker)
     reflector.start()
-    reflector.wait_established(*borders)
+    reflector.wait_established(*borders) if reflected else distant.wait_established(near, far)
 
     for turn in range(4):
         length = 1 + 3 * turn

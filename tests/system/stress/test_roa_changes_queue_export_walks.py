@@ -92,3 +92,7 @@ def seconds_until_withdrawn(network: Network, changes: int, key: str) -> float:
 
 def test_eight_changes(network: Network) -> None:
     assert seconds_until_withdrawn(network, 8, "export") < 60
+
+
+def test_control_rule_on_import(network: Network) -> None:
+    assert seconds_until_withdrawn(network, 8, "import") < 60
