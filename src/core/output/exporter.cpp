@@ -12,6 +12,7 @@ namespace {
 constexpr std::size_t most_rows_in_a_lone_change = 16;
 constexpr std::ptrdiff_t most_revisions_in_a_row = 8;
 constexpr effort::Steps steps_in_a_round = 2'000'000;  // for all banks together
+constexpr Duration longest_detour = Seconds{1};
 // Changes of policy that keep coming must not hold new routes back for ever. So reloads and RPKI
 // records are asked to pause until the walks have ended, and a little longer. A change that comes
 // after the longest wait all the same ends it. Time alone does not, since a walk has an end.
@@ -144,9 +145,15 @@ bool Exporter::do_changes_keep_coming() const {
   return revising_since_ != never && last_change_ >= revising_since_ + longest_wait_for_revisions;
 }
 
-void Exporter::follow_revisions(Instant now) {
+// Returns when to call again.
+Instant Exporter::follow_revisions(Instant now) {
   const bool is_for_all = std::exchange(has_new_import_policy_, false);
-  const bool is_revising = is_for_all || std::ranges::any_of(banks_, &BankState::revised);
+  // A detour puts withdrawals off, so other networks' new routes wait for its end too.
+  if (holds_.take_new_detour() && is_for_all) detours_until_ = now + longest_detour;
+  if (now >= detours_until_ || !pacer().is_holding()) detours_until_ = {};
+  const bool has_detours = detours_until_ != Instant{};
+  const bool is_walking = is_for_all || std::ranges::any_of(banks_, &BankState::revised);
+  const bool is_revising = is_walking || has_detours;
   revising_since_ = is_revising ? std::min(revising_since_, now) : never;
   const bool may_wait = is_revising && !do_changes_keep_coming();
   const Duration waited = may_wait ? now - revising_since_ : Duration{};
@@ -158,11 +165,16 @@ void Exporter::follow_revisions(Instant now) {
                        bank.requested.may_revise(bank.revised) ||
                        bank.marking.may_revise(bank.revised);
     const SlotMask for_export = waits ? bank.revised : bank.in_revision;
-    const SlotMask revised = is_for_all ? bank.outbox.recipients().all() : for_export;
+    const Recipients& recipients = bank.outbox.recipients();
+    const SlotMask for_detours = has_detours ? recipients.all() & ~recipients.internal() : 0;
+    const SlotMask revised = is_for_all ? recipients.all() : for_export | for_detours;
     bank.outbox.set_revised(may_wait ? revised : bank.in_revision);
     // Only now, since a short walk is over before the outbox has heard of it.
     if (!is_applying_policy()) bank.revised = 0;
   }
+  // New routes that wait for a revision are let go by the first turn after it.
+  if (is_walking) return now;
+  return has_detours ? detours_until_ : never;
 }
 
 bool Exporter::is_revising(Slot slot) const {
@@ -485,13 +497,12 @@ Instant Exporter::run(Instant now, std::size_t rows_in_a_slice) {
   end_event();
   for (BankState& bank : banks_) advance_marking(bank, rows_in_a_slice);
   advance_revisions(now, rows_in_a_slice);
-  follow_revisions(now);
+  const Instant next_revision = follow_revisions(now);
   for (BankState& bank : banks_) {
     if (bank.outbox.take_met_holds()) pacer().note_awaited();
   }
-  // New routes that wait for a revision are let go by the first turn after it.
-  if (is_marking() || revising_since_ != never) return now;
-  return std::min(pacer().next_run(now), stale_routes_.next_search());
+  if (is_marking()) return now;
+  return std::min({next_revision, pacer().next_run(now), stale_routes_.next_search()});
 }
 
 void Exporter::search_for_overdue(Instant now, std::size_t rows_in_a_slice) {

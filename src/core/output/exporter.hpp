@@ -178,7 +178,7 @@ class Exporter : public TableObserver {
   void advance_revisions(Instant now, std::size_t rows_in_a_slice);
   [[nodiscard]] bool is_applying_policy() const;
   [[nodiscard]] bool do_changes_keep_coming() const;
-  void follow_revisions(Instant now);
+  Instant follow_revisions(Instant now);
   void advance_marking(BankState& bank, std::size_t rows_in_a_slice);
   void mark_page(Outbox& outbox, const Marking& marking, PageId id);
   [[nodiscard]] bool is_marking() const;
@@ -195,6 +195,7 @@ class Exporter : public TableObserver {
   Instant now_;
   Duration head_start_{};  // for StaleRoute::of()
   bool has_new_import_policy_ = false;
+  Instant detours_until_;  // those that a change of import policy has begun
   Instant revising_since_ = never;
   Instant last_change_;
   Instant walk_began_;  // of the first revision

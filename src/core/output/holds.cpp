@@ -219,6 +219,7 @@ void Holds::hold_detour(const RouteChange& change, bool is_doubted) {
     stage = Stage::timed_four_times;
   }
   keep_back(row_of(change), stage, Cause::detour);
+  has_new_detour_ = true;
 }
 
 void Holds::follow_replacement(const RouteChange& change) {

@@ -79,6 +79,9 @@ class Holds {
     if (table_.page(row.page).hold(row.row).stage == Hold::Stage::asked) release(row);
   }
 
+  // Whether a detour has begun since the last call.
+  bool take_new_detour() { return std::exchange(has_new_detour_, false); }
+
   // Call when all routes are decided. It may split rows.
   void run(Instant now);
 
@@ -126,6 +129,7 @@ class Holds {
   // The internal neighbors that are no clients of ours, found at most once in a turn.
   std::optional<std::vector<Slot>> meshed_;
   bool is_crowded_ = false;
+  bool has_new_detour_ = false;
   Instant now_;
 };
 

@@ -332,15 +332,14 @@ void Outbox::fill(SlotMask ready, Scope scope, std::size_t rows_in_a_slice, effo
   found_full_ &= behind_;
 }
 
-// The replacements' lane would find what a filter refuses, but a slow reader must not wait for that
-// lane, and no new route may go before those withdrawals. Returns those who must wait for the rest.
+// The replacements' lane would find what a filter refuses, or that a client may have no offer. But a slow reader must not wait for that lane, and no new route may go before those withdrawals. Returns those who must wait for the rest.
 SlotMask Outbox::withdraw_refused(SlotMask ready, SlotMask adding) {
   const SlotMask growing = adding & (additions_.pending.any() | additions_.listed);
   making_room_ &= revised_ | unvetted_.any();
   const SlotMask vetting =
       unvetted_.any() &
       ((recipients_.filtered() & (growing | (ready & (found_full_ | owed_urgent_vetting())))) |
-       (making_room_ & adding));
+       (recipients_.clients() & growing) | (making_room_ & adding));
   if (vetting == 0) return 0;
   restart_round();
   const auto vet = [&](PageId id) {
@@ -768,7 +767,7 @@ void Outbox::send_end_of_rib(SlotMask ready) {
   const SlotMask due = (ready & owed_end_of_rib_) | (ended & ~late_routes_.waiting());
   for (const unsigned position : SetBits{due}) {
     const Recipient& recipient = recipients_[position];
-    SharedMessages& shared = writer_.shared();
+    SharedMessages::Section& shared = writer_.shared().announcements;
     const bool is_client = (recipients_.clients() & bit(position)) != 0;
     for (const Family family : all_families) {
       if (recipient.profile.families[family])

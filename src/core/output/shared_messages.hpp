@@ -8,47 +8,69 @@
 namespace kestrel {
 
 // One round's messages for the route-server clients of a bank. They get nearly the same bytes, so
-// each message is kept once, with who gets it, and no client needs a buffer of its own. These go
-// after whatever else a client is sent in the round.
+// each message is kept once, with who gets it, and no client needs a buffer of its own.
 class SharedMessages {
  public:
-  // Append whole messages here, and then call address().
-  Buffer& bytes() { return bytes_; }
-  void address(SlotMask recipients) {
-    if (runs_.empty() || runs_.back().recipients != recipients) runs_.push_back({recipients});
-    runs_.back().end = bytes_.size();
-  }
+  class Section {
+   public:
+    // Append whole messages here, and then call address().
+    Buffer& bytes() { return bytes_; }
+    void address(SlotMask recipients) {
+      if (runs_.empty() || runs_.back().recipients != recipients) runs_.push_back({recipients});
+      runs_.back().end = bytes_.size();
+    }
+
+   private:
+    friend class SharedMessages;
+
+    struct Run {
+      SlotMask recipients = 0;
+      std::size_t end = 0;
+    };
+
+    void clear() {
+      bytes_.clear();
+      runs_.clear();
+    }
+    // Appends what the recipient gets, but for the last stretch, which it returns.
+    Bytes gather(unsigned position, Buffer& out) const {
+      std::size_t start = 0;  // of what it gets, and has not been copied
+      std::size_t end = 0;
+      for (const Run& run : runs_) {
+        if ((run.recipients & bit(position)) == 0) {
+          out.append(bytes_.bytes().subspan(start, end - start));
+          start = run.end;
+        }
+        end = run.end;
+      }
+      return bytes_.bytes().subspan(start);
+    }
+
+    Buffer bytes_;
+    std::vector<Run> runs_;
+  };
+
   void clear() {
-    bytes_.clear();
-    runs_.clear();
+    withdrawals.clear();
+    announcements.clear();
   }
 
-  // All that one recipient is sent, beginning with `own`. It may be put together in `scratch`.
+  // All that one recipient is sent, with `own` between the sections. It may be put together in
+  // `scratch`.
   [[nodiscard]] Bytes gather(unsigned position, Bytes own, Buffer& scratch) const {
     scratch.clear();
+    const Bytes withdrawn = withdrawals.gather(position, scratch);
+    if (scratch.empty() && own.empty() && announcements.bytes_.empty()) return withdrawn;
+    scratch.append(withdrawn);
     scratch.append(own);
-    std::size_t start = 0;  // of what it gets, and has not been copied
-    std::size_t end = 0;
-    for (const Run& run : runs_) {
-      if ((run.recipients & bit(position)) == 0) {
-        scratch.append(bytes_.bytes().subspan(start, end - start));
-        start = run.end;
-      }
-      end = run.end;
-    }
-    if (scratch.empty()) return bytes_.bytes().subspan(start);
-    scratch.append(bytes_.bytes().subspan(start));
+    const Bytes announced = announcements.gather(position, scratch);
+    if (scratch.empty()) return announced;
+    scratch.append(announced);
     return scratch.bytes();
   }
 
- private:
-  struct Run {
-    SlotMask recipients = 0;
-    std::size_t end = 0;
-  };
-
-  Buffer bytes_;
-  std::vector<Run> runs_;
+  Section withdrawals;  // first, since a client may limit its prefixes
+  Section announcements;
 };
 
 }  // namespace kestrel

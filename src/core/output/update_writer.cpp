@@ -120,7 +120,6 @@ void UpdateWriter::withdraw(RowRef row, SlotMask targets, SlotMask still_owed) {
   const Delivery before = deliveries_.of(page, row.row);
   deliveries_.set(page, row.row, table_.size_of(row),
                   {before.advertised & ~targets, before.dirty & ~(targets & ~still_owed)});
-  owed_after_withdrawal_ |= targets & still_owed;
   if (page.holds_bundles()) {
     withdraw_bundle(row, targets);
     return;
@@ -176,7 +175,6 @@ void UpdateWriter::finish() {
   }
   list_withdrawn_rows();
   flush_withdrawals();
-  owed_after_withdrawal_ = 0;
   write_withdrawn_entries();
   catalogs_.finish();
   for (const unsigned position : SetBits{std::exchange(has_withdrawn_, 0)}) {
@@ -377,10 +375,10 @@ void UpdateWriter::share(Block& block) {
 void UpdateWriter::flush_withdrawals() {
   if (withdrawing_.nlri.empty()) return;
   const SlotMask sharing =
-      withdrawing_.recipients & recipients_.clients() & ~owed_after_withdrawal_;
+      withdrawing_.recipients & recipients_.clients();
   if (sharing != 0 && withdrawing_.nlri.size() >= withdrawals_worth_a_message) {
-    address_shared(sharing, {encode_withdrawals({withdrawing_.family, withdrawing_.nlri.bytes()},
-                                                shared_.bytes()),
+    address_shared(shared_.withdrawals, sharing, {encode_withdrawals({withdrawing_.family, withdrawing_.nlri.bytes()},
+                                                shared_.withdrawals.bytes()),
                              withdrawing_.prefix_count});
     withdrawing_.recipients &= ~sharing;
   }

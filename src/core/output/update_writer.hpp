@@ -160,7 +160,7 @@ class UpdateWriter {
   void choose_for(SlotMask clients, PrefixGroup group);
   void choose_no_route_for(SlotMask clients, PrefixGroup group);
   bool try_share_with_clients(Block& block);
-  void address_shared(SlotMask clients, OutputCounters written);
+  void address_shared(SharedMessages::Section& section, SlotMask clients, OutputCounters written);
   std::size_t write_sets(const Encoding& encoding, std::size_t message_limit, Buffer& out) const;
   SlotMask encode_for(SlotMask targets, PrefixGroup& group);
   void encode(SlotMask kind, Encoding& encoding, PrefixGroup& group);
@@ -212,7 +212,6 @@ class UpdateWriter {
   Run withdrawing_;
   std::vector<PerFamily<Buffer>> withdrawn_;  // by position
   SlotMask has_withdrawn_ = 0;
-  SlotMask owed_after_withdrawal_ = 0;  // an announcement may follow, so theirs are not shared
   std::size_t withdrawn_bytes_ = 0;
 
   std::size_t fullest_ = 0;
