@@ -6,10 +6,7 @@
 
 **Cause:** Each moved to the other's route and withdrew its own. Both lost the backup, returned, and announced after the same timer. Nothing ever changed the offset between them.
 
-**Fix:** Two parts.
-
-- From a prefix's third return to the same route, a toss picks no hold or the longest. That needs no knowledge of who the other router is, so it also ends [244](244-doubt-across-a-route-server.md) and [245](245-doubt-across-two-members.md).
-- A route that has lost preference, and yields to one through the same AS, takes a [detour](067-two-doubted-links.md). If both have done so, the lower AS announces first, and in UPDATEs nobody else sees a withdrawal.
+**Fix:** From a prefix's third return to the same route, a toss picks no hold or the longest. That needs no knowledge of who the other router is, so it also ends [244](244-doubt-across-a-route-server.md) and [245](245-doubt-across-two-members.md).
 
 **Test:** The story `Lockstep`, and `tests/system/deadlines/test_two_backups_never_settle.py`.
 
@@ -17,6 +14,6 @@
 
 **Not built:** Jitter on every timer. It would slow each repair, would have to be wider than a delay that the router cannot measure, and does nothing for a hold that an answer ends.
 
-**Left:** With catalogs between the providers, the script still shows withdrawals before the routes settle. The cause is not known, and that case is marked xfail. Two routers that first learn such routes at the same moment still withdraw them for a few rounds. A cycle in which routes are only replaced, and never withdrawn, has no hold and so no toss; none has been seen.
+**Left:** The routes are withdrawn for a few rounds before they settle (`test_nobody_loses_the_routes`, expected to fail). A cycle in which routes are only replaced, and never withdrawn, has no hold and so no toss; none has been seen.
 
-**Failed attempts:** The lower AS waited one timer before it announced, but on a loaded host that can be as long as the longest. At first only a router with a route to return to tossed. With 200 ms between two cores, each core's own hold of 0.9 s hid its edge's toss.
+**Failed attempts:** A route that had lost preference took a [detour](067-two-doubted-links.md). That ended the withdrawals without catalogs, but [made a loop](218-detour-makes-a-loop.md), and was undone. The lower AS waited one timer before it announced, but on a loaded host that can be as long as the longest. At first only a router with a route to return to tossed. With 200 ms between two cores, each core's own hold of 0.9 s hid its edge's toss.

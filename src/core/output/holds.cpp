@@ -15,14 +15,6 @@ constexpr unsigned returns_in_lockstep = 3;
 
 RowRef row_of(const RouteChange& change) { return {change.group.page, change.row}; }
 
-// `route` reaches, through another network, the one with which `direct` begins.
-bool leads_through_first_as(Offer route, Offer direct) {
-  const auto path = route.attributes().path();
-  const auto first = direct.attributes().path();
-  return !path.empty() && !first.empty() && path.front() != first.front() &&
-         std::ranges::count(path, first.front()) != 0;
-}
-
 }  // namespace
 
 void Holds::take_blame(Blame blame) {
@@ -96,11 +88,7 @@ std::optional<Stage> Holds::take_turn(const RouteChange& change, bool has_crosse
     if (wins_toss(returns)) return Stage::confirmed;
     if (change.has_route()) return Stage::timed_longest;
   }
-  const bool has_returned =
-      has_crossed ? source_of(change.after).state == SourceState::doubted
-                  : is_withdrawn && leads_through_first_as(lost, next) &&
-                        table_.page(change.group.page).hold(change.row).cause == Cause::detour;
-  if (!has_returned) return std::nullopt;
+  if (!has_crossed || source_of(change.after).state != SourceState::doubted) return std::nullopt;
   return is_first(change.before) ? Stage::confirmed : Stage::timed_longest;
 }
 
@@ -158,20 +146,14 @@ bool Holds::is_backup_mutual(const RouteChange& change) const {
   return source != local_slot && (delivery.advertised & mask_of(source)) != 0;
 }
 
-// The old route still works, and that of a neighbor who holds it has won.
+// The old route still works, and that of a colleague who holds it has won.
 bool Holds::is_detour(const RouteChange& change) {
   if (!change.had_route() || !is_backup_mutual(change) ||
       &source_of(change.before) == &source_of(change.after)) {
     return false;
   }
-  if (source_of(change.after).relationship == Relationship::internal)
-    return is_better(table_, change.before, change.after) || is_withdrawn_inside(change);
-  // A network has lost preference with us, as it may have with the other that leads to it.
-  const Offer before = table_.offers[change.before];
-  const Offer after = table_.offers[change.after];
-  return before.assessment().preference > after.assessment().preference &&
-         !before.assessment().is_served && !after.assessment().is_served &&
-         leads_through_first_as(after, before);
+  return source_of(change.after).relationship == Relationship::internal &&
+         (is_better(table_, change.before, change.after) || is_withdrawn_inside(change));
 }
 
 // Another of our routers holds the old route and may not have the winner from us. Our withdrawal
@@ -211,7 +193,7 @@ void Holds::hold_detour(const RouteChange& change, bool is_doubted) {
   // One of the two must end first.
   if (source_is == Relationship::route_server) {
     if (is_first(change.after)) {
-      is_doubted ? hold_on_timer(row_of(change), Cause::loss) : follow_replacement(change);
+      hold_on_timer(row_of(change), Cause::loss);
       return;
     }
     stage = Stage::timed_longest;

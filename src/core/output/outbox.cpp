@@ -332,7 +332,9 @@ void Outbox::fill(SlotMask ready, Scope scope, std::size_t rows_in_a_slice, effo
   found_full_ &= behind_;
 }
 
-// The replacements' lane would find what a filter refuses, or that a client may have no offer. But a slow reader must not wait for that lane, and no new route may go before those withdrawals. Returns those who must wait for the rest.
+// The replacements' lane would find what a filter refuses, or that a client may have no offer. But
+// a slow reader must not wait for that lane, and no new route may go before those withdrawals.
+// Returns those who must wait for the rest.
 SlotMask Outbox::withdraw_refused(SlotMask ready, SlotMask adding) {
   const SlotMask growing = adding & (additions_.pending.any() | additions_.listed);
   making_room_ &= revised_ | unvetted_.any();

@@ -374,12 +374,12 @@ void UpdateWriter::share(Block& block) {
 
 void UpdateWriter::flush_withdrawals() {
   if (withdrawing_.nlri.empty()) return;
-  const SlotMask sharing =
-      withdrawing_.recipients & recipients_.clients();
+  const SlotMask sharing = withdrawing_.recipients & recipients_.clients();
   if (sharing != 0 && withdrawing_.nlri.size() >= withdrawals_worth_a_message) {
-    address_shared(shared_.withdrawals, sharing, {encode_withdrawals({withdrawing_.family, withdrawing_.nlri.bytes()},
-                                                shared_.withdrawals.bytes()),
-                             withdrawing_.prefix_count});
+    address_shared(shared_.withdrawals, sharing,
+                   {encode_withdrawals({withdrawing_.family, withdrawing_.nlri.bytes()},
+                                       shared_.withdrawals.bytes()),
+                    withdrawing_.prefix_count});
     withdrawing_.recipients &= ~sharing;
   }
   withdrawn_.resize(

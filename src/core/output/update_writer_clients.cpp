@@ -67,11 +67,13 @@ bool UpdateWriter::try_share_with_clients(Block& block) {
   shared_.announcements.bytes().append(first.bytes().subspan(block.start));
   block.shared_before += first.size() - block.start;
   first.truncate(block.start);
-  address_shared(shared_.announcements, std::exchange(block.recipients, 0), std::exchange(block.counters, {}));
+  address_shared(shared_.announcements, std::exchange(block.recipients, 0),
+                 std::exchange(block.counters, {}));
   return true;
 }
 
-void UpdateWriter::address_shared(SharedMessages::Section& section, SlotMask clients, OutputCounters written) {
+void UpdateWriter::address_shared(SharedMessages::Section& section, SlotMask clients,
+                                  OutputCounters written) {
   section.address(clients);
   for (const unsigned position : SetBits{clients}) {
     recipients_[position].counters->updates += written.updates;

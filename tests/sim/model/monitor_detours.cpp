@@ -16,15 +16,6 @@ bool is_internal(kestrel::Route route) {
 
 bool is_doubted(kestrel::Route route) { return route.source().state == SourceState::doubted; }
 
-// The backup has a lower preference than the old route had, and leads through its first AS.
-bool is_demoted(kestrel::Route before, kestrel::Route after) {
-  const auto old_path = before.offer().attributes().path();
-  const auto new_path = after.offer().attributes().path();
-  return before.assessment().preference > after.assessment().preference && !old_path.empty() &&
-         !new_path.empty() && new_path.front() != old_path.front() &&
-         std::ranges::count(new_path.subspan(1), old_path.front()) != 0;
-}
-
 // To a router that has no clients of its own.
 bool is_reflected(const Route& route, const auto& sessions) {
   const auto is_client = [](const auto& entry) { return entry.second.plan->reflector_client; };
@@ -74,21 +65,20 @@ std::optional<Transcript::Detour> Monitor::detour_of(const Prefix& prefix, bool 
     return std::nullopt;
   }
   Transcript::Detour detour{.began = witness_.world.now()};
-  if (is_doubted(before)) detour.doubted = before.source().asn;
   if (!is_lost) {
     const auto is_third = [&](const auto& entry) {
       const LiveSession& other = entry.second;
       return other.socket != source && other.plan->relationship == Relationship::internal &&
              !other.plan->reflector_client && other.socket->out.transcript.told.contains(prefix);
     };
-    const bool is_due = !is_internal(after)
-                            ? is_demoted(before, after)
-                            : has_become_worse(prefix, before) ||
-                                  (!after.source().reflector_client &&
-                                   !is_reflected(installed(prefix).value(), sessions_) &&
-                                   std::ranges::any_of(sessions_, is_third));
+    const bool is_due =
+        is_internal(after) &&
+        (has_become_worse(prefix, before) ||
+         (!after.source().reflector_client && !is_reflected(installed(prefix).value(), sessions_) &&
+          std::ranges::any_of(sessions_, is_third)));
     return is_due ? std::optional{detour} : std::nullopt;
   }
+  detour.doubted = before.source().asn;
   const bool shares_the_doubt =
       is_internal(after) || installed(prefix).value().attributes.path_contains(detour.doubted);
   if (!is_doubted(before) || !shares_the_doubt) return std::nullopt;
