@@ -18,9 +18,9 @@ from harness.speaker import Speaker, start_with
 from harness.waiting import wait_equal
 
 
-def withdrawals(network: Network, size: int, round_trip: float) -> int:
-    """The hold time is the default, and no session ends."""
-    left, right = providers = [[Kestrel(network, asn) for _ in range(2)]
+def withdrawals(network: Network, routers: int, size: int, round_trip: float) -> int:
+    """Each provider has one router or two. The hold time is the default, and no session ends."""
+    left, right = providers = [[Kestrel(network, asn) for _ in range(routers)]
                                for asn in (64501, 64502)]
     upstream = Kestrel(network, 64503)
     customer = Speaker(network, 64505)
@@ -34,8 +34,9 @@ def withdrawals(network: Network, size: int, round_trip: float) -> int:
         customer.attach(edge, "customer")
         core.add_neighbor(upstream, "peer")
         upstream.add_neighbor(core, "peer")
-        edge.add_neighbor(core, None)
-        core.add_neighbor(edge, None)
+        if edge is not core:
+            edge.add_neighbor(core, None)
+            core.add_neighbor(edge, None)
     for router in left + right:
         router.start()
     start_with(upstream, observer)
@@ -64,9 +65,18 @@ def withdrawals(network: Network, size: int, round_trip: float) -> int:
 @pytest.mark.heavy
 @pytest.mark.xfail(reason="bug 245")
 def test_a_large_table(network: Network) -> None:
-    assert withdrawals(network, 100_000, 0) == 0
+    assert withdrawals(network, 2, 100_000, 0) == 0
 
 
 @pytest.mark.xfail(reason="bug 245")
 def test_distant_peers(network: Network) -> None:
-    assert withdrawals(network, 1, 0.08) == 0
+    assert withdrawals(network, 2, 1, 0.08) == 0
+
+
+@pytest.mark.heavy
+def test_control_one_router_each_large_table(network: Network) -> None:
+    assert withdrawals(network, 1, 100_000, 0) == 0
+
+
+def test_control_one_router_each_distant_peers(network: Network) -> None:
+    assert withdrawals(network, 1, 1, 0.08) == 0

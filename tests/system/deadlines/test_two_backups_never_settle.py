@@ -18,7 +18,7 @@ from harness.waiting import wait_equal
 POLICY = '[[policy.from-customers]]\nif.community = "64500:80"\nset_preference = 80\n'
 
 
-def withdrawals_until_rest(network: Network, has_catalogs: bool) -> int:
+def withdrawals_until_rest(network: Network, has_catalogs: bool, watched_for: float = 0) -> int:
     size = 100
     left, right, member = routers = [Kestrel(network, asn) for asn in (64501, 64502, 64503)]
     for one in routers:
@@ -42,19 +42,21 @@ def withdrawals_until_rest(network: Network, has_catalogs: bool) -> int:
 
     for link in links:
         link.announce(*prefixes, more={wire.COMMUNITIES: wire.u16(64500, 80)})
-    deadline = time.monotonic() + 60
-    seen = None
+    began = time.monotonic()
+    seen = -1
     while seen != len(observer.session.updates):
-        assert time.monotonic() < deadline, "the routes still flap"
+        assert time.monotonic() < began + 60, "the routes still flap"
         seen = len(observer.session.updates)
         time.sleep(5)
+    time.sleep(max(0, began + watched_for - time.monotonic()))
+    assert len(observer.session.updates) == seen, "the routes flap again"
     member.assert_never_reset(left, right, observer)
     assert len(observer.session.routes) == size
     return sum(len(update.withdrawn) for update in observer.session.updates)
 
 
 def test_they_come_to_rest(network: Network) -> None:
-    withdrawals_until_rest(network, has_catalogs=True)
+    withdrawals_until_rest(network, has_catalogs=True, watched_for=65)
 
 
 @pytest.mark.xfail(reason="bug 246")
