@@ -92,6 +92,43 @@ class ListReader final : public json::json_sax_t {
   std::size_t entries_ = 0;
 };
 
+// Follows {"NAME": [N, ...]}. A document could not be abandoned for lack of memory, since its
+// destructor allocates.
+class AsnReader final : public json::json_sax_t {
+ public:
+  explicit AsnReader(const std::function<void(std::uint32_t)>& visit) : visit_{visit} {}
+
+  bool start_object(std::size_t) override { return expect(depth_++ == 0); }
+  bool end_object() override { return true; }
+  bool key(string_t&) override { return true; }
+  bool start_array(std::size_t) override { return expect(depth_++ == 1); }
+  bool end_array() override { return expect(depth_-- == 2); }
+  bool number_unsigned(number_unsigned_t asn) override {
+    expect(depth_ == 2 && std::in_range<std::uint32_t>(asn));
+    visit_(static_cast<std::uint32_t>(asn));
+    return true;
+  }
+
+  bool string(string_t&) override { return expect(false); }
+  bool boolean(bool) override { return expect(false); }
+  bool null() override { return expect(false); }
+  bool number_integer(number_integer_t) override { return expect(false); }
+  bool number_float(number_float_t, const string_t&) override { return expect(false); }
+  bool binary(binary_t&) override { return expect(false); }
+  bool parse_error(std::size_t, const std::string&, const json::exception&) override {
+    return expect(false);
+  }
+
+ private:
+  static bool expect(bool well_formed) {
+    if (well_formed) return true;
+    throw Error{"this is not a list of AS numbers as `bgpq4 -j -t` prints it"};
+  }
+
+  const std::function<void(std::uint32_t)>& visit_;
+  unsigned depth_ = 0;
+};
+
 }  // namespace
 
 void parse_bgpq4(std::string_view text, const std::function<void(const PrefixRange&)>& visit) {
@@ -104,18 +141,8 @@ void parse_bgpq4(std::string_view text, const std::function<void(const PrefixRan
 }
 
 void parse_bgpq4_asns(std::string_view text, const std::function<void(std::uint32_t)>& visit) {
-  const auto expect = [](bool well_formed) {
-    if (!well_formed) throw Error{"this is not a list of AS numbers as `bgpq4 -j -t` prints it"};
-  };
-  const json lists = json::parse(text, nullptr, false);
-  expect(lists.is_object());
-  for (const json& list : lists) {
-    expect(list.is_array());
-    for (const json& asn : list) {
-      expect(asn.is_number_unsigned() && std::in_range<std::uint32_t>(asn.get<std::uint64_t>()));
-      visit(asn.get<std::uint32_t>());
-    }
-  }
+  AsnReader reader{visit};
+  json::sax_parse(text, &reader);
 }
 
 }  // namespace kestrel::config

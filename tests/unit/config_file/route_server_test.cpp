@@ -70,7 +70,8 @@ TEST_F(RouteServerKeys, OriginListsArePooledFromTheKeyLinesAndBgpq4) {
   EXPECT_EQ(keep_emptied_client_lists(config, emptied).size(), 1);
   EXPECT_EQ(emptied.neighbors[0].import_filter, config.neighbors[0].import_filter);
   for (const char* wrong :
-       {"{\"NN\": [4294967296]}", R"({"NN": [{"prefix": 1}]})", "{\"NN\": [1"}) {
+       {"{\"NN\": [4294967296]}", R"({"NN": [{"prefix": 1}]})", "{\"NN\": [1", R"({"NN": 1})",
+        R"({"NN": [[1]]})", R"({"NN": [-1]})", R"({"NN": [1]} 2)"}) {
     write("bgpq4", wrong);
     EXPECT_THAT(error(text), HasSubstr("bgpq4 -j -t"));
   }
