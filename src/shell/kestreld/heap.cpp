@@ -27,7 +27,10 @@ char* heap_end() { return static_cast<char*>(sbrk(0)); }
 // A limit counts what is merely reserved, so no one step may take much of the margin.
 std::int64_t largest_step() { return memory_margin() / 8; }
 
-void bound_thread_stacks() {
+}  // namespace
+
+void follow_memory_limits() {
+  read_memory_limits();
   pthread_attr_t defaults;
   pthread_getattr_default_np(&defaults);
   std::size_t usual = 0;
@@ -37,12 +40,9 @@ void bound_thread_stacks() {
   pthread_attr_destroy(&defaults);
 }
 
-}  // namespace
-
 Heap::Heap(EventLoop& loop) : timer_{loop, [this] { give_back(); }}, start_{heap_end()} {
-  read_memory_limits();
+  follow_memory_limits();
   memory_use();  // while descriptors are free
-  bound_thread_stacks();
   // NOLINTBEGIN(concurrency-mt-unsafe): no other thread exists yet
   mallopt(M_TOP_PAD, 1 << 20);
   mallopt(M_MMAP_THRESHOLD, 1 << 20);

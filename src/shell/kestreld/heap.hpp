@@ -7,6 +7,9 @@
 
 namespace kestrel {
 
+// Reads the limits again, and keeps the stacks of later threads small beside their margin.
+void follow_memory_limits();
+
 // Sets the allocator up, and gives the system back what routes, lists or ROAs have left behind.
 // Only a large heap gets huge pages (journal/crowded-hosts.md).
 class Heap {

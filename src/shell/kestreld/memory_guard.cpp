@@ -6,6 +6,7 @@
 
 #include "core/router/storage.hpp"
 #include "shell/io/main_thread.hpp"
+#include "shell/kestreld/heap.hpp"
 
 namespace kestrel {
 namespace {
@@ -57,7 +58,7 @@ void MemoryGuard::look(Router& router, Instant now) {
   const auto resident = static_cast<std::int64_t>(use.resident);
   if (now >= next_reading_of_limits_) {
     next_reading_of_limits_ = now + limits_interval;
-    read_memory_limits();
+    follow_memory_limits();
   }
   const std::int64_t margin = memory_margin();
   const std::int64_t plain_left = memory_left(use);
