@@ -3,6 +3,7 @@
 import itertools
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -66,28 +67,43 @@ def test_swaps_without_end_trip_no_limit(network: Network) -> None:
     provider.assert_never_reset(kestrel)
 
 
-@pytest.mark.parametrize("seconds", [1, 31])
-@pytest.mark.parametrize("direction", ["import", "export"])
-def test_a_swap_that_is_held_up_trips_no_limit(network: Network, direction: str,
-                                               seconds: int) -> None:
+def hold_up_a_swap(network: Network, direction: str, seconds: int, drains: bool = False) -> None:
     provider = Speaker(network, 64502)
     kestrel, customer = with_one_half(network, provider, direction)
     customer.settings["hold_time"] = 90
     customer.reload()
     kestrel.more_config = rules(HALVES[1])  # so that the walk comes to the new routes first
-    start_with(kestrel, provider)
+    bystanders = [Speaker(network, 64503).attach(kestrel, "peer")] if drains else []
+    start_with(kestrel, provider, *bystanders)
     wait_passed_on(kestrel, customer)
     wait_equal(lambda: len(provider.session.routes), COUNT)
 
     kestrel.more_config = rules(HALVES[0])
     kestrel.reload()
     kestrel.process.send_signal(signal.SIGSTOP)
-    time.sleep(seconds)
-    kestrel.process.send_signal(signal.SIGCONT)
+    with ThreadPoolExecutor() as pool:
+        time.sleep(seconds - 1)
+        for bystander in bystanders:
+            pool.submit(kestrel.ctl, "drain", bystander.address)
+        time.sleep(1)
+        kestrel.process.send_signal(signal.SIGCONT)
 
     kestrel.wait_settled()
     wait_equal(lambda: {prefix[:2] for prefix in provider.routes()}, {str(HALVES[0])})
     assert provider.most_held() == COUNT
+
+
+@pytest.mark.parametrize("seconds", [1, 31])
+@pytest.mark.parametrize("direction", ["import", "export"])
+def test_a_swap_that_is_held_up_trips_no_limit(network: Network, direction: str,
+                                               seconds: int) -> None:
+    hold_up_a_swap(network, direction, seconds)
+
+
+# On a busy machine the walk may be over before the pause begins.
+@pytest.mark.xfail(reason="bug 41, the rest", strict=False)
+def test_a_drain_during_a_long_swap_trips_no_limit(network: Network) -> None:
+    hold_up_a_swap(network, "export", 31, drains=True)
 
 
 def test_show_advertised_marks_what_new_rules_have_yet_to_send(network: Network) -> None:
