@@ -47,11 +47,6 @@ class Installer {
   // Decides again for the sources whose state has changed, and removes the lost ones' offers.
   void sweep(PageId id);
   void end_sweep(Slot source);
-  // How many bytes of rows and sets the offers in a slot have ever added. A row has a cell for
-  // every source, so one that divides the table can take far more than its offers do.
-  [[nodiscard]] std::uint64_t growth_by(Slot slot) const {
-    return slot < growth_.size() ? growth_[slot] : 0;
-  }
 
   [[nodiscard]] ChangeFeed& feed() { return feed_; }
   [[nodiscard]] const ChangeFeed& feed() const { return feed_; }
@@ -60,15 +55,11 @@ class Installer {
   // Completes the change, and makes it. It is `lost` so far if the route that was installed is no
   // longer an eligible offer, nor has a successor.
   void install(RoutePage& page, RouteChange change, unsigned prefix_count, Column best);
-  void note_growth(Slot slot, std::size_t bytes) {
-    if (slot >= growth_.size()) growth_.resize(slot + 1);
-    growth_[slot] += bytes;
-  }
   template <typename Change>
   void reshape_for(Slot slot, PageId id, const Change& change) {
     const std::size_t before = table_.page(id).bytes_in_cells();
     change();
-    note_growth(slot, std::max(table_.page(id).bytes_in_cells(), before) - before);
+    table_.note_growth(slot, std::max(table_.page(id).bytes_in_cells(), before) - before);
   }
   void set_offer_in_sets(Slot slot, Catalog& catalog, const EntrySet& entries, OfferId offer);
   void sweep_row(PageId id, RowIndex row);
@@ -87,7 +78,6 @@ class Installer {
   ChangeFeed feed_{table_};
   CatalogInstaller sets_{table_, feed_};
   std::uint64_t annexation_count_ = 0;
-  std::vector<std::uint64_t> growth_;  // by slot
   std::vector<std::uint32_t> whole_;
   std::vector<std::uint32_t> fitted_;
   std::vector<Column> swept_columns_;

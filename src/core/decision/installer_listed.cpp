@@ -82,7 +82,8 @@ void Installer::set_offer_in_sets(Slot slot, Catalog& catalog, const EntrySet& e
                                   OfferId offer) {
   const std::size_t before = catalog.offers.size();
   sets_.set_offer(slot, catalog, entries, offer);
-  if (catalog.offers.size() > before) note_growth(slot, sizeof(CatalogOffer) + catalog.size / 8);
+  if (catalog.offers.size() > before)
+    table_.note_growth(slot, sizeof(CatalogOffer) + catalog.size / 8);
 }
 
 void Installer::set_named_offer(Slot slot, Catalog& catalog, const EntrySet& entries,
@@ -154,24 +155,30 @@ OfferId Installer::listed_form(Slot slot, Whereabouts& some, OfferId offer) {
   }
   route.without_name(fitted_);
   if (!may_be_cut) return table_.offers.intern(fitted_);
-  Homes homes;
-  if (const PrefixMask twins = table_.twins.in_page(some.rows.page); some.keep_alike_in(twins)) {
-    some.keep_alike_in(some.rows.prefixes & -some.rows.prefixes);
-    homes = table_.twins.homes_of(first_of(some.rows));
-  }
-  if (table_.page(some.rows.page).use() == PageUse::entries) {
-    const PageRole role = table_.catalogs.role(some.rows.page);
-    homes.push_back({role.catalog, entry_at(role.block, lowest_bit(some.rows.prefixes))});
-  }
-  const auto is_cut_for_it = [&](Home home) {
-    const Catalog& catalog = table_.catalogs[home.catalog];
-    return catalog.own_offer == fitted_ &&
-           is_same_label(table_.prefixes.label(catalog.place_of_entry(home.entry)),
-                         table_.prefixes.label(first_of(some.ids)));
+  const PageId page = some.rows.page;
+  const auto name_at = [&](unsigned place) {
+    Homes homes = table_.twins.homes_of(prefix_id(page, place));
+    if (table_.page(page).use() == PageUse::entries) {
+      const PageRole role = table_.catalogs.role(page);
+      homes.push_back({role.catalog, entry_at(role.block, place)});
+    }
+    const PrefixId id = page == some.ids.page ? prefix_id(page, place) : first_of(some.ids);
+    const auto cut_for_it = std::ranges::find_if(homes, [&](Home home) {
+      const Catalog& catalog = table_.catalogs[home.catalog];
+      return catalog.own_offer == fitted_ &&
+             is_same_label(table_.prefixes.label(catalog.place_of_entry(home.entry)),
+                           table_.prefixes.label(id));
+    });
+    return cut_for_it == homes.end() ? no_catalog : cut_for_it->catalog;
   };
-  if (const auto home = std::ranges::find_if(homes, is_cut_for_it); home != homes.end()) {
-    Offer::name_after(home->catalog, fitted_);
-  }
+  // A run of twins with one name stays together: a row for each would copy every other source's
+  // offer.
+  const bool are_twins = some.keep_alike_in(table_.twins.in_page(page));
+  const CatalogId name = name_at(lowest_bit(some.rows.prefixes));
+  PrefixMask rest = are_twins ? some.rows.prefixes & (some.rows.prefixes - 1) : 0;
+  while (rest != 0 && name_at(lowest_bit(rest)) == name) rest &= rest - 1;
+  some.keep_alike_in(~rest);
+  if (name != no_catalog) Offer::name_after(name, fitted_);
   return table_.offers.intern(fitted_);
 }
 

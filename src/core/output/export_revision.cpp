@@ -86,9 +86,9 @@ bool ExportRevision::advance(Table& table, Outbox& outbox, std::size_t& rows_lef
       const SlotMask due_soon = page.delivery(row, bank_).dirty & ~waiting;
       if ((recipients_ & audience & ~due_soon) == 0) continue;
       rows_done += table.size_of({id, row}) / prefixes_worth_a_row;
-      const RowRef changed = isolate_picked(table, {id, row}, [&](PrefixGroup group) {
-        return changed_prefixes(table, group, offer);
-      });
+      const auto pick = [&](PrefixGroup group) { return changed_prefixes(table, group, offer); };
+      const RowRef changed = table.divide_for(
+          bank_, recipients_, id, [&] { return isolate_picked(table, {id, row}, pick); });
       if (changed.row != no_row)
         outbox.invalidate(changed.page, changed.row, recipients_, audience);
     }

@@ -207,7 +207,9 @@ void Exporter::remove_recipient(Slot slot) {
 
 void Exporter::forget_removed(PageId id) {
   for (BankState& bank : banks_) {
-    if (bank.removed != 0) bank.outbox.forget(id, bank.removed);
+    if (bank.removed == 0) continue;
+    bank.outbox.forget(id, bank.removed);
+    if (table_.page(id).row_count() > 1) table_.mark_untidy(id);  // some differed only for them
   }
 }
 

@@ -31,7 +31,10 @@ bool UpdateWriter::announce(RowRef row, SlotMask targets, bool is_overdue) {
     if (fetching != 0) targets &= ~(fetching & awaiting_name(table_, names_, row));
   }
   if (targets == 0) return true;
-  if (page.holds_bundles()) return announce_bundle(row, targets);
+  if (page.holds_bundles()) {
+    return table_.divide_for(recipients_.bank(), targets & recipients_.discerning(), row.page,
+                             [&] { return announce_bundle(row, targets); });
+  }
   if (catalog != no_catalog && by_class(targets) != 0) {
     const EntrySet entries = entries_at({row.page, page.members(row.row)});
     targets = announce_by_class(row, table_.catalogs[catalog], entries, targets);
@@ -66,7 +69,9 @@ void UpdateWriter::announce_route(PageId id, RowIndex row, SlotMask targets, Slo
     const SlotMask sent = encode_for(targets & audience_ & ~keeping, group);
     const SlotMask accepted = keeping | sent;
     if (accepted != alike.recipients && alike.group.prefixes != 0) {
-      record({id, table_.isolate(alike.group)}, targets, alike.recipients, choosers);
+      const RowIndex part = table_.divide_for(recipients_.bank(), accepted ^ alike.recipients, id,
+                                              [&] { return table_.isolate(alike.group); });
+      record({id, part}, targets, alike.recipients, choosers);
       alike.group.prefixes = 0;
     }
     alike = {{id, alike.group.prefixes | group.prefixes}, accepted};
@@ -162,7 +167,10 @@ void UpdateWriter::withdraw_if_refused(RowRef row, SlotMask targets) {
     PrefixGroup group{row.page, rest};
     const SlotMask refused = targets & ~encode_for(targets, group);
     rest &= ~group.prefixes;
-    if (refused != 0) withdraw({row.page, table_.isolate(group)}, refused, 0);
+    if (refused == 0) continue;
+    const RowIndex part = table_.divide_for(recipients_.bank(), refused, row.page,
+                                            [&] { return table_.isolate(group); });
+    withdraw({row.page, part}, refused, 0);
   }
 }
 

@@ -19,11 +19,9 @@ class Storage {
            (neighbor.received() + rib_.fetcher().entries_named(slot)) * bytes_for_a_prefix +
            neighbor.session().established()->output().size();
   }
-  // The rows and sets that a slot's routes have added so far. What is freed is nobody's, and is not
-  // taken off.
-  [[nodiscard]] std::uint64_t growth_by(Slot slot) const {
-    return rib_.installer().growth_by(slot);
-  }
+  // The rows and sets that a slot's routes and filters have added so far. What is freed is
+  // nobody's, and is not taken off.
+  [[nodiscard]] std::uint64_t growth_by(Slot slot) const { return rib_.table().growth_by(slot); }
   // Removing routes takes memory before it frees any.
   [[nodiscard]] std::size_t bytes_to_empty() const { return rib_.offers().bytes_to_empty(); }
   // Neighbors' offers may grow by so much until the next call.
@@ -38,5 +36,8 @@ class Storage {
  private:
   Rib& rib_;
 };
+
+// What originating these would take beyond what new prefixes do, since others offer them already.
+[[nodiscard]] std::size_t bytes_to_join(const Router& router, std::span<const Prefix> prefixes);
 
 }  // namespace kestrel

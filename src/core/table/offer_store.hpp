@@ -81,6 +81,7 @@ class OfferStore {
     is_memory_short_ = is_short;
     excess_by_source_.clear();
   }
+  [[nodiscard]] bool is_memory_short() const { return is_memory_short_; }
   // The same for lists of routes to send.
   void allow_scratch(std::size_t bytes) { scratch_bytes_ = bytes; }
   [[nodiscard]] std::size_t scratch_bytes() const { return scratch_bytes_; }

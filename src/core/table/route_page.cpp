@@ -71,12 +71,12 @@ void RoutePage::reshape(unsigned row_capacity, unsigned column_capacity, unsigne
   }
 }
 
-bool RoutePage::tidy() {
+bool RoutePage::tidy(bool trims) {
   merge_equal_rows();
   drop_empty_columns();
   if (rows_ == 0) {
     clear();
-  } else if (rows_ * 2 < row_capacity_ && row_capacity_ > first_row_capacity) {
+  } else if ((trims ? rows_ : rows_ * 2) < row_capacity_ && row_capacity_ > first_row_capacity) {
     reshape(rows_, columns_, banks_);
   }
   for (RowIndex row = 0; row < rows_; ++row) {

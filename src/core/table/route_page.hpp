@@ -94,6 +94,7 @@ class RoutePage {
   [[nodiscard]] bool is_blank() const { return rows_ == 0 && !holds_bundles(); }
   [[nodiscard]] bool holds_bundles() const { return use_ == PageUse::bundles; }
 
+  [[nodiscard]] std::size_t bytes_in_a_row() const { return stride() * sizeof(std::uint32_t); }
   [[nodiscard]] std::size_t bytes_in_cells() const {
     return (column_capacity_ + row_capacity_ * stride()) * sizeof(std::uint32_t);
   }
@@ -167,8 +168,9 @@ class RoutePage {
   [[nodiscard]] std::uint64_t dirty_rows() const { return dirty_rows_; }
 
   // Merges equal rows, and drops rows and columns without state. It renumbers both. Returns whether
-  // output is still pending, so that another call may find more to do.
-  bool tidy();
+  // output is still pending, so that another call may find more to do. Unless it `trims`,
+  // the page may keep room for as many rows again.
+  bool tidy(bool trims);
   void drop_last_row();
   [[nodiscard]] bool is_blank(RowIndex row) const;
   [[nodiscard]] bool are_equal(RowIndex one, RowIndex other) const {

@@ -10,6 +10,7 @@ namespace {
 constexpr Duration tidy_interval = Seconds{10};
 constexpr Duration tidy_interval_after_splits = Seconds{2};
 constexpr std::size_t many_splits = 4096;
+constexpr Duration trimming_after_a_shortage = 3 * tidy_interval;
 constexpr std::size_t few_ids = 4096;
 constexpr std::size_t many_ids = 128 << 10;
 constexpr Duration longest_wait_to_collect = Seconds{25};
@@ -95,6 +96,8 @@ void Table::unpack_received(OfferId offer, Attributes& attributes, Label label) 
 }
 
 Instant Table::tidy(Instant now, std::size_t rows_in_a_slice, const MayFree& may_free) {
+  if (offers.is_memory_short()) trims_until_ = now + trimming_after_a_shortage;
+  trims_ = now < trims_until_;
   const std::size_t new_ids = prefixes.size() - std::min(prefixes.size(), ids_after_last_slice_);
   const bool is_urgent = new_ids > 0 && is_crowded_with_dead_ids();
   if (is_urgent) rows_in_a_slice += new_ids * rows_tidied_for_a_new_id;
@@ -131,7 +134,7 @@ void Table::tidy_page(PageId id) {
     return;
   }
   const PrefixMask without_row = routes.members(no_row);
-  if (routes.tidy()) mark_untidy(id);
+  if (routes.tidy(trims_)) mark_untidy(id);
   prefixes_in_rows_ -= count_bits(routes.members(no_row) & ~without_row);
 }
 

@@ -140,6 +140,26 @@ class Table {
 
   // The row that holds exactly `group`, which lies within one row or has no row.
   RowIndex isolate(PrefixGroup group);
+  // How many bytes of rows and sets a slot's offers and export filters have ever added. A row has a
+  // cell for every source, so one that divides the table can take far more than its offers do.
+  [[nodiscard]] std::uint64_t growth_by(Slot slot) const {
+    return slot < growth_.size() ? growth_[slot] : 0;
+  }
+  void note_growth(Slot slot, std::size_t bytes) {
+    if (slot >= growth_.size()) growth_.resize(slot + 1);
+    growth_[slot] += bytes;
+  }
+  // Calls `divide()`, which splits the page's rows or bundles for these recipients.
+  template <typename Divide>
+  auto divide_for(Bank bank, SlotMask recipients, PageId id, const Divide& divide) {
+    const std::size_t before = bytes_of_rows(id);
+    const auto result = divide();
+    if (const std::size_t after = bytes_of_rows(id); after > before) {
+      for (const unsigned position : SetBits{recipients})
+        note_growth(slot_at(bank, position), (after - before) / count_bits(recipients));
+    }
+    return result;
+  }
   // `label` is that of the prefix in question. Without it, a labelled offer gives only what
   // all its prefixes share.
   void unpack(OfferId offer, Attributes& attributes, Label label = {}) const;
@@ -170,6 +190,13 @@ class Table {
   [[nodiscard]] std::size_t index_of(RowRef bundle) const {
     return catalogs.role(bundle.page).block * page_size + bundle.row;
   }
+  // With bundles, those of the whole catalog.
+  [[nodiscard]] std::size_t bytes_of_rows(PageId id) const {
+    if (!pages_[id].holds_bundles()) return pages_[id].bytes_in_cells();
+    const Catalog& catalog = catalog_of(id);
+    return catalog.bundles.size() *
+           (sizeof(Bundle) + catalog.size / 8 + pages_[id].bytes_in_a_row());
+  }
   [[nodiscard]] Instant next_tidy() const;
   void extend(PageUse use);
   void tidy_page(PageId id);
@@ -184,6 +211,9 @@ class Table {
   std::vector<PageId> tidying_;
   Instant untidy_since_ = never;
   std::size_t splits_ = 0;
+  std::vector<std::uint64_t> growth_;  // by slot
+  Instant trims_until_;
+  bool trims_ = false;  // pages keep no room for further rows, as memory has lately been short
   std::size_t ids_when_few_were_dead_ = 0;
   std::size_t ids_after_last_slice_ = 0;
   Instant collect_at_ = never;

@@ -151,7 +151,7 @@ Reloader::Outcome Daemon::check_reload(const Config& config, bool force) const {
   if (const auto emptied = emptied_list(running, config); emptied && !force) {
     return std::unexpected(*emptied + "; `kestrelctl reload --force` allows that");
   }
-  if (!has_room_for_own_routes(running, config)) {
+  if (!has_room_for_own_routes(router_, config)) {
     return std::unexpected("there is not enough memory for so many prefixes to originate");
   }
   if (!config.read_only_control.empty() &&

@@ -5,6 +5,7 @@
 
 #include "core/base/label.hpp"
 #include "core/policy/fingerprint.hpp"
+#include "core/router/storage.hpp"
 #include "shell/io/memory.hpp"
 
 namespace kestrel {
@@ -15,12 +16,16 @@ constexpr std::size_t bytes_for_ipv6 = 40;
 // Communities that can be no label need an offer, rows and a catalog, and are copied for those.
 constexpr std::size_t bytes_for_an_offer = 400;
 constexpr std::size_t copies_of_an_offer = 3;
+// Looking up a long list would hold up the routing thread, so only some stretches of it are.
+constexpr std::size_t prefixes_in_a_stretch = 64;
+constexpr std::size_t most_looked_up = 16 << 10;
 
 std::int64_t bytes_for(const Config& config) {
   std::size_t bytes = 0;
   boost::unordered_flat_set<std::uint64_t> offers;
   for (const OriginatedGroup& group : config.originated) {
-    const auto ipv6 = std::ranges::lower_bound(group.prefixes, Family::ipv6, {}, &Prefix::family);
+    const auto* const ipv6 =
+        std::ranges::lower_bound(group.prefixes, Family::ipv6, {}, &Prefix::family);
     bytes += (ipv6 - group.prefixes.begin()) * bytes_for_ipv4 +
              (group.prefixes.end() - ipv6) * bytes_for_ipv6;
     const std::span all{group.communities};
@@ -41,13 +46,29 @@ std::int64_t bytes_for(const Config& config) {
   return static_cast<std::int64_t>(bytes);
 }
 
+std::int64_t bytes_for_known_prefixes(const Router& router, const Config& config) {
+  std::size_t count = 0;
+  for (const OriginatedGroup& group : config.originated) count += group.prefixes.size();
+  const std::size_t one_in = 1 + count / most_looked_up;
+  std::vector<Prefix> sample;
+  std::size_t next = 0;  // from the start of the group
+  for (const OriginatedGroup& group : config.originated) {
+    for (; next < group.prefixes.size(); ++next) {
+      sample.push_back(std::span<const Prefix>{group.prefixes}[next]);
+      if (sample.size() % prefixes_in_a_stretch == 0) next += (one_in - 1) * prefixes_in_a_stretch;
+    }
+    next -= group.prefixes.size();
+  }
+  return static_cast<std::int64_t>(bytes_to_join(router, sample) * one_in);
+}
+
 }  // namespace
 
-bool has_room_for_own_routes(const Config& running, const Config& config) {
-  const std::int64_t wanted = bytes_for(config);
+bool has_room_for_own_routes(const Router& router, const Config& config) {
+  const std::int64_t wanted = bytes_for(config) + bytes_for_known_prefixes(router, config);
   const MemoryUse use = memory_use();
   if (wanted <= memory_left(use) - memory_margin()) return true;
-  const std::int64_t more = wanted - bytes_for(running);
+  const std::int64_t more = wanted - bytes_for(router.config());
   return more <= 0 || more <= memory_left(use, spare_heap_bytes()) - memory_margin() / 2;
 }
 

@@ -1,5 +1,6 @@
 """limits.md: own prefixes that do not fit are refused; a neighbor whose routes do not is closed."""
 
+import random
 import time
 
 import pytest
@@ -15,7 +16,7 @@ pytestmark = pytest.mark.memory
 FEEDS, ROUTES, LIMIT = 30, 896_000, 128 << 20
 
 
-def add_prefixes(network: Network, way: str, first: int) -> None:
+def add_prefixes(network: Network, way: str, first: int, shuffled: bool = False) -> None:
     kestrel = Kestrel(network)
     crowd = Crowd(network, kestrel)
     for _ in range(FEEDS):
@@ -25,8 +26,9 @@ def add_prefixes(network: Network, way: str, first: int) -> None:
     kestrel.add_neighbor(origin, "peer")
     kestrel.start(["prlimit", f"--data={LIMIT}"])
     crowd.connect(range(FEEDS))
+    order = random.Random(1).sample(range(ROUTES), ROUTES) if shuffled else range(ROUTES)
     for n in range(FEEDS):
-        crowd.send(n, b"".join(crowd.update(n, range(at, at + 500), 5)
+        crowd.send(n, b"".join(crowd.update(n, order[at:at + 500], 5)
                                for at in range(0, ROUTES, 500)))
     wait_equal(lambda: sum(n["received"] for n in kestrel.query("show", "neighbors")),
                FEEDS * ROUTES)
@@ -36,7 +38,8 @@ def add_prefixes(network: Network, way: str, first: int) -> None:
         kestrel.host.write("own", prefixes)
         kestrel.settings["originate_file"] = "own"
         kestrel.write_config()
-        print(kestrel.attempt("reload").stderr)
+        refusal = kestrel.attempt("reload").stderr
+        assert not refusal or (shuffled and "not enough memory" in refusal)
     else:
         origin.host.write("own", prefixes)
         origin.start()
@@ -49,10 +52,13 @@ def add_prefixes(network: Network, way: str, first: int) -> None:
     assert all(origin.address + ":" in line for line in closed)
 
 
-@pytest.mark.parametrize("way", [pytest.param("reload", marks=pytest.mark.xfail(reason="bug 267")),
-                                 "neighbor"])
+@pytest.mark.parametrize("way", ["reload", "neighbor"])
 def test_known_prefixes(network: Network, way: str) -> None:
     add_prefixes(network, way, 0)
+
+
+def test_known_prefixes_in_another_order(network: Network) -> None:
+    add_prefixes(network, "reload", 0, shuffled=True)
 
 
 @pytest.mark.parametrize("way", ["reload", "neighbor"])

@@ -16,7 +16,8 @@ pytestmark = pytest.mark.memory
 FEEDS, CUSTOMERS, ROUTES, LIMIT = 30, 8, 896_000, 192 << 20
 
 
-def serve(network: Network, scattered: bool) -> None:
+def serve(network: Network, scattered: bool) -> set[str]:
+    """Returns the relationships of the neighbors that were closed for lack of memory."""
     kestrel = Kestrel(network)
     crowd = Crowd(network, kestrel)
     for _ in range(FEEDS):
@@ -40,14 +41,20 @@ def serve(network: Network, scattered: bool) -> None:
         crowd.connect([n])
         time.sleep(1.5)
         assert kestrel.process.poll() is None, repr(kestrel.log()[-100:])
-        assert "(6/8)" not in kestrel.log()
     print(f"{kestrel.memory_kib() >> 10} MiB")
+    closed = [line for line in kestrel.log().splitlines() if "(6/8)" in line]
+    return {member["relationship"] for member in crowd.members
+            if any(f" {member['address']}:" in line for line in closed)}
 
 
-@pytest.mark.xfail(reason="bug 266")
+def test_only_the_customers_pay_for_their_lists(network: Network) -> None:
+    assert serve(network, scattered=True) <= {"customer"}
+
+
+@pytest.mark.xfail(reason="bug 266, the rest")
 def test_export_lists_split_rows(network: Network) -> None:
-    serve(network, scattered=True)
+    assert not serve(network, scattered=True)
 
 
 def test_control(network: Network) -> None:
-    serve(network, scattered=False)
+    assert not serve(network, scattered=False)
