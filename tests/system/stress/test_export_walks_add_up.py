@@ -54,3 +54,8 @@ CASES = [("route-server-client", 200, 6, 6), ("route-server-client", 600, 6, 1)]
 @pytest.mark.parametrize("case", CASES, ids=lambda case: f"n{case[1]}")
 def test_export_walks_add_up(network: Network, case: tuple[str, int, int, int]) -> None:
     invalidate(network, *case, own_rules=True)
+
+
+@pytest.mark.parametrize("case", CASES[:1], ids=lambda case: f"n{case[1]}")
+def test_export_walks_add_up_control(network: Network, case: tuple[str, int, int, int]) -> None:
+    invalidate(network, *case, own_rules=False)

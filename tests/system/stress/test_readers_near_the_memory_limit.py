@@ -31,8 +31,12 @@ def test_a_scrape_that_does_not_fit_gets_503(network: Network) -> None:
     assert status == 200 and text.count("\nkestrel_neighbor_up{") == len(kestrel.neighbors)
 
 
-@pytest.mark.parametrize("is_short", [True, False], ids=["short", "control"])
-def test_a_stalled_watch_is_dropped_before_a_session(network: Network, is_short: bool) -> None:
+@pytest.mark.parametrize(("room", "outcomes"), [
+    pytest.param(MARGIN * 9 // 8, {True}, id="short"),
+    pytest.param(MARGIN * 11 // 8, {True, False}, id="barely enough"),
+    pytest.param(4 * MARGIN, {False}, id="control")])
+def test_a_stalled_watch_is_dropped_before_a_session(network: Network, room: int,
+                                                     outcomes: set[bool]) -> None:
     routes = range(300_000)
     kestrel = Kestrel(network)
     feed = Speaker(network, 64501).attach(kestrel, "peer")
@@ -47,11 +51,12 @@ def test_a_stalled_watch_is_dropped_before_a_session(network: Network, is_short:
     wait_equal(lambda: kestrel.summary()["routes"], len(routes))
     stalled = RawClient.asking(kestrel, "watch")
     next(stalled.records())
-    kestrel.leave_memory(MARGIN * 9 // 8 if is_short else 4 * MARGIN)
+    kestrel.leave_memory(room)
     send(2)
 
-    assert ("a reader fell too far behind" in kestrel.log()) == is_short
+    is_dropped = "a reader fell too far behind" in kestrel.log()
+    assert is_dropped in outcomes
     kestrel.assert_never_reset(feed)
-    if is_short:
+    if is_dropped:
         assert sum(map(len, stalled.output())) < MIB
         assert stalled.ending == (b"E", "the watch fell too far behind, and missed changes")
