@@ -14,11 +14,13 @@ bool validates(const ExportProfile& profile) {
 
 // All that rules can learn from the records. Nothing if the route waits for them.
 std::optional<std::pair<Validity, Validity>> verdict(const RoaTable* roas, const Prefix& prefix,
-                                                     Asn origin) {
-  if (roas == nullptr) return std::pair{Validity::not_found, Validity::not_found};
+                                                     Asn origin, bool tells_valid) {
+  constexpr std::pair not_found{Validity::not_found, Validity::not_found};
+  if (roas == nullptr) return not_found;
   if (roas->keeps_waiting(prefix, origin)) return std::nullopt;
   effort::spend(steps_to_validate);
   const Validity validity = roas->validate(prefix, origin);
+  if (validity == Validity::valid && !tells_valid) return not_found;
   return std::pair{validity,
                    validity == Validity::invalid ? roas->validate(prefix, origin, true) : validity};
 }
@@ -55,6 +57,8 @@ std::shared_ptr<ExportSurvey> ExportSurvey::of(const ExportProfile& before,
   if (validates(before) && validates(after) && before.roas != after.roas) {
     survey->old_roas_ = before.roas;
     survey->new_roas_ = after.roas;
+    survey->tells_valid_ =
+        before.filter->tells_valid_from_not_found() || after.filter->tells_valid_from_not_found();
     if (before.roas && after.roas)
       survey->changed_records_ = after.roas->changes_since(*before.roas);
   }
@@ -63,7 +67,8 @@ std::shared_ptr<ExportSurvey> ExportSurvey::of(const ExportProfile& before,
 
 bool ExportSurvey::try_share(const ExportSurvey& needed) {
   const bool is_alike = !has_started() && old_roas_ == needed.old_roas_ &&
-                        new_roas_ == needed.new_roas_ && telltale_.encodes_like(needed.telltale_);
+                        new_roas_ == needed.new_roas_ && tells_valid_ == needed.tells_valid_ &&
+                        telltale_.encodes_like(needed.telltale_);
   if (is_alike) ++revisions_;
   return is_alike;
 }
@@ -157,8 +162,8 @@ PrefixMask ExportSurvey::affected(const Table& table, PrefixGroup group, OfferId
       if (std::exchange(last_class, prefix_class) != prefix_class)
         is_refused = !route_.rewrite(table, id, family, telltale_, prefix_class, label).accepted;
     }
-    if (is_refused ||
-        verdict(old_roas_.get(), prefix, origin) != verdict(new_roas_.get(), prefix, origin))
+    if (is_refused || verdict(old_roas_.get(), prefix, origin, tells_valid_) !=
+                          verdict(new_roas_.get(), prefix, origin, tells_valid_))
       found |= bit(place);
   }
   return found;

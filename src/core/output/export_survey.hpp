@@ -51,6 +51,7 @@ class ExportSurvey {
   std::shared_ptr<const RoaTable> old_roas_;
   std::shared_ptr<const RoaTable> new_roas_;
   std::shared_ptr<const PrefixList> changed_records_;  // if known
+  bool tells_valid_ = false;                           // from not found
   ExportProfile telltale_;  // its filter, if any, refuses the routes that the edit may affect
   std::size_t revisions_ = 1;
   PageWalk walk_;

@@ -54,6 +54,8 @@ class Filter {
   // False when every prefix has class 0.
   [[nodiscard]] virtual bool depends_on_prefix() const = 0;
   [[nodiscard]] virtual bool uses_rpki() const = 0;
+  // False when a valid route gets the class of one that is not found.
+  [[nodiscard]] virtual bool tells_valid_from_not_found() const { return uses_rpki(); }
   // False when no rule changes standard (RFC 1997) communities, or reads any but 65535:x.
   [[nodiscard]] virtual bool touches_communities() const = 0;
   // False when every label has class 0.

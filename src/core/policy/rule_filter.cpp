@@ -38,6 +38,10 @@ class RuleFilter final : public Filter {
 
   [[nodiscard]] bool depends_on_prefix() const override { return !prefix_tests_.empty(); }
   [[nodiscard]] bool uses_rpki() const override { return rpki_bits_ != 0; }
+  [[nodiscard]] bool tells_valid_from_not_found() const override {
+    return bits_of_validity_[std::to_underlying(Validity::valid)] !=
+           bits_of_validity_[std::to_underlying(Validity::not_found)];
+  }
   [[nodiscard]] bool touches_communities() const override { return touches_communities_; }
   [[nodiscard]] bool depends_on_label() const override { return !label_tests_.empty(); }
   [[nodiscard]] std::optional<std::uint64_t> classify(LabelParts label) const override {

@@ -148,12 +148,13 @@ void RoaFeed::drop_removed() {
 }
 
 void RoaFeed::start_build() {
+  constexpr Seconds longest_gathering{40};
   const auto has_news = [](const auto& entry) { return !entry.second.pending.empty(); };
   if (is_building() || Clock::now() < next_build_) return;
-  is_gathering_ = false;
+  const Instant since = std::min(std::exchange(gathering_since_, never), Clock::now());
   if (!(lost_a_cache_ || std::ranges::any_of(caches_, has_news))) return;
-  if (!awaits_first_records_ && is_being_applied_()) {
-    is_gathering_ = true;
+  if (!awaits_first_records_ && is_being_applied_() && Clock::now() < since + longest_gathering) {
+    gathering_since_ = since;
     retry_.set(next_build_ = Clock::now() + Milliseconds{100});
     return;
   }

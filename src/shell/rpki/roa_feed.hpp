@@ -23,7 +23,8 @@ class RoaFeed {
   // Called on the loop's thread with each new table, which is null when there are no records.
   using Publish = std::function<void(std::shared_ptr<const RoaTable>)>;
 
-  // While the last table or another policy `is_being_applied`, changes gather for the next.
+  // While the last table or another policy `is_being_applied`, changes gather for the next, but not
+  // for so long that import would miss its deadline.
   RoaFeed(EventLoop& loop, Publish publish, std::function<bool()> is_being_applied)
       : loop_{loop}, publish_{std::move(publish)}, is_being_applied_{std::move(is_being_applied)} {}
 
@@ -35,7 +36,7 @@ class RoaFeed {
 
   [[nodiscard]] std::vector<CacheStatus> status() const;
   [[nodiscard]] bool is_settled() const {
-    return !is_building() && !is_gathering_ && !awaits_first_records_;
+    return !is_building() && gathering_since_ == never && !awaits_first_records_;
   }
 
  private:
@@ -66,7 +67,7 @@ class RoaFeed {
   EventLoop::Timer first_wait_{loop_, [this] { stop_waiting(); }};
   EventLoop::Timer retry_{loop_, [this] { start_build(); }};
   Instant next_build_;  // after one that had to wait, or did not fit in memory
-  bool is_gathering_ = false;
+  Instant gathering_since_ = never;
   bool is_handing_over_ = false;
   bool awaits_first_records_ = false;
   bool lost_a_cache_ = false;
