@@ -313,6 +313,8 @@ void Outbox::fill(SlotMask ready, Scope scope, std::size_t rows_in_a_slice, effo
   if (scope != Scope::everything) adding &= colleagues_lacking_backups();
   if (scope != Scope::urgent_news || adding != 0) ready &= ~withdraw_refused(ready, adding);
   adding &= ready;
+  unvetted_for_growth_ =
+      ~adding & (revised_ | making_room_ | recipients_.filtered() | recipients_.clients());
   const bool additions_first = is_turn_of_additions(adding & ~caught_up);
   if (!additions_first) send_replacements(ready, scope);
   if (scope == Scope::urgent_news) withdraw_refused(ready & owed_urgent_vetting(), 0);
@@ -742,7 +744,11 @@ void Outbox::leave_worklist(Lane& lane, SlotMask recipients) {
       return at;
     rows_this_round_ += effort_of_sending;
     const OfferId route = page.installed(row);
-    if (!send_row(id, row, group) || !send_split_rows(id, route, group)) return at;
+    // What replaces one recipient's route may be new to another.
+    const SlotMask waiting = group & unvetted_for_growth_;
+    const SlotMask lacking = waiting == 0 ? 0 : waiting & ~deliveries_.of(page, row).advertised;
+    if (!send_row(id, row, group & ~lacking) || !send_split_rows(id, route, group & ~waiting))
+      return at;
   }
   return rows.size();
 }

@@ -193,8 +193,9 @@ class Outbox {
   bool has_met_a_hold_ = false;
   SlotMask overdue_clients_ = 0;
   SlotMask revised_ = 0;
-  SlotMask making_room_ = 0;  // whose new routes wait
-  SlotMask found_full_ = 0;   // since they last had no replacement to wait for
+  SlotMask unvetted_for_growth_ = 0;  // in this round: withdrawals may be hidden from them yet
+  SlotMask making_room_ = 0;          // whose new routes wait
+  SlotMask found_full_ = 0;           // since they last had no replacement to wait for
   SlotMask joining_ = 0;
   SlotMask in_first_transfer_ = 0;
   SlotMask transferred_ = 0;  // all but the late routes

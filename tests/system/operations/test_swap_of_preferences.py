@@ -46,8 +46,8 @@ def test_swap_of_preferences(network: Network, peer_via: int, count: int) -> Non
     assert set(provider.routes()) == set(second)
 
 
-@pytest.mark.parametrize("by", ["reload",
-                                pytest.param("community", marks=pytest.mark.xfail(reason="bug 217"))])
+@pytest.mark.parametrize("by", [
+    "reload", pytest.param("community", marks=pytest.mark.xfail(reason="bug 217"))])
 def test_swap_with_a_colleagues_backup(network: Network, by: str) -> None:
     """The peer is on another router of ours, so the withdrawals wait for a detour."""
     first, second = ([tables.prefix(index) for index in range(at, at + 100)] for at in (0, 100))
