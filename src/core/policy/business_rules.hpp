@@ -26,8 +26,9 @@ constexpr LargeCommunity customer_tag(Asn own) { return {std::to_underlying(own)
 // Beside the customer tag, marks a request to discard that one of our routers has vetted.
 constexpr LargeCommunity discard_tag(Asn own) { return {std::to_underlying(own), 1, 666}; }
 
-// Beside `lingering_local_pref`, which an operator may use too.
-constexpr LargeCommunity linger_tag(Asn own) { return {std::to_underlying(own), 1, 8326}; }
+// Beside `lingering_local_pref`, which an operator may use too. Operators' own communities often
+// end in a neighbor's AS, and none has this number (RFC 7300).
+constexpr LargeCommunity linger_tag(Asn own) { return {std::to_underlying(own), 1, 4294967295}; }
 
 inline bool has_tag(const Attributes& attributes, LargeCommunity tag) {
   return std::ranges::binary_search(attributes.large_communities, tag);
