@@ -15,6 +15,28 @@ OfferId some_offer(const RoutePage& page, RowIndex row) {
   return OfferId::none;
 }
 
+// Those of the rows for which the source has that very route already, but in another form. One that
+// came before its neighbors in the page were listed is not labelled, for example.
+PrefixMask offered_in_another_form(const Table& table, PrefixGroup rows, Offer offer,
+                                   std::vector<std::uint32_t>& one,
+                                   std::vector<std::uint32_t>& other) {
+  const RoutePage& page = table.page(rows.page);
+  const Column column = page.column_of(offer.source());
+  if (column == no_column) return 0;
+  rows.prefixes &= ~table.twins.with_several_labels(rows.page);
+  PrefixMask found = 0;
+  for_each_row(table, rows, [&](PrefixGroup alike, RowIndex row) {
+    if (row == no_row || page.offer(row, column) == OfferId::none) return;
+    const Offer old = table.offers[page.offer(row, column)];
+    if (old.is_labelled() == offer.is_labelled() && old.catalog() == offer.catalog()) return;
+    table.prefixes.labels(rows.page).for_each(alike.prefixes, [&](PrefixMask part, Label label) {
+      if (std::ranges::equal(old.spelled_out(label, one), offer.spelled_out(label, other)))
+        found |= part;
+    });
+  });
+  return found;
+}
+
 }  // namespace
 
 void Installer::set_label(PrefixGroup group, Label label) {
@@ -110,6 +132,9 @@ void Installer::set_offer_in_form_of_rows(Slot slot, PrefixGroup rows, OfferId o
     set_offer_in_rows(slot, rows, offer);
     return;
   }
+  // For the others, a name is news.
+  if (slot != local_slot && !table_.sources[slot].takes_catalogs)
+    rows.prefixes &= ~offered_in_another_form(table_, rows, table_.offers[offer], whole_, fitted_);
   const bool is_tailed = table_.offers[offer].is_tailed();
   for_each_row(table_, rows, [&](PrefixGroup alike, RowIndex row) {
     const OfferId other = some_offer(table_.page(rows.page), row);
