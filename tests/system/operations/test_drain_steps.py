@@ -108,6 +108,22 @@ def test_a_drain_that_was_called_off_does_not_end_the_next(network: Network) -> 
     carrier.near.assert_never_reset(carrier.customer)
 
 
+def test_a_second_drain_does_not_cut_the_first_ones_steps_short(network: Network) -> None:
+    carrier = Carrier(network, 1, False)
+    carrier.start()
+    first = carrier.drain("--keep", "--wait", "600")
+    wait_equal(carrier.told_to_provider, ["plain", "tagged"])
+
+    second = carrier.drain("--wait", "0")
+    with pytest.raises(subprocess.TimeoutExpired):
+        second.wait(1)
+    assert carrier.told_to_provider() == ["plain", "tagged"]
+
+    first.kill()
+    assert second.wait() == 0
+    carrier.provider.wait_withdrawn(PREFIX)
+
+
 def test_the_tag_comes_first_on_one_of_two_reflectors(network: Network) -> None:
     carrier = Carrier(network, 2, False)
     near, far, twin = carrier.near, carrier.far, Kestrel(network)

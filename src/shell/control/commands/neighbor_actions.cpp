@@ -95,6 +95,11 @@ class Drain {
       drain_number_ = neighbor_->history().drains;
       out += report(*neighbor_, "draining", json_);
     }
+    // An earlier drain is still in its first steps, and this one's wait begins with its last.
+    if (steps_.empty() && router_.rib().import_profile(slot_).linger != Linger::no) {
+      started_ = now;
+      return now + Milliseconds{5};
+    }
     if (moved_at_ == never) {
       // A slow neighbor must not hold up the drain for ever.
       if (!router_.is_table_settled() && now < started_ + Seconds{30}) return now + Milliseconds{5};
