@@ -36,7 +36,9 @@ These were seen on a busy machine, with 40 providers, one hub and 900,000 prefix
 - A stop joins the thread that builds the RPKI table, so a long build may take it past 10 s.
 - Each export revision that waits keeps two RPKI tables alive, and `show advertised` waits for as long as that neighbor's revision is queued.
 - `plan` counts routes that are refused for a neighbor's sake as gained or altered (seen).
-- A router of 0.3.0 does not know `OUR_ASN:1:8326`, so it would pass that to other networks during a drain.
+- A router of 0.3.0 does not know `OUR_ASN:1:4294967295`, so it would pass that to other networks during a drain.
+- `wait settled` does not wait for the records of an RPKI cache that a reload has put in another's place.
+- `wait established` passes over a neighbor that `max_prefixes_action` has disabled, though the metrics count it as enabled.
 
 ## Memory
 

@@ -33,6 +33,7 @@ DEBUG_MESSAGE = re.compile(r"(?m)^DEBUG: .*\n(?:(?![\w ]+:).*\n)*")
 DROPPED_RANGE = re.compile(r"parsed prefix-range (\S+)\^\d+ as (\d+)-0 \(maxlen: (\d+)\)")
 GAPS_FILE = "gaps.json"
 LONGEST_DESCRIPTION = 255
+LONGEST_MACRO = 10_000  # far below what a command line can hold
 LONGEST_PREFIX = {4: 24, 6: 48}
 QUERY_SECONDS = 600
 QUERIES_AT_ONCE = 4
@@ -120,6 +121,8 @@ class Member:
     def irr_objects(self) -> list[str]:
         names = {f"AS{self.asn}"}
         for port in self.clients().values():
+            if len(port.sets) > LONGEST_MACRO:
+                raise BadInput(f"its as_macro is too long: over {LONGEST_MACRO} characters")
             for word in port.sets.replace(",", " ").split():
                 name = "::".join(reversed(word.upper().split("@")))  # AS-X@RIPE is RIPE::AS-X
                 if not SET_NAME.fullmatch(name):

@@ -99,6 +99,15 @@ def test_one_members_trouble_stops_no_others_update(registry: Registry) -> None:
             for neighbor in written(registry).values()] == ["11.0.0.0/22", "12.1.0.0/24"]
 
 
+def test_a_macro_too_long_for_a_command_costs_only_its_member(registry: Registry) -> None:
+    export = export_of(registry, member(64511, "192.0.2.11"),
+                       member(64512, "192.0.2.12", as_macro="AS-" + "X" * 200_000))
+    result = registry.convert(export)
+    assert result.returncode == 0, result.stderr
+    assert "AS64512 is left out for IPv4: its as_macro is too long" in result.stderr
+    assert list(written(registry)) == ["192.0.2.11"]
+
+
 def test_only_clients_in_service_on_the_chosen_network_are_written(registry: Registry) -> None:
     export = export_of(
         registry, member(64511, "192.0.2.11"),
