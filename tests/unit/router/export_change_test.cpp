@@ -78,6 +78,22 @@ TEST_P(ExportChange, ToRpkiRulesAndThenToTheRecords) {
   expect_a_quick_end(0, 1);
 }
 
+TEST_P(ExportChange, ToRecordsThatMakeRoutesValidConcernsOnlyRulesThatAskForThat) {
+  set_common_rules({rpki});
+  expect_a_quick_end(1, 0);
+  std::vector records{Roa{numbered(0), 24}};
+  for (std::uint32_t route = 1; route < table_size; ++route)
+    records.push_back({numbered(route), 24, Asn{100'000 + route / 4 * 4}});
+  stage.router.set_roas(std::make_shared<const RoaTable>(records));
+  expect_a_quick_end(0, 0);
+
+  set_common_rules({rpki, rejecting(match::RpkiState{{false, false, true}})});
+  finish();
+  records.pop_back();
+  stage.router.set_roas(std::make_shared<const RoaTable>(records));
+  expect_a_quick_end(1, 0);
+}
+
 TEST_P(ExportChange, ToAListThatAllUse) {
   set_common_rules({rejecting(is_route(5))});
   expect_a_quick_end(1, 0);
