@@ -12,6 +12,7 @@ from harness.kestrel import Kestrel
 from harness.network import Network
 from harness.peers.bird import Bird
 from harness.peers.frr import Frr
+from harness.peers.peer import Peer
 from harness.speaker import Speaker, start_with
 from harness.waiting import wait_equal, wait_for
 
@@ -25,7 +26,7 @@ class LimitedBird(Bird):
             "import all; export all;", "import all; export none; import limit 1300 action disable;")
 
 
-def swap(server: Kestrel, member: Speaker, client: Bird | Frr) -> None:
+def swap(server: Kestrel, member: Speaker, client: Peer) -> None:
     wait_equal(lambda: len(client.routes()), SIZE)
     time.sleep(1)
     member.send(tables.withdrawals(OLD) + tables.announcements(member, NEW, 10))
