@@ -21,6 +21,7 @@ class Originator {
   [[nodiscard]] bool is_busy() const {
     return is_walking() || live_.has_changes() || has_room_again();
   }
+  [[nodiscard]] bool is_walking() const { return target_ || next_; }
   // Some prefixes may have gained a community that lets them out, and others have yet to go.
   [[nodiscard]] bool is_swapping() const {
     return target_ && (pass_ == Pass::changing || pass_ == Pass::withdrawing);
@@ -44,7 +45,6 @@ class Originator {
   // neighbor is offered more prefixes than either list has.
   enum class Pass : std::uint8_t { cutting, changing, withdrawing, adding };
 
-  [[nodiscard]] bool is_walking() const { return target_ || next_; }
   [[nodiscard]] const Config* coming_list() const { return next_ ? next_.get() : target_.get(); }
   [[nodiscard]] bool has_room_again() const { return table_.prefixes.size() < prefixes_when_full_; }
   void offer_all_again();

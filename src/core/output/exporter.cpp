@@ -498,7 +498,9 @@ Instant Exporter::run(Instant now, std::size_t rows_in_a_slice) {
   });
   end_event();
   for (BankState& bank : banks_) advance_marking(bank, rows_in_a_slice);
-  advance_revisions(now, rows_in_a_slice);
+  // Changes that keep coming must not put them off for ever.
+  const bool waits = are_revisions_delayed_ && now - longest_wait_for_revisions < revising_since_;
+  advance_revisions(now, waits ? 0 : rows_in_a_slice);
   const Instant next_revision = follow_revisions(now);
   for (BankState& bank : banks_) {
     if (bank.outbox.take_met_holds()) pacer().note_awaited();

@@ -77,6 +77,8 @@ class Exporter : public TableObserver {
   }
   // Meanwhile a new recipient, or one that asks, is not sent the table.
   void delay_resending(bool is_delayed) { is_resending_delayed_ = is_delayed; }
+  // Meanwhile no walk applies new export rules, since the routes are still those of the old file.
+  void delay_revisions(bool are_delayed) { are_revisions_delayed_ = are_delayed; }
   // Appends one round of messages for each recipient whose buffer is empty.
   // `filled` hears of each bank in turn, and must send its shared messages before the next call.
   void fill(Outbox::Scope scope, std::size_t rows_in_a_slice,
@@ -201,6 +203,7 @@ class Exporter : public TableObserver {
   Instant walk_began_;  // of the first revision
   Instant pause_until_;
   bool is_resending_delayed_ = false;
+  bool are_revisions_delayed_ = false;
   ExportedRoute before_;
   ExportedRoute after_;
 };

@@ -33,6 +33,7 @@ KernelTable& Rib::use_kernel_table(const NetworkView& view, const FibConfig& fib
 
 void Rib::reconfigure(const Config& config) {
   table_.sources[local_slot].asn = config.asn;
+  is_reloading_ = true;
   if (kernel_ && config.fib) kernel_->reconfigure(*config.fib);
 }
 
@@ -166,6 +167,8 @@ Instant Rib::run(Instant now, std::size_t rows_in_a_slice) {
   reassess_slice(std::max(fewest_rows_reassessed, rows_in_a_slice));
   installer_.commit();
   if (has_new_policy_) exporter_.note_new_import_policy();
+  is_reloading_ = is_reloading_ && (has_new_policy_ || originator_.is_walking());
+  exporter_.delay_revisions(is_reloading_);
   work_ = Work::offers;
   cutter_.run();
   // A first End-of-RIB must follow our own prefixes.

@@ -117,6 +117,7 @@ class Rib {
   std::map<Slot, std::optional<AffectedRoutes>> to_reassess_;  // in the next walk
   Reassessment reassessment_;
   bool has_new_policy_ = false;  // is a reason for the reassessment
+  bool is_reloading_ = false;    // the table has yet to follow the new import rules and own list
   bool is_swapping_ = false;     // our own list, and that has changed a route
   bool is_starting_ = true;
   Work work_ = Work::offers;
