@@ -179,16 +179,13 @@ void Monitor::note_change(PrefixGroup group) {
   }
 }
 
-// A backup that reads just like the lost route has replaced it, with no message. The router may
-// change it again before it is next idle.
+// A route that reads just like the last has replaced it, with no message. The router may change it
+// again before it is next idle.
 void Monitor::note_equal_backup(const Prefix& prefix) {
   for (const auto& [index, session] : sessions_) {
     auto& told = session.socket->out.transcript.told;
     const auto found = told.find(prefix);
     if (found == told.end()) continue;
-    if (latest_time_for(found->second) == never && found->second.earlier.empty() &&
-        kernel_ == nullptr)
-      continue;
     const std::optional<Route> route = installed_for(session, prefix);
     if (!route || (route->from != nullptr && !is_usable(route->from->who.index))) continue;
     if (exported(side_of(session), prefix, *route) == *found->second.attributes)
@@ -377,7 +374,8 @@ bool Monitor::check_neighbor(const LiveSession& session, const Prefix& prefix,
   if (is_stale) told.stale_since = stale_since;
   // A route that keeps changing must not keep a stale one at the neighbor.
   Duration wait = std::max(age, is_stale ? now - stale_since : Duration{});
-  wait = less_excuses(wait, session, prefix, told, route, due.has_value());
+  // A detour has a limit of its own, and may follow a replacement that was put off.
+  wait = less_excuses(wait, session, prefix, told, route, due || told.detour);
   const bool may_wait = due || (best && may_withdraw_late(session, told, *best));
   if (!may_wait || wait >= announcement_deadline) {
     fail(fmt::format("promise 2 or 3: for {} left r{} with {} instead of sending {}, having {}",
