@@ -47,6 +47,9 @@ add_test(NAME sim_detour_before_the_sweep
          COMMAND kestrel-sim campaign --route-server --first 9000004939)
 # A neighbor on a suspect link that has yet to be sent the last backup.
 add_test(NAME sim_detour_after_a_loss COMMAND kestrel-sim campaign --first 9000019806)
+# A detour that ends up behind a route server, at the lower AS.
+add_test(NAME sim_detour_to_a_route_server
+         COMMAND kestrel-sim campaign --route-server --first 9000036348)
 add_test(NAME sim_study COMMAND kestrel-sim study --routers 100 --trials 3)
 
 file(GLOB stories CONFIGURE_DEPENDS stories/*.cpp)

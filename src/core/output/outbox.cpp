@@ -192,18 +192,28 @@ Outbox::Ruling Outbox::rule_on(PageId id, RowIndex row, SlotMask stale, SlotMask
   return ruling;
 }
 
+// On a detour. The backup's source may only be passing on the route of a third router, and will
+// then need ours. Otherwise the two of us could forward to each other.
+bool Outbox::source_keeps_ours(const RoutePage& page, RowIndex row, Offer backup) const {
+  const Relationship source_is = table_.sources[backup.source()].relationship;
+  const auto path = backup.attributes().path();
+  if (source_is == Relationship::route_server && !path.empty())
+    return table_.sources[local_slot].asn >= Asn{path.front()};
+  if (is_relayed(table_, backup)) return true;
+  if (source_is == Relationship::internal || !blames_.is_roundabout(backup)) return false;
+  const Source& old = table_.sources[stale_routes_.source_held_by(page, row, backup.source())];
+  return old.was_lately(SourceState::doubted) && passes_through(table_, backup, old.asn);
+}
+
 // Those who may do so until they are sent the new one.
 SlotMask Outbox::keeping_old_route(const RoutePage& page, RowIndex row, SlotMask audience) const {
   const Hold::Cause cause = page.hold(row).cause;
   if (cause == Hold::Cause::detour && page.installed(row) != OfferId::none) {
     const Offer route = table_.offers[page.installed(row)];
     const Slot source = route.source();
-    // Its source may only be keeping the route of a third router, and will need ours.
-    if (is_relayed(table_, route) ||
-        (table_.sources[source].relationship != Relationship::internal &&
-         blames_.is_roundabout(route)))
-      return ~SlotMask{0};
-    return bank_of(source) == recipients_.bank() ? ~mask_of(source) : ~SlotMask{0};
+    const bool is_kept =
+        bank_of(source) != recipients_.bank() || source_keeps_ours(page, row, route);
+    return is_kept ? ~SlotMask{0} : ~mask_of(source);
   }
   if (is_swamped_)
     audience &= ~(recipients_.internal() & stale_routes_.cut_off(page, row, recipients_.bank()));

@@ -137,6 +137,7 @@ class Outbox {
   void withdraw_lone_changes(SlotMask ready);
   void withdraw_refused_lone_changes(SlotMask filtered);
   void announce_lone_changes(SlotMask ready, const std::array<std::size_t, bank_size>& held_before);
+  [[nodiscard]] bool source_keeps_ours(const RoutePage& page, RowIndex row, Offer backup) const;
   [[nodiscard]] SlotMask keeping_old_route(const RoutePage& page, RowIndex row,
                                            SlotMask audience) const;
   [[nodiscard]] SlotMask unconcerned(const RoutePage& page, RowIndex row) const;

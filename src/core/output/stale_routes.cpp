@@ -134,6 +134,15 @@ SlotMask StaleRoutes::cut_off(const RoutePage& page, RowIndex row, Bank bank) co
   return found;
 }
 
+Slot StaleRoutes::source_held_by(const RoutePage& page, RowIndex row, Slot recipient) const {
+  Slot found = local_slot;
+  for_each(page, row, [&](const Entry& entry) {
+    if (entry.bank == bank_of(recipient) && (entry.holders & mask_of(recipient)) != 0)
+      found = entry.route.source;
+  });
+  return found;
+}
+
 bool StaleRoutes::is_any_gone(const Table& table, RowRef row) const {
   bool found = false;
   for_each(table.page(row.page), row.row, [&](const Entry& entry) {

@@ -52,6 +52,8 @@ class StaleRoutes {
   }
   // Those whose route came by a link of ours that has failed.
   [[nodiscard]] SlotMask cut_off(const RoutePage& page, RowIndex row, Bank bank) const;
+  // Whose stale route it has. Ours, if it has none.
+  [[nodiscard]] Slot source_held_by(const RoutePage& page, RowIndex row, Slot recipient) const;
   // Someone holds a route that will not return.
   [[nodiscard]] bool is_any_gone(const Table& table, RowRef row) const;
   // Some stale holder whose link is sound has a deadline that is yet to come.

@@ -60,5 +60,37 @@ TEST_P(SharedDoubt, ALoneDoubtMovesTheTrafficAtOnceAndTheNeighborsSoon) {
 
 INSTANTIATE_TEST_SUITE_P(Kinds, SharedDoubt, testing::Combine(testing::Bool(), testing::Bool()));
 
+// Two shops announce one prefix, and the border comes to doubt its links to both.
+TEST(TwoDoubts, ADoubtOfOneNetworkLeavesNoRouteOfAnotherWithTheBackupsSource) {
+  SimulatedExchange net{Seed{7}, {.hold_time = 9s}};
+  const auto [border, colleague, peer, carrier, shop, other] =
+      net.add_members(Asn{100}, Asn{100}, Asn{200}, Asn{300}, Asn{400}, Asn{500});
+  net.join(border, colleague);
+  net.peer(border, peer);
+  net.sell_transit(peer, carrier);
+  net.sell_transit(carrier, other);
+  net.sell_transit(colleague, shop);
+  for (const RouterIndex customer : {shop, other}) {
+    net.sell_transit(border, customer);
+    net.originate(customer, prefix);
+  }
+  net.originate(other, "198.51.100.0/24");
+  net.advance(1ms);
+  for (const RouterIndex customer : {shop, other}) net.filter_bfd(border, customer, true);
+  net.settle();
+
+  for (const RouterIndex customer : {other, shop}) {
+    const auto suspicions = net.tally(border).suspicions;
+    net.cut_link(border, customer);
+    while (net.tally(border).suspicions == suspicions) net.advance(10ms);
+  }
+  net.advance(10ms);
+  ASSERT_EQ(net.route(border, prefix).value().from->who.index, colleague);
+  net.kill(shop);
+  net.advance(200ms);
+  ASSERT_EQ(net.route(border, prefix).value().from->who.index, peer);
+  net.settle();
+}
+
 }  // namespace
 }  // namespace kestrel::sim
