@@ -159,8 +159,13 @@ bool Monitor::may_withdraw_late(const LiveSession& session, const Transcript::To
   const bool is_relayed =
       (session.plan->relationship == Relationship::route_server && !goes_first(blueprint_, best)) ||
       is_reflected(best, sessions_);
+  // The doubt may have come since the detour began.
+  const Asn doubted = told.from != nullptr && is_suspect(told.from->who.index)
+                          ? told.from->who.asn
+                          : told.detour->doubted;
   // Or each would forward to the other.
-  if (best.from == session.plan && !is_relayed && !is_roundabout(best, told.detour->doubted))
+  if (best.from == session.plan && !is_relayed && !is_roundabout(best, told.detour->doubted) &&
+      !is_roundabout(best, doubted))
     return false;
   return sleeps_until_ <= end_of(*told.detour, session);
 }
