@@ -50,6 +50,8 @@ add_test(NAME sim_detour_after_a_loss COMMAND kestrel-sim campaign --first 90000
 # A detour that ends up behind a route server, at the lower AS.
 add_test(NAME sim_detour_to_a_route_server
          COMMAND kestrel-sim campaign --route-server --first 9000036348)
+# A prefix gets a second catalog during a sweep, and the kernel must hear of its backup.
+add_test(NAME sim_twin_during_a_sweep COMMAND kestrel-sim campaign --first 9000025407)
 add_test(NAME sim_study COMMAND kestrel-sim study --routers 100 --trials 3)
 
 file(GLOB stories CONFIGURE_DEPENDS stories/*.cpp)

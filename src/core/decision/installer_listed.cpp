@@ -23,7 +23,6 @@ std::expected<Catalog*, ShelvingFault> Installer::add_catalog(const CatalogBody&
     if (first.is_in_sets()) {
       row = table_.annex(id);
       spill(table_.catalogs[first.catalog], first, row);
-      add_twin(table_, table_.catalogs[first.catalog], {row, entry_at(first.block, place_of(id))});
     } else if (!label.empty() && !table_.is_listed(id) &&
                (catalog.has_tails || table_.prefixes.label(id).empty())) {
       set_label(group_of(id), label);
@@ -36,6 +35,8 @@ std::expected<Catalog*, ShelvingFault> Installer::add_catalog(const CatalogBody&
   return added;
 }
 
+// No route changes. But a sweep may have passed the new rows and not yet the catalog, so they are
+// swept here, once observers can find them by their ids.
 void Installer::spill(Catalog& catalog, Whereabouts some, PrefixId row) {
   sets_.decide(catalog);
   const bool is_in_place = row == first_of(some.ids);
@@ -48,10 +49,11 @@ void Installer::spill(Catalog& catalog, Whereabouts some, PrefixId row) {
     }
     spill_alike(catalog, alike, bundle, is_in_place ? alike.ids : group_of(row));
   });
+  if (!is_in_place)
+    add_twin(table_, catalog, {row, entry_at(some.block, place_of(first_of(some.ids)))});
+  if (is_sweeping_) sweep(page_of(row));
 }
 
-// No route changes. But a sweep may have passed the new rows and not yet the catalog, so they are
-// swept here.
 void Installer::spill_alike(Catalog& catalog, const Whereabouts& alike, RowRef bundle,
                             PrefixGroup rows) {
   const EntrySet entries = alike.entries();
@@ -74,7 +76,6 @@ void Installer::spill_alike(Catalog& catalog, const Whereabouts& alike, RowRef b
     remove_from_bundle(table_, bundle, entries);
     table_.on_row_moved({rows.page, row});
   }
-  if (is_sweeping_) sweep(rows.page);
 }
 
 // A further offer takes a set, and a bundle too if it is installed.
