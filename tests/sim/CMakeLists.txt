@@ -52,6 +52,9 @@ add_test(NAME sim_detour_to_a_route_server
          COMMAND kestrel-sim campaign --route-server --first 9000036348)
 # A prefix gets a second catalog during a sweep, and the kernel must hear of its backup.
 add_test(NAME sim_twin_during_a_sweep COMMAND kestrel-sim campaign --first 9000025407)
+# End-of-RIB waits with the new routes for the detours of a drain.
+add_test(NAME sim_end_of_rib_after_detours
+         COMMAND kestrel-sim campaign --overlaps --first 9000064988)
 add_test(NAME sim_study COMMAND kestrel-sim study --routers 100 --trials 3)
 
 file(GLOB stories CONFIGURE_DEPENDS stories/*.cpp)

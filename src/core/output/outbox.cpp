@@ -522,7 +522,8 @@ SlotMask Outbox::pending() const {
       replacements_.pending.any() | replacements_.listed | owed_failovers();
   const SlotMask waiting = joining_ | (revised_ == 0 ? 0 : revised_ & ~owed_lone_changes());
   const SlotMask additions = (additions_.pending.any() | additions_.listed) & ~waiting;
-  const SlotMask ends_of_rib = (in_first_transfer_ | owed_end_of_rib_) & ~names_.fetching();
+  const SlotMask ends_of_rib =
+      (in_first_transfer_ | owed_end_of_rib_) & ~names_.fetching() & ~revised_;
   return recipients_.all() & (withdrawals_.any() | replacements | additions | ends_of_rib |
                               names_.owed() | catalog_writer_.has_messages());
 }
