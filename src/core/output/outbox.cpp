@@ -757,7 +757,7 @@ void Outbox::leave_worklist(Lane& lane, SlotMask recipients) {
     const OfferId route = page.installed(row);
     // What replaces one recipient's route may be new to another.
     const SlotMask waiting = group & unvetted_for_growth_;
-    const SlotMask lacking = waiting == 0 ? 0 : waiting & ~deliveries_.of(page, row).advertised;
+    const SlotMask lacking = waiting & ~deliveries_.of(page, row).advertised;
     if (!send_row(id, row, group & ~lacking) || !send_split_rows(id, route, group & ~waiting))
       return at;
   }
