@@ -53,5 +53,5 @@ These were seen on a busy machine, with 40 providers, one hub and 900,000 prefix
 - The simulator's own link always skips dead routes, which is not Linux's default.
 - The lab once blamed a session between two BIRDs for a reset, as it came back on a crowded host. Both last logged a collision, and the logs are lost. The lab excuses only a collision that ends within 2 s,
   and BIRD has been seen to take 1.3 s, so the verdict may be false. Ten resets of a member among 40 BIRDs did not show it again.
-- [One seed](bugs/003-monitor-false-alarms.md#fresh-seeds) with `--behind` looks like a false alarm, and [two others](reading-the-checks.md#seeds-that-still-fail) still fail.
+- [Two seeds](simulator-seeds.md#the-failures) still fail, and the cause behind [another](reading-the-checks.md#seeds-that-failed) is not mended.
 - The random meshes did not try FRR, a slow reader's third lap while catalogs are dropped, or the watch for oscillations under ordinary flapping.

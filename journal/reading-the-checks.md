@@ -28,9 +28,9 @@ By a model that wrote none of them. Its own changes to the monitor have not been
 | bug 203, `SessionEndsLongAfterACutThatItSurvivedWhileTheRelayLags`, `ProvidersRouteLeaksDuringARound` | failed |
 | 2f72f76 | has a test now, `WaitingInput`, which failed |
 
-## Seeds that still fail
+## Seeds that failed
 
-Both have `--storms --behind`, and were traced but not mended. [Another](bugs/003-monitor-false-alarms.md#fresh-seeds) looks lawful.
+Both have `--storms --behind`, and have since come to pass by chance. The first is mended as [bug 256](bugs/256-next-backups-source-keeps-our-route.md). The second is not.
 
 - 4200033004: a detour's backup is lost, and the next route's source keeps our route, though its path avoids the doubted AS. The two can forward to each other until the hold ends.
 - 4200047007, with `--features`: a swamped router's failover stayed unsent after the reply to its catalog's name. By reading, `Outbox::schedule` for a catalog does not mark the failovers.

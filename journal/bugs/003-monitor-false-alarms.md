@@ -40,5 +40,5 @@ Nor does `--route-server --first 7385`.
 Two more false alarms, both with `--storms --behind`, are mended. A swamped router holds a backup without asking, and the monitor allowed the 5 s only after an ASK (4200005002, and 4200010007 with `--liars`).
 And it timed the answer to a refresh from the route's last change (4200022005 with `--liars`).
 
-**Still open:** `--storms --behind --liars --first 4200022006`. A neighbor that has stopped reading holds a colleague's route, which an own route that reads the same has beaten. When that one gets other
-communities, the monitor expects a deadline. The router still counts the route as the colleague's, which is only beaten and has none. That looks lawful, but no patch has confirmed it.
+`--storms --behind --liars --first 4200022006` was another. A neighbor that has stopped reading holds a colleague's route, which an own route that reads the same has beaten. When that one gets other
+communities, the monitor expects a deadline. The router still counts the route as the colleague's, which is only beaten and has none. The monitor now keeps the times of each source that offered the route, and the seed passes. [Later seeds](../simulator-seeds.md) found more.

@@ -55,6 +55,11 @@ add_test(NAME sim_twin_during_a_sweep COMMAND kestrel-sim campaign --first 90000
 # End-of-RIB waits with the new routes for the detours of a drain.
 add_test(NAME sim_end_of_rib_after_detours
          COMMAND kestrel-sim campaign --overlaps --first 9000064988)
+# Bugs 258 and 259. Disabled, since a change in timing would make them pass by chance.
+add_test(NAME sim_detour_for_a_lost_colleague COMMAND kestrel-sim campaign --first 9000068730)
+add_test(NAME sim_backup_after_a_pause COMMAND kestrel-sim campaign --first 9000072614)
+set_tests_properties(sim_detour_for_a_lost_colleague sim_backup_after_a_pause
+                     PROPERTIES DISABLED TRUE)
 add_test(NAME sim_study COMMAND kestrel-sim study --routers 100 --trials 3)
 
 file(GLOB stories CONFIGURE_DEPENDS stories/*.cpp)

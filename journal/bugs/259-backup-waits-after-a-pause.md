@@ -1,0 +1,10 @@
+# A backup stayed unsent after a pause (259)
+
+**Found by:** the simulator, seed 9000072614. It fails with ee34235 too.
+
+**How it showed:** A router withdrew its own prefix, fell back on a route in a catalog, and was paused for 2.3 s before it had asked about that. When it woke, it went idle without announcing the backup to a colleague.
+By then that was 0.3 s overdue. How long it would have waited is not known.
+
+**Still open.** The cause was not found, and no fix was tried.
+
+**Test:** `sim_backup_after_a_pause`, which is that seed, and is disabled.

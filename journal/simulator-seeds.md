@@ -1,0 +1,44 @@
+# Fresh seeds after the last fixes
+
+71,661 seeds from 9000000000 up, of which 27 failed. The aim was 100,000, and time ran out. Each seed ran once, with one build.
+Batches that were stopped for a new build are not counted unless they were run again. Such batches had two more failures, 9000068730 and 9000072614, and both still fail with the last build.
+
+Each column has seeds and, in brackets, failures. The last three builds were made just before the named commits were rebased, so they lack some unrelated changes.
+
+| options | ee34235 | 206b6c3 | f9a9514 | f88f02f |
+| --- | --- | --- | --- | --- |
+| none | 21,700 (7) | 18,550 (0) | 8,400 (0) | 1,750 (0) |
+| `--features` | 2,400 (0) | 2,250 (0) | 600 (0) | 450 (0) |
+| `--liars` | 1,280 (0) | 1,200 (0) | 400 (0) | 160 (0) |
+| `--liars --compare` | 320 (1) | 300 (0) | 100 (0) | 40 (0) |
+| `--overlaps` | 1,500 (2) | 1,500 (0) | 500 (2) | 200 (0) |
+| `--overlaps --compare` | 480 (0) | 450 (0) | 150 (0) | 30 (0) |
+| `--overlaps --features` | 480 (2) | 450 (0) | 150 (0) | 60 (0) |
+| `--reloads` | 15 (0) | 16 (0) | 5 (1) | 1 (0) |
+| `--reloads --route-server` | 15 (0) | 15 (0) | 5 (0) | 2 (0) |
+| `--route-server` | 2,400 (2) | 2,100 (5) | 750 (0) | 150 (0) |
+| `--storms` | 45 (1) | 48 (1) | 15 (0) | 6 (0) |
+| `--storms --behind` | 45 (3) | 45 (0) | 18 (0) | 3 (0) |
+| `--storms --behind --liars` | 30 (0) | 32 (0) | 10 (0) | 2 (0) |
+| `--storms --features` | 15 (0) | 15 (0) | 6 (0) | 2 (0) |
+| all | 30,725 (18) | 26,971 (6) | 11,109 (3) | 2,856 (0) |
+
+## The failures
+
+Seeds are given without the leading 90000. Unless it is marked open, each passed when it was replayed with the last build.
+
+| cause | seeds |
+| --- | --- |
+| [254](bugs/254-detour-keeps-a-lost-route.md): a detour kept a lost route | 04939 (`--route-server`), 19806 |
+| [255](bugs/255-twin-during-a-sweep.md): announced before the kernel had it | 25407 |
+| [256](bugs/256-next-backups-source-keeps-our-route.md): a route server kept the lower AS's route | 36348, 38435, 46296 (`--route-server`) |
+| [257](bugs/257-spin-while-end-of-rib-waits.md): a spin | 64988, 66896 (`--overlaps`); 70954 (`--reloads`) also spun, and was not traced |
+| [258](bugs/258-detour-for-a-lost-colleague.md), open: a needless detour | 68730 |
+| [259](bugs/259-backup-waits-after-a-pause.md), open: a late backup after a pause | 72614 |
+| what is left of [272](bugs/272-pause-begins-anew.md), open | 05905 (`--storms --behind`). It passed when new routes did not wait for input after the pause. That trial was not kept, and the seed has since come to pass without it |
+| the detour for a lost preference, since undone | 07876 (`--storms --behind`), 13107, 15758 (`--storms`) |
+| the monitor: a second detour, after a route in a catalog had ended the first | 06764 (`--route-server`), 09655, 13977 |
+| the monitor: two sources offered the very same route | 15723, 19604 (`--overlaps`) |
+| the monitor: a detour after a swamped router's pause | 17733 (`--storms --behind`), which first failed as 05905 did |
+| the monitor: a doubt that came during a detour | 29404 (`--overlaps --features`) |
+| not traced, since they passed after the fixes above | 22378, 23167, 29427 (`--overlaps --features`), 31523 (`--liars --compare`), 54200 and 58053 (`--route-server`), 57150 (`--storms`) |
