@@ -261,6 +261,12 @@ void Rib::reassess_slice(std::size_t rows_in_a_slice) {
   }
   std::size_t rows = 0;  // once for each neighbor. Of many neighbors, few offer in one page
   const auto reassess_page = [&](PageId id) {
+    // The new rules may reject a route for being our own, which must be there to replace it.
+    if (has_new_policy_ && originator_.is_walking()) {
+      work_ = Work::offers;
+      is_swapping_ |= originator_.take_over(Selection{table_}.known_prefixes(id));
+      work_ = Work::reassessing;
+    }
     const RoutePage& page = table_.page(id);
     if (reassessment_.is_for_annexes && page.use() != PageUse::annex) {
       ++rows;
