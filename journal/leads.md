@@ -11,6 +11,16 @@ Models that tested the daemon or read a fix left these. None has been reproduced
 - The models that tried to break the fixes did not try IPv6 on a link without it, the pooled next hops of a range, the listeners of neighbors at one address, or route-server clients that are Kestrels with BFD.
 - A customer that tags both links with GRACEFUL_SHUTDOWN at two providers that peer was withdrawn from others for 0.1 to 0.2 s, in 9 of 14 meshes (seen once, before the fix of [246](bugs/246-two-backups-never-settle.md)).
 - A random run with RPKI, route servers and 0.3.0 had gaps of 3.4 s after a one-way cut of 2.1 s (seen once, and not examined).
+- The history check with 200 routers, 900,000 prefixes and `--seed 44123 --hold 9 --drop-packets --plain 10`, on 6 cores at a load of 90 to 130, broke promise 2 in the cold start of both runs (20.8 and 25.7 s) and promise 3 in one (69 s),
+  and reset 2 and 8 healthy sessions (seen). Without `--plain` all held. It may be [the known starvation](bugs/001-deadlines-of-starved-hubs.md), but one router's hold timer expired 2.5 s after the relay had taken a message for it.
+- In another campaign at that load, a route server did not suspect a link in 8.6 s of a cut, 10 s after a handshake that was itself cut (seen once; `--seed 5051`). The slow handshake may be the cause.
+
+## Repair
+
+- `colleagues_exit` reads only the head of a path in a catalog with tails, so such a colleague's route is probably not hurried after a cut.
+- In a detour, the withdrawal for an export filter that refuses the new route also waits, so new routes may overtake it as in [217](bugs/217-detours-trip-a-limit.md).
+- A random mesh showed brief gaps and dead routes after a kill and after a neighbor's removal (seen once, and not traced).
+- Not tried: silences a moment apart at two providers of two routers each; a second withdrawal, or four providers in step, with full tables; a swamped router with filters at full size.
 
 ## Catalogs
 
@@ -37,6 +47,7 @@ These were seen on a busy machine, with 40 providers, one hub and 900,000 prefix
 - Each export revision that waits keeps two RPKI tables alive, and `show advertised` waits for as long as that neighbor's revision is queued.
 - `plan` counts routes that are refused for a neighbor's sake as gained or altered (seen).
 - A router of 0.3.0 does not know `OUR_ASN:1:4294967295`, so it would pass that to other networks during a drain.
+- A swap by RPKI records at a route server with 600 clients tripped no limit, but took 145 s (seen, on a busy machine and before the fix of [292](bugs/292-many-records-hold-up-import.md)).
 - `wait settled` does not wait for the records of an RPKI cache that a reload has put in another's place.
 - `wait established` passes over a neighbor that `max_prefixes_action` has disabled, though the metrics count it as enabled.
 
@@ -46,6 +57,7 @@ These were seen on a busy machine, with 40 providers, one hub and 900,000 prefix
 - While a large work is stuck, as on a frozen disk, each alarm sleeps 0.5 s on the routing thread.
 - Worklists' scratch space does not count spare heap, so it may stay small after a neighbor was closed for memory.
 - Sixteen stalled scrapes each keep a whole response, which is megabytes with thousands of neighbors.
+- Reloads that ran out of memory over JSON lists of origins aborted over a wider range of free room than in 0.3.0, until [268](bugs/268-refused-list-of-origins-aborts.md) was fixed. Why it was wider was not traced.
 - The models that tried to break the guard used only `RLIMIT_DATA`, and never `memory.max`.
 
 ## The checks
@@ -54,4 +66,5 @@ These were seen on a busy machine, with 40 providers, one hub and 900,000 prefix
 - The lab once blamed a session between two BIRDs for a reset, as it came back on a crowded host. Both last logged a collision, and the logs are lost. The lab excuses only a collision that ends within 2 s,
   and BIRD has been seen to take 1.3 s, so the verdict may be false. Ten resets of a member among 40 BIRDs did not show it again.
 - [Two seeds](simulator-seeds.md#the-failures) still fail, and the cause behind [another](reading-the-checks.md#seeds-that-failed) is not mended.
-- The random meshes did not try FRR, a slow reader's third lap while catalogs are dropped, or the watch for oscillations under ordinary flapping.
+- The last tests of the operator's tools left out the package and its unit, packets during a drain, ranges and suspect links under `plan`, the expiry of RPKI records, and full tables.
+- The random meshes did not try FRR, `[fib]`, 900,000 prefixes, a slow reader's third lap while catalogs are dropped, or the watch for oscillations under ordinary flapping.

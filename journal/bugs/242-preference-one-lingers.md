@@ -6,7 +6,7 @@
 
 **Cause:** The fix of [158](158-drain-of-a-customer.md) took that pair for a request to let the route linger.
 
-**Fix:** The request also has the large community `OUR_ASN:1:8326`, which crosses no border.
+**Fix:** The request also has the large community `OUR_ASN:1:4294967295` ([at first another](300-drain-community-names-a-real-as.md)), which crosses no border.
 
 **Test:** `tests/system/operations/test_preference_one_lingers_for_ever.py`.
 
