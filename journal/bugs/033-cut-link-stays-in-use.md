@@ -8,7 +8,7 @@
 | the neighbor's daemon hung before the cut | its only routes now go too ([187](187-hang-then-cut.md)) |
 | only TCP is filtered | cannot be mended. BFD is heard, so packets pass and the routes work. A starved neighbor that holds its socket's lock looks the same, and [suspecting it was tried](../suspect-links.md#what-failed) |
 | a TCP proxy, or a dead daemon on a live host | cannot be mended by default. TCP answers, and BFD's silence is also that of a filter or of a pause, whose kernel still forwards. `bfd = true` makes that choice |
-| after a slow handshake | not run again. The wait takes at most 2 s of TCP's estimate, and its cause in seed 515 is still unproved |
+| after a slow handshake | the wait takes at most 2 s of TCP's estimate ([313](313-cut-after-a-slow-handshake.md)), and its cause in seed 515 is still unproved |
 
 Promise 2's deadline holds in each case.
 

@@ -10,7 +10,7 @@
 
 **Test:** The story `Lockstep`, and `tests/system/deadlines/test_two_backups_never_settle.py`.
 
-**Cost:** The backup of a route that flaps at least every 5 s is announced unconfirmed half the time, and after 0.8 to 0.9 s otherwise. The counts take 4 bytes a prefix, for each page with a loss, until no route has been lost for 5 s.
+**Cost:** The backup of a route that flaps at least every 5 s is announced unconfirmed or after 0.8 to 0.9 s, as the toss falls ([312](312-four-providers-never-settle.md)). The counts take 6 bytes a prefix, for each page with a loss, until no route has been lost for 5 s.
 
 **Not built:** Jitter on every timer. It would slow each repair, would have to be wider than a delay that the router cannot measure, and does nothing for a hold that an answer ends.
 

@@ -10,8 +10,7 @@ namespace {
 using Cause = Hold::Cause;
 using Stage = Hold::Stage;
 
-// A route's source may flap once or twice for reasons of its own.
-constexpr unsigned returns_in_lockstep = 3;
+constexpr unsigned longest_odds = 16;  // of a toss
 
 RowRef row_of(const RouteChange& change) { return {change.group.page, change.row}; }
 
@@ -79,14 +78,20 @@ void Holds::follow_loss(const RouteChange& change) {
 // they would do so for ever. Returns how long we wait, if the loss looks like that.
 std::optional<Stage> Holds::take_turn(const RouteChange& change, bool has_crossed) {
   const Offer lost = table_.offers[change.before];
-  const Offer next = change.has_route() ? table_.offers[change.after] : lost;
   const bool is_withdrawn =
       source_of(change.before).state == SourceState::usable && lost.source() != local_slot;
-  const unsigned returns = is_withdrawn ? returns_.count(first_of(change.group), next, now_) : 0;
-  if (returns >= returns_in_lockstep) {
+  const unsigned returns = is_withdrawn ? returns_.count(table_, change, now_) : 0;
+  if (returns >= Returns::in_lockstep) {
     // Even a router that is left with no route tosses, since its hold could hide another's toss.
-    if (wins_toss(returns)) return Stage::confirmed;
-    if (change.has_route()) return Stage::timed_longest;
+    if (wins_toss(returns, change.has_route())) return Stage::confirmed;
+    if (change.has_route()) {
+      // What is left of the last round's hold would end before a winner is heard.
+      const RowRef row = row_of(change);
+      if (table_.page(row.page).hold(row.row).cause == Cause::loss &&
+          !stale_routes_.is_counting_down(table_, row, now_))
+        table_.page(row.page).set_hold(row.row, {});
+      return Stage::timed_longest;
+    }
   }
   if (!has_crossed || source_of(change.after).state != SourceState::doubted) return std::nullopt;
   return is_first(change.before) ? Stage::confirmed : Stage::timed_longest;
@@ -104,12 +109,14 @@ bool Holds::is_first(OfferId rival) const {
 }
 
 // It differs between routers and between rounds, but not between prefixes, which so settle
-// together.
-bool Holds::wins_toss(unsigned round) const {
+// together. A round ends the lockstep if just one router wins, so the odds lengthen until they suit
+// the number of rivals. A router with no route only passes on another's win, and mostly lets it by.
+bool Holds::wins_toss(unsigned round, bool has_route) const {
   std::size_t hash = round;
   boost::hash_combine(hash, std::to_underlying(table_.sources[local_slot].asn));
   boost::hash_combine(hash, std::to_underlying(own_id_));
-  return hash % 2 == 0;
+  if (!has_route) return hash % 4 != 0;
+  return hash % std::min(2 + (round - Returns::in_lockstep) / 2, longest_odds) == 0;
 }
 
 void Holds::follow_cut(const RouteChange& change) {
@@ -171,7 +178,7 @@ bool Holds::is_withdrawn_inside(const RouteChange& change) {
   }
   const RoutePage& page = table_.page(change.group.page);
   const auto holds_it = [&](Slot slot) {
-    return slot != winner.source() &&
+    return slot != winner.source() && table_.sources[slot].state != SourceState::lost &&
            (page.delivery(change.row, bank_of(slot)).advertised & mask_of(slot)) != 0;
   };
   return std::ranges::any_of(*meshed_, holds_it) && !is_relayed(table_, winner);
@@ -281,7 +288,8 @@ void Holds::hold_on_timer(RowRef row, Cause cause) {
 }
 
 // Holds that followed each other could keep a dead route at a slow neighbor for ever. So one that
-// is running is not restarted, and none begins while a neighbor has yet to be told of the last.
+// is running is not restarted here, and none begins while a neighbor has yet to be told of the
+// last.
 void Holds::keep_back(RowRef row, Stage stage, Cause cause) {
   RoutePage& page = table_.page(row.page);
   const Hold running = page.hold(row.row);

@@ -97,7 +97,7 @@ class Holds {
   [[nodiscard]] bool is_withdrawn_inside(const RouteChange& change);
   std::optional<Hold::Stage> take_turn(const RouteChange& change, bool has_crossed);
   [[nodiscard]] bool is_first(OfferId rival) const;
-  [[nodiscard]] bool wins_toss(unsigned round) const;
+  [[nodiscard]] bool wins_toss(unsigned round, bool has_route) const;
   void hold_detour(const RouteChange& change, bool is_doubted = false);
   [[nodiscard]] const Source& source_of(OfferId offer) const {
     return table_.sources[table_.offers[offer].source()];

@@ -18,6 +18,7 @@ constexpr Duration longest_queue = Seconds{1};
 constexpr int waits_for_queueing = 8;
 constexpr Duration slowest_delayed_ack = Milliseconds{160};  // as it shows in TCP's estimate
 constexpr Duration longest_wait_for_queueing = Seconds{2};
+constexpr std::uint32_t packets_to_forget_handshake = 32;  // each takes an eighth off its share
 constexpr Duration memory_of_a_false_alarm = Seconds{5};
 constexpr int looks_in_a_wait = 6;
 constexpr Duration alarm_interval = Milliseconds{200};
@@ -158,7 +159,7 @@ Duration LinkJudge::patience(const ConnectionHealth& health) const {
   }
   const Duration allowance = allowance_for_congestion(health);
   // A SYN that waited for ARP leaves an estimate of seconds, which a quiet session is slow to lose.
-  const Duration estimate = allowance > Duration{}
+  const Duration estimate = allowance > Duration{} && health.delivered > packets_to_forget_handshake
                                 ? health.slow_round_trip
                                 : std::min(health.slow_round_trip, longest_wait_for_queueing);
   patience = std::max(patience + allowance, estimate);

@@ -1,4 +1,4 @@
-// Two providers that each take the other's route come to rest, however alike they are.
+// Providers that each take another's route come to rest, however alike they are.
 
 #include "sim/stories/multihomed.hpp"
 
@@ -9,26 +9,33 @@ using namespace std::chrono_literals;
 
 constexpr std::array prefixes{prefix, "198.51.100.0/24"};
 
-enum class Between : std::uint8_t { nothing, route_server, core_routers };
+enum class Between : std::uint8_t { nothing, route_server, core_routers, every_way };
 
-// The other parameters are the delay between the providers in ms, and whether there are catalogs.
-struct Lockstep : testing::TestWithParam<std::tuple<Between, int, bool>> {
+// The other parameters are the delay between the providers in ms, whether there are catalogs, and
+// the number of providers.
+struct Lockstep : testing::TestWithParam<std::tuple<Between, int, bool, unsigned>> {
   Lockstep() {
     const Between between = get<0>(GetParam());
-    std::array cores = edges;
-    for (std::size_t side = 0; side < 2; ++side) {
-      link(edges[side], shop, Relationship::customer);
-      if (between != Between::core_routers) continue;
-      cores[side] = net.add_router(net.node(edges[side]).blueprint().self.asn);
-      link(edges[side], cores[side], Relationship::internal);
+    std::vector<RouterIndex> cores;
+    for (unsigned side = 1; side <= get<3>(GetParam()); ++side) {
+      const Asn asn{100 * side};
+      edges.push_back(net.add_router(asn));
+      link(edges.back(), shop, Relationship::customer);
+      cores.push_back(between == Between::core_routers ? net.add_router(asn) : edges.back());
+      if (cores.back() != edges.back()) link(edges.back(), cores.back(), Relationship::internal);
+      link(cores.back(), member, Relationship::peer);
     }
-    for (const RouterIndex core : cores) link(core, member, Relationship::peer);
     net.defaults.cable.delay = Milliseconds{get<1>(GetParam())};
-    if (between == Between::route_server) {
-      const RouterIndex server = net.add_router(Asn{900});
-      for (const RouterIndex core : cores) link(server, core, Relationship::route_server_client);
-    } else {
-      link(cores[0], cores[1], Relationship::peer);
+    const auto link_all = [&](Asn asn, Relationship cores_are) {
+      const RouterIndex hub = net.add_router(asn);
+      for (const RouterIndex core : cores) link(hub, core, cores_are);
+    };
+    if (between == Between::route_server || between == Between::every_way)
+      link_all(Asn{9000}, Relationship::route_server_client);
+    if (between == Between::every_way) link_all(Asn{9001}, Relationship::customer);
+    for (const RouterIndex one : cores) {
+      for (const RouterIndex other : cores)
+        if (one < other && between != Between::route_server) link(one, other, Relationship::peer);
     }
     originate();
     net.settle();
@@ -41,7 +48,7 @@ struct Lockstep : testing::TestWithParam<std::tuple<Between, int, bool>> {
   void originate() {
     for (const auto* one : prefixes) net.originate(shop, one);
   }
-  void lower_both_preferences() {
+  void lower_all_preferences() {
     for (const RouterIndex edge : edges) net.edit(edge, shop).imports = {{.preference = 80}};
   }
   void expect_rest() {
@@ -55,20 +62,20 @@ struct Lockstep : testing::TestWithParam<std::tuple<Between, int, bool>> {
   }
 
   SimulatedExchange net{Seed{7}, {.hold_time = 90s}};
-  std::array<RouterIndex, 2> edges = net.add_members(Asn{100}, Asn{200});
-  RouterIndex member = net.add_router(Asn{300});
-  RouterIndex shop = net.add_router(Asn{400});
+  std::vector<RouterIndex> edges;
+  RouterIndex member = net.add_router(Asn{30});
+  RouterIndex shop = net.add_router(Asn{40});
 };
 
-TEST_P(Lockstep, EndsAfterBothLowerTheCustomersPreference) {
-  lower_both_preferences();
+TEST_P(Lockstep, EndsAfterAllLowerTheCustomersPreference) {
+  lower_all_preferences();
   expect_rest();
 }
 
-// Neither has had a better route, so there is no detour to tell them apart.
-TEST_P(Lockstep, EndsAfterBothLearnALowRouteTogether) {
+// None has had a better route, so there is no detour to tell them apart.
+TEST_P(Lockstep, EndsAfterAllLearnALowRouteTogether) {
   for (const auto* one : prefixes) net.withdraw(shop, one);
-  lower_both_preferences();
+  lower_all_preferences();
   net.settle();
   originate();
   expect_rest();
@@ -76,8 +83,15 @@ TEST_P(Lockstep, EndsAfterBothLearnALowRouteTogether) {
 
 INSTANTIATE_TEST_SUITE_P(Kinds, Lockstep,
                          testing::Combine(testing::Values(Between::nothing, Between::route_server,
-                                                          Between::core_routers),
-                                          testing::Values(10, 50, 200), testing::Bool()));
+                                                          Between::core_routers,
+                                                          Between::every_way),
+                                          testing::Values(10, 50, 200), testing::Bool(),
+                                          testing::Values(2U, 3U, 4U)));
+INSTANTIATE_TEST_SUITE_P(Crowd, Lockstep,
+                         testing::Values(std::tuple{Between::route_server, 200, false, 16U}));
+// Expected to fail: bug 316.
+INSTANTIATE_TEST_SUITE_P(DISABLED_CrowdWithCores, Lockstep,
+                         testing::Values(std::tuple{Between::core_routers, 200, false, 16U}));
 
 }  // namespace
 }  // namespace kestrel::sim

@@ -120,6 +120,23 @@ TEST_F(CongestedLink, IsFoundCutInTimeThoughASlowHandshakeInflatedTheEstimate) {
   EXPECT_LE(time_until_suspect_is(true), 2005ms);
 }
 
+TEST_F(CongestedLink, IsFoundCutOneWayInTimeAfterASlowHandshake) {
+  health.slow_round_trip = 6s;
+  health.silence = 100ms;
+  is_cut = true;
+  bfd_is(Heartbeat::missed);
+  EXPECT_LE(time_until_suspect_is(true), 2300ms);
+}
+
+TEST_F(CongestedLink, GetsAWholeSlowRoundTripOnceTheHandshakeIsForgotten) {
+  run(120s);
+  health.slow_round_trip = 6s;
+  health.silence = 100ms;
+  is_cut = true;
+  bfd_is(Heartbeat::missed);
+  EXPECT_GE(time_until_suspect_is(true), 6s);
+}
+
 TEST_F(JudgedLink, FilteredBfdCostsNothing) {
   for (const Heartbeat heartbeat : {Heartbeat::heard, Heartbeat::missed, Heartbeat::absent}) {
     bfd_is(heartbeat);
