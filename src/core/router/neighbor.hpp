@@ -94,6 +94,7 @@ class Neighbor : private SessionListener {
   void disable(const Notification& reason, Instant now);
   // RFC 8326, in both directions. It outlasts the session, but not disable().
   void set_draining(bool draining, Linger linger = Linger::no);
+  [[nodiscard]] bool is_lingering() const { return is_draining() && linger_ != Linger::no; }
   // Returns the bytes that are left for a later call.
   Bytes receive(ConnectionId id, Bytes bytes, Instant now);
   // Runs the timers that are due, and says when to call again.

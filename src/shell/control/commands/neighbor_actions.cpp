@@ -96,7 +96,7 @@ class Drain {
       out += report(*neighbor_, "draining", json_);
     }
     // An earlier drain is still in its first steps, and this one's wait begins with its last.
-    if (steps_.empty() && router_.rib().import_profile(slot_).linger != Linger::no) {
+    if (steps_.empty() && neighbor_->is_lingering()) {
       started_ = now;
       return now + Milliseconds{5};
     }
