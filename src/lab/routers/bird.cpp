@@ -13,6 +13,10 @@ namespace {
 
 using LineReader = std::function<void(std::string_view)>;
 
+struct Reconfigured : std::runtime_error {
+  Reconfigured() : runtime_error{"BIRD was reconfigured during each listing of its table"} {}
+};
+
 // A line of an answer is a four-digit code and a sign before its text, or else a space. The
 // greeting and the answer to each command end with a line whose code starts with 0, and
 // whose sign is no dash.
@@ -25,6 +29,7 @@ class AnswerReader {
     pending_ += piece;
     const std::size_t whole = pending_.rfind('\n') + 1;
     for (const auto line : split(std::string_view{pending_}.substr(0, whole), "\n")) {
+      if (line.starts_with("8004")) throw Reconfigured{};
       if (line[0] == '8' || line[0] == '9') refuse("BIRD answered {:?}", line);
       if (line[0] == '0' && !line.substr(std::min(4UZ, line.size())).starts_with('-')) {
         --ends_left_;
@@ -164,13 +169,27 @@ class Bird : public Make {
 
   void read_table(RouterIndex router, const RouteSink& sink) const override {
     TableReader table{sink};
-    Call{setup_.file(router, ".sock"), query("show route table master4 table master6 primary all\n",
-                                             [&](std::string_view line) { table.read(line); })}
-        .finish();
+    const std::string lines = list_table(router);
+    for (const auto line : split(lines, "\n")) table.read(line);
     table.flush();
   }
 
  private:
+  // Churn reloads a BIRD, which cuts its listing short.
+  [[nodiscard]] std::string list_table(RouterIndex router, int tries_left = 10) const {
+    std::string lines;
+    try {
+      Call{setup_.file(router, ".sock"),
+           query("show route table master4 table master6 primary all\n",
+                 [&](std::string_view line) { lines.append(line).push_back('\n'); })}
+          .finish();
+    } catch (const Reconfigured&) {
+      if (tries_left == 1) throw;
+      return list_table(router, tries_left - 1);
+    }
+    return lines;
+  }
+
   const Setup& setup_;
   std::filesystem::path program_;
   bool has_send_hold_timer_ = false;

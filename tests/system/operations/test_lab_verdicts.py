@@ -5,6 +5,8 @@ import tempfile
 import time
 from pathlib import Path
 
+import pytest
+
 from harness.paths import KESTREL_LAB, KESTRELCTL
 
 
@@ -50,3 +52,11 @@ def test_lab_fails_no_export_with_bird() -> None:
 
 def test_lab_fails_no_export_with_bird_control() -> None:
     assert verdict_on_no_export("0") == 0
+
+
+@pytest.mark.timed
+def test_churn_that_reloads_bird_during_a_check(tmp_path: Path) -> None:
+    mesh = ("--seed 44129 --routers 8 --members 4 --prefixes 200000 --set-size 6.5 "
+            "--cut partition --churn 10 --churn-seconds 20")
+    subprocess.run([KESTREL_LAB, "generate", tmp_path, *mesh.split()], check=True)
+    subprocess.run([KESTREL_LAB, "run", tmp_path, "--bird", "0.5"], check=True)
