@@ -53,9 +53,27 @@ With all seven parts, and `--cut small,carrier,large,partition,withdrawal`, one 
 
 None reset a healthy session or suspected a healthy link. They ran on builds between 84d2fe7 and 7896b3a.
 
-Not run: `--equal-shares`, more fresh seeds, the history check at this size, and a search for the density up to which the promises hold.
+### Later builds
 
-Later runs on a busy machine all broke promise 3. The cold start took 69 s with `--multi-origin 0.1`, and 61.5 s with [many origins](150-many-origins.md). In standard BGP it took 78 to 93 s, and a heal 66 s.
+The other cores were busier still, and some ran a second such mesh. Each row is one run.
+
+| mesh | build | cold start, s | its processor s | latest, s | last resorts | promises |
+| --- | --- | --- | --- | --- | --- | --- |
+| `--multi-origin 0.1 --seed 27013` | about 1fb930c | **69** | 511 | under 9 | 5,012 | **3 broke** |
+| `--shape dense --seed 28011` | the same | 47 | 347 | 8.2 | 462 | held |
+| `--shape chain --seed 28021` | the same | 34 | 260 | 6.0 | 39 | held |
+| seed 931 with [many origins](150-many-origins.md) | the same | **61.5** | 472 | 10.4 | 261 | **3 broke** |
+| `--shape dense --seed 911` | about faf7542 | 59 | 453 | **17.7** | 110,809 | **2 broke** |
+| the same, with `--equal-shares` | the same | 55 | 426 | **16.4** | 50,270 | **2 broke** |
+| the same, with a partition alone and usual shares | the same | 54 | 407 | **15.9** | 945 | **2 broke** |
+| the same | ee34235 | 57; 50 | 434; 381 | **16.7**; 7.5 | 68,924; 81 | **2 broke**; held |
+| the same | 8226e9b | 50; 51 | 377; 377 | **15.4**; **14.2** | 97,705; 3,077 | **2 broke** in both |
+
+One more run of faf7542 shared its 8 cores with tests and compilers. It started in 208 s, and broke both promises. In standard BGP a start took 78 to 93 s, and a heal 66 s.
+
+So the build that held above also fails on a slower machine. The fixes since 8226e9b cost a cold start about a tenth more processor time: 122 against 134 s with 500 daemons, and 175 to 182 against 187 to 203 s under a profiler, which showed no one cause.
+
+Not run: the history check at this size, and a search for the density up to which the promises hold.
 
 ### The way to parts 6 and 7
 

@@ -5,6 +5,6 @@
 **How it showed:** A router withdrew its own prefix, fell back on a route in a catalog, and was paused for 2.3 s before it had asked about that. When it woke, it went idle without announcing the backup to a colleague.
 By then that was 0.3 s overdue. How long it would have waited is not known.
 
-**Still open.** The cause was not found, and no fix was tried.
+**Still open.** By reading, a router that has run late twice takes itself for starved, and so still asks about the backup when it wakes (`Pacer::is_too_late_to_ask`). The hold would then end with the answer, or after 5 s. That was not confirmed, and no fix was tried.
 
 **Test:** `sim_backup_after_a_pause`, which is that seed, and is disabled.

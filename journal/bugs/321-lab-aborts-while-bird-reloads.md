@@ -11,8 +11,10 @@ kestrel-lab generate mesh --seed 44129 --routers 8 --members 4 --prefixes 200000
 kestrel-lab run mesh --bird 0.5
 ```
 
-**Cause,** by reading: the lab lists a BIRD's table while its own churn reconfigures that BIRD. `AnswerReader` in `src/lab/routers/bird.cpp` takes every code from 8000 up as fatal.
+**Cause:** The lab lists a BIRD's table while its own churn reconfigures that BIRD. `AnswerReader` in `src/lab/routers/bird.cpp` took every code from 8000 up as fatal.
 
-**Still open.** No fix was tried. The lab should list the table again.
+**Fix:** The lab lists the table again, up to ten times.
 
-**Test:** None. The commands above take about a minute.
+**Test:** `test_churn_that_reloads_bird_during_a_check` in `tests/system/operations/test_lab_verdicts.py`. It takes a minute, so it runs only with `--full-size`.
+
+**Cost:** The lab holds a BIRD's whole listing while it reads it.

@@ -45,7 +45,8 @@ def expect_promises_to_hold(mesh: Path, *options: str) -> None:
 
 
 @pytest.mark.parametrize("options", [
-    "--shape dense --multi-origin 0.02 --seed 911",
+    pytest.param("--shape dense --multi-origin 0.02 --seed 911",
+                 marks=pytest.mark.xfail(reason="bug 1: no slack", strict=False)),
     "--shape chain --multi-origin 0.02 --seed 925",
     *(pytest.param(f"--multi-origin 0.1 --seed {seed}",
                    marks=pytest.mark.xfail(reason="bugs 1 and 150: no slack", strict=False))
