@@ -6,7 +6,7 @@
 
 **Cause.** The next hop had resolved by its link-local address, and now seemed to resolve by the wide route. That was taken for the loss of a specific route.
 
-**Fix.** A next hop that would resolve without any route never counts as fallen on a wide one, wherever on the link that leads.
+**Fix.** A next hop that would resolve without any route keeps its link-local address, wherever on the link the wide one leads ([330](330-lost-next-hop-takes-wide-route.md)).
 
 **Test.** `tests/system/kernel/test_wide_route_kills_link_local_next_hop.py`.
 

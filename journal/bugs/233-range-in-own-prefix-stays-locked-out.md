@@ -6,12 +6,12 @@
 
 **Cause.** Only the way to the range's first address was asked for. And an exemption for the own prefix itself would lose to the `unreachable` route by its metric.
 
-**Fix.** The longest route over the whole range is copied. A range that is just the own prefix gets an exemption for each half, if the host has no route for it or a part of it.
+**Fix.** The longest route over the whole range is copied.
 
-**Still open** where the range is the whole own prefix, the host has a route into it, and other callers are behind the default. The halves would leave nothing of the `unreachable` route,
-and the unused space of a set-up that works today could circle with the default's gateway. A narrower `range`, or a route for those callers, lets them in.
+**Still open** where the range is the whole own prefix, and callers are behind the default. An exemption for each half was tried, and [undone](332-shut-link-opens-own-range.md).
+A narrower `range`, or a route for those callers, lets them in.
 
-**Test.** `tests/system/kernel/test_range_in_own_prefix_stays_locked_out.py`. One case is expected to fail.
+**Test.** `tests/system/kernel/test_range_in_own_prefix_stays_locked_out.py`. Two cases are expected to fail.
 
 **Cost.** The unused part of such a range follows the default, as in 222.
 

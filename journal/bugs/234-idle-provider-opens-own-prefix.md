@@ -7,7 +7,7 @@
 **Cause.** The gateway to a distant provider was an exit only during the session. But the provider also learns our prefixes from others.
 
 **Fix.** It stays an exit unless something shows that the way is not meant for that neighbor: the neighbor is in a subnet of ours without carrier, or had a longer way by another gateway. Before
-its first session, a gateway that is an internal neighbor or a customer shows that too.
+its first session, a gateway that is an internal neighbor or a customer shows that too. [331](331-new-peer-closes-own-prefix.md) adds two signs.
 
 **Test.** `tests/system/kernel/test_idle_provider_opens_own_prefix.py`.
 

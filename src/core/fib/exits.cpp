@@ -5,6 +5,20 @@
 namespace kestrel {
 namespace {
 
+// An internal neighbor on the gateway's link may be known by another kind of address.
+bool may_be(const NetworkView& view, const OwnLinks::Neighbors::One& neighbor,
+            const Gateway& gateway) {
+  if (neighbor.address == gateway.address) return true;
+  if (neighbor.relationship != Relationship::internal || gateway.address.is_unspecified() ||
+      (gateway.address.is_routable() && gateway.address.family() == neighbor.address.family()))
+    return false;
+  return neighbor.address.is_routable() &&
+         std::ranges::any_of(view.addresses(), [&](const LinkAddress& own) {
+           return own.interface == gateway.interface &&
+                  own.subnet.contains(Prefix::host(neighbor.address));
+         });
+}
+
 // For a distant neighbor without a session. Its router still learns our prefixes from others, but
 // once its own link or route is gone, its address falls under any wider route.
 bool is_meant_for(const NetworkView& view, const OwnLinks::Neighbors& neighbors,
@@ -15,7 +29,7 @@ bool is_meant_for(const NetworkView& view, const OwnLinks::Neighbors& neighbors,
     if (usual->second.had_session) return true;
   }
   return way.prefix.length() > 0 && std::ranges::none_of(neighbors.known, [&](const auto& other) {
-           return other.address == way.gateway.address && !is_outward(other.relationship);
+           return !is_outward(other.relationship) && may_be(view, other, way.gateway);
          });
 }
 

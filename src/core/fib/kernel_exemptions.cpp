@@ -63,13 +63,6 @@ bool KernelTable::would_take(const Prefix& target, const OwnLinks::DistantWay& w
   return false;
 }
 
-bool KernelTable::is_unreachable(const Prefix& prefix) const {
-  const PrefixGroup group = find(prefix);
-  const Page& page = at(group.page);
-  return (group.prefixes & page.own & ~page.kept_out) != 0 &&
-         !asks_to_discard(prefix_id(group.page, lowest_bit(group.prefixes)));
-}
-
 void KernelTable::request_exemptions(std::vector<RouteRequest>& requests) {
   using enum RouteRequest::Action;
   const bool are_doubtful = std::exchange(must_exempt_, false);
@@ -77,8 +70,6 @@ void KernelTable::request_exemptions(std::vector<RouteRequest>& requests) {
   OwnLinks::Exemptions wanted = own_links_.exemptions();
   for (const auto& [target, way] : own_links_.distant()) {
     if (would_take(target, way)) wanted.emplace(target, way.exemption);
-    if (!way.may_be_halved || !is_unreachable(target)) continue;
-    for (const Prefix& half : halves_of(target)) wanted.emplace(half, way.exemption);
   }
   OwnLinks::Exemptions before = std::exchange(exempted_, std::move(wanted));
   for (const auto& [prefix, exemption] : exempted_) {

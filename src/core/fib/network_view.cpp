@@ -264,14 +264,6 @@ bool NetworkView::forwards(const Prefix& prefix) const {
   return false;
 }
 
-bool NetworkView::forwards_any_of(const Prefix& prefix) const {
-  for (auto route = routes_for(prefix).begin();
-       route != routes_.end() && prefix.contains(route->prefix); ++route) {
-    if (route->forwards && route->gateway.interface != loopback_index) return true;
-  }
-  return false;
-}
-
 bool NetworkView::answers_for(const Prefix& prefix) const {
   for (unsigned length = prefix.length(); length > 0; --length) {
     for (const OtherRoute& route : routes_for({prefix.address(), length})) {

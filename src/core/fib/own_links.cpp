@@ -1,6 +1,7 @@
 #include "core/fib/own_links.hpp"
 
 #include <algorithm>
+#include <limits>
 #include <utility>
 
 #include "core/fib/exits.hpp"
@@ -69,10 +70,15 @@ std::set<Item> difference_of(const auto& one, const auto& other) {
 }  // namespace
 
 void OwnLinks::Neighbors::set_known(const std::vector<NeighborConfig>& neighbors) {
+  // The way to one that comes later may be older than it, so only a session confirms that.
+  constexpr unsigned longer_than_any = std::numeric_limits<unsigned>::max();
+  const bool is_later = !known.empty();
   known.clear();
   for (const NeighborConfig& neighbor : neighbors) {
     const SessionConfig& session = neighbor.session;
     known.push_back({session.address, session.relationship, session.interface});
+    if (is_later && is_outward(session.relationship) && !established.contains(session.address))
+      usual_ways.try_emplace(session.address, longer_than_any, Gateway{}, false);
   }
 }
 
@@ -146,12 +152,8 @@ void OwnLinks::add_range(const NetworkView& view, const Prefix& range, const Exi
   const auto holds_it = [&](const LinkAddress& own) { return own.subnet.contains(range); };
   if (!way || std::ranges::any_of(view.addresses(), holds_it)) return;
   const Exemption copy = copy_of(view, *way, {});
-  if (exits.may_include(copy.gateway)) return;
-  // That leaves nothing of the own prefix's route, so only if callers can be nowhere else.
-  const bool may_be_halved = range != Prefix::host(range.address()) && !view.forwards_any_of(range);
-  distant_.emplace(range, DistantWay{.length = way->prefix.length(),
-                                     .exemption = copy,
-                                     .may_be_halved = may_be_halved});
+  if (!exits.may_include(copy.gateway))
+    distant_.emplace(range, DistantWay{way->prefix.length(), copy});
 }
 
 // Only its own address is taken from our routes, since it has yet to prove itself. A route for just

@@ -86,12 +86,12 @@ void Resolver::resolve(const OfferedHop& hop, Resolution& resolution) {
   const Sender& sender = sources_.at(hop.source).sender;
   auto& [gateway, is_specific, is_usable, discards] = resolution;
   gateway = view_.resolve(hop.address, hop.link_local, sender, Defaults::ignored);
-  // One that would resolve without any route does not depend on a wide one.
-  const bool is_by_default = gateway && is_by_part_of_a_default(view_, hop.address, *gateway) &&
-                             !view_.resolve_link_local(hop.address, hop.link_local, sender, 0);
+  const bool is_by_default = gateway && is_by_part_of_a_default(view_, hop.address, *gateway);
   if (std::exchange(is_specific, gateway && !is_by_default) && !is_specific)
     fallen_.insert(hop.address);
-  if (is_by_default && fallen_.contains(hop.address)) gateway.reset();
+  // It is left with what it would have without any route.
+  if (is_by_default && fallen_.contains(hop.address))
+    gateway = view_.resolve_link_local(hop.address, hop.link_local, sender, 0);
   if (!gateway && !fallen_.contains(hop.address))
     gateway = view_.resolve(hop.address, hop.link_local, sender, Defaults::used);
   is_usable = gateway && !refused_.contains(*gateway);
