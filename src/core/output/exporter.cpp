@@ -21,6 +21,15 @@ constexpr Duration revising_after_which_none_pauses = Seconds{60};
 constexpr Duration pause_after_revising = Seconds{1};
 constexpr Duration longest_wait_for_revisions = Seconds{30};
 
+// With one more for the same neighbor, the whole table would be sent again.
+bool is_piled_up(const auto& revisions) {
+  const auto is_like_the_last = [&](const ExportRevision& revision) {
+    return revision.bank() == revisions.back().bank() &&
+           (revision.recipients() & revisions.back().recipients()) != 0;
+  };
+  return std::ranges::count_if(revisions, is_like_the_last) >= most_revisions_in_a_row;
+}
+
 // A holder of the row's old route lacks the new one's catalog, and need never finish fetching it.
 bool may_wait_for_a_fetch(const Table& table, const Outbox& outbox, RowRef row) {
   const CatalogId catalog = catalog_of(table, row);
@@ -157,7 +166,8 @@ Instant Exporter::follow_revisions(Instant now) {
   revising_since_ = is_revising ? std::min(revising_since_, now) : never;
   const bool may_wait = is_revising && !do_changes_keep_coming();
   const Duration waited = may_wait ? now - revising_since_ : Duration{};
-  if (waited >= revising_before_a_pause && waited < revising_after_which_none_pauses)
+  if (may_wait && (is_piled_up(revisions_) || waited >= revising_before_a_pause) &&
+      waited < revising_after_which_none_pauses)
     pause_until_ = now + pause_after_revising;
   for (BankState& bank : banks_) {
     // In the end nobody waits for the walks of others.

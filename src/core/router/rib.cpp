@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/container/flat_set.hpp>
+#include <ranges>
 
 #include "core/policy/roa_table.hpp"
 #include "core/selection/selection.hpp"
@@ -150,9 +151,16 @@ void Rib::originate_slice(std::size_t rows_in_a_slice) {
   const std::uint64_t changes_before = installer_.feed().change_count();
   originator_.run_slice(rows_in_a_slice);
   installer_.commit();
-  is_swapping_ = originator_.is_swapping() &&
-                 (is_swapping_ || installer_.feed().change_count() != changes_before);
-  if (is_swapping_) exporter_.note_new_import_policy();
+  const bool has_changes = installer_.feed().change_count() != changes_before;
+  is_swapping_ = originator_.is_swapping() && (is_swapping_ || has_changes);
+  // As lone changes, a reload's new prefixes would overtake what its export rules withdraw.
+  const auto is_revised = [&](std::size_t slot) {
+    return exporter_.is_revising(static_cast<Slot>(slot));
+  };
+  if (is_swapping_ ||
+      (has_changes && is_reloading_ &&
+       std::ranges::any_of(std::views::iota(0UZ, table_.sources.size()), is_revised)))
+    exporter_.note_new_import_policy();
   exporter_.end_event();
 }
 

@@ -10,7 +10,7 @@ import pytest
 from harness import tables, wire
 from harness.kestrel import Kestrel
 from harness.network import Network
-from harness.peers.bird import Bird
+from harness.peers.bird import LimitedBird
 from harness.peers.frr import Frr
 from harness.peers.peer import Peer
 from harness.speaker import Speaker, start_with
@@ -18,12 +18,6 @@ from harness.waiting import wait_equal, wait_for
 
 SIZE = 900
 OLD, NEW = range(SIZE), range(30000, 30000 + SIZE)
-
-
-class LimitedBird(Bird):
-    def _config(self) -> str:
-        return super()._config().replace(
-            "import all; export all;", "import all; export none; import limit 1300 action disable;")
 
 
 def swap(server: Kestrel, member: Speaker, client: Peer) -> None:

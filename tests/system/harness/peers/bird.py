@@ -56,3 +56,11 @@ class Bird(Peer):
     def routes(self) -> dict[str, AsPath]:
         return {prefix: parse_path(attributes["as_path"])
                 for prefix, attributes in self.attributes().items()}
+
+
+class LimitedBird(Bird):
+    """It announces nothing, and closes the session at more than 1,300 routes."""
+
+    def _config(self) -> str:
+        return super()._config().replace(
+            "import all; export all;", "import all; export none; import limit 1300 action disable;")
