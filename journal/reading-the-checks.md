@@ -19,18 +19,18 @@ By a model that wrote none of them. Its own changes to the monitor have not been
 
 ## Changes since ee34235
 
-Another model read these against docs/output.md and docs/promises.md as they stood at ee34235. It planted no bug to confirm a verdict. The four that are looser have not been tightened.
+Another model read these against docs/output.md and docs/promises.md as they stood at ee34235. It planted no bug to confirm a verdict. The four that were looser have since been tightened, by a model whose changes have not been read by another. Only the history check's has a planted case.
 
 | change | verdict |
 | --- | --- |
 | f326058: of two sources of the very same route, the later deadline counts | as strict as the manual. Promise 2 is about routes learned only through the lost session, and each source's own end is still timed |
-| 7fa07ea: an earlier source that replaced its offer gives no loss's deadline | **looser.** It also lifts the deadline of the equal backup, which by then is the only source. If that is lost within 2 s or while the kernel is busy, promise 2 is not checked, and a busy kernel excuses the stale route without end. An offer that has ended should lift nothing |
-| f326058: a detour may begin anew after a route in a catalog has won | **looser.** The old detour is kept as if its hold ran on, and may be restarted as if it had ended, so a router that restarts a hold passes. The 2 s for a stale route still bind. It should need that the router has not been idle since that win |
+| 7fa07ea: an earlier source that replaced its offer gives no loss's deadline | **looser.** It also lifts the deadline of the equal backup, which by then is the only source. If that is lost within 2 s or while the kernel is busy, promise 2 is not checked, and a busy kernel excuses the stale route without end. Undone: an offer that has ended counts only until its own deadline. To let it count for nothing fails seed 9000015723, where the neighbor holds the route of a source with a longer hold time. Seed 9000019604 fails again, as [bug 350](bugs/350-equal-backup-lost-behind-the-kernel.md) |
+| f326058: a detour may begin anew after a route in a catalog has won | **looser.** The old detour is kept as if its hold ran on, and may be restarted as if it had ended, so a router that restarts a hold passes. The 2 s for a stale route still bind. Tightened: when the router is next idle, the old detour is dropped if its hold has ended, and otherwise cannot be restarted. For that the monitor reads the router's hold. To forbid any new detour after an idle moment fails seeds 9000006764, 9000009655 and 9000013977, whose first holds had ended |
 | f326058: a route in doubt may also be beaten | undone in 536f32e |
 | 1f05268: an equal route is always credited to its new source | as strict. The earlier source keeps its claim |
 | 1f05268: a swamped router's pause may come before a detour | as strict by itself, since the detour's own end binds. But it stretches the 2 s for restarted detours to 6 s, or 12 s if the router made way |
-| 57f4083: a doubt that comes during a detour lets a roundabout source keep the route | **looser.** `is_suspect` also holds for a link that is taken for cut, whose route is lost and not in doubt. The source may keep that until the detour ends: 0.9 s, or up to 5 s after a question. It should also ask `is_usable` |
-| 3ef443a: the history check remembers a loss from which the offer returned | as strict where the route is lost again, as in the failed record and the planted cases. **Looser** where it returned for good: in that loss's last 2.5 s, a router with a backup may withdraw the very route that it has installed. It should need that the route is out of date again |
+| 57f4083: a doubt that comes during a detour lets a roundabout source keep the route | **looser.** `is_suspect` also holds for a link that is taken for cut, whose route is lost and not in doubt. The source may keep that until the detour ends: 0.9 s, or up to 5 s after a question. Tightened: it also asks `is_usable` |
+| 3ef443a: the history check remembers a loss from which the offer returned | as strict where the route is lost again, as in the failed record and the planted cases. **Looser** where it returned for good: in that loss's last 2.5 s, a router with a backup may withdraw the very route that it has installed. Tightened: the route must be out of date again. `AtThatDeadlineIfTheRouteReturnedForGood` failed before |
 | 2b08a74, 536f32e: the monitor's other changes | stricter |
 | 2bf78f5: the lab's check of nested own prefixes | as strict. It demands the absence that docs/forwarding.md describes |
 | 536f32e marks `test_distant_peers`, and `test_nobody_loses_the_routes` without catalogs, xfail | their bodies ask as much. The daemon is worse, by [the undoing of a detour](bugs/218-detour-makes-a-loop.md) |

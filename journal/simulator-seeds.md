@@ -1,7 +1,7 @@
 # Fresh seeds after the last fixes
 
 71,661 seeds from 9000000000 up, of which 27 failed. The aim was 100,000, and time ran out. Each seed ran once, with one build.
-Batches that were stopped for a new build are not counted unless they were run again. Such batches had two more failures, 9000068730 and 9000072614, and both still fail with the last build.
+Batches that were stopped for a new build are not counted unless they were run again. Such batches had two more failures, 9000068730 and 9000072614, and both failed with the last build. The first has since been mended.
 
 Each column has seeds and, in brackets, failures. The last three builds were made just before the named commits were rebased, so they lack some unrelated changes.
 
@@ -33,12 +33,13 @@ Seeds are given without the leading 90000. Unless it is marked open, each passed
 | [255](bugs/255-twin-during-a-sweep.md): announced before the kernel had it | 25407 |
 | [256](bugs/256-next-backups-source-keeps-our-route.md): a route server kept the lower AS's route | 36348, 38435, 46296 (`--route-server`) |
 | [257](bugs/257-spin-while-end-of-rib-waits.md): a spin | 64988, 66896 (`--overlaps`); 70954 (`--reloads`) also spun, and was not traced |
-| [258](bugs/258-detour-for-a-lost-colleague.md), open: a needless detour | 68730 |
+| [258](bugs/258-detour-for-a-lost-colleague.md): a needless detour, mended after the last build | 68730 |
 | [259](bugs/259-backup-waits-after-a-pause.md), open: a late backup after a pause | 72614 |
 | what is left of [272](bugs/272-pause-begins-anew.md), open | 05905 (`--storms --behind`). It passed when new routes did not wait for input after the pause. That trial was not kept, and the seed has since come to pass without it |
 | the detour for a lost preference, since undone | 07876 (`--storms --behind`), 13107, 15758 (`--storms`) |
 | the monitor: a second detour, after a route in a catalog had ended the first | 06764 (`--route-server`), 09655, 13977 |
-| the monitor: two sources offered the very same route | 15723, 19604 (`--overlaps`) |
+| the monitor: two sources offered the very same route | 15723 (`--overlaps`) |
+| [350](bugs/350-equal-backup-lost-behind-the-kernel.md), open: an equal backup is lost while the kernel stalls | 19604 (`--overlaps`). The last build's monitor was too loose to see it |
 | the monitor: a detour after a swamped router's pause | 17733 (`--storms --behind`), which first failed as 05905 did |
 | the monitor: a doubt that came during a detour | 29404 (`--overlaps --features`) |
 | not traced, since they passed after the fixes above | 22378, 23167, 29427 (`--overlaps --features`), 31523 (`--liars --compare`), 54200 and 58053 (`--route-server`), 57150 (`--storms`) |

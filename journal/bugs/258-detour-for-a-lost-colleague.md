@@ -4,8 +4,8 @@
 
 **How it showed:** A route was beaten by an internal one just as another internal session ended. A neighbor that might not have the winner kept the old route for a hold of up to 0.9 s. That route still worked.
 
-**Cause:** By reading, `Holds::is_withdrawn_inside` counts a colleague as a holder of the old route until the sweep has cleared its bit.
+**Cause:** By reading, `Holds::is_withdrawn_inside` counted a colleague as a holder of the old route until the sweep has cleared its bit.
 
-**Still open.** No fix was tried. It should leave out sources whose state is `lost`.
+**Fix:** It leaves out sources whose state is `lost` (29e366e). Both seeds pass.
 
-**Test:** `sim_detour_for_a_lost_colleague`, which is that seed, and is disabled.
+**Test:** `sim_detour_for_a_lost_colleague`, which is the first seed, and failed before.

@@ -8,8 +8,8 @@ and originated them again for 0.75 s in between. The router announced nothing at
 **Cause.** The check began the loss anew when the offer returned. The daemon counts from the first loss until the neighbor has been told,
 "whatever has been installed since" ([the deadline](../../docs/output.md#the-deadline)), so it kept the manual.
 
-**Fix.** A loss from which the offer returned still explains a last resort, but only in the last 2.5 s before that loss's own deadline, and only if the route was not sent again.
+**Fix.** A loss from which the offer returned still explains a last resort, but only in the last 2.5 s before that loss's own deadline, and only if the route was lost again without having been sent again.
 
-**Test.** Three cases in `tests/history/planted/gaps_test.cpp`: at that deadline, which failed before, and just before and after it. The record of the failure now passes.
+**Test.** Four cases in `tests/history/planted/gaps_test.cpp`: at that deadline, which failed before, just before and after it, and with a return for good. The record of the failure now passes.
 
 **Cost.** None

@@ -55,11 +55,12 @@ add_test(NAME sim_twin_during_a_sweep COMMAND kestrel-sim campaign --first 90000
 # End-of-RIB waits with the new routes for the detours of a drain.
 add_test(NAME sim_end_of_rib_after_detours
          COMMAND kestrel-sim campaign --overlaps --first 9000064988)
-# Bugs 258 and 259. Disabled, since a change in timing would make them pass by chance.
+# A colleague whose session has just ended is no reason for a detour.
 add_test(NAME sim_detour_for_a_lost_colleague COMMAND kestrel-sim campaign --first 9000068730)
+# Bugs 259 and 350. Disabled, since a change in timing would make them pass by chance.
 add_test(NAME sim_backup_after_a_pause COMMAND kestrel-sim campaign --first 9000072614)
-set_tests_properties(sim_detour_for_a_lost_colleague sim_backup_after_a_pause
-                     PROPERTIES DISABLED TRUE)
+add_test(NAME sim_equal_backup_lost COMMAND kestrel-sim campaign --overlaps --first 9000019604)
+set_tests_properties(sim_backup_after_a_pause sim_equal_backup_lost PROPERTIES DISABLED TRUE)
 add_test(NAME sim_study COMMAND kestrel-sim study --routers 100 --trials 3)
 
 file(GLOB stories CONFIGURE_DEPENDS stories/*.cpp)

@@ -30,8 +30,9 @@ void RouterReplay::judge_withdrawal(PrefixId prefix, std::size_t link) {
   });
 }
 
-// An offer that returns lifts no deadline until the neighbor has been sent the route again.
+// An offer that returns only to be lost again lifts no deadline, unless the route was sent again.
 Millis RouterReplay::lost_since(const Advertisement& held, Window window) const {
+  if (held.orphaned == forever) return forever;
   if (held.lapsed != forever && held.lapsed >= window.since) return held.lapsed;
   return held.orphaned - (held.by_loss ? longest_unheard() : 0);
 }

@@ -4,6 +4,9 @@
 namespace history {
 namespace {
 
+// Whether a lost route is offered again, shortly before the router withdraws it.
+enum class Returns : std::uint8_t { never, briefly, for_good };
+
 class PlantedGap : public PlantedBug {
  protected:
   // Routers are long offered the bait. They withdraw it from their customers for `gap`.
@@ -33,8 +36,7 @@ class PlantedGap : public PlantedBug {
   }
 
   // A router loses the bait, and tells its customer after `wait` that it has no route. It has one.
-  // If it `flaps`, the bait is back for a moment shortly before the end.
-  void withdraw_in_spite_of_a_backup(Millis wait, bool flaps = false) {
+  void withdraw_in_spite_of_a_backup(Millis wait, Returns returns = Returns::never) {
     const Millis offered = std::max(wait, record.settings.deadline()) + 300;
     const auto [to, from] = two_calm_spots(Relation::customer, offered);
     forgery.hear(before(from, offered),
@@ -43,10 +45,8 @@ class PlantedGap : public PlantedBug {
     forgery.say(before(to, offered - 1),
                 {.announced = {scenario.bait}, .path = {asn_of(to.router), stranger}});
     forgery.hear(before(to, wait), {.withdrawn = {scenario.bait}});
-    if (flaps) {
-      forgery.hear(before(to, 1'700), offer);
-      forgery.hear(before(to, 900), {.withdrawn = {scenario.bait}});
-    }
+    if (returns != Returns::never) forgery.hear(before(to, 1'700), offer);
+    if (returns == Returns::briefly) forgery.hear(before(to, 900), {.withdrawn = {scenario.bait}});
     forgery.say(to, {.withdrawn = {scenario.bait}});
   }
 
@@ -102,17 +102,22 @@ TEST_F(PlantedGap, AsALastResortIsOnlyCounted) {
 }
 
 TEST_F(PlantedGap, NoneAtTheDeadlineOfALossFromWhichTheRouteReturned) {
-  withdraw_in_spite_of_a_backup(record.settings.deadline() - last_resort + 100, true);
+  withdraw_in_spite_of_a_backup(record.settings.deadline() - last_resort + 100, Returns::briefly);
   expect_held({Rule::needless_withdrawal});
 }
 
 TEST_F(PlantedGap, JustBeforeThatDeadline) {
-  withdraw_in_spite_of_a_backup(record.settings.deadline() - last_resort - 100, true);
+  withdraw_in_spite_of_a_backup(record.settings.deadline() - last_resort - 100, Returns::briefly);
   expect_caught({Rule::needless_withdrawal});
 }
 
 TEST_F(PlantedGap, JustAfterThatDeadline) {
-  withdraw_in_spite_of_a_backup(record.settings.deadline() + 100, true);
+  withdraw_in_spite_of_a_backup(record.settings.deadline() + 100, Returns::briefly);
+  expect_caught({Rule::needless_withdrawal});
+}
+
+TEST_F(PlantedGap, AtThatDeadlineIfTheRouteReturnedForGood) {
+  withdraw_in_spite_of_a_backup(record.settings.deadline() - last_resort + 100, Returns::for_good);
   expect_caught({Rule::needless_withdrawal});
 }
 

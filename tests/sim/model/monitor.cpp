@@ -364,6 +364,7 @@ bool Monitor::check_neighbor(const LiveSession& session, const Prefix& prefix,
   const Attributes* held = told.attributes.get();
   const Instant now = witness_.world.now();
   const Instant stale_since = std::min(std::exchange(told.stale_since, never), now);
+  settle_detour(prefix, told.detour);
   if (stream.is_blocked || (held == nullptr && age < announcement_deadline)) return false;
 
   const std::optional<Route> route = expected_for(session, prefix, best);

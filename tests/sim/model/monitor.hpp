@@ -104,6 +104,7 @@ class Monitor : private NeighborObserver, private TableObserver {
                     const Transcript::Detour& detour);
   void for_each_detour(const Prefix& prefix,
                        const std::function<void(std::optional<Transcript::Detour>&)>& visit);
+  void settle_detour(const Prefix& prefix, std::optional<Transcript::Detour>& detour) const;
   void lose_backup(const Prefix& prefix, const std::optional<kestrel::Route>& next);
   [[nodiscard]] std::optional<Transcript::Detour> detour_of(const Prefix& prefix, bool is_lost,
                                                             kestrel::Route before,

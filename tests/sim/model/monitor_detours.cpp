@@ -126,6 +126,14 @@ void Monitor::begin_detour(const Prefix& prefix, const NeighborPlan* from,
   next_detour_end_ = {};
 }
 
+// Once idle, the router has either ended the hold, which then excuses nothing, or kept it, and may
+// not restart it.
+void Monitor::settle_detour(const Prefix& prefix, std::optional<Transcript::Detour>& detour) const {
+  if (!detour || !std::exchange(detour->may_be_over, false)) return;
+  const std::optional<UniformChoice> choice = router_.selection().find(prefix);
+  if (!choice || choice->hold().cause != Hold::Cause::detour) detour.reset();
+}
+
 // The wait ends, unless the routers have crossed. Then it is that for the next route.
 void Monitor::lose_backup(const Prefix& prefix, const std::optional<kestrel::Route>& next) {
   for_each_detour(prefix, [&](auto& detour) {
@@ -159,10 +167,10 @@ bool Monitor::may_withdraw_late(const LiveSession& session, const Transcript::To
   const bool is_relayed =
       (session.plan->relationship == Relationship::route_server && !goes_first(blueprint_, best)) ||
       is_reflected(best, sessions_);
-  // The doubt may have come since the detour began.
-  const Asn doubted = told.from != nullptr && is_suspect(told.from->who.index)
-                          ? told.from->who.asn
-                          : told.detour->doubted;
+  // The doubt may have come since the detour began. The route over a cut link is lost instead.
+  const bool is_in_doubt =
+      told.from != nullptr && is_suspect(told.from->who.index) && is_usable(told.from->who.index);
+  const Asn doubted = is_in_doubt ? told.from->who.asn : told.detour->doubted;
   // Or each would forward to the other.
   if (best.from == session.plan && !is_relayed && !is_roundabout(best, told.detour->doubted) &&
       !is_roundabout(best, doubted))

@@ -76,7 +76,7 @@ struct Transcript {
     Instant began;
     bool may_ask = false;      // the backup's source, in place of a timer
     Asn doubted{};             // the AS whose link is in doubt, if that is the cause
-    bool may_be_over = false;  // a route in a catalog has won since, and needs no hold
+    bool may_be_over = false;  // a route in a catalog has won since the router was last idle
   };
   // A source of the route that a neighbor holds, and the times that `Told` had for it.
   struct Claim {
@@ -108,8 +108,10 @@ struct Transcript {
     [[nodiscard]] Claim weakest_claim() const {
       Claim weakest{from, must_go_by, due_by};
       for (const Claim& claim : earlier) {
-        weakest.must_go_by = std::max(weakest.must_go_by, claim.must_go_by);
-        weakest.due_by = std::max(weakest.due_by, std::min(claim.must_go_by, claim.due_by));
+        // A replaced offer counts too, but only until its own deadline.
+        const Instant its_end = std::min(claim.must_go_by, claim.due_by);
+        weakest.must_go_by = std::max(weakest.must_go_by, its_end);
+        weakest.due_by = std::max(weakest.due_by, its_end);
       }
       return weakest;
     }

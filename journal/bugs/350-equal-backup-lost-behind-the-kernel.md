@@ -1,0 +1,12 @@
+# A neighbor keeps a route past the deadline when an equal backup is lost (350)
+
+**Found by:** the simulator, `--overlaps --first 9000019604`. 7fa07ea took it for a fault of the monitor, and [is undone](../reading-the-checks.md#changes-since-ee34235).
+
+**How it showed:** A router's kernel stalled for 9.5 s. A source replaced its route with a worse one, and a backup won that read just like the old route, so the neighbor that held that needed no message.
+The backup was lost 21 ms later. After 8 s, which is the deadline, the neighbor still had the route, though nobody offered it.
+
+**Cause:** Not traced in the daemon. It probably still counts the neighbor's route as the first source's, and a route that is only replaced has no deadline, so its successor waits for the kernel.
+
+**Still open.** No fix was tried.
+
+**Test:** `sim_equal_backup_lost`, which is that seed, and is disabled.
