@@ -19,7 +19,7 @@ By a model that wrote none of them. Its own changes to the monitor have not been
 
 ## Changes since ee34235
 
-Another model read these against docs/output.md and docs/promises.md as they stood at ee34235. It planted no bug to confirm a verdict. The four that were looser have since been tightened, by a model whose changes have not been read by another. Only the history check's has a planted case.
+Another model read these against docs/output.md and docs/promises.md as they stood at ee34235. It planted no bug to confirm a verdict. The four that were looser have since been tightened, in 65d46c0, and the same reader found those changes stricter. Only the history check's has a planted case.
 
 | change | verdict |
 | --- | --- |
