@@ -1,6 +1,7 @@
 // A control request to a router with sessions and routes. It is refused with a message, or
 // answered both as text and in JSON Lines.
 
+#include <filesystem>
 #include <nlohmann/json.hpp>
 #include <ranges>
 
@@ -46,6 +47,8 @@ void try_input(Bytes input) try {
   require(*error.what() != '\0', "the error says why");
 } catch (const config::Error& error) {
   require(*error.what() != '\0', "the error says which value is malformed");
+} catch (const std::filesystem::filesystem_error& error) {  // `plan`, as this daemon has no file
+  require(*error.what() != '\0', "the error says why");
 }
 
 }  // namespace kestrel::fuzz

@@ -173,7 +173,6 @@ class KernelTable : public TableObserver {
   void note_yielding(PrefixId id, RouteRequest& request);
   void note_session(Slot source, const SessionConfig* neighbor);  // null once it is lost
   [[nodiscard]] bool would_take(const Prefix& target, const OwnLinks::DistantWay& way) const;
-  [[nodiscard]] bool is_unreachable(const Prefix& prefix) const;  // as an own prefix
   static std::array<Prefix, 2> halves_of(const Prefix& prefix);
   void request_exemptions(std::vector<RouteRequest>& requests);
   void write_halves(bool are_wanted, Write& write, std::vector<RouteRequest>& requests);

@@ -182,8 +182,6 @@ class NetworkView {
   }
   // By a route for exactly this prefix, in the main table or our own.
   [[nodiscard]] bool forwards(const Prefix& prefix) const;
-  // By a route for it or a part of it, over any link but the loopback.
-  [[nodiscard]] bool forwards_any_of(const Prefix& prefix) const;
   // For all of it, by a local route other than the default, on a link that works.
   [[nodiscard]] bool answers_for(const Prefix& prefix) const;
   // Only by a route for that one address. A next hop that is left with an aggregate's discard route

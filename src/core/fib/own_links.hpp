@@ -70,7 +70,6 @@ class OwnLinks {
     unsigned length = 0;  // of the host's route
     Exemption exemption;
     bool outranks_learned = false;  // routes too, and not only own prefixes
-    bool may_be_halved = false;     // to get past an own prefix that is just the range
   };
 
   OwnLinks() = default;

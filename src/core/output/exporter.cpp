@@ -30,6 +30,11 @@ bool is_piled_up(const auto& revisions) {
   return std::ranges::count_if(revisions, is_like_the_last) >= most_revisions_in_a_row;
 }
 
+bool must_changes_pause(const auto& revisions, Duration waited) {
+  return (waited >= revising_before_a_pause || is_piled_up(revisions)) &&
+         waited < revising_after_which_none_pauses;
+}
+
 // A holder of the row's old route lacks the new one's catalog, and need never finish fetching it.
 bool may_wait_for_a_fetch(const Table& table, const Outbox& outbox, RowRef row) {
   const CatalogId catalog = catalog_of(table, row);
@@ -166,9 +171,7 @@ Instant Exporter::follow_revisions(Instant now) {
   revising_since_ = is_revising ? std::min(revising_since_, now) : never;
   const bool may_wait = is_revising && !do_changes_keep_coming();
   const Duration waited = may_wait ? now - revising_since_ : Duration{};
-  if (may_wait && (is_piled_up(revisions_) || waited >= revising_before_a_pause) &&
-      waited < revising_after_which_none_pauses)
-    pause_until_ = now + pause_after_revising;
+  if (may_wait && must_changes_pause(revisions_, waited)) pause_until_ = now + pause_after_revising;
   for (BankState& bank : banks_) {
     // In the end nobody waits for the walks of others.
     const bool waits = waited < longest_wait_for_revisions ||
