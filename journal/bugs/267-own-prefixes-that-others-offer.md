@@ -12,4 +12,4 @@ the twins and rows that they would need.
 
 **Test.** `test_known_prefixes[reload]` and `test_known_prefixes_in_another_order`, in `tests/system/stress/test_catalog_over_known_prefixes.py`. Both failed before.
 
-**Cost.** Those look-ups in each reload and plan. The estimate supposes that no rows merge meanwhile, and that no catalog of ours is one that the table has already, so near the limit it can refuse a reload that would fit.
+**Cost.** Those look-ups in each reload and plan. The estimate supposes that no rows merge meanwhile, so it can refuse a reload that would fit. For shared catalogs see [336](336-reload-that-fits-is-refused.md).

@@ -1,5 +1,7 @@
 #include "core/import/catalog_cutter.hpp"
 
+#include "core/import/shared_catalogs.hpp"
+
 namespace kestrel {
 namespace {
 
@@ -17,7 +19,73 @@ bool may_end_after(const Prefix& prefix) {
   return (key ^ key >> 32) * 0x9e3779b97f4a7c15 >> (64 - end_bits) == 0;
 }
 
+bool is_complete(std::size_t size, const Prefix& last) {
+  return size == most_entries || (size >= usual_least && may_end_after(last));
+}
+
+template <typename Visit>
+void for_each_body(std::span<const ListedPrefix> rest, const Visit& visit) {
+  for (Buffer bytes; !rest.empty(); bytes.clear()) {
+    const std::size_t count = entries_that_fit(rest);
+    write_body(rest.first(count), bytes);
+    rest = rest.subspan(count);
+    std::fill_n(bytes.prepare(PrefixIndex::overread), PrefixIndex::overread, 0);
+    visit(read_body(bytes.bytes()).value());
+  }
+}
+
+std::span<const Prefix> counterpart(const Config& config, const OriginatedGroup& group) {
+  const auto key = [](const OriginatedGroup& of) {
+    return std::tie(of.communities, of.large_communities);
+  };
+  const auto found = std::ranges::lower_bound(config.originated, key(group), {}, key);
+  if (found == config.originated.end() || key(*found) != key(group)) return {};
+  return found->prefixes;
+}
+
+// An own prefix, and where its label lies among those of all groups.
+struct Candidate {
+  const Prefix* prefix = nullptr;
+  std::uint32_t label_start = 0;
+  std::uint32_t label_size = 0;
+};
+
 }  // namespace
+
+std::set<CatalogId> shared_catalogs(const Table& table, const Config& running,
+                                    const Config& config) {
+  std::set<CatalogId> shared;
+  if (!cuts_catalogs(config) || table.catalogs.size() == 0) return shared;
+  Buffer labels;
+  const auto look_up = [&](const std::vector<Candidate>& pile) {
+    std::vector<ListedPrefix> entries;
+    entries.reserve(pile.size());
+    for (const auto& [prefix, start, size] : pile)
+      entries.push_back({*prefix, labels.bytes().subspan(start, size)});
+    for_each_body(entries,
+                  [&](const CatalogBody& body) { shared.insert(table.catalogs.find(body.name)); });
+  };
+  std::map<std::vector<std::uint32_t>, PerFamily<std::vector<Candidate>>> piles;
+  std::vector<std::uint32_t> words;
+  std::vector<std::uint32_t> kind;
+  for (const OriginatedGroup& group : config.originated) {
+    Offer::pack({}, group.attributes(), nullptr, {}, words);
+    const Offer offer{words};
+    const auto start = static_cast<std::uint32_t>(labels.size());
+    for (const std::uint32_t community : offer.lead()) labels.u32(community);
+    offer.replace_lead(offer.lead().size(), {}, true, kind);
+    PerFamily<std::vector<Candidate>>& of_kind = piles[kind];
+    const std::span<const Prefix> unchanged = counterpart(running, group);
+    for (const Prefix& prefix : std::span<const Prefix>{group.prefixes}) {
+      if (prefix.length() == 0 || std::ranges::binary_search(unchanged, prefix)) continue;
+      std::vector<Candidate>& pile = of_kind[prefix.family()];
+      pile.push_back({&prefix, start, static_cast<std::uint32_t>(labels.size() - start)});
+      if (is_complete(pile.size(), prefix)) look_up(std::exchange(pile, {}));
+    }
+  }
+  shared.erase(no_catalog);
+  return shared;
+}
 
 void CatalogCutter::add(std::span<const Prefix> prefixes, Offer offer) {
   label_.clear();
@@ -50,10 +118,7 @@ void CatalogCutter::pile_up(std::span<const Prefix> prefixes) {
     }
     pile->items.push_back({prefix, static_cast<std::uint16_t>(label_.size()),
                            static_cast<std::uint32_t>(pile->labels.size() - label_.size())});
-    if (pile->items.size() == most_entries ||
-        (pile->items.size() >= usual_least && may_end_after(prefix))) {
-      cut(kind_, *std::exchange(pile, nullptr));
-    }
+    if (is_complete(pile->items.size(), prefix)) cut(kind_, *std::exchange(pile, nullptr));
   }
 }
 
@@ -89,21 +154,15 @@ void CatalogCutter::cut(const Kind& kind, Pile& pile) {
   for (const auto& [prefix, label_size, label_start] : pile.items) {
     entries.push_back({prefix, pile.labels.bytes().subspan(label_start, label_size)});
   }
-  Buffer bytes;
-  for (std::span<const ListedPrefix> rest = entries; !rest.empty(); bytes.clear()) {
-    const std::size_t count = entries_that_fit(rest);
-    write_body(rest.first(count), bytes);
-    rest = rest.subspan(count);
-    std::fill_n(bytes.prepare(PrefixIndex::overread), PrefixIndex::overread, 0);
-    const CatalogBody body = read_body(bytes.bytes()).value();
+  for_each_body(entries, [&](const CatalogBody& body) {
     const CatalogId known = table_.catalogs.find(body.name);
     const auto catalog =
         known != no_catalog ? &table_.catalogs[known] : installer_.add_catalog(body, local_slot);
-    if (!catalog) continue;
+    if (!catalog) return;
     (*catalog)->own_offer = kind.second;
     (*catalog)->idle_rounds = 0;
     if (body.has_tails) installer_.name_offers(**catalog);
-  }
+  });
   pile = {};
 }
 

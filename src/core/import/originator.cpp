@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "core/import/import_policy.hpp"
+#include "core/import/shared_catalogs.hpp"
 #include "core/table/route_labels.hpp"
 #include "core/table/whereabouts.hpp"
 
@@ -186,9 +187,7 @@ void Originator::begin_walk() {
   target_ = std::exchange(next_, nullptr);
   pass_ = Pass::cutting;
   has_taken_over_ = false;
-  const bool cuts = !target_->server && std::ranges::any_of(target_->neighbors, [](const auto& it) {
-    return it.session.route_groups;
-  });
+  const bool cuts = cuts_catalogs(*target_);
   offers_all_anew_ = std::exchange(cuts_catalogs_, cuts) != cuts;
   if (cuts || !offers_all_anew_) return;
   for (const auto& catalog : table_.catalogs.all()) {

@@ -31,10 +31,7 @@ bool UpdateWriter::announce(RowRef row, SlotMask targets, bool is_overdue) {
     if (fetching != 0) targets &= ~(fetching & awaiting_name(table_, names_, row));
   }
   if (targets == 0) return true;
-  if (page.holds_bundles()) {
-    return table_.divide_for(recipients_.bank(), targets & recipients_.discerning(), row.page,
-                             [&] { return announce_bundle(row, targets); });
-  }
+  if (page.holds_bundles()) return announce_bundle(row, targets);
   if (catalog != no_catalog && by_class(targets) != 0) {
     const EntrySet entries = entries_at({row.page, page.members(row.row)});
     targets = announce_by_class(row, table_.catalogs[catalog], entries, targets);

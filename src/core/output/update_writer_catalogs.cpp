@@ -15,6 +15,14 @@ namespace {
 // Each is searched for among the others, so a bundle is split into no more at a time.
 constexpr std::size_t most_shares = 64;
 
+// Charges the split to those targets whose filters are `dividing`, or else to all that could be.
+RowRef isolate_for(Table& table, const Recipients& recipients, SlotMask targets, SlotMask dividing,
+                   RowRef bundle, const EntrySet& part) {
+  const SlotMask able = targets & recipients.discerning();
+  return table.divide_for(recipients.bank(), (able & dividing) != 0 ? able & dividing : able,
+                          bundle.page, [&] { return isolate(table, bundle, part); });
+}
+
 }  // namespace
 
 // An internal neighbor judges by a route under that name who else may see the list that it knows.
@@ -41,7 +49,7 @@ bool UpdateWriter::announce_bundle(RowRef row, SlotMask targets) {
     EntrySet alike{rest};
     keep_alike_for(targets & audience_, catalog, alike);
     rest -= alike;
-    const RowRef part = isolate(table_, row, alike);
+    const RowRef part = isolate_for(table_, recipients_, targets, heads_.refusing, row, alike);
     const SlotMask due = targets & ~(audience_ & awaiting_name(table_, names_, part));
     if (due != 0 && !announce_alike(part, alike, due)) {
       has_split_rows_ |= !rest.empty();
@@ -93,8 +101,10 @@ bool UpdateWriter::announce_alike(RowRef row, const EntrySet& entries, SlotMask 
     rest -= part;
   } while (!rest.empty() && !has_written_enough() && shares_.size() < most_shares);
 
+  SlotMask dividing = 0;
+  for (const Share& share : shares_) dividing |= share.recipients ^ shares_.front().recipients;
   for (const auto& [accepted, share] : shares_) {
-    const RowRef part = isolate(table_, row, share);
+    const RowRef part = isolate_for(table_, recipients_, targets, dividing, row, share);
     record(part, targets, accepted);
     merge_bundle(table_, part);
   }

@@ -11,15 +11,17 @@ constexpr std::size_t bytes_in_an_annex = 60;  // a copy, its homes, and a row w
 }  // namespace
 
 // Each run of them in one page may split the rows that it meets, until those merge again.
-std::size_t bytes_to_join(const Router& router, std::span<const Prefix> prefixes) {
+std::size_t bytes_to_join(const Router& router, std::span<const Prefix> prefixes,
+                          const std::set<CatalogId>& shared) {
   const Table& table = router.rib().table();
   std::size_t bytes = 0;
   PrefixGroup met;
   for (const Prefix& prefix : prefixes) {
     const PrefixId id = table.prefixes.find(prefix);
     if (id == PrefixIndex::absent || offer_of(table, id, local_slot) != OfferId::none) continue;
-    bytes += bytes_for_a_twin;
     const Whereabouts one = whereabouts_of(table, group_of(id));
+    if (shared.contains(one.catalog)) continue;
+    bytes += bytes_for_a_twin;
     if (one.is_in_sets()) {
       const std::size_t sources =
           std::min(table.catalogs[one.catalog].offers.size(), table.sources.size());

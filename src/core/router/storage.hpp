@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "core/router/router.hpp"
@@ -38,6 +39,8 @@ class Storage {
 };
 
 // What originating these would take beyond what new prefixes do, since others offer them already.
-[[nodiscard]] std::size_t bytes_to_join(const Router& router, std::span<const Prefix> prefixes);
+// That is nothing in the sets of the `shared` catalogs.
+[[nodiscard]] std::size_t bytes_to_join(const Router& router, std::span<const Prefix> prefixes,
+                                        const std::set<CatalogId>& shared);
 
 }  // namespace kestrel

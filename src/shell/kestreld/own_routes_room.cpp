@@ -4,6 +4,7 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "core/base/label.hpp"
+#include "core/import/shared_catalogs.hpp"
 #include "core/policy/fingerprint.hpp"
 #include "core/router/storage.hpp"
 #include "shell/io/memory.hpp"
@@ -46,7 +47,8 @@ std::int64_t bytes_for(const Config& config) {
   return static_cast<std::int64_t>(bytes);
 }
 
-std::int64_t bytes_for_known_prefixes(const Router& router, const Config& config) {
+std::int64_t bytes_for_known_prefixes(const Router& router, const Config& config,
+                                      const std::set<CatalogId>& shared) {
   std::size_t count = 0;
   for (const OriginatedGroup& group : config.originated) count += group.prefixes.size();
   const std::size_t one_in = 1 + count / most_looked_up;
@@ -59,17 +61,25 @@ std::int64_t bytes_for_known_prefixes(const Router& router, const Config& config
     }
     next -= group.prefixes.size();
   }
-  return static_cast<std::int64_t>(bytes_to_join(router, sample) * one_in);
+  return static_cast<std::int64_t>(bytes_to_join(router, sample, shared) * one_in);
 }
 
 }  // namespace
 
 bool has_room_for_own_routes(const Router& router, const Config& config) {
-  const std::int64_t wanted = bytes_for(config) + bytes_for_known_prefixes(router, config);
   const MemoryUse use = memory_use();
-  if (wanted <= memory_left(use) - memory_margin()) return true;
-  const std::int64_t more = wanted - bytes_for(router.config());
-  return more <= 0 || more <= memory_left(use, spare_heap_bytes()) - memory_margin() / 2;
+  const std::int64_t if_new = bytes_for(config);
+  const auto fits = [&](std::int64_t for_known) {
+    const std::int64_t wanted = if_new + for_known;
+    if (wanted <= memory_left(use) - memory_margin()) return true;
+    const std::int64_t more = wanted - bytes_for(router.config());
+    return more <= 0 || more <= memory_left(use, spare_heap_bytes()) - memory_margin() / 2;
+  };
+  if (fits(bytes_for_known_prefixes(router, config, {}))) return true;
+  // Finding the shared catalogs takes time and memory, so it is done only where it can decide.
+  if (!fits(0)) return false;
+  const auto shared = shared_catalogs(router.rib().table(), router.config(), config);
+  return fits(bytes_for_known_prefixes(router, config, shared));
 }
 
 }  // namespace kestrel

@@ -1,0 +1,15 @@
+# The memory guard first closed a customer whose filter split nothing
+
+**Found by.** A model trying to break the fix of [266](266-export-lists-split-rows.md). Before that fix the daemon died here.
+
+**How it showed.** A table came by catalog under a memory limit. Ten customers had scattered export lists, and another rejected one prefix that was not in the table. That one got 6/8 first.
+
+**Cause.** A bundle's splits were charged evenly to all recipients with any test of prefixes, and the first won the tie.
+
+**Fix.** They are charged to those who take some of the parts and not others, or who refuse a class of the catalog's entries. Only a split that none of them explains is shared as before.
+
+**Test.** `tests/system/stress/test_charges_for_split_bundles.py`. Its script failed before.
+
+**Cost.** None.
+
+**What remains.** Those who divide a bundle pay alike, however many of its parts each has caused.
