@@ -8,7 +8,7 @@
 
 **Fix.** They are charged to those who take some of the parts and not others, or who refuse a class of the catalog's entries. Only a split that none of them explains is shared as before.
 
-**Test.** `tests/system/stress/test_charges_for_split_bundles.py`. Its script failed before.
+**Test.** `test_a_filter_that_splits_nothing_costs_no_session`, in `tests/system/stress/test_charges_for_split_bundles.py`. Its script failed before.
 
 **Cost.** None.
 

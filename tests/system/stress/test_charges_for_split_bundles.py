@@ -15,7 +15,8 @@ pytestmark = pytest.mark.memory
 ROUTES = 896_000
 
 
-def test_a_filter_that_splits_nothing_costs_no_session(network: Network) -> None:
+def serve(network: Network) -> tuple[Kestrel, str, str, list[str]]:
+    """Returns the router, the source, a customer who is refused nothing, and those closed."""
     kestrel = Kestrel(network, hold_time=90)
     crowd = Crowd(network, kestrel)
     origin = Kestrel(network, 64501, originate_file="own", hold_time=90)
@@ -37,5 +38,20 @@ def test_a_filter_that_splits_nothing_costs_no_session(network: Network) -> None
     time.sleep(8)
     assert kestrel.process.poll() is None, repr(kestrel.log()[-200:])
     closed = [line.split()[2][:-1] for line in kestrel.log().splitlines() if "(6/8)" in line]
+    return kestrel, origin.address, plain["address"], closed
+
+
+def test_a_filter_that_splits_nothing_costs_no_session(network: Network) -> None:
+    kestrel, _, plain, closed = serve(network)
     kestrel.kill()
-    assert plain["address"] not in closed
+    assert plain not in closed
+
+
+@pytest.mark.xfail(reason="bug 338, in some runs", strict=False)
+def test_the_source_stays_and_can_be_drained(network: Network) -> None:
+    kestrel, source, _, closed = serve(network)
+    kestrel.attempt("drain", source, "--wait", "1")
+    time.sleep(2)
+    assert kestrel.process.poll() is None, repr(kestrel.log()[-200:])
+    kestrel.kill()
+    assert source not in closed
