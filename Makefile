@@ -48,9 +48,10 @@ test-programs:
 	@$(CONFIGURE) -DKESTREL_TESTS=ON
 	cmake --build $(BUILD) --parallel $(JOBS)
 
+# Most system tests wait, so more of them run than there are cores.
 test: test-programs
 	ctest --test-dir $(BUILD) --parallel $(JOBS) --output-on-failure --no-tests=error
-	$(SYSTEM_TESTS) -m 'not heavy and not alone' --numprocesses $(JOBS)
+	$(SYSTEM_TESTS) -m 'not heavy and not alone' --numprocesses $$(($(JOBS) * 3 / 2))
 	$(SYSTEM_TESTS) -m heavy --numprocesses $$((($(JOBS) + 3) / 4))
 	$(SYSTEM_TESTS) -m alone
 
