@@ -8,7 +8,6 @@
 #include "core/import/import_policy.hpp"
 #include "core/import/shared_catalogs.hpp"
 #include "core/table/route_labels.hpp"
-#include "core/table/whereabouts.hpp"
 
 namespace kestrel {
 namespace {
@@ -37,30 +36,6 @@ bool lists(const Config& config, const Prefix& prefix) {
   });
 }
 
-// Sorted.
-std::vector<Prefix> with_learned_routes(const Table& table, PrefixGroup group) {
-  std::vector<Prefix> found;
-  for_each_whereabouts(table, group, [&](Whereabouts& some) {
-    const RowRef row = keep_one_state(table, some);
-    const OfferId route =
-        row.row == no_row ? OfferId::none : table.page(row.page).installed(row.row);
-    if (route == OfferId::none || table.offers[route].source() == local_slot) return;
-    for (const unsigned place : SetBits{some.ids.prefixes})
-      found.push_back(table.prefixes.prefix(prefix_id(group.page, place)));
-  });
-  std::ranges::sort(found);
-  return found;
-}
-
-// Quick if either is short.
-void intersect(Prefixes some, Prefixes others, std::vector<Prefix>& common) {
-  if (some.size() > others.size()) std::swap(some, others);
-  common.clear();
-  std::ranges::copy_if(some, std::back_inserter(common), [&](const Prefix& prefix) {
-    return std::ranges::binary_search(others, prefix);
-  });
-}
-
 }  // namespace
 
 void Originator::run_slice(std::size_t rows_in_a_slice) {
@@ -75,22 +50,6 @@ void Originator::run_slice(std::size_t rows_in_a_slice) {
   }
   apply_batch();
   if (live_.has_changes()) follow_live_routes(most_compared);
-}
-
-bool Originator::take_over(PrefixGroup group) {
-  if (!target_) return false;
-  const std::vector<Prefix> learned = with_learned_routes(table_, group);
-  if (learned.empty()) return false;
-  bool has_any = false;
-  for (const OriginatedGroup& own : target_->originated) {
-    intersect(learned, own.prefixes, difference_);
-    if (difference_.empty()) continue;
-    for (const Prefix& prefix : difference_) offered_live_.erase(prefix);
-    enter(difference_, offer_for(own));
-    has_any = has_taken_over_ = true;
-  }
-  apply_batch();
-  return has_any;
 }
 
 void Originator::set_target(std::shared_ptr<const Config> config) {
@@ -186,7 +145,6 @@ std::size_t Originator::step() {
 void Originator::begin_walk() {
   target_ = std::exchange(next_, nullptr);
   pass_ = Pass::cutting;
-  has_taken_over_ = false;
   const bool cuts = cuts_catalogs(*target_);
   offers_all_anew_ = std::exchange(cuts_catalogs_, cuts) != cuts;
   if (cuts || !offers_all_anew_) return;

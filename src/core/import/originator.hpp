@@ -22,15 +22,11 @@ class Originator {
     return is_walking() || live_.has_changes() || has_room_again();
   }
   [[nodiscard]] bool is_walking() const { return target_ || next_; }
-  // Some prefixes may have gained a community that lets them out, or have been taken over, and
-  // others have yet to go.
+  // Some prefixes may have gained a community that lets them out, and others have yet to go.
   [[nodiscard]] bool is_swapping() const {
-    return target_ && pass_ != Pass::adding && (pass_ != Pass::cutting || has_taken_over_);
+    return target_ && (pass_ == Pass::changing || pass_ == Pass::withdrawing);
   }
   void run_slice(std::size_t rows_in_a_slice);
-  // Offers at once those that have a learned route, and are in the list that is being applied.
-  // Returns whether there were any.
-  bool take_over(PrefixGroup group);
 
   [[nodiscard]] LiveRoutes& live() { return live_; }
   [[nodiscard]] const LiveRoutes& live() const { return live_; }
@@ -79,7 +75,6 @@ class Originator {
   bool cuts_catalogs_ = false;
   bool offers_all_anew_ = false;        // since that has changed
   bool has_additions_ = false;          // that an earlier pass has left for a later one
-  bool has_taken_over_ = false;         // in this walk
   std::size_t prefixes_when_full_ = 0;  // in the table, if some of ours found no room
   std::size_t group_ = 0;
   std::size_t counterpart_ = 0;  // how far the other configuration's groups have been passed

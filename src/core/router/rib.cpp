@@ -149,6 +149,7 @@ void Rib::decide() {
 void Rib::originate_slice(std::size_t rows_in_a_slice) {
   if (!originator_.is_busy()) return;
   const std::uint64_t changes_before = installer_.feed().change_count();
+  const bool is_list_alone = is_reloading_ && !originator_.live().has_changes();
   originator_.run_slice(rows_in_a_slice);
   installer_.commit();
   const bool has_changes = installer_.feed().change_count() != changes_before;
@@ -158,7 +159,7 @@ void Rib::originate_slice(std::size_t rows_in_a_slice) {
     return exporter_.is_revising(static_cast<Slot>(slot));
   };
   if (is_swapping_ ||
-      (has_changes && is_reloading_ &&
+      (has_changes && is_list_alone &&
        std::ranges::any_of(std::views::iota(0UZ, table_.sources.size()), is_revised)))
     exporter_.note_new_import_policy();
   exporter_.end_event();
@@ -269,12 +270,6 @@ void Rib::reassess_slice(std::size_t rows_in_a_slice) {
   }
   std::size_t rows = 0;  // once for each neighbor. Of many neighbors, few offer in one page
   const auto reassess_page = [&](PageId id) {
-    // The new rules may reject a route for being our own, which must be there to replace it.
-    if (has_new_policy_ && originator_.is_walking()) {
-      work_ = Work::offers;
-      is_swapping_ |= originator_.take_over(Selection{table_}.known_prefixes(id));
-      work_ = Work::reassessing;
-    }
     const RoutePage& page = table_.page(id);
     if (reassessment_.is_for_annexes && page.use() != PageUse::annex) {
       ++rows;

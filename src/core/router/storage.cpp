@@ -1,5 +1,6 @@
 #include "core/router/storage.hpp"
 
+#include "core/import/shared_catalogs.hpp"
 #include "core/table/whereabouts.hpp"
 
 namespace kestrel {
@@ -9,6 +10,10 @@ constexpr std::size_t bytes_for_a_twin = 20;
 constexpr std::size_t bytes_in_an_annex = 60;  // a copy, its homes, and a row without its offers
 
 }  // namespace
+
+std::set<CatalogId> shared_catalogs(const Router& router, const Config& config) {
+  return shared_catalogs(router.rib().table(), router.config(), config);
+}
 
 // Each run of them in one page may split the rows that it meets, until those merge again.
 std::size_t bytes_to_join(const Router& router, std::span<const Prefix> prefixes,

@@ -42,5 +42,7 @@ class Storage {
 // That is nothing in the sets of the `shared` catalogs.
 [[nodiscard]] std::size_t bytes_to_join(const Router& router, std::span<const Prefix> prefixes,
                                         const std::set<CatalogId>& shared);
+// The table's catalogs that a reload to `config` would keep as our own.
+[[nodiscard]] std::set<CatalogId> shared_catalogs(const Router& router, const Config& config);
 
 }  // namespace kestrel

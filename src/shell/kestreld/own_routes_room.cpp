@@ -4,7 +4,6 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "core/base/label.hpp"
-#include "core/import/shared_catalogs.hpp"
 #include "core/policy/fingerprint.hpp"
 #include "core/router/storage.hpp"
 #include "shell/io/memory.hpp"
@@ -78,7 +77,7 @@ bool has_room_for_own_routes(const Router& router, const Config& config) {
   if (fits(bytes_for_known_prefixes(router, config, {}))) return true;
   // Finding the shared catalogs takes time and memory, so it is done only where it can decide.
   if (!fits(0)) return false;
-  const auto shared = shared_catalogs(router.rib().table(), router.config(), config);
+  const auto shared = shared_catalogs(router, config);
   return fits(bytes_for_known_prefixes(router, config, shared));
 }
 

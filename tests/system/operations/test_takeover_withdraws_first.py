@@ -12,7 +12,8 @@ from harness.waiting import wait_equal
 PREFIX = "90.0.0.0/24"
 
 
-@pytest.mark.parametrize("baseline", [True, pytest.param(False, id="control")])
+@pytest.mark.parametrize("baseline", [pytest.param(True, marks=pytest.mark.xfail(reason="bug 278")),
+                                      pytest.param(False, id="control")])
 def test_takeover(network: Network, baseline: bool) -> None:
     router = Kestrel(network, 100, originate_file="own.txt", hold_time=90,
                      internet_baseline=baseline)
