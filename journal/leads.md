@@ -13,6 +13,7 @@ Models that tested the daemon or read a fix left these. None has been reproduced
 - A random run with RPKI, route servers and 0.3.0 had gaps of 3.4 s after a one-way cut of 2.1 s (seen once, and not examined).
 - The history check with 200 routers, 900,000 prefixes and `--seed 44123 --hold 9 --drop-packets --plain 10`, on 6 cores at a load of 90 to 130, broke promise 2 in the cold start of both runs (20.8 and 25.7 s) and promise 3 in one (69 s),
   and reset 2 and 8 healthy sessions (seen). Without `--plain` all held. It may be [the known starvation](bugs/001-deadlines-of-starved-hubs.md), but one router's hold timer expired 2.5 s after the relay had taken a message for it.
+- During the 20 s stall of [324](bugs/324-takeover-stalls-a-reload.md), the daemon ended healthy sessions with 4/0 in 2 of 4 runs, perhaps with their keepalives unread (seen). A reading of `has_hold_time_expired` showed no fault.
 - In another campaign at that load, a route server did not suspect a link in 8.6 s of a cut, 10 s after a handshake that was itself cut (seen once; `--seed 5051`). It may have been [313](bugs/313-cut-after-a-slow-handshake.md).
 
 ## Repair

@@ -11,3 +11,5 @@
 **Test:** `tests/system/operations/test_reloads_in_a_row_resend_the_table.py`.
 
 **Cost:** The ninth such reload waits until one of the eight has been applied, and a second more.
+
+**Still open, with no test:** If every second reload also changes a later neighbor's export rule, the table is still sent again. `is_piled_up` counts only the revisions of whoever changed last, and should count each neighbor's.
