@@ -23,3 +23,8 @@ Promises 1 to 4 held in all six runs, with no reset or suspicion without cause. 
 
 So repairs take two to two and a half times as long. Mending [208](bugs/208-detours-add-up.md) did not change that here. The suspects left are the pauses of a router that is behind or makes way (bug 1),
 and the rest of the hold on a mutual backup (67). Neither was measured by itself.
+
+## With the last fixes
+
+One run of 1f4c7df on another day, with no run of e131e18 beside it. Promises 1 to 4 held, with no reset or suspicion without cause and no last resort.
+The cold start took 24.4 s, the cuts 3.4 to 4.4 s, the returns 1.8 to 4.0 s, the partition 14.4 s and its heal 10.1 s. The whole run took 2,172 processor seconds and 46.3 GiB.

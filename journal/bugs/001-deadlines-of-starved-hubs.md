@@ -68,6 +68,9 @@ The other cores were busier still, and some ran a second such mesh. Each row is 
 | the same, with a partition alone and usual shares | the same | 54 | 407 | **15.9** | 945 | **2 broke** |
 | the same | ee34235 | 57; 50 | 434; 381 | **16.7**; 7.5 | 68,924; 81 | **2 broke**; held |
 | the same | 8226e9b | 50; 51 | 377; 377 | **15.4**; **14.2** | 97,705; 3,077 | **2 broke** in both |
+| `--shape dense --seed 911` | 1f4c7df | 55 | 419 | 12.9 | 18,075 | held |
+| `--shape chain --seed 925` | the same | 46 | 353 | 5.1 | 43 | held |
+| `--multi-origin 0.1 --seed 931` | the same | **72** | 551 | **15.2** | 894 | **2 and 3 broke** |
 
 One more run of faf7542 shared its 8 cores with tests and compilers. It started in 208 s, and broke both promises. In standard BGP a start took 78 to 93 s, and a heal 66 s.
 
