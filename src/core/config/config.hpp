@@ -97,6 +97,7 @@ struct NeighborConfig {
     return blackhole && (session.relationship == Relationship::customer ||
                          session.relationship == Relationship::route_server_client);
   }
+  bool operator==(const NeighborConfig&) const = default;
 };
 
 // Sorted. Copies share them, so a reload pays only for the groups that it changes.
@@ -161,6 +162,8 @@ struct FibConfig {
 struct BmpConfig {
   std::vector<Endpoint> collectors;
   bool after_policy = false;
+
+  bool operator==(const BmpConfig&) const = default;
 };
 
 struct OriginatedLines;
@@ -188,6 +191,9 @@ struct Config {
   std::size_t history_bytes = 128 << 10;
   PrefixListSizes prefix_list_sizes;  // but for those that only a route server's clients have
   std::vector<std::string> warnings;  // of what is valid, but likely a mistake
+
+  // It compares pointers. have_same_settings() looks behind them.
+  bool operator==(const Config&) const = default;
 };
 
 }  // namespace kestrel

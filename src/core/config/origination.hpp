@@ -14,6 +14,8 @@ namespace kestrel {
 struct ConditionalPrefix {
   Prefix prefix;
   Attributes attributes;
+
+  bool operator==(const ConditionalPrefix&) const = default;
 };
 
 // One [[originate]]. It has either prefixes, or sources and a filter.
@@ -25,6 +27,8 @@ struct Origination {
   bool takes_static = false;
   PerFamily<bool> takes_default_route;
   std::shared_ptr<const Filter> filter;  // null accepts everything
+
+  bool operator==(const Origination&) const = default;
 };
 
 }  // namespace kestrel

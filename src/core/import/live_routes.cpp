@@ -13,13 +13,20 @@ void LiveRoutes::set_host_routes(LiveRouteMap routes) {
   from_host_ = std::move(routes);
 }
 
-bool LiveRoutes::announce(const Prefix& prefix, Attributes attributes, Instant lease_ends) {
-  const auto [entry, is_new] = announced_.try_emplace(prefix);
-  LiveRoute& route = entry->second;
-  const bool has_changed = is_new || route.attributes != attributes;
-  if (leases_.erase({route.lease_ends, prefix}) == 0 && lease_ends != never) ++leases_begun_;
-  if (lease_ends != never) leases_.emplace(lease_ends, prefix);
-  route = {std::move(attributes), "kestrelctl announce", lease_ends};
+SharedLiveRoute LiveRoutes::make_announcement(Attributes attributes, Instant lease_ends) {
+  return std::make_shared<const LiveRoute>(
+      LiveRoute{std::move(attributes), "kestrelctl announce", lease_ends});
+}
+
+bool LiveRoutes::announce(const Prefix& prefix, SharedLiveRoute route) {
+  SharedLiveRoute& held = announced_[prefix];
+  const bool has_changed = !held || held->attributes != route->attributes;
+  const bool had_lease = held && leases_.erase({held->lease_ends, prefix}) > 0;
+  if (route->lease_ends != never) {
+    leases_.emplace(route->lease_ends, prefix);
+    if (!had_lease) ++leases_begun_;
+  }
+  held = std::move(route);
   if (has_changed) note_change(prefix);
   return has_changed;
 }
@@ -27,22 +34,24 @@ bool LiveRoutes::announce(const Prefix& prefix, Attributes attributes, Instant l
 bool LiveRoutes::withdraw(const Prefix& prefix) {
   const auto entry = announced_.extract(prefix);
   if (entry.empty()) return false;
-  leases_.erase({entry.mapped().lease_ends, prefix});
+  leases_.erase({entry.mapped()->lease_ends, prefix});
   note_change(prefix);
   return true;
 }
 
 std::vector<Prefix> LiveRoutes::expire(Instant now) {
   std::vector<Prefix> expired;
-  while (next_expiry() <= now) withdraw(expired.emplace_back(leases_.begin()->second));
+  constexpr std::size_t most = 4096;
+  while (next_expiry() <= now && expired.size() < most)
+    withdraw(expired.emplace_back(leases_.begin()->second));
   return expired;
 }
 
 const LiveRoute* LiveRoutes::find(const Prefix& prefix) const {
-  for (const LiveRouteMap* routes : {&announced_, &from_host_}) {
-    if (const auto found = routes->find(prefix); found != routes->end()) return &found->second;
-  }
-  return nullptr;
+  if (const auto found = announced_.find(prefix); found != announced_.end())
+    return found->second.get();
+  const auto found = from_host_.find(prefix);
+  return found == from_host_.end() ? nullptr : &found->second;
 }
 
 }  // namespace kestrel

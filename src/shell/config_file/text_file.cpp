@@ -24,6 +24,40 @@ Error cannot_read(const std::filesystem::path& path, std::string_view why) {
   return Error{fmt::format("cannot read {}: {}", path.string(), why)};
 }
 
+Error too_long(std::string_view name, std::size_t number) {
+  return Error{fmt::format("{}:{}: the line is longer than 64 KiB", name, number)};
+}
+
+// Where the text begins in its first block.
+std::size_t start_of_text(const std::filesystem::path& path, std::string_view block) {
+  if (block.contains('\0')) throw cannot_read(path, "not UTF-8 text; save it as UTF-8");
+  constexpr std::string_view byte_order_mark = "\xef\xbb\xbf";
+  return block.starts_with(byte_order_mark) ? byte_order_mark.size() : 0;
+}
+
+// Returns the number of the next line.
+std::size_t visit_lines(std::string_view name, TextFile::Stretch stretch,
+                        const std::function<void(std::string_view)>& visit) {
+  auto& [rest, number] = stretch;
+  std::string_view line;
+  try {
+    for (; !rest.empty(); ++number) {
+      const std::size_t size = std::min(rest.find('\n'), rest.size() - 1) + 1;
+      line = trimmed(rest.substr(0, size));
+      rest.remove_prefix(size);
+      if (line.contains('\r')) throw Error{lone_cr_problem};
+      line = trimmed(line.substr(0, line.find('#')));
+      if (!line.empty()) visit(line);
+    }
+  } catch (const Error& error) {
+    const bool is_ascii = std::ranges::all_of(line, [](unsigned char byte) { return byte < 0x80; });
+    throw Error{fmt::format(
+        "{}:{}: {}{}", name, number, error.what(),
+        is_ascii ? "" : "; the line has a character that is not ASCII, such as a no-break space")};
+  }
+  return number;
+}
+
 }  // namespace
 
 // O_NONBLOCK, because opening a pipe would wait for ever.
@@ -35,9 +69,7 @@ TextFile::TextFile(std::filesystem::path path)
   }
   if (!S_ISREG(status.st_mode)) throw cannot_read(path_, "not a regular file");
   read_block();
-  if (unread_.contains('\0')) throw cannot_read(path_, "not UTF-8 text; save it as UTF-8");
-  constexpr std::string_view byte_order_mark = "\xef\xbb\xbf";
-  if (unread_.starts_with(byte_order_mark)) unread_.erase(0, byte_order_mark.size());
+  unread_.erase(0, start_of_text(path_, unread_));
 }
 
 bool TextFile::read_block() {
@@ -88,8 +120,7 @@ void TextFile::for_each_stretch(const std::function<void(Stretch)>& visit) {
     }
     const bool is_too_long = text.size() - line > longest_line;
     if (!more || is_too_long) end_stretch();
-    if (is_too_long)
-      throw Error{fmt::format("{}:{}: the line is longer than 64 KiB", path_.string(), number)};
+    if (is_too_long) throw too_long(path_.native(), number);
     unread_.erase(0, start);
     line -= start;
   }
@@ -97,22 +128,23 @@ void TextFile::for_each_stretch(const std::function<void(Stretch)>& visit) {
 
 void TextFile::for_each_line(Stretch stretch,
                              const std::function<void(std::string_view)>& visit) const {
-  auto& [rest, number] = stretch;
-  std::string_view line;
-  try {
-    for (std::size_t end = 0; (end = rest.find('\n')) != std::string_view::npos; ++number) {
-      line = trimmed(rest.substr(0, end));
-      rest.remove_prefix(end + 1);
-      if (line.contains('\r')) throw Error{lone_cr_problem};
-      line = trimmed(line.substr(0, line.find('#')));
-      if (!line.empty()) visit(line);
-    }
-  } catch (const Error& error) {
-    const bool is_ascii = std::ranges::all_of(line, [](unsigned char byte) { return byte < 0x80; });
-    throw Error{fmt::format(
-        "{}:{}: {}{}", path_.string(), number, error.what(),
-        is_ascii ? "" : "; the line has a character that is not ASCII, such as a no-break space")};
+  visit_lines(path_.native(), stretch, visit);
+}
+
+TextLines::TextLines(std::string_view name, std::string_view text)
+    : name_{name}, rest_{text.substr(start_of_text(name, text.substr(0, block_size)))} {}
+
+bool TextLines::visit_some(const std::function<void(std::string_view)>& visit) {
+  auto& [text, number] = rest_;
+  std::size_t size = text.size();
+  if (size > longest_line) {
+    const std::size_t end = text.rfind('\n', longest_line);
+    if (end == std::string_view::npos) throw too_long(name_, number);
+    size = end + 1;
   }
+  number = visit_lines(name_, {text.substr(0, size), number}, visit);
+  text.remove_prefix(size);
+  return !text.empty();
 }
 
 }  // namespace kestrel::config

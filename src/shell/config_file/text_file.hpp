@@ -39,6 +39,20 @@ class TextFile {
   std::string unread_;
 };
 
+// The lines of a text in memory, read as a TextFile reads them, but a block at a time.
+class TextLines {
+ public:
+  // Both must outlive it. `name` is for errors.
+  TextLines(std::string_view name, std::string_view text);
+
+  // Returns whether any lines are left.
+  bool visit_some(const std::function<void(std::string_view)>& visit);
+
+ private:
+  std::string_view name_;
+  TextFile::Stretch rest_;
+};
+
 constexpr bool is_blank(char byte) { return byte == ' ' || (byte >= '\t' && byte <= '\r'); }
 
 constexpr std::string_view trimmed(std::string_view text) {

@@ -5,12 +5,12 @@
 #include "shell/control/commands/history.hpp"
 #include "shell/control/commands/neighbor_actions.hpp"
 #include "shell/control/commands/origination.hpp"
+#include "shell/control/commands/reloading.hpp"
 #include "shell/control/commands/routes.hpp"
 #include "shell/control/commands/status.hpp"
 #include "shell/control/commands/waiting.hpp"
 #include "shell/control/commands/watch.hpp"
 #include "shell/control/plan/plan.hpp"
-#include "shell/control/text/record.hpp"
 #include "shell/control/usage.hpp"
 
 namespace kestrel::control {
@@ -35,9 +35,8 @@ Commands::Commands(Router& router, DaemonHooks daemon)
   const auto on_router = [&router](auto command) {
     return std::bind_front(command, std::ref(router));
   };
-  add("show summary", [this](Request& request) {
-    return show_summary(router_, tracker_, daemon_.is_settled(), request);
-  });
+  add("show summary",
+      [this](Request& request) { return show_summary(router_, tracker_, daemon_, request); });
   add("show neighbors", on_router(show_neighbors));
   add("show neighbor", on_router(show_neighbor));
   add("show routes", std::bind_front(show_routes, std::cref(router), std::ref(stamps_)));
@@ -58,7 +57,9 @@ Commands::Commands(Router& router, DaemonHooks daemon)
   add("reset", on_router(reset_neighbor));
   add("refresh", on_router(refresh_neighbor));
   add("dump mrt", on_router(dump_mrt));
-  add("reload", std::bind_front(&Commands::reload, this));
+  add("reload", std::bind_front(reload, std::cref(daemon_)));
+  add("confirm", std::bind_front(confirm, std::cref(daemon_)));
+  add("rollback", std::bind_front(roll_back, std::cref(daemon_)));
   add("dump table", on_router(dump_table));
   add("track changes", std::bind_front(&ChangeTracker::track_changes, &tracker_));
   add("track gaps", std::bind_front(&ChangeTracker::track_gaps, &tracker_));
@@ -95,30 +96,6 @@ Answer Commands::answer_read_only(Request& request) {
                        fmt::join(reading_verbs, ", ")};
   }
   return answer(request);
-}
-
-Answer Commands::reload(Request& request) const {
-  const bool force = request.take_flag("--force");
-  request.expect_end();
-  const auto outcome = std::make_shared<std::optional<DaemonHooks::Outcome>>();
-  daemon_.reload(force, [wanted = std::weak_ptr{outcome}, wake = request.wake](auto result) {
-    const auto place = wanted.lock();
-    if (!place) return;  // the client has gone
-    *place = std::move(result);
-    wake();
-  });
-  return [outcome, json = request.json](std::string& out, Instant) -> Resume {
-    if (!*outcome) return never;
-    if (!**outcome) throw CommandError{"nothing was changed: {}", (*outcome)->error()};
-    const std::vector<std::string>& warnings = ***outcome;
-    if (json) {
-      out += json_line({{"reloaded", true}, {"warnings", warnings}});
-      return finished;
-    }
-    for (const std::string& warning : warnings) out += "Warning: " + to_text(warning) + ".\n";
-    out += "Reloaded.\n";
-    return finished;
-  };
 }
 
 }  // namespace kestrel::control

@@ -23,8 +23,6 @@ class Commands {
   Answer answer_read_only(Request& request);
 
  private:
-  Answer reload(Request& request) const;
-
   Router& router_;
   DaemonHooks daemon_;
   ChangeTracker tracker_;

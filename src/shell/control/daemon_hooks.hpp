@@ -7,16 +7,40 @@
 
 namespace kestrel::control {
 
+struct ReloadOptions {
+  bool force = false;
+  std::optional<Duration> confirm_within;  // or the earlier settings return
+};
+
+struct Reloaded {
+  std::vector<std::string> warnings;
+  bool has_changed = false;
+};
+
+struct ReloadStatus {
+  bool last_succeeded = true;  // false also once it has been rolled back
+  std::optional<Instant> last_applied;
+  std::optional<Instant> confirm_by;
+};
+
 // What commands need of the daemon, beyond its router.
 struct DaemonHooks {
-  using Outcome = std::expected<std::vector<std::string>, std::string>;  // warnings, or an error
+  using Outcome = std::expected<Reloaded, std::string>;
+  using Done = std::function<void(Outcome)>;
 
   std::filesystem::path config_path;
-  std::function<void(bool force, std::function<void(Outcome)> done)> reload;
+  std::function<void(ReloadOptions, Done)> reload;
+  std::function<Outcome()> confirm;
+  std::function<void(Done)> roll_back;
+  std::function<ReloadStatus()> reload_status;
   // Whether a reload would take this valid configuration.
   std::function<Outcome(const Config&, bool force)> check_reload;
   // Also counts what is pending outside the router, such as a reload.
   std::function<bool()> is_settled;
+  Instant started = Clock::now();
 };
+
+inline constexpr const char* awaits_confirmation =
+    "the last reload awaits `kestrelctl confirm` or `kestrelctl rollback`";
 
 }  // namespace kestrel::control

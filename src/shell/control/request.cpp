@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "core/base/number.hpp"
+#include "shell/control/socket/protocol.hpp"
 
 namespace kestrel::control {
 
@@ -27,7 +28,7 @@ Request::Request(std::string_view line) {
         throw malformed();
       if (event != Event::key) return true;
       is_in_words = value == "words";
-      return is_in_words || value == "json";
+      return is_in_words || value == "json" || value == "input";
     }
     if (!value.is_string()) throw malformed();
     const auto& word = value.get_ref<const std::string&>();
@@ -38,6 +39,19 @@ Request::Request(std::string_view line) {
   const Parsed parsed = Parsed::parse(line, keep, false);
   if (!parsed.is_object() || words_.empty()) throw malformed();
   json = parsed.value("json", Parsed{}) == true;
+  if (const auto size = parsed.find("input"); size != parsed.end()) {
+    if (!size->is_number_unsigned()) throw CommandError{R"("input" is a number of bytes)"};
+    input_size = size->get<std::size_t>();
+  }
+}
+
+std::shared_ptr<const std::string> Request::take_input() {
+  if (!input_size) {
+    throw CommandError{R"(the file's bytes must follow the request, with their number in "input")"};
+  }
+  if (input_size > largest_input)
+    throw CommandError{"a file may have at most {} MiB", largest_input >> 20};
+  return taken_input = std::make_shared<std::string>();
 }
 
 bool Request::take_command(std::string_view name) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <optional>
 #include <string_view>
 #include <vector>
@@ -21,12 +22,17 @@ class Request {
   std::optional<Duration> take_seconds(std::string_view option);
   // `what` names it in the error if it is missing.
   std::string_view take(std::string_view what);
+  // The bytes that follow the request's line. They are all there when the answer is first called.
+  // Unless a command takes them they are never read, so that a refused client costs no memory.
+  std::shared_ptr<const std::string> take_input();
   // Call it before acting, so that a mistyped command does nothing.
   void expect_end() const;
   [[nodiscard]] bool at_end() const { return next_ == words_.size(); }
   [[nodiscard]] std::string rest() const;
 
   bool json = false;
+  std::optional<std::size_t> input_size;
+  std::shared_ptr<std::string> taken_input;
   // Has the answer asked for more at once. Valid for as long as the answer lives.
   std::function<void()> wake;
 

@@ -30,16 +30,20 @@ FileDescriptor connect_to(const Command& command) {
 }
 
 // A daemon that refuses the request stops reading it, and says why in its answer.
-void send_request(int socket, const Command& command) {
-  using nlohmann::json;
-  const std::string line = json{{"words", command.words}, {"json", command.json}}.dump(
-                               -1, ' ', false, json::error_handler_t::replace) +
-                           '\n';
-  for (std::string_view rest = line; !rest.empty();) {
+void send_all(int socket, std::string_view rest) {
+  while (!rest.empty()) {
     const ssize_t count = send(socket, rest.data(), rest.size(), MSG_NOSIGNAL);
     if (count < 0 && errno != EINTR) return;
     rest.remove_prefix(std::max<ssize_t>(count, 0));
   }
+}
+
+void send_request(int socket, const Command& command) {
+  using nlohmann::json;
+  json request{{"words", command.words}, {"json", command.json}};
+  if (command.input) request["input"] = command.input->size();
+  send_all(socket, request.dump(-1, ' ', false, json::error_handler_t::replace) + '\n');
+  if (command.input) send_all(socket, *command.input);
 }
 
 void receive(int socket, std::size_t size, std::string& bytes) {
@@ -63,6 +67,10 @@ void write_all(int output, std::string_view bytes) {
 }  // namespace
 
 void converse(const Command& command, int output) {
+  converse(command, std::bind_front(write_all, output));
+}
+
+void converse(const Command& command, const std::function<void(std::string_view)>& take) {
   const FileDescriptor socket = connect_to(command);
   send_request(socket.get(), command);
   std::string header;
@@ -77,8 +85,8 @@ void converse(const Command& command, int output) {
     receive(socket.get(),
             boost::endian::load_little_u32(reinterpret_cast<const std::uint8_t*>(&header[1])),
             payload);
-    if (kind == FrameKind::failure) throw std::runtime_error{payload};
-    write_all(output, payload);
+    if (kind == FrameKind::failure) throw Refusal{payload};
+    take(payload);
   }
 }
 

@@ -1,11 +1,15 @@
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
 #include <span>
 
+#include "core/base/file_descriptor.hpp"
 #include "core/config/config.hpp"
+#include "shell/control/socket/protocol.hpp"
 #include "shell/control/usage.hpp"
+#include "shell/io/system_error.hpp"
 #include "shell/kestrelctl/conversation.hpp"
 
 namespace kestrel::ctl {
@@ -23,8 +27,28 @@ std::string command_help() {
   return fmt::format("{}\n{}", help, control::usage_notes);
 }
 
+// It stops once there is too much, which the daemon then refuses.
+std::string read_input(const std::string& path) {
+  const std::string failure = "cannot read " + path;
+  const FileDescriptor file{
+      checked(path == "-" ? dup(STDIN_FILENO) : open(path.c_str(), O_RDONLY), failure.c_str())};
+  std::string text;
+  std::array<char, 64 << 10> block;
+  while (text.size() <= control::largest_input) {
+    const ssize_t count = checked(read(file.get(), block.data(), block.size()), failure.c_str());
+    if (count == 0) break;
+    text.append(block.data(), count);
+  }
+  return text;
+}
+
 // What only this end can know.
-void prepare(std::vector<std::string>& words) {
+void prepare(Command& command) {
+  std::vector<std::string>& words = command.words;
+  if (words[0] == "announce" || words[0] == "withdraw") {
+    const auto option = std::ranges::find(words, "--file");
+    if (words.end() - option > 1) command.input = read_input(option[1]);
+  }
   if (words[0] == "dump" && isatty(STDOUT_FILENO) != 0) {
     throw std::runtime_error{"a dump is binary; send it to a file or a pipe"};
   }
@@ -56,7 +80,7 @@ int run(int argc, char** argv) {
     fmt::print(command.words.empty() ? stderr : stdout, "{}", app.help());
     return command.words.empty() ? EXIT_FAILURE : EXIT_SUCCESS;
   }
-  prepare(command.words);
+  prepare(command);
   converse(command, STDOUT_FILENO);
   return EXIT_SUCCESS;
 }

@@ -32,7 +32,6 @@ class Daemon {
 
   // Until SIGTERM or SIGINT, and a planned stop, which a second signal cuts short.
   void run();
-  void reload(bool force, Reloader::Done done) { reloader_.request(force, std::move(done)); }
 
  private:
   [[nodiscard]] bool is_settled() const;
@@ -71,7 +70,10 @@ class Daemon {
   monitor::Monitors monitors_{loop_, router_, std::bind_front(&Daemon::metrics, this)};
   control::Commands commands_{router_,
                               {.config_path = reloader_.path(),
-                               .reload = std::bind_front(&Daemon::reload, this),
+                               .reload = std::bind_front(&Reloader::request, &reloader_),
+                               .confirm = std::bind_front(&Reloader::confirm, &reloader_),
+                               .roll_back = std::bind_front(&Reloader::roll_back, &reloader_),
+                               .reload_status = std::bind_front(&Reloader::status, &reloader_),
                                .check_reload = std::bind_front(&Daemon::check_reload, this),
                                .is_settled = std::bind_front(&Daemon::is_settled, this)}};
   control::Server control_server_{loop_, router_.config().control,

@@ -111,8 +111,10 @@ std::string format_metrics(const Router& router, const DaemonHealth& health) {
           router.output().last_resort_withdrawals());
   out.add("attribute_sets", "Distinct attribute sets held.", router.selection().distinct_offers());
   out.add("settled", "1 if no input, decision or output is pending.", health.is_settled ? 1 : 0);
-  out.add("last_reload_successful", "0 if the latest reload was refused.",
+  out.add("last_reload_successful", "0 if the latest reload was refused or rolled back.",
           health.last_reload_succeeded ? 1 : 0);
+  out.add("reload_unconfirmed", "1 while a reload awaits its confirmation.",
+          health.awaits_confirmation ? 1 : 0);
   out.add_servers("rpki_up", "1 if the cache is connected, and has sent its records.",
                   health.rpki_up);
   out.add_servers("rpki_records", "Records held from each cache.", health.rpki_records);

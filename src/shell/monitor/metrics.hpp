@@ -12,6 +12,7 @@ using PerServer = std::vector<std::pair<std::string, std::size_t>>;
 struct DaemonHealth {
   bool is_settled = true;
   bool last_reload_succeeded = true;
+  bool awaits_confirmation = false;
   PerServer rpki_up;
   PerServer rpki_records;
   PerServer bmp_connected;

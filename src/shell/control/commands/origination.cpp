@@ -1,10 +1,11 @@
 #include "shell/control/commands/origination.hpp"
 
 #include "shell/config_file/originated.hpp"
+#include "shell/control/commands/bulk_origination.hpp"
+#include "shell/control/commands/origination_checks.hpp"
 #include "shell/control/commands/own_blackhole.hpp"
 #include "shell/control/text/record.hpp"
 #include "shell/io/log.hpp"
-#include "shell/io/memory.hpp"
 
 namespace kestrel::control {
 namespace {
@@ -42,20 +43,6 @@ Answer report_blackhole(const Router& router, const Prefix& prefix, Record repor
   };
 }
 
-void expect_unlisted(const Router& router, const Prefix& prefix) {
-  if (!router.originator().stays_listed(prefix)) return;
-  throw CommandError{"the file originates {}; change that, and reload", to_string(prefix)};
-}
-
-// A lease can always be renewed.
-void expect_room_for(const Router& router, const Prefix& prefix) {
-  if (router.originator().live().announced().contains(prefix)) return;
-  const MemoryUse use = memory_use();
-  const std::int64_t least = memory_margin() / 2;
-  if (memory_left(use) < least && memory_left(use, spare_heap_bytes()) < least)
-    throw CommandError{"there is not enough memory for another route"};
-}
-
 Attributes communities_in(const Request& request) {
   try {
     return config::parse_own_attributes(request.rest());
@@ -69,29 +56,29 @@ Attributes communities_in(const Request& request) {
 Answer announce(Router& router, Request& request) {
   const std::optional<Duration> lease = request.take_seconds("--lease");
   if (lease == Duration{}) throw CommandError{"--lease must be above 0; `withdraw` ends a route"};
+  const Instant lease_ends = lease ? router.time() + *lease : never;
+  if (const auto file = request.take_option("--file"))
+    return announce_file(router, *file, lease_ends, request);
   const Prefix prefix = prefix_in(request.take("PREFIX"));
   Attributes attributes = communities_in(request);
   expect_unlisted(router, prefix);
-  expect_room_for(router, prefix);
+  expect_room_for(router.live_routes().announced().contains(prefix) ? 0 : 1);
   const bool is_blackhole = attributes.has(Community::blackhole);
-  const bool has_changed = router.live_routes().announce(prefix, std::move(attributes),
-                                                         lease ? router.time() + *lease : never);
+  const bool has_changed = router.live_routes().announce(prefix, std::move(attributes), lease_ends);
   Record result = report(prefix, "announced", has_changed);
   if (is_blackhole) return report_blackhole(router, prefix, std::move(result), request.json);
   return answer_with(print(result, request.json));
 }
 
 Answer withdraw(Router& router, Request& request) {
+  if (const auto file = request.take_option("--file")) return withdraw_file(router, *file, request);
   const Prefix prefix = prefix_in(request.take("PREFIX"));
   request.expect_end();
   LiveRoutes& live = router.live_routes();
   // Also for a listed prefix, or the announcement would return when the file drops it.
   const bool was_announced = live.withdraw(prefix);
   expect_unlisted(router, prefix);
-  if (const LiveRoute* route = live.find(prefix); route != nullptr && !was_announced) {
-    throw CommandError{"{} follows the host, and not `announce`: {}", to_string(prefix),
-                       route->cause};
-  }
+  if (!was_announced) expect_not_the_hosts(router, prefix);
   return answer_with(print(report(prefix, "withdrawn", was_announced), request.json));
 }
 

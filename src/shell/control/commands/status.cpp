@@ -65,7 +65,7 @@ Record connection_record(const Connection& connection) {
 
 }  // namespace
 
-Answer show_summary(const Router& router, const ChangeTracker& tracker, bool is_settled,
+Answer show_summary(const Router& router, const ChangeTracker& tracker, const DaemonHooks& daemon,
                     Request& request) {
   request.expect_end();
   NeighborHistory total;
@@ -89,7 +89,10 @@ Answer show_summary(const Router& router, const ChangeTracker& tracker, bool is_
                  {"suspicions", total.suspicions},
                  {"routes", router.route_count()},
                  {"changes", router.change_count()},
-                 {"settled", is_settled},
+                 {"settled", daemon.is_settled()},
+                 {"started_ns", unix_ns(daemon.started)},
+                 {"last_reload_ns", unix_ns(daemon.reload_status().last_applied)},
+                 {"confirm_by_ns", unix_ns(daemon.reload_status().confirm_by)},
                  {"last_change_ns", unix_ns(tracker.last_change())},
                  {"last_tracked_change_ns", unix_ns(tracker.last_tracked_change())},
                  {"updates_received", total.updates_received},

@@ -2,10 +2,11 @@
 
 #include "shell/control/commands/arguments.hpp"
 #include "shell/control/commands/change_tracker.hpp"
+#include "shell/control/daemon_hooks.hpp"
 
 namespace kestrel::control {
 
-Answer show_summary(const Router& router, const ChangeTracker& tracker, bool is_settled,
+Answer show_summary(const Router& router, const ChangeTracker& tracker, const DaemonHooks& daemon,
                     Request& request);
 Answer show_neighbors(const Router& router, Request& request);
 Answer show_neighbor(const Router& router, Request& request);

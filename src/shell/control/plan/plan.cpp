@@ -23,6 +23,8 @@ class Plan {
 
   Resume advance(std::string& out, Instant now) {
     if (is_told_) {
+      if (daemon_.reload_status().confirm_by)
+        throw CommandError{"a reload would be refused: {}", awaits_confirmation};
       const auto accepted = daemon_.check_reload(*candidate_->config, false);
       if (!accepted) throw CommandError{"a reload would be refused: {}", accepted.error()};
       return finished;

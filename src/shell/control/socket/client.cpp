@@ -55,11 +55,14 @@ bool Client::advance() {
   const Instant now = Clock::now();
   const auto fail = [this](const std::exception& error) {
     std::string{}.swap(input_);
+    upload_.reset();
     std::string{}.swap(output_);
     end_with(FrameKind::failure, error.what());
   };
   try {
     if (!answer_ && !has_ended_ && !read_request(now)) return false;
+    if (upload_ && !read_upload(now)) return false;
+    if (upload_) return true;
     if (answer_ && output_.empty()) produce(now);
   } catch (const std::runtime_error& error) {
     fail(error);
@@ -90,6 +93,26 @@ bool Client::read_request(Instant now) {
     await_room();
   };
   answer_ = handler_(*request);
+  if (request->taken_input) {
+    upload_ = request->taken_input;
+    upload_size_ = *request->input_size;
+    run_or_refuse([&] { upload_->reserve(upload_size_); });
+    if (end != std::string_view::npos) *upload_ += bytes.substr(end + 1, upload_size_);
+  }
+  return true;
+}
+
+bool Client::read_upload(Instant now) {
+  if (const std::size_t missing = upload_size_ - upload_->size(); missing > 0) {
+    std::array<char, 64 << 10> block;
+    const ssize_t count = recv(socket_.get(), block.data(), std::min(block.size(), missing), 0);
+    if (count < 0 && errno != EAGAIN) return false;
+    if (count == 0 || now >= stalled_since_ + request_wait) {
+      throw CommandError{"only {} of the input's {} bytes arrived", upload_->size(), upload_size_};
+    }
+    upload_->append(block.data(), std::max<ssize_t>(count, 0));
+  }
+  if (upload_->size() == upload_size_) upload_.reset();
   return true;
 }
 

@@ -22,6 +22,7 @@ class Client {
   // These return false once the connection is over.
   bool advance();
   bool read_request(Instant now);
+  bool read_upload(Instant now);
   bool send(Instant now);
 
   void produce(Instant now);
@@ -35,6 +36,8 @@ class Client {
   EventLoop::Watch watch_;
   EventLoop::Timer timer_;
   std::string input_;
+  std::shared_ptr<std::string> upload_;  // the request's input, until it is whole
+  std::size_t upload_size_ = 0;
   std::string output_;
   std::size_t sent_ = 0;
   Answer answer_;

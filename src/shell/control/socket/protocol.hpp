@@ -13,6 +13,8 @@ namespace kestrel::control {
 enum class FrameKind : char { output = 'D', success = 'K', failure = 'E' };
 inline constexpr std::size_t frame_header_size = 5;
 inline constexpr std::size_t largest_request = 4 << 20;
+// A request with "input":N is followed by N bytes.
+inline constexpr std::size_t largest_input = 64 << 20;
 // A daemon with nothing to say sends an empty frame this often, so that silence means trouble.
 inline constexpr Seconds heartbeat_interval{2};
 
