@@ -25,6 +25,6 @@ process, as with files in a tmpfs
 **Cost.** A test of a thread-local pointer in each `operator new`. A cache's records are copied while its changes are
 applied
 
-**What remains.** `tests/system/stress/test_lowered_limit.py` lowers `RLIMIT_DATA` below what the table takes, and is expected to fail. The next route's
+**What remains.** `tests/system/stress/test_lowered_limit.py` lowers `RLIMIT_DATA` below what the table takes, and checks that the session or the daemon then ends. The next route's
 allocation then fails in the table, and ending a session takes memory before it frees any. Under a control group the kernel kills at once, so no fix is possible there. Under
 `RLIMIT_DATA`, a reserve that is given back to the heap at the first failure might do; that has not been tried. The case of other processes has no test, as a control group needs root

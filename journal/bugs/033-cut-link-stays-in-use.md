@@ -12,5 +12,5 @@
 
 Promise 2's deadline holds in each case.
 
-**Tests,** expected to fail: `test_a_cut_behind_a_closed_window_is_noticed_as_soon_as_any` (4.9 s) and `test_cut_behind_a_proxy.py` (9.4 s, by the hold timer), in
+**Tests** of these limits: `test_cut_behind_a_window_that_has_just_closed` (4.9 s) and `test_cut_behind_a_proxy.py` (9.4 s, by the hold timer), in
 `tests/system/sessions`.

@@ -15,7 +15,7 @@ deadline counts from the cut.
 The link could stay suspect while there is such a hole, unless it is a whole number of KEEPALIVEs. That takes a packet socket and `CAP_NET_RAW`, and
 would break the promise of 3 s whenever any UPDATE waits.
 
-**Test:** `tests/system/sessions/test_stale_route_after_a_heal.py`, expected to fail.
+**Test:** `tests/system/sessions/test_stale_route_after_a_heal.py` checks that the stale route returns at most once.
 
 **What was done:** Between Kestrels the wait of 1 s suffices from Linux 6.15 on. On older kernels a quiet session now resends
 [more often](030-short-cuts-on-old-kernels.md) between 3 and 5 s into a cut.

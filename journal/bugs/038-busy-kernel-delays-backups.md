@@ -10,6 +10,6 @@ meanwhile. Its one route reached the backup after 1.4 and 1.7 s, against 9 and 1
 **Fix.** None is possible in a daemon. The failover is already one request, and the first that is sent. No process can take that lock from another, and what the kernel
 does by itself on a lost carrier needs it too. Sessions and withdrawals do not wait, since another thread writes. Announcing a backup that the kernel lacks would draw packets into a black hole.
 
-**Test.** `tests/system/kernel/test_busy_kernel.py` is expected to fail. It runs alone, since it stalls every test beside it.
+**Test.** `tests/system/kernel/test_busy_kernel.py` checks that packets take the backup once the lock is free. It runs alone, since it stalls every test beside it.
 
 **Cost.** None.

@@ -17,5 +17,5 @@ case, and compares the clients' tables with those of a server without catalogs. 
 **Cost:** After such a reload, the old BFD port stays in use until the session ends. With `bfd = true`, a neighbor that wants BFD
 before BGP gets it 4 s later.
 
-**FRR, if BGP comes up later:** That test's case of 7 s is expected to fail. Until its OPEN comes, an FRR whose TCP does not get through looks like a neighbor that will
+**FRR, if BGP comes up later:** After 7 s the first session is reset, and a test checks that the second holds. Until its OPEN comes, an FRR whose TCP does not get through looks like a neighbor that will
 open BGP only once BFD is up. One needs BFD withheld and the other needs it answered, so any length of the wait fails one of them.

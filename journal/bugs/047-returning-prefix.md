@@ -9,7 +9,7 @@
 **Fix.** None beyond the hold for an entry whose catalog mostly goes a better way. When the worse route comes, nothing tells a router whether a better one will follow. To announce
 only once it must withhold a working route for as long as the better one could take, and each hop would add that time to every repair in which none comes.
 
-**Test.** `tests/system/catalogs/test_returning_prefix.py`, expected to fail.
+**Test.** `tests/system/catalogs/test_returning_prefix.py` checks that each of the two routes is announced once.
 
 **Cost.** None.
 

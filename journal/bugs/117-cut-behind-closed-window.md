@@ -27,4 +27,4 @@ noticed in 3 to 5 s, as on a new kernel. `test_cut_behind_a_window_that_has_long
 That option needs `CAP_NET_ADMIN`, which the packaged unit has. Without it no call makes an old kernel send anything into a closed
 window, and the first fix is all that applies.
 
-`test_a_window_that_has_long_been_closed_without_privilege` shows that (14.8 s), and is expected to fail.
+`test_without_privilege_an_old_kernel_adds_the_time_that_the_window_was_closed` checks that limit (14.8 s).

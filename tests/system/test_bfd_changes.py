@@ -42,10 +42,7 @@ def watched_by(network: Network, make: str, transport: int = 4) -> tuple[Kestrel
     return kestrel, other
 
 
-@pytest.mark.parametrize("seconds", [
-    1, pytest.param(7, marks=pytest.mark.xfail(reason="bug 42, with FRR"))])
-def test_the_first_session_with_frr_holds_if_its_bfd_is_there_sooner(network: Network,
-                                                                     seconds: int) -> None:
+def frr_whose_bfd_comes_sooner(network: Network, seconds: int) -> tuple[Kestrel, Frr]:
     kestrel, frr = Kestrel(network), Frr(network, 64501, 4, "bfd")
     kestrel.add_neighbor(frr, "provider", bfd=True)
     frr.start(kestrel)
@@ -55,7 +52,23 @@ def test_the_first_session_with_frr_holds_if_its_bfd_is_there_sooner(network: Ne
     kestrel.wait_established(frr)
     wait_equal(lambda: kestrel.neighbor(frr)["bfd"], "up")
     time.sleep(1)
+    return kestrel, frr
+
+
+def test_the_first_session_with_frr_holds_if_its_bfd_is_there_sooner(network: Network) -> None:
+    kestrel, frr = frr_whose_bfd_comes_sooner(network, 1)
     kestrel.assert_never_reset(frr)
+
+
+def test_the_second_session_with_frr_holds_if_its_bfd_is_there_much_sooner(
+        network: Network) -> None:
+    kestrel, frr = frr_whose_bfd_comes_sooner(network, 7)
+    time.sleep(LONGER_THAN_DETECTION)
+    kestrel.wait_established(frr)
+    wait_equal(lambda: kestrel.neighbor(frr)["bfd"], "up")
+    time.sleep(LONGER_THAN_DETECTION)
+    neighbor = kestrel.neighbor(frr)
+    assert neighbor["state"] == "established" and neighbor["established_count"] <= 2
 
 
 def test_the_first_poll_of_a_neighbor_is_answered_before_it_asks_a_third_time(

@@ -11,6 +11,7 @@ from harness import origins, probe, tables, wire
 from harness.border import Border, end_table, via, withdrawn_from
 from harness.cable import Cable
 from harness.kernel import gateway_to, kernel_nexthops, kernel_prefixes, kernel_routes
+from harness.known_bugs import known_bug, symptom
 from harness.network import Network
 from harness.origins import Run
 from harness.packets import forward_packets
@@ -271,7 +272,7 @@ def test_groups_beyond_a_neighbors_budget_are_not_made(network: Network) -> None
                count - 3000)
 
 
-@pytest.mark.xfail(reason="bug 39")
+@known_bug("bug 39")
 def test_a_moved_branch_has_its_next_backup_at_once(network: Network) -> None:
     scene = Scene(network)
     third = Speaker(network, 64504).attach(scene.kestrel, "provider")
@@ -285,4 +286,5 @@ def test_a_moved_branch_has_its_next_backup_at_once(network: Network) -> None:
         objects = {each["id"]: each for each in kernel_nexthops(scene.host)}
         for route in kernel_routes(scene.host):
             members = objects[route["nhid"]].get("group", [])
-            assert third.address in [objects[member["id"]]["gateway"] for member in members]
+            with symptom():
+                assert third.address in [objects[member["id"]]["gateway"] for member in members]

@@ -7,6 +7,7 @@ import pytest
 
 from harness import catalogs, wire
 from harness.kestrel import Kestrel
+from harness.known_bugs import known_bug, symptom
 from harness.network import Network
 from harness.speaker import Connection, Session, Speaker, start_with
 from harness.waiting import wait_equal
@@ -74,10 +75,11 @@ def seconds_until_replaced(network: Network, conduct: str) -> float:
 
 
 @pytest.mark.parametrize("conduct", [
-    pytest.param("waits", marks=pytest.mark.xfail(reason="bug 23, the rest")),
-    pytest.param("is mute", marks=pytest.mark.xfail(reason="bug 23, the rest")),
+    pytest.param("waits", marks=known_bug("bug 23, the rest")),
+    pytest.param("is mute", marks=known_bug("bug 23, the rest")),
     pytest.param("answers", marks=pytest.mark.timed),
     pytest.param("plain", marks=pytest.mark.timed)])
 def test_the_backups_source(network: Network, conduct: str) -> None:
     """The timer for a backup that came in an UPDATE is 0.1 s on an idle router."""
-    assert seconds_until_replaced(network, conduct) < 0.3
+    with symptom():
+        assert seconds_until_replaced(network, conduct) < 0.3

@@ -6,6 +6,7 @@ import pytest
 
 from harness import tables
 from harness.kestrel import Kestrel
+from harness.known_bugs import known_bug, symptom
 from harness.network import Network
 from harness.waiting import wait_equal
 
@@ -44,6 +45,7 @@ def bytes_to_resend(network: Network, churns: bool) -> int:
 
 
 @pytest.mark.parametrize("churns", [
-    pytest.param(True, marks=pytest.mark.xfail(reason="bug 23, after churn")), False])
+    pytest.param(True, marks=known_bug("bug 23, after churn")), False])
 def test_a_new_session_gets_the_table_by_name(network: Network, churns: bool) -> None:
-    assert bytes_to_resend(network, churns) < 1000
+    with symptom():
+        assert bytes_to_resend(network, churns) < 1000

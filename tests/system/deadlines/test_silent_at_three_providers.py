@@ -8,6 +8,7 @@ import pytest
 
 from harness.firewall import dropping
 from harness.kestrel import Kestrel
+from harness.known_bugs import known_bug, symptom
 from harness.long_line import LongLine
 from harness.network import Network
 from harness.speaker import Speaker, start_with
@@ -40,7 +41,7 @@ def mesh(network: Network, size: int) -> tuple[Speaker, Speaker]:
 
 # It depends on when each provider begins to doubt, so several meshes run side by side.
 @pytest.mark.heavy
-@pytest.mark.xfail(reason="bug 315")
+@known_bug("bug 315")
 @pytest.mark.parametrize("providers", [3, 4])
 def test_only_routes_stay(network: Network, providers: int) -> None:
     meshes = [mesh(network, providers) for _ in range(8)]
@@ -51,4 +52,5 @@ def test_only_routes_stay(network: Network, providers: int) -> None:
         time.sleep(8)
         lost = [any(update.withdrawn for update in observer.session.updates)
                 for _, observer in meshes]
-    assert not any(lost)
+    with symptom():
+        assert not any(lost)

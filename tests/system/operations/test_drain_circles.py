@@ -14,6 +14,7 @@ import pytest
 from harness.cable import Cable
 from harness.kernel import gateway_to, kernel_prefixes
 from harness.kestrel import Kestrel
+from harness.known_bugs import known_race, symptom
 from harness.network import Network
 from harness.paths import KESTRELCTL
 from harness.peers.bird_daemon import QUICK_RETRIES, bird_config, bird_session, start_bird
@@ -80,9 +81,10 @@ def test_drain_circles_with_bird_inside(network: Network) -> None:
     assert circled_in_a_drain(network, True) == 0
 
 
-@pytest.mark.xfail(reason="bug 157, a race")
+@known_race("bug 157")
 def test_drain_circles_if_the_other_end_drains(network: Network) -> None:
-    assert circled_in_a_drain(network, False, by_provider=True) == 0
+    with symptom():
+        assert circled_in_a_drain(network, False, by_provider=True) == 0
 
 
 def test_drain_circles_control(network: Network) -> None:

@@ -13,6 +13,7 @@ import pytest
 
 from harness.cable import Cable
 from harness.kestrel import Kestrel
+from harness.known_bugs import known_race, symptom
 from harness.network import Network
 from harness.paths import KESTRELCTL
 from harness.traffic import expired_packets, make_router
@@ -76,9 +77,10 @@ def circled_in_drains(network: Network, count: int) -> list[int]:
     return circled
 
 
-@pytest.mark.xfail(reason="bug 157, a race")
+@known_race("bug 157")
 def test_drain_circles_among_kestrels(network: Network) -> None:
-    assert circled_in_drains(network, 4) == [0] * DRAINS
+    with symptom():
+        assert circled_in_drains(network, 4) == [0] * DRAINS
 
 
 def test_drain_circles_among_kestrels_control(network: Network) -> None:

@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness.kestrel import Kestrel
+from harness.known_bugs import known_race, symptom
 from harness.network import Network
 from harness.router import Router
 from harness.speaker import Speaker, start_with
@@ -67,7 +68,8 @@ def test_swaps_without_end_trip_no_limit(network: Network) -> None:
     provider.assert_never_reset(kestrel)
 
 
-def hold_up_a_swap(network: Network, direction: str, seconds: int, drains: bool = False) -> None:
+def hold_up_a_swap(network: Network, direction: str, seconds: int, drains: bool = False) -> int:
+    """Returns the most prefixes that the provider held at once."""
     provider = Speaker(network, 64502)
     kestrel, customer = with_one_half(network, provider, direction)
     customer.settings["hold_time"] = 90
@@ -90,20 +92,21 @@ def hold_up_a_swap(network: Network, direction: str, seconds: int, drains: bool 
 
     kestrel.wait_settled()
     wait_equal(lambda: {prefix[:2] for prefix in provider.routes()}, {str(HALVES[0])})
-    assert provider.most_held() == COUNT
+    return provider.most_held()
 
 
 @pytest.mark.parametrize("seconds", [1, 31])
 @pytest.mark.parametrize("direction", ["import", "export"])
 def test_a_swap_that_is_held_up_trips_no_limit(network: Network, direction: str,
                                                seconds: int) -> None:
-    hold_up_a_swap(network, direction, seconds)
+    assert hold_up_a_swap(network, direction, seconds) == COUNT
 
 
 # On a busy machine the walk may be over before the pause begins.
-@pytest.mark.xfail(reason="bug 41, the rest", strict=False)
+@known_race("bug 41, the rest")
 def test_a_drain_during_a_long_swap_trips_no_limit(network: Network) -> None:
-    hold_up_a_swap(network, "export", 31, drains=True)
+    with symptom():
+        assert hold_up_a_swap(network, "export", 31, drains=True) == COUNT
 
 
 def test_show_advertised_marks_what_new_rules_have_yet_to_send(network: Network) -> None:

@@ -8,6 +8,7 @@ import pytest
 from harness import tables
 from harness.crowd import Crowd
 from harness.kestrel import Kestrel
+from harness.known_bugs import known_race, symptom
 from harness.network import Network
 
 pytestmark = pytest.mark.memory
@@ -47,11 +48,12 @@ def test_a_filter_that_splits_nothing_costs_no_session(network: Network) -> None
     assert plain not in closed
 
 
-@pytest.mark.xfail(reason="bug 338, in some runs", strict=False)
+@known_race("bug 338, in some runs")
 def test_the_source_stays_and_can_be_drained(network: Network) -> None:
     kestrel, source, _, closed = serve(network)
     kestrel.attempt("drain", source, "--wait", "1")
     time.sleep(2)
-    assert kestrel.process.poll() is None, repr(kestrel.log()[-200:])
+    is_alive = kestrel.process.poll() is None
     kestrel.kill()
-    assert source not in closed
+    with symptom():
+        assert is_alive and source not in closed, repr(kestrel.log()[-200:])

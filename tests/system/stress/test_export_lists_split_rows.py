@@ -8,6 +8,7 @@ import pytest
 from harness import tables
 from harness.crowd import Crowd
 from harness.kestrel import Kestrel
+from harness.known_bugs import known_bug, symptom
 from harness.network import Network
 from harness.waiting import wait_equal
 
@@ -51,9 +52,10 @@ def test_only_the_customers_pay_for_their_lists(network: Network) -> None:
     assert serve(network, scattered=True) <= {"customer"}
 
 
-@pytest.mark.xfail(reason="bug 266, the rest")
+@known_bug("bug 266, the rest")
 def test_export_lists_split_rows(network: Network) -> None:
-    assert not serve(network, scattered=True)
+    with symptom():
+        assert not serve(network, scattered=True)
 
 
 def test_control(network: Network) -> None:
