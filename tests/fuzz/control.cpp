@@ -24,9 +24,12 @@ std::string answer(std::string_view line, bool json) {
                     .next_hop = stage.settings(neighbor).address,
                     .communities = {Community{0x00010002}}});
   }
-  control::Commands commands{
-      stage.router,
-      {.reload = [](bool, const auto& done) { done({}); }, .is_settled = [] { return true; }}};
+  control::Commands commands{stage.router,
+                             {.reload = [](control::ReloadOptions, const auto& done) { done({}); },
+                              .confirm = [] { return control::Reloaded{}; },
+                              .roll_back = [](const auto& done) { done({}); },
+                              .reload_status = [] { return control::ReloadStatus{}; },
+                              .is_settled = [] { return true; }}};
   request.wake = [] {};
   control::Answer more = commands.answer(request);
   std::string out;
