@@ -18,9 +18,14 @@ what selects `proto bgp`, and zebra logs an error for each route on an object th
 
 At first IPv6 had one object, and Linux caches one fate for all routes on it. So blackholes answered with ICMP, as a model trying to break the fix found (`test_dead_ends_share_a_cache.py`).
 
-**Still open.** Routes that name their gateway, beyond the budget of objects or on a crowded link, are copied too. They exist in order to have no object.
-Another `protocol` avoids that. No other fix is possible: in FRR 8.4.4's `rt_netlink.c`, zebra takes every route of protocol 186 in its tables for its own, whatever its metric, scope or flags, and
-passes over only those on an object that it does not know. Giving just these routes another protocol would hide them from whatever selects `proto bgp`, which the manual promises. Giving each an
-object brings back the table walks of [87](087-many-next-hops-lost.md).
+**Routes that name their gateway** were still copied: those beyond the budget of objects or on a crowded link. In FRR 8.4.4's `rt_netlink.c`, zebra takes every route of protocol 186 for its own, whatever its metric, scope or flags, and
+passes over only those on an object that it does not know. Giving each an object brings back the table walks of [87](087-many-next-hops-lost.md).
 
-The file's last test is expected to fail. It passed at times, since zebra's sweep at its start removes the routes that it has worked through by then. With 20,000 such routes it failed 12 times of 12.
+**Second fix.** The default protocol is 179, after BGP's port. Linux's header names no user of it, whereas 187 to 189 and 192 belong to other routing protocols. Scripts that select `proto bgp` must change.
+The default metric went from 32 to 35 at the same time, since BIRD's is 32, and Linux refused our route for a prefix that BIRD had installed. 33 is where a static route "just behind Kestrel" is likely to be.
+Below 32, our IPv4 routes would have beaten BIRD's while our IPv6 routes lose to them.
+
+A daemon with the default protocol also sweeps protocol 186 in its table at its start, but only if a crashed Kestrel's objects or metrics are there. Always sweeping it would go on removing other daemons' routes, as the old default did.
+
+The file's last test passed at times before the fix, since zebra's sweep at its start removes the routes that it has worked through by then. With 20,000 such routes it failed 12 times of 12.
+`tests/system/test_forwarding.py` has the upgrade and BIRD's metric.

@@ -23,7 +23,7 @@ def border(network: Network) -> Border:
 
 def test_without_fib_the_kernel_is_left_alone(border: Border) -> None:
     border.kestrel.more_config = ""
-    border.host.ip(f"route add blackhole {OTHER} protocol 186")
+    border.host.ip(f"route add blackhole {OTHER} protocol 179")
     border.start()
     border.first.announce(PREFIX)
     border.customer.wait_route(PREFIX)
@@ -192,7 +192,7 @@ def test_routes_that_only_wait_for_the_kernel_are_replaced_and_never_withdrawn(
 
 
 def test_a_route_that_the_kernel_refuses_is_not_advertised(border: Border) -> None:
-    rival = f"{PREFIX} via 10.0.0.99 metric 32 protocol static"
+    rival = f"{PREFIX} via 10.0.0.99 metric 35 protocol static"
     border.host.ip(f"route add {rival}")
     border.start()
     border.first.announce(PREFIX, OTHER)
@@ -242,9 +242,9 @@ def test_more_removals_than_the_kernel_can_report_are_put_back(border: Border) -
 
 def add_other_peoples_routes(border: Border) -> None:
     border.host.ip("nexthop add id 5 via 10.0.0.99 dev eth0",
-                   "nexthop add id 6 via 10.0.0.99 dev eth0 protocol 186",
+                   "nexthop add id 6 via 10.0.0.99 dev eth0 protocol 179",
                    f"route add {PREFIX} nhid 5 metric 500",
-                   f"route add {OTHER} nhid 6 table 77 protocol 186",
+                   f"route add {OTHER} nhid 6 table 77 protocol 179",
                    f"route add blackhole {PREFIX6} protocol 187 metric 500")
 
 
@@ -262,7 +262,7 @@ def test_routes_do_not_outlive_the_daemon(border: Border, ending: str) -> None:
         border.kestrel.stop()
     else:
         border.kestrel.kill()
-        border.host.ip("route add blackhole 172.31.0.0/16 protocol 186 metric 5")
+        border.host.ip("route add blackhole 172.31.0.0/16 protocol 179 metric 5")
         assert whole_kernel(border) != before
     if ending == "restart":
         border.kestrel.start()
@@ -270,6 +270,35 @@ def test_routes_do_not_outlive_the_daemon(border: Border, ending: str) -> None:
     if ending == "clean-kernel":
         border.host.run(KESTRELD, "--config", border.kestrel.write_config(), "--clean-kernel")
     assert whole_kernel(border) == before
+
+
+def test_routes_of_a_crash_under_the_former_defaults_go_at_the_next_start(border: Border) -> None:
+    border.host.ip("nexthop add id 7 via 10.0.0.99 dev eth0 protocol zebra",
+                   f"route add {OTHER} nhid 7 protocol bgp metric 20")
+    before = whole_kernel(border)
+    border.kestrel.more_config = "[fib]\nprotocol = 186\nmetric = 32\n"
+    border.start()
+    for prefix in (PREFIX, PREFIX6):
+        border.first.announce(prefix)
+        border.customer.wait_route(prefix)
+    border.kestrel.kill()
+    border.kestrel.more_config = "[fib]\n"
+    border.kestrel.start()
+    assert whole_kernel(border) == before
+
+
+def test_another_daemons_bgp_routes_stay(border: Border) -> None:
+    border.host.ip(f"route add {OTHER} via 10.0.0.99 protocol bgp")
+    border.kestrel.start()
+    border.kestrel.stop()
+    assert kernel_prefixes(border.host, 186) == {OTHER}
+
+
+def test_a_prefix_that_bird_installs_too_is_announced(border: Border) -> None:
+    border.host.ip(f"route add {PREFIX} via 10.0.0.99 protocol bird metric 32")
+    border.start()
+    border.first.announce(PREFIX)
+    border.customer.wait_route(PREFIX)
 
 
 def test_a_running_daemons_routes_are_not_swept(border: Border) -> None:
@@ -281,6 +310,7 @@ def test_a_running_daemons_routes_are_not_swept(border: Border) -> None:
 
 
 def test_frrs_routes_stay_although_they_bear_our_protocol(border: Border) -> None:
+    border.kestrel.more_config += "protocol = 186\n"
     border.host.ip("nexthop add id 7 via 10.0.0.99 dev eth0 protocol zebra",
                    f"route add {PREFIX} nhid 7 protocol bgp metric 20")
     before = whole_kernel(border)

@@ -46,7 +46,7 @@ class Listing:
         self.routes: list[dict[str, Any]] = []
         for version, default in ((4, "0.0.0.0/0"), (6, "::/0")):
             for route in listed(f"-{version}", "route"):
-                if route.get("protocol") != "bgp":
+                if route.get("protocol") != "179":
                     subnet = ipaddress.ip_network(route["dst"].replace("default", default))
                     self.routes.append({**route, "subnet": subnet})
 
@@ -156,7 +156,7 @@ class Trial:
 
     def damage(self, number: int, version: int) -> None:
         self.ip(self.random.choice([
-            f"route delete {self.random.choice(PREFIXES)} protocol bgp",
+            f"route delete {self.random.choice(PREFIXES)} protocol 179",
             *(f"nexthop delete id {each['id']}" for each in kernel_nexthops(self.host)[:number])]))
 
     def play_round(self) -> None:

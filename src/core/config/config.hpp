@@ -140,8 +140,8 @@ struct FibConfig {
   static constexpr unsigned widest_multipath = 64;
 
   std::uint32_t table = 254;
-  std::uint8_t protocol = 186;
-  std::uint32_t metric = 32;
+  std::uint8_t protocol = 179;               // FRR takes 186 to 198 for its own
+  std::uint32_t metric = 35;                 // FRR's is 20, and BIRD's 32
   unsigned multipath = 1;                    // the most routes that share a prefix's traffic
   PerFamily<std::optional<Address>> source;  // of the host's own packets
   std::size_t smallest_branch = 1000;        // routes that are worth a latch. Only tests change it

@@ -62,13 +62,15 @@ void NetworkView::set_link(const Interface& link) {
   }
   for (const NexthopId id : dropped) remove_nexthop(id);
   if (link.up) return;
-  std::erase_if(routes_,
-                [&](const OtherRoute& route) { return route.gateway.interface == link.index; });
+  std::erase_if(routes_, [&](const OtherRoute& route) {
+    return route.gateway.interface == link.index && !route.outlives_shutdown;
+  });
 }
 
 void NetworkView::remove_link(unsigned index) {
   set_link({.index = index});
   links_.erase(index);
+  std::erase_if(routes_, [&](const OtherRoute& route) { return route.gateway.interface == index; });
   for (const Family family : all_families) set_skips_dead_routes(family, index, false);
   const auto is_on_it = [&](const LinkAddress& address) { return address.interface == index; };
   std::erase_if(addresses_, is_on_it);
@@ -125,6 +127,7 @@ bool NetworkView::add_route(std::span<const OtherRoute> paths, Place place) {
   }
   if (kin != before.end() && place == Place::instead) erase_route(OtherRoute{*kin});
   for (OtherRoute path : paths) {
+    if (paths.size() > 1) links_in_multipath_.insert(path.gateway.interface);
     if (is_ipv6 && has_path(path)) continue;
     path.rank = rank;
     index_route(path);
@@ -234,6 +237,7 @@ void NetworkView::take_routes_from(NetworkView other) {
   lifetime_probes_ = std::move(other.lifetime_probes_);
   behind_ours_ = std::move(other.behind_ours_);
   with_several_paths_ = std::move(other.with_several_paths_);
+  links_in_multipath_ = std::move(other.links_in_multipath_);
   skipping_dead_routes_ = std::move(other.skipping_dead_routes_);
   find_routes_on_dead_links();
 }
@@ -332,6 +336,11 @@ bool NetworkView::is_up(unsigned interface) const {
 bool NetworkView::has_carrier(unsigned interface) const {
   const auto link = links_.find(interface);
   return link != links_.end() && link->second.carrier;
+}
+
+bool NetworkView::is_dormant(unsigned interface) const {
+  const auto link = links_.find(interface);
+  return link != links_.end() && link->second.is_dormant;
 }
 
 bool NetworkView::resolves_addresses(unsigned interface) const {

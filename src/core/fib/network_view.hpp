@@ -21,6 +21,7 @@ struct Interface {
   bool carrier = false;  // and able to carry packets
   std::vector<std::string> other_names{};
   bool resolves_addresses = true;  // by ARP and NDP, unlike a tunnel
+  bool is_dormant = false;  // as during 802.1X authentication. It may carry packets all the same
 };
 
 inline constexpr unsigned loopback_index = 1;
@@ -35,6 +36,7 @@ struct LinkAddress {
   Fitness fitness = Fitness::good;
   bool has_host_scope = false;  // as 127.0.0.1 has. It is answered for, but puts us on no link
   std::uint32_t created = 0;    // in hundredths of a second since the host started
+  bool is_secondary = false;    // in IPv4, a further one of its subnet
 
   auto operator<=>(const LinkAddress&) const = default;
 };
@@ -58,6 +60,7 @@ struct OtherRoute {
   bool is_local = false;  // the host itself answers for its addresses
   bool throws = false;    // Linux goes on to its next rule
   bool is_dead = false;   // Linux has given this path up, or it has expired, and Linux uses others
+  bool outlives_shutdown = false;  // of its link, as an IPv4 route with host scope does
 
   auto operator<=>(const OtherRoute&) const = default;
 };
@@ -198,6 +201,11 @@ class NetworkView {
   [[nodiscard]] unsigned index_of(const std::string& name) const;  // by any of them, or 0
   [[nodiscard]] bool is_up(unsigned interface) const;
   [[nodiscard]] bool has_carrier(unsigned interface) const;
+  [[nodiscard]] bool is_dormant(unsigned interface) const;
+  // Whether a multipath route has had a path on it since the routes were listed.
+  [[nodiscard]] bool may_be_in_multipath(unsigned interface) const {
+    return links_in_multipath_.contains(interface);
+  }
   [[nodiscard]] bool resolves_addresses(unsigned interface) const;
   [[nodiscard]] std::vector<unsigned> links_with_carrier() const;
   [[nodiscard]] bool has_route(const Prefix& prefix, std::uint32_t table,
@@ -259,6 +267,7 @@ class NetworkView {
   std::set<Prefix> on_dead_links_;
   std::set<Prefix> behind_ours_;
   std::set<Prefix> with_several_paths_;
+  std::set<unsigned> links_in_multipath_;
 };
 
 }  // namespace kestrel

@@ -61,6 +61,7 @@ bool ExportProfile::encodes_like(const ExportProfile& other) const {
                       of.four_byte_as,
                       of.extended_next_hop,
                       of.message_limit,
+                      of.forbidden_next_hop,
                       encoded_size(of.next_hop.ipv4),
                       encoded_size(of.next_hop.ipv6),
                       of.filter ? std::optional{of.filter->fingerprint()} : std::nullopt,
@@ -119,6 +120,8 @@ Verdict ExportedRoute::rewrite(const Table& table, OfferId offer, Family family,
 inline Verdict ExportedRoute::finish_next_hop(Verdict verdict, Family family,
                                               const ExportProfile& profile) {
   if (verdict.next_hop == NextHopChoice::given) {
+    if (verdict.accepted && attributes_.next_hop == profile.forbidden_next_hop)  // RFC 4271 §5.1.3
+      return {false, "a rule gives it this neighbor's own address as its next hop"};
     keeps_next_hop_ = true;
   } else if (verdict.next_hop != NextHopChoice::usual) {
     choose_next_hop(profile.next_hop[family], verdict.next_hop == NextHopChoice::unchanged);

@@ -49,6 +49,8 @@ struct ExportProfile {
   std::shared_ptr<const Filter> filter;
   std::shared_ptr<const RoaTable> roas;        // null unless the filter uses them
   std::shared_ptr<const ServerPolicy> server;  // set for a route server's client
+  // The neighbor's address, but only if a rule names it, so that others still share their bytes.
+  std::optional<Address> forbidden_next_hop{};
 
   [[nodiscard]] bool depends_on_prefix() const { return filter && filter->depends_on_prefix(); }
   [[nodiscard]] bool reads_labels() const { return filter && filter->touches_communities(); }

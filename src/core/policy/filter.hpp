@@ -20,6 +20,7 @@ struct PrefixClass {
   std::optional<Family> default_route_of;  // import has rules of its own for a default route
   bool awaits_validation = false;          // so its RPKI tests have no result yet
   bool is_valid_as_request = false;        // RPKI's verdict, should a rule give it BLACKHOLE
+  std::uint32_t guarded_as = 0;            // its number among the GuardedPrefixes, if it is one
 
   auto operator<=>(const PrefixClass&) const = default;
 };
@@ -58,6 +59,8 @@ class Filter {
   [[nodiscard]] virtual bool tells_valid_from_not_found() const { return uses_rpki(); }
   // False when no rule changes standard (RFC 1997) communities, or reads any but 65535:x.
   [[nodiscard]] virtual bool touches_communities() const = 0;
+  // Whether a rule names this address in `set_next_hop`.
+  [[nodiscard]] virtual bool gives_next_hop(const Address& /*address*/) const { return false; }
   // False when every label has class 0.
   [[nodiscard]] virtual bool depends_on_label() const = 0;
   // Routes of one prefix class that differ only in labels of one class get the same verdict and the

@@ -43,6 +43,11 @@ class RuleFilter final : public Filter {
            bits_of_validity_[std::to_underlying(Validity::not_found)];
   }
   [[nodiscard]] bool touches_communities() const override { return touches_communities_; }
+  [[nodiscard]] bool gives_next_hop(const Address& address) const override {
+    return std::ranges::any_of(rules_, [&](const auto& rule) {
+      return rule->changes.given_next_hop[address.family()] == address;
+    });
+  }
   [[nodiscard]] bool depends_on_label() const override { return !label_tests_.empty(); }
   [[nodiscard]] std::optional<std::uint64_t> classify(LabelParts label) const override {
     return label_tests_.classify(label);

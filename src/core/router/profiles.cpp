@@ -44,6 +44,12 @@ PerFamily<std::optional<NextHop>> own_next_hops(const Link& link, const Agreemen
   return {has_extended_next_hop(agreement) ? std::optional{ipv6} : std::nullopt, ipv6};
 }
 
+std::optional<Address> forbidden_next_hop(const NeighborConfig& neighbor, const Link& link) {
+  const Address& address = link.remote.address;
+  if (!neighbor.export_filter || !neighbor.export_filter->gives_next_hop(address)) return {};
+  return address;
+}
+
 }  // namespace
 
 ImportProfile make_import_profile(const RouterSettings& router, const NeighborConfig& neighbor,
@@ -92,7 +98,8 @@ ExportProfile make_export_profile(const RouterSettings& router, const NeighborCo
           .next_hop = own_next_hops(link, agreement, router.config->fib.has_value()),
           .filter = neighbor.export_filter,
           .roas = roas_for(router, neighbor.export_filter.get()),
-          .server = server_for(*router.config, neighbor)};
+          .server = server_for(*router.config, neighbor),
+          .forbidden_next_hop = forbidden_next_hop(neighbor, link)};
 }
 
 bool judge_alike(const ImportProfile& one, const ImportProfile& other) {

@@ -35,6 +35,8 @@ KernelLink::KernelLink(EventLoop& loop, Router& router, NetworkView& view, LinkL
     : loop_{loop}, router_{router}, view_{view}, links_{links}, events_{std::move(events)} {
   if (const std::optional<FibConfig>& fib = router.config().fib) {
     clean_kernel(ownership_.emplace(*fib));
+    if (const auto former = kernel::place_abandoned_before_upgrade(*fib))
+      clean_kernel(kernel::Ownership{*former});
     table_ = &router.use_kernel_table(view, *fib);
     table_->take_ids_from(ownership_->range());
     locked_out_.emplace(loop, view, std::bind_front(&KernelTable::set_locked_out_callers, table_));

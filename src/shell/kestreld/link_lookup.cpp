@@ -95,6 +95,7 @@ std::optional<LinkAddress> fittest(const std::vector<LinkAddress>& candidates,
                       candidate.local != in_use,
                       !is_on_link && !is_named_as_ours(candidate.local, config),
                       is_expected_to_go(candidate.local, config),
+                      candidate.is_secondary,
                       candidate.created};
   });
   if (best == candidates.end() || best->fitness == LinkAddress::Fitness::tentative) return {};
@@ -171,8 +172,8 @@ void LinkLookup::follow_routes(Link& link) {
   const std::optional<kernel::Exit> exit = exit_of(link);
   if (!exit || (exit->is_direct && exit->link == link.direct_link)) return;
   // No lost carrier would ever end its stay on a link that has none.
-  if (exit->is_direct && !has_flag(exit->link, IFF_RUNNING)) return;
-  if (link.direct_link == 0 || has_flag(link.direct_link, IFF_RUNNING)) take(*exit, link);
+  if (exit->is_direct && !is_working(exit->link)) return;
+  if (link.direct_link == 0 || is_working(link.direct_link)) take(*exit, link);
 }
 
 // Linux changes its routes before it reports the link, so the view may not know yet.
@@ -183,6 +184,10 @@ bool LinkLookup::has_flag(unsigned interface, unsigned flag) const {
          (request.ifr_flags & flag) != 0;
 }
 
+bool LinkLookup::is_working(unsigned interface) const {
+  return has_flag(interface, view_.is_dormant(interface) ? IFF_UP : IFF_RUNNING);
+}
+
 // With our own address on the dead link alone, the answers have no way back.
 bool LinkLookup::leave_dead_link(Link& link) {
   const bool is_held_elsewhere =
@@ -190,8 +195,7 @@ bool LinkLookup::leave_dead_link(Link& link) {
         return own.local == link.local.address && own.interface != link.direct_link;
       });
   const std::optional<kernel::Exit> exit = is_held_elsewhere ? exit_of(link) : std::nullopt;
-  if (!exit || !exit->is_direct || exit->link == link.direct_link ||
-      !has_flag(exit->link, IFF_RUNNING))
+  if (!exit || !exit->is_direct || exit->link == link.direct_link || !is_working(exit->link))
     return false;
   take(*exit, link);
   return true;

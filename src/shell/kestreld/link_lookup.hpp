@@ -33,6 +33,7 @@ class LinkLookup {
   std::optional<kernel::Exit> exit_of_flow(const kernel::Flow& flow);
   void take(const kernel::Exit& exit, Link& link) const;
   [[nodiscard]] bool has_flag(unsigned interface, unsigned flag) const;
+  [[nodiscard]] bool is_working(unsigned interface) const;
   [[nodiscard]] unsigned holder_of(const Link& link) const;
 
   const NetworkView& view_;

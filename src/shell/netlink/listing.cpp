@@ -26,11 +26,17 @@ NetworkView::Place place_of(const nlmsghdr& message, Family family) {
   return is_prepended && family == Family::ipv4 ? first : last;
 }
 
+// Every link has fe80::/64 and ff00::/8, and no next hop is looked up in them.
+bool is_on_every_link(const Prefix& prefix) {
+  const Address& first = prefix.address();
+  return first.is_link_local() || (first.family() == Family::ipv6 && first.is_multicast());
+}
+
 std::optional<Prefix> record_route(NetworkView& view, const nlmsghdr& message,
                                    const FibConfig& fib) {
   const std::optional<RouteMessage> read = read_route(message);
   if (!read || is_ours(read->route, fib) || read->type_of_service != 0 ||
-      !view.reads_table(read->route.table)) {
+      !view.reads_table(read->route.table) || is_on_every_link(read->route.prefix)) {
     return {};
   }
   const Prefix& prefix = read->route.prefix;
@@ -45,9 +51,7 @@ std::optional<Prefix> record_route(NetworkView& view, const nlmsghdr& message,
   const bool is_clear = message.nlmsg_type == RTM_NEWROUTE
                             ? view.add_route(paths, place_of(message, prefix.family()))
                             : view.remove_route(paths);
-  // Every link has these, and no next hop is looked up in them.
-  const bool matters = !prefix.address().is_link_local() && read->route.table != local_table;
-  return !is_clear && matters ? std::optional{prefix} : std::nullopt;
+  return !is_clear && read->route.table != local_table ? std::optional{prefix} : std::nullopt;
 }
 
 bool list_links_into(NetworkView& view, Netlink& netlink) {

@@ -101,6 +101,10 @@ Gateway gateway_in(const Fields<Header>& fields, unsigned interface) {
           encapsulation_of(fields[RTA_ENCAP_TYPE], fields[RTA_ENCAP])};
 }
 
+// A link that is dormant or under test is not "running", but Linux goes on forwarding over it. Any
+// other that has a carrier and is not running has only just got it, and is reported again.
+bool is_dormant(std::uint8_t state) { return state == IF_OPER_DORMANT || state == IF_OPER_TESTING; }
+
 LinkAddress::Fitness fitness_of(unsigned flags) {
   using enum LinkAddress::Fitness;
   if ((flags & (IFA_F_TENTATIVE | IFA_F_OPTIMISTIC)) == IFA_F_TENTATIVE) return tentative;
@@ -113,25 +117,30 @@ std::optional<Interface> read_link(const nlmsghdr& message) {
   const Fields<ifinfomsg, IFLA_PROP_LIST + 1> fields{payload_of(message)};
   // A bridge reports on its ports under another family.
   if (fields->ifi_family != AF_UNSPEC) return {};
-  constexpr unsigned working = IFF_UP | IFF_RUNNING | IFF_LOWER_UP;
+  const bool dormant = is_dormant(load<std::uint8_t>(fields[IFLA_OPERSTATE]));
+  const unsigned working = IFF_UP | IFF_LOWER_UP | (dormant ? 0 : IFF_RUNNING);
   return Interface{.index = static_cast<unsigned>(fields->ifi_index),
                    .name = text_in(fields[IFLA_IFNAME]),
                    .up = (fields->ifi_flags & IFF_UP) != 0,
                    .carrier = (fields->ifi_flags & working) == working,
                    .other_names = names_in(fields[IFLA_PROP_LIST]),
-                   .resolves_addresses = (fields->ifi_flags & (IFF_NOARP | IFF_POINTOPOINT)) == 0};
+                   .resolves_addresses = (fields->ifi_flags & (IFF_NOARP | IFF_POINTOPOINT)) == 0,
+                   .is_dormant = dormant};
 }
 
 std::optional<LinkAddress> read_address(const nlmsghdr& message) {
   const Fields<ifaddrmsg> fields{payload_of(message)};
   if (!family_of(fields->ifa_family)) return {};
   const Address far_end = address_in(fields[IFA_ADDRESS]);  // ours, unless point-to-point
+  // In IPv6, the same bit is IFA_F_TEMPORARY.
+  const unsigned secondary = fields->ifa_family == AF_INET ? IFA_F_SECONDARY : 0;
   return LinkAddress{.local = fields[IFA_LOCAL].empty() ? far_end : address_in(fields[IFA_LOCAL]),
                      .subnet = {far_end, fields->ifa_prefixlen},
                      .interface = fields->ifa_index,
-                     .fitness = fitness_of(fields->ifa_flags),
+                     .fitness = fitness_of(fields->ifa_flags & ~secondary),
                      .has_host_scope = fields->ifa_scope == RT_SCOPE_HOST,
-                     .created = load<ifa_cacheinfo>(fields[IFA_CACHEINFO]).cstamp};
+                     .created = load<ifa_cacheinfo>(fields[IFA_CACHEINFO]).cstamp,
+                     .is_secondary = (fields->ifa_flags & secondary) != 0};
 }
 
 bool is_duplicate_address(const nlmsghdr& message) {
@@ -160,7 +169,8 @@ std::optional<RouteMessage> read_route(const nlmsghdr& message) {
                 .discards = fields->rtm_type == RTN_BLACKHOLE,
                 .source = address_in(fields[RTA_PREFSRC]),
                 .is_local = fields->rtm_type == RTN_LOCAL || fields->rtm_type == RTN_ANYCAST,
-                .throws = fields->rtm_type == RTN_THROW},
+                .throws = fields->rtm_type == RTN_THROW,
+                .outlives_shutdown = fields->rtm_scope == RT_SCOPE_HOST},
       .type_of_service = fields->rtm_tos,
       .time_left = ticks_left != 0 ? std::optional{Milliseconds{10} * ticks_left} : std::nullopt};
 }

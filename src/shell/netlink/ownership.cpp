@@ -18,8 +18,10 @@ namespace {
 
 constexpr int most_passes = 20;
 
-// With so many routes, an object is worth a walk of any table, and their names need no memory.
-constexpr std::size_t most_names = 30'000;
+// With so many routes, an object is worth a walk of any table.
+constexpr std::size_t many_routes = 30'000;
+// A stop has little memory to spare. But after each removal, Linux lists IPv6 from its root again.
+constexpr std::size_t names_at_a_time = 32'768;
 
 struct Name {
   Prefix prefix;
@@ -27,14 +29,10 @@ struct Name {
   std::uint32_t metric = 0;
 };
 
-struct Routes {
-  std::size_t count = 0;
-  std::vector<Name> names;
-};
-
 struct Leftovers {
-  std::vector<NexthopMessage> nexthops;
-  std::map<NexthopId, Routes> routes;
+  std::set<NexthopId> with_our_protocol{no_nexthop};
+  std::vector<NexthopMessage> nexthops;  // those of them that may be removed
+  std::map<NexthopId, std::size_t> routes_on;
   std::size_t route_count = 0;
   bool complete = true;
   std::vector<FileDescriptor> locks;  // on the ranges that an earlier run had
@@ -66,34 +64,34 @@ bool is_zebras(const OtherRoute& route, const FibConfig& config) {
          route.metric == zebras_metric && route.metric != config.metric_for(route.prefix.family());
 }
 
-Leftovers find_leftovers(Netlink& netlink, const FibConfig& config, NexthopRange own_range,
-                         bool names_all) {
+// With `protocol = 186`, FRR's routes bear our number too, but point at nexthops of zebra's.
+bool is_among(const Leftovers& leftovers, const OtherRoute& route, const FibConfig& config) {
+  return route.protocol == config.protocol && route.table == config.table &&
+         leftovers.with_our_protocol.contains(route.nexthop) && !is_zebras(route, config);
+}
+
+Leftovers find_leftovers(Netlink& netlink, const FibConfig& config, NexthopRange own_range) {
   Leftovers found;
   std::vector<NexthopMessage> all_nexthops;
   found.complete = netlink.dump(RTM_GETNEXTHOP, sizeof(nhmsg), [&](const nlmsghdr& message) {
     all_nexthops.push_back(read_nexthop(message));
   });
-  // FRR's routes bear the default protocol number too, but point at nexthops of zebra's.
-  std::set<NexthopId> ours{no_nexthop};
   for (const NexthopMessage& each : all_nexthops) {
-    if (each.protocol == config.protocol) ours.insert(each.id);
+    if (each.protocol == config.protocol) found.with_our_protocol.insert(each.id);
   }
   std::set<NexthopId> used_by_others;
   std::set<NexthopRange> used_ranges;
   const MessageHandler sort_route = [&](const nlmsghdr& message) {
     const std::optional<RouteMessage> read = read_route(message);
     if (!read) return;
-    if (read->route.protocol != config.protocol || read->route.table != config.table ||
-        !ours.contains(read->route.nexthop) || is_zebras(read->route, config)) {
+    if (!is_among(found, read->route, config)) {
       used_by_others.insert(read->route.nexthop);
       return;
     }
     ++found.route_count;
     if (read->route.nexthop != no_nexthop)
       used_ranges.insert(NexthopRange::of(read->route.nexthop));
-    Routes& routes = found.routes[read->route.nexthop];
-    if (++routes.count <= most_names || names_all)
-      routes.names.push_back({read->route.prefix, read->type_of_service, read->route.metric});
+    ++found.routes_on[read->route.nexthop];
   };
   for (const Family family : all_families)
     found.complete &= netlink.dump_routes(family, sort_route);
@@ -112,8 +110,31 @@ Leftovers find_leftovers(Netlink& netlink, const FibConfig& config, NexthopRange
   return found;
 }
 
+void remove_by_name(Netlink& netlink, const FibConfig& config, const Leftovers& leftovers) {
+  std::vector<Name> names;
+  FibConfig place = config;
+  const auto remove_those = [&] {
+    for (const Name& name : names) {
+      place.metric = name.metric;
+      put_route_removal(netlink, place, name.prefix, name.type_of_service);
+      netlink.finish(0);
+    }
+    names.clear();
+  };
+  Netlink listing;
+  for (const Family family : all_families) {
+    listing.dump_routes(family, [&](const nlmsghdr& message) {
+      const std::optional<RouteMessage> read = read_route(message);
+      if (!read || !is_among(leftovers, read->route, config)) return;
+      names.push_back({read->route.prefix, read->type_of_service, read->route.metric});
+      if (names.size() == names_at_a_time) remove_those();
+    });
+  }
+  remove_those();
+}
+
 // Refusals do not matter here: the next listing shows what is left.
-void remove(Netlink& netlink, FibConfig place, Leftovers& leftovers) {
+void remove(Netlink& netlink, const FibConfig& config, Leftovers& leftovers) {
   const auto remove_object = [&](NexthopId id) {
     put_nexthop_removal(netlink, id);
     netlink.finish(0);
@@ -122,22 +143,18 @@ void remove(Netlink& netlink, FibConfig place, Leftovers& leftovers) {
   std::ranges::stable_partition(
       leftovers.nexthops, [](const NexthopMessage& each) { return !each.nexthop.members.empty(); });
   std::vector<NexthopId> small;
+  std::size_t left = leftovers.route_count;
   for (const NexthopMessage& each : leftovers.nexthops) {
-    const std::size_t count = leftovers.routes[each.id].count;
-    if (count < most_names && !is_worth_a_walk(count, leftovers.route_count)) {
+    const std::size_t count = leftovers.routes_on[each.id];
+    if (count < many_routes && !is_worth_a_walk(count, leftovers.route_count)) {
       small.push_back(each.id);
       continue;
     }
     remove_object(each.id);
-    leftovers.routes.erase(each.id);
+    left -= count;
   }
-  for (const auto& [id, routes] : leftovers.routes) {
-    for (const Name& name : routes.names) {
-      place.metric = name.metric;
-      put_route_removal(netlink, place, name.prefix, name.type_of_service);
-      netlink.finish(0);
-    }
-  }
+  netlink.commit();
+  if (left > 0) remove_by_name(netlink, config, leftovers);
   std::ranges::for_each(small, remove_object);
   netlink.commit();
 }
@@ -171,7 +188,7 @@ std::size_t Ownership::sweep() const {
   Netlink netlink;
   std::size_t routes = 0;
   for (int pass = 0; pass < most_passes; ++pass) {
-    Leftovers leftovers = find_leftovers(netlink, config_, range_, routes > 0);
+    Leftovers leftovers = find_leftovers(netlink, config_, range_);
     if (!leftovers.complete) continue;
     if (leftovers.route_count == 0 && leftovers.nexthops.empty()) return routes;
     routes = std::max(routes, leftovers.route_count);
@@ -193,10 +210,11 @@ std::vector<FibConfig> abandoned_places() {
     if (is_abandoned[range]) protocols[object.id] = object.protocol;
   });
   std::vector<FibConfig> places;
-  // Our dead ends have no object, but those of own prefixes have a metric that nobody else gives.
+  // Of our routes without an object, these have a metric that nobody else gives.
   const auto is_left_over = [&](const OtherRoute& route, const FibConfig& place) {
     if (route.nexthop == no_nexthop) {
-      return route.metric == unreachable_metric && !route.forwards &&
+      return (route.metric == auxiliary_metric ||
+              (route.metric == unreachable_metric && !route.forwards)) &&
              route.protocol > RTPROT_STATIC && try_lock(place);
     }
     const auto object = protocols.find(route.nexthop);
@@ -213,6 +231,12 @@ std::vector<FibConfig> abandoned_places() {
     });
   }
   return places;
+}
+
+std::optional<FibConfig> place_abandoned_before_upgrade(const FibConfig& config) {
+  if (config.protocol != FibConfig{}.protocol) return {};
+  const FibConfig former{.table = config.table, .protocol = RTPROT_BGP};
+  return std::ranges::count(abandoned_places(), former) > 0 ? std::optional{former} : std::nullopt;
 }
 
 }  // namespace kestrel::kernel

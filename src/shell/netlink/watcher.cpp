@@ -178,8 +178,10 @@ void Watcher::notice_setting(const nlmsghdr& message) {
           type == RTM_NEWRULE || type == RTM_DELRULE ? read_rule(message) : std::nullopt)
     routes_are_doubtful_ |= view_.heeds(*rule);
   if (const auto setting = type == RTM_NEWNETCONF ? read_linkdown_setting(message) : std::nullopt) {
+    if (!view_.set_skips_dead_routes(setting->family, setting->interface, setting->is_on)) return;
+    must_find_contests_ = true;
     routes_are_doubtful_ |=
-        view_.set_skips_dead_routes(setting->family, setting->interface, setting->is_on);
+        setting->interface == NetworkView::all_links || may_be_in_multipath(setting->interface);
   }
 }
 
@@ -214,6 +216,11 @@ void Watcher::follow_removals(Family family) {
   netlink.subscribe(family == Family::ipv4 ? RTNLGRP_IPV4_ROUTE : RTNLGRP_IPV6_ROUTE);
 }
 
+// A listing that is under way may bring routes that the view lacks.
+bool Watcher::may_be_in_multipath(unsigned interface) const {
+  return view_.may_be_in_multipath(interface) || (is_listing_ && may_lack_routes_);
+}
+
 void Watcher::notice_link(const nlmsghdr& message) {
   const std::optional<Interface> link = read_link(message);
   if (!link) return;
@@ -224,36 +231,36 @@ void Watcher::notice_link(const nlmsghdr& message) {
   if (fib_ && link->index == loopback_index) notice_ipv6_loss(link->index);  // it may lack ::1
   // Without a word, a link that comes up revives the paths of multipath routes. One that goes down
   // may take the last of them, and one that is deleted takes all.
+  if (!may_be_in_multipath(link->index)) return;
   if (!exists || link->up != view_.is_up(link->index)) routes_are_doubtful_ = true;
   if (exists && link->carrier && !view_.has_carrier(link->index)) routes_are_doubtful_ = true;
 }
 
 // IPv4 routes go without a word with their source or their link's last address, and a link's first
-// address revives paths. An anycast address on the loopback does neither, and may change often.
+// address revives paths.
 void Watcher::notice_address(const nlmsghdr& message) {
   addresses_have_changed_ = true;
   const std::optional<LinkAddress> address = read_address(message);
   if (!address || address->local.family() != Family::ipv4) return;
-  const bool is_on_loopback = address->interface == loopback_index;  // which keeps 127.0.0.1
+  const unsigned link = address->interface;
   if (message.nlmsg_type == RTM_NEWADDR) {
-    routes_are_doubtful_ |=
-        !is_on_loopback && !view_.has_address_of(Family::ipv4, address->interface);
+    routes_are_doubtful_ |= may_be_in_multipath(link) && !view_.has_address_of(Family::ipv4, link);
     return;
   }
-  // The address's own route is removed with a notification.
+  // The address's own routes are removed with a notification.
   const auto depends_on_it = [&](const OtherRoute& route) {
     return route.source == address->local &&
-           (route.table != local_table || route.prefix != Prefix::host(address->local));
+           (route.protocol != RTPROT_KERNEL || route.gateway.interface != link);
   };
-  routes_are_doubtful_ |=
-      !is_on_loopback || is_listing_ || std::ranges::any_of(view_.routes(), depends_on_it);
+  routes_are_doubtful_ |= may_be_in_multipath(link) || is_listing_ ||
+                          std::ranges::any_of(view_.routes(), depends_on_it);
 }
 
 // A link may have lost IPv6: by going down, by `disable_ipv6` or by too small an MTU. Its routes
-// then go, without a word under `skip_notify_on_dev_down`. Those that lead nowhere hang on the
-// loopback.
+// then go, without a word under `skip_notify_on_dev_down`. The view drops those of a link that is
+// down by itself. Those that lead nowhere hang on the loopback.
 void Watcher::notice_ipv6_loss(unsigned interface) {
-  routes_are_doubtful_ = true;
+  routes_are_doubtful_ |= view_.is_up(interface) || interface == loopback_index;
   if (interface == loopback_index) events_.dead_ends_lost();
 }
 
@@ -264,9 +271,7 @@ void Watcher::settle_contests() {
     return paths.empty() || !is_ours(paths.front(), *fib_) ? std::optional{std::move(paths)}
                                                            : std::nullopt;
   };
-  for (const Prefix& prefix : std::exchange(contested_, {})) {
-    if (!prefix.address().is_link_local()) view_.settle_contest(prefix, ask);
-  }
+  for (const Prefix& prefix : std::exchange(contested_, {})) view_.settle_contest(prefix, ask);
 }
 
 void Watcher::relist_links() {

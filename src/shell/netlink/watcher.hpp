@@ -62,6 +62,7 @@ class Watcher {
   void notice_route(const nlmsghdr& message);
   void follow_removals(Family family);
   void notice(const nlmsghdr& message);
+  [[nodiscard]] bool may_be_in_multipath(unsigned interface) const;
   void notice_link(const nlmsghdr& message);
   void notice_address(const nlmsghdr& message);
   void notice_ipv6_loss(unsigned interface);

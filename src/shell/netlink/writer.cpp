@@ -107,7 +107,7 @@ std::uint16_t buckets_for(std::size_t ecmp_size) {
 
 }  // namespace
 
-// FRR's routes have the default protocol number too.
+// With `protocol = 186`, FRR's routes have our number too.
 bool is_ours(const OtherRoute& route, const FibConfig& config) {
   if (route.protocol != config.protocol || route.table != config.table) return false;
   if (route.nexthop != no_nexthop)
@@ -186,7 +186,7 @@ int Writer::apply(const NexthopRequest& wanted) {
   return error;
 }
 
-// When zebra starts, it takes the routes of our default protocol for its own and keeps copies of
+// When zebra starts, it takes the routes of protocol 186 for its own and keeps copies of
 // them for good, unless they are on an object. Linux allows none while the loopback is down.
 DeadEndIds Writer::make_dead_ends(const KernelBatch& batch) {
   DeadEndIds made{};

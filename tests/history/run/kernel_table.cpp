@@ -15,6 +15,8 @@
 namespace history {
 namespace {
 
+constexpr unsigned kestrels_protocol = 179;
+
 using Attributes = std::array<const nlattr*, 64>;
 using Visitor = std::function<void(const nlmsghdr&, const Attributes&)>;
 
@@ -114,7 +116,7 @@ Bytes read_kernel_table(const Scenario& scenario, const Network& network, Router
   std::map<std::uint32_t, std::vector<PrefixId>> by_neighbor;
   dump(RTM_GETROUTE, sizeof(rtmsg), [&](const nlmsghdr& message, const Attributes& attributes) {
     const auto& route = *static_cast<const rtmsg*>(mnl_nlmsg_get_payload(&message));
-    if (route.rtm_protocol != RTPROT_BGP) return;
+    if (route.rtm_protocol != kestrels_protocol) return;
     Interfaces used;
     if (attributes[RTA_NH_ID] != nullptr) {
       used = interfaces[mnl_attr_get_u32(attributes[RTA_NH_ID])];

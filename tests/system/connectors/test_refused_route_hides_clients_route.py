@@ -45,7 +45,7 @@ def test_clients_get_a_second_choice_while_a_customers_route_is_refused(network:
     one, other = (Speaker(network, asn).attach(server, "route-server-client")
                   for asn in (64501, 64502))
     customer = Speaker(network, 64503).attach(server, "customer")
-    server.host.ip(f"route add {PREFIX} via {customer.address} metric 32")
+    server.host.ip(f"route add {PREFIX} via {customer.address} metric 35")
     start_with(server, one, other, customer)
     for speaker in (one, other, customer):
         end_table(speaker)
@@ -57,6 +57,6 @@ def test_clients_get_a_second_choice_while_a_customers_route_is_refused(network:
         wait_equal(other.routes, {PREFIX: tuple(path)})
     assert server.paths("advertised", other.address) == {PREFIX: (64501, 7)}
 
-    server.host.ip(f"route del {PREFIX} via {customer.address} metric 32")
+    server.host.ip(f"route del {PREFIX} via {customer.address} metric 35")
     for client in one, other:
         wait_equal(client.routes, {PREFIX: (64500, 64503)})

@@ -6,22 +6,24 @@ from typing import Any
 
 from .network import Host
 
+PROTOCOL, METRIC = 179, 35  # the defaults of [fib]
+
 
 def _listing(host: Host, *words: str) -> list[dict[str, Any]]:
     return list(json.loads(host.run("ip", "-json", "-N", *words)))
 
 
-def kernel_routes(host: Host, protocol: int = 186) -> list[dict[str, Any]]:
+def kernel_routes(host: Host, protocol: int = PROTOCOL) -> list[dict[str, Any]]:
     """Of every table and both families."""
     return [route for route in _listing(host, "route", "show", "table", "all")
             if route.get("protocol") == str(protocol)]
 
 
-def kernel_prefixes(host: Host, protocol: int = 186) -> set[str]:
+def kernel_prefixes(host: Host, protocol: int = PROTOCOL) -> set[str]:
     return {route["dst"] for route in kernel_routes(host, protocol)}
 
 
-def kernel_nexthops(host: Host, protocol: int = 186) -> list[dict[str, Any]]:
+def kernel_nexthops(host: Host, protocol: int = PROTOCOL) -> list[dict[str, Any]]:
     return _listing(host, "nexthop", "show", "protocol", str(protocol))
 
 

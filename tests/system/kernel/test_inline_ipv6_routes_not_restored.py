@@ -37,7 +37,7 @@ def toggle_ipv6(network: Network, ipv4_hops: int, lead: str, pauses: bool) -> No
         server.send(wire.update(b"".join(wire.attribute(*item) for item in values.items())))
 
     def in_kernel(version: int) -> int:
-        return len(host.run("ip", f"-{version}", "route", "show", "proto", "186").splitlines())
+        return len(host.run("ip", f"-{version}", "route", "show", "proto", "179").splitlines())
     wait_equal(lambda: (in_kernel(4), in_kernel(6)), (IPV4_ROUTES, IPV6_HOPS * IPV6_EACH))
     time.sleep(2)
 

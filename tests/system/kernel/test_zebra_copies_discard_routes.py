@@ -6,7 +6,7 @@ import pytest
 
 from harness import wire
 from harness.border import INSIDE, INSIDE6, PREFIX, PREFIX6, Border, via
-from harness.kernel import kernel_nexthops, kernel_prefixes, kernel_routes
+from harness.kernel import PROTOCOL, kernel_nexthops, kernel_prefixes, kernel_routes
 from harness.network import Network
 from harness.peers.frr_suite import start_zebra_alone
 from harness.waiting import wait_equal, wait_for
@@ -14,8 +14,9 @@ from harness.waiting import wait_equal, wait_for
 OWN = {"203.0.113.0/24", "2001:db9::/32"}
 
 
-def with_dead_ends(network: Network) -> tuple[Border, set[str]]:
+def with_dead_ends(network: Network, protocol: int = PROTOCOL) -> tuple[Border, set[str]]:
     border = Border(network)
+    border.kestrel.more_config += f"protocol = {protocol}\n"
     border.kestrel.settings["originate"] = sorted(OWN)
     allowed = border.host.write("allowed.txt", f"{PREFIX}\n{PREFIX6}\n")
     border.kestrel.neighbors[2].update(blackhole=True, allow_prefixes_file=str(allowed))
@@ -23,7 +24,7 @@ def with_dead_ends(network: Network) -> tuple[Border, set[str]]:
     for prefix in (f"{INSIDE}/32", f"{INSIDE6}/128"):
         border.customer.announce(prefix, more={wire.COMMUNITIES: wire.u16(65535, 666)})
     dead_ends = {*OWN, INSIDE, INSIDE6}
-    wait_equal(lambda: kernel_prefixes(border.host), dead_ends)
+    wait_equal(lambda: kernel_prefixes(border.host, protocol), dead_ends)
     return border, dead_ends
 
 
@@ -31,14 +32,14 @@ def copies_of_a_new_zebra(border: Border) -> list[str]:
     start_zebra_alone(border.host)
     wait_for(lambda: kernel_nexthops(border.host, 11), "zebra's first objects")
     time.sleep(1)
-    return [route["dst"] for route in kernel_routes(border.host) if route["metric"] == 20]
+    return [route["dst"] for route in kernel_routes(border.host, 186) if route["metric"] == 20]
 
 
 def test_zebra_copies_no_dead_end(network: Network) -> None:
-    assert copies_of_a_new_zebra(with_dead_ends(network)[0]) == []
+    assert copies_of_a_new_zebra(with_dead_ends(network, 186)[0]) == []
 
 
-@pytest.mark.parametrize("damage", [["nexthop flush protocol 186"],
+@pytest.mark.parametrize("damage", [["nexthop flush protocol 179"],
                                     ["link set lo down", "link set lo up"]])
 def test_dead_ends_outlive_their_objects(network: Network, damage: list[str]) -> None:
     border, dead_ends = with_dead_ends(network)
@@ -51,7 +52,6 @@ def test_dead_ends_outlive_their_objects(network: Network, damage: list[str]) ->
     assert kernel_nexthops(border.host) == []
 
 
-@pytest.mark.xfail(reason="bug 188, beyond the budget of objects")
 def test_zebra_copies_no_route_that_names_its_gateway(network: Network) -> None:
     border = Border(network)
     border.host.ip("address add 10.8.0.1/16 dev eth0")
@@ -69,4 +69,4 @@ def test_zebra_copies_no_route_that_names_its_gateway(network: Network) -> None:
     wait_for(lambda: kernel_nexthops(border.host, 11), "zebra's first objects")
     for _ in range(10):
         time.sleep(1)
-        assert not any(route["metric"] == 20 for route in kernel_routes(border.host))
+        assert not any(route["metric"] == 20 for route in kernel_routes(border.host, 186))

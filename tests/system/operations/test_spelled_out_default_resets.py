@@ -72,7 +72,7 @@ NEIGHBOR: Record = {
     "internet_baseline": False, "accept_default_route": False, "drop_attributes": [],
     "import": [], "export": [], "blackhole": False, "default_route": False,
     "remove_private_as": False, "reflector_client": False}
-TABLES = """table = 254\nprotocol = 186\nmetric = 32\nmultipath = 1\nsource = []
+TABLES = """table = 254\nprotocol = 179\nmetric = 35\nmultipath = 1\nsource = []
 [route_server]\npass_no_export = false\n"""
 
 
