@@ -241,6 +241,8 @@ def test_cleaning_up_needs_no_more_than_the_fib_table(border: Border) -> None:
 def test_a_lost_carrier_waits_for_no_listing_of_routes(border: Border) -> None:
     cable = Cable(1, border.host, border.first.host)
     border.host.ip(*(f"route add blackhole {tables.prefix(index)}" for index in range(50_000)))
+    # Only a link with a path of such a route has the routes listed when it changes.
+    border.host.ip("route add 172.31.0.0/16 nexthop via 10.0.0.98 nexthop via 10.0.0.99")
     border.start()
     announce_via(border.first, PREFIX, cable.far.ipv4)
     border.customer.wait_route(PREFIX)

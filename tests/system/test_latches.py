@@ -216,7 +216,7 @@ def test_other_programs_read_latched_routes_and_a_crash_leaves_only_theirs(
     wait_for(lambda: f"{SIZE} of {SIZE} routes" in birdc(scene.host, "show route count"), "BIRD")
     assert scene.first.address in birdc(scene.host, f"show route {prefix}")
 
-    scene.host.ip("nexthop add id 7 via 10.0.0.99 dev eth0 protocol 186")
+    scene.host.ip("nexthop add id 7 via 10.0.0.99 dev eth0 protocol 179")
     scene.kestrel.kill()
     scene.host.run(KESTRELD, "--config", scene.kestrel.write_config(), "--clean-kernel")
     assert (kernel_prefixes(scene.host), [each["id"] for each in kernel_nexthops(scene.host)]) == (

@@ -25,18 +25,18 @@ def check(network: Network, fib: str) -> None:
           exit-address-family
         """)
     kestrel.settings["listen"] = ["10.0.0.1:1179"]
-    before = wait_for(lambda: kernel_routes(host), "FRR's route for its aggregate")
+    before = wait_for(lambda: kernel_routes(host, 186), "FRR's route for its aggregate")
     print(before)
     kestrel.start()
     time.sleep(10)
-    assert kernel_routes(host) == before
+    assert kernel_routes(host, 186) == before
     kestrel.stop()
-    assert kernel_routes(host) == before
+    assert kernel_routes(host, 186) == before
 
 
 def test_frr_blackhole_swept(network: Network) -> None:
-    check(network, "[fib]\n")
+    check(network, "[fib]\nprotocol = 186\n")
 
 
 def test_frr_blackhole_swept_control(network: Network) -> None:
-    check(network, "[fib]\nprotocol = 200\n")
+    check(network, "[fib]\n")

@@ -37,6 +37,9 @@ def check(network: Network, link_bounces: bool) -> None:
     kestrel, host = border.kestrel, border.host
     host.ip("link add spare type veth peer name spare-end", "link set spare-end up",
             *(f"route add {hop} via {border.second.host.ipv6}" for hop in STEADY.values()))
+    # Only a link with a path of such a route has the routes listed when it changes.
+    host.ip("link set spare up", "route add 172.31.0.0/16 nexthop dev eth0 nexthop dev spare",
+            "link set spare down")
     border.start()
     border.second.announce("2000::/3")  # so that withdrawn routes leave the kernel at once
     for prefix, hop in STEADY.items():

@@ -55,7 +55,7 @@ def circled_in_a_drain(network: Network, middle_is_bird: bool, by_provider: bool
     for router in (near, far):
         router.ctl("wait", "established")
     time.sleep(5)
-    wait_equal(lambda: len(kernel_prefixes(middle.host, 12 if middle_is_bird else 186)),
+    wait_equal(lambda: len(kernel_prefixes(middle.host, 12 if middle_is_bird else 179)),
                len(PREFIXES))
     assert gateway_to(middle.host, "11.0.0.1") == left.near.ipv4
 
