@@ -29,3 +29,6 @@ A daemon with the default protocol also sweeps protocol 186 in its table at its 
 
 The file's last test passed at times before the fix, since zebra's sweep at its start removes the routes that it has worked through by then. With 20,000 such routes it failed 12 times of 12.
 `tests/system/test_forwarding.py` has the upgrade and BIRD's metric.
+
+**Its cost.** A running zebra 8.4.4 now logs an error for each route that we write on an object: 5,000 for 5,000 routes, against none with protocol 186. It leaves the routes alone.
+So `protocol = 186` stays useful beside FRR with a large table, and the first fix stays for it.
