@@ -23,7 +23,11 @@ void try_input(Bytes input) {
   }
   std::vector<Roa> records;
   for (rpki::RtrAction& action : actions) {
-    if (auto* batch = std::get_if<rpki::RoaBatch>(&action)) apply_batch(std::move(*batch), records);
+    auto* batch = std::get_if<rpki::RoaBatch>(&action);
+    if (batch == nullptr) continue;
+    for (const auto& [customer, providers] : batch->aspas ? *batch->aspas : rpki::ProviderSets{})
+      require(!providers.empty(), "an ASPA record has a provider");
+    apply_batch(std::move(*batch), records);
   }
   const RoaTable table{records};
   for (const Roa& roa : records) {

@@ -136,6 +136,23 @@ def test_neighbors_of_one_group_each_get_what_their_own_rules_allow(network: Net
     assert kestrel.paths("advertised", plain.address) == plain.routes()
 
 
+def test_a_bogon_file_catches_the_parts_of_its_prefixes_with_or_longer(network: Network) -> None:
+    kestrel = Kestrel(network)
+    provider = Speaker(network, 64501).attach(kestrel, "provider", **{"import": "clean"})
+    kestrel.host.write("bogons.txt", "# unassigned space\n198.18.0.0/15\n2001:db8::/32\n")
+    kestrel.more_config = ("[[policy.clean]]\nif.prefix_list = 'bogons'\nthen = 'reject'\n"
+                           "[prefix_list.bogons]\nfile = 'bogons.txt'\n")
+    start_with(kestrel, provider)
+    outside, parts = {A, "198.16.0.0/14"}, {"198.18.7.0/24", "2001:db8::1/128"}
+    for prefix in ("198.18.0.0/15", *outside, *parts):
+        provider.announce(prefix)
+    wait_equal(lambda: set(kestrel.routes()), outside | parts)
+
+    kestrel.more_config += "or_longer = true"
+    kestrel.reload()
+    wait_equal(lambda: set(kestrel.routes()), outside)
+
+
 def test_the_internet_baseline_says_why_it_rejects(network: Network) -> None:
     kestrel = Kestrel(network, internet_baseline=True, originate=["9.9.0.0/16"])
     provider = Speaker(network, 3356).attach(kestrel, "provider")

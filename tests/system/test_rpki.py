@@ -2,20 +2,17 @@
 
 import json
 import signal
-import socket
-from collections.abc import Iterable
 
 import pytest
 
-from harness import wire
 from harness.border import end_table
 from harness.kernel import kernel_prefixes
 from harness.kestrel import Kestrel, Record
 from harness.network import Network
-from harness.router import ip_version
+from harness.scripted_cache import ScriptedCache
 from harness.speaker import Speaker, start_with
 from harness.stayrtr import Roa, StayRtr
-from harness.waiting import PATIENCE, wait_equal, wait_for
+from harness.waiting import wait_equal, wait_for
 
 ORIGIN = 7
 VALID, WRONG_AS, TOO_LONG, UNKNOWN = "1.0.1.0/24", "2.0.0.0/16", "3.0.0.0/17", "4.0.0.0/8"
@@ -27,32 +24,6 @@ NOT_INVALID = set(VALIDATED)
 
 RECORDS: list[Roa] = [("1.0.0.0/16", 24, ORIGIN), ("2.0.0.0/16", 16, 8), ("3.0.0.0/16", 16, ORIGIN),
                       ("2a00:1::/32", 48, ORIGIN), ("2a00:2::/32", 32, 0)]
-
-
-class ScriptedCache:
-    def __init__(self, network: Network) -> None:
-        self.host = network.host()
-        self.endpoint = f"{self.host.ipv4}:323"
-        with self.host.entered():
-            self.listener = network.enter_context(socket.create_server((self.host.ipv4, 323)))
-        self.listener.settimeout(PATIENCE)
-
-    def next_query(self) -> int:
-        """Takes the next connection, and returns the version of its query."""
-        self.connection = self.host.cleanup.enter_context(self.listener.accept()[0])
-        return self.connection.recv(8, socket.MSG_WAITALL)[0]
-
-    def answer(self, version: int, records: Iterable[Roa]) -> None:
-        def send(kind: int, session: int, body: bytes = b"") -> None:
-            self.connection.sendall(
-                bytes([version, kind]) + wire.u16(session) + wire.u32(8 + len(body)) + body)
-
-        send(3, 1)
-        for prefix, longest, asn in records:
-            address, length = prefix.split("/")
-            send(ip_version(prefix), 0,
-                 bytes([1, int(length), longest, 0]) + wire.packed(address) + wire.u32(asn))
-        send(7, 1, wire.u32(1, 3600, 600, 7200) if version else wire.u32(1))
 
 
 class Validator:
@@ -147,7 +118,7 @@ def test_a_forwarding_router_draws_no_traffic_before_it_has_validated(network: N
     start_with(kestrel, provider)
     provider.announce(VALID, path=[64501, ORIGIN])
     end_table(provider)
-    for _ in range(2):  # a second passes before the redial
+    for _ in range(3):  # a second passes before the last redial
         cache.next_query()
         assert not provider.routes()
         cache.connection.close()
@@ -236,11 +207,28 @@ def test_an_impossible_record_is_named_and_the_rest_count(network: Network) -> N
 def test_an_old_cache_that_just_closes_is_offered_version_0(network: Network) -> None:
     cache = ScriptedCache(network)
     validator = Validator(network, cache)
-    assert cache.next_query() == 1
-    cache.connection.close()
+    for version in (2, 1):
+        assert cache.next_query() == version
+        cache.connection.close()
     assert cache.next_query() == 0
     cache.answer(0, RECORDS)
     wait_equal(lambda: validator.cache()["records"], len(RECORDS))
+
+
+def test_an_old_stayrtrs_aspas_are_skipped_and_its_roas_count(network: Network) -> None:
+    cache = StayRtr(network, [])
+    aspas = [{"customer_asid": ORIGIN, "providers": [8, 9]}]
+    cache.publish(RECORDS, provider_authorizations={"ipv4": aspas, "ipv6": aspas})
+    cache.start()
+    validator = Validator(network, cache)
+    wait_equal(validator.customer.routes, VALIDATED)
+    wait_equal(lambda: validator.cache()["version"], 2)
+    assert validator.cache()["aspas"] == 0
+    assert "an ASPA record in the layout of an old draft, and 1 more" in validator.kestrel.log()
+
+    cache.publish(RECORDS[:-1])
+    validator.wait_passing(NOT_INVALID | {WRONG_AS_V6})
+    assert "received 4 records" not in validator.kestrel.log()
 
 
 def test_a_dead_cache_shows_in_the_metrics_while_its_records_last(network: Network) -> None:

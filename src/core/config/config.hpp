@@ -167,6 +167,7 @@ struct BmpConfig {
 };
 
 struct OriginatedLines;
+class RpkiFile;
 
 struct Config {
   Asn asn{};
@@ -186,6 +187,7 @@ struct Config {
   bool blackholes = false;                     // some neighbor has `blackhole`
   std::shared_ptr<const ServerPolicy> server;  // set if some neighbor is a route-server client
   std::vector<Server> rpki_caches;
+  std::shared_ptr<RpkiFile> rpki_file;
   std::optional<Endpoint> metrics_listen;
   BmpConfig bmp;
   std::size_t history_bytes = 128 << 10;
@@ -194,6 +196,7 @@ struct Config {
 
   // It compares pointers. have_same_settings() looks behind them.
   bool operator==(const Config&) const = default;
+  [[nodiscard]] bool has_rpki() const { return !rpki_caches.empty() || rpki_file; }
 };
 
 }  // namespace kestrel

@@ -56,9 +56,11 @@ Agreement full_agreement(const Open& ours) {
 
 }  // namespace
 
-Forecast::Forecast(const Router& router, std::shared_ptr<const Config> candidate, OnMove on_move)
+Forecast::Forecast(const Router& router, std::shared_ptr<const Config> candidate, OnMove on_move,
+                   std::shared_ptr<const RoaTable> roas)
     : router_{router}, settings_{router.settings()}, on_move_{std::move(on_move)} {
   settings_.config = std::move(candidate);
+  if (roas) settings_.roas = std::move(roas);
   for (const SessionFate& fate : fates()) {
     if (fate.newcomer) add_newcomer(*fate.newcomer);
     if (fate.successor && fate.neighbor->received() > fate.successor->max_origins.value_or(~0ULL))

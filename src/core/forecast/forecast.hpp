@@ -38,7 +38,8 @@ class Forecast {
     std::optional<Offer::Words> own_offer;  // if ours changes; empty for none
   };
 
-  Forecast(const Router& router, std::shared_ptr<const Config> candidate, OnMove on_move);
+  Forecast(const Router& router, std::shared_ptr<const Config> candidate, OnMove on_move,
+           std::shared_ptr<const RoaTable> roas = nullptr);  // if not the router's
 
   // Call whenever the router has run since the last sample.
   void follow_sessions();

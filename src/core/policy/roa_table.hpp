@@ -5,9 +5,13 @@
 #include <optional>
 #include <span>
 
+#include "core/policy/aspa_table.hpp"
 #include "core/policy/prefix_list.hpp"
 
 namespace kestrel {
+
+// From one cache or file: several times today's RPKI.
+inline constexpr std::size_t max_rpki_records = 8'000'000;
 
 // One validated RPKI record: `asn` may originate `prefix`, and its parts up to `max_length`.
 struct Roa {
@@ -20,7 +24,8 @@ struct Roa {
 
 enum class Validity : std::uint8_t { valid, invalid, not_found };
 
-// Origin validation (RFC 6811) against an immutable set of records.
+// Origin validation (RFC 6811) against an immutable set of records. It carries the ASPA records of
+// the same moment, so that all of RPKI reaches the router as one value.
 class RoaTable {
  public:
   explicit RoaTable(std::span<const Roa> records);
@@ -32,6 +37,13 @@ class RoaTable {
       : RoaTable{left_out} {
     whole_ = std::move(whole);
   }
+
+  // The finished table, with these ASPA records.
+  [[nodiscard]] std::shared_ptr<const RoaTable> with(std::shared_ptr<const AspaTable> aspas) && {
+    aspas_ = std::move(aspas);
+    return std::make_shared<const RoaTable>(std::move(*this));
+  }
+  [[nodiscard]] const std::shared_ptr<const AspaTable>& aspas() const { return aspas_; }
 
   // Some prefixes, each with an origin.
   class Routes {
@@ -91,6 +103,7 @@ class RoaTable {
   [[nodiscard]] Tally tally(const Prefix& prefix, Asn origin, std::uint8_t length) const;
 
   CoveringIndex<Grant> index_;
+  std::shared_ptr<const AspaTable> aspas_ = AspaTable::none();
   std::shared_ptr<const RoaTable> whole_;  // if set, the index has the records that are left out
   std::weak_ptr<const RoaTable> previous_;
   std::shared_ptr<const PrefixList> changes_;

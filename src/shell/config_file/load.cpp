@@ -6,6 +6,7 @@
 #include "shell/config_file/includes.hpp"
 #include "shell/config_file/neighbors.hpp"
 #include "shell/config_file/originated.hpp"
+#include "shell/config_file/rpki_file.hpp"
 #include "shell/config_file/section.hpp"
 #include "shell/config_file/text_file.hpp"
 
@@ -46,7 +47,7 @@ constexpr auto router_keys = std::to_array<std::string_view>({
     "internet_baseline",
     "drop_attributes",
 });
-constexpr auto rpki_keys = std::to_array<std::string_view>({"caches"});
+constexpr auto rpki_keys = std::to_array<std::string_view>({"caches", "file"});
 constexpr auto metrics_keys = std::to_array<std::string_view>({"listen"});
 constexpr auto bmp_keys = std::to_array<std::string_view>({"collectors", "after_policy"});
 constexpr auto fib_keys =
@@ -86,6 +87,22 @@ std::vector<Item> read_servers(const Section& section, std::string_view key,
     value.fail(fmt::format("must list 1 to {} {}", most_servers, key));
   }
   return servers;
+}
+
+std::shared_ptr<RpkiFile> read_rpki_file(const Value& value, const Config* running) {
+  auto file = running != nullptr ? running->rpki_file : nullptr;
+  if (!file || file->path() != value.path()) file = std::make_shared<RpkiFile>(value.path());
+  if (const std::string error = file->read().error; !error.empty())
+    value.fail(fmt::format("{}: {}", file->path().string(), error));
+  return file;
+}
+
+void read_rpki(const Section& rpki, const Config* running, Config& config) {
+  if (rpki.find("caches")) config.rpki_caches = read_servers(rpki, "caches", read_cache);
+  if (const auto value = rpki.find("file")) config.rpki_file = read_rpki_file(*value, running);
+  if (!config.has_rpki()) rpki.value().fail(R"(needs "caches" or "file")");
+  if (running != nullptr && !running->has_rpki() && config.rpki_caches.empty())
+    config.rpki_file->prepare_first_table();
 }
 
 std::filesystem::path read_socket_path(const Value& value) {
@@ -145,8 +162,7 @@ Config read_config(const Section& file, const Config* running) {
   if (const auto value = router.find("history_kib")) {
     config.history_bytes = std::size_t{value->number<std::uint32_t>(16, 65536)} << 10U;
   }
-  if (const auto value = file.find("rpki"))
-    config.rpki_caches = read_servers(value->section(rpki_keys), "caches", read_cache);
+  if (const auto value = file.find("rpki")) read_rpki(value->section(rpki_keys), running, config);
   if (const auto value = file.find("metrics")) {
     config.metrics_listen = value->section(metrics_keys).require("listen").endpoint();
   }

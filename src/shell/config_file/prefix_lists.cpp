@@ -10,7 +10,7 @@ namespace kestrel::config {
 namespace {
 
 constexpr std::size_t largest_json_file = std::size_t{512} << 20U;
-constexpr auto list_keys = std::to_array<std::string_view>({"prefixes", "file"});
+constexpr auto list_keys = std::to_array<std::string_view>({"prefixes", "file", "or_longer"});
 
 // Each of bgpq4's formats for routers begins with a command or a name, and not with an address.
 PrefixRange parse_list_line(std::string_view line) {
@@ -49,7 +49,8 @@ SharedPrefixList PrefixLists::define(const Value& definition) {
   if (!section.find("prefixes") && !section.find("file")) {
     definition.fail(R"(needs "prefixes" or "file")");
   }
-  SharedPrefixList list = read(section.items("prefixes"), section.items("file"));
+  SharedPrefixList list =
+      read(section.items("prefixes"), section.items("file"), section.flag("or_longer"));
   sizes_[definition.key()] = list->size();
   if (list->size() == 0 && section.items("file").empty())
     warnings_.push_back(definition.remark("the list is empty"));
@@ -81,7 +82,7 @@ SharedPrefixList PrefixLists::read(const std::vector<Value>& ranges,
     const std::size_t before = builder.size();
     files[i].blaming([&] { read_file(paths[i], add); });
     sizes[list_key(paths[i])] = of_files[list_key(paths[i])] = builder.size() - before;
-    if (builder.size() == before && !with_parts)
+    if (builder.size() == before && !by_files_.contains({paths, !with_parts}))
       warnings_.push_back(files[i].remark(paths[i].string() + " is empty"));
   }
   auto list = std::make_shared<const PrefixList>(std::move(builder));

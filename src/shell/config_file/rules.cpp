@@ -46,7 +46,7 @@ CommunitySet read_community_set(const Value& value) {
 }
 
 Condition::Test read_rpki_state(const Value& value, const RuleContext& context) {
-  if (context.config.rpki_caches.empty()) value.fail("needs a cache to ask: add an [rpki] table");
+  if (!context.config.has_rpki()) value.fail("needs a cache or a file: add an [rpki] table");
   match::RpkiState state;
   for (const Value& item : some_items(value)) state.any_of.at(item.one_of(validity_words)) = true;
   return state;

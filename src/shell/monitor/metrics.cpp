@@ -45,7 +45,7 @@ class Exposition {
   void add_servers(std::string_view name, std::string_view help, const PerServer& values) {
     if (!values.empty()) describe(name, help);
     for (const auto& [server, value] : values) {
-      text += fmt::format("kestrel_{}{{server=\"{}\"}} {}\n", name, server, value);
+      text += fmt::format("kestrel_{}{{server=\"{}\"}} {}\n", name, label_value(server), value);
     }
   }
 
@@ -115,9 +115,11 @@ std::string format_metrics(const Router& router, const DaemonHealth& health) {
           health.last_reload_succeeded ? 1 : 0);
   out.add("reload_unconfirmed", "1 while a reload awaits its confirmation.",
           health.awaits_confirmation ? 1 : 0);
-  out.add_servers("rpki_up", "1 if the cache is connected, and has sent its records.",
+  out.add_servers("rpki_up",
+                  "1 if the cache is connected and has sent its records, or the file is good.",
                   health.rpki_up);
-  out.add_servers("rpki_records", "Records held from each cache.", health.rpki_records);
+  out.add_servers("rpki_records", "ROAs held from each cache or file.", health.rpki_records);
+  out.add_servers("rpki_aspas", "ASPAs held from each cache or file.", health.rpki_aspas);
   out.add_servers("bmp_up", "1 if the collector is connected.", health.bmp_connected);
   if (const KernelTable* kernel = router.kernel()) {
     const KernelTable::Counts counts = kernel->counts(router.route_count());

@@ -15,6 +15,7 @@ struct DaemonHealth {
   bool awaits_confirmation = false;
   PerServer rpki_up;
   PerServer rpki_records;
+  PerServer rpki_aspas;
   PerServer bmp_connected;
 };
 

@@ -1,1 +1,1 @@
-kestrel_library(rpki kestrel_policy kestrel_io)
+kestrel_library(rpki kestrel_config_file kestrel_io)

@@ -8,11 +8,6 @@
 #include "shell/io/tcp.hpp"
 
 namespace kestrel::rpki {
-namespace {
-
-constexpr const char* lack_of_memory = "there is not enough memory for its records";
-
-}  // namespace
 
 CacheConnection::CacheConnection(EventLoop& loop, Server server,
                                  std::function<void(RoaBatch)> deliver)
@@ -35,6 +30,20 @@ void CacheConnection::restart(std::string reason) {
 void CacheConnection::refuse_batch() {
   client_.refuse_batch(lack_of_memory, Clock::now(), actions_);
   perform_actions();
+}
+
+CacheStatus CacheConnection::status() const {
+  // In the order of RtrClient::State.
+  constexpr std::array names{"idle", "connecting", "querying", "receiving", "synchronized"};
+  CacheStatus status{.name = to_string(server_),
+                     .is_up = is_up(),
+                     .state = names.at(std::to_underlying(client_.state())),
+                     .serial = client_.serial(),
+                     .last_error = last_error_};
+  if (is_up()) status.version = client_.version();
+  if (client_.expiry() != never)
+    status.expires_in = std::chrono::ceil<Seconds>(client_.expiry() - Clock::now());
+  return status;
 }
 
 void CacheConnection::on_timer() {
@@ -145,7 +154,7 @@ void CacheConnection::perform(const Close& close) {
 void CacheConnection::perform(RoaBatch& batch) {
   if (batch.replaces_all && client_.expiry() != never) {
     has_delivered_ = true;
-    log(fmt::format("received {} records", batch.changes.size()));
+    log("received " + describe(batch));
   }
   deliver_(std::move(batch));
 }

@@ -2,22 +2,20 @@
 
 #include "core/config/server.hpp"
 #include "shell/rpki/name_lookup.hpp"
+#include "shell/rpki/record_source.hpp"
 #include "shell/rpki/rtr_client.hpp"
 
 namespace kestrel::rpki {
 
 // Drives an RtrClient over TCP.
-class CacheConnection {
+class CacheConnection final : public RecordSource {
  public:
   CacheConnection(EventLoop& loop, Server server, std::function<void(RoaBatch)> deliver);
 
-  void restart(std::string reason);
-  // Its last batch did not fit in memory.
-  void refuse_batch();
-
-  [[nodiscard]] const RtrClient& client() const { return client_; }
-  [[nodiscard]] bool is_up() const { return has_delivered_; }
-  [[nodiscard]] const std::string& last_error() const { return last_error_; }
+  void restart(std::string reason) override;
+  void refuse_batch() override;
+  [[nodiscard]] bool is_up() const override { return has_delivered_; }
+  [[nodiscard]] CacheStatus status() const override;
 
  private:
   void on_ready();

@@ -1,9 +1,16 @@
 #include "shell/rpki/roa_batch.hpp"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <boost/sort/spinsort/spinsort.hpp>
 
 namespace kestrel::rpki {
+
+std::string describe(const RoaBatch& batch) {
+  if (!batch.aspas || batch.aspas->empty()) return fmt::format("{} records", batch.changes.size());
+  return fmt::format("{} ROAs and {} ASPAs", batch.changes.size(), batch.aspas->size());
+}
 
 std::vector<RoaBatch> join(std::vector<RoaBatch> batches) {
   std::vector<RoaBatch> joined;
@@ -39,7 +46,7 @@ BatchResult apply_batch(RoaBatch batch, std::vector<Roa>& records) {
     }
   }
   merged.insert(merged.end(), next_old, old.end());
-  if (merged.size() > max_records) return {.consistent = false};
+  if (merged.size() > max_rpki_records) return {.consistent = false};
   std::vector<Roa> changed;
   std::ranges::set_symmetric_difference(records, merged, std::back_inserter(changed));
   records = std::move(merged);

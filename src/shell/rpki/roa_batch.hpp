@@ -1,13 +1,14 @@
 #pragma once
 
+#include <map>
+#include <string>
 #include <vector>
 
 #include "core/policy/roa_table.hpp"
 
 namespace kestrel::rpki {
 
-// Several times today's RPKI. A cache that sends more is cut off.
-inline constexpr std::size_t max_records = 8'000'000;
+using ProviderSets = std::map<Asn, std::vector<Asn>>;  // by customer
 
 struct RoaChange {
   Roa roa;
@@ -19,7 +20,8 @@ struct RoaChange {
 // One complete answer from a cache, which takes effect all at once.
 struct RoaBatch {
   bool replaces_all = false;
-  std::vector<RoaChange> changes;  // in the order received
+  std::vector<RoaChange> changes;             // in the order received
+  std::shared_ptr<const ProviderSets> aspas;  // all that the cache now has; null if they stay
 
   bool operator==(const RoaBatch&) const = default;
 };
@@ -30,6 +32,9 @@ struct BatchResult {
   // the limit. We are then out of step with the cache.
   bool consistent = true;
 };
+
+// Counts its records, for the log.
+std::string describe(const RoaBatch& batch);
 
 // Makes one batch of each run of incremental ones, since a batch costs a pass over all records.
 std::vector<RoaBatch> join(std::vector<RoaBatch> batches);

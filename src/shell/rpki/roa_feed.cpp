@@ -14,6 +14,7 @@ struct RoaFeed::Build {
     Server server;
     Records records;
     std::vector<RoaBatch> batches;
+    std::shared_ptr<const ProviderSets> aspas;  // as of the last of them
     bool has_news = false;
     bool consistent = true;
   };
@@ -39,6 +40,21 @@ struct RoaFeed::Build {
     if (has_fitted || run_if_memory_allows([this] { leave_out_lost(); })) lost.clear();
   }
 
+  // The one in force, unless it has changed.
+  [[nodiscard]] std::shared_ptr<const AspaTable> pool_aspas() const {
+    std::vector<Aspa> entries;
+    for (const Source& source : sources) {
+      for (const auto& [customer, providers] : *source.aspas) {
+        for (const Asn provider : providers) entries.push_back({customer, provider});
+      }
+    }
+    const auto pooled = std::make_shared<const AspaTable>(entries);
+    return pooled->fingerprint() == aspas_in_force()->fingerprint() ? aspas_in_force() : pooled;
+  }
+  [[nodiscard]] const std::shared_ptr<const AspaTable>& aspas_in_force() const {
+    return table ? table->aspas() : AspaTable::none();
+  }
+
   // For when there is no room for a new table. Caches mostly agree, so this needs little.
   void leave_out_lost() {
     const auto is_held = [&](const Roa& roa) {
@@ -50,7 +66,10 @@ struct RoaFeed::Build {
     for (const Records& records : lost) {
       std::ranges::remove_copy_if(*records, std::back_inserter(left_out), is_held);
     }
-    if (!left_out.empty()) table = std::make_shared<const RoaTable>(table, left_out);
+    if (lost.empty() || !table) return;
+    const auto aspas = pool_aspas();
+    if (!left_out.empty() || aspas != aspas_in_force())
+      table = RoaTable{table, left_out}.with(aspas);
   }
 
   // All or nothing.
@@ -68,19 +87,20 @@ struct RoaFeed::Build {
       }
       count += (source.has_news ? renewed[i] : *source.records).size();
     }
-    if (changed.empty() && !lost_a_cache) return;
+    const auto aspas = pool_aspas();
+    if (changed.empty() && !lost_a_cache && aspas == aspas_in_force()) return;
     std::vector<Roa> all;
     all.reserve(count);
     for (std::size_t i = 0; i < sources.size(); ++i) {
       std::ranges::copy(sources[i].has_news ? renewed[i] : *sources[i].records,
                         std::back_inserter(all));
     }
-    if (all.empty()) {
+    if (all.empty() && aspas->size() == 0) {
       table = nullptr;
     } else if (table && !lost_a_cache) {
-      table = std::make_shared<const RoaTable>(all, table, changed);
+      table = RoaTable{all, table, changed}.with(aspas);
     } else {
-      table = std::make_shared<const RoaTable>(all);
+      table = RoaTable{all}.with(aspas);
     }
     for (std::size_t i = 0; i < sources.size(); ++i) {
       if (sources[i].has_news) *sources[i].records = std::move(renewed[i]);
@@ -100,29 +120,53 @@ void RoaFeed::stop_waiting_for_empty_caches() {
 void RoaFeed::stop_waiting() {
   first_wait_.set(never);
   if (!std::exchange(awaits_first_records_, false)) return;
-  log_line("no RPKI cache has sent records, so every route is not-found until one does");
-  publish_(nullptr);
+  if (!table_)
+    log_line("no RPKI cache has sent records, so every route is not-found until one does");
+  publish_(table_);
 }
 
-void RoaFeed::configure(std::span<const Server> servers) {
+void RoaFeed::begin(const Config& config) {
+  table_ = config.rpki_file ? config.rpki_file->take_first_table() : nullptr;
+  lost_a_cache_ |= table_ != nullptr;  // it was not made of our records, so the next starts afresh
+  awaits_first_records_ = !table_;
+  if (awaits_first_records_) first_wait_.set(Clock::now() + longest_first_wait);
+  publish_(table_ ? table_ : RoaTable::awaited());
+}
+
+void RoaFeed::take(Cache& cache, RoaBatch batch) {
+  if (batch.aspas) cache.aspas = std::move(batch.aspas);
+  if (batch.replaces_all) cache.pending.clear();
+  cache.pending.push_back(std::move(batch));
+  start_build();
+}
+
+void RoaFeed::configure(const Config& config) {
   constexpr Seconds longest_handover{30};
-  if (caches_.empty() && !servers.empty() && !table_) {
-    awaits_first_records_ = true;
-    first_wait_.set(Clock::now() + longest_first_wait);
-    publish_(RoaTable::awaited());
-  }
+  if (caches_.empty() && config.has_rpki() && !table_) begin(config);
   for (auto& [server, cache] : caches_) cache.is_removed = true;
-  for (const Server& server : servers) {
+  const auto taker = [this](Cache& cache) {
+    return std::bind_front(&RoaFeed::take, this, std::ref(cache));
+  };
+  for (const Server& server : config.rpki_caches) {
     Cache& cache = caches_[server];
     cache.is_removed = false;
-    if (cache.connection) continue;
-    cache.connection.emplace(loop_, server, [this, &cache](RoaBatch batch) {
-      if (batch.replaces_all) cache.pending.clear();
-      cache.pending.push_back(std::move(batch));
-      start_build();
-    });
+    if (!cache.connection)
+      cache.connection = std::make_unique<CacheConnection>(loop_, server, taker(cache));
   }
-  if (!servers.empty() && awaits_successor()) {
+  if (config.rpki_file) {
+    Cache& cache = caches_[{config.rpki_file->path()}];
+    cache.is_removed = false;
+    if (!cache.connection) {
+      auto watch = std::make_unique<FileWatch>(loop_, taker(cache), [this] {
+        start_build();
+        stop_waiting_for_empty_caches();
+      });
+      cache.file = watch.get();
+      cache.connection = std::move(watch);
+    }
+    cache.file->follow(config.rpki_file);
+  }
+  if (config.has_rpki() && awaits_successor()) {
     if (!std::exchange(is_handing_over_, true)) handover_.set(Clock::now() + longest_handover);
   } else {
     drop_removed();
@@ -130,9 +174,22 @@ void RoaFeed::configure(std::span<const Server> servers) {
   stop_waiting_for_empty_caches();
 }
 
+bool RoaFeed::is_settled() const {
+  return !is_building() && gathering_since_ == never && !awaits_first_records_ && !awaits_file();
+}
+
+bool RoaFeed::awaits_file() const {
+  return std::ranges::any_of(caches_ | std::views::values, [](const Cache& cache) {
+    return cache.file != nullptr && !cache.file->is_settled();
+  });
+}
+
+// A file beside caches may hold only a few local records, so it does not stand in for them.
 bool RoaFeed::awaits_successor() const {
-  return std::ranges::none_of(caches_ | std::views::values, [](const Cache& cache) {
-    return !cache.is_removed && cache.record_count > 0;
+  auto wanted = caches_ | std::views::values | std::views::filter(std::not_fn(&Cache::is_removed));
+  const bool is_alone = std::ranges::distance(wanted) == 1;
+  return std::ranges::none_of(wanted, [&](const Cache& cache) {
+    return (is_alone || cache.file == nullptr) && cache.record_count + cache.aspa_count > 0;
   });
 }
 
@@ -150,7 +207,7 @@ void RoaFeed::drop_removed() {
 void RoaFeed::start_build() {
   constexpr Seconds longest_gathering{40};
   const auto has_news = [](const auto& entry) { return !entry.second.pending.empty(); };
-  if (is_building() || Clock::now() < next_build_) return;
+  if (is_building() || Clock::now() < next_build_ || awaits_file()) return;
   const Instant since = std::min(std::exchange(gathering_since_, never), Clock::now());
   if (!(lost_a_cache_ || std::ranges::any_of(caches_, has_news))) return;
   if (!awaits_first_records_ && is_being_applied_() && Clock::now() < since + longest_gathering) {
@@ -163,7 +220,8 @@ void RoaFeed::start_build() {
   build_->lost = std::exchange(lost_, {});
   build_->table = table_;
   for (auto& [server, cache] : caches_) {
-    build_->sources.push_back({server, cache.records, std::exchange(cache.pending, {})});
+    build_->sources.push_back(
+        {server, cache.records, std::exchange(cache.pending, {}), cache.aspas});
   }
   builder_ = run_in_background([this, &build = *build_, alive = std::weak_ptr{build_}] {
     build.run();
@@ -180,6 +238,7 @@ void RoaFeed::finish_build(const Build& build) {
     const auto entry = caches_.find(source.server);
     if (entry == caches_.end() || entry->second.records != source.records) continue;
     entry->second.record_count = source.records->size();
+    if (build.has_fitted) entry->second.aspa_count = source.aspas->size();
     if (!build.has_fitted && source.has_news) {
       // Later changes build on those that were left out, but an expiry does not.
       std::erase_if(entry->second.pending,
@@ -198,28 +257,23 @@ void RoaFeed::finish_build(const Build& build) {
     retry_.set(next_build_ = Clock::now() + Seconds{5});
   }
   if (build.lost.empty()) has_complained_ = false;
-  if (build.table) awaits_first_records_ = false;
-  if (std::exchange(table_, build.table) != build.table) publish_(table_);
+  const bool is_new = std::exchange(table_, build.table) != build.table;
+  if (awaits_first_records_) {
+    if (table_ && !awaits_successor()) stop_waiting();
+  } else if (is_new) {
+    publish_(table_);
+  }
   if (!awaits_successor()) drop_removed();
   start_build();
   stop_waiting_for_empty_caches();
 }
 
 std::vector<CacheStatus> RoaFeed::status() const {
-  // In the order of RtrClient::State.
-  constexpr std::array names{"idle", "connecting", "querying", "receiving", "synchronized"};
   std::vector<CacheStatus> result;
-  for (const auto& [server, cache] : caches_) {
-    const RtrClient& client = cache.connection->client();
-    result.push_back({.name = to_string(server),
-                      .is_up = cache.connection->is_up(),
-                      .state = names.at(std::to_underlying(client.state())),
-                      .records = cache.record_count,
-                      .serial = client.serial(),
-                      .last_error = cache.connection->last_error()});
-    if (client.expiry() != never) {
-      result.back().expires_in = std::chrono::ceil<Seconds>(client.expiry() - Clock::now());
-    }
+  for (const Cache& cache : caches_ | std::views::values) {
+    result.push_back(cache.connection->status());
+    result.back().records = cache.record_count;
+    result.back().aspas = cache.aspa_count;
   }
   return result;
 }

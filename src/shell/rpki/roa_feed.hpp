@@ -2,22 +2,14 @@
 
 #include <thread>
 
+#include "core/config/config.hpp"
 #include "shell/rpki/cache_connection.hpp"
+#include "shell/rpki/file_watch.hpp"
 
 namespace kestrel::rpki {
 
-struct CacheStatus {
-  std::string name;
-  bool is_up = false;  // connected, and it has sent its records
-  std::string_view state;
-  std::size_t records = 0;
-  std::uint32_t serial = 0;
-  std::optional<Seconds> expires_in;
-  std::string last_error;
-};
-
-// Keeps one RoaTable of all that the caches say. Sorting and indexing run on a thread that lives
-// only as long as they take, so the loop is never held up.
+// Keeps one RoaTable of all that the caches say. A file counts as one more cache. Sorting and
+// indexing run on a thread that lives only as long as they take, so the loop is never held up.
 class RoaFeed {
  public:
   // Called on the loop's thread with each new table, which is null when there are no records.
@@ -31,20 +23,21 @@ class RoaFeed {
   // With the first cache it publishes RoaTable::awaited(), which stands until there are records,
   // every cache has said that it has none, or `longest_first_wait` has passed.
   // Caches that stay keep their connection and records. Removed ones serve on, briefly, until one
-  // of `servers` has sent its records, so that exchanging a cache lets no invalid route in.
-  void configure(std::span<const Server> servers);
+  // of the new ones has sent its records, so that exchanging a cache lets no invalid route in.
+  void configure(const Config& config);
 
   [[nodiscard]] std::vector<CacheStatus> status() const;
-  [[nodiscard]] bool is_settled() const {
-    return !is_building() && gathering_since_ == never && !awaits_first_records_;
-  }
+  [[nodiscard]] bool is_settled() const;
 
  private:
   using Records = std::shared_ptr<std::vector<Roa>>;
   struct Cache {
-    std::optional<CacheConnection> connection;
+    std::unique_ptr<RecordSource> connection;
+    FileWatch* file = nullptr;  // the connection, if it is one
+    std::shared_ptr<const ProviderSets> aspas = std::make_shared<ProviderSets>();
     std::vector<RoaBatch> pending;
     std::size_t record_count = 0;
+    std::size_t aspa_count = 0;
     bool is_removed = false;
     // Touched by the builder alone, which may outlive the cache.
     Records records = std::make_shared<std::vector<Roa>>();
@@ -52,7 +45,10 @@ class RoaFeed {
   struct Build;
 
   [[nodiscard]] bool is_building() const { return builder_.joinable(); }
+  [[nodiscard]] bool awaits_file() const;
   [[nodiscard]] bool awaits_successor() const;
+  void begin(const Config& config);
+  void take(Cache& cache, RoaBatch batch);
   void stop_waiting_for_empty_caches();
   void stop_waiting();
   void drop_removed();
@@ -62,7 +58,7 @@ class RoaFeed {
   EventLoop& loop_;
   Publish publish_;
   std::function<bool()> is_being_applied_;
-  std::map<Server, Cache> caches_;
+  std::map<Server, Cache> caches_;  // a file has its path for a host, and no port
   EventLoop::Timer handover_{loop_, [this] { drop_removed(); }};
   EventLoop::Timer first_wait_{loop_, [this] { stop_waiting(); }};
   EventLoop::Timer retry_{loop_, [this] { start_build(); }};

@@ -17,6 +17,7 @@ enum class RtrClient::PduType : std::uint8_t {
   cache_reset = 8,
   router_key = 9,
   error_report = 10,
+  aspa = 11,
 };
 
 enum class RtrClient::ErrorCode : std::uint16_t {
@@ -26,12 +27,13 @@ enum class RtrClient::ErrorCode : std::uint16_t {
   unsupported_version = 4,
   unsupported_type = 5,
   unexpected_version = 8,
+  cache_shutdown = 13,
 };
 
 struct RtrClient::Pdu {
   std::uint8_t version;
   PduType type;
-  std::uint16_t session;  // in an Error Report, the code
+  std::uint16_t session;  // in an Error Report, the code; in an ASPA, flags and a zero
   Bytes body;
 };
 
@@ -52,6 +54,14 @@ Send encode(std::uint8_t version, std::uint8_t type, std::uint16_t session, cons
   pdu.u32(header_size + body.size());
   pdu.append(body.bytes());
   return {{pdu.bytes().begin(), pdu.bytes().end()}};
+}
+
+// Early drafts, which StayRTR 0.5 follows, leave the header's flags zero. The body starts with
+// flags, a family and a count of providers, which now read as the customer of a withdrawal.
+bool has_old_aspa_layout(Bytes body) {
+  Reader reader{body};
+  reader.u16();
+  return body.size() == 8 + (std::size_t{4} * reader.u16());
 }
 
 }  // namespace
@@ -76,24 +86,42 @@ void RtrClient::time_passed(Instant now, RtrActions& out) {
 }
 
 void RtrClient::connected(Instant now, RtrActions& out) {
+  offered_version_ = version_;
   version_agreed_ = false;
+  has_synchronized_ = false;
   unread_.clear();
   query(true, now, out);
 }
 
-// §7: a version 0 cache may turn a newer query down without an Error Report.
+// §7: a cache may turn a newer query down without an Error Report. Caches follow different drafts
+// of version 2, so that one is on trial until a whole transfer has worked.
+bool RtrClient::is_version_on_trial() const {
+  if (state_ != State::querying && state_ != State::receiving) return false;
+  return offered_version_ == newest_version ? !has_synchronized_
+                                            : offered_version_ > 0 && !version_agreed_;
+}
+
 void RtrClient::lost(std::string reason, Instant now, RtrActions& out) {
-  const bool is_turned_down = state_ == State::querying && !version_agreed_ && version_ == 1;
-  const bool is_second_time = fallback_ == Fallback::retrying;
-  fail(std::move(reason), now, out);
-  if (is_turned_down) fall_back(is_second_time, now);
+  if (is_version_on_trial()) {
+    fall_back(std::move(reason), false, now, out);
+  } else {
+    fail(std::move(reason), now, out);
+  }
 }
 
 // §6: this need not wait for the retry interval.
-void RtrClient::fall_back(bool is_certain, Instant now) {
+void RtrClient::fall_back(std::string reason, bool is_certain, Instant now, RtrActions& out) {
+  const Fallback so_far = fallback_;
+  const auto back_off = std::pair{redial_delay_, quick_redials_};
+  fail(std::move(reason), now, out);
+  version_ = offered_version_ - 1;
+  fallback_ = so_far == Fallback::none && !is_certain ? Fallback::guessed : so_far;
   deadline_ = std::min(deadline_, now + Seconds{1});
-  version_ = 0;
-  fallback_ = is_certain ? Fallback::certain : Fallback::guessed;
+  if (offered_version_ ==
+      newest_version) {  // many caches lack it, and asking must cost them nothing
+    deadline_ = now;
+    std::tie(redial_delay_, quick_redials_) = back_off;
+  }
 }
 
 void RtrClient::refuse_batch(std::string reason, Instant now, RtrActions& out) {
@@ -105,7 +133,7 @@ void RtrClient::refuse_batch(std::string reason, Instant now, RtrActions& out) {
 void RtrClient::fail(std::string reason, Instant now, RtrActions& out) {
   if (state_ == State::idle) return;
   state_ = State::idle;
-  version_ = 1;
+  version_ = newest_version;
   fallback_ = Fallback::none;
   batch_ = {};
   deadline_ = now + redial_delay_;
@@ -121,9 +149,12 @@ void RtrClient::query(bool everything, Instant now, RtrActions& out) {
   batch_ = {.replaces_all = everything};
   notified_serial_.reset();
   skipped_ = 0;
+  have_aspas_changed_ = everything;
   Buffer body;
   if (everything) {
     session_.reset();
+    aspas_.clear();
+    provider_count_ = 0;
   } else {
     body.u32(serial_);
   }
@@ -133,7 +164,7 @@ void RtrClient::query(bool everything, Instant now, RtrActions& out) {
 
 void RtrClient::drop_records(RtrActions& out) {
   expiry_ = never;
-  out.emplace_back(RoaBatch{.replaces_all = true});
+  out.emplace_back(RoaBatch{.replaces_all = true, .aspas = std::make_shared<ProviderSets>()});
 }
 
 void RtrClient::received(Bytes bytes, Instant now, RtrActions& out) {
@@ -190,6 +221,9 @@ RtrClient::Outcome RtrClient::handle(const Pdu& pdu, Instant now, RtrActions& ou
       return {};
     case PduType::router_key:  // for BGPsec
       return {};
+    case PduType::aspa:
+      if (version_ == newest_version) return receiving ? handle_aspa(pdu) : out_of_turn();
+      [[fallthrough]];
     default:
       return Fault{ErrorCode::unsupported_type, "unknown PDU type"};
   }
@@ -221,17 +255,40 @@ RtrClient::Outcome RtrClient::handle_prefix(const Pdu& pdu, Family family) {
   if (!reader.ok() || !reader.empty()) return Fault{ErrorCode::corrupt_data, "malformed prefix"};
   // Giving up the whole transfer for it would let every invalid route pass.
   if (length > max_length || max_length > address_bits(family)) {
-    if (skipped_++ == 0) {
-      first_skipped_ = fmt::format("{}/{} with maximum length {} for AS {}", to_string(address),
-                                   length, max_length, std::to_underlying(asn));
-    }
+    skip(fmt::format("the impossible record {}/{} with maximum length {} for AS {}",
+                     to_string(address), length, max_length, std::to_underlying(asn)));
     return {};
   }
-  if (batch_.changes.size() == max_records) {
-    return Fault{ErrorCode::internal_error, fmt::format("more than {} records", max_records)};
+  if (batch_.changes.size() == max_rpki_records) {
+    return Fault{ErrorCode::internal_error, fmt::format("more than {} records", max_rpki_records)};
   }
   batch_.changes.push_back({{Prefix{address, length}, max_length, asn}, announced});
   return {};
+}
+
+// The draft's §5.12. It ends the session for a faulty list of providers, which would cost the ROAs.
+RtrClient::Outcome RtrClient::handle_aspa(const Pdu& pdu) {
+  if (pdu.body.empty() || pdu.body.size() % 4 != 0)
+    return Fault{ErrorCode::corrupt_data, "malformed ASPA"};
+  const bool announced = (pdu.session & 0x100U) != 0;
+  if (!announced && has_old_aspa_layout(pdu.body)) {
+    skip("an ASPA record in the layout of an old draft");
+    return {};
+  }
+  Reader reader{pdu.body};
+  const Asn customer{reader.u32()};
+  have_aspas_changed_ = true;
+  if (const auto old = aspas_.extract(customer)) provider_count_ -= old.mapped().size();
+  if (!announced) return {};
+  if (reader.empty())
+    skip(fmt::format("an ASPA record without providers for AS {}", std::to_underlying(customer)));
+  for (; !reader.empty(); ++provider_count_) aspas_[customer].push_back(Asn{reader.u32()});
+  if (provider_count_ <= max_rpki_records) return {};
+  return Fault{ErrorCode::internal_error, fmt::format("more than {} providers", max_rpki_records)};
+}
+
+void RtrClient::skip(std::string description) {
+  if (skipped_++ == 0) first_skipped_ = std::move(description);
 }
 
 RtrClient::Outcome RtrClient::handle_end_of_data(const Pdu& pdu, Instant now, RtrActions& out) {
@@ -250,22 +307,27 @@ RtrClient::Outcome RtrClient::handle_end_of_data(const Pdu& pdu, Instant now, Rt
     lifetime = Seconds{std::clamp(reader.u32(), 2U, 172800U)};
   }
   state_ = State::synchronized;
+  has_synchronized_ = true;
   deadline_ = now + std::min(refresh, lifetime / 2);
   const Instant old_expiry = std::exchange(expiry_, now + lifetime);
   redial_delay_ = Seconds{1};
   quick_redials_ = {};
   if (skipped_ > 0) {
     out.emplace_back(
-        Skipped{fmt::format("skipped the impossible record {}{}", first_skipped_,
+        Skipped{fmt::format("skipped {}{}", first_skipped_,
                             skipped_ > 1 ? fmt::format(", and {} more", skipped_ - 1) : "")});
   }
   RoaBatch batch = std::exchange(batch_, {});
-  if (batch.replaces_all || !batch.changes.empty()) {
+  // A version that was only guessed says nothing of the cache's ASPA records.
+  if (have_aspas_changed_ && fallback_ != Fallback::guessed)
+    batch.aspas = std::make_shared<const ProviderSets>(aspas_);
+  if (batch.replaces_all || !batch.changes.empty() || batch.aspas) {
     expiry_before_batch_ = old_expiry;
     out.emplace_back(std::move(batch));
   }
   if (fallback_ == Fallback::guessed) {
-    fail("it answers in version 0, so version 1 is tried once more", now, out);
+    fail(fmt::format("it answers in version {}, so version 2 is tried once more", version_), now,
+         out);
     fallback_ = Fallback::retrying;
   } else if (notified_serial_.value_or(serial_) != serial_) {
     query(false, now, out);
@@ -277,9 +339,11 @@ RtrClient::Outcome RtrClient::handle_end_of_data(const Pdu& pdu, Instant now, Rt
 void RtrClient::handle_error_report(const Pdu& pdu, Instant now, RtrActions& out) {
   const ErrorCode code{pdu.session};
   const bool names_version = code == ErrorCode::unsupported_version;
-  const bool is_turned_down =
-      version_ == 1 && (names_version || (!version_agreed_ && pdu.version == 0));
-  const bool is_certain = names_version || fallback_ == Fallback::retrying;
+  const bool speaks_it = code == ErrorCode::no_data && pdu.version == offered_version_;
+  const bool is_turned_down = names_version
+                                  ? offered_version_ > 0
+                                  : is_version_on_trial() && !speaks_it &&
+                                        (offered_version_ == newest_version || pdu.version == 0);
   Reader reader{pdu.body};
   reader.take(reader.u32());
   const Bytes text = reader.take(reader.u32());
@@ -291,8 +355,12 @@ void RtrClient::handle_error_report(const Pdu& pdu, Instant now, RtrActions& out
   for (const std::uint8_t byte : text.first(std::min(text.size(), longest_text))) {
     reason += byte >= ' ' && byte <= '~' ? static_cast<char>(byte) : '?';
   }
-  fail(std::move(reason), now, out);
-  if (is_turned_down) fall_back(is_certain, now);
+  if (code == ErrorCode::cache_shutdown) drop_records(out);  // the draft's §8.6
+  if (is_turned_down) {
+    fall_back(std::move(reason), names_version, now, out);
+  } else {
+    fail(std::move(reason), now, out);
+  }
 }
 
 void RtrClient::report(const Fault& fault, Bytes culprit, Instant now, RtrActions& out) {
@@ -307,7 +375,11 @@ void RtrClient::report(const Fault& fault, Bytes culprit, Instant now, RtrAction
     out.emplace_back(encode(version_, std::to_underlying(PduType::error_report),
                             std::to_underlying(fault.code), body));
   }
-  fail(fault.reason, now, out);
+  if (version_ == newest_version && is_version_on_trial()) {
+    fall_back(fault.reason, true, now, out);
+  } else {
+    fail(fault.reason, now, out);
+  }
 }
 
 }  // namespace kestrel::rpki

@@ -8,8 +8,9 @@
 #include "core/base/time.hpp"
 #include "shell/rpki/roa_batch.hpp"
 
-// The router's side of the RPKI-to-Router protocol (RFC 8210; RFC 6810 for an older cache), without
-// sockets or a clock.
+// The router's side of the RPKI-to-Router protocol, without sockets or a clock: version 2
+// (draft-ietf-sidrops-8210bis), which adds ASPA records, version 1 (RFC 8210) and version 0
+// (RFC 6810). Sections are RFC 8210's unless they name the draft.
 //
 // Every connection starts by asking for all records. That costs a transfer, but survives a cache
 // that restarted under a new session ID. The records already held stay in force until their
@@ -51,6 +52,7 @@ class RtrClient {
 
   [[nodiscard]] Instant next_deadline() const { return std::min(deadline_, expiry_); }
   [[nodiscard]] State state() const { return state_; }
+  [[nodiscard]] std::uint8_t version() const { return version_; }
   [[nodiscard]] std::uint32_t serial() const { return serial_; }
   [[nodiscard]] Instant expiry() const { return expiry_; }  // never, while no data is held
 
@@ -58,9 +60,11 @@ class RtrClient {
   enum class PduType : std::uint8_t;
   enum class ErrorCode : std::uint16_t;
   struct Pdu;
-  // A cache that turns version 1 down without a word may only have been restarting, and version 0
-  // carries no expiry time. So once its records are in, version 1 is tried once more.
-  enum class Fallback : std::uint8_t { none, guessed, retrying, certain };
+  static constexpr std::uint8_t newest_version = 2;
+  // A cache that turns a version down without saying so may only have been restarting. Version 1
+  // has no ASPA and version 0 no expiry time, so once its ROAs are in, the newest is tried once
+  // more.
+  enum class Fallback : std::uint8_t { none, guessed, retrying };
   struct Fault {
     ErrorCode code;
     std::string reason;
@@ -71,12 +75,16 @@ class RtrClient {
   Outcome check_session(const Pdu& pdu, RtrActions& out);
   Outcome handle_notify(const Pdu& pdu, Instant now, RtrActions& out);
   Outcome handle_prefix(const Pdu& pdu, Family family);
+  Outcome handle_aspa(const Pdu& pdu);
+  void skip(std::string description);
   Outcome handle_end_of_data(const Pdu& pdu, Instant now, RtrActions& out);
   void handle_error_report(const Pdu& pdu, Instant now, RtrActions& out);
   void report(const Fault& fault, Bytes culprit, Instant now, RtrActions& out);
   void query(bool everything, Instant now, RtrActions& out);
   void drop_records(RtrActions& out);
-  void fall_back(bool is_certain, Instant now);
+  [[nodiscard]] bool is_version_on_trial() const;
+  // Like fail(), but the next attempt is in the version below.
+  void fall_back(std::string reason, bool is_certain, Instant now, RtrActions& out);
 
   State state_ = State::idle;
   Instant deadline_{};  // to dial, to give up waiting or to refresh, by state
@@ -84,14 +92,19 @@ class RtrClient {
   Instant expiry_before_batch_ = never;
   Seconds redial_delay_{1};
   Seconds quick_redials_ = longest_first_wait;  // for so much longer, it does not back off
-  std::uint8_t version_ = 1;                    // for the next connection too, while there is none
+  std::uint8_t version_ = newest_version;       // for the next connection too, while there is none
   Fallback fallback_ = Fallback::none;
+  std::uint8_t offered_version_ = newest_version;
   bool version_agreed_ = false;
+  bool has_synchronized_ = false;  // on this connection
   std::optional<std::uint16_t> session_;
   std::uint32_t serial_ = 0;
   std::optional<std::uint32_t> notified_serial_;  // heard of while a query was under way
   Buffer unread_;
   RoaBatch batch_;
+  ProviderSets aspas_;  // as of the last PDU
+  std::size_t provider_count_ = 0;
+  bool have_aspas_changed_ = false;
   std::size_t skipped_ = 0;  // from this batch
   std::string first_skipped_;
 };

@@ -17,10 +17,10 @@ class StayRtr:
         self.endpoint = f"{self.host.ipv4}:323"
         self.publish(records)
 
-    def publish(self, records: Iterable[Roa]) -> None:
+    def publish(self, records: Iterable[Roa], **more: object) -> None:
         roas = [{"prefix": prefix, "maxLength": longest, "asn": asn}
                 for prefix, longest, asn in records]
-        self.host.write("records.json", json.dumps({"roas": roas}))
+        self.host.write("records.json", json.dumps({"roas": roas, **more}))
 
     def start(self, *options: str) -> None:
         self.process = self.host.start(

@@ -9,11 +9,12 @@ using namespace std::chrono_literals;
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
+using testing::Pair;
 using Octets = std::vector<std::uint8_t>;
 
 Roa roa(std::uint8_t first) { return {Prefix{Address::ipv4(first << 24U), 8}, 24, Asn{7}}; }
 
-const Octets reset_query{1, 2, 0, 0, 0, 0, 0, 8};
+const Octets reset_query{2, 2, 0, 0, 0, 0, 0, 8};
 const Octets response{1, 3, 0, 9, 0, 0, 0, 8};  // session 9
 const Octets cache_reset{1, 8, 0, 0, 0, 0, 0, 8};
 Octets serial_query(std::uint8_t serial) { return {1, 1, 0, 9, 0, 0, 0, 12, 0, 0, 0, serial}; }
@@ -27,6 +28,17 @@ Octets end_of_data(std::uint8_t serial) {
 }
 Octets with(Octets pdu, std::size_t index, std::uint8_t value) {
   pdu.at(index) = value;
+  return pdu;
+}
+
+Octets in_version(std::uint8_t version, const Octets& pdu) { return with(pdu, 0, version); }
+Octets error_report(std::uint8_t version, std::uint8_t code) {
+  return {version, 10, 0, code, 0, 0, 0, 16, 0, 0, 0, 0, 0, 0, 0, 0};
+}
+// The customer, and then its providers.
+Octets aspa(const Octets& asns, std::uint8_t announce = 1) {
+  Octets pdu{2, 11, announce, 0, 0, 0, 0, static_cast<std::uint8_t>(8 + (4 * asns.size()))};
+  for (const std::uint8_t asn : asns) pdu.insert(pdu.end(), {0, 0, 0, asn});
   return pdu;
 }
 
@@ -46,6 +58,18 @@ class Rtr : public testing::Test {
     }
     perform();
   }
+  void hear_version_two(std::initializer_list<Octets> records) {
+    if (client_.state() == RtrClient::State::synchronized) wait(100s);
+    hear({in_version(2, response)});
+    for (const Octets& pdu : records) hear({in_version(2, pdu)});
+    hear({in_version(2, end_of_data(5))});
+  }
+  void lose_connections(int count) {
+    for (int i = 0; i < count; ++i) {
+      client_.lost("closed", now_, actions_);
+      reconnect();
+    }
+  }
   void wait(Seconds time) {
     const Instant end = now_ + time;
     while (client_.next_deadline() <= end) {
@@ -61,6 +85,7 @@ class Rtr : public testing::Test {
       if (const auto* close = std::get_if<Close>(&action)) closed_ = close->reason;
       if (const auto* skip = std::get_if<Skipped>(&action)) skipped_ = skip->description;
       if (auto* batch = std::get_if<RoaBatch>(&action)) {
+        if (batch->aspas) aspas_ = *batch->aspas;
         EXPECT_TRUE(apply_batch(std::move(*batch), records_).consistent);
       }
     }
@@ -73,6 +98,7 @@ class Rtr : public testing::Test {
   std::string closed_;
   std::string skipped_;
   std::vector<Roa> records_;
+  ProviderSets aspas_;
 };
 
 TEST_F(Rtr, RecordsTakeEffectOnlyAtEndOfData) {
@@ -98,7 +124,7 @@ TEST_F(Rtr, ANotificationDuringAnAnswerIsNotLost) {
 
 TEST_F(Rtr, ACacheResetReplacesTheRecordsWithoutAGap) {
   hear({response, record(1), end_of_data(5), notify(6), cache_reset, response, record(2)});
-  EXPECT_EQ(sent_.back(), reset_query);
+  EXPECT_EQ(sent_.back(), in_version(1, reset_query));
   EXPECT_THAT(records_, ElementsAre(roa(1)));
   hear({end_of_data(6)});
   EXPECT_THAT(records_, ElementsAre(roa(2)));
@@ -129,47 +155,124 @@ TEST_F(Rtr, AnUnexpectedSessionFlushesEverything) {
 }
 
 TEST_F(Rtr, AnOlderCacheIsSpokenToInItsVersion) {
-  hear({{0, 10, 0, 4, 0, 0, 0, 16, 0, 0, 0, 0, 0, 0, 0, 0}});
-  reconnect();
-  EXPECT_THAT(sent_, ElementsAre(reset_query, with(reset_query, 0, 0)));
+  for (int i = 0; i < 2; ++i) {
+    hear({error_report(0, 4)});
+    reconnect();
+  }
+  EXPECT_THAT(sent_,
+              ElementsAre(reset_query, in_version(1, reset_query), in_version(0, reset_query)));
   hear({with(response, 0, 0), with(record(1), 0, 0), {0, 7, 0, 9, 0, 0, 0, 12, 0, 0, 0, 5}});
   EXPECT_THAT(records_, ElementsAre(roa(1)));
+  EXPECT_EQ(client_.state(), RtrClient::State::synchronized);
 }
 
 TEST_F(Rtr, ACacheThatClosesWithoutAWordIsOfferedEachVersionInTurn) {
-  for (int i = 0; i < 2; ++i) {
-    client_.lost("closed", now_, actions_);
-    reconnect();
-  }
+  lose_connections(3);
   hear({response, end_of_data(5), notify(6)});
-  client_.lost("closed", now_, actions_);
+  lose_connections(1);
+  EXPECT_THAT(sent_,
+              ElementsAre(reset_query, in_version(1, reset_query), in_version(0, reset_query),
+                          reset_query, serial_query(5), reset_query));
+}
+
+TEST_F(Rtr, AnyFailureOfVersionTwoIsFollowedAtOnceByVersionOne) {
+  for (const std::vector<Octets>& answer :
+       std::vector<std::vector<Octets>>{{},
+                                        {error_report(0, 4)},
+                                        {error_report(1, 4)},
+                                        {error_report(2, 4)},
+                                        {error_report(1, 0)},
+                                        {error_report(2, 3)},
+                                        {response},
+                                        {in_version(2, response), aspa({})}}) {
+    client_.fail("again", now_, actions_);
+    reconnect();
+    ASSERT_EQ(sent_.back(), reset_query);
+    for (const Octets& pdu : answer) hear({pdu});
+    client_.lost("closed", now_, actions_);
+    EXPECT_EQ(client_.next_deadline(), now_);
+    reconnect();
+    EXPECT_EQ(sent_.back(), in_version(1, reset_query));
+  }
+}
+
+TEST_F(Rtr, ACacheThatHasNoDataYetIsAskedAgainInVersionTwo) {
+  hear({error_report(2, 2)});
   reconnect();
-  EXPECT_THAT(sent_, ElementsAre(reset_query, with(reset_query, 0, 0), reset_query, serial_query(5),
-                                 reset_query));
+  EXPECT_THAT(sent_, ElementsAre(reset_query, reset_query));
 }
 
 TEST_F(Rtr, OneUnansweredQueryDoesNotCostVersionOne) {
-  client_.lost("closed", now_, actions_);
+  hear({error_report(1, 4)});
   reconnect();
+  lose_connections(1);
+  EXPECT_EQ(sent_.back(), in_version(0, reset_query));
   hear({with(response, 0, 0), with(record(1), 0, 0), {0, 7, 0, 9, 0, 0, 0, 12, 0, 0, 0, 5}});
   EXPECT_THAT(records_, ElementsAre(roa(1)));
   reconnect();
+  hear({error_report(1, 4)});
+  reconnect();
   hear({response, record(1), end_of_data(5)});
-  EXPECT_THAT(sent_, ElementsAre(reset_query, with(reset_query, 0, 0), reset_query));
+  EXPECT_EQ(client_.state(), RtrClient::State::synchronized);
   EXPECT_EQ(client_.expiry(), now_ + 1024s);
+}
+
+TEST_F(Rtr, OneUnansweredQueryDoesNotCostTheAspas) {
+  hear_version_two({aspa({1, 2})});
+  lose_connections(2);
+  hear({response, end_of_data(5)});
+  EXPECT_EQ(aspas_.size(), 1);
+  reconnect();
+  EXPECT_EQ(sent_.back(), reset_query);
+  lose_connections(1);
+  hear({response, end_of_data(5)});
+  EXPECT_THAT(aspas_, IsEmpty());
+  EXPECT_EQ(client_.state(), RtrClient::State::synchronized);
 }
 
 TEST_F(Rtr, ACacheThatTurnsVersionOneDownTwiceGetsVersionZeroForOneConnection) {
   for (int i = 0; i < 2; ++i) {
     if (i > 0) reconnect();
-    client_.lost("closed", now_, actions_);
-    reconnect();
+    lose_connections(2);
     hear({with(response, 0, 0), with(record(1), 0, 0), {0, 7, 0, 9, 0, 0, 0, 12, 0, 0, 0, 5}});
   }
   EXPECT_EQ(client_.state(), RtrClient::State::synchronized);
-  client_.lost("closed", now_, actions_);
-  reconnect();
+  lose_connections(1);
   EXPECT_EQ(sent_.back(), reset_query);
+}
+
+TEST_F(Rtr, AnAspaReplacesItsCustomersProviders) {
+  hear_version_two({record(1), aspa({1, 2, 3}), aspa({4, 5})});
+  hear_version_two({aspa({1, 3}), aspa({4}, 0)});
+  EXPECT_THAT(aspas_, ElementsAre(Pair(Asn{1}, ElementsAre(Asn{3}))));
+  EXPECT_THAT(records_, ElementsAre(roa(1)));
+  wait(1024s);
+  EXPECT_THAT(aspas_, IsEmpty());
+}
+
+TEST_F(Rtr, AFaultyListOfProvidersCostsNoOtherRecord) {
+  hear_version_two({record(1), aspa({1, 0, 3}), aspa({4})});
+  EXPECT_THAT(aspas_, ElementsAre(Pair(Asn{1}, ElementsAre(Asn{0}, Asn{3}))));
+  EXPECT_THAT(records_, ElementsAre(roa(1)));
+  EXPECT_THAT(skipped_, HasSubstr("without providers for AS 4"));
+}
+
+TEST_F(Rtr, AnAspaInTheOldLayoutIsNoWithdrawal) {
+  const Octets of_as_16777218 = with(aspa({2, 9}), 8, 1);
+  hear_version_two({record(1), of_as_16777218, with(aspa({2, 7, 8, 9}, 0), 8, 1)});
+  EXPECT_THAT(aspas_, ElementsAre(Pair(Asn{16777218}, ElementsAre(Asn{9}))));
+  EXPECT_THAT(records_, ElementsAre(roa(1)));
+  EXPECT_THAT(skipped_, HasSubstr("old draft"));
+}
+
+TEST_F(Rtr, RecordsOutliveACachesRestartButNotItsShutdown) {
+  hear_version_two({record(1), aspa({1, 2})});
+  hear({error_report(2, 12)});
+  EXPECT_EQ(records_.size() + aspas_.size(), 2);
+  reconnect();
+  hear_version_two({record(1), aspa({1, 2})});
+  hear({error_report(2, 13)});
+  EXPECT_EQ(records_.size() + aspas_.size(), 0);
 }
 
 TEST_F(Rtr, ABatchThatIsRefusedDoesNotProlongTheOldRecords) {

@@ -28,7 +28,9 @@ Answer show_rpki(const rpki::RoaFeed& feed, Request& request) {
     records.push_back(
         {{"cache", cache.name},
          {"state", cache.state},
+         {"version", cache.version ? Record(*cache.version) : Record()},
          {"records", cache.records},
+         {"aspas", cache.aspas},
          {"serial", cache.serial},
          {"expires_in_s", cache.expires_in ? Record(cache.expires_in->count()) : Record()},
          {"last_error", cache.last_error}});
@@ -36,7 +38,9 @@ Answer show_rpki(const rpki::RoaFeed& feed, Request& request) {
   return answer_with(tabulate(records,
                               {{"CACHE", "cache"},
                                {"STATE", "state"},
-                               {"RECORDS", "records"},
+                               {"VERSION", "version"},
+                               {"ROAS", "records"},
+                               {"ASPAS", "aspas"},
                                {"SERIAL", "serial"},
                                {"EXPIRES IN S", "expires_in_s"},
                                {"LAST ERROR", "last_error"}},

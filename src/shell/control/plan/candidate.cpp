@@ -3,6 +3,7 @@
 #include "core/router/host_routes.hpp"
 #include "shell/config_file/emptied_lists.hpp"
 #include "shell/config_file/load.hpp"
+#include "shell/config_file/rpki_file.hpp"
 #include "shell/control/answer.hpp"
 #include "shell/io/background.hpp"
 #include "shell/io/memory.hpp"
@@ -78,6 +79,8 @@ std::shared_ptr<const Candidate> CandidateReader::read(const std::filesystem::pa
   const auto load = [candidate, path, running = std::move(running)] {
     if (auto loaded = load_config(path)) {
       keep_emptied_client_lists(*running, *loaded);
+      if (loaded->rpki_file && loaded->rpki_caches.empty())
+        candidate->roas = loaded->rpki_file->make_table();
       candidate->config = std::make_shared<const Config>(std::move(*loaded));
       try {
         compare_origination(*running, *candidate);

@@ -18,6 +18,7 @@ struct Candidate {
   std::atomic<bool> is_read = false;  // until then, the rest belongs to the reading thread
   std::string error;
   std::shared_ptr<const Config> config;
+  std::shared_ptr<const RoaTable> roas;  // if they all come from a file
   // Sorted: where origination differs from the running configuration's, and the default routes.
   std::vector<OwnRoute> own_changes;
   LiveRoutes live;  // as they would be

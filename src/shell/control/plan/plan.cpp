@@ -34,7 +34,8 @@ class Plan {
     if (running_ != router_.settings().config) throw CommandError{"a reload overtook the plan"};
     if (router_.has_dead_routes()) return now;
     if (!forecast_)
-      forecast_.emplace(router_, candidate_->config, std::bind_front(&Plan::move, this));
+      forecast_.emplace(router_, candidate_->config, std::bind_front(&Plan::move, this),
+                        candidate_->roas);
     forecast_->follow_sessions();
     const Instant until = Clock::now() + slice_length;
     bool has_more = true;

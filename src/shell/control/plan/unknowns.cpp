@@ -4,12 +4,22 @@
 
 #include <algorithm>
 
+#include "shell/config_file/rpki_file.hpp"
+
 namespace kestrel::control {
 namespace {
 
 bool tests_rpki(const NeighborConfig& neighbor) {
   return (neighbor.import_filter && neighbor.import_filter->uses_rpki()) ||
          (neighbor.export_filter && neighbor.export_filter->uses_rpki());
+}
+
+// A plan reads a file, but it asks no cache.
+bool are_records_known(const Config& running, const Config& candidate) {
+  const auto file = [](const Config& of) { return of.rpki_file ? of.rpki_file->path() : ""; };
+  return candidate.rpki_caches.empty() ||
+         (std::ranges::is_permutation(running.rpki_caches, candidate.rpki_caches) &&
+          file(running) == file(candidate));
 }
 
 bool has_unnumbered(const Config& config) {
@@ -20,7 +30,7 @@ bool has_unnumbered(const Config& config) {
 
 std::vector<std::string> unknowns_outside(const Config& running, const Config& candidate) {
   std::vector<std::string> unknowns;
-  if (!std::ranges::is_permutation(running.rpki_caches, candidate.rpki_caches) &&
+  if (!are_records_known(running, candidate) &&
       std::ranges::any_of(candidate.neighbors, tests_rpki)) {
     unknowns.emplace_back(
         "what the rpki rules decide with the file's caches; this plan used the records held now");

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <thread>
+
+#include "shell/config_file/rpki_file.hpp"
+#include "shell/io/event_loop.hpp"
+#include "shell/rpki/record_source.hpp"
+#include "shell/rpki/roa_batch.hpp"
+
+namespace kestrel::rpki {
+
+// Delivers a file's records whenever they change or some expire. It polls, which also follows a
+// file that is renamed into place, reached through a link or written by another host.
+class FileWatch final : public RecordSource {
+ public:
+  FileWatch(EventLoop& loop, std::function<void(RoaBatch)> deliver,
+            std::function<void()> found_nothing)
+      : loop_{loop}, deliver_{std::move(deliver)}, found_nothing_{std::move(found_nothing)} {}
+
+  // Looks at it at once, and then from time to time.
+  void follow(std::shared_ptr<RpkiFile> file);
+  // False until that first look has ended.
+  [[nodiscard]] bool is_settled() const { return looks_owed_ == 0; }
+
+  void restart(std::string reason) override;
+  void refuse_batch() override;
+  [[nodiscard]] bool is_up() const override { return delivered_ && error_.empty(); }
+  [[nodiscard]] CacheStatus status() const override;
+
+ private:
+  struct Look;
+
+  void start_look();
+  void finish_look(Look& look);
+  void note_error(std::string error);
+  void log(std::string_view text) const;
+
+  EventLoop& loop_;
+  std::function<void(RoaBatch)> deliver_;
+  std::function<void()> found_nothing_;
+  std::shared_ptr<RpkiFile> file_;
+  std::shared_ptr<const config::RpkiRecords> delivered_;
+  std::string error_;
+  unsigned looks_owed_ = 0;
+  EventLoop::Timer timer_{loop_, [this] { start_look(); }};
+  std::shared_ptr<Look> look_;
+  std::jthread reader_;
+};
+
+}  // namespace kestrel::rpki
