@@ -81,14 +81,20 @@ class Rib {
   [[nodiscard]] KernelTable* kernel() const { return kernel_.get(); }
 
  private:
+  using Reassessed = std::map<Slot, std::optional<AffectedRoutes>>;
   struct Reassessment {
     PageWalk walk;
     std::uint64_t annexations_before = 0;
     bool is_for_annexes = false;  // a second lap, for offers that moved behind the first
   };
 
+  [[nodiscard]] bool is_reassessing() const {
+    return !reassessing_.empty() || !to_reassess_.empty();
+  }
   void originate_slice(std::size_t rows_in_a_slice);
   void reassess_slice(std::size_t rows_in_a_slice);
+  void reassess_wanted_pages(std::size_t rows_in_a_slice);
+  std::size_t reassess_page(PageId id, const Reassessed& neighbors);
   void end_oscillations(Instant now);
   Instant drop_unused_catalogs(Instant now);
   void forget_unused_catalogs();
@@ -113,8 +119,8 @@ class Rib {
   std::function<void(PrefixGroup)> before_freeing_;
   std::vector<ImportProfile> import_profiles_;  // by slot
   Sweeper sweeper_{table_, installer_, exporter_};
-  std::map<Slot, std::optional<AffectedRoutes>> reassessing_;
-  std::map<Slot, std::optional<AffectedRoutes>> to_reassess_;  // in the next walk
+  Reassessed reassessing_;
+  Reassessed to_reassess_;  // in the next walk
   Reassessment reassessment_;
   bool has_new_policy_ = false;  // is a reason for the reassessment
   bool is_reloading_ = false;    // the table has yet to follow the new import rules and own list
