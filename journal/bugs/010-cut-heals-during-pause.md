@@ -11,7 +11,9 @@ a whole hold time from then.
 went unanswered. Anything that arrives over half a second later shows that the neighbor outlived the cut, and earns the whole hold
 time. If we are too late to tell the two apart, the bytes count as new. The lab's allowance for this case (3ffa03f) is undone.
 
-**Test:** `tests/system/deadlines/test_cut_heals_during_pause.py`; `HoldTimer` in `tests/unit/session`; and
+This exception to the hold timer [ended healthy sessions](new-late-keepalive-after-a-short-cut.md), and was later deleted. `LifeWatch`, below, keeps the deadline alone.
+
+**Test:** `tests/system/deadlines/test_cut_heals_during_pause.py`; `LifeWatch` in `tests/unit/router`; and
 `test_bytes_that_a_paused_router_left_in_a_cut_do_not_restart_the_deadline` in `tests/lab`.
 
 **Cost:** A live neighbor must send something new within the hold time and 2.3 s of a cut's start. With the default hold time, a

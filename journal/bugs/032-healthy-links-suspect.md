@@ -19,4 +19,21 @@ kept small instead: such a link's only routes stay in use while any of the neigh
 
 **Not reproduced:** The two suspicions between Kestrels within one machine. They need thousands of daemons, and none was run for this.
 
-**Test:** `tests/system/sessions/test_growing_queue.py` delays every packet by a further second, and loses none. It is expected to fail.
+## The withdrawals (fixed)
+
+The harm was not always small. When a round trip of 2 ms jumped to 0.6 s, nothing arrived for about 0.45 s, and routes without a backup were withdrawn.
+
+They now go only once neither BFD nor TCP has been heard for 0.9 s, which is BFD's usual detection time. Between two Kestrels whose least round trip is under 1 ms, they
+still go with the suspicion, since such a link has no queue that long. Backups take over as soon as before. No invariant would do in place of the time, for the reason above.
+
+| way to measure the 0.9 s | verdict |
+| --- | --- |
+| wait until BFD goes down | that takes 1.02 s between Kestrels, 3 s while one rests, and 0.5 s with a neighbor that asks for three packets |
+| a fixed wait after the alarm | the alarm comes 170 ms after the last packet between Kestrels, and 300 ms or more with others |
+| BFD reports its negotiated times, and the judge counts from the last packet | chosen |
+
+**Cost:** A dead member that is distant, or speaks only standard BGP, leaves the mesh up to 0.5 s later.
+
+**The limit:** A queue that leaves a silence of 0.9 s is taken for a cut until it delivers. A longer `bfd_interval_ms` rides it out.
+
+**Test:** `tests/system/sessions/test_growing_queue.py` has the jump to 0.6 s, the limit and the remedy.

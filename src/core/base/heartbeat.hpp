@@ -2,6 +2,8 @@
 
 #include <cstdint>
 
+#include "core/base/time.hpp"
+
 namespace kestrel {
 
 // What BFD knows of a link.
@@ -10,6 +12,14 @@ enum class Heartbeat : std::uint8_t {
   heard,
   missed,          // one end or the other is waiting for a packet that is overdue
   missed_at_rest,  // the same, while an end lacks processor time and has slowed it down
+};
+
+// How long after the neighbor's last packet BFD acts, as negotiated.
+struct BfdTimes {
+  Duration alarm = Milliseconds{300};      // the heartbeat is missed
+  Duration detection = Milliseconds{900};  // BFD goes down
+
+  bool operator==(const BfdTimes&) const = default;
 };
 
 }  // namespace kestrel

@@ -3,11 +3,13 @@
 #include <algorithm>
 #include <utility>
 
-#include "core/session/connection.hpp"
-
 namespace kestrel {
 namespace {
 
+// How long after an outage began the first bytes that follow it count as heard. An outage is
+// noticed up to a second after the cut, and a backup may be held for the rest of promise 2's five.
+constexpr Duration credit_for_resent_bytes = Milliseconds{2300};
+constexpr Duration length_of_a_resent_burst = Milliseconds{500};  // and four round trips
 constexpr Duration look_interval = Milliseconds{200};
 constexpr Duration longest_gap_in_a_backlog = Milliseconds{1500};
 constexpr Duration slowest_ack = Milliseconds{500};  // RFC 1122 §4.2.3.2
@@ -47,8 +49,12 @@ void LifeWatch::note_alive(Instant now) {
   due_ = is_lifeless_ ? now : never;
 }
 
+void LifeWatch::note_was_alive(Instant when, Terms terms) {
+  if (doubt_) doubt_->verdict_at = std::max(doubt_->verdict_at, when + terms.hold_time);
+}
+
 void LifeWatch::look(const ConnectionHealth& health, Terms terms, Instant now) {
-  if (doubt_ && sees_sign_of_life(health, now)) doubt_.reset();
+  if (doubt_ && sees_sign_of_life(health, terms, now)) doubt_.reset();
   is_lifeless_ = doubt_ && is_overdue(health, terms, now);
   if (doubt_ && !is_lifeless_ && now > doubt_->verdict_at + terms.hold_time) doubt_.reset();
   due_ = doubt_ ? now + look_interval : never;
@@ -74,7 +80,7 @@ LifeWatch::Doubt& LifeWatch::doubt(Instant since, const ConnectionHealth& health
 
 // TCP fills its segments for as long as it has bytes queued, though on a slow link many are
 // repeated or out of order. If we look late, what has arrived counts as new.
-bool LifeWatch::sees_sign_of_life(const ConnectionHealth& health, Instant now) {
+bool LifeWatch::sees_sign_of_life(const ConnectionHealth& health, Terms terms, Instant now) {
   Doubt& seen = *doubt_;
   const bool is_late = now - std::exchange(seen.looked_at, now) > longest_gap_in_a_backlog;
   const std::uint64_t bytes = health.bytes_received - seen.bytes;
@@ -101,7 +107,9 @@ bool LifeWatch::sees_sign_of_life(const ConnectionHealth& health, Instant now) {
   const bool were_short = std::exchange(seen.were_segments_short, are_short);
   if (is_late || health.bytes_received - seen.bytes_at_start > largest_backlog) return true;
   seen.first_arrival = std::min(seen.first_arrival, arrival);
-  const Duration burst = length_of_a_resent_burst(health);
+  const Duration burst = length_of_a_resent_burst + 4 * health.round_trip;
+  // Its queue had run empty, so these were written since, however long a further cut has held them.
+  if (were_short && are_short && gap > burst) note_was_alive(arrival - gap, terms);
   if (arrival - seen.first_arrival <= burst) return false;
   return are_short ? were_short || gap > burst : gap > std::max(burst, longest_gap_in_a_backlog);
 }

@@ -26,6 +26,8 @@ class LifeWatch {
   // When the neighbor's last BFD packet came, if they have stopped. Otherwise `never`.
   void set_bfd_silence(Instant since, const ConnectionHealth& health, Terms terms, Instant now);
   void note_alive(Instant now);
+  // It was alive then, which says nothing of the time since.
+  void note_was_alive(Instant when, Terms terms);
   void look(const ConnectionHealth& health, Terms terms, Instant now);
 
   // When look() is due.
@@ -56,7 +58,7 @@ class LifeWatch {
   };
 
   Doubt& doubt(Instant since, const ConnectionHealth& health, Terms terms, Instant now);
-  [[nodiscard]] bool sees_sign_of_life(const ConnectionHealth& health, Instant now);
+  [[nodiscard]] bool sees_sign_of_life(const ConnectionHealth& health, Terms terms, Instant now);
   [[nodiscard]] bool is_overdue(const ConnectionHealth& health, Terms terms, Instant now) const;
 
   std::optional<Doubt> doubt_;

@@ -31,6 +31,9 @@ constexpr Duration time_to_forgive_one = Seconds{15};
 
 // A flooded link of 64 kbit/s still delivers a packet in this time.
 constexpr Duration quiet_of_a_cut = Milliseconds{300};
+constexpr Duration usual_bfd_detection_time = Milliseconds{900};
+// No link that is shorter has a queue that could pass for a cut.
+constexpr Duration shortest_distant_round_trip = Milliseconds{1};
 // Bytes that came after the alarm speak for a queue, whose losses take longer to mend.
 constexpr Duration quiet_after_bytes = Milliseconds{1500};
 constexpr Duration longest_ack_delay = Milliseconds{500};  // RFC 1122 §4.2.3.2
@@ -38,6 +41,14 @@ constexpr Duration longest_ack_delay = Milliseconds{500};  // RFC 1122 §4.2.3.2
 constexpr Duration memory_of_an_outage = Seconds{60};
 // It was right to withdraw in a longer outage, so neither it nor those before it count as flapping.
 constexpr Duration longest_blip = Milliseconds{4500};
+
+// How long neither BFD nor TCP must be heard before routes without a backup are withdrawn. Another
+// make runs BFD only at its operator's word, so its times are that operator's own.
+Duration silence_of_a_cut(const ConnectionHealth& health, Circumstances circumstances) {
+  if (circumstances.is_another_make)
+    return std::max(usual_bfd_detection_time, circumstances.bfd.detection);
+  return health.round_trip < shortest_distant_round_trip ? Duration{} : usual_bfd_detection_time;
+}
 
 }  // namespace
 
@@ -139,10 +150,13 @@ void LinkJudge::weigh_outage(const ConnectionHealth& health, Circumstances circu
     if (!is_quiet) outage_.reset();
     return;
   }
+  const Duration silence = std::min(health.silence, circumstances.bfd.alarm + length);
+  outage_->long_enough_at = now - silence + silence_of_a_cut(health, circumstances);
+  // A Kestrel runs on Linux, which answers a few probes promptly.
   const bool may_be_delayed =
-      circumstances.may_delay_acks && length < longest_ack_delay + 3 * health.round_trip;
-  outage_->is_cut =
-      outage_->is_proven && outage_->culprit == Culprit::link && is_quiet && !may_be_delayed;
+      circumstances.is_another_make && length < longest_ack_delay + 3 * health.round_trip;
+  outage_->is_cut = outage_->is_proven && outage_->culprit == Culprit::link && is_quiet &&
+                    now >= outage_->long_enough_at && !may_be_delayed;
 }
 
 const char* LinkJudge::reason() const {
@@ -217,6 +231,7 @@ void LinkJudge::suspect(Instant now) {
 void LinkJudge::schedule(const ConnectionHealth& health, Instant now) {
   due_ = alarm_at_;
   if (is_suspect()) due_ = std::min(due_, now + suspect_look_interval);
+  if (outage_ && outage_->long_enough_at > now) due_ = std::min(due_, outage_->long_enough_at);
   if (!ack_wait_) return;
   const Duration limit = patience(health);
   const Duration left =

@@ -19,7 +19,8 @@ enum class Culprit : std::uint8_t {
 // What the judge cannot see for itself.
 struct Circumstances {
   Culprit culprit = Culprit::link;
-  bool may_delay_acks = false;  // for as long as RFC 1122 allows
+  bool is_another_make = false;
+  BfdTimes bfd{};
 };
 
 // Decides whether the link under an established session is usable or suspect (docs/links.md).
@@ -73,6 +74,7 @@ class LinkJudge {
     Culprit culprit = Culprit::unknown;
     bool is_proven = false;  // TCP has had its time to answer
     bool is_cut = false;
+    Instant long_enough_at = never;  // for a cut, if the silence lasts
   };
 
   [[nodiscard]] bool is_about_to_be_quiet(const ConnectionHealth& health, Instant now) const;

@@ -137,10 +137,7 @@ Bytes Neighbor::receive(ConnectionId id, Bytes bytes, Instant now) {
 
 void Neighbor::set_heartbeat(Heartbeat heartbeat, Instant now) {
   judge_.set_heartbeat(heartbeat, now);
-  if (heartbeat == Heartbeat::heard && is_established()) {
-    session_.established()->note_alive();
-    life_.note_alive(now);
-  }
+  if (heartbeat == Heartbeat::heard) life_.note_alive(now);
   if (judge_.wants_look(now) || now >= life_.deadline()) timers_changed();
 }
 
@@ -175,8 +172,10 @@ Instant Neighbor::run_timers(Instant now) {
   }
   const SourceState before = link_state();
   if (judge_.wants_look(now)) look_at_link(*connection, now);
-  if (now >= life_.deadline())
+  if (now >= life_.deadline()) {
+    if (is_bfd_up()) life_.note_was_alive(now - bfd_times_.detection, terms_of(*connection));
     life_.look(parts_.host.health(connection->id), terms_of(*connection), now);
+  }
   if (link_state() != before) report_link(before, now);
   const bool is_hasty =
       judge_.wants_keepalives() || has_slow_bfd(config_) || connection->has_probed();
@@ -185,8 +184,8 @@ Instant Neighbor::run_timers(Instant now) {
 }
 
 Circumstances Neighbor::circumstances(const Connection& connection, Instant now) {
-  // A Kestrel runs on Linux, which answers a few probes promptly.
-  Circumstances found{.may_delay_acks = !connection.agreement.theirs.is_from_kestrel()};
+  Circumstances found{.is_another_make = !connection.agreement.theirs.is_from_kestrel(),
+                      .bfd = bfd_times_};
   const Relationship relationship = config_.session.relationship;
   if (relationship == Relationship::route_server) found.culprit = Culprit::elsewhere;
   if (relationship == Relationship::route_server_client) {
@@ -202,7 +201,6 @@ void Neighbor::look_at_link(Connection& connection, Instant now) {
   const ConnectionHealth health = parts_.host.health(connection.id);
   if (judge_.look(health, around, now)) connection.probe();
   if (judge_.unanswered_since() == last_outage) return;
-  connection.note_outage(judge_.unanswered_since(), now);
   life_.note_outage(judge_.unanswered_since(), health, terms_of(connection), now);
 }
 

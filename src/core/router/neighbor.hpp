@@ -103,6 +103,7 @@ class Neighbor : private SessionListener {
   // When its last BFD packet came, if they have stopped. Otherwise `never`.
   void set_bfd_silence(Instant since, Instant now);
   void set_bfd_state(const char* state) { bfd_state_ = state; }
+  void set_bfd_times(BfdTimes times) { bfd_times_ = times; }
 
   [[nodiscard]] Slot slot() const { return slot_; }
   [[nodiscard]] const NeighborConfig& config() const { return config_; }
@@ -121,8 +122,8 @@ class Neighbor : private SessionListener {
   [[nodiscard]] const LinkJudge& judge() const { return judge_; }
   // Null without BFD.
   [[nodiscard]] const char* bfd_state() const {
-    const bool is_up = std::string_view{bfd_state_} == "up";  // as it may stay after a reload
-    return config_.bfd != BfdUse::off || is_up ? bfd_state_ : nullptr;
+    // It may stay up after a reload.
+    return config_.bfd != BfdUse::off || is_bfd_up() ? bfd_state_ : nullptr;
   }
   [[nodiscard]] std::size_t received() const;
   [[nodiscard]] std::size_t received_of(Family family) const;
@@ -161,6 +162,7 @@ class Neighbor : private SessionListener {
   [[nodiscard]] bool is_passive() const {
     return config_.passive || config_.session.address.is_unspecified();
   }
+  [[nodiscard]] bool is_bfd_up() const { return std::string_view{bfd_state_} == "up"; }
   void disable_if_told_to(Instant now);
   [[nodiscard]] ExportProfile export_profile(const Connection& connection) const;
   Circumstances circumstances(const Connection& connection, Instant now);
@@ -188,6 +190,7 @@ class Neighbor : private SessionListener {
   bool is_down_over_limit_ = false;
   PerFamily<bool> still_sending_;
   const char* bfd_state_ = "down";
+  BfdTimes bfd_times_;
   RateLimit complaints_{10, Seconds{10}};
   RateLimit session_lines_{10, Seconds{10}};  // a session whose start was logged has its end logged
   bool is_session_logged_ = false;

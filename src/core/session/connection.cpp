@@ -11,7 +11,6 @@ constexpr Duration recheck_interval = Milliseconds{500};
 // default hold time, and leaves two of promise 2's five seconds.
 constexpr Duration longest_wait_for_resending = Seconds{3};
 constexpr Duration stall_check_interval = Seconds{1};
-constexpr Duration outage_check_interval = Milliseconds{200};
 
 }  // namespace
 
@@ -79,16 +78,6 @@ void Connection::start_hold_timers(Duration hold_time, Instant now) {
   round_trip_ = host_.health(id).round_trip;
 }
 
-void Connection::note_outage(Instant began, Instant now) {
-  if (outage_) follow_outage(host_.health(id), now);
-  const bool has_only_resent = outage_ && outage_->quiet_at != now;
-  outage_ = Outage{.noted_at = now,
-                   .quiet_at = now,
-                   .hold_end = began + hold_time_ + credit_for_resent_bytes,
-                   .earlier_end = has_only_resent ? outage_->hold_end : never};
-  hold_check_ = std::min(hold_check_, now + outage_check_interval);
-}
-
 bool Connection::is_abandoned_by_caller(Instant now) {
   constexpr Duration time_to_answer = Seconds{3};
   const ConnectionHealth health = host_.health(id);
@@ -123,38 +112,31 @@ bool Connection::has_send_hold_time_expired(const ConnectionHealth& health, Inst
 // The moment of reading says little. A message that waits unread is a sign of life; one that we
 // read only now, after a long pause, is not. So the timer runs from when bytes arrived.
 bool Connection::has_hold_time_expired(const ConnectionHealth& health, Instant now) {
-  if (outage_) follow_outage(health, now);
   Instant heard = now - health.silence;
   if (!health.has_unread) heard = std::min(heard, last_message_);
   heard = std::max(heard, opened_at);  // before that, the neighbor had nothing to answer
   Instant end = heard + hold_time_;
   if (now >= end && health.may_be_backing_off) end += longest_wait_for_resending;
-  if (outage_)
-    end = std::min(end, heard > outage_->noted_at ? outage_->hold_end : outage_->earlier_end);
-  if (now >= std::min(end, heard + hold_time_)) {
+  if (now >= heard + hold_time_) {
     if (health.is_backed_up) excuse_silence(now);
-    // If our kernel had to drop its bytes, the neighbor's TCP resends them only by its timer.
-    const bool is_answering = !health.is_awaiting_ack || now - stalled_since_ < recheck_interval;
-    const bool may_resend = health.has_dropped && is_answering && now >= heard + hold_time_;
-    end = std::max(
-        end, backed_up_at_ + (may_resend ? longest_wait_for_resending : 2 * recheck_interval));
+    end = std::max(end, backed_up_at_ + time_to_resume(health, heard, now));
     hold_check_ = std::min(now + recheck_interval, end);
   } else {
     hold_check_ = end;
   }
-  if (outage_ && outage_->quiet_at == now)
-    hold_check_ = std::min(hold_check_, now + outage_check_interval);
   return now >= end;
 }
 
-// If we look late, what has arrived counts as new.
-void Connection::follow_outage(const ConnectionHealth& health, Instant now) {
-  const Instant arrival = now - health.silence;
-  if (arrival <= outage_->noted_at) {
-    outage_->quiet_at = now;
-  } else if (arrival > outage_->quiet_at + length_of_a_resent_burst(health)) {
-    outage_.reset();
-  }
+// How long the neighbor's TCP may take to go on once we read again. If our kernel had to drop its
+// bytes, it resends them only by its timer, which has doubled for as long as we did not read. What
+// we have just read earns no more than a hold time (RFC 4271 §8.2.2).
+Duration Connection::time_to_resume(const ConnectionHealth& health, Instant heard,
+                                    Instant now) const {
+  constexpr Duration time_to_notice = 2 * recheck_interval;
+  const bool is_answering = !health.is_awaiting_ack || now - stalled_since_ < recheck_interval;
+  if (!health.has_dropped || !is_answering) return time_to_notice;
+  return std::max(longest_wait_for_resending,
+                  std::min(backed_up_at_ - heard + time_to_notice, hold_time_));
 }
 
 // A silence that we impose by not reading lasts until we have, and the neighbor has noticed.

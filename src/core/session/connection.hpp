@@ -21,14 +21,6 @@ enum class SessionState : std::uint8_t {
 
 const char* to_string(SessionState state);
 
-// How long after an outage began the first bytes that follow it count as heard. An outage is
-// noticed up to a second after the cut, and a backup may be held for the rest of promise 2's five.
-inline constexpr Duration credit_for_resent_bytes = Milliseconds{2300};
-
-inline Duration length_of_a_resent_burst(const ConnectionHealth& health) {
-  return Milliseconds{500} + 4 * health.round_trip;
-}
-
 // One TCP connection of a session: its unread and unwritten bytes, and whether it is alive.
 class Connection {
  public:
@@ -68,10 +60,6 @@ class Connection {
   void check_hold_timer_soon(Instant now) {
     if (hold_check_ != never) hold_check_ = now;
   }
-  // The link has left our bytes unanswered since `began`.
-  void note_outage(Instant began, Instant now);
-  // Something other than TCP shows that the neighbor's daemon has outlived it.
-  void note_alive() { outage_.reset(); }
   // For each new call from the neighbor. Calls prove that the path works, so if this connection
   // stays mute meanwhile, the neighbor has forgotten it, and its resets are being filtered.
   [[nodiscard]] bool is_abandoned_by_caller(Instant now);
@@ -100,15 +88,6 @@ class Connection {
   Ending ending;
 
  private:
-  // What arrives first after an outage may have been written at its start, by a daemon that has
-  // stopped since. So only later bytes earn a whole hold time.
-  struct Outage {
-    Instant noted_at;
-    Instant quiet_at;     // when nothing had yet arrived
-    Instant hold_end;     // once the first bytes have
-    Instant earlier_end;  // until then, by an outage before it
-  };
-
   struct Calls {
     Instant first;
     std::uint32_t delivered = 0;
@@ -116,7 +95,8 @@ class Connection {
 
   [[nodiscard]] bool has_send_hold_time_expired(const ConnectionHealth& health, Instant now);
   [[nodiscard]] bool has_hold_time_expired(const ConnectionHealth& health, Instant now);
-  void follow_outage(const ConnectionHealth& health, Instant now);
+  [[nodiscard]] Duration time_to_resume(const ConnectionHealth& health, Instant heard,
+                                        Instant now) const;
   std::size_t write(Bytes messages, Instant now);
   void excuse_silence(Instant now);
 
@@ -130,7 +110,6 @@ class Connection {
   Instant hold_check_ = never;
   Instant last_message_;
   Instant backed_up_at_;
-  std::optional<Outage> outage_;
   std::optional<Calls> calls_;  // since the neighbor last answered on this connection
   std::uint32_t delivered_ = 0;
   Instant stalled_since_ = never;  // bytes of ours wait, here or in the kernel, and none is taken

@@ -86,8 +86,13 @@ void Service::read_news() {
   const std::shared_ptr<const Setup> setup = latest_;  // a report may lead to a new one
   for (const auto& [name, mailbox] : setup->mailboxes) {
     if (!mailbox->has_news.exchange(false)) continue;
-    report_({name, mailbox->state, mailbox->failure.exchange(Failure::none), mailbox->failed_at,
-             mailbox->heartbeat, mailbox->silent_since});
+    report_({name,
+             mailbox->state,
+             mailbox->failure.exchange(Failure::none),
+             mailbox->failed_at,
+             mailbox->heartbeat,
+             mailbox->silent_since,
+             {mailbox->alarm_time, mailbox->detection_time}});
   }
 }
 
@@ -153,6 +158,8 @@ void Service::tell(const Change& change) {
   const auto found = setup_->mailboxes.find(change.name);
   if (found == setup_->mailboxes.end()) return;
   Mailbox& mailbox = *found->second;
+  mailbox.alarm_time = change.times.alarm;
+  mailbox.detection_time = change.times.detection;
   mailbox.state = change.state;
   mailbox.heartbeat = change.heartbeat;
   mailbox.silent_since = change.silent_since;

@@ -50,6 +50,8 @@ class Service {
     std::atomic<State> state{State::down};
     std::atomic<Heartbeat> heartbeat;
     std::atomic<Instant> silent_since{never};
+    std::atomic<Duration> alarm_time{};
+    std::atomic<Duration> detection_time{};
     std::atomic<Instant> failed_at;
     std::atomic<Failure> failure;
   };

@@ -33,6 +33,11 @@ void Session::receive(const Packet& packet, Instant arrival) {
   silent_at_ = arrival + packet.multiplier * receive_interval();
   stall_forgiven_ = false;
   follow(packet.state);
+  if (state_ != State::up) return;
+  times_.detection = packet.multiplier * receive_interval();
+  times_.alarm = is_too_slow()
+                     ? times_.detection
+                     : std::min(timing_.misses_for_alarm, packet.multiplier) * receive_interval();
 }
 
 // RFC 5880 §6.8.6.
@@ -122,12 +127,13 @@ Instant Session::next_silence_check() const {
 
 Heartbeat Session::heartbeat() const {
   // A neighbor that is not yet up may never have heard our answer.
-  if (state_ != State::up || remote_.state != State::up ||
-      receive_interval() > std::max<Microseconds>(slow_interval, timing_.interval)) {
-    return Heartbeat::absent;
-  }
+  if (state_ != State::up || remote_.state != State::up || is_too_slow()) return Heartbeat::absent;
   if (std::max(missed_, unheard_) < timing_.misses_for_alarm) return Heartbeat::heard;
   return receive_interval() == slow_interval ? Heartbeat::missed_at_rest : Heartbeat::missed;
+}
+
+bool Session::is_too_slow() const {
+  return receive_interval() > std::max<Microseconds>(slow_interval, timing_.interval);
 }
 
 Microseconds Session::desired_transmit() const {

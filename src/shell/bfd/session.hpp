@@ -54,6 +54,8 @@ class Session {
     return state_ == State::up && remote_.state != State::up;
   }
   [[nodiscard]] Heartbeat heartbeat() const;
+  // As of the last packet that found the session up.
+  [[nodiscard]] BfdTimes times() const { return times_; }
   // When the last packet came, if they have stopped without a farewell. Otherwise `never`.
   [[nodiscard]] Instant silent_since() const { return has_fallen_silent_ ? last_heard_ : never; }
   [[nodiscard]] Diagnostic diagnostic() const { return diagnostic_; }
@@ -64,6 +66,7 @@ class Session {
   void follow(State remote);
   void enter(State state, Diagnostic diagnostic);
   void change_pace();
+  [[nodiscard]] bool is_too_slow() const;  // to give a heartbeat
   [[nodiscard]] Microseconds desired_transmit() const;
   [[nodiscard]] Microseconds transmit_interval() const;
   [[nodiscard]] Microseconds receive_interval() const;
@@ -77,6 +80,7 @@ class Session {
   State state_ = State::down;
   Diagnostic diagnostic_ = Diagnostic::none;
   Packet remote_{.required_receive = Microseconds{1}};  // the last one heard
+  BfdTimes times_;
   Instant last_sent_;
   Instant last_heard_;
   Instant overdue_at_ = never;

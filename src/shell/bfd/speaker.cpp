@@ -105,7 +105,8 @@ void Speaker::report_all() {
     report_({.name = entry.peer.name,
              .state = entry.session.state(),
              .heartbeat = entry.reported,
-             .silent_since = entry.reported_silence});
+             .silent_since = entry.reported_silence,
+             .times = entry.reported_times});
   }
 }
 
@@ -219,12 +220,13 @@ void Speaker::transmit(Entry& entry, Instant now) {
 void Speaker::report_change(Entry& entry, State before, Instant now) {
   const Session& session = entry.session;
   if (session.state() == before && session.heartbeat() == entry.reported &&
-      session.silent_since() == entry.reported_silence)
+      session.silent_since() == entry.reported_silence && session.times() == entry.reported_times)
     return;
   entry.reported_silence = session.silent_since();
   entry.reported = session.heartbeat();
-  Change change{entry.peer.name, session.state(),       Failure::none, now,
-                entry.reported,  entry.reported_silence};
+  entry.reported_times = session.times();
+  Change change{entry.peer.name, session.state(),        Failure::none,       now,
+                entry.reported,  entry.reported_silence, entry.reported_times};
   // RFC 5882 §4.2: a neighbor that turns BFD off has not failed.
   if (before == State::up && session.state() != before && !session.neighbor_is_admin_down()) {
     change.failure = session.diagnostic() == Diagnostic::detection_time_expired

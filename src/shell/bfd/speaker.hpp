@@ -62,6 +62,7 @@ struct Change {
   Instant when;
   Heartbeat heartbeat = Heartbeat::absent;
   Instant silent_since = never;
+  BfdTimes times{};
 
   // Whether it must end a BGP session that began at `since`.
   [[nodiscard]] bool ends_session(Instant since) const;
@@ -106,6 +107,7 @@ class Speaker {
     Instant first_heard = never;  // since BGP last ended
     Heartbeat reported = Heartbeat::absent;
     Instant reported_silence = never;
+    BfdTimes reported_times{};
     std::uint16_t port_while_up = 0;  // one that works, from before a reload
 
     [[nodiscard]] std::uint16_t destination_port() const {

@@ -201,6 +201,7 @@ void BfdLink::changed(const bfd::Change& change) {
   Neighbor* neighbor = router_.find_neighbor(change.name);
   if (neighbor == nullptr) return;
   neighbor->set_bfd_state(to_string(change.state));
+  neighbor->set_bfd_times(change.times);
   // A session that was too slow to give a heartbeat still tells of a silence.
   if (change.failure == bfd::Failure::silence)
     neighbor->set_heartbeat(Heartbeat::missed, Clock::now());

@@ -14,9 +14,6 @@ class MessageStream {
   // probe (Connection::probe()).
   void note_write(Bytes bytes, std::size_t taken);
 
-  [[nodiscard]] bool is_between_messages() const {
-    return rest_of_message_.empty() && marker_sent_ == 0;
-  }
   // What a neighbor would take for a sign of life: the rest of the present message, or a KEEPALIVE.
   [[nodiscard]] Bytes sign_of_life() const;
   // False if the stream is spoilt, as only a part of a KEEPALIVE was taken.

@@ -18,10 +18,14 @@ constexpr Duration stuck_time_covered = Seconds{4};
 // A thread that has had this much of a processor, and is still late, is not starved.
 constexpr Duration most_work_covered = Milliseconds{500};
 
+RevocableBuffer& buffer_of_this_thread() {
+  thread_local RevocableBuffer buffer;
+  return buffer;
+}
+
 }  // namespace
 
 void StandIn::State::end_call(std::size_t taken) {
-  if (in_call.empty()) return;
   stream.note_write(std::exchange(in_call, {}), taken);
   written += taken;
 }
@@ -50,19 +54,36 @@ StandIn::Line::~Line() {
 
 ssize_t StandIn::Line::send(Bytes bytes) {
   State& line = *state_;
+  RevocableBuffer& buffer = buffer_of_this_thread();
   const Instant now = Clock::now();
-  std::unique_lock lock{line.writing};
-  const auto lead = static_cast<ssize_t>(line.stream.take_lead());
-  if (bytes.size() > 1) line.last_write = now;  // a probe restarts no hold timer
-  bytes = line.in_call = bytes.subspan(lead);
-  if (bytes.empty()) return lead;
-  lock.unlock();
-  const ssize_t sent = ::send(line.socket, bytes.data(), bytes.size(), MSG_NOSIGNAL);
-  const int error = errno;
-  lock.lock();
-  line.end_call(std::max<ssize_t>(sent, 0));
-  errno = error;
-  return sent < 0 && lead > 0 ? lead : lead + sent;
+  std::size_t gone = 0;
+  while (gone < bytes.size()) {
+    Bytes piece = buffer.fill(bytes.subspan(gone));
+    std::unique_lock lock{line.writing};
+    if (bytes.size() > 1) line.last_write = now;  // a probe restarts no hold timer
+    const std::size_t lead = line.stream.take_lead();
+    gone += lead;
+    piece = piece.subspan(lead);
+    if (piece.empty()) continue;
+    line.in_call = bytes.subspan(gone);
+    line.copy_in_call = &buffer;
+    lock.unlock();
+    const ssize_t sent = ::send(line.socket, piece.data(), piece.size(), MSG_NOSIGNAL);
+    const int error = errno;
+    const std::size_t taken = std::max<ssize_t>(sent, 0);
+    gone += taken;
+    lock.lock();
+    const bool was_revoked = line.in_call.empty();
+    if (!was_revoked) line.end_call(taken);
+    lock.unlock();
+    if (was_revoked) {
+      buffer.restore();
+    } else if (taken < piece.size()) {
+      errno = error;
+      return gone > 0 ? static_cast<ssize_t>(gone) : sent;
+    }
+  }
+  return static_cast<ssize_t>(gone);
 }
 
 std::size_t StandIn::Line::end_cover() {
@@ -70,6 +91,9 @@ std::size_t StandIn::Line::end_cover() {
   state_->is_covered = false;
   return state_->stream.take_lead();
 }
+
+// The buffer is made now, while memory is not short.
+StandIn::StandIn(MainThread main) : main_{main} { buffer_of_this_thread(); }
 
 StandIn::~StandIn() {
   const std::scoped_lock lock{listing_};
@@ -117,8 +141,8 @@ Instant StandIn::look_after(State& line, Duration work, Instant now) const {
       now - line.last_write > longest_cover(line)) {
     return now + retry_interval;
   }
-  if (!(is_free_to_write(line) ? send_sign_of_life(line) : send_beside_call(line)))
-    return now + retry_interval;
+  if (!line.in_call.empty()) revoke_call(line);
+  if (health_of(line.socket).has_unsent || !send_sign_of_life(line)) return now + retry_interval;
   line.last_sign_of_life = now;
   return now + line.hold_time / 3;
 }
@@ -133,35 +157,17 @@ bool StandIn::send_sign_of_life(State& line) {
   return std::cmp_equal(sent, sign.size());
 }
 
-// A call that has taken nothing may go on at any moment. If it has only whole messages, and the
-// socket is sure to take them all, a KEEPALIVE does no harm on either side of them.
-bool StandIn::send_beside_call(State& line) {
-  const auto has_taken_nothing = [&] {
-    return bytes_written_if_delivered(line.socket) == line.written;
-  };
-  if (line.in_call.size() < header_size || !line.stream.is_between_messages() ||
-      !has_taken_nothing() || !make_room_for(line.socket, line.in_call.size() + header_size)) {
-    return false;
-  }
-  const bool is_sent = has_taken_nothing() && send_sign_of_life(line);
-  limit_unsent_bytes(line.socket);
-  return is_sent;
-}
-
 Duration StandIn::longest_cover(const State& line) const {
   const ThreadState state = main_.state();
   if (state == ThreadState::asleep) return {};
   return state == ThreadState::stuck ? stuck_time_covered : hold_times_covered * line.hold_time;
 }
 
-// The kernel knows how a call went before the thread that made it does. One that has taken nothing
-// may be yet to begin.
-bool StandIn::is_free_to_write(State& line) {
-  if (line.in_call.empty()) return !health_of(line.socket).has_unsent;
-  const std::optional<std::uint64_t> written = bytes_written_if_delivered(line.socket);
-  if (!written || *written <= line.written) return false;
-  line.end_call(std::min<std::uint64_t>(*written - line.written, line.in_call.size()));
-  return true;
+// The call may be yet to begin, under way or over. In each case the kernel now knows how it went.
+void StandIn::revoke_call(State& line) {
+  line.copy_in_call->revoke();
+  line.end_call(
+      std::min<std::uint64_t>(bytes_written(line.socket) - line.written, line.in_call.size()));
 }
 
 }  // namespace kestrel

@@ -10,6 +10,7 @@
 #include "shell/io/main_thread.hpp"
 #include "shell/kestreld/back_off.hpp"
 #include "shell/kestreld/message_stream.hpp"
+#include "shell/kestreld/revocable_buffer.hpp"
 
 namespace kestrel {
 
@@ -35,6 +36,7 @@ class StandIn {
     MessageStream stream;
     std::uint64_t written = 0;  // as the kernel counts
     Bytes in_call;              // the main thread is sending these, and has not said how it went
+    RevocableBuffer* copy_in_call = nullptr;
     bool is_covered = true;
     BackOff back_off{hold_time};  // needs no lock
 
@@ -69,7 +71,7 @@ class StandIn {
     ThreadState (*state)();
   };
 
-  explicit StandIn(MainThread main = {main_thread_worked, main_thread_state}) : main_{main} {}
+  explicit StandIn(MainThread main = {main_thread_worked, main_thread_state});
   StandIn(const StandIn&) = delete;
   StandIn& operator=(const StandIn&) = delete;
   StandIn(StandIn&&) = delete;
@@ -81,9 +83,8 @@ class StandIn {
   Instant look_after(State& line, Duration work, Instant now) const;
   [[nodiscard]] Duration longest_cover(const State& line) const;
   static Instant mind_back_off(State& line, Instant now);
-  static bool is_free_to_write(State& line);
+  static void revoke_call(State& line);
   static bool send_sign_of_life(State& line);
-  static bool send_beside_call(State& line);
 
   MainThread main_;
   std::mutex listing_;

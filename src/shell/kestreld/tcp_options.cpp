@@ -165,29 +165,6 @@ std::uint64_t bytes_written(int socket) {
   }
 }
 
-std::optional<std::uint64_t> bytes_written_if_delivered(int socket) {
-  const tcp_info info = info_of(socket);
-  if (info.tcpi_unacked > 0 || info.tcpi_notsent_bytes > 0) return std::nullopt;
-  return info.tcpi_bytes_acked;
-}
-
-// Linux counts its own overhead against the buffer, and so doubles what it is asked for.
-bool make_room_for(int socket, std::size_t bytes) {
-  const int wanted = static_cast<int>(bytes) + most_unsent_bytes;
-  const auto has_room = [&] {
-    int buffer = 0;
-    socklen_t size = sizeof(buffer);
-    getsockopt(socket, SOL_SOCKET, SO_SNDBUF, &buffer, &size);
-    return std::cmp_greater_equal(buffer / 2, bytes);
-  };
-  if (!has_room()) set_option(socket, SOL_SOCKET, SO_SNDBUF, wanted);
-  return has_room() && set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, wanted);
-}
-
-void limit_unsent_bytes(int socket) {
-  set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, most_unsent_bytes);
-}
-
 bool is_answering(int socket, Duration within) {
   return !health_of(socket).is_awaiting_ack ||
          Milliseconds{info_of(socket).tcpi_last_ack_recv} < within;

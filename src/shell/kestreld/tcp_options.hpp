@@ -31,11 +31,6 @@ bool are_window_probes_unanswered(const tcp_info& info);
 ConnectionHealth health_of(int socket);
 // All that the socket has ever taken, and perhaps one for its SYN. No other thread may be writing.
 std::uint64_t bytes_written(int socket);
-// The same, if it has all been acknowledged. Another thread's write counts wholly or not at all.
-std::optional<std::uint64_t> bytes_written_if_delivered(int socket);
-// Has an empty socket take a write of that size whole, if it can, until limit_unsent_bytes().
-bool make_room_for(int socket, std::size_t bytes);
-void limit_unsent_bytes(int socket);
 // Whether the neighbor's TCP owes us nothing, or has acknowledged something that recently.
 bool is_answering(int socket, Duration within);
 

@@ -37,13 +37,13 @@ def frozen_thread(process: int, name: str) -> contextlib.AbstractContextManager[
     return frozen_task(thread)
 
 
-def run_to_send(thread: int, least_bytes: int) -> None:
+def run_to_send(thread: int, least_bytes: int, most_bytes: int = 1 << 30) -> None:
     """A frozen thread goes on until it is about to send that much at once."""
     while True:
         LIBC.ptrace(PTRACE_SYSCALL, thread, None, None)
         os.waitpid(thread, WAIT_FOR_THREADS)
         call = Path(f"/proc/{thread}/syscall").read_text().split()
-        if call[0] == SENDTO[platform.machine()] and int(call[3], 16) >= least_bytes:
+        if call[0] == SENDTO[platform.machine()] and least_bytes <= int(call[3], 16) <= most_bytes:
             return
 
 

@@ -6,6 +6,7 @@ import time
 import pytest
 
 from harness import tables, wire
+from harness.firewall import dropping
 from harness.kestrel import Kestrel
 from harness.network import Network
 from harness.speaker import Speaker, start_with
@@ -18,6 +19,11 @@ ROUTES = 30_000
 def received(reader: Speaker) -> int:
     figures = reader.host.run("ss", "-Htni", "state", "established")
     return int(re.findall(r"bytes_received:(\d+)", figures)[0])
+
+
+def written(kestrel: Kestrel) -> int:
+    figures = kestrel.host.run("ss", "-Htni", "state", "established")
+    return int(figures.split()[1]) + int(re.findall(r"bytes_acked:(\d+)", figures)[0])
 
 
 @pytest.mark.parametrize("size", [wire.HEADER_SIZE, 4000], ids=["keepalive", "table"])
@@ -41,7 +47,6 @@ def test_stalled_before_a_send(network: Network, size: int) -> None:
     kestrel.assert_never_reset(reader)
 
 
-@pytest.mark.xfail(reason="bug 28, in the middle of a message")
 def test_stalled_before_the_rest_of_a_message(network: Network) -> None:
     kestrel = Kestrel(network, hold_time=4, originate_file="own")
     kestrel.host.write("own", "".join(f"{tables.prefix(n)}\n" for n in range(10 * ROUTES)))
@@ -58,3 +63,25 @@ def test_stalled_before_the_rest_of_a_message(network: Network) -> None:
         before = received(reader)
         time.sleep(4)
         assert received(reader) > before, "it was silent for a hold time"
+
+    wait_equal(lambda: len(reader.routes()), 10 * ROUTES)
+    kestrel.assert_never_reset(reader)
+
+
+@pytest.mark.parametrize("has_probed", [False, True], ids=["probe", "message after a probe"])
+def test_stalled_around_a_probe(network: Network, has_probed: bool) -> None:
+    kestrel = Kestrel(network, hold_time=4)
+    reader = Speaker(network, 64501).attach(kestrel, "customer")
+    start_with(kestrel, reader)
+
+    with frozen_thread(kestrel.process.pid, "kestreld"):
+        with dropping(reader.host, "meta l4proto tcp", "output"):
+            run_to_send(kestrel.process.pid, 1, 1)
+        if has_probed:
+            run_to_send(kestrel.process.pid, 2)
+        before = written(kestrel)
+        wait_for(lambda: written(kestrel) >= before + wire.HEADER_SIZE, "a keepalive", patience=8)
+
+    kestrel.ctl("announce", "192.0.2.0/24")
+    reader.wait_route("192.0.2.0/24")
+    kestrel.assert_never_reset(reader)

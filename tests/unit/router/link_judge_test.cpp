@@ -277,10 +277,25 @@ TEST_F(LinkWithBfd, CountsAsOneWithoutOnceTcpHasOutlivedIt) {
 }
 
 TEST_F(LinkWithBfd, IsNotCutWhileAnAcknowledgementMayOnlyBeDelayed) {
-  circumstances.may_delay_acks = true;
+  circumstances = {.is_another_make = true, .bfd = {.alarm = 900ms}};
   cut();
   EXPECT_EQ(after(499ms), SourceState::doubted);
   EXPECT_EQ(after(101ms), SourceState::suspect);
+}
+
+TEST_F(LinkWithBfd, IsCutOnlyAfterBfdsUsualTimeIfItIsDistant) {
+  health.round_trip = 1ms;
+  circumstances.bfd = {.alarm = 170ms, .detection = 1020ms};
+  cut();
+  EXPECT_EQ(after(730ms), SourceState::doubted);
+  EXPECT_EQ(after(1ms), SourceState::suspect);
+}
+
+TEST_F(LinkWithBfd, IsCutNoSoonerThanAnotherMakesOwnTimesSay) {
+  circumstances = {.is_another_make = true, .bfd = {.alarm = 500ms, .detection = 2500ms}};
+  cut();
+  EXPECT_EQ(after(2s), SourceState::doubted);
+  EXPECT_EQ(after(1ms), SourceState::suspect);
 }
 
 TEST_F(LinkWithBfd, IsCutTwiceAMinuteAtMost) {

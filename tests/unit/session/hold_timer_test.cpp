@@ -37,18 +37,26 @@ TEST(HoldTimer, SilenceBehindOurOwnFullBufferIsExcusedUntilWeHaveReadIt) {
   EXPECT_EQ(connection.check_hold_timers(start + 21s), ErrorCode::hold_timer_expired);
 }
 
-TEST(HoldTimer, BytesThatOurFullBufferDroppedGetThreeSecondsToBeResent) {
+// When the session ends, if our buffer overflows at the start, and nothing follows what it holds.
+Duration end_after_overflow(Duration unread_for) {
   StatedHealth host;
   Connection connection{host, ConnectionId{1}};
   const Instant start{1h};
   connection.start_hold_timers(9s, start);
+  Buffer backlog;
+  while (backlog.size() < least_backlog) encode_keepalive(backlog);
+  Instant now = start + unread_for;
+  EXPECT_TRUE(connection.read_messages(backlog.bytes(), now, [](Message, Bytes&) { return true; }));
+  for (;; now = connection.next_hold_check()) {
+    host.stated = {.silence = now - start, .has_dropped = true};
+    if (connection.check_hold_timers(now)) return now - start;
+  }
+}
 
-  host.stated = {.silence = 20s, .has_unread = true, .is_backed_up = true, .has_dropped = true};
-  EXPECT_EQ(connection.check_hold_timers(start + 20s), std::nullopt);
-  host.stated = {.silence = 22500ms, .has_dropped = true};
-  EXPECT_EQ(connection.check_hold_timers(start + 22500ms), std::nullopt);
-  host.stated = {.silence = 23s, .has_dropped = true};
-  EXPECT_EQ(connection.check_hold_timers(start + 23s), ErrorCode::hold_timer_expired);
+TEST(HoldTimer, BytesThatOurFullBufferDroppedGetAsLongAgainToBeResentUpToAHoldTime) {
+  EXPECT_EQ(end_after_overflow(2s), 9s);
+  EXPECT_EQ(end_after_overflow(7s), 15s);
+  EXPECT_EQ(end_after_overflow(20s), 29s);
 }
 
 TEST(HoldTimer, TcpGetsThreeSecondsMoreToResendAfterACut) {
@@ -63,35 +71,6 @@ TEST(HoldTimer, TcpGetsThreeSecondsMoreToResendAfterACut) {
     host.stated = {.silence = now - start, .may_be_backing_off = true};
   } while (!connection.check_hold_timers(now) && now < start + 1min);
   EXPECT_EQ(now, start + 12s);
-}
-
-// When the session ends, if a cut began at the start and the neighbor's bytes arrive at these
-// times.
-Duration end_after_outage(const std::vector<Duration>& arrivals) {
-  StatedHealth host;
-  Connection connection{host, ConnectionId{1}};
-  const Instant start{1h};
-  connection.start_hold_timers(9s, start);
-  connection.note_outage(start, start + 500ms);
-  for (;;) {
-    const Instant now = connection.next_hold_check();
-    Instant heard = start;
-    for (const Duration arrival : arrivals) {
-      if (start + arrival <= now) heard = start + arrival;
-    }
-    host.stated = {.silence = now - heard, .has_unread = true};
-    if (connection.check_hold_timers(now)) return now - start;
-  }
-}
-
-TEST(HoldTimer, BytesThatAreResentAfterAnOutageEarnNoWholeHoldTime) {
-  EXPECT_EQ(end_after_outage({}), 9s);
-  EXPECT_EQ(end_after_outage({1s}), 10s);
-  EXPECT_EQ(end_after_outage({8s, 8100ms}), 11300ms);
-}
-
-TEST(HoldTimer, LaterBytesShowThatTheNeighborOutlivedTheOutage) {
-  EXPECT_EQ(end_after_outage({8s, 11s}), 20s);
 }
 
 TEST(SendHoldTimer, RunsWhileTheKernelHoldsBytesAndStartsAgainWithEachAcknowledgement) {
