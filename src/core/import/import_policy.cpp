@@ -135,19 +135,19 @@ Reach reach_of(const ImportProfile& profile, Reach usual, const Attributes& rout
 }
 
 // Judged on the route as received, so that no filter can widen it.
-Reach business_reach(const ImportProfile& profile, const Attributes& route, bool is_default) {
+Reach business_reach(const ImportProfile& profile, const Attributes& route, bool is_ours,
+                     bool is_default) {
   if (profile.relationship == customer) return Reach::everyone;
   if (profile.relationship != internal) return Reach::customers;
-  if (has_customer_tag(route, profile.own_asn)) {
-    return route.only_to_customer ? Reach::customers : Reach::everyone;
-  }
+  if (is_ours) return route.only_to_customer ? Reach::customers : Reach::everyone;
   if (!route.path.empty()) return Reach::customers;
   // An internal neighbor's static or connected route. As our default, it stands in for the made-up
   // one.
   return is_default ? Reach::default_route_takers : Reach::internal;
 }
 
-// An internal neighbor of another make may send the member's own routes at its default LOCAL_PREF.
+// An iBGP neighbor may send our AS's own routes at its default LOCAL_PREF. Only one that may leave
+// the AS is lifted: any other would take a customer's route away from our providers.
 std::uint32_t lift_own_route(std::uint32_t local_pref) {
   constexpr std::uint32_t highest = std::numeric_limits<std::uint32_t>::max() - 1;
   return std::min(local_pref, highest - own_route_preference) + own_route_preference;
@@ -224,6 +224,10 @@ const Attributes& ImportPolicy::apply_filter(const ImportProfile& profile,
   const Verdict verdict =
       profile.filter ? profile.filter->apply(filtered_, prefix_class) : Verdict{};
   deciding_rule_ = verdict.reason;
+  is_ours_ |= verdict.is_ours;
+  // Export learns from the tag that the preference was lifted, so no rule may remove it there.
+  if (verdict.is_ours || (is_ours_ && received.path.empty()))
+    filtered_.add(customer_tag(profile.own_asn));
   if (!verdict.accepted) assessment.rejection = Rejection::filter;
   // A rule may turn a route into a request, but none may turn a request into a usual route.
   assessment.is_blackhole_request |= is_blackhole_request(profile, filtered_);
@@ -253,6 +257,7 @@ Offer::Words ImportPolicy::judge(const ImportProfile& profile, const Attributes&
       .is_blackhole_request = has_well_known && is_blackhole_request(profile, received),
       .rejection = fixed_rejection(profile, received, fault)};
   const Attributes* effective = &received;
+  is_ours_ = profile.relationship == internal && has_customer_tag(received, profile.own_asn);
   deciding_rule_ = {};
 
   if (assessment.rejection == Rejection::none && is_unwanted_default(profile, prefix_class)) {
@@ -276,10 +281,17 @@ Offer::Words ImportPolicy::judge(const ImportProfile& profile, const Attributes&
     deciding_rule_ = {};
   }
 
-  if (received.path.empty()) assessment.preference = lift_own_route(assessment.preference);
+  if (is_ours_ && received.path.empty())
+    assessment.preference = lift_own_route(assessment.preference);
   if (has_well_known && effective->has(Community::graceful_shutdown))
     assessment.preference = 0;  // RFC 8326 §4
-  const Reach usual = business_reach(profile, received, prefix_class.default_route_of.has_value());
+  const bool is_default = prefix_class.default_route_of.has_value();
+  const Reach usual = business_reach(profile, received, is_ours_, is_default);
+  if (profile.note_unclaimed && !is_ours_ && !received.only_to_customer && !is_default &&
+      assessment.rejection == Rejection::none &&
+      narrowed(Reach::everyone, *effective) == Reach::everyone) {
+    profile.note_unclaimed(received);
+  }
   assessment.reach =
       reach_of(profile, usual, *effective, has_well_known, assessment.is_blackhole_request);
   assessment.is_served = profile.server != nullptr;

@@ -37,6 +37,8 @@ struct ImportProfile {
   std::function<bool(Slot, const Attributes&)> resolves_next_hop;
   // Set with it. Says whether one that cannot has a discard route of its own.
   std::function<bool(Slot, const Attributes&)> discards_next_hop;
+  // If set, it is told of iBGP routes that reach no provider for want of the tag or of `ours`.
+  std::function<void(const Attributes&)> note_unclaimed;
 
   [[nodiscard]] bool depends_on_prefix() const { return filter && filter->depends_on_prefix(); }
   [[nodiscard]] bool reads_labels() const {
@@ -75,6 +77,7 @@ class ImportPolicy {
   Attributes filtered_;
   std::vector<std::uint32_t> words_;
   std::string_view deciding_rule_;
+  bool is_ours_ = false;  // the route is an iBGP neighbor's, and is our own or a customer's
 };
 
 Reach limit_by_communities(Reach reach, const Attributes& attributes);

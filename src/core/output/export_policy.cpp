@@ -219,7 +219,8 @@ Verdict ExportedRoute::rewrite_for_internal(Offer offer, const Source& source,
   attributes_.local_pref = assessment.preference;
   if (is_own && assessment.source == local_slot) {
     attributes_.local_pref = own_route_preference;
-  } else if (is_own) {  // import has lifted it, and the next Kestrel will again
+  } else if (is_own && has_customer_tag(attributes_, profile.own_asn)) {
+    // Import has lifted it, and the next Kestrel will again.
     *attributes_.local_pref -= std::min(assessment.preference, own_route_preference);
   }
   // RFC 8326 §4: also while a drain leaves it its preference here, as not every make acts on the

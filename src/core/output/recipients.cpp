@@ -15,7 +15,18 @@ const char* why_only_internal(const Table& table, OfferId offer) {
     return "the route carries no-export";
   }
   if (route.has(Community::blackhole)) return "a learned blackhole route stays in our AS";
-  return "an internal route with an empty path stays in our AS unless it carries OUR_ASN:1:1";
+  return "an iBGP route with an empty path stays in our AS unless its sender's `ours` matches it "
+         "or it carries OUR_ASN:1:1";
+}
+
+const char* why_only_to_customers(const Table& table, OfferId offer) {
+  Attributes route;
+  table.unpack(offer, route);
+  const Relationship from = table.sources[table.offers[offer].source()].relationship;
+  return from == Relationship::internal && !route.only_to_customer
+             ? "an iBGP route goes to peers and providers only if its sender's `ours` matches it "
+               "or it carries OUR_ASN:1:1"
+             : "only our own and customers' routes go to peers and providers";
 }
 
 const char* why_not_served(const Table& table, OfferId offer) {
@@ -135,10 +146,11 @@ const char* Recipients::why_excluded(const Table& table, OfferId offer, Family f
   }
   if ((within_reach(assessment) & bit(position)) == 0) {
     if (assessment.reach == Reach::internal) return why_only_internal(table, offer);
+    if (assessment.reach == Reach::customers) return why_only_to_customers(table, offer);
     constexpr std::array reasons{
         "the route carries no-advertise",
         "",
-        "only our own and customers' routes go to peers and providers",
+        "",
         "",
         "the neighbor is not configured with default_route",
         "a blackhole goes only to providers and route servers with blackhole = true"};

@@ -39,6 +39,7 @@ struct Verdict {
   std::string_view
       reason;  // the deciding rule, with its file and line; lives as long as the filter
   NextHopChoice next_hop = NextHopChoice::usual;
+  bool is_ours = false;  // an iBGP neighbor's `ours` matches it
 };
 
 // The operator's rules for one direction of a session. Immutable. The business rules are applied

@@ -110,6 +110,7 @@ struct Rule {
   Changes changes;
   Outcome outcome = Outcome::next_rule;
   bool spares_requests = false;  // its rejection lapses if the route ends up with BLACKHOLE
+  bool marks_as_ours = false;    // it stands for the key `ours`
   std::string description;       // for the operator, with file and line
 
   [[nodiscard]] bool touches_standard_communities() const;

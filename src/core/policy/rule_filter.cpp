@@ -123,6 +123,7 @@ class RuleFilter final : public Filter {
         return {false, "it waits for the first RPKI records"};
       }
       const Rule& rule = *step.rule;
+      verdict.is_ours |= rule.marks_as_ours;
       if (!rule.changes.empty()) {
         change(attributes, rule.changes, context_.prepended_asn, next_hop);
         if (size_of_lists(attributes) > largest) {
@@ -133,7 +134,8 @@ class RuleFilter final : public Filter {
       if (rule.spares_requests) {
         unless_request = &rule;
       } else if (rule.outcome != Outcome::next_rule) {
-        verdict = {rule.outcome == Outcome::accept, rule.description};
+        verdict.accepted = rule.outcome == Outcome::accept;
+        verdict.reason = rule.description;
         break;
       }
     }

@@ -231,6 +231,11 @@ void FilterReader::read(const Section& section, NeighborConfig& neighbor) {
   const Rules export_chain = read_chain(section, Direction::out, session.relationship);
   Rules imports = baseline(section, neighbor, Direction::in, import_chain);
   Rules exports = baseline(section, neighbor, Direction::out, export_chain);
+  if (const auto ours = section.find("ours")) {  // first, so that it sees the route as received
+    if (session.relationship != Relationship::internal)
+      ours->fail("is only for a neighbor in our own AS");
+    imports.push_back(read_ours(*ours, {lists_, config_}));
+  }
   const auto dropped = section.find("drop_attributes");
   const Rules dropping =
       read_dropped_attributes(dropped ? dropped : router_.find("drop_attributes"));

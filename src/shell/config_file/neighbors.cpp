@@ -44,6 +44,7 @@ constexpr auto neighbor_keys = std::to_array<std::string_view>({
     "max_prefixes_ipv6",
     "max_prefixes_action",
     "reflector_client",
+    "ours",
     "blackhole",
     "default_route",
     "accept_default_route",

@@ -113,6 +113,16 @@ constexpr auto condition_keys = [] {
   return keys;
 }();
 
+void add_conditions(const Value& table, bool expected, const RuleContext& context,
+                    std::vector<Condition>& conditions) {
+  const Section section = table.section(condition_keys);
+  for (const auto& [key, read] : condition_syntaxes) {
+    if (const auto value = section.find(key)) {
+      conditions.push_back({read(*value, context), expected});
+    }
+  }
+}
+
 std::vector<Condition> read_conditions(const Section& rule, const RuleContext& context) {
   std::vector<Condition> conditions;
   for (const bool expected : {true, false}) {
@@ -121,12 +131,7 @@ std::vector<Condition> read_conditions(const Section& rule, const RuleContext& c
     if (!table->node().is_table() || table->node().as_table()->empty()) {
       table->fail(R"(needs a condition, as in if.origin_as = 64501)");
     }
-    const Section section = table->section(condition_keys);
-    for (const auto& [key, read] : condition_syntaxes) {
-      if (const auto value = section.find(key)) {
-        conditions.push_back({read(*value, context), expected});
-      }
-    }
+    add_conditions(*table, expected, context, conditions);
   }
   return conditions;
 }
@@ -198,6 +203,15 @@ AsnSet read_asns(const Value& value) {
     }
   }
   return AsnSet{std::move(ranges)};
+}
+
+std::shared_ptr<const Rule> read_ours(const Value& value, const RuleContext& context) {
+  if (!value.node().is_table() || value.node().as_table()->empty()) {
+    value.fail(R"(needs a condition, as in ours = { community = "64500:100" })");
+  }
+  Rule rule{.marks_as_ours = true, .description = fmt::format("ours ({})", value.location())};
+  add_conditions(value, true, context, rule.conditions);
+  return std::make_shared<const Rule>(std::move(rule));
 }
 
 std::shared_ptr<const Rule> read_rule(const Value& value, const RuleContext& context) {

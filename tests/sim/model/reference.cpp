@@ -145,7 +145,7 @@ void rewrite_for_internal_neighbor(Side side, const Route& route, Attributes& se
     sent.cluster_list.insert(sent.cluster_list.begin(), side.router.self.id);
   }
   sent.local_pref = route.preference;
-  if (sent.path.empty())
+  if (sent.path.empty() && (route.from == nullptr || is_customers(route, side.router.self.asn)))
     sent.local_pref = route.from == nullptr ? 400 : std::max(route.preference, 400U) - 400;
   // The tag says that a route may go up, so a reflector drops it from one that may not go out.
   sent.large_communities.clear();
@@ -228,7 +228,7 @@ std::optional<Route> imported(Side side, const Prefix& prefix, const Attributes&
   if (side.is_draining) add(attributes, Community::graceful_shutdown);
   route.preference = attributes.local_pref.value_or(
       usual_preference.at(std::to_underlying(side.neighbor.relationship)));
-  if (received.path.empty()) route.preference += 400;
+  if (received.path.empty() && is_customers(route, side.router.self.asn)) route.preference += 400;
   if (attributes.has(Community::graceful_shutdown)) route.preference = 0;
   attributes.local_pref = received.local_pref;
   route.stays_at_server =

@@ -4,6 +4,7 @@
 #include "shell/control/commands/arguments.hpp"
 #include "shell/control/commands/deciding_rule.hpp"
 #include "shell/control/commands/history.hpp"
+#include "shell/control/commands/host_route.hpp"
 #include "shell/control/commands/origination.hpp"
 #include "shell/control/commands/owed_route.hpp"
 #include "shell/control/commands/own_blackhole.hpp"
@@ -49,6 +50,8 @@ std::string outcome_of(const Entry& entry, Route accepted) {
   }
   if (accepted == entry.installed()) return why_best(entry, accepted);
   if (accepted.is_served() && entry.forwarded()) return "lost: a client's route ranks below others";
+  if (const auto best = entry.installed(); best && best->is_own() && !best->is_made_up())
+    return "lost: a route that this router originates wins whatever the preference";
   const DecisionStep step = entry.step_lost_at(accepted);
   std::string outcome = fmt::format("lost on {}", to_string(step));
   if (const auto best = entry.installed(); best && step == DecisionStep::cost) {
@@ -85,6 +88,8 @@ std::string reason_for(const Router& router, const Entry& entry, Route route) {
     } else if (assessment.is_blackhole_request) {
       outcome += ", which discards";
     }
+  } else if (route == entry.forwarded() && is_passed_over(router, prefix_of(router, entry))) {
+    outcome += ", but a route of this host comes first";
   }
   if (const Neighbor* from = router.neighbor_at(route.slot());
       from != nullptr && from->is_suspect()) {
@@ -201,6 +206,13 @@ std::string unmet_conditions(const Router& router, const Prefix& prefix, bool js
   return out;
 }
 
+std::string describe(const HostRoute& route, std::string_view subject, bool json) {
+  const std::string prefix = to_string(route.prefix);
+  return json ? json_line({{"kind", "host"}, {"prefix", prefix}, {"reason", route.effect}})
+              : fmt::format("\nTraffic for {} follows this host's own route {}, which {}.\n",
+                            subject, prefix, to_text(route.effect));
+}
+
 std::string explanation(const Router& router, const Subject& asked, bool json) {
   const auto& [prefix, is_address] = asked;
   const auto in_use = longest_match(router, prefix, true);
@@ -213,13 +225,17 @@ std::string explanation(const Router& router, const Subject& asked, bool json) {
     if (entry.installed()) out += list_exports(router, entry, json);
   };
   if (offered) add(*offered);
-  if (offered && in_use && offered->id() == in_use->id()) return out;
   const std::string subject = asked.text();
   if (!json && !offered) out += fmt::format("Nobody offers {}.\n", subject);
+  const auto ours = in_use.transform([&](const Entry& it) { return prefix_of(router, it); });
+  const std::optional<HostRoute> ahead = host_route_ahead(router, prefix, ours);
+  if (ahead) out += describe(*ahead, subject, json);
+  if (offered && in_use && offered->id() == in_use->id()) return out;
   if (!json && !in_use) out += fmt::format("No installed route covers {}.\n", subject);
   if (!json && in_use) {
-    out += fmt::format("\nTraffic for {} follows {}:\n", subject,
-                       to_string(prefix_of(router, *in_use)));
+    const std::string cover = to_string(prefix_of(router, *in_use));
+    out += ahead ? fmt::format("\nWithout that route, it would follow {}:\n", cover)
+                 : fmt::format("\nTraffic for {} follows {}:\n", subject, cover);
   }
   if (in_use && (is_address || !json)) add(*in_use);
   return out;

@@ -1,6 +1,7 @@
 #include "shell/control/commands/own_blackhole.hpp"
 
 #include "core/fib/own_links.hpp"
+#include "shell/control/commands/host_route.hpp"
 #include "shell/control/commands/owed_route.hpp"
 
 namespace kestrel::control {
@@ -26,17 +27,6 @@ HostForwarding host_forwarding(const Router& router, const Prefix& prefix) {
                          });
   if (has_route) return {true, "a route of this host still forwards it"};
   return {false, "no route of this host forwards it"};
-}
-
-bool is_passed_over(const Router& router, const Prefix& prefix) {
-  const NetworkView* host = router.host_view();
-  const std::optional<FibConfig>& fib = router.config().fib;
-  if (!fib || host == nullptr) return false;
-  const auto way = host->route_to(prefix.address(), Defaults::used);
-  if (!way || !way->prefix.contains(prefix)) return false;
-  if (way->table == fib->table)
-    return way->prefix == prefix && way->metric < fib->metric_for(prefix.family());
-  return host->turn_of({way->prefix, way->table}, prefix) == NetworkView::Turn::earlier;
 }
 
 std::vector<std::string> recipients_of(const Router& router, const Prefix& prefix) {

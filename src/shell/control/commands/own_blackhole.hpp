@@ -15,8 +15,6 @@ struct HostForwarding {
 };
 
 HostForwarding host_forwarding(const Router& router, const Prefix& prefix);
-// Whether Linux prefers a route of the host to ours, for all of the prefix.
-bool is_passed_over(const Router& router, const Prefix& prefix);
 // The names of the neighbors that have the prefix's route, or are about to get it.
 std::vector<std::string> recipients_of(const Router& router, const Prefix& prefix);
 
