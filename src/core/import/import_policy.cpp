@@ -228,6 +228,7 @@ const Attributes& ImportPolicy::apply_filter(const ImportProfile& profile,
   // Export learns from the tag that the preference was lifted, so no rule may remove it there.
   if (verdict.is_ours || (is_ours_ && received.path.empty()))
     filtered_.add(customer_tag(profile.own_asn));
+  deciding_code_ = verdict.code;
   if (!verdict.accepted) assessment.rejection = Rejection::filter;
   // A rule may turn a route into a request, but none may turn a request into a usual route.
   assessment.is_blackhole_request |= is_blackhole_request(profile, filtered_);
@@ -263,6 +264,7 @@ Offer::Words ImportPolicy::judge(const ImportProfile& profile, const Attributes&
   if (assessment.rejection == Rejection::none && is_unwanted_default(profile, prefix_class)) {
     assessment.rejection = Rejection::filter;
     deciding_rule_ = "a default route needs accept_default_route, or a prefix list that names it";
+    deciding_code_ = "default_route";
   }
   const bool is_stripped =
       !received.opaque.empty() && profile.relationship != internal && !may_enter_the_as(received);
@@ -276,6 +278,7 @@ Offer::Words ImportPolicy::judge(const ImportProfile& profile, const Attributes&
       prefix_class.default_route_of && profile.relationship != internal) {
     assessment.rejection = Rejection::filter;
     deciding_rule_ = "a default route cannot be blackholed";
+    deciding_code_ = "default_route";
   }
   if (assessment.rejection == Rejection::none && !check_next_hop(profile, *effective, assessment)) {
     deciding_rule_ = {};

@@ -69,6 +69,9 @@ class ImportPolicy {
                      PrefixClass prefix_class);
   // The filter's rule that decided the last route, if any did.
   [[nodiscard]] std::string_view deciding_rule() const { return deciding_rule_; }
+  [[nodiscard]] std::string_view deciding_code() const {
+    return deciding_rule_.empty() ? "" : deciding_code_;
+  }
 
  private:
   const Attributes& apply_filter(const ImportProfile& profile, const Attributes& received,
@@ -78,6 +81,7 @@ class ImportPolicy {
   std::vector<std::uint32_t> words_;
   std::string_view deciding_rule_;
   bool is_ours_ = false;  // the route is an iBGP neighbor's, and is our own or a customer's
+  std::string_view deciding_code_;
 };
 
 Reach limit_by_communities(Reach reach, const Attributes& attributes);

@@ -69,27 +69,29 @@ class Baseline {
  public:
   explicit Baseline(std::string_view location) : location_{location} {}
 
-  void reject(std::string_view what, std::vector<Condition> conditions,
+  void reject(const char* code, std::string_view what, std::vector<Condition> conditions,
               bool spares_requests = false) {
     rules_.push_back(std::make_shared<const Rule>(
         Rule{.conditions = std::move(conditions),
              .outcome = Outcome::reject,
              .spares_requests = spares_requests,
-             .description = fmt::format("internet_baseline ({}): {}", location_, what)}));
+             .description = fmt::format("internet_baseline ({}): {}", location_, what),
+             .code = code}));
   }
   void reject_bad_prefixes(Requests requests) {
     static const auto bogons = bogon_list();
     static const auto too_long = too_long_list();
-    reject("bogon prefix", {{match::PrefixIn{bogons}}});
+    reject("bogon_prefix", "bogon prefix", {{match::PrefixIn{bogons}}});
     std::vector<Condition> is_too_long{{match::PrefixIn{too_long}}};
     if (requests != Requests::none) is_too_long.push_back(asks_to_discard(false));
-    reject("prefix longer than /24 or /48", std::move(is_too_long),
+    reject("prefix_too_long", "prefix longer than /24 or /48", std::move(is_too_long),
            requests == Requests::also_by_rules);
   }
   // The nearest AS is exempt: the operator chose to talk to it, private or not.
   void reject_bad_paths(std::span<const NumberRange> bogons) {
-    reject("bogon AS in the path", {{match::FartherAs{AsnSet{{bogons.begin(), bogons.end()}}}}});
-    reject(fmt::format("path longer than {}", longest_baseline_path),
+    reject("bogon_as", "bogon AS in the path",
+           {{match::FartherAs{AsnSet{{bogons.begin(), bogons.end()}}}}});
+    reject("path_too_long", fmt::format("path longer than {}", longest_baseline_path),
            {{match::PathLongerThan{longest_baseline_path}}});
   }
   Rules finish() { return std::move(rules_); }
@@ -105,10 +107,10 @@ Rules import_baseline(Asn neighbor, Relationship relationship, Requests requests
                       std::shared_ptr<const PrefixList> own_prefixes, std::string_view location) {
   Baseline baseline{location};
   baseline.reject_bad_prefixes(requests);
-  baseline.reject("our own prefix", {{match::PrefixIn{std::move(own_prefixes)}}});
+  baseline.reject("own_prefix", "our own prefix", {{match::PrefixIn{std::move(own_prefixes)}}});
   if (relationship != Relationship::route_server) {  // RFC 7947 §2.2.2
     const std::uint32_t number = std::to_underlying(neighbor);
-    baseline.reject("first AS is not the neighbor's",
+    baseline.reject("foreign_first_as", "first AS is not the neighbor's",
                     {{match::FirstAs{AsnSet{{{number, number}}}}, false}});
   }
   baseline.reject_bad_paths(bogon_asns);
@@ -121,7 +123,8 @@ Rules export_baseline(Relationship relationship, bool removes_private_as, Reques
   Baseline baseline{location};
   baseline.reject_bad_prefixes(requests);
   if (relationship != Relationship::customer) {
-    baseline.reject("a default route goes only to customers", {{match::PrefixIn{default_routes}}});
+    baseline.reject("default_route", "a default route goes only to customers",
+                    {{match::PrefixIn{default_routes}}});
   }
   baseline.reject_bad_paths(removes_private_as ? std::span<const NumberRange>{reserved_asns}
                                                : bogon_asns);

@@ -40,6 +40,7 @@ struct Verdict {
       reason;  // the deciding rule, with its file and line; lives as long as the filter
   NextHopChoice next_hop = NextHopChoice::usual;
   bool is_ours = false;  // an iBGP neighbor's `ours` matches it
+  std::string_view code;  // a stable word for the reason
 };
 
 // The operator's rules for one direction of a session. Immutable. The business rules are applied

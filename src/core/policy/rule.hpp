@@ -112,6 +112,7 @@ struct Rule {
   bool spares_requests = false;  // its rejection lapses if the route ends up with BLACKHOLE
   bool marks_as_ours = false;    // it stands for the key `ours`
   std::string description;       // for the operator, with file and line
+  std::string code = "rule";     // for programs, if it rejects
 
   [[nodiscard]] bool touches_standard_communities() const;
 };

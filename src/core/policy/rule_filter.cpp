@@ -120,14 +120,18 @@ class RuleFilter final : public Filter {
       if ((step.test.failures(bits) & ~unknown) != 0) continue;
       if (!std::ranges::all_of(step.attribute_conditions, holds)) continue;
       if (((step.test.required | step.test.forbidden) & unknown) != 0) {
-        return {false, "it waits for the first RPKI records"};
+        return {.accepted = false,
+                .reason = "it waits for the first RPKI records",
+                .code = "rpki_pending"};
       }
       const Rule& rule = *step.rule;
       verdict.is_ours |= rule.marks_as_ours;
       if (!rule.changes.empty()) {
         change(attributes, rule.changes, context_.prepended_asn, next_hop);
         if (size_of_lists(attributes) > largest) {
-          return {false, "the rules add more to it than any message can hold"};
+          return {.accepted = false,
+                  .reason = "the rules add more to it than any message can hold",
+                  .code = "too_many_communities"};
         }
         note_request();
       }
@@ -136,11 +140,13 @@ class RuleFilter final : public Filter {
       } else if (rule.outcome != Outcome::next_rule) {
         verdict.accepted = rule.outcome == Outcome::accept;
         verdict.reason = rule.description;
+        verdict.code = rule.code;
         break;
       }
     }
     if (unless_request != nullptr && !attributes.has(Community::blackhole))
-      return {false, unless_request->description};
+      return {
+          .accepted = false, .reason = unless_request->description, .code = unless_request->code};
     verdict.next_hop = next_hop;
     return verdict;
   }

@@ -211,7 +211,8 @@ Rules FilterReader::allowed_prefixes(const Value& files, const SharedPrefixList&
     rules.push_back(std::make_shared<const Rule>(
         Rule{.conditions = std::move(conditions),
              .outcome = Outcome::reject,
-             .description = fmt::format("allow_prefixes_file ({}): {}", files.location(), what)}));
+             .description = fmt::format("allow_prefixes_file ({}): {}", files.location(), what),
+             .code = "prefix_not_listed"}));
   };
   sizes["allow_prefixes_file"] = allowed->size();
   std::vector<Condition> is_unlisted{{match::PrefixIn{allowed}, false}};

@@ -55,7 +55,8 @@ Rules read_allowed_origins(const Section& neighbor, Config& config, PrefixListSi
       .outcome = Outcome::reject,
       .description =
           fmt::format("{} ({}): origin not listed", files ? "allow_origins_file" : "allow_origins",
-                      (files ? files : listed)->location())})};
+                      (files ? files : listed)->location()),
+      .code = "origin_not_listed"})};
 }
 
 }  // namespace kestrel::config

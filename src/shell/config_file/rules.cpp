@@ -14,6 +14,7 @@ namespace {
 
 constexpr auto rule_keys = std::to_array<std::string_view>({
     "name",
+    "reason_code",
     "if",
     "unless",
     "set_preference",
@@ -190,6 +191,26 @@ Changes read_changes(const Section& rule, Asn own_asn) {
   return changes;
 }
 
+// A rule that rejects for one RPKI state needs no key to say so.
+std::string read_code(const Section& section, const Rule& rule) {
+  if (const auto value = section.find("reason_code")) {
+    const std::string_view word = value->text();
+    if (rule.outcome != Outcome::reject) value->fail(R"(goes only with then = "reject")");
+    if (word.empty() || word.size() > 32 ||
+        word.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789_") != std::string_view::npos) {
+      value->fail("must be 1 to 32 small letters, digits or underscores");
+    }
+    return std::string{word};
+  }
+  for (const Condition& condition : rule.conditions) {
+    const auto* state = std::get_if<match::RpkiState>(&condition.test);
+    if (state == nullptr || !condition.expected) continue;
+    if (state->any_of == std::array{false, true, false}) return "rpki_invalid";
+    if (state->any_of == std::array{false, false, true}) return "rpki_not_found";
+  }
+  return rule.code;
+}
+
 }  // namespace
 
 AsnSet read_asns(const Value& value) {
@@ -227,6 +248,7 @@ std::shared_ptr<const Rule> read_rule(const Value& value, const RuleContext& con
   if (rule.outcome == Outcome::reject && !rule.changes.empty()) {
     value.fail("a rule that rejects a route cannot also change it");
   }
+  rule.code = read_code(section, rule);
   const auto name = section.find("name");
   rule.description = fmt::format("rule {} ({})", name ? excerpt(name->text()) : "in " + value.key(),
                                  value.location());

@@ -41,6 +41,8 @@ Commands::Commands(Router& router, DaemonHooks daemon)
   add("show neighbor", on_router(show_neighbor));
   add("show routes", std::bind_front(show_routes, std::cref(router), std::ref(stamps_)));
   add("show route", on_router(show_route));
+  add("show offers", std::bind_front(show_offers, std::cref(router), std::ref(stamps_)));
+  add("show unexported", on_router(show_unexported));
   add("show received", on_router(show_received));
   add("show advertised", on_router(show_advertised));
   add("explain", on_router(explain));

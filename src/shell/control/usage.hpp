@@ -14,12 +14,14 @@ struct Usage {
 // Every command. kestrelctl prints this as its help, and the daemon gives each a handler.
 inline constexpr auto usages = std::to_array<Usage>({
     {"show summary", "", "The router's totals, and whether it has settled"},
-    {"show neighbors", "", "Each neighbor's state and counts"},
+    {"show neighbors", "[--details]", "Each neighbor's state and counts"},
     {"show neighbor", "NEIGHBOR", "All that is known about one neighbor"},
     {"show routes", "[FILTER...]", "The installed routes"},
     {"show route", "PREFIX|ADDRESS", "Every offer for a prefix, and why it won or lost"},
+    {"show offers", "[--accepted|--rejected] [FILTER...]", "Every offer for every prefix"},
     {"show received", "NEIGHBOR [FILTER...]", "A neighbor's routes, before policy"},
     {"show advertised", "NEIGHBOR [FILTER...]", "The routes that a neighbor holds from us"},
+    {"show unexported", "NEIGHBOR [FILTER...]", "The routes that are kept from it, and why"},
     {"show rpki", "", "Each RPKI cache's state and records"},
     {"show bmp", "", "The BMP collectors"},
     {"show metrics", "", "The metrics, in Prometheus's text format"},

@@ -70,7 +70,7 @@ Routes ecmp_set_of(const Router& router, const Entry& entry) {
 std::string reason_for(const Router& router, const Entry& entry, Route route) {
   Attributes received;
   entry.unpack_received(route, received);
-  const std::string_view rule = deciding_rule(router, route, received, prefix_of(router, entry));
+  const DecidingRule rule = deciding_rule(router, route, received, prefix_of(router, entry));
   if (!route.is_accepted()) return "rejected: " + why_rejected(route, rule);
   std::string outcome = outcome_of(entry, route);
   if (route.is_own()) {
@@ -95,7 +95,8 @@ std::string reason_for(const Router& router, const Entry& entry, Route route) {
       from != nullptr && from->is_suspect()) {
     outcome += fmt::format(" ({})", from->suspect_reason());
   }
-  return rule.empty() ? outcome : fmt::format("{}; accepted by {}", outcome, rule);
+  return rule.description.empty() ? outcome
+                                  : fmt::format("{}; accepted by {}", outcome, rule.description);
 }
 
 // The best first.
@@ -121,6 +122,11 @@ std::string list_offers(const Router& router, const Entry& entry, bool json,
     printer.annotate(fmt::format(R"(,"name":{},"best":{},"shares":{},"cost":{},"reason":{})",
                                  to_json(name), is_best, shares, route.cost(), to_json(reason)),
                      "\n    " + to_text(reason));
+    if (!route.is_accepted()) {
+      entry.unpack_received(route, attributes);
+      const DecidingRule rule = deciding_rule(router, route, attributes, prefix_of(router, entry));
+      printer.annotate(rejection_fields(router, route, rule), "");
+    }
     printer.print(router.selection().prefixes(), entry.group(), is_best ? best : others);
   });
   return best + others;

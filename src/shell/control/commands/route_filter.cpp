@@ -44,7 +44,9 @@ RouteFilter::RouteFilter(const Router& router, Request& request) : own_asn_{rout
   }
 }
 
-PrefixMask RouteFilter::select(const PrefixIndex& prefixes, PrefixGroup group) const {
+PrefixMask RouteFilter::select(Selection selection, PrefixGroup group) const {
+  if (source_ && !selection.may_offer_in(group.page, *source_)) return 0;
+  const PrefixIndex& prefixes = selection.prefixes();
   const Family family = prefixes.family(group.page);
   if (family_.value_or(family) != family) return 0;
   return prefixes_within(within_, prefixes, group);

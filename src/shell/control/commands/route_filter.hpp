@@ -15,7 +15,7 @@ class RouteFilter {
   // Takes its options out of the request.
   RouteFilter(const Router& router, Request& request);
 
-  [[nodiscard]] PrefixMask select(const PrefixIndex& prefixes, PrefixGroup group) const;
+  [[nodiscard]] PrefixMask select(Selection selection, PrefixGroup group) const;
   [[nodiscard]] bool matches(Slot source, const Attributes& attributes) const;
   // Whether matches() holds for any route.
   [[nodiscard]] bool tests_only_prefixes() const {

@@ -27,8 +27,7 @@ Answer list_choices(const Router& router, Request& request, List list) {
   auto visit = [listing = std::move(listing), list = std::move(list)](PageId id,
                                                                       std::string& out) mutable {
     const Selection& selection = listing.selection;
-    const PrefixMask wanted =
-        listing.filter.select(selection.prefixes(), selection.known_prefixes(id));
+    const PrefixMask wanted = listing.filter.select(selection, selection.known_prefixes(id));
     selection.for_each_uniform({id, wanted},
                                [&](const UniformChoice& choice) { list(listing, choice, out); });
   };
@@ -66,9 +65,15 @@ void list_advertised(Listing& listing, const Exporter& output, Slot slot, const 
   listing.printer.print(prefixes, group, out);
 }
 
+std::string offer_fields(const Router& router, const Choice& choice, Route offer) {
+  const Neighbor* sender = router.neighbor_at(offer.slot());
+  return R"(,"name":)" + (sender != nullptr ? to_json(sender->config().name) : "null") +
+         (offer == choice.installed() ? R"(,"best":true)" : R"(,"best":false)");
+}
+
 // Different rules may have rejected the prefixes of one offer.
 void list_rejected(Listing& listing, const Router& router, const ShownRoute& shown, Route offer,
-                   PrefixGroup group, std::string& out) {
+                   PrefixGroup group, std::string& out, std::string_view more_fields = {}) {
   const PrefixIndex& prefixes = listing.selection.prefixes();
   const auto prefix_at = [&](unsigned place) {
     return prefixes.prefix(prefix_id(group.page, place));
@@ -79,14 +84,45 @@ void list_rejected(Listing& listing, const Router& router, const ShownRoute& sho
       return router.import_profile(offer.slot()).classify(prefix_at(place), listing.attributes);
     });
     rest &= ~alike;
-    const std::string reason = why_rejected(
-        offer, deciding_rule(router, offer, listing.attributes, prefix_at(lowest_bit(alike))));
+    const DecidingRule rule =
+        deciding_rule(router, offer, listing.attributes, prefix_at(lowest_bit(alike)));
+    const std::string reason = why_rejected(offer, rule);
     listing.printer.set_route(shown);
     listing.printer.annotate(
-        fmt::format(R"(,"accepted":false,"reason":{})", to_json("rejected: " + reason)),
+        fmt::format(R"({},"accepted":false,"reason":{}{})", more_fields,
+                    to_json("rejected: " + reason), rejection_fields(router, offer, rule)),
         "  (rejected) " + to_text(reason));
     listing.printer.print(prefixes, {group.page, alike}, out);
   }
+}
+
+// A neighbor does not miss a route that it has sent itself.
+void list_unexported(Listing& listing, const Router& router, Slot slot, const UniformChoice& choice,
+                     PrefixGroup group, std::string& out) {
+  const PrefixId first = prefix_id(group.page, lowest_bit(group.prefixes));
+  const OwedRoute owed = owed_route(router.output(), choice, first, slot, listing.exported);
+  const auto refusal = std::ranges::find_if(owed.refusals, [&](const OwedRoute::Refusal& one) {
+    return one.route && one.route->slot() != slot;
+  });
+  if (owed.route || refusal == owed.refusals.end()) return;
+  const Route route = *refusal->route;
+  choice.unpack(route, listing.attributes);
+  if (!listing.filter.matches(route.slot(), listing.attributes)) return;
+  listing.printer.set_route(shown_offer(route, listing.attributes));
+  listing.printer.annotate(fmt::format(R"({},"reason":{})", offer_fields(router, choice, route),
+                                       to_json(refusal->reason)),
+                           "  (not sent) " + to_text(refusal->reason));
+  listing.printer.print(listing.selection.prefixes(), group, out);
+}
+
+// Calls `list(group)` for the parts of the group that the neighbor's export rules treat alike.
+template <typename List>
+void split_for_export(const ExportProfile& profile, PrefixGroup group, const List& list) {
+  if (!profile.depends_on_prefix()) {
+    list(group);
+    return;
+  }
+  for (const unsigned place : SetBits{group.prefixes}) list({group.page, bit(place)});
 }
 
 }  // namespace
@@ -105,6 +141,47 @@ Answer show_routes(const Router& router, std::weak_ptr<Ages::Stamps>& stamps, Re
     if (!listing.filter.matches(route->slot(), listing.attributes)) return;
     listing.printer.set_route(shown_offer(*route, listing.attributes));
     ages.print(listing.printer, router, choice.group(), out);
+  };
+  return list_choices(router, request, list);
+}
+
+Answer show_offers(const Router& router, std::weak_ptr<Ages::Stamps>& stamps, Request& request) {
+  const bool only_accepted = request.take_flag("--accepted");
+  const bool only_rejected = !only_accepted && request.take_flag("--rejected");
+  const auto list = [&router, only_accepted, only_rejected, ages = Ages{stamps}](
+                        Listing& listing, const UniformChoice& choice, std::string& out) mutable {
+    choice.for_each_offer([&](Route offer) {
+      if (offer.is_accepted() ? only_rejected : only_accepted) return;
+      offer.is_accepted() ? choice.unpack(offer, listing.attributes)
+                          : choice.unpack_received(offer, listing.attributes);
+      if (!listing.filter.matches(offer.slot(), listing.attributes)) return;
+      const ShownRoute shown = shown_offer(offer, listing.attributes);
+      const std::string fields = offer_fields(router, choice, offer);
+      if (!offer.is_accepted()) {
+        list_rejected(listing, router, shown, offer, choice.group(), out, fields);
+        return;
+      }
+      const bool is_best = offer == choice.installed();
+      listing.printer.set_route(shown);
+      listing.printer.annotate(fields, is_best ? "  (best)" : "");
+      listing.printer.annotate(R"(,"accepted":true)", "");
+      is_best ? ages.print(listing.printer, router, choice.group(), out)
+              : listing.printer.print(listing.selection.prefixes(), choice.group(), out);
+    });
+  };
+  return list_choices(router, request, list);
+}
+
+Answer show_unexported(const Router& router, Request& request) {
+  const NeighborRef recipient{router, neighbor_in(router, request.take("NEIGHBOR"))};
+  const auto list = [recipient, &router](Listing& listing, const UniformChoice& choice,
+                                         std::string& out) {
+    const Slot slot = recipient->slot();
+    const ExportProfile* profile = router.output().profile(slot);
+    if (profile == nullptr || !choice.installed()) return;
+    split_for_export(*profile, choice.group(), [&](PrefixGroup group) {
+      list_unexported(listing, router, slot, choice, group, out);
+    });
   };
   return list_choices(router, request, list);
 }
@@ -137,14 +214,9 @@ Answer show_advertised(const Router& router, Request& request) {
     const Slot slot = recipient->slot();
     const ExportProfile* profile = output.profile(slot);
     if (profile == nullptr || !choice.is_advertised_to(slot)) return;
-    const PrefixGroup group = choice.group();
-    if (!profile->depends_on_prefix()) {
+    split_for_export(*profile, choice.group(), [&](PrefixGroup group) {
       list_advertised(listing, output, slot, choice, group, out);
-      return;
-    }
-    for (const unsigned place : SetBits{group.prefixes}) {
-      list_advertised(listing, output, slot, choice, {group.page, bit(place)}, out);
-    }
+    });
   };
   // Until the marks are complete, a route that was never sent would look as if it had been.
   return [recipient, &output = router.output(), listing = list_choices(router, request, list)](

@@ -7,6 +7,8 @@
 namespace kestrel::control {
 
 Answer show_routes(const Router& router, std::weak_ptr<Ages::Stamps>& stamps, Request& request);
+Answer show_offers(const Router& router, std::weak_ptr<Ages::Stamps>& stamps, Request& request);
+Answer show_unexported(const Router& router, Request& request);
 Answer show_received(const Router& router, Request& request);
 Answer show_advertised(const Router& router, Request& request);
 

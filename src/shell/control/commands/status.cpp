@@ -63,6 +63,21 @@ Record connection_record(const Connection& connection) {
           {"round_trip_ms", in_milliseconds(connection.round_trip())}};
 }
 
+Record detailed_record(const Neighbor& neighbor, const std::vector<std::size_t>& backlogs) {
+  Record record = neighbor_record(neighbor, backlogs);
+  record["max_prefixes"] = prefix_limit(neighbor.config());
+  for (const Family family : all_families) {
+    record[fmt::format("received_{}", to_string(family))] = neighbor.received_of(family);
+    if (const auto limit = neighbor.config().max_prefixes_of[family]) {
+      record[fmt::format("max_prefixes_{}", to_string(family))] = *limit;
+    }
+  }
+  if (const Connection* connection = neighbor.session().established()) {
+    record.update(connection_record(*connection));
+  }
+  return record;
+}
+
 }  // namespace
 
 Answer show_summary(const Router& router, const ChangeTracker& tracker, const DaemonHooks& daemon,
@@ -110,8 +125,17 @@ Answer show_summary(const Router& router, const ChangeTracker& tracker, const Da
 }
 
 Answer show_neighbors(const Router& router, Request& request) {
+  const bool has_details = request.take_flag("--details");
   request.expect_end();
   const std::vector<std::size_t> backlogs = router.output().backlogs();
+  if (has_details) {
+    std::string text;
+    for (const auto& neighbor : router.neighbors()) {
+      if (!request.json && !text.empty()) text += '\n';
+      text += describe(detailed_record(*neighbor, backlogs), request.json);
+    }
+    return answer_with(std::move(text));
+  }
   std::vector<Record> records;
   for (const auto& neighbor : router.neighbors()) {
     Record& record = records.emplace_back(neighbor_record(*neighbor, backlogs));
@@ -150,18 +174,7 @@ Answer show_neighbors(const Router& router, Request& request) {
 Answer show_neighbor(const Router& router, Request& request) {
   const Neighbor& neighbor = neighbor_in(router, request.take("NEIGHBOR"));
   request.expect_end();
-  Record record = neighbor_record(neighbor, router.output().backlogs());
-  record["max_prefixes"] = prefix_limit(neighbor.config());
-  for (const Family family : all_families) {
-    record[fmt::format("received_{}", to_string(family))] = neighbor.received_of(family);
-    if (const auto limit = neighbor.config().max_prefixes_of[family]) {
-      record[fmt::format("max_prefixes_{}", to_string(family))] = *limit;
-    }
-  }
-  if (const Connection* connection = neighbor.session().established()) {
-    record.update(connection_record(*connection));
-  }
-  return answer_with(describe(record, request.json));
+  return answer_with(describe(detailed_record(neighbor, router.output().backlogs()), request.json));
 }
 
 }  // namespace kestrel::control

@@ -1,0 +1,68 @@
+#include "shell/control/commands/deciding_rule.hpp"
+
+#include <fmt/format.h>
+
+namespace kestrel::control {
+namespace {
+
+// By the last field of the large community RS:1101:N, as IXP Manager reads it.
+constexpr auto numbered_codes = std::to_array<std::string_view>(
+    {"", "prefix_too_long", "prefix_too_short", "bogon_prefix", "bogon_as", "path_too_long",
+     "empty_path", "foreign_first_as", "foreign_next_hop", "prefix_not_listed", "origin_not_listed",
+     "prefix_not_of_origin", "rpki_not_found", "rpki_invalid", "transit_free_as",
+     "too_many_communities"});
+
+std::string_view code_of(Rejection rejection, DecidingRule rule) {
+  switch (rejection) {
+    case Rejection::own_as:
+      return "as_path_loop";
+    case Rejection::as_set:
+      return "as_set";
+    case Rejection::as_zero:
+      return "as_zero";
+    case Rejection::empty_path:
+      return "empty_path";
+    case Rejection::bad_next_hop:
+      return "bad_next_hop";
+    case Rejection::unresolved_next_hop:
+      return "unresolved_next_hop";
+    case Rejection::route_leak:
+      return "route_leak";
+    case Rejection::reflection_loop:
+      return "reflection_loop";
+    case Rejection::foreign_first_as:
+      return "foreign_first_as";
+    case Rejection::foreign_next_hop:
+      return "foreign_next_hop";
+    case Rejection::none:
+    case Rejection::filter:
+      break;
+  }
+  return rule.code.empty() ? "rule" : rule.code;  // a reload may just have removed the rule
+}
+
+}  // namespace
+
+DecidingRule deciding_rule(const Router& router, Route route, const Attributes& received,
+                           const Prefix& prefix) {
+  if (route.is_own()) return {};
+  const ImportProfile& profile = router.import_profile(route.slot());
+  ImportPolicy policy;
+  policy.judge(profile, received, path_fault_of(route.offer()), profile.classify(prefix, received));
+  return {policy.deciding_rule(), policy.deciding_code()};
+}
+
+std::string why_rejected(Route route, DecidingRule rule) {
+  return fmt::format("{}{}{}", to_string(route.assessment().rejection),
+                     rule.description.empty() ? "" : ", ", rule.description);
+}
+
+std::string rejection_fields(const Router& router, Route route, DecidingRule rule) {
+  const std::string_view code = code_of(route.assessment().rejection, rule);
+  const auto* numbered = std::ranges::find(numbered_codes, code);
+  return fmt::format(R"(,"reason_code":"{}","reason_community":"{}:1101:{}")", code,
+                     std::to_underlying(router.config().asn),
+                     numbered == numbered_codes.end() ? 0 : numbered - numbered_codes.begin());
+}
+
+}  // namespace kestrel::control
