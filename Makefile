@@ -1,6 +1,6 @@
 # The front door; CMake does the building. Each target first installs the packages that it lacks.
 #
-#   make                 kestreld, kestrelctl and kestrel-lab, in build/bin/
+#   make                 kestreld, kestrelctl, kestrel-lab and kestrel-lg, in build/bin/
 #   make demo            start a small exchange, cut a member, and watch it heal
 #   make test            all the tests
 #   make test-sanitized  the same under AddressSanitizer and UndefinedBehaviorSanitizer
@@ -31,7 +31,7 @@ sources = $(wildcard $(shell git ls-files --cached --others --exclude-standard -
 all:
 	@$(NEED) build
 	@test -f $(BUILD)/build.ninja || $(CONFIGURE) -DKESTREL_TESTS=OFF
-	cmake --build $(BUILD) --parallel $(JOBS) --target kestreld kestrelctl kestrel-lab
+	cmake --build $(BUILD) --parallel $(JOBS) --target kestreld kestrelctl kestrel-lab kestrel-lg
 
 demo: all
 	$(BUILD)/bin/kestrel-lab run scenarios/demo
@@ -60,7 +60,7 @@ test-sanitized test-programs-sanitized: %-sanitized:
 
 THREADED_PARTS := bfd daemon
 THREADED_TESTS := $(wildcard $(patsubst %,tests/system/test_%*.py, \
-  bfd forwarding host_changes kernel lifecycle plan reload route_server rpki starvation))
+  bfd confirmed_reload forwarding host_changes kernel lifecycle looking_glass plan reload route_server rpki starvation))
 RACES := $(abspath $(BUILD)-threads/races)
 # ThreadSanitizer cannot place its shadow memory where addresses are randomized widely.
 # The daemon has no signal handlers, but a test uses one to stall a thread as its write returns.
@@ -70,7 +70,7 @@ test-programs-threads:
 	@$(NEED) build test
 	@cmake -B $(BUILD)-threads -G Ninja --log-level=WARNING $(CMAKE_OPTIONS) -DKESTREL_TESTS=ON \
 	  -DKESTREL_SANITIZE_THREADS=ON
-	cmake --build $(BUILD)-threads --parallel $(JOBS) --target kestreld kestrelctl $(THREADED_PARTS:=_tests)
+	cmake --build $(BUILD)-threads --parallel $(JOBS) --target kestreld kestrelctl kestrel-lg $(THREADED_PARTS:=_tests)
 
 # Any report fails it, also one from a daemon that its test went on to kill.
 test-threads: test-programs-threads

@@ -1,10 +1,10 @@
 # What `cmake --install` lays out, and the Debian package that CPack makes of it.
 include(GNUInstallDirs)
 
-install(TARGETS kestreld kestrelctl kestrel-lab)
+install(TARGETS kestreld kestrelctl kestrel-lab kestrel-lg)
 configure_file(../tools/kestrel_members.py ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/kestrel-members COPYONLY)
 install(PROGRAMS ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/kestrel-members TYPE BIN)
-install(FILES systemd/kestrel.service DESTINATION lib/systemd/system)
+install(FILES systemd/kestrel.service systemd/kestrel-lg.service DESTINATION lib/systemd/system)
 install(FILES systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME kestrel.conf)
 
 # The pages quote the programs' help, so they are written only once those are built.

@@ -24,7 +24,7 @@ def test_an_installation_runs_an_exchange_and_has_its_manual(network: Network) -
 
     for page, word in {"man8/kestreld.8": "--clean-kernel", "man1/kestrelctl.1": "show advertised",
                        "man1/kestrel-lab.1": "--bfd", "man5/kestrel.toml.5": "hold_time",
-                       "man1/kestrel-members.1": "--vlan"}.items():
+                       "man1/kestrel-members.1": "--vlan", "man8/kestrel-lg.8": "--listen"}.items():
         text = gzip.decompress((prefix / "share" / "man" / f"{page}.gz").read_bytes()).decode()
         assert word in text.replace("\\-", "-")
     assert (prefix / "share" / "kestrel" / "wireshark" / "catalogs.lua").is_file()

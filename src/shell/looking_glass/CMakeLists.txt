@@ -1,0 +1,5 @@
+kestrel_library(looking_glass kestrel_ctl kestrel_io)
+target_compile_definitions(kestrel_looking_glass PUBLIC KESTREL_VERSION="${PROJECT_VERSION}")
+add_executable(kestrel-lg main.cpp)
+target_link_libraries(kestrel-lg kestrel_looking_glass)
+link_for_quick_start(kestrel-lg)

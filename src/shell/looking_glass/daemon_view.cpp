@@ -1,0 +1,43 @@
+#include "shell/looking_glass/daemon_view.hpp"
+
+#include "shell/kestrelctl/conversation.hpp"
+
+namespace kestrel::glass {
+
+const Json& Sessions::neighbor(const std::string& name) const {
+  const auto found = neighbors.find(name);
+  if (found == neighbors.end())
+    throw HttpError{HttpStatus::not_found, "There is no such neighbor."};
+  return found->second;
+}
+
+void DaemonView::for_each_line(Words command,
+                               const std::function<void(std::string_view)>& visit) const {
+  std::string unread;
+  ctl::converse({socket_, std::move(command), /*json=*/true}, [&](std::string_view output) {
+    unread += output;
+    std::size_t start = 0;
+    for (std::size_t end = 0; (end = unread.find('\n', start)) != std::string::npos;
+         start = end + 1)
+      visit(std::string_view{unread}.substr(start, end - start));
+    unread.erase(0, start);
+  });
+}
+
+std::shared_ptr<const Sessions> DaemonView::sessions() {
+  const std::scoped_lock lock{mutex_};
+  if (Clock::now() < stale_at_) return sessions_;
+  auto fresh = std::make_shared<Sessions>();
+  for_each_line({"show", "summary"},
+                [&](std::string_view line) { fresh->summary = Json::parse(line); });
+  for_each_line({"show", "neighbors", "--details"}, [&](std::string_view line) {
+    Json neighbor = Json::parse(line);
+    const std::string name = neighbor.at("name");
+    fresh->names.emplace(neighbor.at("address"), name);
+    fresh->neighbors.emplace(name, std::move(neighbor));
+  });
+  stale_at_ = Clock::now() + Seconds{1};
+  return sessions_ = std::move(fresh);
+}
+
+}  // namespace kestrel::glass
