@@ -7,12 +7,13 @@ from harness.kestrel import Kestrel
 from harness.network import Network
 from harness.peers import Bird, Frr, Peer
 from harness.speaker import Speaker, start_with
-from harness.waiting import wait_equal
+from harness.waiting import wait_equal, wait_for
 
 OWN, CUSTOMERS, TRANSIT, DEFAULT = "1.0.1.0/24", "1.0.2.0/24", "9.9.9.0/24", "0.0.0.0/0"
 MARKED = {wire.COMMUNITIES: wire.u16(64500, 100)}
 TAGGED = {wire.LARGE_COMMUNITIES: wire.u32(64500, 1, 1)}
 BY_COMMUNITY = {"ours.community": "64500:100"}
+LOG_LINE = "go to no provider or peer"
 
 
 class Border:
@@ -67,6 +68,7 @@ def test_our_own_prefix_beats_a_customers_route_and_is_reflected_as_it_came(
     assert reflected.value(wire.LOCAL_PREF) == wire.u32(100)
     assert reflected.value(wire.LARGE_COMMUNITIES) == wire.u32(64500, 1, 1)
     assert border.provider.wait_route(OWN).value(wire.LARGE_COMMUNITIES) is None
+    assert LOG_LINE not in border.kestrel.log()
 
 
 def test_ours_lets_out_only_what_it_matches_and_nothing_with_only_to_customer(
@@ -79,6 +81,7 @@ def test_ours_lets_out_only_what_it_matches_and_nothing_with_only_to_customer(
     assert border.sent_up() == {CUSTOMERS}
     assert "`ours`" in border.kestrel.ctl("explain", "8.8.8.0/24")
     assert "`ours`" not in border.kestrel.ctl("explain", TRANSIT)
+    wait_for(lambda: "such as one from AS 705" in border.kestrel.log(), "the log to say so")
 
 
 @pytest.mark.parametrize("make", [Bird, Frr])
@@ -91,6 +94,7 @@ def test_the_log_asks_for_ours_and_a_reload_brings_it(network: Network, make: ty
     old.announce(OWN)
     old.announce("10.99.0.0/24")
     wait_equal(lambda: len(kestrel.routes()), 2)
+    wait_equal(lambda: kestrel.log().count(LOG_LINE), 1)
     assert "`ours`" in kestrel.ctl("explain", OWN)
 
     keys["ours.prefix"] = "1.0.0.0/16+"

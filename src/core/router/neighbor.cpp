@@ -90,8 +90,8 @@ void Neighbor::update_profiles() {
   if (connection == nullptr) return;
   Rib& rib = parts_.rib;
   rib.set_reflector_client(slot_, config_.reflector_client);
-  ImportProfile profile =
-      make_import_profile(parts_.settings, config_, slot_, *connection, draining_, linger_);
+  log_unclaimed_routes();
+  ImportProfile profile = import_profile(*connection);
   // A test that is new must not withdraw what is in use, and an older one goes on as it began.
   const auto continue_wait = [&](std::shared_ptr<const RoaTable>& roas,
                                  const std::shared_ptr<const RoaTable>& before) {
@@ -107,6 +107,20 @@ void Neighbor::update_profiles() {
   if (const ExportProfile* before = rib.exporter().profile(slot_))
     continue_wait(exporting.roas, before->roas);
   rib.exporter().change_profile(slot_, exporting);
+}
+
+ImportProfile Neighbor::import_profile(const Connection& connection) {
+  ImportProfile profile =
+      make_import_profile(parts_.settings, config_, slot_, connection, draining_, linger_);
+  if (profile.relationship != Relationship::internal) return profile;
+  profile.note_unclaimed = [this](const Attributes& route) {
+    if (unclaimed_.note(route)) log_unclaimed_routes();
+  };
+  return profile;
+}
+
+void Neighbor::log_unclaimed_routes() {
+  if (const auto line = unclaimed_.take_line(*parts_.settings.config)) log(*line);
 }
 
 // A departing router's own choices stay as they are. With every preference at zero, a peer's route
@@ -279,10 +293,10 @@ void Neighbor::session_established(Instant now) {
                 .last_heard = now,
                 .takes_catalogs = connection.agreement.catalogs};
   if (parts_.rib.kernel()) source.costs = parts_.rib.kernel()->source_up(slot_, config_.session);
-  parts_.rib.add_neighbor(
-      source, make_import_profile(parts_.settings, config_, slot_, connection, draining_, linger_),
-      {export_profile(connection), &connection.output(), &history_.sent,
-       connection.agreement.catalogs});
+  unclaimed_ = {};
+  parts_.rib.add_neighbor(source, import_profile(connection),
+                          {export_profile(connection), &connection.output(), &history_.sent,
+                           connection.agreement.catalogs});
   still_sending_ = connection.agreement.families;
   if (config_.session.relationship == Relationship::route_server_client &&
       connection.agreement.hold_time != Seconds{0}) {

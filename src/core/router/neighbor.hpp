@@ -12,6 +12,7 @@
 #include "core/router/profiles.hpp"
 #include "core/router/rib.hpp"
 #include "core/router/roll_call.hpp"
+#include "core/router/unclaimed_routes.hpp"
 #include "core/session/session.hpp"
 
 namespace kestrel {
@@ -164,6 +165,8 @@ class Neighbor : private SessionListener {
   }
   [[nodiscard]] bool is_bfd_up() const { return std::string_view{bfd_state_} == "up"; }
   void disable_if_told_to(Instant now);
+  [[nodiscard]] ImportProfile import_profile(const Connection& connection);
+  void log_unclaimed_routes();
   [[nodiscard]] ExportProfile export_profile(const Connection& connection) const;
   Circumstances circumstances(const Connection& connection, Instant now);
   [[nodiscard]] SourceState link_state() const {
@@ -185,6 +188,7 @@ class Neighbor : private SessionListener {
   Instant noted_keepalive_;
   NeighborHistory history_;
   CatalogReader::Progress reading_;
+  UnclaimedRoutes unclaimed_;
   bool draining_ = false;
   Linger linger_ = Linger::no;  // counts only while it is draining
   bool is_down_over_limit_ = false;
