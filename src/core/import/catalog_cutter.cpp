@@ -1,6 +1,7 @@
 #include "core/import/catalog_cutter.hpp"
 
 #include "core/import/shared_catalogs.hpp"
+#include "core/table/whereabouts.hpp"
 
 namespace kestrel {
 namespace {

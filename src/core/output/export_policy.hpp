@@ -61,6 +61,12 @@ struct ExportProfile {
   }
   // See Filter::classify().
   [[nodiscard]] std::optional<std::uint64_t> classify(LabelParts label) const;
+  // Whether both are in the audience of the same routes, given the same session.
+  [[nodiscard]] bool takes_like(const ExportProfile& other) const {
+    return reflector_client == other.reflector_client &&
+           takes_default_route == other.takes_default_route &&
+           takes_blackholes == other.takes_blackholes;
+  }
   // Whether any route gives both the same bytes, but for the value of the next hop.
   [[nodiscard]] bool encodes_like(const ExportProfile& other) const;
 };

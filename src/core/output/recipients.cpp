@@ -109,19 +109,6 @@ SlotMask Recipients::audience_among_clients(Offer offer, Family family) const {
   return audience;
 }
 
-bool Recipients::has_second_choice(const Table& table, const RoutePage& page, RowIndex row) {
-  for (Column column = 0; column < page.column_count(); ++column) {
-    const OfferId offer = page.offer(row, column);
-    if (offer == OfferId::none || column == page.best_column(row)) continue;
-    const Assessment assessment = table.offers[offer].assessment();
-    if (assessment.is_served && assessment.rejection == Rejection::none &&
-        table.sources[assessment.source].is_eligible()) {
-      return true;
-    }
-  }
-  return false;
-}
-
 const char* Recipients::why_kept_from_client(const Table& table, OfferId offer, Family family,
                                              unsigned position) const {
   const Offer route = table.offers[offer];

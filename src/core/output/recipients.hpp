@@ -10,6 +10,8 @@
 
 namespace kestrel {
 
+class RoutePage;
+
 struct OutputCounters {
   std::uint64_t updates = 0;
   std::uint64_t prefixes = 0;  // announced or withdrawn
@@ -36,12 +38,10 @@ class Recipients {
   [[nodiscard]] SlotMask audience(const Table& table, OfferId offer, Family family) const;
   // Those who may be owed a route for the row. A route server's clients can have another than the
   // installed one, so this may name too many of them.
-  [[nodiscard]] SlotMask audience(const Table& table, const RoutePage& page, RowIndex row,
-                                  Family family) const {
-    const SlotMask usual = audience(table, page.installed(row), family);
-    const SlotMask left = masks_.clients_by_family[family] & ~usual;
-    return left != 0 && has_second_choice(table, page, row) ? usual | left : usual;
-  }
+  [[nodiscard]] SlotMask audience(const Table& table, const RoutePage& page, std::uint8_t row,
+                                  Family family) const;
+  // The first two of those tests alone.
+  [[nodiscard]] SlotMask within_reach(Assessment assessment) const;
   // Why the recipient is not in that audience.
   [[nodiscard]] const char* why_excluded(const Table& table, OfferId offer, Family family,
                                          unsigned position) const;
@@ -86,14 +86,11 @@ class Recipients {
   };
 
   void index();
-  [[nodiscard]] SlotMask within_reach(Assessment assessment) const;
   [[nodiscard]] SlotMask kept_from_internal(const Table& table, Slot source) const;
   [[nodiscard]] SlotMask audience_among_clients(Offer offer, Family family) const;
   [[nodiscard]] const char* why_kept_from_client(const Table& table, OfferId offer, Family family,
                                                  unsigned position) const;
-  [[nodiscard]] static bool has_second_choice(const Table& table, const RoutePage& page,
-                                              RowIndex row);
-  [[nodiscard]] SlotMask on_path(Offer offer) const;
+  [[nodiscard]] [[nodiscard]] SlotMask on_path(Offer offer) const;
 
   Bank bank_;
   std::vector<Recipient> recipients_;

@@ -6,6 +6,7 @@
 #include "core/router/historian.hpp"
 #include "core/router/neighbor.hpp"
 #include "core/router/reception.hpp"
+#include "core/router/scheduler.hpp"
 #include "core/selection/selection.hpp"
 
 namespace kestrel {
@@ -45,7 +46,7 @@ class Router {
   // which is `now` while there is more to do.
   Instant run(Instant now);
   // Whether the host's processors have far more to do than they can.
-  void set_crowded(bool is_crowded) { parts_.rib.exporter().holds().set_crowded(is_crowded); }
+  void set_crowded(bool is_crowded) { scheduler_.set_crowded(is_crowded); }
 
   // No input, decision or output is pending.
   [[nodiscard]] bool is_settled() const;
@@ -98,40 +99,19 @@ class Router {
   void remove_table_observer(TableObserver& observer) { parts_.rib.remove_observer(observer); }
 
  private:
-  // The input that has gone ahead of waiting additions.
-  struct Reading {
-    Instant since = never;
-    std::size_t bytes = 0;
-  };
-
   [[nodiscard]] Neighbor* owner_of(ConnectionId id) const;
   void run_timers(Instant now);
-  bool is_catching_up(Instant now);
-  void send_urgent_news(Duration lag, std::size_t slice, Instant now);
   void note_round_trip(const Neighbor& neighbor);
-  [[nodiscard]] bool should_gather_changes(std::size_t bytes_read, Instant now) const;
-  bool send_output(std::size_t bytes_read, std::size_t slice, Instant now);
-  bool send_round(Outbox::Scope scope, std::size_t slice, Instant now);
-  void send_to_clients(Bank bank, SlotMask clients, const SharedMessages& shared);
-  bool should_finish_reading(Instant now);
 
   RouterParts parts_;
   Roster roster_;
   Reception reception_;
+  Scheduler scheduler_{parts_, roster_};
   Historian historian_{*this};
   const NetworkView* host_view_ = nullptr;
   Instant now_;
-  Instant due_ = never;
   Duration worst_round_trip_{};
-  Instant next_survey_;              // of all round trips, so that the worst can fall
-  Instant caught_up_at_;             // when a round last left nothing to send
-  Instant first_read_at_ = never;    // since the last run()
-  Instant on_time_since_ = never;    // while it is not swamped
-  Instant announcing_from_ = never;  // these two while it is swamped
-  Instant announcing_until_ = never;
-  bool is_input_waiting_ = false;
-  Reading reading_;
-  std::size_t bytes_read_ = 0;  // since the last run()
+  Instant next_survey_;  // of all round trips, so that the worst can fall
 };
 
 }  // namespace kestrel

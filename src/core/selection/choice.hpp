@@ -73,7 +73,12 @@ class Choice {
   [[nodiscard]] bool is_owed_to(Slot recipient) const {
     return (delivery(recipient).dirty & mask_of(recipient)) != 0;
   }
-  [[nodiscard]] Hold hold() const { return has_state() ? page().hold(state_.row) : Hold{}; }
+  [[nodiscard]] HeldFor held_for() const {
+    const Hold hold = has_state() ? page().hold(state_.row) : Hold{};
+    if (hold.cause == Hold::Cause::none) return HeldFor::nothing;
+    if (!hold.is_timed()) return HeldFor::an_answer;
+    return hold.cause >= Hold::Cause::loss ? HeldFor::a_loss : HeldFor::a_better_route;
+  }
   [[nodiscard]] bool waits_for_kernel() const {
     return has_state() && page().standing(state_.row) != Standing::taken;
   }

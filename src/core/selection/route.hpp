@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/table/table.hpp"
+#include "core/table/route_labels.hpp"
 
 namespace kestrel {
 
@@ -31,7 +31,7 @@ class Route {
     const Offer::Words head = offer().attributes().path();
     Path path{head.begin(), head.end()};
     if (!offer().is_tailed()) return path;
-    const Label label = table_->prefixes.label(example_);
+    const Label label = label_of(*table_, id_, example_);
     std::ranges::copy(words_in(parts_of(label).tail), std::back_inserter(path));
     return path;
   }

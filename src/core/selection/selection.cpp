@@ -13,11 +13,19 @@ void Selection::prefetch_from(PageId page) const {
   prefixes().prefetch_run(prefix_id(page + 1, 0), page_size * sizeof(std::uint64_t));
 }
 
-std::optional<UniformChoice> Selection::find(const Prefix& prefix) const {
-  const PrefixId id = prefixes().find(prefix);
-  if (id == PrefixIndex::absent) return std::nullopt;
-  const UniformChoice choice = choice_for(id);
-  return choice.has_offers() ? std::optional{choice} : std::nullopt;
+PrefixGroup Selection::known_prefixes(PageId page) const {
+  if (!table_->page(page).has_ids()) return {page, 0};
+  return {page, ~table_->page(page).members(no_row) | table_->listed(page)};
+}
+
+std::size_t Selection::choice_count(PageId page) const {
+  return table_->page(page).row_count() + (table_->page(page).use() == PageUse::entries ? 1 : 0);
+}
+
+bool Selection::may_offer_in(PageId page, Slot source) const {
+  const RoutePage& routes = table_->page(page);
+  return routes.use() == PageUse::entries ||
+         (routes.has_ids() && routes.column_of(source) != no_column);
 }
 
 PrefixMask Selection::same_attributes_as_first(PrefixGroup group) const {

@@ -25,20 +25,11 @@ class Selection {
 
   [[nodiscard]] PageId page_count() const { return table_->page_count(); }
   // Those that somebody offers or lists, or that a neighbor has yet to hear about.
-  [[nodiscard]] PrefixGroup known_prefixes(PageId page) const {
-    if (!table_->page(page).has_ids()) return {page, 0};
-    return {page, ~table_->page(page).members(no_row) | table_->listed(page)};
-  }
+  [[nodiscard]] PrefixGroup known_prefixes(PageId page) const;
   // How many choices they have, as stored: equal ones merge within seconds.
-  [[nodiscard]] std::size_t choice_count(PageId page) const {
-    return table_->page(page).row_count() + (table_->page(page).use() == PageUse::entries ? 1 : 0);
-  }
+  [[nodiscard]] std::size_t choice_count(PageId page) const;
   // False only if the source offers none of them, which is quick to tell.
-  [[nodiscard]] bool may_offer_in(PageId page, Slot source) const {
-    const RoutePage& routes = table_->page(page);
-    return routes.use() == PageUse::entries ||
-           (routes.has_ids() && routes.column_of(source) != no_column);
-  }
+  [[nodiscard]] bool may_offer_in(PageId page, Slot source) const;
   // Calls `visit(page)` for the next pages with about so many choices. True after the last page.
   template <typename Visit>
   bool advance(PageWalk& walk, const Visit& visit, std::size_t choices) const {
@@ -57,7 +48,12 @@ class Selection {
     return Route{*table_, change.before, first_of(change.group)};
   }
   // Nothing unless somebody offers the prefix.
-  [[nodiscard]] std::optional<UniformChoice> find(const Prefix& prefix) const;
+  [[nodiscard]] std::optional<UniformChoice> find(const Prefix& prefix) const {
+    const PrefixId id = prefixes().find(prefix);
+    if (id == PrefixIndex::absent) return std::nullopt;
+    const UniformChoice choice = choice_for(id);
+    return choice.has_offers() ? std::optional{choice} : std::nullopt;
+  }
 
   // Calls `visit(choice)` until every prefix of the group has been in one.
   template <typename Visit>

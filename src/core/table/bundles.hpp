@@ -60,15 +60,6 @@ void take_bundled(const Catalog& catalog, EntrySet& entries, const Visit& visit)
   }
 }
 
-// Calls `visit(group)` for each block that has some of the entries. A twin's place gives its
-// prefix and its label, but may not be its id.
-template <typename Entries, typename Visit>
-void for_each_block(const Catalog& catalog, const Entries& entries, const Visit& visit) {
-  for (const unsigned block : SetBits{entries.blocks()}) {
-    visit(PrefixGroup{catalog.pages[block], entries.in_block(block)});
-  }
-}
-
 inline PrefixGroup first_block(const Catalog& catalog, const EntrySet& entries) {
   const unsigned block = lowest_bit(entries.blocks());
   return {catalog.pages[block], entries.in_block(block)};

@@ -135,4 +135,13 @@ struct Catalog {
   mutable std::vector<std::pair<std::uint64_t, LabelClasses>> classes_by_policy;
 };
 
+// Calls `visit(group)` for each block that has some of the entries. A twin's place gives its
+// prefix and its label, but may not be its id.
+template <typename Entries, typename Visit>
+void for_each_block(const Catalog& catalog, const Entries& entries, const Visit& visit) {
+  for (const unsigned block : SetBits{entries.blocks()}) {
+    visit(PrefixGroup{catalog.pages[block], entries.in_block(block)});
+  }
+}
+
 }  // namespace kestrel

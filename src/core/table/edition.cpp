@@ -1,7 +1,6 @@
 #include "core/table/edition.hpp"
 
 #include "core/base/effort.hpp"
-#include "core/table/bundles.hpp"
 #include "core/table/whereabouts.hpp"
 
 namespace kestrel {

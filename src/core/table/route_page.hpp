@@ -13,6 +13,7 @@
 #include "core/base/address.hpp"
 #include "core/table/hold.hpp"
 #include "core/table/ids.hpp"
+#include "core/table/waiting.hpp"
 
 namespace kestrel {
 
@@ -21,13 +22,6 @@ using Column = std::uint16_t;
 inline constexpr RowIndex no_row = 0xff;
 inline constexpr unsigned column_bits = 13;
 inline constexpr Column no_column = (1U << column_bits) - 1;
-
-// Whether the kernel forwards as a row's installed route says.
-enum class Standing : std::uint8_t {
-  taken,    // or there is no kernel table
-  behind,   // it soon will: announcements wait
-  failing,  // it has refused, or is too slow: the route is withdrawn
-};
 
 // What a page's places are.
 enum class PageUse : std::uint8_t {

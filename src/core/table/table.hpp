@@ -12,72 +12,10 @@
 #include "core/table/offer_store.hpp"
 #include "core/table/prefix_index.hpp"
 #include "core/table/route_page.hpp"
+#include "core/table/source.hpp"
 #include "core/table/twins.hpp"
 
 namespace kestrel {
-
-enum class SourceState : std::uint8_t {
-  usable,
-  doubted,  // its link may be cut. Its offers lose to all others, but are better than none
-  suspect,  // its link seems to be cut. Its offers stay, but are ineligible
-  lost,     // its session has ended. Its offers are ineligible until they are gone
-};
-
-// How the host reaches a next hop.
-struct NextHopCost {
-  std::uint32_t metric = 0;
-  // If it is on a link of ours, by either of its addresses.
-  Address gateway{};
-  unsigned link = 0;
-
-  bool operator==(const NextHopCost&) const = default;
-};
-using NextHopCosts = std::map<GivenHop, NextHopCost>;  // for each that a source has named
-using Origins = boost::unordered_flat_set<Asn>;
-
-// Who makes the offers of one slot.
-struct Source {
-  Address address;
-  std::uint16_t port = 0;
-  Asn asn{};
-  RouterId id{};
-  Relationship relationship = Relationship::internal;
-  bool reflector_client = false;
-  SourceState state = SourceState::usable;
-  // A bit for each state that it has had since a sweep last caught up. A row may reflect any.
-  std::uint8_t recent_states = 1U << std::to_underlying(SourceState::usable);
-  Duration grace = Seconds{14};  // promise 2: how long a route of its may outlive a cut
-  Instant last_heard;
-  std::size_t received = 0;  // prefixes, before policy
-  std::size_t accepted = 0;
-  PerFamily<std::uint32_t> received_of;  // not kept up once it is lost
-  bool takes_catalogs = false;
-  // Those of its tailed offers, and some that have gone. Null until a limit asks for them.
-  mutable std::shared_ptr<Origins> origins_in_tails;
-  // Null without [fib]. It is kept apart from the offers, so that a new cost changes no route that
-  // stays the best, and neighbors hear nothing of it.
-  std::shared_ptr<const NextHopCosts> costs;
-  // A reflector's client: its routes from these neighboring ASes have oscillated, so they now win
-  // what MEDs leave undecided.
-  std::vector<std::uint32_t> oscillating_ases;
-
-  [[nodiscard]] bool is_usable() const { return state == SourceState::usable; }
-  [[nodiscard]] bool is_eligible() const { return state <= SourceState::doubted; }
-  [[nodiscard]] bool was_lately(SourceState one) const {
-    return (recent_states & (1U << std::to_underlying(one))) != 0;
-  }
-  // Every row reflects its state.
-  [[nodiscard]] bool is_steady() const { return std::has_single_bit(recent_states); }
-  // These take one of its own offers.
-  [[nodiscard]] GivenHop next_hop_of(Offer offer) const {
-    return offer.attributes().next_hop(address);
-  }
-  [[nodiscard]] std::uint32_t cost_of(Offer offer) const {
-    if (!costs || offer.assessment().discards) return 0;  // it goes to no next hop
-    const auto found = costs->find(next_hop_of(offer));
-    return found == costs->end() ? 0 : found->second.metric;
-  }
-};
 
 // The state that the three stages share. Import and the decision write offers and the installed
 // route into it; output reads those, and keeps its delivery bits beside them.

@@ -124,14 +124,14 @@ LabelClasses classes_of(const Table& table, const Catalog& catalog, std::uint64_
 
 void note_origin(const Table& table, Offer offer, Label label) {
   const Source& source = table.sources[offer.source()];
-  if (!source.origins_in_tails || !offer.is_tailed() || !OriginTally::counts(offer.assessment()))
+  if (!source.noted_origins || !offer.is_tailed() || !OriginTally::counts(offer.assessment()))
     return;
-  source.origins_in_tails->insert(Asn{words_in(label).back()});
-  if (source.origins_in_tails->size() > OriginTally::ceiling) source.origins_in_tails.reset();
+  source.noted_origins->insert(Asn{words_in(label).back()});
+  if (source.noted_origins->size() > OriginTally::ceiling) source.noted_origins.reset();
 }
 
 void note_origins(const Table& table, Offer offer, PrefixGroup group) {
-  if (!table.sources[offer.source()].origins_in_tails) return;
+  if (!table.sources[offer.source()].noted_origins) return;
   table.prefixes.labels(group.page).for_each(group.prefixes, [&](PrefixMask /*part*/, Label label) {
     note_origin(table, offer, label);
   });
@@ -142,7 +142,7 @@ void note_origins(const Table& table, Offer offer, PrefixGroup group) {
 bool has_more_origins_than(const Table& table, Slot source, std::size_t limit) {
   const OriginTally& tally = table.offers.origins();
   const auto is_only_in_tails = [&](Asn origin) { return !tally.has(source, origin); };
-  std::shared_ptr<Origins>& noted = table.sources[source].origins_in_tails;
+  std::shared_ptr<Origins>& noted = table.sources[source].noted_origins;
   std::size_t count = tally.count(source);
   if (noted && (count + noted->size() <= limit ||
                 count + std::ranges::count_if(*noted, is_only_in_tails) <= limit)) {
@@ -165,7 +165,7 @@ bool has_more_origins_than(const Table& table, Slot source, std::size_t limit) {
 std::size_t count_origins(const Table& table, Slot source, std::size_t exact_above) {
   const OriginTally& tally = table.offers.origins();
   const auto at_most = [&] {
-    const std::shared_ptr<Origins>& noted = table.sources[source].origins_in_tails;
+    const std::shared_ptr<Origins>& noted = table.sources[source].noted_origins;
     const auto is_only_in_tails = [&](Asn origin) { return !tally.has(source, origin); };
     return tally.count(source) + (noted ? std::ranges::count_if(*noted, is_only_in_tails) : 0);
   };

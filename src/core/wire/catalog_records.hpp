@@ -26,6 +26,8 @@ enum class RecordKind : std::uint8_t {
   wait
 };
 
+inline constexpr std::uint8_t catalogs_version = 2;
+
 // The receiver may have to copy a specimen for each entry, so a few bytes could cost it megabytes.
 inline constexpr std::size_t largest_specimen = 1024;
 

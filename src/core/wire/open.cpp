@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "core/wire/catalog_records.hpp"
 #include "core/wire/message.hpp"
 
 namespace kestrel {
@@ -13,7 +14,6 @@ constexpr std::uint8_t bgp_version = 4;
 constexpr std::uint8_t capabilities_parameter = 2;
 constexpr std::uint8_t long_form_marker = 255;  // RFC 9072
 constexpr std::uint32_t catalogs_magic = 0x4b524750;
-constexpr std::uint8_t catalogs_version = 2;
 constexpr std::uint8_t catalogs_length = 5;
 
 enum class Capability : std::uint8_t {

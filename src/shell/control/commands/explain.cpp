@@ -158,8 +158,8 @@ std::string refusals_in(const Router& router, const OwedRoute& owed) {
 std::string hold_reason(const Router& router, const Entry& entry) {
   const std::optional<Route> route = entry.installed();
   const Neighbor* source = route ? router.neighbor_at(route->slot()) : nullptr;
-  if (entry.hold().is_timed() || source == nullptr) {
-    return entry.hold().cause >= Hold::Cause::loss
+  if (entry.held_for() != HeldFor::an_answer || source == nullptr) {
+    return entry.held_for() != HeldFor::a_better_route
                ? "held back briefly, since its last route was lost"
                : "held back briefly, since another route may soon replace it";
   }
@@ -175,7 +175,7 @@ std::string export_reason(const Router& router, const Entry& entry, Slot slot, b
   }
   const bool may_wait = !owed.route->is_served();
   if (may_wait && entry.waits_for_kernel()) return "held back: the kernel has not taken the route";
-  if (may_wait && entry.hold().cause != Hold::Cause::none && (!is_sent || entry.is_owed_to(slot)))
+  if (may_wait && entry.held_for() != HeldFor::nothing && (!is_sent || entry.is_owed_to(slot)))
     return hold_reason(router, entry);
   if (!is_sent || entry.is_owed_to(slot)) return "about to be sent";
   std::string reason = "sent with path";
