@@ -17,6 +17,7 @@ import subprocess
 import sys
 import tempfile
 import tomllib
+from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
@@ -53,12 +54,33 @@ def warn(text: str) -> None:
 
 
 @dataclass
+class Gap:
+    """A list that an object of the export lacks."""
+
+    label: str  # its key and the object's position, such as "vlan_list in 2 of 3"
+    description: str
+
+
+def first_new_gap(gaps: list[Gap], usual: list[str]) -> Gap | None:
+    """Objects move when others come or go, so positions count only while their number stays."""
+    unmatched = Counter(usual) - Counter(gap.label for gap in gaps)
+    for label in (Counter(gap.label for gap in gaps) - Counter(usual)).elements():
+        key, count = label.split()[0], label.split()[4:]
+        moved = [old for old in +unmatched if old.split()[0] == key and old.split()[4:] != count]
+        if not moved:
+            return next(gap for gap in gaps if gap.label == label)
+        unmatched[moved[0]] -= 1
+    return None
+
+
+@dataclass
 class Node:
     """An object of the export, which knows where it is for the sake of errors."""
 
     fields: Any
     place: str
-    gaps: list[str] = field(default_factory=list)  # the lists that it lacks, or those within it
+    gaps: list[Gap] = field(default_factory=list)  # the lists that it lacks, or those within it
+    position: str = ""  # in its own list
 
     def __post_init__(self) -> None:
         if not isinstance(self.fields, dict):
@@ -78,15 +100,15 @@ class Node:
             raise BadInput(f"{self.place} has no {key}")
         return value
 
-    def within(self, fields: Any, name: str) -> "Node":
-        return Node(fields, f"{self.place}, {name}", self.gaps)
+    def within(self, fields: Any, name: str, position: str = "") -> "Node":
+        return Node(fields, f"{self.place}, {name}", self.gaps, position)
 
     def each(self, key: str, is_expected: bool = True) -> Iterator["Node"]:
         items = self.find(key, list)
         if items is None and is_expected:
-            self.gaps.append(f"{self.place} has no {key}")
+            self.gaps.append(Gap(key + self.position, f"{self.place} has no {key}"))
         for index, item in enumerate(items or []):
-            yield self.within(item, f"{key}[{index}]")
+            yield self.within(item, f"{key}[{index}]", f" in {index + 1} of {len(items or [])}")
 
 
 @dataclass
@@ -260,7 +282,7 @@ def read_export(options: argparse.Namespace, previous: list[Table],
     ports: list[Port] = []
     faulty: set[int] = set()
     nameless: list[set[str] | None] = []
-    gaps: dict[int, list[str]] = {}
+    gaps: dict[int, list[Gap]] = {}
     for index, entry in enumerate(export.need("member_list", list)):
         asn = 0
         try:
@@ -275,9 +297,8 @@ def read_export(options: argparse.Namespace, previous: list[Table],
             if not is_asn_number(asn):
                 nameless.append(addresses_in(entry, options))
     demand_ids(ports, options)
-    lacking = {asn: [gap.split()[-1] for gap in each] for asn, each in gaps.items()}
-    new_gaps = {asn: gap for asn, each in gaps.items() for gap, key in zip(each, lacking[asn])
-                if lacking[asn].count(key) > usual_gaps.get(f"AS{asn}", []).count(key)}
+    new_gaps = {asn: gap.description for asn, each in gaps.items()
+                if (gap := first_new_gap(each, usual_gaps.get(f"AS{asn}", [])))}
     if not (options.folder / GAPS_FILE).exists():  # then no gap is known to be new
         new_gaps = {asn: gap for asn, gap in new_gaps.items()
                     if has_fewer_sessions(asn, previous, ports)}
@@ -285,7 +306,8 @@ def read_export(options: argparse.Namespace, previous: list[Table],
         if asn not in faulty:
             warn(f"ignored a member's entry: {reason}")
             faulty.add(asn)
-    usual_gaps |= {f"AS{asn}": keys for asn, keys in lacking.items() if asn not in faulty}
+    usual_gaps |= {f"AS{asn}": [gap.label for gap in each]
+                   for asn, each in gaps.items() if asn not in faulty}
     missing = [session for session in previous if session.get("asn") not in gaps]
     return ports, faulty | possible_owners(nameless, missing, usual_gaps)
 

@@ -19,5 +19,9 @@ which froze members whose entries had always lacked one. Now the field must be t
 absence is new (`test_members_gap_freezes_member.py`).
 
 **Broken by the second attempt:** `gaps.json` held only how many lists an entry lacked, so a usual gap hid a new one of another
-kind. It now holds their keys. A model trying to break the fix found it; `test_members_usual_gap_hides_a_new_one.py`. A usual gap
-that closes in the very run in which another of its kind opens still hides it.
+kind. It now holds their keys. A model trying to break the fix found it; `test_members_usual_gap_hides_a_new_one.py`.
+
+**Broken by the third attempt:** a usual gap that closed in the very run in which another of its kind opened still hid it. A connection without `vlan_list` has no
+IP address to know it by, so a gap is now recorded with its position, such as `vlan_list in 2 of 3`. The position alone would freeze a member that gives up a port, since its spare
+port then moves up. So positions count only while the number of connections stays the same. Records without positions are matched by their keys, as before.
+A member that really moves to its spare port looks the same as this fault, and keeps its old session, with the warning.

@@ -53,13 +53,16 @@ def test_the_service_manager_hears_ready_once_the_daemon_answers(network: Networ
     assert manager.recv(100) == b"STOPPING=1"
 
 
-def test_the_service_reloads_through_the_usual_socket_whatever_control_is(network: Network) -> None:
+@pytest.mark.parametrize("names", ["kestrel", "kestrel routing", "routing kestrel"])
+def test_the_service_reloads_through_the_usual_socket_whatever_control_is(network: Network,
+                                                                          names: str) -> None:
     kestrel = Kestrel(network)
-    folder = kestrel.host.folder / "kestrel"
-    folder.mkdir()
-    kestrel.launch(environment={"RUNTIME_DIRECTORY": str(folder)})
+    folders = [kestrel.host.folder / name for name in names.split()]
+    for folder in folders:
+        folder.mkdir()
+    kestrel.launch(environment={"RUNTIME_DIRECTORY": ":".join(map(str, folders))})
     wait_for(kestrel.answers, "kestreld to answer")
-    kestrel.socket = folder / "kestrel.sock"
+    kestrel.socket = kestrel.host.folder / "kestrel" / "kestrel.sock"
     assert kestrel.ctl("reload") == "Reloaded.\n"
 
 

@@ -9,6 +9,7 @@ import pytest
 
 from harness import tables, wire
 from harness.control import dump_mrt, failure
+from harness.firewall import dropping
 from harness.kestrel import Kestrel
 from harness.metrics import fetch
 from harness.network import Network
@@ -209,3 +210,21 @@ def test_a_stuck_collector_delays_nothing_and_later_gets_the_latest_state(networ
     assert routes == expected and told < 3 * count
     assert seconds == 0
     kestrel.assert_never_reset(feeder)
+
+
+def test_a_vanished_collector_is_noticed_while_a_change_is_on_its_way(network: Network) -> None:
+    kestrel, host = Kestrel(network), network.host()
+    with host.entered():
+        network.enter_context(socket.create_server((host.ipv4, BMP_PORT)))
+    kestrel.more_config = f'[bmp]\ncollectors = ["{host.ipv4}:{BMP_PORT}"]\n'
+    feeder = Speaker(network, 64501).attach(kestrel, "provider")
+    start_with(kestrel, feeder)
+
+    def is_up() -> bool:
+        return any(line.startswith("kestrel_bmp_up") and line.endswith(" 1")
+                   for line in kestrel.ctl("show", "metrics").splitlines())
+
+    wait_equal(is_up, True)
+    with dropping(host, f"tcp dport {BMP_PORT}"):
+        feeder.announce("11.0.0.0/24")
+        wait_equal(is_up, False, patience=60)

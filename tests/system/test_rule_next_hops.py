@@ -107,3 +107,16 @@ def test_a_bad_rule_is_refused(network: Network, rule: str, complaint: str) -> N
     kestrel.more_config = f"[[policy.in]]\n{rule}"
     kestrel.write_config()
     assert complaint in failure(kestrel, "reload")
+
+
+def test_listings_name_extended_communities_as_rules_do(network: Network) -> None:
+    values = {"rt:64500:70000": "0002fbf400011170", "soo:192.0.2.1:7": "0103c00002010007",
+              "rt:4200000000:7": "0202fa56ea000007", "0x030b000000000064": "030b000000000064"}
+    kestrel = Kestrel(network)
+    provider = Speaker(network, 64501).attach(kestrel, "provider")
+    start_with(kestrel, provider)
+    provider.announce("11.0.0.0/24",
+                      more={wire.EXTENDED_COMMUNITIES: bytes.fromhex("".join(values.values()))})
+    wait_equal(lambda: [route.get("extended_communities") for route in
+                        kestrel.query("show", "routes")], [list(values)])
+    assert f"[{' '.join(values)}]" in kestrel.ctl("show", "route", "11.0.0.0/24")

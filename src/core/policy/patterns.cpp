@@ -1,11 +1,24 @@
 #include "core/policy/patterns.hpp"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <utility>
 
 #include "core/wire/attribute_types.hpp"
 
 namespace kestrel {
+namespace {
+
+Bytes extended_values(const Attributes& route) {
+  for (Reader attributes{route.opaque}; !attributes.empty();) {
+    const RawAttribute attribute = read_attribute(attributes);
+    if (attribute.type == AttributeType::extended_communities) return attribute.value;
+  }
+  return {};
+}
+
+}  // namespace
 
 AsnSet::AsnSet(std::vector<NumberRange> ranges) {
   std::ranges::sort(ranges);
@@ -73,18 +86,35 @@ ExtendedPattern ExtendedPattern::exactly(std::uint64_t community) {
 }
 
 bool ExtendedPattern::is_on(const Attributes& route) const {
-  for (Reader attributes{route.opaque}; !attributes.empty();) {
-    const RawAttribute attribute = read_attribute(attributes);
-    if (attribute.type != AttributeType::extended_communities) continue;
-    for (Reader values{attribute.value}; !values.empty();) {
-      const ExtendedPattern one = exactly(load_big_u64(values.take(sizeof(std::uint64_t)).data()));
-      if (one.type == type && one.subtype == subtype && global.contains(one.global.first) &&
-          local.contains(one.local.first)) {
-        return true;
-      }
+  for (Reader values{extended_values(route)}; !values.empty();) {
+    const ExtendedPattern one = exactly(load_big_u64(values.take(sizeof(std::uint64_t)).data()));
+    if (one.type == type && one.subtype == subtype && global.contains(one.global.first) &&
+        local.contains(one.local.first)) {
+      return true;
     }
   }
   return false;
+}
+
+std::vector<std::string> extended_communities_of(const Attributes& route) {
+  constexpr std::uint32_t route_target = 2;
+  constexpr std::uint32_t route_origin = 3;
+  std::vector<std::string> names;
+  for (Reader values{extended_values(route)}; !values.empty();) {
+    const std::uint64_t value = load_big_u64(values.take(sizeof(value)).data());
+    const auto [type, subtype, global, local] = ExtendedPattern::exactly(value);
+    if (type > ExtendedPattern::four_byte_as ||
+        (subtype != route_target && subtype != route_origin)) {
+      names.push_back(fmt::format("0x{:016x}", value));
+      continue;
+    }
+    const std::string owner = type == ExtendedPattern::ipv4_address
+                                  ? to_string(Address::ipv4(global.first))
+                                  : std::to_string(global.first);
+    names.push_back(
+        fmt::format("{}:{}:{}", subtype == route_target ? "rt" : "soo", owner, local.first));
+  }
+  return names;
 }
 
 }  // namespace kestrel

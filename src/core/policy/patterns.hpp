@@ -1,6 +1,7 @@
 #pragma once
 
 #include <span>
+#include <string>
 #include <vector>
 
 #include "core/base/attributes.hpp"
@@ -68,5 +69,8 @@ struct ExtendedPattern {
   static ExtendedPattern exactly(std::uint64_t community);
   [[nodiscard]] bool is_on(const Attributes& route) const;
 };
+
+// Each as a rule would name it: rt:64500:7, soo:192.0.2.1:7, or else in hexadecimal.
+std::vector<std::string> extended_communities_of(const Attributes& route);
 
 }  // namespace kestrel

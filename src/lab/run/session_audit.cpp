@@ -158,6 +158,17 @@ void SessionAudit::review_suspicions(RouterIndex router, SessionIndex session,
   }
 }
 
+// The fault that goes on explains one more reset. A paused end has yet to report the earlier ones.
+void SessionAudit::carry_over(SessionIndex session) {
+  Entry& entry = entries_[session];
+  const std::array ends{scenario_.sessions[session].a, scenario_.sessions[session].b};
+  for (std::size_t end = 0; end < ends.size(); ++end) {
+    if (conditions_.is_paused(ends.at(end)) && entry.excuse.resets > 1)
+      entry.unread_resets.at(end) += entry.excuse.resets - 1;
+  }
+  entry.excuse.resets = entry.is_choked ? Excuse::any_number : 1;
+}
+
 SessionAudit::Review SessionAudit::review(const SessionStatuses& statuses) {
   Review review;
   std::set<SessionIndex> restarted;
@@ -169,8 +180,9 @@ SessionAudit::Review SessionAudit::review(const SessionStatuses& statuses) {
       const SessionIndex session = link.session;
       review_suspicions(router, session, status, review);
       Entry& entry = entries_[session];
-      auto& starts = entry.starts.at(router == scenario_.sessions[session].a ? 0 : 1);
-      const std::uint64_t before = std::exchange(starts, status.established_count);
+      const std::size_t end = router == scenario_.sessions[session].a ? 0 : 1;
+      const std::uint64_t before = std::exchange(entry.starts.at(end), status.established_count) +
+                                   std::exchange(entry.unread_resets.at(end), 0);
       if (before >= status.established_count) continue;
       restarted.insert(session);
       if (is_disturbed(session)) entry.excuse.until = unix_now();
@@ -183,7 +195,7 @@ SessionAudit::Review SessionAudit::review(const SessionStatuses& statuses) {
   for (SessionIndex session = 0; session < entries_.size(); ++session) {
     Entry& entry = entries_[session];
     if (is_disturbed(session)) {
-      entry.excuse.resets = entry.is_choked ? Excuse::any_number : 1;
+      carry_over(session);
     } else if (restarted.contains(session) || entry.excuse.until < unix_now()) {
       entry.excuse = {};  // a new session has not been touched
     }

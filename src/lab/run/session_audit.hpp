@@ -40,12 +40,14 @@ class SessionAudit {
   struct Entry {
     std::array<std::uint64_t, 2> starts{1, 1};  // as each end last counted them
     Excuse excuse;
+    std::array<std::uint64_t, 2> unread_resets{};  // excused at a check when that end was paused
     std::array<std::uint64_t, 2> suspicions{};
     UnixTime silent_since = 0;     // 0 if the disturbance is more than a silence
     UnixTime disturbed_until = 0;  // when the last disturbance ended
     bool is_choked = false;        // as of its last `slow`
   };
 
+  void carry_over(SessionIndex session);
   void note_loss(SessionIndex session, UnixTime at);
   void note_return(SessionIndex session, UnixTime excused_until);
   [[nodiscard]] bool breaks(const Event& event, SessionIndex session) const;

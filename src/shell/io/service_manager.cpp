@@ -5,6 +5,7 @@
 
 #include <cstddef>
 #include <cstdlib>
+#include <ranges>
 #include <string>
 
 #include "core/base/file_descriptor.hpp"
@@ -30,12 +31,14 @@ void notify_service_manager(std::string_view state) {
 void link_for_service_manager(const std::filesystem::path& control,
                               const std::filesystem::path& usual) {
   const char* given = std::getenv("RUNTIME_DIRECTORY");
-  const std::filesystem::path folder = given != nullptr ? given : "";
-  if (folder.filename() != usual.parent_path().filename()) return;
-  std::error_code error;
-  create_symlink(absolute(control), folder / usual.filename(), error);
-  if (error && error != std::errc::file_exists)
-    log_line("cannot link the control socket for the service manager: " + error.message());
+  for (const auto name : std::views::split(std::string_view{given != nullptr ? given : ""}, ':')) {
+    const std::filesystem::path folder{name.begin(), name.end()};
+    if (folder.filename() != usual.parent_path().filename()) continue;
+    std::error_code error;
+    create_symlink(absolute(control), folder / usual.filename(), error);
+    if (error && error != std::errc::file_exists)
+      log_line("cannot link the control socket for the service manager: " + error.message());
+  }
 }
 
 }  // namespace kestrel

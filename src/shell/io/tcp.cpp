@@ -18,9 +18,10 @@ bool begin_connect(const FileDescriptor& socket, const SocketAddress& remote) {
 
 void notice_silent_loss(const FileDescriptor& socket) {
   set_option(socket.get(), SOL_SOCKET, SO_KEEPALIVE, 1);
-  set_option(socket.get(), IPPROTO_TCP, TCP_KEEPIDLE, 30);
-  set_option(socket.get(), IPPROTO_TCP, TCP_KEEPINTVL, 10);
-  set_option(socket.get(), IPPROTO_TCP, TCP_KEEPCNT, 3);
+  set_option(socket.get(), IPPROTO_TCP, TCP_KEEPIDLE, 15);
+  set_option(socket.get(), IPPROTO_TCP, TCP_KEEPINTVL, 5);
+  // It ends the probing, and counts afresh from a write, after which Linux sends no probe.
+  set_option(socket.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, 30'000);
 }
 
 bool begin_listen(const FileDescriptor& socket, const Endpoint& local) {

@@ -60,3 +60,9 @@ def test_churn_that_reloads_bird_during_a_check(tmp_path: Path) -> None:
             "--cut partition --churn 10 --churn-seconds 20")
     subprocess.run([KESTREL_LAB, "generate", tmp_path, *mesh.split()], check=True)
     subprocess.run([KESTREL_LAB, "run", tmp_path, "--bird", "0.5"], check=True)
+
+
+def test_lab_remembers_a_restart_while_the_other_end_is_paused(tmp_path: Path) -> None:
+    write_scenario(tmp_path, "11.0.0.0/24 1\n12.0.0.0/24 2\n",
+                   "0 kill a\n2 start a\n5 pause b\n6 check\n7 resume b\n7 check\n")
+    subprocess.run([KESTREL_LAB, "run", tmp_path], check=True)

@@ -39,3 +39,28 @@ def test_members_usual_gap_hides_a_new_one(network: Network) -> None:
 @pytest.mark.parametrize("lost", ["connection_list", "vlan_list"])
 def test_members_usual_gap_hides_a_new_one_control(network: Network, lost: str) -> None:
     lose_a_list(network, False, lost)
+
+
+def sessions_after(network: Network, before: list[str], after: list[str],
+                   record: str = "") -> set[str]:
+    """Each list has the addresses of a member's connections, and "" for one without vlan_list."""
+    registry = Registry(network.host(), {64511: ["11.0.0.0/24"], 64512: ["12.0.0.0/24"]})
+    for addresses in (before, after):
+        north: dict[str, Any] = member(64511, *addresses)
+        for address, connection in zip(addresses, north["connection_list"]):
+            if not address:
+                del connection["vlan_list"]
+        assert registry.convert(export_of(registry, north, SOUTH)).returncode == 0
+        if record:
+            registry.host.write("members/gaps.json", record)
+    return set(written(registry)) - {"192.0.2.12"}
+
+
+def test_a_gap_that_closes_hides_none_that_opens(network: Network) -> None:
+    assert sessions_after(network, ["192.0.2.11", ""], ["", "192.0.2.21"]) == {"192.0.2.11"}
+
+
+@pytest.mark.parametrize("record", ["", '{"AS64511": ["vlan_list"]}'], ids=["new", "released"])
+def test_a_usual_gap_moves_up_when_a_port_is_given_up(network: Network, record: str) -> None:
+    kept = "192.0.2.21"
+    assert sessions_after(network, ["192.0.2.11", kept, ""], [kept, ""], record) == {kept}

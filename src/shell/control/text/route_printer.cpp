@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "core/policy/patterns.hpp"
 #include "core/wire/attribute_types.hpp"
 #include "core/wire/path_sets.hpp"
 
@@ -116,6 +117,8 @@ void put_json(Buffer& out, const ShownRoute& route) {
   if (attributes.only_to_customer) put_all(out, R"(,"otc":)", *attributes.only_to_customer);
   put_list(out, R"(,"communities":[")", attributes.communities, R"(",")", R"("])");
   put_list(out, R"(,"large_communities":[")", attributes.large_communities, R"(",")", R"("])");
+  put_list(out, R"(,"extended_communities":[")", extended_communities_of(attributes), R"(",")",
+           R"("])");
   put_list(out, R"(,"unknown_attributes":[)", unknown_types(attributes), ",", "]");
 }
 
@@ -129,6 +132,7 @@ void put_json(Buffer& out, const ShownRoute& route) {
   if (attributes.med) put_all(out, "  med ", *attributes.med);
   put_list(out, "  [", attributes.communities, " ", "]");
   put_list(out, "  [", attributes.large_communities, " ", "]");
+  put_list(out, "  [", extended_communities_of(attributes), " ", "]");
   put_list(out, "  unknown attributes ", unknown_types(attributes), " ", "");
 }
 
