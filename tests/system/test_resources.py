@@ -143,10 +143,10 @@ def test_memory_is_given_back_after_routes_leave(network: Network, full_size: bo
     print(f"KiB: {empty} empty, {full} full, {kestrel.memory_kib()} afterwards")
 
 
-def in_a_control_group(most: int) -> Command:
+def in_a_control_group(most: int, file: str = "memory.max") -> Command:
     """Only the group's file is real: no limit is enforced."""
     return ["unshare", "--mount", "sh", "-c", "mount -t tmpfs groups /sys/fs/cgroup && "
-            f'echo {most} > /sys/fs/cgroup/memory.max && exec "$@"', "sh"]
+            f'echo {most} > /sys/fs/cgroup/{file} && exec "$@"', "sh"]
 
 
 def in_a_version_1_group(most: int) -> Command:
@@ -161,7 +161,8 @@ def in_a_version_1_group(most: int) -> Command:
 
 LIMIT = 96 * MIB
 LIMITS = {"data": ["prlimit", f"--data={LIMIT}"], "address-space": ["prlimit", f"--as={3 * LIMIT}"],
-          "control-group": in_a_control_group(LIMIT), "version-1": in_a_version_1_group(LIMIT)}
+          "control-group": in_a_control_group(LIMIT), "version-1": in_a_version_1_group(LIMIT),
+          "throttled-group": in_a_control_group(LIMIT, "memory.high")}
 
 
 @unless_sanitized

@@ -50,6 +50,7 @@ class Rib {
   // A catalog's offers are otherwise decided by the next run(). Call it before reading the table
   // between two of those.
   void decide();
+  void finish_sweep();
   // Does one slice of work, and says when to call again.
   Instant run(Instant now, std::size_t rows_in_a_slice);
   // While this holds, some installed routes may be from sources that are no longer usable.

@@ -69,7 +69,8 @@ std::int64_t group_limit(std::filesystem::path folder, const std::filesystem::pa
   return least;
 }
 
-// The machine's memory, or the limit of our control group, of version 2 or 1.
+// The machine's memory, or the limit of our control group, of version 2 or 1. Above
+// memory.high the kernel stalls the whole process, which costs every session.
 std::int64_t physical_limit() {
   std::int64_t least = sysconf(_SC_PHYS_PAGES) * getpagesize();
   std::ifstream file{"/proc/self/cgroup"};
@@ -82,6 +83,7 @@ std::int64_t physical_limit() {
   file.close();
   return std::min(
       {least, group_limit("/sys/fs/cgroup", groups[""], "memory.max"),
+       group_limit("/sys/fs/cgroup", groups[""], "memory.high"),
        group_limit("/sys/fs/cgroup/memory", groups["memory"], "memory.limit_in_bytes")});
 }
 

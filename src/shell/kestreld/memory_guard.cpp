@@ -1,6 +1,7 @@
 #include "shell/kestreld/memory_guard.hpp"
 
 #include <algorithm>
+#include <numeric>
 #include <thread>
 #include <utility>
 
@@ -33,8 +34,12 @@ bool await_large_works() {
   return true;
 }
 
-void end_session(Neighbor& neighbor, Instant now) {
-  neighbor.session().reset({ErrorCode::out_of_resources, "memory is running out"}, now);
+std::int64_t stored_for_neighbors(Router& router) {
+  std::size_t bytes = 0;
+  for (const auto& neighbor : router.neighbors()) {
+    if (neighbor->is_established()) bytes += Storage{router}.bytes_for(*neighbor);
+  }
+  return static_cast<std::int64_t>(bytes);
 }
 
 }  // namespace
@@ -70,9 +75,38 @@ void MemoryGuard::look(Router& router, Instant now) {
           ? line
           : std::max(margin / 2, margin / 4 + static_cast<std::int64_t>(storage.bytes_to_empty()));
 
+  const bool is_over_ceiling = follow_growth(router, resident, left, plain_left, now);
+  const bool rings = alarm_.rings(left, line) || is_over_ceiling;
+  // While the process takes no more, its spare memory is evidently of use.
+  const bool has_moved = std::exchange(last_plain_left_, plain_left) != plain_left;
+  if ((has_moved && alarm_without_spare_.rings(plain_left, least_to_carry_on)) || rings) {
+    if (refused.empty() && large_works_.is_any_running() && await_large_works()) {
+      next_look_ = next_count_of_spare_ = {};
+      return;
+    }
+    if (refused.empty())
+      end_session(router, take_greediest(router, plain_left), plain_left, least_to_carry_on);
+  }
+  for (const Slot slot : refused)
+    end_session(router, router.neighbor_at(slot), plain_left, least_to_carry_on);
+  // One message can stand for more than the whole margin.
+  storage.allow_growth(std::max(left / 2, margin / 8), left < margin);
+  storage.allow_scratch(std::max<std::int64_t>(plain_left - margin, 0) / 2);
+  next_look_ =
+      now + std::clamp<Duration>(std::chrono::microseconds{(plain_left - least_to_carry_on) /
+                                                           most_growth_in_a_microsecond},
+                                 shortest_look_interval, longest_look_interval);
+}
+
+// Returns whether it has taken the routes past the ceiling.
+bool MemoryGuard::follow_growth(Router& router, std::int64_t resident, std::int64_t left,
+                                std::int64_t plain_left, Instant now) {
+  if (ceiling_ && plain_left >= ceiling_->until_left) ceiling_.reset();
+  const std::int64_t stored = ceiling_ ? stored_for_neighbors(router) : 0;
   // Within the margin, what takes up spare memory counts too.
   const std::int64_t growth =
-      std::max(resident - last_resident_, plain_left < margin ? last_left_ - left : 0);
+      std::max({resident - last_resident_, plain_left < memory_margin() ? last_left_ - left : 0,
+                ceiling_ ? stored - ceiling_->last_stored : 0});
   const bool is_shared = growth >= least_growth_to_share;
   if (is_shared) {
     share_out(router, growth);
@@ -82,28 +116,9 @@ void MemoryGuard::look(Router& router, Instant now) {
   }
   last_resident_ = is_shared ? resident : std::min(last_resident_, resident);
   last_left_ = is_shared ? left : std::max(last_left_, left);
-
-  const bool rings = alarm_.rings(left, line);
-  // While the process takes no more, its spare memory is evidently of use.
-  const bool has_moved = std::exchange(last_plain_left_, plain_left) != plain_left;
-  if ((has_moved && alarm_without_spare_.rings(plain_left, least_to_carry_on)) || rings) {
-    if (refused.empty() && large_works_.is_any_running() && await_large_works()) {
-      next_look_ = next_count_of_spare_ = {};
-      return;
-    }
-    if (refused.empty()) end_greediest_session(router, plain_left);
-  }
-  for (const Slot slot : refused) {
-    Neighbor* neighbor = router.neighbor_at(slot);
-    if (neighbor != nullptr && neighbor->is_established()) end_session(*neighbor, router.time());
-  }
-  // One message can stand for more than the whole margin.
-  storage.allow_growth(std::max(left / 2, margin / 8), left < margin);
-  storage.allow_scratch(std::max<std::int64_t>(plain_left - margin, 0) / 2);
-  next_look_ =
-      now + std::clamp<Duration>(std::chrono::microseconds{(plain_left - least_to_carry_on) /
-                                                           most_growth_in_a_microsecond},
-                                 shortest_look_interval, longest_look_interval);
+  if (ceiling_)
+    ceiling_->last_stored = is_shared ? stored : std::min(ceiling_->last_stored, stored);
+  return ceiling_ && is_shared && stored > ceiling_->stored;
 }
 
 std::int64_t MemoryGuard::left_with_spare(const MemoryUse& use, Instant now) {
@@ -172,7 +187,7 @@ void MemoryGuard::forget_charges(Router& router) {
 }
 
 // The next verdict rests only on what grows from now on.
-void MemoryGuard::end_greediest_session(Router& router, std::int64_t left) {
+Neighbor* MemoryGuard::take_greediest(Router& router, std::int64_t left) {
   Neighbor* greediest = nullptr;
   std::int64_t most = 0;
   std::int64_t all = 0;
@@ -189,7 +204,22 @@ void MemoryGuard::end_greediest_session(Router& router, std::int64_t left) {
   }
   // Near the very end, losing one session is better than losing all.
   const bool is_due = all >= std::exchange(unexplained_, 0) || left < memory_margin() / 4;
-  if (greediest != nullptr && is_due) end_session(*greediest, router.time());
+  return is_due ? greediest : nullptr;
+}
+
+void MemoryGuard::end_session(Router& router, Neighbor* neighbor, std::int64_t left,
+                              std::int64_t least_left) {
+  if (neighbor == nullptr || !neighbor->is_established()) return;
+  const std::int64_t before = stored_for_neighbors(router);
+  neighbor->session().reset({ErrorCode::out_of_resources, "memory is running out"}, router.time());
+  // Before any more is read, so that the others' routes take its room and no new memory.
+  Storage{router}.remove_lost_routes();
+  if (left >= (ceiling_ ? ceiling_->left : least_left)) return;
+  const std::int64_t after = stored_for_neighbors(router);
+  ceiling_ = {.stored = std::max(before - before / 16, std::midpoint(before, after)),
+              .left = left,
+              .until_left = least_left,
+              .last_stored = after};
 }
 
 }  // namespace kestrel

@@ -26,7 +26,7 @@ class MemoryGuard {
     std::int64_t more = 0;        // since then
     std::int64_t charge = 0;      // halved with each second, and each margin's worth of growth
   };
-  // A lost session's memory takes a while to free. Meanwhile only further growth ends another.
+  // Once it has rung, only further growth ends another session.
   class Alarm {
    public:
     bool rings(std::int64_t left, std::int64_t level);
@@ -34,12 +34,23 @@ class MemoryGuard {
    private:
     std::optional<std::int64_t> next_level_;
   };
+  // What a closed session frees mostly stays with the process. So were each return ended only by
+  // further growth, it would take a little more of the margin, until none was left.
+  struct Ceiling {
+    std::int64_t stored = 0;      // all neighbors' routes must stay within this
+    std::int64_t left = 0;        // when it was set
+    std::int64_t until_left = 0;  // unless so much memory is free again
+    std::int64_t last_stored = 0;
+  };
 
   [[nodiscard]] std::int64_t left_with_spare(const MemoryUse& use, Instant now);
+  bool follow_growth(Router& router, std::int64_t resident, std::int64_t left,
+                     std::int64_t plain_left, Instant now);
   void share_out(Router& router, std::int64_t growth);
   void forget_refills(Router& router);
   void forget_charges(Router& router);
-  void end_greediest_session(Router& router, std::int64_t left);
+  Neighbor* take_greediest(Router& router, std::int64_t left);
+  void end_session(Router& router, Neighbor* neighbor, std::int64_t left, std::int64_t least_left);
 
   Instant next_look_;
   Instant next_reading_of_limits_;
@@ -54,6 +65,7 @@ class MemoryGuard {
   Alarm alarm_;
   Alarm alarm_without_spare_;      // which may be in pieces too small to use
   std::vector<Account> accounts_;  // by slot
+  std::optional<Ceiling> ceiling_;
   LargeWorks large_works_;
   std::int64_t unexplained_ = 0;  // kept like a charge
   std::int64_t growth_since_halving_ = 0;

@@ -1,0 +1,61 @@
+"""Full tables that do not all fit cost sessions, and not the daemon, however often they return."""
+
+import contextlib
+import random
+import threading
+
+import pytest
+
+from harness import tables, wire
+from harness.kestrel import Kestrel
+from harness.network import Network
+from harness.speaker import Speaker
+from harness.waiting import wait_for
+
+pytestmark = pytest.mark.memory
+
+PROVIDERS = 12
+ROUTES = 500_000
+LIMIT = 48 << 20
+PLACEHOLDER = 0xABCDEF01
+
+
+def full_table(provider: Speaker, sets: list[bytes]) -> bytes:
+    """Each set of prefixes has its own path, and they come in the provider's own order."""
+    model = provider.announcement([tables.prefix(0)] * 5, [provider.asn, PLACEHOLDER])
+    before, after = model[:-len(sets[0])].split(wire.u32(PLACEHOLDER))
+    order = random.Random(provider.asn).sample(range(len(sets)), len(sets))
+    return b"".join(before + wire.u32(100_000 + at) + after + sets[at] for at in order)
+
+
+def test_many_tables_outrun_the_guard(network: Network) -> None:
+    kestrel = Kestrel(network)
+    providers = [Speaker(network, 64501 + n).attach(kestrel, "provider") for n in range(PROVIDERS)]
+    sets = [wire.nlri([tables.prefix(n * 7919 % ROUTES) for n in range(first, first + 5)])
+            for first in range(0, ROUTES, 5)]
+    is_over = threading.Event()
+
+    def serve(provider: Speaker, table: bytes) -> None:
+        while not is_over.wait(0.5):
+            with contextlib.suppress(OSError, AssertionError, ValueError):
+                provider.connect(kestrel)
+                provider.send(table)
+                provider.session.ended.wait()
+
+    def closures() -> int:
+        assert kestrel.process.poll() is None, kestrel.log()
+        return kestrel.log().count("(6/8)")
+
+    def whole_tables() -> int:
+        return [each["received"] for each in kestrel.query("show", "neighbors")].count(ROUTES)
+
+    threads = [threading.Thread(target=serve, args=(each, full_table(each, sets)), daemon=True)
+               for each in providers]
+    kestrel.start(["prlimit", f"--data={LIMIT}"])
+    try:
+        for thread in threads:
+            thread.start()
+        wait_for(lambda: closures() >= 2 * PROVIDERS, "those that do not fit to return twice")
+        wait_for(lambda: whole_tables() >= 2, "those that fit to stay")
+    finally:
+        is_over.set()
