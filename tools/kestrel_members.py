@@ -685,13 +685,13 @@ def members_file(sessions: Iterable[Table]) -> str:
     return "\n".join(lines) + "\n"
 
 
-def sessions_of(member: Member, group: str, folder: Path) -> Iterator[Table]:
-    lacks_origins = read_record(folder / member.list_file("sets")).get("lacks_origins")
+def sessions_of(member: Member, options: argparse.Namespace) -> Iterator[Table]:
+    lacks_origins = read_record(options.folder / member.list_file("sets")).get("lacks_origins")
     clients = member.clients()
     for address, port in clients.items():
         name = port.name.replace("\0", "?").encode(errors="replace")
         keys = {
-            "group": group,
+            "group": options.group,
             "address": str(address),
             "asn": member.asn,
             "description": name[:LONGEST_DESCRIPTION].decode(errors="ignore"),
@@ -699,6 +699,7 @@ def sessions_of(member: Member, group: str, folder: Path) -> Iterator[Table]:
             "max_prefixes": port.limit,
             "allow_prefixes_file": member.list_file("prefixes"),
             "allow_origins_file": None if lacks_origins else member.list_file("origins"),
+            "allow_rpki_valid": options.allow_rpki_valid and not lacks_origins,
             "next_hops": [str(other) for other in sorted(member.ports) if other not in clients],
         }
         yield {key: value for key, value in keys.items() if value}
@@ -762,7 +763,7 @@ def neutral_config(sessions: list[Table]) -> str:
                 for name in as_list(session.get(key, []))}
 
     return "\n".join([
-        '[router]\nasn = 4294967294\nid = "192.0.2.1"',
+        '[router]\nasn = 4294967294\nid = "192.0.2.1"\n[rpki]\ncaches = "127.0.0.1"',
         *(f'[group.{name}]\nrelationship = "route-server-client"' for name in named("group")),
         *(f'[[policy.{name}]]\nthen = "accept"' for name in named("import", "export"))])
 
@@ -825,12 +826,14 @@ def convert(options: argparse.Namespace) -> None:
     members, faulty = read_members(options, previous, usual_gaps)
     overrides = read_overrides(options.overrides, members) if options.overrides else {}
     if config:
+        if options.allow_rpki_valid and "rpki" not in read_toml(config):
+            raise BadInput(f"--allow-rpki-valid needs an [rpki] table in {config}")
         members = without_own_ases(members, config)
     kept = [session for session in previous if session.get("asn") in faulty]
     for session in kept:
         warn(f"{identity(session)} keeps its old settings and lists")
     fresh = [session for member in provide_lists(members, options)
-             for session in sessions_of(member, options.group, options.folder)]
+             for session in sessions_of(member, options)]
     sessions = acceptable(kept + fresh, overrides, previous, Checker(target, config))
     with replacing(target, members_file(sessions),
                    secret_sources(sessions, overrides, options, target)):
@@ -860,6 +863,9 @@ def main() -> int:
                         help="bgpq4 with its options, such as 'bgpq4 -S RIPE,ARIN'")
     parser.add_argument("--more-specifics", action="store_true",
                         help="also allow the parts of registered prefixes, up to /24 and /48")
+    parser.add_argument("--allow-rpki-valid", action="store_true",
+                        help="also allow unregistered prefixes that are RPKI-valid for one of the "
+                             "member's origins")
     parser.add_argument("--no-fetch", action="store_true",
                         help="use the lists that are in the folder, and do not run bgpq4")
     os.umask(os.umask(0) & 0o022)  # the daemon runs as another user; passwords get their own mode

@@ -56,6 +56,14 @@ def test_more_specifics_are_allowed_on_request(registry: Registry) -> None:
         {"prefix": "11.0.0.0/22", "exact": False, "less-equal": 24}]
 
 
+def test_rpki_valid_routes_are_allowed_on_request_where_origins_bind(registry: Registry) -> None:
+    registry.route_sets["RS-SOUTH"] = ["30.0.0.0/24"]
+    export = export_of(registry, member(64511, "192.0.2.11"),
+                       member(64512, "192.0.2.12", as_macro="RS-SOUTH"))
+    found = neighbors(registry, export, "--allow-rpki-valid")
+    assert [keys.get("allow_rpki_valid") for keys in found.values()] == [True, None]
+
+
 @pytest.mark.parametrize("encoding", ["utf-8-sig", "utf-16"])
 def test_files_saved_on_windows_read_the_same(registry: Registry, encoding: str) -> None:
     clean = neighbors(registry, EXAMPLE / "members.json", "--overrides", EXAMPLE / "overrides.toml")

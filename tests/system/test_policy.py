@@ -136,6 +136,32 @@ def test_neighbors_of_one_group_each_get_what_their_own_rules_allow(network: Net
     assert kestrel.paths("advertised", plain.address) == plain.routes()
 
 
+def test_one_rule_with_peer_serves_bird_and_frr_each_by_its_own_as(network: Network) -> None:
+    kestrel, bird, frr = Kestrel(network), Bird(network, 64501), Frr(network, 64502)
+    source = Speaker(network, 64503).attach(kestrel, "customer", **{"import": "in"})
+    for provider in (bird, frr):
+        kestrel.add_neighbor(provider, "provider", export="out")
+    kestrel.more_config = """
+        [policy]
+        in = {add_communities = "7:PEER"}
+        out = [{if.all_communities = ["0:PEER", "5:*"], then = "reject"},
+               {if.extended_community = "rt:PEER:1", then = "reject"},
+               {remove_communities = "0:PEER", add_communities = "64500:2:PEER", add_med = 20}]"""
+    start_with(kestrel, source)
+    bird.start(kestrel)
+    frr.start(kestrel)
+    source.announce(A, more={wire.COMMUNITIES: wire.u16(0, 64501, 5, 1)})
+    source.announce(B, more={wire.COMMUNITIES: wire.u16(0, 64502, 5, 1)})
+    source.announce(C, more={wire.EXTENDED_COMMUNITIES: wire.u16(2, 64501, 0, 1)})
+    source.announce(D, more={wire.COMMUNITIES: wire.u16(0, 64501, 0, 64502)})
+
+    wait_equal(lambda: set(bird.routes()), {B, D})
+    wait_equal(lambda: set(frr.routes()), {A, C, D})
+    route = frr.query(f"show bgp ipv4 unicast {D}")["paths"][0]
+    assert (route["community"]["string"], route["largeCommunity"]["string"], route["metric"]) == (
+        "0:64501 7:64503", "64500:2:64502", 20)
+
+
 def test_a_bogon_file_catches_the_parts_of_its_prefixes_with_or_longer(network: Network) -> None:
     kestrel = Kestrel(network)
     provider = Speaker(network, 64501).attach(kestrel, "provider", **{"import": "clean"})

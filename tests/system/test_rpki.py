@@ -5,6 +5,7 @@ import signal
 
 import pytest
 
+from harness import wire
 from harness.border import end_table
 from harness.kernel import kernel_prefixes
 from harness.kestrel import Kestrel, Record
@@ -229,6 +230,30 @@ def test_an_old_stayrtrs_aspas_are_skipped_and_its_roas_count(network: Network) 
     cache.publish(RECORDS[:-1])
     validator.wait_passing(NOT_INVALID | {WRONG_AS_V6})
     assert "received 4 records" not in validator.kestrel.log()
+
+
+@pytest.mark.parametrize("relationship", ["customer", "route-server-client"])
+def test_a_valid_route_of_an_allowed_origin_need_not_be_listed(
+        network: Network, relationship: str) -> None:
+    cache, kestrel = ScriptedCache(network), Kestrel(network)
+    kestrel.host.write("list.txt", "5.0.0.0/24")
+    member = Speaker(network, 64501).attach(
+        kestrel, relationship, allow_prefixes_file="list.txt", allow_origins=ORIGIN,
+        allow_rpki_valid=True, blackhole=True)
+    kestrel.more_config = f"[rpki]\ncaches = '{cache.endpoint}'"
+    start_with(kestrel, member)
+    member.announce(WRONG_AS, path=[64501, 8])  # which is valid
+    member.announce("1.0.1.1/32", path=[64501, ORIGIN],
+                    more={wire.COMMUNITIES: wire.u16(65535, 666)})
+    member.announce(VALID, TOO_LONG, UNKNOWN, "5.0.0.0/24", path=[64501, ORIGIN])
+    wait_equal(lambda: set(kestrel.routes()), {"5.0.0.0/24"})
+
+    cache.answer(cache.next_query(), RECORDS)
+    wait_equal(lambda: set(kestrel.routes()), {"5.0.0.0/24", VALID})
+    assert "not listed, nor RPKI-valid" in kestrel.ctl("explain", UNKNOWN)
+    cache.connection.close()
+    cache.answer(cache.next_query(), RECORDS[1:])
+    wait_equal(lambda: set(kestrel.routes()), {"5.0.0.0/24"})
 
 
 def test_a_dead_cache_shows_in_the_metrics_while_its_records_last(network: Network) -> None:

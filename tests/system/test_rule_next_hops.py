@@ -1,4 +1,4 @@
-"""Rules that match extended communities, and rules that set the next hop."""
+"""Rules that match extended communities, and rules that match or set the next hop."""
 
 import pytest
 
@@ -37,6 +37,44 @@ def test_rules_match_the_extended_communities_that_bird_sets(network: Network) -
     assert kestrel.query("plan")[-1] == {"kind": "total", "gained": 3, "lost": 1, "moved": 0}
     kestrel.reload()
     wait_equal(lambda: set(kestrel.routes()), set(prefixes) - {prefixes[1], prefixes[5]})
+
+
+def test_a_peer_is_held_to_its_own_next_hops(network: Network) -> None:
+    kestrel, bird = Kestrel(network), Bird(network, 64501)
+    keys = kestrel.add_neighbor(bird, "peer", **{"import": "in"})
+    other = Speaker(network, 64502).attach(kestrel, "peer", **{"import": "in"})
+    kestrel.more_config = '[[policy.in]]\nunless.next_hop = "neighbor"\nthen = "reject"'
+    start_with(kestrel, other)
+    bird.start(kestrel)
+    bird.announce(A)
+    bird.announce(V6)
+    other.announce(B, more={wire.NEXT_HOP: wire.packed(bird.address)})
+    wait_equal(lambda: [kestrel.neighbor(one)["received"] for one in (bird, other)], [2, 1])
+    wait_equal(lambda: set(kestrel.routes()), {A})
+
+    keys["next_hops"] = [bird.host.ipv6]
+    kestrel.write_config()
+    assert kestrel.query("plan")[-1]["gained"] == 1
+    kestrel.reload()
+    wait_equal(lambda: set(kestrel.routes()), {A, V6})
+    kestrel.assert_never_reset(bird)
+
+
+def test_an_export_rule_sees_the_next_hop_that_was_learned(network: Network) -> None:
+    kestrel = Kestrel(network)
+    sender = Speaker(network, 64501).attach(kestrel, "provider")
+    customer = Speaker(network, 64502).attach(kestrel, "customer", export="out")
+    rule = '[[policy.out]]\nif.next_hop = "{}"\nthen = "reject"'
+    kestrel.more_config = rule.format("10.0.0.128/25")
+    start_with(kestrel, sender, customer)
+    for third_party, usual in ((A, B), (B, A)):
+        sender.announce(third_party, more={wire.NEXT_HOP: wire.packed("10.0.0.200")})
+        sender.announce(usual)
+        wait_equal(lambda: set(customer.routes()), {usual})
+
+    kestrel.more_config = rule.format(sender.address)
+    kestrel.reload()
+    wait_equal(lambda: set(customer.routes()), {B})
 
 
 def test_an_import_rule_gives_the_kernel_a_next_hop_that_resolves(network: Network) -> None:

@@ -255,8 +255,9 @@ Verdict ExportedRoute::rewrite_for_internal(Offer offer, const Source& source,
 }
 
 Verdict ExportedRoute::apply_filter(const ExportProfile& profile, PrefixClass prefix_class) {
-  const Verdict verdict =
-      profile.filter ? profile.filter->apply(attributes_, prefix_class) : Verdict{};
+  const Verdict verdict = profile.filter ? profile.filter->apply_on_export(
+                                               attributes_, prefix_class, received_next_hop_)
+                                         : Verdict{};
   if (profile.draining) attributes_.add(Community::graceful_shutdown);  // RFC 8326 §4
   return verdict;
 }

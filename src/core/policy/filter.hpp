@@ -11,6 +11,7 @@
 
 namespace kestrel {
 
+class AspaTable;
 class RoaTable;
 
 // All that a filter needs to know about a prefix. Routes with the same attributes and the same
@@ -41,6 +42,14 @@ struct Verdict {
   NextHopChoice next_hop = NextHopChoice::usual;
   bool is_ours = false;  // an iBGP neighbor's `ours` matches it
   std::string_view code;  // a stable word for the reason
+};
+
+// What rules may refer to that only a running session knows.
+struct FilterSession {
+  Asn asn{};
+  Relationship relationship = Relationship::internal;
+  std::vector<Address> addresses;          // the neighbor's, and its `next_hops`
+  std::shared_ptr<const AspaTable> aspas;  // null while the first records are awaited
 };
 
 // The operator's rules for one direction of a session. Immutable. The business rules are applied
@@ -76,6 +85,17 @@ class Filter {
   // On import, local_pref arrives set to the relationship's default. On export, our own AS is
   // prepended afterwards.
   virtual Verdict apply(Attributes& attributes, PrefixClass prefix_class) const = 0;
+  // The same for a route that already has the next hop with which it is to leave.
+  virtual Verdict apply_on_export(Attributes& attributes, PrefixClass prefix_class,
+                                  const Address& /*learned_next_hop*/) const {
+    return apply(attributes, prefix_class);
+  }
+  // This filter as it is on that session, or null if it is the same on all. The result has a
+  // fingerprint of its own, so new ASPA records count as an edit of the rules.
+  [[nodiscard]] virtual std::shared_ptr<const Filter> bound_to(
+      const FilterSession& /*session*/) const {
+    return nullptr;
+  }
   // Equal for filters that decide alike, so that a reload can tell what changed, and neighbors can
   // share an encoding. Files and lines do not count.
   [[nodiscard]] virtual std::uint64_t fingerprint() const = 0;

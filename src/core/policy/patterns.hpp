@@ -20,6 +20,9 @@ struct NumberRange {
   auto operator<=>(const NumberRange&) const = default;
 };
 
+// PEER in a community. It contains nothing until the neighbor's AS is put in its place.
+inline constexpr NumberRange peer_field{1, 0};
+
 class AsnSet {
  public:
   explicit AsnSet(std::vector<NumberRange> ranges);

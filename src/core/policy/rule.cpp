@@ -12,12 +12,37 @@ namespace {
 
 using boost::hana::overload;
 
+void add_set(Fingerprint& hash, const CommunitySet& set) {
+  hash.add_each(set.standard);
+  hash.add_each(set.large);
+}
+
 struct AttributeTests {
   const Attributes& route;
   Asn own_asn;
+  RoutePast past;
 
   bool operator()(const match::PrefixIn&) const { std::unreachable(); }
   bool operator()(const match::RpkiState&) const { std::unreachable(); }
+  bool operator()(const match::AspaState& test) const {
+    return test.any_of[std::to_underlying(
+        test.validity_of(std::span{route.path}.subspan(past.prepended)))];
+  }
+  bool operator()(const match::NextHopIn& test) const {
+    const auto is_neighbors = [&](const Address& hop) {
+      return std::ranges::count(test.addresses, hop) != 0;
+    };
+    const auto is_in = [&](const Address& hop) {
+      return is_neighbors(hop) || std::ranges::any_of(test.prefixes, [&](const Prefix& prefix) {
+               return prefix.contains(Prefix::host(hop));
+             });
+    };
+    if (past.learned_next_hop != nullptr) return is_in(past.learned_next_hop->unmapped());
+    const std::optional<Address>& link_local = route.link_local_next_hop;
+    if (link_local && route.next_hop.is_unspecified()) return is_in(*link_local);
+    // Of a neighbor at a link-local address, we know no other.
+    return is_in(route.next_hop.unmapped()) || (link_local && is_neighbors(*link_local));
+  }
   bool operator()(const match::Path& test) const {
     effort::spend(test.any_of.size() * route.path.size());
     return std::ranges::any_of(test.any_of,
@@ -40,12 +65,27 @@ struct AttributeTests {
     return route.path.size() > test.length;
   }
   bool operator()(const match::HasCommunity& test) const { return test.any_of.is_on(route); }
+  bool operator()(const match::HasAllCommunities& test) const {
+    return std::ranges::all_of(test.each_of, [&](auto& set) { return set.is_on(route); });
+  }
   bool operator()(const match::HasExtendedCommunity& test) const {
     return std::ranges::any_of(test.any_of, [&](auto& pattern) { return pattern.is_on(route); });
   }
 };
 
 }  // namespace
+
+// draft-ietf-sidrops-aspa-verification §5.4, §5.5 and §6.2.
+PathValidity match::AspaState::validity_of(std::span<const Asn> path) const {
+  using enum Relationship;
+  if (from == internal) return PathValidity::unknown;
+  if (path.empty() || (from != route_server && path.front() != neighbor))
+    return PathValidity::invalid;
+  const bool sends_only_its_cone =
+      from == customer || from == peer || from == route_server || from == route_server_client;
+  return (records ? records : AspaTable::none())
+      ->verify(path, sends_only_its_cone ? PathDirection::upstream : PathDirection::downstream);
+}
 
 Condition asks_to_discard(bool expected) {
   return {match::HasCommunity{{.standard = {{{{65535, 65535}, {666, 666}}}}}}, expected};
@@ -57,14 +97,15 @@ bool make_requests(const Rules& rules) {
   });
 }
 
-bool Condition::holds_for(const Attributes& route, Asn own_asn) const {
+bool Condition::holds_for(const Attributes& route, Asn own_asn, RoutePast past) const {
   effort::spend(
       1 + (route.path.size() + route.communities.size() + route.large_communities.size()) / 4);
-  return std::visit(AttributeTests{route, own_asn}, test) == expected;
+  return std::visit(AttributeTests{route, own_asn, past}, test) == expected;
 }
 
 bool Rule::touches_standard_communities() const {
   const auto reads_them = [](const Condition& condition) {
+    if (std::holds_alternative<match::HasAllCommunities>(condition.test)) return true;
     const auto* has = std::get_if<match::HasCommunity>(&condition.test);
     const auto is_well_known = [](const auto& fields) { return fields[0].first == 0xffff; };
     return has != nullptr && !std::ranges::all_of(has->any_of.standard, is_well_known);
@@ -76,6 +117,8 @@ bool Rule::touches_standard_communities() const {
 void change(Attributes& route, const Changes& changes, Asn prepended_asn, NextHopChoice& next_hop) {
   if (changes.preference) route.local_pref = changes.preference;
   if (changes.med) route.med = changes.med;
+  if (changes.add_med)
+    route.med = std::clamp<std::int64_t>(route.med.value_or(0) + *changes.add_med, 0, ~0U);
   if (changes.remove_med) route.med.reset();
   route.path.insert(route.path.begin(), changes.prepend, prepended_asn);
   if (const auto& given = changes.given_next_hop[route.next_hop.family()]) {
@@ -101,9 +144,21 @@ std::uint64_t fingerprint_of(const Condition::Test& test) {
                         for (const PathPattern& pattern : path.any_of) hash.add_each(pattern.steps);
                       },
                       [&](const match::PathLongerThan& longer) { hash.add(longer.length); },
-                      [&](const match::HasCommunity& has) {
-                        hash.add_each(has.any_of.standard);
-                        hash.add_each(has.any_of.large);
+                      [&](const match::HasCommunity& has) { add_set(hash, has.any_of); },
+                      [&](const match::HasAllCommunities& has) {
+                        for (const CommunitySet& set : has.each_of) add_set(hash, set);
+                      },
+                      [&](const match::AspaState& state) {
+                        hash.add(state.any_of, state.from, state.neighbor);
+                        if (state.records) hash.add(state.records->fingerprint());
+                      },
+                      [&](const match::NextHopIn& in) {
+                        hash.add(in.or_the_neighbor, in.addresses.size());
+                        for (const Address& address : in.addresses) hash.add_each(address.bytes());
+                        for (const Prefix& prefix : in.prefixes) {
+                          hash.add_each(prefix.address().bytes());
+                          hash.add(prefix.length());
+                        }
                       },
                       [&](const match::HasExtendedCommunity& has) { hash.add_each(has.any_of); },
                       [&](const auto& on_asns) { hash.add_each(on_asns.asns.ranges()); }),
@@ -123,8 +178,9 @@ std::uint64_t shape_of(const Rule& rule, Asn prepended_asn) {
     hash.add(value.has_value(), value.value_or(0));
   }
   hash.add(changes.remove_med, changes.prepend, changes.prepend == 0 ? Asn{} : prepended_asn);
-  hash.add_each(changes.remove_communities.standard);
-  hash.add_each(changes.remove_communities.large);
+  hash.add(changes.add_med.has_value(), changes.add_med.value_or(0));
+  add_set(hash, changes.remove_communities);
+  add_set(hash, changes.add_with_peer);
   hash.add_each(changes.add_communities);
   hash.add_each(changes.add_large_communities);
   hash.add_each(changes.drop_attributes);

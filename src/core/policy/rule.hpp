@@ -13,7 +13,7 @@
 namespace kestrel {
 
 // What a match looks at. A reload relies on it to find the routes that an edited rule may affect.
-enum class RoutePart : std::uint8_t { prefix, path, communities };
+enum class RoutePart : std::uint8_t { prefix, path, communities, next_hop };
 
 namespace match {
 
@@ -24,6 +24,16 @@ struct PrefixIn {
 struct RpkiState {
   static constexpr RoutePart reads = RoutePart::prefix;
   std::array<bool, 3> any_of{};  // indexed by Validity
+};
+struct AspaState {
+  static constexpr RoutePart reads = RoutePart::path;
+  std::array<bool, 3> any_of{};  // indexed by PathValidity
+  // From the session. Without records, the rule waits as one that tests RPKI does.
+  Relationship from = Relationship::internal;
+  Asn neighbor{};
+  std::shared_ptr<const AspaTable> records;
+
+  [[nodiscard]] PathValidity validity_of(std::span<const Asn> path) const;
 };
 struct Path {
   static constexpr RoutePart reads = RoutePart::path;
@@ -54,18 +64,34 @@ struct HasCommunity {
   static constexpr RoutePart reads = RoutePart::communities;
   CommunitySet any_of;
 };
+struct HasAllCommunities {
+  static constexpr RoutePart reads = RoutePart::communities;
+  std::vector<CommunitySet> each_of;
+};
 struct HasExtendedCommunity {
   static constexpr RoutePart reads = RoutePart::communities;
   std::vector<ExtendedPattern> any_of;
 };
+struct NextHopIn {
+  static constexpr RoutePart reads = RoutePart::next_hop;
+  std::vector<Prefix> prefixes;
+  bool or_the_neighbor = false;
+  std::vector<Address> addresses;  // the neighbor's, from the session
+};
 
 }  // namespace match
 
+// What conditions see besides a route's attributes as they now are.
+struct RoutePast {
+  std::size_t prepended = 0;                  // by earlier rules
+  const Address* learned_next_hop = nullptr;  // if export has replaced it
+};
+
 struct Condition {
-  using Test =
-      std::variant<match::PrefixIn, match::RpkiState, match::Path, match::PathContains,
-                   match::FartherAs, match::FirstAs, match::OriginAs, match::PathLongerThan,
-                   match::HasCommunity, match::HasExtendedCommunity>;
+  using Test = std::variant<match::PrefixIn, match::RpkiState, match::Path, match::PathContains,
+                            match::FartherAs, match::FirstAs, match::OriginAs,
+                            match::PathLongerThan, match::HasCommunity, match::HasAllCommunities,
+                            match::HasExtendedCommunity, match::AspaState, match::NextHopIn>;
 
   Test test;
   bool expected = true;  // false for `unless`
@@ -79,13 +105,14 @@ struct Condition {
   }
   [[nodiscard]] bool depends_on_prefix() const { return reads() == RoutePart::prefix; }
   // Only for a condition that does not depend on the prefix.
-  [[nodiscard]] bool holds_for(const Attributes& route, Asn own_asn) const;
+  [[nodiscard]] bool holds_for(const Attributes& route, Asn own_asn, RoutePast past = {}) const;
 };
 
 // Applied in this order.
 struct Changes {
   std::optional<std::uint32_t> preference;
   std::optional<std::uint32_t> med;
+  std::optional<std::int64_t> add_med;
   bool remove_med = false;  // RFC 4271 §5.1.4
   std::uint8_t prepend = 0;
   NextHopChoice next_hop = NextHopChoice::usual;
@@ -93,11 +120,13 @@ struct Changes {
   CommunitySet remove_communities;
   std::vector<Community> add_communities;
   std::vector<LargeCommunity> add_large_communities;
+  CommunitySet add_with_peer;  // single communities, which binding moves to the two above
   std::vector<AttributeType> drop_attributes;
 
   [[nodiscard]] bool empty() const {
-    return !preference && !med && !remove_med && prepend == 0 && remove_communities.empty() &&
-           add_communities.empty() && add_large_communities.empty() && drop_attributes.empty() &&
+    return !preference && !med && !add_med && add_with_peer.empty() && !remove_med &&
+           prepend == 0 && remove_communities.empty() && add_communities.empty() &&
+           add_large_communities.empty() && drop_attributes.empty() &&
            next_hop == NextHopChoice::usual;
   }
 };

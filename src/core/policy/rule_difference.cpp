@@ -25,6 +25,7 @@ class Suspects {
 
   // Later rules may see other attributes than those received.
   void note_earlier(const Changes& changes) {
+    next_hop_may_differ_ |= changes.next_hop != NextHopChoice::usual;
     path_may_differ_ |= changes.prepend > 0;
     communities_may_differ_ |=
         !changes.remove_communities.empty() || !changes.add_communities.empty() ||
@@ -88,6 +89,8 @@ class Suspects {
         return !path_may_differ_;
       case RoutePart::communities:
         return !communities_may_differ_;
+      case RoutePart::next_hop:
+        return !next_hop_may_differ_;
     }
     return false;
   }
@@ -102,6 +105,7 @@ class Suspects {
   bool may_be_request_ = false;
   bool path_may_differ_ = false;
   bool communities_may_differ_ = false;
+  bool next_hop_may_differ_ = false;
 };
 
 // For two conditions of the same shape.

@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "core/policy/binding.hpp"
 #include "core/policy/fingerprint.hpp"
 #include "core/policy/label_tests.hpp"
 #include "core/policy/rule_difference.hpp"
@@ -14,6 +15,11 @@ namespace {
 std::size_t size_of_lists(const Attributes& route) {
   return std::span{route.path}.size_bytes() + std::span{route.communities}.size_bytes() +
          std::span{route.large_communities}.size_bytes();
+}
+
+bool lacks_aspas(const Condition& condition) {
+  const auto* state = std::get_if<match::AspaState>(&condition.test);
+  return state != nullptr && !state->records;
 }
 
 class RuleFilter final : public Filter {
@@ -28,6 +34,7 @@ class RuleFilter final : public Filter {
         if (const PrefixList* list = condition.list()) hash.add(list->fingerprint());
       }
       touches_communities_ |= rule->touches_standard_communities();
+      needs_binding_ |= needs_binding(*rule);
       steps_.push_back(compile(*rule));
       label_tests_.add(*rule);
     }
@@ -53,6 +60,17 @@ class RuleFilter final : public Filter {
     return label_tests_.classify(label);
   }
   [[nodiscard]] std::uint64_t fingerprint() const override { return fingerprint_; }
+
+  [[nodiscard]] std::shared_ptr<const Filter> bound_to(
+      const FilterSession& session) const override {
+    if (!needs_binding_) return nullptr;
+    Rules bound = rules_;
+    for (auto& rule : bound) {
+      if (needs_binding(*rule))
+        rule = std::make_shared<const Rule>(bind_rule(*rule, session, context_.own_asn));
+    }
+    return std::make_shared<const RuleFilter>(bound, context_);
+  }
 
   [[nodiscard]] std::optional<AffectedRoutes> differences_from(
       const Filter& before) const override {
@@ -99,6 +117,15 @@ class RuleFilter final : public Filter {
   }
 
   Verdict apply(Attributes& attributes, PrefixClass prefix_class) const override {
+    return run(attributes, prefix_class, {});
+  }
+  Verdict apply_on_export(Attributes& attributes, PrefixClass prefix_class,
+                          const Address& learned_next_hop) const override {
+    return run(attributes, prefix_class, {.learned_next_hop = &learned_next_hop});
+  }
+
+ private:
+  Verdict run(Attributes& attributes, PrefixClass prefix_class, RoutePast past) const {
     std::uint64_t bits = prefix_class.tests_passed;
     const auto note_request = [&, as_a_route = bits] {
       const bool is_spared =
@@ -110,15 +137,12 @@ class RuleFilter final : public Filter {
     note_request();
     const Rule* unless_request = nullptr;
     const std::uint64_t unknown = prefix_class.awaits_validation ? rpki_bits_ : 0;
-    const auto holds = [&](const Condition* condition) {
-      return condition->holds_for(attributes, context_.own_asn);
-    };
     NextHopChoice next_hop = NextHopChoice::usual;
     Verdict verdict;
     const std::size_t largest = size_of_lists(attributes) + most_added_bytes;
     for (const Step& step : steps_) {
       if ((step.test.failures(bits) & ~unknown) != 0) continue;
-      if (!std::ranges::all_of(step.attribute_conditions, holds)) continue;
+      if (!attributes_may_match(step, attributes, past, prefix_class.awaits_validation)) continue;
       if (((step.test.required | step.test.forbidden) & unknown) != 0) {
         return {.accepted = false,
                 .reason = "it waits for the first RPKI records",
@@ -128,6 +152,8 @@ class RuleFilter final : public Filter {
       verdict.is_ours |= rule.marks_as_ours;
       if (!rule.changes.empty()) {
         change(attributes, rule.changes, context_.prepended_asn, next_hop);
+        past.prepended += rule.changes.prepend;
+        if (next_hop == NextHopChoice::given) past.learned_next_hop = nullptr;
         if (size_of_lists(attributes) > largest) {
           return {.accepted = false,
                   .reason = "the rules add more to it than any message can hold",
@@ -151,7 +177,6 @@ class RuleFilter final : public Filter {
     return verdict;
   }
 
- private:
   struct BitTest {
     std::uint64_t required = 0;
     std::uint64_t forbidden = 0;
@@ -173,6 +198,14 @@ class RuleFilter final : public Filter {
     std::vector<const Condition*> attribute_conditions;
   };
 
+  [[nodiscard]] bool attributes_may_match(const Step& step, const Attributes& route, RoutePast past,
+                                          bool awaits_records) const {
+    return std::ranges::all_of(step.attribute_conditions, [&](const Condition* condition) {
+      return (awaits_records && lacks_aspas(*condition)) ||
+             condition->holds_for(route, context_.own_asn, past);
+    });
+  }
+
   Step compile(const Rule& rule) {
     Step step{.rule = &rule};
     for (const Condition& condition : rule.conditions) {
@@ -181,6 +214,9 @@ class RuleFilter final : public Filter {
       } else {
         step.attribute_conditions.push_back(&condition);
       }
+      // A test of ROAs that every route passes, so that both kinds of record share one wait.
+      if (lacks_aspas(condition))
+        step.test.required |= bit_for(match::RpkiState{{true, true, true}});
     }
     if (!uses_rpki() && step.attribute_conditions.empty() && rule.outcome != Outcome::next_rule) {
       gates_.push_back({step.test, lists_.empty() ? 0 : (lists_.back().second << 1U) - 1});
@@ -217,6 +253,7 @@ class RuleFilter final : public Filter {
   std::array<std::uint64_t, 3> bits_of_validity_{};
   std::uint64_t rpki_bits_ = 0;
   bool touches_communities_ = false;
+  bool needs_binding_ = false;
   std::uint64_t fingerprint_ = 0;
 };
 

@@ -11,6 +11,18 @@ std::shared_ptr<const RoaTable> roas_for(const RouterSettings& router, const Fil
   return filter != nullptr && filter->uses_rpki() ? router.roas : nullptr;
 }
 
+std::shared_ptr<const Filter> bind_filter(const std::shared_ptr<const Filter>& filter,
+                                          const RouterSettings& router,
+                                          const NeighborConfig& neighbor) {
+  if (!filter) return nullptr;
+  FilterSession session{neighbor.session.asn, neighbor.session.relationship, neighbor.next_hops,
+                        AspaTable::none()};
+  session.addresses.push_back(neighbor.session.address);
+  if (router.roas) session.aspas = router.roas->is_awaited() ? nullptr : router.roas->aspas();
+  const auto bound = filter->bound_to(session);
+  return bound ? bound : filter;
+}
+
 std::shared_ptr<const ServerPolicy> server_for(const Config& router,
                                                const NeighborConfig& neighbor) {
   return neighbor.session.relationship == Relationship::route_server_client ? router.server
@@ -56,6 +68,7 @@ ImportProfile make_import_profile(const RouterSettings& router, const NeighborCo
                                   Slot slot, const Connection& connection, bool draining,
                                   Linger linger) {
   const auto server = server_for(*router.config, neighbor);
+  const auto filter = bind_filter(neighbor.import_filter, router, neighbor);
   return {.source = slot,
           .own_asn = router.config->asn,
           .other_asns = router.config->other_asns,
@@ -70,8 +83,8 @@ ImportProfile make_import_profile(const RouterSettings& router, const NeighborCo
           .linger = draining ? linger : Linger::no,
           .takes_blackholes = takes_blackholes_from(*router.config, neighbor),
           .may_send_default_route = neighbor.may_send_default_route(),
-          .filter = neighbor.import_filter,
-          .roas = roas_for(router, neighbor.import_filter.get()),
+          .filter = filter,
+          .roas = roas_for(router, filter.get()),
           .server = server,
           .next_hops = neighbor.next_hops,
           .resolves_next_hop = server ? nullptr : router.resolves_next_hop,
@@ -80,6 +93,7 @@ ImportProfile make_import_profile(const RouterSettings& router, const NeighborCo
 
 ExportProfile make_export_profile(const RouterSettings& router, const NeighborConfig& neighbor,
                                   const Link& link, const Agreement& agreement, bool draining) {
+  const auto filter = bind_filter(neighbor.export_filter, router, neighbor);
   return {.own_asn = router.config->asn,
           .local_as = neighbor.session.local_as,
           .cluster_id = router.cluster_id(),
@@ -96,8 +110,8 @@ ExportProfile make_export_profile(const RouterSettings& router, const NeighborCo
               agreement.theirs.extended_messages ? extended_message_limit : classic_message_limit,
           .families = agreement.families,
           .next_hop = own_next_hops(link, agreement, router.config->fib.has_value()),
-          .filter = neighbor.export_filter,
-          .roas = roas_for(router, neighbor.export_filter.get()),
+          .filter = filter,
+          .roas = roas_for(router, filter.get()),
           .server = server_for(*router.config, neighbor),
           .forbidden_next_hop = forbidden_next_hop(neighbor, link)};
 }
@@ -119,17 +133,19 @@ bool judge_alike(const ImportProfile& one, const ImportProfile& other) {
 }
 
 std::optional<AffectedRoutes> differences(const ImportProfile& before, const ImportProfile& after) {
-  ImportProfile new_filter = before;
-  new_filter.filter = after.filter;
-  if (before.filter && after.filter && judge_alike(new_filter, after)) {
-    return after.filter->differences_from(*before.filter);
-  }
-  ImportProfile new_roas = before;
-  new_roas.roas = after.roas;
-  if (!before.roas || !after.roas || !judge_alike(new_roas, after)) return {};
-  const auto changes = after.roas->changes_since(*before.roas);
+  ImportProfile revised = before;
+  revised.filter = after.filter;
+  revised.roas = after.roas;
+  if (!before.filter || !after.filter || !judge_alike(revised, after)) return {};
+  std::optional<AffectedRoutes> affected = after.filter->differences_from(*before.filter);
+  if (!affected || before.roas == after.roas) return affected;
+  const auto changes =
+      before.roas && after.roas ? after.roas->changes_since(*before.roas) : nullptr;
   if (!changes) return {};
-  return AffectedRoutes{[changes](const Prefix& prefix) { return changes->contains(prefix); }};
+  affected->by_prefix = [changes, by_rules = affected->by_prefix](const Prefix& prefix) {
+    return changes->contains(prefix) || (by_rules && by_rules(prefix));
+  };
+  return affected;
 }
 
 }  // namespace kestrel

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "core/policy/baseline.hpp"
+#include "core/policy/binding.hpp"
 #include "core/policy/rule_filter.hpp"
 #include "shell/config_file/origin_limit.hpp"
 #include "shell/config_file/origin_lists.hpp"
@@ -19,6 +20,33 @@ void append(Rules& rules, const Rules& more) {
 
 bool decides_everything(const Rule& rule) {
   return rule.conditions.empty() && rule.outcome != Outcome::next_rule;
+}
+
+bool tests_aspa(const Rule& rule) {
+  return std::ranges::any_of(rule.conditions, [](const Condition& condition) {
+    return std::holds_alternative<match::AspaState>(condition.test);
+  });
+}
+
+void check_peer(const Rules& rules, Asn peer, Asn own_asn, const Section& neighbor) {
+  for (const auto& rule : rules) {
+    if (const auto fault = fault_of_peer(rule->changes, peer, own_asn)) {
+      neighbor.value().fail(fmt::format("as PEER in {}, AS {} {}", rule->description,
+                                        std::to_underlying(peer), *fault));
+    }
+  }
+}
+
+bool read_allow_rpki_valid(const Section& neighbor, Config& config) {
+  const auto value = neighbor.find("allow_rpki_valid");
+  if (!value || !value->boolean()) return false;
+  if (!config.has_rpki()) value->fail("needs a cache or a file: add an [rpki] table");
+  if (neighbor.find("allow_prefixes_file") && !neighbor.find("allow_origins") &&
+      !neighbor.find("allow_origins_file")) {
+    config.warnings.push_back(value->remark(
+        "without allow_origins or allow_origins_file, this lets in the valid routes of every AS"));
+  }
+  return true;
 }
 
 // Order mistakes that would quietly let routes through, or keep a rule from ever running.
@@ -104,6 +132,9 @@ void FilterReader::read_origination_policy(const Value& chain, Origination& orig
   const Rules rules = read_rules(chain);
   for (const auto& rule : rules) {
     if (rule->changes.prepend > 0) chain.fail(rule->description + " prepends; do that on export");
+    if (needs_binding(*rule))
+      chain.fail(rule->description +
+                 R"( has PEER, "neighbor" or aspa, but there is no neighbor here)");
     for (const Family family : all_families) {
       origination.takes_default_route[family] |= lets_default_route_in(*rule, family);
     }
@@ -145,6 +176,9 @@ Rules FilterReader::read_chain(const Section& section, Direction direction,
   const bool to_client =
       relationship == Relationship::route_server_client && direction == Direction::out;
   for (const auto& rule : rules) {
+    if (direction == Direction::out && tests_aspa(*rule)) {
+      chain->fail(rule->description + " tests ASPA, which only an import can do");
+    }
     if (internal && rule->changes.prepend > 0) {
       chain->fail(rule->description + " prepends, which on an internal session looks like a loop");
     }
@@ -205,7 +239,8 @@ Rules FilterReader::baseline(const Section& section, const NeighborConfig& neigh
 }
 
 Rules FilterReader::allowed_prefixes(const Value& files, const SharedPrefixList& allowed,
-                                     const NeighborConfig& neighbor, PrefixListSizes& sizes) {
+                                     bool or_rpki_valid, NeighborConfig& neighbor) {
+  PrefixListSizes& sizes = neighbor.own_list_sizes;
   Rules rules;
   const auto reject = [&](std::string_view what, std::vector<Condition> conditions) {
     rules.push_back(std::make_shared<const Rule>(
@@ -222,7 +257,9 @@ Rules FilterReader::allowed_prefixes(const Value& files, const SharedPrefixList&
            {asks_to_discard(true),
             {match::PrefixIn{lists_.read({}, files.items(), true, sizes)}, false}});
   }
-  reject("prefix not listed", std::move(is_unlisted));
+  if (or_rpki_valid) is_unlisted.push_back({match::RpkiState{{true, false, false}}, false});
+  reject(or_rpki_valid ? "prefix not listed, nor RPKI-valid" : "prefix not listed",
+         std::move(is_unlisted));
   return rules;
 }
 
@@ -230,6 +267,8 @@ void FilterReader::read(const Section& section, NeighborConfig& neighbor) {
   const SessionConfig& session = neighbor.session;
   const Rules import_chain = read_chain(section, Direction::in, session.relationship);
   const Rules export_chain = read_chain(section, Direction::out, session.relationship);
+  for (const Rules* chain : {&import_chain, &export_chain})
+    check_peer(*chain, session.asn, config_.asn, section);
   Rules imports = baseline(section, neighbor, Direction::in, import_chain);
   Rules exports = baseline(section, neighbor, Direction::out, export_chain);
   if (const auto ours = section.find("ours")) {  // first, so that it sees the route as received
@@ -241,10 +280,11 @@ void FilterReader::read(const Section& section, NeighborConfig& neighbor) {
   const Rules dropping =
       read_dropped_attributes(dropped ? dropped : router_.find("drop_attributes"));
   PrefixListSizes& sizes = neighbor.own_list_sizes;
+  const bool or_rpki_valid = read_allow_rpki_valid(section, config_);
   SharedPrefixList allowed;
   if (const auto files = section.find("allow_prefixes_file")) {
     allowed = lists_.read({}, files->items(), false, sizes);
-    append(imports, allowed_prefixes(*files, allowed, neighbor, sizes));
+    append(imports, allowed_prefixes(*files, allowed, or_rpki_valid, neighbor));
   }
   Rules own_rules = read_allowed_origins(section, config_, sizes);
   if (session.relationship != Relationship::route_server_client) {
@@ -254,7 +294,7 @@ void FilterReader::read(const Section& section, NeighborConfig& neighbor) {
   }
   append(own_rules, dropping);
   append(own_rules, import_chain);
-  neighbor.max_origins = origin_limit(neighbor, allowed.get(), own_rules);
+  neighbor.max_origins = origin_limit(neighbor, or_rpki_valid ? nullptr : allowed.get(), own_rules);
   append(imports, own_rules);
   append(exports, dropping);
   append(exports, export_chain);

@@ -23,8 +23,8 @@ class FilterReader {
   Rules read_chain(const Section& section, Direction direction, Relationship relationship);
   Rules baseline(const Section& section, const NeighborConfig& neighbor, Direction direction,
                  const Rules& chain);
-  Rules allowed_prefixes(const Value& files, const SharedPrefixList& allowed,
-                         const NeighborConfig& neighbor, PrefixListSizes& sizes);
+  Rules allowed_prefixes(const Value& files, const SharedPrefixList& allowed, bool or_rpki_valid,
+                         NeighborConfig& neighbor);
   SharedPrefixList own_prefixes(bool with_parts);
   std::shared_ptr<const Rule> rule_at(const Value& value);
 

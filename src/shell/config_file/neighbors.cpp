@@ -53,6 +53,7 @@ constexpr auto neighbor_keys = std::to_array<std::string_view>({
     "allow_prefixes_file",
     "allow_origins",
     "allow_origins_file",
+    "allow_rpki_valid",
     "next_hops",
     "internet_baseline",
     "import",

@@ -125,8 +125,8 @@ void pool_next_hops(const std::vector<Section>& sections, std::vector<NeighborCo
   for (std::size_t i = 0; i < neighbors.size(); ++i) {
     const NeighborConfig& neighbor = neighbors[i];
     if (!is_client(neighbor)) {
-      if (const auto value = sections[i].find("next_hops"))
-        value->fail("is only for a route-server-client");
+      for (const Value& item : sections[i].items("next_hops"))
+        neighbors[i].next_hops.push_back(item.address().unmapped());
       continue;
     }
     std::vector<Address>& hops = by_asn[neighbor.session.asn];

@@ -19,6 +19,7 @@ constexpr auto rule_keys = std::to_array<std::string_view>({
     "unless",
     "set_preference",
     "set_med",
+    "add_med",
     "remove_med",
     "prepend",
     "set_next_hop",
@@ -26,11 +27,13 @@ constexpr auto rule_keys = std::to_array<std::string_view>({
     "add_communities",
     "then",
 });
-// In the order of Validity and of Outcome.
+// In the order of PathValidity, of Validity and of Outcome.
+constexpr auto aspa_words = std::to_array<std::string_view>({"valid", "invalid", "unknown"});
 constexpr auto validity_words = std::to_array<std::string_view>({"valid", "invalid", "not-found"});
 constexpr auto outcome_words = std::to_array<std::string_view>({"continue", "accept", "reject"});
 
 constexpr std::uint8_t most_prepends = 32;
+constexpr std::int64_t highest_med = 0xffffffff;
 
 std::vector<Value> some_items(const Value& value) {
   std::vector<Value> items = value.items();
@@ -46,10 +49,11 @@ CommunitySet read_community_set(const Value& value) {
   return set;
 }
 
+template <typename State, const auto& Words>
 Condition::Test read_rpki_state(const Value& value, const RuleContext& context) {
   if (!context.config.has_rpki()) value.fail("needs a cache or a file: add an [rpki] table");
-  match::RpkiState state;
-  for (const Value& item : some_items(value)) state.any_of.at(item.one_of(validity_words)) = true;
+  State state;
+  for (const Value& item : some_items(value)) state.any_of.at(item.one_of(Words)) = true;
   return state;
 }
 
@@ -81,6 +85,28 @@ Condition::Test read_community_match(const Value& value, const RuleContext& /*co
   return match::HasCommunity{read_community_set(value)};
 }
 
+Condition::Test read_all_communities(const Value& value, const RuleContext& /*context*/) {
+  match::HasAllCommunities has;
+  for (const Value& item : some_items(value)) has.each_of.push_back(read_community_set(item));
+  return has;
+}
+
+Condition::Test read_next_hop_match(const Value& value, const RuleContext& /*context*/) {
+  match::NextHopIn in;
+  for (const Value& item : some_items(value)) {
+    if (is_same_word(item.text(), "neighbor")) {
+      in.or_the_neighbor = true;
+    } else if (item.text().contains('/')) {
+      in.prefixes.push_back(item.parsed(parse_prefix));
+    } else if (const auto address = Address::parse(item.text())) {
+      in.prefixes.push_back(Prefix::host(address->unmapped()));
+    } else {
+      item.fail(excerpt(item.text()) + R"( is not "neighbor", an address or a prefix)");
+    }
+  }
+  return in;
+}
+
 Condition::Test read_extended_match(const Value& value, const RuleContext& /*context*/) {
   match::HasExtendedCommunity has;
   for (const Value& item : some_items(value)) {
@@ -98,14 +124,17 @@ struct ConditionSyntax {
 constexpr auto condition_syntaxes = std::to_array<ConditionSyntax>({
     {"prefix", read_prefixes},
     {"prefix_list", read_list_name},
-    {"rpki", read_rpki_state},
+    {"rpki", read_rpki_state<match::RpkiState, validity_words>},
+    {"aspa", read_rpki_state<match::AspaState, aspa_words>},
     {"as_path", read_path_patterns},
     {"path_contains", read_asn_match<match::PathContains>},
     {"first_as", read_asn_match<match::FirstAs>},
     {"origin_as", read_asn_match<match::OriginAs>},
     {"path_longer_than", read_path_length},
     {"community", read_community_match},
+    {"all_communities", read_all_communities},
     {"extended_community", read_extended_match},
+    {"next_hop", read_next_hop_match},
 });
 
 constexpr auto condition_keys = [] {
@@ -166,6 +195,10 @@ Changes read_changes(const Section& rule, Asn own_asn) {
   if (changes.med && changes.remove_med) {
     rule.require("remove_med").fail("cannot be combined with set_med");
   }
+  if (const auto value = rule.find("add_med")) {
+    if (changes.remove_med) value->fail("cannot be combined with remove_med");
+    changes.add_med = value->number(-highest_med, highest_med);
+  }
   if (const auto value = rule.find("prepend")) {
     changes.prepend = value->number<std::uint8_t>(1, most_prepends);
   }
@@ -175,7 +208,10 @@ Changes read_changes(const Section& rule, Asn own_asn) {
   }
   auto& large = changes.add_large_communities;
   for (const Value& item : rule.items("add_communities")) {
-    item.parsed([&](auto text) { parse_community(text, changes.add_communities, large); });
+    item.parsed([&](auto text) {
+      if (names_peer(text)) return parse_community_pattern(text, changes.add_with_peer);
+      parse_community(text, changes.add_communities, large);
+    });
     if (std::span{changes.add_communities}.size_bytes() + std::span{large}.size_bytes() >
         most_added_bytes) {
       item.fail("these are more communities than any message can hold");

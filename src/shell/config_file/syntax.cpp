@@ -69,6 +69,8 @@ std::string_view resolve_well_known(std::string_view text) {
   return text;
 }
 
+bool is_peer(std::string_view word) { return word == "PEER" || word == "peer"; }
+
 using CommunityFields = boost::container::static_vector<NumberRange, 3>;
 
 CommunityFields parse_community_fields(std::string_view text) {
@@ -85,6 +87,10 @@ CommunityFields parse_community_fields(std::string_view text) {
   for (NumberRange& field : fields) {
     const std::string_view word = rest.substr(0, rest.find(':'));
     rest.remove_prefix(std::min(rest.size(), word.size() + 1));
+    if (is_peer(word)) {
+      field = peer_field;
+      continue;
+    }
     const auto range =
         word == "*"
             ? NumberRange{0, highest}
@@ -205,13 +211,19 @@ void parse_community(std::string_view text, std::vector<Community>& communities,
                      std::vector<LargeCommunity>& large_communities) {
   const CommunityFields fields = parse_community_fields(text);
   if (std::ranges::any_of(fields, [](NumberRange field) { return field.first != field.last; })) {
-    throw Error{excerpt(text) + " must be one community, without * or a range"};
+    throw Error{excerpt(text) + " must be one community, without *, a range or PEER"};
   }
   if (fields.size() == 2) {
     communities.push_back(Community{fields[0].first << 16U | fields[1].first});
   } else {
     large_communities.push_back({fields[0].first, fields[1].first, fields[2].first});
   }
+}
+
+bool names_peer(std::string_view text) {
+  const CommunityFields fields = parse_community_fields(text);
+  return std::ranges::count(fields, peer_field) != 0 &&
+         std::ranges::none_of(fields, [](NumberRange field) { return field.first < field.last; });
 }
 
 void parse_community_pattern(std::string_view text, CommunitySet& set) {
@@ -240,7 +252,11 @@ void parse_extended_pattern(std::string_view text, std::vector<ExtendedPattern>&
   const std::string_view owner = text.substr(0, text.rfind(':')).substr(kind.size() + 1);
   const std::string_view number = text.substr(text.rfind(':') + 1);
   const bool is_target = is_same_word(kind, "rt");
-  const auto local = number == "*" ? NumberRange{} : parse_range(number, parse_plain_number);
+  const auto parse_field = [](std::string_view word, auto parse) -> std::optional<NumberRange> {
+    if (is_peer(word)) return peer_field;
+    return word == "*" ? NumberRange{} : parse_range(word, parse);
+  };
+  const auto local = parse_field(number, parse_plain_number);
   if (!local || (!is_target && !is_same_word(kind, "soo") && !is_same_word(kind, "ro")))
     throw refuse();
   const std::size_t before = patterns.size();
@@ -252,7 +268,7 @@ void parse_extended_pattern(std::string_view text, std::vector<ExtendedPattern>&
   if (const auto address = Address::parse(owner)) {
     const std::uint32_t value = load_big_u32(address->bytes().data());
     add(ExtendedPattern::ipv4_address, {value, value});
-  } else if (const auto asns = owner == "*" ? NumberRange{} : parse_range(owner, parse_as_number)) {
+  } else if (const auto asns = parse_field(owner, parse_as_number)) {
     add(ExtendedPattern::two_byte_as, *asns);
     add(ExtendedPattern::four_byte_as, *asns);
     if (owner == "*") add(ExtendedPattern::ipv4_address, *asns);

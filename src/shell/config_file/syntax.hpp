@@ -32,9 +32,11 @@ PathPattern parse_path_pattern(std::string_view text);
 // Adds "100:7", "1:2:3" or a well-known name such as "no-export" to the list of its kind.
 void parse_community(std::string_view text, std::vector<Community>& communities,
                      std::vector<LargeCommunity>& large_communities);
-// The same, where a field may also be "*" or a range.
+// Whether it is one community, but for PEER in some field.
+bool names_peer(std::string_view text);
+// Like parse_community(), but a field may also be "*", a range or PEER.
 void parse_community_pattern(std::string_view text, CommunitySet& set);
-// Adds "rt:64500:7", "soo:192.0.2.1:*" or "0x" and 16 digits. A number may be "*" or a range.
+// Adds "rt:64500:7", "soo:192.0.2.1:*" or "0x" and 16 digits. A number is as above.
 void parse_extended_pattern(std::string_view text, std::vector<ExtendedPattern>& patterns);
 
 }  // namespace kestrel::config

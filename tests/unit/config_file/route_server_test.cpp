@@ -49,7 +49,6 @@ TEST_F(RouteServerKeys, MistakesAreNamed) {
   for (const auto& [keys, complaint] : mistakes) {
     EXPECT_THAT(error(server + keys), HasSubstr(complaint));
   }
-  EXPECT_THAT(error(router + customer + "next_hops = '10.0.0.9'"), HasSubstr("is only for"));
 }
 
 TEST_F(RouteServerKeys, OriginListsArePooledFromTheKeyLinesAndBgpq4) {

@@ -19,10 +19,13 @@ class RuleChanges : public testing::Test {
   std::string rule() {
     constexpr std::array conditions{"prefix = '{}.0.0.0/8'", "origin_as = {}",
                                     "first_as = {}",         "path_longer_than = {}",
-                                    "community = '1:{}'",    "rpki = 'valid'"};
+                                    "community = '1:{}'",    "rpki = 'valid'",
+                                    "aspa = 'invalid'",      "aspa = 'valid'",
+                                    "next_hop = '0.0.0.{}'", "all_communities = ['1:1', '1:{}']"};
     constexpr std::array actions{
         "then = 'reject'", "then = 'accept'",          "set_med = {}",
-        "prepend = {}",    "add_communities = '1:{}'", "remove_communities = '1:{}'"};
+        "prepend = {}",    "add_communities = '1:{}'", "remove_communities = '1:{}'",
+        "add_med = {}",    "set_next_hop = '0.0.0.{}'"};
     std::string text = fmt::format(fmt::runtime(actions.at(below(actions.size()))), 1 + below(3));
     for (const char* word : {", if.", ", unless."}) {
       if (word[2] == 'u' && below(2) == 0) continue;
@@ -40,17 +43,23 @@ class RuleChanges : public testing::Test {
     return rules;
   }
 
-  static std::shared_ptr<const Filter> filter(const Rules& rules) {
+  // Every tenth has other ASPA records.
+  std::shared_ptr<const Filter> filter(const Rules& rules) {
     const std::string text =
         fmt::format("{}{}import = [{}, {{then = 'accept'}}]\n[rpki]\ncaches = '[::1]:323'", router,
                     customer, fmt::join(rules, ", "));
-    return parse_config(text, "test.toml").value().neighbors.at(0).import_filter;
+    const auto read = parse_config(text, "test.toml").value().neighbors.at(0).import_filter;
+    const std::array aspas{Aspa{Asn{2}, Asn{below(10) == 0 ? 3U : 1U}}};
+    const auto bound =
+        read->bound_to({Asn{1}, Relationship::customer, {}, std::make_shared<AspaTable>(aspas)});
+    return bound ? bound : read;
   }
 
   Attributes route() {
     Attributes route{.path = std::vector<Asn>(1 + below(3))};
     for (Asn& asn : route.path) asn = Asn{1 + below(3)};
-    if (below(2) == 0) route.communities.push_back(community(1, 1 + below(3)));
+    route.next_hop = Address::ipv4(1 + below(3));
+    while (below(2) == 0) route.communities.push_back(community(1, 1 + below(3)));
     return route;
   }
 

@@ -165,6 +165,37 @@ TEST_F(Policy, OnlyRulesOnStandardCommunitiesTouchThem) {
   }
 }
 
+TEST_F(Policy, AddMedTakesAMissingOneAsZeroAndSaturates) {
+  const auto med_after = [&](const std::string& keys, std::optional<std::uint32_t> med) {
+    import("import = [{" + keys + "}]");
+    Attributes route{.med = med};
+    run("1.0.0.0/24", route);
+    return route.med;
+  };
+  EXPECT_EQ(med_after("add_med = 20", {}), 20);
+  EXPECT_EQ(med_after("add_med = 20", 5), 25);
+  EXPECT_EQ(med_after("add_med = 20, set_med = 1", 5), 21);
+  EXPECT_EQ(med_after("add_med = 4294967295", 5), 4294967295);
+  EXPECT_EQ(med_after("add_med = -20", 5), 0);
+}
+
+TEST_F(Policy, APeerThatIsTooWideOrMakesATagIsNeverTruncatedOrAdded) {
+  import(
+      "import = [{if.community = '7:PEER', then = 'reject'}, "
+      "{add_communities = ['8:PEER', '64500:1:PEER']}]");
+  const auto read = filter_;
+  filter_ = read->bound_to({.asn = Asn{65536 + 9}});
+  Attributes route{.communities = {community(7, 9), community(8, 9)}};
+  EXPECT_TRUE(run("1.0.0.0/24", route).accepted);
+  EXPECT_EQ(route.communities.size(), 2);
+  EXPECT_THAT(route.large_communities, ElementsAre(LargeCommunity{64500, 1, 65545}));
+
+  filter_ = read->bound_to({.asn = Asn{1}});
+  route = {};
+  run("1.0.0.0/24", route);
+  EXPECT_EQ(route, Attributes{.communities = {community(8, 1)}});
+}
+
 TEST_F(Policy, RpkiStateIsNotFoundUntilThereIsData) {
   reject_if("if.rpki = 'invalid'");
   EXPECT_TRUE(filter_->uses_rpki());
@@ -310,6 +341,17 @@ TEST_F(Policy, MistakesInRulesAreNamed) {
            {"import = [{then = 'accept'}, {set_med = 1}]", "is never reached"},
            {"import = [{if.as_path = '_1$', then = 'reject'}]", "regular expression"},
            {"import = [{if.rpki = 'invalid', then = 'reject'}]", "add an [rpki] table"},
+           {"import = [{if.aspa = 'invalid', then = 'reject'}]", "add an [rpki] table"},
+           {"allow_rpki_valid = true", "add an [rpki] table"},
+           {"export = [{if.aspa = 'invalid', then = 'reject'}]\n[rpki]\ncaches = '::1'",
+            "only an import"},
+           {"import = [{if.next_hop = 'self', then = 'reject'}]", "an address or a prefix"},
+           {"import = [{add_med = 1, remove_med = true}]", "cannot be combined"},
+           {"import = [{add_communities = 'PEER:*'}]", "must be one community"},
+           {"import = [{add_communities = '65535:PEER'}]", "well-known"},
+           {"[[neighbor]]\naddress = '::1'\nasn = 70000\nrelationship = 'peer'\n"
+            "import = [{add_communities = '1:PEER'}]",
+            "AS 70000 does not fit"},
            {"import = [{add_communities = '64500:1:1'}]", "no rule may add it"},
            {"import = [{add_communities = '1:*'}]", "must be one community"},
            {"import = [{set_med = 1, remove_med = true}]", "cannot be combined"},

@@ -1,6 +1,11 @@
 #include <gtest/gtest.h>
 
+#include <map>
+#include <random>
+
+#include "core/base/buffer.hpp"
 #include "core/policy/aspa_table.hpp"
+#include "core/policy/label_tests.hpp"
 
 // An AS is a letter here, and a path is nearest first.
 
@@ -83,6 +88,36 @@ TEST(Aspa, ACustomersRecordsArePooledAndAsZeroAddsNothing) {
   expect(table, upstream, {{"BA", valid}, {"CA", valid}, {"DA", invalid}});
   EXPECT_EQ(table.fingerprint(), table_of({"ACB0"}).fingerprint());
   EXPECT_NE(table.fingerprint(), table_of({"AC0"}).fingerprint());
+}
+
+TEST(Aspa, TailsOfOneClassGiveOneVerdictBehindAnyHead) {
+  std::mt19937 random{1};
+  const auto some_asns = [&](std::size_t count) {
+    std::vector<Asn> asns(count);
+    std::ranges::generate(asns, [&] { return static_cast<Asn>(1 + (random() % 5)); });
+    return asns;
+  };
+  for (int round = 0; round < 500; ++round) {
+    std::vector<Aspa> entries;
+    for (const Asn customer : some_asns(round % 12)) entries.push_back({customer, some_asns(1)[0]});
+    const auto table = std::make_shared<const AspaTable>(entries);
+    const Rule rule{.conditions = {{match::AspaState{.records = table}}}};
+    LabelTests tests;
+    tests.add(rule);
+    const std::vector<Asn> head = some_asns(random() % 3);
+    std::map<std::uint64_t, std::pair<PathValidity, PathValidity>> by_class;
+    for (int i = 0; i < 100; ++i) {
+      std::vector<Asn> path = head;
+      Buffer tail;
+      for (const Asn asn : some_asns(1 + (i % 5))) {
+        path.push_back(asn);
+        tail.u32(std::to_underlying(asn));
+      }
+      const std::pair verdicts{table->verify(path, upstream), table->verify(path, downstream)};
+      const std::uint64_t its_class = tests.classify({.tail = tail.bytes()}).value();
+      ASSERT_EQ(by_class.try_emplace(its_class, verdicts).first->second, verdicts) << round;
+    }
+  }
 }
 
 }  // namespace
