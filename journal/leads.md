@@ -49,8 +49,6 @@ These were seen on a busy machine, with 40 providers, one hub and 900,000 prefix
 - `plan` counts routes that are refused for a neighbor's sake as gained or altered (seen).
 - A router of 0.3.0 does not know `OUR_ASN:1:4294967295`, so it would pass that to other networks during a drain.
 - A swap by RPKI records at a route server with 600 clients tripped no limit, but took 145 s (seen, on a busy machine and before the fix of [292](bugs/292-many-records-hold-up-import.md)).
-- `wait settled` does not wait for the records of an RPKI cache that a reload has put in another's place.
-- `wait established` passes over a neighbor that `max_prefixes_action` has disabled, though the metrics count it as enabled.
 
 ## Memory
 

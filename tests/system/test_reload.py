@@ -157,6 +157,27 @@ def test_emptying_a_prefix_list_needs_force(transit: Transit) -> None:
     assert transit.news() == ([], within(0, 256))
 
 
+def test_emptying_an_included_file_needs_force_but_deleting_it_does_not(network: Network) -> None:
+    kestrel = Kestrel(network, include="*.neighbor")
+    first, second = (
+        kestrel.host.write(f"{host}.neighbor", f'[[neighbor]]\naddress = "{host}"\nasn = 64500\n')
+        for host in (network.host().ipv4, network.host().ipv4))
+    kestrel.host.write("spare.neighbor", "")
+    kestrel.start()
+
+    first.write_text("# generated\n")
+    for command in ("plan", "reload"):
+        result = kestrel.attempt(command)
+        assert result.returncode != 0
+        assert f"{first} would go from 1 to 0 entries" in result.stdout + result.stderr
+    assert len(kestrel.query("show", "neighbors")) == 2
+
+    kestrel.reload("--force")
+    second.unlink()
+    kestrel.reload()
+    assert kestrel.query("show", "neighbors") == []
+
+
 def test_a_reason_follows_its_rule_to_a_new_line(transit: Transit) -> None:
     transit.provider_keys["import"] = "rules"
     for blank_lines in (0, 7):

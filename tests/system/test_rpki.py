@@ -294,8 +294,9 @@ def test_exchanging_the_only_cache_lets_no_invalid_route_in(network: Network) ->
 
     validator.use(second)
     validator.kestrel.reload()
-    validator.kestrel.wait_settled()
-    second.answer(second.next_query(), RECORDS)
+    query = second.next_query()
+    assert validator.kestrel.attempt("wait", "settled", "--timeout", "1").returncode != 0
+    second.answer(query, RECORDS)
     wait_equal(lambda: [(cache["cache"], cache["records"])
                         for cache in validator.kestrel.query("show", "rpki")],
                [(second.endpoint, len(RECORDS))])

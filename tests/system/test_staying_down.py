@@ -56,6 +56,7 @@ def test_a_neighbor_over_its_limit_can_be_kept_down(network: Network) -> None:
         kestrel.reload()
         assert_shut_out(kestrel, speaker)
         assert "(6/1)" in kestrel.neighbor(speaker)["last_error"]
+        assert speaker.address in kestrel.attempt("wait", "established", "--timeout", "0.1").stderr
 
     start_with(kestrel, speaker)
     speaker.announce(*THREE)

@@ -2,6 +2,7 @@
 
 #include <tuple>
 
+#include "core/base/private_asn.hpp"
 #include "core/policy/business_rules.hpp"
 #include "core/wire/border_attributes.hpp"
 
@@ -9,12 +10,6 @@ namespace kestrel {
 namespace {
 
 using enum Relationship;
-
-// RFC 6996.
-bool is_private(Asn asn) {
-  return (asn >= Asn{64512} && asn <= Asn{65534}) ||
-         (asn >= Asn{4200000000} && asn <= Asn{4294967294});
-}
 
 std::size_t encoded_size(const std::optional<NextHop>& hop) {
   return hop ? hop->address.bytes().size() + (hop->link_local ? address_size(Family::ipv6) : 0) : 0;

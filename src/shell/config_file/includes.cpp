@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "shell/config_file/prefix_lists.hpp"
 #include "shell/config_file/section.hpp"
 #include "shell/config_file/text_file.hpp"
 
@@ -58,12 +59,16 @@ void add_named(std::string_view kind, toml::node& known, toml::node& more) {
   }
 }
 
-void merge(toml::table& root, toml::table included) {
+// Returns how many neighbors, groups, policies and lists it had.
+std::size_t merge(toml::table& root, toml::table included) {
+  std::size_t count = 0;
   for (auto&& [key, node] : included) {
     if (std::ranges::count(included_keys, key.str()) == 0) {
       Value{node, std::string{key.str()}}.fail(
           "an included file may define only neighbors, groups, policies and prefix lists");
     }
+    if (const toml::array* list = node.as_array()) count += list->size();
+    if (const toml::table* named = node.as_table()) count += named->size();
     toml::node* known = root.get(key.str());
     if (known == nullptr) {
       move_into(root, key.str(), node);
@@ -73,27 +78,31 @@ void merge(toml::table& root, toml::table included) {
       add_named(key.str(), *known, node);
     }
   }
+  return count;
 }
 
 }  // namespace
 
-void take_in_includes(toml::table& root, std::size_t room, const std::optional<Draft>& draft) {
+PrefixListSizes take_in_includes(toml::table& root, std::size_t room,
+                                 const std::optional<Draft>& draft) {
   const auto is_replaced = [&](const fs::path& path) {
     return draft && fs::weakly_canonical(fs::absolute(path)) ==
                         fs::weakly_canonical(fs::absolute(draft->replaced));
   };
   const toml::node* include = root["router"]["include"].node();
   std::set<fs::path> seen;
+  PrefixListSizes sizes;
   for (const Value& item :
        include != nullptr ? Value{*include, "router.include"}.items() : std::vector<Value>{}) {
     for (const fs::path& path : files_named_by(item)) {
       if (!seen.insert(path.lexically_normal()).second || is_replaced(path)) continue;
       const std::string text = item.blaming([&] { return TextFile{path}.read_all(room); });
       room -= std::min(room, text.size());
-      merge(root, parse_toml(text, path));
+      sizes["the included file " + list_key(path)] = merge(root, parse_toml(text, path));
     }
   }
   if (draft) merge(root, parse_toml(TextFile{draft->file}.read_all(room), draft->file));
+  return sizes;
 }
 
 }  // namespace kestrel::config

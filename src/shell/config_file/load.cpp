@@ -185,8 +185,10 @@ std::expected<Config, std::string> parse_config(std::string_view text,
                                                 const Config* running) {
   try {
     toml::table root = config::parse_toml(text, path);
-    config::take_in_includes(root, config::largest_file, draft);
-    return config::read_config(config::Value{root, ""}.section(config::file_keys), running);
+    PrefixListSizes included = config::take_in_includes(root, config::largest_file, draft);
+    Config read = config::read_config(config::Value{root, ""}.section(config::file_keys), running);
+    read.prefix_list_sizes.merge(included);  // so an emptied file is refused as an emptied list is
+    return read;
   } catch (const config::Error& error) {
     return std::unexpected{error.what()};
   }

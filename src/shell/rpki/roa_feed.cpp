@@ -175,7 +175,8 @@ void RoaFeed::configure(const Config& config) {
 }
 
 bool RoaFeed::is_settled() const {
-  return !is_building() && gathering_since_ == never && !awaits_first_records_ && !awaits_file();
+  return !is_building() && gathering_since_ == never && !awaits_first_records_ &&
+         !is_handing_over_ && !awaits_file();
 }
 
 bool RoaFeed::awaits_file() const {

@@ -40,7 +40,8 @@ Answer wait_established(const Router& router, Request& request) {
   }
   return wait_until(deadline, [&router] {
     const auto down = std::ranges::find_if(router.neighbors(), [](const auto& neighbor) {
-      return neighbor->session().is_enabled() && !neighbor->is_established();
+      const bool is_wanted = neighbor->session().is_enabled() || neighbor->is_down_over_limit();
+      return is_wanted && !neighbor->is_established();
     });
     return down == router.neighbors().end() ? "" : unless_established(**down);
   });
