@@ -1,11 +1,11 @@
 find_package(CLI11 REQUIRED)
 
-file(GLOB sources CONFIGURE_DEPENDS exchange.cpp world/*.cpp model/*.cpp campaign/*.cpp )
+file(GLOB sources CONFIGURE_DEPENDS exchange.cpp world/*.cpp model/*.cpp pacing/*.cpp campaign/*.cpp)
 add_library(kestrel_sim STATIC ${sources})
 target_include_directories(kestrel_sim PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(kestrel_sim PUBLIC kestrel_router kestrel_config_file)
 
-add_executable(kestrel-sim main.cpp study/study.cpp)
+add_executable(kestrel-sim main.cpp study/corners.cpp study/study.cpp)
 target_link_libraries(kestrel-sim kestrel_sim kestrel_lab CLI11::CLI11)
 foreach(first RANGE 1 300 50)
   add_test(NAME sim_seeds_${first} COMMAND kestrel-sim campaign --first ${first} --seeds 50)
@@ -62,6 +62,7 @@ add_test(NAME sim_backup_after_a_pause COMMAND kestrel-sim campaign --first 9000
 add_test(NAME sim_equal_backup_lost COMMAND kestrel-sim campaign --overlaps --first 9000019604)
 set_tests_properties(sim_backup_after_a_pause sim_equal_backup_lost PROPERTIES DISABLED TRUE)
 add_test(NAME sim_study COMMAND kestrel-sim study --routers 100 --trials 3)
+add_test(NAME sim_corners COMMAND kestrel-sim corners --trials 1)
 
 file(GLOB stories CONFIGURE_DEPENDS stories/*.cpp)
 add_executable(sim_tests ${stories})

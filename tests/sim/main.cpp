@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "sim/campaign/campaign.hpp"
+#include "sim/study/corners.hpp"
 #include "sim/study/study.hpp"
 
 namespace {
@@ -133,7 +134,11 @@ int main(int argc, char** argv) try {
   campaign->add_flag("--narrate", options.is_narrated, "print the faults and the routers' logs");
   StudyOptions study;
   add_study_command(app, study);
+  unsigned trials = 4;
+  CLI::App* corners = app.add_subcommand("corners", "measure the repairs that are hard to pace");
+  corners->add_option("--trials", trials, "how many of each kind")->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argc, argv);
+  if (*corners) return study_corners(trials) ? 0 : 1;
   if (*campaign) return run_campaigns(options);
   run_study(study);
   return 0;

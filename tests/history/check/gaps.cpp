@@ -1,15 +1,13 @@
 // Judges the gaps that a router leaves by choice: it withdraws a route although it has a backup.
 #include <algorithm>
 
+#include "check/pacing.hpp"
 #include "check/replay.hpp"
 
 namespace history {
 namespace {
 
-// The hold on loss and the router's lateness together.
-constexpr Millis longest_gap_inside = 5'900;
 constexpr Millis longest_ordinary_wait = 1'000;
-constexpr Millis longest_gap = 10'000;
 
 }  // namespace
 
@@ -68,7 +66,8 @@ void RouterReplay::judge_gap(PrefixId prefix, std::size_t link) {
   findings_.measure(is_inside ? Figure::gap_at_internal_neighbor : Figure::backup_withheld, gap,
                     withdrawn, where);
   // With kernel tables the backup must also wait for the kernel.
-  if (gap <= (is_inside && !record_.settings.fib ? longest_gap_inside : longest_gap)) return;
+  if (gap <= (is_inside && !record_.settings.fib ? pacing.longest_gap_inside : pacing.longest_gap))
+    return;
   findings_.broke(is_inside ? Rule::internal_neighbor_kept_waiting : Rule::backup_withheld,
                   withdrawn, [&] { return fmt::format("{} for {} ms", where(), gap); });
 }

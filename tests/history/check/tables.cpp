@@ -1,6 +1,7 @@
 // Judges a router's tables: loosely while routes change, and exactly at a checkpoint.
 #include <algorithm>
 
+#include "check/pacing.hpp"
 #include "check/replay.hpp"
 #include "check/suspicion.hpp"
 
@@ -64,6 +65,8 @@ void RouterReplay::judge_suspicion(const std::vector<TableGroup>& table, Millis 
     if (!must_be_suspect(timeline_, id_, link, {began, now_})) continue;
     findings_.count(Tally::cut_links_sampled);
     const bool is_dead = must_be_withdrawn(record_, timeline_, id_, link, {began, now_});
+    if (!is_dead && !must_be_suspect(timeline_, id_, link, {began - pacing.longest_stay, now_}))
+      continue;
     const auto must_leave = [&](PrefixId prefix) {
       return is_dead || std::ranges::any_of(offers_[prefix], [&](const Offer& offer) {
                return stood_throughout(offer, window) && !offer.rank.is_doubted;

@@ -4,6 +4,7 @@
 #include "check/attributes.hpp"
 #include "check/check.hpp"
 #include "check/offers.hpp"
+#include "check/pacing.hpp"
 #include "planted/planted_bug.hpp"
 
 namespace history {
@@ -138,12 +139,12 @@ TEST_F(PlantedSuspicion, NotOverInTimeAfterFlapping) {
 }
 
 TEST_F(PlantedSuspicion, NoneIfALinkInUseWasJustCut) {
-  cut(longest_to_suspect - 100);
+  cut(longest_to_suspect + pacing.longest_stay - 100);
   expect_held({Rule::slow_suspicion});
 }
 
 TEST_F(PlantedSuspicion, NotBegunInTime) {
-  cut(longest_to_suspect + 100);
+  cut(longest_to_suspect + pacing.longest_stay + 100);
   expect_caught({Rule::slow_suspicion});
 }
 

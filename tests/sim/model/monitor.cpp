@@ -1,30 +1,13 @@
 #include "sim/model/monitor.hpp"
 
+#include "sim/pacing/pacing_monitor.hpp"
 #include "sim/world/narration.hpp"
 
 namespace kestrel::sim {
 namespace {
 
-// A little longer than the holds of docs/output.md: a prompt router's, and a late one's.
-constexpr Duration announcement_deadline = Seconds{2};
-constexpr Duration deadline_when_late = Milliseconds{5300};
-// "A router that is behind", in the same page.
-constexpr Duration long_round_of_reads = Milliseconds{150};
-constexpr Duration memory_of_being_behind = Seconds{3};
-constexpr Duration longest_catching_up = Seconds{4};
-constexpr Duration time_to_make_way = Seconds{6};
-constexpr std::size_t routes_lost_in_a_storm = 4096;
-constexpr Duration review_interval = Milliseconds{500};
 // Each takes a pass over the whole history.
 constexpr std::size_t most_histories = 1000;
-
-// A router that has asked the route's source counts its wait from when it last ran late.
-Duration less_lateness(Duration wait, const Socket* source, Instant now) {
-  if (source == nullptr) return wait;
-  const Transcript& sent = source->out.transcript;
-  if (std::max(wait, now - sent.asked_at) >= deadline_when_late) return wait;
-  return std::min(wait, now - sent.late_at);
-}
 
 }  // namespace
 
@@ -45,26 +28,15 @@ Monitor::Monitor(Witness& witness, const Blueprint& blueprint, Router& router,
     : witness_{witness}, blueprint_{blueprint}, router_{router}, kernel_{kernel}, tally_{tally} {
   router.add_observer(*this);
   router.add_table_observer(*this);
+  if (witness.checks_pacing) pacing_ = std::make_unique<PacingMonitor>(*this);
 }
+
+Monitor::~Monitor() = default;
 
 void Monitor::after_reconfiguring() {
   has_all_changed_ = true;
-  reconsidered_at_ = witness_.world.now();
+  if (pacing_) pacing_->note_reconsidering();
   kernels_multipath_ = std::max(kernels_multipath_, blueprint_.multipath);
-}
-
-void Monitor::after_running(Duration reading, bool is_crowded) {
-  const Instant now = witness_.world.now();
-  if (reading >= long_round_of_reads) behind_until_ = now + memory_of_being_behind;
-  if (!router_.output().is_swamped()) return;
-  const bool is_behind = now < behind_until_ && now < troubled_until_;
-  const bool makes_way = is_crowded && now < blamed_at_ + time_to_make_way &&
-                         latest_losses_.size() == routes_lost_in_a_storm &&
-                         now < latest_losses_.front() + time_to_make_way;
-  if (makes_way) made_way_at_ = now;
-  if (!is_behind && !makes_way) fail("puts off announcements without cause");
-  ++tally_.swamped_turns;
-  swamped_at_ = now;
 }
 
 void Monitor::neighbor_up(const Neighbor& neighbor) {
@@ -101,14 +73,15 @@ void Monitor::neighbor_down(const Neighbor& neighbor) {
   std::vector<Prefix>& just_ended = socket.in().transcript.just_ended;
   std::ranges::sort(just_ended);
   const NeighborPlan& plan = blueprint_.neighbors.at(index);
-  const Instant deadline = std::max(last_heard_[index] + plan.hold_time, now) + time_to_repair;
+  const Instant deadline =
+      std::max(last_heard_[index] + plan.hold_time + time_to_repair, now + time_to_send);
   last_loss_due_ = std::max(last_loss_due_, deadline);
   const Instant earliest =
       std::min(suspect_deadline, last_heard_[index] + plan.hold_time + time_to_repair);
   for (const auto& [other, session] : sessions_) {
     for (auto& [prefix, told] : session.socket->out.transcript.told) {
       if (told.from == &plan) {
-        told.is_cut_off = told.stale_since == never && told.due_by == never;
+        told.pacing.is_cut_off = told.stale_since == never && told.due_by == never;
         // One that the neighbor withdrew or replaced in its last words counts from then.
         const bool is_just_ended =
             told.due_by == never && std::ranges::binary_search(just_ended, prefix);
@@ -124,7 +97,7 @@ void Monitor::neighbor_down(const Neighbor& neighbor) {
 
 void Monitor::reconsider_offers(const Socket& socket) {
   for (const auto& [prefix, attributes] : socket.in().transcript.heard) touched_[prefix] = true;
-  audit_at_ = std::min(audit_at_, witness_.world.now() + announcement_deadline);
+  audit_at_ = std::min(audit_at_, witness_.world.now() + time_to_send);
 }
 
 void Monitor::route_changed(const RouteChange& change) {
@@ -132,17 +105,8 @@ void Monitor::route_changed(const RouteChange& change) {
   const auto is_ours = [&](std::uint32_t asn) {
     return witness_.member_of(Asn{asn}) == blueprint_.self.asn;
   };
-  const auto before = selection.route_before(change);
-  if (change.lost && before && !before->source().is_usable()) {
-    blamed_at_ = witness_.world.now();
-    troubled_until_ = std::max(troubled_until_,
-                               witness_.world.now() + plan_of(*before)->hold_time + time_to_repair);
-  }
-  bool is_named_backup = false;
   selection.for_each_choice(change.group, [&](const auto& choice) {
     const auto route = choice.installed();
-    is_named_backup |= route && before && route->slot() != before->slot() &&
-                       route->offer().catalog() != no_catalog;
     if (route && std::ranges::any_of(route->path(), is_ours)) {
       fail("promise 1: installed a path with its own AS");
     }
@@ -150,15 +114,8 @@ void Monitor::route_changed(const RouteChange& change) {
   for (const unsigned place : SetBits{change.group.prefixes}) {
     const Prefix prefix = selection.prefixes().prefix(prefix_id(change.group.page, place));
     installed_at_[prefix] = witness_.world.now();
-    if (is_named_backup && (change.lost || has_become_worse(prefix, *before))) {
-      backup_since_[prefix] = witness_.world.now();
-    } else {
-      backup_since_.erase(prefix);
-    }
-    if (change.lost) latest_losses_.push_back(witness_.world.now());
-    if (latest_losses_.size() > routes_lost_in_a_storm) latest_losses_.pop_front();
   }
-  note_detours(change);
+  if (pacing_) pacing_->route_changed(change);
   note_change(change.group);
   if (witness_.on_route_change) witness_.on_route_change(blueprint_.self.index);
 }
@@ -191,6 +148,10 @@ void Monitor::note_equal_backup(const Prefix& prefix) {
     if (exported(side_of(session), prefix, *route) == *found->second.attributes)
       found->second.credit_to(route->from);
   }
+}
+
+const NeighborPlan* Monitor::plan_of(kestrel::Route route) const {
+  return route.is_own() ? nullptr : &blueprint_.neighbors.at(index_of(route.source().port));
 }
 
 std::optional<Route> Monitor::installed(const Prefix& prefix) const {
@@ -250,169 +211,17 @@ std::vector<Route> Monitor::eligible(const Prefix& prefix) const {
   return routes;
 }
 
-void Monitor::when_idle(Instant until) {
-  sleeps_until_ = until;
-  const Instant now = witness_.world.now();
-  const bool is_audit = now >= audit_at_;
-  const bool has_reloaded = std::exchange(has_all_changed_, false);
-  if (has_reloaded || is_audit) {
-    for (const auto& [prefix, tags] : blueprint_.originated) changed_at_.try_emplace(prefix);
-    for (const Prefix& prefix : live_prefixes(blueprint_)) changed_at_.try_emplace(prefix);
-    for (const auto& [prefix, changed] : changed_at_) {
-      check_prefix(prefix, is_audit ? now - changed : Duration{});
-    }
-  } else {
-    for (const auto& [prefix, is_touched] : touched_) check_prefix(prefix, {});
-  }
-  review_detours();
-  for (const auto& [index, session] : sessions_) check_limits(session);
-  if (kernel_ != nullptr && kernel_->next_outcome() == never)
-    kernels_multipath_ = blueprint_.multipath;
-  if (!touched_.empty()) touched_ = {};
-  if (is_audit) audit_at_ = never;
-  if (now >= review_at_) review_changes();
-}
-
-void Monitor::review_changes() {
-  const Instant now = witness_.world.now();
-  review_at_ = now + review_interval;
-  boost::unordered::erase_if(unreviewed_, [&](const auto& entry) {
-    const Duration age = now - changed_at_.at(entry.first);
-    return age >= announcement_deadline && check_prefix(entry.first, age);
-  });
-}
-
-// `age` is the time since the route changed, or less. Returns false if a neighbor is still waiting.
-bool Monitor::check_prefix(const Prefix& prefix, Duration age) {
-  const std::optional<Route> route = expected(prefix);
-  if (const std::optional<Route> actual = installed(prefix); actual != route) {
-    fail(fmt::format("promise 3: for {} installed {} instead of {}", to_string(prefix),
-                     describe(actual), describe(route)));
-  }
-  bool is_done = true;
-  for (const auto& [index, session] : sessions_) {
-    is_done = check_neighbor(session, prefix, route, age) && is_done;
-  }
-  return is_done;
-}
-
-// The neighbor holds the very route that it should. Once the router has had time to know that, its
-// earlier sources no longer count. Returns false until then.
-bool Monitor::confirm(Transcript::Told& told, const Route& route, Duration age) const {
-  told.credit_to(route.from);
-  if (kernel_ != nullptr) age = std::min(age, kernel_->idle_for());
-  if (age >= announcement_deadline) {
-    told.deadline = never;
-    told.earlier.clear();
-  }
-  return told.deadline == never && told.earlier.empty();
-}
-
-// A swamped router holds a backup as if it had asked about it.
-Duration Monitor::less_unasked_hold(Duration wait, const LiveSession& session,
-                                    const Prefix& prefix) const {
-  const auto since = backup_since_.find(prefix);
-  if (!swamped_at_ || since == backup_since_.end() || *swamped_at_ < since->second) return wait;
-  const Instant late_at = std::min(session.socket->out.transcript.late_at,
-                                   since->second + deadline_when_late - announcement_deadline);
-  return std::min(wait, witness_.world.now() - late_at);
-}
-
-// The replacements for its own failed links leave at once even then.
-Duration Monitor::less_catching_up(Duration wait, const LiveSession& session,
-                                   const Transcript::Told& told, bool is_announcement) const {
-  const Instant now = witness_.world.now();
-  if (!swamped_at_ || !is_announcement || told.is_cut_off || now >= latest_time_for(told) ||
-      router_.config().server) {
-    return wait;
-  }
-  // The route may have become due, or found room, just after its turn.
-  Instant since = std::max(
-      {session.socket->out.blocked_at, *session.neighbor->history().last_up, reconsidered_at_});
-  if (told.is_owed_again && told.stale_since == never) since = std::max(since, told.asked_again_at);
-  const bool has_made_way =
-      made_way_at_ && now - *made_way_at_ < longest_catching_up + announcement_deadline;
-  const Duration pause = longest_catching_up + (has_made_way ? time_to_make_way : Duration{});
-  return std::max(std::min(wait, now - since) - pause, std::min(wait, now - *swamped_at_));
-}
-
-Duration Monitor::less_excuses(Duration wait, const LiveSession& session, const Prefix& prefix,
-                               const Transcript::Told& told, const std::optional<Route>& route,
-                               bool is_announcement) const {
-  const Instant now = witness_.world.now();
-  // Routes wait for the kernel, but only for as long as promise 2 allows.
-  if (kernel_ != nullptr && now < told.weakest_claim().must_go_by)
-    wait = std::min(wait, kernel_->idle_for());
-  // So they do for the neighbor's own reply to a name, also after a withdrawal.
-  if (now < latest_time_for(told))
-    wait = std::min(wait, session.socket->out.transcript.awaited.free_for(prefix, now));
-  if (!told.is_cut_off && now < latest_time_for(told))
-    wait = less_unasked_hold(wait, session, prefix);
-  wait = less_catching_up(wait, session, told, is_announcement);
-  if (route && route->from != nullptr && !told.is_cut_off)
-    wait = less_lateness(wait, session_with(route->from->who.index), now);
-  return wait;
-}
-
-// A neighbor without room in its socket is left out: it is told as fast as it reads.
-bool Monitor::check_neighbor(const LiveSession& session, const Prefix& prefix,
-                             const std::optional<Route>& best, Duration age) {
-  Stream& stream = session.socket->out;
-  const auto found = stream.transcript.told.find(prefix);
-  Transcript::Told nothing;
-  Transcript::Told& told = found == stream.transcript.told.end() ? nothing : found->second;
-  const Attributes* held = told.attributes.get();
-  const Instant now = witness_.world.now();
-  const Instant stale_since = std::min(std::exchange(told.stale_since, never), now);
-  settle_detour(prefix, told.detour);
-  if (stream.is_blocked || (held == nullptr && age < announcement_deadline)) return false;
-
-  const std::optional<Route> route = expected_for(session, prefix, best);
-  const auto due = route ? exported(side_of(session), prefix, *route) : std::nullopt;
-  const bool is_stale = held != nullptr && due != *held;
-  if (held != nullptr && !is_stale && !confirm(told, *route, age)) return false;
-  if (!is_stale && (!due || (held != nullptr && !told.is_owed_again))) return true;
-  if (is_stale) told.stale_since = stale_since;
-  // A route that keeps changing must not keep a stale one at the neighbor.
-  Duration wait = std::max(age, is_stale ? now - stale_since : Duration{});
-  // A detour has a limit of its own, and may follow a replacement that was put off.
-  wait = less_excuses(wait, session, prefix, told, route, due || told.detour);
-  const bool may_wait = due || (best && may_withdraw_late(session, told, *best));
-  if (!may_wait || wait >= announcement_deadline) {
-    fail(fmt::format("promise 2 or 3: for {} left r{} with {} instead of sending {}, having {}",
-                     to_string(prefix), session.plan->who.index, describe(held),
-                     describe(due ? &*due : nullptr), describe(route)));
-  }
-  return false;
-}
-
-void Monitor::check_lost_routes() const {
-  check_bodies();
-  const Instant now = witness_.world.now();
-  if (now > last_loss_due_ + Seconds{1}) return;
-  for (const auto& [index, session] : sessions_) {
-    const Stream& stream = session.socket->out;
-    if (stream.is_blocked || now - stream.blocked_at < announcement_deadline) continue;
-    for (const auto& [prefix, told] : stream.transcript.told) {
-      if (told.weakest_claim().must_go_by > now) continue;
-      const std::optional<Route> route = expected_for(session, prefix, expected(prefix));
-      if (route && exported(side_of(session), prefix, *route) == *told.attributes) continue;
-      fail(fmt::format("promise 2: left r{} with the lost route to {}", index, to_string(prefix)));
-    }
-  }
-}
-
 void Monitor::check_converged() {
   std::size_t routes = 0;
   for (const auto& [prefix, changed] : changed_at_) {
-    check_prefix(prefix, Duration::max());
+    check_prefix(prefix, converged);
     const std::optional<Route> route = expected(prefix);
     const std::optional<Route> forwarded = route && route->is_served() ? std::nullopt : route;
     check_kernel(prefix, forwarded);
     if (forwarded && route->from != nullptr && !route->discards) check_sharing(prefix);
     if (changed_at_.size() <= most_histories) check_history(prefix, route);
     if (route) ++routes;
-    if (changed + announcement_deadline > witness_.world.now()) {
+    if (changed + time_to_send > witness_.world.now()) {
       fail(fmt::format("promise 3: still changes its mind about {}", to_string(prefix)));
     }
   }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <deque>
+#include <cstdlib>
 
 #include "core/router/router.hpp"
 #include "sim/model/reference.hpp"
@@ -8,6 +8,8 @@
 #include "sim/world/slow_kernel.hpp"
 
 namespace kestrel::sim {
+
+class PacingMonitor;
 
 struct Tally {
   std::uint64_t messages = 0;  // that announce or withdraw
@@ -45,6 +47,8 @@ struct Witness {
   std::map<Asn, Asn> second_numbers;  // to the first
   std::set<Asn> clients;              // of the route server, which makes them peers
   catalogs::Library library;
+  // For routers that start from now on.
+  bool checks_pacing = std::getenv("KESTREL_PROMISES_ONLY") == nullptr;
 
   [[nodiscard]] Asn member_of(Asn number) const {
     const auto first = second_numbers.find(number);
@@ -54,19 +58,20 @@ struct Witness {
 
 // Holds one run of one router against the reference. All that it takes from the router is the
 // installed route and the counters; the offers come from the bytes that the router has read.
+// It knows the promises' deadlines, but none of the timers by which output keeps them.
 class Monitor : private NeighborObserver, private TableObserver {
  public:
   Monitor(Witness& witness, const Blueprint& blueprint, Router& router, const SlowKernel* kernel,
           Tally& tally);
+  ~Monitor() override;
 
   // Promise 4, on each new message in the socket's stream.
   void after_encoding(Socket& socket);
   void before_reading(Socket& socket, std::size_t count);
   void after_reading(Socket& socket);
   void after_reconfiguring();
-  // It takes itself for swamped only with cause. `reading` is how long the turn's reads took.
-  void after_running(Duration reading, bool is_crowded);
-  // The router has no work left: its choices are right, and it owes no withdrawal.
+  void set_running_since(Instant since) { running_since_ = since; }
+  // The router has no work left: its choices are right, and no neighbor has waited too long.
   void when_idle(Instant until);
   // It has noticed each silent neighbor and each broken link, and forgiven each mended one.
   void check_links(Instant running_since, Duration worst_lag) const;
@@ -81,16 +86,26 @@ class Monitor : private NeighborObserver, private TableObserver {
   [[nodiscard]] const Socket* session_with(RouterIndex neighbor) const;
   [[nodiscard]] std::vector<Prefix> known_prefixes() const;
   [[nodiscard]] std::size_t ids_in_use() const { return router_.selection().prefixes().size(); }
+  [[nodiscard]] PacingMonitor* pacing() const { return pacing_.get(); }  // null if it is off
 
  private:
+  friend PacingMonitor;
+
   struct LiveSession {
     Socket* socket = nullptr;
     const Neighbor* neighbor = nullptr;
     const NeighborPlan* plan = nullptr;
     Instant suspect_deadline = never;  // promise 2's for its routes, while its link is suspect
   };
+  struct Stay {
+    const NeighborPlan* from = nullptr;
+    Instant began;
+  };
 
   static constexpr Duration time_to_repair = Seconds{5};  // promise 2
+  // To take in a change, or to write to a socket that has room again.
+  static constexpr Duration time_to_send = Seconds{2};
+  static constexpr Duration converged = Duration::max();  // the age of a route that must be final
 
   void neighbor_up(const Neighbor& neighbor) override;
   void neighbor_down(const Neighbor& neighbor) override;
@@ -99,21 +114,6 @@ class Monitor : private NeighborObserver, private TableObserver {
   void route_changed(const RouteChange& change) override;
   [[nodiscard]] bool follows_offers() const override { return true; }
   void offer_changed(const OfferChange& change) override;
-  void note_detours(const RouteChange& change);
-  void begin_detour(const Prefix& prefix, const NeighborPlan* from,
-                    const Transcript::Detour& detour);
-  void for_each_detour(const Prefix& prefix,
-                       const std::function<void(std::optional<Transcript::Detour>&)>& visit);
-  void settle_detour(const Prefix& prefix, std::optional<Transcript::Detour>& detour) const;
-  void lose_backup(const Prefix& prefix, const std::optional<kestrel::Route>& next);
-  [[nodiscard]] std::optional<Transcript::Detour> detour_of(const Prefix& prefix, bool is_lost,
-                                                            kestrel::Route before,
-                                                            kestrel::Route after) const;
-  [[nodiscard]] bool has_become_worse(const Prefix& prefix, kestrel::Route before) const;
-  [[nodiscard]] static Instant end_of(const Transcript::Detour& detour, const LiveSession& session);
-  [[nodiscard]] bool may_withdraw_late(const LiveSession& session, const Transcript::Told& told,
-                                       const Route& best) const;
-  void review_detours();
   void note_change(PrefixGroup group);
   void note_equal_backup(const Prefix& prefix);
 
@@ -149,18 +149,16 @@ class Monitor : private NeighborObserver, private TableObserver {
   void check_silence(const LiveSession& session) const;
   void reconsider_offers(const Socket& socket);
   void review_changes();
+  std::optional<Route> check_installed(const Prefix& prefix, Duration age);
   bool check_prefix(const Prefix& prefix, Duration age);
   bool confirm(Transcript::Told& told, const Route& route, Duration age) const;
   bool check_neighbor(const LiveSession& session, const Prefix& prefix,
                       const std::optional<Route>& best, Duration age);
   [[nodiscard]] Duration less_excuses(Duration wait, const LiveSession& session,
-                                      const Prefix& prefix, const Transcript::Told& told,
-                                      const std::optional<Route>& route,
-                                      bool is_announcement) const;
-  [[nodiscard]] Duration less_unasked_hold(Duration wait, const LiveSession& session,
-                                           const Prefix& prefix) const;
-  [[nodiscard]] Duration less_catching_up(Duration wait, const LiveSession& session,
-                                          const Transcript::Told& told, bool is_announcement) const;
+                                      const Prefix& prefix, const Transcript::Told& told) const;
+  void check_deadlines(const LiveSession& session, const Prefix& prefix,
+                       const Transcript::Told& told) const;
+  [[nodiscard]] bool check_stale(const Prefix& prefix) const;
   void check_counters(const LiveSession& session) const;
   [[nodiscard]] std::optional<Route> expected(const Prefix& prefix) const;
   [[nodiscard]] const NeighborPlan* plan_of(kestrel::Route route) const;  // null for its own
@@ -180,7 +178,6 @@ class Monitor : private NeighborObserver, private TableObserver {
   Router& router_;
   const SlowKernel* kernel_;  // null if the router has none
   Tally& tally_;
-  std::uint64_t last_resorts_ = 0;
   std::map<RouterIndex, Instant> last_heard_;
   UpdateDecoder decoder_;
   std::map<RouterIndex, LiveSession> sessions_;
@@ -189,23 +186,16 @@ class Monitor : private NeighborObserver, private TableObserver {
   // These tell a new offer from a new state. An id alone would not, as it may be used again.
   std::map<Slot, ByPrefix<std::pair<OfferId, Attributes>>> last_offers_;
   unsigned kernels_multipath_ = blueprint_.multipath;  // the widest that it may still have
-  ByPrefix<bool> detours_;          // for which a withdrawal may still be waiting
-  ByPrefix<Instant> backup_since_;  // when it fell back on its route, if that is in a catalog
-  Instant next_detour_end_ = never;
-  Instant sleeps_until_;
-  Instant reconsidered_at_;  // when settings or a link last changed what neighbors are due
-  Instant behind_until_;
-  std::deque<Instant> latest_losses_;  // one for each route, as many as make a storm
-  std::optional<Instant> made_way_at_;
-  Instant blamed_at_;
-  Instant troubled_until_;  // by a link that has failed, its own or a blamed one
-  std::optional<Instant> swamped_at_;
+  Instant running_since_;
+  ByPrefix<Stay> stays_;  // of installed routes that are beaten
+  ByPrefix<bool> stale_;  // some neighbor holds another route than it is due
   ByPrefix<bool> touched_;
   ByPrefix<bool> unreviewed_;  // changed or withdrawn, and not yet seen right at every neighbor
   Instant review_at_;
   bool has_all_changed_ = true;
   Instant audit_at_ = never;
   Instant last_loss_due_;
+  std::unique_ptr<PacingMonitor> pacing_;
 };
 
 }  // namespace kestrel::sim

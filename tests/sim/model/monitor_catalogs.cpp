@@ -1,6 +1,6 @@
 // The monitor's judgment of the messages about catalogs.
 
-#include "core/table/shelving.hpp"
+#include "sim/model/catalog_body.hpp"
 #include "sim/model/monitor.hpp"
 #include "sim/world/narration.hpp"
 
@@ -24,14 +24,12 @@ bool passes_every_entry(Side side, const catalogs::Catalog& catalog, const std::
 
 // Two routers may cut the same catalog, whose body then crosses no wire. So it is taken from the
 // router that names it, which the digest keeps from cheating.
-const catalogs::Catalog& catalog_named(const catalogs::Name& name, const Table& table,
-                                       const Edition* edition, catalogs::Library& library) {
-  if (const auto known = library.find(name)) return *known;
-  const CatalogId id = table.catalogs.find({name.digest, name.count, family_of(name.family)});
-  catalogs::require(id != no_catalog || edition != nullptr, "it names a catalog that it lacks");
-  Buffer body;
-  id != no_catalog ? write_body(table, table.catalogs[id], body) : edition->write_body(table, body);
-  catalogs::require(catalogs::name_of(body.bytes()) == name, "a body does not match its name");
+const catalogs::Catalog& catalog_named(const catalogs::Record& record, const Router& router,
+                                       Slot neighbor, catalogs::Library& library) {
+  if (const auto known = library.find(record.name)) return *known;
+  const Buffer body = catalog_body(router, neighbor, record);
+  catalogs::require(catalogs::name_of(body.bytes()) == record.name,
+                    "a body does not match its name");
   return library.add(body.bytes());
 }
 
@@ -58,7 +56,7 @@ void Monitor::note_catalog_message(const LiveSession& session, Bytes message) tr
     if (record.kind == refuse) ++tally_.refusals;
     if (record.kind == ask) {
       ++tally_.questions;
-      transcript.asked_at = witness_.world.now();
+      transcript.pacing.asked_at = witness_.world.now();
       session.socket->in().transcript.asked_about.insert(record.number);
     }
     if (record.is_reply()) statement.replies.push_back(record);
@@ -77,9 +75,8 @@ void Monitor::note_catalog_message(const LiveSession& session, Bytes message) tr
 }
 
 void Monitor::note_name(const LiveSession& session, const catalogs::Record& record) {
-  const catalogs::Catalog& catalog = catalog_named(
-      record.name, router_.rib().table(),
-      router_.output().edition_named(session.neighbor->slot(), record.number), witness_.library);
+  const catalogs::Catalog& catalog =
+      catalog_named(record, router_, session.neighbor->slot(), witness_.library);
   check_privacy(session, catalog);
   std::vector<Prefix> prefixes;
   prefixes.reserve(catalog.entries.size());

@@ -1,6 +1,7 @@
 // The monitor's judgment of when a router believes in a link.
 
 #include "sim/model/monitor.hpp"
+#include "sim/pacing/pacing_monitor.hpp"
 #include "sim/world/narration.hpp"
 
 namespace kestrel::sim {
@@ -45,7 +46,7 @@ void Monitor::link_judged(const Neighbor& neighbor) {
 void Monitor::link_regraded(const Neighbor& neighbor) {
   const LiveSession& session = sessions_.at(index_of(neighbor.config().session.port));
   reconsider_offers(*session.socket);
-  reconsidered_at_ = witness_.world.now();
+  if (pacing_) pacing_->note_reconsidering();
   if (neighbor.judge().is_cut()) check_grounds_for_cut(session);
 }
 

@@ -2,12 +2,11 @@
 
 #include "sim/model/monitor.hpp"
 #include "sim/model/open_tampering.hpp"
+#include "sim/pacing/pacing_monitor.hpp"
 #include "sim/world/narration.hpp"
 
 namespace kestrel::sim {
 namespace {
-
-constexpr Duration memory_of_blame = Seconds{4};
 
 std::vector<Prefix> prefixes_of(Nlri nlri) {
   std::vector<Prefix> prefixes;
@@ -112,14 +111,11 @@ void Monitor::before_reading(Socket& socket, std::size_t count) {
       }
     }
     hear_replies(socket, statement);
-    if (statement.blames) {
-      blamed_at_ = witness_.world.now();
-      troubled_until_ = std::max(troubled_until_, blamed_at_ + memory_of_blame);
-    }
+    if (statement.blames && pacing_) pacing_->note_blame();
     if (!statement.refresh) continue;
     for (auto& [prefix, told] : socket.out.transcript.told) {
       if (prefix.family() == statement.refresh && !std::exchange(told.is_owed_again, true))
-        told.asked_again_at = witness_.world.now();
+        told.pacing.asked_again_at = witness_.world.now();
     }
   }
 }

@@ -1,6 +1,7 @@
 // The monitor's judgment of each route that a router announces or withdraws.
 
 #include "sim/model/monitor.hpp"
+#include "sim/pacing/pacing_monitor.hpp"
 #include "sim/world/narration.hpp"
 
 namespace kestrel::sim {
@@ -23,6 +24,7 @@ void Monitor::note_withdrawal(const LiveSession& session, const Prefix& prefix) 
                      session.plan->who.index));
     return;
   }
+  check_deadlines(session, prefix, found->second);
   if (is_needless_to_withdraw(session, prefix)) check_last_resort(session, prefix, found->second);
   told.erase(found);
 }
@@ -40,12 +42,11 @@ bool Monitor::is_needless_to_withdraw(const LiveSession& session, const Prefix& 
 void Monitor::check_last_resort(const LiveSession& session, const Prefix& prefix,
                                 const Transcript::Told& told) {
   ++tally_.last_resorts;
-  const bool is_counted = ++last_resorts_ <= router_.output().last_resort_withdrawals();
-  const bool is_time = witness_.world.now() + time_for_a_last_resort >= deadline_of(told);
-  if (is_counted && is_time) return;
-  fail(fmt::format("withdrew {} from r{}, {}, though it has installed {}", to_string(prefix),
-                   session.plan->who.index, is_time ? "uncounted" : "with time to spare",
-                   describe(installed(prefix))));
+  if (witness_.world.now() + time_for_a_last_resort < deadline_of(told)) {
+    fail(fmt::format("withdrew {} from r{}, with time to spare, though it has installed {}",
+                     to_string(prefix), session.plan->who.index, describe(installed(prefix))));
+  }
+  if (pacing_) pacing_->check_last_resort_is_counted();
 }
 
 // A route that is only beaten has none, and a suspicion that is lifted leaves none.
@@ -130,6 +131,7 @@ void Monitor::note_announcement(const LiveSession& session, const Prefix& prefix
   if (route->is_served() && route != installed(prefix)) ++tally_.second_choices;
   if (route->is_request) ++tally_.blackholes;
   Transcript::Told& told = session.socket->out.transcript.told[prefix];
+  check_deadlines(session, prefix, told);
   if (told.attributes && !told.is_owed_again && *told.attributes == *attributes) {
     ++tally_.repeated;
     const Instant since = witness_.repeats_forbidden_since;

@@ -11,6 +11,7 @@
 
 #include "core/base/time.hpp"
 #include "sim/model/catalog_book.hpp"
+#include "sim/pacing/notes.hpp"
 
 namespace kestrel::sim {
 
@@ -71,13 +72,6 @@ struct Transcript {
     std::vector<catalogs::Record> replies;
     bool blames = false;
   };
-  // The route still works, but has yielded to a mutual backup.
-  struct Detour {
-    Instant began;
-    bool may_ask = false;      // the backup's source, in place of a timer
-    Asn doubted{};             // the AS whose link is in doubt, if that is the cause
-    bool may_be_over = false;  // a route in a catalog has won since the router was last idle
-  };
   // A source of the route that a neighbor holds, and the times that `Told` had for it.
   struct Claim {
     const NeighborPlan* from = nullptr;
@@ -87,11 +81,10 @@ struct Transcript {
   struct Told {
     SharedAttributes attributes;
     const NeighborPlan* from = nullptr;
-    Instant must_go_by = never;   // once it is withdrawn, or its session has ended
-    bool is_cut_off = false;      // it was right until that session ended
-    bool is_owed_again = false;   // after a refresh request
-    Instant asked_again_at;       // when the first of those was read
-    Instant stale_since = never;  // when it was first seen not to be the installed route
+    Instant must_go_by = never;      // once it is withdrawn, or its session has ended
+    bool is_owed_again = false;      // after a refresh request
+    Instant stale_since = never;     // when it was first seen not to be the installed route
+    Instant unwanted_since = never;  // and to have no replacement for this neighbor
     // Promise 2's, from when the offer behind it ended. The router may also count from the end of
     // an earlier offer that read the same, so `deadline` is the earliest, and `due_by` the latest.
     Instant deadline = never;
@@ -99,7 +92,7 @@ struct Transcript {
     // Earlier sources of the very same route. Until the router has had time to send, it may still
     // count the route as theirs.
     std::vector<Claim> earlier;
-    std::optional<Detour> detour;
+    RoutePacing pacing;
 
     [[nodiscard]] bool came_from(const NeighborPlan* source) const {
       return from == source || std::ranges::count(earlier, source, &Claim::from) > 0;
@@ -129,7 +122,7 @@ struct Transcript {
       }
       from = source;
       must_go_by = due_by = never;
-      is_cut_off = false;
+      pacing.is_cut_off = false;
     }
   };
 
@@ -143,9 +136,8 @@ struct Transcript {
   std::unique_ptr<CatalogBook> catalogs;  // from the first such message
   AwaitedNames awaited;
   std::map<std::uint16_t, Instant> wanted;  // the bodies that are owed, by when the WANT was read
-  Instant asked_at;                         // the last ASK
-  Instant late_at;                          // the last turn for which its router was late
   std::set<std::uint16_t> asked_about;      // by the other end, for a Liar to answer
+  StreamPacing pacing;
 };
 
 }  // namespace kestrel::sim

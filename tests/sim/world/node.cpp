@@ -1,26 +1,21 @@
 #include "sim/world/node.hpp"
 
+#include "sim/pacing/pacing_monitor.hpp"
 #include "sim/world/narration.hpp"
 
 namespace kestrel::sim {
 namespace {
 
-constexpr Duration ordinary_lag = Milliseconds{15};
 using enum Socket::State;
 
 constexpr Duration shortest_turn = std::chrono::microseconds{20};
 constexpr std::size_t bytes_in_a_read = 65536;
 constexpr unsigned slow_reads_a_second = 20;
 constexpr unsigned most_turns_without_rest = 2000;
-// Most checks wait for an idle router. With their 2 s, this makes up promise 2's 5 s.
+// Most checks wait for an idle router, and then allow it 2 s. This makes up promise 2's 5 s.
 constexpr Duration longest_work = Seconds{3};
 // A kernel takes only a few batches a turn. The monitor's patrol then stands in for those checks.
 constexpr Duration longest_work_with_a_kernel = Seconds{30};
-
-void note_lateness(const std::vector<Socket*>& sockets, Instant due, Instant now) {
-  if (due >= now - ordinary_lag) return;
-  for (Socket* socket : sockets) socket->out.transcript.late_at = now;
-}
 
 }  // namespace
 
@@ -59,8 +54,7 @@ void Node::start() {
   machine_.listening_since = world_.now();
   host_.set(loaded_.host);
   Host& host = *this;
-  router_ =
-      std::make_unique<Router>(make_config(loaded_), host, world_.timing.bits(), world_.now());
+  router_ = std::make_unique<Router>(config(), host, world_.timing.bits(), world_.now());
   router_->set_roas(roas_);
   if (temper.kernel_time) {
     kernel_ = std::make_unique<SlowKernel>(world_);
@@ -87,6 +81,7 @@ void Node::crash(bool with_fin) {
 void Node::resume() {
   if (!is_alive()) return;
   running_since_ = std::min(running_since_, world_.now());
+  monitor_->set_running_since(running_since_);
   wake(world_.now());
 }
 
@@ -179,10 +174,11 @@ void Node::finish_turn(bool had_input) {
     kernel_->finish_batches(*kernel_table_);
   }
   end_leases();
-  note_lateness(machine_.sockets, due_, now);
+  PacingMonitor* pacing = monitor_->pacing();
+  const Duration reading = now - std::min(std::exchange(reading_since_, never), now);
+  if (pacing != nullptr) pacing->before_running(machine_.sockets, due_);
   Instant due = due_ = router_->run(now);
-  monitor_->after_running(now - std::min(std::exchange(reading_since_, never), now),
-                          temper.is_crowded);
+  if (pacing != nullptr) pacing->after_running(reading, temper.is_crowded);
   for (const auto& [prefix, announced] : loaded_.announced) {
     if (announced.lease_ends < due)
       world_.fail(fmt::format("r{} sleeps past a lease", loaded_.self.index));
@@ -245,7 +241,7 @@ void Node::reload() {
   loaded_.passes_no_export = edited_.passes_no_export;
   for (const auto& [index, plan] : edited_.neighbors) loaded_.neighbors[index] = plan;
   narrate_filters();
-  router_->reconfigure(make_config(loaded_), world_.now());
+  router_->reconfigure(config(), world_.now());
   if (kernel_) kernel_table_->reconfigure(fib_of(loaded_));
   if (loaded_.host != edited_.host) {
     host_.set(loaded_.host = edited_.host);
@@ -253,6 +249,13 @@ void Node::reload() {
     router_->follow_host(host_.view());
   }
   monitor_->after_reconfiguring();
+}
+
+std::shared_ptr<const Config> Node::config() const {
+  if (!planted.in_settings) return make_config(loaded_);
+  Blueprint misread = loaded_;
+  planted.in_settings(misread);
+  return make_config(misread);
 }
 
 void Node::narrate_filters() const {
@@ -297,7 +300,8 @@ bool Node::read(Socket& socket) {
     left -= count;
     // A copy of the exact size, so that the sanitizers see any read past its end.
     const Bytes bytes = in.from(in.read).first(count);
-    const std::vector copy(bytes.begin(), bytes.end());
+    std::vector copy(bytes.begin(), bytes.end());
+    if (planted.in_reading) planted.in_reading(socket.cable->to, copy);
     monitor_->before_reading(socket, count);
     witness_.network.note_read(socket, count);
     router_->received(socket.id, copy, left == 0 && in.read < in.arrived, world_.now());
@@ -324,9 +328,18 @@ ConnectionId Node::dial(const SessionConfig& neighbor) {
   return witness_.network.dial(loaded_.self.index, index_of(neighbor.port)).id;
 }
 
-// What the socket does not take is offered again, so only the tail of `bytes` may be new.
 std::size_t Node::write(ConnectionId id, Bytes bytes) {
   Socket& socket = own_socket(id);
+  if (!planted.in_writing) return write_to(socket, bytes);
+  std::vector copy(bytes.begin(), bytes.end());
+  planted.in_writing(socket.cable->to, copy);
+  if (!copy.empty() && write_to(socket, copy) < copy.size())
+    world_.fail("a planted fault needs room in the socket");
+  return bytes.size();
+}
+
+// What the socket does not take is offered again, so only the tail of `bytes` may be new.
+std::size_t Node::write_to(Socket& socket, Bytes bytes) {
   const Bytes fresh = bytes.subspan(socket.out.encoded() - socket.out.written);
   socket.out.bytes.insert(socket.out.bytes.end(), fresh.begin(), fresh.end());
   const std::size_t parsed = socket.out.transcript.parsed;

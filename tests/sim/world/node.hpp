@@ -16,6 +16,15 @@ struct Temper {
   bool is_crowded = false;
 };
 
+// Bugs that a test gives a router, unknown to its monitor, to see whether that notices them.
+struct PlantedFaults {
+  using OfBytes = std::function<void(RouterIndex neighbor, std::vector<std::uint8_t>&)>;
+
+  std::function<void(Blueprint&)> in_settings;
+  OfBytes in_reading;
+  OfBytes in_writing;
+};
+
 // One machine with its router: the daemon's event loop, on simulated sockets.
 class Node : private Host {
  public:
@@ -56,6 +65,7 @@ class Node : private Host {
   [[nodiscard]] std::size_t socket_count() const { return machine_.sockets.size(); }
 
   Temper temper;
+  PlantedFaults planted;
 
  private:
   ConnectionId dial(const SessionConfig& neighbor) override;
@@ -72,6 +82,8 @@ class Node : private Host {
   void tell_lies();
   void reload();
   void end_leases();
+  [[nodiscard]] std::shared_ptr<const Config> config() const;
+  std::size_t write_to(Socket& socket, Bytes bytes);
   void narrate_filters() const;
   bool serve(Socket& socket);
   bool read(Socket& socket);

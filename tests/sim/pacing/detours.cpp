@@ -1,6 +1,6 @@
-// The monitor's judgment of withdrawals that wait: "A mutual backup" in docs/output.md.
+// Withdrawals that wait: "A mutual backup" in docs/output.md.
 
-#include "sim/model/monitor.hpp"
+#include "sim/pacing/pacing_monitor.hpp"
 
 namespace kestrel::sim {
 namespace {
@@ -38,33 +38,30 @@ bool is_roundabout(const Route& route, Asn asn) {
 
 }  // namespace
 
-const NeighborPlan* Monitor::plan_of(kestrel::Route route) const {
-  return route.is_own() ? nullptr : &blueprint_.neighbors.at(index_of(route.source().port));
-}
-
 // Whether the old route, as it was, would still have won.
-bool Monitor::has_become_worse(const Prefix& prefix, kestrel::Route before) const {
-  const auto offers = last_offers_.find(before.slot());
-  if (before.is_own() || offers == last_offers_.end() || !offers->second.contains(prefix))
+bool PacingMonitor::has_become_worse(const Prefix& prefix, kestrel::Route before) const {
+  const auto offers = monitor_.last_offers_.find(before.slot());
+  if (before.is_own() || offers == monitor_.last_offers_.end() || !offers->second.contains(prefix))
     return false;
-  const Route old{.from = plan_of(before),
+  const Route old{.from = monitor_.plan_of(before),
                   .preference = before.assessment().preference,
                   .attributes = offers->second.at(prefix).second,
                   .is_last_resort = is_doubted(before)};
-  return best_of(blueprint_, {old, installed(prefix).value()}) == old;
+  return best_of(blueprint_, {old, monitor_.installed(prefix).value()}) == old;
 }
 
 // The rows of the manual's table.
-std::optional<Transcript::Detour> Monitor::detour_of(const Prefix& prefix, bool is_lost,
-                                                     kestrel::Route before,
-                                                     kestrel::Route after) const {
-  const Socket* source = after.is_own() ? nullptr : session_with(plan_of(after)->who.index);
+std::optional<DetourNote> PacingMonitor::detour_of(const Prefix& prefix, bool is_lost,
+                                                   kestrel::Route before,
+                                                   kestrel::Route after) const {
+  const Socket* source =
+      after.is_own() ? nullptr : monitor_.session_with(monitor_.plan_of(after)->who.index);
   if (source == nullptr || after.slot() == before.slot() ||
       !source->out.transcript.told.contains(prefix) ||
-      goes_first(blueprint_, installed(prefix).value())) {
+      goes_first(blueprint_, monitor_.installed(prefix).value())) {
     return std::nullopt;
   }
-  Transcript::Detour detour{.began = witness_.world.now()};
+  DetourNote detour{.began = now()};
   if (!is_lost) {
     const auto is_third = [&](const auto& entry) {
       const LiveSession& other = entry.second;
@@ -72,20 +69,21 @@ std::optional<Transcript::Detour> Monitor::detour_of(const Prefix& prefix, bool 
              !other.plan->reflector_client && other.socket->out.transcript.told.contains(prefix);
     };
     const bool is_due =
-        is_internal(after) &&
-        (has_become_worse(prefix, before) ||
-         (!after.source().reflector_client && !is_reflected(installed(prefix).value(), sessions_) &&
-          std::ranges::any_of(sessions_, is_third)));
+        is_internal(after) && (has_become_worse(prefix, before) ||
+                               (!after.source().reflector_client &&
+                                !is_reflected(monitor_.installed(prefix).value(), sessions_) &&
+                                std::ranges::any_of(sessions_, is_third)));
     return is_due ? std::optional{detour} : std::nullopt;
   }
   detour.doubted = before.source().asn;
   const bool shares_the_doubt =
-      is_internal(after) || installed(prefix).value().attributes.path_contains(detour.doubted);
+      is_internal(after) ||
+      monitor_.installed(prefix).value().attributes.path_contains(detour.doubted);
   if (!is_doubted(before) || !shares_the_doubt) return std::nullopt;
   return detour;
 }
 
-void Monitor::note_detours(const RouteChange& change) {
+void PacingMonitor::note_detours(const RouteChange& change) {
   const Selection selection = router_.selection();
   const auto before = selection.route_before(change);
   if (!before) return;
@@ -97,7 +95,7 @@ void Monitor::note_detours(const RouteChange& change) {
       const Prefix prefix = selection.prefixes().prefix(prefix_id(change.group.page, place));
       const auto detour = after ? detour_of(prefix, change.lost, *before, *after) : std::nullopt;
       if (detour) {
-        begin_detour(prefix, plan_of(*before), *detour);
+        begin_detour(prefix, monitor_.plan_of(*before), *detour);
       } else if (change.lost && detours_.contains(prefix)) {
         lose_backup(prefix, has_crossed ? after : std::nullopt);
       } else if (after && after->offer().catalog() != no_catalog && detours_.contains(prefix)) {
@@ -107,19 +105,19 @@ void Monitor::note_detours(const RouteChange& change) {
   });
 }
 
-void Monitor::begin_detour(const Prefix& prefix, const NeighborPlan* from,
-                           const Transcript::Detour& detour) {
+void PacingMonitor::begin_detour(const Prefix& prefix, const NeighborPlan* from,
+                                 const DetourNote& detour) {
   for (const auto& [index, session] : sessions_) {
     const auto found = session.socket->out.transcript.told.find(prefix);
     if (found == session.socket->out.transcript.told.end()) continue;
     Transcript::Told& told = found->second;
     const bool was_right = told.from == from && told.stale_since == never;
-    if (!was_right && told.detour && !told.detour->may_be_over &&
-        detour.began < end_of(*told.detour, session)) {
+    if (!was_right && told.pacing.detour && !told.pacing.detour->may_be_over &&
+        detour.began < end_of(*told.pacing.detour, session)) {
       // A hold is never restarted.
-      if (detour.doubted != Asn{}) told.detour->doubted = detour.doubted;
+      if (detour.doubted != Asn{}) told.pacing.detour->doubted = detour.doubted;
     } else if (told.came_from(from) || told.must_go_by == never) {
-      told.detour = detour;
+      told.pacing.detour = detour;
     }
   }
   detours_.try_emplace(prefix);
@@ -128,67 +126,68 @@ void Monitor::begin_detour(const Prefix& prefix, const NeighborPlan* from,
 
 // Once idle, the router has either ended the hold, which then excuses nothing, or kept it, and may
 // not restart it.
-void Monitor::settle_detour(const Prefix& prefix, std::optional<Transcript::Detour>& detour) const {
+void PacingMonitor::settle_detour(const Prefix& prefix, std::optional<DetourNote>& detour) const {
   if (!detour || !std::exchange(detour->may_be_over, false)) return;
   const std::optional<UniformChoice> choice = router_.selection().find(prefix);
   if (!choice || choice->hold().cause != Hold::Cause::detour) detour.reset();
 }
 
 // The wait ends, unless the routers have crossed. Then it is that for the next route.
-void Monitor::lose_backup(const Prefix& prefix, const std::optional<kestrel::Route>& next) {
+void PacingMonitor::lose_backup(const Prefix& prefix, const std::optional<kestrel::Route>& next) {
   for_each_detour(prefix, [&](auto& detour) {
     if (!next) detour.reset();
     if (detour) detour->may_ask |= next->offer().catalog() != no_catalog;
   });
 }
 
-void Monitor::for_each_detour(
-    const Prefix& prefix, const std::function<void(std::optional<Transcript::Detour>&)>& visit) {
+void PacingMonitor::for_each_detour(const Prefix& prefix,
+                                    const std::function<void(std::optional<DetourNote>&)>& visit) {
   for (const auto& [index, session] : sessions_) {
     auto& told = session.socket->out.transcript.told;
-    if (const auto found = told.find(prefix); found != told.end() && found->second.detour)
-      visit(found->second.detour);
+    if (const auto found = told.find(prefix); found != told.end() && found->second.pacing.detour)
+      visit(found->second.pacing.detour);
   }
 }
 
-Instant Monitor::end_of(const Transcript::Detour& detour, const LiveSession& session) {
+Instant PacingMonitor::end_of(const DetourNote& detour, const LiveSession& session) {
   const Instant began = detour.began + tick;
   if (!detour.may_ask) return began + longest_timer;
-  return std::min(std::max(began, session.socket->out.transcript.late_at) + longest_prompt_hold,
-                  began + longest_hold);
+  return std::min(
+      std::max(began, session.socket->out.transcript.pacing.late_at) + longest_prompt_hold,
+      began + longest_hold);
 }
 
 // It must have asked to run again by the end of the hold.
-bool Monitor::may_withdraw_late(const LiveSession& session, const Transcript::Told& told,
-                                const Route& best) const {
+bool PacingMonitor::may_withdraw_late(const LiveSession& session, const Transcript::Told& told,
+                                      const Route& best) const {
   // That a replacement is too long for the neighbor shows only when it is encoded.
   if (is_bulky(best.attributes)) return true;
-  if (!told.detour) return false;
+  if (!told.pacing.detour) return false;
   const bool is_relayed =
       (session.plan->relationship == Relationship::route_server && !goes_first(blueprint_, best)) ||
       is_reflected(best, sessions_);
   // The doubt may have come since the detour began. The route over a cut link is lost instead.
-  const bool is_in_doubt =
-      told.from != nullptr && is_suspect(told.from->who.index) && is_usable(told.from->who.index);
-  const Asn doubted = is_in_doubt ? told.from->who.asn : told.detour->doubted;
+  const bool is_in_doubt = told.from != nullptr && monitor_.is_suspect(told.from->who.index) &&
+                           monitor_.is_usable(told.from->who.index);
+  const Asn doubted = is_in_doubt ? told.from->who.asn : told.pacing.detour->doubted;
   // Or each would forward to the other.
-  if (best.from == session.plan && !is_relayed && !is_roundabout(best, told.detour->doubted) &&
-      !is_roundabout(best, doubted))
+  if (best.from == session.plan && !is_relayed &&
+      !is_roundabout(best, told.pacing.detour->doubted) && !is_roundabout(best, doubted))
     return false;
-  return sleeps_until_ <= end_of(*told.detour, session);
+  return sleeps_until_ <= end_of(*told.pacing.detour, session);
 }
 
-void Monitor::review_detours() {
+void PacingMonitor::review_detours() {
   if (sleeps_until_ <= next_detour_end_) return;
   next_detour_end_ = never;
   boost::unordered::erase_if(detours_, [&](const auto& entry) {
-    check_prefix(entry.first, {});
+    monitor_.check_prefix(entry.first, {});
     Instant end = never;
     for (const auto& [index, session] : sessions_) {
       const auto& told = session.socket->out.transcript.told;
       const auto found = told.find(entry.first);
-      if (found == told.end() || !found->second.detour) continue;
-      if (const Instant its = end_of(*found->second.detour, session); its >= sleeps_until_)
+      if (found == told.end() || !found->second.pacing.detour) continue;
+      if (const Instant its = end_of(*found->second.pacing.detour, session); its >= sleeps_until_)
         end = std::min(end, its);
     }
     next_detour_end_ = std::min(next_detour_end_, end);
