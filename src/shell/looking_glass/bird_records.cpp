@@ -103,7 +103,7 @@ Json protocol_of(const Sessions& sessions, const Json& neighbor, Api api) {
                 {"bgp_state", state},
                 {"description", neighbor.at(description.empty() ? "name" : "description")},
                 {"neighbor_address", address},
-                {"neighbor_as", neighbor.at("asn")},
+                {"neighbor_as", neighbor.at("asn").is_null() ? Json(0) : neighbor.at("asn")},
                 {"preference", bird_preference},
                 {"import_limit", neighbor.at("max_prefixes")},
                 {"route_limit_at", received},

@@ -130,14 +130,25 @@ class Reply {
     return lines;
   }
 
+  // From 0 to that of the address's installed route. Each try waits for a turn of the daemon.
+  [[nodiscard]] unsigned lengths_in_use(const Address& address) const {
+    unsigned lengths = 0;
+    daemon_.for_each_line({"show", "route", to_string(address)}, [&](std::string_view line) {
+      lengths = prefix_in(Json::parse(line).at("prefix").get<std::string>()).length() + 1;
+    });
+    return lengths;
+  }
+
   // The longest match.
   void look_up(const Prefix& prefix, std::string_view kind, const std::string& name) {
-    std::ignore = listing(kind, name);  // which checks both
-    const bool is_other_family =
-        kind == "table" && name == table_names[prefix.family() == Family::ipv4 ? 2 : 1];
+    std::ignore = listing(kind, name);       // which checks both
+    unsigned lengths = prefix.length() + 1;  // that are left to try
+    if (kind != "protocol") lengths = std::min(lengths, lengths_in_use(prefix.address()));
+    if (kind == "table" && name == table_names[prefix.family() == Family::ipv4 ? 2 : 1])
+      lengths = 0;
     Words lines;
-    for (unsigned length = prefix.length() + 1; !is_other_family && lines.empty() && length-- > 0;)
-      lines = lines_for(to_string(Prefix{prefix.address(), length}), kind, name);
+    while (lines.empty() && lengths > 0)
+      lines = lines_for(to_string(Prefix{prefix.address(), --lengths}), kind, name);
     send_routes([&](const Write& add) { std::ranges::for_each(lines, add); });
   }
 
