@@ -166,6 +166,13 @@ struct BmpConfig {
   bool operator==(const BmpConfig&) const = default;
 };
 
+struct MrtConfig {
+  std::filesystem::path folder;
+  Seconds rotate{900};
+
+  bool operator==(const MrtConfig&) const = default;
+};
+
 struct OriginatedLines;
 class RpkiFile;
 
@@ -190,6 +197,7 @@ struct Config {
   std::shared_ptr<RpkiFile> rpki_file;
   std::optional<Endpoint> metrics_listen;
   BmpConfig bmp;
+  std::optional<MrtConfig> mrt;  // the log of UPDATEs
   std::size_t history_bytes = 128 << 10;
   PrefixListSizes prefix_list_sizes;  // but for those that only a route server's clients have
   std::vector<std::string> warnings;  // of what is valid, but likely a mistake

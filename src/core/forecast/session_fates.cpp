@@ -53,6 +53,9 @@ SessionFate fate_of(const Config& running, const Config& candidate, const Neighb
   if (!neighbor.session().can_go_on_with(self, next.session)) {
     fate.kind = reset;
     fate.reason = changed_keys(running, candidate, old, next.session);
+  } else if (neighbor.evades_log_of(candidate)) {
+    fate.kind = reset;
+    fate.reason = "[mrt] needs UPDATEs in place of catalogs";
   }
   if (old.address != next.session.address || old.asn != next.session.asn)
     fate.newcomer = std::exchange(fate.successor, nullptr);

@@ -56,6 +56,8 @@ void Neighbor::reconfigure(NeighborConfig config, Instant now) {
   session_.reconfigure(parts_.settings.self_towards(config_.session), config_.session, is_passive(),
                        now);
   if (has_new_limit) session_.end_back_off(now);
+  if (evades_log_of(*parts_.settings.config))
+    session_.reset({ErrorCode::configuration_changed}, now);
   if (!is_established()) return;
   update_profiles();
   if (const auto within_limit = commit_input(); !within_limit)
@@ -329,6 +331,7 @@ void Neighbor::attempt_failed(Instant now) {
 
 std::expected<void, Notification> Neighbor::update_received(Bytes body, Instant now) {
   ++history_.updates_received;
+  for (NeighborObserver* observer : parts_.observers) observer->update_received(*this, body);
   Rib& rib = parts_.rib;
   const auto update = decode(body, now);
   if (!update) return std::unexpected(update.error());
@@ -340,7 +343,11 @@ std::expected<void, Notification> Neighbor::update_received(Bytes body, Instant 
 }
 
 void Neighbor::take_more_updates(Bytes& input) {
+  const Bytes all = input;
   history_.updates_received += parts_.rib.importer().add_alike(input);
+  if (input.size() == all.size()) return;
+  for (NeighborObserver* observer : parts_.observers)
+    observer->updates_received(*this, all.first(all.size() - input.size()));
 }
 
 std::expected<void, Notification> Neighbor::catalog_message_received(Bytes body, Instant now) {

@@ -53,6 +53,9 @@ class NeighborObserver {
   virtual void link_judged(const Neighbor& /*neighbor*/) {}
   // It stays suspect, but has come to be taken for cut, or has ceased to be.
   virtual void link_regraded(const Neighbor& /*neighbor*/) {}
+  // Every UPDATE, whatever becomes of it, is in one of these: its body, or several whole messages.
+  virtual void update_received(const Neighbor& /*neighbor*/, Bytes /*body*/) {}
+  virtual void updates_received(const Neighbor& /*neighbor*/, Bytes /*messages*/) {}
   // One has been added or removed, or has new settings.
   virtual void neighbors_changed() {}
 };
@@ -115,6 +118,10 @@ class Neighbor : private SessionListener {
   [[nodiscard]] bool is_draining() const { return draining_; }
   // Whether that change of its settings lets it up again.
   [[nodiscard]] bool is_enabled_by(const NeighborConfig& before, const NeighborConfig& after) const;
+  // Whether its session must start again without catalogs, for the log of UPDATEs in `config`.
+  [[nodiscard]] bool evades_log_of(const Config& config) const {
+    return config.mrt && is_established() && session_.established()->agreement.catalogs;
+  }
   // It has sent an End-of-RIB for each family of the session.
   [[nodiscard]] bool has_sent_its_table() const { return still_sending_ == PerFamily<bool>{}; }
   [[nodiscard]] bool is_suspect() const { return link_state() != SourceState::usable; }
@@ -152,8 +159,10 @@ class Neighbor : private SessionListener {
   void refresh_requested(Family family) override;
   [[nodiscard]] bool may_establish() const override { return parts_.rib.is_vacant(slot_); }
   // A route server offers no catalogs, since a client's second choice is found only among loose
-  // offers.
-  [[nodiscard]] bool offers_catalogs() const override { return !parts_.settings.config->server; }
+  // offers. Nor does a router with a log of UPDATEs, which would miss their routes.
+  [[nodiscard]] bool offers_catalogs() const override {
+    return !parts_.settings.config->server && !parts_.settings.config->mrt;
+  }
   [[nodiscard]] bool may_lengthen_hold_time() const override {
     return config_.is_hold_time_default;
   }

@@ -27,6 +27,7 @@ constexpr auto file_keys = std::to_array<std::string_view>({
     "fib",
     "metrics",
     "bmp",
+    "mrt",
     "route_server",
 });
 constexpr auto router_keys = std::to_array<std::string_view>({
@@ -50,6 +51,7 @@ constexpr auto router_keys = std::to_array<std::string_view>({
 constexpr auto rpki_keys = std::to_array<std::string_view>({"caches", "file"});
 constexpr auto metrics_keys = std::to_array<std::string_view>({"listen"});
 constexpr auto bmp_keys = std::to_array<std::string_view>({"collectors", "after_policy"});
+constexpr auto mrt_keys = std::to_array<std::string_view>({"folder", "rotate"});
 constexpr auto fib_keys =
     std::to_array<std::string_view>({"table", "protocol", "metric", "multipath", "source"});
 
@@ -140,6 +142,16 @@ FibConfig read_fib(const Section& section) {
   return fib;
 }
 
+MrtConfig read_mrt(const Section& section) {
+  const Value folder = section.require("folder");
+  MrtConfig mrt{folder.path()};
+  if (std::error_code error; !is_directory(mrt.folder, error))
+    folder.fail(mrt.folder.string() + (error ? ": " + error.message() : " is not a folder"));
+  if (const auto value = section.find("rotate"))
+    mrt.rotate = Seconds{value->number<std::uint32_t>(1, 86'400)};
+  return mrt;
+}
+
 Config read_config(const Section& file, const Config* running) {
   const Section router = file.require("router").section(router_keys);
   Config config;
@@ -170,6 +182,7 @@ Config read_config(const Section& file, const Config* running) {
     const Section bmp = value->section(bmp_keys);
     config.bmp = {read_servers(bmp, "collectors", read_endpoint), bmp.flag("after_policy")};
   }
+  if (const auto value = file.find("mrt")) config.mrt = read_mrt(value->section(mrt_keys));
   read_originated(router, running, config);
   config.originations = read_originations(file);
   config.neighbors = read_neighbors(file, router, config);

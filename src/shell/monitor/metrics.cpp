@@ -121,6 +121,10 @@ std::string format_metrics(const Router& router, const DaemonHealth& health) {
   out.add_servers("rpki_records", "ROAs held from each cache or file.", health.rpki_records);
   out.add_servers("rpki_aspas", "ASPAs held from each cache or file.", health.rpki_aspas);
   out.add_servers("bmp_up", "1 if the collector is connected.", health.bmp_connected);
+  if (const auto& log = health.update_log) {
+    out.add("mrt_records_total", "Records written to the MRT log.", log->written);
+    out.add("mrt_lost_records_total", "Records that its disk did not take.", log->lost);
+  }
   if (const KernelTable* kernel = router.kernel()) {
     const KernelTable::Counts counts = kernel->counts(router.route_count());
     out.add("kernel_routes", "Routes that the kernel has taken.", counts.routes);

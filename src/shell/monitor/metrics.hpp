@@ -3,6 +3,7 @@
 #include <string>
 
 #include "core/router/router.hpp"
+#include "shell/monitor/record_spool.hpp"
 
 namespace kestrel::monitor {
 
@@ -17,6 +18,7 @@ struct DaemonHealth {
   PerServer rpki_records;
   PerServer rpki_aspas;
   PerServer bmp_connected;
+  std::optional<RecordSpool::Status> update_log;
 };
 
 // In Prometheus's text format.

@@ -1,0 +1,112 @@
+#include "shell/monitor/record_spool.hpp"
+
+#include <fcntl.h>
+
+#include <condition_variable>
+#include <csignal>
+#include <deque>
+#include <mutex>
+
+#include "core/base/file_descriptor.hpp"
+#include "core/base/time.hpp"
+#include "shell/io/memory.hpp"
+
+namespace kestrel::monitor {
+namespace {
+
+constexpr std::size_t most_waiting_bytes = 256 << 20;
+constexpr std::size_t bytes_always_held = 1 << 20;
+constexpr Seconds longest_closing{2};
+
+// The log gives way well before sessions have to.
+bool has_room_beside(std::size_t waiting_bytes) {
+  return waiting_bytes < bytes_always_held ||
+         (waiting_bytes < most_waiting_bytes && memory_left(memory_use()) > 2 * memory_margin());
+}
+
+// Returns what went wrong, or null. Opening it each time lets others move or delete it.
+const char* append(const std::filesystem::path& path, Bytes bytes) {
+  const FileDescriptor file{open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0666)};
+  if (!file) return strerrordesc_np(errno);
+  const off_t start = lseek(file.get(), 0, SEEK_END);
+  while (!bytes.empty()) {
+    const ssize_t count = write(file.get(), bytes.data(), bytes.size());
+    if (count < 0) {
+      const char* trouble = strerrordesc_np(errno);
+      std::ignore = ftruncate(file.get(), start);  // half a record would hide all later ones
+      return trouble;
+    }
+    bytes = bytes.subspan(count);
+  }
+  return nullptr;
+}
+
+}  // namespace
+
+struct RecordSpool::Shared {
+  void run() {
+    sigset_t too_large{};
+    sigaddset(&too_large, SIGXFSZ);
+    pthread_sigmask(SIG_BLOCK, &too_large, nullptr);
+    std::unique_lock lock{mutex};
+    while (true) {
+      changed.wait(lock, [&] { return !batches.empty() || is_closed; });
+      if (is_closed) return;
+      const Batch& batch = batches.front();
+      lock.unlock();
+      const char* trouble = append(batch.file, batch.bytes.bytes());
+      lock.lock();
+      (trouble != nullptr ? status.lost : status.written) += batch.records;
+      status.waiting_bytes -= batch.bytes.size();
+      batches.pop_front();
+      if (trouble != nullptr) status.trouble = trouble;
+      changed.notify_all();
+    }
+  }
+
+  std::mutex mutex;  // never held during a write
+  std::condition_variable changed;
+  std::deque<Batch> batches;  // the first is being written
+  Status status;
+  bool is_closed = false;
+};
+
+RecordSpool::RecordSpool() : shared_{std::make_shared<Shared>()}, thread_{&Shared::run, shared_} {
+  pthread_setname_np(thread_.native_handle(), "mrt");
+}
+
+RecordSpool::~RecordSpool() {
+  if (thread_.joinable()) close();
+}
+
+void RecordSpool::add(Batch batch) {
+  const bool has_room = has_room_beside(status().waiting_bytes);
+  const std::scoped_lock lock{shared_->mutex};
+  if (has_room) {
+    shared_->status.waiting_bytes += batch.bytes.size();
+    shared_->batches.push_back(std::move(batch));
+    shared_->changed.notify_all();
+  } else {
+    shared_->status.lost += batch.records;
+    shared_->status.trouble = "the disk is too slow";
+  }
+}
+
+void RecordSpool::close() {
+  std::unique_lock lock{shared_->mutex};
+  const bool is_done =
+      shared_->changed.wait_for(lock, longest_closing, [&] { return shared_->batches.empty(); });
+  for (const Batch& batch : shared_->batches) shared_->status.lost += batch.records;
+  if (!is_done) shared_->status.trouble = "the disk is too slow";
+  shared_->is_closed = true;
+  shared_->changed.notify_all();
+  lock.unlock();
+  is_done ? thread_.join() : thread_.detach();
+}
+
+RecordSpool::Status RecordSpool::status() const {
+  const std::scoped_lock lock{shared_->mutex};
+  return shared_->status;
+}
+
+}  // namespace kestrel::monitor
