@@ -71,6 +71,9 @@ def test_routes_wait_for_the_first_records_and_follow_each_change(network: Netwo
     wait_equal(lambda: set(provider.routes()), {A, B})
     assert all(C not in update.announced for update in provider.session.updates)
     assert f'kestrel_rpki_aspas{{server="{cache.endpoint}"}} 1' in kestrel.ctl("show", "metrics")
+    [offer] = kestrel.query("show", "route", C)
+    assert offer["reason_code"] == "aspa_invalid"
+    assert offer["reason"].endswith("): AS 7 does not list AS 10 as a provider")
     cache.change([], {7: [0, 8]})
     wait_equal(lambda: set(provider.routes()), {A})
     cache.change([], {7: []})

@@ -46,4 +46,16 @@ PathValidity AspaTable::verify(std::span<const Asn> path, PathDirection directio
   return up.proven + down.proven < path.size() ? PathValidity::unknown : PathValidity::valid;
 }
 
+std::vector<Aspa> AspaTable::refuted_hops(std::span<const Asn> path,
+                                          PathDirection direction) const {
+  std::vector<Aspa> hops;
+  const auto add_end_of_ramp = [&](const auto& asns) {
+    const std::size_t length = this->climb(asns).possible;
+    if (length < asns.size()) hops.push_back({asns[length - 1], asns[length]});
+  };
+  add_end_of_ramp(path | std::views::reverse);
+  if (direction == PathDirection::downstream) add_end_of_ramp(path);
+  return hops;
+}
+
 }  // namespace kestrel

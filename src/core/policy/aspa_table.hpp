@@ -3,6 +3,7 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <memory>
 #include <span>
+#include <vector>
 
 #include "core/base/identity.hpp"
 
@@ -31,6 +32,9 @@ class AspaTable {
 
   // The path is nearest first. Whether it starts with the neighbor is for the caller to check.
   [[nodiscard]] PathValidity verify(std::span<const Asn> path, PathDirection direction) const;
+  // The first hop that a record rules out, from the origin and, downstream, from the near end too.
+  [[nodiscard]] std::vector<Aspa> refuted_hops(std::span<const Asn> path,
+                                               PathDirection direction) const;
 
   [[nodiscard]] std::size_t size() const { return customers_.size(); }
   // The entries' order and repeats do not count.

@@ -1,5 +1,7 @@
 #include "core/policy/rule.hpp"
 
+#include <fmt/core.h>
+
 #include <boost/hana/functional/overload.hpp>
 #include <utility>
 
@@ -15,6 +17,18 @@ using boost::hana::overload;
 void add_set(Fingerprint& hash, const CommunitySet& set) {
   hash.add_each(set.standard);
   hash.add_each(set.large);
+}
+
+PathDirection direction_from(Relationship from) {
+  using enum Relationship;
+  const bool sends_only_its_cone =
+      from == customer || from == peer || from == route_server || from == route_server_client;
+  return sends_only_its_cone ? PathDirection::upstream : PathDirection::downstream;
+}
+
+bool starts_with_neighbor(const match::AspaState& test, std::span<const Asn> path) {
+  return !path.empty() &&
+         (test.from == Relationship::route_server || path.front() == test.neighbor);
 }
 
 struct AttributeTests {
@@ -77,14 +91,19 @@ struct AttributeTests {
 
 // draft-ietf-sidrops-aspa-verification §5.4, §5.5 and §6.2.
 PathValidity match::AspaState::validity_of(std::span<const Asn> path) const {
-  using enum Relationship;
-  if (from == internal) return PathValidity::unknown;
-  if (path.empty() || (from != route_server && path.front() != neighbor))
-    return PathValidity::invalid;
-  const bool sends_only_its_cone =
-      from == customer || from == peer || from == route_server || from == route_server_client;
-  return (records ? records : AspaTable::none())
-      ->verify(path, sends_only_its_cone ? PathDirection::upstream : PathDirection::downstream);
+  if (from == Relationship::internal) return PathValidity::unknown;
+  if (!starts_with_neighbor(*this, path)) return PathValidity::invalid;
+  return (records ? records : AspaTable::none())->verify(path, direction_from(from));
+}
+
+std::string match::AspaState::why_invalid(std::span<const Asn> path) const {
+  if (!starts_with_neighbor(*this, path)) return "the first AS is not the neighbor's";
+  std::string text;
+  for (const auto [customer, provider] : records->refuted_hops(path, direction_from(from))) {
+    text += fmt::format("{}AS {} does not list AS {} as a provider", text.empty() ? "" : ", and ",
+                        std::to_underlying(customer), std::to_underlying(provider));
+  }
+  return text.empty() ? "its ASPA records have just changed" : text;
 }
 
 Condition asks_to_discard(bool expected) {

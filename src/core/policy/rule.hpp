@@ -34,6 +34,7 @@ struct AspaState {
   std::shared_ptr<const AspaTable> records;
 
   [[nodiscard]] PathValidity validity_of(std::span<const Asn> path) const;
+  [[nodiscard]] std::string why_invalid(std::span<const Asn> path) const;
 };
 struct Path {
   static constexpr RoutePart reads = RoutePart::path;

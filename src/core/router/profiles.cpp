@@ -137,7 +137,9 @@ std::optional<AffectedRoutes> differences(const ImportProfile& before, const Imp
   revised.filter = after.filter;
   revised.roas = after.roas;
   if (!before.filter || !after.filter || !judge_alike(revised, after)) return {};
-  std::optional<AffectedRoutes> affected = after.filter->differences_from(*before.filter);
+  std::optional<AffectedRoutes> affected = AffectedRoutes{};
+  if (before.filter->fingerprint() != after.filter->fingerprint())
+    affected = after.filter->differences_from(*before.filter);
   if (!affected || before.roas == after.roas) return affected;
   const auto changes =
       before.roas && after.roas ? after.roas->changes_since(*before.roas) : nullptr;

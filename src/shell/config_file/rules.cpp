@@ -239,8 +239,11 @@ std::string read_code(const Section& section, const Rule& rule) {
     return std::string{word};
   }
   for (const Condition& condition : rule.conditions) {
+    if (!condition.expected) continue;
+    const auto* aspa = std::get_if<match::AspaState>(&condition.test);
+    if (aspa != nullptr && aspa->any_of == std::array{false, true, false}) return "aspa_invalid";
     const auto* state = std::get_if<match::RpkiState>(&condition.test);
-    if (state == nullptr || !condition.expected) continue;
+    if (state == nullptr) continue;
     if (state->any_of == std::array{false, true, false}) return "rpki_invalid";
     if (state->any_of == std::array{false, false, true}) return "rpki_not_found";
   }

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "core/policy/rule.hpp"
+
 namespace kestrel::control {
 namespace {
 
@@ -12,7 +14,7 @@ constexpr auto numbered_codes = std::to_array<std::string_view>(
      "prefix_not_of_origin", "rpki_not_found", "rpki_invalid", "transit_free_as",
      "too_many_communities"});
 
-std::string_view code_of(Rejection rejection, DecidingRule rule) {
+std::string_view code_of(Rejection rejection, const DecidingRule& rule) {
   switch (rejection) {
     case Rejection::own_as:
       return "as_path_loop";
@@ -49,15 +51,24 @@ DecidingRule deciding_rule(const Router& router, Route route, const Attributes& 
   const ImportProfile& profile = router.import_profile(route.slot());
   ImportPolicy policy;
   policy.judge(profile, received, path_fault_of(route.offer()), profile.classify(prefix, received));
-  return {policy.deciding_rule(), policy.deciding_code()};
+  DecidingRule rule{policy.deciding_rule(), policy.deciding_code()};
+  if (rule.code == "aspa_invalid") {
+    const auto& rpki = router.settings().roas;
+    const match::AspaState test{.from = profile.relationship,
+                                .neighbor = profile.neighbor_asn,
+                                .records = rpki ? rpki->aspas() : AspaTable::none()};
+    rule.detail = test.why_invalid(received.path);
+  }
+  return rule;
 }
 
-std::string why_rejected(Route route, DecidingRule rule) {
-  return fmt::format("{}{}{}", to_string(route.assessment().rejection),
-                     rule.description.empty() ? "" : ", ", rule.description);
+std::string why_rejected(Route route, const DecidingRule& rule) {
+  return fmt::format("{}{}{}{}{}", to_string(route.assessment().rejection),
+                     rule.description.empty() ? "" : ", ", rule.description,
+                     rule.detail.empty() ? "" : ": ", rule.detail);
 }
 
-std::string rejection_fields(const Router& router, Route route, DecidingRule rule) {
+std::string rejection_fields(const Router& router, Route route, const DecidingRule& rule) {
   const std::string_view code = code_of(route.assessment().rejection, rule);
   const auto* numbered = std::ranges::find(numbered_codes, code);
   return fmt::format(R"(,"reason_code":"{}","reason_community":"{}:1101:{}")", code,

@@ -8,6 +8,7 @@ namespace kestrel::control {
 struct DecidingRule {
   std::string_view description;
   std::string_view code;
+  std::string detail;
 };
 
 // Offers do not store it, so the policy runs again.
@@ -15,8 +16,8 @@ DecidingRule deciding_rule(const Router& router, Route route, const Attributes& 
                            const Prefix& prefix);
 
 // For people. It may name a file.
-std::string why_rejected(Route route, DecidingRule rule);
+std::string why_rejected(Route route, const DecidingRule& rule);
 // For programs: the JSON members reason_code and reason_community, each after a comma.
-std::string rejection_fields(const Router& router, Route route, DecidingRule rule);
+std::string rejection_fields(const Router& router, Route route, const DecidingRule& rule);
 
 }  // namespace kestrel::control
