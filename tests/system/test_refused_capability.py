@@ -1,5 +1,6 @@
-"""A neighbor that cannot stand our private capability still gets a session."""
+"""A neighbor that cannot stand some of our capabilities still gets a session."""
 
+import socket
 from collections.abc import Callable
 
 import pytest
@@ -12,6 +13,8 @@ from harness.waiting import wait_for
 
 PRIVATE = 239
 PREFIX = "192.0.2.0/24"
+BASIC = {wire.MULTIPROTOCOL, wire.REFRESH, wire.FOUR_BYTE_AS}
+STANDARD = BASIC | {wire.EXTENDED_MESSAGE, wire.ROLE}
 CONCESSION = "leaving out our private capability"
 
 
@@ -95,3 +98,45 @@ def test_a_neighbor_that_offers_the_capability_later_is_offered_it_again(network
     wait_for(lambda: bool(kestrel.neighbor(speaker)["state"] == "active"), "the attempt to end")
 
     assert PRIVATE in capabilities(speaker.dial(kestrel))
+
+
+def dialled(network: Network) -> tuple[Speaker, socket.socket]:
+    kestrel, speaker = Kestrel(network, originate=[PREFIX]), Speaker(network, 64501)
+    kestrel.add_neighbor(speaker, "provider")
+    listener = speaker.listen()
+    kestrel.start()
+    return speaker, listener
+
+
+@pytest.mark.parametrize("known, refusal", [
+    (BASIC, b"\2\0"), (BASIC, b"\2\7" + wire.capability(wire.ROLE, b"\3")), (BASIC, None),
+    (STANDARD, None)], ids=["malformed", "named", "hangs-up", "hangs-up-at-the-private-one"])
+def test_an_old_router_is_offered_fewer_until_it_accepts(network: Network, known: set[int],
+                                                         refusal: bytes | None) -> None:
+    old, listener = dialled(network)
+    for _ in range(5):
+        connection = Connection(listener.accept()[0], old.host)
+        if (offered := set(capabilities(connection))) <= known:
+            break
+        if refusal:
+            refuse(connection, refusal)
+        connection.close()
+    assert BASIC <= offered <= known
+    connection.send(old.open_message())
+    old.establish(connection)
+    old.wait_route(PREFIX)
+
+
+def test_a_kestrel_that_hung_up_gets_no_session_without_catalogs(network: Network) -> None:
+    speaker, listener = dialled(network)
+    offers = []
+    for _ in range(4):
+        connection = Connection(listener.accept()[0], speaker.host)
+        offers.append(capabilities(connection))
+        connection.close()
+    late = Connection(listener.accept()[0], speaker.host)
+    assert set(capabilities(late)) == BASIC
+    speaker.capabilities += offers[0][PRIVATE]
+    late.send(speaker.open_message())
+    assert late.ending() == wire.Notification(6, 6)
+    assert capabilities(Connection(listener.accept()[0], speaker.host)) == offers[0]

@@ -41,7 +41,13 @@ struct SessionConfig {
   std::string password;       // TCP MD5; never shown or logged
   bool ttl_security = false;  // RFC 5082
   bool route_groups = true;   // offer catalogs; docs/catalogs.md
+  std::optional<std::uint16_t> tcp_mss;
 
+  // The largest in either direction, or 0 for whatever the link takes. TCP cannot slow below one
+  // segment, so any beyond a jumbo frame's can jam a narrow tunnel.
+  [[nodiscard]] int segment_size() const {
+    return tcp_mss.value_or(address.is_loopback() ? 0 : 9176);
+  }
   bool operator==(const SessionConfig&) const = default;
 };
 
@@ -78,6 +84,7 @@ struct NeighborConfig {
   // A customer's, if nothing else says what it may send. See docs/configuration.md.
   std::optional<std::uint64_t> max_origins;
   bool stays_down_over_limit = false;
+  std::optional<Seconds> max_prefixes_restart;
   bool reflector_client = false;
   bool default_route = false;  // send this customer a default route
   std::optional<bool> accept_default_route;

@@ -27,6 +27,7 @@ std::string changed_keys(const Config& running, const Config& candidate, const S
   compare("send_hold_time", &SessionConfig::send_hold_time);
   compare("families", &SessionConfig::families);
   compare("password", &SessionConfig::password);
+  compare("tcp_mss", &SessionConfig::tcp_mss);
   compare("ttl_security", &SessionConfig::ttl_security);
   compare("route_groups", &SessionConfig::route_groups);
   return fmt::format("changed: {}", fmt::join(keys, ", "));

@@ -44,12 +44,14 @@ Neighbor::Neighbor(RouterParts& parts, Slot slot, NeighborConfig config, std::ui
                *this,
                seed,
                now} {
+  session_.set_restart_time(config_.max_prefixes_restart);
   disable_if_told_to(now);
 }
 
 void Neighbor::reconfigure(NeighborConfig config, Instant now) {
   const NeighborConfig before = std::exchange(config_, std::move(config));
   const bool has_new_limit = !have_same_limits(before, config_);
+  session_.set_restart_time(config_.max_prefixes_restart);
   if (!before.enabled) draining_ = false;
   if (is_enabled_by(before, config_)) enable(now);
   disable_if_told_to(now);
@@ -384,6 +386,10 @@ std::expected<void, Notification> Neighbor::commit_input() {
                         : excess_of_origins(config_);
   if (!excess) return {};
   is_down_over_limit_ = config_.stays_down_over_limit;
+  if (config_.max_prefixes_restart && !is_down_over_limit_) {
+    log(fmt::format("it has passed its limit, and may return in {} s, or after `enable`",
+                    config_.max_prefixes_restart->count()));
+  }
   return std::unexpected(Notification{ErrorCode::prefix_limit_reached, *excess});
 }
 

@@ -251,7 +251,8 @@ void Roster::forget_absent(Instant now) {
   next_expiry_ = never;
   for (std::size_t i = neighbors_.size(); i-- > 0;) {
     Neighbor& neighbor = *neighbors_[i];
-    if (may_be_forgotten(neighbor) && now >= last_seen(neighbor) + longest_absence) {
+    if (may_be_forgotten(neighbor) && now >= last_seen(neighbor) + longest_absence &&
+        !neighbor.session().restart_in(now)) {
       remove(neighbor, now);
     } else if (neighbor.config().range) {
       next_expiry_ = now + expiry_interval;

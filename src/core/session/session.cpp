@@ -85,6 +85,12 @@ void Session::closed(ConnectionId id, std::string_view reason, Instant now) {
   const Connection* rival = rival_of(*connection);
   const bool lost_a_collision = rival != nullptr && rival->state >= open_sent;
   connection->ending.is_ours = false;
+  if (connection->open_due != never) {
+    concessions_.forget_hang_ups();  // it hangs up whatever we say
+  } else if ((connection->state == open_sent || connection->state == open_confirm) &&
+             !lost_a_collision) {
+    concessions_.note_hang_up(connection->agreement.theirs);
+  }
   drop(*connection, std::string{reason}, lost_a_collision ? Weight::none : Weight::lost_connection,
        now);
 }
@@ -96,14 +102,14 @@ Instant Session::run_timers(Instant now) {
     return enabled_ && !passive_ && (!outbound_ || outbound_->state == connect) &&
            (!inbound_ || inbound_->state < open_confirm);
   };
-  if (now >= dial_at_ && wants_to_dial()) dial(now);
+  if (now >= std::max(dial_at_, restart_at()) && wants_to_dial()) dial(now);
   closed_.clear();
 
-  Instant next = wants_to_dial() ? dial_at_ : never;
+  Instant next = wants_to_dial() ? std::max(dial_at_, restart_at()) : never;
   for (const Connection* connection : {outbound_.get(), inbound_.get()}) {
     if (connection == nullptr) continue;
-    next = std::min(
-        {next, connection->keepalive_due, connection->confirm_at, connection->next_hold_check()});
+    next = std::min({next, connection->open_due, connection->keepalive_due, connection->confirm_at,
+                     connection->next_hold_check()});
   }
   return next;
 }
@@ -125,6 +131,7 @@ void Session::disable(const Notification& reason, Instant now) {
 
 void Session::enable(Instant now) {
   enabled_ = true;
+  passed_limit_at_.reset();
   end_back_off(now);
 }
 
@@ -132,6 +139,24 @@ void Session::end_back_off(Instant now) {
   back_off_ = {};
   dial_at_ = refuse_until_ = now;
   listener_.timers_changed();
+}
+
+void Session::set_restart_time(std::optional<Seconds> time) {
+  restart_time_ = time;
+  if (!time) passed_limit_at_.reset();
+}
+
+Instant Session::restart_at() const {
+  return passed_limit_at_ && restart_time_ ? *passed_limit_at_ + *restart_time_ : Instant::min();
+}
+
+std::optional<Seconds> Session::restart_in(Instant now) const {
+  if (!enabled_ || now >= restart_at()) return std::nullopt;
+  return std::chrono::ceil<Seconds>(restart_at() - now);
+}
+
+Session::BackOff Session::back_off() const {
+  return {passed_limit_at_ ? longest_back_off : back_off_, refuses_until()};
 }
 
 void Session::reconfigure(Speaker self, const SessionConfig& config, bool passive, Instant now) {
@@ -155,7 +180,7 @@ void Session::reconfigure(Speaker self, const SessionConfig& config, bool passiv
   self_ = self;
   config_ = config;
   longer_hold_time_.reset();
-  private_capability_refused_ = false;
+  concessions_ = {};
   last_error_weight_ = Weight::none;  // the new settings may fail in a new way
 }
 
@@ -188,7 +213,7 @@ Instant Session::hasten_keepalive(Instant now) {
 }
 
 SessionState Session::state(Instant now) const {
-  if (!enabled_ || now < refuse_until_) return idle;
+  if (!enabled_ || now < refuses_until()) return idle;
   return std::max({active, outbound_ ? outbound_->state : idle, inbound_ ? inbound_->state : idle});
 }
 
@@ -273,6 +298,8 @@ void Session::run_timers(Connection& connection, Instant now) {
   }
   if (const auto expired = connection.check_hold_timers(now)) {
     fail(connection, Notification{*expired}, now);
+  } else if (now >= connection.open_due) {
+    send_open(connection, next_open(&connection == outbound_.get()), now);
   } else if (connection.confirm_at != never) {
     if (rival_of(connection) == nullptr) {
       confirm(connection, now);
@@ -292,6 +319,10 @@ void Session::run_timers(Connection& connection, Instant now) {
 void Session::fail(Connection& connection, const Notification& reason, Instant now) {
   if (connection.state >= open_sent) connection.take_leave(reason);
   drop(connection, "sent " + to_string(reason), weight_of(reason, connection), now);
+  if (reason.code == ErrorCode::prefix_limit_reached && restart_time_) {
+    passed_limit_at_ = now;
+    return;
+  }
   back_off_after(reason, now);
   // Only a limit of ours shuts the door. A neighbor that has mended its own side may dial at once.
   if (is_over_limit(reason)) refuse_until_ = dial_at_;

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "core/session/concessions.hpp"
 #include "core/session/connection.hpp"
 
 namespace kestrel {
@@ -64,14 +65,19 @@ class Session {
   // The same without a NOTIFICATION, for when none could arrive.
   void path_failed(const std::string& reason, Instant now);
   void disable(const Notification& reason, Instant now);
+  // It also ends every wait.
   void enable(Instant now);
   void end_back_off(Instant now);
+  // How long a neighbor that passes our prefix limit is kept out, in place of a back-off.
+  void set_restart_time(std::optional<Seconds> time);
+  // What is left of that time, while it runs.
+  [[nodiscard]] std::optional<Seconds> restart_in(Instant now) const;
   // So that it can outlast this object.
   struct BackOff {
     Duration length{};
     Instant refuse_until;
   };
-  [[nodiscard]] BackOff back_off() const { return {back_off_, refuse_until_}; }
+  [[nodiscard]] BackOff back_off() const;
   void resume(BackOff back_off) {
     back_off_ = back_off.length;
     refuse_until_ = back_off.refuse_until;
@@ -100,11 +106,15 @@ class Session {
   [[nodiscard]] static Weight weight_of(const Notification& reason, const Connection& connection);
   [[nodiscard]] Connection* find(ConnectionId id) const;
   [[nodiscard]] Connection* rival_of(const Connection& connection) const;
+  [[nodiscard]] Instant restart_at() const;
+  [[nodiscard]] Instant refuses_until() const { return std::max(refuse_until_, restart_at()); }
   // The configuration, less what the neighbor has refused.
   [[nodiscard]] SessionConfig terms() const;
   std::unique_ptr<Connection> add_connection(ConnectionId id);
   void dial(Instant now);
-  void send_open(Connection& connection, const Link& link, Instant now);
+  void begin_opening(Connection& connection, const Link& link, Instant now);
+  [[nodiscard]] Open next_open(bool may_guess) const;
+  static void send_open(Connection& connection, const Open& open, Instant now);
   void send_keepalive(Connection& connection, Instant now);
   std::expected<void, Notification> handle(Connection& connection, Message message, Instant now);
   void handle_notification(Connection& connection, const Notification& notification, Instant now);
@@ -137,11 +147,13 @@ class Session {
   Instant dial_at_;
   unsigned unanswered_dials_ = 0;
   Instant refuse_until_;
+  std::optional<Seconds> restart_time_;
+  std::optional<Instant> passed_limit_at_;  // only with a restart time
   Instant established_at_ = never;
   Instant last_keepalive_;
   Duration back_off_{};
   std::optional<Seconds> longer_hold_time_;
-  bool private_capability_refused_ = false;
+  Concessions concessions_;
   Duration latest_keepalive_{};
   std::string last_error_;
   Weight last_error_weight_ = Weight::none;

@@ -21,6 +21,9 @@ constexpr Duration shortest_open_wait = Seconds{15};
 // A neighbor that hung and was then power-cycled sends no reset, and promise 3 allows a minute.
 constexpr Duration longest_open_wait = Seconds{45};
 constexpr Duration shortest_collision_wait = Seconds{1};
+// RFC 4271's DelayOpen. If both ends wait, the one that was called speaks first, and in full.
+constexpr Duration open_delay_when_dialling = Seconds{1};
+constexpr Duration open_delay_when_called = Milliseconds{300};
 constexpr Duration time_to_read = Milliseconds{100};
 constexpr Duration readiness_poll = Milliseconds{2};
 
@@ -33,7 +36,7 @@ Duration wait_for_confirmation(Duration hold_time) {
 }  // namespace
 
 bool Session::accept(ConnectionId id, const Link& link, Instant now) {
-  if (!enabled_ || now < refuse_until_ || !host_.adopt(id, terms())) return false;
+  if (!enabled_ || now < refuses_until() || !host_.adopt(id, terms())) return false;
   if (established_ != nullptr && established_->is_abandoned_by_caller(now))
     drop(*established_, "the neighbor calls anew, and ignores the old connection", Weight::cause,
          now);
@@ -45,18 +48,17 @@ bool Session::accept(ConnectionId id, const Link& link, Instant now) {
   }
   if (inbound_) fail(*inbound_, collision(), now);  // the neighbor has given up on it
   inbound_ = add_connection(id);
-  send_open(*inbound_, link, now);
+  begin_opening(*inbound_, link, now);
   return true;
 }
 
 void Session::connected(ConnectionId id, const Link& link, Instant now) {
-  if (Connection* connection = find(id)) send_open(*connection, link, now);
+  if (Connection* connection = find(id)) begin_opening(*connection, link, now);
 }
 
 SessionConfig Session::terms() const {
   SessionConfig terms = config_;
   if (longer_hold_time_ && listener_.may_lengthen_hold_time()) terms.hold_time = *longer_hold_time_;
-  if (private_capability_refused_) terms.route_groups = false;
   return terms;
 }
 
@@ -67,13 +69,8 @@ std::optional<std::string> Session::concede(const Agreement& refused, const Noti
     longer_hold_time_ = longer;
     return fmt::format("offering {} s", longer->count());
   }
-  // RFC 5492 §3 says to ignore an unknown capability, but not every speaker does.
-  if (refused.ours.catalogs && !refused.theirs.catalogs &&
-      may_concern_private_capability(refusal)) {
-    private_capability_refused_ = true;
-    return "leaving out our private capability (239)";
-  }
-  return std::nullopt;
+  return std::optional<std::string>{
+      concessions_.note_refusal(refused.ours, refused.theirs, refusal)};
 }
 
 std::unique_ptr<Connection> Session::add_connection(ConnectionId id) {
@@ -95,16 +92,31 @@ void Session::dial(Instant now) {
   dial_at_ = now + jittered(connect_retry);
 }
 
-void Session::send_open(Connection& connection, const Link& link, Instant now) {
+void Session::begin_opening(Connection& connection, const Link& link, Instant now) {
   connection.state = open_sent;
   connection.link = link;
   connection.opened_at = now;
   connection.configured_send_hold_time = config_.send_hold_time;
   listener_.timers_changed();
-  connection.agreement.ours = make_open(self_, terms(), listener_.offers_catalogs());
   connection.start_hold_timers(
       std::clamp<Duration>(config_.hold_time, shortest_open_wait, longest_open_wait), now);
-  encode(connection.agreement.ours, connection.output());
+  if (!concessions_.has_a_guess()) {
+    send_open(connection, next_open(false), now);
+    return;
+  }
+  connection.open_due =
+      now + (&connection == outbound_.get() ? open_delay_when_dialling : open_delay_when_called);
+}
+
+Open Session::next_open(bool may_guess) const {
+  return concessions_.applied_to(make_open(self_, terms(), listener_.offers_catalogs()), may_guess);
+}
+
+void Session::send_open(Connection& connection, const Open& open, Instant now) {
+  connection.agreement.ours = open;
+  connection.opened_at = now;
+  connection.open_due = never;
+  encode(open, connection.output());
   connection.flush(now);
 }
 
@@ -112,7 +124,14 @@ std::expected<void, Notification> Session::handle_open(Connection& connection, B
                                                        Instant now) {
   const auto open = decode_open(body);
   if (!open) return std::unexpected(open.error());
-  if (open->catalogs) private_capability_refused_ = false;  // a Kestrel has taken its place
+  concessions_.note_open(*open);
+  if (connection.open_due != never) send_open(connection, next_open(true), now);
+  if (open->catalogs && !connection.agreement.ours.catalogs && !concessions_.was_refused() &&
+      next_open(true).catalogs) {
+    return std::unexpected(
+        Notification{ErrorCode::configuration_changed,
+                     "it is a Kestrel, so our OPEN need not have been shortened"});
+  }
   const auto agreement = negotiate(connection.agreement.ours, *open, config_);
   if (!agreement) return std::unexpected(agreement.error());
   connection.agreement = *agreement;
@@ -164,6 +183,8 @@ void Session::establish(Connection& connection, Instant now) {
   connection.state = SessionState::established;
   established_ = &connection;
   unanswered_dials_ = 0;
+  passed_limit_at_.reset();
+  concessions_.forget_hang_ups();
   if (const Duration hold_time = connection.agreement.hold_time;
       hold_time != wait_for_confirmation(hold_time))
     connection.start_hold_timers(hold_time, now);
@@ -172,7 +193,7 @@ void Session::establish(Connection& connection, Instant now) {
   // Attempts that failed before the neighbor first came up are no longer of interest, unless they
   // explain a missing capability.
   const bool is_first = std::exchange(established_at_, now) == never;
-  if (is_first && !private_capability_refused_) last_error_.clear();
+  if (is_first && !concessions_.was_refused()) last_error_.clear();
   listener_.session_established(now);
 }
 

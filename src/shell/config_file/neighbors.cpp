@@ -5,6 +5,8 @@
 #include <set>
 
 #include "shell/config_file/filters.hpp"
+#include "shell/config_file/listener_layout.hpp"
+#include "shell/config_file/password.hpp"
 #include "shell/config_file/route_server.hpp"
 #include "shell/config_file/whereabouts.hpp"
 
@@ -33,6 +35,8 @@ constexpr auto neighbor_keys = std::to_array<std::string_view>({
     "send_hold_time",
     "families",
     "password",
+    "password_file",
+    "tcp_mss",
     "ttl_security",
     "route_groups",
     "bfd",
@@ -43,6 +47,7 @@ constexpr auto neighbor_keys = std::to_array<std::string_view>({
     "max_prefixes_ipv4",
     "max_prefixes_ipv6",
     "max_prefixes_action",
+    "max_prefixes_restart",
     "reflector_client",
     "ours",
     "blackhole",
@@ -60,7 +65,6 @@ constexpr auto neighbor_keys = std::to_array<std::string_view>({
     "export",
 });
 
-constexpr std::size_t longest_password = 80;  // Linux's TCP_MD5SIG_MAXKEYLEN
 constexpr std::size_t longest_name = 64;
 constexpr std::size_t longest_description = 255;
 
@@ -127,9 +131,9 @@ SessionConfig read_session(const Section& neighbor, Asn own_asn, const SessionCo
     }
   }
   if (const auto value = neighbor.find("families")) session.families = read_families(*value);
-  if (const auto value = neighbor.find("password")) {
-    session.password = read_text(*value, longest_password);
-  }
+  session.password = read_password(neighbor);
+  if (const auto value = neighbor.find("tcp_mss"))
+    session.tcp_mss = value->number<std::uint16_t>(88, 32'767);  // Linux's bounds
   session.ttl_security = neighbor.flag("ttl_security");
   session.route_groups = neighbor.flag("route_groups", defaults.route_groups);
   return session;
@@ -176,6 +180,8 @@ NeighborConfig read_neighbor(const Section& section, Asn own_asn, const SessionC
       neighbor.max_prefixes_of[family] = value->number<std::uint32_t>(1);
     }
   }
+  if (const auto value = section.find("max_prefixes_restart"))
+    neighbor.max_prefixes_restart = Seconds{value->number<std::uint32_t>(1, 365 * 86'400)};
   if (const auto value = section.find("max_prefixes_action")) {
     neighbor.stays_down_over_limit =
         value->one_of(std::to_array<std::string_view>({"restart", "disable"})) == 1;
@@ -210,6 +216,22 @@ void drop_standard_bfd_ports(std::vector<NeighborConfig>& neighbors) {
   }
   for (NeighborConfig& neighbor : neighbors) {
     if (!with_other_ports.contains(neighbor.session.address)) neighbor.bfd_port = 0;
+  }
+}
+
+void check_listeners(const std::vector<NeighborConfig>& neighbors,
+                     const std::vector<Section>& sections) {
+  for (const Family family : all_families) {
+    const auto first = std::ranges::find_if(neighbors, [&](const NeighborConfig& neighbor) {
+      return neighbor.session.tcp_mss && neighbor.session.address.family() == family;
+    });
+    const std::size_t most = ListenerLayout::most_spans[family];
+    if (first == neighbors.end() || ListenerLayout::of(neighbors, family).spans.size() < most)
+      continue;
+    sections[first - neighbors.begin()].require("tcp_mss").fail(
+        fmt::format("divides the {} neighbors into more than {} runs of addresses; give adjacent "
+                    "ones the same value",
+                    to_string(family), most));
   }
 }
 
@@ -252,6 +274,7 @@ std::vector<NeighborConfig> read_neighbors(const Section& file, const Section& r
     neighbors.back().is_hold_time_default = !section.find("hold_time") && !router.find("hold_time");
   }
   name_and_tell_apart(neighbors, sources);
+  check_listeners(neighbors, sections);
   // On another port of our own, no packet shows which standard port its sender has.
   if (config.bfd_port == 0 || config.bfd_port == standard_bfd_port)
     drop_standard_bfd_ports(neighbors);

@@ -69,7 +69,7 @@ void read_unnumbered(const Section& section, NeighborConfig& neighbor) {
     section.value().fail(
         R"("address" is required, or else "range", or "interface" for an unnumbered link)");
   }
-  for (const std::string_view key : {"password", "local_address"}) {
+  for (const std::string_view key : {"password", "password_file", "local_address"}) {
     forbid(section, key, "needs the neighbor's \"address\", which may be link-local");
   }
   neighbor.is_unnumbered = true;

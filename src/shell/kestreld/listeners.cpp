@@ -1,69 +1,26 @@
 #include "shell/kestreld/listeners.hpp"
 
-#include <fmt/format.h>
-
 #include <algorithm>
+#include <system_error>
 
 #include "shell/io/log.hpp"
-#include "shell/io/system_error.hpp"
-#include "shell/io/tcp.hpp"
 #include "shell/kestreld/link_lookup.hpp"
-#include "shell/kestreld/tcp_options.hpp"
 
 namespace kestrel {
-namespace {
-
-using Passwords = std::map<Prefix, std::string>;
-
-void set_keys(int socket, Family family, const Passwords& before, const Passwords& after) {
-  for (const auto& [callers, password] : before) {
-    if (callers.family() == family && !after.contains(callers)) set_password(socket, callers, {});
-  }
-  for (const auto& [callers, password] : after) {
-    if (callers.family() == family) set_password(socket, callers, password);
-  }
-}
-
-void share_port(int socket) { set_option(socket, SOL_SOCKET, SO_REUSEPORT, 1); }
-
-FileDescriptor open_listener(const Endpoint& endpoint, unsigned link, const Passwords& passwords) {
-  FileDescriptor socket = open_bgp_socket(endpoint.address.family());
-  if (link != 0) {
-    share_port(socket.get());
-    if (!set_option(socket.get(), SOL_SOCKET, SO_BINDTOIFINDEX, link))
-      throw_errno("SO_BINDTOIFINDEX");
-  }
-  // Before listening, so that no unsigned connection can slip in.
-  set_keys(socket.get(), endpoint.address.family(), {}, passwords);
-  if (!begin_listen(socket, endpoint)) {
-    const int error = errno;
-    const char* hint = error == EACCES ? " (a port below 1024 needs CAP_NET_BIND_SERVICE)" : "";
-    throw std::system_error{error, std::generic_category(),
-                            fmt::format("cannot listen on {}{}", to_string(endpoint), hint)};
-  }
-  return socket;
-}
-
-}  // namespace
 
 void Listeners::configure(const Config& config) {
-  Passwords passwords;
-  for (const NeighborConfig& neighbor : config.neighbors) {
-    const SessionConfig& session = neighbor.session;
-    if (session.password.empty()) continue;
-    passwords[neighbor.range.value_or(Prefix::host(session.address))] = session.password;
-  }
+  PerFamily<ListenerLayout> layouts{ListenerLayout::of(config.neighbors, Family::ipv4),
+                                    ListenerLayout::of(config.neighbors, Family::ipv6)};
+  std::swap(layouts_, layouts);
   try {
     listen_on(config.listen);
-    change_keys(passwords_, passwords);
   } catch (const std::system_error&) {
-    change_keys(passwords, passwords_);
+    layouts_ = std::move(layouts);
     listen_on(endpoints_);
     follow_links();
     throw;
   }
   endpoints_ = config.listen;
-  passwords_ = std::move(passwords);
   namesakes_.clear();
   for (const NeighborConfig& neighbor : config.neighbors) {
     const Address& address = neighbor.session.address;
@@ -100,8 +57,7 @@ void Listeners::follow_links() {
   for (const auto& [place, endpoint] : wanted) {
     const auto whole = listeners_.find({endpoint});
     if (whole == listeners_.end() || listeners_.contains(place)) continue;
-    // Only now, so that a second daemon still finds the port taken.
-    share_port(whole->second->descriptor());
+    whole->second.share_port();
     try {
       open(place);
     } catch (const std::system_error& error) {
@@ -111,9 +67,8 @@ void Listeners::follow_links() {
 }
 
 void Listeners::open(const Place& place) {
-  listeners_.emplace(
-      place, std::make_unique<Acceptor>(
-                 loop_, open_listener(place.endpoint, place.link, passwords_), on_accepted_));
+  listeners_.try_emplace(place, loop_, place.endpoint, place.link,
+                         layouts_[place.endpoint.address.family()], on_accepted_);
 }
 
 void Listeners::restore(const Config& config) {
@@ -124,16 +79,6 @@ void Listeners::restore(const Config& config) {
   }
 }
 
-void Listeners::change_keys(const Passwords& before, const Passwords& after) {
-  if (before == after) return;
-  for (const auto& [place, listener] : listeners_) {
-    set_keys(listener->descriptor(), place.endpoint.address.family(), before, after);
-    // Connections in the queue have the old keys. This resets them, and keeps the port.
-    shutdown(listener->descriptor(), SHUT_RD);
-    checked(listen(listener->descriptor(), SOMAXCONN), "listen");
-  }
-}
-
 // Old ones close first, since a wildcard and a single address cannot share a port.
 void Listeners::listen_on(const std::vector<Endpoint>& endpoints) {
   if (endpoints != endpoints_)
@@ -141,6 +86,8 @@ void Listeners::listen_on(const std::vector<Endpoint>& endpoints) {
   std::erase_if(listeners_, [&](const auto& entry) {
     return entry.first.link == 0 && std::ranges::count(endpoints, entry.first.endpoint) == 0;
   });
+  for (auto& [place, listener] : listeners_)
+    listener.change_to(layouts_[place.endpoint.address.family()]);
   for (const Endpoint& endpoint : endpoints) {
     if (listeners_.contains({endpoint})) continue;
     try {

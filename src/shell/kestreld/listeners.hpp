@@ -2,11 +2,10 @@
 
 #include <functional>
 #include <map>
-#include <memory>
 
 #include "core/config/config.hpp"
 #include "core/fib/network_view.hpp"
-#include "shell/io/acceptor.hpp"
+#include "shell/kestreld/listener.hpp"
 
 namespace kestrel {
 
@@ -26,7 +25,6 @@ class Listeners {
   void close() { listeners_.clear(); }
 
  private:
-  using Passwords = std::map<Prefix, std::string>;
   struct Place {
     Endpoint endpoint;
     unsigned link = 0;  // if it is bound to one
@@ -37,14 +35,13 @@ class Listeners {
   [[nodiscard]] std::map<Place, Endpoint> places_on_links() const;
   void open(const Place& place);
   void listen_on(const std::vector<Endpoint>& endpoints);
-  void change_keys(const Passwords& before, const Passwords& after);
 
   EventLoop& loop_;
   const NetworkView& view_;
   Acceptor::Handler on_accepted_;
-  std::map<Place, std::unique_ptr<Acceptor>> listeners_;
+  std::map<Place, Listener> listeners_;
   std::vector<Endpoint> endpoints_;
-  Passwords passwords_;
+  PerFamily<ListenerLayout> layouts_;
   std::vector<SessionConfig> namesakes_;
 };
 

@@ -27,6 +27,7 @@ constexpr Duration time_to_read_a_notification = Seconds{60};
 FileDescriptor start_connecting(const SessionConfig& neighbor, const Config& config) {
   FileDescriptor socket = open_bgp_socket(neighbor.address.family());
   set_neighbor_options(socket.get(), neighbor);
+  set_segment_size(socket.get(), neighbor.segment_size());
   if (!neighbor.password.empty()) set_password(socket.get(), neighbor.address, neighbor.password);
   const unsigned interface =
       neighbor.interface.empty() ? 0 : if_nametoindex(neighbor.interface.c_str());

@@ -22,8 +22,6 @@ namespace {
 constexpr int most_unsent_bytes = 64 << 10;
 constexpr int receive_buffer_bytes = 192 << 10;
 constexpr Duration near_round_trip = Milliseconds{1};  // such a buffer then carries 1.5 Gbit/s
-// A jumbo frame's. TCP cannot slow below one segment, so larger ones can jam a narrow tunnel.
-constexpr int largest_segment = 9176;
 constexpr int highest_ttl = 255;
 constexpr int network_control_class = 0xc0;  // DSCP CS6
 
@@ -72,13 +70,16 @@ bool bound_buffer_if_near(int socket) {
          set_option(socket, IPPROTO_TCP, TCP_WINDOW_CLAMP, receive_buffer_bytes);
 }
 
+void set_segment_size(int socket, int size) {
+  require_option(socket, IPPROTO_TCP, TCP_MAXSEG, size, "TCP_MAXSEG");
+}
+
 void set_neighbor_options(int socket, const SessionConfig& neighbor) {
   if (neighbor.ttl_security && neighbor.address.family() == Family::ipv4) {
     require_option(socket, IPPROTO_IP, IP_MINTTL, highest_ttl, "IP_MINTTL");
   } else if (neighbor.ttl_security) {
     require_option(socket, IPPROTO_IPV6, IPV6_MINHOPCOUNT, highest_ttl, "IPV6_MINHOPCOUNT");
   }
-  if (!neighbor.address.is_loopback()) set_option(socket, IPPROTO_TCP, TCP_MAXSEG, largest_segment);
   if (neighbor.hold_time != Seconds{0}) BackOff::limit(socket);
 }
 

@@ -18,7 +18,9 @@ FileDescriptor open_bgp_socket(Family family);
 // on a short round trip. A distant neighbor's is left to Linux, and grows with what we read.
 // A busy host inflates single round trips, so ask again before each read until this returns true.
 bool bound_buffer_if_near(int socket);
-// What depends on the neighbor, except the password.
+// Linux reads it during the handshake, so this is for a listener, or before connecting.
+void set_segment_size(int socket, int size);
+// What depends on the neighbor, except that and the password.
 void set_neighbor_options(int socket, const SessionConfig& neighbor);
 // Whether an accepted connection's handshake passed TTL security. A listener serves all neighbors
 // and so cannot demand that, and data may have arrived before set_neighbor_options().

@@ -94,6 +94,10 @@ void add_prefixes(const std::vector<std::size_t>& backlogs, Exposition& out) {
                [](const Neighbor& of) { return prefix_limit(of.config()); });
   out.add_each("neighbor_prefix_limit_used_ratio", "How much of its tightest limit it has used.",
                &Neighbor::share_of_limits);
+  out.add_each("neighbor_restart_in_seconds", "What is left of max_prefixes_restart, or 0.",
+               [](const Neighbor& of) {
+                 return of.session().restart_in(Clock::now()).value_or(Seconds{}).count();
+               });
   out.add_each("neighbor_advertised_prefixes", "Prefixes that it holds from us.",
                &Neighbor::advertised);
   out.add_each("neighbor_backlog_prefixes", "Prefixes on which it is out of date.",

@@ -114,5 +114,36 @@ TEST(ACollision, IsDecidedOnlyOnceTheAnswerToOurKeepaliveIsRead) {
   EXPECT_EQ(script.session.established()->id, loser);
 }
 
+struct AfterHangUps : testing::Test, ScriptedSession {
+  AfterHangUps() {
+    for (int count = 0; count < 4; ++count) {
+      const ConnectionId id = call();
+      advance(Seconds{1});
+      session.closed(id, "hung up", now);
+    }
+  }
+};
+
+TEST_F(AfterHangUps, ANeighborThatSpeaksFirstIsOfferedWhatItOffers) {
+  const ConnectionId id = call();
+  EXPECT_TRUE(sent(id).empty());
+  greet(id);
+  EXPECT_NE(session.established(), nullptr);
+  EXPECT_TRUE(our_open(id).extended_messages);
+  EXPECT_FALSE(our_open(id).role);
+  EXPECT_FALSE(our_open(id).catalogs);
+}
+
+TEST_F(AfterHangUps, OneThatComesBeforeOurOpenShowsThatItWasNotTheCause) {
+  session.closed(call(), "hung up", now);
+  EXPECT_EQ(our_open(call()), our_open(ConnectionId{0}));
+}
+
+TEST_F(AfterHangUps, ACallerThatWaitsTooGetsTheWholeOpen) {
+  const ConnectionId id = call();
+  advance(Milliseconds{300});
+  EXPECT_EQ(our_open(id), our_open(ConnectionId{0}));
+}
+
 }  // namespace
 }  // namespace kestrel

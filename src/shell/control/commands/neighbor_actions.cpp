@@ -187,7 +187,7 @@ Answer reset_neighbor(Router& router, Request& request) {
   if (!neighbor.session().is_enabled()) {
     throw CommandError{"the neighbor is disabled; `enable` starts it"};
   }
-  neighbor.session().end_back_off(router.time());
+  neighbor.session().enable(router.time());
   neighbor.session().reset(reason, router.time());
   return answer_with(report(neighbor, "reset", request.json));
 }

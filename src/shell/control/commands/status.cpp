@@ -16,6 +16,7 @@ Record neighbor_record(const Neighbor& neighbor, const std::vector<std::size_t>&
   const std::optional<Prefix>& range = neighbor.config().range;
   const NeighborHistory& history = neighbor.history();
   const Session& session = neighbor.session();
+  const std::optional<Seconds> restart_in = session.restart_in(Clock::now());
   return {
       {"name", neighbor.config().name},
       {"description", neighbor.config().description},
@@ -27,6 +28,7 @@ Record neighbor_record(const Neighbor& neighbor, const std::vector<std::size_t>&
       {"relationship", to_string(config.relationship)},
       {"state", to_string(session.state(Clock::now()))},
       {"enabled", session.is_enabled()},
+      {"restart_in_s", restart_in ? Record(restart_in->count()) : Record{}},
       {"draining", neighbor.is_draining()},
       {"bfd", text_or_null(neighbor.bfd_state())},
       {"suspect", neighbor.is_suspect()},
