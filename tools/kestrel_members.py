@@ -36,6 +36,7 @@ GAPS_FILE = "gaps.json"
 LONGEST_DESCRIPTION = 255
 LONGEST_MACRO = 10_000  # far below what a command line can hold
 LONGEST_PREFIX = {4: 24, 6: 48}
+LONGEST_RESTART = 365 * 86_400
 QUERY_SECONDS = 600
 QUERIES_AT_ONCE = 4
 SERVICE_FOLDER = Path("/etc/kestrel")
@@ -697,6 +698,7 @@ def sessions_of(member: Member, options: argparse.Namespace) -> Iterator[Table]:
             "description": name[:LONGEST_DESCRIPTION].decode(errors="ignore"),
             "families": f"ipv{member.version}",
             "max_prefixes": port.limit,
+            "max_prefixes_restart": options.max_prefixes_restart,
             "allow_prefixes_file": member.list_file("prefixes"),
             "allow_origins_file": None if lacks_origins else member.list_file("origins"),
             "allow_rpki_valid": options.allow_rpki_valid and not lacks_origins,
@@ -845,6 +847,12 @@ def convert(options: argparse.Namespace) -> None:
           f"with {config}" if config else "without the daemon's main file, which --config names")
 
 
+def seconds(text: str) -> int:
+    if not 1 <= int(text) <= LONGEST_RESTART:
+        raise argparse.ArgumentTypeError(f"must be from 1 to {LONGEST_RESTART}")
+    return int(text)
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(prog="kestrel-members", description=__doc__,
                                      usage="%(prog)s [options] export folder")
@@ -866,6 +874,8 @@ def main() -> int:
     parser.add_argument("--allow-rpki-valid", action="store_true",
                         help="also allow unregistered prefixes that are RPKI-valid for one of the "
                              "member's origins")
+    parser.add_argument("--max-prefixes-restart", type=seconds, metavar="SECONDS",
+                        help="keep a member that passes its prefix limit out for so long")
     parser.add_argument("--no-fetch", action="store_true",
                         help="use the lists that are in the folder, and do not run bgpq4")
     os.umask(os.umask(0) & 0o022)  # the daemon runs as another user; passwords get their own mode

@@ -48,3 +48,6 @@ about 70 kbit/s between Kestrels, and sooner after a long cut) keeps the routes 
 64 kbit/s. Until then a live neighbor puts the very same bytes on the wire, and any answer of its own would queue behind them.
 
 `test_a_backlog_that_outlasts_the_deadline` shows both cases at 48 kbit/s, and is expected to fail: the route was still there after 20 s.
+
+**Considered, and not built:** Between Kestrels, the sender could leave its kernel only 2 s of bytes at the measured rate. But a quiet session has no measured rate, and the test's whole
+backlog is written before the first acknowledgement. Every burst would have to start small, which costs wake-ups in each repair over a long link. Nor would it bound what waits in the link's own queue.

@@ -32,7 +32,15 @@ still go with the suspicion, since such a link has no queue that long. Backups t
 | a fixed wait after the alarm | the alarm comes 170 ms after the last packet between Kestrels, and 300 ms or more with others |
 | BFD reports its negotiated times, and the judge counts from the last packet | chosen |
 
-**Cost:** A dead member that is distant, or speaks only standard BGP, leaves the mesh up to 0.5 s later.
+**Cost:** A dead member that is distant, or speaks only standard BGP, leaves the mesh up to 0.5 s later. Near Kestrels pay nothing. These are six cuts for each build,
+in three alternating runs of 100 daemons with 100,000 prefixes on three cores:
+
+| | detection | cut-to-clean |
+| --- | --- | --- |
+| 6396996 | 0.33 to 0.38 s | 0.56 to 0.78 s |
+| with this rule | 0.33 to 0.39 s | 0.66 to 0.70 s |
+
+Each run had a third cut within the minute, which counts as flapping and so waits for the hold timer. It took 7.1 to 7.5 s before, and 7.1 to 8.4 s after.
 
 **The limit:** A queue that leaves a silence of 0.9 s is taken for a cut until it delivers. A longer `bfd_interval_ms` rides it out.
 

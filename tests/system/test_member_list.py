@@ -49,6 +49,13 @@ def test_the_example_becomes_a_configuration(registry: Registry) -> None:
     assert "max_prefixes" not in found["2001:db8:1::13"]
 
 
+def test_a_restart_time_is_written_on_request(registry: Registry) -> None:
+    export = export_of(registry, member(64511, "192.0.2.11"))
+    found = neighbors(registry, export, "--max-prefixes-restart", "600")
+    assert found["192.0.2.11"]["max_prefixes_restart"] == 600
+    assert "from 1 to" in registry.convert(export, "--max-prefixes-restart", "0").stderr
+
+
 def test_more_specifics_are_allowed_on_request(registry: Registry) -> None:
     found = neighbors(registry, export_of(registry, member(64511, "192.0.2.11")),
                       "--more-specifics")

@@ -123,27 +123,7 @@ class OpenDecoder {
   bool multiprotocol_ = false;
 };
 
-// RFC 5492 §5. Read leniently: a code may come alone, or inside the OPEN's optional parameter.
-bool lists_private_capability(Bytes list) {
-  for (Reader reader{list}; !reader.empty();) {
-    const std::uint8_t code = reader.u8();
-    if (Capability{code} == Capability::catalogs) return true;
-    const std::uint8_t length = reader.u8();
-    if (code != capabilities_parameter) reader.take(length);
-  }
-  return false;
-}
-
 }  // namespace
-
-bool may_concern_private_capability(const Notification& refusal) {
-  if (refusal.code == ErrorCode::unsupported_capability) {
-    return refusal.data.empty() || lists_private_capability(refusal.data);
-  }
-  // A speaker with an experiment of its own under the same code finds our value malformed.
-  return refusal.code == ErrorCode::malformed_open ||
-         refusal.code == ErrorCode::unsupported_optional_parameter;
-}
 
 Buffer encode_capabilities(const Open& open) {
   Buffer out;

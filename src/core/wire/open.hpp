@@ -39,7 +39,5 @@ struct Open {
 std::expected<Open, Notification> decode_open(Bytes body);
 void encode(const Open& open, Buffer& out);
 Buffer encode_capabilities(const Open& open);
-// Whether our private capability could be why a neighbor answered an OPEN with this.
-bool may_concern_private_capability(const Notification& refusal);
 
 }  // namespace kestrel

@@ -40,6 +40,17 @@ TEST_F(Range, KeepsRefusingADisabledCaller) {
   EXPECT_TRUE(rig.line(rig.call(0)).is_closed);
 }
 
+TEST_F(Range, KeepsRefusingACallerUntilItsRestartTime) {
+  Config limited = config();
+  limited.neighbors[0].max_prefixes_restart = 900s;
+  rig.router.reconfigure(std::make_shared<const Config>(limited), rig.now);
+  rig.router.neighbors()[0]->session().reset({ErrorCode::prefix_limit_reached}, rig.now);
+  rig.advance(899s);
+  EXPECT_TRUE(rig.line(rig.call(0)).is_closed);
+  rig.advance(1s);
+  EXPECT_FALSE(rig.line(rig.call(0)).is_closed);
+}
+
 TEST(RangeByReload, KeepsANeighborWhoseOpenHasBeenAccepted) {
   Config config = customers(1);
   ScriptedRouter rig{config};
