@@ -28,7 +28,7 @@ struct ListenerLayout {
   };
 
   // The filter for so many fits the smallest default of net.core.optmem_max.
-  static constexpr PerFamily<std::size_t> most_spans{500, 128};
+  static constexpr PerFamily<std::size_t> most_spans{500, 120};
 
   static ListenerLayout of(const std::vector<NeighborConfig>& neighbors, Family family);
   [[nodiscard]] std::size_t socket_for(const Address& caller) const;

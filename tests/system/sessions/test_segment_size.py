@@ -1,6 +1,8 @@
 """Segments are no larger than `tcp_mss`, or else a jumbo frame's, whichever end dialled."""
 
+import os
 import re
+from pathlib import Path
 
 import pytest
 
@@ -74,3 +76,17 @@ def test_each_caller_has_its_own_size_through_reloads(network: Network) -> None:
         caller.connect(kestrel)
     assert_sizes(1460, 1000, 1200, 1460)
     kestrel.assert_never_reset(callers[2])
+
+
+@pytest.mark.parametrize("address, runs", [("192.168.{}.{}", 500),
+                                           ("fd00:1:ffff:1:ffff:1:fff{}:{}", 120)])
+def test_the_most_runs_fit_an_older_kernel(network: Network, address: str, runs: int) -> None:
+    kestrel = Kestrel(network)
+    with kestrel.host.entered():
+        if os.access(room := Path("/proc/sys/net/core/optmem_max"), os.W_OK):
+            room.write_text("20480")
+    kestrel.neighbors = [{"address": address.format(*divmod(index, 200)), "asn": 64501,
+                          "relationship": "peer", "passive": True, "tcp_mss": 1200 + index % 2}
+                         for index in range(runs)]
+    kestrel.start()
+    assert kestrel.summary()["neighbors"] == runs

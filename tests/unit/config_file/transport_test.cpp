@@ -77,7 +77,7 @@ TEST_F(SegmentSize, ThatTheKernelWouldRefuseIsRefusedFirst) {
     alternating += peer(fmt::format("address = 'fd00::{}'\ntcp_mss = {}", host, 1200 + host % 2));
   }
   EXPECT_EQ(error(alike), "no error");
-  EXPECT_THAT(error(alternating), HasSubstr("more than 128 runs"));
+  EXPECT_THAT(error(alternating), HasSubstr("more than 120 runs"));
 }
 
 }  // namespace
