@@ -76,6 +76,7 @@ class Choice {
   [[nodiscard]] HeldFor held_for() const {
     const Hold hold = has_state() ? page().hold(state_.row) : Hold{};
     if (hold.cause == Hold::Cause::none) return HeldFor::nothing;
+    if (hold.cause == Hold::Cause::detour) return HeldFor::a_detour;
     if (!hold.is_timed()) return HeldFor::an_answer;
     return hold.cause >= Hold::Cause::loss ? HeldFor::a_loss : HeldFor::a_better_route;
   }

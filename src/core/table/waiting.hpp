@@ -16,6 +16,7 @@ enum class HeldFor : std::uint8_t {
   nothing,
   an_answer,       // from its source
   a_loss,          // to run its course
+  a_detour,        // to prove itself
   a_better_route,  // that may be on its way
 };
 

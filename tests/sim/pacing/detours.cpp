@@ -129,7 +129,7 @@ void PacingMonitor::begin_detour(const Prefix& prefix, const NeighborPlan* from,
 void PacingMonitor::settle_detour(const Prefix& prefix, std::optional<DetourNote>& detour) const {
   if (!detour || !std::exchange(detour->may_be_over, false)) return;
   const std::optional<UniformChoice> choice = router_.selection().find(prefix);
-  if (!choice || choice->hold().cause != Hold::Cause::detour) detour.reset();
+  if (!choice || choice->held_for() != HeldFor::a_detour) detour.reset();
 }
 
 // The wait ends, unless the routers have crossed. Then it is that for the next route.
