@@ -2,6 +2,7 @@
 #
 #   make                 kestreld, kestrelctl, kestrel-lab and kestrel-lg, in build/bin/
 #   make demo            start a small exchange, cut a member, and watch it heal
+#   make check           the quick tests, built through ccache
 #   make test            all the tests
 #   make test-sanitized  the same under AddressSanitizer and UndefinedBehaviorSanitizer
 #   make test-threads    the tests of threaded code under ThreadSanitizer
@@ -16,15 +17,19 @@ FUZZ_SECONDS ?= 10
 # One job a core, but no more than memory allows: a compiler takes up to 1.5 GiB.
 JOBS ?= $(shell awk -v cores=$$(nproc) '/MemAvailable/ { jobs = int($$2 / 1572864); \
           print (jobs < 1 ? 1 : jobs < cores ? jobs : cores) }' /proc/meminfo)
+# Most system tests wait, so more of them run than there are cores.
+WORKERS ?= $$(($(JOBS) * $(if $(filter %-sanitized,$(BUILD)),3 / 2,2)))
 
 NEED := packaging/dependencies/install
 # Debian's interpreter, which is the one that sees Debian's modules.
 PYTHON := /usr/bin/python3
 CONFIGURE := cmake -B $(BUILD) -G Ninja --log-level=WARNING $(CMAKE_OPTIONS)
-SYSTEM_TESTS = KESTREL_BUILD=$(abspath $(BUILD)) $(PYTHON) -m pytest tests/system
+CTEST = ctest --test-dir $(BUILD) --parallel $(JOBS) --output-on-failure --no-tests=error
+SYSTEM_TESTS = KESTREL_BUILD=$(abspath $(BUILD)) $(PYTHON) -m pytest --durations=10 tests/system
 sources = $(wildcard $(shell git ls-files --cached --others --exclude-standard -- $(1) ':!journal'))
 
-.PHONY: all demo install package test test-programs test-sanitized test-programs-sanitized \
+.PHONY: all demo install package check test test-ctest test-system test-heavy test-alone \
+  test-programs test-sanitized test-programs-sanitized \
   test-threads test-programs-threads fuzzers fuzz lint format clean
 .NOTPARALLEL:
 
@@ -48,12 +53,24 @@ test-programs:
 	@$(CONFIGURE) -DKESTREL_TESTS=ON
 	cmake --build $(BUILD) --parallel $(JOBS)
 
-# Most system tests wait, so more of them run than there are cores.
-test: test-programs
-	ctest --test-dir $(BUILD) --parallel $(JOBS) --output-on-failure --no-tests=error
-	$(SYSTEM_TESTS) -m 'not heavy and not alone' --numprocesses $$(($(JOBS) * 3 / 2))
-	$(SYSTEM_TESTS) -m heavy --numprocesses $$((($(JOBS) + 3) / 4))
+test: test-ctest test-system test-heavy test-alone
+
+test-ctest: test-programs
+	$(CTEST)
+
+test-system: test-programs
+	$(SYSTEM_TESTS) -m 'not heavy and not alone' --numprocesses $(WORKERS)
+
+test-heavy: test-programs
+	$(SYSTEM_TESTS) -m heavy --numprocesses $$((($(JOBS) + 2) / 3))
+
+test-alone: test-programs
 	$(SYSTEM_TESTS) -m alone
+
+check: CONFIGURE += -DCMAKE_CXX_COMPILER_LAUNCHER=ccache
+check: test-programs
+	$(CTEST) --exclude-regex '^(history|lab_runs)$$'
+	$(SYSTEM_TESTS) -m 'not heavy and not alone' --numprocesses $(WORKERS) --quick
 
 test-sanitized test-programs-sanitized: %-sanitized:
 	$(MAKE) $* BUILD=$(BUILD)-sanitized CMAKE_OPTIONS='$(CMAKE_OPTIONS) -DKESTREL_SANITIZE=ON'

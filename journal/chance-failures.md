@@ -32,3 +32,15 @@ Run one after another on 20 cores, the stages took 19 minutes: 6 for the two bui
 tests that mostly wait, and the rest for the fuzzers. So the sanitized build, the fuzzers' build and the linters now run
 beside the tests, in Linux's idle class, which a waking process displaces at once. The sanitized history check
 passed on two cores with such a compiler on each. On 32 cores the whole run takes 10.3 minutes.
+
+With 1,950 system tests it had grown to 29 minutes. These times were taken on four cores of a busy machine.
+
+| finding | change |
+| --- | --- |
+| The ordinary system tests add up to 9,000 s, and the heavy ones to 2,200 s. The longest take 94 s. pytest-xdist hands each worker a run of consecutive tests, and slow tests stand together | The longest start first, one at a time. Twelve workers were then busy for 92% of the run, and four on the heavy tests for 95% |
+| The ordinary tests use an eighth of a core each, and passed with three to a core | two to a core in place of one and a half, except under the sanitizers |
+| The heavy tests passed with one core each | three cores each in place of four |
+| Under the sanitizers the router's unit tests take 177 s, and one seed of reloads as long. In a fresh folder CTest started the former almost last | both start first |
+
+Other ways were not taken. Running the history check beside other tests would bring back the waits for the kernel's lock.
+A compiler cache gains nothing on a fresh machine, and all builds but the first already run beside the tests.

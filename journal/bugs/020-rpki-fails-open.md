@@ -17,5 +17,5 @@ It depends on no offer, so it holds for a route that is sent again, after a rese
 
 **Still open.** The other two cases cannot be mended. A router without records cannot tell an invalid route from any other, so it can only take all or none. Taking none would break promise 3
 for every route whenever the caches are away, and RFC 8210 §6 forbids keeping records past their expiry. An operator who prefers that can reject `not-found`.
-`test_no_invalid_route_passes_while_every_cache_is_away` shows it, and is expected to fail. What shortened the records' life
+`test_invalid_routes_pass_only_while_every_cache_is_away` tests this limit. What shortened the records' life
 or the way to a cache is mended: see [140](140-rtr-stays-at-version-0.md) and [164](164-cache-name-doubles-redial.md).

@@ -17,7 +17,8 @@ add_dependencies(history_test kestreld kestrel-lab kestrel-history)
 add_test(NAME history COMMAND history_test)
 # Its daemons have deadlines, so it keeps cores for them. It also keeps away the lab's tests, since
 # all network namespaces share one lock of the kernel's.
-set_tests_properties(history PROPERTIES PROCESSORS 12 RESOURCE_LOCK kernel_routes TIMEOUT 3600)
+set_tests_properties(history PROPERTIES PROCESSORS 12 RESOURCE_LOCK kernel_routes TIMEOUT 3600
+                     COST 300)
 
 add_executable(relay_test relay_test.cpp)
 target_link_libraries(relay_test history GTest::gtest_main)

@@ -33,6 +33,7 @@ foreach(seed 1 2 3 4 322)
   add_test(NAME sim_reloads_${seed} COMMAND kestrel-sim campaign --reloads --first ${seed})
   add_test(NAME sim_reloads_route_server_${seed}
            COMMAND kestrel-sim campaign --reloads --route-server --first ${seed})
+  set_tests_properties(sim_reloads_${seed} sim_reloads_route_server_${seed} PROPERTIES COST 200)
 endforeach()
 foreach(first RANGE 1 120 30)
   add_test(NAME sim_overlaps_${first}

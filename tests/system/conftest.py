@@ -4,12 +4,14 @@ import gc
 import resource
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 import pytest
 from _pytest.runner import runtestprotocol
 
 from harness.network import Network, enter_user_namespace
 from harness.paths import REPOSITORY, SANITIZED
+from harness.schedule import LongestFirst, name_of, read_durations, record_durations
 
 RUNS_TO_SHOW_A_BUG = 4
 
@@ -20,6 +22,9 @@ def pytest_addoption(parser: pytest.Parser) -> None:
                           "many quiet cores and minutes")
     parser.addoption("--routing-data", type=Path, default=REPOSITORY.parent / "shared" / "data",
                      help="the folder with mrt/ and pcap/; tests that need it skip without it")
+    parser.addoption("--quick", action="store_true", help="leave out the tests in durations.txt")
+    parser.addoption("--record-durations", action="store_true",
+                     help="bring durations.txt up to date from this run")
 
 
 def pytest_configure(config: pytest.Config) -> None:
@@ -28,6 +33,22 @@ def pytest_configure(config: pytest.Config) -> None:
         enter_user_namespace()
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+
+
+def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item]) -> None:
+    if config.getoption("--quick"):
+        slow = read_durations()
+        items[:] = [item for item in items if name_of(item.nodeid) not in slow]
+
+
+def pytest_xdist_make_scheduler(config: pytest.Config, log: Any) -> LongestFirst:
+    return LongestFirst(config, log)
+
+
+def pytest_terminal_summary(terminalreporter: Any, config: pytest.Config) -> None:
+    if config.getoption("--record-durations") and not hasattr(config, "workerinput"):
+        record_durations(report for outcome in ("passed", "xfailed", "xpassed")
+                         for report in terminalreporter.getreports(outcome))
 
 
 def pytest_runtest_setup(item: pytest.Item) -> None:

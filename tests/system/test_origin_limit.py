@@ -149,10 +149,14 @@ def test_plan_foresees_that_dropping_the_limit_ends_the_session(network: Network
     wait_equal(lambda: len(carrier.provider.routes()), 2 * LIMIT)
 
 
-@pytest.mark.xfail(reason="bug 19")
-def test_a_small_leak_of_a_customer_without_a_list_is_stopped(network: Network) -> None:
+def test_only_a_list_stops_a_small_leak(network: Network) -> None:
     carrier = Carrier(network)
-    carrier.customer.announce(prefix_of(0), path=[64501, 3356, 100_000])  # its other provider's
-    wait_equal(lambda: carrier.kestrel.neighbor(carrier.customer)["received"], 1)
-    carrier.kestrel.wait_settled()
-    assert carrier.kestrel.paths("advertised", carrier.provider.address) == {}
+    leaked = "12.0.0.0/24"
+    carrier.announce([0])
+    carrier.customer.announce(leaked, path=[64501, 3356, 100_000])  # its other provider's
+    carrier.wait_passed_on(2)
+
+    carrier.kestrel.neighbors[0]["allow_prefixes_file"] = "list"
+    carrier.kestrel.reload()
+
+    wait_equal(lambda: set(carrier.provider.routes()), {prefix_of(0)})

@@ -11,3 +11,5 @@ foreach(part IN LISTS parts)
   add_test(NAME ${part} COMMAND ${part}_tests)
 endforeach()
 target_link_libraries(router_tests kestrel_policy)
+# It takes minutes under the sanitizers, so it starts early.
+set_tests_properties(router PROPERTIES COST 200)

@@ -9,6 +9,7 @@ import pytest
 from harness import tables
 from harness.firewall import BFD, dropping
 from harness.kestrel import Kestrel
+from harness.known_bugs import known_bug, symptom
 from harness.network import Network
 from harness.speaker import Speaker, start_with
 from harness.waiting import wait_equal
@@ -96,12 +97,13 @@ def test_a_backlog_without_bfd(network: Network) -> None:
     assert SlowLink(network, 1024, bfd=False).seconds_until_gone_for_good(10_000) < DEADLINE
 
 
-@pytest.mark.xfail(reason="bug 10, with nothing but the backlog to go by")
+@known_bug("bug 10, with nothing but the backlog to go by")
 @pytest.mark.parametrize("keys, cut_for", [({}, 0), ({"bfd": False}, 7)], ids=["no cut", "no BFD"])
 def test_a_backlog_that_outlasts_the_deadline(network: Network, keys: dict[str, bool],
                                               cut_for: float) -> None:
     link = SlowLink(network, 48, **keys)
-    assert link.seconds_until_gone_for_good(10_000, cut_for) < DEADLINE
+    with symptom():
+        assert link.seconds_until_gone_for_good(10_000, cut_for) < DEADLINE
 
 
 def test_bfd_that_is_too_slow_to_notice_the_cut(network: Network) -> None:

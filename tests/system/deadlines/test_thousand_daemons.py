@@ -1,4 +1,4 @@
-"""The promises hold for 1,000 daemons on 8 cores. A run takes five minutes and 26 GiB."""
+"""The promises hold for 1,000 daemons. On 8 cores a run takes five minutes and 26 GiB."""
 
 import os
 import random
@@ -9,16 +9,22 @@ from pathlib import Path
 
 import pytest
 
+from harness.known_bugs import known_race, symptom
 from harness.paths import KESTREL_LAB, REPOSITORY
 
-pytestmark = [pytest.mark.timed, pytest.mark.alone]
+pytestmark = pytest.mark.alone
 
 MESH = ("--routers 1000 --prefixes 900000 --set-size 6.5 --heavy-tail --ipv6 0.2 --churn 10 "
-        "--churn-seconds 4 --cut small,carrier,large,partition,withdrawal")
+        "--churn-seconds 4")
+CORES = sorted(os.sched_getaffinity(0))
+MEMORY = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+PROMISE_BROKEN = 1
 
 
-def generate(mesh: Path, options: str) -> None:
-    subprocess.run([KESTREL_LAB, "generate", mesh, *f"{MESH} {options}".split()], check=True)
+def generate(mesh: Path, options: str,
+             cuts: str = "small,carrier,large,partition,withdrawal") -> None:
+    subprocess.run([KESTREL_LAB, "generate", mesh, "--cut", cuts, *f"{MESH} {options}".split()],
+                   check=True)
 
 
 def add_origins(mesh: Path) -> None:
@@ -37,38 +43,51 @@ def add_origins(mesh: Path) -> None:
                     print(prefix, asn, file=file)
 
 
-def expect_promises_to_hold(mesh: Path, *options: str) -> None:
-    cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[:8]))
-    done = subprocess.run(["taskset", "-c", cores, str(KESTREL_LAB), "run", str(mesh),
-                           "--timeout", "120", *options], capture_output=True, text=True)
-    assert done.returncode == 0, done.stdout + done.stderr
+def expect_promises_to_hold(mesh: Path, *options: str, cores: int = 8) -> None:
+    done = subprocess.run(["taskset", "-c", ",".join(map(str, CORES[:cores])), str(KESTREL_LAB),
+                           "run", str(mesh), "--timeout", "120", *options],
+                          capture_output=True, text=True)
+    print(done.stdout, done.stderr)
+    assert done.returncode in (0, PROMISE_BROKEN)
+    with symptom():
+        assert done.returncode != PROMISE_BROKEN
 
 
+@pytest.mark.skipif(len(CORES) < 24 or MEMORY < 48 << 30, reason="needs 24 cores and 48 GiB")
+def test_a_cut_and_a_partition_on_a_large_machine(tmp_path: Path) -> None:
+    generate(tmp_path, "--multi-origin 0.02 --seed 921", cuts="large,partition")
+    expect_promises_to_hold(tmp_path, cores=len(CORES))
+
+
+@pytest.mark.timed
 @pytest.mark.parametrize("options", [
     pytest.param("--shape dense --multi-origin 0.02 --seed 911",
-                 marks=pytest.mark.xfail(reason="bug 1: no slack", strict=False)),
+                 marks=known_race("bug 1: no slack")),
     "--shape chain --multi-origin 0.02 --seed 925",
     *(pytest.param(f"--multi-origin 0.1 --seed {seed}",
-                   marks=pytest.mark.xfail(reason="bugs 1 and 150: no slack", strict=False))
+                   marks=known_race("bugs 1 and 150: no slack"))
       for seed in (931, 27013))])
 def test_a_partition_of_prefixes_with_two_origins(tmp_path: Path, options: str) -> None:
     generate(tmp_path, options)
     expect_promises_to_hold(tmp_path)
 
 
-@pytest.mark.xfail(reason="bug 150", strict=False)
+@pytest.mark.timed
+@known_race("bug 150")
 def test_prefixes_with_many_origins(tmp_path: Path) -> None:
     generate(tmp_path, "--multi-origin 0.1 --seed 931")
     add_origins(tmp_path)
     expect_promises_to_hold(tmp_path)
 
 
-@pytest.mark.xfail(reason="bugs 1 and 11", strict=False)
+@pytest.mark.timed
+@known_race("bugs 1 and 11")
 def test_standard_bgp(tmp_path: Path) -> None:
     generate(tmp_path, "--multi-origin 0.02 --seed 921")
     expect_promises_to_hold(tmp_path, "--plain")
 
 
+@pytest.mark.timed
 def test_members_that_filter_and_tag() -> None:
     """An eighth of the mesh has one core's 60 s for its cold start."""
     report = subprocess.check_output(

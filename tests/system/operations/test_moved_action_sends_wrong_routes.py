@@ -2,9 +2,8 @@
 
 import time
 
-import pytest
-
 from harness.kestrel import Kestrel
+from harness.known_bugs import known_bug, symptom
 from harness.network import Network
 from harness.speaker import Speaker, start_with
 from harness.waiting import wait_equal
@@ -51,6 +50,7 @@ def test_no_route_is_sent_without_the_action(network: Network) -> None:
     assert sent(network).count(False) == 0
 
 
-@pytest.mark.xfail(reason="bug 277")
+@known_bug("bug 277")
 def test_no_route_is_sent_again(network: Network) -> None:
-    assert len(sent(network)) == 0
+    with symptom():
+        assert len(sent(network)) == 0
