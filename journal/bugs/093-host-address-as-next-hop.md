@@ -18,6 +18,11 @@ named comes after an IPv6 next hop that the neighbor takes.
 **An anycast address that is older than the router's**, where neither is named, was still taken. Kestrel's own two ways to offer a service now tell it apart. An address that is announced with a
 lease gives way at once, and is not taken again when the lease ends. One that `[[originate]]` names is passed over unless it is in use.
 
-**Still open** without any such sign, and no fix is possible. Take two hosts with the same two addresses on `lo`, added in the same order, and the same file. If the first address is shared with other hosts
-in one network and the second in the other, both daemons see the same, and one must be wrong. Sending no route would lose every router that the guess serves today. Name ours by `source` or `local_address`.
-The last test of that file has the three cases, and the one without a sign is expected to fail.
+**Without any such sign,** no guess can be right. Take two hosts with the same two addresses on `lo`, added in the same order, and the same file. If the first address is shared with other hosts
+in one network and the second in the other, both daemons see the same, and one must be wrong.
+
+**Second fix.** A loopback's addresses are no longer ranked by age. Among several that nothing tells apart, none is taken, and the log says so. The session then uses its link's address, or RFC 8950, or is as one without an address of that family.
+`listen` now names an address too, since `source` needs `[fib]` and `id` is only IPv4.
+
+Taking an address only from the file was proposed. A loopback's only address is still taken, since otherwise nearly every iBGP mesh over IPv4 would have lost its IPv6 routes at the upgrade.
+That is wrong if the only IPv6 address there is a service's.

@@ -17,3 +17,7 @@ would have let a learned covering route take its packets.
 routes, against 0.014 s before. The view now keeps an index of the routes behind our table, and a like run took 0.03 s.
 
 A rule that leads only some packets into our table, by `iif`, `from` or a mark, now puts it ahead of main too.
+
+**Second fix.** The single `throw` routes of [232](232-throw-opens-own-prefix.md) now serve every later table, which deletes a special case. The own prefix stays `unreachable`, so its unused space cannot circle.
+It still throws as a whole if it is the default, if the later table has just that prefix, or if the later tables have over 256 prefixes. Only in the last case can anything circle.
+The test is in `tests/system/kernel/test_discard_unused.py`.

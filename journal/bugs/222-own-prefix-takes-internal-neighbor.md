@@ -12,3 +12,5 @@ for the address would take it. The same rule ends [224](224-plan-misses-refused-
 **Test.** `tests/system/kernel/test_own_prefix_takes_internal_neighbor.py`, and `test_own_prefix_takes_neighbor.py`.
 
 **Cost.** The address of a dead neighbor, and the unused part of such a range, follow the default. The copy has one path, and no `mtu` or other option of the host's route. It names its gateway, so [zebra may copy it](188-zebra-copies-dead-ends.md).
+
+**Since then.** A range has no such exemption any more, so its unused part is `unreachable` again ([233](233-range-in-own-prefix-stays-locked-out.md)).

@@ -11,4 +11,4 @@
 **Test.** `tests/system/kernel/test_throw_opens_own_prefix.py`.
 
 **Cost.** A `throw` cannot tell packets apart. So other packets for the inner prefix itself follow main's default, if main has nothing better. The whole prefix still throws if it is the default, if the later table has
-just that prefix, if that table is for all packets ([96](096-own-routes-hide-the-main-table.md)), or if the later tables have over 256 prefixes.
+just that prefix, or if the later tables have over 256 prefixes.

@@ -8,11 +8,11 @@
 
 **Fix.** The longest route over the whole range is copied.
 
-**Still open** where the range is the whole own prefix, and callers are behind the default. An exemption for each half was tried, and [undone](332-shut-link-opens-own-range.md).
-A narrower `range`, or a route for those callers, lets them in.
+That left a range that is the whole own prefix, with callers behind the default. An exemption for each half was tried, and [undone](332-shut-link-opens-own-range.md).
 
-**Test.** `tests/system/kernel/test_range_in_own_prefix_stays_locked_out.py`. Two cases are expected to fail.
+**Second fix.** The copy is now in the table of [197](197-route-locks-out-a-range.md), which only our answers to callers use. So the range may be the whole prefix, and its unused part stays `unreachable` for all other packets.
+The guess of whether the default leads to a provider is no longer made for ranges.
 
-**Cost.** The unused part of such a range follows the default, as in 222.
+**Test.** `tests/system/kernel/test_range_in_own_prefix_stays_locked_out.py`.
 
 **Not tried.** An exemption for each caller, as in [197](197-route-locks-out-a-range.md), needs an unfinished handshake to look at, and Linux keeps none for a SYN that it has no route to answer.

@@ -13,3 +13,6 @@ its first session, a gateway that is an internal neighbor or a customer shows th
 
 **Cost.** One case cannot be told from this one. The daemon starts while the host has no trace of a provider's link, the provider's address is in our own block, and the block's gateway is no neighbor.
 An own prefix inside the block is then `unreachable` until the link comes, as it always was in the release.
+
+**Since then.** No guess can tell those cases apart, so `discard_unused` in `[fib]` says what is wanted, and the log says when a guess was made (`tests/system/kernel/test_discard_unused.py`).
+The guess remains as the default. Always discarding would close the used space of routers that it serves today, and never discarding would let unused space circle wherever the host has a default.

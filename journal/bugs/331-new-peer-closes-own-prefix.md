@@ -13,3 +13,5 @@ may be that neighbor if it is link-local or of the other family.
 
 **Cost.** If such a gateway does lead to the provider, the unused space of an own prefix inside that route can circle until their first session. That has no test. It is the smaller harm,
 since the black hole took the used space too. The cost of 234 remains.
+
+`discard_unused = true` rules that circle out; see [234](234-idle-provider-opens-own-prefix.md).

@@ -151,7 +151,10 @@ struct FibConfig {
   std::uint32_t metric = 35;                 // FRR's is 20, and BIRD's 32
   unsigned multipath = 1;                    // the most routes that share a prefix's traffic
   PerFamily<std::optional<Address>> source;  // of the host's own packets
-  std::size_t smallest_branch = 1000;        // routes that are worth a latch. Only tests change it
+  std::shared_ptr<const Filter> install;     // null takes every route
+  std::optional<bool>
+      discard_unused;  // space of our own prefixes. If absent, the host's routes decide
+  std::size_t smallest_branch = 1000;  // routes that are worth a latch. Only tests change it
 
   // Linux gives connected IPv6 subnets 256, and no neighbor's route may displace them.
   [[nodiscard]] std::uint32_t metric_for(Family family) const {

@@ -1,1 +1,1 @@
-kestrel_library(fib kestrel_selection)
+kestrel_library(fib kestrel_selection kestrel_policy)

@@ -40,6 +40,7 @@ KernelBatch KernelTable::take_batch() {
   batch.source = source_;
   batch.dead_ends = dead_ends_;
   request_exemptions(batch.routes);
+  callers_.add_requests(batch);
   Flight flight;
   for (std::size_t groups = 0;
        has_room() && groups < groups_in_a_slice && batch.routes.size() < routes_in_a_batch;
@@ -79,8 +80,9 @@ std::optional<PathId> KernelTable::wanted_path(const Choice& choice) {
 }
 
 void KernelTable::write_choice(const Choice& choice, KernelBatch& batch, Flight& flight) {
-  const PrefixGroup group = choice.group();
+  PrefixGroup group = choice.group();
   Page& page = pages_[group.page];
+  group.prefixes &= ~page.barred | page.kept_out;
   const PrefixMask left_out = page.resting | page.kept_out;
   const std::optional<PathId> wanted =
       (group.prefixes & ~left_out) == 0 ? PathId::none : wanted_path(choice);
@@ -135,6 +137,8 @@ void KernelTable::note_yielding(PrefixId id, RouteRequest& request) {
   PrefixMask& yielding = pages_[page_of(id)].yielding;
   yielding = (yielding & ~bit(place_of(id))) | (request.yields ? bit(place_of(id)) : 0);
   may_yield_ |= request.yields;
+  if (own_links_.may_lead_out(request.prefix) && !asks_to_discard(id))
+    warn_of_guess(request.prefix, true);
 }
 
 void KernelTable::write_halves(bool are_wanted, Write& write, std::vector<RouteRequest>& requests) {

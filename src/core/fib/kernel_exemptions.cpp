@@ -27,13 +27,71 @@ bool KernelTable::would_refuse_others(const std::vector<NeighborConfig>& neighbo
   const OwnLinks links{view_, future, config_};
   return std::ranges::any_of(links.changes_since(own_links_), [&](const Prefix& prefix) {
     const std::optional<UniformChoice> choice = selection_.find(prefix);
-    const std::optional<Route> route = choice ? choice->forwarded() : std::nullopt;
-    if (!route || route->is_own()) return false;
-    const auto refuses = [&](const OwnLinks& each) {
-      return each.overlap(prefix, address_of(*route)) == OwnLinks::Overlap::hijack;
-    };
-    return refuses(links) != refuses(own_links_);
+    if (!choice) return false;
+    bool differs = false;
+    choice->for_each_offer([&](Route route) {
+      const auto refuses = [&](const OwnLinks& each) {
+        return each.overlap(prefix, address_of(route)) == OwnLinks::Overlap::hijack;
+      };
+      differs |= !route.is_own() && !route.is_served() && refuses(links) != refuses(own_links_);
+    });
+    return differs;
   });
+}
+
+std::shared_ptr<const GuardedPrefixes> KernelTable::guarded_prefixes(Slot source) const {
+  const auto found = guarded_.find(source);
+  return found == guarded_.end() ? nullptr : found->second;
+}
+
+bool KernelTable::takes_a_neighbor(const Prefix& prefix, const Attributes& route,
+                                   bool discards) const {
+  const Address next_hop = discards ? Address{} : address_of(OfferedHop::of({}, route));
+  return own_links_.overlap(prefix, next_hop) == OwnLinks::Overlap::hijack;
+}
+
+void KernelTable::bar(PrefixId id, Slot source) {
+  const auto guarded = guarded_.find(source);
+  if (guarded == guarded_.end()) return;  // its routes are on their way out
+  const Prefix prefix = selection_.prefixes().prefix(id);
+  guarded->second->add(prefix);
+  events_.resolution_changed(source);
+  log_left_out(prefix, "it would take a neighbor's traffic off its link");
+}
+
+// Import may now accept an offer for it that it rejected, or the reverse.
+void KernelTable::review_guarded(const Prefix& prefix) {
+  for (const auto& [source, guarded] : guarded_) {
+    if (guarded->number_of(prefix) != 0) events_.resolution_changed(source);
+  }
+}
+
+void KernelTable::survey_callers() {
+  for (const Prefix& area : callers_.survey(view_)) {
+    // A container's route must not cost a walk of the table.
+    if (area != Prefix::host(area.address())) {
+      for (Page& page : pages_) page.located = 0;
+      reassess_all();
+      return;
+    }
+    for (unsigned length = 0; length <= area.length(); ++length)
+      locate_anew({area.address(), length});
+  }
+}
+
+void KernelTable::tell_callers(PrefixGroup group, const std::optional<Route>& best) {
+  using enum CallerRoutes::Ours;
+  Page& page = pages_[group.page];
+  const PrefixMask written = best ? group.prefixes & page.on_link & ~page.kept_out : 0;
+  for (const unsigned place : SetBits{written | (group.prefixes & page.near_callers)}) {
+    const Prefix prefix = selection_.prefixes().prefix(prefix_id(group.page, place));
+    CallerRoutes::Ours ours = nothing;
+    if (best && (written & bit(place)) != 0 && callers_.concern(prefix))
+      ours = best->is_own() ? unreachable : forwarding;
+    if (best && ours == forwarding && best->discards()) ours = blackhole;
+    if (ours != nothing || (page.near_callers & bit(place)) != 0) callers_.note(prefix, ours);
+    page.near_callers = (page.near_callers & ~bit(place)) | (ours != nothing ? bit(place) : 0);
+  }
 }
 
 // Our longest route for it decides. A learned one may also beat the host's for the same prefix.
@@ -64,8 +122,8 @@ bool KernelTable::would_take(const Prefix& target, const OwnLinks::DistantWay& w
 }
 
 void KernelTable::request_exemptions(std::vector<RouteRequest>& requests) {
-  using enum RouteRequest::Action;
   const bool are_doubtful = std::exchange(must_exempt_, false);
+  if (are_doubtful) callers_.doubt();
   if (!std::exchange(must_review_exemptions_, false) && !are_doubtful) return;
   OwnLinks::Exemptions wanted = own_links_.exemptions();
   for (const auto& [target, way] : own_links_.distant()) {
@@ -75,18 +133,10 @@ void KernelTable::request_exemptions(std::vector<RouteRequest>& requests) {
   for (const auto& [prefix, exemption] : exempted_) {
     const auto old = before.extract(prefix);
     if (old && old.mapped() == exemption && !are_doubtful) continue;
-    const bool throws = exemption.gateway.interface == 0;
-    requests.push_back({.prefix = prefix,
-                        .action = replace,
-                        .via = throws ? no_nexthop : inline_nexthop,
-                        .gateway = exemption.gateway,
-                        .yields = throws,
-                        .is_auxiliary = true,
-                        .is_exemption = true,
-                        .source = exemption.source});
+    requests.push_back(exemption_request(prefix, exemption));
   }
   for (const Prefix& prefix : before | std::views::keys)
-    requests.push_back({.prefix = prefix, .action = remove, .is_auxiliary = true});
+    requests.push_back(exemption_request(prefix, {}));
 }
 
 }  // namespace kestrel

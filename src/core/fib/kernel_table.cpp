@@ -46,11 +46,11 @@ bool is_led_inward(const Selection& selection, const OwnLinks& links, Prefix pre
 
 }  // namespace
 
-KernelTable::KernelTable(const Table& table, const NetworkView& view, const FibConfig& config,
+KernelTable::KernelTable(const Table& table, const NetworkView& view, FibConfig config,
                          Events events)
     : selection_{table},
       view_{view},
-      config_{config},
+      config_{std::move(config)},
       events_{std::move(events)},
       resolver_{view},
       pool_{resolver_} {}
@@ -61,11 +61,25 @@ void KernelTable::take_ids_from(NexthopRange range) {
 }
 
 void KernelTable::reconfigure(const FibConfig& config) {
-  if (std::exchange(config_, config).multipath != config.multipath) {
+  const FibConfig before = std::exchange(config_, config);
+  install_ = {config.install, roas_};
+  if (!installs_alike(before, config) || before.discard_unused != config.discard_unused)
+    reassess_all();
+  if (before.multipath != config.multipath) {
     branches_.note_changes(selection_.prefixes().size());
     reassess_all();
   }
   follow_source_addresses();
+}
+
+void KernelTable::set_roas(std::shared_ptr<const RoaTable> roas) {
+  roas_ = std::move(roas);
+  install_ = {config_.install, roas_};
+  if (config_.install && config_.install->uses_rpki()) reassess_all();
+}
+
+std::optional<std::string_view> KernelTable::rule_against(PrefixId id) const {
+  return InstallRules{install_}.rule_against(selection_, id);
 }
 
 // Linux refuses a route whose source the host lacks, and a route without one is better than none.
@@ -83,14 +97,10 @@ void KernelTable::follow_source_addresses() {
 }
 
 void KernelTable::set_neighbors(const std::vector<NeighborConfig>& neighbors,
-                                std::vector<Prefix> ranges) {
+                                std::vector<Prefix> ranges, std::vector<Endpoint> listening) {
+  callers_.configure(ranges, std::move(listening));
   neighbors_.ranges = std::move(ranges);
   neighbors_.set_known(neighbors);
-  survey_own_links();
-}
-
-void KernelTable::set_locked_out_callers(std::vector<Address> callers) {
-  neighbors_.callers = std::move(callers);
   survey_own_links();
 }
 
@@ -102,6 +112,8 @@ void KernelTable::postpone_announcements(bool postpones) {
 std::shared_ptr<const NextHopCosts> KernelTable::source_up(Slot source,
                                                            const SessionConfig& neighbor) {
   note_session(source, &neighbor);
+  guarded_[source] =
+      std::make_shared<GuardedPrefixes>(std::bind_front(&KernelTable::takes_a_neighbor, this));
   return resolver_.add_source(source,
                               {neighbor.address, 0, neighbor.relationship == Relationship::internal,
                                !neighbor.interface.empty()});
@@ -113,6 +125,7 @@ void KernelTable::source_moved(Slot source, unsigned link) {
 
 void KernelTable::source_lost(Slot source) {
   note_session(source, nullptr);
+  guarded_.erase(source);
   resolver_.remove_source(source);
   pool_.lose_source(source);
 }
@@ -157,11 +170,17 @@ void KernelTable::survey_own_links() {
   must_survey_ = false;
   must_review_exemptions_ = true;
   for (const Prefix& prefix : own_links_.changes_since(before)) {
-    const PrefixGroup group = find(prefix);
-    if (group.prefixes != 0) grow_to(group.page).located &= ~group.prefixes;
-    assess(group);
+    locate_anew(prefix);
+    review_guarded(prefix);
   }
   for (const Prefix& prefix : own_links_.rewrites_since(before)) route_disturbed(prefix);
+  survey_callers();
+}
+
+void KernelTable::locate_anew(const Prefix& prefix) {
+  const PrefixGroup group = find(prefix);
+  if (group.prefixes != 0) grow_to(group.page).located &= ~group.prefixes;
+  assess(group);
 }
 
 // An unreachable route would hide the routes of later tables.
@@ -264,6 +283,7 @@ void KernelTable::rewrite_all() {
 void KernelTable::route_changed(const RouteChange& change) {
   Page& page = grow_to(change.group.page);
   page.resting &= ~change.group.prefixes;
+  page.barred &= ~change.group.prefixes;
   branches_.note_changes(count_bits(change.group.prefixes));
   const std::optional<Route> before = selection_.route_before(change);
   if (!before) page.located &= ~change.group.prefixes;  // ids are reused
@@ -330,8 +350,10 @@ OfferedHop KernelTable::next_hop_of(Route route) {
 }
 
 Address KernelTable::address_of(Route route) {
-  if (route.discards()) return {};
-  const OfferedHop hop = next_hop_of(route);
+  return route.discards() ? Address{} : address_of(next_hop_of(route));
+}
+
+Address KernelTable::address_of(const OfferedHop& hop) {
   return hop.address.is_unspecified() ? hop.link_local.value_or(hop.address) : hop.address;
 }
 
@@ -374,16 +396,8 @@ void KernelTable::assess(const Choice& choice) {
     if (pool_.fell_back_to(path, wanted)) right |= alike & ~page.in_flight;
   });
   right &= ~page.resting & ~(page.behind & (page.in_flight | page.doubtful));
-
-  Overlaps overlaps;
-  if (best)
-    overlaps =
-        find_overlaps(group, best->is_own() ? std::nullopt : std::optional{address_of(*best)});
-  must_review_exemptions_ |= (group.prefixes & page.on_link) != 0;
-  right = (right & ~overlaps.hijacks) | overlaps.covered;
-  page.kept_out = (page.kept_out & ~group.prefixes) | overlaps.covered | overlaps.hijacks;
-  page.failing |= overlaps.hijacks;
-  page.shadowed = (page.shadowed & ~group.prefixes) | overlaps.shadowed;
+  right = keep_out(choice, right);
+  tell_callers(group, best);
 
   const PrefixMask wrong = best ? group.prefixes & ~right : 0;
   const PrefixMask unwanted = best ? held & (page.resting | page.kept_out) : held;
@@ -415,35 +429,95 @@ PrefixMask KernelTable::blocking_in(PrefixGroup group) const {
   return blocking;
 }
 
-KernelTable::Overlaps KernelTable::find_overlaps(PrefixGroup group,
-                                                 const std::optional<Address>& next_hop) {
+// Notes which of them must not be written. Takes and returns those that the kernel has as it
+// should.
+PrefixMask KernelTable::keep_out(const Choice& choice, PrefixMask right) {
+  const PrefixGroup group = choice.group();
+  Page& page = pages_[group.page];
+  const auto set = [&](PrefixMask& mask, PrefixMask places) {
+    mask = (mask & ~group.prefixes) | places;
+  };
+  const PrefixMask declined = install_.declined(selection_, choice);
+  Overlaps overlaps;
+  if (const std::optional<Route> best = choice.forwarded()) {
+    overlaps = find_overlaps({group.page, group.prefixes & ~declined}, *best);
+    if (best->is_own())
+      overlaps.covered |=
+          left_to_the_host({group.page, group.prefixes & ~declined & ~overlaps.covered});
+    for (const unsigned place : SetBits{overlaps.hijacks & ~page.barred})
+      bar(prefix_id(group.page, place), best->slot());
+  }
+  must_review_exemptions_ |= (group.prefixes & page.on_link) != 0;
+  set(page.declined, declined);
+  set(page.barred, overlaps.hijacks);
+  // Behind a barred route the kernel keeps the one before, which is likely to be chosen again.
+  set(page.kept_out,
+      declined | overlaps.covered | overlaps.impossible | (overlaps.hijacks & right));
+  set(page.shadowed, overlaps.shadowed);
+  page.failing |= overlaps.impossible | (overlaps.hijacks & right);
+  return (right & ~overlaps.hijacks & ~overlaps.impossible) | overlaps.covered | declined;
+}
+
+KernelTable::Overlaps KernelTable::find_overlaps(PrefixGroup group, Route best) {
   Page& page = pages_[group.page];
   const auto prefix_at = [&](unsigned place) {
     return selection_.prefixes().prefix(prefix_id(group.page, place));
   };
   for (const unsigned place : SetBits{group.prefixes & ~page.located}) {
     page.on_link &= ~bit(place);
-    if (own_links_.concern(prefix_at(place))) page.on_link |= bit(place);
+    const Prefix prefix = prefix_at(place);
+    if (own_links_.concern(prefix) || callers_.concern(prefix)) page.on_link |= bit(place);
   }
   page.located |= group.prefixes;
 
   Overlaps overlaps;
   for (const unsigned place : SetBits{group.prefixes & page.on_link}) {
-    const OwnLinks::Overlap overlap = own_links_.overlap(prefix_at(place), next_hop);
-    const bool is_delivered = !next_hop &&
-                              is_led_inward(selection_, own_links_, prefix_at(place)) &&
-                              !asks_to_discard(prefix_id(group.page, place));
-    if (overlap == OwnLinks::Overlap::covered || is_delivered) overlaps.covered |= bit(place);
-    if (overlap == OwnLinks::Overlap::shadowed) overlaps.shadowed |= bit(place);
-    const bool is_hidden = overlap == OwnLinks::Overlap::hidden;
-    if (overlap != OwnLinks::Overlap::hijack && !is_hidden) continue;
-    overlaps.hijacks |= bit(place);
-    if ((page.failing & bit(place)) != 0 || !note_refusal()) continue;
-    events_.log("kernel: left out the route for " + to_string(prefix_at(place)) +
-                (is_hidden ? ": Linux would use a route without carrier instead"
-                           : ": it would take a neighbor's traffic off its link"));
+    using enum OwnLinks::Overlap;
+    const OwnLinks::Overlap overlap = own_links_.overlap(
+        prefix_at(place), best.is_own() ? std::nullopt : std::optional{address_of(best)});
+    if (overlap == covered) overlaps.covered |= bit(place);
+    if (overlap == shadowed) overlaps.shadowed |= bit(place);
+    if (overlap == hijack) overlaps.hijacks |= bit(place);
+    if (overlap != hidden && overlap != reserved) continue;
+    overlaps.impossible |= bit(place);
+    if ((page.failing & bit(place)) != 0) continue;
+    log_left_out(prefix_at(place), overlap == hidden
+                                       ? "Linux would use a route without carrier instead"
+                                       : "its addresses never leave the host or its links");
   }
   return overlaps;
+}
+
+void KernelTable::log_left_out(const Prefix& prefix, std::string_view why) {
+  if (note_refusal())
+    events_.log(fmt::format("kernel: left out the route for {}: {}", to_string(prefix), why));
+}
+
+// Those whose unused space is to follow a wider route, and so get no unreachable one.
+PrefixMask KernelTable::left_to_the_host(PrefixGroup own) {
+  if (config_.discard_unused == true) return 0;
+  const bool guesses = !config_.discard_unused.has_value();
+  PrefixMask left = 0;
+  for (const unsigned place :
+       SetBits{guesses ? own.prefixes & pages_[own.page].on_link : own.prefixes}) {
+    const PrefixId id = prefix_id(own.page, place);
+    const Prefix prefix = selection_.prefixes().prefix(id);
+    if ((guesses && !is_led_inward(selection_, own_links_, prefix)) || asks_to_discard(id))
+      continue;
+    left |= bit(place);
+    warn_of_guess(prefix, false);
+  }
+  return left;
+}
+
+void KernelTable::warn_of_guess(const Prefix& own, bool discards) {
+  if (config_.discard_unused.has_value() || !guesses_logged_.insert(discards).second) return;
+  events_.log(
+      fmt::format("kernel: our prefix {} lies in a wider route of the host that {}. That is a "
+                  "guess; set discard_unused in [fib] to settle it",
+                  to_string(own),
+                  discards ? "may lead out, so its unused space is discarded"
+                           : "seems to lead inward, so its unused space follows that route"));
 }
 
 bool KernelTable::asks_to_discard(PrefixId id) const {
@@ -518,8 +592,8 @@ Instant KernelTable::advance(Instant now) {
     retry_at_ = now + retry_interval_;
   }
   report_standings();
-  const bool can_write =
-      must_review_exemptions_ || pool_.has_requests() || (has_room() && !backlog_.empty());
+  const bool can_write = must_review_exemptions_ || callers_.has_requests() ||
+                         pool_.has_requests() || (has_room() && !backlog_.empty());
   return walks_owed_ > 0 || can_write
              ? now
              : std::min({retry_at_, branches_.deadline(), latches_.deadline()});
@@ -557,11 +631,13 @@ bool KernelTable::has_caught_up() const {
 
 KernelTable::Counts KernelTable::counts(std::size_t installed) const {
   Counts counts;
+  std::size_t declined = 0;
   for (const Page& page : pages_) {
+    declined += count_bits(page.declined & ~page.behind);
     counts.behind += count_bits(page.behind);
     counts.refused += count_bits(page.failing);
   }
-  counts.routes = installed - std::min(installed, served_ + counts.behind);
+  counts.routes = installed - std::min(installed, served_ + declined + counts.behind);
   return counts;
 }
 

@@ -10,9 +10,12 @@
 #include "core/decision/table_observer.hpp"
 #include "core/fib/backlog.hpp"
 #include "core/fib/branches.hpp"
+#include "core/fib/caller_routes.hpp"
+#include "core/fib/install_rules.hpp"
 #include "core/fib/latches.hpp"
 #include "core/fib/nexthop_pool.hpp"
 #include "core/fib/own_links.hpp"
+#include "core/policy/guarded_prefixes.hpp"
 #include "core/selection/selection.hpp"
 
 namespace kestrel {
@@ -24,6 +27,7 @@ namespace kestrel {
 // A prefix whose kernel route differs from the installed one is *behind*: neighbors keep what they
 // have, and get the new route once the kernel has it. How long they may wait is the Exporter's
 // business. A prefix that the kernel refuses is *failing*, and is withdrawn at once.
+// A route that would cut a neighbor off is *barred*: it stays behind until import has rejected it.
 class KernelTable : public TableObserver {
  public:
   struct Events {
@@ -37,14 +41,13 @@ class KernelTable : public TableObserver {
     std::size_t refused = 0;  // of those
   };
 
-  KernelTable(const Table& table, const NetworkView& view, const FibConfig& config, Events events);
+  KernelTable(const Table& table, const NetworkView& view, FibConfig config, Events events);
 
   // Call before the first batch.
   void take_ids_from(NexthopRange range);
   // Whether or not their sessions are up. No route may take their traffic off their link.
-  void set_neighbors(const std::vector<NeighborConfig>& neighbors, std::vector<Prefix> ranges);
-  // Those from a range, on our links, who have missed our answer. It must go to them directly.
-  void set_locked_out_callers(std::vector<Address> callers);
+  void set_neighbors(const std::vector<NeighborConfig>& neighbors, std::vector<Prefix> ranges,
+                     std::vector<Endpoint> listening);
   // Whether, for the sake of these in place of those, other installed routes would be refused.
   [[nodiscard]] bool would_refuse_others(const std::vector<NeighborConfig>& neighbors) const;
   // The table, the protocol and the metric must be as before.
@@ -65,6 +68,13 @@ class KernelTable : public TableObserver {
   // For a route that has just failed to resolve.
   [[nodiscard]] bool discards(Slot source, const Attributes& route) const;
 
+  // For the source's `ImportProfile`. Null unless it is up.
+  [[nodiscard]] std::shared_ptr<const GuardedPrefixes> guarded_prefixes(Slot source) const;
+
+  void set_roas(std::shared_ptr<const RoaTable> roas);
+  // The rule of `install` that keeps its installed route out of the kernel, if one does.
+  [[nodiscard]] std::optional<std::string_view> rule_against(PrefixId id) const;
+
   [[nodiscard]] const Resolver& resolver() const { return resolver_; }
   // The sources whose routes must be decided again. Call it after advance().
   std::set<Slot> take_changed_costs() { return resolver_.take_changed_costs(); }
@@ -80,6 +90,7 @@ class KernelTable : public TableObserver {
   void route_disturbed(const Prefix& prefix);
   void removals_missed(Family family);  // so any of its routes may be gone
   void dead_ends_lost();  // the blackholes, and the unreachable routes of our own prefixes
+  void callers_way_lost() { callers_.doubt(); }
   void doubt_everything();
 
   // Does a slice of work, reports the standings that have changed, and says when to call again.
@@ -107,20 +118,24 @@ class KernelTable : public TableObserver {
     PrefixMask failing = 0;
     PrefixMask resting = 0;   // refused, and kept out of the kernel until the next retry
     PrefixMask doubtful = 0;  // the kernel may not hold what `paths` says
-    PrefixMask kept_out = 0;  // for the sake of our own links
-    PrefixMask own = 0;       // we originate them
-    PrefixMask located = 0;   // `on_link` is known
-    PrefixMask on_link = 0;   // our own links concern them
-    PrefixMask shadowed = 0;  // by a route without carrier
-    PrefixMask yielding = 0;  // ours, and last written to send Linux on to its next table
-    PrefixMask halved = 0;    // the kernel has their two halves as well, to get past that
+    PrefixMask kept_out = 0;  // for the sake of our own links, or by the configuration
+    PrefixMask declined = 0;  // of those, by `install`
+    PrefixMask barred = 0;
+    PrefixMask near_callers = 0;  // `callers_` knows of them
+    PrefixMask own = 0;           // we originate them
+    PrefixMask located = 0;       // `on_link` is known
+    PrefixMask on_link = 0;       // our own links or callers concern them
+    PrefixMask shadowed = 0;      // by a route without carrier
+    PrefixMask yielding = 0;      // ours, and last written to send Linux on to its next table
+    PrefixMask halved = 0;        // the kernel has their two halves as well, to get past that
     std::array<PathId, page_size> paths{};
     bool has_news = false;  // `behind` or `failing` has changed
   };
   using LargeBlocks = boost::container::deque_options_t<boost::container::block_size<64>>;
   struct Overlaps {
     PrefixMask covered = 0;
-    PrefixMask hijacks = 0;  // and those that are hidden
+    PrefixMask hijacks = 0;
+    PrefixMask impossible = 0;  // whatever the route
     PrefixMask shadowed = 0;
   };
   struct Write {
@@ -142,13 +157,18 @@ class KernelTable : public TableObserver {
   void disturb(PrefixGroup group);
   static OfferedHop next_hop_of(Route route);
   static Address address_of(Route route);  // of its next hop, or unspecified if it discards
+  static Address address_of(const OfferedHop& hop);
   [[nodiscard]] OfferedHops wanted_hops(const Choice& choice) const;
   static PathId dead_end_of(Route route);  // `none` if it leads somewhere
   void assess(PrefixGroup group);
   void assess(const Choice& choice);
   void note_fate(PathId path, PrefixGroup group, bool stays, const OfferedHops& wanted);
   [[nodiscard]] PrefixMask blocking_in(PrefixGroup group) const;
-  Overlaps find_overlaps(PrefixGroup group, const std::optional<Address>& next_hop);
+  PrefixMask keep_out(const Choice& choice, PrefixMask right);
+  Overlaps find_overlaps(PrefixGroup group, Route best);
+  PrefixMask left_to_the_host(PrefixGroup own);
+  void warn_of_guess(const Prefix& own, bool discards);
+  void log_left_out(const Prefix& prefix, std::string_view why);
   [[nodiscard]] bool asks_to_discard(PrefixId id) const;  // for an own prefix
   void catch_up(PrefixGroup group);
   void note_news(PageId page);
@@ -160,6 +180,7 @@ class KernelTable : public TableObserver {
   void tip_latches();
   void follow_resolver();
   void survey_own_links();
+  void locate_anew(const Prefix& prefix);
   void review_yielding();
   void rewrite_all();
   void retry_refused(Instant now);
@@ -172,6 +193,12 @@ class KernelTable : public TableObserver {
                std::vector<RouteRequest>& requests) const;
   void note_yielding(PrefixId id, RouteRequest& request);
   void note_session(Slot source, const SessionConfig* neighbor);  // null once it is lost
+  [[nodiscard]] bool takes_a_neighbor(const Prefix& prefix, const Attributes& route,
+                                      bool discards) const;
+  void bar(PrefixId id, Slot source);
+  void review_guarded(const Prefix& prefix);
+  void survey_callers();
+  void tell_callers(PrefixGroup group, const std::optional<Route>& best);
   [[nodiscard]] bool would_take(const Prefix& target, const OwnLinks::DistantWay& way) const;
   static std::array<Prefix, 2> halves_of(const Prefix& prefix);
   void request_exemptions(std::vector<RouteRequest>& requests);
@@ -195,6 +222,11 @@ class KernelTable : public TableObserver {
   OwnLinks::Neighbors neighbors_;
   std::map<Slot, Address> outward_sessions_;
   OwnLinks own_links_;
+  CallerRoutes callers_;
+  InstallRules install_{config_.install, nullptr};
+  std::shared_ptr<const RoaTable> roas_;
+  std::map<Slot, std::shared_ptr<GuardedPrefixes>> guarded_;
+  std::set<bool> guesses_logged_;  // by their outcome
   bool must_survey_ = false;
   bool must_review_exemptions_ = false;
   OwnLinks::Exemptions exempted_;  // for which our table has a route

@@ -16,6 +16,7 @@ constexpr std::size_t most_single_throws = 256;
 bool NetworkView::heeds(const RoutingRule& rule) const {
   if (!rule.is_selective) return true;
   if (rule.action != RoutingRule::Action::look_up || rule.target == 0) return false;
+  if (rule.target == callers_table_for(own_table_)) return false;
   if (rule.target == own_table_) return own_table_ != main_table;
   return std::ranges::any_of(rules_[rule.to.family()], [&](const RoutingRule& other) {
     return other.action == RoutingRule::Action::look_up && other.target == own_table_ &&
@@ -148,6 +149,18 @@ std::optional<NetworkView::Match> NetworkView::route_over(const Prefix& target, 
   return Match{route->prefix, std::move(*gateway), route->metric, route->table, route->source};
 }
 
+Exemption NetworkView::copy_of(const Match& way) const {
+  return {way.gateway, can_send_from(way.source) ? std::optional{way.source} : std::nullopt};
+}
+
+std::optional<std::uint32_t> NetworkView::priority_ahead_of_ours(Family family) const {
+  const auto first = std::ranges::find_if(rules_[family], [this](const RoutingRule& rule) {
+    return rule.action == RoutingRule::Action::look_up && rule.target == own_table_;
+  });
+  if (first == rules_[family].end() || first->priority == 0) return {};
+  return first->priority - 1;
+}
+
 std::optional<Gateway> NetworkView::default_gateway(Family family) const {
   const OtherRoute* route = pick(Prefix::default_route(family), main_table, 0);
   return route != nullptr && route->forwards ? live_gateway(*route) : std::nullopt;
@@ -244,30 +257,22 @@ std::vector<Prefix> NetworkView::parts_in_turn(const OtherRoute& route, Turn tur
   return parts;
 }
 
-bool NetworkView::is_behind_ours_for_all(const OtherRoute& route) const {
-  return (route.forwards || route.is_local) && !parts_in_turn(route, Turn::later).empty();
-}
-
 bool NetworkView::is_behind_ours(const OtherRoute& route) const {
   const auto selects_it = [&](const RoutingRule& rule) {
     return rule.is_selective && rule.target == route.table && !is_main_or_own(route.table) &&
            route.prefix.length() >= rule.shortest &&
            (rule.to.contains(route.prefix) || route.prefix.contains(rule.to));
   };
-  return is_behind_ours_for_all(route) ||
-         ((route.forwards || route.is_local) &&
+  return (route.forwards || route.is_local) &&
+         (!parts_in_turn(route, Turn::later).empty() ||
           std::ranges::any_of(rules_[route.prefix.family()], selects_it));
 }
 
-std::vector<Prefix> NetworkView::prefixes_behind_ours_for_some() const {
-  const auto is_for_some = [this](const OtherRoute& route) {
-    return is_behind_ours(route) && !is_behind_ours_for_all(route);
-  };
+std::vector<Prefix> NetworkView::prefixes_behind_ours() const {
   std::vector<Prefix> found;
   if (behind_ours_.size() > most_single_throws) return found;
   for (const Prefix& prefix : behind_ours_) {
-    if (prefix.length() > 0 && std::ranges::any_of(routes_for(prefix), is_for_some))
-      found.push_back(prefix);
+    if (prefix.length() > 0 && has_route_behind_ours(prefix)) found.push_back(prefix);
   }
   return found;
 }
@@ -301,11 +306,9 @@ std::set<Prefix> NetworkView::parts_behind_ours(const Prefix& prefix, std::size_
 }
 
 bool NetworkView::has_route_behind_ours(const Prefix& prefix) const {
-  const bool has_single_throws = prefix.length() > 0 && behind_ours_.size() <= most_single_throws;
-  const auto is_behind = [&](const OtherRoute& route) {
-    return has_single_throws && route.prefix != prefix ? is_behind_ours_for_all(route)
-                                                       : is_behind_ours(route);
-  };
+  const auto is_behind = [this](const OtherRoute& route) { return is_behind_ours(route); };
+  if (prefix.length() > 0 && behind_ours_.size() <= most_single_throws)
+    return behind_ours_.contains(prefix) && std::ranges::any_of(routes_for(prefix), is_behind);
   for (auto inner = behind_ours_.lower_bound(prefix);
        inner != behind_ours_.end() && prefix.contains(*inner); ++inner) {
     if (std::ranges::any_of(routes_for(*inner), is_behind)) return true;

@@ -171,10 +171,10 @@ class NetworkView {
   // The routes that Linux would pick for their prefix in their table, though they have no carrier.
   [[nodiscard]] std::vector<OtherRoute> dead_routes_in_use() const;
   // Whether a route within it forwards, which Linux consults only if our own table has no answer.
-  // Narrower ones that prefixes_behind_ours_for_some() names count only for a default.
+  // Narrower ones that prefixes_behind_ours() names count only for a default.
   [[nodiscard]] bool has_route_behind_ours(const Prefix& prefix) const;
-  // Those of tables that a selective rule picks after ours, defaults aside. None if they are many.
-  [[nodiscard]] std::vector<Prefix> prefixes_behind_ours_for_some() const;
+  // Those of the tables after ours, defaults aside. None if they are many.
+  [[nodiscard]] std::vector<Prefix> prefixes_behind_ours() const;
   [[nodiscard]] unsigned longest_cover_in_own_table(const Prefix& prefix) const;  // or 0
   [[nodiscard]] bool may_have_routes_behind_ours() const { return !behind_ours_.empty(); }
   [[nodiscard]] std::optional<Gateway> live_gateway(const OtherRoute& route) const;
@@ -225,6 +225,9 @@ class NetworkView {
   // The longest for all of it. The gateway has no address if it is on the link.
   [[nodiscard]] std::optional<Match> route_over(const Prefix& target, Defaults defaults,
                                                 unsigned preferred_link = 0) const;
+  [[nodiscard]] Exemption copy_of(const Match& way) const;
+  // For a rule just ahead of the first that names our table. None if there is no such place.
+  [[nodiscard]] std::optional<std::uint32_t> priority_ahead_of_ours(Family family) const;
 
  private:
   using Routes = std::ranges::subrange<std::set<OtherRoute>::const_iterator>;
@@ -241,7 +244,6 @@ class NetworkView {
   void find_routes_on_dead_links();
   void note_if_on_dead_link(const OtherRoute& route);
   [[nodiscard]] bool is_behind_ours(const OtherRoute& route) const;
-  [[nodiscard]] bool is_behind_ours_for_all(const OtherRoute& route) const;  // packets
   [[nodiscard]] bool is_dead_but_used(const OtherRoute& route) const;
   [[nodiscard]] bool is_named_by_rule(Family family, std::uint32_t table) const;
   [[nodiscard]] std::vector<RoutingRule> rules_for(const Prefix& prefix) const;

@@ -5,22 +5,10 @@
 #include <utility>
 
 #include "core/fib/exits.hpp"
+#include "core/fib/prefix_extents.hpp"
 
 namespace kestrel {
 namespace {
-
-std::vector<Prefix> outermost_of(const std::set<Prefix>& prefixes) {
-  std::vector<Prefix> outermost;
-  for (const Prefix& prefix : prefixes) {
-    if (outermost.empty() || !outermost.back().contains(prefix)) outermost.push_back(prefix);
-  }
-  return outermost;
-}
-
-bool is_within(const std::vector<Prefix>& outermost, const Prefix& prefix) {
-  const auto after = std::ranges::upper_bound(outermost, prefix);
-  return after != outermost.begin() && std::prev(after)->contains(prefix);
-}
 
 // A range of all addresses says nothing of where its callers are.
 std::set<Prefix> parts_behind_ours(const NetworkView& view, const std::vector<Prefix>& ranges) {
@@ -29,20 +17,6 @@ std::set<Prefix> parts_behind_ours(const NetworkView& view, const std::vector<Pr
     if (range.length() > 0) parts.merge(view.parts_behind_ours(range, max_neighbors));
   }
   return parts;
-}
-
-// As 0.0.0.0/1 and 2000::/3 are.
-bool is_like_a_default(const Prefix& prefix) {
-  constexpr PerFamily<unsigned> shortest_block{8, 16};
-  return prefix.length() < shortest_block[prefix.family()];
-}
-
-OwnLinks::Exemption copy_of(const NetworkView& view, const NetworkView::Match& way,
-                            const Address& target) {
-  OwnLinks::Exemption exemption{way.gateway};
-  if (way.gateway.address == target) exemption.gateway.address = {};
-  if (view.can_send_from(way.source)) exemption.source = way.source;
-  return exemption;
 }
 
 // They never leave the host or its links, but Linux would follow a longer route of ours.
@@ -103,15 +77,13 @@ OwnLinks::OwnLinks(const NetworkView& view, const Neighbors& neighbors, const Fi
   for (const LinkAddress& address : view.addresses()) {
     if (view.is_connected(address)) subnets_.insert(address.subnet);
   }
-  exempt_callers(view, neighbors);
   std::set<Prefix> all = subnets_;
   Exits exits{view, neighbors};
   for (const Neighbors::One& neighbor : neighbors.known) {
     if (const std::optional<Prefix> link = add_neighbor(view, neighbor, exits)) all.insert(*link);
   }
-  for (const Prefix& range : neighbors.ranges) add_range(view, range, exits);
   // If the whole own prefix threw, all packets for its unused space could reach a later default.
-  for (const Prefix& prefix : view.prefixes_behind_ours_for_some())
+  for (const Prefix& prefix : view.prefixes_behind_ours())
     distant_.emplace(prefix, DistantWay{.length = view.longest_cover_in_own_table(prefix)});
   for (const Prefix& part : parts_behind_ours(view, neighbors.ranges)) {
     exemptions_[part] = {};
@@ -135,7 +107,8 @@ std::optional<Prefix> OwnLinks::add_neighbor(const NetworkView& view,
   const unsigned length = way->prefix.length();
   if (length > 0 && view.turn_of({way->prefix, way->table}, host) == NetworkView::Turn::later)
     exemptions_[host] = {};
-  const Exemption copy = copy_of(view, *way, address);
+  Exemption copy = view.copy_of(*way);
+  if (copy.gateway.address == address) copy.gateway.address = {};
   const bool leads_out = exits.may_include(copy.gateway);
   const bool is_near = is_adjacent(view, address, *way);
   // A provider would only send its packets back.
@@ -145,26 +118,6 @@ std::optional<Prefix> OwnLinks::add_neighbor(const NetworkView& view,
   if (!is_near) distant_[host] = {length, copy, length > 0};
   const bool is_link = is_near || (way->gateway.address == address && length > 0 && !leads_out);
   return is_link ? std::optional{way->prefix} : std::nullopt;
-}
-
-void OwnLinks::add_range(const NetworkView& view, const Prefix& range, const Exits& exits) {
-  const auto way = view.route_over(range, Defaults::used);
-  const auto holds_it = [&](const LinkAddress& own) { return own.subnet.contains(range); };
-  if (!way || std::ranges::any_of(view.addresses(), holds_it)) return;
-  const Exemption copy = copy_of(view, *way, {});
-  if (!exits.may_include(copy.gateway))
-    distant_.emplace(range, DistantWay{way->prefix.length(), copy});
-}
-
-// Only its own address is taken from our routes, since it has yet to prove itself. A route for just
-// that one is left out.
-void OwnLinks::exempt_callers(const NetworkView& view, const Neighbors& neighbors) {
-  for (const Address& caller : neighbors.callers) {
-    const auto way = view.route_to(caller, Defaults::ignored);
-    if (!way || std::ranges::count(neighbors.known, caller, &Neighbors::One::address) > 0) continue;
-    subnets_.insert(Prefix::host(caller));
-    exemptions_[Prefix::host(caller)] = copy_of(view, *way, caller);
-  }
 }
 
 void OwnLinks::find_inward_routes(const NetworkView& view, const Exits& exits,
@@ -191,6 +144,7 @@ void OwnLinks::find_inward_routes(const NetworkView& view, const Exits& exits,
     }
   }
   inward_ = outermost_of(inward);
+  outward_ = outermost_of(leading_out);
   for (const Prefix& prefix : leading_out) {
     if (is_within(inward_, prefix)) leads_[prefix] = Lead::outward;
   }
@@ -218,6 +172,10 @@ bool OwnLinks::lead_inward(const Prefix& prefix) const {
   return prefix.length() > 0 && is_within(inward_, {prefix.address(), prefix.length() - 1});
 }
 
+bool OwnLinks::may_lead_out(const Prefix& prefix) const {
+  return prefix.length() > 0 && is_within(outward_, {prefix.address(), prefix.length() - 1});
+}
+
 OwnLinks::Lead OwnLinks::lead_of(const Prefix& prefix) const {
   const auto found = leads_.find(prefix);
   return found == leads_.end() ? Lead::none : found->second;
@@ -234,7 +192,7 @@ bool OwnLinks::concern(const Prefix& prefix) const {
 
 OwnLinks::Overlap OwnLinks::overlap(const Prefix& prefix,
                                     const std::optional<Address>& next_hop) const {
-  if (is_the_hosts(prefix.address())) return next_hop ? Overlap::hijack : Overlap::covered;
+  if (is_the_hosts(prefix.address())) return next_hop ? Overlap::reserved : Overlap::covered;
   if (next_hop ? subnets_.contains(prefix) : contain(prefix)) return Overlap::covered;
   const Overlap with_neighbors = overlap_with_neighbors(prefix, next_hop);
   if (with_neighbors != Overlap::none || !next_hop || next_hop->is_unspecified())

@@ -19,6 +19,7 @@ class OwnLinks {
     none,
     covered,   // the host itself delivers this prefix, so the route may still be announced
     hijack,    // it would take a neighbor's traffic off its way
+    reserved,  // its addresses never leave the host or its links
     shadowed,  // Linux prefers a route without carrier, but not to the prefix's two halves
     hidden,    // Linux prefers a route without carrier to whatever we write
   };
@@ -47,7 +48,6 @@ class OwnLinks {
 
     std::vector<One> known;
     std::vector<Prefix> ranges;          // from which more may call
-    std::vector<Address> callers;        // from those, on our links, who have missed our answer
     std::multiset<Address> established;  // of the providers and peers
     std::map<Address, UsualWay> usual_ways;
 
@@ -56,16 +56,9 @@ class OwnLinks {
     void note_way(const NetworkView& view, const Address& address);
   };
 
-  // A route of ours that keeps the host's way. Without a link, it throws to the next table.
-  struct Exemption {
-    Gateway gateway;
-    std::optional<Address> source;
-
-    bool operator==(const Exemption&) const = default;
-  };
   using Exemptions = std::map<Prefix, Exemption>;
 
-  // To a neighbor or a range that is in no subnet of ours, or to a later table for some packets.
+  // To a neighbor that is in no subnet of ours, or to a later table.
   struct DistantWay {
     unsigned length = 0;  // of the host's route
     Exemption exemption;
@@ -79,13 +72,15 @@ class OwnLinks {
   [[nodiscard]] bool contain(const Prefix& prefix) const;
   // Whether any wider route of the host leads inward, though a nearer one may lead out.
   [[nodiscard]] bool lead_inward(const Prefix& prefix) const;
+  // Whether any wider route of the host may lead out, defaults aside.
+  [[nodiscard]] bool may_lead_out(const Prefix& prefix) const;
   // Known only within the routes that lead inward.
   [[nodiscard]] Lead lead_of(const Prefix& prefix) const;
   // A quick test. Other prefixes have no overlap.
   [[nodiscard]] bool concern(const Prefix& prefix) const;
   // Our own have no next hop, and one that discards has the unspecified address.
   [[nodiscard]] Overlap overlap(const Prefix& prefix, const std::optional<Address>& next_hop) const;
-  // For callers, and for the neighbors and parts of ranges that the host reaches by a table after
+  // For the neighbors and parts of ranges that the host reaches by a table after
   // ours, where any route of ours would take them, however short.
   [[nodiscard]] const Exemptions& exemptions() const { return exemptions_; }
   // These need one only while a longer route of ours would take them.
@@ -115,18 +110,17 @@ class OwnLinks {
   // Returns the route that leads straight to it, if that may count as a link of ours.
   std::optional<Prefix> add_neighbor(const NetworkView& view, const Neighbors::One& neighbor,
                                      const Exits& exits);
-  void add_range(const NetworkView& view, const Prefix& range, const Exits& exits);
-  void exempt_callers(const NetworkView& view, const Neighbors& neighbors);
   void find_inward_routes(const NetworkView& view, const Exits& exits, const FibConfig& fib);
   void find_dead_routes(const NetworkView& view, const FibConfig& fib);
   [[nodiscard]] Overlap overlap_with_neighbors(const Prefix& prefix,
                                                const std::optional<Address>& next_hop) const;
 
-  std::set<Prefix> subnets_;  // and the callers
+  std::set<Prefix> subnets_;
   std::map<Address, Way> neighbors_;
   std::vector<Prefix> outermost_;  // of the subnets and the routes straight to neighbors, sorted
   std::vector<Prefix> inward_;     // the outermost of the routes that lead inward
   std::map<Prefix, Lead> leads_;   // of the routes within those
+  std::vector<Prefix> outward_;    // the outermost of those that may lead out
   std::map<Prefix, Overlap> shadowing_;  // routes without carrier in our table, ahead of ours
   std::vector<Prefix> hiding_;           // and the outermost of those in earlier tables
   Exemptions exemptions_;

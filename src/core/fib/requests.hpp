@@ -62,6 +62,45 @@ struct RouteRequest {
   // An exemption keeps the source of the host's own route, if any, since sessions depend on it.
   bool is_exemption = false;
   std::optional<Address> source{};
+  bool is_for_callers = false;  // and so in their table
+};
+
+// A route of ours that keeps the host's way.
+struct Exemption {
+  Gateway gateway;
+  std::optional<Address> source;
+
+  [[nodiscard]] bool throws() const { return gateway.interface == 0; }  // to the next table
+  bool operator==(const Exemption&) const = default;
+};
+
+// Writes it, or removes the one that the prefix had.
+inline RouteRequest exemption_request(const Prefix& prefix,
+                                      const std::optional<Exemption>& wanted) {
+  using enum RouteRequest::Action;
+  if (!wanted) return {.prefix = prefix, .action = remove, .is_auxiliary = true};
+  return {.prefix = prefix,
+          .action = replace,
+          .via = wanted->throws() ? no_nexthop : inline_nexthop,
+          .gateway = wanted->gateway,
+          .yields = wanted->throws(),
+          .is_auxiliary = true,
+          .is_exemption = true,
+          .source = wanted->source};
+}
+
+// See caller_routes.hpp.
+constexpr std::uint32_t callers_table_for(std::uint32_t own_table) {
+  return 1'790'000'000U + own_table;
+}
+
+// An `ip rule` that picks that table for the host's own TCP packets from a port.
+struct PortRule {
+  Family family{};
+  std::uint32_t priority = 0;
+  std::uint16_t port = 0;
+
+  auto operator<=>(const PortRule&) const = default;
 };
 
 // Applied in order, nexthops first.
@@ -70,8 +109,12 @@ struct KernelBatch {
   std::vector<RouteRequest> routes;
   PerFamily<std::optional<Address>> source;  // for the host's own packets on these routes
   DeadEndIds dead_ends{};                    // the writer makes them
+  std::vector<PortRule> new_rules{};
+  std::vector<PortRule> old_rules{};
 
-  [[nodiscard]] bool empty() const { return nexthops.empty() && routes.empty(); }
+  [[nodiscard]] bool empty() const {
+    return nexthops.empty() && routes.empty() && new_rules.empty() && old_rules.empty();
+  }
 };
 
 struct Refusal {

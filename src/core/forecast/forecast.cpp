@@ -61,6 +61,7 @@ Forecast::Forecast(const Router& router, std::shared_ptr<const Config> candidate
     : router_{router}, settings_{router.settings()}, on_move_{std::move(on_move)} {
   settings_.config = std::move(candidate);
   if (roas) settings_.roas = std::move(roas);
+  install_after_ = {install_filter_of(*settings_.config), settings_.roas};
   for (const SessionFate& fate : fates()) {
     if (fate.newcomer) add_newcomer(*fate.newcomer);
     if (fate.successor && fate.neighbor->received() > fate.successor->max_origins.value_or(~0ULL))
@@ -229,6 +230,7 @@ void Forecast::add(const Sample& sample) {
     const Intake* winner = decide();
     count_move(sample, alike, winner);
     count_exports(sample, alike, winner);
+    count_kernel_routes(sample, alike, winner);
   }
 }
 
@@ -303,6 +305,25 @@ void Forecast::count_sharing(const Choice& live, PrefixMask prefixes, Slot winne
   if (!std::ranges::equal(live.ecmp_set(most_before), after, {}, &Route::slot, source_at)) {
     shared_differently_ += count_bits(prefixes);
   }
+}
+
+void Forecast::count_kernel_routes(const Sample& sample, PrefixMask prefixes,
+                                   const Intake* winner) {
+  if (install_before_.empty() && install_after_.empty()) return;
+  rank(sample, winner);
+  const auto taken = [&](const RankedRoutes& routes, InstallRules& rules) -> PrefixMask {
+    if (routes.ids().empty()) return 0;
+    const OfferId best = routes.ids().front();
+    const Assessment assessment = routes.table().offers[best].assessment();
+    if (assessment.is_served) return 0;
+    routes.table().unpack(best, attributes_);
+    attributes_.local_pref = assessment.preference;
+    return prefixes & ~rules.declined(sample.prefixes, prefixes, attributes_);
+  };
+  const PrefixMask before = taken(before_, install_before_);
+  const PrefixMask after = taken(after_, install_after_);
+  kernel_routes_.gained += count_bits(after & ~before);
+  kernel_routes_.lost += count_bits(before & ~after);
 }
 
 void Forecast::count_exports(const Sample& sample, PrefixMask prefixes, const Intake* winner) {

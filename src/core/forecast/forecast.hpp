@@ -56,6 +56,8 @@ class Forecast {
   [[nodiscard]] const Tally& routes() const { return routes_; }
   // Prefixes whose installed route stays with its neighbor, while other ECMP members come or go.
   [[nodiscard]] std::size_t shared_differently() const { return shared_differently_; }
+  // The kernel's routes, counted only if either configuration has `install` rules.
+  [[nodiscard]] const Tally& kernel_routes() const { return kernel_routes_; }
   [[nodiscard]] NeighborTally tally(const SessionFate& fate) const;
 
  private:
@@ -93,6 +95,7 @@ class Forecast {
   const Intake* best_of_offers();
   void count_move(const Sample& sample, PrefixMask prefixes, const Intake* winner);
   void count_sharing(const Choice& live, PrefixMask prefixes, Slot winner);
+  void count_kernel_routes(const Sample& sample, PrefixMask prefixes, const Intake* winner);
   void count_exports(const Sample& sample, PrefixMask prefixes, const Intake* winner);
   void count_for_newcomers(const Sample& sample, PrefixMask prefixes);
   [[nodiscard]] bool has_same_second_choices(const Sample& sample) const;
@@ -122,10 +125,13 @@ class Forecast {
   std::vector<Intake> intakes_;  // they keep their memory, so only the first few count
   std::size_t intake_count_ = 0;
   std::vector<Offer> offers_;
+  InstallRules install_before_{install_filter_of(router_.config()), settings_.roas};
+  InstallRules install_after_{nullptr, nullptr};
   ExportedRoute sent_before_;
   ExportedRoute sent_after_;
 
   Tally routes_;
+  Tally kernel_routes_;
   std::size_t shared_differently_ = 0;
   std::map<std::string, Newcomer> newcomers_;  // by name
   std::vector<NeighborTally> tallies_;         // by slot

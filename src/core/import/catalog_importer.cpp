@@ -51,7 +51,8 @@ CatalogImporter::Outcome CatalogImporter::take(Slot source, CatalogId catalog,
     if (profile_ == nullptr) return malformed_catalogs("an announcement has no head");
     change.family = family_;
     // Validity depends on the head and on the records of the moment, so it has no lasting classes.
-    if (tells_entries_apart_ && (profile_->server || profile_->filter->uses_rpki()))
+    if (tells_entries_apart_ &&
+        (profile_->server || profile_->is_guarded() || profile_->filter->uses_rpki()))
       return assess_each_entry(change);
     if (tells_entries_apart_ || (specimen_ != nullptr && table_.catalogs.has_tails(catalog)))
       return take_by_class(change);

@@ -92,7 +92,8 @@ void restore_marks_of_request(Asn own_asn, const Attributes& received, Attribute
 
 // After the filter, which may have set another. What is discarded anyway need not resolve. False if
 // it rejects the route.
-bool check_next_hop(const ImportProfile& profile, const Attributes& route, Assessment& assessment) {
+bool check_next_hop(const ImportProfile& profile, const Attributes& route, PrefixClass prefix_class,
+                    Assessment& assessment) {
   if (!has_usable_next_hop(profile, route)) {
     assessment.rejection = Rejection::bad_next_hop;
   } else if (assessment.is_blackhole_request) {
@@ -101,6 +102,9 @@ bool check_next_hop(const ImportProfile& profile, const Attributes& route, Asses
     assessment.discards = profile.discards_next_hop(profile.source, route);
     if (!assessment.discards) assessment.rejection = Rejection::unresolved_next_hop;
   }
+  if (prefix_class.guarded_as != 0 && assessment.rejection == Rejection::none &&
+      profile.guarded->refuses(prefix_class.guarded_as, route, assessment.discards))
+    assessment.rejection = Rejection::takes_a_neighbor;
   return assessment.rejection == Rejection::none;
 }
 
@@ -186,6 +190,7 @@ const char* to_string(Rejection rejection) {
       "import policy",
       "the first AS is not the client's",
       "the next hop is not an address of the client's AS",
+      "it would take a neighbor's traffic off its link",
   };
   return reasons.at(std::to_underlying(rejection));
 }
@@ -280,7 +285,8 @@ Offer::Words ImportPolicy::judge(const ImportProfile& profile, const Attributes&
     deciding_rule_ = "a default route cannot be blackholed";
     deciding_code_ = "default_route";
   }
-  if (assessment.rejection == Rejection::none && !check_next_hop(profile, *effective, assessment)) {
+  if (assessment.rejection == Rejection::none &&
+      !check_next_hop(profile, *effective, prefix_class, assessment)) {
     deciding_rule_ = {};
   }
 

@@ -7,6 +7,7 @@
 
 #include "core/policy/control_communities.hpp"
 #include "core/policy/filter.hpp"
+#include "core/policy/guarded_prefixes.hpp"
 #include "core/table/offer.hpp"
 #include "core/wire/update_decoder.hpp"
 
@@ -39,8 +40,12 @@ struct ImportProfile {
   std::function<bool(Slot, const Attributes&)> discards_next_hop;
   // If set, it is told of iBGP routes that reach no provider for want of the tag or of `ours`.
   std::function<void(const Attributes&)> note_unclaimed;
+  std::shared_ptr<const GuardedPrefixes> guarded{};  // may be null, and may grow at any time
 
-  [[nodiscard]] bool depends_on_prefix() const { return filter && filter->depends_on_prefix(); }
+  [[nodiscard]] bool is_guarded() const { return guarded && !guarded->empty(); }
+  [[nodiscard]] bool depends_on_prefix() const {
+    return (filter && filter->depends_on_prefix()) || is_guarded();
+  }
   [[nodiscard]] bool reads_labels() const {
     return server || (filter && filter->touches_communities());
   }
@@ -49,7 +54,9 @@ struct ImportProfile {
   }
   [[nodiscard]] PrefixClass classify(const Prefix& prefix, const Attributes& attributes) const {
     PrefixClass found;
-    if (depends_on_prefix()) found = filter->classify(prefix, attributes, roas.get());
+    if (filter && filter->depends_on_prefix())
+      found = filter->classify(prefix, attributes, roas.get());
+    if (is_guarded()) found.guarded_as = guarded->number_of(prefix);
     if (prefix.length() == 0) found.default_route_of = prefix.family();
     return found;
   }

@@ -88,7 +88,8 @@ ImportProfile make_import_profile(const RouterSettings& router, const NeighborCo
           .server = server,
           .next_hops = neighbor.next_hops,
           .resolves_next_hop = server ? nullptr : router.resolves_next_hop,
-          .discards_next_hop = router.discards_next_hop};
+          .discards_next_hop = router.discards_next_hop,
+          .guarded = router.guarded_prefixes ? router.guarded_prefixes(slot) : nullptr};
 }
 
 ExportProfile make_export_profile(const RouterSettings& router, const NeighborConfig& neighbor,

@@ -15,6 +15,7 @@ struct RouterSettings {
   std::shared_ptr<const RoaTable> roas;
   std::function<bool(Slot, const Attributes&)> resolves_next_hop;
   std::function<bool(Slot, const Attributes&)> discards_next_hop;
+  std::function<std::shared_ptr<const GuardedPrefixes>(Slot)> guarded_prefixes{};
 
   [[nodiscard]] Speaker self() const { return {config->asn, config->id}; }
   [[nodiscard]] Speaker self_towards(const SessionConfig& neighbor) const {

@@ -22,6 +22,7 @@ enum class Rejection : std::uint8_t {
   filter,
   foreign_first_as,
   foreign_next_hop,
+  takes_a_neighbor,
 };
 
 // To whom a route may go. Each level includes those before it, except the last four.

@@ -5,6 +5,7 @@
 #include "core/policy/baseline.hpp"
 #include "core/policy/binding.hpp"
 #include "core/policy/rule_filter.hpp"
+#include "shell/config_file/fib.hpp"
 #include "shell/config_file/origin_limit.hpp"
 #include "shell/config_file/origin_lists.hpp"
 #include "shell/config_file/originated.hpp"
@@ -126,6 +127,21 @@ FilterReader::FilterReader(const Section& file, const Section& router, Config& c
     }
     ++origination;
   }
+  if (config.fib) {
+    if (const auto chain = fib_section(file.require("fib")).find("install"))
+      config.fib->install = read_install_policy(*chain);
+  }
+}
+
+std::shared_ptr<const Filter> FilterReader::read_install_policy(const Value& chain) {
+  const Rules rules = read_rules(chain);
+  for (const auto& rule : rules) {
+    if (rule->changes.next_hop != NextHopChoice::usual)
+      chain.fail(rule->description + " sets the next hop; do that on import");
+  }
+  const auto filter = make_filter(rules, {config_.asn, config_.asn});
+  if (!filter) chain.fail(filter.error());
+  return *filter;
 }
 
 void FilterReader::read_origination_policy(const Value& chain, Origination& origination) {

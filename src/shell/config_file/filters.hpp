@@ -9,7 +9,7 @@ namespace kestrel::config {
 class FilterReader {
  public:
   // `config` holds what [router] and [rpki] say, and gains the prefix lists' sizes and the
-  // filters of its originations.
+  // filters of its originations and of [fib].
   FilterReader(const Section& file, const Section& router, Config& config);
 
   void read(const Section& section, NeighborConfig& neighbor);
@@ -19,6 +19,7 @@ class FilterReader {
 
   Rules read_policy(const Value& value);
   void read_origination_policy(const Value& chain, Origination& origination);
+  std::shared_ptr<const Filter> read_install_policy(const Value& chain);
   Rules read_rules(const Value& chain);
   Rules read_chain(const Section& section, Direction direction, Relationship relationship);
   Rules baseline(const Section& section, const NeighborConfig& neighbor, Direction direction,

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <sys/un.h>
 
+#include "shell/config_file/fib.hpp"
 #include "shell/config_file/includes.hpp"
 #include "shell/config_file/neighbors.hpp"
 #include "shell/config_file/originated.hpp"
@@ -52,8 +53,6 @@ constexpr auto rpki_keys = std::to_array<std::string_view>({"caches", "file"});
 constexpr auto metrics_keys = std::to_array<std::string_view>({"listen"});
 constexpr auto bmp_keys = std::to_array<std::string_view>({"collectors", "after_policy"});
 constexpr auto mrt_keys = std::to_array<std::string_view>({"folder", "rotate"});
-constexpr auto fib_keys =
-    std::to_array<std::string_view>({"table", "protocol", "metric", "multipath", "source"});
 
 template <typename Item>
 std::vector<Item> read_distinct(const Value& value, Item (*read)(const Value&)) {
@@ -116,32 +115,6 @@ std::filesystem::path read_socket_path(const Value& value) {
   return path;
 }
 
-PerFamily<std::optional<Address>> read_source_addresses(const Section& fib) {
-  PerFamily<std::optional<Address>> sources;
-  for (const Value& item : fib.items("source")) {
-    const Address address = item.address();
-    if (!address.is_routable())
-      item.fail(to_string(address) + " is not a routable unicast address");
-    if (sources[address.family()]) item.fail("takes one address of each family");
-    sources[address.family()] = address;
-  }
-  return sources;
-}
-
-FibConfig read_fib(const Section& section) {
-  // The kernel and `ip route` use the numbers below, and we sweep every route that has ours.
-  constexpr std::uint8_t lowest_protocol = 5;
-  FibConfig fib;
-  if (const auto value = section.find("table")) fib.table = value->number<std::uint32_t>(1);
-  if (const auto value = section.find("protocol")) fib.protocol = value->number(lowest_protocol);
-  if (const auto value = section.find("metric"))
-    fib.metric = value->number<std::uint32_t>(1, 4'000'000'000);
-  if (const auto value = section.find("multipath"))
-    fib.multipath = value->number(1U, FibConfig::widest_multipath);
-  fib.source = read_source_addresses(section);
-  return fib;
-}
-
 MrtConfig read_mrt(const Section& section) {
   const Value folder = section.require("folder");
   MrtConfig mrt{folder.path()};
@@ -168,7 +141,7 @@ Config read_config(const Section& file, const Config* running) {
     }
   }
   if (const auto value = router.find("bfd_port")) config.bfd_port = value->port();
-  if (const auto value = file.find("fib")) config.fib = read_fib(value->section(fib_keys));
+  if (const auto value = file.find("fib")) config.fib = read_fib(fib_section(*value));
   // A router that forwards is alone on its host, and has a history worth more than the memory.
   if (config.fib) config.history_bytes = std::size_t{8} << 20U;
   if (const auto value = router.find("history_kib")) {
@@ -225,7 +198,7 @@ std::expected<std::optional<FibConfig>, std::string> load_fib_config(
         config::parse_toml(config::TextFile{path}.read_all(config::largest_file), path);
     const toml::node* fib = root.get("fib");
     if (fib == nullptr) return std::nullopt;
-    return config::read_fib(config::Value{*fib, "fib"}.section(config::fib_keys));
+    return config::read_fib(config::fib_section({*fib, "fib"}));
   } catch (const config::Error& error) {
     return std::unexpected{error.what()};
   }

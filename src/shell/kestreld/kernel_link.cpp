@@ -39,7 +39,6 @@ KernelLink::KernelLink(EventLoop& loop, Router& router, NetworkView& view, LinkL
       clean_kernel(kernel::Ownership{*former});
     table_ = &router.use_kernel_table(view, *fib);
     table_->take_ids_from(ownership_->range());
-    locked_out_.emplace(loop, view, std::bind_front(&KernelTable::set_locked_out_callers, table_));
     warm_up_.emplace(router, *table_, Clock::now());
     warm_up_timer_.set(Clock::now());
     writer_ = std::make_unique<kernel::WriterThread>(
@@ -51,6 +50,7 @@ KernelLink::KernelLink(EventLoop& loop, Router& router, NetworkView& view, LinkL
 }
 
 void KernelLink::configure(const Config& config) {
+  must_renew_next_hops_ = true;  // it may name another address as ours
   const auto is_on_this_host = [](const NeighborConfig& neighbor) {
     return neighbor.session.address.is_loopback();
   };
@@ -81,7 +81,8 @@ void KernelLink::configure(const Config& config) {
           .nexthop_removed = for_table(&KernelTable::nexthop_removed),
           .dead_ends_lost = for_table(&KernelTable::dead_ends_lost),
           .missed_some = for_table(&KernelTable::doubt_everything),
-          .removals_missed = for_table(&KernelTable::removals_missed)});
+          .removals_missed = for_table(&KernelTable::removals_missed),
+          .callers_way_lost = for_table(&KernelTable::callers_way_lost)});
   router_.follow_host(view_);
 }
 
@@ -173,13 +174,13 @@ void KernelLink::warm_up() {
 
 void KernelLink::follow_roster() {
   const Config& config = router_.config();
-  table_->set_neighbors(router_.roster().wanted_under(config), ranges_of(config));
-  locked_out_->configure(config);
+  table_->set_neighbors(router_.roster().wanted_under(config), ranges_of(config), config.listen);
 }
 
 void KernelLink::write() {
   const std::uint64_t leases = router_.originator().live().leases_begun();
-  if (std::exchange(leases_begun_, leases) != leases && watcher_) renew_next_hops();
+  must_renew_next_hops_ |= std::exchange(leases_begun_, leases) != leases;
+  if (std::exchange(must_renew_next_hops_, false) && watcher_) renew_next_hops();
   if (table_ == nullptr) return;
   const std::uint64_t revision = router_.roster().revision();
   if (std::exchange(roster_revision_, revision) != revision) follow_roster();

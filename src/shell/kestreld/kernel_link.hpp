@@ -4,7 +4,6 @@
 
 #include "core/router/warm_up.hpp"
 #include "shell/kestreld/link_lookup.hpp"
-#include "shell/kestreld/locked_out_callers.hpp"
 #include "shell/netlink/ownership.hpp"
 #include "shell/netlink/watcher.hpp"
 #include "shell/netlink/writer_thread.hpp"
@@ -52,10 +51,10 @@ class KernelLink : private NeighborObserver {
   KernelTable* table_ = nullptr;
   std::uint64_t roster_revision_ = 0;  // whose neighbors the table knows
   std::uint64_t leases_begun_ = 0;     // when next hops were last renewed for that
+  bool must_renew_next_hops_ = false;
   std::optional<kernel::Ownership> ownership_;
   std::unique_ptr<kernel::WriterThread> writer_;
   std::unique_ptr<kernel::Watcher> watcher_;
-  std::optional<LockedOutCallers> locked_out_;
   std::optional<WarmUp> warm_up_;
   EventLoop::Timer warm_up_timer_{loop_, [this] { warm_up(); }};
 };

@@ -1,5 +1,6 @@
 #include "shell/kestreld/link_lookup.hpp"
 
+#include <fmt/format.h>
 #include <net/if.h>
 #include <netinet/in.h>
 #include <sys/ioctl.h>
@@ -7,6 +8,7 @@
 #include <cstring>
 
 #include "core/router/router.hpp"
+#include "shell/io/log.hpp"
 #include "shell/io/socket_address.hpp"
 #include "shell/io/system_error.hpp"
 
@@ -59,6 +61,7 @@ bool is_the_routers(const Address& address, const Config& config) {
 // A weaker sign, since a session may run from a service's address.
 bool is_named_as_ours(const Address& address, const Config& config) {
   return is_the_routers(address, config) ||
+         std::ranges::count(config.listen, address, &Endpoint::address) > 0 ||
          std::ranges::any_of(config.neighbors, [&](const NeighborConfig& neighbor) {
            return neighbor.session.local_address == address;
          });
@@ -79,23 +82,38 @@ bool is_expected_to_go(const Address& address, const Config& config) {
   });
 }
 
-// The one in use stays unless another is fitter, since a change sends the whole table again. A
-// service's address is likely to have come after the router's.
+// The lowest is best. The one in use stays unless another is fitter, since a change sends the whole
+// table again.
+auto rank_of(const LinkAddress& candidate, const std::optional<Address>& in_use,
+             unsigned direct_link, const Router& router) {
+  const Config& config = router.config();
+  const bool is_on_link = candidate.interface == direct_link;
+  return std::tuple{candidate.fitness == LinkAddress::Fitness::tentative,
+                    is_on_link && (lacks_subnet(candidate) || is_automatic(candidate)),
+                    candidate.fitness,
+                    !is_on_link && !is_the_routers(candidate.local, config),
+                    is_leased(candidate.local, router),
+                    candidate.local != in_use,
+                    !is_on_link && !is_named_as_ours(candidate.local, config),
+                    is_expected_to_go(candidate.local, config)};
+}
+
+// Of a loopback's addresses. Any of them may be a service's, which other hosts have too.
+bool is_own_among_equals(const std::vector<LinkAddress>& candidates,
+                         const std::optional<Address>& in_use, const Router& router) {
+  const auto rank = [&](const LinkAddress& each) { return rank_of(each, in_use, 0, router); };
+  const auto best = std::ranges::min_element(candidates, {}, rank);
+  return best != candidates.end() && !is_named_as_ours(best->local, router.config()) &&
+         std::ranges::any_of(candidates, [&](const LinkAddress& other) {
+           return other.local != best->local && rank(other) == rank(*best);
+         });
+}
+
 std::optional<LinkAddress> fittest(const std::vector<LinkAddress>& candidates,
                                    const std::optional<Address>& in_use, unsigned direct_link,
                                    const Router& router) {
-  const Config& config = router.config();
   const auto best = std::ranges::min_element(candidates, {}, [&](const LinkAddress& candidate) {
-    const bool is_on_link = candidate.interface == direct_link;
-    return std::tuple{candidate.fitness == LinkAddress::Fitness::tentative,
-                      is_on_link && (lacks_subnet(candidate) || is_automatic(candidate)),
-                      candidate.fitness,
-                      !is_on_link && !is_the_routers(candidate.local, config),
-                      is_leased(candidate.local, router),
-                      candidate.local != in_use,
-                      !is_on_link && !is_named_as_ours(candidate.local, config),
-                      is_expected_to_go(candidate.local, config),
-                      candidate.is_secondary,
+    return std::tuple{rank_of(candidate, in_use, direct_link, router), candidate.is_secondary,
                       candidate.created};
   });
   if (best == candidates.end() || best->fitness == LinkAddress::Fitness::tentative) return {};
@@ -223,7 +241,15 @@ unsigned LinkLookup::holder_of(const Link& link) const {
   return holder;
 }
 
-void LinkLookup::follow_addresses(Link& link, const Router& router) const {
+void LinkLookup::note_ambiguity(unsigned loopback, Family family) {
+  if (!ambiguous_.emplace(loopback, family).second) return;
+  log_line(
+      fmt::format("{} has several IPv{} addresses, so none of them is used as our next hop; name "
+                  "the router's own in listen, or in source in [fib]",
+                  view_.name_of(loopback), family == Family::ipv4 ? 4 : 6));
+}
+
+void LinkLookup::follow_addresses(Link& link, const Router& router) {
   const Address& own = link.local.address;
   const unsigned direct = link.direct_link;
   const unsigned holder = own.is_link_local() ? link.bound_link : holder_of(link);
@@ -231,7 +257,14 @@ void LinkLookup::follow_addresses(Link& link, const Router& router) const {
   if (holder == 0) return;
   Candidates held = addresses_on(holder, view_);
   const Candidates on_link = holder == direct ? held : addresses_on(direct, view_);
+  const bool is_loopback =
+      holder != direct && (holder == loopback_index || !view_.resolves_addresses(holder));
   for (const Family family : all_families) {
+    const std::optional<Address>& in_use = family == Family::ipv4 ? link.ipv4 : link.ipv6;
+    if (is_loopback && in_use != own && is_own_among_equals(held.global[family], in_use, router)) {
+      held.global[family].clear();
+      note_ambiguity(holder, family);
+    }
     if (held.global[family].empty()) held.global[family] = on_link.global[family];
   }
   if (link.ipv4 != own) {

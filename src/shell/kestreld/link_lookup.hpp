@@ -22,7 +22,7 @@ class LinkLookup {
   // Asks again. A connection keeps a link that has stopped working, and so can be ended with it.
   void follow_routes(Link& link);
   // Takes the addresses that its interface has now.
-  void follow_addresses(Link& link, const Router& router) const;
+  void follow_addresses(Link& link, const Router& router);
   // For one whose link has stopped working. True if it has moved straight onto another.
   bool leave_dead_link(Link& link);
   // What `Link::direct_link` would be for a new connection.
@@ -35,8 +35,10 @@ class LinkLookup {
   [[nodiscard]] bool has_flag(unsigned interface, unsigned flag) const;
   [[nodiscard]] bool is_working(unsigned interface) const;
   [[nodiscard]] unsigned holder_of(const Link& link) const;
+  void note_ambiguity(unsigned loopback, Family family);
 
   const NetworkView& view_;
+  std::set<std::pair<unsigned, Family>> ambiguous_;  // the loopbacks that the log has named
   kernel::Netlink netlink_;  // kept open, since descriptors may have run out when it is needed
 };
 

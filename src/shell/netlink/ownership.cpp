@@ -1,6 +1,7 @@
 #include "shell/netlink/ownership.hpp"
 
 #include <fmt/format.h>
+#include <linux/fib_rules.h>
 #include <linux/nexthop.h>
 #include <linux/rtnetlink.h>
 #include <sys/un.h>
@@ -27,6 +28,7 @@ struct Name {
   Prefix prefix;
   std::uint8_t type_of_service = 0;
   std::uint32_t metric = 0;
+  std::uint32_t table = 0;
 };
 
 struct Leftovers {
@@ -66,7 +68,8 @@ bool is_zebras(const OtherRoute& route, const FibConfig& config) {
 
 // With `protocol = 186`, FRR's routes bear our number too, but point at nexthops of zebra's.
 bool is_among(const Leftovers& leftovers, const OtherRoute& route, const FibConfig& config) {
-  return route.protocol == config.protocol && route.table == config.table &&
+  return route.protocol == config.protocol &&
+         (route.table == config.table || route.table == callers_table_for(config.table)) &&
          leftovers.with_our_protocol.contains(route.nexthop) && !is_zebras(route, config);
 }
 
@@ -116,6 +119,7 @@ void remove_by_name(Netlink& netlink, const FibConfig& config, const Leftovers& 
   const auto remove_those = [&] {
     for (const Name& name : names) {
       place.metric = name.metric;
+      place.table = name.table;
       put_route_removal(netlink, place, name.prefix, name.type_of_service);
       netlink.finish(0);
     }
@@ -126,7 +130,8 @@ void remove_by_name(Netlink& netlink, const FibConfig& config, const Leftovers& 
     listing.dump_routes(family, [&](const nlmsghdr& message) {
       const std::optional<RouteMessage> read = read_route(message);
       if (!read || !is_among(leftovers, read->route, config)) return;
-      names.push_back({read->route.prefix, read->type_of_service, read->route.metric});
+      names.push_back(
+          {read->route.prefix, read->type_of_service, read->route.metric, read->route.table});
       if (names.size() == names_at_a_time) remove_those();
     });
   }
@@ -159,6 +164,15 @@ void remove(Netlink& netlink, const FibConfig& config, Leftovers& leftovers) {
   netlink.commit();
 }
 
+void remove_rules(Netlink& netlink, const FibConfig& config) {
+  for (const Family family : all_families) {
+    for (bool had_one = true; had_one; had_one = netlink.commit().empty()) {
+      put_callers_rule(netlink, RTM_DELRULE, config, family, FR_ACT_UNSPEC);
+      netlink.finish(0);
+    }
+  }
+}
+
 void require_privilege() {
   Netlink netlink;
   put_nexthop_removal(netlink, no_nexthop);  // invalid, but privilege is checked first
@@ -186,6 +200,7 @@ Ownership::Ownership(const FibConfig& config)
 
 std::size_t Ownership::sweep() const {
   Netlink netlink;
+  remove_rules(netlink, config_);
   std::size_t routes = 0;
   for (int pass = 0; pass < most_passes; ++pass) {
     Leftovers leftovers = find_leftovers(netlink, config_, range_);

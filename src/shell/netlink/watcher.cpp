@@ -109,7 +109,9 @@ std::uint32_t Watcher::writer_port() const {
 }
 
 void Watcher::filter_for(const NetworkView& view) {
-  ignore_noise(netlink_.descriptor(), writer_port(), *fib_, view.tables());
+  std::set<std::uint32_t> tables = view.tables();
+  tables.insert(callers_table_for(fib_->table));
+  ignore_noise(netlink_.descriptor(), writer_port(), *fib_, tables);
 }
 
 bool Watcher::has_carrier_now(unsigned interface) const {
@@ -175,8 +177,11 @@ void Watcher::notice_setting(const nlmsghdr& message) {
   routes_are_doubtful_ |= replaces_nexthop(message) && (read_nexthop(message).nexthop.discards ||
                                                         view_.has_discarding_nexthop());
   if (const auto rule =
-          type == RTM_NEWRULE || type == RTM_DELRULE ? read_rule(message) : std::nullopt)
+          type == RTM_NEWRULE || type == RTM_DELRULE ? read_rule(message) : std::nullopt) {
     routes_are_doubtful_ |= view_.heeds(*rule);
+    if (type == RTM_DELRULE && fib_ && rule->target == callers_table_for(fib_->table))
+      events_.callers_way_lost();
+  }
   if (const auto setting = type == RTM_NEWNETCONF ? read_linkdown_setting(message) : std::nullopt) {
     if (!view_.set_skips_dead_routes(setting->family, setting->interface, setting->is_on)) return;
     must_find_contests_ = true;
@@ -192,6 +197,8 @@ void Watcher::notice_route(const nlmsghdr& message) {
   if (message.nlmsg_type == RTM_DELROUTE && read->route.prefix.family() == Family::ipv6 &&
       view_.has_route(read->route.prefix, read->route.table, read->route.metric))
     contested_.insert(read->route.prefix);
+  if (message.nlmsg_type == RTM_DELROUTE && read->route.table == callers_table_for(fib_->table))
+    events_.callers_way_lost();
   if (read->route.table != fib_->table) return;
   const bool has_our_metric = read->route.metric == fib_->metric_for(read->route.prefix.family());
   // Another daemon's route at one of our fixed metrics may have stood in for ours.

@@ -35,6 +35,7 @@ class Watcher {
     std::function<void()> dead_ends_lost;  // our blackholes and unreachable routes may be gone
     std::function<void()> missed_some;     // anything of ours may be gone
     std::function<void(Family)> removals_missed;  // too many of our routes went to name them
+    std::function<void()> callers_way_lost;       // a route of their table was removed, or its rule
   };
 
   // Without `fib`, only links and addresses are followed. `writer` may be null.

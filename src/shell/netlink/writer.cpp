@@ -1,7 +1,9 @@
 #include "shell/netlink/writer.hpp"
 
+#include <linux/fib_rules.h>
 #include <linux/nexthop.h>
 #include <linux/rtnetlink.h>
+#include <netinet/in.h>
 
 #include <algorithm>
 #include <array>
@@ -127,6 +129,14 @@ void put_route_removal(Netlink& netlink, const FibConfig& place, const Prefix& p
   start_route(netlink, RTM_DELROUTE, 0, route, place, prefix);
 }
 
+void put_callers_rule(Netlink& netlink, std::uint16_t type, const FibConfig& config, Family family,
+                      std::uint8_t action) {
+  netlink.start<fib_rule_hdr>(type, type == RTM_NEWRULE ? only_create : 0) = {
+      .family = static_cast<std::uint8_t>(socket_domain(family)), .action = action};
+  netlink.put_value(FRA_TABLE, callers_table_for(config.table));
+  netlink.put_value(FRA_PROTOCOL, config.protocol);
+}
+
 KernelOutcome Writer::apply(const KernelBatch& batch) {
   KernelOutcome outcome;
   for (std::size_t index = 0; index < batch.nexthops.size(); ++index) {
@@ -152,7 +162,25 @@ KernelOutcome Writer::apply(const KernelBatch& batch) {
     const bool removal = wanted.action == RouteRequest::Action::remove;
     if (!removal || refusal.error != ESRCH) outcome.routes.push_back(refusal);
   }
+  for (const PortRule& rule : batch.new_rules) send_rule(RTM_NEWRULE, rule);
+  for (const PortRule& rule : batch.old_rules) send_rule(RTM_DELRULE, rule);
   return outcome;
+}
+
+void Writer::send_rule(std::uint16_t type, const PortRule& rule) {
+  const auto start = [&](std::uint8_t action) {
+    put_callers_rule(netlink_, type, config_, rule.family, action);
+    netlink_.put_value(FRA_PRIORITY, rule.priority);
+    netlink_.put_value<std::uint8_t>(FRA_IP_PROTO, IPPROTO_TCP);
+    netlink_.put_value(FRA_SPORT_RANGE, fib_rule_port_range{rule.port, rule.port});
+  };
+  start(FR_ACT_TO_TBL);
+  netlink_.put_value(FRA_IIFNAME, "lo");  // as Linux calls the host's own packets
+  send_one();
+  if (rule.family != Family::ipv4) return;
+  // rp_filter reads a packet's ports only if some rule without that name asks for them.
+  start(FR_ACT_NOP);
+  send_one();
 }
 
 int Writer::apply(const NexthopRequest& wanted) {
@@ -265,7 +293,8 @@ void Writer::put_route(const RouteRequest& wanted, const KernelBatch& batch,
                        unsigned gateway_flags) {
   const Family family = wanted.prefix.family();
   const bool unreachable = wanted.via == no_nexthop;
-  FibConfig place = config_;
+  FibConfig place{.table = wanted.is_for_callers ? callers_table_for(config_.table) : config_.table,
+                  .protocol = config_.protocol};
   place.metric = unreachable ? unreachable_metric : config_.metric_for(family);
   if (wanted.is_auxiliary) place.metric = auxiliary_metric;
   if (wanted.action == RouteRequest::Action::remove) {

@@ -18,7 +18,7 @@ bool is_ours(const OtherRoute& route, const FibConfig& config);
 // Puts batches into the kernel. Calls block, at worst for seconds.
 class Writer {
  public:
-  explicit Writer(const FibConfig& config) : config_{config} {}
+  explicit Writer(FibConfig config) : config_{std::move(config)} {}
 
   KernelOutcome apply(const KernelBatch& batch);
   // Marks the notifications that our own requests cause.
@@ -28,6 +28,7 @@ class Writer {
   int apply(const NexthopRequest& wanted);
   bool is_in_place(const NexthopRequest& wanted);
   int send_one();  // the request that was just put. Returns its error
+  void send_rule(std::uint16_t type, const PortRule& rule);
   void put_gateway(const NexthopRequest& wanted, std::uint16_t flags, unsigned gateway_flags);
   void put_group(const NexthopRequest& wanted, std::uint16_t flags);
   DeadEndIds make_dead_ends(const KernelBatch& batch);
@@ -41,6 +42,9 @@ class Writer {
 };
 
 // Requests that the sweep needs as well. Call Netlink::finish() after them.
+// A removal with no action, and nothing more, takes any one of our rules.
+void put_callers_rule(Netlink& netlink, std::uint16_t type, const FibConfig& config, Family family,
+                      std::uint8_t action);
 void put_nexthop_removal(Netlink& netlink, NexthopId id);
 void put_route_removal(Netlink& netlink, const FibConfig& place, const Prefix& prefix,
                        std::uint8_t type_of_service = 0);

@@ -71,5 +71,5 @@ def test_an_own_prefix_hides_no_route_that_is_wider_than_the_rule(network: Netwo
     edge = edge_with(network, "to 11.0.0.0/24", "11.0.0.0/20")
     edge.settings["originate"] = ["11.0.0.0/16"]
     edge.start()
-    wait_equal(lambda: kernel_prefixes(edge.host), {"11.0.0.0/16"})
+    wait_equal(lambda: kernel_prefixes(edge.host), {"11.0.0.0/16", "11.0.0.0/20"})
     assert gateway_to(edge.host, LOOPBACK) == GATEWAY

@@ -4,8 +4,9 @@ import time
 
 import pytest
 
+from harness.border import Border
 from harness.cable import Cable
-from harness.kernel import kernel_prefixes
+from harness.kernel import route_to
 from harness.kestrel import Kestrel
 from harness.network import Network
 from harness.packets import forward_packets
@@ -17,10 +18,8 @@ OWN, CALLER, ITS = "203.0.113.0/24", "203.0.113.70", "198.51.100.0/24"
 @pytest.mark.parametrize("callers, commands", [
     pytest.param("203.0.113.0/25", ["address add 203.0.113.1/29 dev eth0"], id="subnet_first"),
     pytest.param("203.0.113.0/25", ["route add 203.0.113.0/28 via 10.0.0.99"], id="route_first"),
-    pytest.param(OWN, [], id="whole_prefix",
-                 marks=pytest.mark.xfail(reason="bug 233, a whole prefix")),
-    pytest.param(OWN, ["address add 203.0.113.1/29 dev eth0"], id="whole_prefix_with_a_subnet",
-                 marks=pytest.mark.xfail(reason="bug 233, a whole prefix with a route into it")),
+    pytest.param(OWN, [], id="whole_prefix"),
+    pytest.param(OWN, ["address add 203.0.113.1/29 dev eth0"], id="whole_prefix_with_a_subnet"),
     pytest.param("203.0.113.0/25", ["address add 203.0.113.9/29 dev eth0"], id="control")])
 def test_a_caller_behind_the_default(network: Network, callers: str, commands: list[str]) -> None:
     ours, router = Kestrel(network, 64500, originate=[OWN]), network.host()
@@ -31,6 +30,7 @@ def test_a_caller_behind_the_default(network: Network, callers: str, commands: l
     server.host.ip("link set eth0 down", f"address add {CALLER} dev lo",
                    f"route add default via {cable.near.ipv4}")
     ours.host.ip(f"route add default via {router.ipv4}", *commands)
+    ours.host.run("sysctl", "net.ipv4.conf.all.rp_filter=2")
     ours.neighbors.append({"range": callers, "asn": 64510, "relationship": "customer",
                            "password": "secret"})
     server.add_neighbor(ours, "provider", local_address=CALLER, password="secret")
@@ -51,7 +51,26 @@ def test_a_whole_prefix_stays_closed_when_the_way_into_it_goes(network: Network)
     ours.more_config = "[fib]\n"
     ours.start()
     ours.wait_settled()
-    assert kernel_prefixes(ours.host) == {OWN}
+    assert route_to(ours.host, "203.0.113.200") == {}
     ours.host.ip(f"route delete {inner}")
     time.sleep(2)
-    assert kernel_prefixes(ours.host) == {OWN}
+    assert route_to(ours.host, CALLER) == {}
+    assert route_to(ours.host, "203.0.113.200") == {}
+
+
+def test_a_learned_route_still_beats_the_default(network: Network) -> None:
+    border = Border(network)
+    border.host.ip("route add default via 10.0.0.99")
+    border.kestrel.settings["originate"] = [OWN]
+    border.start()
+    border.first.wait_route(OWN)
+    border.kestrel.neighbors.append({"range": OWN, "asn": 64510, "relationship": "customer"})
+    border.kestrel.reload()
+
+    def gateway_of_answers() -> str | None:
+        return route_to(border.host, CALLER, "ipproto", "tcp", "sport", "179").get("gateway")
+    wait_equal(gateway_of_answers, "10.0.0.99")
+    border.customer.announce("203.0.113.64/28")
+    wait_equal(gateway_of_answers, border.customer.address)
+    border.customer.withdraw("203.0.113.64/28")
+    wait_equal(gateway_of_answers, "10.0.0.99")

@@ -7,7 +7,7 @@ import pytest
 
 from harness.border import OTHER, Border
 from harness.cable import Cable
-from harness.kernel import gateway_to, kernel_prefixes
+from harness.kernel import gateway_to, kernel_prefixes, route_to
 from harness.kestrel import Kestrel
 from harness.network import Network
 from harness.packets import forward_packets
@@ -64,19 +64,50 @@ def test_a_call_from_an_address_that_nobody_has_moves_no_route(network: Network)
         assert gateway_to(border.host, service) == border.first.address
 
 
-@pytest.mark.parametrize("settings", [
-    pytest.param({"password": "secret"}, id="signed"),
-    pytest.param({}, id="unsigned", marks=pytest.mark.xfail(reason="bug 197, behind a gateway"))])
-def test_a_distant_caller_gets_past_a_learned_route(network: Network,
-                                                    settings: dict[str, str]) -> None:
+def distant_caller(network: Network, **settings: str) -> tuple[Border, Kestrel]:
+    """It is behind a gateway on another link than the provider's, who announces its address."""
     border, server = Border(network), Kestrel(network, 64510, originate=[OTHER])
     router = network.host()
-    cable = Cable(1, router, server.host)
+    cable, near = Cable(1, router, server.host), Cable(2, border.host, router)
     forward_packets(router)
     server.host.ip("link set eth0 down", f"route add default via {cable.near.ipv4}")
-    border.host.ip(f"route add 192.168.1.0/24 via {router.ipv4}")
+    border.host.ip(f"route add 192.168.1.0/24 via {near.far.ipv4}")
     take_by_route(border, "192.168.1.0/24", f"{cable.far.ipv4}/32", **settings)
-    server.add_neighbor(border.kestrel, "provider")
-    server.neighbors[0].update(settings)
+    server.add_neighbor(border.kestrel, "provider", address=near.near.ipv4, **settings)
+    return border, server
+
+
+@pytest.mark.parametrize("settings, rp_filter", [
+    ({"password": "secret"}, 0), ({}, 0), ({}, 1), ({}, 2)])
+def test_a_distant_caller_gets_past_a_learned_route(network: Network, settings: dict[str, str],
+                                                    rp_filter: int) -> None:
+    border, server = distant_caller(network, **settings)
+    border.host.run("sysctl", f"net.ipv4.conf.all.rp_filter={rp_filter}")
     server.start()
-    wait_equal(lambda: OTHER in border.customer.routes(), True, patience=60 if settings else 10)
+    border.customer.wait_route(OTHER)
+
+
+@pytest.mark.parametrize("ending", ["withdrawal", "stop", "crash"])
+def test_the_rule_is_restored_while_it_is_needed_and_then_goes(network: Network,
+                                                               ending: str) -> None:
+    border, _ = distant_caller(network)
+    host = border.host
+
+    def gateway_of_answers() -> str | None:
+        return route_to(host, "192.168.1.2", "ipproto", "tcp", "sport", "179").get("gateway")
+    for damage in "rule delete pref 32765", "route flush table 1790000254":
+        assert gateway_of_answers() == "192.168.2.2"
+        host.ip(damage)
+        wait_equal(gateway_of_answers, "192.168.2.2")
+    host.ip("route add 192.168.1.0/25 via 10.0.0.99")
+    wait_equal(gateway_of_answers, "10.0.0.99")
+    assert gateway_to(host, "192.168.1.2") == border.first.address
+
+    if ending == "withdrawal":
+        border.first.withdraw("192.168.1.2/32")
+    elif ending == "stop":
+        border.kestrel.stop()
+    else:
+        border.kestrel.kill()
+        border.kestrel.start()
+    wait_equal(lambda: (kernel_prefixes(host), "sport" in host.run("ip", "rule")), (set(), False))

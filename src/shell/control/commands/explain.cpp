@@ -200,6 +200,17 @@ std::string list_exports(const Router& router, const Entry& entry, bool json) {
          tabulate(records, {{"TO NEIGHBOR", "name"}, {"OUTCOME", "reason"}}, json);
 }
 
+std::string absence_from_kernel(const Router& router, const Entry& entry, bool json) {
+  const auto rule =
+      router.kernel() != nullptr ? router.kernel()->rule_against(entry.id()) : std::nullopt;
+  if (!rule) return {};
+  const std::string reason = fmt::format("install rejects it by {}", *rule);
+  return json ? json_line({{"kind", "kernel"},
+                           {"prefix", to_string(prefix_of(router, entry))},
+                           {"reason", reason}})
+              : fmt::format("\nNot in the kernel: {}.\n", to_text(reason));
+}
+
 std::string unmet_conditions(const Router& router, const Prefix& prefix, bool json) {
   const Originator& originator = router.originator();
   if (originator.is_listed(prefix) || originator.live().find(prefix) != nullptr) return {};
@@ -228,6 +239,7 @@ std::string explanation(const Router& router, const Subject& asked, bool json) {
   std::string out = unmet_conditions(router, prefix, json);
   const auto add = [&](const Entry& entry) {
     out += list_offers(router, entry, json, json ? R"("kind":"offer",)" : "");
+    out += absence_from_kernel(router, entry, json);
     if (entry.installed()) out += list_exports(router, entry, json);
   };
   if (offered) add(*offered);

@@ -148,6 +148,9 @@ class Plan {
     if (const std::size_t count = forecast_->shared_differently(); count > 0) {
       text = fmt::format("Routes whose traffic would be shared differently: {}.\n", count);
     }
+    if (const Tally& kernel = forecast_->kernel_routes(); kernel.gained + kernel.lost > 0)
+      text +=
+          fmt::format("The kernel would gain {} routes and lose {}.\n", kernel.gained, kernel.lost);
     if (changes_source())
       text += "Kernel routes would be written again, with another source address.\n";
     return text;
@@ -166,10 +169,13 @@ class Plan {
   [[nodiscard]] std::string conclusion_as_json() const {
     const Tally& routes = forecast_->routes();
     std::string lines = tabulate(neighbor_records(), {}, true);
-    if (forecast_->shared_differently() > 0 || changes_source()) {
+    const Tally& kernel = forecast_->kernel_routes();
+    if (forecast_->shared_differently() + kernel.gained + kernel.lost > 0 || changes_source()) {
       lines += json_line({{"kind", "kernel"},
                           {"shared_differently", forecast_->shared_differently()},
-                          {"source_changes", changes_source()}});
+                          {"source_changes", changes_source()},
+                          {"routes_added", kernel.gained},
+                          {"routes_removed", kernel.lost}});
     }
     for (const std::string& what : unknowns())
       lines += json_line({{"kind", "unknown"}, {"what", what}});

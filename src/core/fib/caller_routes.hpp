@@ -1,0 +1,64 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "core/fib/network_view.hpp"
+
+namespace kestrel {
+
+// Keeps our routes from locking out the callers of a range, whose addresses we cannot know ahead.
+//
+// A small table has copies of the host's routes into the ranges, and a rule picks it for the host's
+// own TCP packets from our listening port. No other packet sees it. A port serves where a socket's
+// mark would not, since rp_filter judges the caller's SYN by the same rule.
+//
+// The host's route beats all of ours, unless it is a default. That beats only those that lead
+// nowhere, since a caller may well depend on a learned route. The table and the rule exist only
+// while they make a difference, as any rule slows Linux's forwarding.
+class CallerRoutes {
+ public:
+  // What the kernel is to have from us for a prefix.
+  enum class Ours : std::uint8_t { nothing, forwarding, blackhole, unreachable };
+
+  void configure(std::vector<Prefix> ranges, std::vector<Endpoint> listening);
+  // Returns the prefixes that concern() has begun to cover.
+  std::vector<Prefix> survey(const NetworkView& view);
+  // Whether note() must hear of it.
+  [[nodiscard]] bool concern(const Prefix& prefix) const;
+  void note(const Prefix& prefix, Ours ours);
+
+  void doubt() { is_doubtful_ = must_review_ = true; }  // the kernel may have lost any of it
+  [[nodiscard]] bool has_requests() const { return must_review_ || !changed_.empty(); }
+  void add_requests(KernelBatch& batch);
+
+ private:
+  // A part of a range, and the host's route over all of it.
+  struct Area {
+    Exemption way;
+    unsigned length = 0;  // of that route. Ours are passed over if they are shorter
+    bool is_default = false;
+
+    bool operator==(const Area&) const = default;
+  };
+
+  void add_area(const NetworkView& view, const Prefix& prefix);
+  [[nodiscard]] bool takes_callers(const Prefix& prefix, Ours ours) const;
+  [[nodiscard]] std::optional<Exemption> wanted_for(const Prefix& prefix) const;
+  void request_rules(KernelBatch& batch);
+
+  std::vector<Prefix> ranges_;
+  std::vector<Endpoint> listening_;
+  PerFamily<std::optional<std::uint32_t>> priority_;
+  std::map<Prefix, Area> areas_;
+  std::vector<Prefix> outermost_;  // of those
+  std::map<Prefix, Ours> ours_;
+  PerFamily<std::set<Prefix>> taking_;  // those of ours that take callers
+  std::set<Prefix> changed_;
+  std::map<Prefix, Exemption> written_;
+  std::set<PortRule> rules_;
+  bool must_review_ = false;
+  bool is_doubtful_ = false;
+};
+
+}  // namespace kestrel
