@@ -100,6 +100,7 @@ def test_routes_of_one_catalog_are_told_apart_by_their_communities(network: Netw
 
 @pytest.mark.parametrize("config, complaint", [
     ('[fib]\ninstall = "missing"', "missing"),
+    (rejecting('if.community = "PEER:1"'), "only a neighbor's"),
     ('[fib]\ninstall = { set_next_hop = "10.0.0.9" }', "sets the next hop")])
 def test_check_refuses(network: Network, config: str, complaint: str) -> None:
     kestrel = Kestrel(network)

@@ -56,5 +56,6 @@ def test_a_kestrels_offer_in_a_catalog(network: Network) -> None:
     wait_rejected(border.kestrel)
     to_border["export"] = "longer"
     rival.reload()
-    wait_equal(border.kestrel.routes, {PREFIX: (64502,), **{each: (64510, 64510) for each in many}})
+    longer: dict[str, object] = dict.fromkeys(many, (64510, 64510))
+    wait_equal(border.kestrel.routes, longer | {PREFIX: (64502,)})
     border.wait_gateway(LOOPBACK, border.second.address)

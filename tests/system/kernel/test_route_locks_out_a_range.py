@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from harness.border import OTHER, Border
+from harness.border import OTHER, Border, announce_via
 from harness.cable import Cable
 from harness.kernel import gateway_to, kernel_prefixes, route_to
 from harness.kestrel import Kestrel
@@ -62,6 +62,17 @@ def test_a_call_from_an_address_that_nobody_has_moves_no_route(network: Network)
         wait_equal(lambda: service in border.host.run("ip", "neighbor"), True)
         time.sleep(2)
         assert gateway_to(border.host, service) == border.first.address
+
+
+def test_a_caller_gets_past_a_blackhole(network: Network) -> None:
+    border, server = Border(network), Kestrel(network, 64510, originate=[OTHER])
+    border.host.ip("route add blackhole 172.16.0.1")
+    take_by_route(border, "10.0.0.0/24", f"{server.address}/32")
+    announce_via(border.first, f"{server.address}/32", "172.16.0.1")
+    wait_equal(lambda: route_to(border.host, server.address), {})
+    server.add_neighbor(border.kestrel, "provider")
+    server.start()
+    border.customer.wait_route(OTHER)
 
 
 def distant_caller(network: Network, **settings: str) -> tuple[Border, Kestrel]:

@@ -36,6 +36,8 @@ std::string_view code_of(Rejection rejection, const DecidingRule& rule) {
       return "foreign_first_as";
     case Rejection::foreign_next_hop:
       return "foreign_next_hop";
+    case Rejection::takes_a_neighbor:
+      return "takes_a_neighbor";
     case Rejection::none:
     case Rejection::filter:
       break;

@@ -230,9 +230,21 @@ std::string describe(const HostRoute& route, std::string_view subject, bool json
                             subject, prefix, to_text(route.effect));
 }
 
+// The longest installed route, but for those that `install` keeps out of the kernel.
+std::optional<Entry> route_in_use(const Router& router, Prefix prefix) {
+  const KernelTable* kernel = router.kernel();
+  while (auto entry = longest_match(router, prefix, true)) {
+    if (kernel == nullptr || !kernel->rule_against(entry->id())) return entry;
+    prefix = prefix_of(router, *entry);
+    if (prefix.length() == 0) break;
+    prefix = {prefix.address(), prefix.length() - 1};
+  }
+  return std::nullopt;
+}
+
 std::string explanation(const Router& router, const Subject& asked, bool json) {
   const auto& [prefix, is_address] = asked;
-  const auto in_use = longest_match(router, prefix, true);
+  const auto in_use = route_in_use(router, prefix);
   // For an address, a rejected more specific prefix is often the very thing being looked for.
   const auto offered =
       is_address ? longest_match(router, prefix, false) : find_entry(router, prefix);
@@ -249,7 +261,8 @@ std::string explanation(const Router& router, const Subject& asked, bool json) {
   const std::optional<HostRoute> ahead = host_route_ahead(router, prefix, ours);
   if (ahead) out += describe(*ahead, subject, json);
   if (offered && in_use && offered->id() == in_use->id()) return out;
-  if (!json && !in_use) out += fmt::format("No installed route covers {}.\n", subject);
+  if (!json && !longest_match(router, prefix, true))
+    out += fmt::format("No installed route covers {}.\n", subject);
   if (!json && in_use) {
     const std::string cover = to_string(prefix_of(router, *in_use));
     out += ahead ? fmt::format("\nWithout that route, it would follow {}:\n", cover)
