@@ -1,5 +1,7 @@
 #include "shell/config_file/fib.hpp"
 
+#include "core/policy/filter.hpp"
+
 namespace kestrel::config {
 namespace {
 
@@ -36,6 +38,12 @@ FibConfig read_fib(const Section& section) {
   fib.discard_unused = section.find("discard_unused").transform(&Value::boolean);
   fib.source = read_source_addresses(section);
   return fib;
+}
+
+void check_install(const Section& section, const FibConfig& fib) {
+  if (fib.install && fib.install->bound_to({}))
+    section.require("install").fail(
+        R"(has PEER, "neighbor" or aspa, as only a neighbor's rules may)");
 }
 
 }  // namespace kestrel::config

@@ -159,6 +159,7 @@ Config read_config(const Section& file, const Config* running) {
   read_originated(router, running, config);
   config.originations = read_originations(file);
   config.neighbors = read_neighbors(file, router, config);
+  if (config.fib) check_install(fib_section(file.require("fib")), *config.fib);
   return config;
 }
 
