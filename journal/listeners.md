@@ -19,6 +19,8 @@ filter compares the caller's address with the spans. A router with up to 128 pas
 
 - While a group is being built, Linux picks a socket by hash, so a call could reach one that does not ask for its password. Each accepted call is therefore checked against the layout.
 - The first socket binds without `SO_REUSEPORT`, so a second daemon still finds the port taken.
+- A reload keeps the first socket, and empties its queue with `shutdown`. The guess that this keeps `TCP_MAXSEG` was wrong, so the size is set afterwards. A model testing
+  the key found that. The first test had missed it, because its reload returned that socket to the default.
 - The filter also counts against `optmem_max`. The first design tried it on a spare socket during `--check`. A fixed limit on spans replaced that, so that `--check`,
   `plan` and a reload agree on any host. Passwords alone never reach it.
 

@@ -74,8 +74,8 @@ void Listener::change_to(const ListenerLayout& layout) {
     if (!terms.passwords.contains(callers)) set_password(first, callers, {});
   }
   for (const auto& [callers, password] : terms.passwords) set_password(first, callers, password);
+  shutdown(first, SHUT_RD);  // which keeps the keys, but clears the segment size
   set_segment_size(first, terms.segment_size);
-  shutdown(first, SHUT_RD);
   checked(listen(first, SOMAXCONN), "listen");
   complete(layout);
 }

@@ -90,3 +90,14 @@ def test_the_most_runs_fit_an_older_kernel(network: Network, address: str, runs:
                          for index in range(runs)]
     kestrel.start()
     assert kestrel.summary()["neighbors"] == runs
+
+
+def test_a_size_that_a_reload_adds_reaches_the_only_caller(network: Network) -> None:
+    kestrel = Kestrel(network)
+    caller = Speaker(network, 64501).attach(kestrel, "peer")
+    kestrel.start()
+    kestrel.neighbors[0]["tcp_mss"] = 1200
+    kestrel.reload()
+    caller.connect(kestrel)
+    assert segment_size(kestrel.host, caller.host) == 1200
+    assert segment_size(caller.host, kestrel.host) == 1200
