@@ -16,3 +16,21 @@ The ways in which a rule lifted the limit are closed (071).
 to fail.
 
 **Cost.** None measured.
+
+## The leak returned with each session
+
+A customer that was closed at the limit dialled again, and leaked 40,000 routes each time before it was closed again. The same went for any neighbor with `max_prefixes`.
+
+Now, after a limit has closed a neighbor, import rejects its routes until one whole table has kept within the limit (`Quarantine`). They are stored and counted meanwhile, and `explain` says why they wait.
+A new limit ends that at once. So the first leak still goes out, and no later one does.
+
+| option | why not |
+| --- | --- |
+| hold every customer's first table | it would slow every start and every return, for a rare fault |
+| take the source for suspect | that state means a cut link to output, to the log and to `wait settled` |
+| wait only for End-of-RIB | not every router sends one, and such a neighbor would never get its routes back |
+
+That last case is why there is a timer. A table counts as whole once it has grown by no more than a 64th in 2 s, or 30 s after its first route. A plain pause would never come under churn.
+A neighbor that sends its leak only after its End-of-RIB, or after such a pause, still leaks up to the limit.
+
+`tests/system/test_quarantine.py` and `tests/unit/router/quarantine_test.cpp` test it.

@@ -12,4 +12,6 @@ The same happened within the wait after a start, if a reload gave a neighbor its
 
 **Test.** `tests/system/test_refresh_while_rpki_is_awaited.py`.
 
-**Not covered.** If a neighbor already has an `rpki` test, and a reload during the wait makes more of its routes reach that test, those wait once they are sent again.
+**The rest.** If a neighbor already had an `rpki` test, and a reload during the wait made more of its routes reach it, those were withdrawn: on export at once, and on import when
+they were next sent. Each reload during the wait now lists the routes in use anew, which costs one pass over the table. Only neighbors whose rules have changed get the new list.
+Giving it to all would have been simpler, but then any reload would let out the unvalidated routes that an unchanged export rule was holding back. An edit to that neighbor's own export rules still does.

@@ -35,11 +35,47 @@ def test_every_example_in_the_docs_is_valid(name: str, tmp_path: Path) -> None:
 
 
 def test_every_example_file_is_valid() -> None:
-    examples = list((REPOSITORY / "examples").glob("*.toml"))
+    examples = [*REPOSITORY.glob("examples/*.toml"), *REPOSITORY.glob("examples/isp/*.toml")]
     assert examples
     for example in examples:
         result = check(example)
-        assert result.returncode == 0, result.stderr
+        assert (result.returncode, result.stderr) == (0, "")
+
+
+def warnings_of(folder: Path, router: str, *neighbors: str) -> list[str]:
+    config = folder / "kestrel.toml"
+    config.write_text(router + "".join(
+        f'\n[[neighbor]]\naddress = "10.0.1.{number}"\nasn = {number}\nrelationship = {keys}\n'
+        for number, keys in enumerate(neighbors, 1)))
+    result = check(config)
+    assert result.returncode == 0, result.stderr
+    return result.stderr.splitlines()
+
+
+UNGUARDED = ['"customer"'] * 3 + ['"peer"\nmax_prefixes_ipv4 = 10', '"provider"']
+CACHE = '[rpki]\ncaches = "10.0.2.1:323"\n'
+
+
+def test_each_kind_of_missing_safeguard_makes_one_warning(tmp_path: Path) -> None:
+    rpki, baseline, customers, peers = warnings_of(tmp_path, ROUTER + CACHE, *UNGUARDED)
+    assert "rpki: no neighbor has a rule" in rpki
+    assert "neighbor 10.0.1.1 and 4 more have no internet_baseline" in baseline
+    assert "customer 10.0.1.1 and 2 more have no list" in customers
+    assert "peer 10.0.1.4 has no prefix limit" in peers
+
+
+def test_a_guarded_router_gets_no_warning(tmp_path: Path) -> None:
+    assert warnings_of(
+        tmp_path, f"{ROUTER}internet_baseline = true\n{CACHE}", '"customer"\nallow_origins = [1]',
+        '"peer"\nmax_prefixes = 10', '"peer"\nfamilies = "ipv4"\nmax_prefixes_ipv4 = 10',
+        '"peer"\nallow_origins = [4]',
+        '"provider"\nimport = [{ if.rpki = "invalid", then = "reject" }]') == []
+
+
+@pytest.mark.parametrize("router", [ROUTER.replace("64500", "65001"),
+                                    ROUTER + "internet_baseline = false"], ids=["as", "key"])
+def test_nor_does_a_private_network(tmp_path: Path, router: str) -> None:
+    assert warnings_of(tmp_path, router, *UNGUARDED) == []
 
 
 def test_every_key_is_in_the_reference() -> None:

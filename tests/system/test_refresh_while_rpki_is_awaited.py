@@ -94,3 +94,28 @@ def test_a_clients_second_choice_stays_while_rpki_is_awaited(
         second.announce(prefix, path=[64502, 9, origin])  # as after a refresh
     time.sleep(3)
     assert prefix in reader.routes()
+
+
+@pytest.mark.parametrize("place", ["import", "export"])
+def test_a_widened_test_withdraws_nothing_while_rpki_is_awaited(network: Network,
+                                                                place: str) -> None:
+    spared = '[[policy.rpki]]\nif.origin_as = 64501\nthen = "accept"\n'
+    test = '[[policy.rpki]]\nif.rpki = "invalid"\nthen = "reject"\n'
+    caches = f'[rpki]\ncaches = ["{network.host().ipv4}:323"]\n'  # it is not up yet
+    working, new = PREFIXES[:2]
+    kestrel = Kestrel(network)
+    provider = Speaker(network, 64501).attach(kestrel, "provider")
+    customer = Speaker(network, 64502).attach(kestrel, "customer")
+    kestrel.neighbors[place == "export"][place] = "rpki"
+    kestrel.more_config = caches + spared + test
+    start_with(kestrel, provider, customer)
+    provider.announce(working)
+    customer.wait_route(working)
+
+    kestrel.more_config = caches + test
+    kestrel.reload()
+    provider.announce(new, working, path=[64501, 64501])
+
+    wait_equal(lambda: customer.routes().get(working), (64500, 64501, 64501))
+    assert not any(update.withdrawn for update in customer.session.updates)
+    assert new not in customer.routes()

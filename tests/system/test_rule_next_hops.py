@@ -158,3 +158,30 @@ def test_listings_name_extended_communities_as_rules_do(network: Network) -> Non
     wait_equal(lambda: [route.get("extended_communities") for route in
                         kestrel.query("show", "routes")], [list(values)])
     assert f"[{' '.join(values)}]" in kestrel.ctl("show", "route", "11.0.0.0/24")
+
+
+def test_the_baseline_lets_a_peer_name_only_its_own_routers(network: Network) -> None:
+    kestrel = Kestrel(network, internet_baseline=True)
+    peer, its_other_router, provider = Speaker(network, 1), Speaker(network, 1), Speaker(network, 2)
+    stranger = network.host().ipv4
+    peer.attach(kestrel, "peer")
+    its_other_router.attach(kestrel, "peer")
+    start_with(kestrel, peer, provider.attach(kestrel, "provider"))
+    foreign, of_provider = "1.0.3.0/24", "1.0.4.0/24"
+    peer.announce(foreign, more={wire.NEXT_HOP: wire.packed(stranger)})
+    peer.announce(A)
+    peer.announce(B, more={wire.NEXT_HOP: wire.packed(its_other_router.address)})
+    peer.announce(V6)
+    provider.announce(of_provider, more={wire.NEXT_HOP: wire.packed(stranger)})
+    usual = {A, B, V6, of_provider}
+    wait_equal(lambda: set(kestrel.routes()), usual)
+    assert kestrel.query("show", "route", foreign)[0]["reason_code"] == "foreign_next_hop"
+
+    kestrel.more_config = f'[[policy.mend]]\nset_next_hop = "{peer.address}"\n'
+    for key, value in {"next_hops": stranger, "import": "mend", "internet_baseline": False}.items():
+        kestrel.neighbors[0][key] = value
+        kestrel.reload()
+        wait_equal(lambda: set(kestrel.routes()), usual | {foreign})
+        del kestrel.neighbors[0][key]
+        kestrel.reload()
+        wait_equal(lambda: set(kestrel.routes()), usual)

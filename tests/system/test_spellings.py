@@ -93,6 +93,7 @@ def test_a_refusal_names_the_cause(tmp_path: Path, line: str, cause: str) -> Non
     CUSTOMER + '[prefix_list.shop]\nfile = "list"',
     CUSTOMER.replace("[router]", '[router]\noriginate_file = "list"')])
 def test_check_warns_of_an_empty_list(tmp_path: Path, config: str) -> None:
+    config = config.replace("[router]", "[router]\ninternet_baseline = false")
     empty = check(tmp_path, config, "# the download failed\n")
     assert empty.returncode == 0 and empty.stderr.count("warning: ") == 1
     assert f"{tmp_path}/list is empty" in empty.stderr

@@ -91,7 +91,8 @@ struct NeighborConfig {
   PerFamily<bool> implies_default_route{true, true};  // by its relationship or its lists
   bool blackhole = false;  // a customer may ask us to discard; we ask others in turn
   bool remove_private_as = false;
-  std::vector<Address> next_hops;  // that a route server's client may give, besides its address
+  std::vector<Address> next_hops;  // that are its own, besides its address
+  bool has_internet_baseline = false;
   std::shared_ptr<const Filter> import_filter;  // null accepts everything
   std::shared_ptr<const Filter> export_filter;
   PrefixListSizes own_list_sizes;  // of its allow_prefixes_file and allow_origins_file

@@ -61,6 +61,15 @@ Rejection fixed_rejection(const ImportProfile& profile, const Attributes& route,
   return profile.server ? rejection_of_client(profile, route) : Rejection::none;
 }
 
+// One that a rule has set is the operator's choice.
+bool names_a_third_party(const ImportProfile& profile, const Attributes& received,
+                         const Attributes& effective) {
+  if (profile.only_next_hops.empty() || effective.next_hop != received.next_hop) return false;
+  const Address hop = received.next_hop.unmapped();
+  return hop.family() == profile.neighbor_address.family() &&
+         std::ranges::count(profile.only_next_hops, hop) == 0;
+}
+
 bool is_unwanted_default(const ImportProfile& profile, PrefixClass prefix_class) {
   const std::optional<Family> family = prefix_class.default_route_of;
   return family && !profile.may_send_default_route[*family];
@@ -253,6 +262,22 @@ const Attributes& ImportPolicy::apply_filter(const ImportProfile& profile,
   return effective;
 }
 
+void ImportPolicy::apply_last_checks(const ImportProfile& profile, const Attributes& received,
+                                     const Attributes& effective, PrefixClass prefix_class,
+                                     Assessment& assessment) {
+  if (!check_next_hop(profile, effective, prefix_class, assessment)) {
+    deciding_rule_ = {};
+  } else if (names_a_third_party(profile, received, effective)) {
+    assessment.rejection = Rejection::filter;
+    deciding_rule_ = "internet_baseline: the next hop is not the peer's, nor in its next_hops";
+    deciding_code_ = "foreign_next_hop";
+  } else if (profile.is_quarantined) {
+    assessment.rejection = Rejection::filter;
+    deciding_rule_ = "the neighbor has passed its limit before, so its whole table is awaited";
+    deciding_code_ = "table_pending";
+  }
+}
+
 Offer::Words ImportPolicy::judge(const ImportProfile& profile, const Attributes& received,
                                  PathFault fault, PrefixClass prefix_class) {
   // Most routes have none, and one search spares the four that follow.
@@ -285,10 +310,8 @@ Offer::Words ImportPolicy::judge(const ImportProfile& profile, const Attributes&
     deciding_rule_ = "a default route cannot be blackholed";
     deciding_code_ = "default_route";
   }
-  if (assessment.rejection == Rejection::none &&
-      !check_next_hop(profile, *effective, prefix_class, assessment)) {
-    deciding_rule_ = {};
-  }
+  if (assessment.rejection == Rejection::none)
+    apply_last_checks(profile, received, *effective, prefix_class, assessment);
 
   if (is_ours_ && received.path.empty())
     assessment.preference = lift_own_route(assessment.preference);

@@ -34,6 +34,9 @@ struct ImportProfile {
   // These two are for a route server's client.
   std::shared_ptr<const ServerPolicy> server;
   std::vector<Address> next_hops;  // besides its address
+  std::vector<Address>
+      only_next_hops;  // unless empty, no other of the session's family is accepted
+  bool is_quarantined = false;
   // Empty without a kernel table. Says whether the route's next hop can be forwarded to.
   std::function<bool(Slot, const Attributes&)> resolves_next_hop;
   // Set with it. Says whether one that cannot has a discard route of its own.
@@ -83,6 +86,9 @@ class ImportPolicy {
  private:
   const Attributes& apply_filter(const ImportProfile& profile, const Attributes& received,
                                  PrefixClass prefix_class, Assessment& assessment);
+  void apply_last_checks(const ImportProfile& profile, const Attributes& received,
+                         const Attributes& effective, PrefixClass prefix_class,
+                         Assessment& assessment);
 
   Attributes filtered_;
   std::vector<std::uint32_t> words_;

@@ -32,6 +32,12 @@ std::string too_many_origins(std::uint64_t limit) {
       limit);
 }
 
+std::shared_ptr<const RoaTable> RouterParts::awaited_roas() {
+  std::shared_ptr<const RoaTable> latest = latest_awaited_roas.lock();
+  if (!latest) latest_awaited_roas = latest = rib.awaited_roas();
+  return latest;
+}
+
 Neighbor::Neighbor(RouterParts& parts, Slot slot, NeighborConfig config, std::uint64_t seed,
                    Instant now)
     : parts_{parts},
@@ -58,6 +64,7 @@ void Neighbor::reconfigure(NeighborConfig config, Instant now) {
   session_.reconfigure(parts_.settings.self_towards(config_.session), config_.session, is_passive(),
                        now);
   if (has_new_limit) session_.end_back_off(now);
+  if (has_new_limit) quarantine_.lift();
   if (evades_log_of(*parts_.settings.config))
     session_.reset({ErrorCode::configuration_changed}, now);
   if (!is_established()) return;
@@ -96,26 +103,28 @@ void Neighbor::update_profiles() {
   rib.set_reflector_client(slot_, config_.reflector_client);
   log_unclaimed_routes();
   ImportProfile profile = import_profile(*connection);
-  // A test that is new must not withdraw what is in use, and an older one goes on as it began.
-  const auto continue_wait = [&](std::shared_ptr<const RoaTable>& roas,
-                                 const std::shared_ptr<const RoaTable>& before) {
-    if (roas && roas->is_awaited())
-      roas = before && before->is_awaited() ? before : rib.awaited_roas();
+  // New rules must not withdraw what is in use now, and unchanged ones go on as they began.
+  const auto continue_wait = [&](auto& after, const auto& before) {
+    if (!after.roas || !after.roas->is_awaited()) return;
+    const bool goes_on = before.roas && before.roas->is_awaited() &&
+                         before.filter->fingerprint() == after.filter->fingerprint();
+    after.roas = goes_on ? before.roas : parts_.awaited_roas();
   };
-  continue_wait(profile.roas, rib.import_profile(slot_).roas);
+  continue_wait(profile, rib.import_profile(slot_));
   if (const ImportProfile& before = rib.import_profile(slot_); !judge_alike(profile, before)) {
     rib.reassess(slot_, differences(before, profile));
   }
   rib.change_import_profile(std::move(profile));
   ExportProfile exporting = export_profile(*connection);
   if (const ExportProfile* before = rib.exporter().profile(slot_))
-    continue_wait(exporting.roas, before->roas);
+    continue_wait(exporting, *before);
   rib.exporter().change_profile(slot_, exporting);
 }
 
 ImportProfile Neighbor::import_profile(const Connection& connection) {
   ImportProfile profile =
       make_import_profile(parts_.settings, config_, slot_, connection, draining_, linger_);
+  profile.is_quarantined = quarantine_.is_in_force();
   if (profile.relationship != Relationship::internal) return profile;
   profile.note_unclaimed = [this](const Attributes& route) {
     if (unclaimed_.note(route)) log_unclaimed_routes();
@@ -125,6 +134,15 @@ ImportProfile Neighbor::import_profile(const Connection& connection) {
 
 void Neighbor::log_unclaimed_routes() {
   if (const auto line = unclaimed_.take_line(*parts_.settings.config)) log(*line);
+}
+
+void Neighbor::review_quarantine(Instant now) {
+  if (!quarantine_.is_in_force() || !is_established() ||
+      !quarantine_.has_whole_table(received(), has_sent_its_table(), now)) {
+    return;
+  }
+  quarantine_.lift();
+  update_profiles();
 }
 
 // A departing router's own choices stay as they are. With every preference at zero, a peer's route
@@ -148,6 +166,7 @@ Bytes Neighbor::receive(ConnectionId id, Bytes bytes, Instant now) {
     parts_.rib.note_heard(slot_, now);
     if (const auto committed = commit_input(); !committed) session_.reset(committed.error(), now);
     parts_.rib.exporter().end_event();
+    review_quarantine(now);
   }
   disable_if_told_to(now);
   return unread;
@@ -181,6 +200,8 @@ Instant Neighbor::run_timers(Instant now) {
                     "other internal routes that tie with them",
                     asn));
   }
+  review_quarantine(now);
+  if (connection != nullptr) next = std::min(next, quarantine_.deadline());
   // With a hold time of zero no keepalive may be sent, and silence is no fault.
   if (connection == nullptr || connection->agreement.hold_time == Seconds{0}) return next;
   if (std::exchange(noted_keepalive_, session_.last_keepalive()) != session_.last_keepalive()) {
@@ -302,6 +323,7 @@ void Neighbor::session_established(Instant now) {
                           {export_profile(connection), &connection.output(), &history_.sent,
                            connection.agreement.catalogs});
   still_sending_ = connection.agreement.families;
+  quarantine_.begin_session(now);
   if (config_.session.relationship == Relationship::route_server_client &&
       connection.agreement.hold_time != Seconds{0}) {
     parts_.roll_call.add(slot_, session_);
@@ -386,6 +408,7 @@ std::expected<void, Notification> Neighbor::commit_input() {
                         : excess_of_origins(config_);
   if (!excess) return {};
   is_down_over_limit_ = config_.stays_down_over_limit;
+  quarantine_.impose();
   if (config_.max_prefixes_restart && !is_down_over_limit_) {
     log(fmt::format("it has passed its limit, and may return in {} s, or after `enable`",
                     config_.max_prefixes_restart->count()));

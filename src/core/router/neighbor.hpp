@@ -10,6 +10,7 @@
 #include "core/router/life_watch.hpp"
 #include "core/router/link_judge.hpp"
 #include "core/router/profiles.hpp"
+#include "core/router/quarantine.hpp"
 #include "core/router/rib.hpp"
 #include "core/router/roll_call.hpp"
 #include "core/router/unclaimed_routes.hpp"
@@ -71,6 +72,10 @@ struct RouterParts {
   boost::unordered_flat_map<ConnectionId, Slot> owners;
   bool is_departing = false;
   RollCall roll_call{host};
+  std::weak_ptr<const RoaTable> latest_awaited_roas;
+
+  // The latest stand-in for RPKI records, or a new one.
+  std::shared_ptr<const RoaTable> awaited_roas();
 };
 
 struct NeighborHistory {
@@ -142,6 +147,9 @@ class Neighbor : private SessionListener {
   // The most that it has used of any limit, on prefixes or on origins.
   [[nodiscard]] double share_of_limits() const;
   [[nodiscard]] bool is_down_over_limit() const { return is_down_over_limit_; }
+  [[nodiscard]] bool has_quarantined_routes() const {
+    return quarantine_.is_in_force() && received() > 0;
+  }
   [[nodiscard]] std::size_t accepted() const;
   [[nodiscard]] std::size_t advertised() const { return parts_.rib.exporter().advertised(slot_); }
 
@@ -174,6 +182,7 @@ class Neighbor : private SessionListener {
   }
   [[nodiscard]] bool is_bfd_up() const { return std::string_view{bfd_state_} == "up"; }
   void disable_if_told_to(Instant now);
+  void review_quarantine(Instant now);
   [[nodiscard]] ImportProfile import_profile(const Connection& connection);
   void log_unclaimed_routes();
   [[nodiscard]] ExportProfile export_profile(const Connection& connection) const;
@@ -201,6 +210,7 @@ class Neighbor : private SessionListener {
   bool draining_ = false;
   Linger linger_ = Linger::no;  // counts only while it is draining
   bool is_down_over_limit_ = false;
+  Quarantine quarantine_;
   PerFamily<bool> still_sending_;
   const char* bfd_state_ = "down";
   BfdTimes bfd_times_;

@@ -23,6 +23,23 @@ std::shared_ptr<const Filter> bind_filter(const std::shared_ptr<const Filter>& f
   return bound ? bound : filter;
 }
 
+// On an exchange's LAN a peer could send our traffic to any member. Its other routers there count
+// as its own, as at a route server.
+std::vector<Address> only_next_hops(const Config& router, const NeighborConfig& peer,
+                                    const Link& link) {
+  const SessionConfig& session = peer.session;
+  if (!peer.has_internet_baseline || session.relationship != Relationship::peer ||
+      link.direct_link == 0 || session.address.is_link_local()) {
+    return {};
+  }
+  std::vector<Address> hops = peer.next_hops;
+  hops.push_back(session.address);
+  for (const NeighborConfig& other : router.neighbors) {
+    if (other.session.asn == session.asn && !other.range) hops.push_back(other.session.address);
+  }
+  return hops;
+}
+
 std::shared_ptr<const ServerPolicy> server_for(const Config& router,
                                                const NeighborConfig& neighbor) {
   return neighbor.session.relationship == Relationship::route_server_client ? router.server
@@ -87,6 +104,7 @@ ImportProfile make_import_profile(const RouterSettings& router, const NeighborCo
           .roas = roas_for(router, filter.get()),
           .server = server,
           .next_hops = neighbor.next_hops,
+          .only_next_hops = only_next_hops(*router.config, neighbor, connection.link),
           .resolves_next_hop = server ? nullptr : router.resolves_next_hop,
           .discards_next_hop = router.discards_next_hop,
           .guarded = router.guarded_prefixes ? router.guarded_prefixes(slot) : nullptr};
@@ -123,6 +141,7 @@ bool judge_alike(const ImportProfile& one, const ImportProfile& other) {
                       of.other_local_address,
                       of.draining,
                       of.linger,
+                      of.is_quarantined,
                       of.takes_blackholes,
                       of.may_send_default_route,
                       of.roas.get(),
@@ -130,7 +149,8 @@ bool judge_alike(const ImportProfile& one, const ImportProfile& other) {
                       of.filter ? std::optional{of.filter->fingerprint()} : std::nullopt};
   };
   return key(one) == key(other) && one.other_asns == other.other_asns &&
-         one.next_hops == other.next_hops && are_equal(one.server, other.server);
+         one.next_hops == other.next_hops && one.only_next_hops == other.only_next_hops &&
+         are_equal(one.server, other.server);
 }
 
 std::optional<AffectedRoutes> differences(const ImportProfile& before, const ImportProfile& after) {

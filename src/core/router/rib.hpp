@@ -111,8 +111,6 @@ class Rib {
   CatalogFetcher fetcher_{table_, installer_, std::bind_front(&Exporter::owe_reply, &exporter_)};
   std::optional<OscillationWatch> oscillations_;  // only at a reflector
   std::map<Slot, std::vector<std::uint32_t>> untold_oscillations_;
-  std::weak_ptr<const RoaTable> awaited_roas_;
-  std::uint64_t changes_in_awaited_roas_ = 0;
   Instant next_drop_ = never;
   std::vector<CatalogId> forgotten_;  // unused, and dropped once the neighbors have forgotten them
   Instant next_look_at_forgotten_;

@@ -21,6 +21,9 @@ class Router {
   // Resets only the sessions that must renegotiate, and sends only differences.
   void reconfigure(std::shared_ptr<const Config> config, Instant now);
   void set_roas(std::shared_ptr<const RoaTable> roas);
+  // The routes that may do without RPKI records while those are awaited. Call decide() first, and
+  // keep the result through a reload. It only reads the table, so it may fail for lack of memory.
+  std::shared_ptr<const RoaTable> list_routes_in_use();
   // Call before anything else. The driver moves the table's batches to the kernel and back.
   KernelTable& use_kernel_table(const NetworkView& view, const FibConfig& fib);
   // For [[originate]]. Call it whenever the host changes; a reload looks at the same view again.

@@ -231,16 +231,20 @@ SharedPrefixList FilterReader::own_prefixes(bool with_parts) {
   return list = std::make_shared<const PrefixList>(std::move(builder));
 }
 
+std::optional<Value> FilterReader::baseline_key(const Section& section) const {
+  const auto own = section.find("internet_baseline");
+  return own ? own : router_.find("internet_baseline");
+}
+
 Rules FilterReader::baseline(const Section& section, const NeighborConfig& neighbor,
                              Direction direction, const Rules& chain) {
   const SessionConfig& session = neighbor.session;
-  auto value = section.find("internet_baseline");
+  const auto value = baseline_key(section);
+  if (!value || !value->boolean()) return {};
   if (session.relationship == Relationship::internal) {
-    if (value && value->boolean()) value->fail("is only for a neighbor in another AS");
+    if (section.find("internet_baseline")) value->fail("is only for a neighbor in another AS");
     return {};
   }
-  if (!value) value = router_.find("internet_baseline");
-  if (!value || !value->boolean()) return {};
   const Requests requests = make_requests(chain) ? Requests::also_by_rules : Requests::given;
   if (direction == Direction::out) {  // only vetted requests get this far
     return export_baseline(session.relationship, neighbor.remove_private_as, requests,
@@ -310,7 +314,10 @@ void FilterReader::read(const Section& section, NeighborConfig& neighbor) {
   }
   append(own_rules, dropping);
   append(own_rules, import_chain);
-  neighbor.max_origins = origin_limit(neighbor, or_rpki_valid ? nullptr : allowed.get(), own_rules);
+  const bool is_listed = has_list(or_rpki_valid ? nullptr : allowed.get(), own_rules);
+  neighbor.max_origins = origin_limit(neighbor, is_listed);
+  const std::optional<bool> has_baseline = baseline_key(section).transform(&Value::boolean);
+  neighbor.has_internet_baseline = has_baseline.value_or(false);
   append(imports, own_rules);
   append(exports, dropping);
   append(exports, export_chain);
@@ -325,6 +332,7 @@ void FilterReader::read(const Section& section, NeighborConfig& neighbor) {
                is_internal || neighbor.blackhole || make_requests(export_chain) ||
                    session.relationship == Relationship::route_server_client},
               section);
+  missing_.note(neighbor, config_.asn, has_baseline, is_listed);
 }
 
 }  // namespace kestrel::config

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "shell/config_file/missing_safeguards.hpp"
 #include "shell/config_file/rules.hpp"
 
 namespace kestrel::config {
@@ -13,6 +14,7 @@ class FilterReader {
   FilterReader(const Section& file, const Section& router, Config& config);
 
   void read(const Section& section, NeighborConfig& neighbor);
+  [[nodiscard]] const MissingSafeguards& missing_safeguards() const { return missing_; }
 
  private:
   enum class Direction : std::uint8_t { in, out };
@@ -22,6 +24,7 @@ class FilterReader {
   std::shared_ptr<const Filter> read_install_policy(const Value& chain);
   Rules read_rules(const Value& chain);
   Rules read_chain(const Section& section, Direction direction, Relationship relationship);
+  [[nodiscard]] std::optional<Value> baseline_key(const Section& section) const;
   Rules baseline(const Section& section, const NeighborConfig& neighbor, Direction direction,
                  const Rules& chain);
   Rules allowed_prefixes(const Value& files, const SharedPrefixList& allowed, bool or_rpki_valid,
@@ -35,6 +38,7 @@ class FilterReader {
   std::map<const toml::node*, std::shared_ptr<const Rule>> rules_;  // a group's are read once
   Named<Rules> policies_;
   std::map<bool, SharedPrefixList> own_prefixes_;
+  MissingSafeguards missing_;
 };
 
 }  // namespace kestrel::config

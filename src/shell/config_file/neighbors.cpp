@@ -283,6 +283,7 @@ std::vector<NeighborConfig> read_neighbors(const Section& file, const Section& r
   read_route_server(file, sections, neighbors, config);
   FilterReader filters{file, router, config};
   for (std::size_t i = 0; i < neighbors.size(); ++i) filters.read(sections[i], neighbors[i]);
+  filters.missing_safeguards().warn(file, config);
   return neighbors;
 }
 

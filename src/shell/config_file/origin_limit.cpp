@@ -49,14 +49,17 @@ bool accept_only_the_listed(const Rules& rules) {
 
 }  // namespace
 
+bool has_list(const PrefixList* allowed, const Rules& imports) {
+  return (allowed != nullptr && !allowed->is_broad()) || accept_only_the_listed(imports);
+}
+
 // A customer's routes go to everyone, so one that passes on its other provider's table must not
 // get far. That table has 80,000 origins, and only the largest carriers have thousands of
 // customers.
-std::optional<std::uint64_t> origin_limit(const NeighborConfig& neighbor, const PrefixList* allowed,
-                                          const Rules& imports) {
+std::optional<std::uint64_t> origin_limit(const NeighborConfig& neighbor, bool has_list) {
   constexpr std::uint64_t usual_limit = 4000;
   if (neighbor.session.relationship != Relationship::customer || neighbor.max_prefixes ||
-      (allowed != nullptr && !allowed->is_broad()) || accept_only_the_listed(imports)) {
+      has_list) {
     return std::nullopt;
   }
   // A family that keeps within its own limit cannot pass this one.
