@@ -26,7 +26,7 @@ def update_during(network: Network, mistake: str) -> None:
     server.more_config = GROUP  # the edit is undone, so all should be as before
     server.write_config()
     check = server.host.attempt(KESTRELD, "--config", main, "--check")
-    assert (result.returncode, check.stderr) == (1, ""), result.stdout
+    assert (result.returncode, check.returncode) == (1, 0), result.stdout + check.stderr
 
 
 def test_members_broken_main_file(network: Network) -> None:
