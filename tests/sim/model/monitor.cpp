@@ -55,6 +55,7 @@ void Monitor::neighbor_up(const Neighbor& neighbor) {
 }
 
 void Monitor::neighbor_down(const Neighbor& neighbor) {
+  has_closed_at_a_limit_ |= neighbor.session().last_error().starts_with("sent prefix limit");
   // A reload may already have given it a range's port.
   const auto is_it = [&](const auto& entry) { return entry.second.neighbor == &neighbor; };
   const RouterIndex index = std::ranges::find_if(sessions_, is_it)->first;
@@ -203,6 +204,7 @@ std::vector<Route> Monitor::eligible(const Prefix& prefix) const {
     const auto& heard = session.socket->in().transcript.heard;
     const auto offer = heard.find(prefix);
     if (offer == heard.end() || !is_usable(index)) continue;
+    if (session.neighbor->has_quarantined_routes()) continue;  // check_limits() says when it may
     if (auto route = imported(side_of(session), prefix, *offer->second)) {
       route->is_last_resort = is_suspect(index);
       routes.push_back(std::move(*route));

@@ -45,6 +45,15 @@ void Monitor::check_sharing(const Prefix& prefix) const {
 }
 
 void Monitor::check_limits(const LiveSession& session) const {
+  const auto is_unfinished = [&](Family family) {
+    const auto& in = session.socket->in();
+    return (session.plan->families[family] && in.transcript.ends_of_rib[family] == 0) ||
+           in.read < in.transcript.last_end_of_rib;
+  };
+  if (session.neighbor->has_quarantined_routes() &&
+      !(has_closed_at_a_limit_ && std::ranges::any_of(all_families, is_unfinished))) {
+    fail(fmt::format("holds back the routes of r{} without cause", session.plan->who.index));
+  }
   const auto& heard = session.socket->in().transcript.heard;
   for (const Family family : all_families) {
     const std::optional<std::uint32_t> limit = session.plan->max_prefixes_of[family];

@@ -60,6 +60,7 @@ void Monitor::note_update(const LiveSession& session, Bytes body) {
   Transcript& transcript = socket.out.transcript;
   if (update.end_of_rib) {
     ++transcript.ends_of_rib[*update.end_of_rib];
+    transcript.last_end_of_rib = transcript.parsed;
     return;
   }
   ++tally_.messages;

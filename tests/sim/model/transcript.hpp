@@ -132,6 +132,7 @@ struct Transcript {
   ByPrefix<SharedAttributes> heard;  // as of the last message read
   std::vector<Prefix> just_ended;    // withdrawn or replaced by the present read
   PerFamily<unsigned> ends_of_rib;
+  std::uint64_t last_end_of_rib = 0;  // where it ends in the stream
   bool offers_catalogs = false;
   std::unique_ptr<CatalogBook> catalogs;  // from the first such message
   AwaitedNames awaited;
