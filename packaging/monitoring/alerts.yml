@@ -71,3 +71,8 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The BMP collector {{ $labels.server }} is away."
+      - alert: KestrelMrtRecordsLost
+        expr: increase(kestrel_mrt_lost_records_total[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The MRT log of {{ $labels.instance }} is missing records. Check its disk and folder."

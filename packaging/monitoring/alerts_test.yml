@@ -136,3 +136,14 @@ tests:
           - exp_labels: {severity: warning, server: bad}
             exp_annotations:
               summary: "The BMP collector bad is away."
+  - interval: 1m
+    input_series:
+      - {series: 'kestrel_mrt_lost_records_total{instance="bad"}', values: 0x25 7x15}
+      - {series: 'kestrel_mrt_lost_records_total{instance="good"}', values: 7x40}
+    alert_rule_test:
+      - eval_time: 30m
+        alertname: KestrelMrtRecordsLost
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: bad}
+            exp_annotations:
+              summary: "The MRT log of bad is missing records. Check its disk and folder."

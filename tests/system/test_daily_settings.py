@@ -165,6 +165,7 @@ def test_each_alert_fires_when_it_should(network: Network) -> None:
 def test_alerts_and_panels_use_only_metrics_that_exist(network: Network, name: str) -> None:
     kestrel = Kestrel(network)
     kestrel.more_config = '[fib]\n[rpki]\ncaches = "127.0.0.1"\n[bmp]\ncollectors = "127.0.0.1:1"'
+    kestrel.more_config += '\n[mrt]\nfolder = "."'
     kestrel.start()
     used = set(re.findall(r"kestrel_\w+", (MONITORING / name).read_text()))
     assert used and used <= set(re.findall(r"# TYPE (\w+)", kestrel.ctl("show", "metrics")))

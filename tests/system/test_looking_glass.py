@@ -10,7 +10,7 @@ from urllib.parse import quote
 
 import pytest
 
-from harness import tables
+from harness import tables, wire
 from harness.metrics import fetch
 from harness.network import Network
 from harness.paths import BUILD
@@ -82,6 +82,15 @@ def test_alice_sees_the_server_and_its_sessions(glass: Glass) -> None:
     wait_equal(lambda: glass.get("/protocols/short?uncached=true")["protocols"]["south"]["state"],
                "down")
     assert glass.routes("/routes/noexport/south") == []
+
+
+def test_alice_sees_extended_communities(glass: Glass) -> None:
+    values = {"0002006600000007": ["rt", "102", "7"], "0103c00002010009": ["ro", "192.0.2.1", "9"],
+              "00f1000100000008": ["generic", "0xf10001", "0x8"]}
+    glass.east.announce(SHARED, more={wire.EXTENDED_COMMUNITIES: bytes.fromhex("".join(values))})
+    wait_equal(lambda: [route["bgp"].get("ext_communities")
+                        for route in glass.get("/routes/protocol/east")["routes"]],
+               [list(values.values())])
 
 
 def test_alice_sees_each_route_and_why_it_was_filtered(glass: Glass) -> None:

@@ -55,6 +55,24 @@ void append_community(std::string_view community, std::string& list) {
   list += ']';
 }
 
+// Three strings, as BIRD has it: ["rt","1","2"], ["ro","1","2"], or "generic" and the two halves.
+void append_extended_community(std::string_view community, std::string& list) {
+  const auto append = [&](std::string_view kind, std::string_view high, std::string_view low) {
+    fmt::format_to(std::back_inserter(list), R"({}["{}","{}","{}"])", list.empty() ? "" : ",", kind,
+                   high, low);
+  };
+  if (community.starts_with("0x")) {
+    const std::uint64_t value = std::stoull(std::string{community}, nullptr, 16);
+    append("generic", fmt::format("{:#x}", value >> 32),
+           fmt::format("{:#x}", static_cast<std::uint32_t>(value)));
+    return;
+  }
+  const std::string_view parts = community.substr(community.find(':') + 1);
+  const std::size_t colon = parts.find(':');
+  append(community.starts_with("rt:") ? "rt" : "ro", parts.substr(0, colon),
+         parts.substr(colon + 1));
+}
+
 }  // namespace
 
 Words in_table(std::string_view table, Words listing) {
@@ -169,6 +187,9 @@ void RouteWriter::translate(const Json& route) {
   }
   if (route.contains("reason_community"))
     append_community(text_or(route["reason_community"], ""), large);
+  std::string extended;
+  for (const Json& community : member_or_null(route, "extended_communities"))
+    append_extended_community(text_or(community, ""), extended);
   std::string_view origin = "Incomplete";
   if (text_or(route.at("origin"), "") == "igp") origin = "IGP";
   if (text_or(route.at("origin"), "") == "egp") origin = "EGP";
@@ -182,6 +203,7 @@ void RouteWriter::translate(const Json& route) {
                  R"("large_communities":[{9}])",
                  text_or(route.at("next_hop"), ""), Json(name).dump(), from, time_text(age, api_),
                  route.value("best", true), bird_preference, origin, path, communities, large);
+  if (!extended.empty()) fmt::format_to(out, R"(,"ext_communities":[{}])", extended);
   for (const auto& [ours, theirs] :
        {std::pair{"preference", "local_pref"}, {"med", "med"}, {"otc", "otc"}}) {
     if (route.contains(ours))
