@@ -10,7 +10,9 @@ Injecting 100,000 routes took 13.7 s, with a connection and a log line for each.
   words, a million prefixes would pass the 4 MiB limit and be parsed in one step. The daemon reads the bytes only once a command has
   taken them, so a client of the read-only socket cannot make it hold 64 MiB.
 - **Check all, then apply, both in slices on the routing thread.** The checks read the table, so a thread would not have spared them.
-  If the client hangs up while its file is being applied, the rest is applied at once, which stalls routing for that long.
+  If the client hangs up while its file is being applied, the connection stays until the answer has ended, and its output is dropped.
+  At first a destructor applied the rest at once, which stalled routing for that long. A list of orphaned answers with a timer
+  of its own was considered, but a closed socket is always ready, so it already gets one turn in each round.
 - **The table sets the pace.** The next 4,096 prefixes go in only when the last are in the table, so a lone `announce` does not queue behind a million.
 - **Lines with the same communities share one route.** Each announcement used to hold its own `Attributes`.
 - Leases expire 4,096 to a turn and to a line of the log. Before, a file's lease would have ended in one stall, with a line for each prefix.

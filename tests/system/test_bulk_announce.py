@@ -78,12 +78,15 @@ def test_a_request_that_is_cut_short_or_not_allowed_changes_nothing(kestrel: Kes
 
 
 def test_a_client_that_hangs_up_leaves_all_of_its_file(kestrel: Kestrel) -> None:
-    count = 200_000
+    count = 400_000
     lines = "\n".join(map(tables.prefix, range(count)))
     request = json.dumps({"words": ["announce", "--file", "-"], "input": len(lines)})
     client = RawClient(kestrel, f"{request}\n{lines}".encode())
     wait_for(lambda: int(kestrel.summary()["routes"]) > 1, "the first routes")
     client.close()
+    # The rest still goes at the table's pace, so only one slice can be left when it is logged.
+    wait_for(lambda: "(kestrelctl)" in kestrel.log(), "the last slice")
+    assert kestrel.summary()["routes"] > count - 4096
     wait_equal(lambda: kestrel.summary()["routes"], count + 1)
 
 

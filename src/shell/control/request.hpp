@@ -35,6 +35,8 @@ class Request {
   std::shared_ptr<std::string> taken_input;
   // Has the answer asked for more at once. Valid for as long as the answer lives.
   std::function<void()> wake;
+  // From this call on, the answer is run to its end even if the client hangs up. Valid as long.
+  std::function<void()> commit = [] {};
 
  private:
   std::vector<char> text_;

@@ -23,6 +23,7 @@ class Bulk {
         name_{name == "-" ? "standard input" : to_text(name)},
         lease_ends_{lease_ends},
         json_{request.json},
+        commit_{request.commit},
         input_{request.take_input()} {
     request.expect_end();
   }
@@ -30,10 +31,7 @@ class Bulk {
   Bulk& operator=(const Bulk&) = delete;
   Bulk(Bulk&&) = delete;
   Bulk& operator=(Bulk&&) = delete;
-  // A client that hangs up must not leave half of its file in effect.
-  ~Bulk() {  // NOLINT(bugprone-exception-escape): there is room, as was checked
-    while (applied_ > 0 && !staged_.empty()) apply_slice();
-  }
+  ~Bulk() = default;
 
   Resume advance(std::string& out, Instant now) {
     if (input_) {
@@ -43,6 +41,7 @@ class Bulk {
     // The table sets the pace, so that a lone `announce` waits for one slice at most.
     if (router_.live_routes().has_changes()) return now;
     if (!staged_.empty()) {
+      commit_();  // a client that hangs up must not leave half of its file in effect
       apply_slice();
       return now;
     }
@@ -116,6 +115,7 @@ class Bulk {
   std::string name_;
   std::optional<Instant> lease_ends_;
   bool json_;
+  std::function<void()> commit_;
   std::shared_ptr<const std::string> input_;  // until it has been read
   std::optional<config::TextLines> lines_;
   std::map<std::string, SharedLiveRoute, std::less<>> spellings_;

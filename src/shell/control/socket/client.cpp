@@ -48,7 +48,7 @@ void Client::await_room() {
 
 void Client::take_turn(std::uint32_t events) {
   const bool has_hung_up = (events & (EPOLLHUP | EPOLLERR)) != 0 && (answer_ || has_ended_);
-  if (has_hung_up || !advance()) std::exchange(on_finished_, {})(*this);
+  if ((has_hung_up && !is_committed_) || !advance()) std::exchange(on_finished_, {})(*this);
 }
 
 bool Client::advance() {
@@ -92,6 +92,7 @@ bool Client::read_request(Instant now) {
     resume_at_ = {};  // in case a slice is still on its way out
     await_room();
   };
+  request->commit = [this] { is_committed_ = true; };
   answer_ = handler_(*request);
   if (request->taken_input) {
     upload_ = request->taken_input;
@@ -131,6 +132,7 @@ void Client::produce(Instant now) {
 void Client::end_with(FrameKind kind, std::string_view message) {
   append_frame(kind, message, output_);
   answer_ = nullptr;
+  is_committed_ = false;
   has_ended_ = true;
 }
 
@@ -138,8 +140,9 @@ bool Client::send(Instant now) {
   if (!output_.empty()) {
     const ssize_t count =
         ::send(socket_.get(), output_.data() + sent_, output_.size() - sent_, MSG_NOSIGNAL);
-    if (count < 0 && errno != EAGAIN) return false;
-    sent_ += std::max<ssize_t>(count, 0);
+    const bool has_no_reader = count < 0 && errno != EAGAIN;
+    if (has_no_reader && !is_committed_) return false;
+    sent_ = has_no_reader ? output_.size() : sent_ + std::max<ssize_t>(count, 0);
     last_sent_ = now;
   }
   if (sent_ == output_.size()) {

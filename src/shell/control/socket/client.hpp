@@ -16,7 +16,7 @@ class Client {
          std::function<void(Client&)> on_finished);
 
   // Since when the other end has neither sent its request nor taken output.
-  [[nodiscard]] Instant stalled_since() const { return stalled_since_; }
+  [[nodiscard]] Instant stalled_since() const { return is_committed_ ? never : stalled_since_; }
 
  private:
   // These return false once the connection is over.
@@ -41,6 +41,7 @@ class Client {
   std::string output_;
   std::size_t sent_ = 0;
   Answer answer_;
+  bool is_committed_ = false;  // until the answer ends
   bool has_ended_ = false;
   Instant resume_at_;
   Instant last_sent_ = Clock::now();
