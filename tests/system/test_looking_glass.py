@@ -146,7 +146,8 @@ def test_bad_requests_and_an_absent_daemon_are_told_apart(network: Network) -> N
     for path, status in {"/": 404, "/api/": 404, "/routes/protocol/--rejected": 404,
                          "/routes/table/%ff": 404, "/routes/protocol/%f": 400,
                          "/api/route/nonsense": 400, "/api/routes/table/master4": 200,
-                         "/api/routes/table/master": 403, "/api/protocol/pb_0007_as10": 404}.items():
+                         "/api/routes/table/master": 403,
+                         "/api/protocol/pb_0007_as10": 404}.items():
         assert glass.fetch(path)[0] == status, path
     assert b" 501 " in glass.ask("DELETE /status HTTP/1.1\r\n\r\n").recv(100)
     glass.server.kill()
