@@ -20,8 +20,20 @@ refused as it reaches the front. Refusing it on arrival would lose a SIGHUP that
 file. Plain requests still merge, but never with one that needs confirming, whose rollback would undo a reload that was reported as done.
 `confirm` looks at the clock, since after a stall sockets are served before timers.
 
-A rollback can fail, for example if another program has taken the old port. It is logged and the wait ends. Trying for
-ever would block the reload that mends it.
+At first a rollback was all or nothing, like any reload, and was dropped if it failed. That was wrong: a model testing it
+took the old metrics port, and a removed neighbor stayed removed.
+
+| option | verdict |
+| --- | --- |
+| keep the old sockets open until `confirm` | A wildcard and a single address cannot share a port, so some reloads would fail |
+| try again on a timer | The operator stays cut off for as long as the port is taken |
+| **leave that one socket where it is, and restore the rest** | Chosen |
+
+It can still fail for lack of memory. The earlier settings are then kept for another `rollback`, but block no reload.
+
+The same model found that a neighbor which the reload had removed came back enabled, although it had been disabled. `disable`
+and `drain` are no part of `Config`, so `NeighborOrders` now records them beside it. A caller from a removed `range` is
+not covered, since it does not exist again until it calls.
 
 ## `changed`
 

@@ -1,12 +1,14 @@
 """A reload says whether it changed anything, and one that is not confirmed is undone."""
 
 import signal
+import socket
 import time
 
 import pytest
 
 from harness.control import failure
 from harness.kestrel import Kestrel
+from harness.metrics import fetch
 from harness.network import Network
 from harness.speaker import Speaker, start_with
 from harness.waiting import wait_equal, wait_for
@@ -93,7 +95,7 @@ def test_a_rollback_restores_a_list_that_was_empty(kestrel: Kestrel) -> None:
     write_lists(kestrel, NEW, OWN_OLD)
     kestrel.reload("--confirm", "3600")
     wait_prefixes(kestrel, NEW, OWN_OLD)
-    assert kestrel.query("rollback") == [{"rolled_back": True, "changed": True}]
+    assert kestrel.query("rollback") == [{"rolled_back": True, "changed": True, "warnings": []}]
     wait_prefixes(kestrel, OWN_OLD)
 
 
@@ -102,3 +104,43 @@ def test_a_refused_reload_awaits_nothing(kestrel: Kestrel) -> None:
     write_lists(kestrel, "nonsense", OWN_NEW)
     assert "list.txt:1" in failure(kestrel, "reload", "--confirm", "3600")
     assert "no reload awaits" in failure(kestrel, "confirm")
+
+
+def test_a_rollback_goes_ahead_without_a_port_that_was_lost(kestrel: Kestrel) -> None:
+    kestrel.more_config = '[metrics]\nlisten = "127.0.0.1:9179"'
+    kestrel.reload()
+    kestrel.more_config = '[metrics]\nlisten = "127.0.0.1:9180"'
+    write_lists(kestrel, NEW, OWN_NEW)
+    kestrel.reload("--confirm", "3600")
+    wait_prefixes(kestrel, NEW, OWN_NEW)
+    with kestrel.host.entered():
+        kestrel.host.cleanup.enter_context(socket.create_server(("127.0.0.1", 9179)))
+    assert "Warning: metrics.listen stays as it is" in kestrel.ctl("rollback")
+    wait_prefixes(kestrel, OLD, OWN_OLD)
+    assert "kestrel_last_reload_successful 0\n" in fetch(kestrel.host, 9180, "/metrics")[1]
+
+
+@pytest.mark.parametrize("key, value", [("address", "10.0.0.99"), ("enabled", False)])
+@pytest.mark.parametrize("order", [["disable"], ["drain", "--keep"]], ids=["disable", "drain"])
+def test_a_rollback_leaves_a_neighbor_out_of_service(
+        kestrel: Kestrel, order: list[str], key: str, value: str | bool) -> None:
+    def service() -> tuple[bool, bool]:
+        [neighbor] = kestrel.query("show", "neighbors")
+        return neighbor["enabled"], neighbor["draining"]
+
+    kestrel.ctl(*order, str(kestrel.neighbors[0]["address"]))
+    before = service()
+    assert before != (True, False)
+    kestrel.neighbors[0][key] = value
+    kestrel.reload("--confirm", "3600")
+    kestrel.ctl("rollback")
+    assert service() == before
+
+
+def test_a_rollback_does_not_undo_a_later_enable(kestrel: Kestrel) -> None:
+    address = str(kestrel.neighbors[0]["address"])
+    kestrel.ctl("disable", address)
+    kestrel.reload("--confirm", "3600")
+    kestrel.ctl("enable", address)
+    kestrel.ctl("rollback")
+    assert kestrel.query("show", "neighbors")[0]["enabled"]

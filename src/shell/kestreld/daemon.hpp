@@ -37,8 +37,10 @@ class Daemon {
   [[nodiscard]] bool is_settled() const;
   void read_signal();
   [[nodiscard]] std::string metrics() const;
+  [[nodiscard]] Reloader::Outcome check_settings(const Config& config, bool force) const;
+  // For `plan`, which opens no socket.
   [[nodiscard]] Reloader::Outcome check_reload(const Config& config, bool force) const;
-  Reloader::Outcome apply(Config config, bool force);
+  Reloader::Outcome apply(Config config, Reloader::Kind kind);
   [[nodiscard]] std::unique_ptr<control::Server> serve_read_only(const Config& config);
   void take_turn(Instant latest);
   [[nodiscard]] bool drain();

@@ -12,6 +12,8 @@ namespace {
 
 constexpr const char* nothing_awaits =
     "no reload awaits confirmation; one that was not confirmed in time is rolled back";
+constexpr const char* rollback_failed =
+    "the rollback failed, so the unconfirmed settings stay until another rollback or a reload";
 
 }  // namespace
 
@@ -20,6 +22,7 @@ void Reloader::request(control::ReloadOptions options, Done done) {
 }
 
 Reloader::Outcome Reloader::confirm() {
+  if (earlier_ && !status_.confirm_by) return std::unexpected(rollback_failed);
   // After a stall, this may come before a timer that is overdue.
   if (!earlier_ || Clock::now() >= status_.confirm_by) return std::unexpected(nothing_awaits);
   stop_waiting();
@@ -32,13 +35,18 @@ void Reloader::roll_back(Done done) {
     done(std::unexpected(nothing_awaits));
     return;
   }
-  add({{.force = true}, stop_waiting()}, std::move(done));
+  // A second try would come after that reload, and undo it.
+  if (is_busy()) {
+    done(std::unexpected("a reload is under way"));
+    return;
+  }
+  add({{}, stop_waiting()}, std::move(done));
 }
 
-Reloader::SharedConfig Reloader::stop_waiting() {
+std::optional<Reloader::Earlier> Reloader::stop_waiting() {
   expiry_.set(never);
   status_.confirm_by.reset();
-  return std::exchange(earlier_, nullptr);
+  return std::exchange(earlier_, std::nullopt);
 }
 
 void Reloader::add(Job job, Done done) {
@@ -52,7 +60,7 @@ void Reloader::add(Job job, Done done) {
 }
 
 void Reloader::start() {
-  if (earlier_) {
+  if (status_.confirm_by) {
     loaded_ = std::unexpected(control::awaits_confirmation);
     finish();
     return;
@@ -62,9 +70,9 @@ void Reloader::start() {
     return;
   }
   reader_ =
-      run_in_background([this, running = config_().get(), restored = jobs_.front().restored.get()] {
+      run_in_background([this, running = &router_.config(), &restored = jobs_.front().restored] {
         const auto load = [&] {
-          loaded_ = restored != nullptr ? *restored : load_config(path_, {}, running);
+          loaded_ = restored ? *restored->config : load_config(path_, {}, running);
         };
         if (!run_if_memory_allows(load))
           loaded_ = std::unexpected("there is not enough memory to read " + path_.string());
@@ -80,13 +88,13 @@ void Reloader::finish() {
   }
   const Job job = std::move(jobs_.front());
   jobs_.pop_front();
-  const Outcome outcome = apply(job);
+  const Outcome outcome = job.restored ? restore(*job.restored) : apply(job);
+  if (job.restored && !outcome) earlier_ = job.restored;
   status_.last_succeeded = outcome && !job.restored;
   if (outcome) std::ranges::for_each(outcome->warnings, log_line);
   if (job.restored) {
-    log_line(outcome
-                 ? "rolled back an unconfirmed reload; the files still have its settings"
-                 : "the rollback failed, and the unconfirmed settings stay: " + outcome.error());
+    log_line(outcome ? "rolled back an unconfirmed reload; the files still have its settings"
+                     : rollback_failed + (": " + outcome.error()));
   } else {
     log_line(outcome ? "reloaded " + path_.string() + (earlier_ ? ", subject to confirmation" : "")
                      : "reload refused, nothing changed: " + outcome.error());
@@ -97,15 +105,27 @@ void Reloader::finish() {
 
 Reloader::Outcome Reloader::apply(const Job& job) {
   if (!loaded_) return std::unexpected(loaded_.error());
-  SharedConfig earlier = job.options.confirm_within ? config_() : nullptr;
-  Outcome outcome = apply_(std::move(*loaded_), job.options.force);
+  std::optional<Earlier> earlier;
+  if (job.options.confirm_within) earlier = {router_.settings().config, NeighborOrders{router_}};
+  Outcome outcome = apply_(std::move(*loaded_), job.options.force ? Kind::forced : Kind::guarded);
   if (!outcome) return outcome;
   status_.last_applied = Clock::now();
-  if (earlier) {
-    earlier_ = std::move(earlier);
+  earlier_ = std::move(earlier);
+  if (job.options.confirm_within) {
     status_.confirm_by = Clock::now() + *job.options.confirm_within;
     expiry_.set(*status_.confirm_by);
   }
+  return outcome;
+}
+
+Reloader::Outcome Reloader::restore(const Earlier& earlier) {
+  if (!loaded_) return std::unexpected(loaded_.error());
+  NeighborOrders orders = earlier.orders;
+  orders.drop_superseded(router_);
+  Outcome outcome = apply_(std::move(*loaded_), Kind::rollback);
+  if (!outcome) return outcome;
+  orders.restore(router_);
+  status_.last_applied = Clock::now();
   return outcome;
 }
 

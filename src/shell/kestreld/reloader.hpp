@@ -5,6 +5,7 @@
 
 #include "shell/control/daemon_hooks.hpp"
 #include "shell/io/event_loop.hpp"
+#include "shell/kestreld/neighbor_orders.hpp"
 
 namespace kestrel {
 
@@ -14,16 +15,17 @@ class Reloader {
  public:
   using Outcome = control::DaemonHooks::Outcome;
   using Done = control::DaemonHooks::Done;
-  using Apply = std::function<Outcome(Config, bool force)>;
-  using SharedConfig = std::shared_ptr<const Config>;
+  // A rollback is forced too, and does without a socket that cannot be opened again.
+  enum class Kind : std::uint8_t { guarded, forced, rollback };
+  using Apply = std::function<Outcome(Config, Kind)>;
 
   // No reload takes effect before the time that `pause_until` gives.
-  // Only `apply` may replace what `running` gives, since the reading thread uses it.
-  Reloader(EventLoop& loop, std::filesystem::path path, std::function<SharedConfig()> running,
-           Apply apply, std::function<Instant()> pause_until)
+  // Only `apply` may replace the router's configuration, since the reading thread uses it.
+  Reloader(EventLoop& loop, std::filesystem::path path, Router& router, Apply apply,
+           std::function<Instant()> pause_until)
       : loop_{loop},
         path_{std::move(path)},
-        config_{std::move(running)},
+        router_{router},
         apply_{std::move(apply)},
         pause_until_{std::move(pause_until)} {}
 
@@ -38,9 +40,13 @@ class Reloader {
   [[nodiscard]] bool is_busy() const { return !jobs_.empty(); }
 
  private:
+  struct Earlier {
+    std::shared_ptr<const Config> config;
+    NeighborOrders orders;
+  };
   struct Job {
     control::ReloadOptions options;
-    SharedConfig restored;  // in place of the file
+    std::optional<Earlier> restored;  // in place of the file
     std::vector<Done> waiting;
 
     [[nodiscard]] bool is_plain() const { return !restored && !options.confirm_within; }
@@ -50,18 +56,19 @@ class Reloader {
   void start();
   void finish();
   Outcome apply(const Job& job);
-  SharedConfig stop_waiting();
+  Outcome restore(const Earlier& earlier);
+  std::optional<Earlier> stop_waiting();
 
   EventLoop& loop_;
   std::filesystem::path path_;
-  std::function<SharedConfig()> config_;
+  Router& router_;
   Apply apply_;
   std::function<Instant()> pause_until_;
   EventLoop::Timer pause_{loop_, [this] { start(); }};
   EventLoop::Timer expiry_{loop_, [this] { roll_back({}); }};
   control::ReloadStatus status_;
-  SharedConfig earlier_;  // while the running settings await confirmation
-  std::deque<Job> jobs_;  // the first is under way
+  std::optional<Earlier> earlier_;  // until it is back, or other settings are accepted
+  std::deque<Job> jobs_;            // the first is under way
   std::expected<Config, std::string> loaded_;
   std::jthread reader_;
 };

@@ -24,6 +24,13 @@ Answer await(const Request& request, const std::function<void(DaemonHooks::Done)
   };
 }
 
+std::string warning_lines(const Reloaded& reloaded) {
+  std::string text;
+  for (const std::string& warning : reloaded.warnings)
+    text += "Warning: " + to_text(warning) + ".\n";
+  return text;
+}
+
 }  // namespace
 
 Answer reload(const DaemonHooks& daemon, Request& request) {
@@ -34,10 +41,7 @@ Answer reload(const DaemonHooks& daemon, Request& request) {
       return json_line(
           {{"reloaded", true}, {"changed", reloaded.has_changed}, {"warnings", reloaded.warnings}});
     }
-    std::string text;
-    for (const std::string& warning : reloaded.warnings)
-      text += "Warning: " + to_text(warning) + ".\n";
-    text += "Reloaded.\n";
+    std::string text = warning_lines(reloaded) + "Reloaded.\n";
     if (!options.confirm_within) return text;
     return fmt::format(
         "{}The earlier settings return in {} s, unless you run `kestrelctl confirm`.\n", text,
@@ -54,8 +58,10 @@ Answer confirm(const DaemonHooks& daemon, Request& request) {
 
 Answer roll_back(const DaemonHooks& daemon, Request& request) {
   return await(request, daemon.roll_back, [json = request.json](const Reloaded& reloaded) {
-    return json ? json_line({{"rolled_back", true}, {"changed", reloaded.has_changed}})
-                : "Rolled back. The files still have the new settings.\n";
+    return json ? json_line({{"rolled_back", true},
+                             {"changed", reloaded.has_changed},
+                             {"warnings", reloaded.warnings}})
+                : warning_lines(reloaded) + "Rolled back. The files still have the new settings.\n";
   });
 }
 
