@@ -23,3 +23,21 @@ The guard also ignored `memory.high`, above which the kernel stalls the whole pr
 **Test.** `tests/system/stress/test_many_tables_outrun_the_guard.py`, and `throttled-group` in `tests/system/test_resources.py`.
 
 **Cost.** Such a closure takes the routing thread for one sweep of the table. The ceiling rests on an estimate of each neighbor's bytes, so it can refuse cheap routes that would have fitted.
+
+## The same by a reload
+
+The same model then added a community to every import, with seven tables close to the limit, and the daemon died again.
+The longer offers were of another size class, so the room that a closure freed was of no use to the others, and all went on
+growing. Each closure also installed the next neighbor's whole table, which took memory for holds. The allocation that failed was the pacer's.
+
+Deaths at twelve limits from 46 to 51.5 MiB:
+
+| option | deaths |
+| --- | --- |
+| before | 5 of 12 |
+| in the last quarter of the margin, close all that grow alike, one after another | 1 of 12: the last session was closed, but too late |
+| **while import runs again, close those together from half of the margin on, and sweep once** | 0 of 24. The two parts were not measured apart |
+
+This is a special case, because tables that are still arriving do reuse the freed room, and closing them all would cost
+sessions that fit. Such a reload can close every full table. The invariant would be a store that gives a closed
+neighbor's memory back, and that needs chunks for each neighbor.

@@ -25,6 +25,8 @@ class Storage {
   [[nodiscard]] std::uint64_t growth_by(Slot slot) const { return rib_.table().growth_by(slot); }
   // Removing routes takes memory before it frees any.
   [[nodiscard]] std::size_t bytes_to_empty() const { return rib_.offers().bytes_to_empty(); }
+  // Stored routes are passing through import again, as after a reload.
+  [[nodiscard]] bool is_rewriting() const { return rib_.is_revising() && !rib_.has_dead_routes(); }
   // All at once, and not in slices.
   void remove_lost_routes() { rib_.finish_sweep(); }
   // Neighbors' offers may grow by so much until the next call.

@@ -53,7 +53,7 @@ bool MemoryGuard::Alarm::rings(std::int64_t left, std::int64_t level) {
 
 void MemoryGuard::look(Router& router, Instant now) {
   Storage storage{router};
-  const std::vector<Slot> refused = storage.take_refused();
+  std::vector<Slot> refused = storage.take_refused();
   if (now < next_look_ && refused.empty()) return;
   router.set_time(std::max(now, router.time()));
   const MemoryUse use = memory_use();
@@ -84,11 +84,9 @@ void MemoryGuard::look(Router& router, Instant now) {
       next_look_ = next_count_of_spare_ = {};
       return;
     }
-    if (refused.empty())
-      end_session(router, take_greediest(router, plain_left), plain_left, least_to_carry_on);
+    if (refused.empty()) refused = take_greediest(router, plain_left, least_to_carry_on);
   }
-  for (const Slot slot : refused)
-    end_session(router, router.neighbor_at(slot), plain_left, least_to_carry_on);
+  end_sessions(router, std::move(refused), plain_left, least_to_carry_on);
   // One message can stand for more than the whole margin.
   storage.allow_growth(std::max(left / 2, margin / 8), left < margin);
   storage.allow_scratch(std::max<std::int64_t>(plain_left - margin, 0) / 2);
@@ -187,8 +185,10 @@ void MemoryGuard::forget_charges(Router& router) {
 }
 
 // The next verdict rests only on what grows from now on.
-Neighbor* MemoryGuard::take_greediest(Router& router, std::int64_t left) {
-  Neighbor* greediest = nullptr;
+std::vector<Slot> MemoryGuard::take_greediest(Router& router, std::int64_t left,
+                                              std::int64_t least_left) {
+  std::vector<std::pair<Slot, std::int64_t>> charges;
+  Slot greediest{};
   std::int64_t most = 0;
   std::int64_t all = 0;
   for (const auto& neighbor : router.neighbors()) {
@@ -198,20 +198,35 @@ Neighbor* MemoryGuard::take_greediest(Router& router, std::int64_t left) {
     const std::int64_t charge = std::exchange(account.charge, 0);
     if (account.connection != connection->id) continue;
     all += charge;
+    charges.emplace_back(neighbor->slot(), charge);
     if (charge <= most) continue;
     most = charge;
-    greediest = neighbor.get();
+    greediest = neighbor->slot();
   }
   // Near the very end, losing one session is better than losing all.
   const bool is_due = all >= std::exchange(unexplained_, 0) || left < memory_margin() / 4;
-  return is_due ? greediest : nullptr;
+  if (!is_due || most == 0) return {};
+  if (left >= least_left || !Storage{router}.is_rewriting()) return {greediest};
+  // Rewritten routes do not fit the room that a closure frees, so the others would go on growing.
+  std::vector<Slot> alike;
+  for (const auto& [slot, charge] : charges) {
+    if (charge > most / 2) alike.push_back(slot);
+  }
+  return alike;
 }
 
-void MemoryGuard::end_session(Router& router, Neighbor* neighbor, std::int64_t left,
-                              std::int64_t least_left) {
-  if (neighbor == nullptr || !neighbor->is_established()) return;
+void MemoryGuard::end_sessions(Router& router, std::vector<Slot> slots, std::int64_t left,
+                               std::int64_t least_left) {
+  std::erase_if(slots, [&](Slot slot) {
+    const Neighbor* neighbor = router.neighbor_at(slot);
+    return neighbor == nullptr || !neighbor->is_established();
+  });
+  if (slots.empty()) return;
   const std::int64_t before = stored_for_neighbors(router);
-  neighbor->session().reset({ErrorCode::out_of_resources, "memory is running out"}, router.time());
+  for (const Slot slot : slots) {
+    router.neighbor_at(slot)->session().reset(
+        {ErrorCode::out_of_resources, "memory is running out"}, router.time());
+  }
   // Before any more is read, so that the others' routes take its room and no new memory.
   Storage{router}.remove_lost_routes();
   if (left >= (ceiling_ ? ceiling_->left : least_left)) return;

@@ -49,8 +49,9 @@ class MemoryGuard {
   void share_out(Router& router, std::int64_t growth);
   void forget_refills(Router& router);
   void forget_charges(Router& router);
-  Neighbor* take_greediest(Router& router, std::int64_t left);
-  void end_session(Router& router, Neighbor* neighbor, std::int64_t left, std::int64_t least_left);
+  std::vector<Slot> take_greediest(Router& router, std::int64_t left, std::int64_t least_left);
+  void end_sessions(Router& router, std::vector<Slot> slots, std::int64_t left,
+                    std::int64_t least_left);
 
   Instant next_look_;
   Instant next_reading_of_limits_;

@@ -20,6 +20,11 @@ LIMIT = 48 << 20
 PLACEHOLDER = 0xABCDEF01
 
 
+def prefix_sets(routes: int) -> list[bytes]:
+    return [wire.nlri([tables.prefix(n * 7919 % routes) for n in range(first, first + 5)])
+            for first in range(0, routes, 5)]
+
+
 def full_table(provider: Speaker, sets: list[bytes]) -> bytes:
     """Each set of prefixes has its own path, and they come in the provider's own order."""
     model = provider.announcement([tables.prefix(0)] * 5, [provider.asn, PLACEHOLDER])
@@ -31,8 +36,7 @@ def full_table(provider: Speaker, sets: list[bytes]) -> bytes:
 def test_many_tables_outrun_the_guard(network: Network) -> None:
     kestrel = Kestrel(network)
     providers = [Speaker(network, 64501 + n).attach(kestrel, "provider") for n in range(PROVIDERS)]
-    sets = [wire.nlri([tables.prefix(n * 7919 % ROUTES) for n in range(first, first + 5)])
-            for first in range(0, ROUTES, 5)]
+    sets = prefix_sets(ROUTES)
     is_over = threading.Event()
 
     def serve(provider: Speaker, table: bytes) -> None:
@@ -59,3 +63,24 @@ def test_many_tables_outrun_the_guard(network: Network) -> None:
         wait_for(lambda: whole_tables() >= 2, "those that fit to stay")
     finally:
         is_over.set()
+
+
+@pytest.mark.parametrize("mib", [48, 51])
+def test_new_import_rules_for_many_tables_near_the_limit(network: Network, mib: int) -> None:
+    routes = 300_000
+    kestrel = Kestrel(network, hold_time=90)
+    providers = [Speaker(network, 64501 + n).attach(kestrel, "provider") for n in range(PROVIDERS)]
+    for neighbor in kestrel.neighbors:
+        neighbor["import"] = "tag"
+    kestrel.more_config = "[[policy.tag]]\nset_med = 1\n"
+    sets = prefix_sets(routes)
+    kestrel.start(["prlimit", f"--data={mib << 20}"])
+    for provider in providers:
+        with contextlib.suppress(OSError):
+            provider.connect(kestrel)
+            provider.send(full_table(provider, sets))
+    kestrel.ctl("wait", "settled")
+    assert "(6/8)" in kestrel.log()
+    kestrel.more_config += 'add_communities = ["1:1"]'
+    kestrel.reload()
+    kestrel.ctl("wait", "settled")
