@@ -95,7 +95,7 @@ def test_a_distant_caller_gets_past_a_learned_route(network: Network, settings: 
     border, server = distant_caller(network, **settings)
     border.host.run("sysctl", f"net.ipv4.conf.all.rp_filter={rp_filter}")
     server.start()
-    border.customer.wait_route(OTHER)
+    wait_equal(lambda: OTHER in border.customer.routes(), True, patience=60 if settings else 10)
 
 
 @pytest.mark.parametrize("ending", ["withdrawal", "stop", "crash"])

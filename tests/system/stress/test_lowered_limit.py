@@ -2,6 +2,7 @@
 
 import contextlib
 import resource
+import signal
 import time
 
 import pytest
@@ -42,9 +43,11 @@ def test_a_limit_below_what_the_table_takes(network: Network) -> None:
     assert feed.session.ended.is_set()
     # A status of failure has the service restarted.
     wait_for(lambda: kestrel.process.poll() or "(6/8)" in kestrel.log(), "a failure or a Cease")
+    assert kestrel.process.poll() in (None, 1, -signal.SIGABRT)
     kestrel.kill()
 
 
 def test_lowered_limit_control(network: Network) -> None:
     kestrel, feed = send_more_under(network, 512 * MIB)
+    time.sleep(1)  # the guard has yet to look at the last routes
     kestrel.assert_never_reset(feed)
