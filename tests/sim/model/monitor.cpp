@@ -55,10 +55,11 @@ void Monitor::neighbor_up(const Neighbor& neighbor) {
 }
 
 void Monitor::neighbor_down(const Neighbor& neighbor) {
-  has_closed_at_a_limit_ |= neighbor.session().last_error().starts_with("sent prefix limit");
   // A reload may already have given it a range's port.
   const auto is_it = [&](const auto& entry) { return entry.second.neighbor == &neighbor; };
   const RouterIndex index = std::ranges::find_if(sessions_, is_it)->first;
+  if (neighbor.session().last_error().starts_with("sent prefix limit"))
+    closed_at_a_limit_.insert(index);
   Socket& socket = *sessions_.at(index).socket;
   const Instant suspect_deadline = sessions_.at(index).suspect_deadline;
   sessions_.erase(index);

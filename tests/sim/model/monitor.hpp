@@ -192,7 +192,7 @@ class Monitor : private NeighborObserver, private TableObserver {
   ByPrefix<bool> touched_;
   ByPrefix<bool> unreviewed_;  // changed or withdrawn, and not yet seen right at every neighbor
   Instant review_at_;
-  bool has_closed_at_a_limit_ = false;
+  std::set<RouterIndex> closed_at_a_limit_;
   bool has_all_changed_ = true;
   Instant audit_at_ = never;
   Instant last_loss_due_;

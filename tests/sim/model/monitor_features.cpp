@@ -51,7 +51,8 @@ void Monitor::check_limits(const LiveSession& session) const {
            in.read < in.transcript.last_end_of_rib;
   };
   if (session.neighbor->has_quarantined_routes() &&
-      !(has_closed_at_a_limit_ && std::ranges::any_of(all_families, is_unfinished))) {
+      !(closed_at_a_limit_.contains(session.plan->who.index) &&
+        std::ranges::any_of(all_families, is_unfinished))) {
     fail(fmt::format("holds back the routes of r{} without cause", session.plan->who.index));
   }
   const auto& heard = session.socket->in().transcript.heard;
