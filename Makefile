@@ -6,6 +6,7 @@
 #   make test            all the tests
 #   make test-sanitized  the same under AddressSanitizer and UndefinedBehaviorSanitizer
 #   make test-threads    the tests of threaded code under ThreadSanitizer
+#   make test-next       the next core (src/next/README.md), built in build-next/
 #   make fuzz            each parser under libFuzzer, for FUZZ_SECONDS (10)
 #   make install         the programs, the systemd unit and the manual, in /usr/local
 #   make package         the same as a Debian package, build/kestrel_*.deb
@@ -26,11 +27,12 @@ PYTHON := /usr/bin/python3
 CONFIGURE := cmake -B $(BUILD) -G Ninja --log-level=WARNING $(CMAKE_OPTIONS)
 CTEST = ctest --test-dir $(BUILD) --parallel $(JOBS) --output-on-failure --no-tests=error
 SYSTEM_TESTS = KESTREL_BUILD=$(abspath $(BUILD)) $(PYTHON) -m pytest --durations=10 tests/system
+TIDY = xargs --max-procs=$(JOBS) --max-args=1 clang-tidy-19 --quiet
 sources = $(wildcard $(shell git ls-files --cached --others --exclude-standard -- $(1) ':!journal'))
 
 .PHONY: all demo install package check test test-ctest test-system test-heavy test-alone \
   test-programs test-sanitized test-programs-sanitized \
-  test-threads test-programs-threads fuzzers fuzz lint format clean
+  test-threads test-programs-threads test-next test-programs-next fuzzers fuzz lint format clean
 .NOTPARALLEL:
 
 all:
@@ -96,6 +98,16 @@ test-threads: test-programs-threads
 	  KESTREL_BUILD=$(abspath $(BUILD)-threads) $(WATCHED) $(PYTHON) -m pytest --numprocesses $(JOBS) $(THREADED_TESTS); \
 	  status=$$?; ! grep --recursive --no-filename '' $(RACES) && exit $$status
 
+CONFIGURE_NEXT := cmake -B $(BUILD)-next -G Ninja --log-level=WARNING $(CMAKE_OPTIONS) -DKESTREL_TESTS=ON -DKESTREL_NEXT_CORE=ON
+
+test-programs-next:
+	@$(NEED) build test
+	@$(CONFIGURE_NEXT)
+	cmake --build $(BUILD)-next --parallel $(JOBS) --target kestreld kestrelctl kestrel-lab kestrel-sim
+
+test-next: test-programs-next
+	$(BUILD)-next/bin/kestrel-lab run scenarios/demo
+
 fuzzers:
 	@$(NEED) build test lint
 	@cmake -B $(BUILD)-fuzz -G Ninja --log-level=WARNING $(CMAKE_OPTIONS) -DKESTREL_SANITIZE=ON \
@@ -109,16 +121,17 @@ fuzz: fuzzers
 lint:
 	@$(NEED) build test lint
 	@$(CONFIGURE) -DKESTREL_TESTS=ON
+	@$(CONFIGURE_NEXT)
 	@clang-format-19 --dry-run --Werror $(call sources,'*.cpp' '*.hpp')
 	@$(PYTHON) -m flake8 $(call sources,'*.py')
 	@$(PYTHON) -m mypy $(call sources,'*.py')
 	shellcheck --shell=bash .ci/run $(NEED) packaging/man/render $(call sources,'*.sh' '*.bash' packaging/debian)
-	@printf '%s\n' $(call sources,'*.cpp') | \
-	  xargs --max-procs=$(JOBS) --max-args=1 clang-tidy-19 --quiet -p $(BUILD)
+	@printf '%s\n' $(call sources,'*.cpp' ':!src/next') | $(TIDY) -p $(BUILD)
+	@printf '%s\n' $(call sources,'src/next/*.cpp') | $(TIDY) -p $(BUILD)-next
 
 format:
 	@$(NEED) lint
 	@clang-format-19 -i $(call sources,'*.cpp' '*.hpp')
 
 clean:
-	rm -rf $(BUILD) $(BUILD)-sanitized $(BUILD)-threads $(BUILD)-fuzz
+	rm -rf $(BUILD) $(BUILD)-sanitized $(BUILD)-threads $(BUILD)-next $(BUILD)-fuzz

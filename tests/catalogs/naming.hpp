@@ -47,7 +47,8 @@ class Bindings {
   }
 
   static bool needs_have(Kind kind) {
-    return kind == Kind::announce || kind == Kind::withdraw || kind == Kind::answer;
+    return kind == Kind::announce || kind == Kind::withdraw ||
+           (kind == Kind::answer && !has_numbered_paths);
   }
 
  private:

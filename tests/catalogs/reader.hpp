@@ -17,6 +17,7 @@ struct Record {
   Kind kind{};
   std::uint16_t number = 0;
   std::uint16_t serial = 0;
+  std::uint16_t path = 0;
   Name name;   // of a NAME; Bindings adds it to a BODY
   View bytes;  // the body, or the specimen of a HEAD and of each ANNOUNCE after it
   Set set;
@@ -163,8 +164,15 @@ inline std::vector<std::uint16_t> entries_of(const Set& set, std::size_t count) 
 inline Record read_record(Fields& fields) {
   Record record{.kind = Kind{static_cast<std::uint8_t>(fields.number(1))}};
   require(record.kind >= Kind::name && record.kind <= Kind::wait, "a record's kind is unknown");
+  if (has_numbered_paths && record.kind >= Kind::ask) {
+    require(record.kind != Kind::wait, "a record's kind is unknown");
+    record.number = fields.number(2);
+    return record;
+  }
   if (record.kind != Kind::head && record.kind != Kind::blame && record.kind != Kind::wait)
     record.number = fields.number(2);
+  if (has_numbered_paths && (record.kind == Kind::head || record.kind == Kind::announce))
+    record.path = fields.number(2);
   switch (record.kind) {
     case Kind::name:
       record.serial = fields.number(2);
@@ -186,6 +194,7 @@ inline Record read_record(Fields& fields) {
     case Kind::blame:
       fields.take(4);
       require(fields.number(1) <= 1, "a BLAME has an unknown flag");
+      if (has_numbered_paths) fields.take(2);
       break;
     case Kind::wait:
       fields.take(2);
@@ -210,7 +219,7 @@ inline std::vector<Record> read_records(View message) {
   for (Fields fields{message}; !fields.done();) {
     Record& record = records.emplace_back(read_record(fields));
     if (record.kind == Kind::head) specimen = record.bytes;
-    if (record.kind != Kind::announce) continue;
+    if (record.kind != Kind::announce || has_numbered_paths) continue;
     if (!specimen) throw Breach{"an ANNOUNCE has no HEAD"};
     record.bytes = *specimen;
   }

@@ -75,11 +75,14 @@ inline Body body_record(std::uint16_t bound, View body) {
 inline Body forget_record(std::uint16_t bound) { return begin_record(Kind::forget, bound); }
 
 inline Body head_record(View specimen) {
+  if (has_numbered_paths)
+    return joined(begin_record(Kind::head, 0), number(specimen.size(), 2), specimen);
   return joined(begin_record(Kind::head, specimen.size()), specimen);
 }
 
 inline Body blame_record(std::uint32_t asn, std::uint8_t flags = 0) {
-  return joined(number(std::to_underlying(Kind::blame), 1), number(asn, 4), number(flags, 1));
+  return joined(number(std::to_underlying(Kind::blame), 1), number(asn, 4), number(flags, 1),
+                has_numbered_paths ? number(4000, 2) : Body{});
 }
 
 inline Body wait_record(std::uint16_t milliseconds) {
@@ -89,7 +92,9 @@ inline Body wait_record(std::uint16_t milliseconds) {
 // An ANNOUNCE, WITHDRAW, ASK or ANSWER. Without a set, of all entries.
 inline Body set_record(Kind kind, std::uint16_t bound, const Set& set = {}) {
   const std::size_t form = std::to_underlying(set.form);
-  Body record = joined(begin_record(kind, bound), number(form << 14 | set.items.size(), 2));
+  if (has_numbered_paths && kind >= Kind::ask) return begin_record(kind, bound);
+  const Body path = has_numbered_paths && kind == Kind::announce ? number(0, 2) : Body{};
+  Body record = joined(begin_record(kind, bound), path, number(form << 14 | set.items.size(), 2));
   for (const std::uint64_t item : set.items) {
     append(record, number(item, set.form == Form::words ? 8 : 2));
   }

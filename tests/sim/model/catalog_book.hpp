@@ -63,7 +63,16 @@ class CatalogBook {
       catalogs::require(record.kind != name || terms.families[family_of(record.name.family)],
                         "the session does not carry a name's family");
       if (record.kind == body) library.add(record.bytes);
-      if (record.kind == head) read_specimen(record.bytes, terms, meaning);
+      if (record.kind == head && record.bytes.empty() && catalogs::has_numbered_paths) {
+        paths_.erase(record.path);
+      } else if (record.kind == head) {
+        read_specimen(record.bytes, terms, meaning);
+        paths_[record.path] = {specimen_, family_};
+      }
+      if (record.kind == announce) {
+        catalogs::require(paths_.contains(record.path), "an ANNOUNCE has no HEAD");
+        std::tie(specimen_, family_) = paths_.at(record.path);
+      }
       if (record.kind == announce || record.kind == withdraw) add_routes(record, meaning.routes);
     }
     return meaning;
@@ -118,6 +127,7 @@ class CatalogBook {
   UpdateDecoder decoder_;
   std::optional<Attributes> specimen_;  // nothing if it is to be treated as a withdrawal
   Family family_ = Family::ipv4;
+  std::map<std::uint16_t, std::pair<std::optional<Attributes>, Family>> paths_;  // by number
 };
 
 }  // namespace kestrel::sim

@@ -130,7 +130,8 @@ TEST(CatalogFilters, EditionsOfACatalogMakeNoTwins) {
     announce(net, 2, all);
     const Table& table = net.stage.router.rib().table();
     ASSERT_EQ(table.catalogs.size(), 1);
-    EXPECT_EQ(table.catalogs[0].twins.size(), 0);
+    for (PageId page = 0; page < table.page_count(); ++page)
+      EXPECT_EQ(table.twins.in_page(page), 0);
     for (const std::size_t index : {0, 1, 2}) EXPECT_EQ(net.at(index).difference(), std::nullopt);
     EXPECT_EQ(net.at(3).told.routes().size(), 500);
     for (const std::size_t index : {0, 2}) net.at(index).say(set_record(Kind::withdraw, 0, {}));

@@ -50,14 +50,16 @@ Buffer Liar::invent(Conduct conduct, Socket& socket) {
   catalogs::Body records;
   const Instant now = witness_.world.now();
   if (conduct == Conduct::stalling) {
-    if (!std::exchange(numbers, {}).empty()) records = catalogs::wait_record(0xffff);
+    if (!std::exchange(numbers, {}).empty() && !catalogs::has_numbered_paths)
+      records = catalogs::wait_record(0xffff);
   } else if (Instant& next = next_whim_[socket.cable->to]; next <= now && now < whims_until_) {
     next = now + dice.up_to(Seconds{3});
     records = catalogs::joined(random_blame(), catalogs::set_record(Kind::ask, dice.below(8)));
     numbers.insert(dice.below(8));
   }
   for (const std::uint16_t number : numbers) {
-    if (transcript.catalogs && transcript.catalogs->turns.may_use(number))
+    if (catalogs::has_numbered_paths ||
+        (transcript.catalogs && transcript.catalogs->turns.may_use(number)))
       catalogs::append(records, catalogs::set_record(Kind::answer, number));
   }
   Buffer message;

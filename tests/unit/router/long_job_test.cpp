@@ -115,7 +115,11 @@ TEST_F(LongJob, RoutesOverASuspectLinkAreNoWorkForOutputUntilItReturns) {
   Rib& rib = stage.router.rib();
   const Slot slot = stage.router.neighbors()[bystander]->slot();
   rib.set_state(slot, SourceState::suspect);
+#if __has_include("core/output/sent_paths.hpp")
+  rib.exporter().fill([](Slot) {});
+#else
   rib.exporter().fill(Outbox::Scope::everything, table_size, [](const Outbox&, SlotMask) {});
+#endif
   EXPECT_FALSE(rib.exporter().can_fill());
 
   rib.set_state(slot, SourceState::usable);

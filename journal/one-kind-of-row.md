@@ -1,0 +1,51 @@
+# One kind of row
+
+The released core stores routes in three ways: rows of a page, bundles of a catalog, and a list of twins. Import, the decision,
+holds and output each have a version for every way, and a twin is in all three. The next core has one: a row with an id.
+src/next/README.md says what it is. This entry says why.
+
+## Choices
+
+- **A catalog's class is a row.** Rows of pages alone would cost a full catalog 64 decisions in place of one. A class is a list
+  of groups, and only `Rows` knows that. The catalog's largest class, its *rest*, is not listed in the pages at all.
+- **Sparse rows.** A column for each neighbor makes a hub's rows wide, though most prefixes have a few offers. A row holds six
+  offers in half a cache line, and more on the heap.
+- **No reference counts on offers.** Each count was a cache miss on every change. Offers are numbered in blocks by source, so a lost
+  source's go at once, and the others by marking from time to time.
+- **A twin is an ordinary prefix.** Its offer's id carries the number of the home whose label applies. Nothing above the table
+  knows of twins but the writer, which turns ids back into places.
+- **Export filters never split rows.** A refusal is a bit by prefix and recipient. Otherwise one fussy neighbor would break up
+  the table for all.
+
+## Measurements
+
+400 daemons, dense, seed 4411, on 8 cores of a busy machine. Seconds until clean / CPU-seconds. One run each, so only large
+differences mean anything.
+
+| build | cold start | partition | heal | MiB a daemon |
+| --- | --- | --- | --- | --- |
+| 6396996 | 18.3 / 86 | 10.0 / 37 | 7.1 / 39 | 19.0 |
+| the next core, as first written | 16.4 / 100 | 3.4 / 26 | 5.0 / 38 | |
+| after five changes | 11.4 / 74 | 3.1 / 21.6 | 3.7 / 25.8 | 18.2 |
+| the same, in a mesh without twins | – / 39 | – / 5.8 | – / 7.2 | 14.9 |
+| the prototype | – / 21 | – / 3 | – / 4 | |
+
+The five changes went in together, so their shares are not known:
+
+1. A row is marked for a decision only if the change could alter it.
+2. A twin's link remembers its row.
+3. Rows that wait for a name's reply are listed by catalog.
+4. A class is split block by block.
+5. The reader looks ahead in a message, and prefetches.
+
+With 1,000 daemons the first build took 45 s / 307 for the cold start, 4.0 / 31 for a cut, 27.7 / 215 for the partition and
+16.7 / 127 for the heal. **The partition broke promises 2 and 3.** Questions were given up after 1.9 s on the crowded cores, and a bug,
+since fixed, left rows stuck. That run has not been repeated.
+
+## Wrong guesses
+
+- *The gap to the prototype is extra work.* It is not. Both store about 48,000 offers and change about 20,000 routes on each router.
+  The daemon takes about four times as many turns and sends, and its profile is flat.
+- *It is the TLB, since the prototype is one process.* Huge pages changed nothing: 85, 24 and 22 CPU-seconds.
+
+Twins still cost three quarters of a repair. That is where to look next.

@@ -1,0 +1,122 @@
+#pragma once
+
+#include "core/decision/change_feed.hpp"
+#include "core/table/shelving.hpp"
+
+namespace kestrel {
+
+// What one source offers for some places from now on. `none` withdraws them.
+struct Edit {
+  PrefixMask places = 0;
+  PageId page = 0;
+  OfferId offer = OfferId::none;  // if it is named, then by whichever home each place is
+};
+
+// The only writer of rows. Storing offers only marks their rows. Those are decided together later,
+// in the order of their ids, so a row that several neighbors change in one turn is decided once.
+class Installer : private RowFollower {
+ public:
+  explicit Installer(Table& table) : table_{table} { table.rows.add_follower(*this); }
+
+  // In the order given.
+  void store(Slot source, std::span<const Edit> edits);
+  // For loose prefixes that have none. Their routes do not change, though their offers' ids may.
+  void set_label(PrefixGroup group, Label label);
+  std::expected<Catalog*, ShelvingFault> add_catalog(const CatalogBody& body, Slot from) {
+    return shelve(table_, body, from);
+  }
+  // Gives routes that were in the table first the name of the catalog that was cut for them. They
+  // do not change either.
+  void name_offers(const Catalog& catalog);
+
+  // The state counts in every decision from now on, and sweep() brings the table into line.
+  void change_state(Slot source, SourceState state);
+  // Marks about so many of those sources' rows, and removes the offers of the lost ones.
+  void sweep(std::size_t rows);
+  // Call when all is decided.
+  void end_sweep();
+  [[nodiscard]] bool is_sweeping() const { return !swept_.empty(); }
+  [[nodiscard]] bool is_sweeping(Slot source) const {
+    return source < is_swept_.size() && is_swept_[source];
+  }
+
+  // Has the row decided again.
+  void mark(RowId row) { undecided_.add(row); }
+  [[nodiscard]] const RowSet& undecided() const { return undecided_; }
+  // Decides the next few marked rows, and changes none. Empty once there are no more.
+  std::span<Decision> propose();
+  // For those, with any of the row's offers as `after`.
+  void install(std::span<const Decision> decisions);
+
+  // Since the last call, if an observer follows offers or they are for a route server's clients.
+  std::vector<OfferChange> take_offer_changes() { return std::exchange(offer_changes_, {}); }
+  [[nodiscard]] bool has_changes() const { return !undecided_.empty() || !offer_changes_.empty(); }
+  // Call after each event, such as a read. The rows of one that has changed only a few are *lone*.
+  void end_event();
+  void forget_event() { in_event_.clear(); }
+  std::vector<RowId> take_lone_rows() {
+    forget_event();
+    return std::exchange(lone_, {});
+  }
+  // Rows that may have become equal to others.
+  RowSet& stirred() { return stirred_; }
+  // How many have lost their last offer. The caller resets it.
+  std::size_t& emptied_prefixes() { return emptied_prefixes_; }
+  // How many of the source's offers may have ceased to be used. The caller resets it.
+  std::size_t& dropped_of(Slot source) {
+    if (source >= dropped_.size()) dropped_.resize(source + 1);
+    return dropped_[source];
+  }
+
+  ChangeFeed& feed() { return feed_; }
+  [[nodiscard]] const ChangeFeed& feed() const { return feed_; }
+
+ private:
+  // An edit by ids.
+  struct Step {
+    PrefixGroup ids;
+    OfferId offer = OfferId::none;
+    RowId* hint = nullptr;  // for one twin
+  };
+
+  void fit(RowId end) override { sources_near_.resize(end / 64); }
+  void split(RowId from, RowId to) override;
+  [[nodiscard]] bool may_merge(RowId row, RowId into) const override;
+  void merged(RowId row, RowId into) override;
+
+  void resolve_twins(std::span<const Edit> edits);
+  void add_step_for_twin(PrefixId place, OfferId offer);
+  OfferId named_at(OfferId offer, PrefixId alias);
+  void load_rows();
+  void put(Slot source, RowId row, OfferId offer);
+  [[nodiscard]] bool may_alter_decision(const Row& row, OfferId before, OfferId after) const;
+  void note_change(RowId row, OfferId before, OfferId after);
+  void rename(PrefixGroup ids, OfferId before, OfferId after);
+  OfferId choose(RowId row);
+  void split_by_labels(RowId row);
+
+  Table& table_;
+  ChangeFeed feed_{table_};
+  std::vector<Step> steps_;
+  std::vector<RowId> loading_;
+  std::vector<std::uint32_t> whole_;
+  std::vector<std::uint32_t> fitted_;
+  std::size_t growth_ = 0;  // in bytes, during store()
+
+  RowSet undecided_;
+  RowSet stirred_;
+  std::vector<RowId> rows_;
+  std::vector<Decision> decisions_;
+  std::vector<OfferChange> offer_changes_;
+  std::vector<RowId> in_event_;  // up to one too many
+  std::vector<RowId> lone_;
+  std::size_t emptied_prefixes_ = 0;
+  std::vector<std::size_t> dropped_;  // by slot
+
+  std::vector<SlotMask> sources_near_;  // for each 64 rows: who may offer there, in any bank
+  RowSet unswept_;
+  std::vector<Slot> swept_;
+  std::vector<bool> is_swept_;  // the same, by slot
+};
+
+}  // namespace kestrel

@@ -1,0 +1,50 @@
+#include "core/decision/lingering.hpp"
+
+#include <algorithm>
+
+#include "core/policy/business_rules.hpp"
+
+namespace kestrel {
+
+namespace {
+
+bool is_internal(const Table& table, Offer offer) {
+  return offer.source() != local_slot &&
+         table.sources[offer.source()].relationship == Relationship::internal;
+}
+
+// The same route by way of another reflector, which has yet to hear of the drain.
+bool is_stale_copy(const Table& table, Offer offer, Offer drained) {
+  const auto exit = [&](Offer it) {
+    return it.attributes().originator().value_or(table.sources[it.source()].id);
+  };
+  return is_internal(table, offer) && is_internal(table, drained) &&
+         offer.assessment().linger == Linger::no && exit(offer) == exit(drained);
+}
+
+// Our AS originates it, so it would have won without the drain too.
+bool is_own(Offer offer) {
+  return offer.attributes().path().empty() &&
+         offer.assessment().preference >= own_route_preference &&
+         offer.assessment().reach != Reach::default_route_takers;
+}
+
+}  // namespace
+
+bool lingers(const Table& table, std::span<const OfferId> offers, OfferId drained, OfferId best) {
+  const Offer route = table.offers[drained];
+  const Offer winner = table.offers[best];
+  if (!table.source_of(drained).is_usable() || winner.assessment().discards || is_own(winner))
+    return false;
+  // One of our routers has moved. Packets on their way to it must not be sent back.
+  const auto shows_a_move = [&](OfferId id) {
+    const Offer other = table.offers[id];
+    return !table.offers.rank(id).lingers() && other.is_eligible() && is_internal(table, other) &&
+           !is_stale_copy(table, other, route);
+  };
+  if (is_internal(table, route) && std::ranges::any_of(offers, shows_a_move)) return false;
+  return winner.assessment().reach != Reach::everyone || is_stale_copy(table, winner, route) ||
+         (route.assessment().linger == Linger::for_our_routers && is_internal(table, winner));
+}
+
+}  // namespace kestrel

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "core/table/table.hpp"
+
+namespace kestrel {
+
+// An exception to the decision: a drained route has preference 0, but for the first steps of the
+// drain it stays installed where leaving it would lose packets (journal/bugs/158). Only a route
+// that is installed stays, so one that has yielded cannot return and make the AS oscillate.
+//
+// `drained` is the lingering offer of the installed route's source, and `best` another.
+bool lingers(const Table& table, std::span<const OfferId> offers, OfferId drained, OfferId best);
+
+}  // namespace kestrel

@@ -1,0 +1,83 @@
+#include "core/import/assignments.hpp"
+
+namespace kestrel {
+
+Assignments::Ticket Assignments::ticket_for(Offer::Words words) {
+  const Ticket last{static_cast<std::uint32_t>(wanted_.size() - 1)};
+  if (std::ranges::equal(words, words_of(last))) return last;
+  const std::uint32_t hash = table_.offers.hash(words);
+  table_.offers.prefetch_index(hash);
+  wanted_.push_back(
+      {static_cast<std::uint32_t>(words_.size()), static_cast<std::uint32_t>(words.size()), hash});
+  words_.insert(words_.end(), words.begin(), words.end());
+  return Ticket{std::to_underlying(last) + 1};
+}
+
+bool Assignments::install(Slot source) {
+  OfferStore& offers = table_.offers;
+  const std::size_t bytes_before = offers.bytes();
+  const bool may_have_catalogs =
+      table_.catalogs.size() != 0 && !table_.sources[source].takes_catalogs;
+  bool has_room = wanted_.size() == 1 || table_.budget.admit(source);
+  for (auto [prefixes, page, ticket] : pending_) {
+    OfferId offer = OfferId::none;
+    if (ticket != Ticket::withdrawal && has_room) {
+      if (may_have_catalogs)
+        prefixes &= ~name_listed({page, prefixes & table_.listed(page)}, Offer{words_of(ticket)});
+      if (prefixes == 0) continue;
+      Wanted& wanted = wanted_[std::to_underlying(ticket)];
+      if (wanted.number == 0) wanted.number = offers.intern(words_of(ticket), wanted.hash);
+      has_room = wanted.number != 0;
+      if (has_room)
+        offers.note_heard(offer = offer_id(wanted.number, table_.prefixes.family(page)));
+    }
+    edits_.push_back({prefixes, page, offer});
+  }
+  table_.budget.charge_for_offers(source, offers.bytes() - bytes_before);
+  installer_.store(source, edits_);
+  edits_.clear();
+  pending_.clear();
+  words_.clear();
+  wanted_.resize(1);
+  return has_room;
+}
+
+const Catalog* Assignments::cut_for(Slot source, PageId page) const {
+  const CatalogId id = table_.catalogs.role(page).catalog;
+  if (id == no_catalog) return nullptr;
+  const Catalog& catalog = table_.catalogs[id];
+  return !catalog.own_offer.empty() && Offer{catalog.own_offer}.source() == source ? &catalog
+                                                                                   : nullptr;
+}
+
+// A route that enters here bears a catalog's name only if that was cut for it, since announcing it
+// under the name discloses the catalog. Returns the prefixes for which that is so.
+PrefixMask Assignments::name_listed(PrefixGroup ids, Offer offer) {
+  PrefixMask named = 0;
+  const auto try_home = [&](PrefixMask part, Label label, PrefixGroup places) {
+    const Catalog* catalog = cut_for(offer.source(), places.page);
+    if (catalog == nullptr || (named & part) != 0) return;
+    const Offer own{catalog->own_offer};
+    if (!std::ranges::equal(offer.spelled_out(label, whole_),
+                            own.spelled_out(table_.prefixes.label(first_of(places)), listed_)))
+      return;
+    const OfferId id = table_.offers.intern(own.words(), catalog->family);
+    if (id == OfferId::none) return;
+    table_.offers.note_heard(id);
+    edits_.push_back({places.prefixes, places.page, named_by(id, 0)});
+    named |= part;
+  };
+  const PrefixMask twins = table_.twins.in_page(ids.page);
+  if (cut_for(offer.source(), ids.page) == nullptr) ids.prefixes &= twins;
+  table_.prefixes.labels(ids.page).for_each(ids.prefixes, [&](PrefixMask part, Label label) {
+    try_home(part, label, {ids.page, part});
+    for (const unsigned place : SetBits{part & twins & ~named}) {
+      table_.twins.for_each_home(prefix_id(ids.page, place), [&](Twins::Home home) {
+        if (home.number != 0) try_home(bit(place), label, group_of(home.place));
+      });
+    }
+  });
+  return named;
+}
+
+}  // namespace kestrel

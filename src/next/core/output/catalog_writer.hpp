@@ -1,0 +1,52 @@
+#pragma once
+
+#include "core/output/blames.hpp"
+#include "core/output/recipients.hpp"
+
+namespace kestrel {
+
+// About as much as a socket should queue.
+inline constexpr std::size_t bytes_in_a_round = 60'000;
+
+// Some entries, numbered as in the list that a neighbor knows.
+struct NamedSet {
+  const EntrySet& entries;
+  std::size_t size = 0;  // of the list
+};
+
+// Puts the records of docs/catalogs.md into messages, for one bank.
+class CatalogWriter {
+ public:
+  explicit CatalogWriter(const Recipients& recipients) : recipients_{recipients} {}
+
+  // One without a set.
+  void write(const Record& record, SlotMask recipients);
+  // An ANNOUNCE or a WITHDRAW.
+  void write(const Record& record, NamedSet set, SlotMask recipients);
+  // Call before each round. A new blame goes ahead of each recipient's next route.
+  void follow(const Blames& blames, Instant now);
+  // Call before the recipients' buffers are flushed.
+  void finish() { open_ = 0; }
+  [[nodiscard]] std::size_t queued(unsigned position) const {
+    return recipients_[position].out->size();
+  }
+
+ private:
+  // The last in a recipient's buffer, by offsets.
+  struct OpenMessage {
+    std::size_t start = 0;
+    std::size_t end = 0;
+  };
+
+  void append(SlotMask recipients);
+
+  const Recipients& recipients_;
+  std::array<OpenMessage, bank_size> messages_;
+  SlotMask open_ = 0;
+  Buffer record_;
+  Record blame_;
+  std::uint64_t blame_edition_ = 0;
+  SlotMask owed_blame_ = 0;
+};
+
+}  // namespace kestrel

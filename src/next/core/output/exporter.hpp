@@ -1,0 +1,126 @@
+#pragma once
+
+#include <expected>
+
+#include "core/output/export_revision.hpp"
+
+namespace kestrel {
+
+// The third stage: from installed routes to each neighbor's messages. It joins the banks' outboxes
+// to what they share: the holds, the deadlines and the changes of policy.
+class Exporter : private OutputView {
+ public:
+  Exporter(Table& table, Installer& installer, std::uint64_t seed);
+
+  void add_recipient(Slot slot, Recipient recipient);
+  // Sends the neighbor only what the change makes different.
+  void change_profile(Slot slot, const ExportProfile& profile);
+  // Call when routes that have not changed may go to other neighbors than before.
+  void recheck_audiences();
+  void resend(Slot slot, Family family);
+  void remove_recipient(Slot slot);
+
+  void set_time(Instant now) {
+    holds_.set_time(now);
+    waits_.set_time(now);
+  }
+  Holds& holds() { return holds_; }
+  // Call after each event that may have changed routes. If they were few, they wait for no long
+  // job.
+  void end_event() { installer_.end_event(); }
+
+  // Call once they are installed.
+  void follow(std::span<const Decision> decisions);
+  // Call when all is decided.
+  void follow(std::span<const OfferChange> changes);
+  void hurry(std::span<const RowId> lone_rows);
+  // Only what the kernel forwards may be advertised. It may split rows.
+  void set_standing(PrefixGroup group, Standing standing);
+
+  // A WANT, HAVE or REFUSE from the neighbor, and one for it.
+  void take_reply(Slot slot, const Record& reply) {
+    outbox_of(slot).take_reply(position_of(slot), reply);
+  }
+  void owe_reply(Slot slot, const Record& reply) {
+    outbox_of(slot).writer().names().owe_reply(position_of(slot), reply);
+  }
+  void take_question(Slot slot, std::uint16_t path);
+  // Null unless that neighbor was named one in the catalog's place.
+  [[nodiscard]] const Edition* edition_named(Slot slot, CatalogId catalog) const {
+    return outbox_of(slot).writer().names().edition_of(catalog, position_of(slot));
+  }
+  // Call for a catalog that is unused, before it leaves the table.
+  void forget(const Catalog& catalog);
+  // Call before offers are freed.
+  void forget_offers(const std::function<bool(OfferId)>& is_freed);
+
+  // What the rest of the router is in the middle of.
+  struct Circumstances {
+    bool delays_resending = false;  // a new recipient, or one that asks, is not sent the table yet
+    bool may_take_routes = false;   // import's policy or our own list is changing
+    bool has_old_own_routes = false;
+  };
+  // Call when all is decided. It ends the waits that are over.
+  void run(Circumstances circumstances);
+  // Appends one round of messages for each recipient whose socket has room. It calls `flush` for
+  // each that has any bytes, and must follow run() before anything else does that.
+  void fill(const std::function<void(Slot)>& flush);
+  [[nodiscard]] bool can_fill() const;
+  [[nodiscard]] Instant next_run() const { return std::min(due_, waits_.next_deadline()); }
+
+  // A new policy has yet to mark some of the routes that it puts out of date for this recipient.
+  [[nodiscard]] bool is_revising(Slot slot) const {
+    return (revision_.recipients_in(bank_of(slot)) & mask_of(slot)) != 0;
+  }
+  // Further RPKI records should wait meanwhile, or their walks could pile up.
+  [[nodiscard]] bool is_applying_roas() const { return revision_.is_for_new_roas(); }
+  // Nothing is pending, for anyone.
+  [[nodiscard]] bool is_settled() const;
+
+  [[nodiscard]] std::size_t advertised(Slot slot) const {
+    return profile(slot) == nullptr ? 0 : outbox_of(slot).holdings().count(position_of(slot));
+  }
+  // By slot, the prefixes on which each recipient is out of date.
+  [[nodiscard]] std::vector<std::size_t> backlogs() const;
+  // Prefixes withdrawn in spite of a backup, for promise 2's sake, once for each neighbor.
+  [[nodiscard]] std::uint64_t last_resort_withdrawals() const;
+  // Null unless the neighbor is a recipient.
+  [[nodiscard]] const ExportProfile* profile(Slot slot) const;
+  [[nodiscard]] const Recipients& recipients(Bank bank) const { return banks_[bank]->recipients(); }
+  // One of the prefix's routes as this recipient would get it, or why it would not. Valid until
+  // `scratch` changes.
+  [[nodiscard]] std::expected<const Attributes*, std::string_view> preview(
+      Slot slot, PrefixId id, std::optional<OfferId> route, ExportedRoute& scratch) const;
+
+  // Only today's core needs these.
+  [[nodiscard]] static Instant pause_until() { return {}; }
+  [[nodiscard]] static bool is_swamped() { return false; }
+  [[nodiscard]] static bool is_in_a_storm() { return false; }
+
+ private:
+  void narrow(PrefixGroup& ids) const override;
+  [[nodiscard]] bool is_advertised(RowId row, PrefixId id, Slot recipient) const override;
+  [[nodiscard]] bool is_owed(RowId row, Slot recipient) const override;
+  [[nodiscard]] HeldFor held_for(RowId row) const override { return holds_.held_for(row); }
+  [[nodiscard]] Standing standing(RowId row) const override { return waits_.standing(row); }
+
+  [[nodiscard]] Outbox& outbox_of(Slot slot) const { return *banks_[bank_of(slot)]; }
+  void follow(const Decision& decision);
+  SlotMask outdated_by(const Decision& decision, Outbox& outbox);
+  bool look_alike_outside(OfferId one, OfferId other);
+  void send(RecordKind kind, Questions::Party party);
+  void reschedule_woken();
+
+  Table& table_;
+  Installer& installer_;
+  Holds holds_;
+  Waits waits_;
+  ExportRevision revision_{table_};
+  std::vector<std::unique_ptr<Outbox>> banks_;
+  std::map<Bank, PerFamily<SlotMask>> resends_;
+  bool has_lost_recipients_ = false;
+  Instant due_ = never;
+  std::array<ExportedRoute, 2> compared_;
+};
+
+}  // namespace kestrel

@@ -1,0 +1,46 @@
+#include "core/output/exporter.hpp"
+
+// What commands and monitors ask of the exporter.
+
+namespace kestrel {
+
+std::vector<std::size_t> Exporter::backlogs() const {
+  std::vector<std::size_t> backlogs(table_.sources.size());
+  for (const auto& outbox : banks_) {
+    if (outbox->is_settled() && !waits_.is_any_waiting()) continue;
+    for (RowId row = 0; row < table_.rows.end(); ++row) {
+      for (const unsigned position : SetBits{outbox->holdings()[row].owed})
+        backlogs[slot_at(outbox->recipients().bank(), position)] += table_.rows.size_of(row);
+    }
+  }
+  return backlogs;
+}
+
+std::uint64_t Exporter::last_resort_withdrawals() const {
+  std::uint64_t count = 0;
+  for (const auto& outbox : banks_) count += outbox->last_resort_withdrawals();
+  return count;
+}
+
+void Exporter::narrow(PrefixGroup& ids) const {
+  for (const auto& outbox : banks_) {
+    for (const unsigned position : SetBits{outbox->holdings().with_refusals()}) {
+      const PrefixMask refused = outbox->holdings().refused(position, ids.page);
+      ids.prefixes &= (refused & ids.prefixes & -ids.prefixes) != 0 ? refused : ~refused;
+    }
+  }
+}
+
+bool Exporter::is_advertised(RowId row, PrefixId id, Slot recipient) const {
+  if (bank_of(recipient) >= banks_.size()) return false;
+  const Holdings& holdings = outbox_of(recipient).holdings();
+  return (holdings[row].holders & mask_of(recipient)) != 0 &&
+         (holdings.refused(position_of(recipient), page_of(id)) & bit(place_of(id))) == 0;
+}
+
+bool Exporter::is_owed(RowId row, Slot recipient) const {
+  return bank_of(recipient) < banks_.size() &&
+         (outbox_of(recipient).holdings()[row].owed & mask_of(recipient)) != 0;
+}
+
+}  // namespace kestrel

@@ -1,0 +1,101 @@
+#pragma once
+
+#include <random>
+
+#include "core/decision/installer.hpp"
+#include "core/output/questions.hpp"
+
+namespace kestrel {
+
+// When a backup may be announced. Withdrawals alone clear a dead route from the mesh; only
+// announcements of backups that are dead too set it exploring.
+//
+// - After bad news a row is *held* until its new path is vouched for (questions.hpp).
+// - If the old route still works, and leaving it would take it from a neighbor, it *stays*
+//   installed meanwhile.
+// - A row that keeps falling back on one route waits for a random time, which ends a lockstep.
+class Holds : private RowFollower {
+ public:
+  enum class Cause : std::uint8_t { none, loss, worse_route };
+
+  // `released(row)` hears of a hold that ends without a decision.
+  Holds(Table& table, Installer& installer, std::uint64_t seed,
+        std::function<void(RecordKind, Questions::Party)> send,
+        std::function<void(RowId)> released);
+
+  void set_time(Instant now) { now_ = now; }
+  void note_round_trip(Duration worst) { worst_round_trip_ = worst; }
+
+  // Call before the decision is installed. It may put another route in its place.
+  void review(Decision& decision) {
+    const bool changes_source =
+        decision.before != OfferId::none && decision.after != OfferId::none &&
+        table_.offers.source_of(decision.before) != table_.offers.source_of(decision.after);
+    if (changes_source || active_.has(decision.row)) follow(decision);
+  }
+  // Call when all is decided. Says when to call again.
+  Instant run();
+
+  [[nodiscard]] Cause cause(RowId row) const {
+    return active_.has(row) ? rows_[row].cause : Cause::none;
+  }
+  [[nodiscard]] HeldFor held_for(RowId row) const;
+  [[nodiscard]] bool is_idle() const { return active_.empty() && !questions_.owes_answers(); }
+  // Our own link to that network has failed.
+  void blame(Asn asn) { blames_.accuse({asn}, Blames::memory, now_); }
+  Blames& blames() { return blames_; }
+  Questions& questions() { return questions_; }
+
+ private:
+  enum class Stay : std::uint8_t { no, waiting, vouched_for, timed_out };
+  struct Hold {
+    OfferId left = OfferId::none;     // the route that neighbors have
+    OfferId awaited = OfferId::none;  // the one that they are to get
+    std::uint16_t tick = 0;           // at which its timer ends
+    Cause cause : 2 = Cause::none;
+    Stay stay : 2 = Stay::no;
+    bool is_asked : 1 = false;
+    bool is_timed : 1 = false;
+    bool is_blamed : 1 = false;  // the route left passed through the network to blame
+    std::uint8_t losses = 0;     // during this hold
+    // These three outlast it. A false match only changes the length of a hold.
+    std::uint16_t fallback = 0;
+    std::uint8_t fallbacks = 0;
+    std::uint8_t second = 0;  // of the latest
+  };
+
+  void fit(RowId end) override { rows_.grow_to(end); }
+  void split(RowId from, RowId to) override;
+  [[nodiscard]] bool may_merge(RowId row, RowId into) const override {
+    return !active_.has(row) && !active_.has(into);
+  }
+
+  void follow(Decision& decision);
+  [[nodiscard]] Cause bad_news(const Decision& decision, OfferId successor) const;
+  [[nodiscard]] bool would_break(OfferId working, OfferId best) const;
+  void stay(RowId row, OfferId working, OfferId best);
+  void hold(const Decision& decision, Cause cause);
+  unsigned count_fallback(RowId row, OfferId backup);
+  void start_timer(RowId row, Duration length);
+  void list_timer(RowId row);
+  void stop_waiting(Hold& hold);
+  void end(RowId row);
+  void release(RowId row, Stay outcome);
+  [[nodiscard]] Duration timer(unsigned losses) const;
+  [[nodiscard]] Duration random_between(Duration least, Duration most) const;
+
+  Table& table_;
+  Installer& installer_;
+  Blames blames_;
+  Questions questions_;
+  std::function<void(RowId)> released_;
+  ZeroedArray<Hold> rows_;
+  RowSet active_;
+  std::map<std::int64_t, std::vector<RowId>> timers_;  // by tick. Some rows have moved on
+  std::minstd_rand dice_;
+  double luck_ = 0;  // one throw serves a turn, so that rows with one fate move together
+  Duration worst_round_trip_{};
+  Instant now_;
+};
+
+}  // namespace kestrel

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <functional>
+#include <map>
+#include <queue>
+
+#include "core/output/blames.hpp"
+#include "core/table/table.hpp"
+
+namespace kestrel {
+
+// Finds out whether paths still work, for our own holds and for neighbors who ask.
+//
+// We ask a path's source, which asks its own, up to the origin. An answer says: "all that I knew of
+// this path when you asked has reached you". So the routes of a dead path are withdrawn before
+// their answer comes. Each step leads to the path that this one was made from, so questions never
+// go round in a circle.
+class Questions {
+ public:
+  // A neighbor, and its number or ours for a path.
+  struct Party {
+    Slot slot = local_slot;
+    std::uint16_t path = 0;
+
+    auto operator<=>(const Party&) const = default;
+  };
+  struct Events {
+    std::function<void(RecordKind, Party)> send;
+    // These rows have waited for the path, or did at some time.
+    std::function<void(OfferNumber, std::span<const RowId>)> vouched_for;
+  };
+  // What keeps back the answers for a path that some of our routes have left.
+  enum class Bar : std::uint8_t { held, staying };
+
+  Questions(const Table& table, const Blames& blames, Events events)
+      : table_{table}, blames_{blames}, events_{std::move(events)} {}
+
+  [[nodiscard]] bool can_ask_about(OfferId id) const {
+    return is_named(id) && table_.source_of(id).takes_catalogs;
+  }
+  // False if an answer has come lately. Otherwise cease_waiting() must follow.
+  bool wait_for(OfferId id, RowId row, Instant now);
+  // A row that waits has split.
+  void wait_too(OfferId id, RowId row);
+  void cease_waiting(OfferId id) { --paths_[number_of(id)].waiting; }
+  void bar(OfferId id, Bar bar, int rows);
+
+  // `id` is what that number of ours stood for, or `none`.
+  void take_question(Party asker, OfferId id);
+  void take_answer(Party source, Instant now);
+  void remove_neighbor(Slot slot);
+  // Call when all is decided. `timer` stands in for a source that cannot be asked. Says when to
+  // call again.
+  Instant run(Instant now, Duration timer);
+  [[nodiscard]] bool owes_answers() const { return askers_ != 0; }
+
+ private:
+  using Parties = boost::container::small_vector<Party, 2>;
+  struct Path {
+    std::uint32_t waiting = 0;
+    std::array<std::uint32_t, 2> bars{};
+    Instant ask_at;            // for those rows
+    Instant asked_at = never;  // until it is answered
+    Instant good_until = Instant::min();
+    Instant answer_by;
+    Instant wakes_at = never;
+    bool is_answered = false;  // since it was last attended to
+    std::vector<RowId> rows;
+    Parties askers;
+    Parties barred;  // whose answers wait only for the bars
+  };
+
+  void attend_to(OfferNumber number, Instant now, Duration timer);
+  Instant ask(OfferNumber number, Path& path, Instant now, Duration timer);
+  Instant answer(Path& path, const Source& source, Instant now);
+
+  const Table& table_;
+  const Blames& blames_;
+  Events events_;
+  boost::unordered_flat_map<OfferNumber, Path> paths_;
+  std::multimap<Party, OfferNumber> asked_;
+  std::vector<OfferNumber> due_;
+  using Alarm = std::pair<Instant, OfferNumber>;
+  std::priority_queue<Alarm, std::vector<Alarm>, std::greater<>> alarms_;
+  std::size_t askers_ = 0;
+  Instant next_purge_;
+};
+
+}  // namespace kestrel

@@ -1,0 +1,83 @@
+#include "core/output/update_writer.hpp"
+
+namespace kestrel {
+namespace {
+
+// Recipients count as full only by what they have been handed.
+constexpr std::size_t bytes_in_a_block = 8000;
+
+}  // namespace
+
+void UpdateWriter::end_route() {
+  if (route_ == nullptr) return;
+  const ExportedRoute& route = *std::exchange(route_, nullptr);
+  Block& block = block_for(route_recipients_, family_, false);
+  std::size_t at = block.bytes.size();
+  const std::size_t limit = recipients_[lowest_bit(route_recipients_)].profile.message_limit;
+  block.counters.updates += route.message().write(nlri_.bytes(), limit, block.bytes, label_);
+  block.counters.prefixes += std::exchange(prefix_count_, 0);
+  nlri_.clear();
+  written_ += block.bytes.size() - at;
+  for (; route.has_our_next_hop() && at < block.bytes.size();
+       at += load_big_u16(block.bytes.data() + at + marker_size))
+    block.next_hops.push_back(static_cast<std::uint32_t>(at + route.message().next_hop_offset()));
+  if (block.bytes.size() >= bytes_in_a_block) hand_over(block);
+}
+
+void UpdateWriter::withdraw(PrefixGroup places, SlotMask recipients) {
+  if (places.prefixes == 0 || recipients == 0) return;
+  Block& block = block_for(recipients, table_.prefixes.family(places.page), true);
+  written_ -= block.bytes.size();
+  table_.prefixes.append_nlri(places, block.bytes);
+  written_ += block.bytes.size();
+  block.counters.prefixes += count_bits(places.prefixes);
+  if (block.bytes.size() >= bytes_in_a_block) hand_over(block);
+}
+
+UpdateWriter::Block& UpdateWriter::block_for(SlotMask recipients, Family family, bool withdraws) {
+  for (Block& block : std::span{blocks_}.first(std::min(opened_, blocks_.size()))) {
+    if (block.recipients == recipients && block.family == family && block.withdraws == withdraws)
+      return block;
+  }
+  Block& block = blocks_[opened_++ % blocks_.size()];
+  hand_over(block);
+  block.recipients = recipients;
+  block.family = family;
+  block.withdraws = withdraws;
+  return block;
+}
+
+void UpdateWriter::hand_over(Block& block) {
+  if (block.bytes.empty()) return;
+  Bytes messages = block.bytes.bytes();
+  if (block.withdraws) {
+    withdrawals_.clear();
+    block.counters.updates = encode_withdrawals({block.family, messages}, withdrawals_);
+    messages = withdrawals_.bytes();
+  }
+  for (const unsigned position : SetBits{block.recipients}) {
+    const Recipient& recipient = recipients_[position];
+    std::uint8_t* const copy = recipient.out->extend(messages.size());
+    put(messages, copy);
+    if (const std::optional<NextHop>& ours = recipient.profile.next_hop[block.family]) {
+      for (const std::uint32_t at : block.next_hops) ours->write_to(copy + at);
+    }
+    recipient.counters->updates += block.counters.updates;
+    recipient.counters->prefixes += block.counters.prefixes;
+  }
+  block.bytes.clear();
+  block.next_hops.clear();
+  block.counters = {};
+}
+
+// Withdrawals go first, since a neighbor may limit its prefixes.
+void UpdateWriter::finish() {
+  const std::span open =
+      std::span{blocks_}.first(std::min(std::exchange(opened_, 0), blocks_.size()));
+  for (Block& block : open) {
+    if (block.withdraws) hand_over(block);
+  }
+  for (Block& block : open) hand_over(block);
+}
+
+}  // namespace kestrel

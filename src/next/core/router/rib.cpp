@@ -1,0 +1,183 @@
+#include "core/router/rib.hpp"
+
+#include "core/policy/roa_table.hpp"
+
+namespace kestrel {
+namespace {
+
+// Bad news goes first, so a loss is swept in large steps.
+constexpr std::size_t rows_swept_in_a_turn = 32768;
+constexpr std::size_t rows_in_a_step = 256;
+
+}  // namespace
+
+KernelTable& Rib::use_kernel_table(const NetworkView& view, const FibConfig& fib,
+                                   std::function<void(const std::string&)> log) {
+  KernelTable::Events events{.standing = std::bind_front(&Exporter::set_standing, &exporter_),
+                             .resolution_changed = [this](Slot slot) { reassess(slot); },
+                             .log = std::move(log)};
+  kernel_ = std::make_unique<KernelTable>(table_, view, fib, std::move(events));
+  add_observer(*kernel_);
+  return *kernel_;
+}
+
+void Rib::reconfigure(const Config& config) {
+  table_.sources[local_slot].asn = config.asn;
+  if (kernel_ && config.fib) kernel_->reconfigure(*config.fib);
+}
+
+PrefixId Rib::reserve_id(const Prefix& prefix) {
+  const PrefixId id = table_.prefixes.find_or_insert(prefix);
+  table_.add_pages();
+  return id;
+}
+
+void Rib::add_neighbor(const Source& source, ImportProfile import_profile, Recipient recipient) {
+  const Slot slot = import_profile.source;
+  assert(is_vacant(slot));  // old and new offers must never mix
+  table_.sources.resize(std::max<std::size_t>(table_.sources.size(), slot + 1));
+  import_profiles_.resize(table_.sources.size());
+  table_.sources[slot] = source;
+  import_profiles_[slot] = std::move(import_profile);
+  exporter_.add_recipient(slot, std::move(recipient));
+  cutter_.sources_changed();
+}
+
+void Rib::remove_neighbor(Slot slot, Instant now) {
+  importer_.commit(slot);
+  catalog_importer_.remove_source(slot);
+  exporter_.remove_recipient(slot);
+  fetcher_.remove_source(slot, now);
+  if (kernel_) kernel_->source_lost(slot);
+  import_profiles_[slot] = {};
+  reassessment_.remove_source(slot);
+  change_state(slot, SourceState::lost);
+  cutter_.sources_changed();
+}
+
+void Rib::set_state(Slot slot, SourceState wanted) {
+  const SourceState state = table_.sources[slot].state;
+  if (state == SourceState::lost || state == wanted) return;
+  if (kernel_) kernel_->source_judged(slot, wanted);
+  change_state(slot, wanted);
+}
+
+void Rib::change_state(Slot slot, SourceState state) {
+  const Source& source = table_.sources[slot];
+  if (source.is_eligible() && state > source.state && source.received > 0)
+    exporter_.holds().blame(source.asn);
+  installer_.change_state(slot, state);
+}
+
+void Rib::change_import_profile(ImportProfile profile) {
+  const Slot slot = profile.source;
+  has_new_import_policy_ |= reassessment_.is_busy();
+  import_profiles_[slot] = std::move(profile);
+}
+
+void Rib::reassess(Slot slot, std::optional<AffectedRoutes> affected) {
+  catalog_importer_.forget_verdicts(slot);
+  if (table_.sources[slot].received != 0 && table_.sources[slot].state != SourceState::lost)
+    reassessment_.add(slot, std::move(affected));
+}
+
+std::shared_ptr<const RoaTable> Rib::awaited_roas() {
+  decide();
+  return std::make_shared<const RoaTable>(accepted_routes(table_));
+}
+
+void Rib::decide() {
+  installer_.end_event();
+  if (!has_undecided_rows()) return;
+  reassessment_.judge_undecided(import_profiles_);
+  for (std::span<Decision> batch = installer_.propose(); !batch.empty();
+       batch = installer_.propose()) {
+    for (Decision& decision : batch) exporter_.holds().review(decision);
+    installer_.install(batch);
+    exporter_.follow(std::span<const Decision>{batch});
+    installer_.feed().publish(std::span<const Decision>{batch});
+  }
+  const std::vector<OfferChange> offers = installer_.take_offer_changes();
+  exporter_.follow(offers);
+  installer_.feed().publish(offers);
+  exporter_.hurry(installer_.take_lone_rows());
+}
+
+Instant Rib::run(Instant now, std::size_t rows_in_a_slice) {
+  decide();
+  originate(rows_in_a_slice);
+  sweep();
+  revise(rows_in_a_slice);
+  work_ = Work::offers;
+  cutter_.run();
+  table_.offers.end_turn();
+
+  const Instant kernel_due = kernel_ ? kernel_->advance(now) : never;
+  if (kernel_) {
+    for (const Slot slot : kernel_->take_changed_costs())
+      installer_.change_state(slot, table_.sources[slot].state);
+  }
+  const Instant tidy_due =
+      has_undecided_rows() ? now : housekeeper_.run(now, rows_in_a_slice, !originator_.is_busy());
+  // A first End-of-RIB must follow our own prefixes.
+  is_starting_ = is_starting_ && originator_.is_busy();
+  has_new_import_policy_ = has_new_import_policy_ && reassessment_.is_busy();
+  exporter_.run({.delays_resending = is_starting_ || cutter_.is_walking(),
+                 .may_take_routes = has_new_import_policy_ || originator_.is_swapping(),
+                 .has_old_own_routes = originator_.is_walking()});
+  return is_busy() || cutter_.is_walking() ? now
+                                           : std::min({kernel_due, tidy_due, fetcher_.run(now)});
+}
+
+// A reload's new prefixes are no lone changes, or they would overtake what it withdraws.
+void Rib::originate(std::size_t rows_in_a_slice) {
+  if (!originator_.is_busy()) return;
+  const bool is_live = originator_.live().has_changes();
+  originator_.run_slice(rows_in_a_slice);
+  if (!is_live && (originator_.is_swapping() || !table_.outdated.empty()))
+    installer_.forget_event();
+  decide();
+}
+
+void Rib::sweep() {
+  work_ = Work::sweeping;
+  const effort::Meter meter;
+  for (std::size_t rows = 0;
+       installer_.is_sweeping() && std::max(rows, meter.rows()) < rows_swept_in_a_turn;
+       rows += 8 * rows_in_a_step) {
+    installer_.sweep(8 * rows_in_a_step);
+    decide();
+    installer_.end_sweep();
+  }
+}
+
+void Rib::finish_sweep() {
+  decide();
+  while (installer_.is_sweeping()) sweep();
+  work_ = Work::offers;
+  housekeeper_.free_lost_offers();
+}
+
+// Our own list comes first, so that a prefix which it takes over from a rejected route stays.
+void Rib::revise(std::size_t rows_in_a_slice) {
+  work_ = Work::reassessing;
+  if (originator_.is_walking()) return;
+  for (const effort::Meter meter; !table_.outdated.empty() && meter.rows() < 2 * rows_in_a_slice;) {
+    table_.outdated.take(1, rows_);
+    for (const RowId row : rows_) installer_.mark(row);
+    effort::spend(10 * rows_.size());
+    decide();
+  }
+}
+
+bool Rib::is_busy() const {
+  return has_undecided_rows() || installer_.is_sweeping() || originator_.is_busy() ||
+         !table_.outdated.empty();
+}
+
+bool Rib::is_settled() const {
+  return !is_busy() && !fetcher_.is_fetching() && exporter_.is_settled() &&
+         (!kernel_ || kernel_->is_settled());
+}
+
+}  // namespace kestrel

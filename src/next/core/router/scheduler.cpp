@@ -1,0 +1,41 @@
+#include "core/router/scheduler.hpp"
+
+namespace kestrel {
+namespace {
+
+// In rows. Long jobs go in small slices, so that a lone change hardly waits for one; and in larger
+// ones, by a row for each byte just read, so that heavy input cannot starve them.
+constexpr std::size_t smallest_slice = 2048;
+constexpr std::size_t largest_slice = 65536;
+// Output goes on for about as long as such a slice takes, so that it keeps up with the input too.
+constexpr effort::Steps least_steps_of_output = 200'000;
+constexpr effort::Steps steps_for_a_byte_read = 4;
+constexpr effort::Steps steps_for_a_write = 1000;
+
+}  // namespace
+
+Instant Scheduler::finish_turn(Instant now, Instant timers_due) {
+  const std::size_t bytes_read = std::exchange(bytes_read_, 0);
+  const Instant table_due =
+      parts_.rib.run(now, std::min(largest_slice, smallest_slice + bytes_read));
+  const Exporter& exporter = parts_.rib.exporter();
+  const effort::Meter meter;
+  send_round(now);
+  while (exporter.can_fill()) {
+    if (meter.steps() >= least_steps_of_output + bytes_read * steps_for_a_byte_read) return now;
+    send_round(now);
+  }
+  if (parts_.rib.has_undecided_rows()) return now;
+  return std::max(now,
+                  std::min({timers_due, table_due, exporter.next_run(), parts_.agenda.deadline()}));
+}
+
+void Scheduler::send_round(Instant now) {
+  parts_.rib.exporter().fill([&](Slot slot) {
+    Connection& connection = *roster_.at(slot)->session().established();
+    effort::spend(steps_for_a_write + connection.output().size() / 16);
+    connection.flush(now);
+  });
+}
+
+}  // namespace kestrel

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "core/router/roster.hpp"
+
+namespace kestrel {
+
+// Says how much work on the table, and how much output, one turn of the router does. That follows
+// from the input alone: nothing here measures the host's load.
+class Scheduler {
+ public:
+  Scheduler(RouterParts& parts, const Roster& roster) : parts_{parts}, roster_{roster} {}
+
+  void note_read(std::size_t bytes) { bytes_read_ += bytes; }
+  void note_round_trip(Duration worst) { parts_.rib.exporter().holds().note_round_trip(worst); }
+  // Call when the router's timers have run. Says when to begin the next turn.
+  Instant finish_turn(Instant now, Instant timers_due);
+
+  // Only today's core needs these.
+  void note_reading(bool /*more_waiting*/, Instant /*now*/) {}
+  void set_own_id(RouterId /*id*/) {}
+  void set_crowded(bool /*is_crowded*/) {}
+  void begin_turn(Instant /*now*/) {}
+
+ private:
+  void send_round(Instant now);
+
+  RouterParts& parts_;
+  const Roster& roster_;
+  std::size_t bytes_read_ = 0;  // since the last turn
+};
+
+}  // namespace kestrel

@@ -1,0 +1,34 @@
+#include "core/router/storage.hpp"
+#include "core/import/shared_catalogs.hpp"
+#include "core/table/route_labels.hpp"
+
+namespace kestrel {
+
+std::set<CatalogId> shared_catalogs(const Router& router, const Config& config) {
+  return shared_catalogs(router.rib().table(), router.config(), config);
+}
+
+// Each becomes a twin, and those of one page may split each row that they meet.
+std::size_t bytes_to_join(const Router& router, std::span<const Prefix> prefixes,
+                          const std::set<CatalogId>& shared) {
+  constexpr std::size_t bytes_for_a_twin = 20;
+  constexpr std::size_t bytes_for_a_row = 64;
+  const Table& table = router.rib().table();
+  std::size_t bytes = 0;
+  PrefixGroup met;
+  for (const Prefix& prefix : prefixes) {
+    const PrefixId id = table.prefixes.find(prefix);
+    if (id == PrefixIndex::absent || offer_of(table, id, local_slot) != OfferId::none ||
+        shared.contains(table.catalogs.role(page_of(id)).catalog))
+      continue;
+    bytes += bytes_for_a_twin;
+    if (met.page != page_of(id)) met = {page_of(id), 0};
+    if ((met.prefixes & bit(place_of(id))) != 0) continue;
+    PrefixGroup members{met.page, -bit(place_of(id))};
+    bytes += bytes_for_a_row + table.rows[table.rows.narrow(members)].heap_bytes();
+    met.prefixes |= members.prefixes;
+  }
+  return bytes;
+}
+
+}  // namespace kestrel

@@ -1,0 +1,54 @@
+#include "core/selection/choice.hpp"
+
+namespace kestrel {
+
+Choice::Choice(const Table& table, PrefixGroup among)
+    : table_{&table}, group_{among}, row_{table.rows.narrow(group_)} {
+  // A catalog's page also has places that are no ids.
+  const PrefixMask ids = table.prefixes.used(among.page);
+  const bool is_id = (ids & among.prefixes & -among.prefixes) != 0;
+  group_.prefixes &= is_id ? ids : ~ids;
+  if (!is_id) row_ = no_row;
+  if (row_ == no_row || is_one_bit(group_.prefixes)) return;
+  const auto is_tailed = [&](OfferId id) { return table.offers.rank(id).is_tailed(); };
+  if (table.prefixes.has_tails(among.page) ||
+      ((table.twins.in_page(among.page) & group_.prefixes) != 0 &&
+       std::ranges::any_of(row().offers(), is_tailed)))
+    narrow_to_labels(table, row_, group_);
+  if (table.output != nullptr) table.output->narrow(group_);
+}
+
+Routes Choice::ranking() const {
+  const Contest all = contest();
+  return routes_at(rank_for_clients(all.offers(), table_->sources, all.column_of(row().installed)));
+}
+
+Routes Choice::ecmp_set(unsigned most) const {
+  if (const std::optional<Route> route = installed(); route && most == 1) return {*route};
+  const Contest all = contest();
+  return routes_at(
+      choose_ecmp_set(all.offers(), table_->sources, all.column_of(row().installed), most));
+}
+
+std::optional<Route> Choice::backup(unsigned most_paths) const {
+  if (row().installed == OfferId::none || row().offers().size() < 2) return std::nullopt;
+  const Contest all = contest();
+  const Columns taken =
+      choose_ecmp_set(all.offers(), table_->sources, all.column_of(row().installed), most_paths);
+  return route_for(all.id_at(best_among(all.offers(), table_->sources, taken)));
+}
+
+DecisionStep Choice::step_lost_at(Route loser) const {
+  const Contest all = contest();
+  return kestrel::step_lost_at(all.offers(), table_->sources, all.column_of(row().installed),
+                               all.column_of(loser.id()));
+}
+
+Routes Choice::routes_at(const Columns& columns) const {
+  Routes routes;
+  for (const Column column : columns)
+    routes.emplace_back(*table_, row().offers()[column], first_of(group_));
+  return routes;
+}
+
+}  // namespace kestrel

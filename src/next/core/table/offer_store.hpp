@@ -1,0 +1,130 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "core/base/prefetch.hpp"
+#include "core/base/zeroed_array.hpp"
+#include "core/table/id_index.hpp"
+#include "core/table/offer_id.hpp"
+#include "core/table/rank.hpp"
+
+namespace kestrel {
+
+// An unreachable next hop is no verdict on the prefix.
+inline bool is_unwanted(Assessment of) {
+  return of.rejection != Rejection::none && of.rejection != Rejection::unresolved_next_hop;
+}
+inline bool is_confined(Assessment of) {
+  return of.rejection == Rejection::none && of.reach != Reach::customers &&
+         of.reach != Reach::everyone;
+}
+
+// Keeps one copy of each offer, with its rank. Nothing counts references: Table frees a source's
+// unused offers in one pass, once many may be so.
+//
+// Numbers are given to sources in blocks, so an id tells its source without a wait for memory.
+class OfferStore {
+ public:
+  // Says which of one source's offers are in use.
+  class Census {
+   public:
+    void keep(OfferId id) { kept_[number_of(id) / 64] |= bit(number_of(id) % 64); }
+    [[nodiscard]] bool has(OfferNumber number) const {
+      return (kept_[number / 64] & bit(number % 64)) != 0;
+    }
+
+   private:
+    friend class OfferStore;
+    std::vector<std::uint64_t> kept_;
+  };
+
+  explicit OfferStore(std::uint64_t seed);
+
+  [[nodiscard]] std::uint32_t hash(Offer::Words words) const;
+  void prefetch_index(std::uint32_t hash) const { numbers_.prefetch(hash); }
+  // Zero if the store is full. It invalidates every Offer that views the store.
+  OfferNumber intern(Offer::Words words, std::uint32_t hash);
+  OfferId intern(Offer::Words words, Family family) {
+    const OfferNumber number = intern(words, hash(words));
+    return number == 0 ? OfferId::none : offer_id(number, family);
+  }
+
+  Offer operator[](OfferId id) const { return Offer{words_of(number_of(id))}; }
+  // These two take `none` too, which is ineligible and ours.
+  [[nodiscard]] Rank rank(OfferId id) const { return entries_[number_of(id)].rank; }
+  [[nodiscard]] Slot source_of(OfferId id) const { return owners_[number_of(id) / block_size]; }
+  void prefetch(OfferId id) const { prefetch_line(&entries_[number_of(id)]); }
+  // Some time after that.
+  void prefetch_words(OfferId id) const { prefetch_bytes(record(number_of(id)), 64); }
+
+  // Its source has announced it in this turn, and so vouches for it.
+  void note_heard(OfferId id) { entries_[number_of(id)].heard_in = turn_; }
+  [[nodiscard]] bool is_fresh(OfferId id) const {
+    return entries_[number_of(id)].heard_in == turn_;
+  }
+  void end_turn() { ++turn_; }
+  // What its source last called it on the wire.
+  void set_path_number(OfferId id, std::uint16_t number) { entries_[number_of(id)].path = number; }
+  [[nodiscard]] std::uint16_t path_number(OfferId id) const { return entries_[number_of(id)].path; }
+
+  // All three count unused offers too.
+  [[nodiscard]] std::size_t size() const { return size_; }
+  [[nodiscard]] std::size_t count_of(Slot source) const {
+    return source < shares_.size() ? shares_[source].count : 0;
+  }
+  [[nodiscard]] std::size_t bytes_of(Slot source) const {
+    return source < shares_.size() ? shares_[source].bytes : 0;
+  }
+  [[nodiscard]] std::size_t bytes() const { return bytes_; }
+  // Whether any offer is unwanted or confined, and may be for a catalog's entry.
+  [[nodiscard]] bool has_restricted() const { return restricted_ != 0; }
+
+  [[nodiscard]] Census begin_census() const;
+  // Frees the source's offers that the census lacks.
+  void keep_only(Slot source, const Census& census);
+
+ private:
+  static constexpr OfferNumber block_size = 64;
+
+  struct Entry {
+    Rank rank;
+    std::uint32_t start = 0;  // in its block's words: a length, and then the offer
+    std::uint16_t path = 0;
+    std::uint16_t heard_in = 0;
+  };
+  struct Block {
+    std::vector<std::uint32_t> words;
+    std::uint64_t used = 0;
+  };
+  struct Share {
+    std::vector<std::uint32_t> blocks;  // those with room come last
+    std::size_t full_blocks = 0;
+    std::size_t count = 0;
+    std::size_t bytes = 0;
+  };
+
+  [[nodiscard]] const std::uint32_t* record(OfferNumber number) const {
+    return blocks_[number / block_size].words.data() + entries_[number].start;
+  }
+  [[nodiscard]] Offer::Words words_of(OfferNumber number) const {
+    return {record(number) + 1, *record(number)};
+  }
+  bool add_block(Slot source);
+  void count(Share& share, Offer::Words words, int sign);
+  void compact(Share& share, std::uint32_t index, std::uint64_t kept);
+
+  std::uint64_t seed_;
+  IdIndex<std::uint64_t, 32> numbers_;
+  ZeroedArray<Entry> entries_;
+  std::vector<Block> blocks_{1};  // the first has only `none`
+  std::vector<Slot> owners_{local_slot};
+  std::vector<std::uint32_t> vacant_blocks_;
+  std::vector<Share> shares_;  // by slot
+  std::size_t size_ = 0;
+  std::size_t bytes_ = 0;
+  std::size_t restricted_ = 0;
+  std::uint16_t turn_ = 1;
+};
+
+}  // namespace kestrel

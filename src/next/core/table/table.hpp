@@ -1,0 +1,126 @@
+#pragma once
+
+#include <algorithm>
+#include <boost/container/small_vector.hpp>
+#include <vector>
+
+#include "core/base/effort.hpp"
+#include "core/table/budget.hpp"
+#include "core/table/offer_store.hpp"
+#include "core/table/origin_tally.hpp"
+#include "core/table/output_view.hpp"
+#include "core/table/prefix_index.hpp"
+#include "core/table/rows.hpp"
+#include "core/table/source.hpp"
+
+namespace kestrel {
+
+// The state that the three stages share. Import writes offers into rows, the decision their
+// installed routes, and output reads those.
+class Table {
+ public:
+  explicit Table(std::uint64_t seed) : prefixes{seed}, offers{seed}, catalogs{seed}, sources(1) {}
+
+  [[nodiscard]] PageId page_count() const { return prefixes.page_count(); }
+  // Call after inserting prefixes.
+  void add_pages() {
+    rows.fit(page_count());
+    twins.fit(page_count());
+  }
+  void prefetch_page(PrefixId id) const { rows.prefetch_page(page_of(id)); }
+
+  // The page's prefixes that are in some catalog.
+  [[nodiscard]] PrefixMask listed(PageId id) const {
+    const bool is_pinned = catalogs.role(id).catalog != no_catalog;
+    return is_pinned ? prefixes.used(id) : twins.in_page(id);
+  }
+
+  [[nodiscard]] const Source& source_of(OfferId id) const { return sources[offers.source_of(id)]; }
+  // Import has accepted it, and its source is in use.
+  [[nodiscard]] bool is_eligible(OfferId id) const {
+    return offers.rank(id).is_eligible() && source_of(id).is_eligible();
+  }
+  // Where the source's offer is among these, or would be.
+  [[nodiscard]] std::size_t position_of(Slot source, std::span<const OfferId> among) const {
+    const auto owner = [this](OfferId id) { return offers.source_of(id); };
+    if (among.size() > 8) return std::ranges::lower_bound(among, source, {}, owner) - among.begin();
+    return std::ranges::count_if(among, [&](OfferId id) { return owner(id) < source; });
+  }
+  [[nodiscard]] OfferId offer_of(Slot source, RowId row) const {
+    const std::span<const OfferId> all = rows[row].offers();
+    const std::size_t at = position_of(source, all);
+    return at < all.size() && offers.source_of(all[at]) == source ? all[at] : OfferId::none;
+  }
+
+  // Calls `visit(ids, places)` with the places that have the labels which the offer leaves to these
+  // prefixes, until each has been in a call. The two have the same number of prefixes.
+  template <typename Visit>
+  void for_each_place(OfferId offer, PrefixGroup ids, const Visit& visit) const {
+    if (home_of(offer) == 0) {
+      visit(ids, ids);
+      return;
+    }
+    for (const unsigned place : SetBits{ids.prefixes}) {
+      const PrefixId id = prefix_id(ids.page, place);
+      visit(group_of(id), group_of(twins.home(id, home_of(offer))));
+    }
+  }
+  // The reverse, with `visit(ids)`.
+  template <typename Visit>
+  void for_each_id(PrefixGroup places, const Visit& visit) const {
+    const PrefixMask aliases = places.prefixes & twins.aliases(places.page);
+    if (aliases != places.prefixes) visit(PrefixGroup{places.page, places.prefixes & ~aliases});
+    for (const unsigned place : SetBits{aliases})
+      visit(group_of(twins.resolve(prefix_id(places.page, place)).place));
+  }
+
+  // `label` is that of the prefix in question. Without it, a labelled offer gives only what
+  // all its prefixes share.
+  void unpack(OfferId offer, Attributes& attributes, Label label = {}) const {
+    offers[offer].attributes().unpack(source_of(offer).address, attributes);
+    if (offers[offer].is_labelled()) add_label_to(attributes, label);
+  }
+  void unpack_received(OfferId offer, Attributes& attributes, Label label = {}) const {
+    offers[offer].received().unpack(source_of(offer).address, attributes);
+    if (offers[offer].is_labelled()) add_label_to(attributes, label);
+  }
+
+  PrefixIndex prefixes;
+  OfferStore offers;
+  Catalogs catalogs;
+  Twins twins;
+  Rows rows{catalogs, twins};
+  std::vector<Source> sources;  // by slot
+  // The rows that are still under an earlier policy. Nothing is announced from them, and the next
+  // decision of one brings it up to date.
+  RowSet outdated;
+  Budget budget;
+  const OutputView* output = nullptr;
+};
+
+// A pass over all pages for one who reads the table, in slices short enough to keep timers on time.
+class PageWalk {
+ public:
+  PageWalk() = default;
+  explicit PageWalk(PageId first) : next_{first} {}
+
+  // Returns true once every page has been visited, and then starts over.
+  template <typename Visit>
+  bool advance(const Table& table, const Visit& visit, std::size_t rows_in_a_slice = 8192) {
+    const effort::Meter meter;
+    for (std::size_t rows = 0; next_ < table.page_count(); ++next_) {
+      if (std::max(rows, meter.rows()) >= rows_in_a_slice) return false;
+      rows += 1 + table.rows.page(next_).runs().size();
+      visit(next_);
+    }
+    next_ = 0;
+    return true;
+  }
+  [[nodiscard]] bool has_started() const { return next_ != 0; }
+  [[nodiscard]] PageId next() const { return next_; }
+
+ private:
+  PageId next_ = 0;
+};
+
+}  // namespace kestrel

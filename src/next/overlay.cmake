@@ -1,0 +1,21 @@
+# See README.md in this folder.
+option(KESTREL_NEXT_CORE "Build with the next core in the place of today's" OFF)
+if(KESTREL_NEXT_CORE)
+  include_directories(BEFORE ${CMAKE_CURRENT_LIST_DIR})
+endif()
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${CMAKE_CURRENT_LIST_DIR}/obsolete.txt)
+
+# Changes a list of the calling folder's sources.
+function(use_chosen_core list)
+  if(NOT KESTREL_NEXT_CORE)
+    return()
+  endif()
+  file(RELATIVE_PATH folder ${PROJECT_SOURCE_DIR} ${CMAKE_CURRENT_SOURCE_DIR})
+  string(REGEX REPLACE "^(src|tests)(/.*)" "\\1/next\\2" next_folder ${folder})
+  file(GLOB added CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/${next_folder}/*.cpp)
+  list(TRANSFORM added REPLACE "/${next_folder}/" "/${folder}/" OUTPUT_VARIABLE replaced)
+  file(STRINGS ${CMAKE_CURRENT_FUNCTION_LIST_DIR}/obsolete.txt obsolete REGEX "^[^#]")
+  list(TRANSFORM obsolete PREPEND ${PROJECT_SOURCE_DIR}/)
+  list(REMOVE_ITEM ${list} ${replaced} ${obsolete})
+  set(${list} ${${list}} ${added} PARENT_SCOPE)
+endfunction()
