@@ -56,6 +56,11 @@ class Namespace:
             _checked(LIBC.unshare(CLONE_NEWNET), "creating a network namespace")
             self.descriptor = _open_current_namespace()
 
+    def close_with(self, cleanup: contextlib.ExitStack) -> None:
+        cleanup.callback(os.close, self.descriptor)
+        # A thread may outlive its test, and the next test's namespace gets the same number.
+        cleanup.callback(setattr, self, "descriptor", -1)
+
     @contextlib.contextmanager
     def entered(self) -> Iterator[None]:
         """Sockets and processes that this thread creates meanwhile belong to the namespace."""
@@ -128,7 +133,7 @@ class Host(Namespace):
         self.log = folder / "log"
         self.cleanup = cleanup  # run in reverse when the test ends
         folder.mkdir()
-        cleanup.callback(os.close, self.descriptor)
+        self.close_with(cleanup)
         cleanup.callback(self._print_log)
 
     def address(self, version: int) -> str:
@@ -175,7 +180,7 @@ class Network(contextlib.ExitStack):
         self.folder = Path(tempfile.mkdtemp(prefix="kestrel-"))
         self.callback(shutil.rmtree, self.folder)
         self.switch = Namespace()
-        self.callback(os.close, self.switch.descriptor)
+        self.switch.close_with(self)
         self.switch.ip("link add switch up type bridge mcast_snooping 0")
         self._hosts = 0
 
