@@ -5,18 +5,18 @@
 **Cause:** After a refusal we left out only our private capability. No setting left out the role or extended messages. A router that hung up without a NOTIFICATION was offered the same for ever.
 
 **Fix:** The offer shrinks in two steps: first the private capability goes, and then the newer ones that the neighbor does not offer itself. A refusal takes one step for good.
-Every second hang-up in a row takes one until a session comes up.
 
-**Why a timer:** Most hang-ups have other causes: a neighbor that is disabled, or still has our old connection, or a proxy whose far end is down. Simply offering less would then
-leave two Kestrels without catalogs, and others without the check of roles, for the whole next session. So after two hang-ups we delay our OPEN (RFC 4271's DelayOpen):
+**Tried and deleted: guessing from hang-ups.** Every second hang-up in a row took a step too. Since most hang-ups have other causes, we then delayed our OPEN (RFC 4271's DelayOpen).
+A neighbor that spoke first was offered what it offered. One that we had dialled, and that stayed silent for 1 s, got the shorter OPEN, and we started again if it proved to be a Kestrel.
 
-| the neighbor then | we |
-| --- | --- |
-| hangs up anyway | know that our OPEN was not the cause |
-| sends its OPEN | offer all that it offers, so nothing is lost |
-| stays silent for 1 s after we dialled | guess. If it then proves to be a Kestrel, we start again |
-| stays silent for 0.3 s after it dialled | send the whole OPEN, since it may be a Kestrel that waits too |
+The history check caught it, in `KeepsEveryPromiseThroughOverlappingReloads`. A router was dead for 9 s, and the relay hung up on each of three neighbors five times.
+When it returned with `route_groups = false` and spoke first, they answered without catalogs. That session lost nothing, but the guess could do worse.
+If both ends had seen hang-ups, and the called one was slow, it took the caller's shortened OPEN for an old router's and answered in kind.
+Two Kestrels then kept a session without catalogs or roles. A unit test showed that.
 
-**Not done:** RFC 5492 §3 suggests an OPEN with no capabilities at all. That would silently lose IPv6 and four-byte AS numbers.
+Remembering that a neighbor was once a Kestrel was considered, but a restart forgets it. So only a NOTIFICATION now counts as a refusal, and both timers are gone.
 
-**Test:** `tests/system/test_refused_capability.py`, and `AfterHangUps` in `tests/unit/session`.
+**Not done:** A router that hangs up on our private capability without a NOTIFICATION needs `route_groups = false`. One that does so on the role or extended messages gets no session.
+RFC 5492 §3 suggests an OPEN with no capabilities at all. That would silently lose IPv6 and four-byte AS numbers.
+
+**Test:** `tests/system/test_refused_capability.py`, and `HangUps` in `tests/unit/session`.

@@ -100,43 +100,35 @@ def test_a_neighbor_that_offers_the_capability_later_is_offered_it_again(network
     assert PRIVATE in capabilities(speaker.dial(kestrel))
 
 
-def dialled(network: Network) -> tuple[Speaker, socket.socket]:
+def dialled(network: Network, **keys: object) -> tuple[Speaker, socket.socket]:
     kestrel, speaker = Kestrel(network, originate=[PREFIX]), Speaker(network, 64501)
-    kestrel.add_neighbor(speaker, "provider")
+    kestrel.add_neighbor(speaker, "provider", **keys)
     listener = speaker.listen()
     kestrel.start()
     return speaker, listener
 
 
-@pytest.mark.parametrize("known, refusal", [
-    (BASIC, b"\2\0"), (BASIC, b"\2\7" + wire.capability(wire.ROLE, b"\3")), (BASIC, None),
-    (STANDARD, None)], ids=["malformed", "named", "hangs-up", "hangs-up-at-the-private-one"])
-def test_an_old_router_is_offered_fewer_until_it_accepts(network: Network, known: set[int],
-                                                         refusal: bytes | None) -> None:
+@pytest.mark.parametrize("refusal", [b"\2\0", b"\2\7" + wire.capability(wire.ROLE, b"\3")],
+                         ids=["malformed", "named"])
+def test_an_old_router_is_offered_fewer_until_it_accepts(network: Network, refusal: bytes) -> None:
     old, listener = dialled(network)
     for _ in range(5):
         connection = Connection(listener.accept()[0], old.host)
-        if (offered := set(capabilities(connection))) <= known:
+        if (offered := set(capabilities(connection))) <= BASIC:
             break
-        if refusal:
-            refuse(connection, refusal)
+        refuse(connection, refusal)
         connection.close()
-    assert BASIC <= offered <= known
+    assert offered == BASIC
     connection.send(old.open_message())
     old.establish(connection)
     old.wait_route(PREFIX)
 
 
-def test_a_kestrel_that_hung_up_gets_no_session_without_catalogs(network: Network) -> None:
-    speaker, listener = dialled(network)
-    offers = []
-    for _ in range(4):
+@pytest.mark.parametrize("route_groups, offer", [(True, STANDARD | {PRIVATE}), (False, STANDARD)])
+def test_a_neighbor_that_hangs_up_is_offered_what_the_file_says(
+        network: Network, route_groups: bool, offer: set[int]) -> None:
+    speaker, listener = dialled(network, route_groups=route_groups)
+    for _ in range(5):
         connection = Connection(listener.accept()[0], speaker.host)
-        offers.append(capabilities(connection))
+        assert set(capabilities(connection)) == offer
         connection.close()
-    late = Connection(listener.accept()[0], speaker.host)
-    assert set(capabilities(late)) == BASIC
-    speaker.capabilities += offers[0][PRIVATE]
-    late.send(speaker.open_message())
-    assert late.ending() == wire.Notification(6, 6)
-    assert capabilities(Connection(listener.accept()[0], speaker.host)) == offers[0]

@@ -6,8 +6,6 @@
 namespace kestrel {
 namespace {
 
-constexpr unsigned hang_ups_for_a_guess = 2;
-
 // RFC 5492 §5. Read leniently: a code may come alone, or inside the OPEN's optional parameter.
 bool lists_only_basic_capabilities(Bytes list) {
   constexpr std::uint8_t capabilities_parameter = 2;  // route refresh has that code, and no value
@@ -31,9 +29,7 @@ bool may_concern_a_newer_capability(const Notification& refusal) {
 
 }  // namespace
 
-Open Concessions::applied_to(const Open& ours, bool may_guess) const {
-  return reduced(ours, may_guess ? std::max(conceded_, guess()) : conceded_);
-}
+Open Concessions::applied_to(const Open& ours) const { return reduced(ours, conceded_); }
 
 std::optional<std::string_view> Concessions::note_refusal(const Open& ours, const Open& theirs,
                                                           const Notification& refusal) {
@@ -46,16 +42,6 @@ std::optional<std::string_view> Concessions::note_refusal(const Open& ours, cons
                                     : "leaving out the newer capabilities that it lacks";
   }
   return std::nullopt;
-}
-
-void Concessions::note_hang_up(const Open& theirs) {
-  theirs_ = theirs;
-  ++hang_ups_;
-}
-
-Concessions::Offer Concessions::guess() const {
-  if (hang_ups_ < hang_ups_for_a_guess) return Offer::everything;
-  return hang_ups_ < 2 * hang_ups_for_a_guess ? Offer::standard : Offer::basic;
 }
 
 Open Concessions::reduced(Open ours, Offer offer) const {

@@ -79,7 +79,6 @@ class Connection {
   Agreement agreement;                   // `ours` from OpenSent on, the rest from OpenConfirm
   std::vector<std::uint8_t> their_open;  // its body as received, for BMP
   Instant opened_at;                     // when our OPEN was sent
-  Instant open_due = never;              // while it waits for theirs
   Instant keepalive_due = never;
   std::optional<Seconds> configured_send_hold_time;
   // While set, we hold back our first KEEPALIVE, as a collision may yet go the other way or

@@ -85,12 +85,6 @@ void Session::closed(ConnectionId id, std::string_view reason, Instant now) {
   const Connection* rival = rival_of(*connection);
   const bool lost_a_collision = rival != nullptr && rival->state >= open_sent;
   connection->ending.is_ours = false;
-  if (connection->open_due != never) {
-    concessions_.forget_hang_ups();  // it hangs up whatever we say
-  } else if ((connection->state == open_sent || connection->state == open_confirm) &&
-             !lost_a_collision) {
-    concessions_.note_hang_up(connection->agreement.theirs);
-  }
   drop(*connection, std::string{reason}, lost_a_collision ? Weight::none : Weight::lost_connection,
        now);
 }
@@ -108,8 +102,8 @@ Instant Session::run_timers(Instant now) {
   Instant next = wants_to_dial() ? std::max(dial_at_, restart_at()) : never;
   for (const Connection* connection : {outbound_.get(), inbound_.get()}) {
     if (connection == nullptr) continue;
-    next = std::min({next, connection->open_due, connection->keepalive_due, connection->confirm_at,
-                     connection->next_hold_check()});
+    next = std::min(
+        {next, connection->keepalive_due, connection->confirm_at, connection->next_hold_check()});
   }
   return next;
 }
@@ -298,8 +292,6 @@ void Session::run_timers(Connection& connection, Instant now) {
   }
   if (const auto expired = connection.check_hold_timers(now)) {
     fail(connection, Notification{*expired}, now);
-  } else if (now >= connection.open_due) {
-    send_open(connection, next_open(&connection == outbound_.get()), now);
   } else if (connection.confirm_at != never) {
     if (rival_of(connection) == nullptr) {
       confirm(connection, now);

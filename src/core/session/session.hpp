@@ -112,9 +112,7 @@ class Session {
   [[nodiscard]] SessionConfig terms() const;
   std::unique_ptr<Connection> add_connection(ConnectionId id);
   void dial(Instant now);
-  void begin_opening(Connection& connection, const Link& link, Instant now);
-  [[nodiscard]] Open next_open(bool may_guess) const;
-  static void send_open(Connection& connection, const Open& open, Instant now);
+  void send_open(Connection& connection, const Link& link, Instant now);
   void send_keepalive(Connection& connection, Instant now);
   std::expected<void, Notification> handle(Connection& connection, Message message, Instant now);
   void handle_notification(Connection& connection, const Notification& notification, Instant now);

@@ -21,9 +21,6 @@ constexpr Duration shortest_open_wait = Seconds{15};
 // A neighbor that hung and was then power-cycled sends no reset, and promise 3 allows a minute.
 constexpr Duration longest_open_wait = Seconds{45};
 constexpr Duration shortest_collision_wait = Seconds{1};
-// RFC 4271's DelayOpen. If both ends wait, the one that was called speaks first, and in full.
-constexpr Duration open_delay_when_dialling = Seconds{1};
-constexpr Duration open_delay_when_called = Milliseconds{300};
 constexpr Duration time_to_read = Milliseconds{100};
 constexpr Duration readiness_poll = Milliseconds{2};
 
@@ -48,12 +45,12 @@ bool Session::accept(ConnectionId id, const Link& link, Instant now) {
   }
   if (inbound_) fail(*inbound_, collision(), now);  // the neighbor has given up on it
   inbound_ = add_connection(id);
-  begin_opening(*inbound_, link, now);
+  send_open(*inbound_, link, now);
   return true;
 }
 
 void Session::connected(ConnectionId id, const Link& link, Instant now) {
-  if (Connection* connection = find(id)) begin_opening(*connection, link, now);
+  if (Connection* connection = find(id)) send_open(*connection, link, now);
 }
 
 SessionConfig Session::terms() const {
@@ -92,7 +89,7 @@ void Session::dial(Instant now) {
   dial_at_ = now + jittered(connect_retry);
 }
 
-void Session::begin_opening(Connection& connection, const Link& link, Instant now) {
+void Session::send_open(Connection& connection, const Link& link, Instant now) {
   connection.state = open_sent;
   connection.link = link;
   connection.opened_at = now;
@@ -100,23 +97,9 @@ void Session::begin_opening(Connection& connection, const Link& link, Instant no
   listener_.timers_changed();
   connection.start_hold_timers(
       std::clamp<Duration>(config_.hold_time, shortest_open_wait, longest_open_wait), now);
-  if (!concessions_.has_a_guess()) {
-    send_open(connection, next_open(false), now);
-    return;
-  }
-  connection.open_due =
-      now + (&connection == outbound_.get() ? open_delay_when_dialling : open_delay_when_called);
-}
-
-Open Session::next_open(bool may_guess) const {
-  return concessions_.applied_to(make_open(self_, terms(), listener_.offers_catalogs()), may_guess);
-}
-
-void Session::send_open(Connection& connection, const Open& open, Instant now) {
-  connection.agreement.ours = open;
-  connection.opened_at = now;
-  connection.open_due = never;
-  encode(open, connection.output());
+  connection.agreement.ours =
+      concessions_.applied_to(make_open(self_, terms(), listener_.offers_catalogs()));
+  encode(connection.agreement.ours, connection.output());
   connection.flush(now);
 }
 
@@ -125,13 +108,6 @@ std::expected<void, Notification> Session::handle_open(Connection& connection, B
   const auto open = decode_open(body);
   if (!open) return std::unexpected(open.error());
   concessions_.note_open(*open);
-  if (connection.open_due != never) send_open(connection, next_open(true), now);
-  if (open->catalogs && !connection.agreement.ours.catalogs && !concessions_.was_refused() &&
-      next_open(true).catalogs) {
-    return std::unexpected(
-        Notification{ErrorCode::configuration_changed,
-                     "it is a Kestrel, so our OPEN need not have been shortened"});
-  }
   const auto agreement = negotiate(connection.agreement.ours, *open, config_);
   if (!agreement) return std::unexpected(agreement.error());
   connection.agreement = *agreement;
@@ -184,7 +160,6 @@ void Session::establish(Connection& connection, Instant now) {
   established_ = &connection;
   unanswered_dials_ = 0;
   passed_limit_at_.reset();
-  concessions_.forget_hang_ups();
   if (const Duration hold_time = connection.agreement.hold_time;
       hold_time != wait_for_confirmation(hold_time))
     connection.start_hold_timers(hold_time, now);

@@ -114,8 +114,9 @@ TEST(ACollision, IsDecidedOnlyOnceTheAnswerToOurKeepaliveIsRead) {
   EXPECT_EQ(script.session.established()->id, loser);
 }
 
-struct AfterHangUps : testing::Test, ScriptedSession {
-  AfterHangUps() {
+// As a neighbor does that is restarting behind a proxy, or still has our old connection.
+struct AfterHangUps : ScriptedSession {
+  explicit AfterHangUps(bool passive) : ScriptedSession{usual_config(), passive} {
     for (int count = 0; count < 4; ++count) {
       const ConnectionId id = call();
       advance(Seconds{1});
@@ -124,25 +125,30 @@ struct AfterHangUps : testing::Test, ScriptedSession {
   }
 };
 
-TEST_F(AfterHangUps, ANeighborThatSpeaksFirstIsOfferedWhatItOffers) {
-  const ConnectionId id = call();
-  EXPECT_TRUE(sent(id).empty());
-  greet(id);
-  EXPECT_NE(session.established(), nullptr);
-  EXPECT_TRUE(our_open(id).extended_messages);
-  EXPECT_FALSE(our_open(id).role);
-  EXPECT_FALSE(our_open(id).catalogs);
+TEST(HangUps, ChangeNothingInOurOpen) {
+  AfterHangUps called{true};
+  const ConnectionId id = called.call();
+  called.greet(id);
+  EXPECT_EQ(called.our_open(id), called.our_open(ConnectionId{0}));
 }
 
-TEST_F(AfterHangUps, OneThatComesBeforeOurOpenShowsThatItWasNotTheCause) {
-  session.closed(call(), "hung up", now);
-  EXPECT_EQ(our_open(call()), our_open(ConnectionId{0}));
-}
+TEST(HangUps, AtBothEndsLeaveTwoKestrelsTheirCatalogsAndRoles) {
+  AfterHangUps caller{false};
+  caller.advance(Seconds{2});
+  const ConnectionId dialled{caller.lines.size() - 1};
+  caller.session.connected(dialled, {}, caller.now);
+  caller.advance(Seconds{2});  // the other end is slow to take the call
+  Open open = caller.our_open(dialled);
+  open.asn = Asn{2};
+  open.id = RouterId{2};
 
-TEST_F(AfterHangUps, ACallerThatWaitsTooGetsTheWholeOpen) {
-  const ConnectionId id = call();
-  advance(Milliseconds{300});
-  EXPECT_EQ(our_open(id), our_open(ConnectionId{0}));
+  AfterHangUps called{true};
+  called.greet(called.call(), open);
+  ASSERT_NE(called.session.established(), nullptr);
+  const Agreement& agreement = called.session.established()->agreement;
+  EXPECT_TRUE(agreement.catalogs);
+  EXPECT_TRUE(agreement.ours.role);
+  EXPECT_TRUE(agreement.theirs.role);
 }
 
 }  // namespace
