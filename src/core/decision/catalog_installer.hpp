@@ -20,6 +20,8 @@ class CatalogInstaller {
   void sweep(Catalog& catalog, const std::vector<bool>& is_being_swept);
   [[nodiscard]] bool has_changes() const { return !changed_.empty(); }
   void commit();
+  // What awaits commit() takes half a kilobyte for each offer and catalog.
+  [[nodiscard]] bool has_much_to_commit() const { return ended_.size() >= 256; }
   // For spilling: decides one catalog ahead of that, and has the next commit() drop its empty
   // offers.
   void decide(Catalog& catalog);

@@ -50,6 +50,7 @@ class Installer {
 
   [[nodiscard]] ChangeFeed& feed() { return feed_; }
   [[nodiscard]] const ChangeFeed& feed() const { return feed_; }
+  [[nodiscard]] bool has_much_to_commit() const { return sets_.has_much_to_commit(); }
 
  private:
   // Completes the change, and makes it. It is `lost` so far if the route that was installed is no

@@ -4,6 +4,8 @@ import contextlib
 import random
 import re
 import resource
+import signal
+import socket
 import time
 from pathlib import Path
 
@@ -81,9 +83,7 @@ def test_split_rows_control(network: Network) -> None:
     change_paths(network, scattered=False, bystander_announces=True)
 
 
-@pytest.mark.parametrize("paths", [64, 500], ids=["sets", "spilled"])
-def test_scattered_paths_for_listed_prefixes(network: Network, paths: int) -> None:
-    """A catalog keeps up to 64 paths of a neighbor in sets, and the others in rows."""
+def listed_near_the_limit(network: Network) -> tuple[Kestrel, Crowd]:
     origin = Kestrel(network, 64501, originate_file="own")
     origin.host.write("own", "\n".join(map(tables.prefix, range(ROUTES))))
     kestrel = Kestrel(network)
@@ -103,4 +103,21 @@ def test_scattered_paths_for_listed_prefixes(network: Network, paths: int) -> No
     limit = (int(re.findall(r"VmData:\s*(\d+)", status)[0]) << 10) + (12 << 20)
     resource.prlimit(kestrel.process.pid, resource.RLIMIT_DATA, (limit, limit))
     time.sleep(1.5)
-    scatter(kestrel, crowd, True, True, paths)
+    return kestrel, crowd
+
+
+@pytest.mark.parametrize("paths", [64, 500], ids=["sets", "spilled"])
+def test_scattered_paths_for_listed_prefixes(network: Network, paths: int) -> None:
+    """A catalog keeps up to 64 paths of a neighbor in sets, and the others in rows."""
+    scatter(*listed_near_the_limit(network), True, True, paths)
+
+
+def test_many_tables_are_lost_at_once_near_the_limit(network: Network) -> None:
+    kestrel, crowd = listed_near_the_limit(network)
+    scatter(kestrel, crowd, True, True)
+    kestrel.process.send_signal(signal.SIGSTOP)  # so that it finds them all closed in one turn
+    for tcp in crowd.sockets.values():
+        with contextlib.suppress(OSError):
+            tcp.shutdown(socket.SHUT_RDWR)
+    kestrel.process.send_signal(signal.SIGCONT)
+    wait_equal(lambda: sum(n["received"] for n in kestrel.query("show", "neighbors")), ROUTES)
