@@ -41,3 +41,35 @@ Deaths at twelve limits from 46 to 51.5 MiB:
 This is a special case, because tables that are still arriving do reuse the freed room, and closing them all would cost
 sessions that fit. Such a reload can close every full table. The invariant would be a store that gives a closed
 neighbor's memory back, and that needs chunks for each neighbor.
+
+## The same by shorter routes
+
+The model then repeated `reload --confirm 1` while 14 providers kept returning, and the daemon still died. The longer routes
+were suspected, but five of six deaths came in the *rollback*. Every failed allocation was a 512 KiB chunk in `OfferStore::open_chunk`.
+
+**Cause.** Both the blame and the allowance went by the bytes in use. A shorter offer does not take the room of the longer one that it
+replaces, so memory grew while those bytes fell. The guard saw every step, charged nobody, and closed nobody.
+A neighbor could do the same with UPDATEs alone. In the sixth death, steps of 2 MiB outran the closures.
+
+**Fix.** Three invariants, and no timer:
+
+- A source is charged for the new room that its offers take, whatever they replace.
+- Between two looks, that room keeps within the allowance and 1 MiB, however many sources there are.
+- No neighbor gets a chunk from the last quarter of the margin. If it gets none, or the allocation fails, its session ends.
+
+| option | deaths in the model's case | neighbors that all shorten their routes by UPDATEs |
+| --- | --- | --- |
+| before | 6 of 8 | one neighbor is enough to kill the daemon |
+| the first two invariants | 0 of 8 | 40 leave 72 KiB, and 200 kill it: each closure frees nothing that the others can use |
+| **all three** | 0 of 8 | it lives, and closes about half of them |
+
+The first form of the third also kept room for a closure while a reload was being refused, and once closed a neighbor that only flapped.
+Such work is awaited before any closure, so that room is now not kept while it runs.
+
+A fix in the guard alone, such as a reserve that a failed allocation releases, was not built. It would put off the death by the size of the
+reserve, with still nobody to blame, and only the table can stop in the middle of a slice.
+
+**Tests.** `test_routes_that_get_shorter_near_the_limit`, and two of `OfferStore` in `tests/unit/table/storage_test.cpp`.
+
+**Still open.** Only chunks have the hard stop. Rows and indexes rely on closures. The last quarter counts the heap's spare memory,
+so in a control group, where no allocation fails, much spare memory in small pieces also leaves only the closures. Neither was measured.

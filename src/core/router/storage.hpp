@@ -20,9 +20,11 @@ class Storage {
            (neighbor.received() + rib_.fetcher().entries_named(slot)) * bytes_for_a_prefix +
            neighbor.session().established()->output().size();
   }
-  // The rows and sets that a slot's routes and filters have added so far. What is freed is
+  // The offers, rows and sets that a slot's routes and filters have added so far. What is freed is
   // nobody's, and is not taken off.
-  [[nodiscard]] std::uint64_t growth_by(Slot slot) const { return rib_.table().growth_by(slot); }
+  [[nodiscard]] std::uint64_t growth_by(Slot slot) const {
+    return rib_.table().growth_by(slot) + rib_.offers().growth_by(slot);
+  }
   // Removing routes takes memory before it frees any.
   [[nodiscard]] std::size_t bytes_to_empty() const { return rib_.offers().bytes_to_empty(); }
   // Stored routes are passing through import again, as after a reload.

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <new>
 
 namespace kestrel {
 namespace {
@@ -14,6 +15,7 @@ constexpr auto unneeded = nullptr;
 constexpr std::size_t little_waste = 1 << 20;
 // Past the allowance, so that one who merely comes next is not refused for it.
 constexpr std::size_t most_excess = 256 << 10;
+constexpr std::size_t most_excess_of_all = 4 * most_excess;
 constexpr Duration tidy_delay = Seconds{20};  // until a repair is long over
 
 struct SizeClass {
@@ -43,8 +45,8 @@ OfferId OfferStore::intern(Offer::Words words, std::uint32_t hash) {
   }
   const bool index_changes = !unused_.empty();
   if (index_changes) make_room();
-  const OfferId id = allocate(header_words + words.size());
-  if (id == OfferId::none) return id;
+  const OfferId id = allocate(header_words + words.size(), Offer{words}.source());
+  if (id == OfferId::none) return refuse(Offer{words}.source());
   std::uint32_t* stored = record(id);
   stored[references] = 1;
   stored[length] = static_cast<std::uint32_t>(words.size());
@@ -61,14 +63,21 @@ OfferId OfferStore::intern(Offer::Words words, std::uint32_t hash) {
 
 OfferId OfferStore::admit(Offer::Words words, std::uint32_t hash) {
   const Slot source = Offer{words}.source();
-  const bool is_allowed = bytes_ <= most_bytes_ || source == local_slot ||
-                          (excess_by_source_[source] += bytes_for(words)) <= most_excess;
-  const OfferId id = is_allowed ? intern(words, hash) : OfferId::none;
-  if (id == OfferId::none && std::ranges::count(refused_, source) == 0) refused_.push_back(source);
-  return id;
+  // An offer that replaces one of another size takes new room, even if it is the shorter.
+  const std::uint64_t excess =
+      std::max(bytes_ - std::min(bytes_, most_bytes_), growth_ - std::min(growth_, most_growth_));
+  const bool is_allowed = excess == 0 || source == local_slot ||
+                          (excess <= most_excess_of_all &&
+                           (excess_by_source_[source] += bytes_for(words)) <= most_excess);
+  return is_allowed ? intern(words, hash) : refuse(source);
 }
 
-OfferId OfferStore::allocate(std::size_t words) {
+OfferId OfferStore::refuse(Slot source) {
+  if (std::ranges::count(refused_, source) == 0) refused_.push_back(source);
+  return OfferId::none;
+}
+
+OfferId OfferStore::allocate(std::size_t words, Slot source) {
   const SizeClass size = size_class(words);
   if (size.words >= chunk_words) return OfferId::none;
   if (size.number >= free_by_size_class_.size()) free_by_size_class_.resize(size.number + 1);
@@ -79,13 +88,24 @@ OfferId OfferStore::allocate(std::size_t words) {
     free.pop_back();
     return id;
   }
-  if (used_in_open_chunk_ + size.words > chunk_words && !open_chunk()) return OfferId::none;
+  if (used_in_open_chunk_ + size.words > chunk_words && !open_chunk(source)) return OfferId::none;
   const OfferId id{open_chunk_ << chunk_bits | used_in_open_chunk_};
   used_in_open_chunk_ += size.words;
+  if (source >= growth_by_source_.size()) growth_by_source_.resize(source + 1);
+  growth_by_source_[source] += size.words * sizeof(std::uint32_t);
+  growth_ += size.words * sizeof(std::uint32_t);
   return id;
 }
 
-bool OfferStore::open_chunk() {
+bool OfferStore::open_chunk(Slot source) {
+  // A neighbor's route can be refused, but not one of our own.
+  std::unique_ptr<std::uint32_t[]> chunk;
+  if (source == local_slot) {
+    chunk = std::make_unique_for_overwrite<std::uint32_t[]>(chunk_words);
+  } else if (may_open_chunks_) {
+    chunk.reset(new (std::nothrow) std::uint32_t[chunk_words]);
+  }
+  if (!chunk) return false;
   if (vacant_chunks_.empty()) {
     if (chunks_.size() + 1 == 1U << (32 - chunk_bits)) return false;
     vacant_chunks_.push_back(static_cast<std::uint32_t>(chunks_.size()));
@@ -94,7 +114,7 @@ bool OfferStore::open_chunk() {
   }
   open_chunk_ = vacant_chunks_.back();
   vacant_chunks_.pop_back();
-  chunks_[open_chunk_] = std::make_unique_for_overwrite<std::uint32_t[]>(chunk_words);
+  chunks_[open_chunk_] = std::move(chunk);
   used_in_open_chunk_ = open_chunk_ == 0 ? 1 : 0;  // position 0 is OfferId::none
   return true;
 }

@@ -41,7 +41,7 @@ class OfferStore {
     if (const std::uint32_t id = ids_.guess(hash); id != decltype(ids_)::absent)
       prefetch_whole(OfferId{id});
   }
-  // The caller owns one reference. `none` if the store is full.
+  // The caller owns one reference. `none` if the store is full, which counts as a refusal.
   OfferId intern(Offer::Words words, std::uint32_t hash);
   OfferId intern(Offer::Words words) { return intern(words, hash(words)); }
 
@@ -72,12 +72,19 @@ class OfferStore {
   [[nodiscard]] std::size_t bytes_of(Slot source) const {
     return source < bytes_by_source_.size() ? bytes_by_source_[source] : 0;
   }
+  // The room that a source's offers have taken so far, other than that of erased ones.
+  [[nodiscard]] std::uint64_t growth_by(Slot source) const {
+    return source < growth_by_source_.size() ? growth_by_source_[source] : 0;
+  }
   // What its lists of unused and erased offers would take, were all to go.
   [[nodiscard]] std::size_t bytes_to_empty() const { return size_ * 2 * sizeof(OfferId); }
 
   // For the driver, which knows how much memory is left. If it is short, unused offers go at once.
+  // With no bytes at all, neighbors' offers must fit in the chunks that there are.
   void allow_growth(std::size_t bytes, bool is_short) {
     most_bytes_ = bytes_ + bytes;
+    most_growth_ = growth_ + bytes;
+    may_open_chunks_ = bytes > 0;
     is_memory_short_ = is_short;
     excess_by_source_.clear();
   }
@@ -85,7 +92,7 @@ class OfferStore {
   // The same for lists of routes to send.
   void allow_scratch(std::size_t bytes) { scratch_bytes_ = bytes; }
   [[nodiscard]] std::size_t scratch_bytes() const { return scratch_bytes_; }
-  // Like intern(), for what a source brings. It keeps within that allowance, and notes a refusal.
+  // Like intern(), for what a source brings. It keeps within that allowance.
   OfferId admit(Offer::Words words, std::uint32_t hash);
   // The table lacks routes of these, so their sessions must end.
   std::vector<Slot> take_refused() { return std::exchange(refused_, {}); }
@@ -149,8 +156,9 @@ class OfferStore {
   [[nodiscard]] std::size_t waste() const {
     return chunks_in_use() * chunk_words * sizeof(std::uint32_t) - (bytes_ - size_ * index_bytes);
   }
-  OfferId allocate(std::size_t words);
-  bool open_chunk();
+  OfferId refuse(Slot source);
+  OfferId allocate(std::size_t words, Slot source);
+  bool open_chunk(Slot source);
   void make_room();
   bool erase_latest_unused();
   void recycle(const Erased& erased);
@@ -174,9 +182,13 @@ class OfferStore {
   std::size_t bytes_ = 0;
   std::vector<std::size_t> bytes_by_source_;
   std::size_t most_bytes_ = std::numeric_limits<std::size_t>::max();
+  std::uint64_t growth_ = 0;
+  std::vector<std::uint64_t> growth_by_source_;
+  std::uint64_t most_growth_ = std::numeric_limits<std::uint64_t>::max();
   std::map<Slot, std::size_t> excess_by_source_;  // brought since the allowance ran out
   std::vector<Slot> refused_;
   std::size_t scratch_bytes_ = SIZE_MAX;
+  bool may_open_chunks_ = true;
   bool is_memory_short_ = false;
   std::size_t least_waste_ = 0;  // since the last tidying, which cannot free it all
   Instant tidy_at_ = never;

@@ -42,6 +42,15 @@ std::int64_t stored_for_neighbors(Router& router) {
   return static_cast<std::int64_t>(bytes);
 }
 
+// What routes may take until the next look, since one message can stand for more than the margin.
+std::int64_t allowance(std::int64_t left, std::int64_t plain_left) {
+  // A closure may free nothing that the others can use, so closures alone would not keep this.
+  const std::int64_t kept = memory_margin() / 4;
+  // Only trying tells whether spare memory is in pieces large enough, so it is tried in small
+  // steps.
+  return std::clamp<std::int64_t>(left - kept, 0, std::max(plain_left - kept, kept / 2)) / 2;
+}
+
 }  // namespace
 
 bool MemoryGuard::Alarm::rings(std::int64_t left, std::int64_t level) {
@@ -58,8 +67,10 @@ void MemoryGuard::look(Router& router, Instant now) {
   router.set_time(std::max(now, router.time()));
   const MemoryUse use = memory_use();
   // Such work may take some of the margin, and that is no fault of whoever grew before it.
-  if (const auto works = large_refusable_works(); std::exchange(large_works_, works) != works)
+  if (const auto works = large_refusable_works(); std::exchange(large_works_, works) != works) {
     forget_charges(router);
+    next_count_of_spare_ = {};
+  }
   const auto resident = static_cast<std::int64_t>(use.resident);
   if (now >= next_reading_of_limits_) {
     next_reading_of_limits_ = now + limits_interval;
@@ -70,10 +81,11 @@ void MemoryGuard::look(Router& router, Instant now) {
   const std::int64_t left = plain_left < margin ? left_with_spare(use, now) : plain_left;
   // While it runs, a neighbor is to blame only for taking more than that.
   const std::int64_t line = large_works_.is_any_running() ? margin * 3 / 8 : margin;
+  // It is awaited before a closure, which then has its memory.
+  const std::int64_t to_close =
+      large_works_.is_any_running() ? 0 : static_cast<std::int64_t>(storage.bytes_to_empty());
   const std::int64_t least_to_carry_on =
-      large_works_.is_any_running()
-          ? line
-          : std::max(margin / 2, margin / 4 + static_cast<std::int64_t>(storage.bytes_to_empty()));
+      large_works_.is_any_running() ? line : std::max(margin / 2, margin / 4 + to_close);
 
   const bool is_over_ceiling = follow_growth(router, resident, left, plain_left, now);
   const bool rings = alarm_.rings(left, line) || is_over_ceiling;
@@ -87,8 +99,7 @@ void MemoryGuard::look(Router& router, Instant now) {
     if (refused.empty()) refused = take_greediest(router, plain_left, least_to_carry_on);
   }
   end_sessions(router, std::move(refused), plain_left, least_to_carry_on);
-  // One message can stand for more than the whole margin.
-  storage.allow_growth(std::max(left / 2, margin / 8), left < margin);
+  storage.allow_growth(allowance(left - to_close, plain_left), left < margin);
   storage.allow_scratch(std::max<std::int64_t>(plain_left - margin, 0) / 2);
   next_look_ =
       now + std::clamp<Duration>(std::chrono::microseconds{(plain_left - least_to_carry_on) /

@@ -10,12 +10,13 @@ from harness import tables, wire
 from harness.kestrel import Kestrel
 from harness.network import Network
 from harness.speaker import Speaker
-from harness.waiting import wait_for
+from harness.waiting import wait_equal, wait_for
 
 pytestmark = pytest.mark.memory
 
 PROVIDERS = 12
 ROUTES = 500_000
+LONG_ROUTES = 15_000
 LIMIT = 48 << 20
 PLACEHOLDER = 0xABCDEF01
 
@@ -84,3 +85,39 @@ def test_new_import_rules_for_many_tables_near_the_limit(network: Network, mib: 
     kestrel.more_config += 'add_communities = ["1:1"]'
     kestrel.reload()
     kestrel.ctl("wait", "settled")
+
+
+@pytest.mark.parametrize("count", [1, 100])
+@pytest.mark.parametrize("cause", ["reload", "updates"])
+def test_routes_that_get_shorter_near_the_limit(network: Network, cause: str, count: int) -> None:
+    """They do not fit the room of the longer ones, so memory grows while less is stored."""
+    kestrel = Kestrel(network, hold_time=90)
+    providers = [Speaker(network, 64501 + n).attach(kestrel, "provider") for n in range(count)]
+    for neighbor in kestrel.neighbors:
+        neighbor["import"] = "tag"
+    bystander = Speaker(network, 64601).attach(kestrel, "provider")
+    rule = "[[policy.tag]]\nset_med = 1\n"
+    kestrel.more_config = f"{rule}add_communities = {[f'2:{n}' for n in range(20)]}"
+    kestrel.start(["prlimit", f"--data={LIMIT}"])
+    for speaker in [*providers, bystander]:
+        speaker.connect(kestrel)
+    bystander.send(bystander.announcement([tables.prefix(0)], [bystander.asn]))
+
+    def announce(communities: int) -> None:
+        tags = {8: wire.u32(*range(1 << 16, (1 << 16) + communities))}
+        for n in random.Random(communities).sample(range(LONG_ROUTES), LONG_ROUTES):
+            provider = providers[n % count]
+            with contextlib.suppress(OSError):
+                provider.send(provider.announcement(
+                    [tables.prefix(n)], [provider.asn, 100_000 + n], tags))
+
+    announce(communities=200)
+    wait_equal(lambda: sum(each["received"] for each in kestrel.query("show", "neighbors")),
+               LONG_ROUTES + 1)
+    if cause == "reload":
+        kestrel.more_config = rule
+        kestrel.reload()
+    else:
+        announce(communities=180)
+    kestrel.ctl("wait", "settled")
+    assert not bystander.session.ended.is_set()

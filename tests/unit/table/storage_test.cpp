@@ -136,6 +136,42 @@ TEST(OfferStore, RefusesOnlyTheSourceThatGoesFarPastTheAllowance) {
   EXPECT_EQ(store.take_refused(), std::vector<Slot>{1});
 }
 
+OfferId admit_path(OfferStore& store, Slot source, std::size_t length, std::uint32_t serial) {
+  std::vector<std::uint32_t> words;
+  Offer::pack({.source = source}, {.path = std::vector(length, Asn{serial})}, nullptr, {}, words);
+  return store.admit(words, store.hash(words));
+}
+
+TEST(OfferStore, ShorterOffersOfManySourcesKeepNearTheAllowanceAndAreCharged) {
+  OfferStore store{1};
+  const auto source_of = [](std::uint32_t serial) { return static_cast<Slot>(1 + serial % 100); };
+  std::vector<OfferId> longer(4000);
+  for (std::uint32_t serial = 0; serial < longer.size(); ++serial)
+    longer[serial] = admit_path(store, source_of(serial), 1000, serial);
+  const std::size_t chunks = store.chunks_in_use();
+  const std::uint64_t growth = store.growth_by(1);
+
+  store.allow_growth(1 << 20, false);
+  for (std::uint32_t serial = 0; serial < longer.size(); ++serial) {
+    admit_path(store, source_of(serial), 800, serial);
+    store.release(longer[serial]);
+  }
+
+  EXPECT_LE(store.chunks_in_use(), chunks + 5);
+  EXPECT_GT(store.growth_by(1), growth);
+  EXPECT_FALSE(store.take_refused().empty());
+}
+
+TEST(OfferStore, WithoutAnAllowanceOnlyOurOwnOffersGetANewChunk) {
+  OfferStore store{1};
+  store.allow_growth(0, true);
+
+  EXPECT_EQ(admit_path(store, 1, 3, 1), OfferId::none);
+  EXPECT_NE(admit_path(store, local_slot, 3, 2), OfferId::none);
+  EXPECT_NE(admit_path(store, 2, 3, 3), OfferId::none);
+  EXPECT_EQ(store.take_refused(), std::vector<Slot>{1});
+}
+
 // A second copy would pile up twins under one hash, and make a flapping route quadratic.
 TEST(OfferStore, AnUnusedOfferReturnsToUseHoweverDeepItLiesAndIsThenNotErased) {
   OfferStore store{1};
