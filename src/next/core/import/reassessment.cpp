@@ -15,13 +15,17 @@ void Reassessment::remove_source(Slot source) {
 void Reassessment::judge_undecided(std::span<const ImportProfile> profiles) {
   if (changes_.empty()) return;
   due_.clear();
-  installer_.undecided().for_each([&](RowId row) {
+  const auto follow = [&](RowId row) {
     changes_.bring_up_to_date(row, [&](const Change& change) {
       for (const OfferId offer : table_.rows[row].offers()) {
         const auto found = change.find(table_.offers.source_of(offer));
         if (found != change.end()) pick_out(row, offer, found->second, profiles[found->first]);
       }
     });
+  };
+  installer_.undecided().for_each_word([&](std::size_t index, std::uint64_t rows) {
+    for (const unsigned at : SetBits{rows & changes_.word(index)})
+      follow(static_cast<RowId>(index * 64 + at));
   });
   changes_.drop_finished();
 

@@ -17,6 +17,7 @@ class Reassessment {
   // For all the source's offers, or the affected ones.
   void add(Slot source, std::optional<AffectedRoutes> affected);
   void remove_source(Slot source);
+  void drop_finished() { changes_.drop_finished(); }
   [[nodiscard]] bool is_busy() const { return !changes_.empty(); }
 
   // Judges the rows that are about to be decided. `profiles` are by slot.

@@ -1,6 +1,16 @@
 #include "core/output/export_revision.hpp"
 
 namespace kestrel {
+namespace {
+
+// Null stands for a refusal.
+bool are_alike(const ExportedRoute* one, const ExportedRoute* other) {
+  if (one == nullptr || other == nullptr) return one == other;
+  return one->attributes() == other->attributes() &&
+         one->has_our_next_hop() == other->has_our_next_hop();
+}
+
+}  // namespace
 
 void ExportRevision::add(const Outbox& outbox, unsigned position,
                          std::optional<ExportProfile> before) {
@@ -71,14 +81,21 @@ SlotMask ExportRevision::differing(const Decision& decision, Outbox& outbox, Gro
     if (those == 0) continue;
     const ExportProfile& after = bank[lowest_bit(those)].profile;
     group.before->next_hop = after.next_hop;
+    const auto compare = [&](OfferId old_route, OfferId route, SlotMask among) {
+      if (among == 0) return;
+      if (differs(decision.row, old_route, *group.before, route, after)) {
+        found |= among;
+      } else if (!different_.empty()) {
+        parts_.push_back({group.bank, among, different_});
+      }
+    };
     if (!after.server) {
-      if (differs(decision.row, decision.before, *group.before, decision.after, after))
-        found |= those;
+      compare(decision.before, decision.after, those);
       continue;
     }
     for (const OfferId offer : table_.rows[decision.row].offers()) {
-      if (table_.is_eligible(offer) && differs(decision.row, offer, *group.before, offer, after))
-        found |= those & outbox.clients_reached_by(offer, decision.row);
+      if (table_.is_eligible(offer))
+        compare(offer, offer, those & ~found & outbox.clients_reached_by(offer, decision.row));
     }
   }
   return found;
@@ -86,27 +103,30 @@ SlotMask ExportRevision::differing(const Decision& decision, Outbox& outbox, Gro
 
 bool ExportRevision::differs(RowId row, OfferId old_route, const ExportProfile& before,
                              OfferId route, const ExportProfile& after) {
+  different_.clear();
   if (home_of(old_route) != home_of(route)) return true;
   const bool is_whole =
       before.reads_labels() || after.reads_labels() ||
       table_.offers[old_route].is_labelled() != table_.offers[route].is_labelled();
   old_judge_.begin(old_route, before, 0, is_whole);
   judge_.begin(route, after, 0, is_whole);
-  bool is_different = false;
+  PrefixMask places_found = 0;
   const auto compare = [&](const ExportJudge::Outcome& old) {
     judge_.for_each(old.places, [&](const ExportJudge::Outcome& now) {
-      is_different |= old.route == nullptr || now.route == nullptr
-                          ? old.route != now.route
-                          : old.route->attributes() != now.route->attributes() ||
-                                old.route->has_our_next_hop() != now.route->has_our_next_hop();
+      if (!are_alike(old.route, now.route)) places_found |= now.places.prefixes;
     });
   };
+  unsigned count = 0;
   for (PrefixGroup room; const PrefixGroup ids : table_.rows.members(row, room)) {
     table_.for_each_place(route, ids, [&](PrefixGroup /*ids*/, PrefixGroup places) {
-      if (!is_different) old_judge_.for_each(places, compare);
+      old_judge_.for_each(places, compare);
+      if (places_found == 0) return;
+      count += count_bits(places_found);
+      table_.for_each_id({places.page, std::exchange(places_found, 0)},
+                         [&](PrefixGroup found) { different_.push_back(found); });
     });
   }
-  return is_different;
+  return count == table_.rows.size_of(row);
 }
 
 }  // namespace kestrel

@@ -16,6 +16,13 @@ class ExportRevision {
     SlotMask differing = 0;
   };
 
+  // Some of a row's prefixes, which differ while its others do not.
+  struct Part {
+    Bank bank = 0;
+    SlotMask recipients = 0;
+    std::vector<PrefixGroup> ids;
+  };
+
   explicit ExportRevision(Table& table) : table_{table}, changes_{table} {}
 
   // Without `before`, all that it holds is sent again. Otherwise its next hops must be the same.
@@ -27,6 +34,7 @@ class ExportRevision {
   // Call for each decision. It returns nothing unless the row was under an earlier policy.
   std::span<const Finding> follow(const Decision& decision,
                                   std::span<const std::unique_ptr<Outbox>> banks);
+  std::vector<Part> take_parts() { return std::exchange(parts_, {}); }
   void drop_finished() { changes_.drop_finished(); }
 
   [[nodiscard]] bool is_busy() const { return !changes_.empty(); }
@@ -49,12 +57,15 @@ class ExportRevision {
   };
 
   SlotMask differing(const Decision& decision, Outbox& outbox, Group& group);
+  // Whether all the row's prefixes differ. Those that do are left in `different_`.
   bool differs(RowId row, OfferId old_route, const ExportProfile& before, OfferId route,
                const ExportProfile& after);
 
   const Table& table_;
   Generations<Change> changes_;
   std::vector<Finding> findings_;  // by bank
+  std::vector<PrefixGroup> different_;
+  std::vector<Part> parts_;
   ExportJudge old_judge_{table_};
   ExportJudge judge_{table_};
 };

@@ -52,6 +52,19 @@ void Exporter::follow(std::span<const Decision> decisions) {
   for (const Decision& decision : banks_.empty() ? decisions.first(0) : decisions)
     banks_.front()->holdings().prefetch(decision.row);
   for (const Decision& decision : decisions) follow(decision);
+}
+
+void Exporter::finish_following() {
+  if (!revision_.is_busy()) return;
+  for (const ExportRevision::Part& part : revision_.take_parts()) {
+    Outbox& outbox = *banks_[part.bank];
+    const auto wants = [&](RowId row) {
+      return (part.recipients & ~outbox.holdings()[row].owed) != 0;
+    };
+    const auto change = [&](RowId row) { outbox.outdate(row, part.recipients); };
+    for (const PrefixGroup ids : part.ids) table_.rows.change(ids, wants, change);
+    table_.rows.finish_changing(wants, change);
+  }
   revision_.drop_finished();
 }
 
@@ -91,6 +104,7 @@ inline SlotMask Exporter::outdated_by(const Decision& decision, Outbox& outbox) 
   const auto [row, before, after] = decision;
   if (before == after) return 0;
   const Recipients& bank = outbox.recipients();
+  if (after == OfferId::none) return bank.all();
   SlotMask outdated = bank.all() & ~bank.clients();
   for (const OfferId route : {before, after}) {
     if (bank.clients() != 0 &&

@@ -31,6 +31,8 @@ class Exporter : private OutputView {
 
   // Call once they are installed.
   void follow(std::span<const Decision> decisions);
+  // Call once nobody needs those any more, since it may split their rows.
+  void finish_following();
   // Call when all is decided.
   void follow(std::span<const OfferChange> changes);
   void hurry(std::span<const RowId> lone_rows);

@@ -48,8 +48,11 @@ Instant Housekeeper::merge_rows(Instant now, std::size_t rows_in_a_slice) {
     pages_to_merge_.take(1, pages_);
     for (const PageId page : pages_) {
       const CatalogId catalog = table.catalogs.role(page).catalog;
-      catalog == no_catalog ? table.rows.merge_in_page(page)
-                            : table.rows.merge_in(table.catalogs[catalog]);
+      const RowId refused = catalog == no_catalog ? table.rows.merge_in_page(page)
+                                                  : table.rows.merge_in(table.catalogs[catalog]);
+      // Output may yet make it equal to another, and stirs nothing.
+      if (refused != no_row && !parts_.exporter.is_settled())
+        parts_.installer.stirred().add(refused);
     }
   }
   rows_after_merging_ = table.rows.count();
@@ -230,9 +233,15 @@ bool Housekeeper::is_unused(const Catalog& catalog) const {
 std::size_t Housekeeper::drop(Catalog& catalog) {
   parts_.exporter.forget(catalog);  // it may have been named again meanwhile
   parts_.fetcher.note_dropped(catalog);
+  RowSet pages_of_twins;
+  for (const PageId page : catalog.pages) {
+    for (const unsigned place : SetBits{parts_.table.twins.aliases(page)})
+      pages_of_twins.add(page_of(parts_.table.twins.id_at(prefix_id(page, place))));
+  }
   const std::vector<PageId> pages = unshelve(parts_.table, catalog);
   // At once, or the catalog's return would find all its prefixes' ids taken.
   for (const PageId page : pages) free_ids_in(page);
+  pages_of_twins.for_each([this](PageId page) { free_ids_in(page); });
   return pages.size();
 }
 

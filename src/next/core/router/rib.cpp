@@ -89,13 +89,14 @@ std::shared_ptr<const RoaTable> Rib::awaited_roas() {
 void Rib::decide() {
   installer_.end_event();
   if (!has_undecided_rows()) return;
-  reassessment_.judge_undecided(import_profiles_);
-  for (std::span<Decision> batch = installer_.propose(); !batch.empty();
-       batch = installer_.propose()) {
+  while (!installer_.undecided().empty()) {
+    reassessment_.judge_undecided(import_profiles_);
+    const std::span<Decision> batch = installer_.propose();
     for (Decision& decision : batch) exporter_.holds().review(decision);
     installer_.install(batch);
     exporter_.follow(std::span<const Decision>{batch});
     installer_.feed().publish(std::span<const Decision>{batch});
+    exporter_.finish_following();
   }
   const std::vector<OfferChange> offers = installer_.take_offer_changes();
   exporter_.follow(offers);
@@ -168,6 +169,8 @@ void Rib::revise(std::size_t rows_in_a_slice) {
     effort::spend(10 * rows_.size());
     decide();
   }
+  reassessment_.drop_finished();
+  exporter_.finish_following();
 }
 
 bool Rib::is_busy() const {

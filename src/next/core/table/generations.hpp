@@ -16,12 +16,18 @@ class Generations : private RowFollower {
   // Outdates every row, and returns the change to add to.
   Change& outdate_all() {
     if (all_.empty() || (all_.size() == 1 && all_.back().has_begun)) all_.emplace_back();
-    all_.back().rows.add_all_below(table_.rows.end());
-    table_.outdated.add_all_below(table_.rows.end());
+    table_.rows.add_all_to(all_.back().rows);
+    table_.rows.add_all_to(table_.outdated);
     return all_.back().change;
   }
 
   [[nodiscard]] bool empty() const { return all_.empty(); }
+  // Those of 64 rows that have any change to follow.
+  [[nodiscard]] std::uint64_t word(std::size_t index) const {
+    std::uint64_t rows = 0;
+    for (const Generation& one : all_) rows |= one.rows.word(index);
+    return rows;
+  }
   template <typename Test>
   [[nodiscard]] bool any_of(const Test& test) const {
     return std::ranges::any_of(all_, test, &Generation::change);
@@ -30,7 +36,7 @@ class Generations : private RowFollower {
   void for_each(const Visit& visit) {
     for (Generation& one : all_) visit(one.change);
   }
-  // Calls `follow(change)` for each that the row has yet to follow. It may split the row.
+  // Calls `follow(change)` for each that the row has yet to follow.
   template <typename Follow>
   void bring_up_to_date(RowId row, const Follow& follow) {
     std::uint64_t due = 0;

@@ -18,6 +18,10 @@ unsigned count_prefixes(std::span<const PrefixGroup> groups) {
   return count;
 }
 
+bool have_equal_routes(const Row& one, const Row& other) {
+  return one.installed == other.installed && std::ranges::equal(one.offers(), other.offers());
+}
+
 bool is_empty(PrefixGroup group) { return group.prefixes == 0; }
 
 }  // namespace
@@ -161,14 +165,7 @@ void Rows::dissolve_classes(Catalog& catalog) {
   }
 }
 
-bool Rows::may_merge(RowId id, RowId into) const {
-  return rows_[id].installed == rows_[into].installed &&
-         std::ranges::equal(rows_[id].offers(), rows_[into].offers()) &&
-         std::ranges::all_of(followers_,
-                             [&](const RowFollower* one) { return one->may_merge(id, into); });
-}
-
-void Rows::merge(std::span<const PageId> pages, Catalog* catalog) {
+RowId Rows::merge(std::span<const PageId> pages, Catalog* catalog) {
   // Rows with twins merge only within their page. In a class the next repair would split them off.
   struct Candidate {
     std::size_t hash = 0;
@@ -198,14 +195,22 @@ void Rows::merge(std::span<const PageId> pages, Catalog* catalog) {
   std::ranges::sort(candidates);
   candidates.erase(std::ranges::unique(candidates).begin(), candidates.end());
   const Candidate* leader = nullptr;
+  RowId refused = no_row;
   for (const Candidate& one : candidates) {
-    if (leader != nullptr && leader->hash == one.hash && leader->only_in == one.only_in &&
-        may_merge(one.row, leader->row)) {
+    const auto agrees = [&](const RowFollower* follower) {
+      return follower->may_merge(one.row, leader->row);
+    };
+    const bool is_equal = leader != nullptr && leader->hash == one.hash &&
+                          leader->only_in == one.only_in &&
+                          have_equal_routes(rows_[one.row], rows_[leader->row]);
+    if (is_equal && std::ranges::all_of(followers_, agrees)) {
       absorb(one.row, leader->row, catalog);
-    } else {
-      leader = &one;
+      continue;
     }
+    if (is_equal) refused = one.row;
+    leader = &one;
   }
+  return refused;
 }
 
 void Rows::absorb(RowId id, RowId into, const Catalog* catalog) {

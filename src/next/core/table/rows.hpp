@@ -46,6 +46,13 @@ class Rows {
   [[nodiscard]] RowId end() const { return static_cast<RowId>(rows_.size()); }
   [[nodiscard]] bool is_vacant(RowId id) const { return id == no_row || vacant_.has(id); }
   [[nodiscard]] std::size_t count() const { return count_; }
+  // A set must not have a vacant id, or the row that takes it would be in the set by accident.
+  void add_all_to(RowSet& set) const {
+    for (std::size_t word = 0; word < end() / 64; ++word) {
+      if (~vacant_.word(word) != 0) set.add_word(word, ~vacant_.word(word));
+    }
+    set.remove(no_row);
+  }
   const Row& operator[](RowId id) const { return rows_[id]; }
   Row& operator[](RowId id) { return rows_[id]; }
   [[nodiscard]] const PageRows& page(PageId id) const { return pages_[id]; }
@@ -93,9 +100,10 @@ class Rows {
   void add_rest(Catalog& catalog, std::vector<PrefixGroup> ids);
   // Its prefixes go into rows of their pages.
   void dissolve_classes(Catalog& catalog);
-  // Merges equal rows, and drops blank ones outside catalogs.
-  void merge_in_page(PageId id) { merge({&id, 1}, nullptr); }
-  void merge_in(Catalog& catalog) { merge(catalog.pages, &catalog); }
+  // Merges equal rows, and drops blank ones outside catalogs. Returns any row that only a follower
+  // has kept apart.
+  RowId merge_in_page(PageId id) { return merge({&id, 1}, nullptr); }
+  RowId merge_in(Catalog& catalog) { return merge(catalog.pages, &catalog); }
 
  private:
   struct Class {
@@ -140,8 +148,7 @@ class Rows {
   Met& meet(RowId id);
   void split_class(Met met);
   void move_out(RowId from, std::uint64_t blocks, bool those_put_off);
-  void merge(std::span<const PageId> pages, Catalog* catalog);
-  [[nodiscard]] bool may_merge(RowId id, RowId into) const;
+  RowId merge(std::span<const PageId> pages, Catalog* catalog);
   void absorb(RowId id, RowId into, const Catalog* catalog);
   void vacate(RowId id, RowId into);
 
