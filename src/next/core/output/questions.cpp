@@ -38,10 +38,9 @@ void Questions::bar(OfferId id, Bar bar, int rows) {
 }
 
 void Questions::take_question(Party asker, OfferId id) {
+  if (id == OfferId::none) return;
   Path& path = paths_[number_of(id)];
-  if (id == OfferId::none) {
-    events_.send(RecordKind::answer, asker);
-  } else if (std::ranges::count(path.askers, asker) + std::ranges::count(path.barred, asker) == 0) {
+  if (std::ranges::count(path.askers, asker) + std::ranges::count(path.barred, asker) == 0) {
     path.askers.push_back(asker);
     ++askers_;
     due_.push_back(number_of(id));

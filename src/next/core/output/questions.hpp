@@ -46,7 +46,7 @@ class Questions {
   void cease_waiting(OfferId id) { --paths_[number_of(id)].waiting; }
   void bar(OfferId id, Bar bar, int rows);
 
-  // `id` is what that number of ours stood for, or `none`.
+  // `id` is what that number of ours stood for, or `none` if we never gave it out.
   void take_question(Party asker, OfferId id);
   void take_answer(Party source, Instant now);
   void remove_neighbor(Slot slot);
