@@ -107,6 +107,8 @@ test-programs-next:
 
 test-next: test-programs-next
 	$(BUILD)-next/bin/kestrel-lab run scenarios/demo
+	KESTREL_PROMISES_ONLY=1 ctest --test-dir $(BUILD)-next --parallel $(JOBS) --output-on-failure --no-tests=error \
+	  --tests-regex '^sim_' --exclude-regex '^sim_(tests|stories)'
 
 fuzzers:
 	@$(NEED) build test lint

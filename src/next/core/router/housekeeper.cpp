@@ -208,6 +208,7 @@ Instant Housekeeper::drop_catalogs(Instant now) {
     return true;
   });
   if (pages >= pages_dropped_in_a_slice) return next_look_at_forgotten_ = now;
+  if (pages != 0) plan_freeing_ids(now);  // the dead ones are now a larger share
   next_look_at_forgotten_ = now + between_looks_at_forgotten;
   return next_drop_;
 }
