@@ -42,6 +42,27 @@ With 1,000 daemons the first build took 45 s / 307 for the cold start, 4.0 / 31 
 16.7 / 127 for the heal. **The partition broke promises 2 and 3.** Questions were given up after 1.9 s on the crowded cores, and a bug,
 since fixed, left rows stuck. That run has not been repeated.
 
+With 2,400 daemons on a quiet 32-core machine, by the method of docs/benchmarks.md, e8949b80 kept every promise that the run exercises.
+These are the medians of three runs, taken in turn, with their ranges.
+
+| seconds until clean | 6396996 | the next core |
+| --- | --- | --- |
+| cut of a small member | 3.07 (2.89 to 3.68) | 1.62 (1.26 to 1.76) |
+| cut of a carrier | 2.99 (2.93 to 4.76) | 1.86 (1.84 to 2.74) |
+| cut of the largest member | 2.82 (2.77 to 3.21) | 1.31 (1.25 to 1.36) |
+| partition | 11.9 (11.5 to 13.5) | 4.92 (4.80 to 5.18) |
+| heal | 8.59 (8.50 to 9.68) | 6.52 (6.09 to 6.87) |
+
+The partition took 144 CPU-seconds in place of 283. The heal's harm rose from 0.30 to 0.53 router-seconds.
+
+## Bugs that the simulator found
+
+- A set of rows held vacant ids, so a new row was in it by accident. One reload then never ended, and a route was installed unseen.
+  Sets now hold only rows that exist.
+- A row that was marked while others were being decided escaped the new import rules.
+- When a catalog's rest splits, its smaller side moves, whichever side was asked for. The split by labels forgot that.
+- One changed prefix had its whole row sent again. The row is now split, and merges later.
+
 ## Wrong guesses
 
 - *The gap to the prototype is extra work.* It is not. Both store about 48,000 offers and change about 20,000 routes on each router.
