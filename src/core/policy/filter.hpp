@@ -40,7 +40,7 @@ struct Verdict {
   std::string_view
       reason;  // the deciding rule, with its file and line; lives as long as the filter
   NextHopChoice next_hop = NextHopChoice::usual;
-  bool is_ours = false;  // an iBGP neighbor's `ours` matches it
+  bool is_ours = false;   // an iBGP neighbor's `ours` matches it
   std::string_view code;  // a stable word for the reason
 };
 
