@@ -27,3 +27,13 @@ A withdrawal would wait behind all that on [a crowded host](../crowded-hosts.md#
 **Cost:** After such a pause, that neighbor's input still stalls until its TCP resends.
 
 **Test:** `tests/system/sessions/test_pause_with_a_full_buffer.py`, and `HoldTimer` in `tests/unit/session`. No session ended in 24 runs.
+
+## The excuse then kept a dead neighbor's routes
+
+A neighbor that flooded and then stopped during the pause kept its routes for 16.1 s after we resumed, against a deadline of 14 s.
+Its kernel resent the dropped bytes 6.9 s after we resumed, and they began a new hold time. Before the excuse, the session had ended by then.
+Without such a resending the routes went within 9.1 s. That can be 16 s after the neighbor stopped, but the deadline stands still while we are paused.
+
+**Fix:** A wait for dropped bytes is an outage to `LifeWatch`, as a cut is, so one resent burst is no sign of life. No new timer was needed.
+
+**Test:** `test_what_is_resent_after_the_pause_keeps_no_route_past_the_deadline`.

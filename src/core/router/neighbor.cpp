@@ -209,6 +209,9 @@ Instant Neighbor::run_timers(Instant now) {
     if (has_slow_bfd(config_))
       life_.note_keepalive(parts_.host.health(connection->id), terms_of(*connection), now);
   }
+  // As after a cut, what its kernel resends is no sign of life.
+  if (const auto since = connection->take_wait_for_dropped())
+    life_.note_outage(*since, parts_.host.health(connection->id), terms_of(*connection), now);
   const SourceState before = link_state();
   if (judge_.wants_look(now)) look_at_link(*connection, now);
   if (now >= life_.deadline()) {

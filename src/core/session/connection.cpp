@@ -119,6 +119,7 @@ bool Connection::has_hold_time_expired(const ConnectionHealth& health, Instant n
   if (now >= end && health.may_be_backing_off) end += longest_wait_for_resending;
   if (now >= heard + hold_time_) {
     if (health.is_backed_up) excuse_silence(now);
+    if (health.has_dropped && backed_up_at_ > heard) awaits_dropped_since_ = backed_up_at_;
     end = std::max(end, backed_up_at_ + time_to_resume(health, heard, now));
     hold_check_ = std::min(now + recheck_interval, end);
   } else {

@@ -48,6 +48,10 @@ class Connection {
   // (RFC 4271 §4.4): one byte of the marker with which the next message is sure to begin.
   void probe();
   [[nodiscard]] bool has_probed() const { return marker_sent_ > 0; }
+  // When we read again, if the hold timer now waits only for bytes that our kernel dropped.
+  std::optional<Instant> take_wait_for_dropped() {
+    return std::exchange(awaits_dropped_since_, {});
+  }
   // Sends what is waiting, and then the NOTIFICATION.
   void take_leave(const Notification& reason);
   void unblock() { blocked_ = false; }
@@ -110,6 +114,7 @@ class Connection {
   Instant hold_check_ = never;
   Instant last_message_;
   Instant backed_up_at_;
+  std::optional<Instant> awaits_dropped_since_;
   std::optional<Calls> calls_;  // since the neighbor last answered on this connection
   std::uint32_t delivered_ = 0;
   Instant stalled_since_ = never;  // bytes of ours wait, here or in the kernel, and none is taken
