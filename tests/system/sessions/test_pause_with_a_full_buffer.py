@@ -56,7 +56,7 @@ def test_what_is_resent_after_the_pause_keeps_no_route_past_the_deadline(
 
     kestrel.process.send_signal(signal.SIGSTOP)
     end_of_pause = time.monotonic() + 8
-    while unacknowledged(feed) < 16 << 10:
+    while unacknowledged(feed) < 128 << 10:
         feed.send(updates)
         time.sleep(0.0002)
     monkeypatch.setattr(feed.session.connection, "send", lambda _: None)
