@@ -1,4 +1,4 @@
-# Two reflectors and a provider's MEDs never settled (partly open)
+# Two reflectors and a provider's MEDs never settled
 
 **Found by:** a model checking a record of the core against the promises.
 
@@ -8,18 +8,19 @@
 X, MED 10), and by identifier A beats B and B beats C. While left offers A, right installs and offers C. C removes A, so left
 offers B. Right then installs B, and withdraws C. That brings A back. The standard decision has no fixed point there.
 
-**Fix:** A reflector watches for that cycle (`oscillation_watch.hpp`). After twelve rounds, the client's routes from that AS win what MEDs leave
+**Fix:** Behind a reflector, [all MEDs are compared](../meds.md). The tests are `test_meds.py` and, in `tests/system/deadlines`, `test_reflectors_never_settle.py`, `test_one_reflector_never_settles.py`,
+`test_random_meds_settle.py` and `test_best_route_returns.py`. The rest of this page describes two cures that have been removed, as they stood at the time.
+
+**Second attempt:** A reflector watches for that cycle. After twelve rounds, the client's routes from that AS win what MEDs leave
 undecided, so right keeps C and left keeps B. Each still advertises only what it has installed, and nothing changes on the wire.
 
 No rule that reads only the present offers could do this and keep what released files do. Right's offers B and C are also those of
 the same AS without A, which is at rest with B. So the rule waits for the repetition, and an AS that settles is decided as before.
 
-**Test:** `tests/system/deadlines/test_reflectors_never_settle.py` and `tests/unit/router/oscillation_test.cpp`.
-
 **Cost:** Until that session ends, the reflector also prefers that client's other routes from that AS to nearer exits, and shares no traffic between them and
 others. A neighbor that really alternates twelve times between such two routes has the same effect.
 
-**Still open:** The cycle goes on among the clients of one reflector, as a model testing the fix found. One border router has providers X (MED 20) and Y, another has X (MED 10), and after 61 s a
+**What it left open:** The cycle goes on among the clients of one reflector, as a model testing the fix found. One border router has providers X (MED 20) and Y, another has X (MED 10), and after 61 s a
 customer still gets about 5 UPDATEs a second. Two reflectors of which one is the other's client had not settled after 30 s either. `OscillationWatch::route_changed` returns if the winner is a client's, and
 `keeps_another_down` skips clients. `test_one_reflector_never_settles.py` and `test_random_meds_settle.py` show it, and are expected to fail.
 
@@ -42,5 +43,5 @@ Three repairs were weighed on paper, and none was built:
 
 The present fix cannot be widened to clients either: two prefixes can need opposite orders of the same two offers.
 
-**Not chosen:** Advertising a route that is not installed, by ADD-PATH or as the best of the clients', breaks promise 4. Comparing MEDs between ASes, or always ranking a client's route first, moves
+**Not chosen then:** Advertising a route that is not installed, by ADD-PATH or as the best of the clients', breaks promise 4. Comparing MEDs between ASes, or always ranking a client's route first, moves
 the traffic of networks that settle today.

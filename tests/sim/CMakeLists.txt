@@ -39,6 +39,7 @@ foreach(first RANGE 1 120 30)
   add_test(NAME sim_overlaps_${first}
            COMMAND kestrel-sim campaign --overlaps --features --first ${first} --seeds 30)
 endforeach()
+add_test(NAME sim_meds COMMAND kestrel-sim campaign --meds --seeds 40)
 # Lone changes that stay owed, and new routes that wait for a new import policy.
 add_test(NAME sim_lone_changes
          COMMAND kestrel-sim campaign --overlaps --compare --first 1305110015 --seeds 1)

@@ -21,6 +21,7 @@ struct CampaignOptions {
   bool has_features = false;
   bool has_route_server = false;
   bool has_liars = false;
+  bool has_reflected_meds = false;
   bool falls_behind = false;
   bool compares = false;
   bool is_narrated = false;
@@ -42,6 +43,7 @@ Tally run_seed(Seed seed, const CampaignOptions& options) {
                             .has_features = options.has_features,
                             .has_route_server = options.has_route_server,
                             .has_liars = options.has_liars,
+                            .has_reflected_meds = options.has_reflected_meds,
                             .falls_behind = options.falls_behind,
                             .is_narrated = options.is_narrated,
                             .records_tables = options.compares};
@@ -62,11 +64,12 @@ int run_campaigns(const CampaignOptions& options) {
   Tally total;
   for (std::uint64_t seed = options.first; seed < options.first + options.seeds; ++seed) {
     replay_hint = fmt::format(
-        "  replay: kestrel-sim campaign{}{}{}{}{}{}{}{} --first {} --narrate\n",
+        "  replay: kestrel-sim campaign{}{}{}{}{}{}{}{}{} --first {} --narrate\n",
         options.has_storms ? " --storms" : "", options.has_overlaps ? " --overlaps" : "",
         options.has_reloads ? " --reloads" : "", options.has_features ? " --features" : "",
         options.has_route_server ? " --route-server" : "", options.has_liars ? " --liars" : "",
-        options.falls_behind ? " --behind" : "", options.compares ? " --compare" : "", seed);
+        options.has_reflected_meds ? " --meds" : "", options.falls_behind ? " --behind" : "",
+        options.compares ? " --compare" : "", seed);
     try {
       total += run_seed(Seed{seed}, options);
     } catch (const BrokenPromise& broken) {
@@ -125,6 +128,7 @@ int main(int argc, char** argv) try {
       ->excludes("--features");
   campaign->add_flag("--reloads", options.has_reloads, "let them overlap, on large tables")
       ->excludes("--storms", "--features");
+  campaign->add_flag("--meds", options.has_reflected_meds, "send MEDs to members with reflectors");
   campaign->add_flag("--overlaps", options.has_overlaps, "let many origins' catalogs overlap")
       ->excludes("--storms", "--reloads");
   campaign->add_flag("--liars", options.has_liars, "some routers never answer, or falsely");

@@ -36,7 +36,7 @@ def test_bird_and_frr_hear_each_other_through_a_reflector(network: Network) -> N
 
 
 def test_a_reflector_passes_nothing_between_non_clients_and_drops_loops(network: Network) -> None:
-    kestrel = Kestrel(network)
+    kestrel = Kestrel(network, med="standard")
     client = Speaker(network, 64500).attach(kestrel, None, reflector_client=True)
     one, other = (Speaker(network, 64500).attach(kestrel, None) for _ in range(2))
     start_with(kestrel, client, one, other)

@@ -14,6 +14,7 @@
 #include "core/config/server.hpp"
 #include "core/policy/control_communities.hpp"
 #include "core/policy/filter.hpp"
+#include "core/policy/patterns.hpp"
 
 // A router's effective settings: groups resolved, defaults filled in, named files read.
 
@@ -30,7 +31,8 @@ struct SessionConfig {
   std::uint16_t port = bgp_port;
   std::optional<Address> local_address;
   std::string interface;  // needed for a link-local address
-  Asn asn{};
+  Asn asn{};              // zero if its OPEN may name any of `asn_spans`
+  std::vector<NumberRange> asn_spans;
   std::optional<Asn> local_as;  // what we are to this neighbor, if not the router's AS
   // The neighbor's BGP identifier. Checked if given; tells apart neighbors that share an address.
   std::optional<RouterId> id;
@@ -38,15 +40,21 @@ struct SessionConfig {
   Seconds hold_time{9};
   std::optional<Seconds> send_hold_time;  // RFC 9687; else it follows from the hold time
   PerFamily<bool> families{true, true};
-  std::string password;       // TCP MD5; never shown or logged
-  bool ttl_security = false;  // RFC 5082
-  bool route_groups = true;   // offer catalogs; docs/catalogs.md
+  std::string password;          // TCP MD5; never shown or logged
+  bool ttl_security = false;     // RFC 5082
+  bool negotiates_meds = false;  // offer the capability that says who reflects; docs/paths.md
+  bool route_groups = true;      // offer catalogs; docs/catalogs.md
   std::optional<std::uint16_t> tcp_mss;
 
   // The largest in either direction, or 0 for whatever the link takes. TCP cannot slow below one
   // segment, so any beyond a jumbo frame's can jam a narrow tunnel.
   [[nodiscard]] int segment_size() const {
     return tcp_mss.value_or(address.is_loopback() ? 0 : 9176);
+  }
+  [[nodiscard]] bool learns_asn() const { return asn == Asn{}; }
+  [[nodiscard]] bool admits(Asn theirs) const {
+    const auto has_it = [&](NumberRange span) { return span.contains(std::to_underlying(theirs)); };
+    return learns_asn() ? std::ranges::any_of(asn_spans, has_it) : theirs == asn;
   }
   bool operator==(const SessionConfig&) const = default;
 };
@@ -91,6 +99,8 @@ struct NeighborConfig {
   PerFamily<bool> implies_default_route{true, true};  // by its relationship or its lists
   bool blackhole = false;  // a customer may ask us to discard; we ask others in turn
   bool remove_private_as = false;
+  bool shared_as = false;          // it also gets paths that have its AS
+  bool replace_as = false;         // it does, with ours in that place
   std::vector<Address> next_hops;  // that are its own, besides its address
   bool has_internet_baseline = false;
   std::shared_ptr<const Filter> import_filter;  // null accepts everything
@@ -185,6 +195,9 @@ struct MrtConfig {
 };
 
 struct OriginatedLines;
+
+// Where MEDs are compared between routes from different neighboring ASes.
+enum class MedRule : std::uint8_t { behind_reflectors, standard, always };
 class RpkiFile;
 
 struct Config {
@@ -192,6 +205,7 @@ struct Config {
   RouterId id{};
   std::vector<Asn> other_asns;         // also ours, every local_as among them; sorted
   std::optional<RouterId> cluster_id;  // for reflection; the identifier if absent
+  MedRule med = MedRule::behind_reflectors;
   std::vector<Endpoint> listen;
   std::filesystem::path control = "/run/kestrel/kestrel.sock";
   std::filesystem::path read_only_control;         // empty for none

@@ -51,8 +51,9 @@ struct Doubts {
   const auto dislike = [](Offer it) -> std::int64_t {
     const Assessment assessment = it.assessment();
     // A client's route carries no traffic of ours, so it must not displace one that does.
+    // A feed's carries nobody's.
     if (assessment.is_served) [[unlikely]]
-      return (std::int64_t{1} << 33) - assessment.preference;
+      return (std::int64_t{assessment.is_from_feed ? 2 : 1} << 33) - assessment.preference;
     if (assessment.preference != 0) [[likely]]
       return -std::int64_t{assessment.preference};
     return assessment.source == local_slot ? 1 : 0;  // our made-up default is last
@@ -95,14 +96,6 @@ Outcome compare_at_worst(Sources sources, Offer one, Offer other) {
   const auto is_internal = [&](Offer it) {
     return it.source() != local_slot && from(it).relationship == Relationship::internal;
   };
-  const auto may_yield = [&](Offer it) {
-    const std::vector<std::uint32_t>& ases = from(it).oscillating_ases;
-    if (ases.empty()) [[likely]]
-      return true;
-    const auto path = it.attributes().path();
-    return path.empty() || !from(it).reflector_client ||
-           std::ranges::count(ases, path.front()) == 0;
-  };
   const auto distance = [&](Offer it) { return from(it).cost_of(it); };
   const auto router = [&](Offer it) { return it.attributes().originator().value_or(from(it).id); };
   const auto clusters = [](Offer it) { return it.attributes().cluster_list_length(); };
@@ -111,7 +104,6 @@ Outcome compare_at_worst(Sources sources, Offer one, Offer other) {
   };
 
   Outcome outcome = at_step(external, one, other, is_internal);
-  if (outcome.is_tied()) outcome = at_step(oscillation, one, other, may_yield);
   if (outcome.is_tied()) outcome = at_step(cost, one, other, distance);
   if (outcome.is_tied()) outcome = at_step(identifier, one, other, router);
   if (outcome.is_tied()) outcome = at_step(cluster_list, one, other, clusters);
@@ -127,18 +119,21 @@ Outcome compare_at_worst(Sources sources, Offer one, Offer other) {
   return outcome;
 }
 
-std::uint32_t neighboring_as(Offer offer) {
+// MEDs are compared among offers for which this is equal. A route server's clients are outside our
+// AS, so reflection changes nothing for them.
+std::uint32_t med_group(Sources sources, Offer offer) {
+  if (sources[local_slot].compares_all_meds && !offer.assessment().is_served) return 0;
   const auto path = offer.attributes().path();
   return path.empty() ? 0 : path.front();
 }
 
-[[gnu::always_inline]] inline bool has_lower_med(Offer one, Offer other) {
-  return neighboring_as(one) == neighboring_as(other) &&
+[[gnu::always_inline]] inline bool has_lower_med(Sources sources, Offer one, Offer other) {
+  return med_group(sources, one) == med_group(sources, other) &&
          one.attributes().med() < other.attributes().med();
 }
 
 [[gnu::always_inline]] inline bool beats_on_med(Sources sources, Offer one, Offer other) {
-  return has_lower_med(one, other) && compare_before_med(sources, one, other).is_tied();
+  return has_lower_med(sources, one, other) && compare_before_med(sources, one, other).is_tied();
 }
 
 struct StoredOffers {
@@ -215,7 +210,7 @@ template <typename Offers>
     if (!offers.has(column)) continue;
     const Offer offer = offers[column];
     if (is_eligible(sources, offer) && compare_before_med(sources, offer, first).is_tied())
-      tied.emplace_back(neighboring_as(offer), offer.attributes().med(), column);
+      tied.emplace_back(med_group(sources, offer), offer.attributes().med(), column);
   }
   std::ranges::sort(tied);
   auto lowest = tied.front();
@@ -310,7 +305,7 @@ class MedRivals {
     const std::uint32_t med = offer.attributes().med();
     if (med == 0) return {};
     if (sorted_.empty()) sort();
-    const std::uint32_t asn = neighboring_as(offer);
+    const std::uint32_t asn = med_group(sources_, offer);
     const std::span<const Rival> all{sorted_.data(), sorted_.size()};
     return {std::ranges::lower_bound(all, Rival{asn, 0, 0}),
             std::ranges::lower_bound(all, Rival{asn, med, 0})};
@@ -320,7 +315,7 @@ class MedRivals {
     for (Column column = 0; column < offers_.size(); ++column) {
       if (!offers_.has(column) || !is_eligible(sources_, offers_[column])) continue;
       const Offer offer = offers_[column];
-      sorted_.emplace_back(neighboring_as(offer), offer.attributes().med(), column);
+      sorted_.emplace_back(med_group(sources_, offer), offer.attributes().med(), column);
     }
     std::ranges::sort(sorted_);
   }
@@ -333,9 +328,10 @@ class MedRivals {
 // Notes what MEDs may do to two offers that are tied before them. Returns whether `other` wins.
 bool weigh_tie(Sources sources, MedRivals& rivals, Offer other, Offer offer,
                Precedence& precedence) {
-  precedence.sways_others |= has_lower_med(offer, other);
+  precedence.sways_others |= has_lower_med(sources, offer, other);
   const bool is_beaten = rivals.beat(other);
-  precedence.is_exact &= !is_beaten && !precedence.sways_others && !has_lower_med(other, offer);
+  precedence.is_exact &=
+      !is_beaten && !precedence.sways_others && !has_lower_med(sources, other, offer);
   return !is_beaten && compare_after_med(sources, other, offer).is_won();
 }
 
@@ -348,7 +344,6 @@ const char* to_string(DecisionStep step) {
                              "origin",
                              "MED",
                              "external over internal",
-                             "an oscillation on MEDs",
                              "cost to the next hop",
                              "BGP identifier",
                              "cluster list length",
@@ -419,7 +414,7 @@ void Ranking::rank_the_rest() {
   effort::spend(4 * steps_to_sort(queued.size()));
   const auto compare_queues = [&](Offer one, Offer other) {
     const Outcome early = compare_before_med(sources, one, other);
-    return early.is_tied() ? neighboring_as(one) <=> neighboring_as(other) : early.order;
+    return early.is_tied() ? med_group(sources, one) <=> med_group(sources, other) : early.order;
   };
   std::ranges::sort(
       queued,
@@ -452,20 +447,10 @@ void Ranking::rank_the_rest() {
 
 bool is_better(const Table& table, OfferId one, OfferId other) {
   const auto contender = [&](OfferId it, OfferId rival) -> Contender {
-    const bool is_beaten = has_lower_med(table.offers[rival], table.offers[it]);
+    const bool is_beaten = has_lower_med(table.sources, table.offers[rival], table.offers[it]);
     return {table.offers[it], is_beaten ? OnMed::beaten : OnMed::survives};
   };
   return compare(table.sources, contender(one, other), contender(other, one)).is_won();
-}
-
-bool beats_on_med(const Table& table, OfferId one, OfferId other) {
-  return beats_on_med(table.sources, table.offers[one], table.offers[other]);
-}
-
-bool loses_after_med(const Table& table, OfferId one, OfferId other) {
-  const Outcome outcome = compare(table.sources, {table.offers[other]}, {table.offers[one]});
-  return outcome.is_won() && outcome.step > DecisionStep::med && !beats_on_med(table, one, other) &&
-         !beats_on_med(table, other, one);
 }
 
 Precedence precedence_of(const Table& table, const RoutePage& page, RowIndex row, Offer offer) {

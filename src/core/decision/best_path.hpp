@@ -17,7 +17,6 @@ enum class DecisionStep : std::uint8_t {
   origin,
   med,
   external,
-  oscillation,
   cost,
   identifier,
   cluster_list,
@@ -35,9 +34,6 @@ Column choose_best(const Table& table, OfferIds offers);
 Column choose_best_without(const Table& table, OfferIds offers, std::span<const Column> without);
 // For two eligible offers, as if there were no others.
 bool is_better(const Table& table, OfferId one, OfferId other);
-bool beats_on_med(const Table& table, OfferId one, OfferId other);
-// The two tie up to and on MED, and a later step decides against `one`.
-bool loses_after_med(const Table& table, OfferId one, OfferId other);
 // choose_best() for offers that are in no table. `sources` are by slot.
 std::optional<Offer> choose_best(std::span<const Offer> offers, std::span<const Source> sources);
 

@@ -48,6 +48,14 @@ Link likely_link(const Router& router, const SessionConfig& session) {
   return link;
 }
 
+bool will_say_to_compare_meds(const SessionFate& fate) {
+  if (!fate.successor || !fate.neighbor->is_established()) return false;
+  const Agreement& agreement = fate.neighbor->session().established()->agreement;
+  return fate.kind == SessionFate::Kind::kept
+             ? MedStance::says_to_compare(agreement)
+             : fate.successor->session.negotiates_meds && agreement.theirs.reflects == true;
+}
+
 // With a neighbor that takes all that we offer.
 Agreement full_agreement(const Open& ours) {
   return {
@@ -60,6 +68,7 @@ Forecast::Forecast(const Router& router, std::shared_ptr<const Config> candidate
                    std::shared_ptr<const RoaTable> roas)
     : router_{router}, settings_{router.settings()}, on_move_{std::move(on_move)} {
   settings_.config = std::move(candidate);
+  settings_.meds = {*settings_.config, std::ranges::any_of(fates(), will_say_to_compare_meds)};
   if (roas) settings_.roas = std::move(roas);
   install_after_ = {install_filter_of(*settings_.config), settings_.roas};
   for (const SessionFate& fate : fates()) {
@@ -131,6 +140,7 @@ void Forecast::follow_sessions() {
   before_.sources().assign(sources.begin(), sources.end());
   after_.sources() = before_.sources();
   after_.sources()[local_slot].asn = settings_.config->asn;
+  after_.sources()[local_slot].compares_all_meds = settings_.meds.compares_all;
   if (router_.kernel() != nullptr) copy_resolver();
   futures_.assign(sources.size(), {});
   tallies_.resize(sources.size());
@@ -151,7 +161,7 @@ Agreement Forecast::agreement_after_reset(const Neighbor& neighbor,
   const Connection& connection = *neighbor.session().established();
   const SessionConfig& session = successor.session;
   Agreement next = connection.agreement;
-  next.ours = make_open(settings_.self_towards(session), session, false);
+  next.ours = make_open(settings_.self_towards(session), session, false, settings_.meds.reflects);
   if (const auto agreed = negotiate(next.ours, next.theirs, session); !agreed) {
     unknowns_.insert(fmt::format("whether {} returns, as its present OPEN would be refused: {}",
                                  successor.name, agreed.error().detail));
@@ -181,6 +191,7 @@ void Forecast::add_future(const SessionFate& fate) {
   future.imports_alike = is_kept && judge_alike(future.import, router_.import_profile(slot));
   future.exports_alike = is_kept && exports.encodes_like(*router_.output().profile(slot)) &&
                          successor.reflector_client == neighbor.config().reflector_client &&
+                         successor.shared_as == neighbor.config().shared_as &&
                          successor.blackhole == neighbor.config().blackhole &&
                          successor.default_route == neighbor.config().default_route;
   after_.sources()[slot].relationship = successor.session.relationship;

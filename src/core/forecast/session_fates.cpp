@@ -15,11 +15,13 @@ std::string changed_keys(const Config& running, const Config& candidate, const S
   };
   if (running.asn != candidate.asn) keys.emplace_back("router.asn");
   if (running.id != candidate.id) keys.emplace_back("router.id");
+  if (running.med != candidate.med && old.negotiates_meds != next.negotiates_meds)
+    keys.emplace_back("router.med");
   compare("address", &SessionConfig::address);
   compare("port", &SessionConfig::port);
   compare("local_address", &SessionConfig::local_address);
   compare("interface", &SessionConfig::interface);
-  compare("asn", &SessionConfig::asn);
+  if (old.asn != next.asn || old.asn_spans != next.asn_spans) keys.emplace_back("asn");
   compare("local_as", &SessionConfig::local_as);
   compare("id", &SessionConfig::id);
   compare("relationship", &SessionConfig::relationship);
@@ -58,7 +60,8 @@ SessionFate fate_of(const Config& running, const Config& candidate, const Neighb
     fate.kind = reset;
     fate.reason = "[mrt] needs UPDATEs in place of catalogs";
   }
-  if (old.address != next.session.address || old.asn != next.session.asn)
+  if (old.address != next.session.address || old.asn != next.session.asn ||
+      (neighbor.is_established() && !next.session.admits(neighbor.asn())))
     fate.newcomer = std::exchange(fate.successor, nullptr);
   if (const LimitUse use = neighbor.tightest_limit(next); fate.successor && use.is_exceeded()) {
     const std::string suffix = use.family ? fmt::format("_{}", to_string(*use.family)) : "";

@@ -107,7 +107,8 @@ bool check_next_hop(const ImportProfile& profile, const Attributes& route, Prefi
     assessment.rejection = Rejection::bad_next_hop;
   } else if (assessment.is_blackhole_request) {
     assessment.discards = true;
-  } else if (profile.resolves_next_hop && !profile.resolves_next_hop(profile.source, route)) {
+  } else if (profile.resolves_next_hop && profile.relationship != feed &&
+             !profile.resolves_next_hop(profile.source, route)) {
     assessment.discards = profile.discards_next_hop(profile.source, route);
     if (!assessment.discards) assessment.rejection = Rejection::unresolved_next_hop;
   }
@@ -142,6 +143,7 @@ Reach reach_among_clients(const ServerPolicy& server, const Attributes& route, b
 // `usual` is what the business rules allow.
 Reach reach_of(const ImportProfile& profile, Reach usual, const Attributes& route,
                bool has_well_known, bool is_request) {
+  if (profile.relationship == feed) return Reach::nobody;
   if (profile.server) return reach_among_clients(*profile.server, route, is_request);
   if (is_request) return reach_of_request(profile, route);
   return has_well_known ? narrowed(usual, route) : usual;
@@ -151,6 +153,7 @@ Reach reach_of(const ImportProfile& profile, Reach usual, const Attributes& rout
 Reach business_reach(const ImportProfile& profile, const Attributes& route, bool is_ours,
                      bool is_default) {
   if (profile.relationship == customer) return Reach::everyone;
+  if (profile.relationship == sibling && !route.only_to_customer) return Reach::everyone;
   if (profile.relationship != internal) return Reach::customers;
   if (is_ours) return route.only_to_customer ? Reach::customers : Reach::everyone;
   if (!route.path.empty()) return Reach::customers;
@@ -291,6 +294,11 @@ Offer::Words ImportPolicy::judge(const ImportProfile& profile, const Attributes&
   is_ours_ = profile.relationship == internal && has_customer_tag(received, profile.own_asn);
   deciding_rule_ = {};
 
+  if (assessment.rejection == Rejection::none && profile.relationship == collector) {
+    assessment.rejection = Rejection::filter;
+    deciding_rule_ = "a collector's routes are not used";
+    deciding_code_ = "collector";
+  }
   if (assessment.rejection == Rejection::none && is_unwanted_default(profile, prefix_class)) {
     assessment.rejection = Rejection::filter;
     deciding_rule_ = "a default route needs accept_default_route, or a prefix list that names it";
@@ -326,7 +334,8 @@ Offer::Words ImportPolicy::judge(const ImportProfile& profile, const Attributes&
   }
   assessment.reach =
       reach_of(profile, usual, *effective, has_well_known, assessment.is_blackhole_request);
-  assessment.is_served = profile.server != nullptr;
+  assessment.is_from_feed = profile.relationship == feed;
+  assessment.is_served = profile.server != nullptr || profile.relationship == feed;
   if (assessment.rejection == Rejection::none && (profile.draining || has_well_known) &&
       drain(profile, received, assessment) && !effective->has(Community::graceful_shutdown)) {
     filtered_.add(Community::graceful_shutdown);

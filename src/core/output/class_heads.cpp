@@ -10,10 +10,11 @@ namespace {
 LabelClasses classes_for(const Table& table, const Catalog& catalog, const ExportProfile& profile) {
   const bool is_filter_read =
       profile.depends_on_prefix() || (profile.filter && profile.filter->depends_on_label());
-  if (!is_filter_read && !profile.remove_private_as)
+  if (!is_filter_read && !profile.remove_private_as && !profile.replaced_as)
     return classes_of(table, catalog, 0, nullptr, nullptr);
   Fingerprint policy;
-  policy.add(profile.remove_private_as, is_filter_read ? profile.filter->fingerprint() : 0);
+  policy.add(profile.replaced_as.value_or(Asn{}), profile.remove_private_as,
+             is_filter_read ? profile.filter->fingerprint() : 0);
   return classes_of(
       table, catalog, policy.value(), [&](LabelParts label) { return profile.classify(label); },
       is_filter_read ? profile.filter->prefix_tests() : nullptr);

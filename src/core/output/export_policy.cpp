@@ -11,6 +11,9 @@ namespace {
 
 using enum Relationship;
 
+// So high that our route cannot change the neighbor's choice among its eBGP routes.
+constexpr std::uint32_t hidden_med = 4294967294;
+
 std::size_t encoded_size(const std::optional<NextHop>& hop) {
   return hop ? hop->address.bytes().size() + (hop->link_local ? address_size(Family::ipv6) : 0) : 0;
 }
@@ -52,6 +55,8 @@ bool ExportProfile::encodes_like(const ExportProfile& other) const {
                       of.cluster_id,
                       of.relationship,
                       of.remove_private_as,
+                      of.replaced_as,
+                      of.hides_meds,
                       of.draining,
                       of.four_byte_as,
                       of.extended_next_hop,
@@ -66,8 +71,10 @@ bool ExportProfile::encodes_like(const ExportProfile& other) const {
 }
 
 std::optional<std::uint64_t> ExportProfile::classify(LabelParts label) const {
-  const auto is_removed = [](std::uint32_t asn) { return is_private(Asn{asn}); };
-  if (remove_private_as && std::ranges::any_of(words_in(label.tail), is_removed)) {
+  const auto is_changed = [&](std::uint32_t asn) {
+    return Asn{asn} == replaced_as || (remove_private_as && is_private(Asn{asn}));
+  };
+  if ((remove_private_as || replaced_as) && std::ranges::any_of(words_in(label.tail), is_changed)) {
     return std::nullopt;
   }
   return filter ? filter->classify(label) : 0;
@@ -84,13 +91,12 @@ Verdict ExportedRoute::rewrite(const Table& table, OfferId offer, Family family,
   const bool was_request = is_request(route, attributes_);
   if (prefix_class.is_valid_as_request && !was_request && attributes_.has(Community::blackhole))
     prefix_class.is_valid_as_request = false;
-  if (route.assessment().is_served) [[unlikely]] {
+  if (route.assessment().is_served && profile.relationship != collector) [[unlikely]] {
     return finish_next_hop(rewrite_for_client(route, profile, prefix_class, prepends), family,
                            profile);
   }
   // RFC 9234 §5 adds this on arrival. Adding it here spares storing it.
-  if (!attributes_.only_to_customer && source.relationship != internal &&
-      source.relationship != customer) {
+  if (!attributes_.only_to_customer && is_provider_or_peer(source.relationship)) {
     attributes_.only_to_customer = source.asn;
   }
   is_reflected_ = profile.relationship == internal && source.relationship == internal &&
@@ -165,6 +171,7 @@ Verdict ExportedRoute::rewrite_for_outside(const ExportProfile& profile, PrefixC
   if (!attributes_.path.empty()) attributes_.med.reset();
   const Verdict verdict = apply_filter(profile, prefix_class);
   const Asn shown_asn = profile.local_as.value_or(profile.own_asn);
+  if (profile.replaced_as) std::ranges::replace(attributes_.path, *profile.replaced_as, shown_asn);
   if (profile.remove_private_as) {
     std::erase_if(attributes_.path, [&](Asn asn) { return is_private(asn) && asn != shown_asn; });
   }
@@ -211,6 +218,7 @@ Verdict ExportedRoute::rewrite_for_internal(Offer offer, const Source& source,
     attributes_.originator = attributes_.originator.value_or(source.id);
     attributes_.cluster_list.insert(attributes_.cluster_list.begin(), profile.cluster_id);
   }
+  if (profile.hides_meds && !is_own) attributes_.med = hidden_med;
   attributes_.local_pref = assessment.preference;
   if (is_own && assessment.source == local_slot) {
     attributes_.local_pref = own_route_preference;

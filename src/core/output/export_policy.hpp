@@ -40,6 +40,10 @@ struct ExportProfile {
   bool takes_default_route = false;
   bool takes_blackholes = false;
   bool remove_private_as = false;
+  bool takes_own_as = false;       // in a path
+  std::optional<Asn> replaced_as;  // by ours
+  RouterId neighbor_id{};
+  bool hides_meds = false;  // see router/med_rule.hpp
   bool draining = false;
   bool four_byte_as = true;
   bool extended_next_hop = false;  // it takes IPv4 routes with IPv6 next hops

@@ -29,6 +29,16 @@ const char* why_only_to_customers(const Table& table, OfferId offer) {
              : "only our own and customers' routes go to peers and providers";
 }
 
+// The default route that we make up is no route.
+bool is_for_collectors(Offer offer) {
+  const Reach reach = offer.assessment().reach;
+  if (reach == Reach::default_route_takers) return offer.source() != local_slot;
+  return reach != Reach::nobody ||
+         (!offer.assessment().is_from_feed &&
+          std::ranges::count(offer.attributes().communities(),
+                             std::to_underlying(Community::no_advertise)) == 0);
+}
+
 const char* why_not_served(const Table& table, OfferId offer) {
   Attributes route;
   table.unpack(offer, route);
@@ -52,6 +62,7 @@ void Recipients::index() {
   masks_ = {};
   kinds_.clear();
   external_by_asn_.clear();
+  sharers_of_an_as_.clear();
   for (unsigned position = 0; position < recipients_.size(); ++position) {
     if (recipients_[position].out == nullptr) continue;
     const ExportProfile& profile = recipients_[position].profile;
@@ -62,6 +73,8 @@ void Recipients::index() {
     include_if(true, masks_.all);
     include_if(is_internal, masks_.internal);
     include_if(profile.relationship == Relationship::customer, masks_.customers);
+    include_if(profile.relationship == Relationship::sibling, masks_.customers);
+    include_if(profile.relationship == Relationship::collector, masks_.collectors);
     include_if(profile.reflector_client, masks_.reflector_clients);
     include_if(profile.takes_default_route, masks_.default_route_takers);
     include_if(is_internal || profile.takes_blackholes, masks_.blackhole_takers);
@@ -76,7 +89,9 @@ void Recipients::index() {
       include_if(profile.families[family] && may_have_hop, masks_.families[family]);
       include_if(profile.families[family] && is_client, masks_.clients_by_family[family]);
     }
-    if (!is_internal) {
+    if (profile.takes_own_as) {
+      sharers_of_an_as_[{profile.neighbor_asn, profile.neighbor_id}] |= bit(position);
+    } else if (!is_internal && profile.relationship != Relationship::collector) {
       external_by_asn_[std::to_underlying(profile.neighbor_asn)] |= bit(position);
       masks_.asn_hashes.set(short_hash(std::to_underlying(profile.neighbor_asn)));
     }
@@ -91,13 +106,26 @@ void Recipients::index() {
                                                Family family) const {
   if (offer == OfferId::none) return 0;
   const Offer route = table.offers[offer];
+  const SlotMask usual = audience_but_collectors(table, route, family);
+  const SlotMask collectors = masks_.collectors & masks_.families[family];
+  return collectors != 0 && is_for_collectors(route) ? usual | collectors : usual;
+}
+
+SlotMask Recipients::audience_but_collectors(const Table& table, Offer route, Family family) const {
   const Assessment assessment = route.assessment();
   if (assessment.is_served) return audience_among_clients(route, family);
   SlotMask audience = masks_.families[family] & within_reach(assessment) &
                       ~kept_from_internal(table, assessment.source);
   if (bank_of(assessment.source) == bank_) audience &= ~mask_of(assessment.source);
   if ((audience & ~masks_.internal) != 0) audience &= ~on_path(route);
+  if (!sharers_of_an_as_.empty()) audience &= ~other_sessions_of(table.sources[assessment.source]);
   return audience;
+}
+
+// The path no longer keeps a route from returning to such a router, so its identifier must.
+SlotMask Recipients::other_sessions_of(const Source& source) const {
+  const auto found = sharers_of_an_as_.find({source.asn, source.id});
+  return found == sharers_of_an_as_.end() ? 0 : found->second;
 }
 
 SlotMask Recipients::audience_among_clients(Offer offer, Family family) const {
@@ -127,6 +155,9 @@ const char* Recipients::why_excluded(const Table& table, OfferId offer, Family f
   if (offer == OfferId::none) return "no route is installed";
   const Assessment assessment = table.offers[offer].assessment();
   if (assessment.source == slot_at(bank_, position)) return "the route came from this neighbor";
+  if (assessment.is_from_feed) return "a feed's routes go to nobody";
+  if ((other_sessions_of(table.sources[assessment.source]) & bit(position)) != 0)
+    return "the route came from this router, on another session";
   if (assessment.is_served) return why_kept_from_client(table, offer, family, position);
   if ((masks_.families[family] & bit(position)) == 0) {
     return "the session does not carry this family, or we have no next hop for it";

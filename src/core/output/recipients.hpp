@@ -71,7 +71,8 @@ class Recipients {
   struct Masks {
     SlotMask all = 0;
     SlotMask internal = 0;
-    SlotMask customers = 0;
+    SlotMask customers = 0;  // and siblings
+    SlotMask collectors = 0;
     SlotMask reflector_clients = 0;
     SlotMask default_route_takers = 0;
     SlotMask blackhole_takers = 0;
@@ -90,13 +91,18 @@ class Recipients {
   [[nodiscard]] SlotMask audience_among_clients(Offer offer, Family family) const;
   [[nodiscard]] const char* why_kept_from_client(const Table& table, OfferId offer, Family family,
                                                  unsigned position) const;
-  [[nodiscard]] [[nodiscard]] SlotMask on_path(Offer offer) const;
+  [[nodiscard]] SlotMask on_path(Offer offer) const;
+  [[nodiscard]] SlotMask other_sessions_of(const Source& source) const;
+  [[nodiscard]] SlotMask audience_but_collectors(const Table& table, Offer route,
+                                                 Family family) const;
 
   Bank bank_;
   std::vector<Recipient> recipients_;
   Masks masks_;
   std::vector<SlotMask> kinds_;
   boost::unordered_flat_map<std::uint32_t, SlotMask> external_by_asn_;
+  // Those that take their own AS in a path are here instead.
+  boost::unordered_flat_map<std::pair<Asn, RouterId>, SlotMask> sharers_of_an_as_;
 };
 
 }  // namespace kestrel

@@ -111,7 +111,7 @@ Rules import_baseline(Asn neighbor, Relationship relationship, Requests requests
   if (relationship != Relationship::route_server) {  // RFC 7947 §2.2.2
     const std::uint32_t number = std::to_underlying(neighbor);
     baseline.reject("foreign_first_as", "first AS is not the neighbor's",
-                    {{match::FirstAs{AsnSet{{{number, number}}}}, false}});
+                    {{match::FirstAs{AsnSet{{{number, number}}}, neighbor == Asn{}}, false}});
   }
   baseline.reject_bad_paths(bogon_asns);
   return baseline.finish();
@@ -122,7 +122,7 @@ Rules export_baseline(Relationship relationship, bool removes_private_as, Reques
   static const auto default_routes = default_route_list();
   Baseline baseline{location};
   baseline.reject_bad_prefixes(requests);
-  if (relationship != Relationship::customer) {
+  if (relationship != Relationship::customer && relationship != Relationship::sibling) {
     baseline.reject("default_route", "a default route goes only to customers",
                     {{match::PrefixIn{default_routes}}});
   }

@@ -65,7 +65,9 @@ bool needs_binding(const Rule& rule) {
   for_each_field(rule, [&](NumberRange field) { has_peer |= field == peer_field; });
   return has_peer || std::ranges::any_of(rule.conditions, [](const Condition& condition) {
            const auto* next_hop = std::get_if<match::NextHopIn>(&condition.test);
+           const auto* first = std::get_if<match::FirstAs>(&condition.test);
            return (next_hop != nullptr && next_hop->or_the_neighbor) ||
+                  (first != nullptr && first->is_the_neighbors) ||
                   std::holds_alternative<match::AspaState>(condition.test);
          });
 }
@@ -80,6 +82,9 @@ Rule bind_rule(Rule rule, const FilterSession& session, Asn own_asn) {
     if (auto* in = std::get_if<match::NextHopIn>(&condition.test);
         in != nullptr && in->or_the_neighbor)
       in->addresses = session.addresses;
+    if (auto* first = std::get_if<match::FirstAs>(&condition.test);
+        first != nullptr && first->is_the_neighbors)
+      first->asns = AsnSet{{{peer, peer}}};
     if (auto* state = std::get_if<match::AspaState>(&condition.test)) {
       state->from = session.relationship;
       state->neighbor = session.asn;

@@ -15,7 +15,7 @@ inline constexpr std::uint32_t own_route_preference = 400;
 inline constexpr std::uint32_t lingering_local_pref = 1;
 
 constexpr std::uint32_t default_preference(Relationship from) {
-  if (from == Relationship::customer) return 300;
+  if (from == Relationship::customer || from == Relationship::sibling) return 300;
   return from == Relationship::provider || from == Relationship::internal ? 100 : 200;
 }
 

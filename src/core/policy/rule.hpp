@@ -52,6 +52,7 @@ struct FartherAs {
 struct FirstAs {
   static constexpr RoutePart reads = RoutePart::path;
   AsnSet asns;
+  bool is_the_neighbors = false;  // whose AS only the session knows
 };
 struct OriginAs {
   static constexpr RoutePart reads = RoutePart::path;

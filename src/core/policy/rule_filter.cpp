@@ -63,13 +63,15 @@ class RuleFilter final : public Filter {
 
   [[nodiscard]] std::shared_ptr<const Filter> bound_to(
       const FilterSession& session) const override {
-    if (!needs_binding_) return nullptr;
+    FilterContext context = context_;
+    if (context.prepended_asn == Asn{}) context.prepended_asn = session.asn;
+    if (!needs_binding_ && context == context_) return nullptr;
     Rules bound = rules_;
     for (auto& rule : bound) {
       if (needs_binding(*rule))
         rule = std::make_shared<const Rule>(bind_rule(*rule, session, context_.own_asn));
     }
-    return std::make_shared<const RuleFilter>(bound, context_);
+    return std::make_shared<const RuleFilter>(bound, context);
   }
 
   [[nodiscard]] std::optional<AffectedRoutes> differences_from(

@@ -194,12 +194,6 @@ Instant Neighbor::run_timers(Instant now) {
     if (has_lasted) log_start_if_allowed(now);
     next = std::min(next, now + Seconds{1});
   }
-  for (const std::uint32_t asn : parts_.rib.take_oscillations(slot_)) {
-    log(
-        fmt::format("its routes from AS {} oscillated on MEDs (RFC 3345), and now win over "
-                    "other internal routes that tie with them",
-                    asn));
-  }
   review_quarantine(now);
   if (connection != nullptr) next = std::min(next, quarantine_.deadline());
   // With a hold time of zero no keepalive may be sent, and silence is no fault.
@@ -313,7 +307,7 @@ void Neighbor::session_established(Instant now) {
   Connection& connection = *session_.established();
   Source source{.address = config_.session.address,
                 .port = config_.session.port,
-                .asn = config_.session.asn,
+                .asn = connection.agreement.theirs.asn,
                 .id = connection.agreement.theirs.id,
                 .relationship = config_.session.relationship,
                 .reflector_client = config_.reflector_client,
@@ -332,6 +326,7 @@ void Neighbor::session_established(Instant now) {
     parts_.roll_call.add(slot_, session_);
   }
   ++history_.established_count;
+  history_.asn = source.asn;
   history_.last_up = now;
   log_start_if_allowed(now);
   for (NeighborObserver* observer : parts_.observers) observer->neighbor_up(*this);

@@ -80,6 +80,7 @@ struct RouterParts {
 
 struct NeighborHistory {
   std::uint64_t established_count = 0;
+  Asn asn{};  // in its last session
   std::optional<Instant> last_up;
   std::optional<Instant> last_down;
   std::uint64_t drains = 0;
@@ -119,6 +120,10 @@ class Neighbor : private SessionListener {
   [[nodiscard]] Session& session() { return session_; }
   [[nodiscard]] const Session& session() const { return session_; }
   [[nodiscard]] const NeighborHistory& history() const { return history_; }
+  // Zero while it has yet to be learned.
+  [[nodiscard]] Asn asn() const {
+    return config_.session.learns_asn() ? history_.asn : config_.session.asn;
+  }
   [[nodiscard]] bool is_established() const { return session_.established() != nullptr; }
   [[nodiscard]] bool is_draining() const { return draining_; }
   // Whether that change of its settings lets it up again.
@@ -171,6 +176,7 @@ class Neighbor : private SessionListener {
   [[nodiscard]] bool offers_catalogs() const override {
     return !parts_.settings.config->server && !parts_.settings.config->mrt;
   }
+  [[nodiscard]] bool reflects() const override { return parts_.settings.meds.reflects; }
   [[nodiscard]] bool may_lengthen_hold_time() const override {
     return config_.is_hold_time_default;
   }

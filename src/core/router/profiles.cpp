@@ -13,10 +13,9 @@ std::shared_ptr<const RoaTable> roas_for(const RouterSettings& router, const Fil
 
 std::shared_ptr<const Filter> bind_filter(const std::shared_ptr<const Filter>& filter,
                                           const RouterSettings& router,
-                                          const NeighborConfig& neighbor) {
+                                          const NeighborConfig& neighbor, Asn asn) {
   if (!filter) return nullptr;
-  FilterSession session{neighbor.session.asn, neighbor.session.relationship, neighbor.next_hops,
-                        AspaTable::none()};
+  FilterSession session{asn, neighbor.session.relationship, neighbor.next_hops, AspaTable::none()};
   session.addresses.push_back(neighbor.session.address);
   if (router.roas) session.aspas = router.roas->is_awaited() ? nullptr : router.roas->aspas();
   const auto bound = filter->bound_to(session);
@@ -34,6 +33,7 @@ std::vector<Address> only_next_hops(const Config& router, const NeighborConfig& 
   }
   std::vector<Address> hops = peer.next_hops;
   hops.push_back(session.address);
+  if (session.learns_asn()) return hops;  // it could name any AS
   for (const NeighborConfig& other : router.neighbors) {
     if (other.session.asn == session.asn && !other.range) hops.push_back(other.session.address);
   }
@@ -85,13 +85,15 @@ ImportProfile make_import_profile(const RouterSettings& router, const NeighborCo
                                   Slot slot, const Connection& connection, bool draining,
                                   Linger linger) {
   const auto server = server_for(*router.config, neighbor);
-  const auto filter = bind_filter(neighbor.import_filter, router, neighbor);
+  const Asn asn =
+      neighbor.session.learns_asn() ? connection.agreement.theirs.asn : neighbor.session.asn;
+  const auto filter = bind_filter(neighbor.import_filter, router, neighbor, asn);
   return {.source = slot,
           .own_asn = router.config->asn,
           .other_asns = router.config->other_asns,
           .own_id = router.config->id,
           .cluster_id = router.cluster_id(),
-          .neighbor_asn = neighbor.session.asn,
+          .neighbor_asn = asn,
           .neighbor_address = neighbor.session.address,
           .local_address = connection.link.local.address,
           .other_local_address = other_family_address(connection.link),
@@ -112,16 +114,22 @@ ImportProfile make_import_profile(const RouterSettings& router, const NeighborCo
 
 ExportProfile make_export_profile(const RouterSettings& router, const NeighborConfig& neighbor,
                                   const Link& link, const Agreement& agreement, bool draining) {
-  const auto filter = bind_filter(neighbor.export_filter, router, neighbor);
+  const Asn asn = neighbor.session.learns_asn() ? agreement.theirs.asn : neighbor.session.asn;
+  const auto filter = bind_filter(neighbor.export_filter, router, neighbor, asn);
   return {.own_asn = router.config->asn,
           .local_as = neighbor.session.local_as,
           .cluster_id = router.cluster_id(),
-          .neighbor_asn = neighbor.session.asn,
+          .neighbor_asn = asn,
           .relationship = neighbor.session.relationship,
           .reflector_client = neighbor.reflector_client,
           .takes_default_route = neighbor.default_route,
           .takes_blackholes = neighbor.blackhole && !neighbor.may_ask_to_discard(),
           .remove_private_as = neighbor.remove_private_as,
+          .takes_own_as = neighbor.shared_as || neighbor.replace_as,
+          .replaced_as = neighbor.replace_as ? std::optional{asn} : std::nullopt,
+          .neighbor_id = agreement.theirs.id,
+          .hides_meds = neighbor.session.relationship == Relationship::internal &&
+                        router.meds.hides_meds(agreement),
           .draining = draining,
           .four_byte_as = agreement.dialect.four_byte_as,
           .extended_next_hop = has_extended_next_hop(agreement),

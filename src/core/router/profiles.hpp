@@ -3,6 +3,7 @@
 #include "core/config/config.hpp"
 #include "core/import/import_policy.hpp"
 #include "core/output/export_policy.hpp"
+#include "core/router/med_rule.hpp"
 #include "core/session/connection.hpp"
 
 // From the configuration and an established connection to what import and export need to know.
@@ -16,6 +17,7 @@ struct RouterSettings {
   std::function<bool(Slot, const Attributes&)> resolves_next_hop;
   std::function<bool(Slot, const Attributes&)> discards_next_hop;
   std::function<std::shared_ptr<const GuardedPrefixes>(Slot)> guarded_prefixes{};
+  MedStance meds;
 
   [[nodiscard]] Speaker self() const { return {config->asn, config->id}; }
   [[nodiscard]] Speaker self_towards(const SessionConfig& neighbor) const {

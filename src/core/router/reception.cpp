@@ -56,7 +56,7 @@ void Reception::received(ConnectionId id, Bytes bytes, Instant now) {
   std::vector<Neighbor*> candidates = neighbors_behind(caller.link);
   std::erase_if(candidates, [&](const Neighbor* neighbor) {
     const SessionConfig& session = neighbor->config().session;
-    return session.asn != open.asn || session.id.value_or(open.id) != open.id;
+    return !session.admits(open.asn) || session.id.value_or(open.id) != open.id;
   });
   if (candidates.size() != 1) {
     refuse(id, caller.link, "its OPEN does not single out one of the neighbors at that address",

@@ -4,7 +4,6 @@
 #include <map>
 #include <vector>
 
-#include "core/decision/oscillation_watch.hpp"
 #include "core/fib/kernel_table.hpp"
 #include "core/import/catalog_fetcher.hpp"
 #include "core/import/customer_cutter.hpp"
@@ -30,9 +29,9 @@ class Rib {
   void add_neighbor(const Source& source, ImportProfile import_profile, Recipient recipient);
   void remove_neighbor(Slot slot, Instant now);
   void note_heard(Slot slot, Instant now) { table_.sources[slot].last_heard = now; }
-  void set_reflector_client(Slot slot, bool is_client);
-  // The neighboring ASes whose routes from this client were found to oscillate since the last call.
-  std::vector<std::uint32_t> take_oscillations(Slot slot);
+  void set_reflector_client(Slot slot, bool is) { table_.sources[slot].reflector_client = is; }
+  // Soon decides every prefix again.
+  void set_compares_all_meds(bool compares);
   // What is known of a neighbor's link. It applies from this moment, and the offers are kept.
   void set_state(Slot slot, SourceState wanted);
   // False while the offers of the slot's last session are being removed.
@@ -96,7 +95,6 @@ class Rib {
   void reassess_slice(std::size_t rows_in_a_slice);
   void reassess_wanted_pages(std::size_t rows_in_a_slice);
   std::size_t reassess_page(PageId id, const Reassessed& neighbors);
-  void end_oscillations(Instant now);
   Instant drop_unused_catalogs(Instant now);
   void forget_unused_catalogs();
   std::size_t drop(Catalog& catalog);
@@ -109,8 +107,6 @@ class Rib {
   CustomerCutter cutter_{table_, installer_};
   Exporter exporter_{table_};
   CatalogFetcher fetcher_{table_, installer_, std::bind_front(&Exporter::owe_reply, &exporter_)};
-  std::optional<OscillationWatch> oscillations_;  // only at a reflector
-  std::map<Slot, std::vector<std::uint32_t>> untold_oscillations_;
   Instant next_drop_ = never;
   std::vector<CatalogId> forgotten_;  // unused, and dropped once the neighbors have forgotten them
   Instant next_look_at_forgotten_;

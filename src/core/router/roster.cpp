@@ -34,8 +34,10 @@ NeighborConfig member_of(NeighborConfig range, const Address& address) {
   return range;
 }
 
+// One that may name any AS shares no next hops, or it could send traffic to whomever it named.
 bool is_client(const NeighborConfig& neighbor) {
-  return neighbor.session.relationship == Relationship::route_server_client;
+  return neighbor.session.relationship == Relationship::route_server_client &&
+         !neighbor.session.learns_asn();
 }
 
 // A caller counts once it has had a session, which shows that it is in the range's AS.
@@ -84,6 +86,7 @@ Claim claim_to_a_range(const Neighbor& neighbor) {
 }  // namespace
 
 void Roster::reconfigure(Instant now) {
+  take_med_stance();
   const std::vector<NeighborConfig> wanted = wanted_under(*parts_.settings.config);
   const std::vector<Neighbor*> kept = predecessors(wanted);
   Neighbors old = std::exchange(neighbors_, Neighbors(wanted.size()));
@@ -227,6 +230,32 @@ Instant Roster::run_timers(Instant now) {
 void Roster::neighbor_up(const Neighbor& neighbor) {
   if (is_client_from_range(neighbor) && neighbor.history().established_count == 1)
     unpooled_.insert(neighbor.config().session.asn);
+  if (!MedStance::says_to_compare(neighbor.session().established()->agreement)) return;
+  saying_to_compare_meds_.insert(neighbor.slot());
+  if (saying_to_compare_meds_.size() == 1) review_meds(nullptr);
+}
+
+void Roster::neighbor_down(const Neighbor& neighbor) {
+  if (saying_to_compare_meds_.erase(neighbor.slot()) != 0 && saying_to_compare_meds_.empty())
+    review_meds(&neighbor);
+}
+
+// Returns whether the decision has changed.
+bool Roster::take_med_stance() {
+  const MedStance next{*parts_.settings.config, !saying_to_compare_meds_.empty()};
+  if (std::exchange(parts_.settings.meds, next).compares_all == next.compares_all) return false;
+  parts_.rib.set_compares_all_meds(next.compares_all);
+  return true;
+}
+
+void Roster::review_meds(const Neighbor* leaving) {
+  if (is_shut_ || !take_med_stance()) return;
+  for (Neighbor* neighbor : by_slot_) {
+    if (neighbor != nullptr && neighbor != leaving &&
+        neighbor->config().session.relationship == Relationship::internal) {
+      neighbor->update_profiles();
+    }
+  }
 }
 
 void Roster::pool_next_hops(Asn asn, Instant now) {

@@ -45,7 +45,9 @@ class Roster : private NeighborObserver {
 
  private:
   void neighbor_up(const Neighbor& neighbor) override;
-  void neighbor_down(const Neighbor& /*neighbor*/) override {}
+  void neighbor_down(const Neighbor& neighbor) override;
+  bool take_med_stance();
+  void review_meds(const Neighbor* leaving);
   void pool_next_hops(Asn asn, Instant now);
   void forget_absent(Instant now);
   void add_callers(const Config& config, std::vector<NeighborConfig>& wanted) const;
@@ -67,6 +69,7 @@ class Roster : private NeighborObserver {
   Instant next_expiry_ = never;
   std::set<Asn> unpooled_;  // whose clients from a range have come or gone
   Instant next_pooling_;
+  std::set<Slot> saying_to_compare_meds_;
   std::uint64_t revision_ = 0;
   bool is_shut_ = false;
 };

@@ -13,9 +13,7 @@ bool UnclaimedRoutes::note(const Attributes& route) {
 
 std::optional<std::string> UnclaimedRoutes::take_line(const Config& router) {
   const auto misses_them = [](const NeighborConfig& neighbor) {
-    using enum Relationship;
-    const Relationship it = neighbor.session.relationship;
-    return it == provider || it == peer || it == route_server;
+    return is_provider_or_peer(neighbor.session.relationship);
   };
   if (is_logged_ || example_.empty() || std::ranges::none_of(router.neighbors, misses_them))
     return std::nullopt;

@@ -47,6 +47,7 @@ std::optional<std::string_view> Concessions::note_refusal(const Open& ours, cons
 Open Concessions::reduced(Open ours, Offer offer) const {
   if (offer == Offer::everything || theirs_.is_from_kestrel()) return ours;
   ours.catalogs = false;
+  ours.reflects.reset();
   if (offer == Offer::standard) return ours;
   if (!theirs_.role) ours.role.reset();
   ours.extended_messages &= theirs_.extended_messages;

@@ -26,6 +26,9 @@ std::optional<Roles> roles_for(Relationship relationship) {
     case Relationship::route_server_client:
       return Roles{Role::route_server, Role::route_server_client};
     case Relationship::internal:
+    case Relationship::sibling:
+    case Relationship::collector:
+    case Relationship::feed:
       break;
   }
   return std::nullopt;
@@ -47,7 +50,7 @@ bool takes_catalogs(const Open& open) {
 
 }  // namespace
 
-Open make_open(Speaker self, const SessionConfig& neighbor, bool offers_catalogs) {
+Open make_open(Speaker self, const SessionConfig& neighbor, bool offers_catalogs, bool reflects) {
   Open open{.asn = self.asn,
             .hold_time = static_cast<std::uint16_t>(neighbor.hold_time.count()),
             .id = self.id,
@@ -58,6 +61,7 @@ Open make_open(Speaker self, const SessionConfig& neighbor, bool offers_catalogs
   open.families = neighbor.families;
   open.extended_next_hop = open.families.ipv4 && neighbor.address.family() == Family::ipv6;
   if (const auto roles = roles_for(neighbor.relationship)) open.role = roles->ours;
+  if (neighbor.negotiates_meds) open.reflects = reflects;
   open.catalogs = neighbor.route_groups && offers_catalogs;
   return open;
 }
@@ -73,7 +77,12 @@ std::optional<Seconds> next_longer_hold_time(Seconds refused) {
 std::expected<Agreement, Notification> negotiate(const Open& ours, const Open& theirs,
                                                  const SessionConfig& neighbor) {
   const bool internal = neighbor.relationship == Relationship::internal;
-  if (theirs.asn != neighbor.asn) {
+  if (neighbor.learns_asn() && !neighbor.admits(theirs.asn)) {
+    return refuse(ErrorCode::bad_peer_as,
+                  fmt::format("it says AS {}, which its `asn` does not allow",
+                              std::to_underlying(theirs.asn)));
+  }
+  if (!neighbor.admits(theirs.asn)) {
     return refuse(ErrorCode::bad_peer_as,
                   fmt::format("it says AS {}, and is configured as AS {}",
                               std::to_underlying(theirs.asn), std::to_underlying(neighbor.asn)));

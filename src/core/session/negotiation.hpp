@@ -26,7 +26,8 @@ struct Agreement {
   bool catalogs = false;  // in use, in both directions
 };
 
-Open make_open(Speaker self, const SessionConfig& neighbor, bool offers_catalogs);
+Open make_open(Speaker self, const SessionConfig& neighbor, bool offers_catalogs,
+               bool reflects = false);
 // What to offer a neighbor that has refused this one, if anything.
 std::optional<Seconds> next_longer_hold_time(Seconds refused);
 // RFC 4271 §6.2, RFC 9234 §4.2.

@@ -184,6 +184,10 @@ bool Session::can_go_on_with(Speaker self, SessionConfig config) const {
       established_->send_hold_time(config.send_hold_time) == established_->send_hold_time()) {
     config.send_hold_time = config_.send_hold_time;
   }
+  if (established_ != nullptr && !established_->agreement.theirs.reflects.has_value())
+    config.negotiates_meds = config_.negotiates_meds;  // it means nothing to this neighbor
+  if (established_ != nullptr && config.admits(established_->agreement.theirs.asn))
+    config.asn_spans = config_.asn_spans;
   return self == self_ && config == config_;
 }
 

@@ -40,6 +40,8 @@ class SessionListener {
   [[nodiscard]] virtual bool may_establish() const = 0;
   // Whether the next OPEN may offer them, if the settings allow it.
   [[nodiscard]] virtual bool offers_catalogs() const = 0;
+  // Whether the router has reflector clients.
+  [[nodiscard]] virtual bool reflects() const { return false; }
   // Whether a neighbor that refuses our hold time may be offered a longer one.
   [[nodiscard]] virtual bool may_lengthen_hold_time() const = 0;
 };

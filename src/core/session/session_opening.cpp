@@ -97,8 +97,8 @@ void Session::send_open(Connection& connection, const Link& link, Instant now) {
   listener_.timers_changed();
   connection.start_hold_timers(
       std::clamp<Duration>(config_.hold_time, shortest_open_wait, longest_open_wait), now);
-  connection.agreement.ours =
-      concessions_.applied_to(make_open(self_, terms(), listener_.offers_catalogs()));
+  connection.agreement.ours = concessions_.applied_to(
+      make_open(self_, terms(), listener_.offers_catalogs(), listener_.reflects()));
   encode(connection.agreement.ours, connection.output());
   connection.flush(now);
 }

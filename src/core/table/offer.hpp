@@ -51,11 +51,12 @@ enum class Linger : std::uint8_t {
 struct Assessment {  // NOLINT(cppcoreguidelines-pro-type-member-init)
   std::uint32_t preference = 0;
   Slot source : 13 = local_slot;
-  bool is_served : 1 = false;             // from a route server's client, so only for other clients
-  bool discards : 1 = false;              // its traffic is dropped here
+  bool is_served : 1 = false;  // a route server's client's or a feed's: no traffic of ours
+  bool discards : 1 = false;   // its traffic is dropped here
   bool is_blackhole_request : 1 = false;  // one that all routers of our AS should honor
   // Braces make these zero. GCC 12 cannot convert braces if such a field has a default.
-  Rejection rejection : 6;
+  Rejection rejection : 5;
+  bool is_from_feed : 1;
   Linger linger : 2;
   Reach reach = Reach::nobody;
 

@@ -50,9 +50,7 @@ struct Source {
   // Null without [fib]. It is kept apart from the offers, so that a new cost changes no route that
   // stays the best, and neighbors hear nothing of it.
   std::shared_ptr<const NextHopCosts> costs;
-  // A reflector's client: its routes from these neighboring ASes have oscillated, so they now win
-  // what MEDs leave undecided.
-  std::vector<std::uint32_t> oscillating_ases;
+  bool compares_all_meds = false;  // of the local source only; see router/med_rule.hpp
 
   [[nodiscard]] bool is_usable() const { return state == SourceState::usable; }
   [[nodiscard]] bool is_eligible() const { return state <= SourceState::doubted; }

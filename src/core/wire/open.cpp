@@ -15,6 +15,9 @@ constexpr std::uint8_t capabilities_parameter = 2;
 constexpr std::uint8_t long_form_marker = 255;  // RFC 9072
 constexpr std::uint32_t catalogs_magic = 0x4b524750;
 constexpr std::uint8_t catalogs_length = 5;
+constexpr std::uint32_t meds_magic = 0x4b4d4544;
+constexpr std::uint8_t meds_length = 5;
+constexpr std::uint8_t reflects_flag = 1;
 
 enum class Capability : std::uint8_t {
   multiprotocol = 1,
@@ -24,6 +27,7 @@ enum class Capability : std::uint8_t {
   role = 9,
   four_byte_as = 65,
   catalogs = 239,  // for experiments, so others use it too
+  meds = 240,      // likewise
 };
 
 std::unexpected<Notification> malformed(const char* what) {
@@ -107,6 +111,10 @@ class OpenDecoder {
       case Capability::extended_messages:
         open_.extended_messages = true;
         break;
+      case Capability::meds:
+        if (value.rest().size() >= meds_length && value.u32() == meds_magic)
+          open_.reflects = (value.u8() & reflects_flag) != 0;
+        break;
       case Capability::catalogs:
         if (value.rest().size() >= catalogs_length && value.u32() == catalogs_magic) {
           const bool is_ours = value.u8() == catalogs_version && value.rest().empty();
@@ -152,6 +160,11 @@ Buffer encode_capabilities(const Open& open) {
   if (open.four_byte_as) {
     begin(Capability::four_byte_as, 4);
     out.u32(std::to_underlying(open.asn));
+  }
+  if (open.reflects.has_value()) {
+    begin(Capability::meds, meds_length);
+    out.u32(meds_magic);
+    out.u8(*open.reflects ? reflects_flag : 0);
   }
   if (open.catalogs) {
     begin(Capability::catalogs, catalogs_length);

@@ -30,7 +30,8 @@ struct Open {
   bool extended_messages = false;
   bool extended_next_hop = false;  // IPv4 routes may have IPv6 next hops (RFC 8950)
   bool catalogs = false;           // docs/catalogs.md
-  bool has_other_version = false;  // of that capability. Only read, never sent
+  std::optional<bool> reflects;    // present if it compares all MEDs behind a reflector
+  bool has_other_version = false;  // of the capability for catalogs. Only read, never sent
 
   [[nodiscard]] bool is_from_kestrel() const { return catalogs || has_other_version; }
   bool operator==(const Open&) const = default;

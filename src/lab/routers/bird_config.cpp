@@ -119,12 +119,9 @@ std::string_view role(Relationship neighbor) {
       return "local role peer;";
     case Relationship::provider:
       return "local role customer;";
-    case Relationship::route_server:
-    case Relationship::route_server_client:
-    case Relationship::internal:
-      break;
+    default:
+      return "";
   }
-  return "";
 }
 
 std::string session(const Setup& setup, RouterIndex router, const Link& link) {

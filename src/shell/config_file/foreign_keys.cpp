@@ -16,7 +16,8 @@ struct ForeignKey {
 // clang-format off
 constexpr auto foreign_keys = std::to_array<ForeignKey>({
     {"graceful_restart long_lived_graceful_restart llgr", "Kestrel has no graceful restart: no route outlives its session"},
-    {"allowas_in allow_local_as allow_own_as as_override", "Kestrel never takes a path with its own AS, and never rewrites one"},
+    {"allowas_in allow_local_as allow_own_as", R"(Kestrel never takes a path with its own AS; see "shared_as" and "replace_as" for the sending side)"},
+    {"as_override", R"(Kestrel calls it "replace_as")"},
     {"add_path add_paths addpath_tx_all_paths", "Kestrel has no ADD-PATH"},
     {"multipath maximum_paths merge_paths ecmp", "Kestrel installs one route for each prefix"},
     {"confederation confederation_member", "Kestrel has no confederations"},

@@ -36,6 +36,7 @@ constexpr auto router_keys = std::to_array<std::string_view>({
     "id",
     "other_asns",
     "cluster_id",
+    "med",
     "listen",
     "control",
     "read_only_control",
@@ -133,6 +134,10 @@ Config read_config(const Section& file, const Config* running) {
   for (const Value& item : router.items("other_asns")) config.other_asns.push_back(item.asn());
   config.listen = read_listen(router);
   if (const auto value = router.find("cluster_id")) config.cluster_id = value->router_id();
+  if (const auto value = router.find("med")) {
+    config.med = static_cast<MedRule>(value->one_of(
+        std::to_array<std::string_view>({"behind-reflectors", "standard", "always"})));
+  }
   if (const auto value = router.find("control")) config.control = read_socket_path(*value);
   if (const auto value = router.find("read_only_control")) {
     config.read_only_control = read_socket_path(*value);

@@ -4,10 +4,12 @@
 
 #include <set>
 
+#include "core/wire/open.hpp"
 #include "shell/config_file/filters.hpp"
 #include "shell/config_file/listener_layout.hpp"
 #include "shell/config_file/password.hpp"
 #include "shell/config_file/route_server.hpp"
+#include "shell/config_file/syntax.hpp"
 #include "shell/config_file/whereabouts.hpp"
 
 namespace kestrel::config {
@@ -55,6 +57,8 @@ constexpr auto neighbor_keys = std::to_array<std::string_view>({
     "accept_default_route",
     "drop_attributes",
     "remove_private_as",
+    "shared_as",
+    "replace_as",
     "allow_prefixes_file",
     "allow_origins",
     "allow_origins_file",
@@ -94,12 +98,45 @@ Relationship read_relationship(const Section& neighbor, bool internal) {
   if (!value) {
     neighbor.value().fail(
         "\"relationship\" is required for a neighbor in another AS: customer, peer, provider, "
-        "route-server or route-server-client");
+        "sibling, route-server, route-server-client, collector or feed");
   }
-  constexpr std::array kinds{Relationship::customer, Relationship::peer, Relationship::provider,
-                             Relationship::route_server, Relationship::route_server_client};
-  return kinds.at(value->one_of(std::to_array<std::string_view>(
-      {"customer", "peer", "provider", "route-server", "route-server-client"})));
+  constexpr std::array kinds{Relationship::customer,
+                             Relationship::peer,
+                             Relationship::provider,
+                             Relationship::route_server,
+                             Relationship::route_server_client,
+                             Relationship::sibling,
+                             Relationship::collector,
+                             Relationship::feed};
+  return kinds.at(value->one_of(
+      std::to_array<std::string_view>({"customer", "peer", "provider", "route-server",
+                                       "route-server-client", "sibling", "collector", "feed"})));
+}
+
+void read_asn(const Value& value, SessionConfig& session) {
+  const std::string_view text = value.node().is_string() ? value.text() : "";
+  if (is_same_word(text, "external")) {
+    session.asn_spans = {NumberRange{}};
+  } else if (text.contains('-')) {
+    session.asn_spans = {value.parsed(parse_asn_range)};
+  } else {
+    session.asn = value.asn();
+  }
+}
+
+// No OPEN may make an eBGP neighbor one of our own ASes, AS 0 (RFC 7607) or AS_TRANS (RFC 6793).
+std::vector<NumberRange> external_parts_of(NumberRange span, std::set<Asn> own) {
+  own.insert({Asn{0}, as_trans});
+  std::vector<NumberRange> parts;
+  for (const Asn asn : own) {
+    const std::uint32_t number = std::to_underlying(asn);
+    if (!span.contains(number)) continue;
+    if (number > span.first) parts.push_back({span.first, number - 1});
+    if (number == span.last) return parts;
+    span.first = number + 1;
+  }
+  parts.push_back(span);
+  return parts;
 }
 
 PerFamily<bool> read_families(const Value& value) {
@@ -114,7 +151,7 @@ PerFamily<bool> read_families(const Value& value) {
 
 SessionConfig read_session(const Section& neighbor, Asn own_asn, const SessionConfig& defaults) {
   SessionConfig session = defaults;
-  session.asn = neighbor.require("asn").asn();
+  read_asn(neighbor.require("asn"), session);
   session.relationship = read_relationship(neighbor, session.asn == own_asn);
   if (const auto value = neighbor.find("local_as"); value && value->asn() != own_asn) {
     if (session.asn == own_asn) value->fail("is only for a neighbor in another AS");
@@ -136,6 +173,10 @@ SessionConfig read_session(const Section& neighbor, Asn own_asn, const SessionCo
     session.tcp_mss = value->number<std::uint16_t>(88, 32'767);  // Linux's bounds
   session.ttl_security = neighbor.flag("ttl_security");
   session.route_groups = neighbor.flag("route_groups", defaults.route_groups);
+  // A catalog stands for routes that go on by the business rules, which these two do not follow.
+  if (session.relationship == Relationship::collector || session.relationship == Relationship::feed)
+    session.route_groups = false;
+  session.negotiates_meds &= session.route_groups && session.relationship == Relationship::internal;
   return session;
 }
 
@@ -143,6 +184,21 @@ bool flag_only_for(const Section& neighbor, std::string_view key, bool fits, std
   const bool set = neighbor.flag(key);
   if (set && !fits) neighbor.require(key).fail(fmt::format("is only for {}", who));
   return set;
+}
+
+void read_path_changes(const Section& section, NeighborConfig& neighbor) {
+  const Relationship relationship = neighbor.session.relationship;
+  const auto read = [&](std::string_view key) {
+    const bool set = flag_only_for(section, key, relationship != Relationship::internal,
+                                   "a neighbor in another AS");
+    if (set && relationship == Relationship::route_server_client) {
+      section.require(key).fail("a route server passes paths on unchanged, and to no AS in them");
+    }
+    return set;
+  };
+  neighbor.remove_private_as = read("remove_private_as");
+  neighbor.shared_as = read("shared_as");
+  neighbor.replace_as = read("replace_as");
 }
 
 std::string read_name(const Value& value) {
@@ -193,17 +249,14 @@ NeighborConfig read_neighbor(const Section& section, Asn own_asn, const SessionC
   neighbor.default_route = flag_only_for(section, "default_route", customer, "a customer");
   const Relationship relationship = neighbor.session.relationship;
   neighbor.blackhole = flag_only_for(
-      section, "blackhole", relationship != Relationship::peer,
+      section, "blackhole",
+      relationship != Relationship::peer && relationship < Relationship::sibling,
       "a customer, a provider, a route server or its client, or an internal neighbor");
   if (neighbor.may_ask_to_discard() && !section.find("allow_prefixes_file")) {
     section.require("blackhole")
         .fail("needs allow_prefixes_file, which says what this neighbor may blackhole");
   }
-  neighbor.remove_private_as =
-      flag_only_for(section, "remove_private_as", !internal, "a neighbor in another AS");
-  if (neighbor.remove_private_as && relationship == Relationship::route_server_client) {
-    section.require("remove_private_as").fail("a route server passes paths on unchanged");
-  }
+  read_path_changes(section, neighbor);
   return neighbor;
 }
 
@@ -235,11 +288,18 @@ void check_listeners(const std::vector<NeighborConfig>& neighbors,
   }
 }
 
-void gather_own_asns(const std::vector<NeighborConfig>& neighbors,
-                     const std::vector<Value>& sources, Config& config) {
+void gather_own_asns(std::vector<NeighborConfig>& neighbors, const std::vector<Value>& sources,
+                     Config& config) {
   std::set<Asn> own{config.other_asns.begin(), config.other_asns.end()};
   for (const NeighborConfig& neighbor : neighbors)
     own.insert(neighbor.session.local_as.value_or(config.asn));
+  own.insert(config.asn);
+  for (std::size_t i = 0; i < neighbors.size(); ++i) {
+    std::vector<NumberRange>& spans = neighbors[i].session.asn_spans;
+    if (spans.empty()) continue;
+    spans = external_parts_of(spans.front(), own);
+    if (spans.empty()) sources[i].fail("its span has no AS that an eBGP neighbor could have");
+  }
   own.erase(config.asn);
   for (std::size_t i = 0; i < neighbors.size(); ++i) {
     if (!own.contains(neighbors[i].session.asn)) continue;
@@ -256,6 +316,7 @@ void gather_own_asns(const std::vector<NeighborConfig>& neighbors,
 std::vector<NeighborConfig> read_neighbors(const Section& file, const Section& router,
                                            Config& config) {
   const SessionConfig defaults{.hold_time = default_hold_time(router),
+                               .negotiates_meds = config.med != MedRule::standard,
                                .route_groups = router.flag("route_groups", true)};
   const Named<Section> groups{file, "group", [](const Value& value) {
                                 return value.section(Keys{neighbor_keys}.subspan(own_key_count));

@@ -129,13 +129,15 @@ void pool_next_hops(const std::vector<Section>& sections, std::vector<NeighborCo
         neighbors[i].next_hops.push_back(item.address().unmapped());
       continue;
     }
-    std::vector<Address>& hops = by_asn[neighbor.session.asn];
+    std::vector<Address>& hops =
+        neighbor.session.learns_asn() ? neighbors[i].next_hops : by_asn[neighbor.session.asn];
     if (!neighbor.range && !neighbor.is_unnumbered) hops.push_back(neighbor.session.address);
     for (const Value& item : sections[i].items("next_hops"))
       hops.push_back(item.address().unmapped());
   }
   for (NeighborConfig& neighbor : neighbors) {
-    if (is_client(neighbor)) neighbor.next_hops = by_asn[neighbor.session.asn];
+    if (is_client(neighbor) && !neighbor.session.learns_asn())
+      neighbor.next_hops = by_asn[neighbor.session.asn];
   }
 }
 

@@ -23,9 +23,9 @@ class Exposition {
   explicit Exposition(const Router& router) : router_{router} {
     for (const auto& neighbor : router.neighbors()) {
       const NeighborConfig& config = neighbor->config();
-      labels_.push_back(fmt::format(
-          R"({{neighbor="{}",asn="{}",relationship="{}"}})", label_value(config.name),
-          std::to_underlying(config.session.asn), to_string(config.session.relationship)));
+      labels_.push_back(fmt::format(R"({{neighbor="{}",asn="{}",relationship="{}"}})",
+                                    label_value(config.name), std::to_underlying(neighbor->asn()),
+                                    to_string(config.session.relationship)));
     }
   }
 

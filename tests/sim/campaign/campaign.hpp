@@ -13,7 +13,8 @@ struct CampaignSettings {
   CatalogUse catalogs = CatalogUse::mixed;
   bool has_features = false;  // see features.hpp
   bool has_route_server = false;
-  bool has_liars = false;     // see world/liar.hpp
+  bool has_liars = false;  // see world/liar.hpp
+  bool has_reflected_meds = false;
   bool falls_behind = false;  // routers lose their time in reads, and some hosts are crowded
   bool is_narrated = false;
   bool records_tables = false;

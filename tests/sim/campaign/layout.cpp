@@ -106,6 +106,22 @@ class Architect {
     return layout_;
   }
 
+  // Some reflector clients decide as other makes do.
+  Layout build_for_meds() {
+    choose_settings(false, false);
+    net_.defaults.routers_at_an_address = 1;
+    layout_.has_reflectors = true;
+    add_members(dice_.between(4, 7), 6);
+    for (const auto& [one, other] : layout_.links) {
+      for (const auto& [router, neighbor] : {std::pair{one, other}, std::pair{other, one}}) {
+        NeighborPlan& side = net_.edit(router, neighbor);
+        if (side.relationship != internal) side.exports.push_back({.med = 10 * dice_.below(4)});
+        if (side.reflector_client) net_.node(neighbor).edit().has_standard_meds = dice_.one_in(3);
+      }
+    }
+    return layout_;
+  }
+
  private:
   void choose_settings(bool is_huge, bool has_hub) {
     Defaults& defaults = net_.defaults;
@@ -269,6 +285,7 @@ class Architect {
 
 Layout lay_out(SimulatedExchange& net, const CampaignSettings& settings) {
   Architect architect{net, settings};
+  if (settings.has_reflected_meds) return architect.build_for_meds();
   if (settings.weather == Weather::overlapping) return architect.build_for_overlaps();
   if (settings.weather == Weather::reloading) return architect.build_for_reloads();
   return settings.weather == Weather::stormy ? architect.build_for_storms() : architect.build();

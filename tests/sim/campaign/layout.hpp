@@ -28,7 +28,7 @@ struct Layout {
   bool has_turnover = false;  // so many prefixes come and go that their ids are used again
   bool has_kernels = false;
   bool has_policy = false;
-  bool has_reflectors = false;  // then MED could oscillate (RFC 3345)
+  bool has_reflectors = false;  // then only eBGP sessions set MEDs, and only if asked to
   Duration worst_lag{};
   std::optional<RouterIndex> route_server;
   Site site;

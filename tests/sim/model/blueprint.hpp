@@ -129,6 +129,13 @@ struct Blueprint {
   unsigned multipath = 1;
   bool has_source = false;
   bool passes_no_export = false;  // as a route server
+  bool has_standard_meds = false;
+
+  [[nodiscard]] bool reflects() const {
+    return std::ranges::any_of(neighbors, [](const auto& entry) {
+      return entry.second.is_configured && entry.second.reflector_client;
+    });
+  }
 
   [[nodiscard]] bool blackholes() const {
     return std::ranges::any_of(neighbors, [](const auto& entry) {

@@ -34,6 +34,7 @@ Monitor::Monitor(Witness& witness, const Blueprint& blueprint, Router& router,
 Monitor::~Monitor() = default;
 
 void Monitor::after_reconfiguring() {
+  review_meds();
   has_all_changed_ = true;
   if (pacing_) pacing_->note_reconsidering();
   kernels_multipath_ = std::max(kernels_multipath_, blueprint_.multipath);
@@ -52,6 +53,7 @@ void Monitor::neighbor_up(const Neighbor& neighbor) {
     socket.ended_without_excuse = false;
   }
   sessions_[index] = {&socket, &neighbor, &blueprint_.neighbors.at(index)};
+  review_meds();
 }
 
 void Monitor::neighbor_down(const Neighbor& neighbor) {
@@ -63,6 +65,7 @@ void Monitor::neighbor_down(const Neighbor& neighbor) {
   Socket& socket = *sessions_.at(index).socket;
   const Instant suspect_deadline = sessions_.at(index).suspect_deadline;
   sessions_.erase(index);
+  review_meds();
   ++tally_.sessions_lost;
   tally_.held -= socket.out.transcript.told.size();
   const Instant now = witness_.world.now();
@@ -196,7 +199,7 @@ std::optional<Route> Monitor::expected_for(const LiveSession& session, const Pre
 
 std::optional<Route> Monitor::expected(const Prefix& prefix) const {
   if (auto own = own_route(blueprint_, prefix)) return own;
-  return best_of(blueprint_, eligible(prefix));
+  return best_of(blueprint_, eligible(prefix), compares_all_meds_);
 }
 
 std::vector<Route> Monitor::eligible(const Prefix& prefix) const {
@@ -293,7 +296,7 @@ bool Monitor::is_suspect(RouterIndex neighbor) const {
 
 Side Monitor::side_of(const LiveSession& session) const {
   return {blueprint_, *session.plan, session.neighbor->is_draining(),
-          session.socket->cable->traits.is_antique};
+          session.socket->cable->traits.is_antique, hides_meds_from(session)};
 }
 
 void Monitor::fail(const std::string& what) const {

@@ -170,6 +170,9 @@ class Monitor : private NeighborObserver, private TableObserver {
                                                   std::optional<Route> best) const;
   [[nodiscard]] bool is_usable(RouterIndex neighbor) const;  // if only as a last resort
   [[nodiscard]] bool is_suspect(RouterIndex neighbor) const;
+  [[nodiscard]] bool compares_all_meds() const;
+  [[nodiscard]] bool hides_meds_from(const LiveSession& session) const;
+  void review_meds();
   [[nodiscard]] Side side_of(const LiveSession& session) const;
   void fail(const std::string& what) const;
 
@@ -194,6 +197,7 @@ class Monitor : private NeighborObserver, private TableObserver {
   Instant review_at_;
   std::set<RouterIndex> closed_at_a_limit_;
   bool has_all_changed_ = true;
+  bool compares_all_meds_ = compares_all_meds();
   Instant audit_at_ = never;
   Instant last_loss_due_;
   std::unique_ptr<PacingMonitor> pacing_;

@@ -33,6 +33,7 @@ void Monitor::after_encoding(Socket& socket) {
       const auto open = std::span{stream.bytes}.subspan(start, message->size());
       if (is_antique) hide_modern_capabilities(open);
       transcript.offers_catalogs = !is_antique && offers_catalogs(open);
+      transcript.reflects = says_it_reflects(open);
     } else if (message->type == MessageType::route_refresh) {
       transcript.under_way.push_back(
           {.end = transcript.parsed, .refresh = decode_route_refresh(message->body)});

@@ -26,6 +26,14 @@ inline void hide_modern_capabilities(std::span<std::uint8_t> open) {
   });
 }
 
+inline std::optional<bool> says_it_reflects(std::span<std::uint8_t> open) {
+  std::optional<bool> reflects;
+  for_each_capability(open, [&](std::uint8_t code, Bytes value) {
+    if (code == 240) reflects = value.back() == 1;
+  });
+  return reflects;
+}
+
 inline bool offers_catalogs(std::span<std::uint8_t> open) {
   bool offers = false;
   for_each_capability(open, [&](std::uint8_t code, Bytes value) {

@@ -134,6 +134,7 @@ struct Transcript {
   PerFamily<unsigned> ends_of_rib;
   std::uint64_t last_end_of_rib = 0;  // where it ends in the stream
   bool offers_catalogs = false;
+  std::optional<bool> reflects;           // if its OPEN says
   std::unique_ptr<CatalogBook> catalogs;  // from the first such message
   AwaitedNames awaited;
   std::map<std::uint16_t, Instant> wanted;  // the bodies that are owed, by when the WANT was read

@@ -47,7 +47,8 @@ bool PacingMonitor::has_become_worse(const Prefix& prefix, kestrel::Route before
                   .preference = before.assessment().preference,
                   .attributes = offers->second.at(prefix).second,
                   .is_last_resort = is_doubted(before)};
-  return best_of(blueprint_, {old, monitor_.installed(prefix).value()}) == old;
+  return best_of(blueprint_, {old, monitor_.installed(prefix).value()},
+                 monitor_.compares_all_meds_) == old;
 }
 
 // The rows of the manual's table.

@@ -53,7 +53,7 @@ def test_after_irregular_flaps(network: Network, mean_gap: float) -> None:
 
 
 def two_reflectors(network: Network) -> tuple[Kestrel, Kestrel, list[Kestrel], list[Speaker]]:
-    """The arrangement of RFC 3345. It oscillates once the third provider sends a lower MED."""
+    """The arrangement of RFC 3345, which the third provider completes with a lower MED."""
     borders = sorted((Kestrel(network) for _ in range(3)), key=lambda r: wire.packed(r.id))
     left, right = Kestrel(network), Kestrel(network)
     for reflector, client in zip((left, left, right), borders):
@@ -76,9 +76,9 @@ def two_reflectors(network: Network) -> tuple[Kestrel, Kestrel, list[Kestrel], l
 
 @pytest.mark.parametrize("lasts", [pytest.param(1, id="control"), pytest.param(40, id="trigger")])
 def test_after_the_lowest_med_goes(network: Network, lasts: int) -> None:
-    """RFC 3345 for some seconds. Then the provider's third link goes, and no MEDs are compared."""
+    """RFC 3345 for some seconds. Then the provider's third link goes."""
     left, right, borders, providers = two_reflectors(network)
-    wanted = dict.fromkeys(PREFIXES, borders[0].address)
+    wanted = dict.fromkeys(PREFIXES, borders[1].address)  # it has no MED, which counts as 0
     wait_equal(lambda: exits(left), wanted)
     for prefix in PREFIXES:  # timing decides which reflector sees the cycle first
         providers[2].announce(prefix, path=[64501, 64999], more={MED: wire.u32(10)})
@@ -93,7 +93,6 @@ def test_after_the_lowest_med_goes(network: Network, lasts: int) -> None:
         print(*(router.ctl("show", "route", PREFIXES[0]) for router in (left, right)))
 
 
-@pytest.mark.xfail(reason="bug 156, the cure outlasts the oscillation")
 def test_after_the_highest_med_goes(network: Network) -> None:
     left, right, _, providers = two_reflectors(network)
     providers[2].announce(*PREFIXES, path=[64501, 64999], more={MED: wire.u32(10)})

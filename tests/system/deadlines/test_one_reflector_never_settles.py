@@ -14,8 +14,7 @@ MED = 4
 
 
 @pytest.mark.parametrize("meds", [
-    pytest.param((20, 10), id="trigger",
-                 marks=pytest.mark.xfail(reason="bug 156, with one reflector")),
+    pytest.param((20, 10), id="trigger"),
     pytest.param((10, 10), id="control")])
 def test_one_reflector_settles(network: Network, meds: tuple[int, int]) -> None:
     """Provider X is on both border routers, and provider Y on the first."""

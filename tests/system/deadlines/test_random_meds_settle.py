@@ -21,7 +21,6 @@ ARRANGEMENTS = {
 }
 
 
-@pytest.mark.xfail(reason="bug 156")
 @pytest.mark.parametrize("arrangement", ARRANGEMENTS)
 def test_random_meds_settle(network: Network, arrangement: str) -> None:
     chance = random.Random(1)

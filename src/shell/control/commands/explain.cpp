@@ -42,20 +42,28 @@ std::string why_best(const Entry& entry, Route best) {
                 : "best: the only eligible offer";
 }
 
-std::string outcome_of(const Entry& entry, Route accepted) {
+std::string outcome_of(const Entry& entry, Route accepted, bool compares_all_meds) {
   if (!accepted.source().is_eligible()) return "ineligible: its link is suspect";
   if (const auto best = entry.installed(); best && best->assessment().linger != Linger::no) {
     if (accepted == best) return "best: it is being drained, and stays until others have moved";
     if (accepted.assessment().preference > 0) return "waits for a drain's next step";
   }
   if (accepted == entry.installed()) return why_best(entry, accepted);
-  if (accepted.is_served() && entry.forwarded()) return "lost: a client's route ranks below others";
+  if (accepted.is_served() && entry.forwarded()) {
+    return fmt::format("lost: a {}'s route ranks below others",
+                       accepted.source().relationship == Relationship::feed ? "feed" : "client");
+  }
   if (const auto best = entry.installed(); best && best->is_own() && !best->is_made_up())
     return "lost: a route that this router originates wins whatever the preference";
   const DecisionStep step = entry.step_lost_at(accepted);
   std::string outcome = fmt::format("lost on {}", to_string(step));
   if (const auto best = entry.installed(); best && step == DecisionStep::cost) {
     outcome += fmt::format(", {} against {}", accepted.cost(), best->cost());
+  }
+  if (const auto best = entry.installed();
+      best && step == DecisionStep::med && compares_all_meds && !accepted.is_served()) {
+    outcome += fmt::format(", {} against {}; this router compares the MEDs of all neighboring ASes",
+                           accepted.offer().attributes().med(), best->offer().attributes().med());
   }
   return outcome;
 }
@@ -72,7 +80,7 @@ std::string reason_for(const Router& router, const Entry& entry, Route route) {
   entry.unpack_received(route, received);
   const DecidingRule rule = deciding_rule(router, route, received, prefix_of(router, entry));
   if (!route.is_accepted()) return "rejected: " + why_rejected(route, rule);
-  std::string outcome = outcome_of(entry, route);
+  std::string outcome = outcome_of(entry, route, router.settings().meds.compares_all);
   if (route.is_own()) {
     const auto cause = cause_of_origination(router, prefix_of(router, entry));
     if (cause) outcome += ": " + *cause;

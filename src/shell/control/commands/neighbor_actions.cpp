@@ -48,7 +48,7 @@ std::deque<Linger> first_steps(const Router& router, const Neighbor& drained) {
   const Relationship relationship = drained.config().session.relationship;
   if (relationship == internal || drained.is_draining()) return {};
   const bool forwards_inside = router.config().fib && has_any({internal});
-  if (relationship != customer) {
+  if (relationship != customer && relationship != sibling) {
     return forwards_inside ? std::deque{Linger::for_our_routers} : std::deque<Linger>{};
   }
   if (forwards_inside) return {Linger::for_our_routers, Linger::here};

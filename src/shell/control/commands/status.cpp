@@ -24,7 +24,7 @@ Record neighbor_record(const Neighbor& neighbor, const std::vector<std::size_t>&
       {"range", range ? Record(to_string(*range)) : Record{}},
       {"interface", config.interface.empty() ? Record{} : Record(config.interface)},
       {"port", config.port},
-      {"asn", config.asn},
+      {"asn", neighbor.asn() == Asn{} ? Record{} : Record(neighbor.asn())},
       {"relationship", to_string(config.relationship)},
       {"state", to_string(session.state(Clock::now()))},
       {"enabled", session.is_enabled()},

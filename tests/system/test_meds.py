@@ -1,0 +1,187 @@
+"""Behind a reflector all MEDs are compared, so that the AS settles (RFC 3345)."""
+
+import random
+import re
+import time
+
+import pytest
+
+from harness import tables, wire
+from harness.kestrel import Kestrel
+from harness.network import Network
+from harness.peers import Bird, Frr
+from harness.peers.bird_daemon import QUICK_RETRIES, bird_config, bird_session, start_bird
+from harness.peers.frr_suite import start_frr_suite
+from harness.router import Router
+from harness.speaker import Speaker, start_with
+from harness.waiting import wait_equal, wait_for
+
+PREFIX, OWN = "192.0.2.0/24", "198.51.100.0/24"
+HIDDEN = wire.u32(4294967294)
+
+
+class TwoProviders:
+    """The first wins on its identifier, unless MEDs are compared between their ASes."""
+
+    def __init__(self, network: Network, kestrel: Kestrel, *others: Speaker) -> None:
+        self.kestrel = kestrel
+        self.high, self.low = (Speaker(network, asn).attach(kestrel, "provider") for asn in (1, 2))
+        self.high.id, self.low.id = "10.9.0.1", "10.9.0.2"
+        start_with(kestrel, self.high, self.low, *others)
+        self.high.announce(PREFIX, more={wire.MED: wire.u32(20)})
+        self.low.announce(PREFIX, more={wire.MED: wire.u32(10)})
+
+    def wait_winner(self, winner: Speaker) -> None:
+        loser = self.low if winner is self.high else self.high
+        wait_equal(lambda: [it["neighbor"] for it in self.kestrel.query("show", "route", PREFIX)],
+                   [winner.address, loser.address])
+
+
+@pytest.mark.parametrize("reflects, med, lowest_wins, sent", [
+    (False, "behind-reflectors", False, wire.u32(20)), (True, "behind-reflectors", True, HIDDEN),
+    (True, "standard", False, wire.u32(20)), (False, "always", True, wire.u32(10))])
+def test_who_compares_all_meds_and_what_another_make_is_sent(
+        network: Network, reflects: bool, med: str, lowest_wins: bool, sent: bytes) -> None:
+    kestrel = Kestrel(network, med=med, originate=[OWN])
+    other = Speaker(network, 64500).attach(kestrel, None, reflector_client=reflects)
+    providers = TwoProviders(network, kestrel, other)
+    providers.wait_winner(providers.low if lowest_wins else providers.high)
+    wait_equal(lambda: other.wait_route(PREFIX).value(wire.MED), sent)
+    assert other.wait_route(OWN).value(wire.MED) is None
+    assert ("MEDs of all neighboring ASes" in kestrel.ctl("explain", PREFIX)) == lowest_wins
+
+
+def test_a_client_compares_them_while_it_has_a_session_with_the_reflector(network: Network) -> None:
+    reflector, client = Kestrel(network), Kestrel(network)
+    reflector.add_neighbor(client, None, reflector_client=True)
+    client.add_neighbor(reflector, None)
+    other = Speaker(network, 64500).attach(client, None)
+    providers = TwoProviders(network, client, other)
+    providers.wait_winner(providers.high)
+
+    reflector.start()
+    providers.wait_winner(providers.low)
+    wait_equal(lambda: [route["med"] for route in reflector.query("show", "routes")], [10])
+    wait_equal(lambda: other.wait_route(PREFIX).value(wire.MED), HIDDEN)
+
+    reflector.kill()
+    providers.wait_winner(providers.high)
+    wait_equal(lambda: other.wait_route(PREFIX).value(wire.MED), wire.u32(20))
+
+
+def test_a_plan_foresees_what_the_first_client_changes(network: Network) -> None:
+    kestrel = Kestrel(network)
+    other = Speaker(network, 64500).attach(kestrel, None)
+    providers = TwoProviders(network, kestrel, other)
+    providers.wait_winner(providers.high)
+
+    kestrel.neighbors[0]["reflector_client"] = True
+    kestrel.write_config()
+    assert "1 moved to another neighbor" in kestrel.ctl("plan")
+    kestrel.reload()
+    providers.wait_winner(providers.low)
+    wait_equal(lambda: other.wait_route(PREFIX).value(wire.MED), HIDDEN)
+
+    kestrel.settings["med"] = "standard"
+    kestrel.write_config()
+    assert "1 moved to another neighbor" in kestrel.ctl("plan")
+    kestrel.reload()
+    providers.wait_winner(providers.high)
+    wait_equal(lambda: other.wait_route(PREFIX).value(wire.MED), wire.u32(20))
+    kestrel.assert_never_reset(other, providers.high, providers.low)
+
+
+Border = Kestrel | Bird | Frr
+
+
+def start_border(border: Border, reflectors: list[Kestrel], providers: list[Speaker]) -> None:
+    neighbors: list[Router] = [*reflectors, *providers]
+    if isinstance(border, Kestrel):
+        for reflector in reflectors:
+            border.add_neighbor(reflector, None)
+        for provider in providers:
+            provider.attach(border, "provider")
+        border.start()
+    elif isinstance(border, Bird):
+        start_bird(border.host, bird_config(border.host, "".join(
+            bird_session(border.asn, other.address, other.asn, f"direct; {QUICK_RETRIES}",
+                         ipv4="import all; export all; next hop self;") for other in neighbors)))
+    else:
+        start_frr_suite(border.host, "\n".join([
+            f"router bgp {border.asn}", f"bgp router-id {border.id}", "no bgp ebgp-requires-policy",
+            *(f"neighbor {other.address} remote-as {other.asn}" for other in neighbors),
+            "address-family ipv4 unicast",
+            *(f"neighbor {other.address} next-hop-self" for other in neighbors), ""]))
+    wait_for(lambda: border.host.run("ss", "-4ltnH", "sport = 179"), "the border to listen")
+    for reflector in reflectors:
+        reflector.wait_established(border)
+    for provider in providers:
+        provider.connect(border)
+
+
+def next_hops(router: Border) -> dict[str, str]:
+    if isinstance(router, Kestrel):
+        return {route["prefix"]: route["next_hop"] for route in router.query("show", "routes")}
+    if isinstance(router, Bird):
+        return dict(re.findall(r"(\S+/\d+) .*\n\s+via (\S+)", router.command("show route primary")))
+    return {prefix: route["nexthops"][0]["ip"]
+            for prefix, routes in router.query("show bgp ipv4 unicast")["routes"].items()
+            for route in routes if route.get("bestpath")}
+
+
+@pytest.mark.parametrize("arrangement", ["side_by_side", "hierarchy", "redundant"])
+def test_clients_of_three_makes_settle_without_a_loop(network: Network, arrangement: str) -> None:
+    """Each site has a reflector, which is cabled to two borders and to the other reflector."""
+    reflectors = [Kestrel(network), Kestrel(network)]
+    borders: list[Border] = [Kestrel(network), Bird(network, 64500), Frr(network, 64500),
+                             Bird(network, 64500)]
+    site = {border.address: reflectors[index // 2] for index, border in enumerate(borders)}
+    reflectors[0].add_neighbor(reflectors[1], None, reflector_client=arrangement == "hierarchy")
+    reflectors[1].add_neighbor(reflectors[0], None)
+    customers = [Speaker(network, 64510).attach(router, "customer") for router in reflectors]
+    for reflector, customer in zip(reflectors, customers):
+        reflector.more_config = "[fib]\n"
+        for border in borders:
+            home = site[border.address]
+            if home is not reflector:
+                reflector.host.ip(f"route add {border.address} dev eth0 metric 100")
+            if home is reflector or arrangement == "redundant":
+                reflector.add_neighbor(border, None, reflector_client=True)
+        start_with(reflector, customer)
+    providers: list[Speaker] = []
+    for border in borders:
+        providers += [Speaker(network, asn) for asn in (64501, 64502, 64503)]
+        start_border(border, reflectors if arrangement == "redundant" else [site[border.address]],
+                     providers[-3:])
+    reflectors[0].wait_established(reflectors[1])
+
+    chance, prefixes = random.Random(1), [tables.prefix(index) for index in range(300)]
+    for prefix in prefixes:
+        for provider in chance.sample(providers, chance.randint(3, 8)):
+            provider.announce(prefix, path=[provider.asn, 64999],
+                              more={wire.MED: wire.u32(10 * chance.randrange(4))})
+    deadline = time.monotonic() + 60  # promise 3
+    while True:
+        heard = [len(customer.session.updates) for customer in customers]
+        time.sleep(2)
+        hops = {router.address: next_hops(router) for router in borders + list[Border](reflectors)}
+        time.sleep(2)
+        if heard == [len(customer.session.updates) for customer in customers] and all(
+                len(table) == len(prefixes) for table in hops.values()):
+            break
+        assert time.monotonic() < deadline, "the AS has not settled"
+
+    def cable_from(router: str, prefix: str) -> str:
+        target = hops[router][prefix]
+        if target not in site:
+            return target
+        if router in site:
+            return site[router].address
+        return target if site[target].address == router else site[target].address
+
+    for prefix in prefixes:
+        for start in hops:
+            trail = [start]
+            while trail[-1] in hops:
+                trail.append(cable_from(trail[-1], prefix))
+                assert len(trail) == len(set(trail)), f"{prefix} loops"
