@@ -24,6 +24,7 @@ PATHS = [(NEIGHBOR, NEIGHBOR, 1, 1), (NEIGHBOR, 2), (NEIGHBOR, 2, 3), (NEIGHBOR,
     ("route-server", "valid invalid invalid unknown valid"),
     ("route-server-client", "valid invalid invalid unknown"),  # the last reaches no rule
     ("provider", "valid valid invalid unknown invalid"),
+    ("sibling", "valid valid invalid unknown invalid"),
     (None, "unknown unknown unknown unknown unknown")])
 def test_the_relationship_gives_the_direction(
         network: Network, relationship: str | None, expected: str) -> None:

@@ -122,6 +122,21 @@ def test_a_feeds_routes_are_kept_but_never_used(network: Network) -> None:
     assert "a feed's routes go to nobody" in kestrel.ctl("explain", A)
 
 
+def test_a_feed_is_sent_nothing(network: Network) -> None:
+    kestrel = Kestrel(network, originate=[A])
+    feed, customer, sibling, provider = (
+        Speaker(network, asn).attach(kestrel, relationship)
+        for asn, relationship in enumerate(["feed", "customer", "sibling", "provider"], 701))
+    start_with(kestrel, feed, customer, sibling, provider)
+    customer.announce(B)
+    sibling.announce(C)
+    wait_equal(lambda: set(provider.routes()), {A, B, C})
+    kestrel.wait_settled()
+    assert kestrel.neighbor(feed)["advertised"] == 0
+    assert not feed.routes()
+    assert "a feed is sent nothing" in kestrel.ctl("explain", B)
+
+
 def test_a_feed_hides_no_route_from_a_route_servers_clients(network: Network) -> None:
     kestrel = Kestrel(network)
     one, other = (Speaker(network, asn).attach(kestrel, "route-server-client") for asn in (1, 2))

@@ -70,6 +70,7 @@ void Recipients::index() {
       if (condition) mask |= bit(position);
     };
     const bool is_internal = profile.relationship == Relationship::internal;
+    const bool is_feed = profile.relationship == Relationship::feed;
     include_if(true, masks_.all);
     include_if(is_internal, masks_.internal);
     include_if(profile.relationship == Relationship::customer, masks_.customers);
@@ -86,7 +87,7 @@ void Recipients::index() {
     for (const Family family : all_families) {
       // A reflected route keeps its next hop, and a rule may give or keep one.
       const bool may_have_hop = profile.next_hop[family] || is_internal || profile.filter;
-      include_if(profile.families[family] && may_have_hop, masks_.families[family]);
+      include_if(profile.families[family] && may_have_hop && !is_feed, masks_.families[family]);
       include_if(profile.families[family] && is_client, masks_.clients_by_family[family]);
     }
     if (profile.takes_own_as) {
@@ -156,6 +157,8 @@ const char* Recipients::why_excluded(const Table& table, OfferId offer, Family f
   const Assessment assessment = table.offers[offer].assessment();
   if (assessment.source == slot_at(bank_, position)) return "the route came from this neighbor";
   if (assessment.is_from_feed) return "a feed's routes go to nobody";
+  if (recipients_[position].profile.relationship == Relationship::feed)
+    return "a feed is sent nothing";
   if ((other_sessions_of(table.sources[assessment.source]) & bit(position)) != 0)
     return "the route came from this router, on another session";
   if (assessment.is_served) return why_kept_from_client(table, offer, family, position);

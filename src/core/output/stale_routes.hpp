@@ -56,6 +56,8 @@ class StaleRoutes {
   [[nodiscard]] Slot source_held_by(const RoutePage& page, RowIndex row, Slot recipient) const;
   // Someone holds a route that will not return.
   [[nodiscard]] bool is_any_gone(const Table& table, RowRef row) const;
+  // Some stale holder whose link is sound has a route from another source than this.
+  [[nodiscard]] bool is_any_from_other_than(Slot source, const Table& table, RowRef row) const;
   // Some stale holder whose link is sound has a deadline that is yet to come.
   [[nodiscard]] bool is_counting_down(const Table& table, RowRef row, Instant now) const;
 

@@ -44,6 +44,29 @@ TEST_F(Detour, ItDoesNotWaitForAColleagueWhoWaitsInTurn) {
   EXPECT_EQ(third.told.routes().size(), 0);
 }
 
+TEST(DetourFromABackup, DoesNotBeginWhileANeighborHasTheRouteBeforeThat) {
+  Config config = Detour::with_colleagues();
+  config.neighbors.push_back(config.neighbors[0]);
+  config.neighbors[3].name = "4";
+  config.neighbors[3].session.address = Address::ipv4(4);
+  config.neighbors[3].session.asn = Asn{4};
+  CatalogStage net{config};
+  const ConnectionId fourth = net.stage.establish(3);
+  net.stage.announce(fourth, numbered(0), route_from(4));
+  net.advance(5s);
+  ASSERT_EQ(net.third.told.routes().size(), 1);
+
+  net.stage.make_room(net.third.line, 0);
+  net.stage.announce(fourth, numbered(1), route_from(4));  // blocks the output to the third
+  net.stage.announce(net.first.line, numbered(0), route_from(1));
+  net.stage.announce(net.second.line, numbered(0),
+                     {.path = {Asn{9}}, .next_hop = Address::ipv4(2), .local_pref = 350});
+  net.stage.make_room(net.third.line, 10'000);
+  net.advance(10ms);
+  EXPECT_EQ(net.third.told.routes().size(), 1);
+  EXPECT_FALSE(net.third.told.routes().contains(numbered(0)));
+}
+
 // The first neighbor is a customer and the second internal. The others may not have their routes.
 TEST(DetourThatEndsAtAPeer, KeepsNoWithdrawalWaitingForAnAnswer) {
   Config config = CatalogStage::usual_config();
