@@ -62,6 +62,7 @@ class Recipients {
   [[nodiscard]] SlotMask on_tail(Label label) const;
   // External, no client, and without an export filter.
   [[nodiscard]] SlotMask plain_external() const { return masks_.plain_external; }
+  [[nodiscard]] SlotMask collectors() const { return masks_.collectors; }
   // Those whose export filters read prefixes or communities.
   [[nodiscard]] SlotMask discerning() const { return masks_.discerning; }
   // The recipients that can share an encoding.

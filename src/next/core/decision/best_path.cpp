@@ -24,12 +24,12 @@ struct Outcome {
 // An eligible offer. Sorted, those whose MEDs are compared lie together, the lowest first.
 struct Contender {
   std::uint64_t order = 0;
-  std::uint32_t neighboring_as = 0;
+  std::uint32_t med_group = 0;
   std::uint32_t med = 0;
   Column column = 0;
 
   [[nodiscard]] bool rivals_on_med(const Contender& other) const {
-    return order == other.order && neighboring_as == other.neighboring_as;
+    return order == other.order && med_group == other.med_group;
   }
   auto operator<=>(const Contender&) const = default;
 };
@@ -38,8 +38,10 @@ using Contenders = boost::container::small_vector<Contender, 16>;
 
 Contender contender_for(Offer offer, Sources sources, Column column = 0) {
   const auto path = offer.attributes().path();
-  return {order_of(Rank{offer}, sources[offer.source()]), path.empty() ? 0 : path.front(),
-          offer.attributes().med(), column};
+  // A route server's clients are outside our AS, so reflection changes nothing for them.
+  const bool meets_all = sources[local_slot].compares_all_meds && !offer.assessment().is_served;
+  return {order_of(Rank{offer}, sources[offer.source()]),
+          meets_all || path.empty() ? 0 : path.front(), offer.attributes().med(), column};
 }
 
 // Those that tie up to the MED with `order`, and have their neighboring AS's lowest.
@@ -201,7 +203,7 @@ bool is_surely_ahead(Offer one, Offer other, Sources sources) {
 bool has_lower_med(Offer one, Offer other, Sources sources) {
   const Contender first = contender_for(one, sources);
   const Contender second = contender_for(other, sources);
-  return first.neighboring_as == second.neighboring_as && first.med < second.med;
+  return first.med_group == second.med_group && first.med < second.med;
 }
 
 DecisionStep step_lost_at(Offers offers, Sources sources, Column best, Column loser) {

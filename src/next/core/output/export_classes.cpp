@@ -42,7 +42,8 @@ void for_each_export_class(const Table& table, const Catalog& catalog, const Ent
     return;
   }
   Fingerprint policy;
-  policy.add(profile.remove_private_as, profile.filter ? profile.filter->fingerprint() : 0);
+  policy.add(profile.replaced_as.value_or(Asn{}), profile.remove_private_as,
+             profile.filter ? profile.filter->fingerprint() : 0);
   PolicyClasses classes = known_classes(catalog, policy.value());
   if (!classes) {
     classes = classify_entries(

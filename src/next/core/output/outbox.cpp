@@ -110,8 +110,8 @@ void Outbox::resend(PerFamily<SlotMask> recipients) {
   end_of_rib_.begin_transfer(newcomers_ & (recipients.ipv4 | recipients.ipv6));
   newcomers_ &= ~(recipients.ipv4 | recipients.ipv6);
   // Most of a table may go only to some, which its ranks tell without the attributes.
-  const SlotMask taking_all =
-      recipients_.within_reach({.reach = Reach::customers}) | recipients_.clients();
+  const SlotMask taking_all = recipients_.within_reach({.reach = Reach::customers}) |
+                              recipients_.clients() | recipients_.collectors();
   for (RowId row = 0; row < table_.rows.end(); ++row) {
     const OfferId route = table_.rows[row].installed;
     SlotMask owed = route == OfferId::none ? 0 : recipients[family_of(route)];

@@ -55,6 +55,15 @@ void Rib::remove_neighbor(Slot slot, Instant now) {
   cutter_.sources_changed();
 }
 
+void Rib::set_compares_all_meds(bool compares) {
+  table_.sources[local_slot].compares_all_meds = compares;
+  for (Slot slot = 0; const Source& source : table_.sources) {
+    if (slot != local_slot && source.is_eligible() && source.received > 0)
+      installer_.change_state(slot, source.state);
+    ++slot;
+  }
+}
+
 void Rib::set_state(Slot slot, SourceState wanted) {
   const SourceState state = table_.sources[slot].state;
   if (state == SourceState::lost || state == wanted) return;

@@ -27,8 +27,8 @@ class Rib {
   void set_reflector_client(Slot slot, bool is_client) {
     table_.sources[slot].reflector_client = is_client;
   }
-  // Only today's core needs this.
-  static std::vector<std::uint32_t> take_oscillations(Slot) { return {}; }
+  // Soon decides every prefix again.
+  void set_compares_all_meds(bool compares);
   // What is known of a neighbor's link. It applies from this moment, and the offers are kept.
   void set_state(Slot slot, SourceState wanted);
   // False while the offers of the slot's last session are being removed.

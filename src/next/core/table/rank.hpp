@@ -47,7 +47,7 @@ class Rank {
   // Routes that carry no traffic of ours lose even to those of a link in doubt.
   static std::uint64_t tier_of(Assessment of) {
     if (of.rejection != Rejection::none) return ineligible;
-    if (of.is_served) return std::uint64_t{2} << tier_shift;
+    if (of.is_served) return std::uint64_t{of.is_from_feed ? 3U : 2U} << tier_shift;
     const bool is_made_up_default = of.source == local_slot && of.preference == 0;
     return std::uint64_t{is_made_up_default} << tier_shift;
   }
