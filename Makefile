@@ -128,8 +128,8 @@ lint:
 	@$(PYTHON) -m flake8 $(call sources,'*.py')
 	@$(PYTHON) -m mypy $(call sources,'*.py')
 	shellcheck --shell=bash .ci/run $(NEED) packaging/man/render $(call sources,'*.sh' '*.bash' packaging/debian)
-	@printf '%s\n' $(call sources,'*.cpp' ':!src/next') | $(TIDY) -p $(BUILD)
-	@printf '%s\n' $(call sources,'src/next/*.cpp') | $(TIDY) -p $(BUILD)-next
+	@printf '%s\n' $(filter-out src/next/%,$(call sources,'*.cpp')) | $(TIDY) -p $(BUILD)
+	@printf '%s\n' $(filter src/next/%,$(call sources,'*.cpp')) | $(TIDY) -p $(BUILD)-next
 
 format:
 	@$(NEED) lint
