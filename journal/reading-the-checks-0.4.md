@@ -23,7 +23,7 @@ The daemon passes each tightened form.
 | `busy_kernel` | It has no deadline but the usual 60 s of patience, in place of 0.3 s. At this reading it had not yet run with its 300,000 routes |
 | `cut_behind_closed_window` | The converted case allows 8 s, as its siblings do. The manual says about 5 s |
 | `known_race` | Bugs 41, 157, 245, 314 and 338, and five cases with 1,000 daemons, may pass or show their symptom. That of 338 includes the daemon's death |
-| bug 156 | Three tests keep a plain `xfail`, which any failure satisfies |
+| bug 156 | In both MED tests of test_best_route_returns.py one border now wins throughout, so they do not show a return. No test has a second reflector of another make |
 | `KESTREL_PROMISES_ONLY=1` | Nothing then checks that a withdrawal leaves before its deadline. A gap before a backup may last 60 s, and the two planted tests of that limit skip. CI does not set it |
 
 ## Sound

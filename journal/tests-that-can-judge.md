@@ -33,3 +33,18 @@ The checks still found a fault in it: with its limit of 15 s on a question, repl
 Without the checks of pacing, the seed of bug 350 still breaks promise 2, and that of bug 259 breaks no promise.
 
 The monitor still takes one thing from inside the router, the body of a catalog that crosses no wire. Asking for it on the wire would change what the router does.
+
+## Tests that pin today's mechanisms
+(M) = failed on the prototype. The rest is from names, includes and docstrings, not from reading each test.
+
+| kind | tests | do |
+| --- | --- | --- |
+| unit/router, overload | (M) `CrowdedHost.*`, `BehindAfterACut.*`, `LongJob.AfterACutARouterThatIsBehind*`, `Repair.HoldsLongOnlyWhile*`, `Asking.{ALateRouterWaitsLonger,ARouterThatIsBehind,OnACrowdedHost}*` | delete |
+| unit/router, timers and turns | (M) `Asking.{AFallbackAfterAWorseRoute,OneWhoAsksAboutAHeldRoute,WaitIsPassedOn}*`, `Detour*`, `ManyBundles.ALossIsDecidedInSlices`; hold_wake, worklist_sharing; the turn counts of long_job, late_router, late_reload | delete or restate |
+| unit/router, **keep** though (M) | `Asking.{AMuteSourceCostsOneWait,APromptRouterDoesNotWaitForEver}*` (with 2 s), `Flapping.NeverLeavesADeadRoute*`, `HeavyLoss.AnInternalNeighborLoses*`, `AReloadOnAStarvedRouter` | outcomes |
+| name internals | unit/router/{busy_server,late_router,repair,export_change,listed_routes,last_resort,long_job,stalled_reader,backup,many_neighbors}, unit/control/explain, unit/fib/kernel_table, fuzz/message, stories/catalog_{sending,tails,filters} | port the few lines |
+| layout | unit/table/{storage,id_index}, unit/output/worklist, unit/import/{run_finder,originator}, unit/decision/ranking | delete; port unit/import/table_model |
+| stories | (M) `SharedDoubt.ALoneDoubtMovesTheTrafficAtOnce*`, `TwoDoubts.*` (both want the move within 10 ms). All others but `Liars` pass on the prototype | allow 3 s |
+| bare seeds | the eight named in tests/sim/CMakeLists.txt; `--behind`; disabled `sim_backup_after_a_pause` (259: passes with pacing off). `sim_equal_backup_lost` (350) still fails promise 2 with pacing off | delete; make 350 a story |
+| system, times of holds and rounds | deadlines/{pause_during_hold,second_withdrawal_skips_the_hold,other_prefixes_count_as_flaps}, catalogs/{unanswered_question (0.3 s; the design allows 2),new_routes_starve}, the 31 s cases of operations/endless_reloads | restate |
+| system, today's memory layout | stress/{charges_for_split_bundles,export_lists_split_rows,split_rows_pass_memory_guard,catalog_over_known_prefixes}: outcomes, but their sizes may no longer reach the limit | resize |
