@@ -26,7 +26,7 @@ PYTHON := /usr/bin/python3
 CONFIGURE := cmake -B $(BUILD) -G Ninja --log-level=WARNING $(CMAKE_OPTIONS)
 CTEST = ctest --test-dir $(BUILD) --parallel $(JOBS) --output-on-failure --no-tests=error
 SYSTEM_TESTS = KESTREL_BUILD=$(abspath $(BUILD)) $(PYTHON) -m pytest --durations=10 tests/system
-TIDY = xargs --max-procs=$(JOBS) --max-args=1 clang-tidy-19 --quiet
+TIDY = xargs --max-procs=$(JOBS) --max-args=1 clang-tidy-22 --quiet
 sources = $(wildcard $(shell git ls-files --cached --others --exclude-standard -- $(1) ':!journal'))
 
 .PHONY: all demo install package check test test-ctest test-system test-heavy test-alone \
