@@ -41,8 +41,17 @@ void Lane::start_again(SlotMask recipients) {
       mark(row, party.members & recipients);
     party.members &= ~recipients;
   }
+  std::erase_if(parties_, [](const Party& party) { return party.members == 0; });
   listed_ &= ~recipients;
   form_parties(recipients);
+}
+
+void Lane::shorten_worklists() {
+  SlotMask on_long_ones = 0;
+  for (const Party& party : parties_) {
+    if (party.rows->size() > 2 * shortest_limit) on_long_ones |= party.members;
+  }
+  start_again(on_long_ones);
 }
 
 // Of those on one worklist who are ready, only the last go on, until they meet the next and share

@@ -35,6 +35,8 @@ class Lane {
   void remove_recipient(unsigned position);
   // Gives them a new worklist, with all that they are owed now.
   void start_again(SlotMask recipients);
+  // To what the memory now allows.
+  void shorten_worklists();
 
   // Calls `send(rows, recipients)` with what comes next for those who are ready. That returns how
   // many of the rows it has dealt with.

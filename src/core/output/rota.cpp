@@ -13,6 +13,10 @@ void Rota::keep_open(std::size_t bytes) {
   for (const Entry& entry : entries_) entry.lane->keep_open(bytes / entries_.size());
 }
 
+void Rota::shorten_worklists() {
+  for (const Entry& entry : entries_) entry.lane->shorten_worklists();
+}
+
 void Rota::mark(Slot source, RowId row, SlotMask recipients) {
   std::size_t at = std::ranges::find(entries_, source, &Entry::source) - entries_.begin();
   if (at == most_lanes) at = source % most_lanes;

@@ -14,6 +14,7 @@ class Rota {
       : table_{table}, holdings_{holdings}, rounds_{rounds} {}
 
   void keep_open(std::size_t bytes);
+  void shorten_worklists();
   void mark(Slot source, RowId row, SlotMask recipients);
   // Forgets all others, and the lanes that are then empty.
   void keep_only(SlotMask recipients);

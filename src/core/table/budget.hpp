@@ -11,7 +11,7 @@
 namespace kestrel {
 
 // What makes output quicker, or spares it repeats. It can do with very little of each.
-enum class Scratch : std::uint8_t { buffers, worklists, open_tiles, forms, sources, cohorts };
+enum class Scratch : std::uint8_t { buffers, open_tiles, forms, sources, cohorts };
 
 // The memory that the table may still take. Near a limit, what a source takes is its *debt*, and
 // the whole rule is that no debt may exceed what is left. So one greedy source is refused halfway,
@@ -45,11 +45,14 @@ class Budget {
   [[nodiscard]] std::size_t share(Scratch use) const {
     return scratch_bytes_ / (use == Scratch::open_tiles || use == Scratch::forms ? 4 : 8);
   }
-  // A worklist lasts as long as its slowest reader, so those in use are counted.
+  // A worklist lasts as long as its slowest reader, so those in use are counted. They need no cap
+  // like that of scratch, since they are made again, shorter, when routes want their room.
+  void allow_worklists(std::size_t bytes) { for_worklists_ = bytes; }
+  [[nodiscard]] bool are_worklists_too_long() const { return worklist_bytes_ / 2 > for_worklists_; }
   void add_worklist(std::size_t bytes) { worklist_bytes_ += bytes; }
   void remove_worklist(std::size_t bytes) { worklist_bytes_ -= bytes; }
   [[nodiscard]] std::size_t left_for_worklists() const {
-    return std::max(share(Scratch::worklists), worklist_bytes_) - worklist_bytes_;
+    return std::max(for_worklists_, worklist_bytes_) - worklist_bytes_;
   }
 
   // False if the source is refused, and its session must end. Our own routes never are.
@@ -84,6 +87,7 @@ class Budget {
   std::size_t left_ = SIZE_MAX;
   std::optional<std::size_t> last_room_;
   std::size_t scratch_bytes_ = SIZE_MAX;
+  std::size_t for_worklists_ = SIZE_MAX;
   std::size_t worklist_bytes_ = 0;
   bool is_short_ = false;
   std::vector<std::size_t> debts_;  // by slot

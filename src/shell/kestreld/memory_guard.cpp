@@ -84,6 +84,7 @@ void MemoryGuard::measure(Storage storage) {
   last_owed_ = budget.owed();
   // Slow readers keep some of it, and heap that it has freed serves no array. Hence the cap.
   budget.allow_scratch(std::min(at_least_zero(fresh - margin) / 2, margin));
+  budget.allow_worklists(at_least_zero(fresh - margin) / 2);
   next_look_ = Clock::now() + std::clamp(pause, shortest_look_interval, longest_look_interval);
 }
 
