@@ -24,3 +24,13 @@ apart from the rules before it. Edits that all differ have a survey each, and at
 **Not done:** Merging a neighbor's queued walks into one from the first profile to the last would miss a route that was sent under a profile in between.
 
 **At a route server** a bank's old and new rules now [run together](../sharing-work-among-clients.md). A different edit for each of 1,000 members, with 450,000 prefixes, took 9.3 s.
+
+## One edit for 1,500 clients took 96 s
+
+**Found by** a model testing the deadlines. Each client rejected a community of its own, and a reload gave them all `drop_attributes`.
+
+**Cause.** After any rule that changed communities or dropped attributes, a screen no longer tested communities. Every route then passed each client's screen, so no two clients shared an encoding. Next hops were never screened.
+
+**Fix.** A screen leaves out a condition only if an earlier rule could satisfy that very condition (`EarlierChanges`). Reloads find affected routes by the same test. Next hops are screened too.
+
+**Tests.** `tests/system/deadlines/test_one_export_edit_takes_minutes.py`, and `Screens.StillTestACommunityAfterARuleThatCannotAddIt`.

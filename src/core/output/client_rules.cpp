@@ -172,11 +172,13 @@ bool ClientRules::passes(const SharedScreen& screen, Route& route) {
   const Screen& tests = screen.tests;
   const Offer stored = table_.offers[route.offer];
   const auto holds = [&](const Condition* condition) {
-    return condition->holds_for(attributes_of(route), table_.sources[local_slot].asn);
+    const Attributes& attributes = attributes_of(route);
+    return condition->holds_for(attributes, table_.sources[local_slot].asn,
+                                {.learned_next_hop = &attributes.next_hop});
   };
   // Only a client's route reaches the filter with all its communities.
   if (!std::ranges::all_of(tests.on_path, holds) ||
-      (stored.assessment().is_served && !std::ranges::all_of(tests.on_communities, holds))) {
+      (stored.assessment().is_served && !std::ranges::all_of(tests.on_other_attributes, holds))) {
     if (!stored.is_labelled()) forms_.notes_on(route.offer).failed |= screen.bit;
     return false;
   }

@@ -1,5 +1,7 @@
 #include "core/policy/rule_difference.hpp"
 
+#include "core/policy/earlier_changes.hpp"
+
 namespace kestrel {
 namespace {
 
@@ -25,11 +27,7 @@ class Suspects {
 
   // Later rules may see other attributes than those received.
   void note_earlier(const Changes& changes) {
-    next_hop_may_differ_ |= changes.next_hop != NextHopChoice::usual;
-    path_may_differ_ |= changes.prepend > 0;
-    communities_may_differ_ |=
-        !changes.remove_communities.empty() || !changes.add_communities.empty() ||
-        !changes.add_large_communities.empty() || !changes.drop_attributes.empty();
+    earlier_.add(changes);
     may_be_request_ |= std::ranges::count(changes.add_communities, Community::blackhole) != 0;
   }
 
@@ -82,17 +80,8 @@ class Suspects {
   }
 
   [[nodiscard]] bool is_telling(const Condition& condition) const {
-    switch (condition.reads()) {
-      case RoutePart::prefix:
-        return condition.list() != nullptr;
-      case RoutePart::path:
-        return !path_may_differ_;
-      case RoutePart::communities:
-        return !communities_may_differ_;
-      case RoutePart::next_hop:
-        return !next_hop_may_differ_;
-    }
-    return false;
+    return condition.depends_on_prefix() ? condition.list() != nullptr
+                                         : !earlier_.may_satisfy(condition);
   }
 
   Rules before_;  // these two own all that the pointers below refer to
@@ -103,9 +92,7 @@ class Suspects {
   std::vector<const Condition*> on_attributes_;
   Rules telltales_;
   bool may_be_request_ = false;
-  bool path_may_differ_ = false;
-  bool communities_may_differ_ = false;
-  bool next_hop_may_differ_ = false;
+  EarlierChanges earlier_;
 };
 
 // For two conditions of the same shape.

@@ -1,14 +1,10 @@
 #include "core/policy/screen.hpp"
 
+#include "core/policy/earlier_changes.hpp"
 #include "core/policy/fingerprint.hpp"
 
 namespace kestrel {
 namespace {
-
-bool changes_communities(const Changes& changes) {
-  return !changes.remove_communities.empty() || !changes.add_communities.empty() ||
-         !changes.add_large_communities.empty() || !changes.drop_attributes.empty();
-}
 
 bool needs_rpki(const Condition& condition) {
   const auto* aspa = std::get_if<match::AspaState>(&condition.test);
@@ -41,13 +37,11 @@ std::vector<Screen> screens_of(const Rules& rules, FilterContext context) {
   const bool makes_requests = make_requests(rules);
   std::vector<Screen> screens;
   std::size_t stage = 0;
-  bool has_its_path = true;
-  bool has_its_communities = true;
+  EarlierChanges earlier;
   for (const auto& rule : rules) {
     Screen& screen = screens.emplace_back();
     Fingerprint identity;
-    identity.add(shape_of(*rule, context.prepended_asn), context.own_asn, stage, has_its_path,
-                 has_its_communities);
+    identity.add(shape_of(*rule, context.prepended_asn), context.own_asn, stage);
     for (const Condition& condition : rule->conditions) {
       if (const PrefixList* list = condition.list()) {
         identity.add(list->fingerprint());
@@ -55,19 +49,20 @@ std::vector<Screen> screens_of(const Rules& rules, FilterContext context) {
       } else if (needs_rpki(condition)) {
         identity.add(context.carries_blackholes, makes_requests);
         screen.needs_class = true;
-      } else if (condition.reads() == RoutePart::path && has_its_path) {
+      } else if (earlier.may_satisfy(condition)) {
+        identity.add(&condition - rule->conditions.data());
+      } else if (condition.reads() == RoutePart::path) {
         screen.on_path.push_back(&condition);
         if (screen.needs_one_of.empty()) screen.needs_one_of = asns_needed(condition);
-      } else if (condition.reads() == RoutePart::communities && has_its_communities) {
-        screen.on_communities.push_back(&condition);
+      } else {
+        screen.on_other_attributes.push_back(&condition);
       }
     }
     screen.identity = identity.value();
     if (rule->outcome == Outcome::reject && !rule->spares_requests && !rule->only_requests)
       continue;
     ++stage;
-    has_its_path &= rule->changes.prepend == 0;
-    has_its_communities &= !changes_communities(rule->changes);
+    earlier.add(rule->changes);
   }
   return screens;
 }

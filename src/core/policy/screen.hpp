@@ -12,7 +12,7 @@ struct Screen {
   std::uint64_t identity = 0;
   std::vector<const Condition*> on_prefix;  // each has a list
   std::vector<const Condition*> on_path;
-  std::vector<const Condition*> on_communities;
+  std::vector<const Condition*> on_other_attributes;
   std::vector<std::uint32_t> needs_one_of;  // if any: a path without these ASes fails
   bool needs_class = false;                 // it tells prefixes apart by more than those lists
 };

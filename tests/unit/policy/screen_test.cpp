@@ -25,11 +25,13 @@ std::shared_ptr<const Rule> draw_rule(std::mt19937& dice) {
     rule.conditions = {{match::PathLongerThan{number}, expected}};
   }
   if (rule.outcome != Outcome::reject) {
-    const std::array<Changes, 5> changes{{{.med = number},
-                                          {.add_med = number},
-                                          {.prepend = 1},
-                                          {.add_communities = {Community{number}}},
-                                          {}}};
+    const std::array<Changes, 6> changes{
+        {{.med = number},
+         {.add_med = number},
+         {.prepend = 1},
+         {.remove_communities = {.standard = {{{{0, 0}, {number, number}}}}}},
+         {.add_communities = {Community{number}}},
+         {}}};
     rule.changes = changes.at(dice() % changes.size());
   }
   return std::make_shared<const Rule>(std::move(rule));
@@ -40,7 +42,7 @@ std::set<std::uint64_t> screens_passed(const Filter& filter, const Attributes& r
   std::set<std::uint64_t> passed;
   for (const Screen& screen : filter.screens()) {
     if (std::ranges::all_of(screen.on_path, holds) &&
-        std::ranges::all_of(screen.on_communities, holds))
+        std::ranges::all_of(screen.on_other_attributes, holds))
       passed.insert(screen.identity);
   }
   return passed;
@@ -64,6 +66,22 @@ TEST(Screens, FiltersTreatARouteAlikeIfItPassesTheSameOnes) {
     }
     EXPECT_LT(results.size(), filters.size() * 3 / 4);
   }
+}
+
+TEST(Screens, StillTestACommunityAfterARuleThatCannotAddIt) {
+  const auto passed_with = [](const Changes& first, std::uint32_t refused) {
+    const Rule own_rule{
+        .conditions = {{match::HasCommunity{{.standard = {{{{0, 0}, {refused, refused}}}}}}}},
+        .outcome = Outcome::reject};
+    const Rules rules{std::make_shared<const Rule>(Rule{.changes = first}),
+                      std::make_shared<const Rule>(own_rule)};
+    return screens_passed(*make_filter(rules, {own, own}).value(), {.path = {Asn{1}}});
+  };
+  const Changes adding{.add_communities = {Community{3}}};
+  for (const Changes& first : {adding, Changes{.drop_attributes = {AttributeType{99}}},
+                               Changes{.remove_communities = {.standard = {{}}}}})
+    EXPECT_EQ(passed_with(first, 1), passed_with(first, 2));
+  EXPECT_NE(passed_with(adding, 1), passed_with(adding, 3));
 }
 
 }  // namespace
