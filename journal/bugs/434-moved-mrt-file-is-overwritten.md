@@ -12,4 +12,7 @@
 
 **Cost.** None.
 
-**Still open.** A new process does not know the names of the last. It can repeat one if the file is begun and moved, and the daemon restarted, within one second (`test_a_move_and_a_restart_in_one_second`). A suffix on the first file of each process would close that, but existing tests and the manual expect the plain name.
+**Across processes.** A new process did not know the names of the last, and repeated one after a restart or an upgrade within the same second. Six quick upgrades with moves between them kept one record of six.
+A process now takes the second in which it began as used. Its serial numbers in that second start at the microsecond of its start, so they are above its predecessor's. The last two tests of that file failed before.
+So that a start's first file keeps the plain name, a daemon with `[mrt]` waits for that second to end, which costs half a second on average. An upgrade does not wait, and may get a suffix.
+Creating each file only after its second would need no suffix, but would keep records from the disk for a second at each rotation. A clock that is set back between two processes can still repeat a name.

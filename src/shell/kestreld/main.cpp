@@ -103,6 +103,7 @@ int run(int argc, char** argv) {
     fmt::print("{} is valid\n", options->config.string());
     return EXIT_SUCCESS;
   }
+  if (config->mrt) monitor::wait_for_an_unused_second();
   Daemon daemon{{options->config, std::move(files)},
                 std::make_shared<const Config>(std::move(*config)),
                 std::move(signals)};

@@ -19,6 +19,9 @@ constexpr std::size_t most_waiting_bytes = 256 << 20;
 constexpr std::size_t bytes_always_held = 1 << 20;
 constexpr Seconds longest_closing{2};
 
+// The process before this one may have begun a file in the same second.
+const auto process_start = std::chrono::system_clock::now();
+
 // The log gives way well before sessions have to. It takes no more than a margin's worth, since
 // under a resource limit the heap that it frees cannot hold the table's arrays.
 bool has_room_beside(std::size_t waiting_bytes) {
@@ -47,15 +50,17 @@ class CurrentFile {
   // torn record.
   std::string new_name(Seconds time) {
     const std::string serial = time > latest_ ? "" : fmt::format("_{:06}", ++serial_);
-    latest_ = std::max(latest_, time);
+    if (time > latest_) std::tie(latest_, serial_) = std::pair{time, 0};
     return fmt::format("updates.{:%Y%m%d.%H%M%S}{}.mrt", fmt::gmtime(std::time_t{time.count()}),
                        serial);
   }
 
   std::optional<std::uint64_t> period_;
   std::filesystem::path path_;
-  Seconds latest_{-1};
-  unsigned serial_ = 0;
+  Seconds latest_ = std::chrono::floor<Seconds>(process_start.time_since_epoch());
+  // Above all that an earlier process has used in that second, as a file takes over a microsecond.
+  std::int64_t serial_ =
+      (process_start.time_since_epoch() - latest_) / std::chrono::microseconds{1};
 };
 
 // Returns what went wrong, or null.
@@ -75,6 +80,13 @@ const char* append(const FileDescriptor& file, Bytes bytes) {
 }
 
 }  // namespace
+
+void wait_for_an_unused_second() {
+  std::this_thread::sleep_for(std::min<Duration>(std::chrono::ceil<Seconds>(process_start) +
+                                                     Milliseconds{2} -
+                                                     std::chrono::system_clock::now(),
+                                                 Seconds{1}));
+}
 
 struct RecordSpool::Shared {
   void run() {

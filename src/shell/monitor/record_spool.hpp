@@ -10,6 +10,9 @@
 
 namespace kestrel::monitor {
 
+// A file that is begun in the process's first second has a suffix. This spares it that.
+void wait_for_an_unused_second();
+
 // Appends records to files on a thread of its own. Its caller never waits for the disk: what cannot
 // be held or written is counted as lost. A file only ever grows by whole records.
 class RecordSpool {

@@ -4,7 +4,6 @@ import time
 from pathlib import Path
 
 from harness.kestrel import Kestrel
-from harness.known_bugs import known_race, symptom
 from harness.network import Network
 from harness.speaker import Speaker, start_with
 from harness.waiting import wait_for
@@ -12,11 +11,16 @@ from harness.waiting import wait_for
 PREFIXES = ["192.0.2.0/24", "198.51.100.0/24"]
 
 
-def archived(network: Network, moves_between: bool) -> list[str]:
-    kestrel = Kestrel(network)
+def make_folders(kestrel: Kestrel) -> tuple[Path, Path]:
     live, archive = kestrel.host.folder / "live", kestrel.host.folder / "archive"
     live.mkdir()
     archive.mkdir()
+    return live, archive
+
+
+def archived(network: Network, moves_between: bool) -> list[str]:
+    kestrel = Kestrel(network)
+    live, archive = make_folders(kestrel)
     kestrel.more_config = '[mrt]\nfolder = "live"\nrotate = 86400'
     peer = Speaker(network, 64501).attach(kestrel, "peer")
     start_with(kestrel, peer)
@@ -46,9 +50,7 @@ def test_the_archive_has_every_record_control(network: Network) -> None:
 
 def test_several_moves_in_a_second(network: Network) -> None:
     kestrel = Kestrel(network)
-    live, archive = kestrel.host.folder / "live", kestrel.host.folder / "archive"
-    live.mkdir()
-    archive.mkdir()
+    live, archive = make_folders(kestrel)
     kestrel.more_config = '[mrt]\nfolder = "live"'
     peer = Speaker(network, 64501).attach(kestrel, "peer")
     start_with(kestrel, peer)
@@ -61,7 +63,6 @@ def test_several_moves_in_a_second(network: Network) -> None:
     assert announced_in(kestrel, archive) == prefixes
 
 
-@known_race("bug 434")
 def test_a_move_and_a_restart_in_one_second(network: Network) -> None:
     kestrel = Kestrel(network)
     live = kestrel.host.folder / "live"
@@ -76,5 +77,19 @@ def test_a_move_and_a_restart_in_one_second(network: Network) -> None:
         kestrel.kill()
         for file in live.iterdir():
             file.unlink()
-    with symptom():
-        assert names[0] != names[1]
+    assert names[0] != names[1]
+
+
+def test_moves_between_quick_upgrades(network: Network) -> None:
+    kestrel = Kestrel(network)
+    live, archive = make_folders(kestrel)
+    kestrel.more_config = '[mrt]\nfolder = "live"'
+    peer = Speaker(network, 64501).attach(kestrel, "peer")
+    start_with(kestrel, peer)
+    prefixes = [f"11.0.{index}.0/24" for index in range(6)]
+    for prefix in prefixes:
+        peer.announce(prefix)
+        wait_for(lambda: prefix in kestrel.routes(), "the route")
+        kestrel.ctl("upgrade")  # which writes out the log
+        kestrel.host.run("mv", *live.iterdir(), archive)
+    assert announced_in(kestrel, archive) == prefixes
