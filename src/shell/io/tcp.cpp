@@ -37,13 +37,28 @@ bool begin_listen(const FileDescriptor& socket, const Endpoint& local) {
          listen(socket.get(), SOMAXCONN) == 0;
 }
 
+bool limit_back_off(int socket, Milliseconds limit) {
+  constexpr int tcp_rto_max_ms = 44;
+  return set_option(socket, IPPROTO_TCP, tcp_rto_max_ms, static_cast<int>(limit.count()));
+}
+
+// Leaving repair mode sends one, even if the socket never entered it. That takes CAP_NET_ADMIN, and
+// clears SO_REUSEADDR, without which our next start could not listen.
+bool send_window_probe(int socket) {
+  if (!set_option(socket, IPPROTO_TCP, TCP_REPAIR, TCP_REPAIR_OFF)) return false;
+  set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
+  return true;
+}
+
+tcp_info info_of(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
+}
+
 std::uint64_t bytes_written(int socket) {
-  const auto count_acknowledged = [socket] {
-    tcp_info info{};
-    socklen_t size = sizeof(info);
-    getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
-    return info.tcpi_bytes_acked;
-  };
+  const auto count_acknowledged = [socket] { return info_of(socket).tcpi_bytes_acked; };
   // The two counts fit together unless an acknowledgement came between them.
   for (std::uint64_t acknowledged = count_acknowledged();;) {
     int queued = 0;

@@ -17,21 +17,8 @@ constexpr Milliseconds highest_limit = Seconds{120};
 constexpr Milliseconds least_resting_limit{1800};
 using QuarterSeconds = std::chrono::duration<std::int64_t, std::ratio<1, 4>>;
 
-bool set_limit(int socket, Milliseconds limit) {
-  constexpr int tcp_rto_max_ms = 44;
-  return set_option(socket, IPPROTO_TCP, tcp_rto_max_ms, static_cast<int>(limit.count()));
-}
-
 void set_linear(int socket, bool is_linear) {
   set_option(socket, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, is_linear ? 1 : 0);
-}
-
-// Leaving repair mode sends one, even if the socket never entered it. That takes CAP_NET_ADMIN, and
-// clears SO_REUSEADDR, without which our next start could not listen.
-bool send_window_probe(int socket) {
-  if (!set_option(socket, IPPROTO_TCP, TCP_REPAIR, TCP_REPAIR_OFF)) return false;
-  set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
-  return true;
 }
 
 void set_patient(int socket, bool is_patient) {
@@ -51,7 +38,7 @@ bool is_cut(const tcp_info& info) {
 }  // namespace
 
 void BackOff::limit(int socket) {
-  if (set_limit(socket, least_resting_limit)) {
+  if (limit_back_off(socket, least_resting_limit)) {
     set_linear(socket, true);
     return;
   }
@@ -79,7 +66,7 @@ Instant BackOff::look(int socket, std::uint64_t written, Instant now) {
   const Milliseconds limit = std::clamp(limit_for(info), usual_limit, highest_limit);
   if (has_window_shrunk(info))
     next_look_ = std::chrono::floor<QuarterSeconds>(now) + QuarterSeconds{1};
-  if (std::exchange(limit_, limit) != limit) is_limited_ = set_limit(socket, limit);
+  if (std::exchange(limit_, limit) != limit) is_limited_ = limit_back_off(socket, limit);
   if (!is_limited_) time_linear_timeouts(socket, info);
   probe_window(socket, info, now);
   // Linux counts from the start of a recovery, however much has been delivered since.

@@ -39,13 +39,6 @@ bool has_dropped(int socket) {
 
 }  // namespace
 
-tcp_info info_of(int socket) {
-  tcp_info info{};
-  socklen_t size = sizeof(info);
-  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
-  return info;
-}
-
 FileDescriptor open_bgp_socket(Family family) {
   FileDescriptor socket = open_tcp_socket(family);
   if (!socket) throw_errno("socket");

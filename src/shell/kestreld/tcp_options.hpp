@@ -3,16 +3,12 @@
 #include "core/base/file_descriptor.hpp"
 #include "core/config/config.hpp"
 #include "core/session/host.hpp"
+#include "shell/io/tcp.hpp"
 
 // How Kestrel sets up and inspects TCP sockets. Failures throw std::system_error.
 
-struct tcp_info;  // NOLINT(readability-identifier-naming): Linux's, whose header clashes with
-                  // libc's
-#include "shell/io/tcp.hpp"
-
 namespace kestrel {
 
-tcp_info info_of(int socket);
 // Non-blocking, with a small send queue. Accepted sockets inherit this from their listener.
 FileDescriptor open_bgp_socket(Family family);
 // For a connected socket. Linux would grow the receive buffer of a busy reader, which gains nothing

@@ -23,7 +23,8 @@ Collector::Collector(EventLoop& loop, Router& router, const Endpoint& endpoint, 
       endpoint_{endpoint},
       after_policy_{after_policy},
       timer_{loop, [this] { on_timer(); }},
-      look_{loop, [this] { on_timer(); }} {
+      look_{loop, [this] { on_timer(); }},
+      check_{loop, [this] { check_reader(); }} {
   timer_.set(Clock::now());
 }
 
@@ -51,7 +52,7 @@ void Collector::dial() {
     return;
   }
   set_option(socket_.get(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, most_unsent_bytes);
-  notice_silent_loss(socket_);  // BMP has no keepalive of its own
+  notice_silent_loss(socket_);  // until it has answered
   watch_.emplace(loop_, socket_.get(), EPOLLOUT, std::bind_front(&Collector::on_ready, this));
 }
 
@@ -73,6 +74,8 @@ void Collector::start_feed() {
   log("connected");
   connected_at_ = Clock::now();
   last_error_.clear();
+  reader_.emplace(socket_.get());  // BMP has no keepalive of its own
+  check_.set(connected_at_ + ReaderWatch::interval);
   encode_initiation(to_string(router_.config().id), output_);
   // The news comes from the middle of table work, so the writing waits for the loop.
   feed_.emplace(router_, after_policy_, [this] { timer_.set(Instant{}); });
@@ -97,11 +100,17 @@ void Collector::write() {
   watch_->set_events(has_more_ || !output_.empty() ? EPOLLIN | EPOLLOUT : EPOLLIN);
 }
 
+void Collector::check_reader() {
+  check_.set(Clock::now() + ReaderWatch::interval);
+  if (reader_->is_lost()) fail("Connection timed out");
+}
+
 void Collector::fail(const std::string& reason) {
   if (std::exchange(last_error_, reason) != reason) log(reason);
   if (feed_ && Clock::now() - connected_at_ > longest_back_off) back_off_ = {};
   feed_.reset();
   look_.set(never);
+  check_.set(never);
   watch_.reset();
   socket_ = {};
   output_ = {};

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "shell/io/event_loop.hpp"
+#include "shell/io/reader_watch.hpp"
 #include "shell/monitor/bmp_feed.hpp"
 
 namespace kestrel::monitor::bmp {
@@ -27,6 +28,7 @@ class Collector {
   void on_ready(std::uint32_t events);
   void start_feed();
   void write();
+  void check_reader();
   void fail(const std::string& reason);
   void log(std::string_view text) const;
 
@@ -38,6 +40,8 @@ class Collector {
   std::optional<EventLoop::Watch> watch_;
   EventLoop::Timer timer_;
   EventLoop::Timer look_;  // for what the feed hears no news of
+  EventLoop::Timer check_;
+  std::optional<ReaderWatch> reader_;
   std::optional<Feed> feed_;
   Buffer output_;
   bool has_more_ = false;
