@@ -60,10 +60,12 @@ OutputReader json_lines(std::function<void(const json&)> visit) {
 }
 
 UnixTime time_of(const json& nanoseconds) {
-  return nanoseconds.is_number() ? nanoseconds.get<double>() / 1e9 : 0;
+  return nanoseconds.is_number() ? nanoseconds.get<double>() / 1e9 - clock_step() : 0;
 }
 
-std::string in_nanoseconds(UnixTime time) { return fmt::format("{:.0f}", time * 1e9); }
+std::string in_nanoseconds(UnixTime time) {
+  return fmt::format("{:.0f}", (time + clock_step()) * 1e9);
+}
 
 std::string text_of(const json& text) { return text.is_string() ? text.get<std::string>() : ""; }
 
