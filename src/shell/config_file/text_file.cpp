@@ -154,20 +154,17 @@ void TextFile::for_each_line(Stretch stretch,
   visit_lines(path_.native(), stretch, visit);
 }
 
-TextLines::TextLines(std::string_view name, std::string_view text)
-    : name_{name}, rest_{text.substr(start_of_text(name, text.substr(0, block_size)))} {}
-
-bool TextLines::visit_some(const std::function<void(std::string_view)>& visit) {
-  auto& [text, number] = rest_;
-  std::size_t size = text.size();
-  if (size > longest_line) {
+void TextLines::visit_some(std::string& unread,
+                           const std::function<void(std::string_view)>& visit) {
+  std::string_view text = unread;
+  if (number_ == 1) text.remove_prefix(start_of_text(name_, text.substr(0, block_size)));
+  if (text.size() > longest_line) {
     const std::size_t end = text.rfind('\n', longest_line);
-    if (end == std::string_view::npos) throw too_long(name_, number);
-    size = end + 1;
+    if (end == std::string_view::npos) throw too_long(name_, number_);
+    text = text.substr(0, end + 1);
   }
-  number = visit_lines(name_, {text.substr(0, size), number}, visit);
-  text.remove_prefix(size);
-  return !text.empty();
+  number_ = visit_lines(name_, {text, number_}, visit);
+  unread.erase(0, text.data() + text.size() - unread.data());
 }
 
 }  // namespace kestrel::config

@@ -42,18 +42,18 @@ class TextFile {
   std::shared_ptr<std::string> copy_;  // see source_files.hpp
 };
 
-// The lines of a text in memory, read as a TextFile reads them, but a block at a time.
+// The lines of a text that comes in parts, read as a TextFile reads them.
 class TextLines {
  public:
-  // Both must outlive it. `name` is for errors.
-  TextLines(std::string_view name, std::string_view text);
+  // The name is for errors, and must outlive it.
+  explicit TextLines(std::string_view name) : name_{name} {}
 
-  // Returns whether any lines are left.
-  bool visit_some(const std::function<void(std::string_view)>& visit);
+  // Takes some lines off the front of the text, which must have over 64 KiB unless it is the end.
+  void visit_some(std::string& unread, const std::function<void(std::string_view)>& visit);
 
  private:
   std::string_view name_;
-  TextFile::Stretch rest_;
+  std::size_t number_ = 1;
 };
 
 constexpr bool is_blank(char byte) { return byte == ' ' || (byte >= '\t' && byte <= '\r'); }

@@ -45,13 +45,13 @@ Request::Request(std::string_view line) {
   }
 }
 
-std::shared_ptr<const std::string> Request::take_input() {
+std::shared_ptr<Upload> Request::take_input() {
   if (!input_size) {
     throw CommandError{R"(the file's bytes must follow the request, with their number in "input")"};
   }
   if (input_size > largest_input)
     throw CommandError{"a file may have at most {} MiB", largest_input >> 20};
-  return taken_input = std::make_shared<std::string>();
+  return taken_input = std::make_shared<Upload>("", *input_size);
 }
 
 bool Request::take_command(std::string_view name) {

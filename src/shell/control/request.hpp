@@ -10,6 +10,14 @@
 
 namespace kestrel::control {
 
+// The bytes that follow a request's line. They come in parts, so that their size costs no memory.
+struct Upload {
+  // The answer is called only when so much has come, or all. It erases what it has read.
+  static constexpr std::size_t part_size = 96 << 10;
+  std::string unread;
+  std::size_t missing = 0;
+};
+
 // A command's words, which its handler takes one by one. Every member throws CommandError.
 class Request {
  public:
@@ -22,9 +30,8 @@ class Request {
   std::optional<Duration> take_seconds(std::string_view option);
   // `what` names it in the error if it is missing.
   std::string_view take(std::string_view what);
-  // The bytes that follow the request's line. They are all there when the answer is first called.
-  // Unless a command takes them they are never read, so that a refused client costs no memory.
-  std::shared_ptr<const std::string> take_input();
+  // Unless a command takes it, it is never read.
+  std::shared_ptr<Upload> take_input();
   // Call it before acting, so that a mistyped command does nothing.
   void expect_end() const;
   [[nodiscard]] bool at_end() const { return next_ == words_.size(); }
@@ -33,7 +40,7 @@ class Request {
   bool json = false;
   int socket = -1;  // by which it came
   std::optional<std::size_t> input_size;
-  std::shared_ptr<std::string> taken_input;
+  std::shared_ptr<Upload> taken_input;
   // Has the answer asked for more at once. Valid for as long as the answer lives.
   std::function<void()> wake;
   // From this call on, the answer is run to its end even if the client hangs up. Valid as long.

@@ -24,12 +24,12 @@ class Bulk {
       : router_{router},
         files_{files},
         name_{name == "-" ? "standard input" : to_text(name)},
-        announces_{verb == Verb::announce},
         lease_{lease ? router.live_routes().open_lease() : nullptr},
         lease_length_{lease.value_or(Duration{})},
         json_{request.json},
         commit_{request.commit},
-        input_{request.take_input()} {
+        input_{request.take_input()},
+        staged_{.announces = verb == Verb::announce} {
     request.expect_end();
     files_.add(staged_);
   }
@@ -40,14 +40,21 @@ class Bulk {
   ~Bulk() { files_.remove(staged_); }
 
   Resume advance(std::string& out, Instant now) {
-    if (input_) {
-      run_or_refuse([this] { read_slice(); });
-      return now;
-    }
     LiveRoutes& live = router_.live_routes();
     // The table sets the pace, so that another command waits for one slice of each file at most.
     if (awaited_catch_up_ > live.times_caught_up()) return now;
-    if (!staged_.routes.empty()) {
+    if (input_) {
+      if (!staged_.announces && !can_mark_ && !files_.announce_before(staged_)) {
+        can_mark_ = true;
+        if (live.has_changes()) awaited_catch_up_ = live.times_caught_up() + 1;
+      } else if (can_mark_) {
+        read_slice();
+      } else {
+        run_or_refuse([this] { read_slice(); });
+      }
+      return now;
+    }
+    if (!staged_.empty()) {
       commit_();  // a client that hangs up must not leave half of its file in effect
       apply_slice();
       return now;
@@ -63,15 +70,16 @@ class Bulk {
   }
 
  private:
-  [[nodiscard]] const char* result() const { return announces_ ? "announced" : "withdrawn"; }
+  [[nodiscard]] const char* result() const { return staged_.announces ? "announced" : "withdrawn"; }
   [[nodiscard]] std::string summary() const {
     return fmt::format("prefixes {0}: {1}; already {0}: {2}", result(), changes_,
                        applied_ - changes_);
   }
 
+  [[nodiscard]] const PrefixIndex& prefixes() const { return router_.selection().prefixes(); }
+
   void read_slice() {
-    if (!lines_) lines_.emplace(name_, *input_);
-    const bool has_more = lines_->visit_some([this](std::string_view line) {
+    lines_.visit_some(input_->unread, [this](std::string_view line) {
       try {
         stage(config::bare_entry(line));
       } catch (const CommandError& error) {
@@ -83,8 +91,7 @@ class Bulk {
     room_.set(0);
     expect_room_for(routes_to_come_);
     room_.set(routes_to_come_ * bytes_for_a_route);
-    if (has_more) return;
-    lines_.reset();
+    if (input_->missing != 0 || !input_->unread.empty()) return;
     input_.reset();
     staged_.is_being_read = false;
     spellings_.clear();
@@ -92,15 +99,31 @@ class Bulk {
 
   void stage(std::string_view line) {
     const Prefix prefix = config::parse_prefix(config::take_word(line));
+    if (!staged_.announces) {
+      config::parse_own_attributes(line);
+      stage_withdrawal(prefix);
+      return;
+    }
     const SharedLiveRoute& route = route_spelled(line);
     expect_unlisted(router_, prefix);
     const auto entry = staged_.routes.try_emplace(staged_.routes.end(), prefix, route);
-    if (!announces_) {
-      expect_not_the_hosts(router_, prefix);
-    } else if (entry->second != route && entry->second->attributes != route->attributes) {
+    if (entry->second != route && entry->second->attributes != route->attributes) {
       throw CommandError{"{} is listed twice, with different communities", to_string(prefix)};
+    }
+    if (!router_.live_routes().announced().contains(prefix)) ++new_routes_;
+  }
+
+  void stage_withdrawal(const Prefix& prefix) {
+    expect_unlisted(router_, prefix);
+    expect_not_the_hosts(router_, prefix);
+    if (!can_mark_) {
+      staged_.routes.try_emplace(staged_.routes.end(), prefix);
     } else if (!router_.live_routes().announced().contains(prefix)) {
-      ++new_routes_;
+      applied_ += staged_.routes.contains(prefix) ? 0 : 1;
+    } else if (const PrefixId id = prefixes().find(prefix); id != PrefixIndex::absent) {
+      staged_.mark(id);
+    } else {
+      staged_.routes.try_emplace(prefix);
     }
   }
 
@@ -115,12 +138,13 @@ class Bulk {
   void apply_slice() {
     LiveRoutes& live = router_.live_routes();
     const std::size_t changes_before = changes_;
-    for (std::size_t count = 0; count < prefixes_in_a_slice && !staged_.routes.empty(); ++count) {
-      const auto entry = staged_.routes.extract(staged_.routes.begin());
-      if (staged_.struck_out.contains(entry.key())) continue;
-      files_.strike_out(entry.key(), &staged_);
+    for (std::size_t count = 0; count < prefixes_in_a_slice && !staged_.empty(); ++count) {
+      const auto entry = staged_.take_next(prefixes());
+      if (!entry) continue;
+      const auto& [prefix, route] = *entry;
+      files_.strike_out(prefix, &staged_);
       const bool has_changed =
-          announces_ ? live.announce(entry.key(), entry.mapped()) : live.withdraw(entry.key());
+          staged_.announces ? live.announce(prefix, route) : live.withdraw(prefix);
       changes_ += has_changed ? 1 : 0;
       ++applied_;
     }
@@ -131,15 +155,16 @@ class Bulk {
   Router& router_;
   StagedFiles& files_;
   std::string name_;
-  bool announces_;
   std::shared_ptr<Lease> lease_;
   Duration lease_length_;
   bool json_;
   std::function<void()> commit_;
-  std::shared_ptr<const std::string> input_;  // until it has been read
-  std::optional<config::TextLines> lines_;
+  std::shared_ptr<Upload> input_;  // until it has been read
+  config::TextLines lines_{name_};
   std::map<std::string, SharedLiveRoute, std::less<>> spellings_;
   StagedFile staged_;
+  // All earlier announcements are in the table, so a withdrawal needs no memory to speak of.
+  bool can_mark_ = false;
   std::uint64_t awaited_catch_up_ = 0;
   std::size_t new_routes_ = 0;
   std::size_t applied_ = 0;
@@ -149,17 +174,6 @@ class Bulk {
 };
 
 }  // namespace
-
-void StagedFiles::strike_out(const Prefix& prefix, const StagedFile* later_file) {
-  for (StagedFile* file : files_) {
-    if (file == later_file) break;
-    if (file->is_being_read) {
-      file->struck_out.insert(prefix);
-    } else {
-      file->routes.erase(prefix);
-    }
-  }
-}
 
 Answer announce_file(Router& router, StagedFiles& files, std::string_view name,
                      std::optional<Duration> lease, Request& request) {

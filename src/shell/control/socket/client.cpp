@@ -55,19 +55,25 @@ bool Client::advance() {
   const Instant now = Clock::now();
   const auto fail = [this](const std::exception& error) {
     std::string{}.swap(input_);
-    upload_.reset();
     std::string{}.swap(output_);
     end_with(FrameKind::failure, error.what());
   };
   try {
     if (!answer_ && !has_ended_ && !read_request(now)) return false;
     if (upload_ && !read_upload(now)) return false;
-    if (upload_) return true;
+    if (upload_ && upload_->unread.size() < Upload::part_size) return true;
     if (answer_ && output_.empty()) produce(now);
   } catch (const std::runtime_error& error) {
     fail(error);
   } catch (const nlohmann::json::exception& error) {
     fail(error);  // a fault in wording an answer must not cost the sessions
+  }
+  // A client may write all of its input before it reads, so even a failure waits for that.
+  if (upload_) {
+    (has_ended_ ? upload_->unread : output_).clear();  // the output can only be a heartbeat
+    stalled_since_ = now;
+    timer_.set(now + request_wait);
+    return true;
   }
   return (!answer_ && !has_ended_) || send(now);
 }
@@ -97,24 +103,29 @@ bool Client::read_request(Instant now) {
   answer_ = handler_(*request);
   if (request->taken_input) {
     upload_ = request->taken_input;
+    upload_->unread.reserve(std::min(upload_->missing, Upload::part_size));
+    if (end != std::string_view::npos) upload_->unread += bytes.substr(end + 1, upload_->missing);
+    upload_->missing -= upload_->unread.size();
     upload_size_ = *request->input_size;
-    run_or_refuse([&] { upload_->reserve(upload_size_); });
-    if (end != std::string_view::npos) *upload_ += bytes.substr(end + 1, upload_size_);
   }
   return true;
 }
 
 bool Client::read_upload(Instant now) {
-  if (const std::size_t missing = upload_size_ - upload_->size(); missing > 0) {
+  auto& [unread, missing] = *upload_;
+  if (const std::size_t wanted = std::min(missing, Upload::part_size - unread.size()); wanted > 0) {
     std::array<char, 64 << 10> block;
-    const ssize_t count = recv(socket_.get(), block.data(), std::min(block.size(), missing), 0);
+    const ssize_t count = recv(socket_.get(), block.data(), std::min(block.size(), wanted), 0);
     if (count < 0 && errno != EAGAIN) return false;
     if (count == 0 || now >= stalled_since_ + request_wait) {
-      throw CommandError{"only {} of the input's {} bytes arrived", upload_->size(), upload_size_};
+      const std::size_t arrived = upload_size_ - missing;
+      upload_.reset();
+      throw CommandError{"only {} of the input's {} bytes arrived", arrived, upload_size_};
     }
-    upload_->append(block.data(), std::max<ssize_t>(count, 0));
+    unread.append(block.data(), std::max<ssize_t>(count, 0));
+    missing -= std::max<ssize_t>(count, 0);
   }
-  if (upload_->size() == upload_size_) upload_.reset();
+  if (missing == 0) upload_.reset();
   return true;
 }
 

@@ -40,7 +40,7 @@ class Client {
   EventLoop::Watch watch_;
   EventLoop::Timer timer_;
   std::string input_;
-  std::shared_ptr<std::string> upload_;  // the request's input, until it is whole
+  std::shared_ptr<Upload> upload_;  // until its last byte has come
   std::size_t upload_size_ = 0;
   std::string output_;
   std::size_t sent_ = 0;
