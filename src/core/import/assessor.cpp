@@ -63,17 +63,16 @@ OfferId Assessor::judge(Label label, PrefixClass prefix_class) {
   const bool leaves_any_label = label.empty() && table_.offers[route_].is_labelled();
   const Offer fitted{leaves_any_label ? whole.replace_lead(0, {}, true, fitted_)
                                       : whole.fitted_to(label, fitted_)};
-  const OfferId id = table_.offers.intern(fitted.words(), family_of(route_));
+  const OfferId id = results_.intern(fitted.words(), family_of(route_));
   if (id == OfferId::none || !is_named(route_) || !fitted.is_labelled()) return id;
-  table_.offers.set_path_number(id, table_.offers.path_number(route_));
+  results_.set_path_number(id, table_.offers.path_number(route_));
   return named_by(id, 0);
 }
 
 OfferId Assessor::judge_apart(PrefixId id, Label label) {
   table_.unpack_received(route_, received_, label);
   const Offer whole = run_policy(label, profile_->classify(table_.prefixes.prefix(id), received_));
-  return table_.offers.intern(whole.fitted_to(table_.prefixes.label(id), fitted_),
-                              family_of(route_));
+  return results_.intern(whole.fitted_to(table_.prefixes.label(id), fitted_), family_of(route_));
 }
 
 }  // namespace kestrel

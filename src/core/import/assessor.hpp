@@ -10,7 +10,9 @@ namespace kestrel {
 // What it makes keeps the offer's name, unless the policy changes the label.
 class Assessor {
  public:
-  explicit Assessor(Table& table) : table_{table} {}
+  explicit Assessor(Table& table) : Assessor{table, table.offers} {}
+  // For a trial, whose offers stay out of the table.
+  Assessor(const Table& table, OfferStore& results) : table_{table}, results_{results} {}
 
   // The profile must outlive the calls that follow.
   void begin(const ImportProfile& profile, OfferId route);
@@ -25,7 +27,8 @@ class Assessor {
   void assess_alike(PrefixGroup places, Label label, std::vector<Edit>& edits);
   Offer run_policy(Label label, PrefixClass prefix_class);
 
-  Table& table_;
+  const Table& table_;
+  OfferStore& results_;
   ImportPolicy policy_;
   const ImportProfile* profile_ = nullptr;
   OfferId route_ = OfferId::none;

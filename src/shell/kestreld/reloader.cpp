@@ -5,6 +5,7 @@
 #include "shell/config_file/load.hpp"
 #include "shell/config_file/same_settings.hpp"
 #include "shell/io/log.hpp"
+#include "shell/kestreld/import_rules_room.hpp"
 #include "shell/kestreld/own_routes_room.hpp"
 
 namespace kestrel {
@@ -161,9 +162,11 @@ Reloader::Outcome Reloader::apply(const Job& job) {
   if (!loaded_.config) return std::unexpected(loaded_.config.error());
   std::optional<Earlier> earlier;
   std::size_t for_rollback = 0;
+  std::size_t freed = 0;  // which the rollback needs again
   if (job.options.confirm_within) {
     earlier = {router_.settings().config, NeighborOrders{router_}, files_};
     for_rollback = bytes_for_rollback(*loaded_.config, router_.config());
+    freed = bytes_freed_by_import_rules(router_, *loaded_.config);
     if (std::cmp_less(memory_left(memory_use(), spare_heap_bytes()) - memory_margin() / 2,
                       for_rollback))
       return std::unexpected("there is not enough memory to roll it back");
@@ -173,7 +176,7 @@ Reloader::Outcome Reloader::apply(const Job& job) {
   if (!outcome) return outcome;
   status_.last_applied = Clock::now();
   earlier_ = std::move(earlier);
-  for_rollback_.set(for_rollback);
+  for_rollback_.set(for_rollback + freed);
   files_ =
       outcome->is_as_read ? std::make_shared<const SourceFiles>(std::move(loaded_.files)) : nullptr;
   if (job.options.confirm_within) {

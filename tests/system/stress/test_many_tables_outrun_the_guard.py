@@ -8,7 +8,6 @@ import pytest
 
 from harness import tables, wire
 from harness.kestrel import Kestrel
-from harness.known_bugs import known_race, symptom
 from harness.network import Network
 from harness.speaker import Speaker
 from harness.waiting import wait_equal, wait_for
@@ -67,7 +66,7 @@ def test_many_tables_outrun_the_guard(network: Network) -> None:
         is_over.set()
 
 
-def tag_many_tables(network: Network, mib: int) -> int:
+def tag_many_tables(network: Network, mib: int, is_forced: bool = True) -> int:
     """Returns how many sessions the reload has cost."""
     routes = 300_000
     kestrel = Kestrel(network, hold_time=90)
@@ -85,7 +84,12 @@ def tag_many_tables(network: Network, mib: int) -> int:
     assert "(6/8)" in kestrel.log()
     before = kestrel.log().count("(6/8)")
     kestrel.more_config += 'add_communities = ["1:1"]'
-    kestrel.reload()
+    if is_forced:
+        kestrel.reload("--force")
+    else:
+        kestrel.write_config()
+        result = kestrel.attempt("reload")
+        assert result.returncode == 0 or "not enough memory" in result.stderr
     kestrel.ctl("wait", "settled")
     return kestrel.log().count("(6/8)") - before
 
@@ -95,11 +99,8 @@ def test_new_import_rules_for_many_tables_near_the_limit(network: Network, mib: 
     tag_many_tables(network, mib)  # which asserts that the daemon answers
 
 
-@known_race("import rules that do not fit are not refused")
 def test_new_import_rules_cost_no_session(network: Network) -> None:
-    closed = tag_many_tables(network, 48)
-    with symptom():
-        assert closed == 0
+    assert tag_many_tables(network, 48, is_forced=False) == 0
 
 
 @pytest.mark.parametrize("count", [1, 100])

@@ -72,7 +72,7 @@ def test_rules_that_make_a_table_too_large_cost_only_that_neighbor(network: Netw
     kestrel.more_config = "[[policy.tag]]\nadd_communities = " + repr(
         [f"1:{n}" for n in range(400)])
 
-    kestrel.reload()
+    kestrel.reload("--force")
 
     assert other.wait_notification() == OUT_OF_RESOURCES
     assert_unharmed(kestrel, feed)

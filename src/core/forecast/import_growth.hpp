@@ -1,0 +1,11 @@
+#pragma once
+
+#include "core/router/router.hpp"
+
+namespace kestrel {
+
+// How many more bytes the neighbors' routes would take under another configuration's import rules.
+// It is by a sample, for which it passes over the whole table.
+std::int64_t import_growth(const Router& router, const Config& candidate);
+
+}  // namespace kestrel
