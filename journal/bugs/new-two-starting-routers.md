@@ -6,6 +6,6 @@
 
 **Cause:** The wait for End-of-RIB covers all sessions, but only those with the key carry the Restart State bit that would end it.
 
-**Fix:** None has been tried.
+**Fix:** Every session that has the capability carries the bit. Such a neighbor then sends its table without waiting for ours.
 
-**Test:** `tests/system/restarts/test_two_starting_routers_wait_for_each_other.py`, marked.
+**Test:** `tests/system/restarts/test_two_starting_routers_wait_for_each_other.py`.

@@ -47,8 +47,9 @@ std::unexpected<Notification> refuse(ErrorCode code, std::string detail) {
 std::optional<RestartCapability> restart_capability(const SessionConfig& neighbor,
                                                     bool has_restarted) {
   if (neighbor.graceful_restart == GracefulRestart::off) return std::nullopt;
+  // We defer our table on every session, so each neighbor must know not to wait for it.
   if (neighbor.graceful_restart == GracefulRestart::by_default)
-    return RestartCapability{.covers_notifications = true};
+    return RestartCapability{.has_restarted = has_restarted, .covers_notifications = true};
   return RestartCapability{.has_restarted = has_restarted,
                            .covers_notifications = true,
                            .time = own_restart_time.count(),

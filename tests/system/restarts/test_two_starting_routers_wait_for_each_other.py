@@ -7,7 +7,6 @@ import time
 
 from harness.border import end_table
 from harness.kestrel import Kestrel
-from harness.known_bugs import known_bug, symptom
 from harness.network import Network
 from harness.speaker import Speaker
 from harness.waiting import wait_for
@@ -31,11 +30,9 @@ def seconds_of_silence(network: Network, inner_keys: dict[str, object]) -> float
     return time.monotonic() - started
 
 
-@known_bug("two starting routers wait for each other")
 def test_two_starting_routers_wait_for_each_other(network: Network) -> None:
     seconds = seconds_of_silence(network, {})
-    with symptom():
-        assert seconds < 30
+    assert seconds < 30
 
 
 def test_two_starting_routers_wait_for_each_other_control(network: Network) -> None:
