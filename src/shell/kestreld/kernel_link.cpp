@@ -60,7 +60,8 @@ KernelLink::KernelLink(EventLoop& loop, Router& router, NetworkView& view, LinkL
   // A route server, or a reflector without [fib], carries no traffic that could have been lost.
   bool has_forwarded = !config.fib || config.server;
   if (config.fib) {
-    const bool was_blank = !handover && kernel::has_blank_tag(*config.fib);
+    const bool was_blank = kernel::has_blank_tag(*config.fib);
+    if (was_blank) earlier_routes_expire_ = Clock::now();
     take_over_kernel(*config.fib, handover);
     const Found found = handover ? Found::routes : adopt_routes();
     has_forwarded |= found == Found::routes || (found == Found::nothing && was_blank);
@@ -100,6 +101,7 @@ KernelLink::Found KernelLink::adopt_routes() {
   auto inheritance = listing_.valid() ? listing_.get() : nullptr;
   if (inheritance && inheritance->leftovers() > 0) {
     table_->adopt(std::move(inheritance));
+    earlier_routes_expire_ = never;
     return Found::routes;
   }
   watcher_.reset();  // or it would take our removals for someone else's
@@ -107,7 +109,6 @@ KernelLink::Found KernelLink::adopt_routes() {
   if (const auto former = router_.config().fib.and_then(kernel::place_abandoned_before_upgrade))
     clean_kernel(kernel::Ownership{*former});
   configure(router_.config());
-  if (router_.config().restarts_gracefully) kernel::put_blank_tag(router_.config().fib.value());
   return inheritance ? Found::nothing : Found::unusable;
 }
 
@@ -266,14 +267,35 @@ void KernelLink::write() {
   if (table_ == nullptr) return;
   follow_roster();
   for (KernelBatch batch; !(batch = table_->take_batch()).empty();) {
-    if (may_be_blank_ && !std::ranges::all_of(batch.routes, &RouteRequest::is_auxiliary)) {
-      may_be_blank_ = false;
+    if (!has_had_routes_ && !std::ranges::all_of(batch.routes, &RouteRequest::is_auxiliary)) {
+      has_had_routes_ = true;
       batch.nexthops.push_back({.action = NexthopRequest::Action::remove,
                                 .id = kernel::blank_tag_of(router_.config().fib.value()),
                                 .is_inherited = true});
     }
     writer_->submit(std::move(batch));
   }
+  tag_if_blank();
+}
+
+// A neighbor that has not heard from this run may still hold the routes of an earlier one.
+void KernelLink::tag_if_blank() {
+  if (has_had_routes_ || has_blank_tag_ || earlier_routes_expire_ == never ||
+      !router_.config().restarts_gracefully)
+    return;
+  const auto may_hold_routes = [](const auto& neighbor) {
+    return neighbor->config().session.graceful_restart == GracefulRestart::on &&
+           !neighbor->is_established();
+  };
+  const auto may_hide_one = [](const NeighborConfig& entry) {
+    return entry.range && entry.session.graceful_restart == GracefulRestart::on;
+  };
+  if (Clock::now() < earlier_routes_expire_ &&
+      (std::ranges::any_of(router_.neighbors(), may_hold_routes) ||
+       std::ranges::any_of(router_.config().neighbors, may_hide_one)))
+    return;
+  kernel::put_blank_tag(router_.config().fib.value());
+  has_blank_tag_ = true;
 }
 
 void KernelLink::stop(const std::filesystem::path& config_file) {

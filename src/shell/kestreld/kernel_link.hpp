@@ -60,6 +60,7 @@ class KernelLink : private NeighborObserver {
   void renew_next_hops();
   void renew_next_hops(Neighbor& neighbor, Connection& connection);
   void warm_up();
+  void tag_if_blank();
 
   EventLoop& loop_;
   Router& router_;
@@ -69,7 +70,10 @@ class KernelLink : private NeighborObserver {
   KernelTable* table_ = nullptr;
   std::uint64_t roster_revision_ = 0;  // whose neighbors the table knows
   std::uint64_t leases_begun_ = 0;     // when next hops were last renewed for that
-  bool may_be_blank_ = true;           // see name_tag.hpp
+  // For the blank tag of name_tag.hpp.
+  bool has_had_routes_ = false;
+  bool has_blank_tag_ = false;
+  Instant earlier_routes_expire_ = Clock::now() + own_restart_time;  // at our neighbors
   bool must_renew_next_hops_ = false;
   std::optional<kernel::Ownership> ownership_;
   std::future<std::unique_ptr<Inheritance>> listing_;

@@ -12,8 +12,8 @@ namespace kestrel::kernel {
 
 // The configuration must have [fib].
 void put_name_tag(const Config& config);
-// The *blank tag* stands until the first route is written. So it tells a table that never needed
-// routes from one that has lost them.
+// The *blank tag* says that no neighbor holds a route of ours that needs one in the kernel. So it
+// tells a table that may be empty from one that has lost its routes.
 NexthopId blank_tag_of(const FibConfig& place);
 void put_blank_tag(const FibConfig& place);
 bool has_blank_tag(const FibConfig& place);

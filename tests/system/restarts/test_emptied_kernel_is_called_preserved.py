@@ -12,7 +12,7 @@ from harness.waiting import wait_equal
 PREFIX = "11.0.0.0/24"
 
 
-def seconds_of_black_hole(network: Network, flaps: bool) -> float:
+def seconds_of_black_hole(network: Network, flaps: bool, runs_meanwhile: bool = False) -> float:
     router = Kestrel(network, 64500, graceful_restart=True)
     router.more_config = "[fib]\n"
     customer = Kestrel(network, 64501, graceful_restart=True)
@@ -31,7 +31,11 @@ def seconds_of_black_hole(network: Network, flaps: bool) -> float:
 
     router.stop()
     if flaps:
-        router.host.ip("link set eth0 down", "link set eth0 up")
+        router.host.ip("link set eth0 down")
+        if runs_meanwhile:
+            router.start()
+            router.stop()
+        router.host.ip("link set eth0 up")
         assert not kernel_prefixes(router.host)
     time.sleep(2)
     router.start()  # the upstream still forwards, and is slow to connect again
@@ -50,3 +54,7 @@ def test_emptied_kernel_is_called_preserved(network: Network) -> None:
 
 def test_emptied_kernel_is_called_preserved_control(network: Network) -> None:
     assert seconds_of_black_hole(network, flaps=False) < 3
+
+
+def test_after_a_run_that_reached_no_neighbor(network: Network) -> None:
+    assert seconds_of_black_hole(network, flaps=True, runs_meanwhile=True) < 3
