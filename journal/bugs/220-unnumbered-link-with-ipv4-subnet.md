@@ -11,3 +11,9 @@
 **Test.** `tests/system/kernel/test_unnumbered_link_with_ipv4_subnet.py`.
 
 **Cost.** Such sessions have IPv6 next hops even where both ends share an IPv4 subnet. Between global IPv6 addresses the link is still taken to have the same subnets at both ends.
+
+**Between global addresses,** only the receiver can know that the subnet is missing. RFC 4271 §6.3 puts an adjacent eBGP neighbor's next hop on its link. So if the host has no route for such an IPv4 next hop,
+or only a default over another link, the packets go to the session's address. Next hops from route servers, their clients and `set_next_hop` are resolved as before. The test is in `test_wrong_guesses_about_the_host.py`.
+
+**Rejected.** Always sending an IPv6 next hop would mend other makes too. But a route server could then no longer pass those routes to clients without RFC 8950.
+Over iBGP the next hop may be a dead router's, so the sender must not stand in for it. Both cases stay open.

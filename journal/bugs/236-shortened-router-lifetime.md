@@ -12,3 +12,6 @@ A route that Linux does not pick for either address, as behind a learned one, or
 **Test.** `tests/system/kernel/test_shortened_router_lifetime.py`.
 
 **Cost.** Two lookups a second for each of up to 64 such prefixes. They take no lock and walk no table.
+
+**Second fix.** The lookups could not see a route behind a learned one, and are deleted. Each second, a background thread lists just the IPv6 routes of the protocols that have lifetimes.
+A route that it finds already expired is followed 3 s later. The cost is that Linux walks its IPv6 table each second, on hosts that have such a route.

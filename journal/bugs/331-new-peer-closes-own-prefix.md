@@ -15,3 +15,9 @@ may be that neighbor if it is link-local or of the other family.
 since the black hole took the used space too. The cost of 234 remains.
 
 `discard_unused = true` rules that circle out; see [234](234-idle-provider-opens-own-prefix.md).
+
+**Second fix.** The guess depended on whether a reload or a start had brought the neighbor, so one file gave two results. That is deleted. Before its first session, only the way to a *provider* is an exit,
+since a provider's address and our prefix may both come from its block. The tests are in `test_wrong_guesses_about_the_host.py`.
+
+**No guess can be right for all.** Take a /32 routed to a gateway that is no neighbor, with our /48 and a silent neighbor inside it. If the gateway is our firewall, the /48 must follow it. If it is the neighbor's router, the /48 must not.
+The host and the file are the same in both. So the guess is still wrong for a provider numbered from our block, now also when a reload adds it, and for a multihop peer whose block holds our prefix, now also at a start. Both have marked tests.

@@ -11,3 +11,6 @@
 **Cost:** One more vector for each route of the host that Kestrel keeps.
 
 **Test:** `tests/system/kernel/test_copied_way_loses_its_mtu.py`.
+
+**Again, without a copy.** A learned route by the host's own gateway was thought harmless, so no copy was written, and the MTU was lost. Now a way that has metrics or a source is always copied.
+A learned route for just that address, by that gateway, is left out and still announced.

@@ -14,3 +14,6 @@ exempted, and follows the host's route as after a cold start, until the route is
 
 **Cost.** For that time, forwarded packets for that one address follow the host's route too. An inherited host route for
 the neighbor's own address cannot be overridden in this way.
+
+**Such a host route** is now removed, or corrected, if its neighbor has not connected within the 4 s that an ordinary start allows. No invariant would do, since nothing but the failing session shows that its gateway is dead.
+Removing it at once would cut the traffic to every loopback that a host with a management default learns by BGP.

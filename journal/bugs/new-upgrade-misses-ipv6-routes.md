@@ -8,8 +8,9 @@
 
 **Fix:** The listing is no longer trusted to show that an IPv6 route is absent. While the last run's routes are being taken over, each is written as a replacement, unless another program has one at our metric.
 
-**What remains, by reading:** A skipped route that nobody offers any more goes with its nexthop object. A discard route's object stays, so such a route would stay until the next start.
+**A skipped route that nobody offers** goes with its nexthop object. A discard route's object used to stay, and 11 of 5,000 such routes stayed with it.
+Runs now use two sets of those IPv6 objects in turn. A skipped route without an object, such as a `throw` route, would still stay.
 
 **Test:** `tests/system/restarts/test_upgrade_misses_ipv6_kernel_routes.py`.
 
-**Cost:** None.
+**Cost:** Each IPv6 discard route is replaced in place after a restart or an upgrade.

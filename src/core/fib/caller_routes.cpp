@@ -11,13 +11,27 @@ namespace {
 // Each is looked at whenever the host changes.
 constexpr std::size_t most_routes_in_a_range = 4096;
 
-template <typename Value>
-const Value* longest_match(const std::map<Prefix, Value>& values, const Prefix& prefix) {
+// In a set or a map.
+auto longest_match(const auto& by_prefix, const Prefix& prefix) {
   for (unsigned length = prefix.length() + 1; length-- > 0;) {
-    const auto found = values.find({prefix.address(), length});
-    if (found != values.end()) return &found->second;
+    const auto found = by_prefix.find({prefix.address(), length});
+    if (found != by_prefix.end()) return found;
   }
-  return nullptr;
+  return by_prefix.end();
+}
+
+template <typename Value>
+auto within(const std::map<Prefix, Value>& values, const Prefix& prefix) {
+  const auto first = values.lower_bound(prefix);
+  const auto is_outside = [&](const auto& entry) { return !prefix.contains(entry.first); };
+  return std::ranges::subrange{first, std::find_if(first, values.end(), is_outside)};
+}
+
+// Those within it, and the nearest around it.
+void for_each_area(const auto& areas, const Prefix& prefix, const auto& visit) {
+  for (const auto& [part, area] : within(areas, prefix)) visit(part, area);
+  if (const auto around = longest_match(areas, prefix); around != areas.end())
+    visit(around->first, around->second);
 }
 
 // The range, and the prefixes of the host's routes within it. None if those are too many.
@@ -42,7 +56,7 @@ void CallerRoutes::configure(std::vector<Prefix> ranges, std::vector<Endpoint> l
 std::vector<Prefix> CallerRoutes::survey(const NetworkView& view) {
   for (const Family family : all_families) {
     std::optional<std::uint32_t> priority = view.priority_ahead_of_ours(family);
-    const bool has_a_rule = std::ranges::count(rules_, family, &PortRule::family) != 0;
+    const bool has_a_rule = std::ranges::count(rules_, family, &CallersRule::family) != 0;
     if (!has_a_rule && view.would_a_rule_move_packets(family)) priority.reset();
     must_review_ |= std::exchange(priority_[family], priority) != priority;
   }
@@ -52,11 +66,17 @@ std::vector<Prefix> CallerRoutes::survey(const NetworkView& view) {
     for (const Prefix& part : parts_of(view, range)) add_area(view, part);
   }
   if (areas_ == before) return {};
-  must_review_ = true;
-  taking_ = {};
-  for (const auto& [prefix, ours] : ours_) {
-    if (takes_callers(prefix, ours)) taking_[prefix.family()].insert(prefix);
-  }
+  std::set<Prefix> altered;
+  const auto note_differences = [&](const auto& these, const auto& others) {
+    for (const auto& [prefix, area] : these) {
+      const auto other = others.find(prefix);
+      if (other == others.end() || other->second != area) altered.insert(prefix);
+    }
+  };
+  note_differences(areas_, before);
+  note_differences(before, areas_);
+  for (const Prefix& area : outermost_of(altered)) judge_those_overlapping(area);
+  changed_.merge(altered);
   std::vector<Prefix> added = outermost_of(areas_ | std::views::keys);
   const std::vector<Prefix> known = std::exchange(outermost_, added);
   std::erase_if(added, [&](const Prefix& prefix) { return is_within(known, prefix); });
@@ -69,6 +89,10 @@ void CallerRoutes::add_area(const NetworkView& view, const Prefix& prefix) {
   if (!way) return;
   const bool is_later = view.turn_of({way->prefix, way->table}, prefix) == NetworkView::Turn::later;
   area = {view.copy_of(*way), is_later ? 0 : way->prefix.length(), is_like_a_default(way->prefix)};
+  if (prefix.family() != Family::ipv4 || !way->gateway.address.is_unspecified() || area.is_default)
+    return;
+  area.rp_filter = view.rp_filter(way->gateway.interface);
+  area.subnet = way->prefix;
 }
 
 bool CallerRoutes::concern(const Prefix& prefix) const {
@@ -78,54 +102,74 @@ bool CallerRoutes::concern(const Prefix& prefix) const {
 
 void CallerRoutes::note(const Prefix& prefix, Ours ours) {
   const Ours before = std::exchange(ours_[prefix], ours);
-  if (ours == Ours::nothing) ours_.erase(prefix);
-  if (ours == before) return;
+  if (ours.kind == Ours::Kind::nothing) ours_.erase(prefix);
+  if (ours != before) judge(prefix, ours);
+}
+
+void CallerRoutes::judge_those_overlapping(const Prefix& area) {
+  for (unsigned length = 0; length < area.length(); ++length) {
+    const auto wider = ours_.find({area.address(), length});
+    if (wider != ours_.end()) judge(wider->first, wider->second);
+  }
+  for (const auto& [prefix, ours] : within(ours_, area)) judge(prefix, ours);
+}
+
+// Notes what our route does to callers, and where the table may have to change for that.
+void CallerRoutes::judge(const Prefix& prefix, Ours ours) {
+  bool takes = false;
+  bool stops = false;
+  for_each_area(areas_, prefix, [&](const Prefix& part, const Area& area) {
+    takes |= takes_from(area, prefix, ours);
+    stops |= stops_arp(area, prefix, ours);
+    changed_.insert(part);
+  });
+  changed_.insert(prefix);
+  must_review_rules_ |= stopping_arp_.erase(prefix) > 0 || stops;
+  if (stops) stopping_arp_.insert(prefix);
   std::set<Prefix>& taking = taking_[prefix.family()];
   const bool was_idle = taking.empty();
-  taking.erase(prefix);
-  if (takes_callers(prefix, ours)) taking.insert(prefix);
+  const bool is_news = takes ? taking.insert(prefix).second : taking.erase(prefix) > 0;
+  if (!is_news) return;
   must_review_ |= taking.empty() != was_idle;
-  changed_.insert(prefix);
-  for (auto area = areas_.lower_bound(prefix); area != areas_.end() && prefix.contains(area->first);
-       ++area)
-    changed_.insert(area->first);
+  for (const Prefix& inner : within(ours_, prefix) | std::views::keys) changed_.insert(inner);
 }
 
-bool CallerRoutes::takes_callers(const Prefix& prefix, Ours ours) const {
-  if (ours == Ours::nothing) return false;
-  const auto takes_from = [&](const Area& area) {
-    // An unreachable route has the worst metric, and so loses a tie.
-    return !area.way.throws() && !(area.is_default && ours == Ours::forwarding) &&
-           prefix.length() >= area.length + (ours == Ours::unreachable ? 1 : 0);
-  };
-  for (auto area = areas_.lower_bound(prefix); area != areas_.end() && prefix.contains(area->first);
-       ++area) {
-    if (takes_from(area->second)) return true;
-  }
-  const Area* around = longest_match(areas_, prefix);
-  return around != nullptr && takes_from(*around);
+bool CallerRoutes::takes_from(const Area& area, const Prefix& prefix, Ours ours) {
+  using enum Ours::Kind;
+  // An unreachable route has the worst metric, and so loses a tie.
+  return ours.kind != nothing && !area.way.throws() &&
+         !(area.is_default && ours.kind == forwarding) &&
+         prefix.length() >= area.length + (ours.kind == unreachable ? 1 : 0);
 }
 
+bool CallerRoutes::stops_arp(const Area& area, const Prefix& prefix, Ours ours) {
+  if (area.rp_filter == RpFilter::off || !takes_from(area, prefix, ours)) return false;
+  return ours.kind != Ours::Kind::forwarding ||
+         (area.rp_filter == RpFilter::strict && ours.link != area.way.gateway.interface);
+}
+
+// A default is copied only for each dead end of ours. A learned route inside such a copy throws.
 std::optional<Exemption> CallerRoutes::wanted_for(const Prefix& prefix) const {
-  const Area* area = taking_[prefix.family()].empty() ? nullptr : longest_match(areas_, prefix);
-  if (area == nullptr) return {};
-  if (!areas_.contains(prefix) && !(area->is_default && ours_.contains(prefix))) return {};
-  if (!area->is_default) return area->way;
-  const Ours* ours = longest_match(ours_, prefix);
-  return ours != nullptr && *ours != Ours::forwarding ? area->way : Exemption{};
+  const std::set<Prefix>& taking = taking_[prefix.family()];
+  const auto found = taking.empty() ? areas_.end() : longest_match(areas_, prefix);
+  if (found == areas_.end()) return {};
+  const auto& [part, area] = *found;
+  if (!area.is_default) {
+    const bool is_copied = part == prefix || stopping_arp_.contains(prefix);
+    return is_copied ? std::optional{area.way} : std::nullopt;
+  }
+  const auto dead_end = longest_match(taking, prefix);
+  if (part != prefix && (dead_end == taking.end() || !ours_.contains(prefix))) return {};
+  const bool is_taken = dead_end != taking.end() &&
+                        longest_match(ours_, prefix)->second.kind != Ours::Kind::forwarding;
+  return is_taken ? area.way : Exemption{};
 }
 
 void CallerRoutes::add_requests(KernelBatch& batch) {
+  if (std::exchange(must_review_rules_, false) || must_review_) request_rules(batch);
   if (std::exchange(must_review_, false)) {
-    request_rules(batch);
-    const auto review = [this](const auto& by_prefix) {
-      for (const Prefix& prefix : by_prefix | std::views::keys) changed_.insert(prefix);
-    };
-    review(written_);
-    if (!rules_.empty()) {
-      review(areas_);
-      review(ours_);
-    }
+    for (const Prefix& prefix : written_ | std::views::keys) changed_.insert(prefix);
+    for (const Prefix& prefix : areas_ | std::views::keys) changed_.insert(prefix);
   }
   for (const Prefix& prefix : std::exchange(changed_, {})) {
     const std::optional<Exemption> wanted = wanted_for(prefix);
@@ -139,13 +183,20 @@ void CallerRoutes::add_requests(KernelBatch& batch) {
 }
 
 void CallerRoutes::request_rules(KernelBatch& batch) {
-  std::set<PortRule> before = std::exchange(rules_, {});
+  std::set<CallersRule> before = std::exchange(rules_, {});
   for (const Endpoint& endpoint : listening_) {
     const Family family = endpoint.address.family();
     const std::optional<std::uint32_t> priority = priority_[family];
     if (priority && !taking_[family].empty()) rules_.insert({family, *priority, endpoint.port});
   }
-  for (const PortRule& rule : rules_) {
+  for (const Prefix& prefix : stopping_arp_) {
+    for_each_area(areas_, prefix, [&](const Prefix& part, const Area& area) {
+      if (!priority_.ipv4 || !stops_arp(area, prefix, ours_.at(prefix))) return;
+      rules_.insert({Family::ipv4, *priority_.ipv4, 0, area.subnet, part,
+                     part.length() + (prefix.contains(part) ? 0U : 1U)});
+    });
+  }
+  for (const CallersRule& rule : rules_) {
     if (before.erase(rule) == 0 || is_doubtful_) batch.new_rules.push_back(rule);
   }
   batch.old_rules.assign(before.begin(), before.end());

@@ -10,8 +10,10 @@ namespace kestrel {
 // Keeps our routes from locking out the callers of a range, whose addresses we cannot know ahead.
 //
 // A small table has copies of the host's routes into the ranges, and a rule picks it for the host's
-// own TCP packets from our listening port. No other packet sees it. A port serves where a socket's
-// mark would not, since rp_filter judges the caller's SYN by the same rule.
+// own TCP packets from our listening port. A port serves where a socket's mark would not, since
+// rp_filter judges the caller's SYN by the same rule. An ARP request has no port, so where
+// rp_filter would drop one for a route of ours, that route gets a copy of the subnet's and a rule
+// for it.
 //
 // The host's route beats all of ours, unless it is a default. That beats only those that lead
 // nowhere, since a caller may well depend on a learned route. The table and the rule exist only
@@ -19,7 +21,14 @@ namespace kestrel {
 class CallerRoutes {
  public:
   // What the kernel is to have from us for a prefix.
-  enum class Ours : std::uint8_t { nothing, forwarding, blackhole, unreachable };
+  struct Ours {
+    enum class Kind : std::uint8_t { nothing, forwarding, blackhole, unreachable };
+
+    Kind kind{};
+    unsigned link{};  // of its gateway
+
+    bool operator==(const Ours&) const = default;
+  };
 
   void configure(std::vector<Prefix> ranges, std::vector<Endpoint> listening);
   // Returns the prefixes that concern() has begun to cover.
@@ -38,12 +47,17 @@ class CallerRoutes {
     Exemption way;
     unsigned length = 0;  // of that route. Ours are passed over if they are shorter
     bool is_default = false;
+    RpFilter rp_filter = RpFilter::off;  // only if that route is for an IPv4 subnet
+    Prefix subnet{};
 
     bool operator==(const Area&) const = default;
   };
 
   void add_area(const NetworkView& view, const Prefix& prefix);
-  [[nodiscard]] bool takes_callers(const Prefix& prefix, Ours ours) const;
+  void judge(const Prefix& prefix, Ours ours);
+  void judge_those_overlapping(const Prefix& area);
+  static bool takes_from(const Area& area, const Prefix& prefix, Ours ours);
+  static bool stops_arp(const Area& area, const Prefix& prefix, Ours ours);
   [[nodiscard]] std::optional<Exemption> wanted_for(const Prefix& prefix) const;
   void request_rules(KernelBatch& batch);
 
@@ -54,10 +68,12 @@ class CallerRoutes {
   std::vector<Prefix> outermost_;  // of those
   std::map<Prefix, Ours> ours_;
   PerFamily<std::set<Prefix>> taking_;  // those of ours that take callers
+  std::set<Prefix> stopping_arp_;       // of those
   std::set<Prefix> changed_;
   std::map<Prefix, Exemption> written_;
-  std::set<PortRule> rules_;
+  std::set<CallersRule> rules_;
   bool must_review_ = false;
+  bool must_review_rules_ = false;
   bool is_doubtful_ = false;
 };
 

@@ -22,12 +22,15 @@ bool may_be(const NetworkView& view, const OwnLinks::Neighbors::One& neighbor,
 // For a distant neighbor without a session. Its router still learns our prefixes from others, but
 // once its own link or route is gone, its address falls under any wider route.
 bool is_meant_for(const NetworkView& view, const OwnLinks::Neighbors& neighbors,
-                  const Address& address, const NetworkView::Match& way) {
+                  const OwnLinks::Neighbors::One& neighbor, const NetworkView::Match& way) {
+  const Address& address = neighbor.address;
   if (has_lost_its_link(view, address, way.prefix)) return false;
   if (const auto usual = neighbors.usual_ways.find(address); usual != neighbors.usual_ways.end()) {
     if (usual->second.gateway != way.gateway) return false;
     if (usual->second.had_session) return true;
   }
+  // A provider's address is from its own block, as our prefix may be. Another's may be from ours.
+  if (neighbor.relationship != Relationship::provider) return false;
   return way.prefix.length() > 0 && std::ranges::none_of(neighbors.known, [&](const auto& other) {
            return !is_outward(other.relationship) && may_be(view, other, way.gateway);
          });
@@ -48,11 +51,12 @@ bool is_adjacent(const NetworkView& view, const Address& address, const NetworkV
 }
 
 Exits::Exits(const NetworkView& view, const OwnLinks::Neighbors& neighbors) : view_{view} {
-  for (const auto& [address, relationship, interface] : neighbors.known) {
+  for (const OwnLinks::Neighbors::One& neighbor : neighbors.known) {
+    const auto& [address, relationship, interface] = neighbor;
     if (!is_outward(relationship)) continue;
     const auto way = view.route_to(address, Defaults::used);
     if (way && !is_adjacent(view, address, *way) && !neighbors.established.contains(address) &&
-        !is_meant_for(view, neighbors, address, *way))
+        !is_meant_for(view, neighbors, neighbor, *way))
       continue;
     add(address, view.index_of(interface));
     if (way) add(way->gateway.address, way->gateway.interface);

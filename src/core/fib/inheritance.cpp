@@ -44,6 +44,16 @@ void Inheritance::add_auxiliary(const Prefix& prefix, bool is_for_callers) {
   auxiliaries_.emplace(prefix, is_for_callers);
 }
 
+// Both sets exist if the last run ended during its own adoption. One then goes on being used.
+DeadEndIds Inheritance::pick_dead_ends(NexthopRange range) {
+  const DeadEndIds second = range.dead_ends(true);
+  const bool is_free =
+      std::ranges::find_first_of(objects_, std::span{second}.subspan(1)) == objects_.end();
+  const DeadEndIds ids = is_free ? second : range.dead_ends();
+  for (const NexthopId id : ids) std::erase(objects_, id);
+  return ids;
+}
+
 void Inheritance::enter_into(NexthopPool& pool) const { pool.inherit(gateways_, objects_); }
 
 bool Inheritance::is_leftover(const Prefix& prefix) const {
@@ -56,6 +66,15 @@ PathId Inheritance::claim(const Prefix& prefix) {
   if (id == PrefixIndex::absent || ways_[id] == PathId::none) return PathId::none;
   --leftovers_;
   return std::exchange(ways_[id], PathId::none);
+}
+
+void Inheritance::condemn(const Prefix& prefix) {
+  if (const PathId way = claim(prefix); way != PathId::none)
+    condemned_.push_back(removal_of(prefix, way));
+}
+
+void Inheritance::remove_condemned(KernelBatch& batch) {
+  std::ranges::move(std::exchange(condemned_, {}), std::back_inserter(batch.routes));
 }
 
 void Inheritance::doubt(const Prefix& prefix) {
@@ -105,7 +124,7 @@ void Inheritance::note_written(const KernelBatch& batch) {
       hidden_.erase(route.prefix);
     }
   }
-  for (const PortRule& rule : batch.new_rules) rules_.erase(rule);
+  for (const CallersRule& rule : batch.new_rules) rules_.erase(rule);
 }
 
 void Inheritance::remove_leftovers(std::size_t most, KernelBatch& batch) {

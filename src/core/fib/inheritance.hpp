@@ -24,16 +24,20 @@ class Inheritance {
   PathId add_group(Members members, std::vector<Gateway> in_use);
   void add_route(const Prefix& prefix, PathId way);
   void add_auxiliary(const Prefix& prefix, bool is_for_callers);
-  void add_rule(const PortRule& rule) { rules_.insert(rule); }
+  void add_rule(const CallersRule& rule) { rules_.insert(rule); }
   void add_object(NexthopId id) { objects_.push_back(id); }  // groups before their members
 
   [[nodiscard]] std::size_t leftovers() const { return leftovers_; }
   [[nodiscard]] bool is_leftover(const Prefix& prefix) const;
 
-  // Call once, before all that follows.
+  // Call these once, in this order and before all that follows.
+  DeadEndIds pick_dead_ends(NexthopRange range);
   void enter_into(NexthopPool& pool) const;
   // `none` if the kernel has no route for it, or that has been claimed.
   PathId claim(const Prefix& prefix);
+  // If it is a leftover, the next remove_condemned() takes it.
+  void condemn(const Prefix& prefix);
+  void remove_condemned(KernelBatch& batch);
   // The kernel may no longer have its route as it was listed.
   void doubt(const Prefix& prefix);
   // Moves the earlier run's groups off these gateways, as the pool does with its own.
@@ -63,7 +67,8 @@ class Inheritance {
   std::map<std::vector<Gateway>, PathId> way_ids_{{{}, NexthopPool::first_inherited}};
   std::set<std::pair<Prefix, bool>> auxiliaries_;  // and whether each is for callers
   std::set<Prefix> hidden_;                        // unreachable routes behind another of ours
-  std::set<PortRule> rules_;
+  std::set<CallersRule> rules_;
+  std::vector<RouteRequest> condemned_;
   std::vector<NexthopId> objects_;
   std::vector<Group> groups_;
 };

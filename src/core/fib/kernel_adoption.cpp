@@ -8,6 +8,7 @@ namespace kestrel {
 
 void KernelTable::adopt(std::unique_ptr<Inheritance> inheritance) {
   inheritance_ = std::move(inheritance);
+  dead_ends_ = inheritance_->pick_dead_ends(NexthopRange::of(dead_ends_.front()));
   inheritance_->enter_into(pool_);
   if (leftovers() > 0)
     events_.log(fmt::format("kernel: {} routes of the last run go on forwarding", leftovers()));
@@ -16,6 +17,16 @@ void KernelTable::adopt(std::unique_ptr<Inheritance> inheritance) {
 void KernelTable::drop_leftovers() {
   if (!std::exchange(drops_leftovers_, true) && leftovers() > 0)
     events_.log(fmt::format("kernel: removing {} routes that nobody offers now", leftovers()));
+}
+
+void KernelTable::distrust_inherited_way_to(const Address& neighbor) {
+  const Prefix host = Prefix::host(neighbor);
+  if (!own_links_.distant().contains(host) || !has_unproven_route(host, false)) return;
+  inheritance_->condemn(host);
+  must_review_exemptions_ = true;
+  const PrefixGroup group = find(host);
+  grow_to(group.page).unconfirmed &= ~group.prefixes;
+  assess(group);
 }
 
 void KernelTable::defer_corrections(bool defers) {

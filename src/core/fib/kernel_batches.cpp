@@ -43,6 +43,7 @@ KernelBatch KernelTable::take_batch() {
   batch.dead_ends = dead_ends_;
   request_exemptions(batch.routes);
   callers_.add_requests(batch);
+  if (inheritance_) inheritance_->remove_condemned(batch);
   if (can_remove_leftovers()) {
     inheritance_->remove_leftovers(routes_in_a_batch / 2, batch);
     must_review_exemptions_ = true;

@@ -80,17 +80,24 @@ void KernelTable::survey_callers() {
 }
 
 void KernelTable::tell_callers(PrefixGroup group, const std::optional<Route>& best) {
-  using enum CallerRoutes::Ours;
+  using enum CallerRoutes::Ours::Kind;
   Page& page = pages_[group.page];
   const PrefixMask written = best ? group.prefixes & page.on_link & ~page.kept_out : 0;
   for (const unsigned place : SetBits{written | (group.prefixes & page.near_callers)}) {
     const Prefix prefix = selection_.prefixes().prefix(prefix_id(group.page, place));
-    CallerRoutes::Ours ours = nothing;
-    if (best && (written & bit(place)) != 0 && callers_.concern(prefix))
-      ours = best->is_own() ? unreachable : forwarding;
-    if (best && ours == forwarding && best->discards()) ours = blackhole;
-    if (ours != nothing || (page.near_callers & bit(place)) != 0) callers_.note(prefix, ours);
-    page.near_callers = (page.near_callers & ~bit(place)) | (ours != nothing ? bit(place) : 0);
+    CallerRoutes::Ours ours;
+    if (best && (written & bit(place)) != 0 && callers_.concern(prefix)) {
+      if (best->is_own()) {
+        ours = {unreachable};
+      } else if (best->discards()) {
+        ours = {blackhole};
+      } else {
+        ours = {forwarding, resolver_.gateway(next_hop_of(*best)).value_or(Gateway{}).interface};
+      }
+    }
+    const bool is_near = ours.kind != nothing;
+    if (is_near || (page.near_callers & bit(place)) != 0) callers_.note(prefix, ours);
+    page.near_callers = (page.near_callers & ~bit(place)) | (is_near ? bit(place) : 0);
   }
 }
 
@@ -111,9 +118,10 @@ bool KernelTable::would_take(const Prefix& target, const OwnLinks::DistantWay& w
         const Address next_hop = address_of(path);
         return next_hop != target.address() && next_hop != way.exemption.gateway.address;
       };
-      return way.outranks_learned &&
-             (leads_elsewhere(*route) ||
-              std::ranges::any_of(choice->ecmp_set(config_.multipath), leads_elsewhere));
+      const bool diverts =
+          leads_elsewhere(*route) ||
+          std::ranges::any_of(choice->ecmp_set(config_.multipath), leads_elsewhere);
+      return diverts ? way.outranks_learned : way.exemption.has_options();
     }
     const bool is_leaving = page.paths.at(lowest_bit(group.prefixes)) != PathId::none ||
                             (page.in_flight & group.prefixes) != 0;

@@ -44,6 +44,12 @@ bool is_led_inward(const Selection& selection, const OwnLinks& links, Prefix pre
   return false;
 }
 
+bool forwards_its_routes(Relationship relationship) {
+  return relationship != Relationship::internal && relationship != Relationship::route_server &&
+         relationship != Relationship::route_server_client &&
+         !has_trait(relationship, trait::only_observes);
+}
+
 void judge_guarded_again(const auto& guarded_by_source, auto& events) {
   for (const auto& [source, guarded] : guarded_by_source) {
     if (!guarded->empty()) events.resolution_changed(source);
@@ -118,6 +124,12 @@ void KernelTable::set_neighbors(const std::vector<NeighborConfig>& neighbors,
   neighbors_.ranges = std::move(ranges);
   neighbors_.set_known(neighbors);
   survey_own_links();
+  Resolver::Filters rules;
+  for (const NeighborConfig& neighbor : neighbors) {
+    if (neighbor.import_filter && neighbor.import_filter->sets_next_hops())
+      rules.insert(neighbor.import_filter);
+  }
+  if (resolver_.set_rules(rules)) follow_resolver();
 }
 
 void KernelTable::postpone_announcements(bool postpones) {
@@ -134,9 +146,9 @@ std::shared_ptr<const NextHopCosts> KernelTable::source_up(Slot source,
         return takes_a_neighbor(prefix, route, discards) &&
                InstallRules{install_}.declined({&prefix, 1}, bit(0), route) == 0;
       });
-  return resolver_.add_source(source,
-                              {neighbor.address, 0, neighbor.relationship == Relationship::internal,
-                               !neighbor.interface.empty()});
+  return resolver_.add_source(
+      source, {neighbor.address, 0, neighbor.relationship == Relationship::internal,
+               !neighbor.interface.empty(), forwards_its_routes(neighbor.relationship)});
 }
 
 void KernelTable::source_moved(Slot source, unsigned link) {
@@ -252,8 +264,7 @@ void KernelTable::carrier_lost(unsigned interface) {
 void KernelTable::nexthop_removed(NexthopId id) {
   // Another daemon's too, since its route for a prefix that both originate stands in for ours.
   const NexthopRange range = NexthopRange::of(id);
-  if (range.number < NexthopRange::count && std::ranges::count(range.dead_ends(), id) > 0)
-    dead_ends_lost();
+  if (range.number < NexthopRange::count && range.is_dead_end(id)) dead_ends_lost();
   if (pool_.lose_object(id)) reassess_broken();
 }
 
@@ -658,6 +669,12 @@ bool KernelTable::is_settled() const {
 
 bool KernelTable::has_caught_up() const {
   return std::ranges::all_of(pages_, [](const Page& page) { return page.behind == page.failing; });
+}
+
+bool KernelTable::has_caught_up(const Prefix& prefix) const {
+  const PrefixGroup group = find(prefix);
+  const Page& page = at(group.page);
+  return (page.behind & ~page.failing & group.prefixes) == 0;
 }
 
 KernelTable::Counts KernelTable::counts(std::size_t installed) const {

@@ -54,6 +54,9 @@ class KernelTable : public TableObserver {
   }
   // Call once the table is complete. The earlier run's objects go last.
   void drop_leftovers();
+  // For a neighbor that fails to connect. No exemption can override an inherited route for just its
+  // address, so that route is corrected or removed.
+  void distrust_inherited_way_to(const Address& neighbor);
   void carry(auto& archive) { resolver_.carry(archive); }
   // Until it is called again with false, an inherited route is left alone unless the table has
   // agreed with it at some time. It is probably better than a choice among half the offers.
@@ -122,6 +125,7 @@ class KernelTable : public TableObserver {
   [[nodiscard]] bool is_settled() const;
   // The kernel has every route that it will take, though perhaps not every backup.
   [[nodiscard]] bool has_caught_up() const;
+  [[nodiscard]] bool has_caught_up(const Prefix& prefix) const;
   [[nodiscard]] Counts counts(std::size_t installed) const;
 
   void route_changed(const RouteChange& change) override;

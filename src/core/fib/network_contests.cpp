@@ -4,17 +4,10 @@
 #include <tuple>
 
 #include "core/fib/network_view.hpp"
+#include "core/fib/prefix_extents.hpp"
 
 namespace kestrel {
 namespace {
-
-Address address_within(const Prefix& prefix, std::uint8_t filling) {
-  std::array<std::uint8_t, address_size(Family::ipv6)> bytes{};
-  std::ranges::copy(prefix.address().bytes(), bytes.begin());
-  for (unsigned place = prefix.length(); place < address_bits(prefix.family()); ++place)
-    bytes.at(place / 8) |= filling & (0x80 >> (place % 8));
-  return {prefix.family(), bytes};
-}
 
 Address address_after(const Prefix& prefix) {
   std::array<std::uint8_t, address_size(Family::ipv6)> bytes{};
@@ -62,13 +55,6 @@ std::vector<Address> NetworkView::probes_for(const Prefix& prefix) const {
     add(address_after(inner->prefix));
   }
   return probes;
-}
-
-void NetworkView::note_lifetime(const Prefix& prefix) {
-  constexpr std::size_t most = 128;
-  if (lifetime_probes_.size() >= most) return;
-  for (const std::uint8_t filling : {0x55, 0xaa})
-    lifetime_probes_.insert(address_within(prefix, filling));
 }
 
 void NetworkView::settle_contest(const Prefix& prefix, const Question& ask) {

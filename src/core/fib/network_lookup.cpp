@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "core/fib/network_view.hpp"
+#include "core/fib/prefix_extents.hpp"
 
 namespace kestrel {
 namespace {
@@ -202,6 +203,11 @@ bool NetworkView::discards(const Address& address) const {
   const OtherRoute* route = look_up(Prefix::host(address), Defaults::ignored, 0);
   return route != nullptr && route->discards && route->prefix == Prefix::host(address) &&
          !has_address(address);
+}
+
+bool NetworkView::is_unknown(const Address& address) const {
+  const OtherRoute* route = look_up(Prefix::host(address), Defaults::ignored, 0);
+  return (route == nullptr || is_like_a_default(route->prefix)) && !is_in_own_subnet(address);
 }
 
 bool NetworkView::is_dead_but_used(const OtherRoute& route) const {

@@ -76,6 +76,7 @@ void NetworkView::set_link(const Interface& link) {
 void NetworkView::remove_link(unsigned index) {
   set_link({.index = index});
   links_.erase(index);
+  rp_filters_.erase(index);
   std::erase_if(routes_, [&](const OtherRoute& route) { return route.gateway.interface == index; });
   for (const Family family : all_families) set_skips_dead_routes(family, index, false);
   const auto is_on_it = [&](const LinkAddress& address) { return address.interface == index; };
@@ -242,12 +243,13 @@ void NetworkView::take_routes_from(NetworkView other) {
   nexthops_ = std::move(other.nexthops_);
   rules_ = std::move(other.rules_);
   next_expiry_ = other.next_expiry_;
-  lifetime_probes_ = std::move(other.lifetime_probes_);
+  expiring_protocols_ = std::move(other.expiring_protocols_);
   behind_ours_ = std::move(other.behind_ours_);
   local_blocks_ = std::move(other.local_blocks_);
   with_several_paths_ = std::move(other.with_several_paths_);
   links_in_multipath_ = std::move(other.links_in_multipath_);
   skipping_dead_routes_ = std::move(other.skipping_dead_routes_);
+  rp_filters_ = std::move(other.rp_filters_);
   find_routes_on_dead_links();
 }
 
@@ -358,6 +360,14 @@ bool NetworkView::has_carrier(unsigned interface) const {
 bool NetworkView::is_dormant(unsigned interface) const {
   const auto link = links_.find(interface);
   return link != links_.end() && link->second.is_dormant;
+}
+
+RpFilter NetworkView::rp_filter(unsigned interface) const {
+  const auto setting_of = [this](unsigned link) {
+    const auto found = rp_filters_.find(link);
+    return found == rp_filters_.end() ? RpFilter::off : found->second;
+  };
+  return std::max(setting_of(interface), setting_of(all_links));
 }
 
 bool NetworkView::resolves_addresses(unsigned interface) const {

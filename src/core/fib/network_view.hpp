@@ -91,8 +91,10 @@ struct Sender {
   unsigned link = 0;  // of its session, if there is no router in between
   bool is_internal = false;
   bool is_tied_to_link = false;  // by its `interface`, since other links may have its subnet too
+  bool forwards = false;         // the packets of its routes, unlike a route server or a reflector
 };
 
+enum class RpFilter : std::uint8_t { off, strict, loose };
 enum class Defaults : bool { ignored, used };
 
 // The host's links, addresses and other routes, kept so that no question waits for the kernel.
@@ -134,13 +136,14 @@ class NetworkView {
   [[nodiscard]] bool heeds(const RoutingRule& rule) const;
   // The setting `ignore_routes_with_linkdown`. Returns whether that is news.
   bool set_skips_dead_routes(Family family, unsigned interface, bool skips);
+  void set_rp_filter(unsigned interface, RpFilter mode) { rp_filters_[interface] = mode; }
   // Puts first, among the routes of one metric, the one that Linux picks for a contested prefix.
   void settle_contest(const Prefix& prefix, const Question& ask);
   void set_nexthop(NexthopId id, OtherNexthop nexthop) { nexthops_[id] = std::move(nexthop); }
   void remove_nexthop(NexthopId id);
   // An IPv6 route expires, and is renewed, without a notification.
   void note_expiry(Instant when) { next_expiry_ = std::min(next_expiry_, when); }
-  void note_lifetime(const Prefix& prefix);  // that a route for it has one
+  void note_lifetime(std::uint8_t protocol) { expiring_protocols_.insert(protocol); }
   void take_links_from(NetworkView other);   // and the addresses
   void take_routes_from(NetworkView other);  // and the nexthops, rules and settings
   void copy_routes_from(const NetworkView& other, const Prefix& prefix);
@@ -150,8 +153,10 @@ class NetworkView {
   [[nodiscard]] const std::set<LinkAddress>& host_addresses() const { return host_addresses_; }
   [[nodiscard]] const std::set<OtherRoute>& routes() const { return routes_; }
   [[nodiscard]] Instant next_expiry() const { return next_expiry_; }
-  // Addresses for which Linux is likely to pick the routes that have a lifetime.
-  [[nodiscard]] const std::set<Address>& lifetime_probes() const { return lifetime_probes_; }
+  // Those of the routes that have a lifetime.
+  [[nodiscard]] const std::set<std::uint8_t>& expiring_protocols() const {
+    return expiring_protocols_;
+  }
   [[nodiscard]] bool has_path(const OtherRoute& path) const;
   [[nodiscard]] bool has_discarding_nexthop() const;
   // The main and local tables, our own, and those that the rules name.
@@ -192,6 +197,8 @@ class NetworkView {
   // Only by a route for that one address. A next hop that is left with an aggregate's discard route
   // is dead, and its routes must give way.
   [[nodiscard]] bool discards(const Address& address) const;
+  // The host has no route of any kind for it, other than one that is like a default.
+  [[nodiscard]] bool is_unknown(const Address& address) const;
   [[nodiscard]] bool has_address(const Address& address) const;
   [[nodiscard]] bool is_in_own_subnet(const Address& address) const;  // even without carrier
   [[nodiscard]] bool can_send_from(const Address& address) const;
@@ -204,6 +211,7 @@ class NetworkView {
   [[nodiscard]] bool is_up(unsigned interface) const;
   [[nodiscard]] bool has_carrier(unsigned interface) const;
   [[nodiscard]] bool is_dormant(unsigned interface) const;
+  [[nodiscard]] RpFilter rp_filter(unsigned interface) const;
   // Whether a multipath route has had a path on it since the routes were listed.
   [[nodiscard]] bool may_be_in_multipath(unsigned interface) const {
     return links_in_multipath_.contains(interface);
@@ -268,8 +276,9 @@ class NetworkView {
   std::uint32_t own_table_ = main_table;
   PerFamily<std::vector<RoutingRule>> rules_;
   std::set<std::pair<Family, unsigned>> skipping_dead_routes_;
+  std::map<unsigned, RpFilter> rp_filters_;
   Instant next_expiry_ = never;
-  std::set<Address> lifetime_probes_;
+  std::set<std::uint8_t> expiring_protocols_;
   // These spare scans of all routes, and may say too much.
   std::set<Prefix> on_dead_links_;
   std::set<Prefix> behind_ours_;

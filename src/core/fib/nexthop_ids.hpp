@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <set>
 #include <utility>
 
@@ -22,9 +23,15 @@ struct NexthopRange {
   static NexthopRange of(NexthopId id) { return {(std::to_underlying(id) - lowest_id) / size}; }
   [[nodiscard]] NexthopRange next() const { return {(number + 1) % count}; }
   [[nodiscard]] std::uint32_t first_id() const { return lowest_id + number * size; }
-  [[nodiscard]] DeadEndIds dead_ends() const {
+  // Linux's listing may skip IPv6 routes. So runs use two sets of IPv6 objects in turn, and a route
+  // of the last run that was not listed goes with its object.
+  [[nodiscard]] DeadEndIds dead_ends(bool is_second_set = false) const {
     const std::uint32_t end = first_id() + size;
-    return {NexthopId{end - 3}, NexthopId{end - 2}, NexthopId{end - 1}};
+    const std::uint32_t ipv6 = end - (is_second_set ? 5 : 2);
+    return {NexthopId{end - 3}, NexthopId{ipv6}, NexthopId{ipv6 + 1}};
+  }
+  [[nodiscard]] bool is_dead_end(NexthopId id) const {
+    return id >= std::ranges::min(dead_ends(true)) && of(id) == *this;
   }
 
   auto operator<=>(const NexthopRange&) const = default;
@@ -36,7 +43,9 @@ struct NexthopRange {
 class NexthopIds {
  public:
   explicit NexthopIds(NexthopRange range) : first_{range.first_id()}, next_{first_} {
-    for (const NexthopId id : range.dead_ends()) taken_.insert(id);
+    for (const bool is_second_set : {false, true}) {
+      for (const NexthopId id : range.dead_ends(is_second_set)) taken_.insert(id);
+    }
   }
 
   NexthopId take() {

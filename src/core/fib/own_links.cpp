@@ -1,7 +1,6 @@
 #include "core/fib/own_links.hpp"
 
 #include <algorithm>
-#include <limits>
 #include <utility>
 
 #include "core/fib/exits.hpp"
@@ -51,15 +50,10 @@ std::set<Item> difference_of(const auto& one, const auto& other) {
 }  // namespace
 
 void OwnLinks::Neighbors::set_known(const std::vector<NeighborConfig>& neighbors) {
-  // The way to one that comes later may be older than it, so only a session confirms that.
-  constexpr unsigned longer_than_any = std::numeric_limits<unsigned>::max();
-  const bool is_later = !known.empty();
   known.clear();
   for (const NeighborConfig& neighbor : neighbors) {
     const SessionConfig& session = neighbor.session;
     known.push_back({session.address, session.relationship, session.interface});
-    if (is_later && is_outward(session.relationship) && !established.contains(session.address))
-      usual_ways.try_emplace(session.address, longer_than_any, Gateway{}, false);
   }
 }
 
@@ -129,7 +123,7 @@ std::optional<NetworkView::Match> OwnLinks::add_neighbor(const NetworkView& view
       is_outward(neighbor.relationship) ||
       (length > 0 && has_trait(neighbor.relationship, trait::only_observes));
   if (!is_near && leads_out && is_like_a_default(way->prefix) && !may_be_outside) return {};
-  if (length > 0) neighbors_[address] = {length, way->gateway.address, is_near};
+  neighbors_[address] = {length, way->gateway.address, is_near, copy.has_options()};
   if (!is_near) distant_[host] = {length, copy, length > 0};
   const bool is_link = is_near || (way->gateway.address == address && length > 0 && !leads_out);
   return is_link ? way : std::nullopt;
@@ -226,7 +220,9 @@ OwnLinks::Overlap OwnLinks::overlap_with_neighbors(const Prefix& prefix,
     if (prefix.length() < way.length) continue;
     if (next_hop && next_hop->is_unspecified()) return Overlap::hijack;
     const bool is_exact = prefix == Prefix::host(neighbor);
-    if (!next_hop && is_exact) return Overlap::covered;
+    // No exemption could be longer, and the host's route serves at least as well.
+    const bool is_no_better = !next_hop || (way.has_options && next_hop == way.gateway);
+    if (is_exact && is_no_better) return Overlap::covered;
     // Without a way of the host's, the session may well depend on a learned one.
     if (!next_hop || way.length == 0) continue;
     if (prefix == Prefix::host(*next_hop)) return Overlap::covered;

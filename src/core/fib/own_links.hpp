@@ -98,11 +98,12 @@ class OwnLinks {
   [[nodiscard]] std::set<Prefix> rewrites_since(const OwnLinks& before) const;
 
  private:
-  // The host's own way to a neighbor, by more than a default route.
+  // The host's own way to a neighbor.
   struct Way {
-    unsigned length = 0;  // of its route, or 0 without one
+    unsigned length = 0;  // of its route, or 0 without more than a default
     Address gateway;
     bool is_adjacent = false;
+    bool has_options = false;  // such as an MTU, which a route of ours would lack
 
     auto operator<=>(const Way&) const = default;
   };

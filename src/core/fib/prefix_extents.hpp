@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <vector>
 
 #include "core/base/address.hpp"
@@ -19,6 +20,15 @@ std::vector<Prefix> outermost_of(const auto& prefixes) {
 inline bool is_within(const std::vector<Prefix>& outermost, const Prefix& prefix) {
   const auto after = std::ranges::upper_bound(outermost, prefix);
   return after != outermost.begin() && std::prev(after)->contains(prefix);
+}
+
+// Its host bits repeat `filling`.
+inline Address address_within(const Prefix& prefix, std::uint8_t filling) {
+  std::array<std::uint8_t, address_size(Family::ipv6)> bytes{};
+  std::ranges::copy(prefix.address().bytes(), bytes.begin());
+  for (unsigned place = prefix.length(); place < address_bits(prefix.family()); ++place)
+    bytes.at(place / 8) |= filling & (0x80 >> (place % 8));
+  return {prefix.family(), bytes};
 }
 
 // As 0.0.0.0/1 and 2000::/3 are.

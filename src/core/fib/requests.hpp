@@ -77,6 +77,7 @@ struct Exemption {
   PathMetrics path_metrics{};
 
   [[nodiscard]] bool throws() const { return gateway.interface == 0; }  // to the next table
+  [[nodiscard]] bool has_options() const { return source || !path_metrics.empty(); }
   bool operator==(const Exemption&) const = default;
 };
 
@@ -101,13 +102,17 @@ constexpr std::uint32_t callers_table_for(std::uint32_t own_table) {
   return 1'790'000'000U + own_table;
 }
 
-// An `ip rule` that picks that table for the host's own TCP packets from a port.
-struct PortRule {
+// An `ip rule` that picks that table for the host's own TCP packets from a port. Without a port, it
+// is for the host's own packets within a subnet, as which rp_filter looks up an ARP request.
+struct CallersRule {
   Family family{};
   std::uint32_t priority = 0;
   std::uint16_t port = 0;
+  Prefix from{};
+  Prefix to{};
+  unsigned shortest = 0;  // shorter routes are suppressed
 
-  auto operator<=>(const PortRule&) const = default;
+  auto operator<=>(const CallersRule&) const = default;
 };
 
 // Applied in order, nexthops first.
@@ -116,8 +121,8 @@ struct KernelBatch {
   std::vector<RouteRequest> routes;
   PerFamily<std::optional<Address>> source;  // for the host's own packets on these routes
   DeadEndIds dead_ends{};                    // the writer makes them
-  std::vector<PortRule> new_rules{};
-  std::vector<PortRule> old_rules{};
+  std::vector<CallersRule> new_rules{};
+  std::vector<CallersRule> old_rules{};
 
   [[nodiscard]] bool empty() const {
     return nexthops.empty() && routes.empty() && new_rules.empty() && old_rules.empty();

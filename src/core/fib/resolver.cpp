@@ -1,5 +1,6 @@
 #include "core/fib/resolver.hpp"
 
+#include <algorithm>
 #include <utility>
 
 namespace kestrel {
@@ -105,18 +106,33 @@ void Resolver::resolve(const OfferedHop& hop, Resolution& resolution) {
     gateway = view_.resolve_link_local(hop.address, hop.link_local, sender, 0);
   if (!gateway && !fallen_.contains(hop.address))
     gateway = view_.resolve(hop.address, hop.link_local, sender, Defaults::used);
+  if (stands_for_the_sender(hop)) gateway = Gateway{sender.address, sender.link};
   is_usable = gateway && !refused_.contains(*gateway);
   discards = !gateway && view_.discards(hop.address);
   if (gateway) note_cost(hop, *gateway);
 }
 
+// By RFC 4271 §6.3, an adjacent eBGP neighbor's next hop is on its link. If the session runs over
+// IPv6, the neighbor cannot tell that our end lacks its IPv4 subnet.
+bool Resolver::stands_for_the_sender(const OfferedHop& hop) const {
+  const Sender& sender = sources_.at(hop.source).sender;
+  const Address& address = hop.address;
+  if (!sender.forwards || sender.address.family() != Family::ipv6 ||
+      address.family() != Family::ipv4 || !address.is_routable() ||
+      !view_.has_carrier(sender.link) || !view_.is_unknown(address))
+    return false;
+  const auto way = view_.route_to(address, Defaults::used);
+  return !(way && way->gateway.interface == sender.link) &&
+         std::ranges::none_of(rules_,
+                              [&](const auto& rules) { return rules->gives_next_hop(address); });
+}
+
 // A next hop on one of our links costs nothing, whatever the metric of the link's subnet. An
 // adjacent router's loopback has a route of its own, and that has a cost.
 void Resolver::note_cost(const OfferedHop& hop, const Gateway& gateway) {
-  const bool is_on_link = gateway.address == hop.address || gateway.address == hop.link_local;
-  const auto route = gateway.address == hop.link_local
-                         ? std::nullopt
-                         : view_.route_to(hop.address, Defaults::used);
+  const bool needs_no_route = gateway.address == hop.link_local || stands_for_the_sender(hop);
+  const bool is_on_link = gateway.address == hop.address || needs_no_route;
+  const auto route = needs_no_route ? std::nullopt : view_.route_to(hop.address, Defaults::used);
   const bool has_cost = route && (!is_on_link || (route->prefix == Prefix::host(hop.address) &&
                                                   !view_.is_in_own_subnet(hop.address)));
   const std::uint32_t metric = has_cost ? route->metric : 0;

@@ -8,6 +8,7 @@
 
 #include "core/base/attributes.hpp"
 #include "core/fib/network_view.hpp"
+#include "core/policy/filter.hpp"
 #include "core/table/table.hpp"
 
 namespace kestrel {
@@ -37,6 +38,10 @@ class Resolver {
   bool move_source(Slot source, unsigned link);  // true if refresh() must follow
   void remove_source(Slot source);
   [[nodiscard]] bool has_source(Slot source) const { return sources_.contains(source); }
+
+  // The import rules that use `set_next_hop`. True if refresh() must follow.
+  using Filters = std::set<std::shared_ptr<const Filter>>;
+  bool set_rules(const Filters& rules) { return std::exchange(rules_, rules) != rules; }
 
   // One that knows the same and shares nothing, so that questions to it leave no trace here.
   [[nodiscard]] Resolver copy_for_trial() const;
@@ -92,12 +97,14 @@ class Resolver {
 
   void forget_hops(Slot source);
   void resolve(const OfferedHop& hop, Resolution& resolution);
+  [[nodiscard]] bool stands_for_the_sender(const OfferedHop& hop) const;
   void note_cost(const OfferedHop& hop, const Gateway& gateway);
 
   const NetworkView& view_;
   std::map<Slot, Neighbor> sources_;
   std::map<OfferedHop, Resolution> known_;
   std::set<Address> fallen_;  // they have lost a specific route
+  Filters rules_;
   std::set<Gateway> refused_;
   std::set<Slot> changed_costs_;
 };

@@ -15,6 +15,14 @@ bool has_restarted_too(const Connection& connection) {
   return connection.agreement.theirs.restart.value_or(RestartCapability{}).has_restarted;
 }
 
+void clear_the_way_to_the_absent(Router& router) {
+  KernelTable* kernel = router.rib().kernel();
+  for (const auto& neighbor : router.neighbors()) {
+    if (kernel != nullptr && neighbor->session().is_enabled() && !neighbor->is_established())
+      kernel->distrust_inherited_way_to(neighbor->config().session.address);
+  }
+}
+
 }  // namespace
 
 Recovery::Recovery(Router& router, Instant now) : router_{router}, tables_{router}, started_{now} {
@@ -27,6 +35,7 @@ void Recovery::set_deferring(bool is_deferring) {
 }
 
 Instant Recovery::advance(Instant now) {
+  if (now >= started_ + FirstTables::time_to_connect) clear_the_way_to_the_absent(router_);
   bool waits = tables_.is_table_incomplete();
   // Export rules and the kernel's may test them too.
   waits |= router_.settings().roas && router_.settings().roas->is_awaited();

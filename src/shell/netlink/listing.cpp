@@ -8,7 +8,6 @@
 #include <system_error>
 
 #include "shell/netlink/messages.hpp"
-#include "shell/netlink/route_query.hpp"
 #include "shell/netlink/writer.hpp"
 
 namespace kestrel::kernel {
@@ -32,6 +31,10 @@ bool is_on_every_link(const Prefix& prefix) {
   return first.is_link_local() || (first.family() == Family::ipv6 && first.is_multicast());
 }
 
+Instant when_to_list_again(Duration time_left) {
+  return Clock::now() + (time_left < Duration{} ? wait_for_renewal : time_left + tick);
+}
+
 std::optional<Prefix> record_route(NetworkView& view, const nlmsghdr& message,
                                    const FibConfig& fib) {
   const std::optional<RouteMessage> read = read_route(message);
@@ -43,10 +46,9 @@ std::optional<Prefix> record_route(NetworkView& view, const nlmsghdr& message,
   std::vector<OtherRoute> paths = read_paths(message, read->route);
   // Each path has a time of its own, and Linux tells the first one's.
   if (read->time_left && message.nlmsg_type == RTM_NEWROUTE) {
-    const bool has_expired = *read->time_left < Duration{};
-    paths.front().is_dead |= has_expired;
-    view.note_lifetime(prefix);
-    view.note_expiry(Clock::now() + (has_expired ? wait_for_renewal : *read->time_left + tick));
+    paths.front().is_dead |= *read->time_left < Duration{};
+    view.note_lifetime(read->route.protocol);
+    view.note_expiry(when_to_list_again(*read->time_left));
   }
   const bool is_clear = message.nlmsg_type == RTM_NEWROUTE
                             ? view.add_route(paths, place_of(message, prefix.family()))
@@ -93,17 +95,25 @@ std::optional<Prefix> record(NetworkView& view, const nlmsghdr& message,
   } else if (type == RTM_NEWNETCONF) {
     if (const std::optional<LinkdownSetting> setting = read_linkdown_setting(message))
       view.set_skips_dead_routes(setting->family, setting->interface, setting->is_on);
+    if (const std::optional<RpFilterSetting> setting = read_rp_filter(message))
+      view.set_rp_filter(setting->interface, setting->mode);
   } else if (fib && (type == RTM_NEWROUTE || type == RTM_DELROUTE)) {
     return record_route(view, message, *fib);
   }
   return {};
 }
 
-void review_lifetimes(NetworkView& view, Netlink& netlink) {
-  for (const Address& probe : view.lifetime_probes()) {
-    if (const std::optional<Duration> left = time_left_of_route_to(netlink, probe))
-      view.note_expiry(Clock::now() + *left + tick);
+Instant find_next_expiry(const std::set<std::uint8_t>& protocols) try {
+  Instant next = never;
+  for (const std::uint8_t protocol : protocols) {
+    Netlink{}.dump_routes_of(protocol, Family::ipv6, [&](const nlmsghdr& message) {
+      const std::optional<RouteMessage> read = read_route(message);
+      if (read && read->time_left) next = std::min(next, when_to_list_again(*read->time_left));
+    });
   }
+  return next;
+} catch (const std::system_error&) {
+  return never;  // the next look may find a free descriptor
 }
 
 NetworkView list_links(Netlink& netlink) {

@@ -15,8 +15,9 @@ namespace kestrel::kernel {
 std::optional<Prefix> record(NetworkView& view, const nlmsghdr& message,
                              const std::optional<FibConfig>& fib);
 
-// A router advertisement shortens a route's lifetime without a notification.
-void review_lifetimes(NetworkView& view, Netlink& netlink);
+// A router advertisement shortens a route's lifetime without a notification. This has Linux walk
+// all its IPv6 routes, so keep it off the routing thread.
+Instant find_next_expiry(const std::set<std::uint8_t>& protocols);
 
 NetworkView list_links(Netlink& netlink);
 // False if they changed meanwhile.

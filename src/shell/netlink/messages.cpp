@@ -219,12 +219,19 @@ std::optional<RoutingRule> read_rule(const nlmsghdr& message) {
   return rule;
 }
 
-std::optional<PortRule> read_port_rule(const nlmsghdr& message, std::uint32_t table) {
+std::optional<CallersRule> read_callers_rule(const nlmsghdr& message, std::uint32_t table) {
   const Fields<fib_rule_hdr> fields{payload_of(message)};
   const std::optional<Family> family = family_of(fields->family);
   if (!family || fields.u32(FRA_TABLE) != table) return {};
-  return PortRule{*family, fields.u32(FRA_PRIORITY),
-                  load<fib_rule_port_range>(fields[FRA_SPORT_RANGE]).start};
+  if (!fields.has(FRA_SPORT_RANGE)) {
+    return CallersRule{.family = *family,
+                       .priority = fields.u32(FRA_PRIORITY),
+                       .from = {Address{*family, fields[FRA_SRC]}, fields->src_len},
+                       .to = {Address{*family, fields[FRA_DST]}, fields->dst_len},
+                       .shortest = fields.u32(FRA_SUPPRESS_PREFIXLEN) + 1};
+  }
+  return CallersRule{*family, fields.u32(FRA_PRIORITY),
+                     load<fib_rule_port_range>(fields[FRA_SPORT_RANGE]).start};
 }
 
 std::optional<LinkdownSetting> read_linkdown_setting(const nlmsghdr& message) {
@@ -234,6 +241,13 @@ std::optional<LinkdownSetting> read_linkdown_setting(const nlmsghdr& message) {
   static_assert(static_cast<unsigned>(NETCONFA_IFINDEX_ALL) == NetworkView::all_links);
   return LinkdownSetting{*family, fields.u32(NETCONFA_IFINDEX),
                          fields.u32(NETCONFA_IGNORE_ROUTES_WITH_LINKDOWN) != 0};
+}
+
+std::optional<RpFilterSetting> read_rp_filter(const nlmsghdr& message) {
+  const Fields<netconfmsg> fields{payload_of(message)};
+  if (!fields.has(NETCONFA_RP_FILTER)) return {};
+  return RpFilterSetting{fields.u32(NETCONFA_IFINDEX),
+                         static_cast<RpFilter>(std::min(fields.u32(NETCONFA_RP_FILTER), 2U))};
 }
 
 NexthopMessage read_nexthop(const nlmsghdr& message) {

@@ -31,6 +31,11 @@ struct LinkdownSetting {
   bool is_on = false;
 };
 
+struct RpFilterSetting {
+  unsigned interface = 0;  // or NetworkView::all_links
+  RpFilter mode{};
+};
+
 std::optional<Interface> read_link(const nlmsghdr& message);
 std::optional<LinkAddress> read_address(const nlmsghdr& message);
 // Whether another host turned out to have that IPv6 address. Linux goes on listing it.
@@ -42,8 +47,9 @@ std::optional<RouteMessage> read_route(const nlmsghdr& message);
 std::vector<OtherRoute> read_paths(const nlmsghdr& message, const OtherRoute& route);
 std::optional<RoutingRule> read_rule(const nlmsghdr& message);
 // Only if it picks that table.
-std::optional<PortRule> read_port_rule(const nlmsghdr& message, std::uint32_t table);
+std::optional<CallersRule> read_callers_rule(const nlmsghdr& message, std::uint32_t table);
 std::optional<LinkdownSetting> read_linkdown_setting(const nlmsghdr& message);
+std::optional<RpFilterSetting> read_rp_filter(const nlmsghdr& message);
 NexthopMessage read_nexthop(const nlmsghdr& message);
 
 }  // namespace kestrel::kernel

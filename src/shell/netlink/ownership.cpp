@@ -220,7 +220,7 @@ void remove(Netlink& netlink, const FibConfig& config, Leftovers& leftovers) {
 void remove_rules(Netlink& netlink, const FibConfig& config) {
   for (const Family family : all_families) {
     for (bool had_one = true; had_one; had_one = netlink.commit().empty()) {
-      put_callers_rule(netlink, RTM_DELRULE, config, family, FR_ACT_UNSPEC);
+      put_callers_rule(netlink, RTM_DELRULE, config, {family}, FR_ACT_UNSPEC);
       netlink.finish(0);
     }
   }
@@ -277,14 +277,11 @@ std::unique_ptr<Inheritance> Ownership::list(std::uint64_t seed, Strays strays) 
     if (heir.has_strays() && strays == Strays::refused) break;
     std::unique_ptr<Inheritance> inheritance = heir.take();
     leftovers.complete &= list_rules(netlink, [&](const nlmsghdr& message) {
-      if (const auto rule = read_port_rule(message, callers_table_for(config_.table)))
+      if (const auto rule = read_callers_rule(message, callers_table_for(config_.table)))
         inheritance->add_rule(*rule);
     });
     if (!leftovers.complete) continue;
-    for (const NexthopMessage& each : leftovers.nexthops) {
-      // The writer finds those of dead ends in place, and goes on using them.
-      if (std::ranges::count(range_.dead_ends(), each.id) == 0) inheritance->add_object(each.id);
-    }
+    for (const NexthopMessage& each : leftovers.nexthops) inheritance->add_object(each.id);
     return inheritance;
   }
   return nullptr;

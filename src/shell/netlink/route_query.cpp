@@ -37,15 +37,6 @@ std::vector<OtherRoute> route_picked_for(Netlink& netlink, const Address& addres
   return paths;
 }
 
-std::optional<Duration> time_left_of_route_to(Netlink& netlink, const Address& address) {
-  start_query(netlink, {.remote = {address}}, RTM_F_FIB_MATCH);
-  std::optional<Duration> left;
-  netlink.ask([&](const nlmsghdr& message) {
-    if (const std::optional<RouteMessage> read = read_route(message)) left = read->time_left;
-  });
-  return left;
-}
-
 bool has_host_route(Netlink& netlink, const Flow& flow) {
   start_query(netlink, flow, RTM_F_FIB_MATCH);
   unsigned length = 0;

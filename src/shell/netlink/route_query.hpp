@@ -27,7 +27,5 @@ std::optional<Exit> exit_of(Netlink& netlink, const Flow& flow);
 bool has_host_route(Netlink& netlink, const Flow& flow);
 // The paths of the route that it picks. None if that leads nowhere.
 std::vector<OtherRoute> route_picked_for(Netlink& netlink, const Address& address);
-// Nothing if the route that it picks does not expire.
-std::optional<Duration> time_left_of_route_to(Netlink& netlink, const Address& address);
 
 }  // namespace kestrel::kernel

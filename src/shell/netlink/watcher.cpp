@@ -93,14 +93,19 @@ void Watcher::follow_routes(const RouteProtocols& expected) {
 }
 
 void Watcher::plan_look_at_lifetimes() {
-  if (!view_.lifetime_probes().empty() && !std::exchange(will_look_at_lifetimes_, true))
+  if (!view_.expiring_protocols().empty() && !std::exchange(will_look_at_lifetimes_, true))
     lifetime_timer_.set(Clock::now() + rest_between_expiries);
 }
 
 void Watcher::look_at_lifetimes() {
-  will_look_at_lifetimes_ = false;
-  review_lifetimes(view_, link_listing_);
-  relist_routes_if_doubtful();
+  lifetime_lister_ = run_in_background([this, protocols = view_.expiring_protocols()] {
+    loop_.post([this, expiry = find_next_expiry(protocols)] {
+      lifetime_lister_ = {};
+      will_look_at_lifetimes_ = false;
+      view_.note_expiry(expiry);
+      relist_routes_if_doubtful();
+    });
+  });
 }
 
 // No message comes from our own port, whereas 0 is the kernel's.

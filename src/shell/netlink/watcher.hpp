@@ -113,6 +113,7 @@ class Watcher {
                                     events_.removals_missed(family);
                                 }};
   std::jthread route_lister_;
+  std::jthread lifetime_lister_;
 };
 
 // The host as it is now, without the routes that `fib` makes ours. Blocks.

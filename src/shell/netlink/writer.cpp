@@ -146,10 +146,13 @@ void put_route_removal(Netlink& netlink, const FibConfig& place, const Prefix& p
   start_route(netlink, RTM_DELROUTE, 0, route, place, prefix);
 }
 
-void put_callers_rule(Netlink& netlink, std::uint16_t type, const FibConfig& config, Family family,
-                      std::uint8_t action) {
+void put_callers_rule(Netlink& netlink, std::uint16_t type, const FibConfig& config,
+                      const CallersRule& rule, std::uint8_t action) {
   netlink.start<fib_rule_hdr>(type, type == RTM_NEWRULE ? only_create : 0) = {
-      .family = static_cast<std::uint8_t>(socket_domain(family)), .action = action};
+      .family = static_cast<std::uint8_t>(socket_domain(rule.family)),
+      .dst_len = static_cast<std::uint8_t>(rule.to.length()),
+      .src_len = static_cast<std::uint8_t>(rule.from.length()),
+      .action = action};
   netlink.put_value(FRA_TABLE, callers_table_for(config.table));
   netlink.put_value(FRA_PROTOCOL, config.protocol);
 }
@@ -194,17 +197,23 @@ KernelOutcome Writer::apply(const KernelBatch& batch) {
   return outcome;
 }
 
-void Writer::send_rule(std::uint16_t type, const PortRule& rule) {
+void Writer::send_rule(std::uint16_t type, const CallersRule& rule) {
   const auto start = [&](std::uint8_t action) {
-    put_callers_rule(netlink_, type, config_, rule.family, action);
+    put_callers_rule(netlink_, type, config_, rule, action);
     netlink_.put_value(FRA_PRIORITY, rule.priority);
+    if (rule.port == 0) {
+      netlink_.put(FRA_SRC, rule.from.address());
+      netlink_.put(FRA_DST, rule.to.address());
+      netlink_.put_value<std::uint32_t>(FRA_SUPPRESS_PREFIXLEN, rule.shortest - 1);
+      return;
+    }
     netlink_.put_value<std::uint8_t>(FRA_IP_PROTO, IPPROTO_TCP);
     netlink_.put_value(FRA_SPORT_RANGE, fib_rule_port_range{rule.port, rule.port});
   };
   start(FR_ACT_TO_TBL);
   netlink_.put_value(FRA_IIFNAME, "lo");  // as Linux calls the host's own packets
   send_one();
-  if (rule.family != Family::ipv4) return;
+  if (rule.family != Family::ipv4 || rule.port == 0) return;
   // rp_filter reads a packet's ports only if some rule without that name asks for them.
   start(FR_ACT_NOP);
   send_one();

@@ -32,7 +32,7 @@ class Writer {
   bool is_in_place(const NexthopRequest& wanted);
   std::optional<NexthopMessage> find(NexthopId id);
   int send_one();  // the request that was just put. Returns its error
-  void send_rule(std::uint16_t type, const PortRule& rule);
+  void send_rule(std::uint16_t type, const CallersRule& rule);
   void put_gateway(const NexthopRequest& wanted, std::uint16_t flags, unsigned gateway_flags);
   void put_group(const NexthopRequest& wanted, std::uint16_t flags);
   DeadEndIds make_dead_ends(const KernelBatch& batch);
@@ -47,8 +47,8 @@ class Writer {
 
 // Requests that the sweep needs as well. Call Netlink::finish() after them.
 // A removal with no action, and nothing more, takes any one of our rules.
-void put_callers_rule(Netlink& netlink, std::uint16_t type, const FibConfig& config, Family family,
-                      std::uint8_t action);
+void put_callers_rule(Netlink& netlink, std::uint16_t type, const FibConfig& config,
+                      const CallersRule& rule, std::uint8_t action);
 void put_nexthop_removal(Netlink& netlink, NexthopId id);
 void put_route_removal(Netlink& netlink, const FibConfig& place, const Prefix& prefix,
                        std::uint8_t type_of_service = 0);

@@ -10,6 +10,7 @@ import pytest
 
 from harness.border import Border
 from harness.cable import Cable
+from harness.kernel import route_to
 from harness.network import Network
 from harness.router import Router
 from harness.speaker import Connection, Speaker
@@ -59,3 +60,17 @@ def test_copied_way_loses_its_mtu(network: Network, key: str) -> None:
 @pytest.mark.parametrize("key", ["address", "range"])
 def test_copied_way_loses_its_mtu_control(network: Network, key: str) -> None:
     assert gets_the_table(network, key, is_covered=False)
+
+
+@pytest.mark.parametrize("hosts", ["172.16.0.0/16", "default"])
+@pytest.mark.parametrize("learned", ["172.16.1.0/24", f"{DISTANT}/32"])
+def test_a_learned_route_by_the_same_gateway_leaves_the_mtu(network: Network, hosts: str,
+                                                            learned: str) -> None:
+    border = Border(network)
+    border.host.ip(f"route add {hosts} via {border.first.address} mtu 1300")
+    border.kestrel.neighbors.append({"address": DISTANT, "asn": 64509, "relationship": "peer"})
+    border.start()
+    border.first.announce(learned)
+    border.customer.wait_route(learned)
+    border.kestrel.wait_settled()
+    assert route_to(border.host, DISTANT).get("metrics") == [{"mtu": 1300}]

@@ -5,6 +5,7 @@ import socket
 import pytest
 
 from harness.border import Border
+from harness.kernel import kernel_routes
 from harness.known_bugs import known_bug, symptom
 from harness.network import Network
 
@@ -52,3 +53,23 @@ def test_beside_a_block_on_the_loopback(network: Network) -> None:
 
 def test_beside_that_block_if_the_host_has_a_rule_already(network: Network) -> None:
     assert can_call(network, "192.0.0.0/3", BLOCK, "rule add pref 40000 lookup main")
+
+
+@known_bug("bug 232")
+def test_beside_over_4096_routes_of_the_host(network: Network) -> None:
+    routes = (f"route add 192.168.{index >> 8}.{index & 255} dev eth0" for index in range(4100))
+    gets_through = can_call(network, "192.0.0.0/3", *routes)
+    with symptom():
+        assert gets_through
+
+
+def test_a_learned_route_that_takes_no_caller_is_written_once(network: Network) -> None:
+    border, learned = Border(network), "20.0.0.0/24"
+    border.kestrel.settings["originate"] = ["203.0.113.0/24"]
+    border.kestrel.neighbors.append({"range": "0.0.0.0/0", "asn": 64509, "relationship": "peer"})
+    border.host.ip("route add default via 10.0.0.77")
+    border.start()
+    border.first.announce(learned)
+    border.customer.wait_route(learned)
+    border.kestrel.wait_settled()
+    assert [route["dst"] for route in kernel_routes(border.host)].count(learned) == 1

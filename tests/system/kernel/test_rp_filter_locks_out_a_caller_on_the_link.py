@@ -7,12 +7,15 @@ import pytest
 from harness import wire
 from harness.border import Border
 from harness.cable import Cable
-from harness.known_bugs import known_bug, symptom
-from harness.network import Network
+from harness.kernel import kernel_prefixes, route_to
+from harness.network import Host, Network
 from harness.waiting import wait_equal
 
+OURS, CALLER = "192.168.1.1", "192.168.1.2"
 
-def can_call(network: Network, rp_filter: int, discards: bool) -> bool:
+
+def take_the_callers_address(network: Network, rp_filter: int,
+                             discards: bool) -> tuple[Border, Host]:
     border = Border(network)
     kestrel, caller = border.kestrel, network.host()
     cable = Cable(1, border.host, caller)
@@ -26,9 +29,14 @@ def can_call(network: Network, rp_filter: int, discards: bool) -> bool:
                              more={wire.COMMUNITIES: wire.u16(65535, 666)} if discards else None)
     wait_equal(lambda: kestrel.summary()["kernel_routes"], 1)
     kestrel.wait_settled()
+    return border, caller
+
+
+def can_call(network: Network, rp_filter: int, discards: bool) -> bool:
+    _, caller = take_the_callers_address(network, rp_filter, discards)
     try:
         with caller.entered():
-            socket.create_connection((cable.near.ipv4, 179), 5).close()
+            socket.create_connection((OURS, 179), 5).close()
     except OSError:
         print(caller.run("ip", "-4", "neighbor"))
         return False
@@ -36,12 +44,22 @@ def can_call(network: Network, rp_filter: int, discards: bool) -> bool:
 
 
 @pytest.mark.parametrize("rp_filter, discards", [(2, True), (1, False)])
-@known_bug("bug 453")
 def test_rp_filter_locks_out_a_caller(network: Network, rp_filter: int, discards: bool) -> None:
-    with symptom():
-        assert can_call(network, rp_filter, discards)
+    assert can_call(network, rp_filter, discards)
 
 
 @pytest.mark.parametrize("discards", [True, False])
 def test_rp_filter_locks_out_a_caller_control(network: Network, discards: bool) -> None:
     assert can_call(network, 0, discards)
+
+
+def test_the_rule_for_arp_moves_no_other_route_and_goes_with_its_cause(network: Network) -> None:
+    border, _ = take_the_callers_address(network, 2, discards=True)
+    service = "192.168.1.200"
+    border.customer.announce(f"{service}/32")
+    wait_equal(lambda: route_to(border.host, service, "from", OURS).get("gateway"),
+               border.customer.address)
+    assert route_to(border.host, CALLER) == {}
+    border.customer.withdraw(f"{CALLER}/32")
+    wait_equal(lambda: "from 192" in border.host.run("ip", "rule"), False)
+    assert CALLER not in kernel_prefixes(border.host)

@@ -16,14 +16,16 @@ OWN, INSIDE = "2001:db8:100::/48", "2001:db8:100::80"
 PREFIX = "198.51.100.0/24"
 
 
-@pytest.mark.parametrize("peer", [
-    pytest.param("2001:db8:ff::2", marks=known_bug("bug 331")), "2001:db9:ff::2"],
-    ids=["inside", "control"])
-def test_a_start_without_a_peers_link_closes_an_own_prefix(network: Network, peer: str) -> None:
+@pytest.mark.parametrize("peer, relationship", [
+    pytest.param("2001:db8:ff::2", "peer", id="inside"),
+    pytest.param("2001:db8:ff::2", "provider", id="provider", marks=known_bug("bug 331")),
+    pytest.param("2001:db9:ff::2", "peer", id="control")])
+def test_a_start_without_a_peers_link_closes_an_own_prefix(network: Network, peer: str,
+                                                           relationship: str) -> None:
     """Our block is routed to a firewall, and the peer's link is numbered from that block."""
     ours, firewall = Kestrel(network, originate=[OWN]), network.host()
     ours.host.ip(f"route add 2001:db8::/32 via {firewall.ipv6}")
-    ours.neighbors.append({"address": peer, "asn": 64501, "relationship": "peer"})
+    ours.neighbors.append({"address": peer, "asn": 64501, "relationship": relationship})
     ours.more_config = "[fib]\n"
     ours.start()
     ours.wait_settled()
@@ -32,10 +34,12 @@ def test_a_start_without_a_peers_link_closes_an_own_prefix(network: Network, pee
         assert gateway_to(ours.host, INSIDE) == firewall.ipv6
 
 
-@pytest.mark.parametrize("by_reload", [pytest.param(True, marks=known_bug("bug 234")), False],
-                         ids=["reload", "control"])
-def test_unused_space_goes_to_a_provider_that_a_reload_added(network: Network,
-                                                             by_reload: bool) -> None:
+@pytest.mark.parametrize("by_reload, relationship", [
+    pytest.param(True, "provider", id="reload"),
+    pytest.param(True, "peer", id="peer", marks=known_bug("bug 234")),
+    pytest.param(False, "provider", id="control")])
+def test_unused_space_goes_to_a_provider_that_a_reload_added(network: Network, by_reload: bool,
+                                                             relationship: str) -> None:
     """The file ends up the same in both cases."""
     ours, gateway = Kestrel(network, originate=[OWN]), network.host()
     ours.host.ip(f"route add 2001:db8::/32 via {gateway.ipv6}")
@@ -44,7 +48,7 @@ def test_unused_space_goes_to_a_provider_that_a_reload_added(network: Network,
     if by_reload:
         ours.start()
         ours.wait_settled()
-    ours.neighbors.append({"address": "2001:db8:ff::2", "asn": 64501, "relationship": "provider"})
+    ours.neighbors.append({"address": "2001:db8:ff::2", "asn": 64501, "relationship": relationship})
     if by_reload:
         ours.reload()
     else:
@@ -55,9 +59,7 @@ def test_unused_space_goes_to_a_provider_that_a_reload_added(network: Network,
         assert gateway_to(ours.host, INSIDE) is None
 
 
-@pytest.mark.parametrize("stray", [
-    pytest.param("172.16.9.1/24", marks=known_bug("bug 220")), "172.16.9.1/32"],
-    ids=["subnet", "control"])
+@pytest.mark.parametrize("stray", ["172.16.9.1/24", "172.16.9.1/32"], ids=["subnet", "control"])
 def test_an_ipv4_subnet_at_one_end_loses_all_ipv4(network: Network, stray: str) -> None:
     """The session runs between global IPv6 addresses."""
     near, far = Kestrel(network, 64500, originate=[PREFIX]), Kestrel(network, 64501)
@@ -77,5 +79,4 @@ def test_an_ipv4_subnet_at_one_end_loses_all_ipv4(network: Network, stray: str) 
     wait_equal(lambda: doors_taken(far.host, PREFIX, doors), ({"cable"}, 0))
     near.host.ip(f"address add {stray} dev cable1")
     time.sleep(3)
-    with symptom():
-        assert doors_taken(far.host, PREFIX, doors) == ({"cable"}, 0)
+    assert doors_taken(far.host, PREFIX, doors) == ({"cable"}, 0)

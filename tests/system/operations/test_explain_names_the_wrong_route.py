@@ -4,7 +4,6 @@ import pytest
 
 from harness.kernel import gateway_to, interface_to
 from harness.kestrel import Kestrel
-from harness.known_bugs import known_bug, symptom
 from harness.network import Network
 from harness.speaker import Speaker, start_with
 from harness.waiting import wait_equal
@@ -25,11 +24,9 @@ def shows_the_default_route(network: Network, relationship: str, path: list[int]
     return any(line["prefix"] == DEFAULT for line in kestrel.query("explain", ADDRESS))
 
 
-@pytest.mark.parametrize("relationship", [
-    "feed", pytest.param("route-server-client", marks=known_bug("bug 463"))])
+@pytest.mark.parametrize("relationship", ["feed", "route-server-client"])
 def test_the_route_in_use_is_shown(network: Network, relationship: str) -> None:
-    with symptom():
-        assert shows_the_default_route(network, relationship, [64502])
+    assert shows_the_default_route(network, relationship, [64502])
 
 
 def test_the_route_in_use_is_shown_control(network: Network) -> None:
@@ -55,10 +52,8 @@ KINDS = pytest.mark.parametrize("is_own", [False, True], ids=["connected_subnet"
 
 
 @KINDS
-@known_bug("bug 463")
 def test_the_hosts_route_is_named(network: Network, is_own: bool) -> None:
-    with symptom():
-        assert names_the_hosts_route(network, is_own, metric=100)
+    assert names_the_hosts_route(network, is_own, metric=100)
 
 
 @KINDS

@@ -15,10 +15,10 @@ from harness.network import Network
 from harness.waiting import wait_equal, wait_for
 
 
-def seconds_to_return(network: Network, graceful: bool) -> float:
+def seconds_to_return(network: Network, graceful: bool, prefix: str = "192.0.2.0/24") -> float:
     kestrel = Kestrel(network, graceful_restart=graceful)
     kestrel.more_config = "[fib]\n"
-    provider = Kestrel(network, 64501, graceful_restart=graceful, originate=["192.0.2.0/24"])
+    provider = Kestrel(network, 64501, graceful_restart=graceful, originate=[prefix])
     provider.host.ip("address add 192.0.2.1/32 dev lo", "address add 10.0.0.100/24 dev eth0",
                      "address add 10.0.0.101/24 dev eth0")
     kestrel.host.ip("route add default via 10.0.0.100")
@@ -35,7 +35,8 @@ def seconds_to_return(network: Network, graceful: bool) -> float:
     kestrel.start()
     wait_for(kestrel.routes, "the provider's route")
     seconds = time.monotonic() - start
-    wait_equal(lambda: kernel_prefixes(kestrel.host), {"192.0.2.0/24"})  # no exemption stays
+    # No exemption stays.
+    wait_equal(lambda: kernel_prefixes(kestrel.host), {prefix.removesuffix("/32")})
     return seconds
 
 
@@ -46,3 +47,7 @@ def test_leftover_route_locks_out_a_neighbor(network: Network) -> None:
 
 def test_leftover_route_locks_out_a_neighbor_control(network: Network) -> None:
     assert seconds_to_return(network, graceful=False) < 20
+
+
+def test_a_leftover_for_just_the_neighbors_address(network: Network) -> None:
+    assert seconds_to_return(network, graceful=True, prefix="192.0.2.1/32") < 20

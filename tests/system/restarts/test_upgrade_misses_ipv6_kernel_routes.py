@@ -4,6 +4,8 @@ import sys
 import time
 
 from harness.border import end_table, withdrawn_from
+from harness.kernel import kernel_prefixes
+from harness.kestrel import Kestrel
 from harness.network import Network
 from harness.speaker import Speaker, start_with
 from harness.upgrades import Upgradable
@@ -53,3 +55,19 @@ def test_upgrade_misses_ipv6_kernel_routes_control(network: Network) -> None:
 
 def test_churn_without_an_upgrade_control(network: Network) -> None:
     check(network, churns=True, upgrades=False)
+
+
+def test_a_graceful_restart_leaves_no_unlisted_discard_route(network: Network) -> None:
+    kestrel = Kestrel(network, 64500, graceful_restart=True)
+    kestrel.more_config = "[fib]\n"
+    kestrel.settings["originate"] = TABLE[:10_000]
+    kestrel.start()
+    kestrel.wait_settled()
+    kestrel.stop()
+    igp = kestrel.host.start([sys.executable, "-c", IGP.replace("0.01", "0.0005")])
+    time.sleep(0.5)
+    kestrel.settings["originate"] = TABLE[:10_000:2]
+    kestrel.start()
+    kestrel.wait_settled()
+    igp.kill()
+    wait_equal(lambda: len(kernel_prefixes(kestrel.host) ^ set(TABLE[:10_000:2])), 0, patience=10)

@@ -254,12 +254,12 @@ std::string describe(const HostRoute& route, std::string_view subject, bool json
                             subject, prefix, to_text(route.effect));
 }
 
-// The longest installed route, but for a feed's and those that `install` keeps out of the kernel.
+// The longest installed route, but for a feed's and those that are not meant for the kernel.
 std::optional<Entry> route_in_use(const Router& router, Prefix prefix) {
   const KernelTable* kernel = router.kernel();
   while (auto entry = longest_match(router, prefix, true)) {
     if (!entry->installed()->offer().assessment().is_from_feed &&
-        (kernel == nullptr || !kernel->rule_against(entry->id())))
+        (kernel == nullptr || (entry->forwarded() && !kernel->rule_against(entry->id()))))
       return entry;
     prefix = prefix_of(router, *entry);
     if (prefix.length() == 0) break;
