@@ -45,20 +45,20 @@ class BankDigests {
   static constexpr std::uint8_t no_next_hop = all_families.size();
 
   void add_route(OfferId offer, std::span<const PrefixGroup> ids, SlotMask recipients) {
-    for (const SlotMask kind : bank_.kinds()) {
-      if ((kind & recipients) == 0) continue;
+    const auto add_for = [&](SlotMask kind, const ExportProfile& profile) {
       const auto add = [&](const ExportJudge::Outcome& outcome) {
         const bool is_tailed = table_.offers.rank(offer).is_tailed();
         if (outcome.route != nullptr)
-          add_outcome(outcome, kind & recipients & ~(is_tailed ? bank_.on_tail(outcome.label) : 0));
+          add_outcome(outcome, kind & ~(is_tailed ? bank_.on_tail(outcome.label) : 0));
       };
-      judge_.begin(offer, bank_[lowest_bit(kind)].profile);
+      judge_.begin(offer, profile);
       for (const PrefixGroup group : ids) {
         table_.for_each_place(offer, group, [&](PrefixGroup /*ids*/, PrefixGroup places) {
           judge_.for_each(places, add);
         });
       }
-    }
+    };
+    bank_.for_each_kind(recipients, bank_.at_next_hop(table_, offer), add_for);
   }
 
   void add_outcome(const ExportJudge::Outcome& outcome, SlotMask recipients) {

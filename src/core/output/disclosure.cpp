@@ -43,6 +43,7 @@ SlotMask may_see_entries(const Table& table, const Recipients& bank, const Catal
         continue;
       }
       const Assessment assessment = table.offers[id].assessment();
+      if (assessment.is_from_feed) continue;  // nobody is to learn of its routes
       if (assessment.source == source && is_confined(assessment))
         recipients &= bank.audience(table, id, catalog.family);
       (is_unwanted(assessment) ? rejected : wanted).add(block, places);
@@ -105,21 +106,19 @@ void introduce(const Table& table, const Recipients& bank, CatalogNames& names,
     if (is_in_a_tail(table, catalog, bank[position].profile.neighbor_asn))
       passing &= ~bit(position);
   }
-  for (const SlotMask kind : bank.kinds()) {
-    const SlotMask those = kind & passing;
-    if (those == 0) continue;
-    const ExportProfile& profile = bank[lowest_bit(those)].profile;
+  const auto name_to = [&](SlotMask those, const ExportProfile& profile) {
     EntrySet entries{shown};
     if ((profile.filter || catalog.has_tails) &&
         !keep_accepted(table, catalog, offer, profile, entries))
-      continue;
-    if (entries.empty()) continue;
+      return;
+    if (entries.empty()) return;
     if (!entries.intersects(due)) {
       strangers &= ~those;  // a list is named only along with a route for one of its entries
     } else if (!profile.filter || passes_other_offers(table, catalog, offer, profile, entries)) {
       names.name(catalog, entries, reach, those);
     }
-  }
+  };
+  bank.for_each_kind(passing, bank.at_next_hop(table, offer), name_to);
   names.exclude(catalog.id, strangers & names.strangers(catalog.id));
 }
 

@@ -101,11 +101,15 @@ Verdict ExportedRoute::rewrite(const Table& table, OfferId offer, Family family,
   effort::spend(20 + (route.words().size() / 2));
   table.unpack(offer, attributes_, label);
   received_next_hop_ = attributes_.next_hop;
-  shares_senders_address_ = profile.forbidden_next_hop == source.address;
+  const bool is_for_client = route.assessment().is_served && profile.server;
+  // Import has vetted a client's next hop. Routers on one host may share the sender's address.
+  const auto& recipient = is_for_client ? profile.forbidden_next_hop : profile.neighbor_address;
+  came_with_recipients_address_ =
+      received_next_hop_.unmapped() == recipient && recipient != source.address;
   const bool was_request = is_request(route, attributes_);
   if (prefix_class.is_valid_as_request && !was_request && attributes_.has(Community::blackhole))
     prefix_class.is_valid_as_request = false;
-  if (route.assessment().is_served && profile.server) [[unlikely]] {
+  if (is_for_client) [[unlikely]] {
     const Verdict verdict = rewrite_for_client(route, profile, prefix_class, prepends);
     remove_reasons(attributes_, profile.own_asn);
     return finish_next_hop(verdict, family, profile);
@@ -148,8 +152,7 @@ inline Verdict ExportedRoute::finish_next_hop(Verdict verdict, Family family,
   } else if (verdict.next_hop != NextHopChoice::usual) {
     choose_next_hop(profile.next_hop[family], verdict.next_hop == NextHopChoice::unchanged);
   }
-  if (verdict.accepted && keeps_next_hop_ && profile.forbidden_next_hop &&
-      !shares_senders_address_ && attributes_.next_hop.unmapped() == profile.forbidden_next_hop)
+  if (verdict.accepted && keeps_next_hop_ && came_with_recipients_address_)
     return {false, "its next hop is this neighbor's own address"};
   if (verdict.accepted && !keeps_next_hop_ && !profile.next_hop[family])
     return {false, "we have no next hop of its family on this session"};

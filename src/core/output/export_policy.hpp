@@ -53,10 +53,9 @@ struct ExportProfile {
   std::shared_ptr<const Filter> filter;
   std::shared_ptr<const RoaTable> roas;        // null unless the filter uses them
   std::shared_ptr<const ServerPolicy> server;  // set for a route server's client
-  // Set if reflected routes keep their next hops, whatever its rules do. None may have this one.
-  std::optional<Address> reflection_address{};
-  // The neighbor's address, but only if its rules can make that a next hop, so that others still
-  // share their bytes.
+  std::optional<Address> neighbor_address{};   // RFC 4271 §5.1.3: no route may keep this next hop
+  // The same, but only if its rules can make that a next hop, so that others still share their
+  // bytes.
   std::optional<Address> forbidden_next_hop{};
   // These three are for core/add_path.
   PerFamily<bool> path_ids{};
@@ -80,7 +79,8 @@ struct ExportProfile {
   // See Filter::classify().
   [[nodiscard]] std::optional<std::uint64_t> classify(LabelParts label) const;
 
-  // Whether any route gives both the same bytes, but for the value of the next hop.
+  // Whether any route gives both the same bytes, but for the value of the next hop. A route whose
+  // next hop is one of the two is an exception; see Recipients::for_each_kind().
   [[nodiscard]] bool encodes_like(const ExportProfile& other) const;
 };
 
@@ -121,7 +121,7 @@ class ExportedRoute {
   Attributes attributes_;
   UpdateTemplate message_;
   Address received_next_hop_;
-  bool shares_senders_address_ = false;  // the recipient does, as routers on one host may
+  bool came_with_recipients_address_ = false;  // as its next hop
   bool is_reflected_ = false;
   bool keeps_next_hop_ = false;
   std::size_t room_ = 0;

@@ -167,11 +167,9 @@ SlotMask ExportRevision::differing(const Decision& decision, Outbox& outbox, Gro
     return found;
   }
   // A later change may have parted them.
-  for (const SlotMask kind : bank.kinds()) {
-    const SlotMask those = kind & in_question;
-    if (those == 0) continue;
-    const ExportProfile& after = bank[lowest_bit(those)].profile;
+  const auto compare_for = [&](SlotMask those, const ExportProfile& after) {
     group.before->next_hop = after.next_hop;
+    group.before->neighbor_address = after.neighbor_address;
     if (home_of(decision.before) != home_of(decision.after) ||
         compare(ids, decision.before, *group.before, decision.after, after) ==
             table_.rows.size_of(decision.row)) {
@@ -179,7 +177,10 @@ SlotMask ExportRevision::differing(const Decision& decision, Outbox& outbox, Gro
     } else if (!different_.empty()) {
       parts_.push_back({group.bank, those, different_});
     }
-  }
+  };
+  const SlotMask at_old_next_hop = bank.at_next_hop(table_, decision.before);
+  for (const SlotMask part : {in_question & ~at_old_next_hop, in_question & at_old_next_hop})
+    bank.for_each_kind(part, bank.at_next_hop(table_, decision.after), compare_for);
   return found;
 }
 

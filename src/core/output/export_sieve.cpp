@@ -35,6 +35,7 @@ ExportSieve::ExportSieve(const Table& table, const ExportProfile& before,
   edited.roas = before.roas;
   if (!edited.encodes_like(before)) {
     telltale_ = after;
+    telltale_.neighbor_address.reset();  // others share the sieve
     telltale_.filter = after.filter ? after.filter->telltale(before.filter.get())
                                     : before.filter->telltale(nullptr);
     if (!telltale_.filter) return;

@@ -60,7 +60,9 @@ Entitlement::Entitlement(const ExportProfile& profile)
       takes_blackholes{profile.takes_blackholes},
       takes_own_as{profile.takes_own_as},
       families{profile.families},
-      reflection_address{profile.reflection_address} {
+      address{profile.neighbor_address},
+      keeps_reflected_next_hops{relationship == Relationship::internal &&
+                                !(profile.filter && profile.filter->sets_next_hops())} {
   // A reflected route keeps its next hop, and a rule may give or keep one.
   for (const Family family : all_families) {
     may_have_next_hop[family] =
@@ -81,7 +83,7 @@ void Recipients::index() {
   kinds_.clear();
   external_by_asn_.clear();
   sharers_of_an_as_.clear();
-  by_reflection_address_.clear();
+  by_address_.clear();
   for (unsigned position = 0; position < recipients_.size(); ++position) {
     if (recipients_[position].out == nullptr) continue;
     const ExportProfile& profile = recipients_[position].profile;
@@ -119,7 +121,8 @@ void Recipients::add_to_audiences(unsigned position, const Entitlement& its) {
     include_if(its.may_have_next_hop[family] && !is_feed, masks_.families[family]);
     include_if(its.is_client, masks_.clients_by_family[family]);
   }
-  if (its.reflection_address) by_reflection_address_[*its.reflection_address] |= bit(position);
+  include_if(its.keeps_reflected_next_hops, masks_.keeping_reflected_next_hops);
+  if (its.address) by_address_[*its.address] |= bit(position);
   if (its.takes_own_as) {
     sharers_of_an_as_[{its.asn, its.id}] |= bit(position);
   } else if (!is_internal && !is_collector) {
@@ -241,13 +244,18 @@ SlotMask Recipients::kept_from_internal(const Table& table, Slot source) const {
 }
 
 // RFC 4271 §5.1.3. Routers on one host may share the sender's address.
-SlotMask Recipients::at_reflected_next_hop(const Table& table, Offer offer) const {
+SlotMask Recipients::at_next_hop(const Table& table, Offer offer) const {
   const Source& from = table.sources[offer.source()];
-  if (offer.source() == local_slot || from.relationship != Relationship::internal) return 0;
   const Address hop = from.next_hop_of(offer).address.unmapped();
   if (hop == from.address) return 0;
-  const auto found = by_reflection_address_.find(hop);
-  return found == by_reflection_address_.end() ? 0 : found->second;
+  const auto found = by_address_.find(hop);
+  return found == by_address_.end() ? 0 : found->second;
+}
+
+SlotMask Recipients::at_reflected_next_hop(const Table& table, Offer offer) const {
+  const bool is_reflected = offer.source() != local_slot &&
+                            table.sources[offer.source()].relationship == Relationship::internal;
+  return is_reflected ? at_next_hop(table, offer) & masks_.keeping_reflected_next_hops : 0;
 }
 
 SlotMask Recipients::on_path(Offer offer) const { return in_any_as(offer.attributes().path()); }

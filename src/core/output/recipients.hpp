@@ -41,7 +41,8 @@ struct Entitlement {
   bool takes_blackholes;
   bool takes_own_as;
   PerFamily<bool> families;
-  std::optional<Address> reflection_address;
+  std::optional<Address> address;
+  bool keeps_reflected_next_hops;  // whatever its rules do
   PerFamily<bool> may_have_next_hop{};
 };
 
@@ -92,6 +93,20 @@ class Recipients {
   [[nodiscard]] SlotMask discerning() const { return masks_.discerning; }
   // The recipients that can share an encoding.
   [[nodiscard]] const std::vector<SlotMask>& kinds() const { return kinds_; }
+  // Those whose own address is the route's next hop.
+  [[nodiscard]] SlotMask at_next_hop(const Table& table, OfferId offer) const {
+    return at_next_hop(table, table.offers[offer]);
+  }
+  // Calls `visit(those, profile)` for each part of `among` that one run of the policy can judge.
+  // `apart` are those at the route's next hop, who get it only if their rules change that.
+  template <typename Visit>
+  void for_each_kind(SlotMask among, SlotMask apart, const Visit& visit) const {
+    for (const SlotMask kind : kinds_) {
+      for (const SlotMask those : {kind & among & ~apart, kind & among & apart}) {
+        if (those != 0) visit(those, recipients_[lowest_bit(those)].profile);
+      }
+    }
+  }
 
  private:
   struct Masks {
@@ -100,6 +115,7 @@ class Recipients {
     SlotMask customers = 0;  // and siblings
     SlotMask collectors = 0;
     SlotMask reflector_clients = 0;
+    SlotMask keeping_reflected_next_hops = 0;
     SlotMask default_route_takers = 0;
     SlotMask blackhole_takers = 0;
     SlotMask plain_external = 0;
@@ -119,6 +135,7 @@ class Recipients {
   [[nodiscard]] const char* why_kept_from_client(const Table& table, OfferId offer, Family family,
                                                  unsigned position) const;
   [[nodiscard]] SlotMask on_path(Offer offer) const;
+  [[nodiscard]] SlotMask at_next_hop(const Table& table, Offer offer) const;
   [[nodiscard]] SlotMask at_reflected_next_hop(const Table& table, Offer offer) const;
   [[nodiscard]] SlotMask other_sessions_of(const Source& source) const;
   [[nodiscard]] SlotMask audience_but_collectors(const Table& table, Offer route,
@@ -131,7 +148,7 @@ class Recipients {
   boost::unordered_flat_map<std::uint32_t, SlotMask> external_by_asn_;
   // Those that take their own AS in a path are here instead.
   boost::unordered_flat_map<std::pair<Asn, RouterId>, SlotMask> sharers_of_an_as_;
-  std::map<Address, SlotMask> by_reflection_address_;
+  std::map<Address, SlotMask> by_address_;
 };
 
 }  // namespace kestrel

@@ -266,13 +266,14 @@ void RouteWriter::spell_out(const News& news, const Catalog& catalog, const Entr
 
 void RouteWriter::spell_out(const News& news, std::span<const PrefixGroup> places,
                             SlotMask recipients) {
-  for (const SlotMask kind : recipients_.kinds()) {
-    if ((kind & recipients) != 0) spell_out_for_one_kind(news, places, kind & recipients);
-  }
+  recipients_.for_each_kind(recipients, recipients_.at_next_hop(table_, news.offer),
+                            [&](SlotMask those, const ExportProfile& profile) {
+                              spell_out_for_one_kind(news, places, those, profile);
+                            });
 }
 
 void RouteWriter::spell_out_for_one_kind(const News& news, std::span<const PrefixGroup> places,
-                                         SlotMask those) {
+                                         SlotMask those, const ExportProfile& profile) {
   const bool is_tailed = table_.offers.rank(news.offer).is_tailed();
   const auto write = [&](const ExportJudge::Outcome& outcome) {
     SlotMask accepting = outcome.route != nullptr ? those : 0;
@@ -284,7 +285,7 @@ void RouteWriter::spell_out_for_one_kind(const News& news, std::span<const Prefi
     updates_.announce(outcome, accepting);
     note_accepted(outcome.places, accepting, news.effect);
   };
-  judge_.begin(news.offer, recipients_[lowest_bit(those)].profile);
+  judge_.begin(news.offer, profile);
   const bool has_exceptions =
       news.effect == Effect::vets || (those & holdings_.with_refusals()) != 0;
   for (const PrefixGroup& group : places) {

@@ -99,8 +99,8 @@ class RouteWriter {
   void spell_out(const News& news, std::span<const PrefixGroup> places, SlotMask recipients);
   void spell_out(const News& news, const Catalog& catalog, const EntrySet& entries,
                  SlotMask recipients);
-  void spell_out_for_one_kind(const News& news, std::span<const PrefixGroup> places,
-                              SlotMask those);
+  void spell_out_for_one_kind(const News& news, std::span<const PrefixGroup> places, SlotMask those,
+                              const ExportProfile& profile);
   [[nodiscard]] SlotMask putting_off(const News& news) const {
     return news.effect == Effect::keeps ? holdings_.with_refusals() : 0;
   }

@@ -18,9 +18,9 @@ SentPaths::Path SentPaths::make_known(OfferId offer, const ExportClass& entries,
   Path& path = found->second;
   const SlotMask lacking = recipients & ~(path.knowing | path.refused | path.spelled_out);
   if (lacking == 0) return path;
-  for (const SlotMask kind : recipients_.kinds()) {
-    if ((kind & lacking) != 0) send(path, offer, entries, kind & lacking);
-  }
+  recipients_.for_each_kind(
+      lacking, recipients_.at_next_hop(table_, offer),
+      [&](SlotMask kind, const ExportProfile& /*profile*/) { send(path, offer, entries, kind); });
   return path;
 }
 

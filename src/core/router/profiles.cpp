@@ -73,14 +73,7 @@ PerFamily<std::optional<NextHop>> own_next_hops(const Link& link, const Agreemen
   return {has_extended_next_hop(agreement) ? std::optional{ipv6} : std::nullopt, ipv6};
 }
 
-// RFC 4271 §5.1.3. These two share the work: a route's audience can tell without running the rules.
-std::optional<Address> reflection_address(const NeighborConfig& neighbor, const Link& link) {
-  if (neighbor.session.relationship != Relationship::internal ||
-      (neighbor.export_filter && neighbor.export_filter->sets_next_hops()))
-    return {};
-  return link.remote.address;
-}
-
+// RFC 4271 §5.1.3.
 std::optional<Address> forbidden_next_hop(const NeighborConfig& neighbor, const Link& link) {
   const Address& address = link.remote.address;
   const bool may_give = neighbor.export_filter && neighbor.export_filter->gives_next_hop(address);
@@ -144,14 +137,15 @@ ExportProfile make_export_profile(const RouterSettings& router, const NeighborCo
       .draining = draining,
       .four_byte_as = agreement.dialect.four_byte_as,
       .extended_next_hop = has_extended_next_hop(agreement),
-      .message_limit =
-          agreement.theirs.extended_messages ? extended_message_limit : classic_message_limit,
+      .message_limit = agreement.ours.extended_messages && agreement.theirs.extended_messages
+                           ? extended_message_limit
+                           : classic_message_limit,
       .families = agreement.families,
       .next_hop = own_next_hops(link, agreement, router.config->fib.has_value()),
       .filter = filter,
       .roas = roas_for(router, filter.get()),
       .server = server_for(*router.config, neighbor),
-      .reflection_address = reflection_address(neighbor, link),
+      .neighbor_address = link.remote.address,
       .forbidden_next_hop = forbidden_next_hop(neighbor, link),
       .path_ids = path_ids,
       .takes_backup = neighbor.send_backup,
