@@ -23,7 +23,10 @@ but two Kestrels that both guess would still agree on too little, so it was take
 closes with a Cease, and calls again with everything. Of every eight calls that end in a hang-up, the seventh leaves out the private capability and the eighth the newer ones.
 A guess that worked is kept for the next call. It needs no timer. A neighbor that was merely shut down for a while loses one more handshake, about 2 s, in one case of eight, or of four if it is a Kestrel that we have not met.
 
-**Not done:** A `passive` neighbor that hangs up is never guessed at. It needs `route_groups = false` or `graceful_restart = false`, and gets no session if it minds the role or extended messages.
+**The called end guesses too, by a wider invariant: never both on one connection** (bug 458). It counts only calls that brought an OPEN, and starts again whenever that OPEN differs from the last.
+A calling Kestrel changes its guess with each hang-up, so six equal OPENs in a row are never guesses, and its whole OPEN shows what must not be left out.
+
+**Not done:** A caller that hangs up before it has sent an OPEN is never guessed at, since a port scan or a health check looks the same.
 RFC 5492 §3 suggests an OPEN with no capabilities at all. That would silently lose IPv6 and four-byte AS numbers.
 
 **Test:** `tests/system/test_refused_capability.py`, and `HangUps` in `tests/unit/session`.

@@ -5,7 +5,7 @@ from collections.abc import Callable
 
 import pytest
 
-from harness import graceful, wire
+from harness import graceful, tables, wire
 from harness.kestrel import Kestrel
 from harness.network import Network
 from harness.speaker import Connection, Speaker
@@ -160,3 +160,63 @@ def test_a_neighbor_that_only_restarted_loses_no_capability(network: Network) ->
     connection.send(speaker.open_message())
     assert connection.expect(wire.NOTIFICATION)[:2] == b"\6\6"
     assert set(capabilities(Connection(listener.accept()[0], speaker.host))) == STANDARD | {PRIVATE}
+
+
+def awaited(network: Network, offered: bytes = b"") -> tuple[Kestrel, Speaker]:
+    kestrel = Kestrel(network)
+    old = Speaker(network, 64501).attach(kestrel, "provider")
+    old.capabilities += offered
+    kestrel.start()
+    return kestrel, old
+
+
+def call_until_accepted(kestrel: Kestrel, old: Speaker, refusal: bytes | None, speaks_first: bool,
+                        accepts: Callable[[dict[int, bytes]], bool]) -> dict[int, bytes]:
+    """Calls a passive Kestrel until there is a session, and returns what that offered."""
+    for _ in range(10):
+        connection = old.dial(kestrel)
+        ours = capabilities(connection)
+        if speaks_first or accepts(ours):
+            connection.send(old.open_message())
+            answer = connection.receive()
+            if accepts(ours) and answer and answer[0] == wire.KEEPALIVE:
+                old.establish(connection)
+                kestrel.wait_established(old)
+                return ours
+        if refusal and not accepts(ours):
+            refuse(connection, refusal)
+        connection.close()
+        wait_for(lambda: bool(kestrel.neighbor(old)["state"] == "active"), "the attempt to end")
+    raise AssertionError("no session")
+
+
+RESTART = wire.capability(graceful.CAPABILITY, wire.u16(120))
+
+
+@pytest.mark.parametrize("speaks_first", [False, True])
+def test_a_neighbor_that_refuses_the_n_bit_keeps_graceful_restart(
+        network: Network, speaks_first: bool) -> None:
+    ours = call_until_accepted(*awaited(network, RESTART), b"\2\0", speaks_first,
+                               lambda it: not it.get(graceful.CAPABILITY, RESTART)[2] & 0x40)
+    assert graceful.CAPABILITY in ours
+
+
+def test_a_neighbor_that_refuses_a_capability_of_its_own_gets_a_session(network: Network) -> None:
+    assert set(call_until_accepted(*awaited(network, RESTART), b"\2\0", False,
+                                   lambda it: graceful.CAPABILITY not in it)) == BASIC
+
+
+@pytest.mark.parametrize("known", [STANDARD, BASIC], ids=["standard", "basic"])
+def test_a_caller_that_keeps_hanging_up_is_offered_fewer(network: Network, known: set[int]) -> None:
+    ours = call_until_accepted(*awaited(network), None, True, lambda it: set(it) <= known)
+    assert set(ours) == known
+
+
+def test_no_extended_message_is_sent_unless_we_offered_them(network: Network) -> None:
+    kestrel = Kestrel(network, originate=[tables.prefix(n) for n in range(2000)])
+    old = Speaker(network, 64501, extended_messages=True).attach(kestrel, "provider")
+    old.largest_message = 4096  # a longer one fails the test
+    kestrel.start()
+    call_until_accepted(kestrel, old, b"\2\0", False, lambda it: set(it) <= BASIC)
+    wait_for(lambda: len(old.routes()) == 2000 or old.faults, "the table")
+    assert not old.faults

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 namespace kestrel {
 namespace {
@@ -31,49 +32,72 @@ bool may_concern_a_newer_capability(const Notification& refusal) {
 
 Open Concessions::applied_to(const Open& ours) const { return reduced(ours, conceded_); }
 
-Open Concessions::begin_call(const Open& ours) {
+Open Concessions::begin_call(const Open& ours, bool is_our_call) {
   using enum Offer;
   constexpr std::array calls{everything, everything, everything, everything,
                              everything, everything, standard,   basic};
-  const Offer offer = calls.at(hang_ups_ % calls.size());
-  guess_ = {offer, ours, reduced(ours, offer)};
-  return guess_.sent;
+  Guess& guess = guess_for(is_our_call);
+  guess.offer = calls.at(guess.hang_ups % calls.size());
+  guess.whole = ours;
+  guess.sent = reduced(ours, guess.offer);
+  return guess.sent;
 }
 
-bool Concessions::take_back_wrong_guess() {
-  if (reduced(guess_.whole, guess_.offer) == guess_.sent) return false;
-  hang_ups_ = 0;
+void Concessions::note_open(const Open& theirs) {
+  if (std::exchange(theirs_, theirs) == theirs) return;
+  // It may have new software.
+  as_called_.hang_ups = 0;
+  conceded_ = std::min(conceded_, Offer::basic);
+}
+
+bool Concessions::take_back_wrong_guess(bool is_our_call) {
+  Guess& guess = guess_for(is_our_call);
+  if (reduced(guess.whole, guess.offer) == guess.sent) return false;
+  guess.hang_ups = 0;
   return true;
 }
 
-bool Concessions::has_conceded_too_much(const Open& whole, const Open& sent) const {
+bool Concessions::take_back_concession(const Open& whole, const Open& sent) {
+  if (conceded_ == Offer::everything || conceded_ == Offer::bare) return false;
   const auto is_missed = [&](auto capability) {
     const auto absent = Open{}.*capability;
     return whole.*capability != absent && theirs_.*capability != absent &&
            sent.*capability == absent;
   };
-  return conceded_ != Offer::everything &&
-         (is_missed(&Open::role) || is_missed(&Open::restart) || is_missed(&Open::add_path) ||
-          is_missed(&Open::extended_messages) || is_missed(&Open::extended_next_hop) ||
-          is_missed(&Open::reflects));
+  const bool is_too_much = is_missed(&Open::role) || is_missed(&Open::restart) ||
+                           is_missed(&Open::add_path) || is_missed(&Open::extended_messages) ||
+                           is_missed(&Open::extended_next_hop) || is_missed(&Open::reflects);
+  has_taken_back_ |= is_too_much;
+  return is_too_much;
 }
 
 void Concessions::note_established(bool is_our_call) {
-  if (!is_our_call || guess_.sent == guess_.whole) hang_ups_ = 0;
+  has_taken_back_ = false;
+  guess_for(!is_our_call).hang_ups = 0;
+  if (Guess& guess = guess_for(is_our_call); guess.sent == guess.whole) guess.hang_ups = 0;
 }
 
 std::optional<std::string_view> Concessions::note_refusal(const Open& ours, const Open& theirs,
                                                           const Notification& refusal) {
-  hang_ups_ = 0;  // it can say what is wrong, and that may be a guess of ours
+  using enum Offer;
+  // It can say what is wrong, and that may be a guess of ours.
+  as_caller_.hang_ups = as_called_.hang_ups = 0;
   // What we left out was not the cause, or is even required.
-  if (refusal.refuses_open()) conceded_ = Offer::everything;
+  if (refusal.refuses_open()) conceded_ = everything;
+  const bool had_taken_back = std::exchange(has_taken_back_, false);
   if (!may_concern_a_newer_capability(refusal)) return std::nullopt;
-  theirs_ = theirs;
-  for (const Offer offer : {Offer::standard, Offer::basic}) {
-    if (reduced(ours, offer) == ours) continue;
+  // It sends its OPEN only if it accepts ours, so it did accept the one that we took back.
+  const bool minds_its_own_capability = had_taken_back && theirs == Open{};
+  if (!minds_its_own_capability) theirs_ = theirs;
+  constexpr std::array steps{std::pair{standard, "leaving out our private capability (239)"},
+                             std::pair{basic, "leaving out the newer capabilities that it lacks"},
+                             std::pair{without_n_bit, "leaving out the N bit of graceful restart"},
+                             std::pair{bare, "leaving out all newer capabilities"}};
+  for (const auto& [offer, change] : steps) {
+    if (reduced(ours, offer) == ours || (offer == bare && !minds_its_own_capability)) continue;
     conceded_ = offer;
-    return offer == Offer::standard ? "leaving out our private capability (239)"
-                                    : "leaving out the newer capabilities that it lacks";
+    has_taken_back_ = minds_its_own_capability;
+    return change;
   }
   return std::nullopt;
 }
@@ -81,13 +105,15 @@ std::optional<std::string_view> Concessions::note_refusal(const Open& ours, cons
 Open Concessions::reduced(Open ours, Offer offer) const {
   if (offer == Offer::everything || theirs_.is_from_kestrel()) return ours;
   ours.catalogs = false;
-  if (!theirs_.reflects.has_value()) ours.reflects.reset();
+  const Open shared = offer == Offer::bare ? Open{} : theirs_;
+  if (!shared.reflects.has_value()) ours.reflects.reset();
   if (offer == Offer::standard) return ours;
-  if (!theirs_.role) ours.role.reset();
-  if (!theirs_.restart) ours.restart.reset();
-  if (theirs_.add_path == PerFamily<AddPath>{}) ours.add_path = {};
-  ours.extended_messages &= theirs_.extended_messages;
-  ours.extended_next_hop &= theirs_.extended_next_hop;
+  if (!shared.role) ours.role.reset();
+  if (!shared.restart) ours.restart.reset();
+  if (shared.add_path == PerFamily<AddPath>{}) ours.add_path = {};
+  ours.extended_messages &= shared.extended_messages;
+  ours.extended_next_hop &= shared.extended_next_hop;
+  if (offer == Offer::without_n_bit && ours.restart) ours.restart->covers_notifications = false;
   return ours;
 }
 

@@ -79,9 +79,11 @@ void Session::closed(ConnectionId id, std::string_view reason, Instant now) {
   if (connection == nullptr) return;
   const Connection* rival = rival_of(*connection);
   const bool lost_a_collision = rival != nullptr && rival->state >= open_sent;
-  if (connection == outbound_.get() && established_ == nullptr && connection->state >= open_sent &&
-      !lost_a_collision)
-    concessions_.note_hang_up();
+  const bool is_our_call = connection == outbound_.get();
+  // A caller counts only once its OPEN has shown what it is.
+  if (established_ == nullptr && !lost_a_collision &&
+      connection->state >= (is_our_call ? open_sent : open_confirm))
+    concessions_.note_hang_up(is_our_call);
   connection->ending.is_ours = false;
   drop(*connection, std::string{reason}, lost_a_collision ? Weight::none : Weight::lost_connection,
        now);

@@ -114,10 +114,12 @@ void Session::send_open(Connection& connection, const Link& link, Instant now) {
   listener_.timers_changed();
   connection.start_hold_timers(
       std::clamp<Duration>(config_.hold_time, shortest_open_wait, longest_open_wait), now);
-  const Open open =
+  Open open =
       concessions_.applied_to(make_open(self_, terms(), listener_.offers_catalogs(),
                                         listener_.reflects(), listener_.follows_restart(now)));
-  connection.agreement.ours = &connection == outbound_.get() ? concessions_.begin_call(open) : open;
+  // RFC 8538 §4.1: only the connection was lost, so we have gone on forwarding.
+  if (open.restart && established_at_ != never) open.restart->forwarding = open.restart->families;
+  connection.agreement.ours = concessions_.begin_call(open, &connection == outbound_.get());
   encode(connection.agreement.ours, connection.output());
   connection.flush(now);
 }
@@ -127,10 +129,9 @@ std::expected<void, Notification> Session::handle_open(Connection& connection, B
   const auto open = decode_open(body);
   if (!open) return std::unexpected(open.error());
   concessions_.note_open(*open);
-  if (&connection == outbound_.get() && concessions_.take_back_wrong_guess())
-    return std::unexpected(Notification{ErrorCode::configuration_changed});
-  if (concessions_.has_conceded_too_much(make_open(self_, terms(), false),
-                                         connection.agreement.ours))
+  if (concessions_.take_back_wrong_guess(&connection == outbound_.get()) ||
+      concessions_.take_back_concession(make_open(self_, terms(), false),
+                                        connection.agreement.ours))
     return std::unexpected(Notification{ErrorCode::configuration_changed});
   const auto agreement = negotiate(connection.agreement.ours, *open, config_);
   if (!agreement) return std::unexpected(agreement.error());

@@ -7,13 +7,27 @@ namespace {
 
 TEST(Concessions, AGuessIsTakenBackIfTheNeighborNegotiatesMedsButNoCatalogs) {
   Concessions concessions;
-  for (int calls = 0; calls < 6; ++calls) concessions.note_hang_up();
-  ASSERT_FALSE(concessions.begin_call({.reflects = true}).reflects.has_value());
+  for (int calls = 0; calls < 6; ++calls) concessions.note_hang_up(true);
+  ASSERT_FALSE(concessions.begin_call({.reflects = true}, true).reflects.has_value());
 
   concessions.note_open({.reflects = false});
 
-  EXPECT_TRUE(concessions.take_back_wrong_guess());
-  EXPECT_EQ(concessions.begin_call({.reflects = true}).reflects, true);
+  EXPECT_TRUE(concessions.take_back_wrong_guess(true));
+  EXPECT_EQ(concessions.begin_call({.reflects = true}, true).reflects, true);
+}
+
+TEST(Concessions, TwoKestrelsNeverBothGuessOnOneConnection) {
+  const Open whole{.role = Role::peer, .extended_messages = true};
+  Concessions caller;
+  Concessions called;
+  for (int calls = 0; calls < 40; ++calls) {
+    const Open call = caller.begin_call(whole, true);
+    const Open answer = called.begin_call(whole, false);
+    EXPECT_TRUE(call == whole || answer == whole) << calls;
+    called.note_open(call);  // the answer is lost
+    caller.note_hang_up(true);
+    called.note_hang_up(false);
+  }
 }
 
 }  // namespace
