@@ -79,8 +79,13 @@ bool names_a_third_party(const ImportProfile& profile, const Attributes& receive
                          const Attributes& effective) {
   if (profile.only_next_hops.empty() || effective.next_hop != received.next_hop) return false;
   const Address hop = received.next_hop.unmapped();
-  return !is_listed_hop(profile, hop) && (hop.family() == profile.neighbor_address.family() ||
-                                          has_unvetted_second_hop(profile, received));
+  // Only `next_hops` can say which addresses of the other family are the peer's.
+  const bool is_family_known = hop.family() == profile.neighbor_address.family() ||
+                               std::ranges::any_of(profile.next_hops, [&](const Address& listed) {
+                                 return listed.family() == hop.family() && !listed.is_link_local();
+                               });
+  return !is_listed_hop(profile, hop) &&
+         (is_family_known || has_unvetted_second_hop(profile, received));
 }
 
 bool is_unwanted_default(const ImportProfile& profile, PrefixClass prefix_class) {
