@@ -62,7 +62,41 @@ With `good all reflectors lost`, the chosen rule leaves 21 cycles of the standar
 **Tests.** `tests/system/routes/test_three_makes_agree_on_meds.py` has four Kestrels, three BIRDs and an FRR with kernel tables and 300 prefixes, through reloads, lost sessions and a crash. With c543695c, 91 prefixes loop.
 Its first version had 5 loops in a plain full mesh, until the BIRDs got `deterministic med on`. The simulator's `--meds` holds the rule against the reference model under faults.
 
-## The seed that no longer settles
+## The seeds that no longer settle
 
-In seed 15 of `kestrel-sim campaign --meds`, a reflector with two clients flaps for good. It settles if the clients that decide as other makes do are given equal MEDs, which points to the flap at borders of other makes.
-For a while the campaign's workload was changed in that way. That hid the regression, so the old workload is back, and the seed is a marked test.
+Six seeds of `kestrel-sim campaign --meds` were traced by printing each router's choices for the failing prefix. All have one cycle. A client that keeps its MEDs alternates between two eBGP routes of its own, A and B,
+and its reflector between B and a route C, which beats A by its MED. The "wrong route" of 610050481 is that flap, caught between a decision and its UPDATE.
+
+| seed | client | reflector | A: AS and MED | B: AS | C: MED |
+| --- | --- | --- | --- | --- | --- |
+| 15 | r14 | r13 | 400000, 10 | 101 | 0 |
+| 610050062 | r7 | r6 | 400000, 20 | 101 | 10 |
+| 610050216 | r9 | r6 | 102, 10 | 103 | 0 |
+| 610050229 | r3 | r0, r1 | 101, 20 | 400006 | 10 |
+| 610050402 | r3 | r0 | 101, 30 | 102 | 0 |
+| 610050481 | r4 | r2 | 100, 20 | 103 | 0 |
+
+They still fail, and seed 15 is a marked test. For a while the campaign gave such clients equal MEDs. That hid the regression, so the old workload is back.
+
+## Why no reflector can end that flap for free
+
+The client prefers A to B, unless it hears C. By RFC 4271 the reflector prefers C to A, and B to C. In a state of rest the client uses one of its two routes, which leaves five cases.
+
+| the client uses | so the reflector must | which breaks | C | D | E |
+| --- | --- | --- | --- | --- | --- |
+| (it flaps, as now) | | promise 3 | 804 / 0 / 0 | 373 / 170 / 0 | 657 / 65 / 0 |
+| B, and hears C | advertise C without installing it (RFC 7964) | promise 4, and it needs ADD-PATH at the client | 336 / 0 / 1 | 23 / 112 / 16 | 196 / 48 / 43 |
+| B, and hears C | install C, although B beats it | one ranking for all, as in [250](bugs/250-flaps-leave-a-loop.md) | not modelled | | |
+| A | install A, ignoring the MED | one ranking for all, as in 415 | 1 / 0 / 0 | 139 / 189 / 46 | 657 / 65 / 0 |
+| A | send clients a higher MED | the same attributes for all, as in 414 | 0 / 0 / 0 | 147 / 223 / 54 | 598 / 77 / 17 |
+| A | send nothing to a client while it offers a route | the client's choice of the best route | 30 / 0 / 0 | 161 / 177 / 16 | 657 / 65 / 0 |
+
+The columns are those of the table above. The model's RFC 7964 passes further routes through one reflector only, which overstates its flaps. With a single reflector it has none.
+
+Each modelled way out gives some networks a loop or a flap that they do not have now, and the reflector cannot see the sessions that set those networks apart.
+Deviating only after a flap has been seen does not escape that. Every such state of rest hides one of the client's routes from the reflector, so it cannot see that route go, and the deviation outlives its cause ([251](bugs/251-pin-outlives-its-cause.md)).
+
+The last row does the least harm in the model, but the model has no messages in flight. If A and C cross on the wire, the client withdraws A for C while the reflector withdraws C for A, and then both announce again.
+That would make a flap out of the commonest use of MEDs, one provider at two borders, which settles today. It also takes from each border the backup that it now has. So none of these was built.
+
+A released Kestrel behind an upgraded reflector keeps its MEDs, so it is such a client until it is upgraded too. `test_kestrel_borders_settle` stands in for it with `med = "standard"`.

@@ -23,7 +23,10 @@ enum Scope { ALL, DIRECT, EXTERNAL };
 struct Rule { const char* name; bool no_meds=false, always=false, border=false, hops=false; Scope scope=ALL; Out to_client=KEEP, to_other=KEEP; bool short_list=false, one_exit=false; int mask=0; bool two_stage=false, told=false;
   // entry: what a router makes of its own eBGP routes' MEDs. passing: of those that it reflects.
   // adopts: a reflector treats the routes of another make's client as entering there.
-  bool released=false; Out entry=KEEP, passing=KEEP; bool adopts=false, by_open=false; };
+  bool released=false; Out entry=KEEP, passing=KEEP; bool adopts=false, by_open=false;
+  // These are for reflectors. blind: it compares no MED of an iBGP route. spares: it sends nothing to
+  // a client that offers an eBGP route. group_best: it also sends each neighboring AS's best (RFC 7964).
+  bool blind=false, spares=false, group_best=false; };
 struct Route { int8_t e=-1, from=-1; uint8_t med=0, list=0; bool operator==(const Route&) const = default; };
 using State = array<Route, N>;
 struct Less { bool operator()(const State& a, const State& b) const { return memcmp(&a, &b, sizeof a) < 0; } };
@@ -49,8 +52,20 @@ Route decide(const Net& t, const Rule& r, const State& s, int u) {
     }
     c[0] = c[win]; k = 1;
   }
+  // Only the routes that enter at a reflector or its neighbors, so this suits one level of reflectors.
+  for (int w = 0; r.group_best && w < t.n; ++w) {
+    Route x = s[w]; if (w == u || x.e < 0 || x.from >= 0) continue;
+    auto med = [&](int at) { return follows(t, r, at) ? 0 : s[at].med; };
+    for (int v = 0; v < t.n; ++v) {
+      if (!t.ours[v] || t.rel[v][w] == NONE || t.rel[v][u] == NONE || (t.rel[v][w] != MY_CLIENT && t.rel[v][u] != MY_CLIENT)) continue;
+      bool beaten = false;
+      for (int o = 0; o < t.n; ++o) beaten |= t.rel[v][o] != NONE && s[o].e >= 0 && s[o].from < 0 && t.ext[s[o].e].as == t.ext[x.e].as && pair{med(o), t.id[o]} < pair{med(w), t.id[w]};
+      if (!beaten) { c[k++] = {x.e, int8_t(v), uint8_t(med(w)), uint8_t(1 << v)}; break; }
+    }
+  }
   for (int v = 0; v < t.n; ++v) {
     Route x = s[v];
+    if (r.spares && t.ours[v] && t.rel[v][u] == MY_CLIENT && s[u].e >= 0 && s[u].from < 0) continue;
     if (t.rel[v][u] == NONE || x.e < 0 || x.from == u) continue;
     if (x.from >= 0) {
       if (t.rel[v][x.from] != MY_CLIENT && t.rel[v][u] != MY_CLIENT) continue;
@@ -76,6 +91,7 @@ Route decide(const Net& t, const Rule& r, const State& s, int u) {
   auto counts = [&](Route x) {
     if (!me) return true;
     if (r.border) return true;
+    if (r.blind && t.rr[u]) return x.from < 0;
     if (!t.rr[u] || r.scope == ALL || x.from < 0) return true;
     return r.scope == DIRECT && x.list == 0 && !t.rr[x.from];
   };
@@ -215,6 +231,10 @@ int main(int argc, char** argv) {
     {.name="remove, also in reflecting", .told=true, .entry=STRIP, .passing=STRIP},
     {.name="raise, also in reflecting", .told=true, .entry=HIGH, .passing=HIGH},
     {.name="that, and on clients' routes", .told=true, .entry=HIGH, .passing=HIGH, .adopts=true},
+    {.name="built, reflectors ignore MEDs", .told=true, .entry=STRIP, .blind=true},
+    {.name="built, raised only for clients", .to_client=HIGH, .told=true, .entry=STRIP},
+    {.name="built, offering clients spared", .told=true, .entry=STRIP, .spares=true},
+    {.name="built, with RFC 7964", .told=true, .entry=STRIP, .group_best=true},
   };
   vector<array<int,7>> sum(rules.size()); mt19937 g(1);
   for (int i = 0; i < count; ++i) {

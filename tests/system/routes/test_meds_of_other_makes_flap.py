@@ -13,7 +13,7 @@ from harness.known_bugs import known_bug, symptom
 from harness.network import Network
 from harness.peers.bird_daemon import QUICK_RETRIES, bird_config, bird_session, start_bird
 from harness.router import Router
-from harness.speaker import Speaker
+from harness.speaker import Speaker, start_with
 from harness.waiting import wait_for
 
 PREFIX = "192.0.2.0/24"
@@ -31,17 +31,8 @@ def start_border(border: Router, reflector: Kestrel, providers: list[Speaker], r
         provider.connect(border)
 
 
-@pytest.mark.parametrize("rule", [
-    pytest.param("", id="trigger", marks=known_bug("bug 156, at borders of other makes")),
-    pytest.param("bgp_med = 0;", id="control")])
-def test_bird_borders_settle(network: Network, rule: str) -> None:
-    one, other, reflector = Router(network, 64500), Router(network, 64500), Kestrel(network)
-    near_x, y, far_x = (Speaker(network, asn) for asn in (64501, 64502, 64501))
-    for border in (one, other):
-        reflector.add_neighbor(border, None, reflector_client=True)
-    reflector.start()
-    start_border(one, reflector, [near_x, y], rule)
-    start_border(other, reflector, [far_x], rule)
+def assert_rest(reflector: Kestrel, one: Router, near_x: Speaker, y: Speaker,
+                far_x: Speaker) -> None:
     near_x.announce(PREFIX, more={wire.MED: wire.u32(20)})
     y.announce(PREFIX)
     far_x.announce(PREFIX, more={wire.MED: wire.u32(10)})
@@ -55,3 +46,33 @@ def test_bird_borders_settle(network: Network, rule: str) -> None:
             return
         with symptom():
             assert time.monotonic() < deadline
+
+
+@pytest.mark.parametrize("rule", [
+    pytest.param("", id="trigger", marks=known_bug("bug 156, at borders of other makes")),
+    pytest.param("bgp_med = 0;", id="control")])
+def test_bird_borders_settle(network: Network, rule: str) -> None:
+    one, other, reflector = Router(network, 64500), Router(network, 64500), Kestrel(network)
+    near_x, y, far_x = (Speaker(network, asn) for asn in (64501, 64502, 64501))
+    for border in (one, other):
+        reflector.add_neighbor(border, None, reflector_client=True)
+    reflector.start()
+    start_border(one, reflector, [near_x, y], rule)
+    start_border(other, reflector, [far_x], rule)
+    assert_rest(reflector, one, near_x, y, far_x)
+
+
+@pytest.mark.parametrize("med", [
+    pytest.param("standard", marks=known_bug("bug 156, if the reflector is upgraded first")),
+    "behind-reflectors"])
+def test_kestrel_borders_settle(network: Network, med: str) -> None:
+    """With "standard", a border acts as the last release does behind an upgraded reflector."""
+    one, other, reflector = Kestrel(network, med=med), Kestrel(network, med=med), Kestrel(network)
+    near_x, y, far_x = (Speaker(network, asn) for asn in (64501, 64502, 64501))
+    for border, providers in ((one, [near_x, y]), (other, [far_x])):
+        reflector.add_neighbor(border, None, reflector_client=True)
+        border.add_neighbor(reflector, None)
+        start_with(border, *(it.attach(border, "provider") for it in providers))
+    reflector.start()
+    reflector.wait_established(one, other)
+    assert_rest(reflector, one, near_x, y, far_x)
