@@ -11,7 +11,9 @@ namespace kestrel {
 namespace succession {
 
 inline bool share_address_and_as(const NeighborConfig& one, const NeighborConfig& other) {
-  if (one.session.asn != other.session.asn) return false;
+  if (one.session.asn != other.session.asn && !one.session.admits(other.session.asn) &&
+      !other.session.admits(one.session.asn))
+    return false;
   const bool share_a_link = one.session.interface == other.session.interface;
   if (one.is_unnumbered || other.is_unnumbered) return share_a_link;
   return one.session.address == other.session.address &&

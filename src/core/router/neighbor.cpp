@@ -34,12 +34,27 @@ LifeWatch::Terms terms_of(const Connection& connection) {
   return {hold_time, connection.agreement.theirs.is_from_kestrel() ? Seconds{1} : hold_time / 3};
 }
 
+bool has_a_higher_limit(const NeighborConfig& one, const NeighborConfig& other) {
+  const auto is_higher = [](auto limit, auto than) { return than && (!limit || *limit > *than); };
+  return prefix_limit(one) > prefix_limit(other) || is_higher(one.max_origins, other.max_origins) ||
+         is_higher(one.max_prefixes_of.ipv4, other.max_prefixes_of.ipv4) ||
+         is_higher(one.max_prefixes_of.ipv6, other.max_prefixes_of.ipv6);
+}
+
 }  // namespace
 
 bool have_same_limits(const NeighborConfig& one, const NeighborConfig& other) {
   return prefix_limit(one) == prefix_limit(other) && one.max_prefixes_of == other.max_prefixes_of &&
          one.max_origins == other.max_origins &&
          one.stays_down_over_limit == other.stays_down_over_limit;
+}
+
+bool forbids(const NeighborConfig& config, const Offence& offence) {
+  const auto is_over = [](std::uint64_t count, auto limit) { return limit && count > *limit; };
+  return offence.prefixes.ipv4 + offence.prefixes.ipv6 > prefix_limit(config) ||
+         is_over(offence.prefixes.ipv4, config.max_prefixes_of.ipv4) ||
+         is_over(offence.prefixes.ipv6, config.max_prefixes_of.ipv6) ||
+         is_over(offence.origins, config.max_origins);
 }
 
 std::string too_many_origins(std::uint64_t limit) {
@@ -75,12 +90,15 @@ void Neighbor::reconfigure(NeighborConfig config, Instant now) {
   const bool has_new_limit = !have_same_limits(before, config_);
   session_.set_restart_time(config_.max_prefixes_restart);
   if (!before.enabled) draining_ = false;
-  if (is_enabled_by(before, config_)) enable(now);
+  if (is_enabled_by(before, config_)) {
+    is_down_over_limit_ = false;
+    session_.enable(now);
+  }
   disable_if_told_to(now);
   session_.reconfigure(parts_.settings.self_towards(config_.session), config_.session, is_passive(),
                        now);
   if (has_new_limit) session_.end_back_off(now);
-  if (has_new_limit) quarantine_.lift();
+  if (has_a_higher_limit(config_, before)) quarantine_.lift();
   if (evades_log_of(*parts_.settings.config))
     session_.reset({ErrorCode::configuration_changed}, now);
   if (config_.session.graceful_restart == GracefulRestart::off)
@@ -98,6 +116,7 @@ bool Neighbor::is_enabled_by(const NeighborConfig& before, const NeighborConfig&
 }
 
 void Neighbor::enable(Instant now) {
+  offence_.reset();
   is_down_over_limit_ = false;
   session_.enable(now);
 }
@@ -109,13 +128,14 @@ void Neighbor::disable(const Notification& reason, Instant now) {
 }
 
 Penalty Neighbor::penalty() const {
-  return {session_.back_off(), quarantine_.is_in_force(), is_down_over_limit_};
+  return {session_.back_off(), quarantine_.is_in_force(), is_down_over_limit_, offence_};
 }
 
 void Neighbor::resume(const Penalty& penalty, Instant now) {
   session_.resume(penalty.back_off, now);
   if (penalty.is_quarantined) quarantine_.impose();
   is_down_over_limit_ = penalty.is_down;
+  offence_ = penalty.offence;
   disable_if_told_to(now);
 }
 
@@ -171,8 +191,8 @@ void Neighbor::log_unclaimed_routes() {
 
 void Neighbor::review_quarantine(Instant now) {
   if (!quarantine_.is_in_force() || !is_established()) return;
-  const Duration longest_pause =
-      owes_end_of_rib() ? session_.established()->agreement.hold_time : Seconds{};
+  std::optional<Duration> longest_pause;
+  if (owes_end_of_rib()) longest_pause = session_.established()->agreement.hold_time;
   if (!has_sent_its_table() &&
       !quarantine_.has_whole_table(received(), is_suspect(), longest_pause, now))
     return;
@@ -334,19 +354,20 @@ std::size_t Neighbor::received_of(Family family) const {
   return sum_of([=](const Source& source) { return source.received_of[family]; });
 }
 
+// A neighbor may return with other prefixes, and cannot withdraw its stale ones.
+std::size_t Neighbor::counted_of(Family family) const {
+  return received_of(family) - (help_ ? stale_of(family) : 0);
+}
+
 LimitUse Neighbor::tightest_limit(const NeighborConfig& config) const {
-  // A neighbor may return with other prefixes, and cannot withdraw its stale ones.
-  const auto current = [&](Family family) {
-    return received_of(family) - (help_ ? stale_of(family) : 0);
-  };
   LimitUse tightest{0, prefix_limit(config)};
   for (const Family family : all_families) {
-    if (config.session.families[family]) tightest.received += current(family);
+    if (config.session.families[family]) tightest.received += counted_of(family);
   }
   for (const Family family : all_families) {
     const std::optional<std::uint32_t> limit = config.max_prefixes_of[family];
     if (!limit || !config.session.families[family]) continue;
-    const LimitUse use{current(family), *limit, family};
+    const LimitUse use{counted_of(family), *limit, family};
     if (use.share() > tightest.share()) tightest = use;
   }
   return tightest;
@@ -420,6 +441,7 @@ void Neighbor::session_established(Instant now) {
     update_profiles();
   }
   quarantine_.begin_session();
+  offence_.reset();
   ++history_.established_count;
   history_.asn = connection.agreement.theirs.asn;
   history_.last_up = now;
@@ -429,6 +451,7 @@ void Neighbor::session_established(Instant now) {
 
 void Neighbor::session_lost(Instant now) {
   history_.last_down = now;
+  if (offence_) offence_->at = now;
   const Connection::Ending& ending = session_.established()->ending;
   if (ending.is_ours && ending.notification && ending.notification->unwrapped().is_over_limit())
     quarantine_.impose();
@@ -512,6 +535,8 @@ std::expected<void, Notification> Neighbor::commit_input() {
                                       use.family ? fmt::format("{} ", to_string(*use.family)) : "")
                         : excess_of_origins(config_);
   if (!excess) return {};
+  offence_ = {.prefixes = {counted_of(Family::ipv4), counted_of(Family::ipv6)},
+              .origins = use.is_exceeded() ? 0 : config_.max_origins.value_or(0) + 1};
   return pass_limit(*excess);
 }
 

@@ -28,6 +28,7 @@ inline std::uint32_t prefix_limit(const NeighborConfig& config) {
 }
 
 bool have_same_limits(const NeighborConfig& one, const NeighborConfig& other);
+bool forbids(const NeighborConfig& config, const Offence& offence);
 std::string too_many_origins(std::uint64_t limit);
 
 struct LimitUse {
@@ -160,6 +161,7 @@ class Neighbor : private SessionListener {
     archive("history", history_);
     archive("draining", draining_);
     archive("down over limit", is_down_over_limit_);
+    archive("offence?", offence_);
     archive("quarantine", quarantine_);
     archive("still sending", still_sending_);
     archive("link judge?", judge_);
@@ -281,6 +283,8 @@ class Neighbor : private SessionListener {
   void review_quarantine(Instant now);
   void begin_help(bool was_cut, Instant now);
   [[nodiscard]] std::size_t stale_of(Family family) const;
+  // Towards its limits.
+  [[nodiscard]] std::size_t counted_of(Family family) const;
   void expire_stale_routes(PerFamily<bool> spared);
   // Says when to call again.
   Instant review_help(Instant now);
@@ -318,6 +322,7 @@ class Neighbor : private SessionListener {
   bool draining_ = false;
   Linger linger_ = Linger::no;  // counts only while it is draining
   bool is_down_over_limit_ = false;
+  std::optional<Offence> offence_;
   Quarantine quarantine_;
   PerFamily<bool> still_sending_;
   const char* bfd_state_ = "down";

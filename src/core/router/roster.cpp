@@ -72,6 +72,12 @@ bool may_be_forgotten(const Neighbor& neighbor) {
   return neighbor.config().range && !neighbor.is_established() && !is_held_back(neighbor);
 }
 
+bool keeps_its_as(const Neighbor& neighbor, const SessionConfig& next) {
+  const SessionConfig& old = neighbor.config().session;
+  return old.asn == next.asn ||
+         (neighbor.asn() == Asn{} ? old.admits(next.asn) : next.admits(neighbor.asn()));
+}
+
 // Under a lower `max_neighbors`, the last go first.
 enum class Claim : std::uint8_t { held_back, has_session, held_back_outside, has_called, none };
 
@@ -149,8 +155,7 @@ void Roster::add_callers(const Config& config, std::vector<NeighborConfig>& want
       const Address& address = neighbor->config().session.address;
       const NeighborConfig* range = range_for(config, address);
       if (range == nullptr || !range->enabled) continue;
-      if (range->session.asn != neighbor->config().session.asn || !taken.insert(address).second)
-        continue;
+      if (!keeps_its_as(*neighbor, range->session) || !taken.insert(address).second) continue;
       if (++counts[*range->range] > range->most_in_range) continue;
       wanted.push_back(member_of(*range, address));
       if (is_client(*range) && neighbor->history().last_up)
@@ -208,12 +213,6 @@ Neighbor& Roster::add_caller(const NeighborConfig& range, const Address& address
   Neighbor& caller = *neighbors_.emplace_back(make(member_of(range, address), now));
   last_calls_[caller.slot()] = now;
   by_address_.emplace(address, &caller);
-  if (const auto kept = penalties_.extract(address)) {
-    Penalty& penalty = kept.mapped();
-    if (now >= penalty.back_off.end(range.max_prefixes_restart) + longest_absence)
-      penalty.back_off = {};
-    caller.resume(penalty, now);
-  }
   next_expiry_ = std::min(next_expiry_, now + expiry_interval);
   note_change();
   return caller;
@@ -231,6 +230,7 @@ bool Roster::end_wait(const Address& address) {
   const auto kept = penalties_.find(address);
   if (kept == penalties_.end() || by_address_.contains(address)) return false;
   kept->second.back_off = {};
+  kept->second.offence.reset();
   return true;
 }
 
@@ -392,6 +392,12 @@ std::unique_ptr<Neighbor> Roster::make(const NeighborConfig& config, Instant now
   auto neighbor =
       std::make_unique<Neighbor>(parts_, static_cast<Slot>(slot), config, seed_ >> 32, now);
   by_slot_[slot] = neighbor.get();
+  if (const auto kept = penalties_.extract(config.session.address)) {
+    Penalty& penalty = kept.mapped();
+    if (now >= penalty.back_off.end(config.max_prefixes_restart) + longest_absence)
+      penalty.back_off = {};
+    neighbor->resume(penalty, now);
+  }
   return neighbor;
 }
 
@@ -407,7 +413,9 @@ std::optional<Slot> Roster::lend_slot(Neighbor& neighbor) {
 }
 
 void Roster::dismiss(Neighbor& neighbor, Instant now) {
-  if (neighbor.config().range) keep_penalty(neighbor);
+  if (neighbor.config().range ||
+      range_for(*parts_.settings.config, neighbor.config().session.address) != nullptr)
+    keep_penalty(neighbor);
   neighbor.session().disable({ErrorCode::neighbor_removed}, now);
   for (const Slot slot : neighbor.slots()) by_slot_[slot] = nullptr;
   last_calls_.erase(neighbor.slot());

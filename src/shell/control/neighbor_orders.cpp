@@ -8,13 +8,13 @@ namespace kestrel {
 
 namespace {
 
-// Whether `one` punishes something that `other` does not.
-bool is_stricter(const NeighborConfig& one, const NeighborConfig& other) {
-  const auto is_lower = [](auto limit, auto than) { return limit && (!than || *limit < *than); };
-  return is_lower(one.max_prefixes, other.max_prefixes) ||
-         is_lower(one.max_origins, other.max_origins) ||
-         is_lower(one.max_prefixes_of.ipv4, other.max_prefixes_of.ipv4) ||
-         is_lower(one.max_prefixes_of.ipv6, other.max_prefixes_of.ipv6);
+// What the neighbor would have incurred, had the reload never replaced `config`.
+Penalty judged_by(const NeighborConfig& config, Penalty penalty) {
+  if (!penalty.offence) return penalty;
+  if (!forbids(config, *penalty.offence)) return {};
+  penalty.back_off.passed_limit_at = penalty.offence->at;
+  penalty.is_down = config.stays_down_over_limit;
+  return penalty;
 }
 
 }  // namespace
@@ -33,7 +33,11 @@ void NeighborOrders::drop_superseded(const Router& router) {
   for (const auto& [neighbor, place] : match(router)) {
     if (!neighbor->config().enabled) continue;
     Entry& entry = entries_[place];
-    entry = {neighbor->config(), Order::none, entry.penalty, true};
+    const Penalty present = neighbor->penalty();
+    const bool has_only_waited =
+        present.offence && entry.penalty && entry.penalty->offence == present.offence;
+    entry = {neighbor->config(), Order::none, has_only_waited ? entry.penalty : present,
+             !has_only_waited};
     // If it is over the old limit, the rollback gives it a new penalty.
     if (neighbor->is_established()) entry.penalty.reset();
   }
@@ -46,10 +50,11 @@ void NeighborOrders::restore(Router& router) const {
   }
   for (const auto& [neighbor, place] : match(router)) {
     const Entry& entry = entries_[place];
-    const bool keeps_its_penalty =
-        entry.has_stayed && !is_stricter(entry.config, neighbor->config());
-    if (entry.penalty && !keeps_its_penalty && neighbor->session().is_enabled())
-      neighbor->resume(*entry.penalty, router.time());
+    if (entry.penalty && neighbor->session().is_enabled()) {
+      neighbor->resume(
+          entry.is_penalty_new ? judged_by(neighbor->config(), *entry.penalty) : *entry.penalty,
+          router.time());
+    }
     if (entry.order == Order::drain) neighbor->set_draining(true);
     if (entry.order == Order::disable)
       neighbor->disable({ErrorCode::administrative_shutdown}, router.time());

@@ -24,7 +24,7 @@ class NeighborOrders {
     NeighborConfig config;
     Order order = Order::none;
     std::optional<Penalty> penalty;
-    bool has_stayed = false;  // then `config` is that of the reload
+    bool is_penalty_new = false;  // since the reload
 
     // Of its settings, those by which it is recognized.
     void carry(auto& archive) {

@@ -5,7 +5,9 @@ import time
 import pytest
 
 from harness import tables, wire
+from harness.border import end_table
 from harness.kestrel import Kestrel
+from harness.known_bugs import known_bug, symptom
 from harness.network import Network
 from harness.speaker import Speaker, start_with
 from harness.waiting import wait_equal
@@ -69,3 +71,28 @@ def test_after_another_caller_took_its_place(network: Network, places: int) -> N
 @pytest.mark.parametrize("pause", [5, 0], ids=["pause", "control"])
 def test_with_a_pause_in_the_table(network: Network, pause: int) -> None:
     assert Leak(network, False).leaked_again(pause) == 0
+
+
+def test_a_slow_leak(network: Network) -> None:
+    case = Leak(network, False)
+    case.customer.connect(case.kestrel)
+    for first in range(0, 175, 5):
+        case.customer.send(leak(case.customer, range(first, first + 5)))
+        time.sleep(1)
+    assert case.provider.routes() == {}
+
+
+@known_bug("bug 429, if the leak begins as a mended table does")
+@pytest.mark.parametrize("ends_early", [True, False], ids=["end-of-rib", "pause"])
+def test_a_table_that_seems_whole(network: Network, ends_early: bool) -> None:
+    case = Leak(network, False)
+    case.customer.connect(case.kestrel)
+    case.customer.announce("192.0.2.0/24")
+    if ends_early:
+        end_table(case.customer)
+    case.provider.wait_route("192.0.2.0/24")  # promise 3
+    case.customer.send(leak(case.customer, range(100)))
+    wait_equal(lambda: case.kestrel.neighbor(case.customer)["received"], 101)
+    accepted = case.kestrel.neighbor(case.customer)["accepted"]
+    with symptom():
+        assert accepted == 1

@@ -1,10 +1,12 @@
 """No reload or rollback ends a leaker's `max_prefixes_restart`."""
 
+import pytest
+
 from harness import wire
 from harness.kestrel import Kestrel
-from harness.known_bugs import known_bug, symptom
 from harness.network import Network
 from harness.speaker import Speaker, start_with
+from harness.waiting import wait_equal
 
 
 def is_kept_out(network: Network, is_rolled_back: bool, **changes: object) -> bool:
@@ -19,19 +21,80 @@ def is_kept_out(network: Network, is_rolled_back: bool, **changes: object) -> bo
     return customer.dial(kestrel).receive() is None
 
 
-@known_bug("bug 431, the rest")
 def test_a_range_replaces_the_address(network: Network) -> None:
-    is_out = is_kept_out(network, False, address=None, range="10.0.0.0/24")
-    with symptom():
-        assert is_out
+    assert is_kept_out(network, False, address=None, range="10.0.0.0/24")
 
 
-@known_bug("bug 431, the rest")
 def test_rollback_of_a_dropped_key(network: Network) -> None:
-    is_out = is_kept_out(network, True, max_prefixes_restart=None)
-    with symptom():
-        assert is_out
+    assert is_kept_out(network, True, max_prefixes_restart=None)
 
 
 def test_reload_forgets_a_penalty_control(network: Network) -> None:
     assert is_kept_out(network, True, max_prefixes_restart=800)
+
+
+class Trial:
+    """A customer has a limit of 10, which a reload changes subject to confirmation."""
+
+    def __init__(self, network: Network, **keys: object) -> None:
+        self.kestrel, self.customer = Kestrel(network), Speaker(network, 64501)
+        self.customer.attach(self.kestrel, "customer", max_prefixes=10, **keys)
+        start_with(self.kestrel, self.customer)
+
+    def leak(self, count: int) -> None:
+        self.customer.announce(*(f"11.0.{n}.0/24" for n in range(count)))
+        assert self.customer.wait_notification() == wire.Notification(6, 1)
+
+    def reload(self, **changes: object) -> None:
+        self.kestrel.neighbors[0].update(changes)
+        self.kestrel.reload("--confirm", "600")
+
+    def is_out_after_rollback(self) -> bool:
+        self.kestrel.ctl("upgrade")
+        self.kestrel.ctl("rollback")
+        return self.customer.dial(self.kestrel).receive() is None
+
+
+PENALTIES = pytest.mark.parametrize(
+    "keys", [{"max_prefixes_restart": 900}, {"max_prefixes_action": "disable"}],
+    ids=["wait", "disable"])
+
+
+@PENALTIES
+def test_rollback_of_a_raised_limit(network: Network, keys: dict[str, object]) -> None:
+    trial = Trial(network, **keys)
+    trial.leak(20)
+    trial.reload(max_prefixes=100)
+    assert trial.is_out_after_rollback()
+
+
+@PENALTIES
+@pytest.mark.parametrize("changes", [{"max_prefixes": 100, "max_prefixes_ipv6": 5},
+                                     {"max_prefixes": 5}], ids=["raised", "lowered"])
+def test_a_leak_past_both_limits(network: Network, keys: dict[str, object],
+                                 changes: dict[str, object]) -> None:
+    trial = Trial(network, **keys)
+    trial.reload(**changes)
+    trial.leak(200)
+    assert trial.is_out_after_rollback()
+
+
+@PENALTIES
+def test_a_penalty_that_enable_has_ended(network: Network, keys: dict[str, object]) -> None:
+    trial = Trial(network, **keys)
+    trial.leak(20)
+    trial.reload(max_prefixes=100, max_prefixes_ipv4=5)
+    trial.kestrel.ctl("enable", trial.customer.address)
+    trial.customer.connect(trial.kestrel)
+    trial.leak(8)
+    assert not trial.is_out_after_rollback()
+
+
+def test_a_lower_limit_ends_no_quarantine(network: Network) -> None:
+    trial = Trial(network)
+    trial.leak(20)
+    trial.reload(max_prefixes=5)
+    trial.customer.connect(trial.kestrel)
+    trial.customer.announce("11.0.0.0/24")
+    wait_equal(lambda: trial.kestrel.neighbor(trial.customer)["received"], 1)
+    assert trial.kestrel.neighbor(trial.customer)["accepted"] == 0

@@ -64,13 +64,14 @@ TEST_F(AfterALimit, SoDoesAPauseButNotOneBeforeTheFirstRoute) {
   EXPECT_EQ(stage.router.route_count(), 10);
 }
 
-TEST_F(AfterALimit, ATableThatKeepsGrowingWaitsForThirtySeconds) {
-  for (int second = 0; second < 30; ++second) {
+TEST_F(AfterALimit, ASteadyTableWaitsUntilThirtySecondsAfterItsLastRoute) {
+  for (int second = 0; second < 90; ++second) {
     announce(1);
     ASSERT_EQ(stage.router.route_count(), 0) << second;
     stage.advance(1s);
   }
-  EXPECT_EQ(stage.router.route_count(), 30);
+  stage.advance(29s);
+  EXPECT_EQ(stage.router.route_count(), 90);
 }
 
 TEST_F(AfterALimit, ANewLimitEndsTheWait) {

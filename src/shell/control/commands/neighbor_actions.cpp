@@ -218,7 +218,7 @@ Answer reset_neighbor(Router& router, Request& request) {
   if (!neighbor.session().is_enabled()) {
     throw CommandError{"the neighbor is disabled; `enable` starts it"};
   }
-  neighbor.session().enable(router.time());
+  neighbor.enable(router.time());
   neighbor.session().reset(reason, router.time());
   return answer_with(report(neighbor, "reset", request.json));
 }
