@@ -1,7 +1,12 @@
-"""The harness keeps one test from disturbing the next."""
+"""The harness keeps one test from disturbing the next, and hides no daemon's death."""
+
+import os
+import signal
 
 import pytest
 
+from harness.kestrel import Kestrel
+from harness.known_bugs import KnownBug, symptom
 from harness.network import Network
 
 
@@ -12,3 +17,16 @@ def test_a_thread_that_outlives_its_test_cannot_enter_the_next_ones_host() -> No
         network.host()
         with pytest.raises(OSError, match="setns"), old.entered():
             pass
+
+
+@pytest.mark.parametrize("dies", [True, False])
+def test_a_known_bugs_symptom_does_not_hide_the_daemons_death(dies: bool) -> None:
+    with pytest.raises(AssertionError) as failure, Network() as network:
+        kestrel = Kestrel(network)
+        kestrel.start()
+        routes = kestrel.routes()
+        if dies:
+            os.kill(kestrel.process.pid, signal.SIGKILL)
+        with symptom():
+            assert routes
+    assert failure.type is (AssertionError if dies else KnownBug)

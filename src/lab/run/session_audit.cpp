@@ -25,15 +25,27 @@ SessionAudit::SessionAudit(const Exchange& exchange, const RunOptions& options)
       is_on_one_host_{!options.by_the_clock()},
       entries_(scenario_.sessions.size()) {}
 
-void SessionAudit::Excuse::add(std::uint64_t more, UnixTime begins, UnixTime ends) {
-  from = resets == 0 ? begins : std::min(from, begins);
-  resets += more;
-  until = ends;
+void SessionAudit::Entry::add(const Excuse& excuse, bool continues_a_spell) {
+  Excuse& last = excuses.back();
+  if (last.resets > 0 && (continues_a_spell || excuse.from <= last.until)) {
+    last.resets += excuse.resets;
+    last.from = std::min(last.from, excuse.from);
+    last.until = excuse.until;
+  } else {
+    excuses.push_back(excuse);
+  }
 }
 
-// A router that has just started has seen no session end.
-bool SessionAudit::Excuse::explains(std::uint64_t count, UnixTime last_down) const {
-  return count <= resets && (last_down == 0 || (last_down >= from && last_down <= until));
+// A router gives the time of its last reset only, and none if it has just started.
+bool SessionAudit::explain(const Excuses& excuses, std::uint64_t resets, UnixTime last_down) {
+  std::uint64_t excused = 0;
+  bool is_timely = last_down == 0;
+  for (const Excuse& excuse : excuses) {
+    if (excuse.resets == 0 || (last_down != 0 && last_down < excuse.from)) continue;
+    excused += excuse.resets;
+    is_timely |= last_down <= excuse.until;
+  }
+  return is_timely && resets <= excused;
 }
 
 void SessionAudit::note(const Step& step, const Effect& effect) {
@@ -45,7 +57,7 @@ void SessionAudit::note(const Step& step, const Effect& effect) {
       suspicions_at(router, link.session) = 0;
   }
   for (const SessionIndex session : effect.lost) {
-    entries_[session].excuse.add(1, from, until);
+    entries_[session].add({1, from, until}, entries_[session].is_choked);
     note_loss(session, effect.at);
   }
   for (const Event& event : step.events) {
@@ -60,7 +72,10 @@ void SessionAudit::note(const Step& step, const Effect& effect) {
     Entry& entry = entries_[event.session];
     const bool was_choked = std::exchange(entry.is_choked, is_disturbed(event.session));
     if (was_choked) entry.disturbed_until = unix_now();
-    if (was_choked || entry.is_choked) entry.excuse.add(Excuse::any_number, from, until);
+    if (was_choked || entry.is_choked) {
+      entry.add({Excuse::any_number, from, until},
+                was_choked || !conditions_.is_usable(event.session));
+    }
   }
 }
 
@@ -74,10 +89,11 @@ void SessionAudit::note_loss(SessionIndex session, UnixTime at) {
 void SessionAudit::note_return(SessionIndex session, UnixTime excused_until) {
   Entry& entry = entries_[session];
   entry.disturbed_until = unix_now();
+  Excuse& excuse = entry.excuses.back();
   if (has_bfd_ || entry.disturbed_until - entry.silent_since > hold_seconds_ / 3.0) {
-    entry.excuse.until = excused_until;
-  } else if (entry.excuse.resets > 0) {
-    --entry.excuse.resets;
+    excuse.until = excused_until;
+  } else if (excuse.resets > 0) {
+    --excuse.resets;
   }
 }
 
@@ -93,7 +109,8 @@ bool SessionAudit::breaks(const Event& event, SessionIndex session) const {
 }
 
 void SessionAudit::excuse_all() {
-  for (Entry& entry : entries_) entry.excuse.add(Excuse::any_number, 0, unix_now() + hold_seconds_);
+  for (Entry& entry : entries_)
+    entry.add({Excuse::any_number, 0, unix_now() + hold_seconds_}, true);
 }
 
 // A link too slow to carry the longest message within a hold time may lose its session.
@@ -162,11 +179,13 @@ void SessionAudit::review_suspicions(RouterIndex router, SessionIndex session,
 void SessionAudit::carry_over(SessionIndex session) {
   Entry& entry = entries_[session];
   const std::array ends{scenario_.sessions[session].a, scenario_.sessions[session].b};
+  Excuse& ongoing = entry.excuses.back();
+  if (ongoing.resets > 0) --ongoing.resets;
   for (std::size_t end = 0; end < ends.size(); ++end) {
-    if (conditions_.is_paused(ends.at(end)) && entry.excuse.resets > 1)
-      entry.unread_resets.at(end) += entry.excuse.resets - 1;
+    if (conditions_.is_paused(ends.at(end)))
+      std::ranges::copy(entry.excuses, std::back_inserter(entry.unread.at(end)));
   }
-  entry.excuse.resets = entry.is_choked ? Excuse::any_number : 1;
+  entry.excuses = {Excuse{entry.is_choked ? Excuse::any_number : 1, ongoing.from, ongoing.until}};
 }
 
 SessionAudit::Review SessionAudit::review(const SessionStatuses& statuses) {
@@ -181,12 +200,13 @@ SessionAudit::Review SessionAudit::review(const SessionStatuses& statuses) {
       review_suspicions(router, session, status, review);
       Entry& entry = entries_[session];
       const std::size_t end = router == scenario_.sessions[session].a ? 0 : 1;
-      const std::uint64_t before = std::exchange(entry.starts.at(end), status.established_count) +
-                                   std::exchange(entry.unread_resets.at(end), 0);
+      const std::uint64_t before = std::exchange(entry.starts.at(end), status.established_count);
+      Excuses excuses = std::exchange(entry.unread.at(end), {});
       if (before >= status.established_count) continue;
       restarted.insert(session);
-      if (is_disturbed(session)) entry.excuse.until = unix_now();
-      if (!entry.excuse.explains(status.established_count - before, status.last_down) &&
+      if (is_disturbed(session)) entry.excuses.back().until = unix_now();
+      std::ranges::copy(entry.excuses, std::back_inserter(excuses));
+      if (!explain(excuses, status.established_count - before, status.last_down) &&
           !is_birds_collision(router, link, statuses) && blamed.insert(session).second) {
         review.findings.note(Flaw::healthy_reset, describe_reset(session, statuses));
       }
@@ -196,8 +216,8 @@ SessionAudit::Review SessionAudit::review(const SessionStatuses& statuses) {
     Entry& entry = entries_[session];
     if (is_disturbed(session)) {
       carry_over(session);
-    } else if (restarted.contains(session) || entry.excuse.until < unix_now()) {
-      entry.excuse = {};  // a new session has not been touched
+    } else if (restarted.contains(session) || entry.excuses.back().until < unix_now()) {
+      entry.excuses = {Excuse{}};  // a new session has not been touched
     }
   }
   return review;

@@ -25,28 +25,30 @@ class SessionAudit {
   Review review(const SessionStatuses& statuses);
 
  private:
-  // The faults since the last check. Each explains one reset, while it lasts or shortly after,
-  // when the hold timer can still expire. A short cut or pause explains none.
+  // One spell of faults. Each explains one reset, while it lasts or shortly after, when the hold
+  // timer can still expire. A short cut or pause explains none.
   struct Excuse {
     static constexpr std::uint64_t any_number = 1U << 30;
 
     std::uint64_t resets = 0;
     UnixTime from = 0;
     UnixTime until = 0;
-
-    void add(std::uint64_t more, UnixTime begins, UnixTime ends);
-    [[nodiscard]] bool explains(std::uint64_t count, UnixTime last_down) const;
   };
+  using Excuses = std::vector<Excuse>;
   struct Entry {
+    void add(const Excuse& excuse, bool continues_a_spell);
+
     std::array<std::uint64_t, 2> starts{1, 1};  // as each end last counted them
-    Excuse excuse;
-    std::array<std::uint64_t, 2> unread_resets{};  // excused at a check when that end was paused
+    Excuses excuses{Excuse{}};                  // since the last check, in order; never empty
+    std::array<Excuses, 2> unread;              // from the checks at which that end was paused
     std::array<std::uint64_t, 2> suspicions{};
     UnixTime silent_since = 0;     // 0 if the disturbance is more than a silence
     UnixTime disturbed_until = 0;  // when the last disturbance ended
     bool is_choked = false;        // as of its last `slow`
   };
 
+  [[nodiscard]] static bool explain(const Excuses& excuses, std::uint64_t resets,
+                                    UnixTime last_down);
   void carry_over(SessionIndex session);
   void note_loss(SessionIndex session, UnixTime at);
   void note_return(SessionIndex session, UnixTime excused_until);

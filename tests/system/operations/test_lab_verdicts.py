@@ -17,16 +17,17 @@ def write_scenario(folder: Path, prefixes: str, events: str) -> None:
         (folder / name).write_text(text)
 
 
-def verdict_with_a_reset(victim: str) -> int:
-    """The session a-b is cut and restored at the start. 20 s later a session is reset."""
+def verdict_with_a_reset(victim: str | None,
+                         events: str = "0 cut-link a b\n1 restore-link a b\n30 check\n") -> int:
+    """The session a-b has a fault at the start. 20 s later a session is reset."""
     with tempfile.TemporaryDirectory() as name:
         folder = Path(name)
-        write_scenario(folder, "11.0.0.0/24 1\n",
-                       "0 cut-link a b\n1 restore-link a b\n30 check\n")
+        write_scenario(folder, "11.0.0.0/24 1\n", events)
         lab = subprocess.Popen([KESTREL_LAB, "run", folder, "--work-dir", folder / "work"])
         time.sleep(22)
-        subprocess.run([KESTRELCTL, "--socket", folder / "work" / "a.sock", "reset", victim],
-                       check=True)
+        if victim:
+            subprocess.run([KESTRELCTL, "--socket", folder / "work" / "a.sock", "reset", victim],
+                           check=True)
         return lab.wait()
 
 
@@ -36,6 +37,15 @@ def test_lab_excuses_a_causeless_reset() -> None:
 
 def test_lab_excuses_a_causeless_reset_control() -> None:
     assert verdict_with_a_reset("c") == 1
+
+
+@pytest.mark.parametrize("victim, verdict", [("b", 1), pytest.param(None, 0, id="control")])
+@pytest.mark.parametrize("fault", [pytest.param("0 cut-link a b\n4 restore-link a b\n", id="cut"),
+                                   pytest.param("0 slow a b 1000\n1 slow a b 0\n", id="slowed")])
+def test_a_pause_does_not_prolong_an_excuse(fault: str, victim: str | None, verdict: int) -> None:
+    pause = ("30 pause a\n30 pause b\n30 pause c\n30 check\n"
+             "30 resume a\n30 resume b\n30 resume c\n31 check\n")
+    assert verdict_with_a_reset(victim, fault + pause) == verdict
 
 
 def verdict_on_no_export(share_of_bird: str) -> int:
