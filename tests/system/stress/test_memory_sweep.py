@@ -60,6 +60,8 @@ class Sweep:
             if n % 20 == 1:
                 member["export"] = "picky"
         self.backup = Speaker(network, 64502).attach(kestrel, self.role("provider"), bfd=False)
+        for provider in (kestrel.neighbors[0], kestrel.neighbors[-1]):
+            provider["send_hold_time"] = 3600  # they never read
         self.leaker = Speaker(network, 64503).attach(kestrel, self.role("peer"), bfd=False)
         self.witness = Speaker(network, 64504).attach(kestrel, self.role("customer"), bfd=False)
         self.own = 0  # routes that member 0 has added since the limit was set
@@ -96,7 +98,8 @@ class Sweep:
         log = self.kestrel.log()
         assert self.kestrel.process.poll() is None, log[-200:]
         closed = [line for line in log.splitlines()
-                  if "(6/8)" in line and f" {self.leaker.address}:" not in line]
+                  if "down: sent" in line and "(6/2)" not in line
+                  and f" {self.leaker.address}:" not in line]
         assert not closed, closed[0]
         return {each["address"]: each[key] for each in self.kestrel.query("show", "neighbors")}
 
