@@ -7,6 +7,7 @@ import pytest
 
 from harness import tables
 from harness.kestrel import Kestrel
+from harness.known_bugs import known_bug, symptom
 from harness.network import Network
 from harness.speaker import Speaker
 from harness.stayrtr import StayRtr
@@ -64,3 +65,25 @@ def test_a_files_records_expire(network: Network) -> None:
     wait_equal(lambda: set(kestrel.routes()), {EXPIRING})
     assert "not enough memory" in kestrel.log()
     kestrel.assert_never_reset(feed)
+
+
+@known_bug("without room for a new table of ASPAs, all of them lapse")
+def test_the_other_aspas_outlast_an_expiry(network: Network) -> None:
+    kestrel = Kestrel(network)
+    customer = Speaker(network, 64501).attach(kestrel, "customer", **{"import": "aspa"})
+    kestrel.more_config = ("[policy]\naspa = {if.aspa = 'invalid', then = 'reject'}\n"
+                           "[rpki]\nfile = 'vrps.json'")
+    aspas = [{"customer_asid": asn, "providers": [1]} for asn in range(100_000, 100_000 + MANY)]
+    aspas[1]["expires"] = int(time.time()) + 30
+    kestrel.host.write("vrps.json", json.dumps({"roas": [], "aspas": aspas}))
+    kestrel.start(["prlimit", f"--data={1 << 30}:"])
+    kestrel.wait_settled()
+    customer.connect(kestrel)
+    customer.announce(KEPT, path=[customer.asn, 100_000])
+    customer.announce(EXPIRING, path=[customer.asn, 100_001])
+    kestrel.leave_memory(0, before_margin=True)
+    assert not kestrel.routes()
+
+    wait_equal(lambda: EXPIRING in kestrel.routes(), True)
+    with symptom():
+        assert KEPT not in kestrel.routes()
