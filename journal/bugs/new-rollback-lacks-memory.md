@@ -14,4 +14,4 @@
 
 **Cost.** Routes have that much less room until the reload is confirmed.
 
-**What remains.** The estimate has the own prefixes and a copy of the settings. It lacks RPKI records that the reload turned off, and the extra cost of own prefixes that neighbors offer too.
+**What remains.** The estimate has the own prefixes, a copy of the settings and [RPKI records](603-rollback-lacks-rpki-records.md). It lacks the extra cost of own prefixes that neighbors offer too.

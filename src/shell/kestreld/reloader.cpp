@@ -16,6 +16,13 @@ constexpr const char* nothing_awaits =
 constexpr const char* rollback_failed =
     "the rollback failed, so the unconfirmed settings stay until another rollback or a reload";
 
+// The routes in use are listed for that wait.
+std::size_t bytes_to_await_roas_again(const Router& router, const Config& next) {
+  constexpr std::size_t bytes_for_a_prefix = 32;
+  const bool ends_rpki = router.config().has_rpki() && !next.has_rpki();
+  return ends_rpki ? router.selection().prefixes().size() * bytes_for_a_prefix : 0;
+}
+
 }  // namespace
 
 void Reloader::take_over(const upgrade::Settings& settings) {
@@ -93,18 +100,20 @@ void Reloader::start() {
     retry_.set(Clock::now() + Milliseconds{20});
     return;
   }
+  // A file's job may be refused memory, but this copy's room has been kept.
+  if (const std::optional<Earlier>& restored = jobs_.front().restored) {
+    loaded_.config = *restored->config;
+    loaded_.config->rpki_file ? restore_rpki_file() : prepare();
+    return;
+  }
   const auto loaded = std::make_shared<Loaded>();
-  const auto running = router_.settings().config;
-  const std::optional<Earlier>& restored = jobs_.front().restored;
-  const auto load = [loaded, running, path = path_,
-                     earlier = restored ? restored->config : nullptr] {
-    loaded->config = earlier ? *earlier : load_config_into(loaded->files, path, running.get());
+  const auto load = [loaded, running = router_.settings().config, path = path_] {
+    loaded->config = load_config_into(loaded->files, path, running.get());
   };
   reader_.emplace(loop_, load, [this, loaded](FileJob::Outcome outcome) {
     loaded_ =
         outcome ? std::move(*loaded) : Loaded{std::unexpected{describe(outcome.error(), path_)}};
-    jobs_.front().restored&& loaded_.config&& loaded_.config->rpki_file ? restore_rpki_file()
-                                                                        : prepare();
+    prepare();
   });
 }
 
@@ -165,7 +174,9 @@ Reloader::Outcome Reloader::apply(const Job& job) {
   std::size_t freed = 0;  // which the rollback needs again
   if (job.options.confirm_within) {
     earlier = {router_.settings().config, NeighborOrders{router_}, files_};
-    for_rollback = bytes_for_rollback(*loaded_.config, router_.config());
+    for_rollback = bytes_for_rollback(*loaded_.config, router_.config()) +
+                   roa_feed_.bytes_to_return_from(*loaded_.config) +
+                   bytes_to_await_roas_again(router_, *loaded_.config);
     freed = bytes_freed_by_import_rules(router_, *loaded_.config);
     if (std::cmp_less(memory_left(memory_use(), spare_heap_bytes()) - memory_margin() / 2,
                       for_rollback))

@@ -301,6 +301,17 @@ void RoaFeed::finish_build(const Build& build) {
   start_build();
 }
 
+// A new record is copied several times on its way into a table, and the others once.
+std::size_t RoaFeed::bytes_to_return_from(const Config& config) const {
+  constexpr std::size_t for_a_new_record = 160;
+  constexpr std::size_t for_a_known_record = 64;
+  std::size_t lost = 0;
+  std::size_t kept = 0;
+  for (const auto& [server, cache] : caches_)
+    (names(config, server) ? kept : lost) += cache.record_count + cache.aspa_count;
+  return lost == 0 ? 0 : lost * for_a_new_record + kept * for_a_known_record;
+}
+
 std::vector<CacheStatus> RoaFeed::status() const {
   std::vector<CacheStatus> result;
   for (const Cache& cache : caches_ | std::views::values) {

@@ -39,6 +39,9 @@ class RoaFeed {
   // until the new ones suffice, so that exchanging a cache lets no invalid route in.
   [[nodiscard]] std::shared_ptr<const RoaTable> configure(const Config& config);
 
+  // About what it takes to get the records of the sources that `config` lacks again.
+  [[nodiscard]] std::size_t bytes_to_return_from(const Config& config) const;
+
   [[nodiscard]] std::vector<CacheStatus> status() const;
   [[nodiscard]] bool is_settled() const;
 
