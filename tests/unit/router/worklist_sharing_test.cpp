@@ -88,6 +88,30 @@ TEST(SharedWorklists, APeersNewRoutesDoNotWaitForTheCustomersRepair) {
   EXPECT_LE(longest_wait, 20);
 }
 
+TEST(SharedWorklists, AStalledReaderGivesItsWorklistBackAndStillGetsEveryRoute) {
+  constexpr std::uint32_t table_size = 100'000;
+  BusyRouter busy{with_takers(Relationship::customer)};
+  const ConnectionId stalled = busy.lines.back();
+  busy.stage.line(stalled).room = 0;
+  busy.announce(BusyRouter::preferred, 0, table_size, 1);
+  const auto take_turns = [&] {
+    for (int turn = 0; turn < 500; ++turn) busy.take_turn(1ms);
+  };
+  take_turns();
+  busy.stage.make_room(stalled, 1'000'000);
+  take_turns();
+
+  Budget& budget = busy.stage.router.rib().budget();
+  budget.allow_worklists(16 << 10);
+  ASSERT_TRUE(budget.are_worklists_too_long());
+  take_turns();
+  EXPECT_FALSE(budget.are_worklists_too_long());
+
+  busy.stage.make_room(stalled, ~0UZ);
+  busy.finish();
+  EXPECT_EQ(busy.stage.router.neighbors().back()->advertised(), table_size);
+}
+
 // The last neighbor's turn comes after 30 s. Its new routes lie before those that it loses.
 TEST(ExportRevisions, ASwapNeverPassesThroughMorePrefixesThoughOthersAreRevisedFirst) {
   constexpr std::uint32_t table_size = 1 << 19;
