@@ -76,7 +76,9 @@ std::shared_ptr<ExportSieve> ExportRevision::sieve_for(const ExportProfile& befo
   std::erase_if(sieves_, [](const auto& known) { return known.use_count() == 1; });
   const auto found =
       std::ranges::find_if(sieves_, [&](const auto& known) { return known->is_like(*sieve); });
-  return found != sieves_.end() ? *found : sieves_.emplace_back(std::move(sieve));
+  if (found != sieves_.end()) return *found;
+  sieves_.push_back(sieve);
+  return sieve;
 }
 
 void ExportRevision::remove_recipient(Slot slot) {
