@@ -16,8 +16,7 @@ or beside the resets if the customer read 40 kB/s in place of 100.
 
 **Cost:** A second worklist for a slow reader's changes. Beside other changes, its lost routes can take up to a sixth longer. Neither was measured.
 
-**Left:** A source's few changes still wait behind its own many of the same kind. A route server's clients, and neighbors with ADD-PATH or `send_backup`, have no such turns.
-For the last two even a withdrawal waits: `test_withdrawal_waits_behind_replacements` is expected to fail.
+**Left:** A source's few changes still wait behind its own many of the same kind. [Bug 520](520-dead-routes-wait-behind-beaten-ones.md) has the variants that this fix missed.
 
 **A crash that this fix brought:** A model testing it found a use after free. Serving a lane can split a row, which can add a lane, and the loop held a reference into their vector.
 It now goes by index. `tests/system/deadlines/test_slow_reader_crashes_the_daemon.py` crashed in 4 of 6 runs before.

@@ -34,7 +34,49 @@ std::span<const DuePath> DuePaths::find(RowId row, PrefixGroup& ids) {
   return std::span{paths_}.first(count_);
 }
 
+bool DuePaths::works(Cell path, RowId row, PrefixId id) {
+  const auto source = static_cast<Slot>(path.source);  // a handover leaves it at the local slot
+  return std::ranges::any_of(table_.rows[row].offers(), [&](OfferId offer) {
+    PrefixGroup ids = group_of(id);
+    return (source == local_slot || source == table_.offers.source_of(offer)) &&
+           table_.is_eligible(offer) &&
+           (bank_.audience(table_, offer, family_of(offer)) & bit(position_)) != 0 &&
+           encode(offer, ids, checked_) && checked_.cell.digest == (path.digest | Cell::is_current);
+  });
+}
+
+SlotMask DuePaths::due_alike(RowId row, PrefixGroup ids, SlotMask among) const {
+  const auto keep_our_side_of = [&](SlotMask those) {
+    among &= (those & bit(position_)) != 0 ? those : ~those;
+  };
+  for (const OfferId id : table_.rows[row].offers()) {
+    if (among == 0 || !table_.offers.rank(id).is_eligible()) continue;
+    effort::spend(3);
+    const Offer offer = table_.offers[id];
+    keep_our_side_of(bank_.audience(table_, id, family_of(id)));
+    for (const unsigned place : SetBits{offer.is_tailed() ? ids.prefixes : 0})
+      keep_our_side_of(bank_.on_tail(label_of(table_, id, prefix_id(ids.page, place))));
+    if (bank_[position_].profile.server && offer.assessment().is_steered()) {
+      const Steering steering{bank_, offer};
+      among &= steering.with_prepends(steering.prepends_for(position_));
+    }
+  }
+  return among;
+}
+
 bool DuePaths::add(OfferId offer, PrefixGroup& ids) {
+  if (count_ == paths_.size()) paths_.emplace_back();
+  DuePath& path = paths_[count_];
+  if (!encode(offer, ids, path)) return false;
+  // Two routes that leave as the same bytes are one path.
+  const auto is_same = [&](const DuePath& other) { return other.cell.digest == path.cell.digest; };
+  if (std::ranges::any_of(std::span{paths_}.first(count_), is_same)) return false;
+  ++count_;
+  return true;
+}
+
+// Returns false if the recipient cannot have it.
+bool DuePaths::encode(OfferId offer, PrefixGroup& ids, DuePath& path) {
   const ExportProfile& profile = bank_[position_].profile;
   const Label label = label_of(table_, offer, first_of(ids));
   if (table_.offers[offer].is_tailed() && (bank_.on_tail(label) & bit(position_)) != 0)
@@ -48,8 +90,6 @@ bool DuePaths::add(OfferId offer, PrefixGroup& ids) {
     });
   }
 
-  if (count_ == paths_.size()) paths_.emplace_back();
-  DuePath& path = paths_[count_];
   const unsigned prepends =
       profile.server ? Steering{bank_, table_.offers[offer]}.prepends_for(position_) : 0;
   path.route.encode(table_, offer, family_of(offer), profile, prefix_class, label, prepends);
@@ -65,11 +105,7 @@ bool DuePaths::add(OfferId offer, PrefixGroup& ids) {
   const std::uint64_t hash = XXH3_64bits_withSeed(
       attributes.data(), attributes.size(), XXH3_64bits_withSeed(lead.data(), lead.size(), seed_));
   path.offer = offer;
-  path.cell = {hash >> (64 - Cell::digest_bits) | 1U, table_.offers.source_of(offer)};
-  // Two routes that leave as the same bytes are one path.
-  const auto is_same = [&](const DuePath& other) { return other.cell.digest == path.cell.digest; };
-  if (std::ranges::any_of(std::span{paths_}.first(count_), is_same)) return false;
-  ++count_;
+  path.cell = {hash >> (64 - Cell::digest_bits) | Cell::is_current, table_.offers.source_of(offer)};
   return true;
 }
 

@@ -24,12 +24,17 @@ class DuePaths {
   // Narrows some prefixes of the row to those that are due the same paths as the lowest. The
   // result is valid until the next call.
   std::span<const DuePath> find(RowId row, PrefixGroup& ids);
+  // Whether the source of a path that was sent still offers it.
+  bool works(Cell path, RowId row, PrefixId id);
+  // Those of `among`, who have the recipient's profile, that are due the same for these prefixes.
+  [[nodiscard]] SlotMask due_alike(RowId row, PrefixGroup ids, SlotMask among) const;
 
   [[nodiscard]] std::uint64_t seed() const { return seed_; }
   void set_seed(std::uint64_t seed) { seed_ = seed; }
 
  private:
   bool add(OfferId offer, PrefixGroup& ids);
+  bool encode(OfferId offer, PrefixGroup& ids, DuePath& path);
 
   const Table& table_;
   const Recipients& bank_;
@@ -37,6 +42,7 @@ class DuePaths {
   std::uint64_t seed_;
   std::vector<DuePath> paths_;  // they keep their memory, so only the first few count
   std::size_t count_ = 0;
+  DuePath checked_;
   Attributes unfiltered_;
 };
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <span>
 #include <vector>
 
 #include "core/base/add_path.hpp"
@@ -11,13 +12,15 @@ namespace kestrel {
 // One path that a recipient holds, or none.
 struct Cell {
   static constexpr unsigned digest_bits = 48;
-  // Real ones are odd, so a path with this is sent again.
+  // A path whose digest lacks this bit is sent again.
+  static constexpr std::uint64_t is_current = 1;
   static constexpr std::uint64_t unknown_digest = 2;
 
   std::uint64_t digest : digest_bits = 0;  // of the attributes as they were sent
   std::uint64_t source : 16 = local_slot;
 
   [[nodiscard]] bool is_empty() const { return digest == 0; }
+  bool operator==(const Cell&) const = default;
 };
 
 constexpr PathIdentifier path_id_of(std::size_t cell) {
@@ -44,10 +47,15 @@ class HeldPaths {
     return cell < cells_of(id) ? pages_[page_of(id)].layers[cell][place_of(id)] : Cell{};
   }
 
+  // Those of the prefixes that have the same cells as the lowest.
+  [[nodiscard]] PrefixMask like_the_first(PrefixGroup ids) const;
+  [[nodiscard]] bool agrees_with(const HeldPaths& other, PrefixGroup ids) const;
+  void copy(const HeldPaths& other, PrefixGroup ids);
+
   void set(PrefixId id, std::size_t cell, Cell path);
   // The cell must not be empty.
   void clear(PrefixId id, std::size_t cell);
-  void forget_digests(PageId page);
+  void mark_for_resending(PageId page);
 
  private:
   using Layer = std::array<Cell, page_size>;
@@ -55,6 +63,12 @@ class HeldPaths {
     PrefixMask held = 0;
     std::vector<Layer> layers;
   };
+
+  [[nodiscard]] std::span<const Layer> layers_of(PageId page) const {
+    return page < pages_.size() ? pages_[page].layers : std::span<const Layer>{};
+  }
+  Page& make_room(PageId id, std::size_t cells);
+  void free_if_empty(Page& page);
 
   Budget& budget_;
   Slot recipient_;

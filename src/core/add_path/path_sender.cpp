@@ -11,6 +11,8 @@ namespace kestrel {
 namespace {
 
 constexpr effort::Steps steps_in_a_round = 100'000;
+// Prefixes without a route take few bytes, so they also have a lane of their own.
+constexpr Staleness unreachable{Fate::lost, std::numeric_limits<Slot>::max()};
 
 using Cells = boost::container::small_vector<std::size_t, 8>;
 
@@ -61,15 +63,17 @@ void PathSender::begin(bool owes_end_of_rib) {
 void PathSender::resend(Family family) {
   for (PageId page = 0; page < table_.page_count(); ++page) {
     if (table_.prefixes.family(page) != family) continue;
-    held_.forget_digests(page);
-    outdate({page, held_.prefixes_in(page)}, false);
+    held_.mark_for_resending(page);
+    outdate({page, held_.prefixes_in(page)});
   }
 }
 
-void PathSender::outdate(PrefixGroup ids, bool is_loss) {
+void PathSender::outdate(PrefixGroup ids, Staleness staleness) {
   if (!has_begun_) return;
   const PrefixMask held = held_.prefixes_in(ids.page);
-  (is_loss ? losses_ : changes_).add({ids.page, ids.prefixes & held});
+  if (staleness.fate == Fate::working) staleness = {};  // they have no deadline, and share a lane
+  (staleness.fate == Fate::lost ? losses_ : changes_)
+      .add({ids.page, ids.prefixes & held}, staleness);
   additions_.add({ids.page, ids.prefixes & ~held});
 }
 
@@ -77,28 +81,30 @@ bool PathSender::takes_one_path() const {
   return recipient().profile.path_ids == PerFamily<bool>{};
 }
 
-// A backup that becomes the installed route has been sent already.
-void PathSender::follow(const RouteChange& change) {
-  PrefixGroup ids = change.group;
-  const bool may_be_held = change.has_route() && takes_one_path() &&
-                           table_.neighbor_of(table_.offers.source_of(change.before)) == slot_;
-  for (const unsigned place : SetBits{may_be_held ? ids.prefixes : 0}) {
-    const Cell cell = held_.at(prefix_id(ids.page, place), 0);
-    if (!cell.is_empty() && cell.source == table_.offers.source_of(change.after))
-      ids.prefixes &= ~bit(place);
+void PathSender::follow(const PathNews& news) {
+  using enum PathNews::Kind;
+  PrefixGroup ids = news.ids;
+  if (news.kind == end_of_wait) {
+    wake(ids, news.staleness);
+    return;
   }
-  if (ids.prefixes != 0) outdate(ids, change.lost);
-}
-
-// Without identifiers, the recipient's own offer counts only by being installed.
-void PathSender::follow(const OfferChange& change) {
-  if (table_.neighbor_of(change.source) == slot_ && takes_one_path()) return;
-  outdate(change.group, change.before != OfferId::none && !table_.is_eligible(change.after));
+  if (table_.neighbor_of(news.staleness.source) == slot_ && takes_one_path()) {
+    // Without identifiers, the recipient's own offer counts only by being installed.
+    if (news.kind == offer) return;
+    // A backup that becomes the installed route has been sent already.
+    for (const unsigned place : SetBits{ids.prefixes}) {
+      const Cell cell = held_.at(prefix_id(ids.page, place), 0);
+      if (!cell.is_empty() && static_cast<Slot>(cell.source) == news.successor)
+        ids.prefixes &= ~bit(place);
+    }
+  }
+  outdate(ids, news.staleness);
+  if (news.kind == installed_route && !news.successor) outdate(ids, unreachable);
 }
 
 void PathSender::outdate_all() {
   for (PageId page = 0; page < table_.page_count(); ++page)
-    outdate({page, table_.prefixes.used(page)}, false);
+    outdate({page, table_.prefixes.used(page)});
 }
 
 void PathSender::review() {
@@ -106,15 +112,16 @@ void PathSender::review() {
   gate_.expect_withdrawals();
 }
 
-void PathSender::wake(PrefixGroup ids) {
+void PathSender::wake(PrefixGroup ids, Staleness staleness) {
   const PrefixMask losses = ids.prefixes & waiting_losses_.in_page(ids.page);
   // The row may have waited only for other recipients.
-  const PrefixMask sent =
-      takes_one_path() ? held_.prefixes_in(ids.page) & ~waiting_.in_page(ids.page) : 0;
+  const PrefixMask waited = ids.prefixes & waiting_.in_page(ids.page);
+  const PrefixMask sent = takes_one_path() ? held_.prefixes_in(ids.page) : 0;
   waiting_losses_.remove(ids);
   waiting_.remove(ids);
-  outdate({ids.page, losses}, true);
-  outdate({ids.page, ids.prefixes & ~losses & ~sent}, false);
+  outdate({ids.page, losses}, {Fate::lost, staleness.source});
+  outdate({ids.page, waited & ~losses}, staleness);
+  outdate({ids.page, ids.prefixes & ~waited & ~sent});
 }
 
 void PathSender::begin_rescue() {
@@ -124,17 +131,17 @@ void PathSender::begin_rescue() {
 void PathSender::rescue(PageId& page, const effort::Meter& meter) {
   for (; page < table_.page_count() && !is_full(meter); ++page) {
     const PrefixGroup held{page, held_.prefixes_in(page)};
-    for (const unsigned place : SetBits{stranded_among(held, table_, bank_, slot_)}) {
-      const PrefixId id = prefix_id(page, place);
-      for (std::size_t cell = 0; cell < held_.cells_of(id); ++cell) withdraw(id, cell);
-    }
+    const PrefixGroup stranded{page, stranded_among(held, table_, bank_, slot_)};
+    for (std::size_t cell = 0; cell < held_.cells_of(prefix_id(page, 0)); ++cell)
+      withdraw(stranded, cell);
   }
   writer_.finish();
   if (page >= table_.page_count()) end_rescue();
 }
 
-bool PathSender::is_full(const effort::Meter& round) const {
-  return writer_.size() >= round_size(table_) || round.steps() >= steps_in_a_round;
+bool PathSender::is_full(const effort::Meter& round, unsigned quarters) const {
+  return writer_.size() >= round_size(table_) / 4 * quarters ||
+         round.steps() >= steps_in_a_round / 4 * quarters;
 }
 
 bool PathSender::can_fill() const {
@@ -143,101 +150,182 @@ bool PathSender::can_fill() const {
          recipient().out->empty() && !table_.budget.has_refused(slot_);
 }
 
-void PathSender::fill() {
+bool PathSender::may_ride_with(const PathSender& leader) const {
+  if (this == &leader || needs_own_round_ || is_rescuing() || !can_fill()) return false;
+  const ExportProfile& ours = recipient().profile;
+  const ExportProfile& its = leader.recipient().profile;
+  return due_.seed() == leader.due_.seed() && ours.path_ids == its.path_ids &&
+         ours.reflector_client == its.reflector_client && ours.next_hop == its.next_hop &&
+         ours.takes_paths_like(its) && ours.encodes_like(its);
+}
+
+void PathSender::fill(Party& party) {
+  needs_own_round_ = false;
   const effort::Meter meter;
   if (rescued_pages_) rescue(*rescued_pages_, meter);
-  serve(losses_, meter);
-  serve(changes_, meter);
+  serve(&PathSender::losses_, meter, party);
+  serve(&PathSender::changes_, meter, party);
   gate_.open_if_clear();
-  if (gate_.is_open()) serve(additions_, meter);
+  if (gate_.is_open()) serve(&PathSender::additions_, meter, party);
   if (!before_end_of_rib_.empty() || !std::exchange(owes_end_of_rib_, false)) return;
   for (const Family family : all_families) {
     if (recipient().profile.families[family]) encode_end_of_rib(family, *recipient().out);
   }
 }
 
-// Each queue takes a step even in a full round, so that churn in one cannot stop the next.
-void PathSender::serve(PrefixQueue& queue, const effort::Meter& meter) {
-  const bool may_add = &queue == &additions_ || gate_.is_at_rest();
-  while (!queue.empty()) {
-    PrefixGroup ids = queue.front();
-    if (send_some(ids, may_add)) {
-      const PrefixMask put_off = may_add ? 0 : additions_.in_page(ids.page);
-      before_end_of_rib_.remove({ids.page, ids.prefixes & ~put_off});
-    } else {
-      waiting_.add(ids);
-      if (&queue == &losses_) waiting_losses_.add(ids);
+bool PathSender::may_add_from(Queue queue) const {
+  return queue == &PathSender::additions_ ? gate_.is_open() : gate_.is_at_rest();
+}
+
+// Each queue takes a step even in a full round, so that churn in one cannot stop the next. Replaced
+// routes have a deadline too, so losses leave them a quarter of the round.
+void PathSender::serve(Queue queue, const effort::Meter& meter, Party& party) {
+  const unsigned quarters = queue == &PathSender::losses_ && !changes_.empty() ? 3 : 4;
+  for (bool has_room = true; has_room && !(this->*queue).empty();) {
+    PrefixGroup ids = (this->*queue).next();
+    const SlotMask riders = choose_riders(ids, queue, party);
+    party.set_riders(riders, writer_);
+    Outcome outcome{{ids.page, 0}};
+    while (has_room && ids.prefixes != 0) {
+      send_some(ids, may_add_from(queue), outcome);
+      ids.prefixes &= ~outcome.served.prefixes;
+      has_room = !is_full(meter, quarters);
     }
-    queue.pop(ids.prefixes);
-    if (is_full(meter)) break;
+    conclude(outcome, queue);
+    for (const unsigned position : SetBits{riders}) {
+      party[position].held_.copy(held_, outcome.served);
+      party[position].conclude(outcome, queue);
+    }
   }
+  party.set_riders(0, writer_);
   writer_.finish();
 }
 
-// Narrows the prefixes to those that it has looked at. False if they wait: their row is then woken.
-bool PathSender::send_some(PrefixGroup& ids, bool may_add) {
+// Narrows the prefixes to those that have the same riders as the lowest.
+SlotMask PathSender::choose_riders(PrefixGroup& ids, Queue queue, const Party& party) const {
+  SlotMask candidates = 0;
+  for (const unsigned position : SetBits{party.members()}) {
+    const PathSender& other = party[position];
+    if (((other.*queue).in_page(ids.page) & bit(lowest_bit(ids.prefixes))) != 0 &&
+        other.may_add_from(queue) == may_add_from(queue))
+      candidates |= bit(position);
+  }
+  if (candidates == 0) return 0;
+
+  std::optional<SlotMask> due_alike;
+  const PrefixGroup in_use{ids.page, ids.prefixes & table_.prefixes.used(ids.page)};
+  table_.rows.for_each_row(in_use, [&](PrefixGroup part, RowId row) {
+    const SlotMask those = due_.due_alike(row, part, candidates);
+    if (!due_alike) due_alike = those;
+    if (those != due_alike) ids.prefixes &= ~part.prefixes;
+  });
+  SlotMask riders = 0;
+  for (const unsigned position : SetBits{due_alike.value_or(candidates)}) {
+    const PathSender& other = party[position];
+    if ((ids.prefixes & ~(other.*queue).in_page(ids.page)) == 0 &&
+        other.held_.agrees_with(held_, ids))
+      riders |= bit(position);
+  }
+  return riders;
+}
+
+void PathSender::conclude(const Outcome& outcome, Queue queue) {
+  const auto [page, served] = outcome.served;
+  if (outcome.waiting != 0) {
+    waiting_.add({page, outcome.waiting});
+    waiting_losses_.add({page, outcome.waiting & losses_.in_page(page)});
+  }
+  losses_.remove(outcome.served);
+  changes_.remove(outcome.served);
+  if (may_add_from(queue)) additions_.remove(outcome.served);
+  additions_.add({page, outcome.put_off});
+  before_end_of_rib_.remove({page, served & ~outcome.waiting & ~additions_.in_page(page)});
+}
+
+// Serves those of the prefixes that are due the same as the lowest.
+void PathSender::send_some(PrefixGroup ids, bool may_add, Outcome& outcome) {
   effort::spend(10);
   if (const PrefixMask freed = ids.prefixes & ~table_.prefixes.used(ids.page); freed != 0) {
-    ids.prefixes = freed;
-    return true;
+    outcome.served.prefixes |= freed;
+    return;
   }
   const RowId row = table_.rows.narrow(ids);
   const Waits::Verdict verdict =
       table_.rows[row].installed == OfferId::none ? Waits::Verdict::go : waits_.verdict_on(row);
-  if (verdict == Waits::Verdict::wait_for_decision) return false;
+  if (verdict == Waits::Verdict::wait_for_decision) {
+    outcome.served.prefixes |= ids.prefixes;
+    outcome.waiting |= ids.prefixes;
+    return;
+  }
 
   const std::span<const DuePath> due = due_.find(row, ids);
-  const Pace pace = pace_of(row, verdict);
-  bool is_done = true;
-  const PrefixMask concerned = due.empty() ? held_.prefixes_in(ids.page) : ids.prefixes;
-  for (const unsigned place : SetBits{ids.prefixes & concerned})
-    is_done &= send(prefix_id(ids.page, place), row, due, pace, may_add);
-  return is_done;
+  outcome.served.prefixes |= ids.prefixes;
+  if (due.empty()) ids.prefixes &= held_.prefixes_in(ids.page);
+  for (const Pace pace = pace_of(row, verdict); ids.prefixes != 0;) {
+    const PrefixMask alike = held_.like_the_first(ids);
+    send({ids.page, alike}, row, due, pace, may_add, outcome);
+    ids.prefixes &= ~alike;
+  }
 }
 
 // Holds keep untried backups from spreading. iBGP neighbors and clients are here to get those.
 PathSender::Pace PathSender::pace_of(RowId row, Waits::Verdict verdict) const {
   if (verdict == Waits::Verdict::go || verdict == Waits::Verdict::withdraw) return Pace::go;
   if (verdict == Waits::Verdict::last_resort) return Pace::wait_past_deadline;
+  if (verdict == Waits::Verdict::hunted) return Pace::hunted;
   const ExportProfile& profile = recipient().profile;
   const bool heeds_holds = profile.relationship != Relationship::internal && !profile.server;
   return heeds_holds || waits_.standing(row) != Standing::taken ? Pace::wait : Pace::go;
 }
 
-bool PathSender::send(PrefixId id, RowId row, std::span<const DuePath> due, Pace pace,
-                      bool may_add) {
-  const Cells cells = cells_for(due, held_, id);
+// The prefixes hold the same, and are due the same.
+void PathSender::send(PrefixGroup ids, RowId row, std::span<const DuePath> due, Pace pace,
+                      bool may_add, Outcome& outcome) {
+  const PrefixId first = first_of(ids);
+  const Cells cells = cells_for(due, held_, first);
   const auto is_held = [&](const DuePath& path) {
-    return held_.at(id, cells[&path - due.data()]).digest == path.cell.digest;
+    return held_.at(first, cells[&path - due.data()]).digest == path.cell.digest;
   };
-  bool is_done = true;
   for (std::size_t rank = 0; rank < due.size(); ++rank) {
     const DuePath& path = due[rank];
-    if (!may_add && held_.at(id, cells[rank]).is_empty()) {
-      additions_.add(group_of(id));  // a limit counts paths
-      continue;
+    const Cell old = held_.at(first, cells[rank]);
+    if (!may_add && old.is_empty()) {
+      outcome.put_off |= ids.prefixes;  // a limit counts paths
+    } else if (const bool is_new = !is_held(path); pace == Pace::go || !is_new) {
+      for (const unsigned place : SetBits{old == path.cell ? 0 : ids.prefixes}) {
+        if (is_new) writer_.announce(prefix_id(ids.page, place), cells[rank], path);
+        held_.set(prefix_id(ids.page, place), cells[rank], path.cell);
+      }
+    } else {
+      outcome.waiting |= ids.prefixes;
+      await_successor(ids, row, cells[rank], pace, rank == 0 && std::ranges::none_of(due, is_held));
     }
-    if (pace == Pace::go || is_held(path)) {
-      if (!is_held(path)) writer_.announce(id, cells[rank], path);
-      held_.set(id, cells[rank], path.cell);
-      continue;
-    }
-    is_done = false;
-    // A lost path awaits its successor only if the recipient would be left with none.
-    const auto source = static_cast<Slot>(held_.at(id, cells[rank]).source);
-    const bool bridges = pace == Pace::wait && rank == 0 && std::ranges::none_of(due, is_held);
-    if (!bridges && !table_.is_eligible(table_.offer_of(source, row))) withdraw(id, cells[rank]);
   }
-  for (std::size_t cell = 0; cell < held_.cells_of(id); ++cell) {
-    if (std::ranges::count(cells, cell) == 0) withdraw(id, cell);
+  for (std::size_t cell = 0; cell < held_.cells_of(first); ++cell) {
+    if (std::ranges::count(cells, cell) == 0) withdraw(ids, cell);
   }
-  return is_done;
 }
 
-void PathSender::withdraw(PrefixId id, std::size_t cell) {
-  if (held_.at(id, cell).is_empty()) return;
-  writer_.withdraw(id, cell);
-  held_.clear(id, cell);
+// A dead path stays meanwhile only if the recipient would be left with none.
+void PathSender::await_successor(PrefixGroup ids, RowId row, std::size_t cell, Pace pace,
+                                 bool is_only_path) {
+  const Cell old = held_.at(first_of(ids), cell);
+  if (old.is_empty()) return;
+  const auto is_dead = [&] { return !due_.works(old, row, first_of(ids)); };
+  if (pace == Pace::wait && is_only_path) {
+    if (!waits_.has_deadline(row) && is_dead()) waits_.impose_deadline(row);
+  } else if (pace == Pace::hunted || is_dead()) {
+    withdraw(ids, cell);
+  }
+}
+
+void PathSender::withdraw(PrefixGroup ids, std::size_t cell) {
+  for (const unsigned place : SetBits{ids.prefixes}) {
+    const PrefixId id = prefix_id(ids.page, place);
+    if (held_.at(id, cell).is_empty()) continue;
+    writer_.withdraw(id, cell);
+    held_.clear(id, cell);
+  }
 }
 
 std::size_t PathSender::backlog() const {

@@ -4,7 +4,8 @@
 #include <optional>
 #include <vector>
 
-#include "core/add_path/path_writer.hpp"
+#include "core/add_path/party.hpp"
+#include "core/add_path/path_news.hpp"
 #include "core/add_path/swap_gate.hpp"
 #include "core/output/waits.hpp"
 #include "core/selection/route.hpp"
@@ -30,24 +31,22 @@ class PathSender {
   [[nodiscard]] bool has_begun() const { return has_begun_; }
   void resend(Family family);
 
-  // The prefixes may be due other paths. Losses are looked at first.
-  void outdate(PrefixGroup ids, bool is_loss);
+  void follow(const PathNews& news);
   // For a new policy.
   void review();
   void begin_turn(bool is_walking) { gate_.begin_turn(is_walking && held_.count() != 0); }
-  // Their row has ceased to wait.
-  void wake(PrefixGroup ids);
   // While a failed source is being swept, stranded prefixes are withdrawn ahead of all else.
   void begin_rescue();
   void end_rescue() { rescued_pages_.reset(); }
   [[nodiscard]] bool is_rescuing() const { return rescued_pages_.has_value(); }
-  // These call outdate(), unless the change cannot alter what is due.
-  void follow(const RouteChange& change);
-  void follow(const OfferChange& change);
 
   [[nodiscard]] bool can_fill() const;
-  // Appends one round of messages.
-  void fill();
+  [[nodiscard]] bool may_ride_with(const PathSender& leader) const;
+  // Appends one round of messages, and gives the party its share of them.
+  void fill(Party& party);
+  // Call when its socket has not taken all of a ride. Rides could else fill its every round, while
+  // more urgent news waits.
+  void need_own_round() { needs_own_round_ = true; }
 
   [[nodiscard]] bool has_urgent_news() const {
     return is_rescuing() || !losses_.empty() || !changes_.empty();
@@ -66,17 +65,36 @@ class PathSender {
   DuePaths& due() { return due_; }
 
  private:
-  enum class Pace : std::uint8_t { go, wait, wait_past_deadline };
+  enum class Pace : std::uint8_t {
+    go,
+    wait,                // and a dead path stays, if the recipient has no other
+    wait_past_deadline,  // and no dead path stays
+    hunted,              // no path stays that is not due
+  };
+  using Queue = PrefixRota PathSender::*;
+  // What became of some prefixes of a page.
+  struct Outcome {
+    PrefixGroup served;
+    PrefixMask waiting = 0;  // their rows will be woken
+    PrefixMask put_off = 0;  // they lack a path, which counts as an addition
+  };
 
+  void outdate(PrefixGroup ids, Staleness staleness = {});
+  void wake(PrefixGroup ids, Staleness staleness);
   void outdate_all();
   void rescue(PageId& page, const effort::Meter& meter);
-  [[nodiscard]] bool is_full(const effort::Meter& round) const;
+  [[nodiscard]] bool is_full(const effort::Meter& round, unsigned quarters = 4) const;
   [[nodiscard]] bool takes_one_path() const;
-  void serve(PrefixQueue& queue, const effort::Meter& meter);
-  bool send_some(PrefixGroup& ids, bool may_add);
+  [[nodiscard]] bool may_add_from(Queue queue) const;
+  void serve(Queue queue, const effort::Meter& meter, Party& party);
+  SlotMask choose_riders(PrefixGroup& ids, Queue queue, const Party& party) const;
+  void send_some(PrefixGroup ids, bool may_add, Outcome& outcome);
+  void conclude(const Outcome& outcome, Queue queue);
   [[nodiscard]] Pace pace_of(RowId row, Waits::Verdict verdict) const;
-  bool send(PrefixId id, RowId row, std::span<const DuePath> due, Pace pace, bool may_add);
-  void withdraw(PrefixId id, std::size_t cell);
+  void send(PrefixGroup ids, RowId row, std::span<const DuePath> due, Pace pace, bool may_add,
+            Outcome& outcome);
+  void await_successor(PrefixGroup ids, RowId row, std::size_t cell, Pace pace, bool is_only_path);
+  void withdraw(PrefixGroup ids, std::size_t cell);
   [[nodiscard]] const Recipient& recipient() const { return bank_[position_of(slot_)]; }
 
   const Table& table_;
@@ -87,14 +105,15 @@ class PathSender {
   mutable DuePaths due_;  // it keeps only scratch
   PathWriter writer_;
 
-  PrefixQueue losses_;
-  PrefixQueue changes_;
-  PrefixQueue additions_;  // prefixes for which it holds nothing, or too few paths
+  PrefixRota losses_;
+  PrefixRota changes_;
+  PrefixRota additions_;  // prefixes for which it holds nothing, or too few paths
   SwapGate gate_{losses_, changes_, additions_};
   std::optional<PageId> rescued_pages_;
   PrefixSet waiting_;
   PrefixSet waiting_losses_;  // of those
   PrefixSet before_end_of_rib_;
+  bool needs_own_round_ = false;
   bool has_begun_ = false;
   bool owes_end_of_rib_ = false;
 };

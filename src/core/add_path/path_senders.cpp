@@ -1,6 +1,7 @@
 #include "core/add_path/path_senders.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 #include "core/add_path/path_sender.hpp"
 
@@ -9,6 +10,9 @@ namespace {
 
 // Past this, the other recipients come first in the next round.
 constexpr effort::Steps steps_for_all = 400'000;
+constexpr std::size_t news_in_a_batch = 256;
+// One page's changes come close together.
+constexpr std::size_t news_searched = 8;
 
 }  // namespace
 
@@ -54,6 +58,7 @@ PathSender* PathSenders::find(Slot slot) const {
 void PathSenders::remove(Slot slot) {
   senders_.erase(slot);
   if (!senders_.empty()) return;
+  news_.clear();
   feed_.remove_observer(*this);
   exporter_.set_side_output(nullptr);
 }
@@ -74,14 +79,35 @@ void PathSenders::review_all() {
 
 void PathSenders::wake(RowId row) {
   if (table_.rows.is_vacant(row)) return;
-  const bool is_refused_by_kernel = table_.output->standing(row) == Standing::failing;
+  PathNews news{PathNews::Kind::end_of_wait, {}, exporter_.waits().staleness_of(row)};
+  if (table_.output->standing(row) == Standing::failing)
+    news = {PathNews::Kind::installed_route, {}, {Fate::lost}};
   for (PrefixGroup room; const PrefixGroup ids : table_.rows.members(row, room)) {
-    for (const auto& [slot, sender] : senders_)
-      is_refused_by_kernel ? sender->outdate(ids, true) : sender->wake(ids);
+    news.ids = ids;
+    note(news);
   }
 }
 
+void PathSenders::note(const PathNews& news) {
+  for (PathNews& earlier : news_ | std::views::reverse | std::views::take(news_searched)) {
+    if (!earlier.may_join(news)) continue;
+    earlier.ids.prefixes |= news.ids.prefixes;
+    return;
+  }
+  if (news_.size() == news_in_a_batch) pass_on_news();
+  news_.push_back(news);
+}
+
+void PathSenders::pass_on_news() {
+  effort::spend(senders_.size() * news_.size());
+  for (const auto& [slot, sender] : senders_) {
+    for (const PathNews& news : news_) sender->follow(news);
+  }
+  news_.clear();
+}
+
 void PathSenders::begin_turn(bool is_walking) {
+  pass_on_news();
   const auto is_swept = [this](Slot source) { return table_.sources[source].is_steady(); };
   if (std::erase_if(failed_, is_swept) != 0 && failed_.empty()) {
     for (const auto& [slot, sender] : senders_) sender->end_rescue();
@@ -90,13 +116,19 @@ void PathSenders::begin_turn(bool is_walking) {
 }
 
 void PathSenders::route_changed(const RouteChange& change) {
-  effort::spend(senders_.size());
-  for (const auto& [slot, sender] : senders_) sender->follow(change);
+  const Slot source = table_.offers.source_of(change.before);
+  PathNews news{PathNews::Kind::installed_route, change.group, {Fate::working, source}};
+  if (change.has_route()) news.successor = table_.offers.source_of(change.after);
+  if (news.successor == source) news.staleness.fate = Fate::replaced;
+  if (change.lost) news.staleness.fate = Fate::lost;
+  note(news);
 }
 
 void PathSenders::offer_changed(const OfferChange& change) {
-  effort::spend(senders_.size());
-  for (const auto& [slot, sender] : senders_) sender->follow(change);
+  Fate fate = change.before == change.after ? Fate::working : Fate::replaced;
+  if (!table_.is_eligible(change.after)) fate = Fate::lost;
+  if (change.before == OfferId::none) fate = Fate::working;
+  note({PathNews::Kind::offer, change.group, {fate, change.source}});
   if (table_.sources[change.source].is_eligible() ||
       std::ranges::count(failed_, change.source) != 0)
     return;
@@ -105,32 +137,48 @@ void PathSenders::offer_changed(const OfferChange& change) {
 }
 
 void PathSenders::fill(const std::function<void(Slot)>& flush) {
+  pass_on_news();
   const effort::Meter meter;
   for (const auto& [slot, sender] : senders_) {
-    while (sender->is_rescuing() && sender->can_fill() && meter.steps() < steps_for_all) {
-      sender->fill();
-      if (!exporter_.recipients(bank_of(slot))[position_of(slot)].out->empty()) flush(slot);
-    }
+    while (sender->is_rescuing() && sender->can_fill() && meter.steps() < steps_for_all)
+      fill(slot, *sender, flush);
   }
   for (std::size_t count = 0; count < senders_.size() && meter.steps() < steps_for_all; ++count) {
     const auto& [slot, sender] = *senders_.nth(next_to_fill_++ % senders_.size());
-    if (!sender->can_fill()) continue;
-    sender->fill();
-    if (!exporter_.recipients(bank_of(slot))[position_of(slot)].out->empty()) flush(slot);
+    if (sender->can_fill()) fill(slot, *sender, flush);
+  }
+}
+
+void PathSenders::fill(Slot slot, PathSender& leader, const std::function<void(Slot)>& flush) {
+  const Recipients& bank = exporter_.recipients(bank_of(slot));
+  Party party{bank, position_of(slot)};
+  for (auto other = senders_.lower_bound(slot_at(bank.bank(), 0));
+       other != senders_.end() && bank_of(other->first) == bank.bank(); ++other) {
+    if (other->second->may_ride_with(leader)) party.add(position_of(other->first), *other->second);
+  }
+  leader.fill(party);
+  for (const unsigned position : SetBits{party.members() | mask_of(slot)}) {
+    if (!bank[position].out->empty()) flush(slot_at(bank.bank(), position));
+  }
+  for (const unsigned position : SetBits{party.members()}) {
+    if (!bank[position].out->empty()) party[position].need_own_round();
   }
 }
 
 bool PathSenders::can_fill() const {
-  return std::ranges::any_of(senders_, [](const auto& one) { return one.second->can_fill(); });
+  return !news_.empty() ||
+         std::ranges::any_of(senders_, [](const auto& one) { return one.second->can_fill(); });
 }
 
 bool PathSenders::has_urgent_news() const {
-  return std::ranges::any_of(senders_,
-                             [](const auto& one) { return one.second->has_urgent_news(); });
+  return !news_.empty() || std::ranges::any_of(senders_, [](const auto& one) {
+    return one.second->has_urgent_news();
+  });
 }
 
 bool PathSenders::is_settled() const {
-  return std::ranges::all_of(senders_, [](const auto& one) { return one.second->is_settled(); });
+  return news_.empty() &&
+         std::ranges::all_of(senders_, [](const auto& one) { return one.second->is_settled(); });
 }
 
 std::size_t PathSenders::advertised(Slot slot) const { return senders_.at(slot)->held().count(); }

@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "core/add_path/path_news.hpp"
 #include "core/output/exporter.hpp"
 
 namespace kestrel {
@@ -45,13 +46,17 @@ class PathSenders : private SideOutput, private TableObserver {
   [[nodiscard]] PrefixMask ids_in_use(PageId page) const override;
 
   void copy_holdings(Slot slot, PathSender& sender) const;
+  void note(const PathNews& news);
+  void pass_on_news();
+  void fill(Slot slot, PathSender& leader, const std::function<void(Slot)>& flush);
 
   Table& table_;
   ChangeFeed& feed_;
   Exporter& exporter_;
   std::uint64_t seed_;
   boost::container::flat_map<Slot, std::unique_ptr<PathSender>> senders_;
-  std::vector<Slot> failed_;  // sources whose sweep is under way
+  std::vector<PathNews> news_;  // joined by page, since every sender must hear of each
+  std::vector<Slot> failed_;    // sources whose sweep is under way
   std::size_t next_to_fill_ = 0;
 };
 

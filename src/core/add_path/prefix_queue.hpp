@@ -1,10 +1,10 @@
 #pragma once
 
 #include <deque>
-#include <utility>
 #include <vector>
 
 #include "core/table/ids.hpp"
+#include "core/table/row_set.hpp"
 
 namespace kestrel {
 
@@ -39,25 +39,28 @@ class PrefixQueue {
   [[nodiscard]] PrefixMask in_page(PageId page) const { return set_.in_page(page); }
   void add(PrefixGroup ids) {
     if (ids.prefixes == 0) return;
-    if (in_page(ids.page) == 0) order_.push_back(ids.page);
+    if (!listed_.has(ids.page)) order_.push_back(ids.page);
+    listed_.add(ids.page);
     set_.add(ids);
   }
   [[nodiscard]] PrefixGroup front() const { return {order_.front(), in_page(order_.front())}; }
-  // Some of those.
-  void pop(PrefixMask prefixes) {
-    set_.remove({order_.front(), prefixes});
-    if (in_page(order_.front()) != 0) return;
-    order_.pop_front();
-    ++popped_;
+  // A page that this empties keeps its place until it comes to the front.
+  void remove(PrefixGroup ids) {
+    set_.remove(ids);
+    for (; !order_.empty() && in_page(order_.front()) == 0; order_.pop_front()) {
+      listed_.remove(order_.front());
+      if (before_mark_ != 0) --before_mark_;
+    }
   }
   // A mark behind the pages that it has now.
-  [[nodiscard]] std::uint64_t end() const { return popped_ + order_.size(); }
-  [[nodiscard]] bool has_passed(std::uint64_t mark) const { return popped_ >= mark; }
+  void set_mark() { before_mark_ = order_.size(); }
+  [[nodiscard]] bool has_passed_mark() const { return before_mark_ == 0; }
 
  private:
   PrefixSet set_;
   std::deque<PageId> order_;
-  std::uint64_t popped_ = 0;
+  RowSet listed_;  // the same pages
+  std::size_t before_mark_ = 0;
 };
 
 }  // namespace kestrel

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/add_path/prefix_queue.hpp"
+#include "core/add_path/prefix_rota.hpp"
 
 namespace kestrel {
 
@@ -9,7 +9,7 @@ namespace kestrel {
 // before the gate closes again, so one change after another cannot starve them.
 class SwapGate {
  public:
-  SwapGate(const PrefixQueue& losses, const PrefixQueue& changes, const PrefixQueue& additions)
+  SwapGate(PrefixRota& losses, PrefixRota& changes, PrefixRota& additions)
       : losses_{losses}, changes_{changes}, additions_{additions} {}
 
   // Call when the recipient's own policy changes.
@@ -21,36 +21,32 @@ class SwapGate {
   // Call in each turn, with whether a walk over the table may yet take routes.
   void begin_turn(bool is_walking) {
     is_expected_ |= is_walking;
-    if (phase_ == Phase::open && is_expected_ && additions_.has_passed(additions_end_))
+    if (phase_ == Phase::open && is_expected_ && additions_.has_passed_mark())
       phase_ = Phase::walking;
     if (phase_ != Phase::walking || is_walking) return;
     is_expected_ = false;
     phase_ = Phase::withdrawing;
-    losses_end_ = losses_.end();
-    changes_end_ = changes_.end();
+    losses_.set_mark();
+    changes_.set_mark();
     open_if_clear();
   }
 
   // Call after serving those two queues.
   void open_if_clear() {
-    if (phase_ != Phase::withdrawing || !losses_.has_passed(losses_end_) ||
-        !changes_.has_passed(changes_end_))
+    if (phase_ != Phase::withdrawing || !losses_.has_passed_mark() || !changes_.has_passed_mark())
       return;
     phase_ = Phase::open;
-    additions_end_ = additions_.end();
+    additions_.set_mark();
   }
 
  private:
   enum class Phase : std::uint8_t { open, walking, withdrawing };
 
-  const PrefixQueue& losses_;
-  const PrefixQueue& changes_;
-  const PrefixQueue& additions_;
+  PrefixRota& losses_;
+  PrefixRota& changes_;
+  PrefixRota& additions_;
   Phase phase_ = Phase::open;
   bool is_expected_ = false;
-  std::uint64_t losses_end_ = 0;
-  std::uint64_t changes_end_ = 0;
-  std::uint64_t additions_end_ = 0;
 };
 
 }  // namespace kestrel

@@ -102,6 +102,9 @@ inline bool Installer::may_alter_decision(const Row& row, OfferId before, OfferI
 inline void Installer::note_change(RowId row, OfferId before, OfferId after) {
   (may_alter_decision(table_.rows[row], before, after) ? undecided_ : stirred_).add(row);
   if (in_event_.size() <= most_lone_rows) in_event_.push_back(row);
+  if (watched_.has(row) && table_.offers.rank(before).is_eligible() &&
+      (before != after || !table_.source_of(before).is_usable()) && !on_death_(row, before))
+    watched_.remove(row);
   const Slot source = table_.offers.source_of(before == OfferId::none ? after : before);
   if (!feed_.are_offers_followed() &&
       table_.sources[source].relationship != Relationship::route_server_client)

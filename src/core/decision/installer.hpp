@@ -26,6 +26,11 @@ class Installer : private RowFollower {
   // It hears of each offer that gets another id, and is still the same route.
   using RenameListener = std::function<void(RowId, OfferId before, OfferId after)>;
   void call_on_rename(RenameListener listener) { on_rename_ = std::move(listener); }
+  // It hears of each accepted offer in a watched row that is withdrawn or replaced, or whose link
+  // fails, and says whether to go on watching.
+  using DeathListener = std::function<bool(RowId, OfferId)>;
+  void call_on_death(DeathListener listener) { on_death_ = std::move(listener); }
+  void watch(RowId row) { watched_.add(row); }
   // For loose prefixes that have none. Their routes do not change, though their offers' ids may.
   void set_label(PrefixGroup group, Label label);
   std::expected<Catalog*, ShelvingFault> add_catalog(const CatalogBody& body, Slot from) {
@@ -96,6 +101,7 @@ class Installer : private RowFollower {
   ChangeFeed feed_{table_};
   NewsListener before_news_;
   RenameListener on_rename_;
+  DeathListener on_death_;
   EditPlanner planner_{table_};
   std::vector<std::uint32_t> whole_;
   std::vector<std::uint32_t> fitted_;
@@ -103,6 +109,7 @@ class Installer : private RowFollower {
 
   RowSet undecided_;
   RowSet stirred_;
+  RowSet watched_;
   std::vector<RowId> rows_;
   std::vector<Decision> decisions_;
   std::vector<OfferChange> offer_changes_;

@@ -18,6 +18,12 @@ OfferId in_other_family(OfferId id, Family family) {
 
 }  // namespace
 
+Waits::Waits(Table& table, Installer& installer, const Holds& holds)
+    : table_{table}, installer_{installer}, holds_{holds} {
+  table.rows.add_follower(*this);
+  installer.call_on_death(std::bind_front(&Waits::note_death, this));
+}
+
 void Waits::expect_a_kernel() {
   has_kernel_ = true;
   installer_.call_on_rename([this](RowId row, OfferId before, OfferId after) {
@@ -74,6 +80,36 @@ bool Waits::works(RowId row, OfferId held) const {
          std::ranges::count(table_.rows[row].offers(), held) != 0;
 }
 
+Staleness Waits::staleness_of(RowId row) const {
+  const OfferId held = deadlines_[row].held;
+  if (works(row, held)) return {Fate::working, table_.offers.source_of(held)};
+  if (held == OfferId::none && (row >= dead_sources_.size() || dead_sources_[row] == 0))
+    return {Fate::working, table_.offers.source_of(table_.rows[row].installed)};
+  const Slot source =
+      held != OfferId::none ? table_.offers.source_of(held) : dead_sources_[row] - 1;
+  const bool is_replaced =
+      table_.sources[source].is_usable() && table_.is_eligible(table_.offer_of(source, row));
+  return {is_replaced ? Fate::replaced : Fate::lost, source};
+}
+
+// For a row whose deadline names no route. Whether it is lost or replaced, the row itself tells.
+void Waits::remember(RowId row, Staleness staleness) {
+  const Slot value = staleness.fate == Fate::working ? 0 : staleness.source + 1;
+  if (value == (row < dead_sources_.size() ? dead_sources_[row] : 0)) return;
+  dead_sources_.grow_to(table_.rows.end());
+  dead_sources_[row] = value;
+}
+
+// Returns whether the row is still worth watching.
+bool Waits::note_death(RowId row, OfferId route) {
+  if (!has_stale_holders(row)) return false;
+  const Slot source = table_.offers.source_of(route);
+  const OfferId held = deadlines_[row].held;
+  if (held == OfferId::none) remember(row, {Fate::lost, source});
+  if (held == OfferId::none || table_.offers.source_of(held) == source) woken_.add(row);
+  return true;
+}
+
 bool Waits::has_stale_holders(RowId row) const {
   return std::ranges::any_of(banks_,
                              [=](const Holdings* bank) { return (*bank)[row].stale() != 0; });
@@ -100,8 +136,11 @@ void Waits::start_deadline(RowId row, OfferId route) {
     doubted_.remove(row);
   } else {
     if (works(row, deadline.held)) deadline.second = deadline_for(deadline.held);
-    if (is_held && route != deadline.held)
+    if (is_held && route != deadline.held) {
+      remember(row, works(row, route) ? staleness_of(row)
+                                      : Staleness{Fate::lost, table_.offers.source_of(route)});
       deadline = {std::min(deadline.second, deadline_for(route))};
+    }
   }
   // What a link in doubt delivers may have been under way since it first fell silent.
   if (const Source& source = table_.source_of(route);
@@ -174,7 +213,9 @@ void Waits::keep_held_routes(OfferStore::Census& census) {
         deadline.held = OfferId::none;
       }
     };
+    const Staleness staleness = staleness_of(row);
     keep_or_forget(deadlines_[row]);
+    if (deadlines_[row].held == OfferId::none) remember(row, staleness);
     for (Cohort& cohort : cohorts_.of(row)) keep_or_forget(cohort.deadline);
   });
 }
@@ -209,6 +250,8 @@ void Waits::split(RowId from, RowId to) {
   for (const RowId row : {from, to}) wake(row);
   // Memory that is never written costs nothing.
   if (deadlines_[to].second != 0 || deadlines_[from].second != 0) deadlines_[to] = deadlines_[from];
+  if (from < dead_sources_.size() && deadlines_[from].held == OfferId::none)
+    remember(to, staleness_of(from));
   cohorts_.copy(from, to);
   if (doubted_.has(from)) limit_by_doubt(to, deadline_of_doubt(from));
 }
@@ -230,6 +273,8 @@ void Waits::merged(RowId row, RowId into) {
   const Deadline one = deadlines_[row];
   const Deadline other = deadlines_[into];
   if (into != no_row && one.second > second_) {
+    if (one.held != other.held && has_stale_holders(into))
+      remember(into, std::ranges::min(staleness_of(row), staleness_of(into), {}, &Staleness::fate));
     deadlines_[into] = other.second <= second_ && !waiting_.has(into)
                            ? one
                            : Deadline{std::min(one.second, other.second),

@@ -3,6 +3,7 @@
 #include "core/output/cohorts.hpp"
 #include "core/output/holdings.hpp"
 #include "core/output/holds.hpp"
+#include "core/output/staleness.hpp"
 
 namespace kestrel {
 
@@ -21,10 +22,7 @@ class Waits : private RowFollower {
     last_resort,      // its deadline has come: it is withdrawn, and announced later
   };
 
-  Waits(Table& table, Installer& installer, const Holds& holds)
-      : table_{table}, installer_{installer}, holds_{holds} {
-    table.rows.add_follower(*this);
-  }
+  Waits(Table& table, Installer& installer, const Holds& holds);
 
   // In the order of the banks.
   void add_bank(const Holdings& holdings) { banks_.push_back(&holdings); }
@@ -69,6 +67,10 @@ class Waits : private RowFollower {
   // Call before those who are up to date with this route come to be owed the row. A deadline
   // counts only while someone holds a stale route.
   void start_deadline(RowId row, OfferId route);
+  // A wait has none while the route that was installed before it works. But a recipient that is set
+  // aside may hold another.
+  [[nodiscard]] bool has_deadline(RowId row) const { return !works(row, deadlines_[row].held); }
+  void impose_deadline(RowId row) { deadlines_[row] = {deadline_for(deadlines_[row].held)}; }
   // The holders whom a last resort must spare, since the routes that they hold have time left.
   SlotMask with_time_left(RowId row, Bank bank);
   [[nodiscard]] bool has_cohorts() const { return !cohorts_.empty(); }
@@ -87,18 +89,11 @@ class Waits : private RowFollower {
   [[nodiscard]] bool is_pressing(RowId row) const {
     return is_overdue(row) || deadline_of_doubt(row) <= second_;
   }
-  // The route that neighbors hold came by a link of ours that has failed, or was withdrawn.
-  [[nodiscard]] bool is_failover(RowId row) const {
-    const OfferId held = deadlines_[row].held;
-    return held != OfferId::none &&
-           (!table_.source_of(held).is_usable() ||
-            !table_.is_eligible(table_.offer_of(table_.offers.source_of(held), row)));
-  }
-  // Whose route they hold. If that differs among them, the installed route's source stands in.
-  [[nodiscard]] Slot source_held(RowId row) const {
-    const OfferId held = deadlines_[row].held;
-    return table_.offers.source_of(held != OfferId::none ? held : table_.rows[row].installed);
-  }
+  // What has become of the route that neighbors hold. If they hold several, it is the last that
+  // died.
+  [[nodiscard]] Staleness staleness_of(RowId row) const;
+  // The row is woken when one of those dies, even if it is no longer installed.
+  void watch(RowId row) { installer_.watch(row); }
   // Wakes the rows whose deadlines have come. It looks twice in each second.
   void wake_overdue();
   [[nodiscard]] Instant next_deadline() const { return waiting_.empty() ? never : next_look_; }
@@ -132,6 +127,8 @@ class Waits : private RowFollower {
   [[nodiscard]] Second deadline_of_doubt(RowId row) const {
     return doubted_.has(row) ? deadlines_of_doubts_[row] : UINT32_MAX;
   }
+  void remember(RowId row, Staleness staleness);
+  bool note_death(RowId row, OfferId route);
   void limit_by_doubt(RowId row, Second second);
   [[nodiscard]] bool has_stale_holders(RowId row) const;
   void renew(RowId row, Deadline& deadline) const;
@@ -155,6 +152,8 @@ class Waits : private RowFollower {
   RowSet untaken_;  // by the kernel
   RowSet failing_;
   ZeroedArray<Deadline> deadlines_;
+  ZeroedArray<Slot>
+      dead_sources_;         // where a deadline names no route: one more than such a source, or 0
   RowSet with_held_routes_;  // at least the rows whose deadlines name an offer
   RowSet doubted_;           // the route that neighbors hold ended while its link was in doubt
   ZeroedArray<Second> deadlines_of_doubts_;

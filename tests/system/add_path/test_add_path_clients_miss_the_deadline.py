@@ -1,13 +1,8 @@
-"""A route server with ADD-PATH clients keeps a lost member's routes far past the deadline.
+"""A route server with ADD-PATH clients rids them of a lost member's routes in time.
 
 Promise 2: a lost session's routes are withdrawn or replaced at every neighbor within the hold time
-plus 5 s (14 s). docs/route-server.md adds that a slow server withdraws first, and docs/paths.md
-advises ADD-PATH for its clients, warning only of memory. This exchange is under a quarter of
+plus 5 s (14 s). This exchange is under a quarter of
 the one in docs/benchmarks.md, and all clients read at once. The test takes 4 GiB and two minutes.
-
-Cause: each PathSender (core/add_path/path_sender.cpp) handles a loss by deciding, encoding and
-hashing the row's remaining paths again, for itself alone. It has no cheap withdrawal pass near the
-deadline, as ClientOutbox::watch_deadlines() has. `last_resort_withdrawals` stays 0.
 """
 
 import select
@@ -21,7 +16,6 @@ from harness import tables, wire
 from harness.add_path import RECEIVE, capability
 from harness.crowd import Crowd
 from harness.kestrel import Kestrel
-from harness.known_bugs import known_bug, symptom
 from harness.network import Network
 from harness.speaker import Speaker, start_with
 from harness.waiting import wait_equal
@@ -73,11 +67,10 @@ def seconds_to_withdraw(network: Network, add_path: bool) -> float:
 
 
 @pytest.mark.timed
-@known_bug("ADD-PATH sessions share no work")
 def test_add_path_clients_miss_the_deadline(network: Network) -> None:
     seconds = seconds_to_withdraw(network, add_path=True)
-    with symptom():
-        assert seconds < DEADLINE
+    print(f"{seconds:.1f} s")
+    assert seconds < DEADLINE
 
 
 @pytest.mark.timed

@@ -1,11 +1,8 @@
-"""A reflector with 37 ADD-PATH clients and full tables misses promise 2, with fast readers.
+"""A reflector with 37 ADD-PATH clients and full tables keeps promise 2, with fast readers.
 
 Promises: B2 and B11 (40 neighbors and 900,000 prefixes). One of three borders freezes, and its
 paths must be replaced at every client within 14 s. After the hold time, the test counts only the
 routing thread's own processor time, so a busy host matters little. The control has no `add_path`.
-
-Cause: each `PathSender` decides, encodes and hashes all of a row's paths for itself, and has no
-last resort at the deadline.
 """
 
 import contextlib
@@ -17,7 +14,6 @@ import pytest
 from harness import tables, wire
 from harness.add_path import RECEIVE, PathSpeaker
 from harness.kestrel import Kestrel
-from harness.known_bugs import known_bug, symptom
 from harness.network import Network
 from harness.speaker import Connection
 from harness.waiting import wait_for
@@ -81,11 +77,10 @@ def seconds_to_repair(network: Network, mode: int) -> float:
 
 
 @pytest.mark.timed
-@known_bug("ADD-PATH sessions share no work")
 def test_add_path_reflector_misses_the_deadline(network: Network) -> None:
     seconds = seconds_to_repair(network, RECEIVE)
-    with symptom():
-        assert seconds < DEADLINE
+    print(f"{seconds:.1f} s")
+    assert seconds < DEADLINE
 
 
 @pytest.mark.timed

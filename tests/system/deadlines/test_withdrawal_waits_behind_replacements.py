@@ -1,11 +1,8 @@
-"""With `send_backup` or ADD-PATH, a dead route's withdrawal waits behind all replacements.
+"""With `send_backup` or ADD-PATH, a dead route's withdrawal passes the backlog of replacements.
 
 A provider with a backup is lost, and then a customer without one.
-The slow reader needs one message to be rid of the customer's prefix, and reads megabytes of others
-first. The same reader without the key has it in time.
-
-Cause: `PathSender` has one first-in-first-out queue, `losses_`, for lost routes with and without
-a replacement, and is never told of lone changes (`Exporter::hurry` reaches only the outboxes).
+The slow reader needs one message to be rid of the customer's prefix, and is owed megabytes of
+others.
 """
 
 import time
@@ -15,7 +12,6 @@ import pytest
 from harness import tables
 from harness.add_path import RECEIVE, PathSpeaker
 from harness.kestrel import Kestrel
-from harness.known_bugs import known_bug, symptom
 from harness.network import Network
 from harness.speaker import Speaker, start_with
 from harness.waiting import wait_equal, wait_for
@@ -55,12 +51,9 @@ def seconds_to_withdraw(network: Network, kind: str) -> float:
     return time.monotonic() - lost
 
 
-@known_bug("withdrawals and replacements share a queue")
 @pytest.mark.parametrize("kind", KINDS)
 def test_withdrawal_waits_behind_replacements(network: Network, kind: str) -> None:
-    seconds = seconds_to_withdraw(network, kind)
-    with symptom():
-        assert seconds < DEADLINE
+    assert seconds_to_withdraw(network, kind) < DEADLINE
 
 
 def test_withdrawal_waits_behind_replacements_control(network: Network) -> None:
