@@ -71,8 +71,34 @@ bool DuePaths::add(OfferId offer, PrefixGroup& ids) {
   // Two routes that leave as the same bytes are one path.
   const auto is_same = [&](const DuePath& other) { return other.cell.digest == path.cell.digest; };
   if (std::ranges::any_of(std::span{paths_}.first(count_), is_same)) return false;
+  rank_behind_its_like(path);
+  if (std::ranges::any_of(std::span{paths_}.first(count_), is_same)) return false;
   ++count_;
   return true;
+}
+
+// Packets that are sent to us take our best route, whichever path their sender chose. In a tie it
+// could only choose by age, and might announce an AS path that its packets do not take.
+void DuePaths::rank_behind_its_like(DuePath& path) const {
+  const auto leads_to_us = [](const DuePath& one) { return one.route.has_our_next_hop(); };
+  const auto earlier = std::span{paths_}.first(count_);
+  const auto first = std::ranges::find_if(earlier, leads_to_us);
+  if (first == earlier.end() || !leads_to_us(path)) return;
+  const Attributes& best = first->route.attributes();
+  const Attributes& spare = path.route.attributes();
+  const std::uint32_t preference = best.local_pref.value_or(0);
+  if (preference == 0 || spare.local_pref < preference ||
+      (spare.local_pref == preference && spare.path.size() > best.path.size()))
+    return;
+  path.route.change_local_pref(preference - 1, family_of(path.offer), bank_[position_].profile);
+  path.cell = cell_for(path);
+}
+
+Cell DuePaths::cell_for(const DuePath& path) const {
+  const auto [head, attributes] = path.route.message().encoded();
+  const std::uint64_t hash = XXH3_64bits_withSeed(
+      attributes.data(), attributes.size(), XXH3_64bits_withSeed(head.data(), head.size(), seed_));
+  return {hash >> (64 - Cell::digest_bits) | Cell::is_current, table_.offers.source_of(path.offer)};
 }
 
 // Returns false if the recipient cannot have it.
@@ -101,11 +127,8 @@ bool DuePaths::encode(OfferId offer, PrefixGroup& ids, DuePath& path) {
   if (room == 0 || (room < id_size + largest_encoded_prefix && !keep_alike(ids.prefixes, fits)))
     return false;
 
-  const auto [lead, attributes] = path.route.message().encoded();
-  const std::uint64_t hash = XXH3_64bits_withSeed(
-      attributes.data(), attributes.size(), XXH3_64bits_withSeed(lead.data(), lead.size(), seed_));
   path.offer = offer;
-  path.cell = {hash >> (64 - Cell::digest_bits) | Cell::is_current, table_.offers.source_of(offer)};
+  path.cell = cell_for(path);
   return true;
 }
 

@@ -35,6 +35,8 @@ class DuePaths {
  private:
   bool add(OfferId offer, PrefixGroup& ids);
   bool encode(OfferId offer, PrefixGroup& ids, DuePath& path);
+  void rank_behind_its_like(DuePath& path) const;
+  [[nodiscard]] Cell cell_for(const DuePath& path) const;
 
   const Table& table_;
   const Recipients& bank_;

@@ -99,6 +99,11 @@ class ExportedRoute {
   // For a labelled offer: encodes all but the label, which the profile must leave as it is.
   Verdict encode_head(const Table& table, OfferId offer, Family family,
                       const ExportProfile& profile, PrefixClass prefix_class, Label label);
+  // After encode(), for an iBGP neighbor.
+  void change_local_pref(std::uint32_t value, Family family, const ExportProfile& profile) {
+    attributes_.local_pref = value;
+    message_.set(attributes_, family, profile.four_byte_as);
+  }
 
   [[nodiscard]] const Attributes& attributes() const { return attributes_; }
   [[nodiscard]] const UpdateTemplate& message() const { return message_; }

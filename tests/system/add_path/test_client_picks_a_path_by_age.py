@@ -1,13 +1,8 @@
-"""An ADD-PATH client picks among its reflector's own exits by age, and announces the unused one.
+"""Of its reflector's own exits, an ADD-PATH client picks the one in use, whichever came first.
 
-Age should never decide. A reflector with a peer's and a customer's route
-of equal preference sends both, each with itself as next hop. It forwards to the peer. If the
-customer's came first, the client installs that, and announces it to its provider, whose traffic
-then leaves by the peer. In the other order the provider gets nothing. With two providers and no
-rules, the client likewise shows and announces an AS path that its packets do not take.
-
-Cause: the last step of `compare_after_med` is the slot, which follows from the order of arrival.
-`choose_paths` compares exits as received, before export has made both next hops our own.
+A reflector with a peer's and a customer's route of equal preference sends both, each with itself
+as next hop. It forwards to the peer. A client that installed the customer's route would announce
+it to its provider, whose traffic would then leave by the peer.
 """
 
 import time
@@ -15,7 +10,6 @@ import time
 import pytest
 
 from harness.kestrel import Kestrel
-from harness.known_bugs import known_bug, symptom
 from harness.network import Network
 from harness.router import AsPath
 from harness.speaker import Speaker, start_with
@@ -48,12 +42,9 @@ def clients_choice(network: Network, roles: tuple[str, str],
     return client.routes()[PREFIX], provider.routes()
 
 
-@known_bug("paths with one next hop are ranked by age")
 @pytest.mark.parametrize("roles", ROLES, ids="-".join)
 def test_client_picks_a_path_by_age(network: Network, roles: tuple[str, str]) -> None:
-    found = clients_choice(network, roles, False)
-    with symptom():
-        assert found == (USED, {})
+    assert clients_choice(network, roles, False) == (USED, {})
 
 
 @pytest.mark.parametrize("roles", ROLES, ids="-".join)
