@@ -9,6 +9,6 @@ Also, a restart was cold if a reload had turned `graceful_restart` on.
 
 **Fix:** The tag says that no neighbor holds a route that needs the kernel. A run without routes puts it if it found one, or once all sessions with the key are up, or once the restart time of our OPEN has passed.
 
-**Test:** the last ones of `test_emptied_kernel_is_called_preserved.py` and `test_restart_without_kernel_routes_is_cold.py` in `tests/system/restarts/`.
+**Test:** `test_emptied_kernel_is_called_preserved.py` and `test_restart_without_kernel_routes_is_cold.py` in `tests/system/restarts/`.
 
 **Cost:** Within 120 s of a cold start, a router without kernel routes restarts cold if such a neighbor is absent, or is a range.

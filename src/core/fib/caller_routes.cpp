@@ -75,7 +75,13 @@ std::vector<Prefix> CallerRoutes::survey(const NetworkView& view) {
   };
   note_differences(areas_, before);
   note_differences(before, areas_);
-  for (const Prefix& area : outermost_of(altered)) judge_those_overlapping(area);
+  // A change of the default route must not cost a lookup for each route of a full table.
+  const auto beats_learned = [](const auto& areas, const Prefix& prefix) {
+    const auto around = longest_match(areas, prefix);
+    return around != areas.end() && !around->second.is_default && !around->second.way.throws();
+  };
+  for (const Prefix& area : altered)
+    judge_those_overlapping(area, beats_learned(before, area) || beats_learned(areas_, area));
   changed_.merge(altered);
   std::vector<Prefix> added = outermost_of(areas_ | std::views::keys);
   const std::vector<Prefix> known = std::exchange(outermost_, added);
@@ -106,12 +112,20 @@ void CallerRoutes::note(const Prefix& prefix, Ours ours) {
   if (ours != before) judge(prefix, ours);
 }
 
-void CallerRoutes::judge_those_overlapping(const Prefix& area) {
+void CallerRoutes::judge_those_overlapping(const Prefix& area, bool learned_too) {
   for (unsigned length = 0; length < area.length(); ++length) {
     const auto wider = ours_.find({area.address(), length});
     if (wider != ours_.end()) judge(wider->first, wider->second);
   }
-  for (const auto& [prefix, ours] : within(ours_, area)) judge(prefix, ours);
+  const std::set<Prefix>& taking = taking_[area.family()];
+  std::optional<Prefix> taken;  // the outermost so far, in which a learned route may have to throw
+  if (longest_match(taking, area) != taking.end()) taken = area;
+  for (const auto& [prefix, ours] : within(ours_, area)) {
+    const bool is_inside = taken && taken->contains(prefix);
+    if (!learned_too && !is_inside && ours.kind == Ours::Kind::forwarding) continue;
+    judge(prefix, ours);
+    if (!is_inside && taking.contains(prefix)) taken = prefix;
+  }
 }
 
 // Notes what our route does to callers, and where the table may have to change for that.

@@ -55,7 +55,7 @@ class CallerRoutes {
 
   void add_area(const NetworkView& view, const Prefix& prefix);
   void judge(const Prefix& prefix, Ours ours);
-  void judge_those_overlapping(const Prefix& area);
+  void judge_those_overlapping(const Prefix& area, bool learned_too);
   static bool takes_from(const Area& area, const Prefix& prefix, Ours ours);
   static bool stops_arp(const Area& area, const Prefix& prefix, Ours ours);
   [[nodiscard]] std::optional<Exemption> wanted_for(const Prefix& prefix) const;

@@ -59,17 +59,22 @@ def test_unused_space_goes_to_a_provider_that_a_reload_added(network: Network, b
         assert gateway_to(ours.host, INSIDE) is None
 
 
-@pytest.mark.parametrize("stray", ["172.16.9.1/24", "172.16.9.1/32"], ids=["subnet", "control"])
-def test_an_ipv4_subnet_at_one_end_loses_all_ipv4(network: Network, stray: str) -> None:
+@pytest.mark.parametrize("stray, far_asn", [
+    pytest.param("172.16.9.1/24", 64501, id="subnet"),
+    pytest.param("172.16.9.1/24", 64500, id="ibgp", marks=known_bug("bug 220")),
+    pytest.param("172.16.9.1/32", 64501, id="control")])
+def test_an_ipv4_subnet_at_one_end_loses_all_ipv4(network: Network, stray: str,
+                                                  far_asn: int) -> None:
     """The session runs between global IPv6 addresses."""
-    near, far = Kestrel(network, 64500, originate=[PREFIX]), Kestrel(network, 64501)
+    near, far = Kestrel(network, 64500, originate=[PREFIX]), Kestrel(network, far_asn)
     cable = Cable(1, near.host, far.host)
     for router, end, other, other_end, relationship in (
             (near, cable.near, far, cable.far, "provider"),
             (far, cable.far, near, cable.near, "customer")):
         router.host.ip(f"address del {end.ipv4}/24 dev cable1")
-        router.neighbors.append(
-            {"address": other_end.ipv6, "asn": other.asn, "relationship": relationship})
+        router.neighbors.append({"address": other_end.ipv6, "asn": other.asn})
+        if far.asn != near.asn:
+            router.neighbors[0]["relationship"] = relationship
         router.more_config = "[fib]\n"
     make_router(near.host, PREFIX)
     far.host.ip("route add default via 10.0.0.99")  # management
@@ -79,4 +84,5 @@ def test_an_ipv4_subnet_at_one_end_loses_all_ipv4(network: Network, stray: str) 
     wait_equal(lambda: doors_taken(far.host, PREFIX, doors), ({"cable"}, 0))
     near.host.ip(f"address add {stray} dev cable1")
     time.sleep(3)
-    assert doors_taken(far.host, PREFIX, doors) == ({"cable"}, 0)
+    with symptom():
+        assert doors_taken(far.host, PREFIX, doors) == ({"cable"}, 0)

@@ -5,6 +5,7 @@ import time
 from harness.border import end_table
 from harness.kernel import kernel_prefixes
 from harness.kestrel import Kestrel
+from harness.known_bugs import known_bug, symptom
 from harness.network import Network
 from harness.speaker import Speaker, start_with
 from harness.waiting import wait_equal
@@ -12,8 +13,9 @@ from harness.waiting import wait_equal
 PREFIX = "11.0.0.0/24"
 
 
-def seconds_of_black_hole(network: Network, flaps: bool, runs_meanwhile: bool = False) -> float:
-    router = Kestrel(network, 64500, graceful_restart=True)
+def seconds_of_black_hole(network: Network, flaps: bool, runs_meanwhile: bool = False,
+                          own: tuple[str, ...] = ()) -> float:
+    router = Kestrel(network, 64500, graceful_restart=True, originate=list(own))
     router.more_config = "[fib]\n"
     customer = Kestrel(network, 64501, graceful_restart=True)
     router.add_neighbor(customer, "customer")
@@ -26,7 +28,8 @@ def seconds_of_black_hole(network: Network, flaps: bool, runs_meanwhile: bool = 
     other_provider.announce(PREFIX, path=(64504, 7, 8, 64502))
     for speaker in upstream, other_provider:
         end_table(speaker)
-    wait_equal(customer.routes, {PREFIX: (64500, 64502)})
+    paths: dict[str, tuple[int, ...]] = dict.fromkeys(own, (64500,))
+    wait_equal(customer.routes, paths | {PREFIX: (64500, 64502)})
     router.wait_settled()
 
     router.stop()
@@ -36,7 +39,7 @@ def seconds_of_black_hole(network: Network, flaps: bool, runs_meanwhile: bool = 
             router.start()
             router.stop()
         router.host.ip("link set eth0 up")
-        assert not kernel_prefixes(router.host)
+        assert kernel_prefixes(router.host) == set(own)
     time.sleep(2)
     router.start()  # the upstream still forwards, and is slow to connect again
     router.wait_established(customer)
@@ -58,3 +61,10 @@ def test_emptied_kernel_is_called_preserved_control(network: Network) -> None:
 
 def test_after_a_run_that_reached_no_neighbor(network: Network) -> None:
     assert seconds_of_black_hole(network, flaps=True, runs_meanwhile=True) < 3
+
+
+@known_bug("bug 502")
+def test_if_only_some_routes_were_lost(network: Network) -> None:
+    seconds = seconds_of_black_hole(network, flaps=True, own=("203.0.113.0/24",))
+    with symptom():
+        assert seconds < 3
