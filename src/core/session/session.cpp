@@ -20,6 +20,15 @@ std::unexpected<Notification> out_of_turn(ErrorCode code, Message message) {
   return std::unexpected(Notification{code, {}, {std::to_underlying(message.type)}});
 }
 
+// A starved router may read a whole handshake at once, up to the neighbor's giving up on it.
+bool leads_only_to_a_notification(Bytes input) {
+  while (const std::optional<Message> message = frame_message(input).value_or(std::nullopt)) {
+    if (message->type != MessageType::keepalive) return message->type == MessageType::notification;
+    input = input.subspan(message->size());
+  }
+  return false;
+}
+
 }  // namespace
 
 Session::Session(Speaker self, SessionConfig config, bool passive, Host& host,
@@ -53,6 +62,9 @@ Bytes Session::received(ConnectionId id, Bytes bytes, Instant now) {
   }
   Bytes unread;
   const auto framing = connection->read_messages(bytes, now, [&](Message message, Bytes& rest) {
+    if (connection->state == open_confirm && message.type == MessageType::keepalive &&
+        leads_only_to_a_notification(rest))
+      return true;
     if (const auto handled = handle(*connection, message, now); !handled) {
       fail(*connection, handled.error(), now);
     } else if (message.type == MessageType::update) {

@@ -27,8 +27,12 @@ constexpr Duration readiness_poll = Milliseconds{2};
 
 Notification collision() { return {ErrorCode::connection_collision}; }
 
-Duration wait_for_confirmation(Duration hold_time) {
-  return hold_time == Duration::zero() ? longest_open_wait : std::min(hold_time, longest_open_wait);
+// No route depends on this wait. A starved Kestrel's second thread can speak for it only once it
+// has read our OPEN, so until then its silence says nothing (journal/bugs/561).
+Duration wait_for_confirmation(const Agreement& agreement) {
+  if (agreement.hold_time == Duration::zero() || agreement.theirs.is_from_kestrel())
+    return longest_open_wait;
+  return std::min<Duration>(agreement.hold_time, longest_open_wait);
 }
 
 }  // namespace
@@ -140,7 +144,7 @@ std::expected<void, Notification> Session::handle_open(Connection& connection, B
   connection.agreement = *agreement;
   connection.their_open.assign(body.begin(), body.end());
   connection.state = open_confirm;
-  connection.start_hold_timers(wait_for_confirmation(agreement->hold_time), now);
+  connection.start_hold_timers(wait_for_confirmation(*agreement), now);
 
   // RFC 4271 §6.8, RFC 6286 §2.3: the connection dialled by the higher identifier survives.
   const bool ours_survives = std::tie(self_.id, self_.asn) > std::tie(open->id, open->asn);
@@ -198,7 +202,7 @@ void Session::establish(Connection& connection, Instant now) {
   is_call_unanswered_ = false;
   passed_limit_at_.reset();
   if (const Duration hold_time = connection.agreement.hold_time;
-      hold_time != wait_for_confirmation(hold_time))
+      hold_time != wait_for_confirmation(connection.agreement))
     connection.start_hold_timers(hold_time, now);
   // After a pause, the whole handshake may have been waiting for longer than the hold time.
   connection.check_hold_timer_soon(now);

@@ -92,6 +92,37 @@ TEST(AHandshake, OutwaitsAPauseOfHalfALongHoldTime) {
   EXPECT_NE(script.session.established(), nullptr);
 }
 
+TEST(AHandshake, OutwaitsAKestrelThatIsStarvedAfterItsOpen) {
+  for (const bool is_kestrel : {true, false}) {
+    ScriptedSession script;
+    const ConnectionId id = script.call();
+    Open theirs = ScriptedSession::usual_open();
+    theirs.catalogs = is_kestrel;
+    Buffer message;
+    encode(theirs, message);
+    script.send(id, message);
+    script.advance(27s);
+    message.clear();
+    encode_keepalive(message);
+    script.send(id, message);
+    EXPECT_EQ(script.session.established() != nullptr, is_kestrel);
+
+    script.advance(10s);
+    EXPECT_EQ(script.session.established(), nullptr) << "the agreed hold time applies from then on";
+  }
+}
+
+TEST(AHandshake, BeginsNoSessionIfTheNeighborHasGivenUpOnIt) {
+  ScriptedSession script;
+  Buffer unread;
+  encode(ScriptedSession::usual_open(), unread);
+  for (int count = 0; count < 3; ++count) encode_keepalive(unread);
+  encode(Notification{ErrorCode::hold_timer_expired}, unread);
+  script.send(script.call(), unread);
+  EXPECT_EQ(script.sessions_begun, 0);
+  EXPECT_EQ(script.session.last_error(), "received hold timer expired (4/0)");
+}
+
 // We were slow to answer the call that would have won, and the neighbor has given up on it.
 TEST(ACollision, IsDecidedOnlyOnceTheAnswerToOurKeepaliveIsRead) {
   ScriptedSession script{ScriptedSession::usual_config(), false};

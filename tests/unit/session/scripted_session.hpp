@@ -64,6 +64,7 @@ class ScriptedSession : private Host, private SessionListener {
   bool is_full = false;  // the socket
   bool is_ready = true;
   std::size_t catalog_messages = 0;
+  std::size_t sessions_begun = 0;
   Session session;
 
  private:
@@ -84,7 +85,7 @@ class ScriptedSession : private Host, private SessionListener {
   void timers_changed() override {}
   void connection_added(ConnectionId /*id*/) override {}
   void connection_removed(ConnectionId /*id*/) override {}
-  void session_established(Instant /*now*/) override {}
+  void session_established(Instant /*now*/) override { ++sessions_begun; }
   void session_lost(Instant /*now*/) override {}
   void attempt_failed(Instant /*now*/) override {}
   std::expected<void, Notification> update_received(Bytes /*body*/, Instant /*now*/) override {
