@@ -23,5 +23,5 @@ up to 3.3 s, and it would cost honest neighbors on a crowded host their question
 
 **Tests of what remains.** With version 2, a backup was announced after 0.06 s if its source answered, 0.12 s if it came in an UPDATE, 0.46 s if the source was mute,
 and 1.84 s if it said WAIT. [A shorter wait for the mute](new-waits-add-up.md) was tried. Version 3 allows those two 2 s and 10 s by design, which
-`tests/system/catalogs/test_unanswered_question.py` now tests as limits. In `test_worn_catalogs.py`, 100 reloads
+`tests/system/catalogs/test_unanswered_question.py` tests as limits. Its first demand, 0.3 s, is marked as expected to fail. In `test_worn_catalogs.py`, 100 reloads
 that each change one prefix make a new session take 5,090 bytes, where the same table takes under 1,000 when fresh. [Cutting catalogs again](../catalogs-lasting.md#cutting-again) was built, and failed.

@@ -29,10 +29,10 @@ A rule that does not ask what is installed oscillates, if one router has that se
 **Between two reflectors**, as a model trying to break the fix found, each moved to the other's copy, which was still untagged, and so withdrew its own. The lingering route was then not the installed one, and
 the peer's won. Now a lingering route does not yield to a copy from the same router of ours. Only an installed route lingers, as before.
 
-**Not covered:** A second link that loses to a peer's route on another router still leads to a withdrawal without a tag. So does a drain of an internal neighbor.
-Each costs packets for as long as a withdrawal travels.
+**Still open:** A second link that loses to a peer's route on another router still leads to a withdrawal without a tag.
+After a stop, a tag that the customer sends, or the drain of an internal neighbor, the provider does get the tag, but the withdrawal follows within a second.
+Each costs packets for as long as a withdrawal travels, and each has a marked test in `test_drain_steps.py`.
 
-**Still open:** So does a tag that the customer sends; a test in `test_drain_steps.py` is expected to fail. No code was tried. The route would have to linger on a timer of its own, as [157](157-drain-circles.md) says.
-
-So does a stop, which sends LOCAL_PREF 0 inside; that test is expected to fail too. Asking the others to let its customers' routes linger passed it, and was undone: their traffic then stayed
+For the customer's tag no code was tried. The route would have to linger on a timer of its own, as [157](157-drain-circles.md) says.
+For a stop, asking the others to let its customers' routes linger was tried and undone: their traffic then stayed
 on the stopping router until its sessions closed, which `test_planned_stop.py` forbids. A stop would need two steps within its 10 s, and that was not tried.

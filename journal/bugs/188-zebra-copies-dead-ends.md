@@ -32,3 +32,4 @@ The file's last test passed at times before the fix, since zebra's sweep at its 
 
 **Its cost.** A running zebra 8.4.4 now logs an error for each route that we write on an object: 5,000 for 5,000 routes, against none with protocol 186. It leaves the routes alone.
 So `protocol = 186` stays useful beside FRR with a large table, and the first fix stays for it.
+With that protocol, zebra still copies routes beyond the budget of objects, which a marked case of the last test shows.

@@ -11,3 +11,5 @@
 **Test:** `tests/system/sessions/test_cut_after_a_slow_handshake.py`, and two cases of `CongestedLink`.
 
 **Cost:** A queue of over 2 s in a session's first 32 packets can make its link suspect.
+
+**Still open:** A one-way cut then takes 2.3 s to notice, in place of 0.7 s. A marked test in that file shows it.

@@ -8,6 +8,7 @@ import pytest
 
 from harness import catalogs, wire
 from harness.kestrel import Kestrel
+from harness.known_bugs import known_bug, symptom
 from harness.network import Network
 from harness.speaker import Connection, Session, Speaker, start_with
 from harness.waiting import wait_equal
@@ -91,6 +92,14 @@ def test_an_unconfirmed_backup_waits_but_not_for_the_deadline(network: Network,
 
 def test_a_source_that_only_says_wait_gains_time_up_to_a_limit(network: Network) -> None:
     assert 2 < seconds_until_replaced(network, "waits") < 14
+
+
+@known_bug("bug 23, the rest")
+@pytest.mark.parametrize("conduct", ["waits", "is mute"])
+def test_it_delays_the_backup_no_more_than_standard_bgp(network: Network, conduct: str) -> None:
+    seconds = seconds_until_replaced(network, conduct)
+    with symptom():
+        assert seconds < 0.3
 
 
 @pytest.mark.timed

@@ -7,6 +7,7 @@ import pytest
 from harness import wire
 from harness.border import INSIDE, INSIDE6, PREFIX, PREFIX6, Border, via
 from harness.kernel import PROTOCOL, kernel_nexthops, kernel_prefixes, kernel_routes
+from harness.known_bugs import known_race, symptom
 from harness.network import Network
 from harness.peers.frr_suite import start_zebra_alone
 from harness.waiting import wait_equal, wait_for
@@ -52,8 +53,11 @@ def test_dead_ends_outlive_their_objects(network: Network, damage: list[str]) ->
     assert kernel_nexthops(border.host) == []
 
 
-def test_zebra_copies_no_route_that_names_its_gateway(network: Network) -> None:
+@pytest.mark.parametrize("protocol", [
+    PROTOCOL, pytest.param(186, marks=known_race("bug 188, with FRR's protocol number"))])
+def test_zebra_copies_no_route_that_names_its_gateway(network: Network, protocol: int) -> None:
     border = Border(network)
+    border.kestrel.more_config += f"protocol = {protocol}\n"
     border.host.ip("address add 10.8.0.1/16 dev eth0")
     border.start()
     for index in range(2100):
@@ -69,4 +73,5 @@ def test_zebra_copies_no_route_that_names_its_gateway(network: Network) -> None:
     wait_for(lambda: kernel_nexthops(border.host, 11), "zebra's first objects")
     for _ in range(10):
         time.sleep(1)
-        assert not any(route["metric"] == 20 for route in kernel_routes(border.host, 186))
+        with symptom():
+            assert not any(route["metric"] == 20 for route in kernel_routes(border.host, 186))

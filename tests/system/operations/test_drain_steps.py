@@ -6,12 +6,14 @@
 """
 
 import subprocess
+import time
 
 import pytest
 
 from harness import wire
 from harness.border import end_table
 from harness.kestrel import Kestrel
+from harness.known_bugs import known_bug, known_race, symptom
 from harness.network import Network
 from harness.paths import KESTRELCTL
 from harness.speaker import Speaker
@@ -167,6 +169,41 @@ def test_the_tag_comes_first_when_the_customer_sends_it(network: Network) -> Non
     carrier.customer.announce(PREFIX, more={wire.COMMUNITIES: GRACEFUL_SHUTDOWN})
     carrier.provider.wait_withdrawn(PREFIX)
     assert carrier.told_to_provider() == ["plain", "tagged", "withdrawn"]
+
+
+@known_race("bug 158, the withdrawal follows the tag at once")
+@pytest.mark.parametrize("cause", ["stop", "customer", "near drains far", "far drains near"])
+def test_the_provider_has_a_second_to_act_on_the_tag(network: Network, cause: str) -> None:
+    carrier = carrier_with_a_peers_route(network)
+    if cause == "stop":
+        carrier.near.process.terminate()
+    elif cause == "customer":
+        carrier.customer.announce(PREFIX, more={wire.COMMUNITIES: GRACEFUL_SHUTDOWN})
+    else:
+        one, other = carrier.routers if cause == "near drains far" else carrier.routers[::-1]
+        one.host.start([KESTRELCTL, "--socket", one.socket, "drain", "--wait", "600",
+                        other.address])
+    wait_equal(lambda: "tagged" in carrier.told_to_provider(), True)
+    time.sleep(1)
+    with symptom():
+        assert carrier.told_to_provider() == ["plain", "tagged"]
+
+
+@known_bug("bug 158, beside a second link that loses to a peer")
+def test_the_tag_comes_first_beside_a_second_link_that_loses(network: Network) -> None:
+    carrier = Carrier(network, 2, False)
+    spare = Speaker(network, 64505).attach(carrier.near, "customer", **{"import": "spare"})
+    carrier.links.append((spare, carrier.near))
+    carrier.start()
+    spare.announce(PREFIX, path=[64505, 64505])
+    carrier.peer.announce(PREFIX, path=[64502, 64505])
+    wait_equal(lambda: carrier.near.neighbor(spare)["accepted"], 1)
+    wait_equal(lambda: carrier.far.neighbor(carrier.peer)["accepted"], 1)
+
+    assert carrier.drain("--wait", "1").wait() == 0
+    carrier.provider.wait_withdrawn(PREFIX)
+    with symptom():
+        assert carrier.told_to_provider() == ["plain", "tagged", "withdrawn"]
 
 
 @pytest.mark.parametrize("community", ["65535:65281", "65535:666"], ids=["no_export", "blackhole"])

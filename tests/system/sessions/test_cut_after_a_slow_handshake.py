@@ -7,15 +7,13 @@ import pytest
 
 from harness.firewall import dropping
 from harness.kestrel import Kestrel
+from harness.known_bugs import known_race, symptom
 from harness.long_line import LongLine
 from harness.network import Network
 from harness.waiting import wait_equal
 
 
-@pytest.mark.parametrize("cut", ["both_ways", "our_way", "both_ways_after_a_pause"])
-@pytest.mark.parametrize("handshake",
-                         [pytest.param(1.3, id="slow"), pytest.param(0.001, id="control")])
-def test_cut(network: Network, handshake: float, cut: str) -> None:
+def seconds_until_noticed(network: Network, handshake: float, cut: str) -> float:
     near, far = Kestrel(network), Kestrel(network, 64501, originate=["192.0.2.0/24"])
     near.add_neighbor(far, "peer")
     far.add_neighbor(near, "peer", passive=True)
@@ -38,5 +36,18 @@ def test_cut(network: Network, handshake: float, cut: str) -> None:
         began = time.monotonic()
         while (state := near.neighbor(far))["suspicions"] == 0 and state["state"] == "established":
             time.sleep(0.05)
-        took = time.monotonic() - began
-    assert took < 3
+        return time.monotonic() - began
+
+
+@pytest.mark.parametrize("cut", ["both_ways", "our_way", "both_ways_after_a_pause"])
+@pytest.mark.parametrize("handshake",
+                         [pytest.param(1.3, id="slow"), pytest.param(0.001, id="control")])
+def test_cut(network: Network, handshake: float, cut: str) -> None:
+    assert seconds_until_noticed(network, handshake, cut) < 3
+
+
+@known_race("bug 313, the rest")
+def test_it_is_noticed_as_soon_as_any_other_cut(network: Network) -> None:
+    seconds = seconds_until_noticed(network, 1.3, "our_way")
+    with symptom():
+        assert seconds < 1
