@@ -67,6 +67,8 @@ def expect_promises_to_hold(mesh: Path, *options: str, cores: int = 8) -> None:
                           capture_output=True, text=True)
     print(done.stdout, done.stderr)
     assert done.returncode in (0, PROMISE_BROKEN)
+    # The marks are for missed deadlines, and excuse no loop, leak or stale route after a restart.
+    assert not re.search(r"(?m)^ +[145]\. .* broken$", done.stdout)
     with symptom():
         assert done.returncode != PROMISE_BROKEN
 
