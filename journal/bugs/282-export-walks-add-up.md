@@ -32,5 +32,9 @@ apart from the rules before it. Edits that all differ have a survey each, and at
 **Cause.** After any rule that changed communities or dropped attributes, a screen no longer tested communities. Every route then passed each client's screen, so no two clients shared an encoding. Next hops were never screened.
 
 **Fix.** A screen leaves out a condition only if an earlier rule could satisfy that very condition (`EarlierChanges`). Reloads find affected routes by the same test. Next hops are screened too.
+A variant with a prefix of its own for each client took over 150 s for its first table, at one look-up for each client and prefix. A bank now first looks a prefix up in the union of its lists of up to 256 entries. Longer lists are left out, since the union is built again at each arrival.
 
 **Tests.** `tests/system/deadlines/test_one_export_edit_takes_minutes.py`, and `Screens.StillTestACommunityAfterARuleThatCannotAddIt`.
+
+**Still open.** Rules that differ for each client and apply to every route, such as one that adds a community with its number, need an encoding for each client and path. For 1,500 clients and 150,000 paths those are 225 million, and the first table takes over 150 s (the marked case `own_bytes`).
+Only editing encoded attributes in place, or more threads, could shorten that, and neither was tried. Neighbors that are not a route server's clients share no work unless their rules are equal.

@@ -18,12 +18,24 @@ std::uint64_t term(Term kind, const auto&... values) {
 
 std::uint64_t hash_of(Bytes bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
 
+// False unless it has a short list that a prefix must be in.
+bool add_needed_prefixes(const Screen& screen, PrefixList::Builder& named) {
+  constexpr std::size_t longest_list = 256;
+  const auto found = std::ranges::find_if(screen.on_prefix, [](const Condition* condition) {
+    return condition->expected && condition->list()->size() <= longest_list;
+  });
+  if (found == screen.on_prefix.end()) return false;
+  for (const PrefixRange& range : (*found)->list()->ranges()) named.add(range);
+  return true;
+}
+
 }  // namespace
 
 struct ClientRules::SharedScreen {
   SlotMask clients = 0;
   ClientForms::ScreenMask bit = 0;
   Screen tests;
+  bool needs_named_prefix = false;
 };
 
 ClientRules::ClientRules(const Table& table, const Recipients& bank, ClientForms& forms)
@@ -60,6 +72,11 @@ void ClientRules::index() {
       screens_[place->second].clients |= kind;
     }
   }
+  PrefixList::Builder named;
+  // A screen with a bit is tested only once for all banks.
+  for (SharedScreen& screen : screens_)
+    screen.needs_named_prefix = screen.bit == 0 && add_needed_prefixes(screen.tests, named);
+  named_prefixes_ = PrefixList{std::move(named)};
 }
 
 std::span<const ClientRules::Lot> ClientRules::sort(OfferId offer, const Steering& steering,
@@ -168,7 +185,20 @@ void ClientRules::divide_by_next_hop(Family family, SlotMask clients) {
   }
 }
 
+bool ClientRules::may_have_named_prefix(Route& route) const {
+  if (!route.has_named_prefix) {
+    bool is_found = false;
+    effort::spend(effort::Steps{4} * count_bits(route.ids.prefixes));
+    for (const unsigned place : SetBits{route.ids.prefixes})
+      is_found |=
+          named_prefixes_.contains(table_.prefixes.prefix(prefix_id(route.ids.page, place)));
+    route.has_named_prefix = is_found;
+  }
+  return *route.has_named_prefix;
+}
+
 bool ClientRules::passes(const SharedScreen& screen, Route& route) {
+  if (screen.needs_named_prefix && !may_have_named_prefix(route)) return false;
   const Screen& tests = screen.tests;
   const Offer stored = table_.offers[route.offer];
   const auto holds = [&](const Condition* condition) {

@@ -3,6 +3,7 @@
 #include "core/output/client_forms.hpp"
 #include "core/output/recipients.hpp"
 #include "core/output/steering.hpp"
+#include "core/policy/prefix_list.hpp"
 
 namespace kestrel {
 
@@ -56,6 +57,7 @@ class ClientRules {
     PrefixGroup ids;
     Label label;
     bool is_unpacked = false;
+    std::optional<bool> has_named_prefix{};  // before any later narrowing
   };
 
   // The answer for the last treatment, which is that of most routes.
@@ -70,6 +72,7 @@ class ClientRules {
   void find_likeness(const Treatment& treatment);
   void divide(SlotMask clients, std::uint64_t difference);
   void divide_by_next_hop(Family family, SlotMask clients);
+  bool may_have_named_prefix(Route& route) const;
   bool passes(const SharedScreen& screen, Route& route);
   ClientForms::Id form_for(Lot lot, bool needs_class, const Steering& steering, Route& route);
   const Attributes& attributes_of(Route& route);
@@ -83,6 +86,7 @@ class ClientRules {
   std::vector<Lot> dialects_;
   std::vector<SharedScreen> screens_;
   std::bitset<4093> named_asns_;  // the remainders of those that any screen needs
+  PrefixList named_prefixes_{PrefixList::Builder{}};  // one look-up for many short lists
   std::vector<Lot> lots_;
   Treatment last_treatment_;
   Likeness likeness_;
