@@ -32,7 +32,8 @@ upgrade::DaemonParts Daemon::parts_for_upgrade() {
   return {.obstacle = std::bind_front(&Daemon::obstacle_to_upgrade, this),
           .is_calm =
               [this](int own_client) {
-                return !host_.is_closing() && !control_server_.has_new_client_but(own_client) &&
+                return monitors_.is_update_log_written() && !host_.is_closing() &&
+                       !control_server_.has_new_client_but(own_client) &&
                        !(read_only_server_ && read_only_server_->has_new_client_but(own_client));
               },
           .describe = std::bind_front(&Daemon::describe, this),

@@ -27,6 +27,7 @@ class Monitors {
     prepare_update_log(config);
     if (update_log_) update_log_->configure(config);
   }
+  bool is_update_log_written() { return !update_log_ || update_log_->begin_flush(); }
   void flush_update_log() {
     if (update_log_ && !update_log_->flush())
       throw std::runtime_error{"the disk has yet to take records of the MRT log"};

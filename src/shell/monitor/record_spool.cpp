@@ -99,20 +99,28 @@ struct RecordSpool::Shared {
       changed.wait(lock, [&] { return !batches.empty() || is_closed; });
       if (is_closed) return;
       const Batch& batch = batches.front();
+      write_began = Clock::now();
       lock.unlock();
       const char* trouble = append(file.open_for(batch), batch.bytes.bytes());
       lock.lock();
       (trouble != nullptr ? status.lost : status.written) += batch.records;
       status.waiting_bytes -= batch.bytes.size();
       batches.pop_front();
+      write_began = never;
       if (trouble != nullptr) status.trouble = trouble;
       changed.notify_all();
     }
   }
 
+  bool await_disk(std::unique_lock<std::mutex>& lock, Instant since) {
+    return changed.wait_for(lock, since + longest_closing - Clock::now(),
+                            [&] { return batches.empty(); });
+  }
+
   std::mutex mutex;  // never held during a write
   std::condition_variable changed;
   std::deque<Batch> batches;  // the first is being written
+  Instant write_began = never;
   Status status;
   bool is_closed = false;
 };
@@ -153,13 +161,12 @@ void RecordSpool::drop_backlog() {
 
 void RecordSpool::flush() {
   std::unique_lock lock{shared_->mutex};
-  shared_->changed.wait_for(lock, longest_closing, [&] { return shared_->batches.empty(); });
+  shared_->await_disk(lock, std::min(Clock::now(), shared_->write_began));
 }
 
 void RecordSpool::close() {
-  flush();
   std::unique_lock lock{shared_->mutex};
-  const bool is_done = shared_->batches.empty();
+  const bool is_done = shared_->await_disk(lock, Clock::now());
   for (const Batch& batch : shared_->batches) shared_->status.lost += batch.records;
   if (!is_done) shared_->status.trouble = "the disk is too slow";
   shared_->is_closed = true;

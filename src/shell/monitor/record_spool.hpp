@@ -40,7 +40,7 @@ class RecordSpool {
   ~RecordSpool();
 
   void add(Batch batch);
-  // Waits briefly for the disk.
+  // Waits briefly for the disk, unless that has stalled already.
   void flush();
   // Before the program ends: waits briefly for the disk, and counts the rest as lost.
   void close();

@@ -25,6 +25,11 @@ class UpdateLog : private NeighborObserver {
     spool_.flush();
     return status().waiting_bytes == 0;
   }
+  // The same without waiting.
+  [[nodiscard]] bool begin_flush() {
+    hand_over();
+    return status().waiting_bytes == 0;
+  }
   [[nodiscard]] RecordSpool::Status status() const { return spool_.status(); }
 
  private:

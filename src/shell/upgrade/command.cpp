@@ -223,10 +223,11 @@ control::Answer Command::answer(control::Request& request) {
   if (!attempt_.expired()) throw Refusal{"another upgrade is under way"};
   const auto attempt = std::make_shared<Attempt>(*this, request);
   attempt_ = attempt;
-  return [attempt](std::string& /*out*/, Instant now) -> control::Resume {
+  return [attempt, &router = router_](std::string& /*out*/, Instant now) -> control::Resume {
     try {
       attempt->advance(now);
     } catch (const std::exception& error) {
+      router.live_routes().extend_leases(Clock::now() - now);  // no renewal was read meanwhile
       log_line(describe_refusal(error.what()));
       throw Refusal{"{}", describe_refusal(error.what())};
     }

@@ -1,35 +1,12 @@
-"""An upgrade while the log's disk stalls ends no session.
+"""An upgrade while the log's disk stalls ends no session."""
 
-The disk is a FUSE file of the test's own, in a private mount namespace, that delays its writes.
-"""
-
-import sys
 import time
 
+from harness.freezing_disk import mount_freezing_file
 from harness.kestrel import Kestrel
 from harness.network import Network
 from harness.upgrades import Upgradable
-from harness.waiting import wait_equal, wait_for
-
-DISK = '''
-import ctypes, os, struct, threading, time
-device = os.open("/dev/fuse", os.O_RDWR)
-options = f"fd={device},rootmode=100000,user_id=0,group_id=0".encode()
-assert ctypes.CDLL(None).mount(b"disk", b"disk", b"fuse", 0, options) == 0
-def answer(request):
-    _, kind, unique = struct.unpack_from("IIQ", request)
-    while kind == 16 and os.path.exists("frozen"):
-        time.sleep(0.05)
-    body = {26: struct.pack("IIIIHHI40x", 7, 31, 0, 0, 16, 12, 65536),  # INIT
-            3: struct.pack("16xQ52xII20x", 1, 0o100666, 1),  # GETATTR
-            14: struct.pack("QI4x", 1, 0x21),  # OPEN
-            16: request[56:60] + bytes(4)}.get(kind)  # WRITE
-    os.write(device, struct.pack("IiQ", 16 + len(body or b""), 0 if body else -38, unique)
-             + (body or b""))
-open("mounted", "w").close()
-while True:
-    threading.Thread(target=answer, args=(os.read(device, 1 << 20),)).start()
-'''
+from harness.waiting import wait_equal
 
 
 def check(network: Network, freezes: bool, upgrades: bool) -> None:
@@ -38,10 +15,8 @@ def check(network: Network, freezes: bool, upgrades: bool) -> None:
     kestrel.add_neighbor(provider, "provider")
     provider.add_neighbor(kestrel, "customer")
     folder = kestrel.host.folder
-    file = kestrel.host.write("disk", "")
-    disk = kestrel.host.start(["unshare", "--mount", sys.executable, "-c", DISK])
-    wait_for((folder / "mounted").exists, "the disk")
-    kestrel.start(["sh", "-c", f'exec "$@" 2>>/proc/{disk.pid}/root{file}', "sh"])
+    file = mount_freezing_file(kestrel.host)
+    kestrel.start(["sh", "-c", f'exec "$@" 2>>{file}', "sh"])
     provider.start()
     wait_equal(provider.routes, {"192.0.2.0/24": (64500,)})
 
