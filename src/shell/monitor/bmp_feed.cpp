@@ -154,6 +154,7 @@ bool Feed::advance(Slot slot, Peer& peer, Instant now) {
 void Feed::look_for_end(Slot slot, Peer& peer, Instant now) const {
   if (peer.end == Peer::End::real) return;
   const Neighbor& neighbor = *router_.neighbor_at(slot);
+  if (neighbor.stale() > 0) return;  // those are no part of this session's table
   if (neighbor.has_sent_its_table()) {
     peer.end = Peer::End::real;
   } else if (peer.end == Peer::End::none &&
