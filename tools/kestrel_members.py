@@ -57,7 +57,7 @@ def warn(text: str) -> None:
 
 @dataclass
 class Gap:
-    """A list that an object of the export lacks."""
+    """A list or an address that an object of the export lacks."""
 
     label: str  # its key and the object's position, such as "vlan_list in 2 of 3"
     description: str
@@ -205,12 +205,12 @@ def read_ports(member: Node, asn: int, options: argparse.Namespace) -> Iterator[
             if any(None not in (chosen, given) and chosen != given
                    for chosen, given in zip((options.ixp, options.vlan), network)):
                 continue
-            for version in (4, 6):
-                if not (fields := vlan.find(f"ipv{version}", dict)):
-                    continue
-                details = vlan.within(fields, f"ipv{version}")
-                if port := read_port(asn, name, network, version, details):
-                    yield port
+            ports = [read_port(asn, name, network, version, vlan.within(fields, f"ipv{version}"))
+                     for version in (4, 6) if (fields := vlan.find(f"ipv{version}", dict))]
+            if not any(ports):
+                vlan.gaps.append(
+                    Gap("address" + connection.position, f"{vlan.place} has no address"))
+            yield from filter(None, ports)
 
 
 def demand_ids(ports: list[Port], options: argparse.Namespace) -> None:
@@ -912,6 +912,7 @@ def main() -> int:
                         help="use the lists that are in the folder, and do not run bgpq4")
     os.umask(os.umask(0) & 0o022)  # the daemon runs as another user; passwords get their own mode
     options = parser.parse_args()
+    sys.set_int_max_str_digits(LONGEST_MACRO)  # or one member's number could end the run
     try:
         with sole_writer(options.folder):
             convert(options)
