@@ -46,9 +46,24 @@ These were seen on a busy machine, with 40 providers, one hub and 900,000 prefix
 - `ecmp_set_of` and `precedence_of` are quadratic in the offers.
 - A stop joins the thread that builds the RPKI table, so a long build may take it past 10 s.
 - Each export revision that waits keeps two RPKI tables alive, and `show advertised` waits for as long as that neighbor's revision is queued.
-- `plan` counts routes that are refused for a neighbor's sake as gained or altered (seen).
 - A router of 0.3.0 does not know `OUR_ASN:1:4294967295`, so it would pass that to other networks during a drain.
 - A swap by RPKI records at a route server with 600 clients tripped no limit, but took 145 s (seen, on a busy machine and before the fix of [292](bugs/292-many-records-hold-up-import.md)).
+
+## Tools and connectors
+
+These leads were followed up.
+
+| lead | outcome |
+| --- | --- |
+| Routinator's JSON never expires, and rpki-client's `provider_authorizations` are ignored | Both were real, and [467](bugs/467-expired-rpki-file-raises-no-alert.md) fixed them |
+| A stalled RPKI file hangs reloads and a stop | Real: [406](bugs/406-stalled-file-freezes-routing.md) |
+| A reload succeeds although its RPKI file does not fit | It no longer shows, with 500,000 records and 20 to 200 MiB of room (`test_a_reload_succeeds_only_with_its_rpki_file`). `plan` does not build that table as the reload does, so it may pass a file that the reload refuses; that was not tried |
+| `announce --file --lease 1` succeeds when all has expired | Real: [433](bugs/433-large-file-costs-other-announcements.md) |
+| `plan` ignores the quarantine and a drain's first steps | Real: [540](bugs/540-plan-overlooks-a-state.md) |
+| `drain` overlooks siblings | Real: [541](bugs/541-drain-overlooks-siblings.md) |
+| `show unexported` leaves out a prefix whose best route is the neighbor's | Real: [542](bugs/542-unexported-omits-a-prefix.md) |
+| `changed` misses a new `reason_code` | Real: [543](bugs/543-changed-misses-a-reason-code.md) |
+| `changed` misses new records in the RPKI file | No fault. The daemon follows that file without a reload, and the manual says that records do not count |
 
 ## Memory
 

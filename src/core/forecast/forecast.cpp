@@ -202,6 +202,16 @@ Agreement Forecast::agreement_after_reset(const Neighbor& neighbor,
   return next;
 }
 
+ImportProfile Forecast::import_profile(const SessionFate& fate, Slot source, const Link& link,
+                                       const Agreement& agreement) const {
+  const ImportProfile& running = router_.import_profile(source);
+  ImportProfile profile = make_import_profile(settings_, *fate.successor, source, link, agreement,
+                                              fate.neighbor->is_draining(), running.linger);
+  profile.is_quarantined =
+      running.is_quarantined && have_same_limits(*fate.successor, fate.neighbor->config());
+  return profile;
+}
+
 void Forecast::add_future(const SessionFate& fate) {
   const Neighbor& neighbor = *fate.neighbor;
   const NeighborConfig& successor = *fate.successor;
@@ -214,9 +224,7 @@ void Forecast::add_future(const SessionFate& fate) {
       settings_, successor, connection.link,
       is_kept ? connection.agreement : agreement_after_reset(neighbor, successor), draining);
   for (const Slot source : neighbor.slots()) {
-    futures_[source] = {true,
-                        make_import_profile(settings_, successor, source, connection.link,
-                                            connection.agreement, draining),
+    futures_[source] = {true, import_profile(fate, source, connection.link, connection.agreement),
                         exports.families};
     futures_[source].imports_alike =
         is_kept && judge_alike(futures_[source].import, router_.import_profile(source));
@@ -239,10 +247,7 @@ void Forecast::add_stale_future(const SessionFate& fate) {
     return;
   for (const Slot slot : fate.neighbor->slots()) {
     Future& future = futures_[slot];
-    future = {true,
-              make_import_profile(settings_, *fate.successor, slot, help->link, help->agreement,
-                                  fate.neighbor->is_draining()),
-              help->families};
+    future = {true, import_profile(fate, slot, help->link, help->agreement), help->families};
     future.imports_alike = judge_alike(future.import, router_.import_profile(slot));
   }
 }
@@ -287,7 +292,7 @@ void Forecast::add(const Sample& sample) {
       tallies_[before_.table().neighbor_of(intake.slot)].accepted.count(intake.was_accepted,
                                                                         is_accepted, false, alike);
     }
-    const Intake* winner = decide();
+    const Intake* winner = decide(sample);
     count_move(sample, alike, winner);
     count_exports(sample, alike, winner);
     count_kernel_routes(sample, alike, winner);
@@ -344,10 +349,18 @@ Forecast::Intake& Forecast::add_intake(Slot slot, bool was_accepted) {
   return intake;
 }
 
-const Forecast::Intake* Forecast::decide() {
+const Forecast::Intake* Forecast::decide(const Sample& sample) {
   offers_.clear();
+  bool is_untouched = true;
   for (const Intake& intake : std::span{intakes_}.first(intake_count_)) {
     if (intake.exists()) offers_.push_back(intake.offer());
+    is_untouched &= intake.unchanged.has_value();
+  }
+  // A drain keeps a route that has lost, and it is not the reload that will move that.
+  if (const auto live = installed_for(sample); live && is_untouched) {
+    const auto offer = std::ranges::find(offers_, live->slot(), &Offer::source);
+    if (offer != offers_.end() && offer->is_eligible() && offer->assessment().linger != Linger::no)
+      return &*std::ranges::find(intakes_, live->slot(), &Intake::slot);
   }
   return best_of_offers();
 }
@@ -360,7 +373,8 @@ const Forecast::Intake* Forecast::best_of_offers() {
 void Forecast::count_move(const Sample& sample, PrefixMask prefixes, const Intake* winner) {
   const std::optional<Slot> from = installed_for(sample).transform(&Route::slot);
   const std::optional<Slot> to = winner != nullptr ? std::optional{winner->slot} : std::nullopt;
-  if (from == to) {
+  const auto neighbor_of = std::bind_front(&Table::neighbor_of, &before_.table());
+  if (from.transform(neighbor_of) == to.transform(neighbor_of)) {
     if (to && sample.live) count_sharing(*sample.live, prefixes, *to);
     return;
   }

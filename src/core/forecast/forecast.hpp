@@ -88,13 +88,15 @@ class Forecast {
   void add_newcomer(const NeighborConfig& config);
   void copy_resolver();
   Agreement agreement_after_reset(const Neighbor& neighbor, const NeighborConfig& successor);
+  [[nodiscard]] ImportProfile import_profile(const SessionFate& fate, Slot source, const Link& link,
+                                             const Agreement& agreement) const;
   void add_future(const SessionFate& fate);
   void add_stale_future(const SessionFate& fate);
   void import_offers(const Sample& sample, PrefixMask& alike);
   void guard(const Sample& sample, PrefixMask prefixes, ImportProfile& import) const;
   void import_offer(const Sample& sample, Route live, PrefixMask& alike);
   Intake& add_intake(Slot slot, bool was_accepted);
-  const Intake* decide();
+  const Intake* decide(const Sample& sample);
   const Intake* best_of_offers();
   void count_move(const Sample& sample, PrefixMask prefixes, const Intake* winner);
   void count_sharing(const Choice& live, PrefixMask prefixes, Slot winner);

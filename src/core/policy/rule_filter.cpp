@@ -42,6 +42,7 @@ class RuleFilter final : public Filter {
     fingerprint_ = hash.value();
   }
 
+  [[nodiscard]] const Rules& rules() const { return rules_; }
   [[nodiscard]] std::size_t prefix_test_count() const { return prefix_tests_.size(); }
 
   [[nodiscard]] bool depends_on_prefix() const override { return !prefix_tests_.empty(); }
@@ -283,6 +284,13 @@ std::expected<std::shared_ptr<const Filter>, std::string> make_filter(const Rule
                     filter->prefix_test_count(), max_prefix_tests)};
   }
   return filter;
+}
+
+bool have_same_reason_codes(const Filter& one, const Filter& other) {
+  const auto* first = dynamic_cast<const RuleFilter*>(&one);
+  const auto* second = dynamic_cast<const RuleFilter*>(&other);
+  return first != nullptr && second != nullptr &&
+         std::ranges::equal(first->rules(), second->rules(), {}, &Rule::code, &Rule::code);
 }
 
 }  // namespace kestrel

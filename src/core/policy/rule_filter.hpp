@@ -18,4 +18,7 @@ inline constexpr std::size_t max_prefix_tests = 64;
 std::expected<std::shared_ptr<const Filter>, std::string> make_filter(const Rules& rules,
                                                                       FilterContext context);
 
+// For two of those. A fingerprint leaves the codes out, since they decide nothing.
+bool have_same_reason_codes(const Filter& one, const Filter& other);
+
 }  // namespace kestrel

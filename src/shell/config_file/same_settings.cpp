@@ -1,5 +1,7 @@
 #include "shell/config_file/same_settings.hpp"
 
+#include "core/policy/rule_filter.hpp"
+
 namespace kestrel {
 
 // The compiler compares the members, so that a new setting cannot be forgotten. Where its `==` is
@@ -16,7 +18,9 @@ bool have_same_settings(const Config& running, Config& loaded) {
   };
   using SharedFilter = std::shared_ptr<const Filter>;
   const auto borrow_if_alike = [&](SharedFilter& filter, const SharedFilter& other) {
-    if (filter && other && filter->fingerprint() == other->fingerprint()) borrow(filter, other);
+    if (filter && other && filter->fingerprint() == other->fingerprint() &&
+        have_same_reason_codes(*filter, *other))
+      borrow(filter, other);
   };
   for (std::size_t i = 0; i < loaded.neighbors.size(); ++i) {
     borrow_if_alike(loaded.neighbors[i].import_filter, running.neighbors[i].import_filter);

@@ -60,8 +60,11 @@ std::deque<Linger> first_steps(const Router& router, const Neighbor& drained) {
     return forwards_inside ? std::deque{Linger::for_our_routers} : std::deque<Linger>{};
   }
   if (forwards_inside) return {Linger::for_our_routers, Linger::here};
-  return has_any(is_internal) || has_any(is_provider_or_peer) ? std::deque{Linger::in_our_as}
-                                                              : std::deque<Linger>{};
+  // Our other routers and siblings pass the route on to theirs.
+  const auto leads_upstream = [&](Relationship kind) {
+    return is_provider_or_peer(kind) || is_internal(kind) || kind == Relationship::sibling;
+  };
+  return has_any(leads_upstream) ? std::deque{Linger::in_our_as} : std::deque<Linger>{};
 }
 
 class Drain {

@@ -144,7 +144,9 @@ void list_received(Listing& listing, const Router& router, const UniformChoice& 
 void list_unexported(Listing& listing, const Router& router, Slot slot, const UniformChoice& choice,
                      PrefixGroup group, std::string& out) {
   const PrefixId first = prefix_id(group.page, lowest_bit(group.prefixes));
-  const OwedRoute owed = owed_route(router.output(), choice, first, slot, listing.exported);
+  OwedRoute owed = owed_route(router.output(), choice, first, slot, listing.exported);
+  if (choice.installed()->neighbor_slot() == slot)
+    owed.refusals.push_back({choice.backup(), "the best route came from this neighbor"});
   const auto refusal = std::ranges::find_if(owed.refusals, [&](const OwedRoute::Refusal& one) {
     return one.route && one.route->neighbor_slot() != slot;
   });
