@@ -7,6 +7,7 @@
 #include "core/add_path/path_choice.hpp"
 #include "core/decision/best_path.hpp"
 #include "core/output/steering.hpp"
+#include "core/router/higher_limit.hpp"
 
 namespace kestrel {
 namespace {
@@ -208,7 +209,7 @@ ImportProfile Forecast::import_profile(const SessionFate& fate, Slot source, con
   ImportProfile profile = make_import_profile(settings_, *fate.successor, source, link, agreement,
                                               fate.neighbor->is_draining(), running.linger);
   profile.is_quarantined =
-      running.is_quarantined && have_same_limits(*fate.successor, fate.neighbor->config());
+      running.is_quarantined && !has_a_higher_limit(*fate.successor, fate.neighbor->config());
   return profile;
 }
 

@@ -4,6 +4,7 @@
 
 #include "core/policy/interim_filter.hpp"
 #include "core/policy/roa_table.hpp"
+#include "core/router/higher_limit.hpp"
 #include "core/router/received_paths.hpp"
 #include "core/table/tails.hpp"
 
@@ -32,13 +33,6 @@ void continue_wait(auto& after, const auto& before, RouterParts& parts) {
 LifeWatch::Terms terms_of(const Connection& connection) {
   const Duration hold_time = connection.agreement.hold_time;
   return {hold_time, connection.agreement.theirs.is_from_kestrel() ? Seconds{1} : hold_time / 3};
-}
-
-bool has_a_higher_limit(const NeighborConfig& one, const NeighborConfig& other) {
-  const auto is_higher = [](auto limit, auto than) { return than && (!limit || *limit > *than); };
-  return prefix_limit(one) > prefix_limit(other) || is_higher(one.max_origins, other.max_origins) ||
-         is_higher(one.max_prefixes_of.ipv4, other.max_prefixes_of.ipv4) ||
-         is_higher(one.max_prefixes_of.ipv6, other.max_prefixes_of.ipv6);
 }
 
 }  // namespace

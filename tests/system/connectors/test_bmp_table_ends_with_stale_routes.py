@@ -10,7 +10,7 @@ from harness.graceful import GracefulSpeaker
 from harness.kestrel import Kestrel
 from harness.network import Network
 from harness.speaker import start_with
-from harness.waiting import PATIENCE, wait_equal, wait_for
+from harness.waiting import PATIENCE, wait_equal
 
 ROUTE_MONITORING, PEER_UP = 0, 3
 
@@ -47,7 +47,7 @@ def routes_at_end_of_rib(network: Network, helps: bool) -> int:
     wait_equal(lambda: kestrel.neighbor(neighbor)["received"], 200_000)
     assert list(sizes_of_next_table(stream))[-1] == 200_000
     neighbor.disconnect()
-    wait_for(lambda: kestrel.neighbor(neighbor)["state"] != "established", "the session to end")
+    wait_equal(lambda: kestrel.summary()["established"], 0)
     neighbor.come_back(kestrel)
     sizes = sizes_of_next_table(stream)
     assert (200_000 if helps else 0) in sizes  # the collector has caught up

@@ -20,7 +20,7 @@ def planned(kestrel: Kestrel, field: str) -> int:
     return sum(line[field] for line in kestrel.query("plan") if line["kind"] == "neighbor")
 
 
-@pytest.mark.parametrize("limit", [2, 3])
+@pytest.mark.parametrize("limit", [1, 2, 3])
 def test_plan_knows_whether_a_quarantine_ends(network: Network, limit: int) -> None:
     kestrel = Kestrel(network)
     customer = Speaker(network, 64501).attach(kestrel, "customer", max_prefixes=2)
