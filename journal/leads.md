@@ -34,8 +34,6 @@ These were seen on a busy machine, with 40 providers, one hub and 900,000 prefix
 
 ## The kernel's table
 
-- BIRD's kernel metric is 32 like ours, so an IPv4 prefix that both install in one table is refused, as [the manual says](../docs/forwarding.md#what-neighbors-are-told).
-- A best route that is refused for a neighbor's sake withdraws its prefix, even if a second offer would be allowed.
 - On Linux 6.1, `source` may lapse on IPv6 routes once the route that made a nexthop object's cached entry is withdrawn.
 - Losing 40,000 IPv6 routes without a backup rewrote the other 200,000, for 1.5 s of processor time where it had been 0.3 (seen once).
 - Each change of a host route costs the routing thread about 10 ms with 40,000 host routes, or 22 ms with 500,000 own prefixes (seen).
@@ -71,6 +69,15 @@ These leads were followed up.
 - Sixteen stalled scrapes each keep a whole response, which is megabytes with thousands of neighbors.
 - Reloads that ran out of memory over JSON lists of origins aborted over a wider range of free room than in 0.3.0, until [268](bugs/268-refused-list-of-origins-aborts.md) was fixed. Why it was wider was not traced.
 - No test has run under a real control group. Only the group's files are imitated, and the peak is compared with them.
+
+## Looked into
+
+- pmacct 1.7.7 misreads our BMP if a neighbor offers to send with ADD-PATH and we do not receive it (reproduced: it kept two prefixes of four). The same stream decodes correctly without path identifiers, as the two OPENs require.
+  pmacct goes by the neighbor's OPEN alone, as [its maintainer says](https://github.com/pmacct/pmacct/pull/491). Later source compares both, but by reading still errs if we only send.
+  Hiding the capability would falsify the OPEN that BMP reports, so Kestrel is unchanged. `add_path = "receive"` or `"both"` avoids it (tried), and the manual says so.
+- In `kestrel-members`, a member that loses `as_macro` gets a list of only its own AS, and one that loses `max_prefix` gets no limit of its own, both without a warning (reproduced). Its session stays.
+  The tool takes both fields as optional, and cannot tell a fault from a deliberate removal. The manual's "loses a field" seemed to cover them, and now says what happens. The tool is unchanged.
+- A backup that is announced late after a pause of 2.3 s ([259](bugs/259-backup-waits-after-a-pause.md)) did not show on real daemons. With and without catalogs, and with the pause 0 to 20 ms after the loss, it left within 0.15 s of waking.
 
 ## The checks
 
