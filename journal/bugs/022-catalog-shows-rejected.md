@@ -12,9 +12,13 @@ Since [bug 45](045-filters-undo-catalogs.md), an edition without those entries i
 
 Only a filter beside the AS that made the catalog still [hides entries](../hiding-entries.md).
 
+The router that made a catalog records the entries that it withdraws, and names new sessions an edition without them (`test_withdrawn_prefix_in_catalog`).
+Among 100 daemons with 900,000 prefixes under churn, a large member's return then took 38,000 to 41,000 UPDATEs in place of 33,000 to 34,000, and a heal about as many as before (two runs each).
+Doing the same at every router that passes a catalog on would give each its own edition, and was not tried again.
+
 **What remains.** A body that has been sent cannot be taken back. So an entry is still shown if it is first offered, or first
-rejected, after the catalog was named; and so are those that the origin has withdrawn. The first cannot be mended.
-`test_withdrawn_prefix_in_catalog` in `tests/system/catalogs/test_no_export_in_catalog.py` shows the second, and is expected to fail.
+rejected, after the catalog was named; and so are those that another router has withdrawn. The first cannot be mended.
+`test_withdrawn_prefix_in_a_customers_catalog` in `tests/system/catalogs/test_no_export_in_catalog.py` shows the second, and is expected to fail.
 
 **Failed attempts.** Naming no catalog that has an entry without a route. Under churn most have one, so a session that returns gets them in UPDATEs. With 9432fff, in a lab of 40 daemons and
 100,000 prefixes (`--cut small,carrier --churn 10`, one run each), two members' returns took 23,521 and 98,351 UPDATEs in place of 860 and 1,804. Large meshes miss

@@ -8,6 +8,7 @@
 #include "core/import/import_policy.hpp"
 #include "core/import/shared_catalogs.hpp"
 #include "core/table/route_labels.hpp"
+#include "core/table/whereabouts.hpp"
 
 namespace kestrel {
 namespace {
@@ -175,6 +176,10 @@ void Originator::withdraw_difference(const OriginatedGroup& group) {
   std::erase_if(difference_, [&](const Prefix& prefix) {
     return !is_offered(prefix, own) || hand_over(prefix);
   });
+  for (const Prefix& prefix : difference_) {
+    for (const Home home : homes_of_prefix(table_, table_.prefixes.find(prefix)))
+      table_.catalogs[home.catalog].unwanted.add(home.entry);
+  }
   enter(difference_, {});
 }
 
