@@ -162,6 +162,19 @@ def test_a_neighbor_that_only_restarted_loses_no_capability(network: Network) ->
     assert set(capabilities(Connection(listener.accept()[0], speaker.host))) == STANDARD | {PRIVATE}
 
 
+def test_calls_that_are_closed_unread_shorten_no_open(network: Network) -> None:
+    """OpenBGPD does that while it is idle, and punishes the Cease after a wrong guess (bug 588)."""
+    speaker, listener = dialled(network)
+    for count in range(6):
+        with listener.accept()[0] as tcp:
+            if count % 2:
+                tcp.recv(1, socket.MSG_PEEK)
+    for _ in range(4):  # so that three of those would make a guess
+        connection = Connection(listener.accept()[0], speaker.host)
+        assert set(capabilities(connection)) == STANDARD | {PRIVATE}
+        connection.close()
+
+
 def awaited(network: Network, offered: bytes = b"") -> tuple[Kestrel, Speaker]:
     kestrel = Kestrel(network)
     old = Speaker(network, 64501).attach(kestrel, "provider")

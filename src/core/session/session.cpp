@@ -92,9 +92,14 @@ void Session::closed(ConnectionId id, std::string_view reason, Instant now) {
   const Connection* rival = rival_of(*connection);
   const bool lost_a_collision = rival != nullptr && rival->state >= open_sent;
   const bool is_our_call = connection == outbound_.get();
-  // A caller counts only once its OPEN has shown what it is.
-  if (established_ == nullptr && !lost_a_collision &&
-      connection->state >= (is_our_call ? open_sent : open_confirm))
+  const auto may_mind_our_open = [&] {
+    // A caller counts only once its OPEN has shown what it is.
+    if (connection->state != open_sent || !is_our_call) return connection->state >= open_confirm;
+    // A router that is idle or shut down closes without reading.
+    const ConnectionHealth health = host_.health(id);
+    return !health.is_reset && !health.is_awaiting_ack;
+  };
+  if (established_ == nullptr && !lost_a_collision && may_mind_our_open())
     concessions_.note_hang_up(is_our_call);
   connection->ending.is_ours = false;
   drop(*connection, std::string{reason}, lost_a_collision ? Weight::none : Weight::lost_connection,

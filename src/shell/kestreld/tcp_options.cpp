@@ -118,6 +118,7 @@ bool are_window_probes_unanswered(const tcp_info& info) {
 }
 
 ConnectionHealth health_of(int socket) {
+  constexpr std::uint8_t closed_state = 7;  // TCP_CLOSE. A FIN leaves it in TCP_CLOSE_WAIT
   const tcp_info info = info_of(socket);
   int unread = 0;
   ioctl(socket, SIOCINQ, &unread);
@@ -147,6 +148,7 @@ ConnectionHealth health_of(int socket) {
           .bytes_received = info.tcpi_bytes_received,
           .segments_received = info.tcpi_data_segs_in,
           .segment_size = info.tcpi_snd_mss,
+          .is_reset = info.tcpi_state == closed_state,
           .timeouts = info.tcpi_retransmits};
 }
 
