@@ -79,6 +79,17 @@ These leads were followed up.
   The tool takes both fields as optional, and cannot tell a fault from a deliberate removal. The manual's "loses a field" seemed to cover them, and now says what happens. The tool is unchanged.
 - A backup that is announced late after a pause of 2.3 s ([259](bugs/259-backup-waits-after-a-pause.md)) did not show on real daemons. With and without catalogs, and with the pause 0 to 20 ms after the loss, it left within 0.15 s of waking.
 
+## Leads in the core that were followed up
+
+| lead | outcome |
+| --- | --- |
+| After a concession we may send extended messages that we did not offer. | This was real, and is [mended](bugs/581-extended-messages-not-offered.md). |
+| `may_see_entries` counts a feed's offer as wanted. | This was real, and is [mended](bugs/582-feed-reveals-a-rejected-entry.md). |
+| Under the baseline, a range's peers of one AS cannot name each other as next hops. | This was reproduced, and left. The manual asks for `next_hops` there, and accepting the whole range would let a peer name any host in it. |
+| End-of-RIB may overtake routes that a reload holds back. | This was not reproduced. In 18 runs with 100,000 routes, a session opened from 20 ms before to 150 ms after an edit of import or export rules, and got its routes first. |
+| The quarantine may end while catalogs are still being fetched. | By the code it cannot, since a Kestrel's End-of-RIB waits for every route that the neighbor lacks. It was not run. |
+| A Kestrel without catalogs gets the 0.9 s rule. | By the code it does, since only that capability tells every neighbor what it is. The manual now says so, and the code is unchanged. |
+
 ## The checks
 
 - The simulator's own link always skips dead routes, which is not Linux's default.

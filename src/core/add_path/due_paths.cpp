@@ -8,6 +8,7 @@
 #include "core/add_path/path_choice.hpp"
 #include "core/decision/contest.hpp"
 #include "core/output/steering.hpp"
+#include "core/policy/business_rules.hpp"
 #include "core/table/route_labels.hpp"
 
 namespace kestrel {
@@ -26,7 +27,7 @@ std::span<const DuePath> DuePaths::find(RowId row, PrefixGroup& ids) {
   narrow_to_labels(table_, row, ids);
   const Contest contest{table_, routes.offers(), first_of(ids)};
   const auto take = [&](Column column) {
-    return may_have(contest.id_at(column)) && add(contest.id_at(column), ids);
+    return may_have(contest.id_at(column)) && add(contest.id_at(column), routes.installed, ids);
   };
   count_ = 0;
   choose_paths(contest.offers(), table_.sources, contest.column_of(routes.installed),
@@ -64,16 +65,50 @@ SlotMask DuePaths::due_alike(RowId row, PrefixGroup ids, SlotMask among) const {
   return among;
 }
 
-bool DuePaths::add(OfferId offer, PrefixGroup& ids) {
+bool DuePaths::add(OfferId offer, OfferId installed, PrefixGroup& ids) {
   if (count_ == paths_.size()) paths_.emplace_back();
   DuePath& path = paths_[count_];
-  if (!encode(offer, ids, path)) return false;
+  if (!encode(offer, ids, path) || !rank_behind_exit_in_use(path, installed, first_of(ids)))
+    return false;
   // Two routes that leave as the same bytes are one path.
   const auto is_same = [&](const DuePath& other) { return other.cell.digest == path.cell.digest; };
   if (std::ranges::any_of(std::span{paths_}.first(count_), is_same)) return false;
   rank_behind_its_like(path);
   if (std::ranges::any_of(std::span{paths_}.first(count_), is_same)) return false;
   ++count_;
+  return true;
+}
+
+// A rule may make our eBGP spare read better than the iBGP route that we use. That route's border
+// would then send packets here, while we send them there. Returns false if no preference is lower.
+bool DuePaths::rank_behind_exit_in_use(DuePath& path, OfferId installed, PrefixId id) {
+  using enum Relationship;
+  const ExportProfile& profile = bank_[position_].profile;
+  const auto is_internal = [&](OfferId offer) {
+    return table_.offers.source_of(offer) != local_slot &&
+           table_.source_of(offer).relationship == internal;
+  };
+  if (profile.relationship != internal || is_internal(path.offer) || !is_internal(installed))
+    return true;
+  table_.unpack_received(installed, in_use_, label_of(table_, installed, id));
+  const Attributes& spare = path.route.attributes();
+  const bool compares_meds =
+      table_.sources[local_slot].compares_all_meds ||
+      (!spare.path.empty() && !in_use_.path.empty() && spare.path.front() == in_use_.path.front());
+  const auto preference_of = [](const Attributes& route) {
+    return route.local_pref.value_or(default_preference(internal));
+  };
+  const auto order = [&](const Attributes& route) {
+    return std::tuple{~preference_of(route), route.path.size(), route.origin,
+                      compares_meds ? route.med.value_or(0) : 0};
+  };
+  // In a tie, that border keeps its own route (RFC 4271 §9.1.2.2 d).
+  if (order(spare) >= order(in_use_)) return true;
+  const std::uint32_t preference =
+      std::min(preference_of(in_use_), table_.offers[path.offer].assessment().preference);
+  if (preference == 0) return false;
+  path.route.change_local_pref(preference - 1, family_of(path.offer), profile);
+  path.cell = cell_for(path);
   return true;
 }
 

@@ -33,8 +33,9 @@ class DuePaths {
   void set_seed(std::uint64_t seed) { seed_ = seed; }
 
  private:
-  bool add(OfferId offer, PrefixGroup& ids);
+  bool add(OfferId offer, OfferId installed, PrefixGroup& ids);
   bool encode(OfferId offer, PrefixGroup& ids, DuePath& path);
+  bool rank_behind_exit_in_use(DuePath& path, OfferId installed, PrefixId id);
   void rank_behind_its_like(DuePath& path) const;
   [[nodiscard]] Cell cell_for(const DuePath& path) const;
 
@@ -46,6 +47,7 @@ class DuePaths {
   std::size_t count_ = 0;
   DuePath checked_;
   Attributes unfiltered_;
+  Attributes in_use_;
 };
 
 }  // namespace kestrel

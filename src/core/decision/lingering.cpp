@@ -23,6 +23,12 @@ bool is_stale_copy(const Table& table, Offer offer, Offer drained) {
          offer.assessment().linger == Linger::no && exit(offer) == exit(drained);
 }
 
+// That router lingers as we do, and offers its own route all the while.
+bool is_spare_of_a_kestrel(const Table& table, Offer offer) {
+  const Source& source = table.sources[offer.source()];
+  return source.may_offer_spares && source.takes_catalogs && !offer.attributes().originator();
+}
+
 // Our AS originates it, so it would have won without the drain too.
 bool is_own(Offer offer) {
   return offer.attributes().path().empty() &&
@@ -57,7 +63,7 @@ bool lingers(const Table& table, std::span<const OfferId> offers, OfferId draine
   const auto shows_a_move = [&](OfferId id) {
     const Offer other = table.offers[id];
     return !table.offers.rank(id).lingers() && other.is_eligible() && is_internal(table, other) &&
-           !is_stale_copy(table, other, route);
+           !is_stale_copy(table, other, route) && !is_spare_of_a_kestrel(table, other);
   };
   if (is_internal(table, route) && std::ranges::any_of(offers, shows_a_move)) return false;
   return winner.assessment().reach != Reach::everyone || is_stale_copy(table, winner, route) ||

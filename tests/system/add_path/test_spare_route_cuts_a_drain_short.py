@@ -1,0 +1,58 @@
+"""With `send_backup`, a drained customer's routes still last for the first wait (bug 589)."""
+
+import itertools
+import time
+
+import pytest
+
+from harness import wire
+from harness.control import start_kestrelctl
+from harness.kestrel import Kestrel
+from harness.known_bugs import known_race, symptom
+from harness.network import Network
+from harness.speaker import Speaker, start_with
+from harness.waiting import moment_when
+
+PREFIX = "20.0.0.0/24"
+WAIT = 8
+
+
+def seconds_until_withdrawn(network: Network, kind: str, has_spares: bool) -> float:
+    access, peering, transit = routers = [Kestrel(network) for _ in range(3)]
+    if kind == "send_backup":
+        for one, other in itertools.permutations(routers, 2):
+            one.add_neighbor(other, None, send_backup=has_spares and access not in (one, other))
+    else:
+        routers.append(reflector := Kestrel(network))
+        for client in routers[:3]:
+            reflector.add_neighbor(client, None, reflector_client=True)
+            client.add_neighbor(reflector, None, send_backup=has_spares)
+    for router in routers:
+        router.more_config = "[fib]\n"
+    customer = Speaker(network, 64501).attach(access, "customer")
+    peer = Speaker(network, 64502).attach(peering, "peer")
+    provider = Speaker(network, 64503).attach(transit, "provider")
+    attached: list[list[Speaker]] = [[customer], [peer], [provider], []]
+    for router, speakers in zip(routers, attached):
+        start_with(router, *speakers)
+    customer.announce(PREFIX)
+    peer.announce(PREFIX, path=(peer.asn, customer.asn))
+    assert not provider.wait_route(PREFIX).value(wire.COMMUNITIES)
+    time.sleep(5)
+
+    began = time.monotonic()
+    start_kestrelctl(access, "drain", customer.address, "--wait", str(WAIT))
+    return moment_when(lambda: PREFIX not in provider.routes(), "the withdrawal") - began
+
+
+@pytest.mark.parametrize("kind", [
+    "send_backup", pytest.param("reflector", marks=known_race("bug 589, at a reflector"))])
+def test_spare_route_cuts_a_drain_short(network: Network, kind: str) -> None:
+    seconds = seconds_until_withdrawn(network, kind, True)
+    with symptom():
+        assert seconds > WAIT - 1
+
+
+@pytest.mark.parametrize("kind", ["send_backup", "reflector"])
+def test_spare_route_cuts_a_drain_short_control(network: Network, kind: str) -> None:
+    assert seconds_until_withdrawn(network, kind, False) > WAIT - 1
