@@ -7,6 +7,7 @@ import pytest
 
 from harness import tables, wire
 from harness.kestrel import Kestrel
+from harness.known_bugs import known_race, symptom
 from harness.network import Network
 from harness.speaker import Speaker, start_with
 from harness.waiting import wait_equal, wait_for
@@ -94,9 +95,7 @@ def test_a_new_reason_code_is_a_change(network: Network) -> None:
     assert [kestrel.query("reload")[0]["changed"] for _ in range(2)] == [True, False]
 
 
-@pytest.mark.memory
-@pytest.mark.parametrize("room_mib", [20, 40, 60, 200])
-def test_a_reload_succeeds_only_with_its_rpki_file(network: Network, room_mib: int) -> None:
+def about_to_load_a_large_rpki_file(network: Network, room_mib: int) -> Kestrel:
     kestrel = Kestrel(network)
     for name, count in (("small", 1), ("large", 500_000)):
         kestrel.host.write(f"{name}.json", json.dumps({"roas": [
@@ -107,6 +106,22 @@ def test_a_reload_succeeds_only_with_its_rpki_file(network: Network, room_mib: i
     kestrel.leave_memory(room_mib << 20)
     kestrel.more_config = "[rpki]\nfile = 'large.json'"
     kestrel.write_config()
+    return kestrel
+
+
+@pytest.mark.memory
+@pytest.mark.parametrize("room_mib", [20, 40, 60, 200])
+def test_a_reload_succeeds_only_with_its_rpki_file(network: Network, room_mib: int) -> None:
+    kestrel = about_to_load_a_large_rpki_file(network, room_mib)
     has_failed = kestrel.attempt("reload").returncode != 0
     assert [source["records"] for source in kestrel.query("show", "rpki")] == [
         1 if has_failed else 500_000]
+
+
+@pytest.mark.memory
+@known_race("bug 547")
+def test_plan_passes_only_an_rpki_file_that_fits(network: Network) -> None:
+    kestrel = about_to_load_a_large_rpki_file(network, 68)
+    plan, reload = kestrel.attempt("plan"), kestrel.attempt("reload")
+    with symptom():
+        assert (plan.returncode == 0) == (reload.returncode == 0)
