@@ -4,6 +4,7 @@
 #include <boost/container/small_vector.hpp>
 #include "core/output/rounds.hpp"
 
+#include "core/add_path/path_choice.hpp"
 #include "core/add_path/stranded_prefixes.hpp"
 #include "core/output/route_writer.hpp"
 
@@ -38,6 +39,16 @@ Cells cells_for(std::span<const DuePath> due, const HeldPaths& held, PrefixId id
   assign([](Cell /*old*/, Cell /*path*/) { return true; });
   effort::spend(2 + count * due.size());
   return cells;
+}
+
+// It has come round, and its originator offers us no route.
+bool is_a_ghost(const Table& table, RowId row, OfferId id) {
+  const Offer route = table.offers[id];
+  return has_come_round(route, table.sources) &&
+         std::ranges::none_of(table.rows[row].offers(), [&](OfferId other) {
+           return table.source_of(other).id == route.attributes().originator() &&
+                  table.offers[other].attributes().cluster_list_length() == 0;
+         });
 }
 
 }  // namespace
@@ -187,7 +198,7 @@ void PathSender::serve(Queue queue, const effort::Meter& meter, Party& party) {
     party.set_riders(riders, writer_);
     Outcome outcome{{ids.page, 0}};
     while (has_room && ids.prefixes != 0) {
-      send_some(ids, may_add_from(queue), outcome);
+      send_some(ids, queue, outcome);
       ids.prefixes &= ~outcome.served.prefixes;
       has_room = !is_full(meter, quarters);
     }
@@ -243,7 +254,7 @@ void PathSender::conclude(const Outcome& outcome, Queue queue) {
 }
 
 // Serves those of the prefixes that are due the same as the lowest.
-void PathSender::send_some(PrefixGroup ids, bool may_add, Outcome& outcome) {
+void PathSender::send_some(PrefixGroup ids, Queue queue, Outcome& outcome) {
   effort::spend(10);
   if (const PrefixMask freed = ids.prefixes & ~table_.prefixes.used(ids.page); freed != 0) {
     outcome.served.prefixes |= freed;
@@ -263,7 +274,7 @@ void PathSender::send_some(PrefixGroup ids, bool may_add, Outcome& outcome) {
   if (due.empty()) ids.prefixes &= held_.prefixes_in(ids.page);
   for (const Pace pace = pace_of(row, verdict); ids.prefixes != 0;) {
     const PrefixMask alike = held_.like_the_first(ids);
-    send({ids.page, alike}, row, due, pace, may_add, outcome);
+    send({ids.page, alike}, row, due, pace, queue, outcome);
     ids.prefixes &= ~alike;
   }
 }
@@ -280,7 +291,7 @@ PathSender::Pace PathSender::pace_of(RowId row, Waits::Verdict verdict) const {
 
 // The prefixes hold the same, and are due the same.
 void PathSender::send(PrefixGroup ids, RowId row, std::span<const DuePath> due, Pace pace,
-                      bool may_add, Outcome& outcome) {
+                      Queue queue, Outcome& outcome) {
   const PrefixId first = first_of(ids);
   const Cells cells = cells_for(due, held_, first);
   const auto is_held = [&](const DuePath& path) {
@@ -289,8 +300,12 @@ void PathSender::send(PrefixGroup ids, RowId row, std::span<const DuePath> due, 
   for (std::size_t rank = 0; rank < due.size(); ++rank) {
     const DuePath& path = due[rank];
     const Cell old = held_.at(first, cells[rank]);
-    if (!may_add && old.is_empty()) {
+    if (!may_add_from(queue) && old.is_empty()) {
       outcome.put_off |= ids.prefixes;  // a limit counts paths
+    } else if (queue != &PathSender::additions_ && !is_held(path) &&
+               is_a_ghost(table_, row, path.offer)) {
+      withdraw(ids, cells[rank]);  // so that the bad news overtakes the dead paths
+      outcome.put_off |= ids.prefixes;
     } else if (const bool is_new = !is_held(path); pace == Pace::go || !is_new) {
       for (const unsigned place : SetBits{old == path.cell ? 0 : ids.prefixes}) {
         if (is_new) writer_.announce(prefix_id(ids.page, place), cells[rank], path);

@@ -88,10 +88,10 @@ class PathSender {
   [[nodiscard]] bool may_add_from(Queue queue) const;
   void serve(Queue queue, const effort::Meter& meter, Party& party);
   SlotMask choose_riders(PrefixGroup& ids, Queue queue, const Party& party) const;
-  void send_some(PrefixGroup ids, bool may_add, Outcome& outcome);
+  void send_some(PrefixGroup ids, Queue queue, Outcome& outcome);
   void conclude(const Outcome& outcome, Queue queue);
   [[nodiscard]] Pace pace_of(RowId row, Waits::Verdict verdict) const;
-  void send(PrefixGroup ids, RowId row, std::span<const DuePath> due, Pace pace, bool may_add,
+  void send(PrefixGroup ids, RowId row, std::span<const DuePath> due, Pace pace, Queue queue,
             Outcome& outcome);
   void await_successor(PrefixGroup ids, RowId row, std::size_t cell, Pace pace, bool is_only_path);
   void withdraw(PrefixGroup ids, std::size_t cell);
