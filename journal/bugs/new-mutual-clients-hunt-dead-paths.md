@@ -4,8 +4,22 @@
 
 **How it showed:** Twelve of them, on three shared cores, still held nearly all of 50,000 dead prefixes after 60 s. Without ADD-PATH they needed 10 s.
 
-**Likely cause:** `PathSender::pace_of` heeds no hold on iBGP, so ever longer cluster lists are tried.
+**Cause:** Each dead exit is tried with ever longer cluster lists, and a dead path is always replaced and never withdrawn.
 
-**Fix:** None has been tried.
+**Fix:** A client's route that arrives by way of another client has *come round*. It is never sent as a spare path. If it is installed and its originator offers us nothing, the old path is withdrawn first, and it waits among the new prefixes.
+A single reflection that makes up for a lost session with the originator does not count.
 
-**Test:** `tests/system/add_path/test_mutual_clients_hunt_dead_paths.py`, marked. It runs with `--full-size`.
+| attempt, one run each on four busy cores | until all were clean |
+| --- | --- |
+| count a growing cluster list as [a hunt](../hunting.md) | over 60 s, probably since a hold ends long before a lap over the table does |
+| split horizon for each exit | over 60 s |
+| only withdraw first | 49 s |
+| only send no such spare | over 60 s |
+| both, but only after two reflections | over 60 s |
+| **both** | 23 s |
+
+**Cost:** Where a client gives a route to only one of two mutual reflectors, the other does not pass it on as a spare, and withdraws it for a moment at each change.
+
+**Left:** The rule needs a session with the originator, so it does less in a partial mesh. That was not measured, and neither were larger tables.
+
+**Test:** `tests/system/add_path/test_mutual_clients_hunt_dead_paths.py`, with `--full-size`. It stays marked as a race, since its time depends on the processor.

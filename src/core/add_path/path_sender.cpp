@@ -177,6 +177,7 @@ void PathSender::fill(Party& party) {
   serve(&PathSender::losses_, meter, party);
   serve(&PathSender::changes_, meter, party);
   gate_.open_if_clear();
+  for (const unsigned position : SetBits{party.members()}) party[position].gate_.open_if_clear();
   if (gate_.is_open()) serve(&PathSender::additions_, meter, party);
   if (!before_end_of_rib_.empty() || !std::exchange(owes_end_of_rib_, false)) return;
   for (const Family family : all_families) {
