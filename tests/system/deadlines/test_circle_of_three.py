@@ -5,6 +5,7 @@ import time
 from harness.firewall import dropping
 from harness.kernel import gateway_to
 from harness.kestrel import Kestrel
+from harness.known_bugs import known_race, symptom
 from harness.network import Network
 from harness.packets import forward_packets
 from harness.probe import expired_packets, source
@@ -16,7 +17,7 @@ TARGET = "192.0.2.1"
 LATER = 0.2  # each session is probed on a beat of its own
 
 
-def circling_packets(network: Network, silent_links: int) -> int:
+def circling_packets(network: Network, silent_links: int, later: float = LATER) -> int:
     """The upstream prefers `one`, whose link falls silent first."""
     routers = one, other, upstream = [Kestrel(network, asn) for asn in (64510, 64511, 64512)]
     one.add_neighbor(other, "peer")
@@ -33,7 +34,7 @@ def circling_packets(network: Network, silent_links: int) -> int:
     for router in one, other:
         customer.connect(router)
         customer.announce(PREFIX)
-        time.sleep(LATER)
+        time.sleep(later)
     for router in routers:
         wait_equal(lambda: len(router.query("show", "route", PREFIX)), 2 + (router is other))
     wait_equal(lambda: gateway_to(upstream.host, TARGET), one.address)
@@ -47,7 +48,7 @@ def circling_packets(network: Network, silent_links: int) -> int:
             time.sleep(0.005)
 
     with dropping(customer.host, f"ip saddr {one.address}"):
-        send_for(LATER)
+        send_for(later)
         with dropping(customer.host, "" if silent_links == 2 else f"ip saddr {one.address}"):
             send_for(2.7)
 
@@ -58,6 +59,13 @@ def circling_packets(network: Network, silent_links: int) -> int:
 
 def test_both_links_are_silent(network: Network) -> None:
     assert circling_packets(network, silent_links=2) == 0
+
+
+@known_race("bug 621")
+def test_the_second_link_is_suspect_before_the_first_withdrawal(network: Network) -> None:
+    circled = circling_packets(network, silent_links=2, later=0.03)
+    with symptom():
+        assert circled == 0
 
 
 def test_circle_of_three_control(network: Network) -> None:
