@@ -13,4 +13,6 @@
 **Attempt that failed:** For a neighbor whose rules may keep the next hop, the route was judged after the rules. Such neighbors then shared no encoding.
 A model testing that found that a reflector with 300 clients took 17 s to replace 900,000 routes, in place of 2.6 s. That breaks promise 2, so it was undone. `test_next_hop_rule_multiplies_the_work.py` guards the deadline.
 
+A model testing the present fix found two faults in its first version. It also withheld a route to which a rule had given another address, and ADD-PATH sessions that shared their work shared the verdict too. `test_own_next_hop_rule_misfires.py` shows both.
+
 **Cost:** Not measured.

@@ -55,6 +55,7 @@ SlotMask DuePaths::due_alike(RowId row, PrefixGroup ids, SlotMask among) const {
     effort::spend(3);
     const Offer offer = table_.offers[id];
     keep_our_side_of(bank_.audience(table_, id, family_of(id)));
+    keep_our_side_of(bank_.at_next_hop(table_, id));
     for (const unsigned place : SetBits{offer.is_tailed() ? ids.prefixes : 0})
       keep_our_side_of(bank_.on_tail(label_of(table_, id, prefix_id(ids.page, place))));
     if (bank_[position_].profile.server && offer.assessment().is_steered()) {

@@ -152,7 +152,8 @@ inline Verdict ExportedRoute::finish_next_hop(Verdict verdict, Family family,
   } else if (verdict.next_hop != NextHopChoice::usual) {
     choose_next_hop(profile.next_hop[family], verdict.next_hop == NextHopChoice::unchanged);
   }
-  if (verdict.accepted && keeps_next_hop_ && came_with_recipients_address_)
+  if (verdict.accepted && keeps_next_hop_ && verdict.next_hop != NextHopChoice::given &&
+      came_with_recipients_address_)
     return {false, "its next hop is this neighbor's own address"};
   if (verdict.accepted && !keeps_next_hop_ && !profile.next_hop[family])
     return {false, "we have no next hop of its family on this session"};
