@@ -8,6 +8,6 @@
 
 **Fix:** The bit is also set once this daemon has had a session with that neighbor (RFC 8538 §4.1). The first session after a cold start still lacks it, so routes from before a crash are flushed.
 
-**Test:** `tests/system/restarts/test_reset_flushes_stale_routes.py`.
+**Test:** `tests/system/restarts/test_reset_flushes_stale_routes.py`. A test in `test_own_restart.py` required the bit to be clear after a reset. It now requires it to be set, with the Restart State bit still clear.
 
 **Cost:** None.

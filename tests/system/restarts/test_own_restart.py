@@ -19,6 +19,7 @@ from harness.waiting import wait_equal, wait_for
 OWN = "203.0.113.0/24"
 ALL = {PREFIX, OTHER, PREFIX6, OWN}
 ORDINARY = Restart(notifications=True, time=120)
+AFTER_A_RESET = ORDINARY._replace(forwarding=BOTH)
 AFTER_A_RESTART = ORDINARY._replace(restarted=True, forwarding=BOTH)
 
 
@@ -215,7 +216,7 @@ def test_a_family_that_was_not_negotiated_is_not_awaited(crashed: Scene) -> None
     crashed.expect_table({PREFIX, OWN})
 
 
-def test_the_bits_are_set_only_after_a_restart_that_kept_our_routes(scene: Scene) -> None:
+def test_the_bits_say_whether_we_have_restarted_and_gone_on_forwarding(scene: Scene) -> None:
     scene.start()
     assert scene.customer.offered == ORDINARY
     scene.kestrel.kill()
@@ -224,7 +225,7 @@ def test_the_bits_are_set_only_after_a_restart_that_kept_our_routes(scene: Scene
     scene.customer.disconnect()
     wait_equal(lambda: scene.kestrel.summary()["established"], 2)
     scene.customer.connect(scene.kestrel)
-    assert scene.customer.offered == ORDINARY
+    assert scene.customer.offered == AFTER_A_RESET
 
 
 @pytest.mark.parametrize("has_n_bit", [True, False])
