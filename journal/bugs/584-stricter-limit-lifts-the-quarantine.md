@@ -6,7 +6,7 @@
 
 **Cause:** Any change of the limits lifted the quarantine.
 
-**Fix:** Only a higher limit does, since only that says that the table may have been lawful.
+**Fix:** Only a higher limit does, since only that says that the table may have been lawful. No limit counts beyond `max_prefixes`, or setting that key would seem to raise the limit on origins, which it replaces (`test_first_limit_lifts_the_quarantine.py`).
 
 **Test:** `test_a_lower_limit_ends_no_quarantine` in `tests/system/routes/test_reload_forgets_a_penalty.py`.
 

@@ -6,10 +6,16 @@ namespace kestrel {
 
 // A reload that raises a limit ends the quarantine.
 inline bool has_a_higher_limit(const NeighborConfig& one, const NeighborConfig& other) {
-  const auto is_higher = [](auto limit, auto than) { return than && (!limit || *limit > *than); };
-  return prefix_limit(one) > prefix_limit(other) || is_higher(one.max_origins, other.max_origins) ||
-         is_higher(one.max_prefixes_of.ipv4, other.max_prefixes_of.ipv4) ||
-         is_higher(one.max_prefixes_of.ipv6, other.max_prefixes_of.ipv6);
+  // None counts beyond the limit on all prefixes.
+  const auto limits_of = [](const NeighborConfig& config) {
+    const std::uint64_t all = prefix_limit(config);
+    const auto capped = [&](auto limit) {
+      return std::min<std::uint64_t>(limit.value_or(all), all);
+    };
+    return std::array{all, capped(config.max_origins), capped(config.max_prefixes_of.ipv4),
+                      capped(config.max_prefixes_of.ipv6)};
+  };
+  return !std::ranges::equal(limits_of(one), limits_of(other), std::less_equal{});
 }
 
 }  // namespace kestrel

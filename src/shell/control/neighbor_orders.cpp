@@ -36,10 +36,12 @@ void NeighborOrders::drop_superseded(const Router& router) {
     const Penalty present = neighbor->penalty();
     const bool has_only_waited =
         present.offence && entry.penalty && entry.penalty->offence == present.offence;
+    const bool stays_quarantined =
+        present.is_quarantined && entry.penalty && entry.penalty->is_quarantined;
     entry = {neighbor->config(), Order::none, has_only_waited ? entry.penalty : present,
-             !has_only_waited};
+             !has_only_waited, stays_quarantined};
     // If it is over the old limit, the rollback gives it a new penalty.
-    if (neighbor->is_established()) entry.penalty.reset();
+    if (neighbor->is_established() && !stays_quarantined) entry.penalty.reset();
   }
 }
 
@@ -51,9 +53,11 @@ void NeighborOrders::restore(Router& router) const {
   for (const auto& [neighbor, place] : match(router)) {
     const Entry& entry = entries_[place];
     if (entry.penalty && neighbor->session().is_enabled()) {
-      neighbor->resume(
-          entry.is_penalty_new ? judged_by(neighbor->config(), *entry.penalty) : *entry.penalty,
-          router.time());
+      Penalty penalty =
+          entry.is_penalty_new ? judged_by(neighbor->config(), *entry.penalty) : *entry.penalty;
+      penalty.is_quarantined |= entry.stays_quarantined;
+      neighbor->resume(penalty, router.time());
+      if (penalty.is_quarantined) neighbor->update_profiles();
     }
     if (entry.order == Order::drain) neighbor->set_draining(true);
     if (entry.order == Order::disable)

@@ -24,7 +24,8 @@ class NeighborOrders {
     NeighborConfig config;
     Order order = Order::none;
     std::optional<Penalty> penalty;
-    bool is_penalty_new = false;  // since the reload
+    bool is_penalty_new = false;     // since the reload
+    bool stays_quarantined = false;  // as it was before the reload, whatever it has done since
 
     // Of its settings, those by which it is recognized.
     void carry(auto& archive) {

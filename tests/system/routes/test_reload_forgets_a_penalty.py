@@ -98,3 +98,7 @@ def test_a_lower_limit_ends_no_quarantine(network: Network) -> None:
     trial.customer.announce("11.0.0.0/24")
     wait_equal(lambda: trial.kestrel.neighbor(trial.customer)["received"], 1)
     assert trial.kestrel.neighbor(trial.customer)["accepted"] == 0
+    trial.kestrel.ctl("rollback")
+    trial.customer.announce("11.0.1.0/24")
+    wait_equal(lambda: trial.kestrel.neighbor(trial.customer)["received"], 2)
+    assert trial.kestrel.neighbor(trial.customer)["accepted"] == 0
