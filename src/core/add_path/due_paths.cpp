@@ -12,6 +12,19 @@
 #include "core/table/route_labels.hpp"
 
 namespace kestrel {
+namespace {
+
+// Each step by which a path's LOCAL_PREF is lowered adds this to its digest.
+constexpr std::uint64_t digest_step = 2;
+
+// One that was lowered by more passes for another route, so that others hardly ever pass for it.
+bool is_form_of(Cell sent, Cell unlowered) {
+  constexpr std::uint64_t most_steps = 1 << 16;
+  const std::uint64_t distance = (sent.digest | Cell::is_current) - unlowered.digest;
+  return distance % bit(Cell::digest_bits) < most_steps * digest_step;
+}
+
+}  // namespace
 
 std::span<const DuePath> DuePaths::find(RowId row, PrefixGroup& ids) {
   const Row& routes = table_.rows[row];
@@ -42,7 +55,7 @@ bool DuePaths::works(Cell path, RowId row, PrefixId id) {
     return (source == local_slot || source == table_.offers.source_of(offer)) &&
            table_.is_eligible(offer) &&
            (bank_.audience(table_, offer, family_of(offer)) & bit(position_)) != 0 &&
-           encode(offer, ids, checked_) && checked_.cell.digest == (path.digest | Cell::is_current);
+           encode(offer, ids, checked_) && is_form_of(path, checked_.cell);
   });
 }
 
@@ -75,7 +88,6 @@ bool DuePaths::add(OfferId offer, OfferId installed, PrefixGroup& ids) {
   const auto is_same = [&](const DuePath& other) { return other.cell.digest == path.cell.digest; };
   if (std::ranges::any_of(std::span{paths_}.first(count_), is_same)) return false;
   rank_behind_its_like(path);
-  if (std::ranges::any_of(std::span{paths_}.first(count_), is_same)) return false;
   ++count_;
   return true;
 }
@@ -108,8 +120,7 @@ bool DuePaths::rank_behind_exit_in_use(DuePath& path, OfferId installed, PrefixI
   const std::uint32_t preference =
       std::min(preference_of(in_use_), table_.offers[path.offer].assessment().preference);
   if (preference == 0) return false;
-  path.route.change_local_pref(preference - 1, family_of(path.offer), profile);
-  path.cell = cell_for(path);
+  lower_local_pref(path, preference - 1);
   return true;
 }
 
@@ -126,8 +137,12 @@ void DuePaths::rank_behind_its_like(DuePath& path) const {
   if (preference == 0 || spare.local_pref < preference ||
       (spare.local_pref == preference && spare.path.size() > best.path.size()))
     return;
-  path.route.change_local_pref(preference - 1, family_of(path.offer), bank_[position_].profile);
-  path.cell = cell_for(path);
+  lower_local_pref(path, preference - 1);
+}
+
+void DuePaths::lower_local_pref(DuePath& path, std::uint32_t value) const {
+  path.cell.digest += digest_step * (path.route.attributes().local_pref.value_or(value) - value);
+  path.route.change_local_pref(value, family_of(path.offer), bank_[position_].profile);
 }
 
 Cell DuePaths::cell_for(const DuePath& path) const {

@@ -1,5 +1,7 @@
 """After a reload that changes a policy, ADD-PATH clients that share work all get new prefixes."""
 
+from typing import Any
+
 import pytest
 
 from harness.add_path import RECEIVE, PathSpeaker, paths_at
@@ -16,8 +18,8 @@ def reload_then_announce(network: Network, kind: str, count: int) -> None:
     kestrel = Kestrel(network, 64500)
     role = "route-server-client" if kind == "server" else None
     source = Speaker(network, 64501).attach(kestrel, role or "provider")
-    keys = {"reflector": {"reflector_client": True}, "server": {},
-            "send_backup": {kind: True}}[kind]
+    keys: dict[str, Any] = {} if role else {
+        "reflector_client" if kind == "reflector" else kind: True}
     clients = [PathSpeaker(network, 64510 + n if role else 64500, kestrel, role,
                            RECEIVE * (kind != "send_backup"), export="out", **keys)
                for n in range(count)]

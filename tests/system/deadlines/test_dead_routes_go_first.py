@@ -13,6 +13,7 @@ import pytest
 from harness import tables
 from harness.add_path import RECEIVE, PathSpeaker
 from harness.kestrel import Kestrel
+from harness.known_bugs import known_bug, symptom
 from harness.network import Network
 from harness.speaker import Speaker, start_with
 from harness.waiting import wait_equal
@@ -73,3 +74,26 @@ def test_dead_routes_go_first(network: Network, kind: str) -> None:
         thread.join()
         reader.bytes_per_second = None
     kestrel.assert_never_reset(source, reader)
+
+
+@known_bug("bug 520, among the routes of one source")
+def test_a_loss_passes_its_own_sources_earlier_losses(network: Network) -> None:
+    kestrel = Kestrel(network, 64500)
+    source, backup = (Speaker(network, asn).attach(kestrel, "provider") for asn in (64501, 64502))
+    reader = Speaker(network, 64504).attach(kestrel, "customer")
+    reader.receive_buffer = 16384
+    start_with(kestrel, source, backup, reader)
+    many = range(100_000)
+    for speaker in source, backup:
+        speaker.send(tables.announcements(speaker, [*many, *OTHERS], per_set=5))
+        wait_equal(lambda: kestrel.neighbor(speaker)["received"], len(many) + len(OTHERS))
+        wait_equal(lambda: len(reader.session.routes), len(many) + len(OTHERS))
+    reader.bytes_per_second = 40_000
+    source.send(tables.withdrawals(many))
+    time.sleep(2)
+    source.send(tables.withdrawals(OTHERS))
+    time.sleep(DEADLINE)
+    held = [reader.session.routes.get(tables.prefix(index)) for index in OTHERS]
+    kestrel.assert_never_reset(source, reader)
+    with symptom():
+        assert not any(route and source.asn in route.path for route in held)
