@@ -135,7 +135,10 @@ class Waits : private RowFollower {
   void add_cohorts(RowId row, OfferId route);
   Verdict judge(RowId row, OfferId route);
 
-  void fit(RowId end) override { deadlines_.grow_to(end); }
+  void fit(RowId end) override {
+    deadlines_.grow_to(end);
+    dead_sources_.reserve(end);  // a session's end must need no new memory
+  }
   void release_ids(RowId first, RowId end) override { deadlines_.release(first, end); }
   void expect_splits(std::span<const RowId> rows) const override {
     for (const RowId row : rows) prefetch(row);
@@ -152,8 +155,8 @@ class Waits : private RowFollower {
   RowSet untaken_;  // by the kernel
   RowSet failing_;
   ZeroedArray<Deadline> deadlines_;
-  ZeroedArray<Slot>
-      dead_sources_;         // where a deadline names no route: one more than such a source, or 0
+  // Where a deadline names no route: one more than such a source, or 0.
+  ZeroedArray<Slot> dead_sources_;
   RowSet with_held_routes_;  // at least the rows whose deadlines name an offer
   RowSet doubted_;           // the route that neighbors hold ended while its link was in doubt
   ZeroedArray<Second> deadlines_of_doubts_;
