@@ -99,4 +99,4 @@ Deviating only after a flap has been seen does not escape that. Every such state
 The last row does the least harm in the model, but the model has no messages in flight. If A and C cross on the wire, the client withdraws A for C while the reflector withdraws C for A, and then both announce again.
 That would make a flap out of the commonest use of MEDs, one provider at two borders, which settles today. It also takes from each border the backup that it now has. So none of these was built.
 
-A released Kestrel behind an upgraded reflector keeps its MEDs, so it is such a client until it is upgraded too. `test_kestrel_borders_settle` stands in for it with `med = "standard"`.
+A released Kestrel behind an upgraded reflector keeps its MEDs, so it is such a client until it is upgraded too. `test_kestrel_borders_settle` stands in for it with `med = "standard"`. Two real borders of c543695c flapped alike in one run.

@@ -8,6 +8,6 @@
 
 **Fix:** A neighbor that has not read our OPEN cannot have minded it. So a hang-up counts only if the neighbor sent its own OPEN, or closed in order after it had acknowledged ours. Closing with unread bytes gives a reset, or a FIN that leaves them unacknowledged.
 
-**Test:** `test_calls_that_are_closed_unread_shorten_no_open` in `tests/system/test_refused_capability.py`.
+**Test:** `tests/system/sessions/test_guess_locks_us_out_of_openbgpd.py`, and `test_calls_that_are_closed_unread_shorten_no_open` in `tests/system/test_refused_capability.py`.
 
 **Cost:** An old router that reads our OPEN, says nothing and resets the connection is no longer guessed at. Behind a TCP proxy, an idle OpenBGPD still looks like an old router.

@@ -12,4 +12,4 @@
 
 **Cost:** None.
 
-**Still open:** A reflector does not know that its clients send backups, and no UPDATE says so. That case is marked. It passes since [587](587-one-rule-makes-backups-loop.md), but only because the client lowers its backup to 0 in time, and that backup has the longer path. Backups of other makes also still end the wait, since missing a real move would make packets loop.
+**Still open:** A reflector does not know that its clients send backups, and no UPDATE says so. The case that was found passes since [587](587-one-rule-makes-backups-loop.md), but only because the client lowers its backup to 0 in time, and that backup has the longer path. One with the shorter path is marked. Backups of other makes also still end the wait, since missing a real move would make packets loop.

@@ -8,7 +8,7 @@ import pytest
 from harness import wire
 from harness.control import start_kestrelctl
 from harness.kestrel import Kestrel
-from harness.known_bugs import known_race, symptom
+from harness.known_bugs import known_bug, symptom
 from harness.network import Network
 from harness.speaker import Speaker, start_with
 from harness.waiting import moment_when
@@ -17,7 +17,8 @@ PREFIX = "20.0.0.0/24"
 WAIT = 8
 
 
-def seconds_until_withdrawn(network: Network, kind: str, has_spares: bool) -> float:
+def seconds_until_withdrawn(network: Network, kind: str, has_spares: bool,
+                            path_length: int = 1) -> float:
     access, peering, transit = routers = [Kestrel(network) for _ in range(3)]
     if kind == "send_backup":
         for one, other in itertools.permutations(routers, 2):
@@ -35,7 +36,7 @@ def seconds_until_withdrawn(network: Network, kind: str, has_spares: bool) -> fl
     attached: list[list[Speaker]] = [[customer], [peer], [provider], []]
     for router, speakers in zip(routers, attached):
         start_with(router, *speakers)
-    customer.announce(PREFIX)
+    customer.announce(PREFIX, path=[customer.asn] * path_length)
     peer.announce(PREFIX, path=(peer.asn, customer.asn))
     assert not provider.wait_route(PREFIX).value(wire.COMMUNITIES)
     time.sleep(5)
@@ -45,10 +46,14 @@ def seconds_until_withdrawn(network: Network, kind: str, has_spares: bool) -> fl
     return moment_when(lambda: PREFIX not in provider.routes(), "the withdrawal") - began
 
 
-@pytest.mark.parametrize("kind", [
-    "send_backup", pytest.param("reflector", marks=known_race("bug 589, at a reflector"))])
+@pytest.mark.parametrize("kind", ["send_backup", "reflector"])
 def test_spare_route_cuts_a_drain_short(network: Network, kind: str) -> None:
-    seconds = seconds_until_withdrawn(network, kind, True)
+    assert seconds_until_withdrawn(network, kind, True) > WAIT - 1
+
+
+@known_bug("bug 589, at a reflector")
+def test_a_spare_with_the_shorter_path(network: Network) -> None:
+    seconds = seconds_until_withdrawn(network, "reflector", True, path_length=3)
     with symptom():
         assert seconds > WAIT - 1
 

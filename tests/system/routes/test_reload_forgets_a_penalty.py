@@ -90,10 +90,12 @@ def test_a_penalty_that_enable_has_ended(network: Network, keys: dict[str, objec
     assert not trial.is_out_after_rollback()
 
 
-def test_a_lower_limit_ends_no_quarantine(network: Network) -> None:
+@pytest.mark.parametrize("edit", [{"max_prefixes": 5}, {"max_prefixes_action": "disable"}],
+                         ids=["limit", "action"])
+def test_a_lower_limit_ends_no_quarantine(network: Network, edit: dict[str, object]) -> None:
     trial = Trial(network)
     trial.leak(20)
-    trial.reload(max_prefixes=5)
+    trial.reload(**edit)
     trial.customer.connect(trial.kestrel)
     trial.customer.announce("11.0.0.0/24")
     wait_equal(lambda: trial.kestrel.neighbor(trial.customer)["received"], 1)
