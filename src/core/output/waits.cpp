@@ -10,6 +10,12 @@ constexpr Duration time_to_withdraw = Milliseconds{1500};
 using HalfSeconds = std::chrono::duration<std::int64_t, std::ratio<1, 2>>;
 // A router that was paused wakes up past every deadline, and would withdraw all that it had lost.
 constexpr Duration least_wait = Seconds{3};
+// On a crowded host, sending and reading the backups for a failed link takes the rest of the time.
+constexpr Duration longest_hold_of_a_failover = Seconds{4};
+
+bool has_failed(const Source& source) {
+  return !source.is_usable() && source.state != SourceState::stale;
+}
 
 // It has the same source, but is none of a row's offers, since those are all of one family.
 OfferId in_other_family(OfferId id, Family family) {
@@ -142,6 +148,8 @@ void Waits::start_deadline(RowId row, OfferId route) {
       deadline = {std::min(deadline.second, deadline_for(route))};
     }
   }
+  if (is_held && has_failed(table_.source_of(route)) && holds_.cause(row) != Holds::Cause::none)
+    limit_by_doubt(row, second_of(now_ + longest_hold_of_a_failover));
   // What a link in doubt delivers may have been under way since it first fell silent.
   if (const Source& source = table_.source_of(route);
       is_held && !source.is_usable() && source.last_heard > source.heard_before_doubt)
@@ -224,7 +232,20 @@ void Waits::wake_overdue() {
   if (now_ < next_look_) return;
   next_look_ = std::chrono::floor<HalfSeconds>(now_) + HalfSeconds{1};
   const Second searched = std::exchange(searched_at_, second_);
+  const Second soon = second_of(now_ + least_wait);
   waiting_.for_each([&](RowId row) {
+    const Deadline deadline = deadlines_[row];
+    if (has_failed(table_.source_of(deadline.held))) {
+      limit_by_doubt(row, second_of(now_ + longest_hold_of_a_failover));
+    } else if (!has_kernel_ && !doubted_.has(row)) {
+      // In a cold start most rows wait for the replies to names, and reading all their offers would
+      // take a fifth of the time. Only before a kernel can an early deadline cost a route.
+      const bool has_passed = deadline.second <= searched;
+      if (deadline.second > soon ||
+          (has_passed && (deadline.held == OfferId::none || !has_stale_holders(row))))
+        return;
+    }
+    effort::spend(1);
     const auto wake_at = [&](Second second) {
       if (second > searched && second <= second_) wake(row);
     };

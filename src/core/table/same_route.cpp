@@ -20,6 +20,10 @@ bool is_same_route(const Table& table, RowId row, OfferId one, OfferId other) {
   if (one == OfferId::none || other == OfferId::none || family_of(one) != family_of(other))
     return false;
   if (is_named(one) == is_named(other) && home_of(one) == home_of(other)) return one == other;
+  if (!table.offers.rank(one).is_tailed() && !table.offers.rank(other).is_tailed() &&
+      !std::ranges::equal(table.offers[one].attributes().path(),
+                          table.offers[other].attributes().path()))
+    return false;
   std::array<std::vector<std::uint32_t>, 2> rooms;
   for (PrefixGroup room; const PrefixGroup ids : table.rows.members(row, room)) {
     for (const unsigned place : SetBits{ids.prefixes}) {
