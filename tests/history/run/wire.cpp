@@ -328,7 +328,8 @@ void Wire::update_interest(Connection& connection, Side side) {
 // A socket of no interest leaves the set, since epoll would report its hang-up for ever.
 void Wire::watch(const Descriptor& socket, std::uint32_t before, std::uint32_t after) const {
   if (before == after) return;
-  epoll_event wanted{after, {.u64 = (std::uint64_t{session_} << 32U) | unsigned(socket.get())}};
+  epoll_event wanted{
+      after, {.u64 = (std::uint64_t{session_} << 32U) | static_cast<unsigned>(socket.get())}};
   const int change = after == 0 ? EPOLL_CTL_DEL : EPOLL_CTL_MOD;
   must(epoll_ctl(context_.epoll.get(), before == 0 ? EPOLL_CTL_ADD : change, socket.get(), &wanted),
        "epoll_ctl");
