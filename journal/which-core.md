@@ -34,4 +34,4 @@ Each failed one run of three, so the new core stays.
 
 They were all at one router, in the cold start. By its log, it did nothing for the 10 s after it started, but it had sent its OPENs.
 Its neighbors were in OpenConfirm, where the hold time of 9 s already counts, and none of them had reached Established.
-The thread that sends late keepalives could not help, since the router had not yet read the neighbors' OPENs. This is not fixed.
+The thread that sends late keepalives could not help, since the router had not yet read the neighbors' OPENs. [Bug 561](bugs/561-starved-handshake.md) has the fix.

@@ -82,7 +82,7 @@ def test_a_cut_and_a_partition_on_a_large_machine(tmp_path: Path) -> None:
 @pytest.mark.timed
 @pytest.mark.parametrize("options", [
     pytest.param("--shape dense --multi-origin 0.02 --seed 911",
-                 marks=known_race("bug 1: no slack")),
+                 marks=known_race("bug 564")),
     "--shape chain --multi-origin 0.02 --seed 925",
     *(pytest.param(f"--multi-origin 0.1 --seed {seed}",
                    marks=known_race("bugs 1 and 150: no slack"))
@@ -93,7 +93,7 @@ def test_a_partition_of_prefixes_with_two_origins(tmp_path: Path, options: str) 
 
 
 @pytest.mark.timed
-@known_race("bug 150")
+@known_race("bugs 150, 562 and 563")
 def test_prefixes_with_many_origins(tmp_path: Path) -> None:
     generate(tmp_path, "--multi-origin 0.1 --seed 931")
     add_origins(tmp_path)
