@@ -17,3 +17,5 @@ or only a default over another link, the packets go to the session's address. Ne
 
 **Rejected.** Always sending an IPv6 next hop would mend other makes too. But a route server could then no longer pass those routes to clients without RFC 8950.
 Over iBGP the next hop may be a dead router's, so the sender must not stand in for it. Both cases stay open.
+
+**Regressions,** found by a model testing that fix. The sender also stood in for a third party that the IGP had lost, and `plan` let it stand in for a new rule's next hop. `test_sender_stands_in_too_often.py` has both.

@@ -14,3 +14,4 @@
 
 **Again, without a copy.** A learned route by the host's own gateway was thought harmless, so no copy was written, and the MTU was lost. Now a way that has metrics or a source is always copied.
 A learned route for just that address, by that gateway, is left out and still announced.
+A model testing that found that a wider learned route then took the address from the host's default. So the copy is written in its place (`test_host_route_yields_to_a_wider_one.py`).

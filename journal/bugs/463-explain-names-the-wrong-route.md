@@ -13,3 +13,5 @@
 **Test:** `tests/system/operations/test_explain_names_the_wrong_route.py`.
 
 **Cost:** One or two lookups for each answer.
+
+**Regressions,** found by a model testing that fix. For IPv4, Linux names the main table unless it is asked for the real one. And it answers for the host's own packets, which a rule may keep from a table of our own. A route of another table for another prefix is then not believed (`test_explain_is_wrong_with_another_table.py`).

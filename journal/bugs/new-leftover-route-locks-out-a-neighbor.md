@@ -15,5 +15,6 @@ exempted, and follows the host's route as after a cold start, until the route is
 **Cost.** For that time, forwarded packets for that one address follow the host's route too. An inherited host route for
 the neighbor's own address cannot be overridden in this way.
 
-**Such a host route** is now removed, or corrected, if its neighbor has not connected within the 4 s that an ordinary start allows. No invariant would do, since nothing but the failing session shows that its gateway is dead.
-Removing it at once would cut the traffic to every loopback that a host with a management default learns by BGP.
+**Such a host route** is now removed once nobody could confirm it: no adjacent neighbor or range is awaited, and no route of the host has its gateway. Its neighbor first gets the 4 s of an ordinary start, since it may name a next hop on our link.
+A first attempt went by those 4 s alone. A model testing it lost the traffic to a loopback whose source called after 7 s (`test_graceful_restart_drops_a_loopback.py`).
+So the delay is **still open** while an adjacent neighbor or a range is awaited, and has a marked test.

@@ -9,3 +9,6 @@
 **Fix:** Every session that has the capability carries the bit. Such a neighbor then sends its table without waiting for ours.
 
 **Test:** `tests/system/restarts/test_two_starting_routers_wait_for_each_other.py`.
+
+**Cost:** If both restart at once, the routes that pass through both can be withdrawn for a moment, as they are with the key on that session. A model testing the fix saw that in 3 of 8 runs.
+The minute of silence used to hide it, when the router nearer to the routes had started first.

@@ -68,6 +68,13 @@ PathId Inheritance::claim(const Prefix& prefix) {
   return std::exchange(ways_[id], PathId::none);
 }
 
+bool Inheritance::is_leftover_through(const Prefix& prefix, const Gateway& gateway) const {
+  const PrefixId id = prefixes_.find(prefix);
+  if (id == PrefixIndex::absent || ways_[id] < NexthopPool::first_inherited) return false;
+  const auto way = std::to_underlying(ways_[id]) - std::to_underlying(NexthopPool::first_inherited);
+  return std::ranges::count(gateways_[way], gateway) > 0;
+}
+
 void Inheritance::condemn(const Prefix& prefix) {
   if (const PathId way = claim(prefix); way != PathId::none)
     condemned_.push_back(removal_of(prefix, way));

@@ -35,6 +35,7 @@ class Inheritance {
   void enter_into(NexthopPool& pool) const;
   // `none` if the kernel has no route for it, or that has been claimed.
   PathId claim(const Prefix& prefix);
+  [[nodiscard]] bool is_leftover_through(const Prefix& prefix, const Gateway& gateway) const;
   // If it is a leftover, the next remove_condemned() takes it.
   void condemn(const Prefix& prefix);
   void remove_condemned(KernelBatch& batch);

@@ -21,7 +21,12 @@ void KernelTable::drop_leftovers() {
 
 void KernelTable::distrust_inherited_way_to(const Address& neighbor) {
   const Prefix host = Prefix::host(neighbor);
-  if (!own_links_.distant().contains(host) || !has_unproven_route(host, false)) return;
+  const auto has_its_gateway = [&](const OtherRoute& route) {
+    const std::optional<Gateway> gateway = view_.live_gateway(route);
+    return gateway && inheritance_->is_leftover_through(host, *gateway);
+  };
+  if (!has_unproven_route(host, false) || std::ranges::any_of(view_.routes(), has_its_gateway))
+    return;
   inheritance_->condemn(host);
   must_review_exemptions_ = true;
   const PrefixGroup group = find(host);

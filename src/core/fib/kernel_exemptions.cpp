@@ -103,6 +103,14 @@ void KernelTable::tell_callers(PrefixGroup group, const std::optional<Route>& be
 
 // Our longest route for it decides. A learned one may also beat the host's for the same prefix.
 bool KernelTable::would_take(const Prefix& target, const OwnLinks::DistantWay& way) const {
+  const auto leads_elsewhere = [&](Route path) {
+    const Address next_hop = address_of(path);
+    return next_hop != target.address() && next_hop != way.exemption.gateway.address;
+  };
+  const auto diverts = [&](const Choice& choice, Route best) {
+    return leads_elsewhere(best) ||
+           std::ranges::any_of(choice.ecmp_set(config_.multipath), leads_elsewhere);
+  };
   for (unsigned length = target.length() + 1; length-- > way.length;) {
     const Prefix prefix{target.address(), length};
     if (has_unproven_route(prefix, exempted_.contains(target))) return prefix != target;
@@ -114,14 +122,7 @@ bool KernelTable::would_take(const Prefix& target, const OwnLinks::DistantWay& w
     if (route && (page.kept_out & group.prefixes) == 0) {
       if (prefix == target) return false;
       if (route->is_own()) return length > way.length;
-      const auto leads_elsewhere = [&](Route path) {
-        const Address next_hop = address_of(path);
-        return next_hop != target.address() && next_hop != way.exemption.gateway.address;
-      };
-      const bool diverts =
-          leads_elsewhere(*route) ||
-          std::ranges::any_of(choice->ecmp_set(config_.multipath), leads_elsewhere);
-      return diverts ? way.outranks_learned : way.exemption.has_options();
+      return diverts(*choice, *route) ? way.outranks_learned : way.exemption.has_options();
     }
     const bool is_leaving = page.paths.at(lowest_bit(group.prefixes)) != PathId::none ||
                             (page.in_flight & group.prefixes) != 0;
@@ -136,7 +137,13 @@ void KernelTable::request_exemptions(std::vector<RouteRequest>& requests) {
   if (!std::exchange(must_review_exemptions_, false) && !are_doubtful) return;
   OwnLinks::Exemptions wanted = own_links_.exemptions();
   for (const auto& [target, way] : own_links_.distant()) {
-    if (would_take(target, way)) wanted.emplace(target, way.exemption);
+    // A route for just the target may be left out for the host's options. No wider one must win
+    // then.
+    const PrefixGroup exact = find(target);
+    const Page& page = at(exact.page);
+    const bool replaces_ours = way.exemption.has_options() &&
+                               (exact.prefixes & page.kept_out & ~page.declined & ~page.own) != 0;
+    if (replaces_ours || would_take(target, way)) wanted.emplace(target, way.exemption);
   }
   OwnLinks::Exemptions before = std::exchange(exempted_, std::move(wanted));
   for (const auto& [prefix, exemption] : exempted_) {

@@ -124,12 +124,7 @@ void KernelTable::set_neighbors(const std::vector<NeighborConfig>& neighbors,
   neighbors_.ranges = std::move(ranges);
   neighbors_.set_known(neighbors);
   survey_own_links();
-  Resolver::Filters rules;
-  for (const NeighborConfig& neighbor : neighbors) {
-    if (neighbor.import_filter && neighbor.import_filter->sets_next_hops())
-      rules.insert(neighbor.import_filter);
-  }
-  if (resolver_.set_rules(rules)) follow_resolver();
+  if (resolver_.set_rules(neighbors)) follow_resolver();
 }
 
 void KernelTable::postpone_announcements(bool postpones) {

@@ -54,8 +54,12 @@ class KernelTable : public TableObserver {
   }
   // Call once the table is complete. The earlier run's objects go last.
   void drop_leftovers();
-  // For a neighbor that fails to connect. No exemption can override an inherited route for just its
-  // address, so that route is corrected or removed.
+  // Whether the host reaches it through a gateway.
+  [[nodiscard]] bool is_distant(const Address& neighbor) const {
+    return own_links_.distant().contains(Prefix::host(neighbor));
+  }
+  // For a distant neighbor that fails to connect. No exemption can override an inherited route for
+  // just its address, so that is corrected, or removed if no route of the host has its gateway.
   void distrust_inherited_way_to(const Address& neighbor);
   void carry(auto& archive) { resolver_.carry(archive); }
   // Until it is called again with false, an inherited route is left alone unless the table has

@@ -34,6 +34,15 @@ void Resolver::remove_source(Slot source) {
   fallen_ = std::move(still_fallen);
 }
 
+bool Resolver::set_rules(const std::vector<NeighborConfig>& neighbors) {
+  const auto before = std::exchange(rules_, {});
+  for (const NeighborConfig& neighbor : neighbors) {
+    if (neighbor.import_filter && neighbor.import_filter->sets_next_hops())
+      rules_.insert(neighbor.import_filter);
+  }
+  return rules_ != before;
+}
+
 Resolver Resolver::copy_for_trial() const {
   Resolver copy = *this;
   for (auto& [slot, source] : copy.sources_)
@@ -97,6 +106,9 @@ std::vector<Slot> Resolver::refresh() {
 void Resolver::resolve(const OfferedHop& hop, Resolution& resolution) {
   const Sender& sender = sources_.at(hop.source).sender;
   auto& [gateway, is_specific, is_usable, discards] = resolution;
+  // Losing the subnet of the sender's own link is no fall.
+  if (gateway == Gateway{hop.address, sender.link} && stands_for_the_sender(hop))
+    is_specific = false;
   gateway = view_.resolve(hop.address, hop.link_local, sender, Defaults::ignored);
   const bool is_by_default = gateway && is_by_part_of_a_default(view_, hop.address, *gateway);
   if (std::exchange(is_specific, gateway && !is_by_default) && !is_specific)
@@ -119,7 +131,7 @@ bool Resolver::stands_for_the_sender(const OfferedHop& hop) const {
   const Address& address = hop.address;
   if (!sender.forwards || sender.address.family() != Family::ipv6 ||
       address.family() != Family::ipv4 || !address.is_routable() ||
-      !view_.has_carrier(sender.link) || !view_.is_unknown(address))
+      !view_.has_carrier(sender.link) || !view_.is_unknown(address) || fallen_.contains(address))
     return false;
   const auto way = view_.route_to(address, Defaults::used);
   return !(way && way->gateway.interface == sender.link) &&

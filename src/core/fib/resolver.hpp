@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "core/base/attributes.hpp"
+#include "core/config/config.hpp"
 #include "core/fib/network_view.hpp"
 #include "core/policy/filter.hpp"
 #include "core/table/table.hpp"
@@ -39,9 +40,8 @@ class Resolver {
   void remove_source(Slot source);
   [[nodiscard]] bool has_source(Slot source) const { return sources_.contains(source); }
 
-  // The import rules that use `set_next_hop`. True if refresh() must follow.
-  using Filters = std::set<std::shared_ptr<const Filter>>;
-  bool set_rules(const Filters& rules) { return std::exchange(rules_, rules) != rules; }
+  // Notes the import rules that use `set_next_hop`. True if refresh() must follow.
+  bool set_rules(const std::vector<NeighborConfig>& neighbors);
 
   // One that knows the same and shares nothing, so that questions to it leave no trace here.
   [[nodiscard]] Resolver copy_for_trial() const;
@@ -104,7 +104,7 @@ class Resolver {
   std::map<Slot, Neighbor> sources_;
   std::map<OfferedHop, Resolution> known_;
   std::set<Address> fallen_;  // they have lost a specific route
-  Filters rules_;
+  std::set<std::shared_ptr<const Filter>> rules_;
   std::set<Gateway> refused_;
   std::set<Slot> changed_costs_;
 };

@@ -133,6 +133,7 @@ void Forecast::add_newcomer(const NeighborConfig& config) {
 // The router's own would remember each next hop that it is asked about.
 void Forecast::copy_resolver() {
   Resolver& resolver = resolver_.emplace(router_.kernel()->resolver().copy_for_trial());
+  if (resolver.set_rules(settings_.config->neighbors)) resolver.refresh();
   settings_.resolves_next_hop = [&resolver](Slot source, const Attributes& route) {
     return resolver.gateway(OfferedHop::of(source, route)).has_value();
   };

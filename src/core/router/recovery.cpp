@@ -15,14 +15,6 @@ bool has_restarted_too(const Connection& connection) {
   return connection.agreement.theirs.restart.value_or(RestartCapability{}).has_restarted;
 }
 
-void clear_the_way_to_the_absent(Router& router) {
-  KernelTable* kernel = router.rib().kernel();
-  for (const auto& neighbor : router.neighbors()) {
-    if (kernel != nullptr && neighbor->session().is_enabled() && !neighbor->is_established())
-      kernel->distrust_inherited_way_to(neighbor->config().session.address);
-  }
-}
-
 }  // namespace
 
 Recovery::Recovery(Router& router, Instant now) : router_{router}, tables_{router}, started_{now} {
@@ -35,7 +27,7 @@ void Recovery::set_deferring(bool is_deferring) {
 }
 
 Instant Recovery::advance(Instant now) {
-  if (now >= started_ + FirstTables::time_to_connect) clear_the_way_to_the_absent(router_);
+  clear_the_way_to_the_distant(now);
   bool waits = tables_.is_table_incomplete();
   // Export rules and the kernel's may test them too.
   waits |= router_.settings().roas && router_.settings().roas->is_awaited();
@@ -53,6 +45,22 @@ Instant Recovery::advance(Instant now) {
     return now + FirstTables::check_interval;
   kernel->drop_leftovers();
   return never;
+}
+
+// An adjacent neighbor may yet confirm any old route. A distant one can confirm only those whose
+// gateway the host still uses.
+void Recovery::clear_the_way_to_the_distant(Instant now) {
+  KernelTable* kernel = router_.rib().kernel();
+  if (kernel == nullptr || now < started_ + FirstTables::time_to_connect || may_expect_callers(now))
+    return;
+  std::vector<Address> absent;
+  for (const auto& neighbor : router_.neighbors()) {
+    if (!holds_up_output(*neighbor, now) && !neighbor->owes_end_of_rib()) continue;
+    const Address& address = neighbor->config().session.address;
+    if (!kernel->is_distant(address)) return;
+    if (!neighbor->is_established()) absent.push_back(address);
+  }
+  for (const Address& address : absent) kernel->distrust_inherited_way_to(address);
 }
 
 // Nobody knows who called from a range. The kernel cannot tell, as others offer the same prefixes.

@@ -17,6 +17,7 @@ class Recovery {
 
  private:
   void set_deferring(bool is_deferring);
+  void clear_the_way_to_the_distant(Instant now);
   [[nodiscard]] bool may_expect_callers(Instant now) const;
   bool holds_up_output(const Neighbor& neighbor, Instant now);
 

@@ -28,7 +28,7 @@ void start_query(Netlink& netlink, const Flow& flow, unsigned flags) {
 }  // namespace
 
 std::vector<OtherRoute> route_picked_for(Netlink& netlink, const Address& address) {
-  start_query(netlink, {.remote = {address}}, RTM_F_FIB_MATCH);
+  start_query(netlink, {.remote = {address}}, RTM_F_FIB_MATCH | RTM_F_LOOKUP_TABLE);
   std::vector<OtherRoute> paths;
   netlink.ask([&](const nlmsghdr& message) {
     if (const std::optional<RouteMessage> read = read_route(message))

@@ -11,11 +11,13 @@ import time
 
 from harness.kernel import kernel_prefixes
 from harness.kestrel import Kestrel
+from harness.known_bugs import known_bug, symptom
 from harness.network import Network
 from harness.waiting import wait_equal, wait_for
 
 
-def seconds_to_return(network: Network, graceful: bool, prefix: str = "192.0.2.0/24") -> float:
+def seconds_to_return(network: Network, graceful: bool, prefix: str = "192.0.2.0/24",
+                      absent: str | None = None) -> float:
     kestrel = Kestrel(network, graceful_restart=graceful)
     kestrel.more_config = "[fib]\n"
     provider = Kestrel(network, 64501, graceful_restart=graceful, originate=[prefix])
@@ -24,6 +26,8 @@ def seconds_to_return(network: Network, graceful: bool, prefix: str = "192.0.2.0
     kestrel.host.ip("route add default via 10.0.0.100")
     kestrel.add_neighbor(provider, "provider", address="192.0.2.1")
     provider.add_neighbor(kestrel, "customer", local_address="192.0.2.1")
+    if absent:
+        kestrel.neighbors.append({"address": absent, "asn": 64502, "relationship": "peer"})
     kestrel.start()
     provider.start()
     wait_for(kestrel.routes, "the provider's route")
@@ -51,3 +55,10 @@ def test_leftover_route_locks_out_a_neighbor_control(network: Network) -> None:
 
 def test_a_leftover_for_just_the_neighbors_address(network: Network) -> None:
     assert seconds_to_return(network, graceful=True, prefix="192.0.2.1/32") < 20
+
+
+@known_bug("a leftover host route stays while an adjacent neighbor may confirm it")
+def test_that_leftover_while_an_adjacent_neighbor_is_absent(network: Network) -> None:
+    seconds = seconds_to_return(network, graceful=True, prefix="192.0.2.1/32", absent="10.0.0.50")
+    with symptom():
+        assert seconds < 20

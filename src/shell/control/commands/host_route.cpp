@@ -78,6 +78,9 @@ std::optional<HostRoute> host_route_ahead(const Router& router, const Prefix& ta
   const std::optional<OtherRoute> picked = is_written ? ask_linux(target) : std::nullopt;
   if (!picked) return predict(router, *host, *fib, target, ours);
   if (picked->is_local) return HostRoute{picked->prefix, true, "leads to the host itself"};
+  // It answers for a packet of the host's own, which a rule may keep from our table.
+  if (fib->table != main_table && picked->table != fib->table && picked->prefix != ours)
+    return predict(router, *host, *fib, target, ours);
   if (!kernel::is_ours(*picked, *fib))
     return forwarding(*host, picked->prefix, host->live_gateway(*picked).value_or(picked->gateway));
   const bool is_exemption = picked->metric == kernel::auxiliary_metric &&
