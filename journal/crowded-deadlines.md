@@ -1,12 +1,12 @@
 # Deadlines of 1,000 daemons on 8 cores
 
 At 6ccd5251, the dense mesh kept its promises, but many origins, standard BGP and the filtering chain did not.
-[One patch](experiments/crowded-deadlines.patch) mends bugs [562](bugs/562-waiting-rows-slow-a-cold-start.md) and [563](bugs/563-failovers-held-too-long.md). **It is not applied,** since it was ready too late for independent testing.
+Commit f08b8d9a mended bugs [562](bugs/562-waiting-rows-slow-a-cold-start.md) and [563](bugs/563-failovers-held-too-long.md).
 
-## The patch on fresh seeds
+## The fixes on fresh seeds
 
-Four meshes ran side by side on a fresh machine with 32 AMD EPYC cores and Linux 6.18, whose memory had been touched once. They had the options of
-`test_thousand_daemons.py`, but `--brief --cut large,partition`. Cells are seconds until clean in three runs. The unpatched daemon was not run there.
+This is d2d34dd2 with those fixes. Four meshes ran side by side on a fresh machine with 32 AMD EPYC cores and Linux 6.18, whose memory had been touched once. They had the options of
+`test_thousand_daemons.py`, but `--brief --cut large,partition`. Cells are seconds until clean in three runs. The earlier daemon was not run there.
 
 | mesh (seeds) | cold start | cut | partition | heal | verdict |
 | --- | --- | --- | --- | --- | --- |
@@ -15,7 +15,7 @@ Four meshes ran side by side on a fresh machine with 32 AMD EPYC cores and Linux
 | many origins (56102) | 59.9; 57; 56 | 3.1; 2.4; 2.6 | 11.1; 12.3; 12.0 | 10.8; 12.1; 12.3 | held, with no slack in the cold start |
 | standard BGP (56103) | 52; 54; 48 | 26; 22; 11 | 16; 17; 18 | 34; 24; 30 | **promise 2 broke in each** |
 
-## Smaller meshes without it
+## Smaller meshes without them
 
 Commit d2d34dd2 played a partition and its heal on such a machine, with seeds 57200 to 57203 and 57300 to 57303. Every run kept the promises, and reset nothing.
 An earlier round, on untouched memory, was stopped after 92 s and has no verdict.

@@ -7,8 +7,6 @@
 **Cause:** In a cold start, most rows wait for a neighbor's reply to a catalog's name. Twice a second, each router renewed the deadline of every waiting row,
 and for a twin that meant spelling out two routes to compare them. Together that was over 105 of 605 processor seconds.
 
-**Still open.** The fix and its test are in [a patch](../experiments/crowded-deadlines.patch) that is not applied. `test_prefixes_with_many_origins` is marked for the bug.
-
 **Fix:** Without a kernel's table, a row is looked at only if its deadline is within 3 s, or the link of the route that neighbors hold has failed. Routes with different paths are no longer spelled out.
 The first run took 55 s and 417 processor seconds, of which about 30 were saved by memory that had been touched before. The two changes were not measured apart.
 

@@ -7,8 +7,6 @@
 **Cause:** Starved sources answer slowly, so holds lasted until 1.5 s before the deadline. Sending and reading the backups then took up to 6 s.
 A sweep also covered only 32,768 rows in a turn. With 90,000 twins that was three turns, which a small router got several seconds apart.
 
-**Still open.** The fix and its test are in [a patch](../experiments/crowded-deadlines.patch) that is not applied. `test_prefixes_with_many_origins` is marked for the bug.
-
 **Fix:** Once a link of our own has failed, its backups wait for at most 4 s. That is a timer, since no router can know how long its neighbors will take to read.
 A turn now sweeps up to 262,144 rows, within the same limit on its work, unless a neighbor is sent further paths. [The attempts](../crowded-deadlines.md) have each change's figures.
 

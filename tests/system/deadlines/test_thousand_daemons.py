@@ -93,7 +93,7 @@ def test_a_partition_of_prefixes_with_two_origins(tmp_path: Path, options: str) 
 
 
 @pytest.mark.timed
-@known_race("bugs 150, 562 and 563")
+@known_race("bug 150: no slack")
 def test_prefixes_with_many_origins(tmp_path: Path) -> None:
     generate(tmp_path, "--multi-origin 0.1 --seed 931")
     add_origins(tmp_path)
