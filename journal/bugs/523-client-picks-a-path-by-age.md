@@ -18,3 +18,4 @@
 
 **A fault that this fix brought:** A model testing it found that a lowered path failed [the test for life](522-add-path-keeps-a-replaced-route.md), and was withdrawn behind a stalled kernel.
 Lowering now adds a small number to the digest, so the path is still known. `test_lowered_spare_counts_as_dead.py` failed before.
+Sending those paths again also delayed the withdrawals to a slow reader, so they now wait among the new prefixes (`test_lowered_spares_delay_withdrawals`).

@@ -17,14 +17,14 @@ namespace {
 // Each step by which a path's LOCAL_PREF is lowered adds this to its digest.
 constexpr std::uint64_t digest_step = 2;
 
+}  // namespace
+
 // One that was lowered by more passes for another route, so that others hardly ever pass for it.
 bool is_form_of(Cell sent, Cell unlowered) {
   constexpr std::uint64_t most_steps = 1 << 16;
   const std::uint64_t distance = (sent.digest | Cell::is_current) - unlowered.digest;
   return distance % bit(Cell::digest_bits) < most_steps * digest_step;
 }
-
-}  // namespace
 
 std::span<const DuePath> DuePaths::find(RowId row, PrefixGroup& ids) {
   const Row& routes = table_.rows[row];

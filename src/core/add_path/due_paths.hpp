@@ -14,6 +14,9 @@ struct DuePath {
   ExportedRoute route;
 };
 
+// Whether they are one path, though the first may have left with a lowered LOCAL_PREF.
+bool is_form_of(Cell sent, Cell unlowered);
+
 // Works out the paths that one recipient should hold, in the bytes that it would get.
 class DuePaths {
  public:

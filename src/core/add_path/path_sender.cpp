@@ -290,6 +290,12 @@ PathSender::Pace PathSender::pace_of(RowId row, Waits::Verdict verdict) const {
   return heeds_holds || waits_.standing(row) != Standing::taken ? Pace::wait : Pace::go;
 }
 
+bool PathSender::waits_among_additions(Cell old, Cell due, Queue queue) const {
+  if (old.is_empty()) return !may_add_from(queue);  // a limit counts paths
+  // A path that only gets its preference back must not delay the news of dead ones.
+  return queue == &PathSender::losses_ && old.digest != due.digest && is_form_of(old, due);
+}
+
 // The prefixes hold the same, and are due the same.
 void PathSender::send(PrefixGroup ids, RowId row, std::span<const DuePath> due, Pace pace,
                       Queue queue, Outcome& outcome) {
@@ -301,8 +307,8 @@ void PathSender::send(PrefixGroup ids, RowId row, std::span<const DuePath> due, 
   for (std::size_t rank = 0; rank < due.size(); ++rank) {
     const DuePath& path = due[rank];
     const Cell old = held_.at(first, cells[rank]);
-    if (!may_add_from(queue) && old.is_empty()) {
-      outcome.put_off |= ids.prefixes;  // a limit counts paths
+    if (waits_among_additions(old, path.cell, queue)) {
+      outcome.put_off |= ids.prefixes;
     } else if (queue != &PathSender::additions_ && !is_held(path) &&
                is_a_ghost(table_, row, path.offer)) {
       withdraw(ids, cells[rank]);  // so that the bad news overtakes the dead paths

@@ -86,6 +86,7 @@ class PathSender {
   [[nodiscard]] bool is_full(const effort::Meter& round, unsigned quarters = 4) const;
   [[nodiscard]] bool takes_one_path() const;
   [[nodiscard]] bool may_add_from(Queue queue) const;
+  [[nodiscard]] bool waits_among_additions(Cell old, Cell due, Queue queue) const;
   void serve(Queue queue, const effort::Meter& meter, Party& party);
   SlotMask choose_riders(PrefixGroup& ids, Queue queue, const Party& party) const;
   void send_some(PrefixGroup ids, Queue queue, Outcome& outcome);
