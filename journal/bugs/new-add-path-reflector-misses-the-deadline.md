@@ -20,5 +20,6 @@ The two changes were not timed apart.
 **Not chosen.** A cache of what is due. It would need memory for each row, and every change of a source's state would have to empty it.
 
 **Left.** Sessions with different export rules or different local addresses share nothing, and there is still no last resort for lack of processor time.
+With a rule for each client the reflector took 15.0 s, and `test_clients_with_rules_of_their_own` is marked.
 
 **Test.** `test_add_path_reflector_misses_the_deadline.py` and `test_add_path_clients_miss_the_deadline.py`, both with `--full-size`.

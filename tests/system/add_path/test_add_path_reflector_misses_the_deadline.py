@@ -14,6 +14,7 @@ import pytest
 from harness import tables, wire
 from harness.add_path import RECEIVE, PathSpeaker
 from harness.kestrel import Kestrel
+from harness.known_bugs import known_race, symptom
 from harness.network import Network
 from harness.speaker import Connection
 from harness.waiting import wait_for
@@ -54,11 +55,14 @@ def full_table(border: Sink, provider: int) -> bytes:
         for first in range(0, SIZE, PER_SET))
 
 
-def seconds_to_repair(network: Network, mode: int) -> float:
+def seconds_to_repair(network: Network, mode: int, have_own_rules: bool = False) -> float:
     reflector = Kestrel(network, 64500)
     borders, clients = ([Sink(network, 64500, reflector, None, its, reflector_client=True,
                               hold_time=9) for _ in range(count)]
                         for its, count in ((0, 3), (mode, CLIENTS)))
+    for number, client in enumerate(clients if have_own_rules else []):
+        client.keys["export"] = f"out{number}"
+        reflector.more_config += f'[[policy.out{number}]]\nadd_communities = "1:{number}"\n'
     feeds = [full_table(border, 3000 + index) for index, border in enumerate(borders)]
     reflector.start()
     for speaker in borders + clients:
@@ -81,6 +85,15 @@ def test_add_path_reflector_misses_the_deadline(network: Network) -> None:
     seconds = seconds_to_repair(network, RECEIVE)
     print(f"{seconds:.1f} s")
     assert seconds < DEADLINE
+
+
+@pytest.mark.timed
+@known_race("ADD-PATH sessions with different rules share no work")
+def test_clients_with_rules_of_their_own(network: Network) -> None:
+    seconds = seconds_to_repair(network, RECEIVE, have_own_rules=True)
+    print(f"{seconds:.1f} s")
+    with symptom():
+        assert seconds < DEADLINE
 
 
 @pytest.mark.timed
