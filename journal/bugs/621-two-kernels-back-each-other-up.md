@@ -6,7 +6,7 @@
 
 **Cause.** A router moves its kernel to the backup as soon as a link is suspect, but changed its best route and withdrew its own only 108 ms later.
 If the second peer suspects its link in that time, its kernel still has the first as its backup, and packets circle until a withdrawal arrives. So the test has about 90 ms of slack.
-The wait is probably the `lull` of `fib/latches.cpp`. CI's log cannot show that its first peer was late, but a pause gives the same symptom.
+Which timer makes that wait was not traced. CI's log cannot show that its first peer was late, but a pause gives the same symptom.
 
 Circled packets in six runs each, twelve at once on two cores:
 
