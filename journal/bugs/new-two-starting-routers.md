@@ -12,3 +12,5 @@
 
 **Cost:** If both restart at once, the routes that pass through both can be withdrawn for a moment, as they are with the key on that session. A model testing the fix saw that in 3 of 8 runs.
 The minute of silence used to hide it, when the router nearer to the routes had started first.
+
+**A regression.** The bit stayed for 120 s, so a neighbor that started later did not await our table. Without the key it is now set only while we defer (`test_late_restart_bit_cuts_the_wait.py`).

@@ -20,7 +20,8 @@ bool Neighbor::owes_end_of_rib() const {
 
 bool Neighbor::follows_restart(Instant now) const {
   return parts_.rib.exporter().defers_announcements() ||
-         (history_.established_count == 0 && now < parts_.remembered_until);
+         (config_.session.graceful_restart == GracefulRestart::on &&
+          history_.established_count == 0 && now < parts_.remembered_until);
 }
 
 std::size_t Neighbor::stale() const { return stale_of(Family::ipv4) + stale_of(Family::ipv6); }
