@@ -4,6 +4,8 @@ import socket
 from collections.abc import Iterator
 from typing import BinaryIO
 
+import pytest
+
 from harness import tables, wire
 from harness.border import end_table
 from harness.graceful import GracefulSpeaker
@@ -15,9 +17,8 @@ from harness.waiting import PATIENCE, wait_equal
 ROUTE_MONITORING, PEER_UP = 0, 3
 
 
-def sizes_of_next_table(stream: BinaryIO) -> Iterator[int]:
-    """After each message, from Peer Up to End-of-RIB."""
-    held: set[str] | None = None
+def sizes_of_next_table(stream: BinaryIO, held: set[str] | None = None) -> Iterator[int]:
+    """After each message, from Peer Up or from `held` to End-of-RIB."""
     while header := stream.read(6):
         body = stream.read(wire.number(header[1:5]) - 6)
         if header[5] == PEER_UP:
@@ -52,7 +53,12 @@ def routes_at_end_of_rib(network: Network, helps: bool) -> int:
     sizes = sizes_of_next_table(stream)
     assert (200_000 if helps else 0) in sizes  # the collector has caught up
     neighbor.send_table(tables.prefix(0))
-    return list(sizes)[-1]
+    size = list(sizes)[-1]
+    collector.settimeout(1)
+    with pytest.raises(TimeoutError):  # the table stays so until the stream falls silent
+        for _ in range(2):
+            assert all(later == 1 for later in sizes_of_next_table(stream, {tables.prefix(0)}))
+    return size
 
 
 def test_bmp_table_ends_with_stale_routes(network: Network) -> None:
