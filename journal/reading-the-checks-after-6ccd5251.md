@@ -1,12 +1,13 @@
 # A reading of the checks' changes after 6ccd5251
 
-A model that wrote none of these changes read them, up to and including 119faeb8. It compared each changed check with its earlier form, and each adopted test with the tester's script.
+A model that wrote none of these changes read them, up to and including 733ad799. It compared each changed check with its earlier form, and each adopted test with the tester's script.
 It ran no test and planted no bug, so the verdicts rest on reading. The simulator's checkers and workloads and the CI scripts did not change.
 
 ## Existing checks
 
 | commit | change | verdict |
 | --- | --- | --- |
+| ce2c8fa8 | `test_both_links_are_silent` runs alone | **Looser.** It failed in CI beside other tests, probably for [bug 621](bugs/621-two-kernels-back-each-other-up.md), and now runs without that load. Its assertion is the same. The bug has a marked test and a known issue, but no fix. To be as strict, it must run beside the others again |
 | 5700b347 | The linter is clang-tidy 22, with eight more exceptions | Stricter. All 178 checks that were on are still on, beside 25 new ones |
 | 042575fc | The lab excuses resets for each spell of faults | Stricter. The time between two faults is no longer excused, and a paused router's last reset is timed |
 | dbaf4b7d | The lab leaves out a step of the host's clock | As strict. Nothing changes without a step, and a test shows that a late withdrawal is still found with one |
@@ -19,19 +20,20 @@ It ran no test and planted no bug, so the verdicts rest on reading. The simulato
 | 844fd6af, 4d6518ab | The marks of bugs 220, 234 and 331 move to new cases | Stricter. The three old cases must now pass |
 | 81eb2764 | The screens' random rules may remove communities | Stricter. The seed draws other rules, from more kinds, and the limit is the same |
 | 0371dcf1, 575c16a6, 7b8a781e, 7d27a78c, 7bb20b37, 844fd6af, 09861e84, cae51619, d3aaa9eb | Marks are removed | Stricter. Limits and workloads are the same |
-| the others | Tests gain cases or parameters, or share code | As strict. Every old case keeps its values, and none gained a mark |
+| the others | Tests gain cases or parameters, share code, or reword their marks | As strict. Every old case keeps its values, and none gained a mark |
 
 ## Tests adopted from testers
 
 | commit | test | verdict beside the script |
 | --- | --- | --- |
-| e911d327 | `test_spare_route_cuts_a_drain_short` | **Looser.** The reflector's case passes but is marked as a race, so its symptom cannot fail it. It should lose the mark to a case that forces what is still open |
-| 7ade412b | `test_calls_that_are_closed_unread_shorten_no_open` | **Looser.** A scripted neighbor replaces OpenBGPD, and nothing requires a session within 60 s |
-| cae51619 | `test_a_lower_limit_ends_no_quarantine` | **Looser.** It lacks the reload that changes only `max_prefixes_action` |
-| 8a243a68 | `test_bmp_table_ends_with_stale_routes` | **Looser** in one respect. It stops at End-of-RIB, and the script also checked the table after that. Its checks before End-of-RIB are stricter |
+| e911d327 | `test_spare_route_cuts_a_drain_short` | It was looser, since the reflector's case passed but was marked as a race. As strict since 4ec25c1c, which moves the mark to a case that forces what is still open |
+| 7ade412b | `test_calls_that_are_closed_unread_shorten_no_open` | It was looser, since a scripted neighbor replaced OpenBGPD. As strict since 4ec25c1c, which adopts the script too |
+| cae51619 | `test_a_lower_limit_ends_no_quarantine` | It lacked the reload that changes only `max_prefixes_action`. As strict since 4ec25c1c |
+| 8a243a68 | `test_bmp_table_ends_with_stale_routes` | It stopped at End-of-RIB, and the script also checked the table after that. Stricter since 733ad799 |
 | 81eb2764, 61f651dd | `test_one_export_edit_takes_minutes` | Stricter. The first table gets 60 s in place of 400 s, and the edit still gets 60 s. The easier control is gone |
 | 084d4fc8 | `test_refused_upgrade_ends_a_lease` | As strict. The lease and its renewals are the same, and the refusal is now required. The control without an upgrade is gone |
 | 35aba921 | `test_own_next_hop_rule_misfires.py` | As strict about who gets the route. It may wait longer for it, but the script's sleeps stood for no deadline |
+| 07a933b9, 832d7f60 | `test_ninth_source_waits` and `test_reset_revives_a_lost_next_hop` | As strict, but marked, since bugs 520 and 503 are still open there. The marks fail once the symptom is gone |
 | the others | The other adopted tests | As strict. They have the scripts' assertions and values |
 
 ## New tests that show little
@@ -40,7 +42,7 @@ None of the new tests is unable to fail, but some cannot fail where one would ex
 
 | test | why |
 | --- | --- |
-| The new cases marked `known_race`, for bugs 158, 188, 282, 313, 547, 589 and 621, and for BFD after an upgrade | Neither the symptom nor its absence fails them. Only their other steps can |
+| The new cases marked `known_race`, for bugs 158, 188, 282, 313, 547 and 621, for BFD after an upgrade, and for ADD-PATH clients with their own rules | Neither the symptom nor its absence fails them. Only their other steps can |
 | `test_plan_knows_whether_a_quarantine_ends` | If `plan` foresees no route, the wait ends at once, so a route that came a little later would be missed |
 | `test_plan_moves_to_the_same_neighbor` | It only requires a phrase to be absent, so it would pass if `plan` were reworded |
 | `test_a_feed_offers_a_rejected_entry` | It also passes if no catalog is shown at all |
