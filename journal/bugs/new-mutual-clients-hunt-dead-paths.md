@@ -6,7 +6,7 @@
 
 **Cause:** Each dead exit is tried with ever longer cluster lists, and a dead path is always replaced and never withdrawn.
 
-**Fix:** A client's route that arrives by way of another client has *come round*. It is never sent as a spare path. If it is installed and its originator offers us nothing, the old path is withdrawn first, and it waits among the new prefixes.
+**A fix that was undone:** A client's route that arrives by way of another client has *come round*. It is never sent as a spare path. If it is installed and its originator offers us nothing, the old path is withdrawn first, and it waits among the new prefixes.
 A single reflection that makes up for a lost session with the originator does not count.
 
 | attempt, one run each on four busy cores | until all were clean |
@@ -20,6 +20,7 @@ A single reflection that makes up for a lost session with the originator does no
 
 **Cost:** Where a client gives a route to only one of two mutual reflectors, the other does not pass it on as a spare, and withdraws it for a moment at each change.
 
-**Left:** The rule needs a session with the originator, so it does less in a partial mesh. That was not measured, and neither were larger tables.
+**Why it was undone:** A model testing it found that two mutual reflectors then withdrew routes that had a backup, when an exit withdrew or lost one of its sessions.
+So the bug is open. [The patch](../experiments/paths-that-come-round.patch) is kept. The rule needs a session with the originator, so it does less in a partial mesh. That was not measured, and neither were larger tables.
 
 **Test:** `tests/system/add_path/test_mutual_clients_hunt_dead_paths.py`, with `--full-size`. It stays marked as a race, since its time depends on the processor.

@@ -27,12 +27,11 @@ class Chooser {
     return source_of(column).is_usable() && offers_[column].assessment().linger == Linger::no;
   }
 
-  // Returns whether the recipient gets it. The installed route comes first.
+  // Returns whether the recipient gets it.
   bool offer(Column column) {
     if (std::ranges::count(tried_, column) == 0) {
-      const bool is_due = tried_.empty() || !has_come_round(offers_[column], sources_);
       tried_.push_back(column);
-      if (is_due && take_(column)) taken_.push_back(column);
+      if (take_(column)) taken_.push_back(column);
     }
     return std::ranges::count(taken_, column) != 0;
   }
@@ -45,7 +44,7 @@ class Chooser {
       boost::container::small_vector<Offer, 8> left{offers_[leader]};
       Columns columns{leader};
       for (Column column = 0; const Offer one : offers_) {
-        if (column != leader && !is_refused(column) && !has_come_round(one, sources_)) {
+        if (column != leader && !is_refused(column)) {
           left.push_back(one);
           columns.push_back(column);
         }
@@ -69,10 +68,6 @@ class Chooser {
   // One exit's route by way of two reflectors is no second path.
   void add_other_exits(std::size_t wanted) {
     Columns without = tried_;
-    for (Column column = 0; const Offer one : offers_) {
-      if (has_come_round(one, sources_)) without.push_back(column);
-      ++column;
-    }
     for (unsigned tries = 0; tries < most_spares_tried && taken() < wanted; ++tries) {
       const Column next = best_among(offers_, sources_, without);
       if (next == no_column) return;
@@ -119,18 +114,6 @@ class Chooser {
 };
 
 }  // namespace
-
-bool has_come_round(Offer route, std::span<const Source> sources) {
-  if (!sources[route.source()].reflector_client) return false;
-  const std::uint32_t reflections = route.attributes().cluster_list_length();
-  if (reflections == 0) return false;
-  const std::optional<RouterId> originator = route.attributes().originator();
-  effort::spend(sources.size() / 8);
-  return std::ranges::any_of(sources, [&](const Source& source) {
-    return source.reflector_client && source.id == originator &&
-           (source.is_usable() || reflections > 1);
-  });
-}
 
 void choose_paths(std::span<const Offer> offers, std::span<const Source> sources, Column installed,
                   const ExportProfile& recipient, Family family,

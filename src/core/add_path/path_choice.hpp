@@ -8,10 +8,6 @@
 
 namespace kestrel {
 
-// One client's route has come by way of another, and not just to make up for a lost session. It is
-// most likely dead, and reflectors that are each other's clients would go on to try every circle.
-bool has_come_round(Offer route, std::span<const Source> sources);
-
 // Calls `take(column)` for each offer that the recipient is due, the best first. That returns
 // false if the recipient may not have the offer, and then another may be tried in its place.
 void choose_paths(std::span<const Offer> offers, std::span<const Source> sources, Column installed,

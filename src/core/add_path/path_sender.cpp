@@ -4,7 +4,6 @@
 #include <boost/container/small_vector.hpp>
 #include "core/output/rounds.hpp"
 
-#include "core/add_path/path_choice.hpp"
 #include "core/add_path/stranded_prefixes.hpp"
 #include "core/output/route_writer.hpp"
 
@@ -39,16 +38,6 @@ Cells cells_for(std::span<const DuePath> due, const HeldPaths& held, PrefixId id
   assign([](Cell /*old*/, Cell /*path*/) { return true; });
   effort::spend(2 + count * due.size());
   return cells;
-}
-
-// It has come round, and its originator offers us no route.
-bool is_a_ghost(const Table& table, RowId row, OfferId id) {
-  const Offer route = table.offers[id];
-  return has_come_round(route, table.sources) &&
-         std::ranges::none_of(table.rows[row].offers(), [&](OfferId other) {
-           return table.source_of(other).id == route.attributes().originator() &&
-                  table.offers[other].attributes().cluster_list_length() == 0;
-         });
 }
 
 }  // namespace
@@ -308,10 +297,6 @@ void PathSender::send(PrefixGroup ids, RowId row, std::span<const DuePath> due, 
     const DuePath& path = due[rank];
     const Cell old = held_.at(first, cells[rank]);
     if (waits_among_additions(old, path.cell, queue)) {
-      outcome.put_off |= ids.prefixes;
-    } else if (queue != &PathSender::additions_ && !is_held(path) &&
-               is_a_ghost(table_, row, path.offer)) {
-      withdraw(ids, cells[rank]);  // so that the bad news overtakes the dead paths
       outcome.put_off |= ids.prefixes;
     } else if (const bool is_new = !is_held(path); pace == Pace::go || !is_new) {
       for (const unsigned place : SetBits{old == path.cell ? 0 : ids.prefixes}) {
