@@ -6,6 +6,6 @@
 
 **Cause.** Commit 0371dcf1 notes for each row whose dead route a neighbor still holds. That array was mapped only when a session first ended.
 
-**Fix.** Its room is reserved as the rows grow, where a refusal falls on their source.
+**Fix.** Its room is reserved as the rows grow, where a refusal falls on their source. So is that of the deadlines which [563](563-failovers-held-too-long.md) writes at a failover, though no test has shown that case.
 
-**Cost.** Two bytes for each row count against a limit.
+**Cost.** Six bytes for each row count against a limit.

@@ -137,7 +137,9 @@ class Waits : private RowFollower {
 
   void fit(RowId end) override {
     deadlines_.grow_to(end);
-    dead_sources_.reserve(end);  // a session's end must need no new memory
+    // A session's end must need no new memory.
+    dead_sources_.reserve(end);
+    deadlines_of_doubts_.reserve(end);
   }
   void release_ids(RowId first, RowId end) override { deadlines_.release(first, end); }
   void expect_splits(std::span<const RowId> rows) const override {
