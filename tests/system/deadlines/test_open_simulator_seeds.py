@@ -5,27 +5,38 @@ Any change to the core can send a seed down another path, so a pass does not pro
 
 import subprocess
 
+import pytest
+
 from harness.known_bugs import known_bug, known_race, symptom
 from harness.paths import BUILD
 
 
-def report_on_meds(seed: int) -> str:
+def report_on(seed: int, *options: str) -> str:
     run = subprocess.run([BUILD / "bin" / "kestrel-sim", "campaign", "--first", str(seed),
-                          "--meds"], capture_output=True, text=True, timeout=300)
+                          *options], capture_output=True, text=True, timeout=300)
     assert "of 1 seeds failed" in run.stdout, run.stderr
     return run.stdout
 
 
 @known_race("the simulator's open seeds")
 def test_a_stuck_reader_keeps_no_route() -> None:
-    report = report_on_meds(7717002510)
+    report = report_on(7717002510, "--meds")
     with symptom():
         assert "promise 2:" not in report
 
 
 @known_bug("bug 156, at borders of other makes")
 def test_clients_that_keep_their_meds_settle() -> None:
-    report = report_on_meds(15)
+    report = report_on(15, "--meds")
     with symptom():
         assert "still changes its mind" not in report
+    assert "0 of 1 seeds failed" in report
+
+
+@known_race("the simulator's open seeds")
+@pytest.mark.parametrize("seed, options", [(861089, []), (77541001, ["--route-server"])])
+def test_no_route_waits_for_over_two_seconds(seed: int, options: list[str]) -> None:
+    report = report_on(seed, *options)
+    with symptom():
+        assert "has kept" not in report
     assert "0 of 1 seeds failed" in report
