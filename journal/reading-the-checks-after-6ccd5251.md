@@ -46,3 +46,5 @@ None of the new tests is unable to fail, but some cannot fail where one would ex
 | `test_plan_knows_whether_a_quarantine_ends` | If `plan` foresees no route, the wait ends at once, so a route that came a little later would be missed |
 | `test_plan_moves_to_the_same_neighbor` | It only requires a phrase to be absent, so it would pass if `plan` were reworded |
 | `test_a_feed_offers_a_rejected_entry` | It also passes if no catalog is shown at all |
+
+After this reading, the author of ce2c8fa8 took its `alone` back. That test runs under load again, and is marked `known_race` until bug 621 is mended. The reader has not seen that change.

@@ -2,8 +2,6 @@
 
 import time
 
-import pytest
-
 from harness.firewall import dropping
 from harness.kernel import gateway_to
 from harness.kestrel import Kestrel
@@ -59,9 +57,11 @@ def circling_packets(network: Network, silent_links: int, later: float = LATER) 
     return expired_packets(router.host for router in routers)
 
 
-@pytest.mark.alone  # other work can delay a router enough for bug 621, which the next test forces
+@known_race("bug 621, on a busy host")
 def test_both_links_are_silent(network: Network) -> None:
-    assert circling_packets(network, silent_links=2) == 0
+    circled = circling_packets(network, silent_links=2)
+    with symptom():
+        assert circled == 0
 
 
 @known_race("bug 621")
