@@ -44,3 +44,10 @@ With 1,950 system tests it had grown to 29 minutes. These times were taken on fo
 
 Other ways were not taken. Running the history check beside other tests would bring back the waits for the kernel's lock.
 A compiler cache gains nothing on a fresh machine, and all builds but the first already run beside the tests.
+
+## Two suites and a build at once
+
+Two tests failed while the plain and the sanitized system tests ran together, beside a build, with no idle processor time. Neither was changed.
+
+- In `test_more_removals_than_the_kernel_can_report_are_put_back`, the test's own `ip` took two minutes, with the daemon stopped. Its sessions had then expired. That matches [436](bugs/436-tests-share-the-routing-lock.md).
+- In `test_bfd_slowing_reload`, BIRD declared a sanitized daemon down at an interval of 10 ms. One of the two had probably waited 30 ms for a core, but nothing recorded that.
