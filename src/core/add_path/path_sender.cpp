@@ -91,12 +91,13 @@ void PathSender::follow(const PathNews& news) {
   if (table_.neighbor_of(news.staleness.source) == slot_ && takes_one_path()) {
     // Without identifiers, the recipient's own offer counts only by being installed.
     if (news.kind == offer) return;
-    // A backup that becomes the installed route has been sent already.
+    // A backup that becomes the installed route still works, but may have been sent lowered.
     for (const unsigned place : SetBits{ids.prefixes}) {
       const Cell cell = held_.at(prefix_id(ids.page, place), 0);
       if (!cell.is_empty() && static_cast<Slot>(cell.source) == news.successor)
         ids.prefixes &= ~bit(place);
     }
+    outdate({ids.page, news.ids.prefixes & ~ids.prefixes});
   }
   outdate(ids, news.staleness);
   if (news.kind == installed_route && !news.successor) outdate(ids, unreachable);
