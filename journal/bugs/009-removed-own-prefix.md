@@ -27,3 +27,8 @@ processor. Prefix lists, also the one that `internet_baseline` makes of our own 
 
 **Failed attempts:** A request stopped a long reading that was under way, and started it over, once. It took 23.5 s beside the unchanged daemon's 21.6: the starved
 daemon takes the test's two signals for one, so a single reading was already too slow.
+
+## A file in order has no slack either
+
+`test_a_removed_own_prefix` failed a run of CI on 1700af03, with 14.5 s. Twelve runs each then took 9.1 to 13.7 s at 6ccd5251, and 9.5 to 13.3 s at 1700af03, so it is no regression.
+The times fall into two groups, near 10 s and near 13 s. The reason for that was not found, and no fix was tried. The test is marked `known_race`, with its limit and workload unchanged.
