@@ -55,14 +55,13 @@ With `good all reflectors lost`, the chosen rule leaves 21 cycles of the standar
 
 - **MEDs no longer choose among borders** in an AS with reflectors. With `good all reflectors`, some traffic ignores a lower MED in 13,937 networks, against 6,604 for standard routers and none for the old rule.
   In a mixed AS, a Kestrel's exit without a MED beats another make's with one.
-- **MEDs that enter at another make can flap again** behind a Kestrel reflector, as behind any other (C). `test_meds_of_other_makes_flap.py` shows it with two BIRDs, and c543695c passes that test.
-  We took this over loops that need no MED and no fault. Setting the MED to 0 on those borders ends it.
+- **MEDs that entered at another make flapped again** behind a Kestrel reflector, as behind any other (C), although c543695c settles there. [A second rule](#the-second-rule) ends that.
 - The capability has a new value, `KRFL`, since c543695c would take the old one as an order to compare all MEDs. Each takes the other for another make. It is now offered without catalogs too.
 
 **Tests.** `tests/system/routes/test_three_makes_agree_on_meds.py` has four Kestrels, three BIRDs and an FRR with kernel tables and 300 prefixes, through reloads, lost sessions and a crash. With c543695c, 91 prefixes loop.
 Its first version had 5 loops in a plain full mesh, until the BIRDs got `deterministic med on`. The simulator's `--meds` holds the rule against the reference model under faults.
 
-## The seeds that no longer settle
+## The seeds that did not settle under that rule alone
 
 Six seeds of `kestrel-sim campaign --meds` were traced by printing each router's choices for the failing prefix. All have one cycle. A client that keeps its MEDs alternates between two eBGP routes of its own, A and B,
 and its reflector between B and a route C, which beats A by its MED. The "wrong route" of 610050481 is that flap, caught between a decision and its UPDATE.
@@ -76,7 +75,7 @@ and its reflector between B and a route C, which beats A by its MED. The "wrong 
 | 610050402 | r3 | r0 | 101, 30 | 102 | 0 |
 | 610050481 | r4 | r2 | 100, 20 | 103 | 0 |
 
-They still fail, and seed 15 is a marked test. For a while the campaign gave such clients equal MEDs. That hid the regression, so the old workload is back.
+For a while the campaign gave such clients equal MEDs. That hid the regression, so the old workload is back.
 
 ## Why no reflector can end that flap for free
 
@@ -84,7 +83,7 @@ The client prefers A to B, unless it hears C. By RFC 4271 the reflector prefers 
 
 | the client uses | so the reflector must | which breaks | C | D | E |
 | --- | --- | --- | --- | --- | --- |
-| (it flaps, as now) | | promise 3 | 804 / 0 / 0 | 373 / 170 / 0 | 657 / 65 / 0 |
+| (it flaps) | | promise 3 | 804 / 0 / 0 | 373 / 170 / 0 | 657 / 65 / 0 |
 | B, and hears C | advertise C without installing it (RFC 7964) | promise 4, and it needs ADD-PATH at the client | 336 / 0 / 1 | 23 / 112 / 16 | 196 / 48 / 43 |
 | B, and hears C | install C, although B beats it | one ranking for all, as in [250](bugs/250-flaps-leave-a-loop.md) | not modelled | | |
 | A | install A, ignoring the MED | one ranking for all, as in 415 | 1 / 0 / 0 | 139 / 189 / 46 | 657 / 65 / 0 |
@@ -97,6 +96,45 @@ Each modelled way out gives some networks a loop or a flap that they do not have
 Deviating only after a flap has been seen does not escape that. Every such state of rest hides one of the client's routes from the reflector, so it cannot see that route go, and the deviation outlives its cause ([251](bugs/251-pin-outlives-its-cause.md)).
 
 The last row does the least harm in the model, but the model has no messages in flight. If A and C cross on the wire, the client withdraws A for C while the reflector withdraws C for A, and then both announce again.
-That would make a flap out of the commonest use of MEDs, one provider at two borders, which settles today. It also takes from each border the backup that it now has. So none of these was built.
+That would make a flap out of the commonest use of MEDs, one provider at two borders, which settles today. It also takes from each border the backup that it now has. So it was not built.
 
 A released Kestrel behind an upgraded reflector keeps its MEDs, so it is such a client until it is upgraded too. `test_kestrel_borders_settle` stands in for it with `med = "standard"`. Two real borders of c543695c flapped alike in one run.
+
+## The second rule
+
+Doing nothing is not free either, so we chose by harm. The flap needs only one reflector, two borders and two providers. We looked for the smallest deviation that ends it.
+
+**The rule.** At a reflector, a route that a client has from outside never loses on the MED. It can still strike out the routes of other neighbors, and it is reflected unchanged.
+The reflector then ranks A and B alike, so the client's change from one to the other cannot change the reflector's choice, and the cycle has no second step.
+
+A router whose clients offer nothing decides as before, so 414 and 415 cannot return. The rule has no memory, so 416 cannot either.
+
+Each cell again has the networks that *can flap / can loop / owe either to the rule*, of 20,000. G is `good clients reflectors lost`, H is `random clients reflectors`, and I is `good any reflectors`.
+
+| rule | C | G | I | H | D |
+| --- | --- | --- | --- | --- | --- |
+| c543695c | 0 / 0 / 0 | 8 / 0 / 2 | 561 / 0 / 70 | 224 / 38 / 48 | 54 / 273 / 184 |
+| the first rule alone | 804 / 0 / 0 | 478 / 0 / 0 | 1,163 / 0 / 0 | 1,217 / 67 / 0 | 373 / 170 / 0 |
+| the reflector removes clients' MEDs on import | 81 / 0 / 71 | 58 / 0 / 36 | 883 / 0 / 124 | 792 / 78 / 199 | 377 / 172 / 237 |
+| it compares no MED of an iBGP route | 1 / 0 / 0 | 19 / 0 / 5 | 802 / 0 / 21 | 685 / 75 / 141 | 139 / 189 / 46 |
+| clients' routes neither lose nor win on the MED | 1 / 0 / 0 | 19 / 0 / 5 | 802 / 0 / 21 | 670 / 77 / 135 | 149 / 197 / 54 |
+| **clients' routes do not lose on it** | 1 / 0 / 0 | 17 / 0 / 4 | 802 / 0 / 21 | 609 / 89 / 43 | 167 / 189 / 30 |
+
+Removing the MED on import looked safest, since any router may have that import rule. But the route then comes back to another border with MED 0 and strikes out that border's own, which is a new way to flap.
+
+**What it costs.**
+
+- It gives up one ranking for all. No well laid out network of the model loops, even with lost sessions. With random costs, about 20 more of 20,000 can loop, and 200 to 600 fewer can flap.
+  Such a loop needs a router that lies on the way from the reflector to its client, and hears of the lower MED by another session while that client does not.
+- MEDs no longer choose among borders of other makes either. In C, some traffic ignores a lower MED in 12,659 networks, against 11,193. `med = "standard"` at the reflector restores that.
+  No rule without memory can honor the MED between A and C and still settle, since it would have to rank C ahead of every route of every other AS.
+
+**Where it does not apply.**
+
+- A route with an empty path ties with no eBGP route, and anycast servers steer by its MED.
+- A client with ADD-PATH or `send_backup` offers routes that it does not use. Choosing one of those would send packets to a router that sends them back.
+  A reflector cannot know of backups that only the client is configured to send. A Kestrel client removes their MEDs, but another make does not.
+
+An ADD-PATH client would hear of both routes and choose by the MED, which is the loop above. So a further path that would strike out the first leaves with a lower LOCAL_PREF.
+
+**Tests.** `test_meds_of_other_makes_flap.py`, `test_meds_of_reflector_clients.py` and the simulator's `--meds`, whose reference model has the same rule.

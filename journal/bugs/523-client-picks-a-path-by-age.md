@@ -14,7 +14,7 @@
 
 **Cost:** When the first path is lost, the second is sent again with its real preference.
 
-**Left:** Paths with a LOCAL_PREF of 0, as in a drain, still tie.
+Paths with a LOCAL_PREF of 0 still tied, which is [bug 640](640-paths-tie-at-preference-zero.md).
 
 **A fault that this fix brought:** A model testing it found that a lowered path failed [the test for life](522-add-path-keeps-a-replaced-route.md), and was withdrawn behind a stalled kernel.
 Lowering now adds a small number to the digest, so the path is still known. `test_lowered_spare_counts_as_dead.py` failed before.

@@ -12,4 +12,7 @@
 
 **Cost:** None.
 
-**Still open:** A reflector does not know that its clients send backups, and no UPDATE says so. The case that was found passes since [587](587-one-rule-makes-backups-loop.md), but only because the client lowers its backup to 0 in time, and that backup has the longer path. One with the shorter path is marked. Backups of other makes also still end the wait, since missing a real move would make packets loop.
+**At a reflector:** It does not know that its clients send backups, so a backup with a shorter path still ended the wait (`test_a_spare_with_the_shorter_path`).
+But it need not know. A Kestrel client leaves the drained route for a peer's or a provider's only after its reflector has, so such a route of its own is never the first sign of a move.
+
+**Still open:** Backups of other makes still end the wait. Such a router sends the same UPDATE when it really moves, and missing that would make packets loop.

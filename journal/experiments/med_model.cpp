@@ -26,7 +26,8 @@ struct Rule { const char* name; bool no_meds=false, always=false, border=false, 
   bool released=false; Out entry=KEEP, passing=KEEP; bool adopts=false, by_open=false;
   // These are for reflectors. blind: it compares no MED of an iBGP route. spares: it sends nothing to
   // a client that offers an eBGP route. group_best: it also sends each neighboring AS's best (RFC 7964).
-  bool blind=false, spares=false, group_best=false; };
+  // apart: a client's route is not struck out by a MED (1), nor does it strike others out (2).
+  bool blind=false, spares=false, group_best=false; int apart=0; };
 struct Route { int8_t e=-1, from=-1; uint8_t med=0, list=0; bool operator==(const Route&) const = default; };
 using State = array<Route, N>;
 struct Less { bool operator()(const State& a, const State& b) const { return memcmp(&a, &b, sizeof a) < 0; } };
@@ -102,6 +103,8 @@ Route decide(const Net& t, const Rule& r, const State& s, int u) {
       if (me && r.border && c[i].from < 0 && c[j].from >= 0) continue;  // RFC 4271 9.1.2.2 (c)
       if (me && r.border && c[i].from >= 0 && c[j].from < 0) continue;
       if (me && r.entry != KEEP && (c[i].from < 0) != (c[j].from < 0)) continue;
+      auto of_client = [&](Route x) { return x.from >= 0 && t.rel[u][x.from] == MY_CLIENT; };
+      if (me && r.apart && (of_client(c[i]) || (r.apart == 2 && of_client(c[j])))) continue;
       beaten |= counts(c[i]) && counts(c[j]) && c[j].med < c[i].med &&
                 ((me && r.always && (!r.two_stage || t.rr[u])) || t.ext[c[i].e].as == t.ext[c[j].e].as);
     }
@@ -235,6 +238,9 @@ int main(int argc, char** argv) {
     {.name="built, raised only for clients", .to_client=HIGH, .told=true, .entry=STRIP},
     {.name="built, offering clients spared", .told=true, .entry=STRIP, .spares=true},
     {.name="built, with RFC 7964", .told=true, .entry=STRIP, .group_best=true},
+    {.name="built, removed from clients", .told=true, .entry=STRIP, .adopts=true},
+    {.name="built, clients' routes immune", .told=true, .entry=STRIP, .apart=1},
+    {.name="built, clients' routes apart", .told=true, .entry=STRIP, .apart=2},
   };
   vector<array<int,7>> sum(rules.size()); mt19937 g(1);
   for (int i = 0; i < count; ++i) {

@@ -86,8 +86,9 @@ bool DuePaths::add(OfferId offer, OfferId installed, PrefixGroup& ids) {
     return false;
   // Two routes that leave as the same bytes are one path.
   const auto is_same = [&](const DuePath& other) { return other.cell.digest == path.cell.digest; };
-  if (std::ranges::any_of(std::span{paths_}.first(count_), is_same)) return false;
-  rank_behind_its_like(path);
+  if (std::ranges::any_of(std::span{paths_}.first(count_), is_same) ||
+      !rank_behind_its_like(path) || !rank_behind_higher_med(path))
+    return false;
   ++count_;
   return true;
 }
@@ -126,18 +127,35 @@ bool DuePaths::rank_behind_exit_in_use(DuePath& path, OfferId installed, PrefixI
 
 // Packets that are sent to us take our best route, whichever path their sender chose. In a tie it
 // could only choose by age, and might announce an AS path that its packets do not take.
-void DuePaths::rank_behind_its_like(DuePath& path) const {
+bool DuePaths::rank_behind_its_like(DuePath& path) const {
   const auto leads_to_us = [](const DuePath& one) { return one.route.has_our_next_hop(); };
   const auto earlier = std::span{paths_}.first(count_);
   const auto first = std::ranges::find_if(earlier, leads_to_us);
-  if (first == earlier.end() || !leads_to_us(path)) return;
-  const Attributes& best = first->route.attributes();
+  return first == earlier.end() || !leads_to_us(path) || rank_behind(*first, path);
+}
+
+// We may use a client's route in spite of its MED. A router on the way to it must do the same.
+bool DuePaths::rank_behind_higher_med(DuePath& path) const {
+  if (count_ == 0 || !is_safe_from_meds(table_.offers[paths_[0].offer], table_.sources))
+    return true;
+  const Attributes& best = paths_[0].route.attributes();
   const Attributes& spare = path.route.attributes();
-  const std::uint32_t preference = best.local_pref.value_or(0);
-  if (preference == 0 || spare.local_pref < preference ||
-      (spare.local_pref == preference && spare.path.size() > best.path.size()))
-    return;
-  lower_local_pref(path, preference - 1);
+  const bool strikes_it_out = !best.path.empty() && !spare.path.empty() &&
+                              spare.path.front() == best.path.front() &&
+                              spare.med.value_or(0) < best.med.value_or(0);
+  return !strikes_it_out || rank_behind(paths_[0], path);
+}
+
+// Returns false if no preference is lower.
+bool DuePaths::rank_behind(const DuePath& first, DuePath& path) const {
+  const Attributes& best = first.route.attributes();
+  const Attributes& spare = path.route.attributes();
+  if (!best.local_pref || spare.local_pref < best.local_pref ||
+      (spare.local_pref == best.local_pref && spare.path.size() > best.path.size()))
+    return true;
+  if (best.local_pref == 0) return false;
+  lower_local_pref(path, *best.local_pref - 1);
+  return true;
 }
 
 void DuePaths::lower_local_pref(DuePath& path, std::uint32_t value) const {

@@ -23,10 +23,13 @@ bool is_stale_copy(const Table& table, Offer offer, Offer drained) {
          offer.assessment().linger == Linger::no && exit(offer) == exit(drained);
 }
 
-// That router lingers as we do, and offers its own route all the while.
+// That router lingers as we do, and offers its own route all the while. Nothing says whether a
+// client sends spares, but it leaves the drained route for a narrower one only after we have.
 bool is_spare_of_a_kestrel(const Table& table, Offer offer) {
   const Source& source = table.sources[offer.source()];
-  return source.may_offer_spares && source.takes_catalogs && !offer.attributes().originator();
+  const bool follows_us = source.reflector_client && offer.assessment().reach != Reach::everyone;
+  return (source.may_offer_spares || follows_us) && source.takes_catalogs &&
+         !offer.attributes().originator();
 }
 
 // Our AS originates it, so it would have won without the drain too.

@@ -232,6 +232,7 @@ void Forecast::add_future(const SessionFate& fate) {
         is_kept && judge_alike(futures_[source].import, router_.import_profile(source));
     after_.sources()[source].relationship = successor.session.relationship;
     after_.sources()[source].reflector_client = successor.reflector_client;
+    after_.sources()[source].may_offer_spares = may_offer_spares(successor, connection.agreement);
   }
   Future& future = futures_[slot];
   future.takes_other_paths = exports.takes_other_paths();

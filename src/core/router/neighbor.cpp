@@ -11,12 +11,6 @@
 namespace kestrel {
 namespace {
 
-// No UPDATE says so, but routers that are sent backups mostly send them too.
-bool may_offer_spares(const NeighborConfig& config) {
-  return config.session.relationship == Relationship::internal &&
-         (config.send_backup || receives(config.session.add_path));
-}
-
 bool has_slow_bfd(const NeighborConfig& config) {
   const Duration interval = config.bfd_interval.value_or(usual_bfd_interval(config.bfd));
   return config.bfd != BfdUse::off && interval * config.bfd_multiplier > Seconds{1};
@@ -159,8 +153,7 @@ void Neighbor::update_profiles() {
 
 void Neighbor::update_import_profile(Slot slot, const Link& link, const Agreement& agreement) {
   Rib& rib = parts_.rib;
-  rib.set_reflector_client(slot, config_.reflector_client);
-  rib.set_may_offer_spares(slot, may_offer_spares(config_));
+  rib.set_internal_role(slot, config_.reflector_client, may_offer_spares(config_, agreement));
   ImportProfile profile = import_profile(slot, link, agreement);
   const ImportProfile& before = rib.import_profile(slot);
   continue_wait(profile, before, parts_);
@@ -398,7 +391,7 @@ Source Neighbor::source_for(const Connection& connection, Instant last_heard) co
           .grace = connection.agreement.hold_time + Seconds{5},
           .last_heard = last_heard,
           .takes_catalogs = connection.agreement.catalogs,
-          .may_offer_spares = may_offer_spares(config_)};
+          .may_offer_spares = may_offer_spares(config_, connection.agreement)};
 }
 
 void Neighbor::join_table(Instant last_heard) {

@@ -152,6 +152,12 @@ ExportProfile make_export_profile(const RouterSettings& router, const NeighborCo
       .multipath = static_cast<std::uint8_t>(hears_of_ecmp ? router.config->fib->multipath : 1)};
 }
 
+// No UPDATE says so, but routers that are sent backups mostly send them too.
+bool may_offer_spares(const NeighborConfig& neighbor, const Agreement& agreement) {
+  return neighbor.session.relationship == Relationship::internal &&
+         (neighbor.send_backup || agreement.dialect.path_ids != PerFamily<bool>{});
+}
+
 bool judge_alike(const ImportProfile& one, const ImportProfile& other) {
   const auto key = [](const ImportProfile& of) {
     return std::tuple{of.cluster_id,

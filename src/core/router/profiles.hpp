@@ -31,6 +31,8 @@ ImportProfile make_import_profile(const RouterSettings& router, const NeighborCo
                                   bool draining, Linger linger = Linger::no);
 ExportProfile make_export_profile(const RouterSettings& router, const NeighborConfig& neighbor,
                                   const Link& link, const Agreement& agreement, bool draining);
+// See Source::may_offer_spares.
+bool may_offer_spares(const NeighborConfig& neighbor, const Agreement& agreement);
 // Whether every route gets the same assessment under both.
 bool judge_alike(const ImportProfile& one, const ImportProfile& other);
 // Where two profiles that do not judge alike may differ.

@@ -34,11 +34,7 @@ class Rib {
   void end_session(Slot slot, Instant now);
   void drop_offers(Slot slot);
   void note_heard(Slot slot, Instant now) { table_.sources[slot].last_heard = now; }
-  void set_reflector_client(Slot slot, bool is_client) {
-    if (std::exchange(table_.sources[slot].reflector_client, is_client) != is_client)
-      exporter_.recheck_audiences();
-  }
-  void set_may_offer_spares(Slot slot, bool may) { table_.sources[slot].may_offer_spares = may; }
+  void set_internal_role(Slot slot, bool is_reflector_client, bool may_offer_spares);
   // Soon decides every prefix again.
   void set_med_rule(bool compares_all, bool removes);
   // What is known of a neighbor's link. It applies from this moment, and the offers are kept.

@@ -9,6 +9,7 @@ import time
 
 import pytest
 
+from harness import wire
 from harness.kestrel import Kestrel
 from harness.network import Network
 from harness.router import AsPath
@@ -50,3 +51,23 @@ def test_client_picks_a_path_by_age(network: Network, roles: tuple[str, str]) ->
 @pytest.mark.parametrize("roles", ROLES, ids="-".join)
 def test_client_picks_a_path_by_age_control(network: Network, roles: tuple[str, str]) -> None:
     assert clients_choice(network, roles, True) == (USED, {})
+
+
+@pytest.mark.parametrize("best_comes_first", [False, True])
+def test_with_a_preference_of_zero(network: Network, best_comes_first: bool) -> None:
+    """Both providers drain, so no preference is left below that of the path in use."""
+    reflector, client = Kestrel(network, 64500), Kestrel(network, 64500)
+    reflector.add_neighbor(client, None, reflector_client=True, add_path="send")
+    client.add_neighbor(reflector, None, add_path="receive")
+    best, other = (Speaker(network, asn).attach(reflector, "provider") for asn in (64501, 64502))
+    client.start()
+    start_with(reflector, best, other)
+    for count, speaker in enumerate([best, other] if best_comes_first else [other, best], 1):
+        speaker.announce(PREFIX, path=[speaker.asn, 1], more={wire.COMMUNITIES: wire.u16(65535, 0)})
+        wait_equal(lambda: client.neighbor(reflector)["received"] >= 1, True)
+        wait_equal(lambda: len(reflector.query("show", "route", PREFIX)), count)
+    assert reflector.routes() == {PREFIX: USED}
+    wait_equal(client.routes, {PREFIX: USED})
+
+    best.withdraw(PREFIX)
+    wait_equal(client.routes, {PREFIX: (64502, 1)})

@@ -8,7 +8,6 @@ import pytest
 from harness import wire
 from harness.control import start_kestrelctl
 from harness.kestrel import Kestrel
-from harness.known_bugs import known_bug, symptom
 from harness.network import Network
 from harness.speaker import Speaker, start_with
 from harness.waiting import moment_when
@@ -51,11 +50,8 @@ def test_spare_route_cuts_a_drain_short(network: Network, kind: str) -> None:
     assert seconds_until_withdrawn(network, kind, True) > WAIT - 1
 
 
-@known_bug("bug 589, at a reflector")
 def test_a_spare_with_the_shorter_path(network: Network) -> None:
-    seconds = seconds_until_withdrawn(network, "reflector", True, path_length=3)
-    with symptom():
-        assert seconds > WAIT - 1
+    assert seconds_until_withdrawn(network, "reflector", True, path_length=3) > WAIT - 1
 
 
 @pytest.mark.parametrize("kind", ["send_backup", "reflector"])
