@@ -55,7 +55,7 @@ These leads were followed up.
 | --- | --- |
 | Routinator's JSON never expires, and rpki-client's `provider_authorizations` are ignored | Both were real, and [467](bugs/467-expired-rpki-file-raises-no-alert.md) fixed them |
 | A stalled RPKI file hangs reloads and a stop | Real: [406](bugs/406-stalled-file-freezes-routing.md) |
-| A reload succeeds although its RPKI file does not fit | It no longer shows, with 500,000 records and 20 to 200 MiB of room (`test_a_reload_succeeds_only_with_its_rpki_file`). But `plan` can pass such a file: [547](bugs/547-plan-passes-an-rpki-file-that-does-not-fit.md) |
+| A reload succeeds although its RPKI file does not fit | It no longer shows, with 500,000 records and 20 to 200 MiB of room (`test_a_reload_succeeds_only_with_its_rpki_file`). `plan` did pass such a file: [547](bugs/547-plan-passes-an-rpki-file-that-does-not-fit.md) |
 | `announce --file --lease 1` succeeds when all has expired | Real: [433](bugs/433-large-file-costs-other-announcements.md) |
 | `plan` ignores the quarantine and a drain's first steps | Real: [540](bugs/540-plan-overlooks-a-state.md) |
 | `drain` overlooks siblings | Real: [541](bugs/541-drain-overlooks-siblings.md) |

@@ -12,4 +12,5 @@
 
 **Cost.** A prefix that is not announced counts as "already withdrawn" once for each line that names it.
 
-**What remains.** While an earlier `announce --file` is under way, a withdrawal must remember prefixes that are not announced yet, and can still be refused.
+**What remains.** While an earlier `announce --file` is under way, a withdrawal must remember prefixes that are not announced yet, and can be refused if they are many.
+At first it remembered all of its prefixes then. `test_while_another_file_is_being_announced` failed until it marked those that are announced.

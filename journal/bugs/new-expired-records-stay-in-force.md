@@ -26,5 +26,5 @@ three times, so short of memory they never did.
 | mark the records in the table itself | Reloads compare the old table with the new, so a table must not change. An IPv4 entry has room for only a one-byte generation |
 | **a bit for each record, beside the shared index** | Chosen. It is 90 KB for today's RPKI, so it is taken without asking |
 
-When a file cannot be read for lack of memory, its expired records are erased in place and left out in the same way. ASPAs are few, and are built again.
-If even that fails, none is in force until the next try, 5 s later. The cases `all-differ` and `test_a_files_records_expire` failed before.
+When a file cannot be read for lack of memory, its expired records are erased in place and left out in the same way. So are [ASPAs](740-aspas-lapse-without-room.md).
+The cases `all-differ` and `test_a_files_records_expire` failed before.

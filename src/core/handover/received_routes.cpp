@@ -247,11 +247,12 @@ std::map<NeighborNumber, std::size_t> received_counts(const Router& router) {
 }
 
 void save_announcements(Router& router, Saver& state) {
-  std::map<const LiveRoute*, std::size_t> places;
+  std::map<std::pair<const LiveRoute*, Instant>, std::size_t> places;
   std::vector<Announced> announced;
-  for (const auto& [prefix, route] : router.live_routes().announced()) {
-    const auto [place, is_new] = places.try_emplace(route.get(), announced.size());
-    if (is_new) announced.push_back({route->attributes, route->lease_ends()});
+  for (const auto& [prefix, one] : router.live_routes().announced()) {
+    const auto [place, is_new] =
+        places.try_emplace({one.route.get(), one.lease_ends()}, announced.size());
+    if (is_new) announced.push_back({one.route->attributes, one.lease_ends()});
     announced[place->second].prefixes.push_back(prefix);
   }
   state("announcement", announced);
@@ -261,8 +262,8 @@ void load_announcements(Loading& loading) {
   std::vector<Announced> announced;
   loading.state("announcement", announced);
   for (const auto& [attributes, lease_ends, prefixes] : announced) {
-    const SharedLiveRoute route = LiveRoutes::make_announcement(attributes, lease_ends);
-    for (const Prefix& prefix : prefixes) loading.router.live_routes().announce(prefix, route);
+    const OwnAnnouncement one = LiveRoutes::make_announcement(attributes, lease_ends);
+    for (const Prefix& prefix : prefixes) loading.router.live_routes().announce(prefix, one);
   }
 }
 

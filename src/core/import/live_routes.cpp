@@ -15,14 +15,13 @@ void LiveRoutes::set_host_routes(LiveRouteMap routes) {
   from_host_ = std::move(routes);
 }
 
-SharedLiveRoute LiveRoutes::make_announcement(Attributes attributes, Instant lease_ends) {
-  return make_announcement(std::move(attributes),
-                           lease_ends == never ? nullptr : std::make_shared<Lease>(lease_ends));
+SharedLiveRoute LiveRoutes::make_route(Attributes attributes) {
+  return std::make_shared<const LiveRoute>(LiveRoute{std::move(attributes), "kestrelctl announce"});
 }
 
-SharedLiveRoute LiveRoutes::make_announcement(Attributes attributes, std::shared_ptr<Lease> lease) {
-  return std::make_shared<const LiveRoute>(
-      LiveRoute{std::move(attributes), "kestrelctl announce", std::move(lease)});
+OwnAnnouncement LiveRoutes::make_announcement(Attributes attributes, Instant lease_ends) {
+  return {make_route(std::move(attributes)),
+          lease_ends == never ? nullptr : std::make_shared<Lease>(lease_ends)};
 }
 
 void LiveRoutes::set_end(Lease& opened, Instant end) {
@@ -35,8 +34,8 @@ void LiveRoutes::set_end(Lease& opened, Instant end) {
 
 void LiveRoutes::extend_leases(Duration pause) {
   std::set<Lease*> distinct;
-  for (const auto& [prefix, route] : announced_) {
-    if (route->lease_ends() != never) distinct.insert(route->lease.get());
+  for (const auto& [prefix, announcement] : announced_) {
+    if (announcement.lease_ends() != never) distinct.insert(announcement.lease.get());
   }
   for (Lease* lease : distinct) lease->ends += pause;
   for (auto& [lease, prefixes] : std::exchange(leases_, {}))
@@ -49,24 +48,26 @@ void LiveRoutes::release(const Prefix& prefix, const Lease& lease) {
   if (entry->second.empty()) leases_.erase(entry);
 }
 
-bool LiveRoutes::announce(const Prefix& prefix, SharedLiveRoute route) {
-  SharedLiveRoute& held = announced_[prefix];
-  const bool has_changed = !held || held->attributes != route->attributes;
-  const bool had_lease = held && held->lease;
-  if (had_lease) release(prefix, *held->lease);
-  if (route->lease) {
-    leases_[*route->lease].insert(prefix);
-    if (!had_lease) ++leases_begun_;
+bool LiveRoutes::announce(const Prefix& prefix, OwnAnnouncement announcement) {
+  OwnAnnouncement& held = announced_[prefix];
+  const bool has_changed = !held.route || held.route->attributes != announcement.route->attributes;
+  if (has_changed && held.route && observer_) observer_(prefix);
+  if (held.lease) release(prefix, *held.lease);
+  if (announcement.lease) {
+    leases_[*announcement.lease].insert(prefix);
+    if (!held.lease) ++leases_begun_;
   }
-  held = std::move(route);
+  held = std::move(announcement);
   if (has_changed) note_change(prefix);
   return has_changed;
 }
 
 bool LiveRoutes::withdraw(const Prefix& prefix) {
-  const auto entry = announced_.extract(prefix);
-  if (entry.empty()) return false;
-  if (const auto& lease = entry.mapped()->lease) release(prefix, *lease);
+  const auto entry = announced_.find(prefix);
+  if (entry == announced_.end()) return false;
+  if (observer_) observer_(prefix);
+  if (const auto& lease = entry->second.lease) release(prefix, *lease);
+  announced_.erase(entry);
   note_change(prefix);
   return true;
 }
@@ -86,9 +87,18 @@ Prefix LiveRoutes::take_change() {
 
 const LiveRoute* LiveRoutes::find(const Prefix& prefix) const {
   if (const auto found = announced_.find(prefix); found != announced_.end())
-    return found->second.get();
+    return found->second.route.get();
   const auto found = from_host_.find(prefix);
   return found == from_host_.end() ? nullptr : &found->second;
+}
+
+Instant LiveRoutes::lease_ends(const Prefix& prefix) const {
+  return is_leased(prefix) ? announced_.at(prefix).lease_ends() : never;
+}
+
+bool LiveRoutes::is_leased(const Prefix& prefix) const {
+  const auto found = announced_.find(prefix);
+  return found != announced_.end() && found->second.lease;
 }
 
 }  // namespace kestrel

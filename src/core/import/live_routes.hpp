@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <set>
@@ -21,30 +22,36 @@ struct Lease {
 struct LiveRoute {
   Attributes attributes;
   std::string cause;  // for the operator
-  std::shared_ptr<Lease> lease{};
-
-  [[nodiscard]] Instant lease_ends() const { return lease ? lease->ends : never; }
 };
 
 using LiveRouteMap = std::map<Prefix, LiveRoute>;
 // Prefixes that are announced together share one.
 using SharedLiveRoute = std::shared_ptr<const LiveRoute>;
-using Announcements = std::map<Prefix, SharedLiveRoute>;
+
+struct OwnAnnouncement {
+  SharedLiveRoute route;
+  std::shared_ptr<Lease> lease;  // apart from the route, so that a renewal copies nothing
+
+  [[nodiscard]] Instant lease_ends() const { return lease ? lease->ends : never; }
+};
+using Announcements = std::map<Prefix, OwnAnnouncement>;
 
 // Our own routes that come and go without a reload: those that follow the host, and those that an
 // operator has announced, which take their place.
 class LiveRoutes {
  public:
   void set_host_routes(LiveRouteMap routes);
-  static SharedLiveRoute make_announcement(Attributes attributes, Instant lease_ends);
-  static SharedLiveRoute make_announcement(Attributes attributes, std::shared_ptr<Lease> lease);
+  static SharedLiveRoute make_route(Attributes attributes);
+  static OwnAnnouncement make_announcement(Attributes attributes, Instant lease_ends);
+  // It is called before an announcement ends, or gets other attributes.
+  void before_a_change(std::function<void(const Prefix&)> call) { observer_ = std::move(call); }
   // For routes that take long to enter. It does not run out until it is given its end.
   std::shared_ptr<Lease> open_lease() { return std::make_shared<Lease>(never, ++leases_opened_); }
   void set_end(Lease& opened, Instant end);
   // After a time in which nobody could renew them.
   void extend_leases(Duration pause);
   // These return whether more than a lease has changed.
-  bool announce(const Prefix& prefix, SharedLiveRoute route);
+  bool announce(const Prefix& prefix, OwnAnnouncement announcement);
   bool announce(const Prefix& prefix, Attributes attributes, Instant lease_ends) {
     return announce(prefix, make_announcement(std::move(attributes), lease_ends));
   }
@@ -56,6 +63,8 @@ class LiveRoutes {
   }
 
   [[nodiscard]] const LiveRoute* find(const Prefix& prefix) const;
+  [[nodiscard]] Instant lease_ends(const Prefix& prefix) const;
+  [[nodiscard]] bool is_leased(const Prefix& prefix) const;
   [[nodiscard]] bool empty() const { return from_host_.empty() && announced_.empty(); }
   [[nodiscard]] const LiveRouteMap& from_host() const { return from_host_; }
   [[nodiscard]] const Announcements& announced() const { return announced_; }
@@ -71,6 +80,7 @@ class LiveRoutes {
  private:
   void release(const Prefix& prefix, const Lease& lease);
 
+  std::function<void(const Prefix&)> observer_;
   LiveRouteMap from_host_;
   Announcements announced_;
   std::map<Lease, std::set<Prefix>> leases_;

@@ -30,6 +30,9 @@ class Originator {
 
   [[nodiscard]] LiveRoutes& live() { return live_; }
   [[nodiscard]] const LiveRoutes& live() const { return live_; }
+  [[nodiscard]] bool offers_announced(const Prefix& prefix) const {
+    return offered_live_.contains(prefix) && live_.announced().contains(prefix);
+  }
   // Whether our offer for the prefix comes from the list.
   [[nodiscard]] bool is_listed(const Prefix& prefix) const;
   // And the latest list has it too.

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_set.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <memory>
 #include <span>
 #include <vector>
@@ -30,13 +30,19 @@ class AspaTable {
   explicit AspaTable(std::span<const Aspa> entries);
   static const std::shared_ptr<const AspaTable>& none();
 
+  // A table with none of this one's entries, to which they can be restored. It takes a bit for
+  // each.
+  [[nodiscard]] AspaTable emptied() const;
+  // For such a table. It ignores an entry that the original never had.
+  void restore(Aspa entry);
+
   // The path is nearest first. Whether it starts with the neighbor is for the caller to check.
   [[nodiscard]] PathValidity verify(std::span<const Asn> path, PathDirection direction) const;
   // The first hop that a record rules out, from the origin and, downstream, from the near end too.
   [[nodiscard]] std::vector<Aspa> refuted_hops(std::span<const Asn> path,
                                                PathDirection direction) const;
 
-  [[nodiscard]] std::size_t size() const { return customers_.size(); }
+  [[nodiscard]] bool empty() const { return size_ == 0; }
   // The entries' order and repeats do not count.
   [[nodiscard]] std::uint64_t fingerprint() const { return fingerprint_; }
 
@@ -47,11 +53,23 @@ class AspaTable {
     std::size_t possible = 0;
   };
 
+  struct Index {
+    std::vector<Aspa> entries;  // sorted
+    boost::unordered_flat_map<Asn, std::span<const Aspa>> by_customer;
+  };
+  enum class Hop : std::uint8_t { no_attestation, provider, not_provider };
+
+  explicit AspaTable(std::shared_ptr<const Index> index)
+      : index_{std::move(index)}, counts_(index_->entries.size()) {}
+  static std::shared_ptr<const Index> index_of(std::span<const Aspa> entries);
+  void count(const Aspa& indexed);
+  [[nodiscard]] Hop check(Aspa hop) const;
   template <typename Path>
   [[nodiscard]] Ramp climb(const Path& path) const;
 
-  boost::unordered_flat_set<Asn> customers_;
-  boost::unordered_flat_set<std::uint64_t> pairs_;
+  std::shared_ptr<const Index> index_;
+  std::vector<bool> counts_;  // by position in that
+  std::size_t size_ = 0;
   std::uint64_t fingerprint_ = 0;
 };
 

@@ -14,13 +14,6 @@ namespace {
 using config::Error;
 using std::chrono::system_clock;
 
-template <typename Record>
-std::vector<Record> without_expiry(const std::vector<config::Expiring<Record>>& records) {
-  std::vector<Record> plain(records.size());
-  std::ranges::transform(records, plain.begin(), &config::Expiring<Record>::record);
-  return plain;
-}
-
 // Records that name no expiry must not outlive their validator for ever. StayRTR also allows a day.
 config::RpkiRecords with_lifetimes(config::RpkiRecords records) {
   if (!records.generated) return records;
@@ -50,12 +43,6 @@ RpkiFile::Reading RpkiFile::recall() {
   if (!records_) return {nullptr, parse_error_};
   drop_expired();
   return {records_, parse_error_, expired_ > records_->roas.size() + records_->aspas.size()};
-}
-
-std::shared_ptr<const RoaTable> RpkiFile::make_table() {
-  const auto records = recall().records;
-  RoaTable table{without_expiry(records->roas)};
-  return std::move(table).with(std::make_shared<const AspaTable>(without_expiry(records->aspas)));
 }
 
 void RpkiFile::parse_if_changed() {

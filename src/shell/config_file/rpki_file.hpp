@@ -31,8 +31,6 @@ class RpkiFile {
   void take_over(std::shared_ptr<const config::RpkiRecords> records) {
     records_ = std::move(records);
   }
-  // Of its records alone.
-  std::shared_ptr<const RoaTable> make_table();
 
  private:
   void parse_if_changed();

@@ -31,7 +31,11 @@ void run(bool is_refusable, const std::function<void()>& work) {
 }  // namespace
 
 Commands::Commands(EventLoop& loop, Router& router, DaemonHooks daemon)
-    : router_{router}, daemon_{std::move(daemon)}, tracker_{router}, candidates_{loop} {
+    : router_{router},
+      daemon_{std::move(daemon)},
+      tracker_{router},
+      candidates_{loop, daemon_},
+      staged_files_{router.live_routes()} {
   const auto on_router = [&router](auto command) {
     return std::bind_front(command, std::ref(router));
   };

@@ -36,6 +36,10 @@ struct DaemonHooks {
   std::function<ReloadStatus()> reload_status;
   // Whether a reload would take this valid configuration.
   std::function<Outcome(const Config&, bool force)> check_reload;
+  // The trial of its RPKI file that a reload makes first. The configuration must last until the
+  // call.
+  using Records = std::expected<std::shared_ptr<const RoaTable>, std::string>;
+  std::function<void(const Config&, std::function<void(Records)>)> try_rpki;
   // Also counts what is pending outside the router, such as a reload.
   std::function<bool()> is_settled;
   Instant started = Clock::now();

@@ -89,6 +89,7 @@ class Daemon {
                                .roll_back = std::bind_front(&Reloader::roll_back, &reloader_),
                                .reload_status = std::bind_front(&Reloader::status, &reloader_),
                                .check_reload = std::bind_front(&Daemon::check_reload, this),
+                               .try_rpki = std::bind_front(&rpki::RoaFeed::prepare, &roa_feed_),
                                .is_settled = std::bind_front(&Daemon::is_settled, this),
                                .started = started_}};
   upgrade::Command upgrade_{router_, parts_for_upgrade()};

@@ -69,8 +69,9 @@ bool is_named_as_ours(const Address& address, const Config& config) {
 
 // A health check offers a service's address, and never the router's own.
 bool is_leased(const Address& address, const Router& router) {
-  const LiveRoute* route = router.originator().live().find(Prefix::host(address));
-  return route != nullptr && route->lease && !route->attributes.has(Community::blackhole);
+  const LiveRoutes& live = router.originator().live();
+  const Prefix prefix = Prefix::host(address);
+  return live.is_leased(prefix) && !live.find(prefix)->attributes.has(Community::blackhole);
 }
 
 // A weaker sign of a service's address: it is announced only while the host has it.

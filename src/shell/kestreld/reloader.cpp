@@ -134,9 +134,8 @@ void Reloader::prepare() {
     finish();
     return;
   }
-  roa_feed_.prepare(*loaded_.config, [this](bool has_fitted) {
-    if (!has_fitted && !jobs_.front().restored)
-      loaded_.config = std::unexpected("there is not enough memory for the RPKI file's records");
+  roa_feed_.prepare(*loaded_.config, [this](const rpki::RoaFeed::Prepared& table) {
+    if (!table && !jobs_.front().restored) loaded_.config = std::unexpected(table.error());
     finish();
   });
 }

@@ -50,18 +50,18 @@ void RoaFeed::take(Cache& cache, RoaBatch batch) {
   start_build();
 }
 
-void RoaFeed::prepare(const Config& config, std::function<void(bool)> done) {
+void RoaFeed::prepare(const Config& config, std::function<void(Prepared)> done) {
   const auto stays = std::bind_front(names, std::cref(config));
   if (!config.rpki_file && std::ranges::all_of(caches_ | std::views::keys, stays)) {
-    done(true);
+    done({});
     return;
   }
-  reload_ = {&config, std::move(done)};
+  trials_.push_back({&config, std::move(done)});
   start_build();
 }
 
 void RoaFeed::start_trial() {
-  const Config& config = *reload_.config;
+  const Config& config = *trials_.front().config;
   const bool is_enough = suffice(config.rpki_caches, true, tests_aspas(config));
   build_ = std::make_shared<Build>();
   build_->table = table_;
@@ -90,7 +90,13 @@ void RoaFeed::finish_trial(const Build& trial) {
   const Build::Source* file = trial.tried_file ? &trial.sources.back() : nullptr;
   // A rollback goes ahead even if its file has never been readable.
   if (trial.has_fitted && (file == nullptr || file->dated)) prepared_ = &trial;
-  std::exchange(reload_, {}).done(trial.has_fitted || file == nullptr || !file->has_news);
+  const auto done = std::move(trials_.front().done);
+  trials_.pop_front();
+  if (trial.has_fitted || file == nullptr || !file->has_news) {
+    done(trial.table);
+  } else {
+    done(std::unexpected("there is not enough memory for the RPKI file's records"));
+  }
   prepared_ = nullptr;
   start_build();
 }
@@ -223,7 +229,7 @@ void RoaFeed::start_build() {
   const auto has_news = [&](const auto& entry) {
     return !entry.second.pending.empty() || is_expiring(entry.second);
   };
-  if (!is_building() && reload_.config != nullptr) start_trial();
+  if (!is_building() && !trials_.empty()) start_trial();
   if (is_building() || Clock::now() < next_build_ || awaits_file()) return;
   is_gathering_ = false;
   if (!(lost_a_cache_ || std::ranges::any_of(caches_, has_news))) return;
@@ -239,7 +245,7 @@ void RoaFeed::start_build() {
   for (auto& [server, cache] : caches_) {
     const auto is_answer =
         cache.pending.empty() ? std::nullopt : std::optional{cache.is_answer_pending};
-    const auto dated = cache.pending.empty() ? nullptr : cache.pending.back().dated;
+    const auto dated = cache.pending.empty() ? cache.dated : cache.pending.back().dated;
     build_->sources.push_back({server, cache.records, std::exchange(cache.pending, {}), cache.aspas,
                                dated, is_expiring(cache) ? cache.dated : nullptr});
     build_->sources.back().is_answer = is_answer;
@@ -270,7 +276,7 @@ void RoaFeed::update_sources(const Build& build) {
       entry->second.next_expiry = source.next_expiry;
       if (entry->second.pending.empty()) entry->second.aspas = source.aspas;
     }
-    if (build.has_fitted && source.dated) {
+    if (build.has_fitted && source.is_answer && source.dated) {
       entry->second.dated = source.dated;
       entry->second.next_expiry = {};
     }

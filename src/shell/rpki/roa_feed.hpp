@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+#include <expected>
 #include <thread>
 
 #include "core/config/config.hpp"
@@ -31,8 +33,10 @@ class RoaFeed {
 
   // A reload's rules must meet the file and the sources that come with them. So their table is
   // built first, without effect. `done` may then call configure(), and `config` must last until
-  // then. It is given false if the file's new records do not fit in memory.
-  void prepare(const Config& config, std::function<void(bool)> done);
+  // then. It is given that table, which is null if there are no records or none had to be built,
+  // or an error if the file's new records do not fit in memory.
+  using Prepared = std::expected<std::shared_ptr<const RoaTable>, std::string>;
+  void prepare(const Config& config, std::function<void(Prepared)> done);
   // Returns the table that goes with `config`, in place of publishing it. With the first cache that
   // is RoaTable::awaited(), which stands until the sources suffice, or `longest_first_wait` has
   // passed. Caches that stay keep their connection and records. Removed ones serve on, briefly,
@@ -70,9 +74,9 @@ class RoaFeed {
     [[nodiscard]] bool serves_on() const { return is_removed && record_count + aspa_count > 0; }
   };
   struct Build;
-  struct Reload {
+  struct Trial {
     const Config* config = nullptr;
-    std::function<void(bool)> done;
+    std::function<void(Prepared)> done;
   };
 
   [[nodiscard]] bool is_building() const { return build_ != nullptr; }
@@ -102,7 +106,7 @@ class RoaFeed {
   EventLoop::Timer first_wait_{loop_, [this] { end_wait_and_publish(); }};
   EventLoop::Timer retry_{loop_, [this] { start_build(); }};
   Instant next_build_;               // after one that had to wait, or did not fit in memory
-  Reload reload_;                    // that waits for its table
+  std::deque<Trial> trials_;         // for a reload and a plan
   const Build* prepared_ = nullptr;  // while it is being told
   bool needs_aspas_ = false;
   bool is_gathering_ = false;

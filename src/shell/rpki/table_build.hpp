@@ -18,7 +18,7 @@ struct RoaFeed::Build {
     Records records;
     std::vector<RoaBatch> batches;
     std::shared_ptr<const ProviderSets> aspas;         // as of the last of them
-    std::shared_ptr<const config::RpkiRecords> dated;  // likewise
+    std::shared_ptr<const config::RpkiRecords> dated;  // likewise, of a file
     // The version in force, if some of it may have expired and there is no room to deliver another.
     std::shared_ptr<const config::RpkiRecords> expiring;
     config::CalendarTime next_expiry = config::CalendarTime::max();  // in that
@@ -89,20 +89,33 @@ struct RoaFeed::Build {
       lost_a_cache |= expiry <= now;
     }
     if (!source.batches.empty()) return;  // they bring their own
-    source.aspas = std::make_shared<ProviderSets>();
-    run_if_memory_allows([&] { source.aspas = aspas_in(*source.expiring, now); });
+    run_if_memory_allows([&] { source.aspas = aspas_in(*source.expiring, now); });  // for the count
   }
 
-  // The one in force, unless it has changed.
-  [[nodiscard]] std::shared_ptr<const AspaTable> pool_aspas() const {
-    std::vector<Aspa> entries;
+  void for_each_aspa(const std::function<void(Aspa)>& visit) const {
+    const config::CalendarTime now = calendar_now();
     for (const Source& source : sources) {
+      if (source.dated) {
+        for (const auto& [aspa, expiry] : source.dated->aspas) {
+          if (expiry > now) visit(aspa);
+        }
+        continue;
+      }
       for (const auto& [customer, providers] : *source.aspas) {
-        for (const Asn provider : providers) entries.push_back({customer, provider});
+        for (const Asn provider : providers) visit({customer, provider});
       }
     }
-    const auto pooled = std::make_shared<const AspaTable>(entries);
-    return pooled->fingerprint() == aspas_in_force()->fingerprint() ? aspas_in_force() : pooled;
+  }
+
+  [[nodiscard]] std::shared_ptr<const AspaTable> pool_aspas() const {
+    std::vector<Aspa> entries;
+    for_each_aspa([&](Aspa aspa) { entries.push_back(aspa); });
+    return in_force_or(AspaTable{entries});
+  }
+  // The one in force, unless this differs.
+  [[nodiscard]] std::shared_ptr<const AspaTable> in_force_or(AspaTable aspas) const {
+    if (aspas.fingerprint() == aspas_in_force()->fingerprint()) return aspas_in_force();
+    return std::make_shared<const AspaTable>(std::move(aspas));
   }
   [[nodiscard]] const std::shared_ptr<const AspaTable>& aspas_in_force() const {
     return table ? table->aspas() : AspaTable::none();
@@ -125,9 +138,9 @@ struct RoaFeed::Build {
       if (source.expiring)
         std::ranges::for_each(source.expiring->roas, leave_out, &config::Expiring<Roa>::record);
     }
-    // Without room even for the remaining ASPAs, none is in force until the next try.
-    std::shared_ptr<const AspaTable> aspas = AspaTable::none();
-    run_if_memory_allows([&] { aspas = pool_aspas(); });
+    AspaTable held = aspas_in_force()->emptied();
+    for_each_aspa([&](Aspa aspa) { held.restore(aspa); });
+    const auto aspas = in_force_or(std::move(held));
     if (is_smaller || aspas != aspas_in_force()) table = std::move(rest).with(aspas);
   }
 
@@ -162,7 +175,7 @@ struct RoaFeed::Build {
       std::ranges::copy(sources[i].has_news ? renewed[i] : *sources[i].records,
                         std::back_inserter(all));
     }
-    if (all.empty() && aspas->size() == 0) {
+    if (all.empty() && aspas->empty()) {
       table = nullptr;
     } else if (table && !lost_a_cache) {
       table = RoaTable{all, table, changed}.with(aspas);

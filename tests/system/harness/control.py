@@ -49,6 +49,22 @@ class RawClient:
         self.socket.close()
 
 
+class HeldFile:
+    """A command with `--file`, whose last line is not sent until `finish`."""
+
+    def __init__(self, kestrel: Kestrel, lines: list[str], *words: str) -> None:
+        text = "".join(f"{line}\n" for line in lines)
+        request = json.dumps({"words": [*words, "--file", "-"], "input": len(text) + 1})
+        self._client = RawClient(kestrel, f"{request}\n{text}".encode())
+        kestrel.summary()  # so that the daemon has taken it
+
+    def finish(self) -> tuple[bytes, str] | None:
+        self._client.socket.sendall(b"\n")
+        list(self._client.output())
+        self._client.close()
+        return self._client.ending
+
+
 def start_kestrelctl(kestrel: Kestrel, *words: str) -> subprocess.Popen[bytes]:
     process = kestrel.host.cleanup.enter_context(subprocess.Popen(
         [KESTRELCTL, "--socket", kestrel.socket, *words], stdout=subprocess.PIPE,

@@ -7,7 +7,6 @@ import pytest
 
 from harness import tables, wire
 from harness.kestrel import Kestrel
-from harness.known_bugs import known_race, symptom
 from harness.network import Network
 from harness.speaker import Speaker, start_with
 from harness.waiting import wait_equal, wait_for
@@ -119,9 +118,8 @@ def test_a_reload_succeeds_only_with_its_rpki_file(network: Network, room_mib: i
 
 
 @pytest.mark.memory
-@known_race("bug 547")
-def test_plan_passes_only_an_rpki_file_that_fits(network: Network) -> None:
-    kestrel = about_to_load_a_large_rpki_file(network, 68)
+@pytest.mark.parametrize("room_mib", [68, 200])
+def test_plan_passes_only_an_rpki_file_that_fits(network: Network, room_mib: int) -> None:
+    kestrel = about_to_load_a_large_rpki_file(network, room_mib)
     plan, reload = kestrel.attempt("plan"), kestrel.attempt("reload")
-    with symptom():
-        assert (plan.returncode == 0) == (reload.returncode == 0)
+    assert (plan.returncode == 0) == (reload.returncode == 0)

@@ -7,7 +7,6 @@ import pytest
 
 from harness import tables
 from harness.kestrel import Kestrel
-from harness.known_bugs import known_bug, symptom
 from harness.network import Network
 from harness.speaker import Speaker
 from harness.stayrtr import StayRtr
@@ -67,7 +66,6 @@ def test_a_files_records_expire(network: Network) -> None:
     kestrel.assert_never_reset(feed)
 
 
-@known_bug("without room for a new table of ASPAs, all of them lapse")
 def test_the_other_aspas_outlast_an_expiry(network: Network) -> None:
     kestrel = Kestrel(network)
     customer = Speaker(network, 64501).attach(kestrel, "customer", **{"import": "aspa"})
@@ -85,5 +83,4 @@ def test_the_other_aspas_outlast_an_expiry(network: Network) -> None:
     assert not kestrel.routes()
 
     wait_equal(lambda: EXPIRING in kestrel.routes(), True)
-    with symptom():
-        assert KEPT not in kestrel.routes()
+    assert KEPT not in kestrel.routes()

@@ -4,13 +4,12 @@ import pytest
 
 from harness import tables
 from harness.kestrel import Kestrel
-from harness.known_bugs import known_bug, symptom
 from harness.network import Network
+from harness.waiting import wait_equal
 
 pytestmark = pytest.mark.memory
 
 
-@known_bug("bug 605")
 def test_a_large_files_lease_is_renewed(network: Network) -> None:
     kestrel = Kestrel(network)
     kestrel.start(["prlimit", f"--data={1 << 30}:"])
@@ -20,8 +19,5 @@ def test_a_large_files_lease_is_renewed(network: Network) -> None:
     kestrel.ctl(*command)
     kestrel.leave_memory(0, before_margin=True)
 
-    error = kestrel.attempt(*command).stderr
-
-    assert not error or "not enough memory" in error
-    with symptom():
-        assert not error
+    assert kestrel.query(*command[:-1], "3")[0]["prefixes"] == 100_000
+    wait_equal(lambda: kestrel.summary()["routes"], 0)  # each has the new lease

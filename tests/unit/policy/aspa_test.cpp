@@ -41,6 +41,15 @@ void expect(const AspaTable& table, PathDirection direction, const Cases& cases)
 
 AspaTable drafts_network() { return table_of({"ACD", "BE", "CF", "DFG", "G0"}); }
 
+TEST(Aspa, RestoredEntriesActLikeATableOfTheirOwn) {
+  AspaTable rest = drafts_network().emptied();
+  EXPECT_TRUE(rest.empty());
+  for (const std::string_view entry : {"AC", "CF", "CF", "CG"})
+    rest.restore({as(entry[0]), as(entry[1])});
+  EXPECT_EQ(rest.fingerprint(), table_of({"AC", "CF"}).fingerprint());
+  expect(rest, upstream, {{"FCA", valid}, {"DA", invalid}, {"GC", invalid}, {"FB", unknown}});
+}
+
 TEST(Aspa, TheDraftsUpstreamExamples) {
   expect(drafts_network(), upstream,
          {{"FCA", valid},

@@ -29,7 +29,7 @@ class Bulk {
         json_{request.json},
         commit_{request.commit},
         input_{request.take_input()},
-        staged_{.announces = verb == Verb::announce} {
+        staged_{router.originator(), router.selection().prefixes(), verb == Verb::announce} {
     request.expect_end();
     files_.add(staged_);
   }
@@ -44,10 +44,10 @@ class Bulk {
     // The table sets the pace, so that another command waits for one slice of each file at most.
     if (awaited_catch_up_ > live.times_caught_up()) return now;
     if (input_) {
-      if (!staged_.announces && !can_mark_ && !files_.announce_before(staged_)) {
-        can_mark_ = true;
+      if (!staged_.announces() && !is_sure_to_fit_ && !files_.announce_before(staged_)) {
+        is_sure_to_fit_ = true;
         if (live.has_changes()) awaited_catch_up_ = live.times_caught_up() + 1;
-      } else if (can_mark_) {
+      } else if (is_sure_to_fit_) {
         read_slice();
       } else {
         run_or_refuse([this] { read_slice(); });
@@ -70,13 +70,13 @@ class Bulk {
   }
 
  private:
-  [[nodiscard]] const char* result() const { return staged_.announces ? "announced" : "withdrawn"; }
+  [[nodiscard]] const char* result() const {
+    return staged_.announces() ? "announced" : "withdrawn";
+  }
   [[nodiscard]] std::string summary() const {
     return fmt::format("prefixes {0}: {1}; already {0}: {2}", result(), changes_,
                        applied_ - changes_);
   }
-
-  [[nodiscard]] const PrefixIndex& prefixes() const { return router_.selection().prefixes(); }
 
   void read_slice() {
     lines_.visit_some(input_->unread, [this](std::string_view line) {
@@ -93,45 +93,46 @@ class Bulk {
     room_.set(routes_to_come_ * bytes_for_a_route);
     if (input_->missing != 0 || !input_->unread.empty()) return;
     input_.reset();
-    staged_.is_being_read = false;
+    staged_.end_reading();
     spellings_.clear();
   }
 
   void stage(std::string_view line) {
     const Prefix prefix = config::parse_prefix(config::take_word(line));
-    if (!staged_.announces) {
+    if (!staged_.announces()) {
       config::parse_own_attributes(line);
       stage_withdrawal(prefix);
       return;
     }
-    const SharedLiveRoute& route = route_spelled(line);
     expect_unlisted(router_, prefix);
-    const auto entry = staged_.routes.try_emplace(staged_.routes.end(), prefix, route);
-    if (entry->second != route && entry->second->attributes != route->attributes) {
+    const Announcements& announced = router_.live_routes().announced();
+    const auto held = announced.find(prefix);
+    const bool is_renewal = held != announced.end() &&
+                            held->second.route->attributes == config::parse_own_attributes(line);
+    if (is_renewal && staged_.mark(prefix)) return;
+    const SharedLiveRoute& route = route_spelled(line);
+    const SharedLiveRoute& first = staged_.add(prefix, route);
+    if (first != route && first->attributes != route->attributes) {
       throw CommandError{"{} is listed twice, with different communities", to_string(prefix)};
     }
-    if (!router_.live_routes().announced().contains(prefix)) ++new_routes_;
+    if (held == announced.end()) ++new_routes_;
   }
 
   void stage_withdrawal(const Prefix& prefix) {
     expect_unlisted(router_, prefix);
     expect_not_the_hosts(router_, prefix);
-    if (!can_mark_) {
-      staged_.routes.try_emplace(staged_.routes.end(), prefix);
-    } else if (!router_.live_routes().announced().contains(prefix)) {
-      applied_ += staged_.routes.contains(prefix) ? 0 : 1;
-    } else if (const PrefixId id = prefixes().find(prefix); id != PrefixIndex::absent) {
-      staged_.mark(id);
-    } else {
-      staged_.routes.try_emplace(prefix);
+    if (staged_.mark(prefix)) return;
+    if (!is_sure_to_fit_ || router_.live_routes().announced().contains(prefix)) {
+      staged_.add(prefix, nullptr);
+    } else if (!staged_.was_added(prefix)) {
+      ++applied_;
     }
   }
 
   const SharedLiveRoute& route_spelled(std::string_view communities) {
     auto known = spellings_.find(communities);
     if (known != spellings_.end()) return known->second;
-    SharedLiveRoute route =
-        LiveRoutes::make_announcement(config::parse_own_attributes(communities), lease_);
+    SharedLiveRoute route = LiveRoutes::make_route(config::parse_own_attributes(communities));
     return spellings_.emplace(communities, std::move(route)).first->second;
   }
 
@@ -139,12 +140,12 @@ class Bulk {
     LiveRoutes& live = router_.live_routes();
     const std::size_t changes_before = changes_;
     for (std::size_t count = 0; count < prefixes_in_a_slice && !staged_.empty(); ++count) {
-      const auto entry = staged_.take_next(prefixes());
+      const auto entry = staged_.take_next();
       if (!entry) continue;
       const auto& [prefix, route] = *entry;
       files_.strike_out(prefix, &staged_);
       const bool has_changed =
-          staged_.announces ? live.announce(prefix, route) : live.withdraw(prefix);
+          staged_.announces() ? live.announce(prefix, {route, lease_}) : live.withdraw(prefix);
       changes_ += has_changed ? 1 : 0;
       ++applied_;
     }
@@ -164,7 +165,7 @@ class Bulk {
   std::map<std::string, SharedLiveRoute, std::less<>> spellings_;
   StagedFile staged_;
   // All earlier announcements are in the table, so a withdrawal needs no memory to speak of.
-  bool can_mark_ = false;
+  bool is_sure_to_fit_ = false;
   std::uint64_t awaited_catch_up_ = 0;
   std::size_t new_routes_ = 0;
   std::size_t applied_ = 0;

@@ -87,8 +87,9 @@ Answer withdraw(Router& router, StagedFiles& files, Request& request) {
 std::optional<std::string> cause_of_origination(const Router& router, const Prefix& prefix) {
   const LiveRoute* route = router.originator().live().find(prefix);
   if (route == nullptr || router.originator().is_listed(prefix)) return std::nullopt;
-  if (route->lease_ends() == never) return route->cause;
-  const std::chrono::duration<double> left = route->lease_ends() - router.time();
+  const Instant lease_ends = router.originator().live().lease_ends(prefix);
+  if (lease_ends == never) return route->cause;
+  const std::chrono::duration<double> left = lease_ends - router.time();
   return fmt::format("{}, with {:.1f} s of its lease left", route->cause, left.count());
 }
 

@@ -2,26 +2,62 @@
 
 namespace kestrel::control {
 
-void StagedFile::mark(PrefixId id) {
-  if (page_of(id) >= marked.size()) marked.resize(page_of(id) + 1);
-  marked[page_of(id)] |= bit(place_of(id));
+// The prefix keeps its id for as long as it is announced, and the mark is gone before that ends.
+bool StagedFile::mark(const Prefix& prefix) {
+  if (!originator_.offers_announced(prefix) || was_added(prefix)) return false;
+  const PrefixId id = prefixes_.find(prefix);
+  if (id == PrefixIndex::absent) return false;
+  if (page_of(id) >= marked_.size()) marked_.resize(page_of(id) + 1);
+  marked_[page_of(id)] |= bit(place_of(id));
+  return true;
 }
 
-std::optional<Announcements::value_type> StagedFile::take_next(const PrefixIndex& prefixes) {
-  std::optional<Announcements::value_type> next;
-  if (!marked.empty()) {
-    const PrefixId id = prefix_id(marked.size() - 1, lowest_bit(marked.back()));
-    marked.back() &= marked.back() - 1;
-    while (!marked.empty() && marked.back() == 0) marked.pop_back();
-    // Its lease may have ended meanwhile. Only a later command can have announced the id's heir.
-    if ((prefixes.used(page_of(id)) & bit(place_of(id))) == 0) return std::nullopt;
-    next.emplace(prefixes.prefix(id), nullptr);
-    routes.erase(next->first);
+bool StagedFile::unmark(PrefixId id) {
+  if (id == PrefixIndex::absent || page_of(id) >= marked_.size()) return false;
+  PrefixMask& page = marked_[page_of(id)];
+  const bool was_marked = (page & bit(place_of(id))) != 0;
+  page &= ~bit(place_of(id));
+  while (!marked_.empty() && marked_.back() == 0) marked_.pop_back();
+  return was_marked;
+}
+
+const SharedLiveRoute& StagedFile::add(const Prefix& prefix, const SharedLiveRoute& route) {
+  spell_out(prefix);
+  return routes_.try_emplace(routes_.end(), prefix, route)->second;
+}
+
+void StagedFile::spell_out(const Prefix& prefix) {
+  if (!marked_.empty() && unmark(prefixes_.find(prefix)))
+    routes_.emplace(prefix, announced(prefix));
+}
+
+void StagedFile::strike_out(const Prefix& prefix) {
+  if (is_being_read_) {
+    struck_out_.insert(prefix);
   } else {
-    next.emplace(*routes.begin());
-    routes.erase(routes.begin());
+    spell_out(prefix);
+    routes_.erase(prefix);
   }
-  return struck_out.contains(next->first) ? std::nullopt : next;
+}
+
+std::optional<StagedFile::Entry> StagedFile::take_next() {
+  Entry next;
+  if (marked_.empty()) {
+    next = *routes_.begin();
+    routes_.erase(routes_.begin());
+  } else {
+    const PrefixId id = prefix_id(marked_.size() - 1, lowest_bit(marked_.back()));
+    unmark(id);
+    next = {prefixes_.prefix(id), announced(prefixes_.prefix(id))};
+  }
+  if (struck_out_.contains(next.first)) return std::nullopt;
+  return next;
+}
+
+StagedFiles::StagedFiles(LiveRoutes& live) : live_{live} {
+  live_.before_a_change([this](const Prefix& prefix) {
+    for (StagedFile* file : files_) file->spell_out(prefix);
+  });
 }
 
 bool StagedFiles::announce_before(const StagedFile& file) const {
@@ -32,13 +68,9 @@ bool StagedFiles::announce_before(const StagedFile& file) const {
 void StagedFiles::strike_out(const Prefix& prefix, const StagedFile* later_file) {
   for (StagedFile* file : files_) {
     if (file == later_file) break;
-    if (!file->announces && later_file != nullptr && !later_file->announces)
-      continue;  // they agree
-    if (file->is_being_read || !file->marked.empty()) {
-      file->struck_out.insert(prefix);
-    } else {
-      file->routes.erase(prefix);
-    }
+    const bool both_withdraw =
+        !file->announces() && later_file != nullptr && !later_file->announces();
+    if (!both_withdraw) file->strike_out(prefix);
   }
 }
 

@@ -1,9 +1,9 @@
 #include "shell/control/plan/candidate.hpp"
 
+#include "core/policy/roa_table.hpp"
 #include "core/router/host_routes.hpp"
 #include "shell/config_file/emptied_lists.hpp"
 #include "shell/config_file/load.hpp"
-#include "shell/config_file/rpki_file.hpp"
 #include "shell/control/answer.hpp"
 #include "shell/io/memory.hpp"
 #include "shell/netlink/watcher.hpp"
@@ -77,10 +77,8 @@ std::shared_ptr<const Candidate> CandidateReader::read(const std::filesystem::pa
     throw CommandError{"there is not enough memory for a plan"};
   while (candidate->live.has_changes()) candidate->live.take_change();
   const auto load = [candidate, path, running = std::move(running)] {
-    if (auto loaded = load_config(path)) {
+    if (auto loaded = load_config(path, {}, running.get())) {
       keep_emptied_client_lists(*running, *loaded);
-      if (loaded->rpki_file && loaded->rpki_caches.empty())
-        candidate->roas = loaded->rpki_file->make_table();
       candidate->config = std::make_shared<const Config>(std::move(*loaded));
       try {
         compare_origination(*running, *candidate);
@@ -94,11 +92,23 @@ std::shared_ptr<const Candidate> CandidateReader::read(const std::filesystem::pa
   };
   const auto result = std::make_shared<Candidate>();
   last_ = result;
-  job_.emplace(loop_, load, [candidate, result, path](FileJob::Outcome outcome) {
+  job_.emplace(loop_, load, [this, candidate, result, path](FileJob::Outcome outcome) {
     *result = outcome ? std::move(*candidate) : Candidate{.error = describe(outcome.error(), path)};
-    result->is_read = true;
+    result->is_read = !result->config || !result->config->rpki_file;
+    if (!result->is_read) try_rpki_file(result);
   });
   return result;
+}
+
+void CandidateReader::try_rpki_file(const std::shared_ptr<Candidate>& candidate) const {
+  daemon_.try_rpki(*candidate->config, [candidate](const DaemonHooks::Records& table) {
+    candidate->is_read = true;
+    if (!table) {
+      *candidate = {.is_read = true, .error = "a reload would be refused: " + table.error()};
+    } else if (candidate->config->rpki_caches.empty()) {
+      candidate->roas = *table ? *table : std::make_shared<RoaTable>(std::span<const Roa>{});
+    }
+  });
 }
 
 }  // namespace kestrel::control

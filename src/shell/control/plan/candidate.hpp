@@ -2,6 +2,7 @@
 
 #include "core/config/config.hpp"
 #include "core/import/live_routes.hpp"
+#include "shell/control/daemon_hooks.hpp"
 #include "shell/io/file_job.hpp"
 
 namespace kestrel::control {
@@ -26,7 +27,7 @@ struct Candidate {
 // each may take as much memory as the running configuration.
 class CandidateReader {
  public:
-  explicit CandidateReader(EventLoop& loop) : loop_{loop} {}
+  CandidateReader(EventLoop& loop, const DaemonHooks& daemon) : loop_{loop}, daemon_{daemon} {}
 
   // Throws CommandError while the last one is in use.
   std::shared_ptr<const Candidate> read(const std::filesystem::path& path,
@@ -34,7 +35,10 @@ class CandidateReader {
                                         const LiveRouteMap& from_host);
 
  private:
+  void try_rpki_file(const std::shared_ptr<Candidate>& candidate) const;
+
   EventLoop& loop_;
+  const DaemonHooks& daemon_;
   std::weak_ptr<const Candidate> last_;
   std::optional<FileJob> job_;
 };

@@ -71,7 +71,7 @@ class Plan {
     if (route.group != nullptr) {
       Originator::pack_own(route.group->attributes(), words);
     } else if (const auto found = announced.find(route.prefix); found != announced.end()) {
-      Originator::pack_own(found->second->attributes, words);
+      Originator::pack_own(found->second.route->attributes, words);
     } else if (const LiveRoute* live = candidate_->live.find(route.prefix)) {
       Originator::pack_own(live->attributes, words);
     } else if (route.prefix.length() == 0 && Originator::wants_default(*candidate_->config)) {
