@@ -12,4 +12,4 @@
 
 **Cost.** Announcements get a 32nd of the limit less.
 
-**What remains.** `withdraw --file` also checks its whole file first, at about 80 bytes a line. It is refused if that does not fit.
+`withdraw --file` could still be refused, which is [602](602-large-withdrawal-is-refused.md).

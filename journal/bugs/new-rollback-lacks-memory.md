@@ -15,3 +15,4 @@
 **Cost.** Routes have that much less room until the reload is confirmed.
 
 **What remains.** The estimate has the own prefixes, a copy of the settings and [RPKI records](603-rollback-lacks-rpki-records.md). It lacks the extra cost of own prefixes that neighbors offer too.
+Five workloads with 100,000 or 300,000 such prefixes all rolled back, probably since the rows that the reload frees stay with the table. One of them is now `test_rollback_of_prefixes_that_a_provider_offers_too`.

@@ -20,6 +20,7 @@ namespace {
 
 constexpr std::size_t block_size = std::size_t{32} * 1024;
 constexpr std::size_t longest_line = std::size_t{64} * 1024;
+constexpr std::size_t most_reserved = std::size_t{64} << 20U;
 constexpr std::size_t usual_lines_in_a_stretch = 32;
 
 Error cannot_read(const std::filesystem::path& path, std::string_view why) {
@@ -70,8 +71,11 @@ void TextFile::open_on_disk() {
     throw cannot_read(path_, std::generic_category().message(errno));
   }
   if (!S_ISREG(status.st_mode)) throw cannot_read(path_, "not a regular file");
-  if (SourceFiles* files = sources().to_keep)
+  if (SourceFiles* files = sources().to_keep) {
     files->texts[path_] = copy_ = std::make_shared<std::string>();
+    // Growing would copy it three times. A file that is far too large gets its own error.
+    copy_->reserve(std::min<std::size_t>(status.st_size, most_reserved));
+  }
 }
 
 TextFile::TextFile(std::filesystem::path path) : path_{std::move(path)} {

@@ -5,7 +5,7 @@
 #include "shell/config_file/load.hpp"
 #include "shell/config_file/same_settings.hpp"
 #include "shell/io/log.hpp"
-#include "shell/kestreld/import_rules_room.hpp"
+#include "shell/kestreld/neighbors_room.hpp"
 #include "shell/kestreld/own_routes_room.hpp"
 
 namespace kestrel {

@@ -2,12 +2,14 @@
 
 #include <fcntl.h>
 #include <fmt/chrono.h>
+#include <sys/xattr.h>
 
 #include <condition_variable>
 #include <csignal>
 #include <deque>
 #include <mutex>
 #include <optional>
+#include <sstream>
 
 #include "core/base/file_descriptor.hpp"
 #include "shell/io/memory.hpp"
@@ -41,19 +43,35 @@ class CurrentFile {
       if (file || errno != ENOENT) return file;
     }
     period_ = batch.period;
-    path_ = batch.folder / new_name(batch.unix_time);
+    path_ = batch.folder / new_name(batch.folder, batch.unix_time);
     return FileDescriptor{open(path_.c_str(), flags | O_CREAT, 0666)};
   }
 
  private:
   // After its first record and not its period, so that after a crash nothing is added behind a
   // torn record.
-  std::string new_name(Seconds time) {
+  std::string new_name(const std::filesystem::path& folder, Seconds time) {
+    recall_latest(folder);
     const std::string serial = time > latest_ ? "" : fmt::format("_{:06}", ++serial_);
     if (time > latest_) std::tie(latest_, serial_) = std::pair{time, 0};
+    const std::string latest = fmt::format("{} {}", latest_.count(), serial_);
+    setxattr(folder.c_str(), latest_attribute, latest.data(), latest.size(), 0);
     return fmt::format("updates.{:%Y%m%d.%H%M%S}{}.mrt", fmt::gmtime(std::time_t{time.count()}),
                        serial);
   }
+
+  // The clock may have been set back since an earlier process, whose files may be gone.
+  void recall_latest(const std::filesystem::path& folder) {
+    std::array<char, 48> text{};
+    getxattr(folder.c_str(), latest_attribute, text.data(), text.size() - 1);
+    std::int64_t second = 0;
+    std::int64_t serial = 0;
+    std::istringstream{text.data()} >> second >> serial;
+    if (std::pair{Seconds{second}, serial} > std::pair{latest_, serial_})
+      std::tie(latest_, serial_) = std::pair{Seconds{second}, serial};
+  }
+
+  static constexpr const char* latest_attribute = "user.kestrel.latest_mrt";
 
   std::optional<std::uint64_t> period_;
   std::filesystem::path path_;

@@ -1,5 +1,6 @@
 """Moving the MRT files to an archive loses no record, however often it is done."""
 
+import os
 import time
 from pathlib import Path
 
@@ -78,6 +79,21 @@ def test_a_move_and_a_restart_in_one_second(network: Network) -> None:
         for file in live.iterdir():
             file.unlink()
     assert names[0] != names[1]
+
+
+def test_a_restart_after_the_clock_was_set_back(network: Network) -> None:
+    """The clock is not ours to set, so the folder's memory is moved an hour ahead instead."""
+    kestrel = Kestrel(network)
+    live, _ = make_folders(kestrel)
+    kestrel.more_config = '[mrt]\nfolder = "live"'
+    peer = Speaker(network, 64501).attach(kestrel, "peer")
+    os.setxattr(live, "user.kestrel.latest_mrt", b"%d 7" % (time.time() + 3600))
+    for serial in 8, 9:
+        start_with(kestrel, peer)
+        [file] = wait_for(lambda: list(live.iterdir()), "a file")
+        kestrel.kill()
+        file.unlink()
+        assert file.name.endswith(f"_{serial:06}.mrt")
 
 
 def test_moves_between_quick_upgrades(network: Network) -> None:

@@ -8,6 +8,7 @@ from harness import tables
 from harness.crowd import Crowd
 from harness.kestrel import Kestrel
 from harness.network import Network
+from harness.speaker import Speaker
 from harness.stayrtr import StayRtr
 from harness.waiting import wait_equal
 
@@ -36,6 +37,28 @@ def test_rollback_after_announcements_have_filled_the_memory(network: Network) -
     kestrel.ctl("rollback")
 
     wait_equal(lambda: kestrel.summary()["routes"], OWN + files * LINES)
+
+
+def test_rollback_of_prefixes_that_a_provider_offers_too(network: Network) -> None:
+    own = range(0, 600_000, 2)
+    kestrel = Kestrel(network, originate_file="own", hold_time=90)
+    provider = Speaker(network, 64501).attach(kestrel, "provider", export="none")
+    kestrel.more_config = "[policy]\nnone = {then = 'reject'}"
+    kestrel.host.write("own", "\n".join(map(tables.prefix, own)))
+    kestrel.start(["prlimit", f"--data={128 << 20}"])
+    provider.connect(kestrel)
+    provider.send(tables.announcements(provider, range(own.stop), per_set=4))
+    wait_equal(lambda: kestrel.neighbor(provider)["received"], own.stop)
+    del kestrel.settings["originate_file"]
+    kestrel.reload("--force", "--confirm", "600")
+    kestrel.wait_settled()
+    fill_with_announcements(kestrel)
+
+    kestrel.ctl("rollback")
+
+    kestrel.wait_settled()
+    assert kestrel.routes()[tables.prefix(own[-1])] == ()
+    kestrel.assert_never_reset(provider)
 
 
 @pytest.mark.parametrize("source", ["cache", "file"])

@@ -4,8 +4,8 @@
 
 namespace kestrel {
 
-// Both are estimates, since the routes meet the new rules only after the reload is answered.
-[[nodiscard]] bool has_room_for_import_rules(const Router& router, const Config& config);
+// Both are estimates, since the routes meet the new settings only after the reload is answered.
+[[nodiscard]] bool has_room_for_neighbors(const Router& router, const Config& config);
 [[nodiscard]] std::size_t bytes_freed_by_import_rules(const Router& router, const Config& config);
 
 }  // namespace kestrel

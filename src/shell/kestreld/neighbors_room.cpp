@@ -1,0 +1,53 @@
+#include "shell/kestreld/neighbors_room.hpp"
+
+#include "core/add_path/held_paths.hpp"
+#include "core/forecast/import_growth.hpp"
+#include "shell/io/memory.hpp"
+
+namespace kestrel {
+namespace {
+
+// Nothing if even the sample does not fit. Far from the limit, its pass over the table is spared.
+std::optional<std::int64_t> growth_that_matters(const Router& router, const Config& config) {
+  constexpr std::size_t ample_for_a_route = 1024;
+  std::size_t ample = 0;
+  for (const auto& neighbor : router.neighbors()) ample += neighbor->received() * ample_for_a_route;
+  if (ample == 0 || std::cmp_greater(memory_left(memory_use()) - memory_margin(), ample)) return 0;
+  std::optional<std::int64_t> bytes;
+  run_if_memory_allows([&] { bytes = import_growth(router, config); });
+  return bytes;
+}
+
+// A session that begins to get backups needs a record of each route that it holds.
+std::int64_t bytes_for_new_backups(const Router& router, const Config& config) {
+  if (std::ranges::none_of(config.neighbors, &NeighborConfig::send_backup)) return 0;
+  const std::vector<NeighborConfig> wanted = router.roster().wanted_under(config);
+  const std::vector<Neighbor*> running = router.roster().predecessors(wanted);
+  std::int64_t sessions = 0;
+  for (std::size_t i = 0; i < wanted.size(); ++i) {
+    if (wanted[i].send_backup && running[i] != nullptr && running[i]->is_established() &&
+        router.path_sender(running[i]->slot()) == nullptr)
+      ++sessions;
+  }
+  constexpr std::int64_t bytes_for_a_page = (page_size * sizeof(Cell)) + 128;
+  return sessions * bytes_for_a_page * static_cast<std::int64_t>(router.selection().page_count());
+}
+
+}  // namespace
+
+bool has_room_for_neighbors(const Router& router, const Config& config) {
+  const std::optional<std::int64_t> for_rules = growth_that_matters(router, config);
+  if (!for_rules) return false;
+  // Backups take their room at once, before the rules have freed any.
+  const std::int64_t bytes =
+      std::max<std::int64_t>(*for_rules, 0) + bytes_for_new_backups(router, config);
+  // A little is always allowed, since this may be the reload that mends a shortage.
+  return bytes <= memory_margin() / 64 ||
+         bytes <= memory_left(memory_use(), spare_heap_bytes()) - memory_margin() * 3 / 4;
+}
+
+std::size_t bytes_freed_by_import_rules(const Router& router, const Config& config) {
+  return std::max<std::int64_t>(0, -growth_that_matters(router, config).value_or(0));
+}
+
+}  // namespace kestrel
