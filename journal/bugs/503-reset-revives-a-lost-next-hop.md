@@ -6,8 +6,12 @@
 
 **Cause:** The loss was forgotten with the last session that named the next hop.
 
-**Still open.** [A patch](../experiments/lost-next-hop-stays-dead.patch) passes the test, but nobody has tried to break it. With it, an iBGP next hop that has had a specific route takes no default, until a session with that very address comes up. Up to 4,096 are remembered, so that a neighbor cannot fill the memory.
+**Fix:** A next hop that has had a specific route during a session takes no default afterwards, whichever kind of session named it. A session with that very address ends that, since it shows that the default leads there.
+A next hop in the subnet of the sender's own link is not remembered, since that subnet comes and goes with the session. An upgrade hands the record over.
 
-**Test:** `tests/system/kernel/test_reset_revives_a_lost_next_hop.py`, marked.
+**Test:** `tests/system/kernel/test_reset_revives_a_lost_next_hop.py`.
 
-**Cost of the patch:** Whoever replaces such routes by a default on purpose must restart the daemon, where a reset used to do.
+**Cost:** Whoever replaces specific routes by a default on purpose can no longer use a reset. A route that covers the routers' addresses does it at once, and so does a restart.
+A fresh daemon cannot know what the IGP once had, so a restart still revives the next hop. At most 4,096 next hops are remembered while they lack a route or a session, so that a neighbor cannot fill the memory.
+
+**An earlier patch** did this only for iBGP, and never freed a place among the 4,096.

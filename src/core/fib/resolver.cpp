@@ -17,6 +17,7 @@ bool is_by_part_of_a_default(const NetworkView& view, const Address& address,
 }  // namespace
 
 std::shared_ptr<const NextHopCosts> Resolver::add_source(Slot source, const Sender& sender) {
+  once_routed_.erase(sender.address);
   return (sources_[source] = {sender}).costs;
 }
 
@@ -26,12 +27,23 @@ bool Resolver::move_source(Slot source, unsigned link) {
 }
 
 void Resolver::remove_source(Slot source) {
+  remember_routed_hops(source);
   sources_.erase(source);
   changed_costs_.erase(source);
   forget_hops(source);
   std::set<Address> still_fallen;
   for (const auto& [hop, resolution] : known_) still_fallen.insert(fallen_.extract(hop.address));
   fallen_ = std::move(still_fallen);
+}
+
+// The subnet of the sender's own link comes and goes with its session, and so says nothing.
+void Resolver::remember_routed_hops(Slot source) {
+  constexpr std::size_t most = 4096;  // or a neighbor could fill the memory
+  for (const auto& [hop, resolution] : known_) {
+    if (hop.source == source && hop.address.is_routable() && !resolution.was_on_senders_link &&
+        (resolution.is_specific || fallen_.contains(hop.address)) && once_routed_.size() < most)
+      once_routed_.insert(hop.address);
+  }
 }
 
 bool Resolver::set_rules(const std::vector<NeighborConfig>& neighbors) {
@@ -105,7 +117,7 @@ std::vector<Slot> Resolver::refresh() {
 
 void Resolver::resolve(const OfferedHop& hop, Resolution& resolution) {
   const Sender& sender = sources_.at(hop.source).sender;
-  auto& [gateway, is_specific, is_usable, discards] = resolution;
+  auto& [gateway, is_specific, is_usable, discards, was_on_senders_link] = resolution;
   // Losing the subnet of the sender's own link is no fall.
   if (gateway == Gateway{hop.address, sender.link} && stands_for_the_sender(hop))
     is_specific = false;
@@ -113,10 +125,15 @@ void Resolver::resolve(const OfferedHop& hop, Resolution& resolution) {
   const bool is_by_default = gateway && is_by_part_of_a_default(view_, hop.address, *gateway);
   if (std::exchange(is_specific, gateway && !is_by_default) && !is_specific)
     fallen_.insert(hop.address);
+  if (is_specific) {
+    was_on_senders_link = gateway->interface == sender.link &&
+                          (gateway->address == hop.address || gateway->address == hop.link_local);
+    if (once_routed_.erase(hop.address) > 0) fallen_.insert(hop.address);
+  }
   // It is left with what it would have without any route.
-  if (is_by_default && fallen_.contains(hop.address))
+  if (is_by_default && has_fallen(hop.address))
     gateway = view_.resolve_link_local(hop.address, hop.link_local, sender, 0);
-  if (!gateway && !fallen_.contains(hop.address))
+  if (!gateway && !has_fallen(hop.address))
     gateway = view_.resolve(hop.address, hop.link_local, sender, Defaults::used);
   if (stands_for_the_sender(hop)) gateway = Gateway{sender.address, sender.link};
   is_usable = gateway && !refused_.contains(*gateway);
@@ -131,7 +148,7 @@ bool Resolver::stands_for_the_sender(const OfferedHop& hop) const {
   const Address& address = hop.address;
   if (!sender.forwards || sender.address.family() != Family::ipv6 ||
       address.family() != Family::ipv4 || !address.is_routable() ||
-      !view_.has_carrier(sender.link) || !view_.is_unknown(address) || fallen_.contains(address))
+      !view_.has_carrier(sender.link) || !view_.is_unknown(address) || has_fallen(address))
     return false;
   const auto way = view_.route_to(address, Defaults::used);
   return !(way && way->gateway.interface == sender.link) &&

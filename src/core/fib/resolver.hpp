@@ -29,7 +29,8 @@ struct OfferedHop {
 // Remembers what each next hop resolved to, so that it can tell whose routes a change affects.
 //
 // A next hop that has lost a more specific route is dead, whatever a default route says. That is
-// remembered until every session that named it has ended.
+// remembered beyond the sessions that named it, since a reflector's return says nothing of the
+// router behind it. Only a session with that very address shows that the default reaches it.
 class Resolver {
  public:
   explicit Resolver(const NetworkView& view) : view_{view} {}
@@ -80,6 +81,9 @@ class Resolver {
     }
     archive("next hop that takes no default?", addresses);
     if (Archive::is_loading) fallen_.insert(addresses.begin(), addresses.end());
+    addresses.assign(once_routed_.begin(), once_routed_.end());
+    archive("next hop of an ended session?", addresses);
+    if (Archive::is_loading) once_routed_.insert(addresses.begin(), addresses.end());
   }
 
  private:
@@ -93,8 +97,13 @@ class Resolver {
     bool is_specific = false;  // it needs no default route
     bool is_usable = false;
     bool discards = false;
+    bool was_on_senders_link = false;  // when it was last specific
   };
 
+  [[nodiscard]] bool has_fallen(const Address& hop) const {
+    return fallen_.contains(hop) || once_routed_.contains(hop);
+  }
+  void remember_routed_hops(Slot source);
   void forget_hops(Slot source);
   void resolve(const OfferedHop& hop, Resolution& resolution);
   [[nodiscard]] bool stands_for_the_sender(const OfferedHop& hop) const;
@@ -103,7 +112,8 @@ class Resolver {
   const NetworkView& view_;
   std::map<Slot, Neighbor> sources_;
   std::map<OfferedHop, Resolution> known_;
-  std::set<Address> fallen_;  // they have lost a specific route
+  std::set<Address> fallen_;       // they have lost a specific route
+  std::set<Address> once_routed_;  // they had one during a session that has ended
   std::set<std::shared_ptr<const Filter>> rules_;
   std::set<Gateway> refused_;
   std::set<Slot> changed_costs_;

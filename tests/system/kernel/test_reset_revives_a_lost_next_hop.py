@@ -5,7 +5,6 @@ import time
 from harness import wire
 from harness.kernel import gateway_to
 from harness.kestrel import Kestrel
-from harness.known_bugs import known_bug, symptom
 from harness.network import Network
 from harness.speaker import Speaker, start_with
 from harness.waiting import wait_equal
@@ -13,7 +12,7 @@ from harness.waiting import wait_equal
 PREFIX, ADDRESS, EXIT = "20.0.0.0/24", "20.0.0.1", "172.16.0.9"
 
 
-def check(network: Network, resets: bool) -> None:
+def check(network: Network, resets: bool) -> Kestrel:
     kestrel = Kestrel(network)
     kestrel.more_config = "[fib]\n"
     kestrel.host.ip("route add default via 10.0.0.254", f"route add {EXIT} via 10.0.0.9")
@@ -33,13 +32,14 @@ def check(network: Network, resets: bool) -> None:
         reflector.connect(kestrel)
     reflector.send(update)
     time.sleep(5)
-    with symptom():
-        assert gateway_to(kestrel.host, ADDRESS) == provider.address
+    assert gateway_to(kestrel.host, ADDRESS) == provider.address
+    return kestrel
 
 
-@known_bug("bug 503")
 def test_reset_revives_a_lost_next_hop(network: Network) -> None:
-    check(network, resets=True)
+    kestrel = check(network, resets=True)
+    kestrel.host.ip("route add 172.16.0.0/12 via 10.0.0.254")  # the default is meant to serve
+    wait_equal(lambda: gateway_to(kestrel.host, ADDRESS), "10.0.0.254")
 
 
 def test_reset_revives_a_lost_next_hop_control(network: Network) -> None:
