@@ -26,7 +26,11 @@ A guess that worked is kept for the next call. It needs no timer. A neighbor tha
 **The called end guesses too, by a wider invariant: never both on one connection** (bug 458). It counts only calls that brought an OPEN, and starts again whenever that OPEN differs from the last.
 A calling Kestrel changes its guess with each hang-up, so six equal OPENs in a row are never guesses, and its whole OPEN shows what must not be left out.
 
-**Not done:** A caller that hangs up before it has sent an OPEN is never guessed at, since a port scan or a health check looks the same.
+**A caller that hangs up before its OPEN** now counts too, if it has acknowledged ours and closed in order, and if our own calls are not being hung up on. A health check that reads our OPEN looks the same, so the guess must be harmless.
+A guess holds only for an OPEN that we had seen before we guessed. A first one gets a Cease, which ends a calling Kestrel's own guess, and the old router gets its session with its eighth call.
+The price is one more handshake for one neighbor in four whose address also runs such a health check. The test is `tests/system/sessions/test_caller_hangs_up_before_its_open.py`.
+
+**Not done:** A caller that resets the connection is not guessed at (see [588](588-guess-locks-us-out-of-openbgpd.md)).
 RFC 5492 §3 suggests an OPEN with no capabilities at all. That would silently lose IPv6 and four-byte AS numbers.
 
 **Test:** `tests/system/test_refused_capability.py`, and `HangUps` in `tests/unit/session`.

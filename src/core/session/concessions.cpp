@@ -39,20 +39,24 @@ Open Concessions::begin_call(const Open& ours, bool is_our_call) {
   Guess& guess = guess_for(is_our_call);
   guess.offer = calls.at(guess.hang_ups % calls.size());
   guess.whole = ours;
+  guess.theirs = theirs_;
   guess.sent = reduced(ours, guess.offer);
   return guess.sent;
 }
 
 void Concessions::note_open(const Open& theirs) {
-  if (std::exchange(theirs_, theirs) == theirs) return;
-  // It may have new software.
-  as_called_.hang_ups = 0;
+  const Open before = std::exchange(theirs_, theirs);
+  if (before == theirs) return;
+  // It may have new software. But a first OPEN may be the answer to a guess that has worked.
+  if (before != Open{} || as_called_.sent == as_called_.whole) as_called_.hang_ups = 0;
   conceded_ = std::min(conceded_, Offer::basic);
 }
 
 bool Concessions::take_back_wrong_guess(bool is_our_call) {
   Guess& guess = guess_for(is_our_call);
-  if (reduced(guess.whole, guess.offer) == guess.sent) return false;
+  // A new OPEN may be a Kestrel's own guess, which our Cease ends.
+  if (reduced(guess.whole, guess.offer) == guess.sent)
+    return !is_our_call && guess.sent != guess.whole && guess.theirs != theirs_;
   guess.hang_ups = 0;
   return true;
 }

@@ -14,7 +14,8 @@ namespace kestrel {
 //
 // A neighbor that restarts also hangs up, so hang-ups only make us guess. Two Kestrels must not
 // both guess on one connection, or neither would see the mistake. So the called end guesses only
-// after six calls in a row with the same OPEN, while a caller's guess changes with each hang-up.
+// after six calls in a row with the same OPEN or none, while a caller's guess changes with each
+// hang-up. And it goes on with a guess only for an OPEN that it had seen before it guessed.
 class Concessions {
  public:
   [[nodiscard]] Open applied_to(const Open& ours) const;
@@ -23,7 +24,9 @@ class Concessions {
   Open begin_call(const Open& ours, bool is_our_call);
   // It has closed that one after our OPEN, with no NOTIFICATION.
   void note_hang_up(bool is_our_call) { ++guess_for(is_our_call).hang_ups; }
-  // After note_open(). Returns whether the call has left out something that the neighbor has.
+  [[nodiscard]] bool has_hung_up_on_our_calls() const { return as_caller_.hang_ups > 0; }
+  // After note_open(). Returns whether the call has left out something that the neighbor has, or
+  // may have.
   bool take_back_wrong_guess(bool is_our_call);
   // The same for what a refusal has taken from `whole`. Catalogs can wait for the next session.
   bool take_back_concession(const Open& whole, const Open& sent);
@@ -52,6 +55,7 @@ class Concessions {
     Offer offer = Offer::everything;
     Open whole;
     Open sent;
+    Open theirs;  // as far as it was known
   };
 
   [[nodiscard]] Open reduced(Open ours, Offer offer) const;

@@ -93,8 +93,10 @@ void Session::closed(ConnectionId id, std::string_view reason, Instant now) {
   const bool lost_a_collision = rival != nullptr && rival->state >= open_sent;
   const bool is_our_call = connection == outbound_.get();
   const auto may_mind_our_open = [&] {
-    // A caller counts only once its OPEN has shown what it is.
-    if (connection->state != open_sent || !is_our_call) return connection->state >= open_confirm;
+    if (connection->state != open_sent) return connection->state >= open_confirm;
+    // A caller that says nothing may be a health check, so our own calls do the guessing if they
+    // can.
+    if (!is_our_call && concessions_.has_hung_up_on_our_calls()) return false;
     // A router that is idle or shut down closes without reading.
     const ConnectionHealth health = host_.health(id);
     return !health.is_reset && !health.is_awaiting_ack;
@@ -258,6 +260,15 @@ Instant Session::hasten_keepalive(Instant now) {
 SessionState Session::state(Instant now) const {
   if (!enabled_ || now < refuses_until()) return idle;
   return std::max({active, outbound_ ? outbound_->state : idle, inbound_ ? inbound_->state : idle});
+}
+
+std::optional<Instant> Session::confirming_since() const {
+  std::optional<Instant> since;
+  for (const Connection* connection : {outbound_.get(), inbound_.get()}) {
+    if (connection != nullptr && connection->state == open_confirm)
+      since = std::max(since, std::optional{connection->opened_at});
+  }
+  return since;
 }
 
 Connection* Session::find(ConnectionId id) const {

@@ -132,6 +132,8 @@ class Session {
   }
 
   [[nodiscard]] SessionState state(Instant now) const;
+  // When our OPEN went on the newest connection in OpenConfirm, if there is one.
+  [[nodiscard]] std::optional<Instant> confirming_since() const;
   [[nodiscard]] bool can_go_on_with(Speaker self, SessionConfig config) const;
   [[nodiscard]] bool is_enabled() const { return enabled_; }
   // Null unless the session is established.

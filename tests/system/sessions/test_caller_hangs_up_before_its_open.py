@@ -2,13 +2,11 @@
 
 from harness import catalogs, wire
 from harness.kestrel import Kestrel
-from harness.known_bugs import known_bug, symptom
 from harness.network import Network
 from harness.speaker import Speaker
 from harness.waiting import wait_equal
 
 
-@known_bug("bug 458, since a health check looks the same")
 def test_caller_hangs_up_before_its_open(network: Network) -> None:
     kestrel = Kestrel(network)
     old = Speaker(network, 64501).attach(kestrel, "peer")
@@ -20,5 +18,4 @@ def test_caller_hangs_up_before_its_open(network: Network) -> None:
         connection.close()
         wait_equal(lambda: kestrel.neighbor(old)["state"], "active")
     assert catalogs.CAPABILITY in offers[0]
-    with symptom():
-        assert any(catalogs.CAPABILITY not in offer for offer in offers)
+    assert any(catalogs.CAPABILITY not in offer for offer in offers)

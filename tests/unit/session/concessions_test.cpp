@@ -30,5 +30,18 @@ TEST(Concessions, TwoKestrelsNeverBothGuessOnOneConnection) {
   }
 }
 
+TEST(Concessions, AGuessAtASilentCallerHoldsOnlyOnceItsOpenHasComeTwice) {
+  const Open whole{.role = Role::peer};
+  Open ours = whole;
+  ours.catalogs = true;
+  Concessions called;
+  for (int calls = 0; calls < 6; ++calls) called.note_hang_up(false);
+  for (const bool is_taken_back : {true, false}) {
+    EXPECT_EQ(called.begin_call(ours, false), whole);
+    called.note_open(whole);
+    EXPECT_EQ(called.take_back_wrong_guess(false), is_taken_back);
+  }
+}
+
 }  // namespace
 }  // namespace kestrel
