@@ -39,7 +39,7 @@ with the same state. It does so without unwinding, since destructors would close
   The price is that such a neighbor notices a cut in that moment up to 3 s late.
   The same twelve daemons later lost two sessions whose ends were upgraded within 32 ms of each other. An old program can read the neighbor's excuse after it has saved its own state, and the new one then gave up after 0.9 s.
   With `bfd = true`, a new program now waits 3 s more for the first packet. Two speakers in virtual time showed 0.9 s before and 3.9 s after; the suite has no test that forces this order.
-  Leaving packets unread from the moment of saving would lose nothing, but BFD would have to be woken if the exec failed. That was not tried.
+  Leaving packets unread from the moment of saving would lose nothing, but BFD would have to be woken if the exec failed. That was done later, in [662](bugs/662-bfd-is-late-after-an-upgrade.md).
 
 ## Wrong guesses
 
@@ -121,4 +121,3 @@ adopting-kernel-routes.md and helping-a-restart.md have those of graceful restar
 - Holds and stays end with the handover.
 - A suspect link, a drain and a graceful restart are waited for, not carried.
 - A route whose path fits no message with four-byte ASes cannot be saved, so the upgrade is refused.
-- A daemon that may not raise BFD's priority lowers its routing thread's instead. After an exec all threads inherit the lower one, so BFD has lost its lead. The packaged unit allows raising it.

@@ -9,9 +9,12 @@ namespace {
 
 // Promise 2 allows this much after the hold time.
 constexpr Duration time_to_repair = Seconds{5};
+// A neighbor that takes longer is stuck, and must not keep us from an upgrade.
+constexpr Duration longest_handshake = Seconds{10};
 
 std::optional<std::string_view> obstacle_at(const Router& router, const Neighbor& neighbor) {
-  if (neighbor.session().state(router.time()) == SessionState::open_confirm)
+  const std::optional<Instant> confirming = neighbor.session().confirming_since();
+  if (confirming && router.time() < *confirming + longest_handshake)
     return "is about to be established";
   if (neighbor.is_restarting()) return "is restarting";
   if (neighbor.is_suspect()) return "has a suspect link";

@@ -54,28 +54,49 @@ Service::Service(const Saved& saved) : Service{} {
   }
   loop_.post([this, saved, setup = set_up(std::move(peers))] {
     had_outranked_ = saved.has_outranked;
-    speaker_.take_over(saved.sessions, Clock::now());
+    const bool may_have_missed = !saved.has_read_no_more || setup->sockets.may_have_overflowed();
+    speaker_.take_over(saved.sessions, Clock::now(), may_have_missed);
     use(setup);
   });
 }
 
 void Service::report_to(EventLoop& owner, Speaker::Report report) {
   report_ = std::move(report);
+  has_owner_ = true;
   // Urgent, or a long round of reads would act on a stale alarm.
   news_watch_.emplace(owner, news_bell_.get(), EPOLLIN, [this](std::uint32_t) { read_news(); })
       .set_urgent(true);
   read_news();
 }
 
-Service::Saved Service::save(std::optional<Duration> silence) {
-  const auto saved = std::make_shared<std::promise<Saved>>();
-  std::future<Saved> result = saved->get_future();
-  loop_.post([this, saved, silence] {
-    if (silence) speaker_.excuse_silence(Clock::now(), *silence);
-    saved->set_value(
-        {speaker_.entries(), setup_->sockets.save(), has_outranked_ || had_outranked_});
-  });
+Service::Saved Service::save() {
+  const auto task = std::make_shared<std::packaged_task<Saved()>>([this] { return describe(); });
+  std::future<Saved> result = task->get_future();
+  loop_.post([task] { (*task)(); });
   return result.get();
+}
+
+Service::Saved Service::describe() const {
+  return {speaker_.entries(), setup_->sockets.save(), had_outranked_};
+}
+
+void Service::hand_over(Duration silence, const std::function<void(Saved)>& exec) {
+  ThreadTraits next = ThreadTraits::of_this_thread();
+  const auto task = std::make_shared<std::packaged_task<void()>>([&] {
+    speaker_.excuse_silence(Clock::now(), silence);
+    Saved saved = describe();
+    saved.has_read_no_more = true;
+    next.apply_to_this_thread();
+    exec(std::move(saved));
+  });
+  std::future<void> result = task->get_future();
+  loop_.post([this, task, &next] {
+    const ThreadTraits own = ThreadTraits::of_this_thread();
+    if (has_lowered_owner_) next.scheduling.nice = own.scheduling.nice;
+    (*task)();
+    own.apply_to_this_thread();
+  });
+  result.get();
 }
 
 Service::~Service() {
@@ -161,12 +182,17 @@ void Service::use(std::shared_ptr<const Setup> setup) {
   watch_sockets();
   // Among a hundred busy threads, an equal share is less than forty sessions need. But only a
   // session that BFD can end is worth taking time from the routing for.
-  if (!std::ranges::all_of(setup_->peers, &Peer::is_optional) &&
-      !std::exchange(has_outranked_, true)) {
-    outrank_main_thread(!had_outranked_);
-  }
+  if (!std::ranges::all_of(setup_->peers, &Peer::is_optional)) outrank_owner();
   read_requests();
   speaker_.report_all();
+}
+
+// During a takeover there is no owner yet, and the old program may have to start from that thread.
+void Service::outrank_owner() {
+  if (has_risen_ || has_lowered_owner_) return;
+  has_risen_ = raise_own_priority();
+  has_lowered_owner_ = !has_risen_ && !had_outranked_ && has_owner_;
+  if (has_lowered_owner_) lower_main_thread();
 }
 
 // Even a watch for nothing costs each packet some time.

@@ -25,12 +25,14 @@ class Service {
   struct Saved {
     std::vector<Speaker::Entry> sessions;
     std::vector<Sockets::Saved> sockets;
-    bool has_outranked = false;
+    bool has_outranked = false;     // by lowering the thread from which the next program starts
+    bool has_read_no_more = false;  // so the neighbors' later packets wait in the sockets
 
     void carry(auto& archive) {
       archive("session", sessions);
       archive("socket", sockets);
       archive("outranked", has_outranked);
+      archive("read no more?", has_read_no_more);
     }
   };
 
@@ -45,8 +47,12 @@ class Service {
 
   // `report` runs on the thread of `owner`, and at once for the news that has waited.
   void report_to(EventLoop& owner, Speaker::Report report);
-  // It waits for our thread. Neighbors are first told to put up with the silence, if one is coming.
-  [[nodiscard]] Saved save(std::optional<Duration> silence = {});
+  // It waits for our thread.
+  [[nodiscard]] Saved save();
+  // Tells the neighbors to put up with a silence, saves, and calls `exec`, whose exceptions it
+  // passes on. All that is done on our thread. So no packet is read meanwhile, and the next program
+  // starts at the priority that the owner's thread had before we lowered it.
+  void hand_over(Duration silence, const std::function<void(Saved)>& exec);
   // Leaves out the peers whose sockets cannot be had, and sockets() says why.
   void configure(std::vector<Peer> peers);
   [[nodiscard]] const Sockets& sockets() const { return latest_->sockets; }
@@ -84,6 +90,8 @@ class Service {
   void read_news();
   // On ours.
   void run();
+  [[nodiscard]] Saved describe() const;
+  void outrank_owner();
   void use(std::shared_ptr<const Setup> setup);
   void watch_sockets();
   void read_requests();
@@ -92,6 +100,7 @@ class Service {
   Speaker::Report report_;
   std::shared_ptr<const Setup> latest_ = std::make_shared<Setup>();
   std::atomic<bool> is_resting_ = false;
+  std::atomic<bool> has_owner_ = false;
   std::atomic<Instant> ports_ours_at_;
   FileDescriptor news_bell_;
   FileDescriptor request_bell_;
@@ -105,8 +114,9 @@ class Service {
   Speaker speaker_;
   bool running_ = true;
   bool wakes_for_packets_ = false;
-  bool has_outranked_ = false;
-  bool had_outranked_ = false;  // in an earlier program, whose main thread ours is
+  bool has_risen_ = false;
+  bool has_lowered_owner_ = false;
+  bool had_outranked_ = false;  // in an earlier program, whose lowered thread has started ours
   std::thread thread_;
 };
 

@@ -1,5 +1,6 @@
 #include "shell/bfd/sockets.hpp"
 
+#include <linux/sock_diag.h>
 #include <netinet/in.h>
 #include <netinet/ip.h>
 
@@ -309,6 +310,15 @@ bool Sockets::has_rival(const Key& key, const Sockets& earlier) const {
 bool Sockets::has_rival() const {
   return std::ranges::any_of(
       sockets_, [&](const auto& own) { return own.second.can_yield && has_rival(own.first, {}); });
+}
+
+bool Sockets::may_have_overflowed() const {
+  return std::ranges::any_of(receiving_descriptors(), [](int descriptor) {
+    std::array<std::uint32_t, SK_MEMINFO_VARS> memory{};
+    socklen_t size = sizeof(memory);
+    return getsockopt(descriptor, SOL_SOCKET, SO_MEMINFO, memory.data(), &size) != 0 ||
+           memory[SK_MEMINFO_RMEM_ALLOC] > memory[SK_MEMINFO_RCVBUF] / 2;
+  });
 }
 
 std::vector<int> Sockets::receiving_descriptors() const {

@@ -52,6 +52,8 @@ class Sockets {
   // Takes over from `earlier` those that it still needs.
   Sockets(const std::vector<Peer>& peers, const Sockets& earlier);
 
+  // Whether Linux may have dropped a packet, because those that wait fill a socket.
+  [[nodiscard]] bool may_have_overflowed() const;
   // Why a peer has no sockets, by its name.
   [[nodiscard]] const std::map<std::string, std::string>& refusals() const { return refusals_; }
   // Whether a refusal was for lack of descriptors or memory, and not for a port that is taken.

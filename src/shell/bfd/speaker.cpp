@@ -11,7 +11,7 @@ namespace {
 
 // Long enough to repeat the farewell, in case the first is lost.
 constexpr Seconds farewell_time{3};
-// The last program may have taken a packet in which the neighbor excused its own upgrade.
+// A packet that went missing in our upgrade may be the one in which the neighbor excused its own.
 constexpr Seconds longest_excuse{3};
 
 bool sent_by(const Envelope& envelope, const Peer& peer) {
@@ -89,10 +89,11 @@ void Speaker::excuse_silence(Instant now, Duration length) {
   }
 }
 
-void Speaker::take_over(std::vector<Entry> entries, Instant now) {
+void Speaker::take_over(std::vector<Entry> entries, Instant now, bool may_have_missed_packets) {
   entries_ = std::move(entries);
   for (Entry& entry : entries_) {
-    entry.session.resume(entry.peer.is_optional ? now : now + longest_excuse);
+    const bool may_be_excused = may_have_missed_packets && !entry.peer.is_optional;
+    entry.session.resume(may_be_excused ? now + longest_excuse : now);
     entry.reported = entry.session.heartbeat();
     entry.reported_silence = entry.session.silent_since();
     entry.reported_times = entry.session.times();

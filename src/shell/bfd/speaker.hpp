@@ -145,7 +145,7 @@ class Speaker {
   // These three are for an upgrade. configure() must follow the last.
   void excuse_silence(Instant now, Duration length);
   [[nodiscard]] const std::vector<Entry>& entries() const { return entries_; }
-  void take_over(std::vector<Entry> entries, Instant now);
+  void take_over(std::vector<Entry> entries, Instant now, bool may_have_missed_packets);
 
  private:
   Entry* find(const Envelope& envelope, const Packet& packet);

@@ -45,12 +45,21 @@ bool take_over_listener(const FileDescriptor& socket, const Endpoint& local) {
   std::ranges::copy_if(inherited(), std::back_inserter(there), [&](int listener) {
     SocketAddress address;
     return is_tcp_listener(listener) && getsockname(listener, address.get(), &address.size) == 0 &&
-           address.endpoint() == local &&
+           address.endpoint() == SocketAddress{local}.endpoint() &&
            option_of(listener, SO_BINDTOIFINDEX) == option_of(socket.get(), SO_BINDTOIFINDEX);
   });
   if (there.size() == 1) return dup3(there.front(), socket.get(), O_CLOEXEC) >= 0;
   // Nothing tells which of several has which passwords, so they give way to new ones.
   for (const int listener : there) shutdown(listener, SHUT_RD);
+  // Those that are bound to a link go on listening beside it.
+  const auto shares_the_port = [&](int listener) {
+    SocketAddress address;
+    return option_of(listener, SO_REUSEPORT) != 0 &&
+           getsockname(listener, address.get(), &address.size) == 0 &&
+           address.endpoint().port == local.port;
+  };
+  if (std::ranges::any_of(inherited(), shares_the_port))
+    set_option(socket.get(), SOL_SOCKET, SO_REUSEPORT, 1);
   return false;
 }
 

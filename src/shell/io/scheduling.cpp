@@ -12,18 +12,6 @@
 namespace kestrel {
 namespace {
 
-// The kernel's struct sched_attr, whose header clashes with the C library's.
-struct SchedulingAttributes {
-  std::uint32_t size = sizeof(SchedulingAttributes);
-  std::uint32_t policy = SCHED_OTHER;
-  std::uint64_t flags = 0;
-  std::int32_t nice = 0;
-  std::uint32_t priority = 0;
-  std::int64_t runtime_ns = 0;
-  std::uint64_t deadline_ns = 0;
-  std::uint64_t period_ns = 0;
-};
-
 void ask_for(std::uint32_t policy, std::chrono::nanoseconds slice) {
   const int current = sched_getscheduler(0);
   if (current != SCHED_OTHER && current != SCHED_BATCH) return;
@@ -38,11 +26,31 @@ void ask_for_prompt_wakeups() { ask_for(SCHED_OTHER, std::chrono::microseconds{1
 
 void allow_late_wakeups(std::chrono::nanoseconds slack) { prctl(PR_SET_TIMERSLACK, slack.count()); }
 
-void outrank_main_thread(bool may_step_down) {
+bool raise_own_priority() {
   constexpr int highest = -20;
+  return setpriority(PRIO_PROCESS, gettid(), highest) == 0;
+}
+
+void lower_main_thread() {
   constexpr int step_down = 10;  // about a ninth of the weight
-  if (setpriority(PRIO_PROCESS, gettid(), highest) == 0 || !may_step_down) return;
   setpriority(PRIO_PROCESS, getpid(), getpriority(PRIO_PROCESS, gettid()) + step_down);
+}
+
+ThreadTraits ThreadTraits::of_this_thread() {
+  ThreadTraits traits{.timer_slack = prctl(PR_GET_TIMERSLACK)};
+  syscall(SYS_sched_getattr, 0, &traits.scheduling, sizeof(traits.scheduling), 0);
+  sched_getaffinity(0, sizeof(traits.processors), &traits.processors);
+  pthread_sigmask(SIG_BLOCK, nullptr, &traits.blocked_signals);
+  prctl(PR_GET_PDEATHSIG, &traits.parent_death_signal);
+  return traits;
+}
+
+void ThreadTraits::apply_to_this_thread() const {
+  syscall(SYS_sched_setattr, 0, &scheduling, 0);
+  sched_setaffinity(0, sizeof(processors), &processors);
+  pthread_sigmask(SIG_SETMASK, &blocked_signals, nullptr);
+  prctl(PR_SET_TIMERSLACK, timer_slack);
+  prctl(PR_SET_PDEATHSIG, parent_death_signal);
 }
 
 void ask_for_long_turns() { ask_for(SCHED_BATCH, std::chrono::milliseconds{30}); }

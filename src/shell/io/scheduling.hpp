@@ -1,6 +1,10 @@
 #pragma once
 
+#include <sched.h>
+
 #include <chrono>
+#include <csignal>
+#include <cstdint>
 
 // Hints for a machine with more busy threads than processors. They concern the calling thread, need
 // no privilege, and leave a real-time policy alone. Kernels before 6.12 ignore the time slices.
@@ -16,8 +20,33 @@ void allow_late_wakeups(std::chrono::nanoseconds slack);
 // would save more, but make timers late by as many turns as there are busy threads.
 void ask_for_long_turns();
 
-// Gives the calling thread a far larger share of a busy processor than the process's main thread:
-// by rising if it has the privilege, and otherwise by lowering that thread.
-void outrank_main_thread(bool may_step_down = true);
+// These give the calling thread a far larger share of a busy processor than the process's main
+// thread. The first takes privilege, and says whether it had that. The second cannot be undone.
+bool raise_own_priority();
+void lower_main_thread();
+
+// The kernel's struct sched_attr, whose header clashes with the C library's.
+struct SchedulingAttributes {
+  std::uint32_t size = sizeof(SchedulingAttributes);
+  std::uint32_t policy = SCHED_OTHER;
+  std::uint64_t flags = 0;
+  std::int32_t nice = 0;
+  std::uint32_t priority = 0;
+  std::int64_t runtime_ns = 0;
+  std::uint64_t deadline_ns = 0;
+  std::uint64_t period_ns = 0;
+};
+
+// What a program inherits from the very thread that execs it.
+struct ThreadTraits {
+  static ThreadTraits of_this_thread();
+  void apply_to_this_thread() const;
+
+  SchedulingAttributes scheduling;
+  cpu_set_t processors{};
+  sigset_t blocked_signals{};
+  int timer_slack = 0;
+  int parent_death_signal = 0;
+};
 
 }  // namespace kestrel

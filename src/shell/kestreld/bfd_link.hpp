@@ -19,8 +19,13 @@ class BfdLink : private NeighborObserver {
 
   // Call first, with the service that has run through an upgrade, if any.
   void start(std::unique_ptr<bfd::Service> running = nullptr);
-  [[nodiscard]] std::optional<bfd::Service::Saved> save(std::optional<Duration> silence) const {
-    return service_ ? std::optional{service_->save(silence)} : std::nullopt;
+  [[nodiscard]] std::optional<bfd::Service::Saved> save() const {
+    return service_ ? std::optional{service_->save()} : std::nullopt;
+  }
+  // See bfd::Service::hand_over().
+  void hand_over(Duration silence,
+                 const std::function<void(std::optional<bfd::Service::Saved>)>& exec) const {
+    service_ ? service_->hand_over(silence, exec) : exec({});
   }
   // Takes up the router's neighbors as they now are. One whose port is taken goes without BFD.
   void configure();

@@ -38,6 +38,7 @@ upgrade::DaemonParts Daemon::parts_for_upgrade() {
               },
           .describe = std::bind_front(&Daemon::describe, this),
           .describe_bfd = std::bind_front(&BfdLink::save, &bfd_),
+          .hand_over_bfd = std::bind_front(&BfdLink::hand_over, &bfd_),
           .kernel_pause = [this] { return kernel_.pause(); },
           .freeze =
               [this](upgrade::State& state) {

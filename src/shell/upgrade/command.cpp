@@ -126,7 +126,7 @@ class Command::Attempt {
 
   void begin_rehearsal() {
     State state = describe();
-    state.bfd = daemon_.describe_bfd({});
+    state.bfd = daemon_.describe_bfd();
     path_ = state.program;
     program_ = open_program(path_);
     program_changed_at_ = last_change_of(program_);
@@ -185,14 +185,20 @@ class Command::Attempt {
 
   [[noreturn]] void exec(State& state) const {
     const Caretaker caretaker{state.sockets, state.frozen_at};
-    const FileDescriptor old_program = open_program("/proc/self/exe");
     const FileDescriptor file = make_state_file();
-    // An exec ends BFD's thread at once, and then waits for any thread that is inside the kernel.
-    std::unique_lock<std::mutex> kernel_pause;
-    write_state(file.get(), router_, state, [&] {
-      kernel_pause = pause_kernel(state.frozen_at);
-      state.bfd = daemon_.describe_bfd(longest_exec);
+    write_large_parts(file.get(), router_, state);
+    // BFD is silent during an exec, which waits for any thread that is inside the kernel.
+    const std::unique_lock<std::mutex> kernel_pause = pause_kernel(state.frozen_at);
+    daemon_.hand_over_bfd(longest_exec, [&](DaemonParts::SavedBfd bfd) {
+      state.bfd = std::move(bfd);
+      write_the_rest(file.get(), state);
+      start_next_program(state, file);
     });
+    std::unreachable();
+  }
+
+  [[noreturn]] void start_next_program(const State& state, const FileDescriptor& file) const {
+    const FileDescriptor old_program = open_program("/proc/self/exe");
     const Instant now = Clock::now();
     const Duration left = state.frozen_at + allowed_pause(state.frozen_at) - now;
     if (left <= Duration{}) throw Refusal{"writing the state took too long"};

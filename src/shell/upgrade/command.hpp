@@ -16,7 +16,9 @@ struct DaemonParts {
   std::function<bool(int own_client)> is_calm;
   // Changes nothing, and leaves out unsent output and BFD. It may throw std::runtime_error.
   std::function<State()> describe;
-  std::function<std::optional<bfd::Service::Saved>(std::optional<Duration> silence)> describe_bfd;
+  using SavedBfd = std::optional<bfd::Service::Saved>;
+  std::function<SavedBfd()> describe_bfd;
+  std::function<void(Duration silence, const std::function<void(SavedBfd)>& exec)> hand_over_bfd;
   std::function<std::mutex*()> kernel_pause;
   // Takes the sessions' output from the daemon, and gives it back.
   std::function<void(State&)> freeze;

@@ -69,13 +69,21 @@ FileDescriptor make_state_file() {
   return FileDescriptor{checked(memfd_create("kestreld-state", MFD_CLOEXEC), "memfd_create")};
 }
 
-void write_state(int file, Router& router, const State& state,
-                 const std::function<void()>& finish) {
+void write_state(int file, Router& router, const State& state) {
+  write_large_parts(file, router, state);
+  write_the_rest(file, state);
+}
+
+void write_large_parts(int file, Router& router, const State& state) {
   handover::Saver saver{std::bind_front(write_all, file)};
   saver(version_record, version);
   handover::save(router, saver);
   carry_settings(saver, state);
-  finish();
+  saver.flush();
+}
+
+void write_the_rest(int file, const State& state) {
+  handover::Saver saver{std::bind_front(write_all, file)};
   carry_shell(saver, state);
   saver.flush();
 }

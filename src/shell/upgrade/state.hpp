@@ -84,9 +84,10 @@ struct State {
 
 // The state in memory that no path leads to, so that it dies with the process (promise 5).
 FileDescriptor make_state_file();
-// `finish` is called once the large parts are written, for what must be as fresh as can be.
-void write_state(
-    int file, Router& router, const State& state, const std::function<void()>& finish = [] {});
+void write_state(int file, Router& router, const State& state);
+// The same in two steps, since BFD's part must be as fresh as can be.
+void write_large_parts(int file, Router& router, const State& state);
+void write_the_rest(int file, const State& state);
 
 // Throws std::runtime_error.
 class StateReader {

@@ -17,6 +17,7 @@ Takeover::Takeover(Handoff handoff)
       reader_{handoff_.state_file} {
   State& saved = state();
   prctl(PR_SET_NAME, saved.process_name.c_str());
+  if (saved.bfd && handoff_.failure) saved.bfd->has_read_no_more = false;  // the failed program has
   if (saved.bfd) bfd_ = std::make_unique<bfd::Service>(*saved.bfd);
   caretaker_.emplace(saved.sockets, saved.frozen_at);
   set_inherited_listeners(saved.listeners);

@@ -1,13 +1,14 @@
-"""What an upgrade in place does not yet carry over (journal/upgrade.md)."""
+"""Rare states in which an upgrade in place was refused, or lost something (journal/upgrade.md)."""
 
 import os
 import time
 
 import pytest
 
+from harness import wire
 from harness.firewall import dropping
 from harness.kestrel import Kestrel
-from harness.known_bugs import known_bug, known_race, symptom
+from harness.known_bugs import known_bug, symptom
 from harness.network import Network
 from harness.speaker import Speaker, start_with
 from harness.upgrades import Upgradable
@@ -51,17 +52,17 @@ def has_a_thread_above_routing(kestrel: Kestrel) -> bool:
 
 
 @pytest.mark.skipif(os.nice(0) == 19, reason="the routing thread cannot step down")
-@known_bug("BFD loses its priority in an upgrade")
 def test_bfd_keeps_its_priority(network: Network) -> None:
     kestrel, _ = pair_with_bfd(network)
     assert has_a_thread_above_routing(kestrel)
-    kestrel.upgrade()
-    kestrel.wait_settled()
-    with symptom():
+    niceness = os.getpriority(os.PRIO_PROCESS, kestrel.process.pid)
+    for _ in range(2):
+        kestrel.upgrade()
+        kestrel.wait_settled()
+        wait_equal(lambda: os.getpriority(os.PRIO_PROCESS, kestrel.process.pid), niceness)
         assert has_a_thread_above_routing(kestrel)
 
 
-@known_race("BFD waits 3 s longer after an upgrade")
 def test_bfd_notices_a_cut_during_an_upgrade_in_its_own_time(network: Network) -> None:
     kestrel, other = pair_with_bfd(network)
     time.sleep(2)  # until BFD has reached its rate
@@ -70,5 +71,15 @@ def test_bfd_notices_a_cut_during_an_upgrade_in_its_own_time(network: Network) -
     assert b"Upgraded" in client.recv(4096)
     began = time.monotonic()
     wait_for(lambda: bool(kestrel.neighbor(other)["state"] != "established"), "the session to end")
-    with symptom():
-        assert time.monotonic() - began < 2
+    assert time.monotonic() - began < 2
+
+
+def test_a_neighbor_that_is_stuck_in_its_handshake_prevents_no_upgrade(network: Network) -> None:
+    kestrel = Upgradable(network, hold_time=90)
+    stuck = Speaker(network, 64501, hold_time=90).attach(kestrel, "peer")
+    kestrel.start()
+    connection = stuck.dial(kestrel)
+    connection.expect(wire.OPEN)
+    connection.send(stuck.open_message())
+    connection.expect(wire.KEEPALIVE)
+    kestrel.upgrade()
