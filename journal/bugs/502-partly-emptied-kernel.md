@@ -6,8 +6,13 @@
 
 **Cause:** One surviving route counts as proof that forwarding was preserved.
 
-**Fix:** None. **Still open.** Two were considered, and neither was built. Counting only routes that forward would still miss a router with two links.
-Waiting for an absent neighbor only while the kernel has unconfirmed routes would withdraw routes that were never written, such as those that `install` rejects.
-A full fix needs a record, which outlives a crash, of the gateways that the last run used.
+**Fix:** A run with `graceful_restart` leaves a *link tag* for each link on which it has had a gateway. That is an unused nexthop object, which stays when the link goes down.
+If the next start finds a tag and no route over that link, it does not wait for the eBGP neighbors on it. If no link has a route left, it waits for no absent neighbor.
+End-of-RIB then tells the others which routes are gone. The routes over other links go on forwarding, which a cold start would not allow.
 
-**Test:** `test_if_only_some_routes_were_lost` in `tests/system/restarts/test_emptied_kernel_is_called_preserved.py`, marked.
+**Test:** `test_if_only_some_routes_were_lost` in `tests/system/restarts/test_emptied_kernel_is_called_preserved.py`.
+
+**Cost:** One more object for each link, which a Kestrel without this fix does not remove. The time was not measured.
+The wait remains while a neighbor on a link that kept its routes is absent too, and for an iBGP or multihop neighbor while any link has routes. End-of-RIB would then withdraw routes that work.
+
+**A first version** had no tags, and went by the listing alone. It was written but not run. It could not tell a lost link from that of a controller, whose next hops are all elsewhere, and needed a timer for routes that are announced but never written.

@@ -17,4 +17,6 @@ the neighbor's own address cannot be overridden in this way.
 
 **Such a host route** is now removed once nobody could confirm it: no adjacent neighbor or range is awaited, and no route of the host has its gateway. Its neighbor first gets the 4 s of an ordinary start, since it may name a next hop on our link.
 A first attempt went by those 4 s alone. A model testing it lost the traffic to a loopback whose source called after 7 s (`test_graceful_restart_drops_a_loopback.py`).
-So the delay is **still open** while an adjacent neighbor or a range is awaited, and has a marked test.
+
+**While an adjacent neighbor or a range is awaited,** the route goes as soon as Linux reports that its gateway has failed to answer ARP or NDP. Our own calls make Linux ask, and such a route carries nothing, so no guess is needed.
+A gateway that still answers, but no longer forwards, keeps the session down until that wait is over. It cannot be told from the gateway of the loopback above.

@@ -10,6 +10,7 @@ namespace {
 
 // Each is looked at whenever the host changes.
 constexpr std::size_t most_routes_in_a_range = 4096;
+constexpr std::size_t most_areas = 50'000;
 
 // In a set or a map.
 auto longest_match(const auto& by_prefix, const Prefix& prefix) {
@@ -35,12 +36,12 @@ void for_each_area(const auto& areas, const Prefix& prefix, const auto& visit) {
 }
 
 // The range, and the prefixes of the host's routes within it. None if those are too many.
-std::set<Prefix> parts_of(const NetworkView& view, const Prefix& range) {
+std::set<Prefix> parts_of(const NetworkView& view, const Prefix& range, std::size_t most) {
   std::set<Prefix> parts{range};
   for (auto route = view.routes().lower_bound({.prefix = range, .table = 0});
        route != view.routes().end() && range.contains(route->prefix); ++route) {
     if (route->table != local_table) parts.insert(route->prefix);
-    if (parts.size() > most_routes_in_a_range) return {};
+    if (parts.size() > most) return {};
   }
   return parts;
 }
@@ -61,11 +62,15 @@ std::vector<Prefix> CallerRoutes::survey(const NetworkView& view) {
     must_review_ |= std::exchange(priority_[family], priority) != priority;
   }
   const std::map<Prefix, Area> before = std::exchange(areas_, {});
+  const std::set<Prefix> was_crowded = std::exchange(crowded_, {});
   for (const Prefix& range : ranges_) {
     if (!priority_[range.family()]) continue;
-    for (const Prefix& part : parts_of(view, range)) add_area(view, part);
+    const std::set<Prefix> parts = parts_of(view, range, most_routes_in_a_range);
+    for (const Prefix& part : parts) add_area(view, part);
+    if (parts.empty()) crowded_.insert(range);
   }
-  if (areas_ == before) return {};
+  for (const Prefix& range : crowded_) survey_crowded(view, range);
+  if (areas_ == before && crowded_ == was_crowded) return {};
   std::set<Prefix> altered;
   const auto note_differences = [&](const auto& these, const auto& others) {
     for (const auto& [prefix, area] : these) {
@@ -83,22 +88,59 @@ std::vector<Prefix> CallerRoutes::survey(const NetworkView& view) {
   for (const Prefix& area : altered)
     judge_those_overlapping(area, beats_learned(before, area) || beats_learned(areas_, area));
   changed_.merge(altered);
-  std::vector<Prefix> added = outermost_of(areas_ | std::views::keys);
+  std::set<Prefix> concerned = crowded_;
+  for (const Prefix& area : areas_ | std::views::keys) concerned.insert(area);
+  std::vector<Prefix> added = outermost_of(concerned);
   const std::vector<Prefix> known = std::exchange(outermost_, added);
   std::erase_if(added, [&](const Prefix& prefix) { return is_within(known, prefix); });
   return added;
 }
 
-void CallerRoutes::add_area(const NetworkView& view, const Prefix& prefix) {
-  Area& area = areas_[prefix];
-  const std::optional<NetworkView::Match> way = view.route_over(prefix, Defaults::used);
-  if (!way) return;
-  const bool is_later = view.turn_of({way->prefix, way->table}, prefix) == NetworkView::Turn::later;
-  area = {view.copy_of(*way), is_later ? 0 : way->prefix.length(), is_like_a_default(way->prefix)};
-  if (prefix.family() != Family::ipv4 || !way->gateway.address.is_unspecified() || area.is_default)
+// A learned route can take callers only inside a route of the host, so a full table is not walked.
+void CallerRoutes::survey_crowded(const NetworkView& view, const Prefix& range) {
+  const auto add_those_within = [&](const Prefix& prefix) {
+    for (const auto& [inner, ours] : within(ours_, prefix))
+      add_areas_under(view, range, inner, ours);
+  };
+  for (unsigned length = 0; length < range.length(); ++length) {
+    const auto wider = ours_.find({range.address(), length});
+    if (wider != ours_.end()) add_areas_under(view, range, wider->first, wider->second);
+  }
+  for (const Prefix& prefix : dead_ends_) add_areas_under(view, range, prefix, ours_.at(prefix));
+  if (view.routes().size() > most_areas) return;
+  if (const Area whole = area_for(view, range); !whole.is_default && !whole.way.throws()) {
+    add_those_within(range);
     return;
+  }
+  std::optional<Prefix> outer;
+  for (const Prefix& part : parts_of(view, range, most_areas)) {
+    if (part == range || is_like_a_default(part) || (outer && outer->contains(part))) continue;
+    add_those_within(outer.emplace(part));
+  }
+}
+
+void CallerRoutes::add_areas_under(const NetworkView& view, const Prefix& range,
+                                   const Prefix& prefix, Ours ours) {
+  if (!range.contains(prefix) && !prefix.contains(range)) return;
+  const Prefix& shared = range.contains(prefix) ? prefix : range;
+  if (areas_.size() >= most_areas || longest_match(areas_, shared) != areas_.end() ||
+      !takes_from(area_for(view, shared), prefix, ours))
+    return;
+  for (const Prefix& part : parts_of(view, shared, most_areas - areas_.size()))
+    add_area(view, part);
+}
+
+CallerRoutes::Area CallerRoutes::area_for(const NetworkView& view, const Prefix& prefix) {
+  const std::optional<NetworkView::Match> way = view.route_over(prefix, Defaults::used);
+  if (!way) return {};
+  const bool is_later = view.turn_of({way->prefix, way->table}, prefix) == NetworkView::Turn::later;
+  Area area{view.copy_of(*way), is_later ? 0 : way->prefix.length(),
+            is_like_a_default(way->prefix)};
+  if (prefix.family() != Family::ipv4 || !way->gateway.address.is_unspecified() || area.is_default)
+    return area;
   area.rp_filter = view.rp_filter(way->gateway.interface);
   area.subnet = way->prefix;
+  return area;
 }
 
 bool CallerRoutes::concern(const Prefix& prefix) const {
@@ -106,10 +148,14 @@ bool CallerRoutes::concern(const Prefix& prefix) const {
   return (inner != outermost_.end() && prefix.contains(*inner)) || is_within(outermost_, prefix);
 }
 
-void CallerRoutes::note(const Prefix& prefix, Ours ours) {
+void CallerRoutes::note(const NetworkView& view, const Prefix& prefix, Ours ours) {
   const Ours before = std::exchange(ours_[prefix], ours);
   if (ours.kind == Ours::Kind::nothing) ours_.erase(prefix);
-  if (ours != before) judge(prefix, ours);
+  if (ours == before) return;
+  dead_ends_.erase(prefix);
+  if (ours.kind > Ours::Kind::forwarding) dead_ends_.insert(prefix);
+  for (const Prefix& range : crowded_) add_areas_under(view, range, prefix, ours);
+  judge(prefix, ours);
 }
 
 void CallerRoutes::judge_those_overlapping(const Prefix& area, bool learned_too) {

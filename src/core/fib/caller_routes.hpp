@@ -35,7 +35,7 @@ class CallerRoutes {
   std::vector<Prefix> survey(const NetworkView& view);
   // Whether note() must hear of it.
   [[nodiscard]] bool concern(const Prefix& prefix) const;
-  void note(const Prefix& prefix, Ours ours);
+  void note(const NetworkView& view, const Prefix& prefix, Ours ours);
 
   void doubt() { is_doubtful_ = must_review_ = true; }  // the kernel may have lost any of it
   [[nodiscard]] bool has_requests() const { return must_review_ || !changed_.empty(); }
@@ -53,7 +53,13 @@ class CallerRoutes {
     bool operator==(const Area&) const = default;
   };
 
-  void add_area(const NetworkView& view, const Prefix& prefix);
+  static Area area_for(const NetworkView& view, const Prefix& prefix);
+  void add_area(const NetworkView& view, const Prefix& prefix) {
+    areas_[prefix] = area_for(view, prefix);
+  }
+  void survey_crowded(const NetworkView& view, const Prefix& range);
+  void add_areas_under(const NetworkView& view, const Prefix& range, const Prefix& prefix,
+                       Ours ours);
   void judge(const Prefix& prefix, Ours ours);
   void judge_those_overlapping(const Prefix& area, bool learned_too);
   static bool takes_from(const Area& area, const Prefix& prefix, Ours ours);
@@ -65,8 +71,11 @@ class CallerRoutes {
   std::vector<Endpoint> listening_;
   PerFamily<std::optional<std::uint32_t>> priority_;
   std::map<Prefix, Area> areas_;
-  std::vector<Prefix> outermost_;  // of those
+  // Ranges with very many routes of the host. They have areas only where one of ours takes callers.
+  std::set<Prefix> crowded_;
+  std::vector<Prefix> outermost_;  // of both
   std::map<Prefix, Ours> ours_;
+  std::set<Prefix> dead_ends_;          // of those
   PerFamily<std::set<Prefix>> taking_;  // those of ours that take callers
   std::set<Prefix> stopping_arp_;       // of those
   std::set<Prefix> changed_;

@@ -12,6 +12,7 @@ RouteRequest removal_of(const Prefix& prefix, PathId way) {
 }  // namespace
 
 PathId Inheritance::add_way(std::vector<Gateway> gateways) {
+  for (const Gateway& gateway : gateways) listed_links_.insert(gateway.interface);
   gateways_.push_back(std::move(gateways));
   return PathId{std::to_underlying(NexthopPool::first_inherited) +
                 static_cast<std::uint32_t>(gateways_.size() - 1)};
@@ -24,12 +25,14 @@ PathId Inheritance::way_through(const std::vector<Gateway>& gateways) {
 }
 
 PathId Inheritance::add_group(Members members, std::vector<Gateway> in_use) {
+  for (const auto& [id, gateway] : members) listed_links_.insert(gateway.interface);
   return groups_.emplace_back(add_way(std::move(in_use)), std::move(members)).way;
 }
 
 void Inheritance::add_route(const Prefix& prefix, PathId way) {
   const PrefixId id = prefixes_.find_or_insert(prefix);
   if (id == PrefixIndex::absent) return;  // no run can have written so many
+  has_blackhole_ |= way == PathId::discard;
   if (id >= ways_.size()) ways_.resize(id + 1);
   if (ways_[id] == PathId::none) {
     ++leftovers_;
@@ -70,9 +73,13 @@ PathId Inheritance::claim(const Prefix& prefix) {
 
 bool Inheritance::is_leftover_through(const Prefix& prefix, const Gateway& gateway) const {
   const PrefixId id = prefixes_.find(prefix);
-  if (id == PrefixIndex::absent || ways_[id] < NexthopPool::first_inherited) return false;
-  const auto way = std::to_underlying(ways_[id]) - std::to_underlying(NexthopPool::first_inherited);
-  return std::ranges::count(gateways_[way], gateway) > 0;
+  return id != PrefixIndex::absent && leads_through(ways_[id], gateway);
+}
+
+bool Inheritance::leads_through(PathId way, const Gateway& gateway) const {
+  if (way < NexthopPool::first_inherited) return false;
+  const auto index = std::to_underlying(way) - std::to_underlying(NexthopPool::first_inherited);
+  return std::ranges::count(gateways_[index], gateway) > 0;
 }
 
 void Inheritance::condemn(const Prefix& prefix) {

@@ -25,10 +25,19 @@ class Inheritance {
   void add_route(const Prefix& prefix, PathId way);
   void add_auxiliary(const Prefix& prefix, bool is_for_callers);
   void add_rule(const CallersRule& rule) { rules_.insert(rule); }
+  void set_used_links(std::set<unsigned> links) { used_links_ = std::move(links); }
   void add_object(NexthopId id) { objects_.push_back(id); }  // groups before their members
 
   [[nodiscard]] std::size_t leftovers() const { return leftovers_; }
   [[nodiscard]] bool is_leftover(const Prefix& prefix) const;
+  // The earlier run had a gateway on it, and the listing has none, not even as a backup.
+  [[nodiscard]] bool has_lost(unsigned link) const {
+    return used_links_.contains(link) && !listed_links_.contains(link);
+  }
+  // And it has no blackhole either.
+  [[nodiscard]] bool has_lost_all_links() const {
+    return !used_links_.empty() && listed_links_.empty() && !has_blackhole_;
+  }
 
   // Call these once, in this order and before all that follows.
   DeadEndIds pick_dead_ends(NexthopRange range);
@@ -36,6 +45,7 @@ class Inheritance {
   // `none` if the kernel has no route for it, or that has been claimed.
   PathId claim(const Prefix& prefix);
   [[nodiscard]] bool is_leftover_through(const Prefix& prefix, const Gateway& gateway) const;
+  [[nodiscard]] bool leads_through(PathId way, const Gateway& gateway) const;
   // If it is a leftover, the next remove_condemned() takes it.
   void condemn(const Prefix& prefix);
   void remove_condemned(KernelBatch& batch);
@@ -72,6 +82,9 @@ class Inheritance {
   std::vector<RouteRequest> condemned_;
   std::vector<NexthopId> objects_;
   std::vector<Group> groups_;
+  std::set<unsigned> used_links_;
+  std::set<unsigned> listed_links_;
+  bool has_blackhole_ = false;
 };
 
 }  // namespace kestrel

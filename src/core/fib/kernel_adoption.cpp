@@ -27,9 +27,41 @@ void KernelTable::distrust_inherited_way_to(const Address& neighbor) {
   };
   if (!has_unproven_route(host, false) || std::ranges::any_of(view_.routes(), has_its_gateway))
     return;
-  inheritance_->condemn(host);
+  give_up_inherited(host);
+}
+
+void KernelTable::gateway_unreachable(const Gateway& gateway) {
+  for (const Prefix& host : own_links_.distant() | std::views::keys) {
+    if (host != Prefix::host(host.address()) || !has_unproven_route(host, false)) continue;
+    const PrefixGroup group = find(host);
+    const PathId claimed =
+        group.prefixes == 0 ? PathId::none : at(group.page).paths.at(lowest_bit(group.prefixes));
+    if (inheritance_->is_leftover_through(host, gateway) ||
+        (pool_.is_inherited(claimed) && inheritance_->leads_through(claimed, gateway)))
+      give_up_inherited(host);
+  }
+}
+
+// An adjacent eBGP neighbor's next hops are on its link (RFC 4271 §6.3). Another's may be anywhere.
+bool KernelTable::has_lost_routes_of(const NeighborConfig& neighbor) const {
+  if (!inheritance_) return false;
+  if (inheritance_->has_lost_all_links()) return true;
+  const SessionConfig& session = neighbor.session;
+  if (session.relationship == Relationship::internal) return false;
+  if (!session.interface.empty()) return inheritance_->has_lost(view_.index_of(session.interface));
+  const Prefix place = neighbor.range.value_or(Prefix::host(session.address));
+  auto shared = view_.addresses() | std::views::filter([&](const LinkAddress& own) {
+                  return own.subnet.contains(place);
+                });
+  return !shared.empty() && std::ranges::all_of(shared, [&](const LinkAddress& own) {
+    return inheritance_->has_lost(own.interface);
+  });
+}
+
+void KernelTable::give_up_inherited(const Prefix& prefix) {
+  inheritance_->condemn(prefix);
   must_review_exemptions_ = true;
-  const PrefixGroup group = find(host);
+  const PrefixGroup group = find(prefix);
   grow_to(group.page).unconfirmed &= ~group.prefixes;
   assess(group);
 }

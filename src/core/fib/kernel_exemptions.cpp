@@ -96,7 +96,7 @@ void KernelTable::tell_callers(PrefixGroup group, const std::optional<Route>& be
       }
     }
     const bool is_near = ours.kind != nothing;
-    if (is_near || (page.near_callers & bit(place)) != 0) callers_.note(prefix, ours);
+    if (is_near || (page.near_callers & bit(place)) != 0) callers_.note(view_, prefix, ours);
     page.near_callers = (page.near_callers & ~bit(place)) | (is_near ? bit(place) : 0);
   }
 }

@@ -61,7 +61,17 @@ class KernelTable : public TableObserver {
   // For a distant neighbor that fails to connect. No exemption can override an inherited route for
   // just its address, so that is corrected, or removed if no route of the host has its gateway.
   void distrust_inherited_way_to(const Address& neighbor);
-  void carry(auto& archive) { resolver_.carry(archive); }
+  // The same, if that route leads to a gateway for which ARP or NDP has just failed.
+  void gateway_unreachable(const Gateway& gateway);
+  // Whether Linux has removed what the earlier run had from it, as it does when a link goes down.
+  [[nodiscard]] bool has_lost_routes_of(const NeighborConfig& neighbor) const;
+  template <typename Archive>
+  void carry(Archive& archive) {
+    resolver_.carry(archive);
+    if (Archive::is_loading) neighbors_.usual_ways.clear();
+    archive("usual way?", neighbors_.usual_ways);
+    if (Archive::is_loading) survey_own_links();
+  }
   // Until it is called again with false, an inherited route is left alone unless the table has
   // agreed with it at some time. It is probably better than a choice among half the offers.
   void defer_corrections(bool defers);
@@ -214,6 +224,7 @@ class KernelTable : public TableObserver {
   void retry_refused(Instant now);
   void probe_refused_gateways();
 
+  void give_up_inherited(const Prefix& prefix);
   void claim_inherited(PrefixGroup group);
   [[nodiscard]] bool has_unproven_route(const Prefix& prefix, bool until_corrected) const;
   [[nodiscard]] bool can_remove_leftovers() const;

@@ -44,6 +44,14 @@ class OwnLinks {
       unsigned length = 0;
       Gateway gateway;
       bool had_session = false;
+
+      void carry(auto& archive) {
+        archive("length", length);
+        archive("gateway", gateway.address);
+        archive("link", gateway.interface);
+        archive("encapsulation", gateway.encapsulation);
+        archive("had session", had_session);
+      }
     };
 
     std::vector<One> known;

@@ -65,7 +65,17 @@ void Recovery::clear_the_way_to_the_distant(Instant now) {
 
 // Nobody knows who called from a range. The kernel cannot tell, as others offer the same prefixes.
 bool Recovery::may_expect_callers(Instant now) const {
-  return now < started_ + wait_for_the_absent && tables_.has_open_range();
+  return std::ranges::any_of(router_.config().neighbors, [&](const NeighborConfig& entry) {
+    return entry.range && entry.enabled && is_awaited(entry, now);
+  });
+}
+
+// If its link went down meanwhile, Linux has removed its routes, and those to whom we passed them
+// on must soon be told. A route server's routes were never in the kernel.
+bool Recovery::is_awaited(const NeighborConfig& absent, Instant now) const {
+  const KernelTable* kernel = router_.kernel();
+  return now < started_ + wait_for_the_absent &&
+         (kernel == nullptr || router_.config().server || !kernel->has_lost_routes_of(absent));
 }
 
 bool Recovery::holds_up_output(const Neighbor& neighbor, Instant now) {
@@ -73,7 +83,7 @@ bool Recovery::holds_up_output(const Neighbor& neighbor, Instant now) {
   if (!neighbor.session().is_enabled() || has_trait(relationship, trait::only_observes))
     return false;
   const Connection* connection = neighbor.session().established();
-  if (connection == nullptr) return now < started_ + wait_for_the_absent;
+  if (connection == nullptr) return is_awaited(neighbor.config(), now);
   return (neighbor.owes_end_of_rib() && !has_restarted_too(*connection)) ||
          tables_.is_sending(neighbor, now);
 }

@@ -4,6 +4,8 @@
 
 namespace kestrel {
 
+struct NeighborConfig;
+
 // Takes a router through the start after a graceful restart of its own (RFC 4724 §4.1).
 //
 // Its neighbors and its kernel still have its old routes, which are better than any that it could
@@ -19,6 +21,7 @@ class Recovery {
   void set_deferring(bool is_deferring);
   void clear_the_way_to_the_distant(Instant now);
   [[nodiscard]] bool may_expect_callers(Instant now) const;
+  [[nodiscard]] bool is_awaited(const NeighborConfig& absent, Instant now) const;
   bool holds_up_output(const Neighbor& neighbor, Instant now);
 
   Router& router_;

@@ -1,6 +1,7 @@
 #include "shell/kestreld/kernel_link.hpp"
 
 #include <fmt/format.h>
+#include <linux/rtnetlink.h>
 
 #include <fstream>
 #include <future>
@@ -8,6 +9,7 @@
 #include "shell/config_file/load.hpp"
 #include "shell/io/log.hpp"
 #include "shell/io/secret_seed.hpp"
+#include "shell/netlink/messages.hpp"
 #include "shell/netlink/name_tag.hpp"
 
 namespace kestrel {
@@ -68,6 +70,7 @@ KernelLink::KernelLink(EventLoop& loop, Router& router, NetworkView& view, LinkL
   }
   if (!handover && config.restarts_gracefully && has_forwarded) {
     router.begin_recovery(Clock::now());
+    if (table_ != nullptr) watch_gateways();
   } else if (!handover && table_ != nullptr) {
     warm_up_.emplace(router, *table_, Clock::now());
     warm_up_timer_.set(Clock::now());
@@ -90,6 +93,16 @@ void KernelLink::take_over_kernel(const FibConfig& fib, const Handover& handover
   listing_ =
       std::async(&kernel::Ownership::list, &ownership, secret_seed(), handover ? ignored : refused);
   configure(router_.config(), handover.value_or(kernel::RouteProtocols{}));
+}
+
+void KernelLink::watch_gateways() {
+  const auto notice = [this](const nlmsghdr& message) {
+    if (const auto gateway = kernel::read_unreachable_gateway(message))
+      table_->gateway_unreachable(*gateway);
+  };
+  gateway_news_.emplace(loop_, Milliseconds{10}, notice, [](bool /*is_complete*/) {})
+      .netlink()
+      .subscribe(RTNLGRP_NEIGH);
 }
 
 void KernelLink::tag_routes() const {
@@ -265,6 +278,7 @@ void KernelLink::write() {
   must_renew_next_hops_ |= std::exchange(leases_begun_, leases) != leases;
   if (std::exchange(must_renew_next_hops_, false) && watcher_) renew_next_hops();
   if (table_ == nullptr) return;
+  if (gateway_news_ && !router_.is_recovering()) gateway_news_.reset();
   follow_roster();
   for (KernelBatch batch; !(batch = table_->take_batch()).empty();) {
     if (!has_had_routes_ && !std::ranges::all_of(batch.routes, &RouteRequest::is_auxiliary)) {
@@ -273,9 +287,24 @@ void KernelLink::write() {
                                 .id = kernel::blank_tag_of(router_.config().fib.value()),
                                 .is_inherited = true});
     }
+    for (const NexthopRequest& request : batch.nexthops) {
+      const unsigned link = request.gateway.interface;
+      if (link != 0 && used_links_.insert(link).second) untagged_links_.push_back(link);
+    }
+    tag_links(batch);
     writer_->submit(std::move(batch));
   }
   tag_if_blank();
+}
+
+// By the writer, since a request may wait long for Linux's routing lock.
+void KernelLink::tag_links(KernelBatch& batch) {
+  const Config& config = router_.config();
+  if (!config.restarts_gracefully) return;
+  for (const unsigned link : std::exchange(untagged_links_, {})) {
+    if (const std::optional<NexthopId> id = kernel::link_tag_of(config.fib.value(), link))
+      batch.nexthops.push_back({NexthopRequest::Action::set_gateway, *id});
+  }
 }
 
 // A neighbor that has not heard from this run may still hold the routes of an earlier one.

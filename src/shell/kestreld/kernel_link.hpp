@@ -51,6 +51,7 @@ class KernelLink : private NeighborObserver {
   void neighbor_up(const Neighbor& neighbor) override;
   void neighbor_down(const Neighbor& /*neighbor*/) override {}
   void take_over_kernel(const FibConfig& fib, const Handover& handover);
+  void watch_gateways();
   void host_changed();
   void carrier_lost(unsigned interface);
   [[nodiscard]] bool is_lost_with(unsigned interface, Neighbor& neighbor);
@@ -60,6 +61,7 @@ class KernelLink : private NeighborObserver {
   void renew_next_hops();
   void renew_next_hops(Neighbor& neighbor, Connection& connection);
   void warm_up();
+  void tag_links(KernelBatch& batch);
   void tag_if_blank();
 
   EventLoop& loop_;
@@ -74,11 +76,14 @@ class KernelLink : private NeighborObserver {
   bool has_had_routes_ = false;
   bool has_blank_tag_ = false;
   Instant earlier_routes_expire_ = Clock::now() + own_restart_time;  // at our neighbors
+  std::set<unsigned> used_links_;                                    // by our gateways
+  std::vector<unsigned> untagged_links_;                             // of those
   bool must_renew_next_hops_ = false;
   std::optional<kernel::Ownership> ownership_;
   std::future<std::unique_ptr<Inheritance>> listing_;
   std::unique_ptr<kernel::WriterThread> writer_;
   std::unique_ptr<kernel::Watcher> watcher_;
+  std::optional<kernel::Sampler> gateway_news_;  // during a graceful restart
   std::optional<WarmUp> warm_up_;
   EventLoop::Timer warm_up_timer_{loop_, [this] { warm_up(); }};
 };

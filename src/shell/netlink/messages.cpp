@@ -250,6 +250,15 @@ std::optional<RpFilterSetting> read_rp_filter(const nlmsghdr& message) {
                          static_cast<RpFilter>(std::min(fields.u32(NETCONFA_RP_FILTER), 2U))};
 }
 
+std::optional<Gateway> read_unreachable_gateway(const nlmsghdr& message) {
+  const Fields<ndmsg> fields{payload_of(message)};
+  // An entry that somebody flushes is reported as failed too, with that port.
+  if (message.nlmsg_type != RTM_NEWNEIGH || !family_of(fields->ndm_family) ||
+      fields->ndm_state != NUD_FAILED || message.nlmsg_pid != 0)
+    return {};
+  return Gateway{address_in(fields[NDA_DST]), static_cast<unsigned>(fields->ndm_ifindex)};
+}
+
 NexthopMessage read_nexthop(const nlmsghdr& message) {
   const Fields<nhmsg> fields{payload_of(message)};
   NexthopMessage result{.id = NexthopId{fields.u32(NHA_ID)}, .protocol = fields->nh_protocol};

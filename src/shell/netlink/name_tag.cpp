@@ -15,6 +15,7 @@ namespace {
 constexpr std::uint32_t first_id =
     NexthopRange::lowest_id + NexthopRange::count * NexthopRange::size;
 constexpr std::uint32_t daemon_numbers = 1'000'000;
+constexpr std::uint32_t link_numbers = 1'000'000;
 
 struct NameTag {
   std::uint32_t daemon = 0;
@@ -80,8 +81,29 @@ bool has_blank_tag(const FibConfig& place) {
   return is_found;
 }
 
+std::optional<NexthopId> link_tag_of(const FibConfig& place, unsigned link) {
+  if (link == 0 || link >= link_numbers) return {};
+  return NameTag{daemon_numbers + link, NexthopRange::usual_for(place)}.id();
+}
+
+std::set<unsigned> tagged_links(const FibConfig& place) {
+  std::set<unsigned> links;
+  Netlink{}.dump(RTM_GETNEXTHOP, sizeof(nhmsg), [&](const nlmsghdr& message) {
+    const NexthopMessage object = read_nexthop(message);
+    const unsigned link =
+        (std::to_underlying(object.id) - first_id) / NexthopRange::count - daemon_numbers;
+    if (object.protocol == place.protocol && link_tag_of(place, link) == object.id)
+      links.insert(link);
+  });
+  return links;
+}
+
 void remove_name_tags(const FibConfig& place) {
   Netlink netlink;
+  for (const unsigned link : tagged_links(place)) {
+    put_nexthop_removal(netlink, link_tag_of(place, link).value());
+    netlink.finish(0);
+  }
   for (const NameTag& tag : list_name_tags()) {
     if (!tag.is_on(place)) continue;
     put_nexthop_removal(netlink, tag.id());

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "core/config/config.hpp"
 #include "core/fib/requests.hpp"
 
@@ -17,7 +19,11 @@ void put_name_tag(const Config& config);
 NexthopId blank_tag_of(const FibConfig& place);
 void put_blank_tag(const FibConfig& place);
 bool has_blank_tag(const FibConfig& place);
-// Of both kinds.
+// A *link tag* says that the daemon has had a gateway on that link. Unlike the routes through that
+// gateway, it stays if the link goes down. A link with a vast index can have none.
+std::optional<NexthopId> link_tag_of(const FibConfig& place, unsigned link);
+std::set<unsigned> tagged_links(const FibConfig& place);
+// Of all three kinds.
 void remove_name_tags(const FibConfig& place);
 // Where earlier runs of this daemon have left routes, other than where it now puts them.
 std::vector<FibConfig> former_places(const Config& config);

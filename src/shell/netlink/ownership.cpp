@@ -282,6 +282,7 @@ std::unique_ptr<Inheritance> Ownership::list(std::uint64_t seed, Strays strays) 
     });
     if (!leftovers.complete) continue;
     for (const NexthopMessage& each : leftovers.nexthops) inheritance->add_object(each.id);
+    inheritance->set_used_links(tagged_links(config_));
     return inheritance;
   }
   return nullptr;

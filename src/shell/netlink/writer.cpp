@@ -306,8 +306,13 @@ void Writer::put_gateway(const NexthopRequest& wanted, std::uint16_t flags,
   auto& nexthop = netlink_.start<nhmsg>(RTM_NEWNEXTHOP, flags);
   nexthop.nh_family = socket_domain(wanted.gateway.address.family());
   nexthop.nh_protocol = config_.protocol;
-  nexthop.nh_flags = gateway_flags;
+  const bool is_tag = wanted.gateway.interface == 0;  // see name_tag.hpp
+  nexthop.nh_flags = is_tag ? 0 : gateway_flags;
   netlink_.put_value(NHA_ID, wanted.id);
+  if (is_tag) {
+    netlink_.put(NHA_BLACKHOLE, Bytes{});
+    return;
+  }
   netlink_.put_value(NHA_OIF, wanted.gateway.interface);
   netlink_.put(NHA_GATEWAY, wanted.gateway.address);
   put_encapsulation(netlink_, wanted.gateway, NHA_ENCAP_TYPE, NHA_ENCAP);

@@ -55,12 +55,26 @@ def test_beside_that_block_if_the_host_has_a_rule_already(network: Network) -> N
     assert can_call(network, "192.0.0.0/3", BLOCK, "rule add pref 40000 lookup main")
 
 
-@known_bug("bug 232")
+MANY = [f"route add 192.168.{index >> 8}.{index & 255} dev eth0" for index in range(4100)]
+
+
 def test_beside_over_4096_routes_of_the_host(network: Network) -> None:
-    routes = (f"route add 192.168.{index >> 8}.{index & 255} dev eth0" for index in range(4100))
-    gets_through = can_call(network, "192.0.0.0/3", *routes)
-    with symptom():
-        assert gets_through
+    assert can_call(network, "192.0.0.0/3", *MANY)
+
+
+def test_beside_as_many_a_learned_route_takes_no_caller(network: Network) -> None:
+    border, caller, address = Border(network), network.host(), "192.0.2.9"
+    border.kestrel.neighbors.append({"range": "192.0.0.0/3", "asn": 64509, "relationship": "peer"})
+    caller.ip(f"address add {address} dev lo")
+    border.host.ip(f"route add 192.0.0.0/16 via {caller.ipv4}", *MANY)
+    border.start()
+    border.first.announce("192.0.2.0/24")
+    border.customer.wait_route("192.0.2.0/24")
+    for change in "route add 192.168.99.1 dev eth0", "route del 192.168.99.1":
+        border.kestrel.wait_settled()
+        with caller.entered():
+            socket.create_connection((border.host.ipv4, 179), 5, (address, 0)).close()
+        border.host.ip(change)
 
 
 def test_a_learned_route_that_takes_no_caller_is_written_once(network: Network) -> None:

@@ -5,7 +5,6 @@ import time
 from harness.border import end_table
 from harness.kernel import kernel_prefixes
 from harness.kestrel import Kestrel
-from harness.known_bugs import known_bug, symptom
 from harness.network import Network
 from harness.speaker import Speaker, start_with
 from harness.waiting import wait_equal
@@ -63,8 +62,6 @@ def test_after_a_run_that_reached_no_neighbor(network: Network) -> None:
     assert seconds_of_black_hole(network, flaps=True, runs_meanwhile=True) < 3
 
 
-@known_bug("bug 502")
 def test_if_only_some_routes_were_lost(network: Network) -> None:
     seconds = seconds_of_black_hole(network, flaps=True, own=("203.0.113.0/24",))
-    with symptom():
-        assert seconds < 3
+    assert seconds < 3

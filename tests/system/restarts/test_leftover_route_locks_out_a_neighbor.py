@@ -11,7 +11,6 @@ import time
 
 from harness.kernel import kernel_prefixes
 from harness.kestrel import Kestrel
-from harness.known_bugs import known_bug, symptom
 from harness.network import Network
 from harness.waiting import wait_equal, wait_for
 
@@ -57,8 +56,6 @@ def test_a_leftover_for_just_the_neighbors_address(network: Network) -> None:
     assert seconds_to_return(network, graceful=True, prefix="192.0.2.1/32") < 20
 
 
-@known_bug("a leftover host route stays while an adjacent neighbor may confirm it")
 def test_that_leftover_while_an_adjacent_neighbor_is_absent(network: Network) -> None:
     seconds = seconds_to_return(network, graceful=True, prefix="192.0.2.1/32", absent="10.0.0.50")
-    with symptom():
-        assert seconds < 20
+    assert seconds < 20

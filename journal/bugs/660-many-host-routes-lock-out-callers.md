@@ -1,0 +1,13 @@
+# Over 4,096 routes of the host left the callers of a range unprotected
+
+**Found by:** a model testing the kernel's table. Earlier lists count it under 232.
+
+**How it showed:** An own prefix's `unreachable` route kept a caller from connecting.
+
+**Cause:** Each of the host's routes in a range is looked at whenever the host changes, and is copied for the callers. Beyond 4,096, the whole range was given up.
+
+**Fix:** In such a range, only the parts where a route of ours would take callers are surveyed and copied. The work then follows the conflicts, and not the size of the host's table.
+
+**Test:** The two tests with `MANY` in `tests/system/kernel/test_range_of_all_addresses_stays_locked_out.py`.
+
+**Cost:** One more lookup for each route of ours in such a range, which was not measured. The copies are bounded at 50,000. If the host has more routes than that, as with another daemon's Internet table, a change of the host keeps only the protection from our dead ends, and drops that from learned routes.
