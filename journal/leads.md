@@ -63,6 +63,11 @@ These leads were followed up.
 | `changed` misses a new `reason_code` | Real: [543](bugs/543-changed-misses-a-reason-code.md) |
 | `changed` misses new records in the RPKI file | No fault. The daemon follows that file without a reload, and the manual says that records do not count |
 
+These come from reading, and were not run.
+
+- If two transfers in RTR version 2 break off, and one in version 1 works between them, the cache stays at version 1 until it reconnects. Its ASPAs are dropped meanwhile. That is how a cache of another draft looks too.
+- `disable` changes nothing while the file has `enabled = false`. So a rollback of that key enables the neighbor, as a reload does.
+
 ## Memory
 
 - Worklists' scratch space does not count spare heap, so it may stay small after a neighbor was closed for memory.

@@ -28,7 +28,12 @@ processor. Prefix lists, also the one that `internet_baseline` makes of our own 
 **Failed attempts:** A request stopped a long reading that was under way, and started it over, once. It took 23.5 s beside the unchanged daemon's 21.6: the starved
 daemon takes the test's two signals for one, so a single reading was already too slow.
 
-## A file in order has no slack either
+## A file in order lost its slack
 
-`test_a_removed_own_prefix` failed a run of CI on 1700af03, with 14.5 s. Twelve runs each then took 9.1 to 13.7 s at 6ccd5251, and 9.5 to 13.3 s at 1700af03, so it is no regression.
-The times fall into two groups, near 10 s and near 13 s. The reason for that was not found, and no fix was tried. The test is marked `known_race`, with its limit and workload unchanged.
+`test_a_removed_own_prefix` failed a run of CI on 1700af03, with 14.5 s. Twelve runs each then took 9.1 to 13.7 s at 6ccd5251, and 9.5 to 13.3 s at 1700af03. We took that for no regression, and marked the test.
+That was the wrong comparison: a reload of the unchanged file took 115 ms of processor time, against 43 ms at c543695c.
+
+Since `kestrelctl upgrade`, a reload keeps the text of its files. That copy grew by doubling and was then shrunk, so 23 MB were written into fresh pages three times. It is now reserved at the file's size, and the reload takes 57 ms.
+Twenty runs on a busy machine took 6.0 to 6.6 s, except for four of 9.3 to 10.5 s. The mark is gone. A reload also needs less memory at its peak, which was not measured.
+
+The reordered file has had no new attempt. Parsing 900,000 new lines takes about 0.2 s, and the deadline gives this router 0.14.

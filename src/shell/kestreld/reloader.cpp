@@ -29,9 +29,12 @@ void Reloader::take_over(const upgrade::Settings& settings) {
   files_ = settings.files;
   status_ = settings.status;
   expiry_.set(status_.confirm_by.value_or(never));
-  if (const auto& earlier = settings.earlier)
-    earlier_ = {load_config_from(*earlier->files, path_), earlier->orders, earlier->files};
-  if (earlier_) for_rollback_.set(bytes_for_rollback(router_.config(), *earlier_->config));
+  const auto& earlier = settings.earlier;
+  if (!earlier) return;
+  earlier_ = {load_config_from(*earlier->files, path_), earlier->orders, earlier->files};
+  if (const auto& file = earlier_->config->rpki_file; file && earlier->rpki_file)
+    file->take_over(std::make_shared<const config::RpkiRecords>(earlier->rpki_file->list()));
+  for_rollback_.set(bytes_for_rollback(router_.config(), *earlier_->config));
 }
 
 upgrade::Settings Reloader::save() const {
@@ -41,7 +44,11 @@ upgrade::Settings Reloader::save() const {
         "or run `kestrelctl reload --force`"};
   }
   upgrade::Settings settings{path_, files_, status_};
-  if (earlier_) settings.earlier = {earlier_->files, earlier_->orders};
+  if (!earlier_) return settings;
+  settings.earlier = {earlier_->files, earlier_->orders};
+  const auto& file = earlier_->config->rpki_file;
+  if (const auto records = file && !is_running(*file) ? file->recall().records : nullptr)
+    settings.earlier->rpki_file = {.list = [records] { return *records; }};
   return settings;
 }
 
@@ -117,12 +124,16 @@ void Reloader::start() {
   });
 }
 
+bool Reloader::is_running(const RpkiFile& file) const {
+  const auto& running = router_.config().rpki_file;
+  return running && running->path() == file.path();
+}
+
 // A rollback needs no file, so it makes do with the records that it has if this one fails.
 void Reloader::restore_rpki_file() {
   std::shared_ptr<RpkiFile>& file = loaded_.config->rpki_file;
-  if (const auto& running = router_.config().rpki_file;
-      running && running->path() == file->path()) {
-    file = running;
+  if (is_running(*file)) {
+    file = router_.config().rpki_file;
     prepare();
   } else {
     reader_.emplace(loop_, [file] { file->read(); }, [this](FileJob::Outcome) { prepare(); });

@@ -65,6 +65,7 @@ class Reloader {
   void take_over(const upgrade::Settings& settings);
   void add(Job job, Done done);
   void start();
+  [[nodiscard]] bool is_running(const RpkiFile& file) const;
   void restore_rpki_file();
   void prepare();
   void finish();

@@ -36,10 +36,12 @@ struct Settings {
   struct Earlier {
     std::shared_ptr<const SourceFiles> files;
     NeighborOrders orders;
+    std::optional<rpki::SavedSource> rpki_file;  // unless the running settings name it too
 
     void carry(auto& archive) {
       archive("files", files);
       archive("orders", orders);
+      archive("rpki file?", rpki_file);
     }
   };
 

@@ -61,11 +61,8 @@ def remove_own_prefix(network: Network, others: int, core: int, reorders: bool =
 
 
 @pytest.mark.alone
-@known_race("bug 9: no slack")
 def test_a_removed_own_prefix(network: Network, busy_core: int) -> None:
-    seconds = remove_own_prefix(network, 900_000, busy_core)
-    with symptom():
-        assert seconds < DEADLINE
+    assert remove_own_prefix(network, 900_000, busy_core) < DEADLINE
 
 
 @pytest.mark.alone

@@ -32,11 +32,8 @@ PrefixMask prefixes_within(const std::optional<Prefix>& outer, const PrefixIndex
 RouteFilter::RouteFilter(const Router& router, Request& request) : own_asn_{router.config().asn} {
   if (const auto word = request.take_option("--within")) within_ = prefix_in(*word);
   if (const auto word = request.take_option("--family")) family_ = family_in(*word);
-  if (const auto word = request.take_option("--neighbor")) {
-    const Neighbor& neighbor = neighbor_in(router, *word);
-    source_ = neighbor.slot();
-    has_one_slot_ = !receives(neighbor.config().session.add_path);
-  }
+  if (const auto word = request.take_option("--neighbor"))
+    source_.emplace(router, neighbor_in(router, *word));
   if (const auto word = request.take_option("--origin-as")) {
     origin_as_ = config::parse_asn_range(*word);
   }
@@ -47,7 +44,11 @@ RouteFilter::RouteFilter(const Router& router, Request& request) : own_asn_{rout
 }
 
 PrefixMask RouteFilter::select(Selection selection, PrefixGroup group) const {
-  if (source_ && has_one_slot_ && !selection.may_offer_in(group.page, *source_)) return 0;
+  if (source_) {
+    const Neighbor& source = **source_;
+    const bool has_one_slot = !receives(source.config().session.add_path);
+    if (has_one_slot && !selection.may_offer_in(group.page, source.slot())) return 0;
+  }
   const PrefixIndex& prefixes = selection.prefixes();
   const Family family = prefixes.family(group.page);
   if (family_.value_or(family) != family) return 0;
@@ -56,7 +57,7 @@ PrefixMask RouteFilter::select(Selection selection, PrefixGroup group) const {
 
 bool RouteFilter::matches(Route route, const Attributes& attributes) const {
   const std::vector<Asn>& path = attributes.path;
-  return (!source_ || source_ == route.neighbor_slot()) &&
+  return (!source_ || (*source_)->slot() == route.neighbor_slot()) &&
          (!origin_as_ || covers(origin_as_, attributes.origin_as(own_asn_))) &&
          (!via_as_ || std::ranges::any_of(path, [&](Asn asn) { return covers(via_as_, asn); })) &&
          (!communities_ || communities_->is_on(attributes));

@@ -15,6 +15,7 @@ class RouteFilter {
   // Takes its options out of the request.
   RouteFilter(const Router& router, Request& request);
 
+  // Throws CommandError if the neighbor has gone, since another may have its slot.
   [[nodiscard]] PrefixMask select(Selection selection, PrefixGroup group) const;
   [[nodiscard]] bool matches(Route route, const Attributes& attributes) const;
   // Whether matches() holds for any route.
@@ -25,8 +26,7 @@ class RouteFilter {
  private:
   std::optional<Prefix> within_;
   std::optional<Family> family_;
-  std::optional<Slot> source_;
-  bool has_one_slot_ = false;  // that neighbor
+  std::optional<NeighborRef> source_;
   std::optional<NumberRange> origin_as_;
   std::optional<NumberRange> via_as_;
   std::optional<CommunitySet> communities_;
