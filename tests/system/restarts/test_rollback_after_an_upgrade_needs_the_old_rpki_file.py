@@ -1,4 +1,4 @@
-"""The records of an RPKI file that has been renamed return with a rollback, after an upgrade too."""
+"""A renamed RPKI file's records return with a rollback, after an upgrade too."""
 
 import json
 import time
