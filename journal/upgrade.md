@@ -117,7 +117,6 @@ adopting-kernel-routes.md and helping-a-restart.md have those of graceful restar
 
 - A program that passes the rehearsal, and then dies before its `main`, cannot be rolled back. That costs what a crash does.
 - The new program lists the host's links during the pause, and that waits for Linux's routing lock. Beside a full run of the tests, five of 2,648 upgrades of an empty router waited there for 0.8 to 1.0 s.
-  One other upgrade was rolled back after 3.5 s, probably for the same reason. Carrying the links in the state would avoid the rollback.
+  One other upgrade was rolled back after 3.5 s, probably for the same reason. Since [667](bugs/667-routing-lock-fails-an-upgrade.md) such a wait causes no rollback, but it still lengthens the pause.
 - Holds and stays end with the handover.
 - A suspect link, a drain and a graceful restart are waited for, not carried.
-- A route whose path fits no message with four-byte ASes cannot be saved, so the upgrade is refused.

@@ -8,6 +8,6 @@
 
 **Fix:** An upgrade waits only for a handshake that is under 10 s old. No invariant would do, since a slow neighbor and a stuck one look the same.
 
-**Test:** The last test of `tests/system/restarts/test_upgrade_leftovers.py`.
+**Test:** `test_a_neighbor_that_is_stuck_in_its_handshake_prevents_no_upgrade` in `tests/system/restarts/test_upgrade_leftovers.py`.
 
 **Cost:** A handshake that has taken over 10 s is cut, and begins again. No route of ours depends on it.

@@ -8,6 +8,7 @@
 #include "core/handover/attributes.hpp"
 #include "core/handover/parts.hpp"
 #include "core/wire/attribute_encoder.hpp"
+#include "core/wire/path_sets.hpp"
 #include "core/wire/update_encoder.hpp"
 
 namespace kestrel::handover {
@@ -25,6 +26,21 @@ struct Routes {
     archive("neighbor", neighbor);
     archive("updates", updates);
     archive("catalog records", records);
+  }
+};
+
+// A path that came with two-byte AS numbers may fit no UPDATE with four.
+struct LongRoute {
+  NeighborNumber neighbor = 0;
+  Attributes route;
+  Family family{};
+  Buffer prefixes;
+
+  void carry(auto& archive) {
+    archive("neighbor", neighbor);
+    archive("route", route);
+    archive("family", family);
+    archive("prefixes", prefixes);
   }
 };
 
@@ -118,7 +134,10 @@ class RouteSaver {
       const auto spell_out = [&](PrefixMask part, Label label) {
         prefixes_.clear();
         table_.prefixes.append_nlri({places.page, part}, prefixes_);
-        write_update(offer, label, prefixes_.bytes(), updates_[source]);
+        if (write_update(offer, label, prefixes_.bytes(), updates_[source])) return;
+        LongRoute route{source, attributes_, family_of(offer)};
+        route.prefixes.append(prefixes_.bytes());
+        state_("long route", route);
       };
       if (is_named(offer) && table_.sources[source].takes_catalogs) {
         named_[source].push_back(
@@ -131,19 +150,19 @@ class RouteSaver {
     });
   }
 
-  void write_update(OfferId offer, Label label, Bytes prefixes, Buffer& out) {
+  // False if one of the prefixes does not fit.
+  bool write_update(OfferId offer, Label label, Bytes prefixes, Buffer& out) {
     table_.unpack_received(offer, attributes_, label);
     message_.set(attributes_, family_of(offer), true);
     const std::size_t room =
         extended_message_limit - std::min(message_.size(), extended_message_limit);
+    bool fits = true;
     if (room < largest_encoded_prefix) {
-      for_each_prefix({family_of(offer), prefixes}, [&](const Prefix& prefix) {
-        if (encoded_size(prefix.length()) > room)
-          throw Error{fmt::format("the route for {} from {} is too long to be saved",
-                                  to_string(prefix), to_string(table_.source_of(offer).address))};
-      });
+      for_each_prefix({family_of(offer), prefixes},
+                      [&](const Prefix& prefix) { fits &= encoded_size(prefix.length()) <= room; });
     }
-    message_.write(prefixes, extended_message_limit, out);
+    if (fits) message_.write(prefixes, extended_message_limit, out);
+    return fits;
   }
 
   void flush_updates() {
@@ -160,7 +179,8 @@ class RouteSaver {
     if (offer == OfferId::none) {
       write_withdrawing_specimen(family, specimen);
     } else {
-      write_update(offer, {}, default_route, specimen);
+      if (!write_update(offer, {}, default_route, specimen))
+        throw Error{"a catalog's route is too long to be saved"};
       specimen.drop_front(header_size);
     }
     encode({.kind = RecordKind::path, .bytes = specimen.bytes(), .path = number}, out);
@@ -219,6 +239,23 @@ void load_updates(Loading& loading, Slot source, Bytes messages) {
     if ((messages.empty() || rib.importer().wants_commit()) && !rib.importer().commit(source))
       throw Error{"it has no room for the routes"};
   }
+}
+
+void load_long_route(Loading& loading, LongRoute& saved) {
+  Rib& rib = loading.router.rib();
+  const Slot source = loading.slot_of(saved.neighbor);
+  const Attributes& route = saved.route;
+  saved.prefixes.prepare(padding);
+  Update update{.attributes = route};
+  // Allowing for a default route has each prefix judged by itself, which needs no message.
+  update.announced[0] = {.nlri = {saved.family, saved.prefixes.bytes()},
+                         .next_hop = route.next_hop,
+                         .link_local_next_hop = route.link_local_next_hop,
+                         .has_default_route = true};
+  if (!path_with_sets(route).empty()) update.path_fault = PathFault::as_set;
+  if (route.path_contains(Asn{0})) update.path_fault = PathFault::as_zero;
+  rib.importer().add(rib.import_profile(source), update, {}, {true, true});
+  if (!rib.importer().commit(source)) throw Error{"it has no room for the routes"};
 }
 
 void load_record(Loading& loading, Slot source, const Record& record) {
@@ -287,6 +324,11 @@ void load_received_routes(Loading& loading) {
     loading.router.rib().catalog_importer().commit(source);
     ++loading.router.rib().installer().dropped_of(source);  // the offers of the freed paths
   }
+  loading.state.group("long route", [&](Loader& record) {
+    LongRoute saved;
+    saved.carry(record);
+    load_long_route(loading, saved);
+  });
   std::map<NeighborNumber, std::size_t> counts;
   loading.state("count of routes", counts);
   for (const auto& [number, count] : counts) {

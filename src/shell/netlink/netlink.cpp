@@ -3,10 +3,12 @@
 #include <linux/rtnetlink.h>
 
 #include <array>
+#include <atomic>
 #include <cstring>
 
 #include "shell/io/socket_address.hpp"
 #include "shell/io/system_error.hpp"
+#include "shell/netlink/lock_waits.hpp"
 
 namespace kestrel::kernel {
 namespace {
@@ -30,7 +32,27 @@ MessageHandler only_routes_of(Family family, const MessageHandler& handler) {
   };
 }
 
+// NOLINTBEGIN(cppcoreguidelines-avoid-non-const-global-variables): a signal's handler reads them
+std::atomic<int> calls_under_way;
+std::atomic<Duration::rep> time_waited;
+// NOLINTEND(cppcoreguidelines-avoid-non-const-global-variables)
+
+ssize_t timed(const auto& call) {
+  constexpr Duration longest_work = Milliseconds{100};  // a listing comes in far shorter parts
+  const Instant began = Clock::now();
+  ++calls_under_way;
+  const ssize_t result = call();
+  if (const Duration spent = Clock::now() - began; spent > longest_work)
+    time_waited += spent.count();
+  --calls_under_way;
+  return result;
+}
+
 }  // namespace
+
+bool is_any_thread_in_netlink() { return calls_under_way > 0; }
+
+Duration time_waited_for_lock() { return Duration{time_waited}; }
 
 Netlink::Netlink(int bus) : socket_{mnl_socket_open2(bus, SOCK_CLOEXEC), mnl_socket_close} {
   checked(socket_ ? mnl_socket_bind(socket_.get(), 0, MNL_SOCKET_AUTOPID) : -1, "netlink socket");
@@ -85,7 +107,8 @@ std::vector<Refusal> Netlink::commit() {
 }
 
 void Netlink::transmit() {
-  const ssize_t sent = mnl_socket_sendto(socket_.get(), pending_.data(), pending_.size());
+  const ssize_t sent =
+      timed([this] { return mnl_socket_sendto(socket_.get(), pending_.data(), pending_.size()); });
   pending_.clear();
   pending_count_ = 0;
   checked(sent, "netlink send");
@@ -150,7 +173,8 @@ bool Netlink::dump_routes_of(std::uint8_t protocol, Family family, const Message
 Netlink::Read Netlink::read(const MessageHandler& handler, int flags) {
   // Zeroing it would cost more than the read.
   alignas(nlmsghdr) std::array<std::uint8_t, largest_datagram> buffer;
-  int left = static_cast<int>(recv(descriptor(), buffer.data(), buffer.size(), flags));
+  int left = static_cast<int>(
+      timed([&] { return recv(descriptor(), buffer.data(), buffer.size(), flags); }));
   if (left < 0 && (errno == EAGAIN || errno == EINTR)) return Read::nothing;
   if (left < 0 && errno == ENOBUFS) return Read::overrun;
   checked(left, "netlink receive");

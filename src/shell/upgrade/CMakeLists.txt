@@ -1,1 +1,1 @@
-kestrel_library(upgrade kestrel_handover kestrel_bfd kestrel_control)
+kestrel_library(upgrade kestrel_handover kestrel_bfd kestrel_control kestrel_netlink)

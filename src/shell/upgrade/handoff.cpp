@@ -6,6 +6,7 @@
 #include <csignal>
 #include <sstream>
 
+#include "shell/netlink/lock_waits.hpp"
 #include "shell/upgrade/process.hpp"
 
 namespace kestrel::upgrade {
@@ -16,6 +17,7 @@ constexpr int deadline_signal = SIGXCPU;
 constexpr std::array fatal_signals{SIGSEGV, SIGBUS,  SIGILL, SIGFPE,
                                    SIGABRT, SIGTRAP, SIGSYS, deadline_signal};
 constexpr std::size_t longest_failure = 300;
+constexpr Duration longest_extension = Seconds{15};
 
 std::vector<std::string> environment_for_return(const Handoff& handoff) {
   std::vector<std::string> variables = own_environment();
@@ -26,9 +28,12 @@ std::vector<std::string> environment_for_return(const Handoff& handoff) {
 // All is made beforehand, since a signal's handler may not allocate.
 struct WayBack {
   explicit WayBack(const Handoff& handoff)
-      : program{handoff.old_program}, environment{environment_for_return(handoff)} {}
+      : program{handoff.old_program},
+        deadline{handoff.give_up_at},
+        environment{environment_for_return(handoff)} {}
 
   int program;
+  Instant deadline;
   StringList arguments{own_arguments()};
   StringList environment;
   std::vector<char> stack = std::vector<char>(64 << 10);
@@ -49,7 +54,28 @@ std::unique_ptr<WayBack> way_back;  // NOLINT(cppcoreguidelines-avoid-non-const-
   _exit(EXIT_FAILURE);
 }
 
+void set_alarm(Instant when) {
+  const Duration since = when.time_since_epoch();
+  const itimerspec time{.it_value = {since / Seconds{1}, (since % Seconds{1}).count()}};
+  timer_settime(way_back->timer, TIMER_ABSTIME, &time, nullptr);
+}
+
+// The old program would have to wait for Linux's routing lock too, and so would the exec itself.
+Instant extended_deadline() {
+  return way_back->deadline + std::min(kernel::time_waited_for_lock(), longest_extension);
+}
+
+bool is_delayed_by_the_kernel(Instant now) {
+  return kernel::is_any_thread_in_netlink() ? now < way_back->deadline + longest_extension
+                                            : now < extended_deadline();
+}
+
 void on_signal(int number) {
+  if (const Instant now = Clock::now();
+      number == deadline_signal && is_delayed_by_the_kernel(now)) {
+    set_alarm(std::max(now + Milliseconds{20}, extended_deadline()));
+    return;
+  }
   go_back(number == deadline_signal ? "it took too long to load the state" : "it crashed");
 }
 
@@ -100,7 +126,7 @@ SafetyNet::SafetyNet(const Handoff& handoff) {
   sigaltstack(&stack, &way_back->usual_stack);
   struct sigaction action{};
   action.sa_handler = on_signal;
-  action.sa_flags = SA_ONSTACK;
+  action.sa_flags = SA_ONSTACK | SA_RESTART;
   for (std::size_t at = 0; at < fatal_signals.size(); ++at)
     sigaction(fatal_signals.at(at), &action, &way_back->usual_actions.at(at));
   way_back->usual_terminate = std::set_terminate(on_terminate);
@@ -108,9 +134,7 @@ SafetyNet::SafetyNet(const Handoff& handoff) {
 
   sigevent event{.sigev_signo = deadline_signal, .sigev_notify = SIGEV_SIGNAL};
   if (timer_create(CLOCK_MONOTONIC, &event, &way_back->timer) != 0) go_back("it can have no timer");
-  const Duration deadline = handoff.give_up_at.time_since_epoch();
-  const itimerspec time{.it_value = {deadline / Seconds{1}, (deadline % Seconds{1}).count()}};
-  timer_settime(way_back->timer, TIMER_ABSTIME, &time, nullptr);
+  set_alarm(handoff.give_up_at);
 }
 
 SafetyNet::~SafetyNet() {

@@ -14,6 +14,8 @@ class Takeover {
   explicit Takeover(Handoff handoff);
 
   [[nodiscard]] State& state() { return reader_.state(); }
+  // The new program has failed, so there is none left to go back to.
+  [[nodiscard]] bool is_last_resort() const { return handoff_.failure.has_value(); }
   void load_router(Router& router, const handover::Progress& progress);
   // Null if there was no BFD.
   std::unique_ptr<bfd::Service> take_bfd() { return std::move(bfd_); }

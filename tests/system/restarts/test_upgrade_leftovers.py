@@ -1,36 +1,39 @@
 """Rare states in which an upgrade in place was refused, or lost something (journal/upgrade.md)."""
 
+import contextlib
 import os
+import socket
+import stat
 import time
+from pathlib import Path
 
 import pytest
 
 from harness import wire
 from harness.firewall import dropping
 from harness.kestrel import Kestrel
-from harness.known_bugs import known_bug, symptom
-from harness.network import Network
+from harness.network import LIBC, Network
 from harness.speaker import Speaker, start_with
 from harness.upgrades import Upgradable
 from harness.waiting import wait_equal, wait_for
 
 
-@pytest.mark.parametrize("length", [
-    pytest.param(17_000, marks=known_bug("a route is too long to be saved")),
-    pytest.param(16_000, id="control")])
+@pytest.mark.parametrize("length", [17_000, pytest.param(16_000, id="control")])
 def test_a_long_path_of_two_byte_ases_prevents_no_upgrade(network: Network, length: int) -> None:
     kestrel = Upgradable(network)
     old = Speaker(network, 64501, four_byte=False, extended_messages=True)
     start_with(kestrel, old.attach(kestrel, "provider"))
-    old.announce("192.0.2.0/24", path=[64501] * length)
-    wait_equal(lambda: kestrel.neighbor(old)["received"], 1)
+    old.announce("192.0.2.0/24", "198.51.100.0/24", path=[64501] * length)
+    old.announce("2001:db8::/32", path=[64501] * length)
+    old.announce("203.0.113.0/24", path=[64501, 0] + [64501] * length)
+    wait_equal(lambda: kestrel.neighbor(old)["received"], 4)
+    before = kestrel.routes()
+    assert len(before) == 3
 
-    outcome = kestrel.attempt("upgrade")
+    kestrel.upgrade()
 
     kestrel.assert_never_reset(old)
-    with symptom():
-        assert "too long to be saved" not in outcome.stderr
-    assert outcome.returncode == 0
+    assert kestrel.routes() == before
 
 
 def pair_with_bfd(network: Network) -> tuple[Upgradable, Kestrel]:
@@ -83,3 +86,32 @@ def test_a_neighbor_that_is_stuck_in_its_handshake_prevents_no_upgrade(network: 
     connection.send(stuck.open_message())
     connection.expect(wire.KEEPALIVE)
     kestrel.upgrade()
+
+
+def stop_listeners(process: int) -> None:
+    pidfd_getfd = 438
+    with open(os.pidfd_open(process), "rb") as handle:
+        for entry in Path(f"/proc/{process}/fd").iterdir():
+            with contextlib.suppress(FileNotFoundError):  # a shell opens and closes its own
+                if not stat.S_ISSOCK(entry.stat().st_mode):
+                    continue
+                copy = LIBC.syscall(pidfd_getfd, handle.fileno(), int(entry.name), 0)
+                with socket.socket(fileno=copy) as each:
+                    if each.family == socket.AF_INET and each.getsockopt(socket.SOL_SOCKET,
+                                                                         socket.SO_ACCEPTCONN):
+                        each.shutdown(socket.SHUT_RD)
+
+
+def test_the_old_program_outlives_a_port_that_neither_can_open(network: Network) -> None:
+    kestrel = Upgradable(network)
+    provider = Speaker(network, 64501).attach(kestrel, "provider")
+    start_with(kestrel, provider)
+    with kestrel.held_at("takeover") as client, kestrel.host.entered():
+        stop_listeners(kestrel.process.pid)
+        rival = network.enter_context(socket.create_server(("", 179)))
+    assert b"carries on" in client.recv(4096)
+    kestrel.assert_never_reset(provider)
+    rival.close()
+    kestrel.reload()
+    provider.disconnect()
+    provider.connect(kestrel)
