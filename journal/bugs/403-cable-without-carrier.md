@@ -8,6 +8,7 @@
 
 **Fix:** `Cable` waits until both ends have their carrier. [The record of intermittent failures](../intermittent-failures.md) has the measurements.
 
-**Test:** None forces the race, since a test cannot hold that thread back.
+**Test:** None forces the race, since a test cannot hold that thread back. We tried a veth pair whose ends have the same index, for which Linux may put a change off for a second.
+With the harness's wait taken out, that test still passed 20 runs of 20, in both of two forms. It could not fail, so it was not kept.
 
 **Cost:** Up to 0.11 s for a cable.

@@ -21,3 +21,5 @@ CI kept every core busy with compilers. This is an inference, and was not shown.
 No test's limits, workload or seed changed, but those three have less load beside them, so this could hide a cause that we have not found.
 
 **Cost:** CI takes longer; tests/README.md has its time.
+
+**Test:** None. Forcing the stall means holding a lock that every namespace shares, which would fail whatever runs beside the test. The precaution is only an order of CI's stages, so a test of it would repeat the script.
