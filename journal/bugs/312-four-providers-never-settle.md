@@ -21,3 +21,9 @@ With the fix, 960 cases (2 to 16 providers, four shapes, round trips of 160 to 4
 **Left:** It is a matter of chance, so there is no bound, and [one mesh of 16 with other AS numbers](316-a-crowd-with-core-routers.md) did not rest in time. Over 16 providers in step were not tried.
 
 **Failed attempts:** The first fix alone left most meshes of 16 flapping. Longer odds did not help those with core routers.
+
+## On today's core
+
+It still existed. In the simulator, 16 or 40 providers behind a route server flapped for 66 and over 74 s with round trips of 0.8 s. [Leaving in turn](680-leaving-in-turn.md) brought the worst of those to 22 s.
+
+**Still open** behind a route server, with round trips of 2 s or more. `test_news_takes_longer_than_a_route_may_stay` in `tests/system/deadlines/test_leaving_in_turn.py` is marked.

@@ -23,3 +23,7 @@ In the widest window the end is now 20 times as likely as the start, so the earl
 | now | 12 | 23 | 19 |
 
 It is still chance, and no bound. Over 16 providers were not tried. `RepeatedLockstep` plays the crowd 100 times with a limit of 30 s, and failed with even odds.
+
+## With leaving in turn
+
+Providers that see all their rivals now [leave in a fixed order](680-leaving-in-turn.md), so chance is not needed. Sixteen with core routers rest after 2.4 s at round trips of 0.4 s, and no member loses the routes.

@@ -16,7 +16,8 @@ namespace kestrel {
 // - If the old route still works, and leaving it would take it from a neighbor, it *stays*
 //   installed meanwhile, unless its new path would take it from a neighbor too.
 // - A prefix that returns by a worse way than the rest of its catalog waits briefly for that way.
-// - A row that keeps falling back on one route waits for a random time, which ends a lockstep.
+// - Routers that stay for each other leave in turn. So does a row that has just fallen back.
+// - A row that keeps falling back on one route waits for a random time, which thins a crowd.
 // - A row that is being hunted (hunts.hpp) trusts no new route, and is withdrawn while it is held.
 class Holds : private RowFollower {
  public:
@@ -83,11 +84,16 @@ class Holds : private RowFollower {
   [[nodiscard]] Cause bad_news(const Decision& decision, OfferId successor) const;
   [[nodiscard]] bool would_break(OfferId working, OfferId best) const;
   [[nodiscard]] bool could_overtake(OfferId beaten, OfferId best) const;
+  [[nodiscard]] bool could_flap(RowId row, OfferId beaten, OfferId best) const;
+  [[nodiscard]] bool has_fallen_back_lately(const Hold& hold) const;
   void hold_if_early(const Decision& decision);
-  [[nodiscard]] Duration length_of_stay(OfferId working, OfferId best) const;
+  [[nodiscard]] Duration length_of_stay(RowId row, OfferId working, OfferId best) const;
+  [[nodiscard]] Duration wait_for_turn(RowId row, OfferId working, OfferId best,
+                                       Duration most) const;
   void stay(RowId row, OfferId working, OfferId best);
   void hold(const Decision& decision, Cause cause);
   unsigned count_fallback(RowId row, OfferId backup);
+  void keep_count(Hold& hold) const;
   void start_timer(RowId row, Duration length);
   void list_timer(RowId row);
   void stop_waiting(Hold& hold);

@@ -44,6 +44,14 @@ void Questions::bar(OfferId id, Bar bar, int rows) {
     due_.push_back(number_of(id));
 }
 
+bool Questions::is_staying(const Path& path) const {
+  const auto stays = [](const Path& one) {
+    return one.bars[std::to_underlying(Bar::staying)] != 0;
+  };
+  const auto heir = path.heir == OfferId::none ? paths_.end() : paths_.find(number_of(path.heir));
+  return stays(path) || (heir != paths_.end() && stays(heir->second));
+}
+
 void Questions::take_question(Party asker, OfferId id) {
   Path& path = paths_[number_of(id)];
   if (std::ranges::count(path.askers, asker) + std::ranges::count(path.barred, asker) == 0) {
@@ -131,10 +139,10 @@ Instant Questions::run(Instant now, Duration timer) {
   }
   if (now >= next_purge_ && !paths_.empty()) {
     next_purge_ = now + 2 * patience;
-    erase_if(paths_, [=](const auto& entry) {
+    erase_if(paths_, [&](const auto& entry) {
       const Path& path = entry.second;
       return path.waiting == 0 && path.bars == decltype(path.bars){} && path.askers.empty() &&
-             path.barred.empty() && path.good_until < now;
+             path.barred.empty() && path.good_until < now && !is_staying(path);
     });
     const auto is_kept = [this](OfferNumber number) { return paths_.contains(number); };
     for (Neighbor& neighbor : neighbors_) {
@@ -203,15 +211,14 @@ Instant Questions::ask(OfferNumber number, Path& path, Instant now, Duration tim
 Instant Questions::answer(Path& path, const Source& source, Instant now) {
   if (path.barred.empty()) return never;
   if (!source.is_steady()) return now + Milliseconds{1};
-  if (path.bars != decltype(path.bars){}) {
-    const bool is_staying = path.bars[std::to_underlying(Bar::staying)] != 0;
+  if (const bool stays = is_staying(path); stays || path.bars != decltype(path.bars){}) {
     // It takes two looks, so that a pause of ours is no lull.
     const Instant began = end_of_wait(path.barred_at, last_progress_, {});
     if (now < began + lull / 2) return began + lull / 2;
     if (path.first_look < began) path.first_look = now;
     const Instant earliest = path.first_look + lull / 2;
     if (now < earliest) return earliest;
-    const bool is_circular = !is_staying && last_wait_ > began;
+    const bool is_circular = !stays && last_wait_ > began;
     if (!is_circular && now < earliest + patience) return std::min(now + lull, earliest + patience);
   }
   for (const Party asker : path.barred) {

@@ -43,6 +43,9 @@ class Questions {
   void wait_too(OfferId id, RowId row);
   void cease_waiting(OfferId id) { --paths_[number_of(id)].waiting; }
   void bar(OfferId id, Bar bar, int rows);
+  // Neighbors may know a route that stays by the path of the one that it replaced, since an import
+  // rule changes nothing that they see.
+  void note_heir(OfferId id, OfferId heir) { paths_[number_of(id)].heir = heir; }
 
   // `id` is what that number of ours stood for, or `none` if only an earlier program knew.
   void take_question(Party asker, OfferId id);
@@ -74,6 +77,7 @@ class Questions {
     Instant first_look = Instant::min();  // in a lull
     Instant wakes_at = never;
     bool is_answered = false;  // since it was last attended to
+    OfferId heir = OfferId::none;
     std::vector<RowId> rows;
     Parties askers;
     Parties barred;  // whose answers wait only for the bars
@@ -89,6 +93,7 @@ class Questions {
   };
 
   Neighbor& neighbor_at(Slot slot);
+  [[nodiscard]] bool is_staying(const Path& path) const;
   Instant send_waits(Instant now);
   void attend_to(OfferNumber number, Instant now, Duration timer);
   Instant ask(OfferNumber number, Path& path, Instant now, Duration timer);

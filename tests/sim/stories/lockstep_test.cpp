@@ -61,6 +61,16 @@ struct Lockstep : testing::TestWithParam<std::tuple<Between, int, bool, unsigned
     EXPECT_TRUE(net.route(member, prefix));
   }
 
+  void expect_no_gap(Duration time) {
+    int gaps = 0;
+    net.witness().on_route_change = [&](RouterIndex router) {
+      gaps += router == member && !net.route(member, prefix) ? 1 : 0;
+    };
+    net.advance(time);
+    net.witness().on_route_change = {};
+    EXPECT_EQ(gaps, 0);
+  }
+
   SimulatedExchange net{Seed{7}, {.hold_time = 90s}};
   std::vector<RouterIndex> edges;
   RouterIndex member = net.add_router(Asn{30});
@@ -105,6 +115,33 @@ TEST_P(RepeatedLockstep, NeverTakesHalfOfTheTimeAllowed) {
 }
 INSTANTIATE_TEST_SUITE_P(Crowd, RepeatedLockstep,
                          testing::Values(std::tuple{Between::route_server, 200, false, 16U}));
+
+INSTANTIATE_TEST_SUITE_P(DistantCrowd, RepeatedLockstep,
+                         testing::Values(std::tuple{Between::route_server, 400, false, 16U}));
+// Bug 312: news takes longer than a route may stay, and a route server shows one rival at a time.
+INSTANTIATE_TEST_SUITE_P(DISABLED_RoundTripsOfSeconds, RepeatedLockstep,
+                         testing::Values(std::tuple{Between::route_server, 1000, false, 16U}));
+
+using LeavingInTurn = Lockstep;
+
+TEST_P(LeavingInTurn, TakesNoRouteFromAMemberWhenAllLowerThePreference) {
+  lower_all_preferences();
+  expect_no_gap(30s);
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Kinds, LeavingInTurn,
+    testing::Combine(testing::Values(Between::nothing, Between::core_routers, Between::every_way),
+                     testing::Values(50, 200, 400), testing::Bool(), testing::Values(2U, 4U)));
+INSTANTIATE_TEST_SUITE_P(Crowd, LeavingInTurn,
+                         testing::Combine(testing::Values(Between::nothing, Between::core_routers,
+                                                          Between::every_way),
+                                          testing::Values(50, 200), testing::Bool(),
+                                          testing::Values(8U)));
+// Bug 680, the rest: the last news takes longer than a route may stay.
+INSTANTIATE_TEST_SUITE_P(DISABLED_DistantCrowd, LeavingInTurn,
+                         testing::Values(std::tuple{Between::every_way, 400, true, 8U},
+                                         std::tuple{Between::route_server, 200, false, 4U}));
 
 }  // namespace
 }  // namespace kestrel::sim

@@ -59,6 +59,37 @@ TEST_P(SharedDoubt, ALoneDoubtMovesTheTrafficAndTheNeighborsWithinASecond) {
 
 INSTANTIATE_TEST_SUITE_P(Kinds, SharedDoubt, testing::Combine(testing::Bool(), testing::Bool()));
 
+// The parameter says whether the routes come in catalogs.
+using ManyDoubts = testing::TestWithParam<bool>;
+
+TEST_P(ManyDoubts, ANeighborThatIsSilentAtFourBordersKeepsItsRoutes) {
+  SimulatedExchange net{Seed{7}, {.hold_time = 9s}};
+  const auto [core, shop, reader] = net.add_members(Asn{100}, Asn{400}, Asn{500});
+  const auto borders = net.add_members(Asn{100}, Asn{100}, Asn{100}, Asn{100});
+  for (const RouterIndex border : borders) {
+    net.join(core, border);
+    for (const RouterIndex other : borders)
+      if (border < other) net.join(border, other);
+    net.sell_transit(border, shop);
+    net.edit(border, shop).route_groups = GetParam();
+  }
+  net.sell_transit(core, reader);
+  net.originate(shop, prefix);
+  net.originate(shop, "198.51.100.0/24");
+  net.advance(1ms);
+  for (const RouterIndex border : borders) net.filter_bfd(border, shop, true);
+  net.settle();
+
+  for (const RouterIndex border : borders) net.cut_link(border, shop);
+  for (int look = 0; look < 5500; ++look) {
+    net.advance(1ms);
+    ASSERT_TRUE(net.route(core, prefix)) << "after " << look << " ms";
+  }
+  for (const RouterIndex border : borders) EXPECT_EQ(net.tally(border).suspicions, 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Kinds, ManyDoubts, testing::Bool());
+
 // Two providers peer on other routers than the shop's. The first to have it back wins the other's
 // traffic, and its way to the member is longer than that of the other's withdrawal.
 TEST(TwoDoubts, TheEndOfOneTakesNoRouteFromAMemberThatUsesTheOther) {
