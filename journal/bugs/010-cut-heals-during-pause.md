@@ -43,11 +43,19 @@ about half were those. And any suspicion counted as a cut, though a slow link's 
 neighbor's routes were withdrawn. A model that tried to break the result put the cut in the middle of the backlog, when the link was
 suspect already, and its gap passed for an empty queue. The watch now sees for itself whether TCP is answered during a gap.
 
-**What nothing can mend:** Without both a cut and BFD to go by, a backlog that is still arriving some 12 s after the pause (under
-about 70 kbit/s between Kestrels, and sooner after a long cut) keeps the routes until a keepalive is overdue after its end: 14.6 s at
-64 kbit/s. Until then a live neighbor puts the very same bytes on the wire, and any answer of its own would queue behind them.
+## The sender's bound
 
-`test_a_backlog_that_outlasts_the_deadline` shows both cases at 48 kbit/s, and is expected to fail: the route was still there after 20 s.
+Without both a cut and BFD to go by, a backlog that was still arriving 12 s after the pause kept the routes. At 48 kbit/s they were still there after 20 s.
+The receiver cannot mend that, since a live neighbor puts the same bytes on the wire. So the sender does.
 
-**Considered, and not built:** Between Kestrels, the sender could leave its kernel only 2 s of bytes at the measured rate. But a quiet session has no measured rate, and the test's whole
-backlog is written before the first acknowledgement. Every burst would have to start small, which costs wake-ups in each repair over a long link. Nor would it bound what waits in the link's own queue.
+**The invariant.** A socket never holds more, unsent or in flight, than its link has delivered in the last second, plus three segments (`SendWindow`).
+Bytes in flight count because the link's own queue held most of the backlog. A quiet session has no measurement, so each burst starts with three segments and doubles in each round trip, as TCP's slow start does.
+Once the neighbor's own window is full, the reader is the limit and not the link, and the kernel's bound of 64 KiB applies as before.
+
+**Test.** `test_a_backlog_that_outlasts_the_deadline` has lost its mark. In 20 runs of its two cases, and of a pause in the middle of a long transfer, the routes went after 9.9 to 13.4 s. A first version with 2 s and four segments took up to 13.7 s. `WindowedLink` has the unit tests.
+
+**Cost.** No event tells of an acknowledgement, so a socket that is held back is polled, after an eighth of the time that it has waited. Over a round trip of 100 ms, announcing or withdrawing 200,000 prefixes on a quiet session took 0.6 s, against 0.1 s. On a short link it took 0.04 to 0.07 s, against 0.02 to 0.05 s. That was one run each, with BBR, on a busy machine.
+A path whose queue holds more than a second of other people's traffic carries our table more slowly than TCP alone would; that was not measured.
+
+**Left.** Other makes and older Kestrels leave their kernels more, and nothing that we can see tells their backlog from a live table. The same holds behind a TCP proxy.
+By arithmetic, three segments alone use up the slack on a link of under about 20 kbit/s. `test_a_backlog_that_is_not_a_kestrels` shows the first case, and is marked.

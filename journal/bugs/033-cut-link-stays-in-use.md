@@ -14,3 +14,12 @@ Promise 2's deadline holds in each case.
 
 **Tests** of these limits: `test_cut_behind_a_window_that_has_just_closed` (4.9 s) and `test_cut_behind_a_proxy.py` (9.4 s, by the hold timer), in
 `tests/system/sessions`.
+
+## Behind a closed window, within 3 s
+
+Unanswered window probes and 2.5 s of silence only began the judge's own wait, which doubles behind a queue, and which looked once a second. But no probe of the judge can pass a closed window, so that wait added no evidence.
+The judge now looks five times a second while a window is closed and BFD is not heard, and takes TCP's failed probes as the verdict. A neighbor whose BFD has slowed for lack of processor time still gets the old wait.
+
+The cut is noticed after 1.9 to 2.3 s in 20 runs, where it took 4.9 s. `test_a_cut_behind_a_closed_window_is_noticed_as_soon_as_any` has lost its mark.
+
+**Cost.** Two probes that are lost in a row make the link of a neighbor suspect, if it neither reads nor sends and has no working BFD. It took three or four before. This was not measured on a lossy link.

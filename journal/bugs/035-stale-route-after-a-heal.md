@@ -7,15 +7,19 @@ use again from 1.2 to 3.1 s after the heal, after one of 4.5 s from 1.3 to 2.2 s
 
 **Cause:** The withdrawal waits in the neighbor's TCP, whose timer has backed off. Nothing that we send makes it resend sooner.
 
-**Still open.** The socket shows nothing of a waiting withdrawal. The link could wait for the neighbor's next bytes, but an idle one sends none for a third of the
-hold time, which may be a minute, and a healed link is promised back within 3 s. The route is the neighbor's last word, and promise 2's
-deadline counts from the cut.
+**Fix:** A healed link displaces no backup until the neighbor's TCP has had its turn. That is so once any of its bytes have come and four round trips have passed.
+An idle neighbor may send none for a minute, so there is also a bound, which follows from TCP's doubling: its next try is at most as far ahead as the start of the cut, or its last bytes, are behind.
+The wait is at most 30 s, for promise 3. A neighbor that has no routes does not wait.
 
-**Not tried:** The wire does show it. In a capture of the test, the neighbor's bare acknowledgements had a sequence number 27 past the last byte that had arrived, which is the size of the withdrawal.
-The link could stay suspect while there is such a hole, unless it is a whole number of KEEPALIVEs. That takes a packet socket and `CAP_NET_RAW`, and
-would break the promise of 3 s whenever any UPDATE waits.
+No invariant can replace that bound, since the socket shows nothing of a waiting withdrawal. The wire does: in a capture, the neighbor's bare acknowledgements had a sequence number 27 past the last byte that had arrived.
+Reading those takes a packet socket and `CAP_NET_RAW`, and was not built.
 
-**Test:** `tests/system/sessions/test_stale_route_after_a_heal.py` checks that the stale route returns at most once.
+**Cost:** The link of an idle neighbor with a long hold time returns about as long after the heal as the cut lasted, while the backups carry its traffic. With BIRD, a hold time of 90 s and a cut of 9 s, it took 11 to 13 s.
+Another Kestrel sends within a second of the heal.
 
-**What was done:** Between Kestrels the wait of 1 s suffices from Linux 6.15 on. On older kernels a quiet session now resends
+**Left:** A prefix without a backup returns as soon as the link answers, even if it was withdrawn meanwhile, since waiting would prolong the outage of all the others. After a cut of over 30 s, a stale route can still displace its backup.
+
+**Test:** `tests/system/sessions/test_stale_route_after_a_heal.py` failed before, and `LinkAfterACut` has the unit tests.
+
+**Earlier:** Between Kestrels the wait of 1 s suffices from Linux 6.15 on. On older kernels a quiet session now resends
 [more often](030-short-cuts-on-old-kernels.md) between 3 and 5 s into a cut.

@@ -28,3 +28,12 @@ That option needs `CAP_NET_ADMIN`, which the packaged unit has. Without it no ca
 window, and the first fix is all that applies.
 
 `test_without_privilege_an_old_kernel_adds_the_time_that_the_window_was_closed` checks that limit (14.8 s).
+
+## Trusting BFD there failed
+
+A build made the link suspect once BFD had failed, the window was closed and nothing had come for 2.5 s. In one of two runs, the link of the paused neighbor was then suspect before any cut, though its kernel still forwarded.
+In the other the cut still took 14.7 s to notice; why the rule did not apply there was not traced. A neighbor that closes its window is usually paused or starved, which also silences its BFD, so BFD is least to be trusted exactly there.
+
+One idea was not built: leave the last kilobyte of the neighbor's window unused, so that ordinary probes can always pass. Linux would then not wake us when the window opens, and every slow reader would have to be polled.
+
+**Still open** before Linux 6.15 without `CAP_NET_ADMIN`. `test_a_window_that_has_long_been_closed_without_privilege` is marked. With it, the cut is now [noticed in 2.8 s](033-cut-link-stays-in-use.md#behind-a-closed-window-within-3-s).

@@ -1,4 +1,4 @@
-# With a long hold time, a link returns late if the daemon was paused as the cut began (open)
+# With a long hold time, a link returns late if the daemon was paused as the cut began
 
 **Found by:** a model trying to break the fix of 68, which caused it.
 
@@ -7,16 +7,17 @@
 **Cause:** Between stalls, TCP's limit on resending is a ninth of the hold time, so that Linux does not give up on a paused
 daemon. The keepalive thread lowers it during a stall, which a paused daemon cannot do.
 
-**Fix:** None. A reset is worse than a late return, and the default hold time is not affected.
+**Fix:** The writing thread lowers the limit to 1.8 s itself, if all that the socket holds is in flight or fits the window. Linux counts no window probes in that state, so the longest user timeout keeps it from giving up.
+A later write that does not fit raises the limit again, and so does the keepalive thread once all is acknowledged. A lone keepalive changes nothing, since probes soon follow one that is lost.
 
 **Failed attempts:** A standing limit of 1 s under the longest TCP_USER_TIMEOUT, as in e131e18, was tried on a socket of Linux 7.3.
 With our route to the neighbor missing, Linux ended the connection after 14.8 s: it counts refused sends as window probes, and
 gives up after 15 whatever the timeout. So any limit that a paused daemon leaves behind trades the return against the session. Lowering the
 limit on waking does not move a timer that is already set, and no socket call makes Linux resend (read in 6.1.197).
 
-One way is left, and was not built: after each write, lower the limit if all its bytes are in flight. It would cost a system call for
-each write, and still miss a cut that only a keepalive meets.
+**Test:** `tests/system/sessions/test_link_back_late_after_pause.py`, which has lost its mark.
 
-**Test:** `tests/system/sessions/test_link_back_late_after_pause.py`, expected to fail.
+**Cost:** With a hold time of over 16 s, a write takes two more system calls, and the first in a second takes four. That was not measured.
+A window that shrinks in a cut while we are paused ends the session after 3.6 s, as it does with the default hold time.
 
-**Cost:** None.
+**Left:** The link still returns late if the daemon is paused with more queued than the neighbor's window takes, or while our own host has no route to it. A reset would be worse.

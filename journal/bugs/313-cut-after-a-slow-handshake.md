@@ -12,4 +12,9 @@
 
 **Cost:** A queue of over 2 s in a session's first 32 packets can make its link suspect.
 
-**Still open:** A one-way cut then takes 2.3 s to notice, in place of 0.7 s. A marked test in that file shows it.
+## The rest
+
+A one-way cut still took 2.3 s to notice, in place of 0.7 s. An estimate that has only fallen since the session began knows of no other delay than the handshake's. So within those 32 packets it now counts only once it has risen.
+`test_it_is_noticed_as_soon_as_any_other_cut` has lost its mark, and `JudgedLink.TheEstimateOfASlowHandshakeDelaysNoVerdict` is the unit test.
+
+**Cost:** A queue in a session's first 32 packets that is shorter than its slow handshake can make the link suspect, as a sudden queue can at any time.

@@ -29,6 +29,9 @@ constexpr Duration suspect_look_interval = Milliseconds{100};
 // By the number of recent suspicions. The shortest lets a neighbor resend what it withdrew during
 // the cut, and the longest leaves most of promise 3's minute.
 constexpr std::array<Duration, 4> probations{Seconds{1}, Seconds{1}, Seconds{4}, Seconds{16}};
+constexpr Duration longest_wait_for_resending = Seconds{30};  // half of that minute
+constexpr Duration shortest_tcp_timeout = Milliseconds{200};
+constexpr Duration longest_unnoticed_cut = Seconds{1};  // between two keepalives
 constexpr Duration time_to_forgive_one = Seconds{15};
 
 // A flooded link of 64 kbit/s still delivers a packet in this time.
@@ -77,7 +80,8 @@ void LinkJudge::note_keepalive(Instant now) {
 
 bool LinkJudge::look(const ConnectionHealth& health, Circumstances circumstances, Instant now) {
   const bool has_delivered = std::exchange(delivered_, health.delivered) != health.delivered;
-  if (has_delivered || !health.is_awaiting_ack) answered(now);
+  if (has_delivered || !health.is_awaiting_ack) answered(health, now);
+  note_estimate(health);
   if (has_delivered) note_delivery(health, now);
   const bool is_given_up = is_suspect() && !is_on_probation();
   if (now >= alarm_at_) {
@@ -87,7 +91,7 @@ bool LinkJudge::look(const ConnectionHealth& health, Circumstances circumstances
     if (!outage_) outage_ = Outage{.began = now};
   }
   const bool is_follow_up = ack_wait_.has_value();
-  if (is_alarmed_ && has_tcp_tried_in_vain(health, patience(health))) {
+  if (has_tcp_shown_a_cut(health)) {
     unanswered_since_ = now - time_of_those_timeouts;
     suspect(now);
   } else if (is_follow_up) {
@@ -102,12 +106,21 @@ bool LinkJudge::look(const ConnectionHealth& health, Circumstances circumstances
   if (outage_) weigh_outage(health, circumstances, now);
   is_cut_ = outage_ && outage_->is_cut;
   const bool is_in_doubt = is_alarmed_ || (is_follow_up && ack_wait_);
-  if (now >= usable_at_ && !is_in_doubt) {
+  const bool may_be_stale =
+      is_on_probation() && circumstances.has_routes && !has_caught_up(health, now);
+  if (now >= usable_at_ && !is_in_doubt && !may_be_stale) {
     reason_ = nullptr;
     usable_at_ = never;
   }
   schedule(health, now);
   return is_in_doubt;
+}
+
+// By its own tries. Behind a closed window no probe of ours could add to those.
+bool LinkJudge::has_tcp_shown_a_cut(const ConnectionHealth& health) const {
+  if (is_alarmed_ && has_tcp_tried_in_vain(health, patience(health))) return true;
+  return health.is_probing_in_vain && (!is_suspect() || is_on_probation()) && wants_keepalives() &&
+         heartbeat_ != Heartbeat::missed_at_rest && health.silence >= patience(health);
 }
 
 void LinkJudge::go_on_waiting(const ConnectionHealth& health, Instant now) {
@@ -187,7 +200,7 @@ Duration LinkJudge::patience(const ConnectionHealth& health) const {
   // A SYN that waited for ARP leaves an estimate of seconds, which a quiet session is slow to lose.
   const Duration estimate = allowance > Duration{} && health.delivered > packets_to_forget_handshake
                                 ? health.slow_round_trip
-                                : std::min(health.slow_round_trip, longest_wait_for_queueing);
+                                : std::min(slow_round_trip(health), longest_wait_for_queueing);
   patience = std::max(patience + allowance, estimate);
   // With only TCP's own resending to go by, give it more tries.
   return ack_wait_ && ack_wait_->is_queued ? 2 * patience : patience;
@@ -200,8 +213,20 @@ Duration LinkJudge::allowance_for_congestion(const ConnectionHealth& health) con
     return {};
   }
   const Duration usual = std::max(slowest_delayed_ack, 4 * health.round_trip);
-  return std::clamp(waits_for_queueing * (health.slow_round_trip - usual), Duration{},
+  return std::clamp(waits_for_queueing * (slow_round_trip(health) - usual), Duration{},
                     longest_wait_for_queueing);
+}
+
+void LinkJudge::note_estimate(const ConnectionHealth& health) {
+  if (std::exchange(last_estimate_, health.slow_round_trip) < health.slow_round_trip)
+    has_estimate_risen_ = true;
+}
+
+// An estimate that has only fallen since the handshake knows of no other delay than the
+// handshake's.
+Duration LinkJudge::slow_round_trip(const ConnectionHealth& health) const {
+  const bool is_news = has_estimate_risen_ || health.delivered > packets_to_forget_handshake;
+  return is_news ? health.slow_round_trip : Duration{};
 }
 
 // A hung daemon's kernel acknowledges too, and its BFD will have nothing to say of a later cut.
@@ -215,11 +240,26 @@ void LinkJudge::end_alarm(Instant now) {
   outage_.reset();
 }
 
-void LinkJudge::answered(Instant now) {
+void LinkJudge::answered(const ConnectionHealth& health, Instant now) {
   end_alarm(now);
   // The link may be cut just after this answer, and BFD would have nothing new to say.
   if (heartbeat_ >= Heartbeat::missed) alarm_at_ = std::min(alarm_at_, now + alarm_interval);
-  if (is_suspect() && !is_on_probation()) usable_at_ = now + probation_;
+  if (!is_suspect() || is_on_probation()) return;
+  usable_at_ = now + probation_;
+  answered_at_ = now;
+  // TCP doubles its timer, so its next try is at most as far ahead as its first is behind. Linux's
+  // timers can be an eighth late.
+  const Duration backed_off = std::min(health.silence, now - cut_since_);
+  resent_by_ = now + std::min(backed_off * 9 / 8 + shortest_tcp_timeout + health.round_trip,
+                              longest_wait_for_resending);
+}
+
+// Whether no withdrawal can still be waiting for the neighbor's TCP to try again. Once any bytes
+// come, the others follow in a few round trips.
+bool LinkJudge::has_caught_up(const ConnectionHealth& health, Instant now) {
+  if (now - health.silence > answered_at_)
+    resent_by_ = std::min(resent_by_, now + suspect_look_interval + 4 * health.round_trip);
+  return now >= resent_by_;
 }
 
 void LinkJudge::suspect(Instant now) {
@@ -229,6 +269,7 @@ void LinkJudge::suspect(Instant now) {
         (unforgiven + time_to_forgive_one - Duration{1}) / time_to_forgive_one,
         probations.size() - 1);
     probation_ = probations.at(recent);
+    cut_since_ = unanswered_since_ - longest_unnoticed_cut;
   }
   forgiven_at_ = std::min<Instant>(std::max(forgiven_at_, now) + time_to_forgive_one,
                                    now + time_to_forgive_one * (probations.size() + 1));
@@ -243,6 +284,9 @@ void LinkJudge::suspect(Instant now) {
 void LinkJudge::schedule(const ConnectionHealth& health, Instant now) {
   due_ = alarm_at_;
   if (is_suspect()) due_ = std::min(due_, now + suspect_look_interval);
+  // No probe of ours passes a closed window, so watch TCP's own.
+  if (wants_keepalives() && health.is_send_limited && !health.is_awaiting_ack)
+    due_ = std::min(due_, now + alarm_interval);
   if (outage_ && outage_->long_enough_at > now) due_ = std::min(due_, outage_->long_enough_at);
   if (!ack_wait_) return;
   const Duration limit = patience(health);

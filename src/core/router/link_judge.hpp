@@ -21,6 +21,7 @@ struct Circumstances {
   Culprit culprit = Culprit::link;
   bool is_another_make = false;
   BfdTimes bfd{};
+  bool has_routes = false;  // which it may have withdrawn during a cut
 };
 
 // Decides whether the link under an established session is usable or suspect (docs/links.md).
@@ -110,13 +111,17 @@ class LinkJudge {
   [[nodiscard]] bool is_about_to_be_quiet(const ConnectionHealth& health, Instant now) const;
   void weigh_outage(const ConnectionHealth& health, Circumstances circumstances, Instant now);
   void follow_later_outage(const ConnectionHealth& health, Instant now);
+  [[nodiscard]] bool has_tcp_shown_a_cut(const ConnectionHealth& health) const;
   void go_on_waiting(const ConnectionHealth& health, Instant now);
   void prove_outage(Instant now);
   [[nodiscard]] Duration patience(const ConnectionHealth& health) const;
   [[nodiscard]] Duration allowance_for_congestion(const ConnectionHealth& health) const;
   void note_delivery(const ConnectionHealth& health, Instant now);
   void end_alarm(Instant now);
-  void answered(Instant now);
+  void answered(const ConnectionHealth& health, Instant now);
+  void note_estimate(const ConnectionHealth& health);
+  [[nodiscard]] Duration slow_round_trip(const ConnectionHealth& health) const;
+  [[nodiscard]] bool has_caught_up(const ConnectionHealth& health, Instant now);
   void suspect(Instant now);
   void schedule(const ConnectionHealth& health, Instant now);
 
@@ -132,10 +137,15 @@ class LinkJudge {
   std::array<std::optional<Instant>, 2> earlier_outages_;  // the latest first
   std::uint32_t delivered_ = 0;
   Instant due_ = never;
+  Duration last_estimate_ = Duration::max();  // of TCP's slow round trip
+  bool has_estimate_risen_ = false;
 
   const char* reason_ = nullptr;
   bool is_cut_ = false;  // like the reason, it changes only in look()
   Instant unanswered_since_;
+  Instant cut_since_;  // at the earliest
+  Instant answered_at_;
+  Instant resent_by_;  // what the neighbor wrote during the cut
   Instant usable_at_ = never;
   Instant forgiven_at_;  // each suspicion moves it on, and time catches up
   Duration probation_{};

@@ -273,7 +273,8 @@ Instant Neighbor::run_timers(Instant now) {
 
 Circumstances Neighbor::circumstances(const Connection& connection, Instant now) {
   Circumstances found{.is_another_make = !connection.agreement.theirs.is_from_kestrel(),
-                      .bfd = bfd_times_};
+                      .bfd = bfd_times_,
+                      .has_routes = accepted() > 0};
   const Relationship relationship = config_.session.relationship;
   if (relationship == Relationship::route_server) found.culprit = Culprit::elsewhere;
   if (relationship == Relationship::route_server_client) {

@@ -45,6 +45,8 @@ struct ConnectionHealth {
   std::uint32_t delivered = 0;   // changes whenever the neighbor's TCP acknowledges something new
   bool is_awaiting_ack = false;  // not while the neighbor merely keeps its window closed
   bool is_send_limited = false;  // new bytes would have to wait for an acknowledgement
+  // Its window is closed, and at least two probes of that have had their time to be answered.
+  bool is_probing_in_vain = false;
   bool has_unread = false;
   bool has_unsent = false;
   bool is_backed_up = false;  // so much is unread that the neighbor may be unable to send

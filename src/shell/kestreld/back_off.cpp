@@ -8,6 +8,7 @@
 #include <string_view>
 #include <utility>
 
+#include "core/wire/message.hpp"
 #include "shell/io/socket_address.hpp"
 
 namespace kestrel {
@@ -29,6 +30,15 @@ void set_patient(int socket, bool is_patient) {
 // A receiver that is short of memory drops what it has allowed us to send.
 bool has_window_shrunk(const tcp_info& info) {
   return info.tcpi_unacked > 0 && info.tcpi_snd_wnd == 0;
+}
+
+// Linux counts no window probes then, of which it allows only 15 whatever the user timeout.
+bool can_all_leave(int socket, const tcp_info& info) {
+  return info.tcpi_unacked > 0 && bytes_queued(socket) <= info.tcpi_snd_wnd;
+}
+
+bool is_backing_off(const tcp_info& info) {
+  return info.tcpi_retransmits > 0 || info.tcpi_backoff > 0;
 }
 
 bool is_cut(const tcp_info& info) {
@@ -58,22 +68,38 @@ Instant BackOff::look(int socket, std::uint64_t written, Instant now) {
   if (now < next_look_) return next_look_;
   // On a grid, so that one wake-up serves many sockets.
   next_look_ = std::chrono::floor<Seconds>(now) + Seconds{1};
-  if (written <= acknowledged_) return next_look_;
+  const bool is_overruled = is_overruled_.exchange(false);
+  if (written <= acknowledged_ && !is_overruled) return next_look_;
   const tcp_info info = info_of(socket);
   acknowledged_ = info.tcpi_bytes_acked;
   if (is_cut(info)) last_cut_ = now;
 
+  if (is_hastened_ && !can_all_leave(socket, info)) is_hastened_ = false;
   const Milliseconds limit = std::clamp(limit_for(info), usual_limit, highest_limit);
   if (has_window_shrunk(info))
     next_look_ = std::chrono::floor<QuarterSeconds>(now) + QuarterSeconds{1};
-  if (std::exchange(limit_, limit) != limit) is_limited_ = limit_back_off(socket, limit);
+  if (std::exchange(limit_, limit) != limit || is_overruled)
+    is_limited_ = limit_back_off(socket, limit);
+  may_hasten_ = is_limited_ && resting_limit_ > least_resting_limit && !is_backing_off(info) &&
+                !has_window_shrunk(info);
   if (!is_limited_) time_linear_timeouts(socket, info);
   probe_window(socket, info, now);
   // Linux counts from the start of a recovery, however much has been delivered since.
-  const bool is_patient =
-      is_limited_ ? info.tcpi_ca_state >= TCP_CA_Recovery : info.tcpi_retransmits >= 2;
-  if (std::exchange(is_patient_, is_patient) != is_patient) set_patient(socket, is_patient);
+  const bool is_patient = is_limited_ ? is_hastened_ || info.tcpi_ca_state >= TCP_CA_Recovery
+                                      : info.tcpi_retransmits >= 2;
+  if (std::exchange(is_patient_, is_patient) != is_patient || is_overruled)
+    set_patient(socket, is_patient);
   return next_look_;
+}
+
+// A quiet session pays nothing: if its keepalive is lost, probes soon follow.
+void BackOff::note_write(int socket, std::size_t bytes) {
+  if (!may_hasten_ || (!is_hastened_ && (bytes == 0 || bytes == header_size))) return;
+  const bool is_safe = can_all_leave(socket, info_of(socket));
+  if (is_hastened_.exchange(is_safe) == is_safe) return;
+  set_patient(socket, is_safe);
+  limit_back_off(socket, is_safe ? least_resting_limit : resting_limit_);
+  is_overruled_ = true;
 }
 
 // We may be paused before the next look, and Linux must not give up meanwhile.
@@ -82,7 +108,8 @@ Milliseconds BackOff::limit_for(const tcp_info& info) const {
   if (has_window_shrunk(info)) return (Milliseconds{info.tcpi_last_ack_recv} + longest_pause_) / 2;
   // And after 15 unanswered window probes, of which the rest must outlast the hold time.
   if (info.tcpi_probes >= 8) return longest_pause_ / 2;
-  return info.tcpi_retransmits > 0 || info.tcpi_backoff > 0 ? usual_limit : resting_limit_;
+  if (is_backing_off(info)) return usual_limit;
+  return is_hastened_ ? least_resting_limit : resting_limit_;
 }
 
 void BackOff::time_linear_timeouts(int socket, const tcp_info& info) {

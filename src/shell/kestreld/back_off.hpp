@@ -13,7 +13,11 @@ namespace kestrel {
 // measures its own patience by that limit. So the limit is raised in time, which takes a look every
 // second while bytes are under way. Between stalls it suits the hold time, in case we are paused.
 //
-// TCP_USER_TIMEOUT lengthens that patience, but is set only while Linux resends.
+// The exception is a write whose bytes can all leave. If we were paused then and they were lost,
+// nothing could bring their next try forward. So the writer itself lowers the limit until they are
+// acknowledged (journal/bugs/174-link-back-late-after-pause.md).
+//
+// TCP_USER_TIMEOUT lengthens that patience, but is set only while Linux resends, or is about to.
 // Linux 6.1 counts it from a connection's first stall, and would end the connection at the second.
 //
 // An older kernel has no such limit. There we probe a closed window ourselves, and save TCP's few
@@ -28,6 +32,8 @@ class BackOff {
 
   // `written` is the socket's bytes_written(), or more. Returns when to look again.
   Instant look(int socket, std::uint64_t written, Instant now);
+  // For the thread that has just written so many bytes.
+  void note_write(int socket, std::size_t bytes);
   // Whether the link was cut after `heard`, and may be back with the neighbor's TCP yet to resend.
   // Any thread may ask, here and below.
   [[nodiscard]] bool may_explain_silence(int socket, Instant heard) const;
@@ -46,6 +52,9 @@ class BackOff {
   Milliseconds limit_{};     // the first look sets it
   bool is_limited_ = false;  // Linux took the last change of the limit
   bool is_patient_ = false;
+  std::atomic<bool> may_hasten_ = false;    // the limit is at rest, and is a long one
+  std::atomic<bool> is_hastened_ = false;   // by the writer
+  std::atomic<bool> is_overruled_ = false;  // the writer has set the options since the last look
   bool is_linear_ = false;
   Instant first_probe_ = never;  // since the last acknowledgement
   std::atomic<Instant> probed_in_vain_at_{never};

@@ -37,6 +37,12 @@ bool has_dropped(int socket) {
   return figures[SK_MEMINFO_DROPS] > 0;
 }
 
+// They are a second apart (back_off.hpp), and the second has had its time to be answered.
+bool have_two_probes_failed(const tcp_info& info) {
+  const Duration enough = Milliseconds{2250} + 2 * std::chrono::microseconds{info.tcpi_rtt};
+  return info.tcpi_probes >= 2 && Milliseconds{info.tcpi_last_ack_recv} > enough;
+}
+
 }  // namespace
 
 FileDescriptor open_bgp_socket(Family family) {
@@ -131,16 +137,17 @@ ConnectionHealth health_of(int socket) {
   // If the window closed on bytes in flight, their resending serves for probes, and is not counted.
   const Duration timeout = std::chrono::microseconds{info.tcpi_rto};
   const Duration two_tries = std::clamp<Duration>(Seconds{2}, timeout, 3 * timeout);
-  const bool is_probing_in_vain =
-      are_window_probes_unanswered(info) ||
+  const bool is_window_silent =
+      are_window_probes_unanswered(info) || have_two_probes_failed(info) ||
       (info.tcpi_unacked > 0 && Milliseconds{info.tcpi_last_ack_recv} > two_tries);
   // The least round trip, since on a quiet session the average is mostly delayed acknowledgements.
   return {.silence = Milliseconds{info.tcpi_last_data_recv},
           .round_trip = std::chrono::microseconds{std::min(info.tcpi_min_rtt, info.tcpi_rtt)},
           .slow_round_trip = std::chrono::microseconds{info.tcpi_rtt + 4 * info.tcpi_rttvar},
           .delivered = info.tcpi_delivered,
-          .is_awaiting_ack = is_under_way || is_probing_in_vain,
+          .is_awaiting_ack = is_under_way || is_window_silent,
           .is_send_limited = info.tcpi_notsent_bytes > 0 && (info.tcpi_unacked > 0 || !has_window),
+          .is_probing_in_vain = !has_window && have_two_probes_failed(info),
           .has_unread = unread > 0,
           .has_unsent = info.tcpi_notsent_bytes > 0,
           .is_backed_up = std::cmp_greater_equal(unread, least_backlog),

@@ -1,4 +1,4 @@
-"""links.md: a cut is noticed in 0.7 s, and up to 2 s later after a slow handshake."""
+"""links.md: a cut is noticed in 0.7 s, also after a slow handshake."""
 
 import signal
 import time
@@ -7,7 +7,6 @@ import pytest
 
 from harness.firewall import dropping
 from harness.kestrel import Kestrel
-from harness.known_bugs import known_race, symptom
 from harness.long_line import LongLine
 from harness.network import Network
 from harness.waiting import wait_equal
@@ -46,8 +45,5 @@ def test_cut(network: Network, handshake: float, cut: str) -> None:
     assert seconds_until_noticed(network, handshake, cut) < 3
 
 
-@known_race("bug 313, the rest")
 def test_it_is_noticed_as_soon_as_any_other_cut(network: Network) -> None:
-    seconds = seconds_until_noticed(network, 1.3, "our_way")
-    with symptom():
-        assert seconds < 1
+    assert seconds_until_noticed(network, 1.3, "our_way") < 1

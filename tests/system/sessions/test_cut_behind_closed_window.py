@@ -1,4 +1,4 @@
-"""Behind a window that is already closed, a cut takes about 5 s to notice, on any kernel."""
+"""Behind a window that is already closed, a cut takes about 3 s to notice."""
 
 import signal
 import time
@@ -63,7 +63,6 @@ def test_without_privilege_an_old_kernel_adds_the_time_that_the_window_was_close
     run(network, [*UNPRIVILEGED, *ON_AN_OLD_KERNEL], closed_for=15, limit=15 + 8)
 
 
-@known_race("bug 33, behind a closed window")
 def test_a_cut_behind_a_closed_window_is_noticed_as_soon_as_any(network: Network) -> None:
     run(network, [], closed_for=4, limit=3)
 

@@ -5,7 +5,6 @@ import time
 
 from harness.firewall import dropping
 from harness.kestrel import Kestrel
-from harness.known_bugs import known_bug, symptom
 from harness.network import Network
 from harness.waiting import wait_equal, wait_for
 
@@ -34,10 +33,8 @@ def seconds_until_back(network: Network, is_paused: bool) -> float:
     return time.monotonic() - healed
 
 
-@known_bug("bug 174")
 def test_a_pause_that_ends_before_the_cut(network: Network) -> None:
-    with symptom():
-        assert seconds_until_back(network, is_paused=True) < 3
+    assert seconds_until_back(network, is_paused=True) < 3
 
 
 def test_control(network: Network) -> None:

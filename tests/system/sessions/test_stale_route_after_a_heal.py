@@ -1,10 +1,9 @@
-"""A route that was withdrawn during a cut can return, until the neighbor's TCP sends again."""
+"""A route that was withdrawn during a cut does not displace its backup after the heal."""
 
 import re
 
 from harness.firewall import dropping
 from harness.kestrel import Kestrel
-from harness.known_bugs import known_race, symptom
 from harness.network import Network
 from harness.speaker import Speaker, start_with
 from harness.waiting import wait_equal, wait_for
@@ -39,10 +38,8 @@ def changes_after_the_heal(network: Network, is_withdrawal_lost: bool) -> int:
     return int(kestrel.summary()["changes"] - before)
 
 
-@known_race("bug 35")
 def test_stale_route_after_a_heal(network: Network) -> None:
-    with symptom():
-        assert changes_after_the_heal(network, is_withdrawal_lost=True) == 0
+    assert changes_after_the_heal(network, is_withdrawal_lost=True) == 0
 
 
 def test_a_stale_route_returns_at_most_once(network: Network) -> None:

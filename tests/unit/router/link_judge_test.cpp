@@ -355,6 +355,56 @@ TEST_F(JudgedLink, ItReturnsASecondAfterTcpAnswers) {
   EXPECT_LE(taken, 1300ms);
 }
 
+class LinkAfterACut : public JudgedLink {
+ public:
+  void cut_for(Duration time) {
+    circumstances.has_routes = true;
+    is_cut = true;
+    run(time);
+    health.silence = time + 10s;
+    is_cut = false;
+  }
+};
+
+TEST_F(LinkAfterACut, WaitsForTheNeighborsTcpToTryAgain) {
+  cut_for(8s);
+  const Duration taken = time_until_suspect_is(false);
+  EXPECT_GE(taken, 8s);
+  EXPECT_LE(taken, 11s);
+}
+
+TEST_F(LinkAfterACut, ReturnsOnceTheNeighborsBytesCome) {
+  cut_for(8s);
+  run(2s);
+  ASSERT_TRUE(judge.is_suspect());
+  health.silence = {};
+  EXPECT_LE(time_until_suspect_is(false), 200ms);
+}
+
+TEST_F(LinkAfterACut, WaitsNoLongerThanHalfAMinute) {
+  cut_for(80s);
+  EXPECT_LE(time_until_suspect_is(false), 31s);
+}
+
+TEST_F(JudgedLink, TheEstimateOfASlowHandshakeDelaysNoVerdict) {
+  health.slow_round_trip = 4s;
+  run(2s);
+  health.slow_round_trip = 3s;
+  health.silence = {};
+  is_cut = true;
+  bfd_is(Heartbeat::missed);
+  EXPECT_LE(time_until_suspect_is(true), 165ms);
+}
+
+TEST_F(JudgedLink, UnansweredWindowProbesNeedNoFurtherWait) {
+  has_window = false;
+  is_cut = health.is_send_limited = true;
+  run(2500ms);
+  ASSERT_EQ(suspicions, 0);
+  health.is_awaiting_ack = health.is_probing_in_vain = true;
+  EXPECT_LE(time_until_suspect_is(true), 200ms);
+}
+
 TEST_F(JudgedLink, AFlappingLinkStaysOutUntilItIsCalmAndIsThenForgiven) {
   for (int flaps = 0; flaps < 30; ++flaps) {
     is_cut = true;
