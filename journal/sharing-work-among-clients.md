@@ -46,7 +46,7 @@ of the main thread, from single runs, so only large differences mean anything. I
 
 ## A stop
 
-Sending 8 GB again cannot fit in a stop's 3 s. So clients are drained only if they hold at most ten million routes together. The rule counts routes and not time, so it does not depend on load.
+Sending 8 GB again cannot fit in a stop's 3 s. So clients were at first drained only if they held at most ten million routes together. [Such a stop now takes longer](bugs/444-large-server-drains-no-client.md).
 
 ## Larger sizes
 

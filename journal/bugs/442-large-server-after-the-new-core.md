@@ -13,6 +13,6 @@ The finder's own generator was run again on 6ccd5251, once for each row. The dae
 | 443 | a lone change while 100 full feeds arrive | up to 51 s | up to 0.19 s. Losing ten of the feeds takes 2.4 s |
 | 444 | a stop with 1,000 members | only the first clients got GRACEFUL_SHUTDOWN | none gets it, and the stop takes 3.1 s |
 
-A stop has 3 s to send, and those members hold 8 GB of routes, so all cannot be told. The manual gives the limit of ten million routes.
+[Bug 444](444-large-server-drains-no-client.md) has since been fixed.
 
-**Tests.** `LargeServer.SendsLoneChangesToEveryBankInEachTurnOfALoad`, `LargeServer.TellsNoClientOfAStopIfItCannotTellAll` and `BusyServer.TellsEveryClientOfAStop`. The full sizes are in [the exchange benchmark](../large-exchange-figures.md).
+**Tests.** `LargeServer.SendsLoneChangesToEveryBankInEachTurnOfALoad` and `BusyServer.TellsEveryClientOfAStop`. The full sizes are in [the exchange benchmark](../large-exchange-figures.md).

@@ -2,7 +2,10 @@
 
 import signal
 
-from harness import wire
+import pytest
+
+from harness import tables, wire
+from harness.crowd import Crowd
 from harness.kestrel import Kestrel
 from harness.network import Network
 from harness.speaker import Speaker, start_with
@@ -58,6 +61,32 @@ def test_a_neighbor_moves_to_the_other_router_while_the_session_is_up(network: N
     wait_for(lambda: "draining" in first.log(), "the drain to begin")
     wait_equal(next_hop, second.address)
     assert first.process.wait(PATIENCE) == 0
+
+
+@pytest.mark.heavy
+def test_a_large_route_server_drains_its_first_and_its_last_client(network: Network) -> None:
+    """The clients hold twelve million routes, and the last needs 5 s to read its share."""
+    routes, members = range(40_000), 300
+    kestrel = Kestrel(network)
+    first = Speaker(network, 64501).attach(kestrel, "route-server-client")
+    crowd = Crowd(network, kestrel)
+    for _ in range(members):
+        crowd.add("route-server-client")
+    last = Speaker(network, 64502).attach(kestrel, "route-server-client")
+    last.receive_buffer = 16384
+    start_with(kestrel, first, last)
+    crowd.connect(range(members))
+    crowd.send(0, b"".join(crowd.update(0, routes[at:at + 4], 100_000 + at) for at in routes[::4]))
+    for client in first, last:
+        wait_equal(lambda: len(client.session.routes), len(routes))
+    kestrel.wait_settled()
+    last.bytes_per_second = 150_000
+
+    kestrel.stop()
+
+    for client in first, last:
+        assert client.wait_notification() == (6, 2)
+        assert all(is_tagged(client, tables.prefix(index)) for index in routes)
 
 
 def test_a_second_signal_stops_at_once_and_still_tells_the_neighbors(network: Network) -> None:

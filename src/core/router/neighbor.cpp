@@ -190,10 +190,8 @@ void Neighbor::review_quarantine(Instant now) {
 // A departing router's own choices stay as they are. With every preference at zero, a peer's route
 // could displace a customer's, which providers would then lose.
 ExportProfile Neighbor::export_profile(const Connection& connection) const {
-  const bool is_client = config_.session.relationship == Relationship::route_server_client;
-  const bool departs = is_client ? parts_.drains_clients : parts_.is_departing;
   return make_export_profile(parts_.settings, config_, connection.link, connection.agreement,
-                             draining_ || (departs && !helps_us_restart()));
+                             draining_ || (parts_.is_departing && !helps_us_restart()));
 }
 
 void Neighbor::set_draining(bool draining, Linger linger) {

@@ -10,6 +10,18 @@ constexpr Duration longest_sending = Seconds{3};
 constexpr Duration time_to_move = Seconds{2};
 constexpr Duration poll_interval = Milliseconds{20};
 
+// A large exchange's clients hold gigabytes of routes, and each of those is sent again.
+Duration time_for_sending(const Router& router) {
+  constexpr std::size_t large_exchange = 10'000'000;
+  constexpr Duration time_to_converge = Seconds{60};  // promise 3; systemd waits for 90 s
+  std::size_t held_by_clients = 0;
+  for (const auto& neighbor : router.neighbors()) {
+    if (neighbor->config().session.relationship == Relationship::route_server_client)
+      held_by_clients += neighbor->advertised();
+  }
+  return held_by_clients > large_exchange ? time_to_converge : longest_sending;
+}
+
 }  // namespace
 
 Departure::Departure(Router& router, Instant now)
@@ -20,7 +32,7 @@ Departure::Departure(Router& router, Instant now)
                                               neighbor->advertised() > 0 &&
                                               !neighbor->helps_us_restart();
                                      })},
-      sent_by_{now + longest_sending} {
+      sent_by_{now + time_for_sending(router)} {
   if (is_needed_) router.announce_departure(now);
 }
 

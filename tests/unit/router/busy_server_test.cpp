@@ -205,10 +205,9 @@ TEST_F(LargeServer, SendsLoneChangesToEveryBankInEachTurnOfALoad) {
   }
 }
 
-TEST_F(LargeServer, TellsNoClientOfAStopIfItCannotTellAll) {
+TEST_F(LargeServer, TellsEveryClientOfAStop) {
   load(1);
-  EXPECT_EQ(drained_at_a_stop(), std::vector<std::size_t>(lines.size() - 1, 0));
-  EXPECT_EQ(calls, 0);
+  EXPECT_EQ(drained_at_a_stop(), std::vector<std::size_t>(lines.size() - 1, table_size));
 }
 
 struct ServerWithDeadlines : BusyServer {
