@@ -19,6 +19,4 @@ With ADD-PATH or `send_backup`, and at a route server, any source's backlog had 
 
 **Cost:** A bit for each row, and two bytes for a row whose holders differ. A slow client's earlier losses get only half of its rounds while later ones are pending. None of this was measured.
 
-**Left:** A source's few dead routes still wait behind its own many that died in the same way, since nothing tells them apart.
-`test_a_loss_passes_its_own_sources_earlier_losses` is expected to fail. Withdrawing them all first would be quicker, but would leave the reader without routes that have a backup. It was not tried.
-Sources also share lanes once over 16 have a backlog, or over 8 for `PathSender`, whose lanes each take a bit for every prefix. `test_ninth_source_waits` is expected to fail.
+**Left:** A source's few dead routes still waited behind its own many, or behind those of a source that shared its lane. That is [bug 700](700-few-dead-routes-wait-behind-many.md).

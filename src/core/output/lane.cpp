@@ -34,6 +34,17 @@ void Lane::remove_recipient(unsigned position) {
   std::erase_if(parties_, [](const Party& party) { return party.members == 0; });
 }
 
+void Lane::absorb(const Lane& other) {
+  for (const Party& party : other.parties_) {
+    for (const RowId row : std::span{*party.rows}.subspan(party.position)) mark(row, party.members);
+  }
+  other.marked_tiles_.for_each([&](std::uint32_t index) {
+    const Tile tile = other.tiles_[index];
+    for (const unsigned at : SetBits{tile.rows})
+      mark(index * 64 + at, tile.recipients & other.marked_);
+  });
+}
+
 void Lane::start_again(SlotMask recipients) {
   if (recipients == 0) return;
   for (Party& party : parties_) {

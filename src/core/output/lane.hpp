@@ -33,6 +33,8 @@ class Lane {
   [[nodiscard]] SlotMask lagging() const { return lagging_; }
   void note_full(SlotMask recipients) { lagging_ = (lagging_ | recipients) & pending(); }
   void remove_recipient(unsigned position);
+  // Marks all that the other has yet to serve.
+  void absorb(const Lane& other);
   // Gives them a new worklist, with all that they are owed now.
   void start_again(SlotMask recipients);
   // To what the memory now allows.

@@ -1,43 +1,66 @@
 #include "core/output/rota.hpp"
 
+#include "core/output/batches.hpp"
+
 namespace kestrel {
 namespace {
 
-// Further sources share them. A slow reader has no more rounds within a deadline anyway.
-constexpr std::size_t most_lanes = 16;
+// Further ones share their turns. A slow reader has no more rounds within a deadline anyway.
+constexpr std::size_t most_sources = 16;
 
 }  // namespace
 
+SlotMask Rota::Entry::pending() const {
+  SlotMask recipients = 0;
+  for (const Batch& batch : batches) recipients |= batch.pending();
+  return recipients;
+}
+
 void Rota::keep_open(std::size_t bytes) {
   open_bytes_ = bytes;
-  for (const Entry& entry : entries_) entry.lane->keep_open(bytes / entries_.size());
+  for (const Entry& entry : entries_) {
+    for (const Batch& batch : entry.batches)
+      batch.lane->keep_open(bytes / entries_.size() / entry.batches.size());
+  }
 }
 
 void Rota::shorten_worklists() {
-  for (const Entry& entry : entries_) entry.lane->shorten_worklists();
+  for (const Entry& entry : entries_) {
+    for (const Batch& batch : entry.batches) batch.lane->shorten_worklists();
+  }
 }
 
 void Rota::mark(Slot source, RowId row, SlotMask recipients) {
   std::size_t at = std::ranges::find(entries_, source, &Entry::source) - entries_.begin();
-  if (at == most_lanes) at = source % most_lanes;
+  if (at == most_sources) at = source % most_sources;
   if (at == entries_.size()) {
-    entries_.push_back({source, std::make_unique<Lane>(table_, holdings_)});
+    entries_.reserve(most_sources);
+    entries_.push_back({source});
+  }
+  Entry& entry = entries_[at];
+  if (!std::exchange(entry.is_last_open, true)) {
+    entry.batches.push_back({std::make_unique<Lane>(table_, holdings_)});
     keep_open(open_bytes_);
   }
-  entries_[at].lane->mark(row, recipients);
+  entry.batches.back().lane->mark(row, recipients);
+  ++entry.batches.back().size;
 }
 
 void Rota::keep_only(SlotMask recipients) {
-  for (const Entry& entry : entries_) {
-    for (const unsigned position : SetBits{entry.lane->pending() & ~recipients})
-      entry.lane->remove_recipient(position);
+  for (Entry& entry : entries_) {
+    for (const Batch& batch : entry.batches) {
+      for (const unsigned position : SetBits{batch.pending() & ~recipients})
+        batch.lane->remove_recipient(position);
+    }
+    std::erase_if(entry.batches, [](const Batch& batch) { return batch.pending() == 0; });
+    if (std::exchange(entry.is_last_open, false)) join_comparable(entry.batches);
   }
-  std::erase_if(entries_, [](const Entry& entry) { return entry.lane->pending() == 0; });
+  std::erase_if(entries_, [](const Entry& entry) { return entry.batches.empty(); });
 }
 
 SlotMask Rota::begin_round(SlotMask ready) {
   SlotMask pending = 0;
-  for (const Entry& entry : entries_) pending |= entry.lane->pending();
+  for (const Entry& entry : entries_) pending |= entry.pending();
   for (const unsigned position : SetBits{ready & pending}) {
     if (++rounds_taken_[position] < rounds_) continue;
     rounds_taken_[position] = 0;

@@ -6,7 +6,8 @@ namespace kestrel {
 
 // A lane for each source whose routes slow readers must be rid of. The lanes take turns, a round
 // each, so one source's backlog cannot keep another's few routes past their deadline. Sending by
-// the earliest deadline could: the backlog came first.
+// the earliest deadline could: the backlog came first. Within a source's turn, its batches take
+// turns (batches.hpp).
 class Rota {
  public:
   // A recipient leaves one in `rounds` to whatever comes after this rota.
@@ -16,39 +17,61 @@ class Rota {
   void keep_open(std::size_t bytes);
   void shorten_worklists();
   void mark(Slot source, RowId row, SlotMask recipients);
-  // Forgets all others, and the lanes that are then empty.
+  // Forgets all others, and the lanes that are then empty. It also ends the batches.
   void keep_only(SlotMask recipients);
 
   // `serve(lane, recipients)` returns those that had room.
   template <typename Serve>
   void take_turns(SlotMask ready, const Serve& serve) {
-    ready = begin_round(ready);
-    for (int lap = 0; lap < 2 && ready != 0; ++lap) {
-      // NOLINTNEXTLINE(modernize-loop-convert): serving can split a row, which can add an entry
-      for (std::size_t at = 0; at < entries_.size(); ++at) {
-        Lane& lane = *entries_[at].lane;
-        const SlotMask due = ready & lane.pending() & ~entries_[at].have_had_a_turn;
-        if (due == 0) continue;
-        const SlotMask served = serve(lane, due);
-        entries_[at].have_had_a_turn |= served;
-        ready &= ~(due & lane.pending());
-      }
-      for (Entry& entry : entries_) entry.have_had_a_turn &= ~ready;
-    }
+    go_round(entries_, begin_round(ready), [&](std::size_t source, SlotMask due) {
+      Entry& entry = entries_[source];
+      return go_round(entry.batches, due, [&](std::size_t at, SlotMask those) {
+        return serve(*entry.batches[at].lane, those);
+      });
+    });
   }
 
  private:
+  struct Batch {
+    std::unique_ptr<Lane> lane;
+    std::size_t size = 0;          // in marks
+    SlotMask have_had_a_turn = 0;  // in their present lap
+
+    [[nodiscard]] SlotMask pending() const { return lane->pending(); }
+    void absorb(const Batch& other) const { lane->absorb(*other.lane); }
+  };
   struct Entry {
     Slot source = local_slot;
-    std::unique_ptr<Lane> lane;
-    SlotMask have_had_a_turn = 0;  // in their present lap
+    std::vector<Batch> batches{};
+    bool is_last_open = false;
+    SlotMask have_had_a_turn = 0;
+
+    [[nodiscard]] SlotMask pending() const;
   };
+
+  // Returns those that had room. It goes by index, since serving can split a row, and mark that.
+  template <typename Takers, typename Serve>
+  static SlotMask go_round(Takers& takers, SlotMask ready, const Serve& serve) {
+    SlotMask all_served = 0;
+    for (int lap = 0; lap < 2 && ready != 0; ++lap) {
+      for (std::size_t at = 0; at < takers.size(); ++at) {
+        const SlotMask due = ready & takers[at].pending() & ~takers[at].have_had_a_turn;
+        if (due == 0) continue;
+        const SlotMask served = serve(at, due);
+        takers[at].have_had_a_turn |= served;
+        all_served |= served;
+        ready &= ~(due & takers[at].pending());
+      }
+      for (auto& taker : takers) taker.have_had_a_turn &= ~ready;
+    }
+    return all_served;
+  }
 
   SlotMask begin_round(SlotMask ready);
 
   Table& table_;
   const Holdings& holdings_;
-  std::vector<Entry> entries_;
+  std::vector<Entry> entries_;  // its room is reserved, so none moves while it is served
   std::size_t open_bytes_ = 0;
   std::uint8_t rounds_;
   std::array<std::uint8_t, bank_size> rounds_taken_{};

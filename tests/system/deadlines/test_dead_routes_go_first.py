@@ -13,7 +13,6 @@ import pytest
 from harness import tables
 from harness.add_path import RECEIVE, PathSpeaker
 from harness.kestrel import Kestrel
-from harness.known_bugs import known_bug, symptom
 from harness.network import Network
 from harness.speaker import Speaker, start_with
 from harness.waiting import wait_equal
@@ -76,7 +75,6 @@ def test_dead_routes_go_first(network: Network, kind: str) -> None:
     kestrel.assert_never_reset(source, reader)
 
 
-@known_bug("bug 520, among the routes of one source")
 def test_a_loss_passes_its_own_sources_earlier_losses(network: Network) -> None:
     kestrel = Kestrel(network, 64500)
     source, backup = (Speaker(network, asn).attach(kestrel, "provider") for asn in (64501, 64502))
@@ -95,5 +93,4 @@ def test_a_loss_passes_its_own_sources_earlier_losses(network: Network) -> None:
     time.sleep(DEADLINE)
     held = [reader.session.routes.get(tables.prefix(index)) for index in OTHERS]
     kestrel.assert_never_reset(source, reader)
-    with symptom():
-        assert not any(route and source.asn in route.path for route in held)
+    assert not any(route and source.asn in route.path for route in held)
