@@ -19,7 +19,20 @@ The two changes were not timed apart.
 
 **Not chosen.** A cache of what is due. It would need memory for each row, and every change of a source's state would have to empty it.
 
-**Left.** Sessions with different export rules or different local addresses share nothing, and there is still no last resort for lack of processor time.
-With a rule for each client the reflector took 15.0 s, and `test_clients_with_rules_of_their_own` is marked.
-
 **Test.** `test_add_path_reflector_misses_the_deadline.py` and `test_add_path_clients_miss_the_deadline.py`, both with `--full-size`.
+
+## Clients with rules of their own
+
+Sessions with different export rules or local addresses share nothing, and with a rule for each client the reflector took 15 to 17 s. Three changes remove work:
+
+- A lost path is withdrawn without a look at the export policy, if the recipient holds every route that is left. No other path can then be due.
+- The end of a hold made every sender look at the row again, though it had not waited. Only the end of the kernel's refusal needs that.
+- A sender whose losses have waited for 1 s withdraws any lost path in that way, if the recipient has another that works. The successor follows with the new routes.
+
+With the first and third alone it took 17.1 s, since a held row was left out of the shortcut and was then looked at twice. With all three it took 10.5 s. Those are single runs on a busy host.
+
+**Why a timer.** Withdrawing first at every loss would send two messages where one replacement does. Only time says that the replacements will be late.
+
+**Cost.** A sender that is behind sends a withdrawal and a new path in place of one replacement. A client that holds only the lost path still needs its replacement worked out by its own rules.
+
+**Test.** `test_clients_with_rules_of_their_own`, which was marked as failing.

@@ -21,6 +21,34 @@ A single reflection that makes up for a lost session with the originator does no
 **Cost:** Where a client gives a route to only one of two mutual reflectors, the other does not pass it on as a spare, and withdraws it for a moment at each change.
 
 **Why it was undone:** A model testing it found that two mutual reflectors then withdrew routes that had a backup, when an exit withdrew or lost one of its sessions.
-So the bug is open. [The patch](../experiments/paths-that-come-round.patch) is kept. The rule needs a session with the originator, so it does less in a partial mesh. That was not measured, and neither were larger tables.
+[The patch](../experiments/paths-that-come-round.patch) is kept.
 
-**Test:** `tests/system/add_path/test_mutual_clients_hunt_dead_paths.py`, with `--full-size`. It stays marked as a race, since its time depends on the processor.
+## The fix
+
+The first fix guessed from the topology what was dead. This one needs evidence. A reflected path is a *ghost* if its ORIGINATOR_ID or CLUSTER_LIST names a router
+that has just withdrawn or replaced that very prefix on its own session with us (`ghosts.hpp`). The end of a session is no evidence.
+
+A ghost is still installed, and goes to every neighbor but the reflector clients with ADD-PATH. Those get the next exit in its place. Three rules keep that from costing a working route:
+
+- A client that holds a path from the ghost's source is kept up to date with it.
+- A client that holds a path from us, is due no other and offers us none, gets the ghost in place of a withdrawal.
+- The evidence is forgotten, and a ghost that outlasts it is sent like any path.
+
+| step, one run each on four cores that compilers shared | prefixes | until all were clean | CPU-seconds for the loss |
+| --- | --- | --- | --- |
+| ghosts, with evidence that lasts 4 to 8 s | 10,000 | under 10 s | 30 |
+| the same | 50,000 | over 60 s | |
+| ghosts, and copies that the client may not have, are left out before the choice | 20,000 | under 10 s | 30 |
+| the same | 50,000 | 50 s | 190 |
+| **and the evidence is kept while output lacks processor time** | 50,000 | 17 s | 60 |
+
+Each refused copy had started the choice among equal paths again. At 50,000 prefixes the evidence then expired before the router had passed on its own news, and the hunt began anew.
+Announcing those prefixes takes 100 CPU-seconds, since each of some 30 offers makes a router look again for each of 11 clients.
+
+**Why a timer:** A router may withdraw a route from us alone and go on giving it to others. Its copies then work for ever, and no message tells them from ghosts.
+Evidence lasts 4 to 8 s, and at most 40 s under overload. An upgrade forgets it, and none is kept while memory is short.
+
+**Cost:** In that case, an ADD-PATH client that has another route gets the copy 4 to 8 s late. The evidence takes about 20 bytes for each neighbor and page of prefixes. Neither was measured.
+
+**Tests:** `test_mutual_clients_hunt_dead_paths.py`, with `--full-size`, and `test_a_ghost_is_withheld_until_it_has_lasted`. Both failed before.
+`test_routes_with_a_backup_stay_behind_mutual_reflectors` has the two cases that undid the first fix.

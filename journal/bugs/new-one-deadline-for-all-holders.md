@@ -27,10 +27,11 @@ Only the last was built. The row's own deadline still ends holds, so a cohort ca
 
 ## What remains
 
-These were found by reading, and have no test. Each gives an early withdrawal, and never a late one.
+These were found by reading. Each gives an early withdrawal, and never a late one.
 
 - An upgrade hands over one deadline for a row, and near a memory limit further rows get no cohorts.
-- ADD-PATH neighbors have the row's deadline.
-- A slow reader's beaten route is not watched until its row waits, so a loss before then counts from when it was beaten.
+- ADD-PATH neighbors have the row's deadline. `test_a_further_path_has_a_deadline_of_its_own` is marked for that, as bug 703.
+
+A third, a slow reader's beaten route, is [bug 702](702-beaten-routes-time-runs-early.md), and fixed.
 
 Fewer than 10,000 fresh seeds have run since, which is too few to show that the kind is gone.

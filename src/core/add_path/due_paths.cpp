@@ -14,6 +14,8 @@
 namespace kestrel {
 namespace {
 
+using Offers = boost::container::small_vector<OfferId, 32>;
+
 // Each step by which a path's LOCAL_PREF is lowered adds this to its digest.
 constexpr std::uint64_t digest_step = 2;
 
@@ -30,6 +32,7 @@ std::span<const DuePath> DuePaths::find(RowId row, PrefixGroup& ids) {
   const Row& routes = table_.rows[row];
   if (routes.installed == OfferId::none) return {};
   const Family family = family_of(routes.installed);
+  const ExportProfile& profile = bank_[position_].profile;
   const bool is_refused_by_kernel = table_.output->standing(row) == Standing::failing;
   const auto may_have = [&](OfferId offer) {
     return (bank_.audience(table_, offer, family) & bit(position_)) != 0 &&
@@ -38,14 +41,84 @@ std::span<const DuePath> DuePaths::find(RowId row, PrefixGroup& ids) {
   if (std::ranges::none_of(routes.offers(), may_have)) return {};
 
   narrow_to_labels(table_, row, ids);
-  const Contest contest{table_, routes.offers(), first_of(ids)};
-  const auto take = [&](Column column) {
-    return may_have(contest.id_at(column)) && add(contest.id_at(column), routes.installed, ids);
-  };
   count_ = 0;
-  choose_paths(contest.offers(), table_.sources, contest.column_of(routes.installed),
-               bank_[position_].profile, family, std::cref(take));
+  const auto choose = [&](std::span<const OfferId> offers, const auto& is_wanted) {
+    const Contest contest{table_, offers, first_of(ids)};
+    const auto take = [&](Column column) {
+      const OfferId offer = contest.id_at(column);
+      return is_wanted(offer) && may_have(offer) && add(offer, routes.installed, ids);
+    };
+    choose_paths(contest.offers(), table_.sources, contest.column_of(routes.installed), profile,
+                 family, std::cref(take));
+  };
+  // Only such a client is sent another exit in a ghost's place.
+  if (!profile.reflector_client || !profile.path_ids[family]) {
+    choose(routes.offers(), [](OfferId /*offer*/) { return true; });
+    return std::span{paths_}.first(count_);
+  }
+
+  // Among many reflectors, each copy that is refused would cost another decision.
+  Offers offers;
+  Offers withheld;
+  const Slot in_use = table_.offers.source_of(routes.installed);
+  for (const OfferId offer : routes.offers()) {
+    const bool is_copy =
+        table_.is_eligible(offer) && table_.offers[offer].attributes().cluster_list_length() != 0;
+    bool is_left_out = is_copy && !may_have(offer);
+    if (is_copy && !is_left_out && is_new_ghost(offer, ids)) {
+      withheld.push_back(offer);
+      is_left_out = true;
+    }
+    if (!is_left_out || table_.offers.source_of(offer) == in_use) offers.push_back(offer);
+  }
+  choose({offers.data(), offers.size()},
+         [&](OfferId offer) { return std::ranges::count(withheld, offer) == 0; });
+  if (!withheld.empty() && count_ == 0 && depends_on_us(routes, first_of(ids)))
+    choose(routes.offers(), [this](OfferId /*offer*/) { return count_ == 0; });
+  if (!std::ranges::all_of(withheld, std::bind_front(&DuePaths::has_exit_of, this)))
+    ghosts_.note_withheld(ids);
   return std::span{paths_}.first(count_);
+}
+
+// Whether one of the paths is the same route by a way that is no longer, so that it is not missed.
+bool DuePaths::has_exit_of(OfferId ghost) const {
+  const auto exit_of = [this](OfferId id) {
+    const Source& source = table_.source_of(id);
+    return std::pair{source.next_hop_of(table_.offers[id]).address,
+                     order_of(table_.offers.rank(id), source)};
+  };
+  const auto reflections = [this](OfferId id) {
+    return table_.offers[id].attributes().cluster_list_length();
+  };
+  return std::ranges::any_of(std::span{paths_}.first(count_), [&](const DuePath& path) {
+    return exit_of(path.offer) == exit_of(ghost) && reflections(path.offer) <= reflections(ghost);
+  });
+}
+
+// One that has a path from the ghost's source is kept up to date with that, which sets off no hunt.
+bool DuePaths::is_new_ghost(OfferId offer, PrefixGroup& ids) {
+  const PrefixMask ghosts = ghosts_.among(ids, offer);
+  if (!keep_alike(ids.prefixes, [=](unsigned place) { return (ghosts & bit(place)) != 0; }))
+    return false;
+  ids.prefixes = held_.like_the_first(ids);
+  for (std::size_t cell = 0; cell < held_.cells_of(first_of(ids)); ++cell) {
+    if (held_.at(first_of(ids), cell).source == table_.offers.source_of(offer)) return false;
+  }
+  return true;
+}
+
+// If it is in our bank.
+SlotMask DuePaths::sender_of(OfferId offer) const {
+  const Slot sender = table_.neighbor_of(table_.offers.source_of(offer));
+  return sender != local_slot && bank_of(sender) == bank_.bank() ? mask_of(sender) : 0;
+}
+
+// It holds a path from us, and shows no other. A ghost is then better than a withdrawal, since a
+// working route may be hidden behind it.
+bool DuePaths::depends_on_us(const Row& routes, PrefixId id) const {
+  return held_.has_any(id) && std::ranges::none_of(routes.offers(), [this](OfferId offer) {
+           return sender_of(offer) == bit(position_) && table_.is_eligible(offer);
+         });
 }
 
 bool DuePaths::works(Cell path, RowId row, PrefixId id) {
@@ -68,6 +141,7 @@ SlotMask DuePaths::due_alike(RowId row, PrefixGroup ids, SlotMask among) const {
     effort::spend(3);
     const Offer offer = table_.offers[id];
     keep_our_side_of(bank_.audience(table_, id, family_of(id)));
+    keep_our_side_of(sender_of(id));
     keep_our_side_of(bank_.at_next_hop(table_, id));
     for (const unsigned place : SetBits{offer.is_tailed() ? ids.prefixes : 0})
       keep_our_side_of(bank_.on_tail(label_of(table_, id, prefix_id(ids.page, place))));
@@ -160,6 +234,7 @@ bool DuePaths::rank_behind(const DuePath& first, DuePath& path) const {
 
 void DuePaths::lower_local_pref(DuePath& path, std::uint32_t value) const {
   path.cell.digest += digest_step * (path.route.attributes().local_pref.value_or(value) - value);
+  path.cell.is_lowered = 1;
   path.route.change_local_pref(value, family_of(path.offer), bank_[position_].profile);
 }
 

@@ -3,6 +3,7 @@
 #include <span>
 #include <vector>
 
+#include "core/add_path/ghosts.hpp"
 #include "core/add_path/held_paths.hpp"
 #include "core/output/recipients.hpp"
 
@@ -21,8 +22,14 @@ bool is_form_of(Cell sent, Cell unlowered);
 class DuePaths {
  public:
   // Neighbors choose what is digested, so the seed must be secret.
-  DuePaths(const Table& table, const Recipients& bank, unsigned position, std::uint64_t seed)
-      : table_{table}, bank_{bank}, position_{position}, seed_{seed} {}
+  DuePaths(const Table& table, const Recipients& bank, unsigned position, const HeldPaths& held,
+           Ghosts& ghosts, std::uint64_t seed)
+      : table_{table},
+        bank_{bank},
+        position_{position},
+        held_{held},
+        ghosts_{ghosts},
+        seed_{seed} {}
 
   // Narrows some prefixes of the row to those that are due the same paths as the lowest. The
   // result is valid until the next call.
@@ -36,6 +43,10 @@ class DuePaths {
   void set_seed(std::uint64_t seed) { seed_ = seed; }
 
  private:
+  [[nodiscard]] bool has_exit_of(OfferId ghost) const;
+  bool is_new_ghost(OfferId offer, PrefixGroup& ids);
+  [[nodiscard]] SlotMask sender_of(OfferId offer) const;
+  [[nodiscard]] bool depends_on_us(const Row& routes, PrefixId id) const;
   bool add(OfferId offer, OfferId installed, PrefixGroup& ids);
   bool encode(OfferId offer, PrefixGroup& ids, DuePath& path);
   bool rank_behind_exit_in_use(DuePath& path, OfferId installed, PrefixId id);
@@ -48,6 +59,8 @@ class DuePaths {
   const Table& table_;
   const Recipients& bank_;
   unsigned position_;
+  const HeldPaths& held_;
+  Ghosts& ghosts_;
   std::uint64_t seed_;
   std::vector<DuePath> paths_;  // they keep their memory, so only the first few count
   std::size_t count_ = 0;

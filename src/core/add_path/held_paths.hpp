@@ -17,11 +17,14 @@ struct Cell {
   static constexpr std::uint64_t unknown_digest = 2;
 
   std::uint64_t digest : digest_bits = 0;  // of the attributes as they were sent
-  std::uint64_t source : 16 = local_slot;
+  std::uint64_t source : 15 = local_slot;
+  std::uint64_t is_lowered : 1 = 0;  // its LOCAL_PREF, on account of another path
 
   [[nodiscard]] bool is_empty() const { return digest == 0; }
   bool operator==(const Cell&) const = default;
 };
+
+static_assert(most_slots <= 1 << 15);
 
 constexpr PathIdentifier path_id_of(std::size_t cell) {
   return static_cast<PathIdentifier>(cell + 1);

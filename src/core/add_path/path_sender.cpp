@@ -11,6 +11,8 @@ namespace kestrel {
 namespace {
 
 constexpr effort::Steps steps_in_a_round = 100'000;
+// Promise 2 leaves 5 s after the hold time, and the withdrawals may need most of them.
+constexpr Duration time_for_replacements = Seconds{1};
 // Prefixes without a route take few bytes, so they also have a lane of their own.
 constexpr Staleness unreachable{Fate::lost, std::numeric_limits<Slot>::max()};
 
@@ -42,14 +44,14 @@ Cells cells_for(std::span<const DuePath> due, const HeldPaths& held, PrefixId id
 
 }  // namespace
 
-PathSender::PathSender(Table& table, Waits& waits, const Recipients& bank, Slot slot,
-                       std::uint64_t seed)
+PathSender::PathSender(Table& table, Waits& waits, Ghosts& ghosts, const Recipients& bank,
+                       Slot slot, std::uint64_t seed)
     : table_{table},
       waits_{waits},
       bank_{bank},
       slot_{slot},
       held_{table.budget, slot},
-      due_{table, bank, position_of(slot), seed},
+      due_{table, bank, position_of(slot), held_, ghosts, seed},
       writer_{table.prefixes, bank, position_of(slot)} {}
 
 void PathSender::begin(bool owes_end_of_rib) {
@@ -117,12 +119,18 @@ void PathSender::wake(PrefixGroup ids, Staleness staleness) {
   const PrefixMask losses = ids.prefixes & waiting_losses_.in_page(ids.page);
   // The row may have waited only for other recipients.
   const PrefixMask waited = ids.prefixes & waiting_.in_page(ids.page);
-  const PrefixMask sent = takes_one_path() ? held_.prefixes_in(ids.page) : 0;
   waiting_losses_.remove(ids);
   waiting_.remove(ids);
   outdate({ids.page, losses}, {Fate::lost, staleness.source});
+  additions_.add({ids.page, losses});  // they may be owed more than a withdrawal
   outdate({ids.page, waited & ~losses}, staleness);
-  outdate({ids.page, ids.prefixes & ~waited & ~sent});
+}
+
+void PathSender::begin_turn(bool is_walking) {
+  losses_.end_batches();
+  changes_.end_batches();
+  behind_since_ = losses_.empty() ? never : std::min(behind_since_, waits_.now());
+  gate_.begin_turn(is_walking && held_.count() != 0);
 }
 
 void PathSender::begin_rescue() {
@@ -165,6 +173,7 @@ void PathSender::fill(Party& party) {
   const effort::Meter meter;
   if (rescued_pages_) rescue(*rescued_pages_, meter);
   serve(&PathSender::losses_, meter, party);
+  if (losses_.empty()) behind_since_ = never;
   serve(&PathSender::changes_, meter, party);
   gate_.open_if_clear();
   for (const unsigned position : SetBits{party.members()}) party[position].gate_.open_if_clear();
@@ -238,10 +247,12 @@ void PathSender::conclude(const Outcome& outcome, Queue queue) {
     waiting_losses_.add({page, outcome.waiting & losses_.in_page(page)});
   }
   losses_.remove(outcome.served);
-  changes_.remove(outcome.served);
-  if (may_add_from(queue)) additions_.remove(outcome.served);
+  const PrefixGroup compared{page, served & ~outcome.pruned};
+  changes_.remove(compared);
+  if (may_add_from(queue)) additions_.remove(compared);
   additions_.add({page, outcome.put_off});
-  before_end_of_rib_.remove({page, served & ~outcome.waiting & ~additions_.in_page(page)});
+  before_end_of_rib_.remove(
+      {page, compared.prefixes & ~outcome.waiting & ~additions_.in_page(page)});
 }
 
 // Serves those of the prefixes that are due the same as the lowest.
@@ -254,6 +265,7 @@ void PathSender::send_some(PrefixGroup ids, Queue queue, Outcome& outcome) {
   const RowId row = table_.rows.narrow(ids);
   const Waits::Verdict verdict =
       table_.rows[row].installed == OfferId::none ? Waits::Verdict::go : waits_.verdict_on(row);
+  if (queue == &PathSender::losses_ && prune(ids, row, verdict, outcome)) return;
   if (verdict == Waits::Verdict::wait_for_decision) {
     outcome.served.prefixes |= ids.prefixes;
     outcome.waiting |= ids.prefixes;
@@ -268,6 +280,46 @@ void PathSender::send_some(PrefixGroup ids, Queue queue, Outcome& outcome) {
     send({ids.page, alike}, row, due, pace, queue, outcome);
     ids.prefixes &= ~alike;
   }
+}
+
+bool PathSender::has_only_losses(PrefixGroup ids) const {
+  return (ids.prefixes & (changes_.in_page(ids.page) | additions_.in_page(ids.page))) == 0;
+}
+
+// Withdraws lost paths without asking the export policy, if the recipient has another that works.
+// That is all there is to do if it holds every route that is left, as it came. Otherwise it is done
+// only when time runs short, and the successors follow as additions.
+bool PathSender::prune(PrefixGroup ids, RowId row, Waits::Verdict verdict, Outcome& outcome) {
+  const PrefixId first = first_of(ids);
+  if (held_.cells_of(first) < 2 || verdict == Waits::Verdict::withdraw) return false;
+  ids.prefixes = held_.like_the_first(ids);
+  if (!has_only_losses(ids)) return false;
+
+  Cells lost;
+  std::ptrdiff_t working = 0;
+  bool is_final = verdict != Waits::Verdict::wait_for_decision && !recipient().profile.takes_backup;
+  for (std::size_t cell = 0; cell < held_.cells_of(first); ++cell) {
+    const Cell path = held_.at(first, cell);
+    if (path.is_empty()) continue;
+    if (const OfferId offer = table_.offer_of(static_cast<Slot>(path.source), row);
+        table_.is_eligible(offer)) {
+      ++working;
+      // Behind another first path, a LOCAL_PREF may have to be raised, or lowered for a MED.
+      is_final &= path.is_lowered == 0 && table_.offers[offer].attributes().med() == 0;
+    } else {
+      lost.push_back(cell);
+    }
+  }
+  const auto is_eligible = [this](OfferId offer) { return table_.is_eligible(offer); };
+  is_final = is_final && working == std::ranges::count_if(table_.rows[row].offers(), is_eligible);
+  if (working == 0 || (!is_final && behind_since_ > waits_.now() - time_for_replacements))
+    return false;
+
+  for (const std::size_t cell : lost) withdraw(ids, cell);
+  outcome.served.prefixes |= ids.prefixes;
+  outcome.pruned |= ids.prefixes;
+  if (!is_final) outcome.put_off |= ids.prefixes;
+  return true;
 }
 
 // Holds keep untried backups from spreading. iBGP neighbors and clients are here to get those.
@@ -294,6 +346,7 @@ void PathSender::send(PrefixGroup ids, RowId row, std::span<const DuePath> due, 
   const auto is_held = [&](const DuePath& path) {
     return held_.at(first, cells[&path - due.data()]).digest == path.cell.digest;
   };
+  const bool awaits_all = pace != Pace::go && !due.empty() && std::ranges::none_of(due, is_held);
   for (std::size_t rank = 0; rank < due.size(); ++rank) {
     const DuePath& path = due[rank];
     const Cell old = held_.at(first, cells[rank]);
@@ -306,12 +359,22 @@ void PathSender::send(PrefixGroup ids, RowId row, std::span<const DuePath> due, 
       }
     } else {
       outcome.waiting |= ids.prefixes;
-      await_successor(ids, row, cells[rank], pace, rank == 0 && std::ranges::none_of(due, is_held));
+      await_successor(ids, row, cells[rank], pace,
+                      awaits_all && rank == 0 && !has_other_working_path(first, row, cells[rank]));
     }
   }
   for (std::size_t cell = 0; cell < held_.cells_of(first); ++cell) {
-    if (std::ranges::count(cells, cell) == 0) withdraw(ids, cell);
+    if (std::ranges::count(cells, cell) != 0) continue;
+    awaits_all ? await_successor(ids, row, cell, pace, false) : withdraw(ids, cell);
   }
+}
+
+bool PathSender::has_other_working_path(PrefixId id, RowId row, std::size_t than) const {
+  for (std::size_t cell = 0; cell < held_.cells_of(id); ++cell) {
+    const Cell path = held_.at(id, cell);
+    if (cell != than && !path.is_empty() && due_.works(path, row, id)) return true;
+  }
+  return false;
 }
 
 // A dead path stays meanwhile only if the recipient would be left with none.

@@ -24,7 +24,8 @@ class PathSender {
     bool is_up_to_date = false;
   };
 
-  PathSender(Table& table, Waits& waits, const Recipients& bank, Slot slot, std::uint64_t seed);
+  PathSender(Table& table, Waits& waits, Ghosts& ghosts, const Recipients& bank, Slot slot,
+             std::uint64_t seed);
 
   // Nothing is sent before this. Whatever the recipient holds already must be in held().
   void begin(bool owes_end_of_rib);
@@ -34,7 +35,7 @@ class PathSender {
   void follow(const PathNews& news);
   // For a new policy.
   void review();
-  void begin_turn(bool is_walking) { gate_.begin_turn(is_walking && held_.count() != 0); }
+  void begin_turn(bool is_walking);
   // While a failed source is being swept, stranded prefixes are withdrawn ahead of all else.
   void begin_rescue();
   void end_rescue() { rescued_pages_.reset(); }
@@ -77,6 +78,7 @@ class PathSender {
     PrefixGroup served;
     PrefixMask waiting = 0;  // their rows will be woken
     PrefixMask put_off = 0;  // they lack a path, which counts as an addition
+    PrefixMask pruned = 0;   // of those served; any other news of them is still owed
   };
 
   void outdate(PrefixGroup ids, Staleness staleness = {});
@@ -90,10 +92,13 @@ class PathSender {
   void serve(Queue queue, const effort::Meter& meter, Party& party);
   SlotMask choose_riders(PrefixGroup& ids, Queue queue, const Party& party) const;
   void send_some(PrefixGroup ids, Queue queue, Outcome& outcome);
+  bool prune(PrefixGroup ids, RowId row, Waits::Verdict verdict, Outcome& outcome);
+  [[nodiscard]] bool has_only_losses(PrefixGroup ids) const;
   void conclude(const Outcome& outcome, Queue queue);
   [[nodiscard]] Pace pace_of(RowId row, Waits::Verdict verdict) const;
   void send(PrefixGroup ids, RowId row, std::span<const DuePath> due, Pace pace, Queue queue,
             Outcome& outcome);
+  [[nodiscard]] bool has_other_working_path(PrefixId id, RowId row, std::size_t than) const;
   void await_successor(PrefixGroup ids, RowId row, std::size_t cell, Pace pace, bool is_only_path);
   void withdraw(PrefixGroup ids, std::size_t cell);
   [[nodiscard]] const Recipient& recipient() const { return bank_[position_of(slot_)]; }
@@ -114,6 +119,7 @@ class PathSender {
   PrefixSet waiting_;
   PrefixSet waiting_losses_;  // of those
   PrefixSet before_end_of_rib_;
+  Instant behind_since_ = never;  // with the losses
   bool needs_own_round_ = false;
   bool has_begun_ = false;
   bool owes_end_of_rib_ = false;

@@ -29,7 +29,7 @@ PathSender& PathSenders::adopt(Slot slot) {
   }
   Outbox& outbox = *exporter_.outboxes()[bank_of(slot)];
   PathSender& sender = *(senders_[slot] = std::make_unique<PathSender>(
-                             table_, exporter_.waits(), outbox.recipients(), slot, seed_));
+                             table_, exporter_.waits(), ghosts_, outbox.recipients(), slot, seed_));
   if (!outbox.is_newcomer(position_of(slot))) {
     copy_holdings(slot, sender);
     sender.begin(outbox.owes_end_of_rib(position_of(slot)));
@@ -59,6 +59,7 @@ void PathSenders::remove(Slot slot) {
   senders_.erase(slot);
   if (!senders_.empty()) return;
   news_.clear();
+  ghosts_.clear();
   feed_.remove_observer(*this);
   exporter_.set_side_output(nullptr);
 }
@@ -79,9 +80,17 @@ void PathSenders::review_all() {
 
 void PathSenders::wake(RowId row) {
   if (table_.rows.is_vacant(row)) return;
-  PathNews news{PathNews::Kind::end_of_wait, {}, exporter_.waits().staleness_of(row)};
-  if (table_.output->standing(row) == Standing::failing)
-    news = {PathNews::Kind::installed_route, {}, {Fate::lost}};
+  note(row, {PathNews::Kind::end_of_wait, {}, exporter_.waits().staleness_of(row)});
+}
+
+void PathSenders::follow_refusal(RowId row) {
+  if (table_.rows.is_vacant(row)) return;
+  note(row, table_.output->standing(row) == Standing::failing
+                ? PathNews{PathNews::Kind::installed_route, {}, {Fate::lost}}
+                : PathNews{});
+}
+
+void PathSenders::note(RowId row, PathNews news) {
   for (PrefixGroup room; const PrefixGroup ids : table_.rows.members(row, room)) {
     news.ids = ids;
     note(news);
@@ -106,13 +115,20 @@ void PathSenders::pass_on_news() {
   news_.clear();
 }
 
-void PathSenders::begin_turn(bool is_walking) {
+Instant PathSenders::begin_turn(bool is_walking) {
+  if (const Instant now = exporter_.waits().now(); now >= ghosts_.next_forgetting()) {
+    for (PrefixQueue withheld = ghosts_.forget_old_news(now); !withheld.empty();) {
+      note({PathNews::Kind::offer, withheld.front(), {}});
+      withheld.remove(withheld.front());
+    }
+  }
   pass_on_news();
   const auto is_swept = [this](Slot source) { return table_.sources[source].is_steady(); };
   if (std::erase_if(failed_, is_swept) != 0 && failed_.empty()) {
     for (const auto& [slot, sender] : senders_) sender->end_rescue();
   }
   for (const auto& [slot, sender] : senders_) sender->begin_turn(is_walking);
+  return ghosts_.next_forgetting();
 }
 
 void PathSenders::route_changed(const RouteChange& change) {
@@ -128,6 +144,9 @@ void PathSenders::offer_changed(const OfferChange& change) {
   Fate fate = change.before == change.after ? Fate::working : Fate::replaced;
   if (!table_.is_eligible(change.after)) fate = Fate::lost;
   if (change.before == OfferId::none) fate = Fate::working;
+  if (fate != Fate::working && change.before != change.after)
+    ghosts_.note_bad_news(change, exporter_.waits().now());
+  ghosts_.cancel_withheld(change.group);
   note({PathNews::Kind::offer, change.group, {fate, change.source}});
   if (table_.sources[change.source].is_eligible() ||
       std::ranges::count(failed_, change.source) != 0)
@@ -147,6 +166,10 @@ void PathSenders::fill(const std::function<void(Slot)>& flush) {
     const auto& [slot, sender] = *senders_.nth(next_to_fill_++ % senders_.size());
     if (sender->can_fill()) fill(slot, *sender, flush);
   }
+  const auto is_behind = [](const auto& one) {
+    return one.second->has_urgent_news() && one.second->can_fill();
+  };
+  if (std::ranges::any_of(senders_, is_behind)) ghosts_.note_backlog(exporter_.waits().now());
 }
 
 void PathSenders::fill(Slot slot, PathSender& leader, const std::function<void(Slot)>& flush) {
@@ -177,7 +200,7 @@ bool PathSenders::has_urgent_news() const {
 }
 
 bool PathSenders::is_settled() const {
-  return news_.empty() &&
+  return news_.empty() && !ghosts_.is_any_withheld() &&
          std::ranges::all_of(senders_, [](const auto& one) { return one.second->is_settled(); });
 }
 

@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "core/add_path/ghosts.hpp"
 #include "core/add_path/path_news.hpp"
 #include "core/output/exporter.hpp"
 
@@ -32,7 +33,8 @@ class PathSenders : private SideOutput, private TableObserver {
   void review(Slot slot) override;
   void review_all() override;
   void wake(RowId row) override;
-  void begin_turn(bool is_walking) override;
+  void follow_refusal(RowId row) override;
+  Instant begin_turn(bool is_walking) override;
   void fill(const std::function<void(Slot)>& flush) override;
   [[nodiscard]] bool can_fill() const override;
   [[nodiscard]] bool has_urgent_news() const override;
@@ -46,6 +48,7 @@ class PathSenders : private SideOutput, private TableObserver {
   [[nodiscard]] PrefixMask ids_in_use(PageId page) const override;
 
   void copy_holdings(Slot slot, PathSender& sender) const;
+  void note(RowId row, PathNews news);
   void note(const PathNews& news);
   void pass_on_news();
   void fill(Slot slot, PathSender& leader, const std::function<void(Slot)>& flush);
@@ -54,6 +57,7 @@ class PathSenders : private SideOutput, private TableObserver {
   ChangeFeed& feed_;
   Exporter& exporter_;
   std::uint64_t seed_;
+  Ghosts ghosts_{table_};
   boost::container::flat_map<Slot, std::unique_ptr<PathSender>> senders_;
   std::vector<PathNews> news_;  // joined by page, since every sender must hear of each
   std::vector<Slot> failed_;    // sources whose sweep is under way

@@ -12,6 +12,7 @@ namespace kestrel {
 class PrefixSet {
  public:
   [[nodiscard]] bool empty() const { return size_ == 0; }
+  [[nodiscard]] std::size_t size() const { return size_; }
   [[nodiscard]] PrefixMask in_page(PageId page) const {
     return page < pages_.size() ? pages_[page] : 0;
   }
@@ -36,6 +37,7 @@ class PrefixSet {
 class PrefixQueue {
  public:
   [[nodiscard]] bool empty() const { return order_.empty(); }
+  [[nodiscard]] std::size_t size() const { return set_.size(); }
   [[nodiscard]] PrefixMask in_page(PageId page) const { return set_.in_page(page); }
   void add(PrefixGroup ids) {
     if (ids.prefixes == 0) return;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/output/batches.hpp"
+
 namespace kestrel {
 namespace {
 
@@ -9,6 +11,38 @@ namespace {
 constexpr std::size_t most_lanes = 8;
 
 }  // namespace
+
+// Any other gains little by passing the queue, and could take more memory than that.
+bool PrefixRota::Lane::is_small(const Batch& batch) const {
+  constexpr std::size_t most_groups = 2048;
+  return batch.size * batch_ratio <= backlog && batch.groups.size() <= most_groups;
+}
+
+void PrefixRota::Lane::add_to_batch(PrefixGroup ids) {
+  open.size += count_bits(ids.prefixes);
+  if (is_small(open)) open.groups.push_back(ids);
+}
+
+void PrefixRota::Lane::end_batch() {
+  if (Batch last = std::exchange(open, {}); last.size != 0 && is_small(last)) {
+    batches.push_back(std::move(last));
+    join_comparable(batches);
+    std::erase_if(batches, [this](const Batch& batch) { return !is_small(batch); });
+  }
+  if (queue.empty()) batches.clear();
+  backlog = queue.size();
+}
+
+PrefixGroup PrefixRota::Lane::next() {
+  const std::size_t at = turns++ % (batches.size() + 1);
+  if (at == batches.size()) return queue.front();
+  for (auto& groups = batches[at].groups; !groups.empty(); groups.pop_back()) {
+    const auto [page, prefixes] = groups.back();
+    if (const PrefixMask left = prefixes & queue.in_page(page); left != 0) return {page, left};
+  }
+  batches.erase(batches.begin() + static_cast<std::ptrdiff_t>(at));
+  return queue.front();
+}
 
 PrefixMask PrefixRota::in_page(PageId page) const {
   PrefixMask prefixes = 0;
@@ -29,6 +63,7 @@ void PrefixRota::add(PrefixGroup ids, Staleness staleness) {
     }
   }
   lanes_[at].queue.add(ids);
+  if (staleness.fate != Fate::working) lanes_[at].add_to_batch(ids);
   busy_ |= bit(at);
 }
 
@@ -39,11 +74,15 @@ void PrefixRota::remove(PrefixGroup ids) {
   }
 }
 
+void PrefixRota::end_batches() {
+  for (Lane& lane : lanes_) lane.end_batch();
+}
+
 PrefixGroup PrefixRota::next() {
   const std::uint64_t later = busy_ >> next_lane_ << next_lane_;
   const unsigned at = lowest_bit(later != 0 ? later : busy_);
   next_lane_ = at + 1;
-  return lanes_[at].queue.front();
+  return lanes_[at].next();
 }
 
 void PrefixRota::set_mark() {

@@ -7,12 +7,14 @@ namespace kestrel {
 
 // A queue for each source of dead routes. They take turns, a page each, so that one source's
 // backlog cannot keep another's few routes past their deadline. A prefix may be in several.
+// Within a source's turns, its small batches take turns with its whole queue (output/batches.hpp).
 class PrefixRota {
  public:
   [[nodiscard]] bool empty() const { return busy_ == 0; }
   [[nodiscard]] PrefixMask in_page(PageId page) const;
   void add(PrefixGroup ids, Staleness staleness = {});
   void remove(PrefixGroup ids);
+  void end_batches();
   // Those whose turn it is. They stay until they are removed.
   PrefixGroup next();
 
@@ -21,9 +23,27 @@ class PrefixRota {
   [[nodiscard]] bool has_passed_mark() const;
 
  private:
+  // Only a hint, since the queue has the same prefixes.
+  struct Batch {
+    std::vector<PrefixGroup> groups;
+    std::size_t size = 0;  // in prefixes
+
+    void absorb(const Batch& other) {
+      groups.insert(groups.begin(), other.groups.begin(), other.groups.end());
+    }
+  };
   struct Lane {
     Staleness staleness;
     PrefixQueue queue;
+    std::vector<Batch> batches;
+    Batch open;
+    std::size_t backlog = 0;  // when that was opened
+    std::size_t turns = 0;
+
+    [[nodiscard]] bool is_small(const Batch& batch) const;
+    void add_to_batch(PrefixGroup ids);
+    void end_batch();
+    PrefixGroup next();
   };
 
   std::vector<Lane> lanes_;

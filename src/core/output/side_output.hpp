@@ -4,6 +4,7 @@
 #include <span>
 
 #include "core/base/address.hpp"
+#include "core/base/time.hpp"
 #include "core/table/ids.hpp"
 #include "core/table/row_set.hpp"
 
@@ -27,9 +28,11 @@ class SideOutput {
   virtual void review_all() = 0;
   // The row has ceased to wait.
   virtual void wake(RowId row) = 0;
+  // The kernel has begun or ceased to refuse its route.
+  virtual void follow_refusal(RowId row) = 0;
 
-  // With whether a walk over the table may yet take routes.
-  virtual void begin_turn(bool is_walking) = 0;
+  // With whether a walk over the table may yet take routes. Says when to call again.
+  virtual Instant begin_turn(bool is_walking) = 0;
   virtual void fill(const std::function<void(Slot)>& flush) = 0;
   [[nodiscard]] virtual bool can_fill() const = 0;
   [[nodiscard]] virtual bool has_urgent_news() const = 0;

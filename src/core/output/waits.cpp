@@ -111,6 +111,9 @@ bool Waits::note_death(RowId row, OfferId route) {
   if (!has_stale_holders(row)) return false;
   const Slot source = table_.offers.source_of(route);
   const OfferId held = deadlines_[row].held;
+  // Its time starts now. A failed link's has started with the silence, which renew() allows for.
+  if (held == route && table_.sources[source].is_usable())
+    deadlines_[row].second = deadline_for(route);
   if (held == OfferId::none) remember(row, {Fate::lost, source});
   if (held == OfferId::none || table_.offers.source_of(held) == source) woken_.add(row);
   return true;

@@ -14,7 +14,6 @@ import pytest
 from harness import tables, wire
 from harness.add_path import RECEIVE, PathSpeaker
 from harness.kestrel import Kestrel
-from harness.known_bugs import known_race, symptom
 from harness.network import Network
 from harness.speaker import Connection
 from harness.waiting import wait_for
@@ -88,12 +87,10 @@ def test_add_path_reflector_misses_the_deadline(network: Network) -> None:
 
 
 @pytest.mark.timed
-@known_race("ADD-PATH sessions with different rules share no work")
 def test_clients_with_rules_of_their_own(network: Network) -> None:
     seconds = seconds_to_repair(network, RECEIVE, have_own_rules=True)
     print(f"{seconds:.1f} s")
-    with symptom():
-        assert seconds < DEADLINE
+    assert seconds < DEADLINE
 
 
 @pytest.mark.timed

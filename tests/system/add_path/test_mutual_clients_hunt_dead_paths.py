@@ -9,7 +9,6 @@ import pytest
 
 from harness import tables
 from harness.kestrel import Kestrel
-from harness.known_bugs import known_race, symptom
 from harness.network import Network
 from harness.speaker import Speaker, start_with
 from harness.waiting import wait_equal
@@ -43,11 +42,8 @@ def dead_routes_after_a_minute(network: Network, add_path: str) -> int:
     return int(left)
 
 
-@known_race("mutual ADD-PATH clients hunt dead paths")
 def test_mutual_clients_hunt_dead_paths(network: Network) -> None:
-    left = dead_routes_after_a_minute(network, "both")
-    with symptom():
-        assert left == 0
+    assert dead_routes_after_a_minute(network, "both") == 0
 
 
 def test_mutual_clients_hunt_dead_paths_control(network: Network) -> None:

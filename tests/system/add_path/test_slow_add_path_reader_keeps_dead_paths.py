@@ -4,7 +4,7 @@ Lowered spares: a reflector with two equal providers loses the first. The withdr
 each spare must also be sent again with its real LOCAL_PREF. In the control they were never lowered.
 
 A ninth source: while eight sources have a backlog of replaced routes, another replaces 50.
-`PrefixRota` has eight lanes, so those wait at the end of somebody else's. The control has seven.
+`PrefixRota` has eight lanes, so those must pass somebody else's backlog. The control has seven.
 """
 
 import time
@@ -14,7 +14,6 @@ import pytest
 from harness import tables
 from harness.add_path import RECEIVE, PathSpeaker
 from harness.kestrel import Kestrel
-from harness.known_bugs import known_bug, symptom
 from harness.network import Network
 from harness.speaker import Speaker, start_with
 from harness.waiting import wait_equal
@@ -59,8 +58,7 @@ def replace_beside(network: Network, busy: int) -> None:
         reader.bytes_per_second = 50_000
     time.sleep(DEADLINE)
     dead = sum(reader.session.routes[tables.prefix(n) + "#1"].path[-1] == 1 for n in few)
-    with symptom():
-        assert dead == 0
+    assert dead == 0
 
 
 def test_lowered_spares_delay_withdrawals(network: Network) -> None:
@@ -71,7 +69,6 @@ def test_lowered_spares_delay_withdrawals_control(network: Network) -> None:
     lose_first(network, (7,))
 
 
-@known_bug("bug 520, with more sources than lanes")
 def test_ninth_source_waits(network: Network) -> None:
     replace_beside(network, 8)
 
