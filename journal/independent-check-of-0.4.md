@@ -15,7 +15,7 @@ Both runs had the options and counts of the first check's table, below. The seed
 | promise 4: a route that is not installed is announced | 1 | 1 | `--features` 7818002180 and 7718001337 | Both came as a drain began. The neighbor was sent one blackhole request while another was installed. Open |
 | promise 2: a lost route stays at a neighbor | 2 | 0 | `--overlaps --features` 7709000645 | The kernel stalled for 15.4 s. This seed still fails at 9b625a38, while `--meds` 7717002510 passes there |
 | a withdrawal in spite of a backup, with time to spare | 5 | 2 | `--upgrades --overlaps` 7815001022 | The first five pass at 9b625a38. The last two have upgrades, and were not traced |
-| a route kept waiting for 2 to 3 s | 7 | 2 | `--meds` 7817004207 | not traced, but like [an open bug](bugs/new-twins-wait-for-another-name.md) |
+| a route kept waiting for 2 to 3 s | 7 | 2 | `--meds` 7817004207 | not traced, but like [a bug that is now fixed](bugs/new-twins-wait-for-another-name.md) |
 | a route kept waiting for 60 s | 1 | 0 | `--reloads --upgrades` 7703000000 | It was reported only at the instant of the next reload, so the monitor may be wrong. Not proven |
 | an OPEN without the MED capability | 8 | 0 | `--features` 7718005649 | [The monitor now allows that guess](bugs/new-monitor-forbids-a-guess.md) |
 | rows left after all is withdrawn | 3 | 0 | `--upgrades --features` 7714001767 | All three pass at 9b625a38 |
@@ -100,7 +100,7 @@ None of these was mended or had a test when this was written. Each seed replays 
 | --- | --- | --- | --- |
 | a withdrawal in spite of a backup, with time to spare | 26 | `--features` 4402007149 | The kernel was busy or stalled, and a row had one deadline for all who held it. [Mended since](bugs/new-one-deadline-for-all-holders.md) |
 | rows or prefixes left after all is withdrawn | 9 | `--features` 4402003421 | [Mended since](bugs/new-housekeeper-never-returns.md) |
-| a route kept waiting for 2 to 3 s | 5 | 4401000920 | [Traced since, and still open](bugs/new-twins-wait-for-another-name.md) |
+| a route kept waiting for 2 to 3 s | 5 | 4401000920 | [Traced and fixed since](bugs/new-twins-wait-for-another-name.md) |
 | an upgrade fails | 4 | `--upgrades --overlaps` 4411000155 | The daemon's fault: the new program guesses again which catalog an edition belongs to. A draft that hands this over passed all four |
 | promise 2: a replaced route stays at a neighbor | 1 | `--overlaps --compare` 4405000902 | The source's link was flapping, and the neighbor's was cut. [Mended since](bugs/new-replacement-behind-a-cut.md) |
 | promise 3: a beaten route stays installed | 1 | 4401010153 | It came 0.2 s after a session returned, and after a pause, so the monitor may have added up two stays. [A trace has since shown that it did](bugs/new-monitor-adds-up-two-stays.md) |

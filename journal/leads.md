@@ -103,6 +103,3 @@ These come from reading, and were not run.
 - [Two seeds](simulator-seeds.md#the-failures) still fail, and the cause behind [another](reading-the-checks.md#seeds-that-failed) is not mended.
 - The last tests of the operator's tools left out the package and its unit, packets during a drain, ranges and suspect links under `plan`, the expiry of RPKI records, and full tables.
 - The random meshes did not try FRR, `[fib]`, 900,000 prefixes, a slow reader's third lap while catalogs are dropped, or the watch for oscillations under ordinary flapping.
-- Two simulator seeds keep a route waiting for 2.2 to 2.3 s, and are not traced: `--features --liars` 5300082025 and `--overlaps` 5400005001. They resemble the known wait for a catalog that the route does not need.
-- So does `--route-server` 77541001, for 2.2 s, already at 6ccd5251.
-- In plain seed 861089, r12 keeps r10 waiting for a route for 2.1 s, where 2 s are allowed. Their link is cut at the time. It fails alike at 6ccd5251, and is not traced further.

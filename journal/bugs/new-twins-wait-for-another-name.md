@@ -1,21 +1,26 @@
-# A route waits for the name of another prefix's catalog (open)
+# A route waited for the name of another prefix's catalog
 
-**Found by:** the simulator, in 5 of 50,260 seeds. Two were traced: 4401000920, and 4402009755 with `--features`.
+**Found by:** the simulator, in 5 of 50,260 seeds. Two were traced then: 4401000920, and 4402009755 with `--features`.
 
-**How it shows:** A neighbor waits over 2 s for a route whose catalog it knows. No promise is broken, because a replacement still goes by its deadline.
+**How it showed:** A neighbor waited over 2 s for a route whose catalog it knew. No promise of the brief broke, because a replacement still went by its deadline.
 
-**Cause:** Twins with the same offers share a row, though their second homes may lie in different catalogs. A row is sent whole, so it waits for the
+**Cause:** Twins with the same offers share a row, though their second homes may lie in different catalogs. A row is sent whole, so it waited for the
 neighbor's reply to all those names.
 
-**Failed attempt:** [Splitting off the part that is free to go](../experiments/splitting-twins-that-wait.patch) passes both seeds and the story, but a build with it
-took about 7% more CPU time in a cold start. The runs alternated, with 60 daemons on 3 shared cores and 100,000 prefixes, a fifth of them with two origins.
+Four later seeds had the same cause. A build that printed the free part of each waiting row, and changed nothing, failed as before and had printed the very prefix.
 
-| | CPU time of the cold start, s | of the whole run with two cuts and returns, s |
+| seed | prefix | prefixes in its row |
 | --- | --- | --- |
-| eac4b25f | 3.0, 3.2, 2.8 | 7.0, 7.1, 6.8 |
-| with the patch and [the cohorts](new-one-deadline-for-all-holders.md) | 3.2, 3.4, 3.1 | 7.1, 7.3, 7.0 |
+| 861089 | 33.0.2.0/24 | 9 |
+| `--route-server` 77541001 | 32.0.1.0/24 | 3 |
+| `--features --liars` 5300082025 | 33.0.3.0/24 | 3 |
+| `--overlaps` 5400005001 | 33.0.34.0/24 | 2 |
 
-The patch was not measured alone, but it is the only one of those changes that adds work for each prefix. Whether its second pass over the row or its splits cost more is not known.
-Splitting only after a second's wait would need a timer, and would spare a crowded host nothing.
+**Fix:** The pass that names a row's catalogs also notes who waits for all of them. Only if somebody waits for some and not for others is the free part split off.
 
-**Test:** `sim_tests --gtest_also_run_disabled_tests --gtest_filter='*OwnCatalog'` shows it.
+**Test:** `PassingOn.ARouteWaitsOnlyForTheNameOfItsOwnCatalog` and `test_no_route_waits_for_over_two_seconds`. All failed before.
+
+**Cost:** Such rows split, and merge again later. That has not been measured.
+
+**An earlier attempt** made a second pass over every waiting row of twins, and a build with it took about 7% more processor time in a cold start of 60 daemons: 3.2, 3.4 and 3.1 s against 3.0, 3.2 and 2.8.
+It was not measured alone, and was not kept.

@@ -32,21 +32,23 @@ class RouteWriter {
   RouteWriter(const Table& table, const Recipients& recipients, Holdings& holdings)
       : table_{table}, recipients_{recipients}, holdings_{holdings} {}
 
-  // Names the route's catalogs to those who may know them. Calls `wait(catalog, those)` for those
-  // who have yet to reply.
-  template <typename Wait>
+  // Names the route's catalogs to those who may know them. Calls `visit(ids, catalog, those)` for
+  // each part of the prefixes, with those whose reply it must wait for.
+  template <typename Visit>
   void name_catalogs(OfferId offer, std::span<const PrefixGroup> ids, SlotMask recipients,
-                     const Wait& wait) {
+                     const Visit& visit) {
     recipients &= names_.takers();
     if (recipients == 0 || !is_named(offer)) return;
     CatalogId settled = no_catalog;
-    const auto look_at = [&](PrefixGroup /*ids*/, PrefixGroup places) {
+    SlotMask waiting = 0;
+    const auto look_at = [&](PrefixGroup part, PrefixGroup places) {
       const CatalogId catalog = table_.catalogs.role(places.page).catalog;
-      if (catalog == settled) return;
-      const SlotMask others = recipients & ~names_.knowing(catalog);
-      const SlotMask waiting = others == 0 ? 0 : name_catalog(offer, places, others);
-      if (waiting != 0) wait(catalog, waiting);
-      if (waiting == others) settled = catalog;
+      if (catalog != settled) {
+        const SlotMask others = recipients & ~names_.knowing(catalog);
+        waiting = others == 0 ? 0 : name_catalog(offer, places, others);
+        settled = waiting == others ? catalog : no_catalog;
+      }
+      visit(part, catalog, waiting);
     };
     for (const PrefixGroup group : ids) table_.for_each_place(offer, group, look_at);
   }

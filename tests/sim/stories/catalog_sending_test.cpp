@@ -155,8 +155,7 @@ TEST_F(PassingOn, ARouteThatItsSourceReplacesDoesNotOutlastAFetch) {
   EXPECT_THAT(second.told.routes().at(numbered(size - 1)).communities, testing::Contains(red));
 }
 
-// Expected to fail: journal/bugs/new-twins-wait-for-another-name.md.
-TEST_F(PassingOn, DISABLED_ARouteWaitsOnlyForTheNameOfItsOwnCatalog) {
+TEST_F(PassingOn, ARouteWaitsOnlyForTheNameOfItsOwnCatalog) {
   advance(Seconds{1});
   for (const std::uint16_t number : {0, 1}) {
     std::vector<Listing> half;

@@ -25,10 +25,8 @@ def test_a_stuck_reader_keeps_no_route() -> None:
         assert "promise 2:" not in report
 
 
-@known_race("the simulator's open seeds")
-@pytest.mark.parametrize("seed, options", [(861089, []), (77541001, ["--route-server"])])
+@pytest.mark.parametrize("seed, options", [
+    (861089, []), (77541001, ["--route-server"]), (5300082025, ["--features", "--liars"]),
+    (5400005001, ["--overlaps"])])
 def test_no_route_waits_for_over_two_seconds(seed: int, options: list[str]) -> None:
-    report = report_on(seed, *options)
-    with symptom():
-        assert "has kept" not in report
-    assert "0 of 1 seeds failed" in report
+    assert "0 of 1 seeds failed" in report_on(seed, *options)
