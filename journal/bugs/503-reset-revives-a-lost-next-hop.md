@@ -15,3 +15,7 @@ A next hop in the subnet of the sender's own link is not remembered, since that 
 A fresh daemon cannot know what the IGP once had, so a restart still revives the next hop. At most 4,096 next hops are remembered while they lack a route or a session, so that a neighbor cannot fill the memory.
 
 **An earlier patch** did this only for iBGP, and never freed a place among the 4,096.
+
+**Regressions,** found by a model testing the fix. A session with the next hop's address revived it only at the host's next change, or not at all if it was up before the reset.
+It now does so at once, and a next hop with a live session is not remembered. Also, a host route straight onto the sender's link passed for its subnet.
+The tests are `test_next_hop_stays_dead_beside_its_session.py` and `test_reset_revives_a_next_hop_on_the_reflectors_link.py`.

@@ -14,16 +14,30 @@ bool is_by_part_of_a_default(const NetworkView& view, const Address& address,
   return route && route->prefix.length() <= longest && route->gateway == gateway;
 }
 
+bool has_another_source_at(const auto& sources, const Address& address, Slot source) {
+  return std::ranges::any_of(sources, [&](const auto& other) {
+    return other.first != source && other.second.sender.address == address;
+  });
+}
+
 }  // namespace
 
 std::shared_ptr<const NextHopCosts> Resolver::add_source(Slot source, const Sender& sender) {
-  once_routed_.erase(sender.address);
+  // A further source of one session, for its further paths, shows nothing new.
+  if (has_fallen(sender.address) && !has_another_source_at(sources_, sender.address, source)) {
+    once_routed_.erase(sender.address);
+    fallen_.erase(sender.address);
+  }
   return (sources_[source] = {sender}).costs;
 }
 
 bool Resolver::move_source(Slot source, unsigned link) {
   Neighbor& neighbor = sources_.at(source);
-  return std::exchange(neighbor.sender.link, link) != link && neighbor.known_hops > 0;
+  if (std::exchange(neighbor.sender.link, link) != link && neighbor.known_hops > 0) return true;
+  // Its session may have revived its address for other sources.
+  return std::ranges::any_of(known_, [&](const auto& entry) {
+    return entry.first.address == neighbor.sender.address && !entry.second.gateway;
+  });
 }
 
 void Resolver::remove_source(Slot source) {
@@ -41,7 +55,8 @@ void Resolver::remember_routed_hops(Slot source) {
   constexpr std::size_t most = 4096;  // or a neighbor could fill the memory
   for (const auto& [hop, resolution] : known_) {
     if (hop.source == source && hop.address.is_routable() && !resolution.was_on_senders_link &&
-        (resolution.is_specific || fallen_.contains(hop.address)) && once_routed_.size() < most)
+        (resolution.is_specific || fallen_.contains(hop.address)) && once_routed_.size() < most &&
+        !has_another_source_at(sources_, hop.address, source))
       once_routed_.insert(hop.address);
   }
 }
@@ -126,8 +141,11 @@ void Resolver::resolve(const OfferedHop& hop, Resolution& resolution) {
   if (std::exchange(is_specific, gateway && !is_by_default) && !is_specific)
     fallen_.insert(hop.address);
   if (is_specific) {
-    was_on_senders_link = gateway->interface == sender.link &&
-                          (gateway->address == hop.address || gateway->address == hop.link_local);
+    // A subnet's address goes a moment before its route.
+    const bool is_in_subnet = gateway->address == hop.address &&
+                              (was_on_senders_link || view_.is_in_own_subnet(hop.address));
+    was_on_senders_link =
+        gateway->interface == sender.link && (is_in_subnet || gateway->address == hop.link_local);
     if (once_routed_.erase(hop.address) > 0) fallen_.insert(hop.address);
   }
   // It is left with what it would have without any route.

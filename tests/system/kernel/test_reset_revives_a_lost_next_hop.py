@@ -5,6 +5,7 @@ import time
 from harness import wire
 from harness.kernel import gateway_to
 from harness.kestrel import Kestrel
+from harness.known_bugs import known_bug, symptom
 from harness.network import Network
 from harness.speaker import Speaker, start_with
 from harness.waiting import wait_equal
@@ -12,7 +13,7 @@ from harness.waiting import wait_equal
 PREFIX, ADDRESS, EXIT = "20.0.0.0/24", "20.0.0.1", "172.16.0.9"
 
 
-def check(network: Network, resets: bool) -> Kestrel:
+def check(network: Network, resets: bool, restarts: bool = False) -> Kestrel:
     kestrel = Kestrel(network)
     kestrel.more_config = "[fib]\n"
     kestrel.host.ip("route add default via 10.0.0.254", f"route add {EXIT} via 10.0.0.9")
@@ -30,9 +31,14 @@ def check(network: Network, resets: bool) -> Kestrel:
         reflector.disconnect()
         wait_equal(lambda: kestrel.summary()["established"], 1)
         reflector.connect(kestrel)
+    if restarts:
+        kestrel.stop()
+        start_with(kestrel, reflector, provider)
+        provider.announce(PREFIX, path=(64501, 64510))
     reflector.send(update)
     time.sleep(5)
-    assert gateway_to(kestrel.host, ADDRESS) == provider.address
+    with symptom():
+        assert gateway_to(kestrel.host, ADDRESS) == provider.address
     return kestrel
 
 
@@ -44,3 +50,8 @@ def test_reset_revives_a_lost_next_hop(network: Network) -> None:
 
 def test_reset_revives_a_lost_next_hop_control(network: Network) -> None:
     check(network, resets=False)
+
+
+@known_bug("bug 503, since a fresh daemon cannot know what the IGP once had")
+def test_restart_revives_a_lost_next_hop(network: Network) -> None:
+    check(network, resets=False, restarts=True)
