@@ -19,3 +19,12 @@ or only a default over another link, the packets go to the session's address. Ne
 Over iBGP the next hop may be a dead router's, so the sender must not stand in for it. Both cases stay open.
 
 **Regressions,** found by a model testing that fix. The sender also stood in for a third party that the IGP had lost, and `plan` let it stand in for a new rule's next hop. `test_sender_stands_in_too_often.py` has both.
+
+**Two attempts over iBGP** were built and run on real daemons. Each passes the marked test, and breaks a set-up that works today, so neither was kept.
+
+| attempt | what it broke |
+| --- | --- |
+| The receiver lets an adjacent iBGP neighbor stand in, as over eBGP | A router that sets a third party's next hop, which the receiver reaches by its default, drew the packets to itself |
+| The sender gives an IPv6 next hop to a Kestrel that does not reflect | The same, since `set_next_hop` replaces only a next hop of its own family. And an import rule that tests the IPv4 next hop rejected every route |
+
+The receiver cannot tell the sender's own address from a third party's, and the sender cannot tell that the subnet is missing. A fix needs one of them to say so, which BGP has no field for.

@@ -21,3 +21,13 @@ since a provider's address and our prefix may both come from its block. The test
 
 **No guess can be right for all.** Take a /32 routed to a gateway that is no neighbor, with our /48 and a silent neighbor inside it. If the gateway is our firewall, the /48 must follow it. If it is the neighbor's router, the /48 must not.
 The host and the file are the same in both. So the guess is still wrong for a provider numbered from our block, now also when a reload adds it, and for a multihop peer whose block holds our prefix, now also at a start. Both have marked tests.
+
+**Both other guesses were built and run,** against the 22 cases of `test_wrong_guesses_about_the_host.py`, `test_new_peer_closes_own_prefix.py`, `test_idle_provider_opens_own_prefix.py` and `test_discard_unused.py` that concern own prefixes.
+
+| before its first session, the way to a distant neighbor is an exit | cases that fail |
+| --- | --- |
+| for a provider only, as today | 2 |
+| never | 5, all with unused space that can circle |
+| for a peer too | 3, all with the whole prefix discarded |
+
+None can pass all. The marked `provider` case and the unmarked control of `test_unused_space_goes_to_a_provider_that_a_reload_added` have the same route and the same silent provider inside it, and ask for opposite results.

@@ -10,4 +10,4 @@
 
 **Test:** The two tests with `MANY` in `tests/system/kernel/test_range_of_all_addresses_stays_locked_out.py`.
 
-**Cost:** One more lookup for each route of ours in such a range, which was not measured. The copies are bounded at 50,000. If the host has more routes than that, as with another daemon's Internet table, a change of the host keeps only the protection from our dead ends, and drops that from learned routes.
+**Cost:** One more lookup for each route of ours in such a range, which was not measured. The copies are bounded at 50,000. If the host has more routes than that, as with another daemon's Internet table, a learned route is judged when it comes, but not when the host later gains a route around it.

@@ -107,7 +107,11 @@ void CallerRoutes::survey_crowded(const NetworkView& view, const Prefix& range) 
     if (wider != ours_.end()) add_areas_under(view, range, wider->first, wider->second);
   }
   for (const Prefix& prefix : dead_ends_) add_areas_under(view, range, prefix, ours_.at(prefix));
-  if (view.routes().size() > most_areas) return;
+  if (view.routes().size() > most_areas) {
+    for (const Prefix& prefix : taking_[range.family()])
+      add_areas_under(view, range, prefix, ours_.at(prefix));
+    return;
+  }
   if (const Area whole = area_for(view, range); !whole.is_default && !whole.way.throws()) {
     add_those_within(range);
     return;

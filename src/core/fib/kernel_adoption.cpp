@@ -44,7 +44,8 @@ void KernelTable::gateway_unreachable(const Gateway& gateway) {
 
 // An adjacent eBGP neighbor's next hops are on its link (RFC 4271 §6.3). Another's may be anywhere.
 bool KernelTable::has_lost_routes_of(const NeighborConfig& neighbor) const {
-  if (!inheritance_) return false;
+  // With `install`, the kernel has no trace of some routes that neighbors hold.
+  if (!inheritance_ || config_.install) return false;
   if (inheritance_->has_lost_all_links()) return true;
   const SessionConfig& session = neighbor.session;
   if (session.relationship == Relationship::internal) return false;

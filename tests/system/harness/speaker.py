@@ -2,6 +2,7 @@
 
 import contextlib
 import socket
+import struct
 import threading
 import time
 from collections.abc import Mapping, Sequence
@@ -55,6 +56,12 @@ class Connection:
             if received[0] == wire.NOTIFICATION:
                 notification = wire.Notification(*received[1][:2])
         return notification
+
+    def reset(self) -> None:
+        """Closes with a TCP reset, and no FIN."""
+        self.tcp.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        self._input.close()
+        self.tcp.close()
 
     def close(self) -> None:
         with contextlib.suppress(OSError):

@@ -2,9 +2,11 @@
 
 import time
 
-from harness.border import end_table
+from harness.border import OTHER, end_table, via
+from harness.cable import Cable
 from harness.kernel import kernel_prefixes
 from harness.kestrel import Kestrel
+from harness.known_bugs import known_bug, symptom
 from harness.network import Network
 from harness.speaker import Speaker, start_with
 from harness.waiting import wait_equal
@@ -13,7 +15,7 @@ PREFIX = "11.0.0.0/24"
 
 
 def seconds_of_black_hole(network: Network, flaps: bool, runs_meanwhile: bool = False,
-                          own: tuple[str, ...] = ()) -> float:
+                          own: tuple[str, ...] = (), has_second_link: bool = False) -> float:
     router = Kestrel(network, 64500, graceful_restart=True, originate=list(own))
     router.more_config = "[fib]\n"
     customer = Kestrel(network, 64501, graceful_restart=True)
@@ -28,6 +30,15 @@ def seconds_of_black_hole(network: Network, flaps: bool, runs_meanwhile: bool = 
     for speaker in upstream, other_provider:
         end_table(speaker)
     paths: dict[str, tuple[int, ...]] = dict.fromkeys(own, (64500,))
+    if has_second_link:
+        third = Speaker(network, 64505)
+        cable = Cable(1, router.host, third.host)
+        third.host.ip(f"route add {router.address} via {cable.near.ipv4}")
+        third.attach(router, "provider", address=cable.far.ipv4)
+        router.reload()
+        third.connect(router)
+        third.announce(OTHER, more=via(cable.far.ipv4))
+        paths[OTHER] = (64500, 64505)
     wait_equal(customer.routes, paths | {PREFIX: (64500, 64502)})
     router.wait_settled()
 
@@ -38,7 +49,7 @@ def seconds_of_black_hole(network: Network, flaps: bool, runs_meanwhile: bool = 
             router.start()
             router.stop()
         router.host.ip("link set eth0 up")
-        assert kernel_prefixes(router.host) == set(own)
+        assert kernel_prefixes(router.host) == set(paths)
     time.sleep(2)
     router.start()  # the upstream still forwards, and is slow to connect again
     router.wait_established(customer)
@@ -65,3 +76,31 @@ def test_after_a_run_that_reached_no_neighbor(network: Network) -> None:
 def test_if_only_some_routes_were_lost(network: Network) -> None:
     seconds = seconds_of_black_hole(network, flaps=True, own=("203.0.113.0/24",))
     assert seconds < 3
+
+
+@known_bug("bug 502, while End-of-RIB would withdraw routes that work")
+def test_if_another_links_neighbor_is_absent_too(network: Network) -> None:
+    seconds = seconds_of_black_hole(network, flaps=True, has_second_link=True)
+    with symptom():
+        assert seconds < 3
+
+
+def test_routes_that_install_has_come_to_reject_are_not_lost(network: Network) -> None:
+    router = Kestrel(network, 64500, graceful_restart=True, originate=["203.0.113.0/24"])
+    router.more_config = "[fib]\n"
+    customer = Kestrel(network, 64501, graceful_restart=True)
+    router.add_neighbor(customer, "customer")
+    customer.add_neighbor(router, "provider")
+    upstream = Speaker(network, 64502).attach(router, "provider")
+    start_with(router, upstream)
+    customer.start()
+    upstream.announce(PREFIX)
+    wait_equal(lambda: PREFIX in customer.routes(), True)
+    router.more_config += f'install = [{{ if.prefix = ["{PREFIX}"], then = "reject" }}]'
+    router.reload()
+    wait_equal(lambda: PREFIX in kernel_prefixes(router.host), False)
+    router.stop()
+    router.start()
+    router.wait_established(customer)
+    time.sleep(3)
+    assert PREFIX in customer.routes()

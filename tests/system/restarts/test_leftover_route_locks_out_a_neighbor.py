@@ -11,12 +11,13 @@ import time
 
 from harness.kernel import kernel_prefixes
 from harness.kestrel import Kestrel
+from harness.known_bugs import known_bug, symptom
 from harness.network import Network
 from harness.waiting import wait_equal, wait_for
 
 
 def seconds_to_return(network: Network, graceful: bool, prefix: str = "192.0.2.0/24",
-                      absent: str | None = None) -> float:
+                      absent: str | None = None, answers_arp: bool = False) -> float:
     kestrel = Kestrel(network, graceful_restart=graceful)
     kestrel.more_config = "[fib]\n"
     provider = Kestrel(network, 64501, graceful_restart=graceful, originate=[prefix])
@@ -33,6 +34,8 @@ def seconds_to_return(network: Network, graceful: bool, prefix: str = "192.0.2.0
     kestrel.wait_settled()
     kestrel.stop()
     provider.host.ip("address del 10.0.0.100/24 dev eth0")
+    if answers_arp:
+        network.host().ip("address add 10.0.0.100/24 dev eth0")
     kestrel.host.ip("route replace default via 10.0.0.101", "neigh flush all")
     start = time.monotonic()
     kestrel.start()
@@ -59,3 +62,11 @@ def test_a_leftover_for_just_the_neighbors_address(network: Network) -> None:
 def test_that_leftover_while_an_adjacent_neighbor_is_absent(network: Network) -> None:
     seconds = seconds_to_return(network, graceful=True, prefix="192.0.2.1/32", absent="10.0.0.50")
     assert seconds < 20
+
+
+@known_bug("a leftover host route stays while its gateway answers ARP")
+def test_that_leftover_if_the_old_gateway_only_stops_forwarding(network: Network) -> None:
+    seconds = seconds_to_return(network, graceful=True, prefix="192.0.2.1/32", absent="10.0.0.50",
+                                answers_arp=True)
+    with symptom():
+        assert seconds < 20

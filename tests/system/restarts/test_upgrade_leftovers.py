@@ -12,6 +12,7 @@ import pytest
 from harness import wire
 from harness.firewall import dropping
 from harness.kestrel import Kestrel
+from harness.known_bugs import known_bug, symptom
 from harness.network import LIBC, Network
 from harness.speaker import Speaker, start_with
 from harness.upgrades import Upgradable
@@ -75,6 +76,19 @@ def test_bfd_notices_a_cut_during_an_upgrade_in_its_own_time(network: Network) -
     began = time.monotonic()
     wait_for(lambda: bool(kestrel.neighbor(other)["state"] != "established"), "the session to end")
     assert time.monotonic() - began < 2
+
+
+@known_bug("bug 662, since nothing can send while the new program starts")
+def test_the_neighbors_bfd_notices_that_cut_in_its_own_time(network: Network) -> None:
+    kestrel, other = pair_with_bfd(network)
+    time.sleep(2)
+    with kestrel.held_at("takeover"):
+        network.enter_context(dropping(kestrel.host, "", "output"))
+        time.sleep(1.5)
+        state = other.neighbor(kestrel)["state"]
+    wait_equal(lambda: "upgraded" in kestrel.log(), True)
+    with symptom():
+        assert state != "established"
 
 
 def test_a_neighbor_that_is_stuck_in_its_handshake_prevents_no_upgrade(network: Network) -> None:
