@@ -55,13 +55,14 @@ With `good all reflectors lost`, the chosen rule leaves 21 cycles of the standar
 
 - **MEDs no longer choose among borders** in an AS with reflectors. With `good all reflectors`, some traffic ignores a lower MED in 13,937 networks, against 6,604 for standard routers and none for the old rule.
   In a mixed AS, a Kestrel's exit without a MED beats another make's with one.
-- **MEDs that entered at another make flapped again** behind a Kestrel reflector, as behind any other (C), although c543695c settles there. [A second rule](#the-second-rule) ends that.
+- **MEDs that enter at another make can flap again** behind a Kestrel reflector, as behind any other (C). `test_meds_of_other_makes_flap.py` shows it with two BIRDs, and c543695c passes that test.
+  We took this over loops that need no MED and no fault. Setting the MED to 0 on those borders ends it.
 - The capability has a new value, `KRFL`, since c543695c would take the old one as an order to compare all MEDs. Each takes the other for another make. It is now offered without catalogs too.
 
 **Tests.** `tests/system/routes/test_three_makes_agree_on_meds.py` has four Kestrels, three BIRDs and an FRR with kernel tables and 300 prefixes, through reloads, lost sessions and a crash. With c543695c, 91 prefixes loop.
 Its first version had 5 loops in a plain full mesh, until the BIRDs got `deterministic med on`. The simulator's `--meds` holds the rule against the reference model under faults.
 
-## The seeds that did not settle under that rule alone
+## The seeds that no longer settle
 
 Six seeds of `kestrel-sim campaign --meds` were traced by printing each router's choices for the failing prefix. All have one cycle. A client that keeps its MEDs alternates between two eBGP routes of its own, A and B,
 and its reflector between B and a route C, which beats A by its MED. The "wrong route" of 610050481 is that flap, caught between a decision and its UPDATE.
@@ -75,7 +76,7 @@ and its reflector between B and a route C, which beats A by its MED. The "wrong 
 | 610050402 | r3 | r0 | 101, 30 | 102 | 0 |
 | 610050481 | r4 | r2 | 100, 20 | 103 | 0 |
 
-For a while the campaign gave such clients equal MEDs. That hid the regression, so the old workload is back.
+They still fail, and seed 15 is a marked test. For a while the campaign gave such clients equal MEDs. That hid the regression, so the old workload is back.
 
 ## Why no reflector can end that flap for free
 
@@ -83,7 +84,7 @@ The client prefers A to B, unless it hears C. By RFC 4271 the reflector prefers 
 
 | the client uses | so the reflector must | which breaks | C | D | E |
 | --- | --- | --- | --- | --- | --- |
-| (it flaps) | | promise 3 | 804 / 0 / 0 | 373 / 170 / 0 | 657 / 65 / 0 |
+| (it flaps, as now) | | promise 3 | 804 / 0 / 0 | 373 / 170 / 0 | 657 / 65 / 0 |
 | B, and hears C | advertise C without installing it (RFC 7964) | promise 4, and it needs ADD-PATH at the client | 336 / 0 / 1 | 23 / 112 / 16 | 196 / 48 / 43 |
 | B, and hears C | install C, although B beats it | one ranking for all, as in [250](bugs/250-flaps-leave-a-loop.md) | not modelled | | |
 | A | install A, ignoring the MED | one ranking for all, as in 415 | 1 / 0 / 0 | 139 / 189 / 46 | 657 / 65 / 0 |
@@ -100,41 +101,30 @@ That would make a flap out of the commonest use of MEDs, one provider at two bor
 
 A released Kestrel behind an upgraded reflector keeps its MEDs, so it is such a client until it is upgraded too. `test_kestrel_borders_settle` stands in for it with `med = "standard"`. Two real borders of c543695c flapped alike in one run.
 
-## The second rule
+## A rule that was built, and undone
 
-Doing nothing is not free either, so we chose by harm. The flap needs only one reflector, two borders and two providers. We looked for the smallest deviation that ends it.
+The flap needs only one reflector, two borders and two providers, so we tried the smallest deviation that ends it: **at a reflector, a client's eBGP route never loses on the MED.**
+It is reflected unchanged, and can still strike out other routes. The reflector then ranks A and B alike, so the client's change from one to the other no longer moves it.
 
-**The rule.** At a reflector, a route that a client has from outside never loses on the MED. It can still strike out the routes of other neighbors, and it is reflected unchanged.
-The reflector then ranks A and B alike, so the client's change from one to the other cannot change the reflector's choice, and the cycle has no second step.
+The cells are as above. H is `random clients reflectors`.
 
-A router whose clients offer nothing decides as before, so 414 and 415 cannot return. The rule has no memory, so 416 cannot either.
+| rule | C | H | D |
+| --- | --- | --- | --- |
+| c543695c | 0 / 0 / 0 | 224 / 38 / 48 | 54 / 273 / 184 |
+| remove at entry, as now | 804 / 0 / 0 | 1,217 / 67 / 0 | 373 / 170 / 0 |
+| the reflector also removes clients' MEDs on import | 81 / 0 / 71 | 792 / 78 / 199 | 377 / 172 / 237 |
+| clients' routes neither lose nor win on the MED | 1 / 0 / 0 | 670 / 77 / 135 | 149 / 197 / 54 |
+| **clients' routes do not lose on it** (a630c10f) | 1 / 0 / 0 | 609 / 89 / 43 | 167 / 189 / 30 |
+| that, only against other clients' routes | 524 / 0 / 35 | 929 / 74 / 61 | 243 / 185 / 24 |
+| that, only if the client is adjacent | 4 / 0 / 1 | 818 / 74 / 38 | 242 / 172 / 18 |
+| that, in either case | 3 / 0 / 2 | 722 / 76 / 52 | 189 / 184 / 25 |
 
-Each cell again has the networks that *can flap / can loop / owe either to the rule*, of 20,000. G is `good clients reflectors lost`, H is `random clients reflectors`, and I is `good any reflectors`.
+Removing the MED on import looked safest, since any router may have that import rule. But the route then reaches another border with MED 0 and strikes out that border's own, which is a new way to flap.
 
-| rule | C | G | I | H | D |
-| --- | --- | --- | --- | --- | --- |
-| c543695c | 0 / 0 / 0 | 8 / 0 / 2 | 561 / 0 / 70 | 224 / 38 / 48 | 54 / 273 / 184 |
-| the first rule alone | 804 / 0 / 0 | 478 / 0 / 0 | 1,163 / 0 / 0 | 1,217 / 67 / 0 | 373 / 170 / 0 |
-| the reflector removes clients' MEDs on import | 81 / 0 / 71 | 58 / 0 / 36 | 883 / 0 / 124 | 792 / 78 / 199 | 377 / 172 / 237 |
-| it compares no MED of an iBGP route | 1 / 0 / 0 | 19 / 0 / 5 | 802 / 0 / 21 | 685 / 75 / 141 | 139 / 189 / 46 |
-| clients' routes neither lose nor win on the MED | 1 / 0 / 0 | 19 / 0 / 5 | 802 / 0 / 21 | 670 / 77 / 135 | 149 / 197 / 54 |
-| **clients' routes do not lose on it** | 1 / 0 / 0 | 17 / 0 / 4 | 802 / 0 / 21 | 609 / 89 / 43 | 167 / 189 / 30 |
+With a630c10f, BIRD borders settled, as did all six seeds above and 200 fresh ones, and the tests of 414 to 416 passed. It was undone for [bug 645](bugs/645-ignored-med-makes-a-flap-and-loops.md): a flap with one provider at two borders, and loops without any fault.
 
-Removing the MED on import looked safest, since any router may have that import rule. But the route then comes back to another border with MED 0 and strikes out that border's own, which is a new way to flap.
+**Two wrong guesses.** We took the model's counts for the harm, although it has no messages in flight, and this page had already rejected another rule for that very crossing.
+And we called a layout odd if the model drew it rarely, but a core router between a reflector and its client is common.
 
-**What it costs.**
-
-- It gives up one ranking for all. No well laid out network of the model loops, even with lost sessions. With random costs, about 20 more of 20,000 can loop, and 200 to 600 fewer can flap.
-  Such a loop needs a router that lies on the way from the reflector to its client, and hears of the lower MED by another session while that client does not.
-- MEDs no longer choose among borders of other makes either. In C, some traffic ignores a lower MED in 12,659 networks, against 11,193. `med = "standard"` at the reflector restores that.
-  No rule without memory can honor the MED between A and C and still settle, since it would have to rank C ahead of every route of every other AS.
-
-**Where it does not apply.**
-
-- A route with an empty path ties with no eBGP route, and anycast servers steer by its MED.
-- A client with ADD-PATH or `send_backup` offers routes that it does not use. Choosing one of those would send packets to a router that sends them back.
-  A reflector cannot know of backups that only the client is configured to send. A Kestrel client removes their MEDs, but another make does not.
-
-An ADD-PATH client would hear of both routes and choose by the MED, which is the loop above. So a further path that would strike out the first leaves with a lower LOCAL_PREF.
-
-**Tests.** `test_meds_of_other_makes_flap.py`, `test_meds_of_reflector_clients.py` and the simulator's `--meds`, whose reference model has the same rule.
+[The patch](experiments/meds-spare-clients.patch) has the decision with the condition of adjacency, which was compiled but not run. That condition does nothing about the crossing.
+One idea is left, on paper: let a client's route lose on the MED to the *installed* route only. The client has been sent that route, so both would yield to it. But the decision would then depend on the order of arrival, and the loops would remain.

@@ -8,7 +8,7 @@
 X, MED 10), and by identifier A beats B and B beats C. While left offers A, right installs and offers C. C removes A, so left
 offers B. Right then installs B, and withdraws C. That brings A back. The standard decision has no fixed point there.
 
-**Fix:** Beside a reflector, [Kestrels remove MEDs at the border](../meds.md). For MEDs that enter at another make, a reflector lets no client's route lose on the MED (`test_meds_of_other_makes_flap.py`). The tests are `test_meds.py` and, in `tests/system/deadlines`, `test_reflectors_never_settle.py`, `test_one_reflector_never_settles.py`,
+**Fix:** Beside a reflector, [Kestrels remove MEDs at the border](../meds.md). MEDs that enter at another make can still flap. The tests are `test_meds.py` and, in `tests/system/deadlines`, `test_reflectors_never_settle.py`, `test_one_reflector_never_settles.py`,
 `test_random_meds_settle.py` and `test_best_route_returns.py`. The rest of this page describes two cures that have been removed, as they stood at the time.
 
 **Second attempt:** A reflector watches for that cycle. After twelve rounds, the client's routes from that AS win what MEDs leave

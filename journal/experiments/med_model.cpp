@@ -27,6 +27,7 @@ struct Rule { const char* name; bool no_meds=false, always=false, border=false, 
   // These are for reflectors. blind: it compares no MED of an iBGP route. spares: it sends nothing to
   // a client that offers an eBGP route. group_best: it also sends each neighboring AS's best (RFC 7964).
   // apart: a client's route is not struck out by a MED (1), nor does it strike others out (2).
+  // As 1, but only by another client's route (3), only if the client is adjacent (4), or either (5).
   bool blind=false, spares=false, group_best=false; int apart=0; };
 struct Route { int8_t e=-1, from=-1; uint8_t med=0, list=0; bool operator==(const Route&) const = default; };
 using State = array<Route, N>;
@@ -104,7 +105,10 @@ Route decide(const Net& t, const Rule& r, const State& s, int u) {
       if (me && r.border && c[i].from >= 0 && c[j].from < 0) continue;
       if (me && r.entry != KEEP && (c[i].from < 0) != (c[j].from < 0)) continue;
       auto of_client = [&](Route x) { return x.from >= 0 && t.rel[u][x.from] == MY_CLIENT; };
-      if (me && r.apart && (of_client(c[i]) || (r.apart == 2 && of_client(c[j])))) continue;
+      auto enters_at_client = [&](Route x) { for (int n = 0; n < k; ++n) if (c[n].e == x.e && of_client(c[n])) return true; return false; };
+      const bool adjacent = t.nh[u][t.ext[c[i].e].at] == t.ext[c[i].e].at;
+      const bool is_case = r.apart <= 2 || (r.apart != 3 && adjacent) || (r.apart != 4 && enters_at_client(c[j]));
+      if (me && r.apart && is_case && (of_client(c[i]) || (r.apart == 2 && of_client(c[j])))) continue;
       beaten |= counts(c[i]) && counts(c[j]) && c[j].med < c[i].med &&
                 ((me && r.always && (!r.two_stage || t.rr[u])) || t.ext[c[i].e].as == t.ext[c[j].e].as);
     }
@@ -241,6 +245,9 @@ int main(int argc, char** argv) {
     {.name="built, removed from clients", .told=true, .entry=STRIP, .adopts=true},
     {.name="built, clients' routes immune", .told=true, .entry=STRIP, .apart=1},
     {.name="built, clients' routes apart", .told=true, .entry=STRIP, .apart=2},
+    {.name="immune only among clients", .told=true, .entry=STRIP, .apart=3},
+    {.name="immune only if adjacent", .told=true, .entry=STRIP, .apart=4},
+    {.name="immune if either", .told=true, .entry=STRIP, .apart=5},
   };
   vector<array<int,7>> sum(rules.size()); mt19937 g(1);
   for (int i = 0; i < count; ++i) {

@@ -160,8 +160,7 @@ bool DuePaths::add(OfferId offer, OfferId installed, PrefixGroup& ids) {
     return false;
   // Two routes that leave as the same bytes are one path.
   const auto is_same = [&](const DuePath& other) { return other.cell.digest == path.cell.digest; };
-  if (std::ranges::any_of(std::span{paths_}.first(count_), is_same) ||
-      !rank_behind_its_like(path) || !rank_behind_higher_med(path))
+  if (std::ranges::any_of(std::span{paths_}.first(count_), is_same) || !rank_behind_its_like(path))
     return false;
   ++count_;
   return true;
@@ -206,18 +205,6 @@ bool DuePaths::rank_behind_its_like(DuePath& path) const {
   const auto earlier = std::span{paths_}.first(count_);
   const auto first = std::ranges::find_if(earlier, leads_to_us);
   return first == earlier.end() || !leads_to_us(path) || rank_behind(*first, path);
-}
-
-// We may use a client's route in spite of its MED. A router on the way to it must do the same.
-bool DuePaths::rank_behind_higher_med(DuePath& path) const {
-  if (count_ == 0 || !is_safe_from_meds(table_.offers[paths_[0].offer], table_.sources))
-    return true;
-  const Attributes& best = paths_[0].route.attributes();
-  const Attributes& spare = path.route.attributes();
-  const bool strikes_it_out = !best.path.empty() && !spare.path.empty() &&
-                              spare.path.front() == best.path.front() &&
-                              spare.med.value_or(0) < best.med.value_or(0);
-  return !strikes_it_out || rank_behind(paths_[0], path);
 }
 
 // Returns false if no preference is lower.

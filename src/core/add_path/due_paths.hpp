@@ -51,7 +51,6 @@ class DuePaths {
   bool encode(OfferId offer, PrefixGroup& ids, DuePath& path);
   bool rank_behind_exit_in_use(DuePath& path, OfferId installed, PrefixId id);
   bool rank_behind_its_like(DuePath& path) const;
-  bool rank_behind_higher_med(DuePath& path) const;
   bool rank_behind(const DuePath& first, DuePath& path) const;
   void lower_local_pref(DuePath& path, std::uint32_t value) const;
   [[nodiscard]] Cell cell_for(const DuePath& path) const;

@@ -27,7 +27,6 @@ struct Contender {
   std::uint64_t med_group = 0;
   std::uint32_t med = 0;
   Column column = 0;
-  bool is_safe_from_meds = false;
 
   [[nodiscard]] bool rivals_on_med(const Contender& other) const {
     return order == other.order && med_group == other.med_group;
@@ -54,7 +53,7 @@ std::uint64_t med_group_of(Offer offer, Sources sources) {
 
 Contender contender_for(Offer offer, Sources sources, Column column = 0) {
   return {order_of(Rank{offer}, sources[offer.source()]), med_group_of(offer, sources),
-          offer.attributes().med(), column, is_safe_from_meds(offer, sources)};
+          offer.attributes().med(), column};
 }
 
 // Those that tie up to the MED with `order`, and have their neighboring AS's lowest.
@@ -63,9 +62,10 @@ Contenders survivors_of(Contenders all, std::uint64_t order) {
   all.erase(std::ranges::remove_if(all, differs).begin(), all.end());
   std::ranges::sort(all);
   Contenders survivors;
-  for (const Contender* lowest = all.data(); const Contender& one : all) {
-    if (!lowest->rivals_on_med(one)) lowest = &one;
-    if (one.med == lowest->med || one.is_safe_from_meds) survivors.push_back(one);
+  for (const Contender& one : all) {
+    if (survivors.empty() || !survivors.back().rivals_on_med(one) ||
+        survivors.back().med == one.med)
+      survivors.push_back(one);
   }
   return survivors;
 }
@@ -219,13 +219,6 @@ bool is_surely_ahead(Offer one, Offer other, Sources sources) {
   const Contender first = contender_for(one, sources);
   if (first.order != Rank{other}.order()) return first.order < Rank{other}.order();
   return first.med == 0 && compare_after_med(sources, one, other).is_won();
-}
-
-bool is_safe_from_meds(Offer offer, Sources sources) {
-  const Source& source = sources[offer.source()];
-  // A spare must lose here as it has at its border, or packets would be sent back from there.
-  return sources[local_slot].removes_meds && source.reflector_client && !source.may_offer_spares &&
-         (!offer.attributes().path().empty() || offer.is_tailed());
 }
 
 bool has_lower_med(Offer one, Offer other, Sources sources) {

@@ -62,10 +62,6 @@ Columns rank_for_clients(std::span<const Offer> offers, std::span<const Source> 
 // Whether `one` comes before `other` whatever else is on offer, even if the other's link is sound.
 bool is_surely_ahead(Offer one, Offer other, std::span<const Source> sources);
 
-// Whether it is a reflector client's eBGP route that no lower MED strikes out. If one did, the
-// client could change to another exit that wins here, and back again (router/med_rule.hpp).
-bool is_safe_from_meds(Offer offer, std::span<const Source> sources);
-
 // Whether their MEDs are compared in a tie, and that of `one` is lower.
 bool has_lower_med(Offer one, Offer other, std::span<const Source> sources);
 

@@ -7,9 +7,8 @@
 // RFC 4271 compares MEDs only within one neighboring AS. That is no ordering, so routes can flap
 // for ever where reflectors hide some of them (RFC 3345). In an AS with a reflector, a router
 // therefore removes the MEDs of its own eBGP routes, for all of its iBGP neighbors alike. Nobody
-// changes a route after that, so the routers cannot disagree, whichever of them know of the
-// reflector. Borders of other makes keep their MEDs, so a reflector also lets no route of its own
-// clients lose on the MED. journal/meds.md has the reasons.
+// changes a route after that, or ranks it in a way of its own, so the routers cannot disagree,
+// whichever of them know of the reflector. journal/meds.md has the reasons.
 
 namespace kestrel {
 

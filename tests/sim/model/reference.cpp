@@ -91,7 +91,7 @@ void keep_lowest(std::vector<Route>& routes, const Key& key) {
   std::erase_if(routes, [&](const Route& route) { return key(route) != lowest; });
 }
 
-void drop_those_beaten_on_med(std::vector<Route>& routes, bool spares_clients) {
+void drop_those_beaten_on_med(std::vector<Route>& routes) {
   const auto first_as = [](const Route& route) {
     return route.attributes.path.empty() ? Asn{} : route.attributes.path.front();
   };
@@ -102,9 +102,6 @@ void drop_those_beaten_on_med(std::vector<Route>& routes, bool spares_clients) {
     known = std::min(known, med);
   }
   std::erase_if(routes, [&](const Route& route) {
-    if (spares_clients && route.from != nullptr && route.from->reflector_client &&
-        !route.attributes.path.empty())
-      return false;
     return route.attributes.med.value_or(0) > lowest[first_as(route)];
   });
 }
@@ -117,7 +114,7 @@ void keep_equals(const Blueprint& router, std::vector<Route>& routes, bool remov
   });
   // Without its MED, the best eBGP route ties with every iBGP route, and wins the next step.
   if (removes_meds && !routes.front().attributes.path.empty()) keep_lowest(routes, is_internal);
-  drop_those_beaten_on_med(routes, removes_meds);
+  drop_those_beaten_on_med(routes);
   keep_lowest(routes, [&](const Route& route) {
     const Address& hop = route.attributes.next_hop;
     const bool has_cost = router.host.costs.contains(hop) && !route.discards;

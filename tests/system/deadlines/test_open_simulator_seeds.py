@@ -7,7 +7,7 @@ import subprocess
 
 import pytest
 
-from harness.known_bugs import known_race, symptom
+from harness.known_bugs import known_bug, known_race, symptom
 from harness.paths import BUILD
 
 
@@ -23,6 +23,14 @@ def test_a_stuck_reader_keeps_no_route() -> None:
     report = report_on(7717002510, "--meds")
     with symptom():
         assert "promise 2:" not in report
+
+
+@known_bug("bug 156, at borders of other makes")
+def test_clients_that_keep_their_meds_settle() -> None:
+    report = report_on(15, "--meds")
+    with symptom():
+        assert "still changes its mind" not in report
+    assert "0 of 1 seeds failed" in report
 
 
 @pytest.mark.parametrize("seed, options", [

@@ -1,4 +1,4 @@
-"""MEDs that enter at BIRD borders do not oscillate behind a Kestrel reflector (RFC 3345, bug 156).
+"""MEDs that enter at BIRD borders can oscillate behind a Kestrel reflector (RFC 3345, bug 156).
 
 Provider X sends MED 20 to `one` and MED 10 to `other`. Provider Y is on `one`.
 """
@@ -9,6 +9,7 @@ import pytest
 
 from harness import wire
 from harness.kestrel import Kestrel
+from harness.known_bugs import known_bug, symptom
 from harness.network import Network
 from harness.peers.bird_daemon import QUICK_RETRIES, bird_config, bird_session, start_bird
 from harness.router import Router
@@ -43,10 +44,13 @@ def assert_rest(reflector: Kestrel, one: Router, near_x: Speaker, y: Speaker,
         time.sleep(12)
         if reflector.neighbor(one)["updates_received"] == before:
             return
-        assert time.monotonic() < deadline
+        with symptom():
+            assert time.monotonic() < deadline
 
 
-@pytest.mark.parametrize("rule", ["", "bgp_med = 0;"], ids=["trigger", "control"])
+@pytest.mark.parametrize("rule", [
+    pytest.param("", id="trigger", marks=known_bug("bug 156, at borders of other makes")),
+    pytest.param("bgp_med = 0;", id="control")])
 def test_bird_borders_settle(network: Network, rule: str) -> None:
     one, other, reflector = Router(network, 64500), Router(network, 64500), Kestrel(network)
     near_x, y, far_x = (Speaker(network, asn) for asn in (64501, 64502, 64501))
@@ -58,7 +62,9 @@ def test_bird_borders_settle(network: Network, rule: str) -> None:
     assert_rest(reflector, one, near_x, y, far_x)
 
 
-@pytest.mark.parametrize("med", ["standard", "behind-reflectors"])
+@pytest.mark.parametrize("med", [
+    pytest.param("standard", marks=known_bug("bug 156, if the reflector is upgraded first")),
+    "behind-reflectors"])
 def test_kestrel_borders_settle(network: Network, med: str) -> None:
     """With "standard", a border acts as the last release does behind an upgraded reflector."""
     one, other, reflector = Kestrel(network, med=med), Kestrel(network, med=med), Kestrel(network)
