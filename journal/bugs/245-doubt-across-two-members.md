@@ -14,9 +14,12 @@
 in those that were read they began within 0.07 s, and the one that was traced lost its routes when the customer came back. One provider then announced its route to the other and to the upstream. The other, which had only its edge's
 route at preference 0, moved at once, and its withdrawal overtook that announcement.
 
-Such a route now stays until the winner's source has answered a question (`Holds::could_overtake`), which costs 40 ms and that answer's way. The story `TwoDoubts.TheEndOfOneTakesNoRouteFromAMemberThatUsesTheOther` failed before.
+Such a route now stays until the winner's source has answered a question (`Holds::could_overtake`), which costs 40 ms and that answer's way. The story `ManyDoubts.TheEndOfOneTakesNoRouteFromAMemberThatUsesTheOther` failed before.
 
-**Left:** 4 of 120 runs still lost 586 to 3,698 of the routes, so the tests keep their mark. A winner that came in a plain UPDATE cannot be asked about, and gets no stay. That may be the cause, but it was not traced.
-A timer for those would slow every such move to another make.
+**The rest:** 4 of 120 runs still lost 586 to 3,698 of the routes. A winner that came in a plain UPDATE cannot be asked about, and got no stay. That story failed at once without catalogs between the providers.
+That exception is deleted, so such a route [leaves in turn](680-leaving-in-turn.md) like any other. The large table then lost no route in 180 runs, against 2 of 60 beside them, and the tests have lost their marks.
+The stay is a timer here, since a router cannot know what a third has heard.
+
+Its cost is that a router whose only route is a colleague's doubted or drained one takes a new route from other software 0.1 s later, or 0.8 s and more if that AS has the lower number. This was not measured.
 
 **Failed attempts:** A detour for a lost preference kept a single route, but not 100,000 in 2 of 4 runs. It [made a loop](218-detour-makes-a-loop.md), and was undone.

@@ -92,7 +92,7 @@ INSTANTIATE_TEST_SUITE_P(Kinds, ManyDoubts, testing::Bool());
 
 // Two providers peer on other routers than the shop's. The first to have it back wins the other's
 // traffic, and its way to the member is longer than that of the other's withdrawal.
-TEST(TwoDoubts, TheEndOfOneTakesNoRouteFromAMemberThatUsesTheOther) {
+TEST_P(ManyDoubts, TheEndOfOneTakesNoRouteFromAMemberThatUsesTheOther) {
   SimulatedExchange net{Seed{7}, {.hold_time = 90s}};
   const auto [left_edge, left, right_edge, right, member, shop] =
       net.add_members(Asn{100}, Asn{100}, Asn{200}, Asn{200}, Asn{300}, Asn{400});
@@ -100,6 +100,7 @@ TEST(TwoDoubts, TheEndOfOneTakesNoRouteFromAMemberThatUsesTheOther) {
   net.join(right_edge, right);
   for (const RouterIndex edge : {left_edge, right_edge}) net.sell_transit(edge, shop);
   net.peer(left, right);
+  net.edit(left, right).route_groups = GetParam();
   net.peer(right, member);
   net.defaults.cable.delay = 20ms;
   net.peer(left, member);

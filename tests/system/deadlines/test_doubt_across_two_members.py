@@ -12,7 +12,6 @@ import pytest
 from harness import tables
 from harness.firewall import dropping
 from harness.kestrel import Kestrel
-from harness.known_bugs import known_race, symptom
 from harness.long_line import LongLine
 from harness.network import Network
 from harness.speaker import Speaker, start_with
@@ -64,16 +63,12 @@ def withdrawals(network: Network, routers: int, size: int, round_trip: float) ->
 
 
 @pytest.mark.heavy
-@known_race("bug 245")
 def test_a_large_table(network: Network) -> None:
-    with symptom():
-        assert withdrawals(network, 2, 100_000, 0) == 0
+    assert withdrawals(network, 2, 100_000, 0) == 0
 
 
-@known_race("bug 245")
 def test_distant_peers(network: Network) -> None:
-    with symptom():
-        assert withdrawals(network, 2, 1, 0.08) == 0
+    assert withdrawals(network, 2, 1, 0.08) == 0
 
 
 @pytest.mark.heavy

@@ -45,8 +45,11 @@ def test_two_providers_lower_the_preference_by_their_own_rules(network: Network)
     assert not any(update.withdrawn for update in observer.session.updates)
 
 
-def seconds_of_flapping(network: Network, count: int, round_trip: float) -> float:
-    """The customer asks all its providers, which meet at a route server, for a lower preference."""
+def flap(network: Network, count: int, round_trip: float) -> tuple[float, int]:
+    """The customer asks all its providers, which meet at a route server, for a lower preference.
+
+    Returns the seconds until they rest, and how often a member lost the route.
+    """
     server, member = Kestrel(network, 64510), Kestrel(network, 64511)
     providers = [Kestrel(network, 64520 + number) for number in range(count)]
     for client in *providers, member:
@@ -79,15 +82,23 @@ def seconds_of_flapping(network: Network, count: int, round_trip: float) -> floa
             seen, last_change = len(observer.session.updates), time.monotonic()
     server.assert_never_reset(*providers)
     print(f"the last change came after {last_change - began:.1f} s")
-    return last_change - began
+    return last_change - began, sum(len(update.withdrawn) for update in observer.session.updates)
 
 
 def test_distant_providers_behind_a_route_server_come_to_rest(network: Network) -> None:
-    assert seconds_of_flapping(network, 4, round_trip=0.8) < 60
+    seconds, _ = flap(network, 4, round_trip=0.8)
+    assert seconds < 60
+
+
+@known_race("bug 680, behind a route server")
+def test_no_member_loses_the_route_meanwhile(network: Network) -> None:
+    _, losses = flap(network, 4, round_trip=0.8)
+    with symptom():
+        assert losses == 0
 
 
 @known_race("bug 312, with round trips of seconds")
 def test_news_takes_longer_than_a_route_may_stay(network: Network) -> None:
-    seconds = seconds_of_flapping(network, 8, round_trip=3)
+    seconds, _ = flap(network, 8, round_trip=3)
     with symptom():
         assert seconds < 60
