@@ -46,3 +46,5 @@ The outbox now estimates what is gathered, and has it written at a quarter of th
 
 Two changes went with these without a failure of their own. A source owes only for the shortfall that grew with its debt, since a leak's rows keep their room. And the allocator
 follows a resource limit that is set after the start.
+
+With `--full-size`, 69 of the 72 seeds passed at 6ccd5251. Seed 62 was [604](bugs/604-rollback-cannot-copy-its-settings.md), and 47 and probably 45 were the harness's fault. All 72 passed at 5ff03f61, five at a time on a busy machine.

@@ -13,3 +13,4 @@
 **Cost.** After a clock that was far ahead, names keep their suffix until the attribute is removed.
 
 **What remains.** A file system without such attributes is as before. That is also why a start still waits for its second to end: the wait is what keeps the first name plain there.
+The serial number starts again once the clock has caught up. So a clock that is set back twice could repeat a name, if the same second got the same number both times. That is from reading.

@@ -39,7 +39,8 @@ PathSender& PathSenders::adopt(Slot slot) {
 }
 
 void PathSenders::copy_holdings(Slot slot, PathSender& sender) const {
-  for (PageId page = 0; page < table_.page_count(); ++page) {
+  // A refused session is about to end.
+  for (PageId page = 0; page < table_.page_count() && !table_.budget.has_refused(slot); ++page) {
     table_.rows.for_each_row({page, table_.prefixes.used(page)}, [&](PrefixGroup ids, RowId row) {
       const Cell path{Cell::unknown_digest, table_.offers.source_of(table_.rows[row].installed)};
       for (const unsigned place : SetBits{ids.prefixes}) {

@@ -52,6 +52,12 @@ def test_no_session_is_closed(network: Network, room_mib: int) -> None:
     border.assert_keeps(*border.colleagues)
 
 
+def test_a_forced_reload_costs_only_those_sessions(network: Network) -> None:
+    border = Border(network, room_mib=2)
+    border.kestrel.ctl("reload", "--force")
+    border.assert_keeps()
+
+
 @known_bug("a reload's need is only estimated")
 def test_a_reload_that_fits_is_accepted(network: Network) -> None:
     border = Border(network, room_mib=5, export="none")
