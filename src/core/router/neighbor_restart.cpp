@@ -35,11 +35,19 @@ std::size_t Neighbor::stale_of(Family family) const {
 // Routes that a cut has taken out of use must not come back as stale ones.
 void Neighbor::begin_help(bool was_cut, Instant now) {
   const Connection& ended = *session_.established();
-  help_.reset();
+  const std::unique_ptr<RestartHelp> earlier = std::move(help_);
   if (was_cut || received() == 0 || !ended.agreement.theirs.restarts_gracefully()) return;
   auto help =
       RestartHelp::after(ended, config_.session.graceful_restart, ended.last_heard(now), now);
   if (!help) return;
+  if (earlier && stale() > 0) {
+    // RFC 8538 §4.1 keeps what RFC 4724 §4.2 would delete. But stale routes escape the prefix
+    // limits, so those of many sessions must not add up.
+    const bool keeps_older =
+        ended.agreement.restarts_on_notification() && !tightest_limit(config_).is_exceeded();
+    help->older_until = keeps_older ? std::min(earlier->until, earlier->older_until) : now;
+    if (keeps_older) help->last_heard = earlier->last_heard;
+  }
   help_ = std::make_unique<RestartHelp>(std::move(*help));
   ++history_.graceful_restarts;
   for (const Slot slot : slots_) parts_.rib.stale_routes().mark(slot);
@@ -83,10 +91,15 @@ void Neighbor::open_accepted(const Open& theirs) {
 Instant Neighbor::review_help(Instant now) {
   if (now >= help_->until && stale() > 0)
     given_up(is_established() ? "its End-of-RIB is overdue" : "it has not returned in time");
+  if (help_ && now >= help_->older_until) {
+    help_->older_until = never;
+    for (const Slot slot : slots_) parts_.rib.stale_routes().expire_older(slot);
+  }
   // A handshake wakes the timers, however it ends.
   if (help_ && stale() == 0 && session_.state(never) != SessionState::open_confirm) end_help();
   if (!help_ || stale() == 0) return never;
-  return parts_.rib.stale_routes().has_expired() ? now + Milliseconds{1} : help_->until;
+  return parts_.rib.stale_routes().has_expired() ? now + Milliseconds{1}
+                                                 : std::min(help_->until, help_->older_until);
 }
 
 void Neighbor::end_help() {

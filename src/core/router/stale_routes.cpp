@@ -7,8 +7,8 @@ void StaleRoutes::mark(Slot source) {
     table_.rows.add_follower(*this);
     installer_.call_before_news(std::bind_front(&StaleRoutes::unmark, this));
   }
-  for (const Family family : all_families) expire(source, family);
   Marks& marks = sources_[source];
+  marks.older = marks.stale;
   table_.rows.add_all_to(marks.stale);
   for (const Family family : all_families)
     marks.prefixes[family] = table_.sources[source].received_of[family];
@@ -23,6 +23,15 @@ void StaleRoutes::expire(Slot source, Family family) {
     if (offer == OfferId::none || family_of(offer) != family) return;
     marks.expired.add(row);
     marks.prefixes[family] += table_.rows.size_of(row);
+  });
+}
+
+void StaleRoutes::expire_older(Slot source) {
+  const auto found = sources_.find(source);
+  if (found == sources_.end()) return;
+  Marks& marks = found->second;
+  std::exchange(marks.older, {}).for_each([&](RowId row) {
+    if (table_.offer_of(source, row) != OfferId::none) marks.expired.add(row);
   });
 }
 
@@ -62,6 +71,7 @@ void StaleRoutes::unmark(Slot source, std::span<const Edit> edits) {
   const auto wants = [&](RowId row) { return marks.stale.has(row); };
   const auto change = [&](RowId row) {
     marks.stale.remove(row);
+    marks.older.remove(row);
     marks.expired.remove(row);
     if (const OfferId offer = table_.offer_of(source, row); offer != OfferId::none)
       marks.prefixes[family_of(offer)] -= table_.rows.size_of(row);
@@ -77,6 +87,7 @@ void StaleRoutes::unmark(Slot source, std::span<const Edit> edits) {
 void StaleRoutes::split(RowId from, RowId to) {
   for (auto& [source, marks] : sources_) {
     marks.stale.copy(from, to);
+    marks.older.copy(from, to);
     marks.expired.copy(from, to);
   }
 }
@@ -84,7 +95,7 @@ void StaleRoutes::split(RowId from, RowId to) {
 bool StaleRoutes::may_merge(RowId row, RowId into) const {
   return std::ranges::all_of(sources_, [&](const auto& one) {
     const auto agree = [=](const RowSet& set) { return set.has(row) == set.has(into); };
-    return (agree(one.second.stale) && agree(one.second.expired)) ||
+    return (agree(one.second.stale) && agree(one.second.older) && agree(one.second.expired)) ||
            table_.offer_of(one.first, row) == OfferId::none;
   });
 }
@@ -92,6 +103,7 @@ bool StaleRoutes::may_merge(RowId row, RowId into) const {
 void StaleRoutes::merged(RowId row, RowId /*into*/) {
   for (auto& [source, marks] : sources_) {
     marks.stale.remove(row);
+    marks.older.remove(row);
     marks.expired.remove(row);
   }
 }

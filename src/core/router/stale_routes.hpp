@@ -14,10 +14,11 @@ class StaleRoutes : private RowFollower {
  public:
   StaleRoutes(Table& table, Installer& installer) : table_{table}, installer_{installer} {}
 
-  // All that the source offers now. What was stale already expires.
+  // All that the source offers now. What was stale already becomes *older*.
   void mark(Slot source);
   // remove_expired() will take them, unless they are announced again first.
   void expire(Slot source, Family family);
+  void expire_older(Slot source);
   void forget(Slot source) { sources_.erase(source); }
 
   [[nodiscard]] bool empty() const { return sources_.empty(); }
@@ -32,6 +33,7 @@ class StaleRoutes : private RowFollower {
   // A bit means nothing in a row without an offer of the source.
   struct Marks {
     RowSet stale;
+    RowSet older;
     RowSet expired;
     PerFamily<std::size_t> prefixes;
   };

@@ -21,6 +21,7 @@ std::int64_t unix_ns_in(Seconds from_now) {
 std::int64_t latest(std::initializer_list<std::int64_t> times) { return std::max(times); }
 
 std::string bgp_state(std::string state) {
+  if (state == "restarting") return "Active";  // BIRD has only the states of RFC 4271
   state[0] = static_cast<char>(std::toupper(state[0]));
   if (state.starts_with("Open")) state[4] = static_cast<char>(std::toupper(state[4]));
   return state;

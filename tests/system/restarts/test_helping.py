@@ -186,6 +186,45 @@ def test_a_second_restart_removes_what_the_first_left_stale(scene: Scene) -> Non
     scene.wait_routes({PREFIX})
 
 
+def restart_twice(scene: Scene, *between: str, pause: float = 0, seconds: int = 900) -> None:
+    """With the N bit of RFC 8538, and without an End-of-RIB in between."""
+    scene.customer.restart = RESTARTED._replace(notifications=True, time=seconds)
+    scene.start()
+    scene.crash()
+    scene.customer.come_back(scene.kestrel, scene.customer.restart)
+    time.sleep(pause)
+    scene.customer.announce(*between)
+    scene.wait_routes(ALL | set(between))
+    scene.customer.disconnect()
+    wait_equal(lambda: scene.kestrel.neighbor(scene.customer)["graceful_restarts"], 2)
+
+
+def test_with_the_n_bit_a_second_restart_removes_nothing(scene: Scene) -> None:
+    restart_twice(scene, MARKER)
+    scene.customer.come_back(scene.kestrel)
+    scene.customer.send_table(PREFIX, PREFIX6, MARKER)
+    scene.wait_routes({PREFIX, PREFIX6, MARKER})
+    assert withdrawn_from(scene.provider) == [OTHER]
+
+
+@pytest.mark.parametrize("has_key", [False, True], ids=["default", "key"])
+def test_each_route_keeps_the_deadline_of_its_own_session(scene: Scene, has_key: bool) -> None:
+    key, value = ("graceful_restart", True) if has_key else ("hold_time", 9)
+    scene.customer.keys[key] = value
+    began = time.monotonic()
+    restart_twice(scene, PREFIX, MARKER, pause=6, seconds=11)
+    again = time.monotonic()
+    scene.wait_routes({PREFIX, MARKER})
+    assert began + 11 < time.monotonic() < again - 6 + 9 + 5
+    scene.wait_routes(set())
+
+
+def test_stale_routes_of_many_sessions_do_not_add_up_beyond_the_limit(scene: Scene) -> None:
+    scene.customer.keys["max_prefixes"] = len(ALL)
+    restart_twice(scene, MARKER)
+    scene.wait_routes({MARKER})
+
+
 def test_a_new_open_replaces_a_session_that_never_closed(scene: Scene) -> None:
     scene.start()
     old = scene.customer.session
@@ -330,12 +369,15 @@ def test_the_operator_sees_what_is_stale(scene: Scene) -> None:
     scene.crash()
     kestrel = scene.kestrel
     assert "restarting" in kestrel.ctl("show", "neighbors")
+    assert kestrel.neighbor(scene.customer)["state"] == "restarting"
+    assert kestrel.query("show", "neighbors")[0]["state"] == "restarting"
     assert set(kestrel.paths("received", scene.customer.address)) == ALL
     assert 'relationship="customer"} 3' in "".join(
         line for line in kestrel.ctl("show", "metrics").splitlines() if "stale_prefixes" in line)
     scene.customer.come_back(kestrel)
     scene.customer.announce(OTHER)
     scene.wait_stale(2)
+    assert kestrel.neighbor(scene.customer)["state"] == "established"
     assert "stale" in kestrel.ctl("explain", PREFIX)
     assert "stale" not in kestrel.ctl("explain", OTHER)
     end_table(scene.customer)

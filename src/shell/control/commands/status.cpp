@@ -11,6 +11,12 @@ double in_milliseconds(Duration duration) {
 
 Record text_or_null(const char* text) { return text == nullptr ? Record{} : Record(text); }
 
+// Scripts must still see when the session is up again, which is before its stale routes have gone.
+const char* state_of(const Neighbor& neighbor) {
+  if (neighbor.is_restarting() && !neighbor.is_established()) return "restarting";
+  return to_string(neighbor.session().state(Clock::now()));
+}
+
 Record neighbor_record(const Neighbor& neighbor, const std::vector<std::size_t>& backlogs) {
   const SessionConfig& config = neighbor.config().session;
   const std::optional<Prefix>& range = neighbor.config().range;
@@ -27,7 +33,7 @@ Record neighbor_record(const Neighbor& neighbor, const std::vector<std::size_t>&
       {"port", config.port},
       {"asn", neighbor.asn() == Asn{} ? Record{} : Record(neighbor.asn())},
       {"relationship", to_string(config.relationship)},
-      {"state", to_string(session.state(Clock::now()))},
+      {"state", state_of(neighbor)},
       {"enabled", session.is_enabled()},
       {"restart_in_s", restart_in ? Record(restart_in->count()) : Record{}},
       {"draining", neighbor.is_draining()},
