@@ -8,18 +8,25 @@ namespace {
 
 // Not every router sends an End-of-RIB, so a pause has to stand for one.
 constexpr Duration pause_after_a_table = Seconds{2};
+// For any longer we were paused, and could neither read nor answer a call.
+constexpr Duration longest_turn = Milliseconds{500};
 
 }  // namespace
 
-bool FirstTables::is_sending(const Neighbor& neighbor, Instant now) {
+void FirstTables::look(Instant now) {
+  waited_ += std::min(now - std::exchange(last_look_, now), longest_turn);
+}
+
+bool FirstTables::is_sending(const Neighbor& neighbor) {
   Progress& progress = progress_[neighbor.slot()];
   // Once it has paused, its churn is no reason to wait again.
-  if (neighbor.has_sent_its_table() || (progress.messages > 0 && now >= progress.patience_ends))
-    return false;
+  if (neighbor.has_sent_its_table() || progress.has_paused) return false;
   const NeighborHistory& history = neighbor.history();
   const std::uint64_t messages = history.established_count + history.updates_received;
-  if (messages != progress.messages) progress = {messages, now + pause_after_a_table};
-  return true;
+  if (messages != progress.messages) progress = {messages, waited_ + pause_after_a_table};
+  progress.has_paused =
+      waited_ >= progress.patience_ends && !neighbor.session().established()->has_unread();
+  return !progress.has_paused;
 }
 
 // Routes that wait for RPKI records are not installed until they have been judged again, which

@@ -10,17 +10,21 @@ namespace kestrel {
 class Neighbor;
 class Router;
 
-// Follows the arrival of the neighbors' tables after a start. Ask it at each `check_interval`.
+// Follows the arrival of the neighbors' tables after a start. Call look() at each `check_interval`.
 class FirstTables {
  public:
   static constexpr Duration check_interval = Milliseconds{20};
   // Two of Kestrel's redials. A neighbor that takes longer is probably down.
   static constexpr Duration time_to_connect = Seconds{4};
 
-  explicit FirstTables(const Router& router) : router_{router} {}
+  FirstTables(const Router& router, Instant now) : router_{router}, last_look_{now} {}
+
+  void look(Instant now);
+  // How long the neighbors have had since the start, which leaves out our own pauses.
+  [[nodiscard]] Duration waited() const { return waited_; }
 
   // For an established neighbor: it has neither sent End-of-RIB nor paused.
-  bool is_sending(const Neighbor& neighbor, Instant now);
+  bool is_sending(const Neighbor& neighbor);
   // Our own routes, or routes that have arrived, are not yet in the table as they will be.
   bool is_table_incomplete();
   [[nodiscard]] bool has_open_range() const;
@@ -28,10 +32,13 @@ class FirstTables {
  private:
   struct Progress {
     std::uint64_t messages = 0;
-    Instant patience_ends;
+    Duration patience_ends{};  // by waited()
+    bool has_paused = false;
   };
 
   const Router& router_;
+  Instant last_look_;
+  Duration waited_{};
   bool lacked_records_ = false;
   std::map<Slot, Progress> progress_;
 };

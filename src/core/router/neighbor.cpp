@@ -181,7 +181,8 @@ void Neighbor::review_quarantine(Instant now) {
   std::optional<Duration> longest_pause;
   if (owes_end_of_rib()) longest_pause = session_.established()->agreement.hold_time;
   if (!has_sent_its_table() &&
-      !quarantine_.has_whole_table(received(), is_suspect(), longest_pause, now))
+      (!quarantine_.has_whole_table(received(), is_suspect(), longest_pause, now) ||
+       session_.established()->has_unread()))
     return;
   quarantine_.lift();
   update_profiles();
@@ -245,7 +246,9 @@ Instant Neighbor::run_timers(Instant now) {
     next = std::min(next, now + Seconds{1});
   }
   review_quarantine(now);
-  if (connection != nullptr) next = std::min(next, quarantine_.deadline());
+  // If that is overdue, it waits for unread bytes, and reading them wakes the timers.
+  if (connection != nullptr && quarantine_.deadline() > now)
+    next = std::min(next, quarantine_.deadline());
   // With a hold time of zero no keepalive may be sent, and silence is no fault.
   if (connection == nullptr || connection->agreement.hold_time == Seconds{0}) return next;
   if (std::exchange(noted_keepalive_, session_.last_keepalive()) != session_.last_keepalive()) {

@@ -17,7 +17,8 @@ bool has_restarted_too(const Connection& connection) {
 
 }  // namespace
 
-Recovery::Recovery(Router& router, Instant now) : router_{router}, tables_{router}, started_{now} {
+Recovery::Recovery(Router& router, Instant now)
+    : router_{router}, tables_{router, now}, started_{now} {
   set_deferring(true);
 }
 
@@ -27,13 +28,14 @@ void Recovery::set_deferring(bool is_deferring) {
 }
 
 Instant Recovery::advance(Instant now) {
-  clear_the_way_to_the_distant(now);
+  tables_.look(now);
+  clear_the_way_to_the_distant();
   bool waits = tables_.is_table_incomplete();
   // Export rules and the kernel's may test them too.
   waits |= router_.settings().roas && router_.settings().roas->is_awaited();
   if (router_.output().defers_announcements()) {
-    waits |= may_expect_callers(now);
-    for (const auto& neighbor : router_.neighbors()) waits |= holds_up_output(*neighbor, now);
+    waits |= may_expect_callers();
+    for (const auto& neighbor : router_.neighbors()) waits |= holds_up_output(*neighbor);
     if (waits && now < started_ + longest_deferral) return now + FirstTables::check_interval;
     set_deferring(false);
   }
@@ -49,13 +51,13 @@ Instant Recovery::advance(Instant now) {
 
 // An adjacent neighbor may yet confirm any old route. A distant one can confirm only those whose
 // gateway the host still uses.
-void Recovery::clear_the_way_to_the_distant(Instant now) {
+void Recovery::clear_the_way_to_the_distant() {
   KernelTable* kernel = router_.rib().kernel();
-  if (kernel == nullptr || now < started_ + FirstTables::time_to_connect || may_expect_callers(now))
+  if (kernel == nullptr || tables_.waited() < FirstTables::time_to_connect || may_expect_callers())
     return;
   std::vector<Address> absent;
   for (const auto& neighbor : router_.neighbors()) {
-    if (!holds_up_output(*neighbor, now) && !neighbor->owes_end_of_rib()) continue;
+    if (!holds_up_output(*neighbor) && !neighbor->owes_end_of_rib()) continue;
     const Address& address = neighbor->config().session.address;
     if (!kernel->is_distant(address)) return;
     if (!neighbor->is_established()) absent.push_back(address);
@@ -64,28 +66,28 @@ void Recovery::clear_the_way_to_the_distant(Instant now) {
 }
 
 // Nobody knows who called from a range. The kernel cannot tell, as others offer the same prefixes.
-bool Recovery::may_expect_callers(Instant now) const {
+bool Recovery::may_expect_callers() const {
   return std::ranges::any_of(router_.config().neighbors, [&](const NeighborConfig& entry) {
-    return entry.range && entry.enabled && is_awaited(entry, now);
+    return entry.range && entry.enabled && is_awaited(entry);
   });
 }
 
 // If its link went down meanwhile, Linux has removed its routes, and those to whom we passed them
 // on must soon be told. A route server's routes were never in the kernel.
-bool Recovery::is_awaited(const NeighborConfig& absent, Instant now) const {
+bool Recovery::is_awaited(const NeighborConfig& absent) const {
   const KernelTable* kernel = router_.kernel();
-  return now < started_ + wait_for_the_absent &&
+  return tables_.waited() < wait_for_the_absent &&
          (kernel == nullptr || router_.config().server || !kernel->has_lost_routes_of(absent));
 }
 
-bool Recovery::holds_up_output(const Neighbor& neighbor, Instant now) {
+bool Recovery::holds_up_output(const Neighbor& neighbor) {
   const Relationship relationship = neighbor.config().session.relationship;
   if (!neighbor.session().is_enabled() || has_trait(relationship, trait::only_observes))
     return false;
   const Connection* connection = neighbor.session().established();
-  if (connection == nullptr) return is_awaited(neighbor.config(), now);
+  if (connection == nullptr) return is_awaited(neighbor.config());
   return (neighbor.owes_end_of_rib() && !has_restarted_too(*connection)) ||
-         tables_.is_sending(neighbor, now);
+         tables_.is_sending(neighbor);
 }
 
 }  // namespace kestrel

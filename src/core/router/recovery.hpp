@@ -19,10 +19,10 @@ class Recovery {
 
  private:
   void set_deferring(bool is_deferring);
-  void clear_the_way_to_the_distant(Instant now);
-  [[nodiscard]] bool may_expect_callers(Instant now) const;
-  [[nodiscard]] bool is_awaited(const NeighborConfig& absent, Instant now) const;
-  bool holds_up_output(const Neighbor& neighbor, Instant now);
+  void clear_the_way_to_the_distant();
+  [[nodiscard]] bool may_expect_callers() const;
+  [[nodiscard]] bool is_awaited(const NeighborConfig& absent) const;
+  bool holds_up_output(const Neighbor& neighbor);
 
   Router& router_;
   FirstTables tables_;

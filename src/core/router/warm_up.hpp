@@ -18,7 +18,7 @@ class WarmUp {
   const Router& router_;
   KernelTable& kernel_;
   Instant started_;
-  FirstTables tables_{router_};
+  FirstTables tables_{router_, started_};
 };
 
 }  // namespace kestrel

@@ -59,6 +59,8 @@ class Connection {
   void unblock() { blocked_ = false; }
   [[nodiscard]] bool has_room() const { return output_.empty(); }
   [[nodiscard]] bool is_mid_message() const { return input_.size() > marker_size; }
+  // Ask before blaming the neighbor for a silence, since it may be we who were paused.
+  [[nodiscard]] bool has_unread() const { return host_.health(id).has_unread; }
   void release_buffer();
 
   // Starts the hold and send hold timers. Zero stops them.

@@ -27,6 +27,9 @@ constexpr Duration readiness_poll = Milliseconds{2};
 
 Notification collision() { return {ErrorCode::connection_collision}; }
 
+// Our SYN was acknowledged or refused.
+bool is_answered(const ConnectionHealth& call) { return call.delivered > 0 || call.is_reset; }
+
 // No route depends on this wait. A starved Kestrel's second thread can speak for it only once it
 // has read our OPEN, so until then its silence says nothing (journal/bugs/561).
 Duration wait_for_confirmation(const Agreement& agreement) {
@@ -95,6 +98,11 @@ void Session::dial(Instant now) {
     dial_at_ = now + readiness_poll;
     return;
   }
+  // After a pause of ours, the answer may be waiting for the host to report it.
+  if (outbound_ && is_answered(host_.health(outbound_->id))) {
+    dial_at_ = now + time_to_read;
+    return;
+  }
   if (outbound_ && ++unanswered_dials_ % (dials_to_a_patient_one + 1) == dials_to_a_patient_one) {
     dial_at_ = now + further_wait;
     return;
@@ -151,7 +159,7 @@ std::expected<void, Notification> Session::handle_open(Connection& connection, B
   const bool survives = ours_survives == (&connection == outbound_.get());
   const Connection* rival = rival_of(connection);
   if (survives && rival != nullptr && rival->state == open_confirm && rival->confirm_at == never &&
-      host_.health(rival->id).has_unread) {
+      rival->has_unread()) {
     // We are late, and the neighbor may have tired of waiting and established on the loser.
     connection.confirm_at = now + time_to_read;
   } else if (survives || rival == nullptr || rival->state == connect) {
@@ -229,7 +237,7 @@ void Session::end_collision_wait(Connection& connection, Instant now) {
   const Duration hold_time = connection.agreement.hold_time;
   // If it is we who stalled, the answer on the winner is waiting to be read; or else the neighbor's
   // hold timer may expire before a KEEPALIVE arrives, and end a session that we have just begun.
-  if (host_.health(rival_of(connection)->id).has_unread) {
+  if (rival_of(connection)->has_unread()) {
     connection.confirm_at = now + time_to_read;
   } else if (hold_time != Duration::zero() && now - connection.confirm_at > hold_time / 4) {
     fail(connection, collision(), now);

@@ -181,6 +181,7 @@ void TcpHost::close(ConnectionId connection) {
 }
 
 ConnectionHealth TcpHost::health(ConnectionId connection) {
+  if (find(connection) == nullptr) return {.is_reset = true};  // a dial that failed at once
   const Socket& socket = *find(connection);
   ConnectionHealth health = health_of(socket.descriptor.get());
   if (!socket.put_off.empty()) health.has_unread = health.is_backed_up = true;
