@@ -168,7 +168,9 @@ def read_address(details: Node, version: int) -> Address:
     text = details.need("address", str).strip()
     with contextlib.suppress(ValueError):
         address = ipaddress.ip_address(text)
-        if address.version == version and "%" not in text:
+        # kestreld would take ::ffff:a.b.c.d for the IPv4 address, which may be another member's.
+        is_mapped = isinstance(address, ipaddress.IPv6Address) and address.ipv4_mapped is not None
+        if address.version == version and "%" not in text and not is_mapped:
             return address
     raise BadInput(f"{details.place}: {text!a:.60} is no IPv{version} address")
 

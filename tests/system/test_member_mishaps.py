@@ -167,6 +167,7 @@ def test_a_clients_emptied_file_costs_only_that_client(network: Network, key: st
     (member(64513, "192.0.2.50"), "AS64513 at 192.0.2.50 is left out: kestreld refuses it"),
     (member(64513, "fe80::13"), "AS64513 at fe80::13 is left out: kestreld refuses it"),
     (member(64513, "192.0.2.256"), "'192.0.2.256' is no IPv4 address"),
+    (member(64501, "::ffff:192.0.2.12"), "'::ffff:192.0.2.12' is no IPv6 address"),
     ({"asnum": None}, "member_list[1] has no asnum")])
 def test_an_odd_entry_costs_only_its_member(server: Kestrel, registry: Registry, odd: object,
                                             complaint: str) -> None:

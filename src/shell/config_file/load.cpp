@@ -145,6 +145,8 @@ std::filesystem::path read_socket_path(const Value& value) {
   if (path.native().size() > longest) {
     value.fail(fmt::format("{} is longer than a socket's {} bytes", path.string(), longest));
   }
+  if (const auto name = path.filename(); name.empty() || name == "." || name == "..")
+    value.fail("must name a socket, and not a folder");
   return path;
 }
 

@@ -51,6 +51,8 @@ void read_range(const Section& section, const Value& value, NeighborConfig& neig
     value.fail("cannot be link-local; give each link a neighbor with only \"interface\"");
   }
   if (range->address().is_multicast()) value.fail("must hold the addresses of routers");
+  if (range->address().unmapped() != range->address() && !neighbor.session.password.empty())
+    value.fail("is IPv4-mapped, which cannot have a password; write it as an IPv4 prefix");
   for (const std::string_view key : {"address", "name", "id", "interface"}) {
     forbid(section, key, "names one neighbor, so it cannot go with \"range\"");
   }

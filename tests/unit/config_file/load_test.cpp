@@ -104,6 +104,9 @@ TEST_F(Load, ErrorsNameFileLineKeyAndCause) {
            {router + "originate_file = 'none'", "none: No such file"},
            {router + "originate_file = '.'", "not a regular file"},
            {router + "control = '/" + std::string(120, 'x') + "'", "longer than a socket's"},
+           {router + "read_only_control = '/run/glass/'", "not a folder"},
+           {router + "[[neighbor]]\nrange = '::ffff:0:0/96'\nasn = 64500\npassword = 'x'",
+            "is IPv4-mapped"},
        }) {
     EXPECT_THAT(error(text), HasSubstr(expected)) << text;
   }
